@@ -1,0 +1,34 @@
+cmake_minimum_required(VERSION 3.25)
+project(quorate VERSION 0.1.0 LANGUAGES C CXX)
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
+
+option(QUORATE_TESTS "Build the unit tests and the simulator" ON)
+set(QUORATE_SANITIZE "" CACHE STRING "Sanitizers to build with: address,undefined or thread")
+
+add_compile_options(-O2 -g1 -Wall -Wextra -Wno-missing-field-initializers -fno-omit-frame-pointer
+                    -ffile-prefix-map=${CMAKE_SOURCE_DIR}/=)
+if(QUORATE_SANITIZE)
+  add_compile_options(-fsanitize=${QUORATE_SANITIZE} -fno-sanitize-recover=all)
+  add_link_options(-fsanitize=${QUORATE_SANITIZE})
+endif()
+
+include(cmake/libraries.cmake)
+include(cmake/layer.cmake)
+
+# Each layer depends only on those before it.
+foreach(layer base os resp replication cluster keyspace commands storage node tools cli)
+  add_subdirectory(src/${layer})
+endforeach()
+
+if(QUORATE_TESTS)
+  enable_testing()
+  file(GLOB suites CONFIGURE_DEPENDS tests/*/CMakeLists.txt)
+  foreach(suite ${suites})
+    cmake_path(GET suite PARENT_PATH folder)
+    add_subdirectory(${folder})
+  endforeach()
+endif()

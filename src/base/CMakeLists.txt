@@ -1,0 +1,1 @@
+quorate_layer(base lib::absl)

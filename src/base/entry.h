@@ -1,0 +1,47 @@
+// The framing of a shard's stream. An entry is the effect of one command, transaction or script on one slot:
+//   u32 size of the effects, u16 slot, effects.
+// Only the keyspace understands effects. Snapshots, slot moves and backups are runs of entries too.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/bytes.h"
+#include "base/slots.h"
+
+namespace quorate {
+
+inline constexpr std::size_t kEntryHeaderSize = 6;
+
+struct Entry {
+  Slot slot;
+  std::string_view effects;
+  std::string_view whole;  // With its header.
+};
+
+// The size, header included, of the entry whose header is at `header`.
+inline std::size_t entry_size(const char* header) { return kEntryHeaderSize + load<std::uint32_t>(header); }
+
+// Removes the first entry from `entries`, if all of it is there.
+inline std::optional<Entry> take_entry(std::string_view& entries) {
+  if (entries.size() < kEntryHeaderSize || entries.size() < entry_size(entries.data())) return std::nullopt;
+  const std::string_view whole = entries.substr(0, entry_size(entries.data()));
+  entries.remove_prefix(whole.size());
+  return Entry{load<Slot>(whole.data() + 4), whole.substr(kEntryHeaderSize), whole};
+}
+
+// Starts an entry at the end of `out`. Append its effects, then pass the result to end_entry.
+inline std::size_t begin_entry(std::string& out, Slot slot) {
+  const std::size_t start = out.size();
+  out.append(kEntryHeaderSize, '\0');
+  store(out.data() + start + 4, slot);
+  return start;
+}
+
+inline void end_entry(std::string& out, std::size_t start) {
+  store(out.data() + start, static_cast<std::uint32_t>(out.size() - start - kEntryHeaderSize));
+}
+
+}  // namespace quorate

@@ -1,0 +1,91 @@
+#include "base/slots.h"
+
+#include <algorithm>
+#include <array>
+#include <iterator>
+
+namespace quorate {
+namespace {
+
+constexpr std::array<std::uint16_t, 256> kCrcTable = [] {
+  std::array<std::uint16_t, 256> table{};
+  for (unsigned byte = 0; byte < table.size(); ++byte) {
+    unsigned crc = byte << 8;
+    for (int bit = 0; bit < 8; ++bit) crc = (crc << 1) ^ ((crc & 0x8000) != 0 ? 0x1021 : 0);
+    table[byte] = static_cast<std::uint16_t>(crc);
+  }
+  return table;
+}();
+
+}  // namespace
+
+Slot key_slot(std::string_view key) {
+  if (const std::size_t open = key.find('{'); open != std::string_view::npos) {
+    const std::size_t close = key.find('}', open);
+    if (close != std::string_view::npos && close > open + 1) key = key.substr(open + 1, close - open - 1);
+  }
+  std::uint16_t crc = 0;
+  for (const char byte : key) crc = (crc << 8) ^ kCrcTable[(crc >> 8) ^ static_cast<std::uint8_t>(byte)];
+  return crc % kSlotCount;
+}
+
+std::size_t SlotSet::size() const {
+  std::size_t count = 0;
+  for (const SlotRange range : ranges_) count += range.last - range.first + 1;
+  return count;
+}
+
+bool SlotSet::contains(Slot slot) const {
+  const auto range = std::ranges::lower_bound(ranges_, slot, {}, &SlotRange::last);
+  return range != ranges_.end() && range->first <= slot;
+}
+
+std::string SlotSet::text() const {
+  std::string text;
+  for (const SlotRange range : ranges_) {
+    if (!text.empty()) text += ',';
+    text += std::to_string(range.first);
+    if (range.last != range.first) text += '-' + std::to_string(range.last);
+  }
+  return text;
+}
+
+bool SlotSet::valid() const {
+  int lowest = 0;
+  for (const SlotRange range : ranges_) {
+    if (range.first < lowest || range.last < range.first || range.last >= kSlotCount) return false;
+    lowest = range.last + 2;
+  }
+  return true;
+}
+
+SlotSet operator|(const SlotSet& left, const SlotSet& right) {
+  std::vector<SlotRange> sorted;
+  std::ranges::merge(left.ranges_, right.ranges_, std::back_inserter(sorted), {}, &SlotRange::first,
+                     &SlotRange::first);
+  SlotSet both;
+  for (const SlotRange range : sorted) {
+    if (!both.empty() && range.first <= both.ranges_.back().last + 1) {
+      both.ranges_.back().last = std::max(both.ranges_.back().last, range.last);
+    } else {
+      both.ranges_.push_back(range);
+    }
+  }
+  return both;
+}
+
+SlotSet operator-(const SlotSet& left, const SlotSet& right) {
+  SlotSet rest;
+  for (const SlotRange range : left.ranges_) {
+    Slot first = range.first;
+    auto cut = std::ranges::lower_bound(right.ranges_, first, {}, &SlotRange::last);
+    for (; cut != right.ranges_.end() && cut->first <= range.last; ++cut) {
+      if (cut->first > first) rest.ranges_.push_back({first, static_cast<Slot>(cut->first - 1)});
+      first = cut->last + 1;
+    }
+    if (first <= range.last) rest.ranges_.push_back({first, range.last});
+  }
+  return rest;
+}
+
+}  // namespace quorate

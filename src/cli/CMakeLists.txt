@@ -1,0 +1,1 @@
+quorate_layer(cli quorate_node quorate_tools)

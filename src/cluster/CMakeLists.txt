@@ -1,0 +1,1 @@
+quorate_layer(cluster quorate_replication)

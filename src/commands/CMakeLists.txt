@@ -1,0 +1,1 @@
+quorate_layer(commands quorate_keyspace quorate_resp)

@@ -1,0 +1,1 @@
+quorate_layer(keyspace quorate_replication)

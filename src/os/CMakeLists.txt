@@ -1,0 +1,1 @@
+quorate_layer(os quorate_base Threads::Threads)

@@ -1,0 +1,1 @@
+quorate_layer(replication quorate_base)

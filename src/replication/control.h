@@ -1,0 +1,164 @@
+// The conversation between a node's copy (the data thread) and its cluster agent (the bus thread).
+// Each direction is a reliable, ordered queue with unbounded delay.
+//
+// The agent runs every ballot. It may evict on its own, which is always safe, but it adds a copy to a record
+// only for an Admit, and it claims a record that leaves its own copy alone below min-copies only under a
+// Hold.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/address.h"
+#include "base/codec.h"
+#include "base/ids.h"
+#include "base/slots.h"
+
+namespace quorate::replication {
+
+// Names one Hold. Random, never zero.
+using HoldId = Strong<struct HoldTag>;
+
+struct Member {
+  CopyId copy;
+  NodeId node;
+
+  friend bool operator==(const Member&, const Member&) = default;
+};
+
+// Slots on their way between two shards.
+struct Transfer {
+  MoveId id;
+  SlotSet slots;
+  Address target;  // The client address of the target's primary; set for an outgoing transfer only.
+
+  friend bool operator==(const Transfer&, const Transfer&) = default;
+};
+
+// ---- Orders: from the agent to the copy ----
+
+// The newest chosen record of the shard that this node should hold. Sent whenever any field changes; for one
+// shard, epochs never go back. The copy leads if it is `primary`, and otherwise follows `primary_address` as
+// soon as no earlier copy of this node is in sync. A View of another shard makes it discard its data once
+// that shard's primary answers, so the agent sends one only after a chosen record has dropped this copy.
+struct View {
+  ShardId shard;
+  Epoch epoch;
+  Tenure tenure;
+  CopyId primary;
+  Address primary_address;      // The client address; links go to its bus port.
+  std::vector<Member> in_sync;  // The primary among them.
+  SlotSet slots;
+  unsigned min_copies = 1;
+  bool may_rebuild = true;  // False while the cluster's pacing keeps this node from a full catch-up.
+  std::optional<Transfer>
+      outgoing;  // From when the target's record has staged it until it is dropped or abandoned.
+  std::optional<Transfer> incoming;  // While this shard's record has it staged.
+
+  friend bool operator==(const View&, const View&) = default;
+};
+
+// This node holds no shard. The copy stops following, and discards its data if `discard` is set.
+struct Unassign {
+  bool discard = false;
+};
+
+// No claim that the agent has made or will make for earlier Admits of `copy` can still be chosen: a ballot of
+// its own has been chosen since, or it never claimed. The View that shows the outcome comes first.
+struct Settled {
+  CopyId copy;
+};
+
+// Stop acknowledging, reach the state that `kind` names, and answer with Held. A later Hold replaces this
+// one. It lasts until Resume, or until a View of a later tenure.
+struct Hold {
+  enum class Kind {
+    kAlone,     // The log, with a mark that names `id`, is synced (S14). The record then carries `id`.
+    kHandOver,  // A primary has stopped executing, and every in-sync copy has all of its stream.
+  };
+  Kind kind;
+  HoldId id;
+};
+
+// Ends a Hold. After kAlone, it is sent only once the claim's outcome is settled, behind the View that shows
+// it.
+struct Resume {};
+
+using Order = std::variant<View, Unassign, Settled, Hold, Resume>;
+
+// ---- Reports: from the copy to the agent ----
+
+// What a restarted node's disk proves about one of its earlier copies (S14).
+struct Remnant {
+  CopyId copy;
+  bool complete = false;  // The log holds all that the copy had: it shut down cleanly, or its ring survived.
+  bool synced = false;    // The log has no gap, and the copy synced every batch before acknowledging it.
+  HoldId alone;           // The copy's last kAlone mark in the log, if any.
+
+  QUORATE_FIELDS(copy, complete, synced, alone)
+  friend bool operator==(const Remnant&, const Remnant&) = default;
+};
+
+// Sent at start and whenever a field other than `position` changes.
+struct Status {
+  enum class Phase : std::uint8_t {
+    kLoading,     // Reading its disk. `shard` is known already; `remnants` are not.
+    kIdle,        // Neither leading nor linked to a primary. Its data, if any, is whole.
+    kWaiting,     // Needs a full catch-up, and waits for View::may_rebuild.
+    kRebuilding,  // Taking a snapshot from the primary. Its data is partial.
+    kFollowing,
+    kLeading,
+  };
+  CopyId copy;
+  Phase phase = Phase::kLoading;
+  std::optional<ShardId> shard;  // Whose data it holds.
+  Position position;             // The end of its stream. Exact while kIdle.
+  std::vector<Remnant>
+      remnants;               // Emptied once it follows or leads. Its new id is synced before it reports any.
+  bool disk_failing = false;  // It cannot write its log, so as a primary it refuses writes.
+
+  QUORATE_FIELDS(copy, phase, shard, position, remnants, disk_failing)
+  friend bool operator==(const Status&, const Status&) = default;
+};
+
+// The member is in the wait set and holds everything released; both stay true until Settled (S3).
+// The agent answers every Admit with Settled, also when it declines, unless the tenure ends first.
+struct Admit {
+  Tenure tenure;
+  Member member;
+};
+
+// Drop this copy from the record. Repeated while the reason lasts.
+struct Evict {
+  Tenure tenure;
+  CopyId copy;
+  std::string reason;
+};
+
+// Every follower is late, or this primary's disk is failing: ask a follower to take over and drop this copy.
+struct Abdicate {
+  Tenure tenure;
+};
+
+struct Held {
+  HoldId id;
+};
+
+// The target has committed the last change and the slots are stopped here: drop them (S15). With `copied`
+// false the transfer failed: abandon it. A transfer is tried once; another try needs a new id.
+struct TransferEnded {
+  Tenure tenure;
+  MoveId id;
+  bool copied = false;
+};
+
+// A step worth a line in the operator's log.
+struct Note {
+  std::string text;
+};
+
+using Report = std::variant<Status, Admit, Evict, Abdicate, Held, TransferEnded, Note>;
+
+}  // namespace quorate::replication

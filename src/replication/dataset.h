@@ -1,0 +1,50 @@
+// What replication needs from the data that it copies. The keyspace implements it, and so does the
+// simulator's small store. Everything here runs on the data thread.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "base/slots.h"
+
+namespace quorate::replication {
+
+// Walks a dataset in small steps while writes go on, producing pieces: runs of whole entries (base/entry.h).
+//
+// Each piece is stamped with the stream's position at the moment it was made. The contract: start from an
+// empty dataset, apply the stream from the position at which the cursor was opened, and apply each piece
+// when the stream reaches its stamp. After the last piece the result equals the original. So an effect must
+// be harmless on a key that has not arrived yet, and a key's first piece must replace whatever is there.
+// Several cursors may be open at once. A cursor is destroyed before clear() is called.
+class SnapshotCursor {
+ public:
+  enum class Step {
+    kMore,
+    kPinned,  // The next piece continues a value frozen at this piece's stamp, and gets the same stamp.
+    kDone,    // This was the last piece.
+  };
+
+  virtual ~SnapshotCursor() = default;
+  // Appends the next piece, of roughly `budget` bytes at most and possibly empty.
+  virtual Step next(std::string& piece, std::size_t budget) = 0;
+};
+
+class Dataset {
+ public:
+  virtual ~Dataset() = default;
+
+  // Applies whole entries, with no regard to clocks, and records no effects. Returns false if one is
+  // malformed.
+  virtual bool apply(std::string_view entries) = 0;
+  // Forgets everything, the library slot included, without a long pause.
+  virtual void clear() = 0;
+  // A cursor over `slots` and the library slot.
+  virtual std::unique_ptr<SnapshotCursor> snapshot(const SlotSet& slots) = 0;
+  // Appends entries that empty those of `slots` that hold keys. Applies nothing.
+  virtual void describe_drop(const SlotSet& slots, std::string& entries) const = 0;
+  // Roughly how many bytes a snapshot would take. Cheap.
+  virtual std::uint64_t snapshot_bytes() const = 0;
+};
+
+}  // namespace quorate::replication

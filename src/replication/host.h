@@ -1,0 +1,39 @@
+// What a Replica needs from whoever drives it. No call here may call back into the Replica.
+#pragma once
+
+#include <string_view>
+
+#include "base/address.h"
+#include "base/ids.h"
+#include "replication/control.h"
+
+namespace quorate::replication {
+
+// An ordered, reliable, authenticated byte stream to another node of this cluster. Ids are never reused.
+using LinkId = Strong<struct LinkTag>;
+// Numbers a primary's batches. It only grows in a run, across tenures too.
+using Round = Strong<struct RoundTag>;
+
+class Host {
+ public:
+  virtual ~Host() = default;
+
+  // Opens a link to the bus port of the node with this client address. Sends may follow at once.
+  // Failure arrives later, as Replica::link_closed.
+  virtual LinkId connect(const Address& node) = 0;
+  // Queues `head` then `body`, to be written when Replica::turn returns.
+  virtual void send(LinkId link, std::string_view head, std::string_view body) = 0;
+  // Bytes queued on the link that the kernel has not taken yet.
+  virtual std::size_t unsent(LinkId link) const = 0;
+  // Drops the link and whatever is queued on it. No event follows for it.
+  virtual void close(LinkId link) = 0;
+
+  virtual void report(Report report) = 0;
+
+  // Replies held for this round or an earlier one may leave (S1).
+  virtual void release(Round round) = 0;
+  // No reply held now will ever be released: writes get INDOUBT, reads are refused or redirected (S6).
+  virtual void abandon() = 0;
+};
+
+}  // namespace quorate::replication

@@ -1,0 +1,1 @@
+quorate_layer(resp quorate_base)

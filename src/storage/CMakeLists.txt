@@ -1,0 +1,1 @@
+quorate_layer(storage quorate_replication quorate_os)

@@ -1,0 +1,1 @@
+quorate_layer(tools quorate_cluster quorate_resp quorate_os lib::openssl)

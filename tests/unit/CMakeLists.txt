@@ -1,0 +1,13 @@
+# One test program for each layer that has a folder here.
+find_package(GTest REQUIRED)
+file(GLOB layers LIST_DIRECTORIES true RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} CONFIGURE_DEPENDS *)
+foreach(layer ${layers})
+  file(GLOB sources CONFIGURE_DEPENDS ${layer}/*.cpp)
+  if(sources)
+    add_executable(${layer}_test ${sources})
+    target_include_directories(${layer}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+    target_compile_definitions(${layer}_test PRIVATE QUORATE_TESTS_DIR="${PROJECT_SOURCE_DIR}/tests")
+    target_link_libraries(${layer}_test quorate_${layer} GTest::gmock GTest::gtest_main)
+    add_test(NAME ${layer} COMMAND ${layer}_test)
+  endif()
+endforeach()
