@@ -1,0 +1,153 @@
+#include "os/socket.h"
+
+#include <arpa/inet.h>
+#include <netdb.h>
+#include <netinet/tcp.h>
+#include <poll.h>
+#include <sys/resource.h>
+
+#include <algorithm>
+#include <cstring>
+#include <memory>
+#include <stdexcept>
+
+namespace quorate::os {
+namespace {
+
+constexpr int kSocketFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
+constexpr int kListenBacklog = 65535;
+
+Endpoint endpoint_from(int (*query)(int, sockaddr*, socklen_t*), int socket) {
+  sockaddr_storage storage{};
+  socklen_t size = sizeof storage;
+  if (query(socket, reinterpret_cast<sockaddr*>(&storage), &size) < 0) return {};
+  return {reinterpret_cast<sockaddr*>(&storage), size};
+}
+
+}  // namespace
+
+Endpoint::Endpoint(const sockaddr* address, socklen_t size) {
+  std::memcpy(&storage_, address, std::min<std::size_t>(size, sizeof storage_));
+}
+
+std::optional<Endpoint> Endpoint::numeric(const Address& address) {
+  Endpoint endpoint;
+  auto& storage = endpoint.storage_;
+  if (::inet_pton(AF_INET, address.host.c_str(), &storage.v4.sin_addr) == 1) {
+    storage.v4.sin_family = AF_INET;
+    storage.v4.sin_port = htons(address.port);
+  } else if (::inet_pton(AF_INET6, address.host.c_str(), &storage.v6.sin6_addr) == 1) {
+    storage.v6.sin6_family = AF_INET6;
+    storage.v6.sin6_port = htons(address.port);
+  } else {
+    return std::nullopt;
+  }
+  return endpoint;
+}
+
+Endpoint Endpoint::resolve(const Address& address) {
+  if (const auto endpoint = numeric(address)) return *endpoint;
+  addrinfo hints{};
+  hints.ai_socktype = SOCK_STREAM;
+  addrinfo* found = nullptr;
+  const int error = ::getaddrinfo(address.host.c_str(), std::to_string(address.port).c_str(), &hints, &found);
+  if (error != 0) throw std::runtime_error("cannot resolve " + address.host + ": " + ::gai_strerror(error));
+  const std::unique_ptr<addrinfo, decltype(&::freeaddrinfo)> owner(found, ::freeaddrinfo);
+  const addrinfo* best = found;
+  while (best != nullptr && best->ai_family != AF_INET) best = best->ai_next;
+  if (best == nullptr) best = found;
+  return {best->ai_addr, best->ai_addrlen};
+}
+
+Endpoint Endpoint::local_of(int socket) { return endpoint_from(::getsockname, socket); }
+
+Endpoint Endpoint::peer_of(int socket) { return endpoint_from(::getpeername, socket); }
+
+Address Endpoint::address() const {
+  char host[INET6_ADDRSTRLEN] = "";
+  const bool v4 = family() == AF_INET;
+  ::inet_ntop(family(), v4 ? static_cast<const void*>(&storage_.v4.sin_addr) : &storage_.v6.sin6_addr, host,
+              sizeof host);
+  return {host, ntohs(v4 ? storage_.v4.sin_port : storage_.v6.sin6_port)};
+}
+
+bool Endpoint::loopback() const {
+  return family() == AF_INET ? ntohl(storage_.v4.sin_addr.s_addr) >> 24 == IN_LOOPBACKNET
+                             : IN6_IS_ADDR_LOOPBACK(&storage_.v6.sin6_addr);
+}
+
+bool Endpoint::wildcard() const {
+  return family() == AF_INET ? storage_.v4.sin_addr.s_addr == INADDR_ANY
+                             : IN6_IS_ADDR_UNSPECIFIED(&storage_.v6.sin6_addr);
+}
+
+Fd listen_tcp(const Endpoint& endpoint) {
+  const std::string doing = "listening on " + endpoint.address().text();
+  Fd socket(checked(::socket(endpoint.family(), SOCK_STREAM | kSocketFlags, 0), doing));
+  set_option(socket.get(), SOL_SOCKET, SO_REUSEADDR, 1);
+  set_option(socket.get(), IPPROTO_TCP, TCP_NODELAY, 1);  // Accepted sockets inherit it.
+  checked(::bind(socket.get(), endpoint.get(), endpoint.size()), doing);
+  checked(::listen(socket.get(), kListenBacklog), doing);
+  return socket;
+}
+
+Fd bind_udp(const Endpoint& endpoint) {
+  const std::string doing = "binding UDP " + endpoint.address().text();
+  Fd socket(checked(::socket(endpoint.family(), SOCK_DGRAM | kSocketFlags, 0), doing));
+  checked(::bind(socket.get(), endpoint.get(), endpoint.size()), doing);
+  return socket;
+}
+
+Fd accept_tcp(int listener) { return Fd(::accept4(listener, nullptr, nullptr, kSocketFlags)); }
+
+Fd start_connect(const Endpoint& endpoint) {
+  Fd socket(::socket(endpoint.family(), SOCK_STREAM | kSocketFlags, 0));
+  if (!socket) return socket;
+  set_option(socket.get(), IPPROTO_TCP, TCP_NODELAY, 1);
+  // Lets a node listen on a port that this connection, once closed, still holds in TIME_WAIT.
+  set_option(socket.get(), SOL_SOCKET, SO_REUSEADDR, 1);
+  if (::connect(socket.get(), endpoint.get(), endpoint.size()) == 0 || errno == EINPROGRESS) return socket;
+  const int error = errno;
+  ::close(socket.release());
+  errno = error;
+  return socket;
+}
+
+int socket_error(int socket) {
+  int error = 0;
+  socklen_t size = sizeof error;
+  return ::getsockopt(socket, SOL_SOCKET, SO_ERROR, &error, &size) < 0 ? errno : error;
+}
+
+Fd connect_tcp(const Address& address, Duration timeout) {
+  const Endpoint endpoint = Endpoint::resolve(address);
+  Fd socket = start_connect(endpoint);
+  int error = errno;
+  if (socket) error = wait_for(socket.get(), POLLOUT, timeout) ? socket_error(socket.get()) : ETIMEDOUT;
+  if (error != 0) throw std::system_error(error, std::generic_category(), "connecting to " + address.text());
+  return socket;
+}
+
+bool wait_for(int fd, short events, Duration timeout) {
+  pollfd watched{fd, events, 0};
+  const auto millis = std::chrono::ceil<std::chrono::milliseconds>(std::max(timeout, Duration::zero()));
+  int ready = 0;
+  do {
+    ready = ::poll(&watched, 1, static_cast<int>(millis.count()));
+  } while (ready < 0 && errno == EINTR);
+  return ready > 0;
+}
+
+void set_option(int socket, int level, int name, int value) {
+  ::setsockopt(socket, level, name, &value, sizeof value);
+}
+
+std::size_t raise_descriptor_limit() {
+  rlimit limit{};
+  checked(::getrlimit(RLIMIT_NOFILE, &limit), "reading the descriptor limit");
+  limit.rlim_cur = limit.rlim_max;
+  checked(::setrlimit(RLIMIT_NOFILE, &limit), "raising the descriptor limit");
+  return limit.rlim_cur;
+}
+
+}  // namespace quorate::os

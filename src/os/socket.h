@@ -1,0 +1,67 @@
+// Sockets: name resolution, listening, connecting and datagrams. All are non-blocking and close on exec.
+#pragma once
+
+#include <netinet/in.h>
+#include <sys/socket.h>
+
+#include <optional>
+#include <string>
+
+#include "base/address.h"
+#include "base/time.h"
+#include "os/fd.h"
+
+namespace quorate::os {
+
+// A numeric IPv4 or IPv6 address with a port.
+class Endpoint {
+ public:
+  Endpoint() = default;
+  Endpoint(const sockaddr* address, socklen_t size);
+
+  // Never blocks. Empty unless the host is a numeric address.
+  static std::optional<Endpoint> numeric(const Address& address);
+  // May block on the name service. Prefers IPv4. Throws std::runtime_error if the name is unknown.
+  static Endpoint resolve(const Address& address);
+  static Endpoint local_of(int socket);
+  static Endpoint peer_of(int socket);
+
+  const sockaddr* get() const { return &storage_.any; }
+  socklen_t size() const { return family() == AF_INET ? sizeof storage_.v4 : sizeof storage_.v6; }
+  int family() const { return storage_.any.sa_family; }
+  Address address() const;
+  bool loopback() const;
+  bool wildcard() const;
+
+ private:
+  union {
+    sockaddr_in6 v6;
+    sockaddr_in v4;
+    sockaddr any;
+  } storage_{};
+};
+
+// These two throw std::system_error, naming the endpoint.
+Fd listen_tcp(const Endpoint& endpoint);
+Fd bind_udp(const Endpoint& endpoint);
+
+// Takes one waiting connection, or returns no descriptor and leaves errno set.
+Fd accept_tcp(int listener);
+
+// Starts to connect: the socket turns writable when that ends, and socket_error tells how.
+// On an immediate failure it returns no descriptor and leaves errno set.
+Fd start_connect(const Endpoint& endpoint);
+int socket_error(int socket);
+
+// Resolves, connects and waits for the outcome. Throws std::runtime_error, naming the address.
+Fd connect_tcp(const Address& address, Duration timeout);
+
+// Waits for poll(2) `events`, an error or a hang-up. Returns false if the time runs out first.
+bool wait_for(int fd, short events, Duration timeout);
+
+void set_option(int socket, int level, int name, int value);
+
+// Raises this process's limit on descriptors as far as it may, and returns it.
+std::size_t raise_descriptor_limit();
+
+}  // namespace quorate::os
