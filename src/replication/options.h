@@ -12,12 +12,12 @@ struct Options {
   Duration evict_after = 2s;     // A follower that makes no progress for this long is proposed out.
   Duration abdicate_after = 3s;  // When all followers are this late, the primary asks one to take over.
   Duration fresh_for = 500ms;  // With no confirmed round for this long, a primary confirms before executing.
-  unsigned rounds_in_flight = 2;               // Further commands share the next batch.
-  std::size_t frame_bytes = 256 << 10;         // The most stream or snapshot in one frame or step.
-  std::size_t unconfirmed_bytes = 32 << 20;    // Past this, writes wait.
-  std::size_t backlog_bytes = 256 << 20;       // The most stream kept for a copy that is away or catching up.
-  std::size_t idle_backlog_bytes = 1 << 20;    // The stream kept when every copy is in sync.
-  std::size_t compact_after_bytes = 64 << 20;  // A log is compacted once it outgrows this and its snapshot.
+  unsigned rounds_in_flight = 2;             // Further commands share the next batch.
+  std::size_t frame_bytes = 256 << 10;       // The most stream or snapshot in one frame or step.
+  std::size_t unconfirmed_bytes = 32 << 20;  // Past this, writes wait.
+  std::size_t backlog_bytes = 256 << 20;     // The most stream kept for a copy that is away or catching up.
+  std::size_t idle_backlog_bytes = 1 << 20;  // The stream kept when every copy is in sync.
+  std::size_t compact_after_bytes = 128 << 20;  // A log is compacted once it outgrows this and its snapshot.
 };
 
 }  // namespace quorate::replication

@@ -1,0 +1,68 @@
+// What a copy needs from its disk: a log of opaque records, and a snapshot that replaces the log's older
+// part. Called on the data thread. Only loading may wait for the disk.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/ids.h"
+
+namespace quorate::replication {
+
+// A count of bytes from the start of a folder's log. It has nothing to do with the stream's offsets.
+using LogMark = Strong<struct LogMarkTag>;
+
+class Disk {
+ public:
+  struct Loaded {
+    bool gapless = false;   // The log ended at its true end or at a tail that was never synced.
+    bool complete = false;  // Every record that the last run kept was read: its ring survived.
+  };
+  enum class Snapshot { kNone, kWriting, kPublished, kFailed };
+
+  virtual ~Disk() = default;
+
+  // ---- Loading, once, before anything else. A result is valid until the same call is made again. ----
+
+  // The snapshot's next piece. A young folder has none.
+  virtual std::optional<std::string_view> load_piece() = 0;
+  // The next record of the log after the snapshot's start.
+  virtual std::optional<std::string_view> load_record() = 0;
+  // Whether the snapshot has turned out to be damaged or missing.
+  virtual bool snapshot_damaged() const = 0;
+  // Opens the log for appending after the last record loaded, or before it if `drop_last` is set.
+  virtual Loaded finish_loading(bool drop_last) = 0;
+
+  // ---- The log ----
+
+  // Adds one record, made of `head` and `body`, and returns the log's new end.
+  virtual LogMark append(std::string_view head, std::string_view body) = 0;
+  // Records up to here outlive the process. It trails the end only while the ring is full.
+  virtual LogMark kept() = 0;
+  // Records up to here outlive the machine's power.
+  virtual LogMark synced() const = 0;
+  virtual void request_sync() = 0;
+  // Why the log cannot be written now, or empty. Writing is retried.
+  virtual std::string failure() const = 0;
+  virtual bool failing() const = 0;
+  // How much log follows the published snapshot's start.
+  virtual std::uint64_t log_bytes() const = 0;
+  // No earlier copy of this node is in sync any more, so rings that it left can go.
+  virtual void forget_earlier_rings() = 0;
+
+  // ---- Snapshots. Loading replays the log from where it ended at begin_snapshot. ----
+
+  // Gives up any snapshot being written.
+  virtual void begin_snapshot() = 0;
+  virtual void add_piece(std::string piece) = 0;
+  // False while too many pieces wait for the disk.
+  virtual bool snapshot_has_room() const = 0;
+  // Once the pieces and the log so far are synced, replaces the last snapshot and the log before this one.
+  virtual void publish_snapshot() = 0;
+  virtual void cancel_snapshot() = 0;
+  // The fate of the snapshot begun last.
+  virtual Snapshot snapshot() const = 0;
+};
+
+}  // namespace quorate::replication

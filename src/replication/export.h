@@ -1,0 +1,41 @@
+// A primary's data for some slots as one run of entries: a snapshot, woven into the changes made meanwhile.
+// Applied in order to empty slots, the run gives their state at the moment of the last call. That state may
+// hold unconfirmed writes, so it counts only once a round that was opened after the call is released.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "replication/dataset.h"
+
+namespace quorate::replication {
+
+class Copy;
+
+class Export {
+ public:
+  enum class Step {
+    kMore,
+    kDone,  // Up to date. Later calls give later changes.
+    kLost,  // The tenure ended, the shard's slots changed, or the reader fell too far behind.
+  };
+
+  Export(Copy& copy, SlotSet slots);
+
+  // Appends whole entries, about a frame's worth at most, and possibly none.
+  Step next(std::string& entries);
+
+  // The oldest part of the stream that it still needs, unless it is lost.
+  std::optional<Offset> needs() const;
+  void lose();
+
+ private:
+  Copy* copy_;  // Null once lost.
+  SlotSet slots_;
+  Offset sent_;
+  std::unique_ptr<SnapshotCursor> cursor_;
+  bool pinned_ = false;
+};
+
+}  // namespace quorate::replication

@@ -1,0 +1,14 @@
+// Whether a command may run now.
+#pragma once
+
+namespace quorate::replication {
+
+enum class Gate {
+  kOpen,
+  kWait,          // Hold it unexecuted, and ask again after the next turn.
+  kNotMine,       // This copy does not lead the slot's shard.
+  kTooFewCopies,  // A write, with fewer than min-copies in sync.
+  kDiskFailing,   // A write, while the log cannot be written.
+};
+
+}  // namespace quorate::replication

@@ -1,0 +1,39 @@
+// A copy's figures, for INFO and metrics.
+#pragma once
+
+#include <vector>
+
+#include "replication/control.h"
+
+namespace quorate::replication {
+
+// Totals since the process started.
+struct Counters {
+  std::uint64_t rounds = 0;
+  std::uint64_t full_catch_ups = 0;     // Served as a primary.
+  std::uint64_t partial_catch_ups = 0;  // Served as a primary.
+  std::uint64_t rebuilds = 0;           // Taken as a follower.
+  std::uint64_t snapshots = 0;          // Published on this node's disk.
+  std::uint64_t snapshot_failures = 0;
+};
+
+struct FollowerStats {
+  Member member;
+  bool linked = false;
+  bool in_sync = false;
+  bool taking_snapshot = false;
+  Offset acknowledged;
+};
+
+struct Stats {
+  Status status;
+  Offset applied;
+  Offset committed;
+  std::uint64_t backlog_bytes = 0;  // Stream held in memory.
+  std::uint64_t log_bytes = 0;
+  bool writing_snapshot = false;
+  std::vector<FollowerStats> followers;  // A primary's.
+  Counters counters;
+};
+
+}  // namespace quorate::replication

@@ -1,0 +1,64 @@
+// The folder and the shared memory that a Store lives in. The node's are real; the simulator's are in memory.
+// Any call may throw std::system_error, and a write that throws may have been done in part.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/ids.h"
+
+namespace quorate::storage {
+
+// Used by one thread at a time. It stays usable after its name is removed or replaced.
+class File {
+ public:
+  virtual ~File() = default;
+
+  virtual std::uint64_t size() = 0;
+  // Fills `into` and returns its size, or less at the end of the file.
+  virtual std::size_t read(std::uint64_t at, std::span<char> into) = 0;
+  virtual void write(std::uint64_t at, std::string_view bytes) = 0;
+  // Makes the file's bytes durable, though not its name. After a failure, unsynced bytes must be written
+  // again.
+  virtual void sync() = 0;
+};
+
+// One flat folder. Safe from any thread.
+class FileSystem {
+ public:
+  virtual ~FileSystem() = default;
+
+  virtual std::vector<std::string> list() = 0;
+  virtual std::unique_ptr<File> open(const std::string& name) = 0;
+  // An empty file, replacing any of that name.
+  virtual std::unique_ptr<File> create(const std::string& name) = 0;
+  virtual void rename(const std::string& from, const std::string& to) = 0;
+  // A missing file is no error.
+  virtual void remove(const std::string& name) = 0;
+  // Makes earlier creations, renames and removals durable.
+  virtual void sync_names() = 0;
+};
+
+// Names the ring of one run. Random, never zero.
+using RingId = Strong<struct RingTag>;
+
+// Memory that outlives the process but not the machine's power. Regions are aligned to 8 bytes at least.
+class SharedMemory {
+ public:
+  virtual ~SharedMemory() = default;
+
+  // A zeroed region, which stays mapped while this object lives.
+  virtual std::span<char> create(RingId ring, std::size_t size) = 0;
+  // What a dead run left in its region, or nothing if there is no such region.
+  virtual std::string read(RingId ring) = 0;
+  // These two never throw, and may be called from any thread.
+  virtual void remove(RingId ring) = 0;
+  // Removes every region that earlier runs on this folder's path left.
+  virtual void remove_all_but(RingId ring) = 0;
+};
+
+}  // namespace quorate::storage

@@ -1,0 +1,28 @@
+// A Store on a real folder and real shared memory, with its two disk threads.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+
+#include "replication/disk.h"
+#include "storage/options.h"
+
+namespace quorate::storage {
+
+class FolderStore {
+ public:
+  // The folder must exist, and the caller must hold its lock. Files of other names in it are left alone.
+  // `wake_data` is called from the disk threads. Throws as Store does.
+  FolderStore(const std::filesystem::path& folder, const Options& options, std::function<void()> wake_data);
+  // Joins the threads, and removes the ring if all of it is synced.
+  ~FolderStore();
+
+  replication::Disk& disk();
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace quorate::storage

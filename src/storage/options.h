@@ -1,0 +1,23 @@
+// Storage's settings.
+#pragma once
+
+#include <cstddef>
+#include <string>
+
+#include "base/time.h"
+
+namespace quorate::storage {
+
+struct Options {
+  std::string ring_folder = "/dev/shm";  // Must be on tmpfs.
+  // At least twice the largest record, which is replication's frame_bytes or 2 KiB, whichever is larger.
+  std::size_t ring_bytes = 4 << 20;
+  std::size_t segment_bytes = 32 << 20;      // The log moves to a new file past this.
+  std::size_t unsynced_bytes = 16 << 20;     // A file is synced when this much of it is not.
+  std::size_t queued_piece_bytes = 8 << 20;  // A snapshot pauses while this much of it waits for the disk.
+  Duration drain_every = 50ms;               // How long records may stay in the ring alone.
+  Duration sync_every = 1s;                  // How long they may stay unsynced when nobody asks.
+  Duration retry_after = 250ms;              // The pause after a failed write.
+};
+
+}  // namespace quorate::storage
