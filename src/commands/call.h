@@ -1,0 +1,73 @@
+// What a handler works with. Arity, permissions and the slot have been checked: every key is in `slot`.
+#pragma once
+
+#include <cstdint>
+#include <limits>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/random.h"
+#include "base/slots.h"
+#include "commands/arguments.h"
+#include "commands/command.h"
+#include "keyspace/keyspace.h"
+#include "resp/writer.h"
+
+namespace quorate::commands {
+
+class Executor;
+struct Session;
+
+// What a blocked command waits for.
+struct Wait {
+  Args keys;                // Part of Call::args.
+  keyspace::Type type;      // It runs again when one of the keys changes and then has this type,
+  std::int64_t timeout_ms;  // or when this much time has passed (0 for never),
+  bool or_deleted = false;  // or, with this set, when a key is deleted or changes type.
+};
+
+struct Call {
+  const Command& command;
+  Args args;  // args[0] is the name. Valid only during the call.
+  Slot slot;  // Meaningless for a command with no keys.
+  keyspace::Keyspace& db;
+  resp::Writer& reply;
+  std::int64_t now_ms;  // Unix time. It stands still during a transaction or script.
+  Session& session;
+  Executor& executor;
+  bool may_block;  // False in a transaction, a script or ONCE, and once the timeout has passed.
+
+  std::size_t size() const { return args.size(); }
+  std::string_view operator[](std::size_t index) const { return args[index]; }
+  bool is(std::size_t index, std::string_view lower_case) const { return is_word(args[index], lower_case); }
+  Random& random() const;
+
+  // Each of these replies with an error, Redis's usual one unless `error` is given, when it returns nothing:
+  //   const auto count = call.integer(2);
+  //   if (!count) return;
+  std::optional<std::int64_t> integer(std::size_t index, std::string_view error = {}) const;
+  std::optional<std::int64_t> integer_between(std::size_t index, std::int64_t low, std::int64_t high,
+                                              std::string_view error = {}) const;
+  std::optional<std::int64_t> non_negative(std::size_t index, std::string_view error = kNotPositive) const {
+    return integer_between(index, 0, std::numeric_limits<std::int64_t>::max(), error);
+  }
+  std::optional<double> real(std::size_t index, std::string_view error = kNotFloat) const;
+  // Timeouts of blocking commands, both returned in milliseconds.
+  std::optional<std::int64_t> timeout_in_seconds(std::size_t index) const;
+  std::optional<std::int64_t> timeout_in_millis(std::size_t index) const;
+
+  // `return call.fail(kSyntaxError);`
+  void fail(std::string_view error) const { reply.error(error); }
+  void fail_arity() const;
+
+  // Parks the client. The whole command then runs again, in order of arrival, whenever `wait` is met, and may
+  // block again under its first deadline. On false, reply as for a timeout:
+  //   if (!call.block({keys, keyspace::Type::kList, timeout})) call.reply.null_array();
+  bool block(const Wait& wait) const;
+  // After block() returned true: replaces an argument for later runs, as XREAD pins "$" to an id.
+  // `args` is not to be read afterwards at that index.
+  void rewrite(std::size_t index, std::string value) const;
+};
+
+}  // namespace quorate::commands

@@ -1,0 +1,105 @@
+// How a command is declared. This one declaration drives dispatch, routing, ACLs, COMMAND and the reference.
+//
+//   constexpr Command kCommands[] = {
+//       {"get", 2, kRead | kFast, Group::kString, kOneKey, get, "key", "Returns a string."},
+//       {"xgroup|create", -5, kWrite | kGrows, Group::kStream, {2, 2}, xgroup_create, "key group id", "..."},
+//   };
+//
+// A name with a bar is a subcommand. Its container (XGROUP) and HELP are made for it.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "resp/request_parser.h"
+
+namespace quorate::commands {
+
+using resp::Args;
+struct Call;
+
+// Writes exactly one reply, unless Call::block returned true.
+using Handler = void (*)(Call& call);
+
+enum Flag : std::uint32_t {
+  kRead = 1 << 0,         // Depends on data: needs an open gate, and its reply waits for confirmation.
+  kWrite = 1 << 1,        // May change data. Not combined with kRead.
+  kGrows = 1 << 2,        // May use more memory, so it is refused with OOM at the limit.
+  kFast = 1 << 3,         // Takes constant or logarithmic time.
+  kBlocking = 1 << 4,     // May wait.
+  kAdmin = 1 << 5,        // In @admin and @dangerous, and not for scripts.
+  kDangerous = 1 << 6,    // In @dangerous.
+  kNoScript = 1 << 7,     // Refused in scripts and ONCE.
+  kNoMulti = 1 << 8,      // Refused in a transaction.
+  kNoAuth = 1 << 9,       // Allowed before authentication, and to every user.
+  kSecret = 1 << 10,      // Its arguments must stay out of logs.
+  kRouted = 1 << 11,      // Runs only where its slot is served, but its reply needs no confirmation.
+  kChannels = 1 << 12,    // Its "keys" are shard channels.
+  kUnqueued = 1 << 13,    // Runs at once inside MULTI.
+  kSubscribed = 1 << 14,  // Allowed on a RESP2 connection that has subscriptions.
+  kRunsOthers = 1 << 15,  // Runs other commands, which decide its ACL category and whether it grows.
+  kOnReplicas = 1 << 16,  // With kRead or kWrite: a node that leads no shard answers it too, ungated.
+};
+
+// The family that documentation lists it under. Most are ACL categories too.
+enum class Group : std::uint8_t {
+  kGeneric,  // @keyspace
+  kString,
+  kBitmap,
+  kHyperLogLog,
+  kHash,
+  kList,
+  kSet,
+  kSortedSet,
+  kGeo,
+  kStream,
+  kPubSub,
+  kTransactions,
+  kScripting,
+  kConnection,
+  kServer,
+  kCluster,
+};
+
+// Which arguments are keys; the command's name is argument 0. The three ways add up.
+struct Keys {
+  int first = 0;  // 0 for none.
+  int last = 0;   // Inclusive. Negative counts from the end: -1 is the last argument.
+  int step = 1;
+  int count_at = 0;  // The index of a "numkeys" argument, which that many keys follow.
+  // Appends the indexes of further keys. Arity has been checked, but nothing else.
+  void (*find)(Args args, std::vector<int>& indexes) = nullptr;
+
+  constexpr bool movable() const { return count_at != 0 || find != nullptr; }
+};
+
+inline constexpr Keys kNoKeys{};
+inline constexpr Keys kOneKey{1, 1};
+inline constexpr Keys kTwoKeys{1, 2};
+inline constexpr Keys kAllKeys{1, -1};
+
+struct Command {
+  std::string_view name;  // In lower case.
+  int arity;              // Counts the name. Negative means at least that many.
+  std::uint32_t flags;
+  Group group;
+  Keys keys;
+  Handler handler;
+  std::string_view usage;    // The arguments: "key value [NX | XX]".
+  std::string_view summary;  // One sentence.
+
+  // Set by the table.
+  std::uint16_t id = 0;  // Its index in Table::all().
+  std::span<const Command> subcommands = {};
+
+  bool has(std::uint32_t any_of) const { return (flags & any_of) != 0; }
+  bool accepts(std::size_t count) const {
+    return arity >= 0 ? count == static_cast<std::size_t>(arity) : count >= static_cast<std::size_t>(-arity);
+  }
+};
+
+using Family = std::span<const Command>;
+
+}  // namespace quorate::commands

@@ -1,0 +1,138 @@
+// Runs clients' requests against a keyspace. It has no socket, thread or clock; the data thread drives it:
+//
+//   Prepared request = executor.prepare(args);       // for a whole pipeline first, which prefetches its keys
+//   Need need = executor.need(session, request);     // then for each request in turn
+//   if (need.access != Access::kNone) ask the gate; unless it is open, wait and ask need() again later, or
+//       write the refusal and call executor.refused(session, request);
+//   Outcome outcome = executor.execute(session, request, out);
+//   if (need.confirmed()) pass outcome.entries to replication, and hold the reply for that round;
+//   while (Session* woken = executor.next_woken()) do the same with executor.blocked_request(*woken);
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/ids.h"
+#include "base/random.h"
+#include "base/slots.h"
+#include "base/time.h"
+#include "commands/command.h"
+#include "commands/host.h"
+#include "commands/session.h"
+#include "resp/buffer.h"
+
+namespace quorate::keyspace {
+class Keyspace;
+}
+
+namespace quorate::commands {
+
+struct Options {
+  std::string version;                            // Quorate's own.
+  std::size_t max_reply_bytes = 1 << 30;          // A longer reply is replaced by an error.
+  std::size_t max_transaction_bytes = 512 << 20;  // Of the commands queued by one MULTI.
+  Duration script_time = 1s;                      // Keep it well under the stall timeout.
+  std::size_t script_memory = 256 << 20;          // Of the Lua interpreter.
+  std::uint64_t seed = 1;
+};
+
+// What can be known about a request without its session. It points to the caller's arguments.
+struct Prepared {
+  enum class Fault : std::uint8_t { kNone, kUnknown, kUnknownSubcommand, kArity, kCrossSlot };
+
+  const Command* command = nullptr;  // Null if unknown.
+  Args args;
+  std::optional<Slot> slot;
+  Fault fault = Fault::kNone;  // execute() replies with the error.
+};
+
+enum class Access : std::uint8_t {
+  kNone,   // No gate, and the reply may leave in its turn.
+  kRoute,  // Gate it as a read, but the reply needs no confirmation and there are no entries.
+  kRead,
+  kWrite,
+};
+
+struct Need {
+  Access access = Access::kNone;
+  std::optional<Slot> slot;  // None for a command on the whole shard.
+
+  bool confirmed() const { return access >= Access::kRead; }
+};
+
+struct Outcome {
+  std::string_view entries;  // Valid until the next call on the executor or the keyspace.
+  bool wrote = false;        // If its reply is abandoned, it is INDOUBT. Otherwise it may be redirected.
+  // No reply yet, though there may be entries. Run none of this session's later requests until next_woken()
+  // has named it and its blocked_request() has been refused, or has run without blocking.
+  bool blocked = false;
+};
+
+struct CommandStats {
+  std::uint64_t calls = 0;
+  std::uint64_t rejected = 0;  // Before running.
+  std::uint64_t failed = 0;    // Ran, and replied with an error.
+};
+
+class Executor {
+ public:
+  // `server_families` are the server's own commands. Their handlers reach it by casting Call::executor.host()
+  // and Call::session. One that answers later writes no reply, and must not do so unless Call::may_block.
+  Executor(keyspace::Keyspace& db, Host& host, Options options, std::vector<Family> server_families = {});
+  ~Executor();
+
+  // Gives the default user a password (none if empty), then applies an ACL file's text.
+  // Throws std::runtime_error, naming the line, if that is wrong. Call it before the first open().
+  void load_users(std::string_view default_password, std::string_view acl_file);
+
+  void open(Session& session);
+  void close(Session& session);
+
+  // Call it after reading from clients and before running what was read. It sets the keyspace's time too.
+  void set_time(Instant now, std::int64_t unix_micros);
+  // Call it whenever either changes, with no tenure and no slots unless this node leads. For slots that left,
+  // or all of them if the tenure changed, it fails watches, wakes blocked clients (whom the gate then
+  // redirects) and ends shard subscriptions.
+  void set_served(Tenure tenure, const SlotSet& slots);
+
+  Prepared prepare(Args args);  // `args` is not empty.
+  Need need(const Session& session, const Prepared& request);
+  Outcome execute(Session& session, const Prepared& request, resp::Buffer& out);
+  // The server answered in its place: fails or ends the transaction, and ends the wait of a blocked command.
+  void refused(Session& session, const Prepared& request);
+
+  // A blocked session whose command should run again, because of a key, its timeout or set_served().
+  // Drain it after each command and once a turn. It is cheap when there is none.
+  Session* next_woken();
+  Prepared blocked_request(const Session& session);
+  Instant next_timeout() const;
+  // CLIENT UNBLOCK: wakes it as if timed out, or with an error. False if it is not blocked.
+  bool unblock(Session& session, bool with_error);
+
+  // A PUBLISH that came from another node.
+  void deliver(std::string_view channel, std::string_view message);
+
+  // For INFO and metrics.
+  struct Counts {
+    std::size_t blocked_clients, watching_clients, watched_keys, channels, patterns, shard_channels;
+    std::size_t script_memory;
+  };
+  Counts counts() const;
+  std::span<const Command> commands() const;
+  std::span<CommandStats> stats();  // By Command::id.
+
+  Host& host();
+  Options& options();
+
+  // The parts that handlers in this folder share.
+  struct Parts;
+  Parts& parts() { return *parts_; }
+
+ private:
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace quorate::commands

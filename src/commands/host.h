@@ -1,0 +1,35 @@
+// What commands need from the server around them. No call here may call back into the Executor.
+#pragma once
+
+#include <string_view>
+
+#include "base/slots.h"
+#include "base/time.h"
+
+namespace quorate::commands {
+
+struct Session;
+
+class Host {
+ public:
+  virtual ~Host() = default;
+
+  // A fresh reading of the monotonic clock, which bounds scripts.
+  virtual Instant clock() = 0;
+  // Whether commands that grow must be refused. Called for each of them, so it should be cheap.
+  virtual bool out_of_memory() = 0;
+  // Whether the gate is open for this slot, which the running command did not declare.
+  virtual bool is_open(Slot slot, bool write) = 0;
+
+  // Queues an encoded message behind the replies that the session already has. Never called for the session
+  // whose command is running.
+  virtual void push(Session& session, std::string_view message) = 0;
+  // Carries a PUBLISH to the other nodes, each of which passes it to Executor::deliver.
+  virtual void broadcast(std::string_view channel, std::string_view message) = 0;
+  // Closes the connection soon, because its user was removed.
+  virtual void disconnect(Session& session) = 0;
+  // A line from a script, for the node's log.
+  virtual void log(std::string_view line) = 0;
+};
+
+}  // namespace quorate::commands

@@ -1,0 +1,52 @@
+// What commands remember about one client. The server's connection derives from it, and keeps it at one
+// address from Executor::open to Executor::close.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+
+#include "resp/writer.h"
+
+namespace quorate::commands {
+
+struct Blocked;
+struct Subscriptions;
+struct Transaction;
+struct User;
+
+struct Session {
+  Session();
+  Session(const Session&) = delete;
+  Session& operator=(const Session&) = delete;
+  ~Session();
+
+  // For CLIENT LIST.
+  std::string_view user_name() const;
+  int queued_commands() const;  // -1 outside MULTI.
+  std::size_t watched_keys() const;
+  struct SubscriptionCounts {
+    std::size_t channels = 0, patterns = 0, shard_channels = 0;
+  };
+  SubscriptionCounts subscription_counts() const;
+  std::size_t held_bytes() const;  // Memory taken by queued commands, watches and subscriptions.
+
+  std::uint64_t id = 0;  // Set by the server.
+  std::string name;
+  resp::Protocol protocol = resp::Protocol::kResp2;
+  bool authenticated = false;
+  bool readonly = false;  // It sent READONLY, which changes nothing: replicas redirect reads.
+  bool in_multi = false;
+  bool closing = false;  // It sent QUIT: read no more, and close once its replies have left.
+  std::shared_ptr<const User> user;
+
+  // Each is null unless in use, so that an idle connection stays small.
+  std::unique_ptr<Transaction> transaction;
+  std::unique_ptr<Blocked> blocked;
+  std::unique_ptr<Subscriptions> subscriptions;
+};
+
+// Whether CLIENT SETNAME and SETINFO may take this value.
+bool is_printable_word(std::string_view text);
+
+}  // namespace quorate::commands
