@@ -1,0 +1,119 @@
+#include "node/net/loop.h"
+
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+#include <sys/timerfd.h>
+
+#include <algorithm>
+#include <array>
+
+#include "node/net/stream.h"
+#include "os/clock.h"
+
+namespace quorate::node {
+namespace {
+
+constexpr int kEventsPerTurn = 256;
+constexpr std::size_t kFreshBufferBytes = 500;
+constexpr std::size_t kLargestSpareBuffer = 16 << 10;
+constexpr std::size_t kMostSpareBuffers = 256;
+
+void control(const os::Fd& epoll, int operation, int fd, std::uint32_t events) {
+  epoll_event event{events, {.fd = fd}};
+  os::checked(::epoll_ctl(epoll.get(), operation, fd, &event), "watching a descriptor");
+}
+
+}  // namespace
+
+Loop::Loop()
+    : epoll_(os::checked(::epoll_create1(EPOLL_CLOEXEC), "creating an event loop")),
+      wakeups_(os::checked(::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "creating an event loop")),
+      timer_(os::checked(::timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK | TFD_CLOEXEC), "creating a timer")),
+      read_buffer_(new char[Stream::kBulkReadBytes]) {
+  // Each write and each expiry is an edge, so neither descriptor ever has to be read.
+  control(epoll_, EPOLL_CTL_ADD, wakeups_.get(), EPOLLIN | EPOLLET);
+  control(epoll_, EPOLL_CTL_ADD, timer_.get(), EPOLLIN | EPOLLET);
+}
+
+Loop::~Loop() = default;
+
+void Loop::turn(Instant deadline) {
+  ++turns_;
+  flush();
+  const bool sleep = !std::exchange(turn_again_, false) && (deadline == kNever || deadline > os::now());
+  if (sleep) arm_timer(deadline);
+  dispatch(sleep);
+}
+
+void Loop::flush() {
+  // A stream that fails may make its owner queue output on others, so the lists can grow meanwhile.
+  while (!with_output_[0].empty() || !with_output_[1].empty()) {
+    for (std::vector<Stream*>& streams : with_output_) {
+      for (std::size_t i = 0; i < streams.size(); ++i) {  // NOLINT(modernize-loop-convert)
+        if (Stream* stream = std::exchange(streams[i], nullptr)) stream->write_now();
+      }
+      streams.clear();
+    }
+  }
+}
+
+void Loop::wake() const { ::eventfd_write(wakeups_.get(), 1); }
+
+// Setting a timer for every sleep is dear, above all in a virtual machine. A timer that is due too soon is
+// left alone, and costs one idle turn.
+void Loop::arm_timer(Instant deadline) {
+  if (deadline >= timer_due_) return;
+  timer_due_ = deadline;
+  const auto micros = deadline.time_since_epoch().count();
+  const itimerspec setting{{}, {micros / 1'000'000, micros % 1'000'000 * 1000}};
+  ::timerfd_settime(timer_.get(), TFD_TIMER_ABSTIME, &setting, nullptr);
+}
+
+void Loop::dispatch(bool sleep) {
+  std::array<epoll_event, kEventsPerTurn> events;
+  const int count = ::epoll_wait(epoll_.get(), events.data(), kEventsPerTurn, sleep ? -1 : 0);
+  for (int i = 0; i < count; ++i) {
+    const int fd = events[i].data.fd;
+    if (fd == timer_.get()) timer_due_ = kNever;
+    if (std::cmp_less(fd, watchers_.size()) && watchers_[fd] != nullptr) watchers_[fd]->on_ready(events[i].events);
+  }
+}
+
+void Loop::watch(int fd, std::uint32_t events, Watcher& watcher) {
+  if (std::cmp_greater_equal(fd, watchers_.size())) watchers_.resize(fd + 1);
+  control(epoll_, watchers_[fd] == nullptr ? EPOLL_CTL_ADD : EPOLL_CTL_MOD, fd, events);
+  watchers_[fd] = &watcher;
+}
+
+void Loop::forget(int fd) {
+  if (std::cmp_less(fd, watchers_.size()) && std::exchange(watchers_[fd], nullptr) != nullptr) {
+    ::epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, fd, nullptr);
+  }
+}
+
+void Loop::queue_output(Stream& stream) { with_output_[stream.bulk_ ? 0 : 1].push_back(&stream); }
+
+void Loop::drop_output(Stream& stream) { std::ranges::replace(with_output_[stream.bulk_ ? 0 : 1], &stream, nullptr); }
+
+void Loop::lend(std::string& buffer) {
+  if (spare_buffers_.empty()) return buffer.reserve(kFreshBufferBytes);
+  buffer = std::move(spare_buffers_.back());
+  spare_buffers_.pop_back();
+}
+
+void Loop::take_back(std::string& buffer) {
+  std::string taken = std::exchange(buffer, {});
+  const bool worth_keeping = taken.capacity() >= kFreshBufferBytes && taken.capacity() <= kLargestSpareBuffer;
+  if (!worth_keeping || spare_buffers_.size() >= kMostSpareBuffers) return;
+  taken.clear();
+  spare_buffers_.push_back(std::move(taken));
+}
+
+ReadWatch::ReadWatch(Loop& loop, os::Fd fd, std::function<void(std::uint32_t)> on_readable)
+    : loop_(loop), fd_(std::move(fd)), on_readable_(std::move(on_readable)) {
+  pause(false);
+}
+
+void ReadWatch::pause(bool paused) { loop_.watch(fd_.get(), paused ? 0U : EPOLLIN, *this); }
+
+}  // namespace quorate::node

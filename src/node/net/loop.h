@@ -1,0 +1,89 @@
+// One thread's event loop: it writes what its streams have queued, sleeps, and hands out what arrives.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+#include "os/fd.h"
+
+namespace quorate::node {
+
+class Stream;
+
+// Something that waits for a descriptor to be ready. `events` are epoll's.
+class Watcher {
+ public:
+  virtual void on_ready(std::uint32_t events) = 0;
+
+ protected:
+  ~Watcher() = default;
+};
+
+// Only wake() may be called from another thread.
+class Loop {
+ public:
+  Loop();
+  ~Loop();
+
+  // Writes the streams' output, waits for an event or `deadline`, and dispatches. It may return early.
+  void turn(Instant deadline);
+  // Writes the streams' output now, ahead of the turn.
+  void flush();
+  // Makes the present or next turn return. Safe in a signal handler.
+  void wake() const;
+
+  // Adds or changes a watch. forget() must precede closing the descriptor.
+  void watch(int fd, std::uint32_t events, Watcher& watcher);
+  void forget(int fd);
+
+  std::uint64_t turns() const { return turns_; }
+
+ private:
+  friend class Stream;
+
+  void queue_output(Stream& stream);
+  void drop_output(Stream& stream);
+  void arm_timer(Instant deadline);
+  void dispatch(bool sleep);
+
+  // Idle streams own no buffers: they borrow them here.
+  void lend(std::string& buffer);
+  void take_back(std::string& buffer);
+
+  os::Fd epoll_;
+  os::Fd wakeups_;
+  os::Fd timer_;
+  Instant timer_due_ = kNever;
+  std::vector<Watcher*> watchers_;  // By descriptor.
+  // Links go before clients: their peers' answers are what the next replies wait for.
+  std::array<std::vector<Stream*>, 2> with_output_;
+  std::vector<std::string> spare_buffers_;
+  std::unique_ptr<char[]> read_buffer_;
+  bool turn_again_ = false;  // A stream's owner may have been waiting for output that has now gone.
+  std::uint64_t turns_ = 0;
+};
+
+// Calls a function whenever a descriptor, which it owns, is readable.
+class ReadWatch final : Watcher {
+ public:
+  ReadWatch(Loop& loop, os::Fd fd, std::function<void(std::uint32_t events)> on_readable);
+  ReadWatch(const ReadWatch&) = delete;
+  ~ReadWatch() { loop_.forget(fd_.get()); }
+
+  int fd() const { return fd_.get(); }
+  void pause(bool paused);
+
+ private:
+  void on_ready(std::uint32_t events) override { on_readable_(events); }
+
+  Loop& loop_;
+  os::Fd fd_;
+  std::function<void(std::uint32_t)> on_readable_;
+};
+
+}  // namespace quorate::node

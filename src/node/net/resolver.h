@@ -1,0 +1,27 @@
+// Turns names into endpoints without ever making its caller wait for the name service.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "os/socket.h"
+
+namespace quorate::node {
+
+// Safe from any thread. Each look-up runs on a thread of its own, so a slow name delays no other.
+class Resolver {
+ public:
+  // `on_answer` runs on a look-up's thread when a name has become known.
+  explicit Resolver(std::function<void()> on_answer);
+  ~Resolver();
+
+  // A numeric address as it is, or the last answer for a name, which it renews in the background.
+  std::optional<os::Endpoint> find(const Address& address, Instant now);
+
+ private:
+  struct Shared;
+  std::shared_ptr<Shared> shared_;
+};
+
+}  // namespace quorate::node

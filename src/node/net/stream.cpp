@@ -1,0 +1,184 @@
+#include "node/net/stream.h"
+
+#include <sys/epoll.h>
+#include <sys/ioctl.h>
+#include <sys/socket.h>
+
+#include "node/net/tls.h"
+
+namespace quorate::node {
+namespace {
+
+// After a write this large the loop does not sleep, since a sender may be pacing itself by unsent().
+constexpr std::size_t kLargeWrite = 32 << 10;
+constexpr std::size_t kLargestBulkBuffer = 4 << 20;
+constexpr std::size_t kTlsBytesPerWrite = 256 << 10;
+
+bool transient(int error) { return error == EAGAIN || error == EINTR; }
+
+}  // namespace
+
+Stream::Stream(Loop& loop, bool bulk) : loop_(loop), bulk_(bulk) {}
+
+Stream::~Stream() { close(); }
+
+void Stream::open(os::Fd socket, std::unique_ptr<TlsSession> tls) {
+  socket_ = std::move(socket);
+  tls_ = std::move(tls);
+  update_watch();
+  if (tls_ || released_ > sent_) queue_output();
+}
+
+void Stream::close() {
+  if (!socket_) return;
+  if (std::exchange(queued_, false)) loop_.drop_output(*this);
+  loop_.forget(socket_.get());
+  socket_ = {};
+}
+
+void Stream::fail() {
+  if (!socket_) return;
+  close();
+  loop_.turn_again_ = true;
+  on_broken();
+}
+
+void Stream::trim() {
+  if (in_.empty()) loop_.take_back(in_);
+  if (out_.empty()) loop_.take_back(out_);
+}
+
+void Stream::update_watch() {
+  if (!socket_) return;
+  loop_.watch(socket_.get(), (paused_ || input_ended_ ? 0U : EPOLLIN) | (congested_ ? EPOLLOUT : 0U), *this);
+}
+
+void Stream::on_ready(std::uint32_t events) {
+  if ((events & EPOLLOUT) != 0 && std::exchange(congested_, false)) {
+    update_watch();
+    queue_output();
+  }
+  if ((events & EPOLLIN) != 0) {
+    read_now();
+  } else if ((events & (EPOLLERR | EPOLLHUP)) != 0) {
+    fail();
+  }
+}
+
+// ---- Input ----
+
+void Stream::pause_reading(bool paused) {
+  if (std::exchange(paused_, paused) != paused) update_watch();
+}
+
+std::size_t Stream::unread() const {
+  int bytes = 0;
+  return ::ioctl(socket_.get(), FIONREAD, &bytes) < 0 ? 0 : bytes;
+}
+
+void Stream::read_now() {
+  char* const buffer = loop_.read_buffer_.get();
+  const ssize_t size = ::recv(socket_.get(), buffer, bulk_ ? kBulkReadBytes : kReadBytes, 0);
+  if (size >= 0) return received({buffer, static_cast<std::size_t>(size)});
+  if (!transient(errno)) fail();
+}
+
+void Stream::received(std::string_view bytes) {
+  if (bytes.empty()) {
+    input_ended_ = true;
+    update_watch();
+    return on_end_of_input();
+  }
+  if (!tls_) return deliver(bytes);
+  if (!tls_->decrypt(bytes, in_)) {
+    const std::string_view alert = tls_->output();
+    ::send(socket_.get(), alert.data(), alert.size(), MSG_NOSIGNAL);
+    return fail();
+  }
+  queue_output();
+  offer_backlog();
+}
+
+void Stream::deliver(std::string_view bytes) {
+  if (in_.empty()) {
+    bytes.remove_prefix(on_input(bytes));
+    if (!bytes.empty() && socket_) in_.assign(bytes);
+  } else {
+    in_.append(bytes);
+    offer_backlog();
+  }
+}
+
+void Stream::offer_backlog() {
+  if (!socket_ || backlog() == 0) return;
+  consumed_ += on_input(std::string_view(in_).substr(consumed_));
+  if (consumed_ < backlog()) return;
+  in_.erase(0, std::exchange(consumed_, 0));
+  if (in_.empty() && (!bulk_ || in_.capacity() > kLargestBulkBuffer)) loop_.take_back(in_);
+}
+
+// ---- Output ----
+
+void Stream::release(std::size_t bytes) {
+  released_ += bytes;
+  queue_output();
+}
+
+void Stream::send(std::string_view bytes) {
+  out().append(bytes);
+  release(bytes.size());
+}
+
+std::size_t Stream::unsent() const { return out_.size() - sent_ + (tls_ ? tls_->output().size() : 0); }
+
+void Stream::await_drain() {
+  awaits_drain_ = true;
+  queue_output();
+}
+
+void Stream::queue_output() {
+  if (queued_ || congested_ || !socket_) return;
+  queued_ = true;
+  loop_.queue_output(*this);
+}
+
+std::string_view Stream::wire_output() {
+  const std::string_view plain = std::string_view(out_).substr(sent_, released_ - sent_);
+  if (!tls_) return plain;
+  if (tls_->output().empty()) discard_sent(tls_->encrypt(plain.substr(0, kTlsBytesPerWrite)));
+  return tls_->output();
+}
+
+void Stream::write_now() {
+  queued_ = false;
+  const std::string_view bytes = wire_output();
+  const ssize_t size = bytes.empty() ? 0 : ::send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
+  if (size < 0 && !transient(errno)) return fail();
+  congested_ = std::cmp_less(size, bytes.size());
+  if (congested_) update_watch();
+  wrote(std::max<ssize_t>(size, 0));
+}
+
+void Stream::wrote(std::size_t bytes) {
+  if (bytes >= kLargeWrite) loop_.turn_again_ = true;
+  if (tls_) {
+    tls_->discard_output(bytes);
+    if (bytes > 0 && sent_ < released_) return queue_output();
+  } else {
+    discard_sent(bytes);
+  }
+  if (!congested_ && sent_ == released_ && std::exchange(awaits_drain_, false)) {
+    loop_.turn_again_ = true;
+    on_drained();
+  }
+}
+
+void Stream::discard_sent(std::size_t bytes) {
+  sent_ += bytes;
+  if (sent_ < out_.size() - sent_) return;
+  released_ -= sent_;
+  out_.erase(0, std::exchange(sent_, 0));
+  if (out_.empty() && (!bulk_ || out_.capacity() > kLargestBulkBuffer)) loop_.take_back(out_);
+}
+
+}  // namespace quorate::node

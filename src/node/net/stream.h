@@ -1,0 +1,96 @@
+// A TCP connection on a Loop, with its buffers and, if wanted, TLS. An idle one owns no buffer.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "node/net/loop.h"
+
+namespace quorate::node {
+
+class TlsSession;
+
+// Output is appended to out() and stays there until it is released. A stream must not be destroyed from
+// inside one of its own callbacks.
+class Stream : Watcher {
+ public:
+  static constexpr std::size_t kReadBytes = 64 << 10;
+  static constexpr std::size_t kBulkReadBytes = 512 << 10;
+
+  // A bulk stream reads more in a turn, keeps its buffers, and is written before the others.
+  Stream(Loop& loop, bool bulk);
+  Stream(const Stream&) = delete;
+  virtual ~Stream();
+
+  // The socket may still be connecting. Output may have been queued before.
+  void open(os::Fd socket, std::unique_ptr<TlsSession> tls);
+  // Closes the socket and drops the output. No callback follows.
+  void close();
+  bool is_open() const { return static_cast<bool>(socket_); }
+  int fd() const { return socket_.get(); }
+
+  std::string& out() {
+    if (out_.capacity() <= std::string().capacity() && out_.empty()) loop_.lend(out_);
+    return out_;
+  }
+  void release(std::size_t bytes);
+  void send(std::string_view bytes);  // Appends and releases.
+  std::size_t unreleased() const { return out_.size() - released_; }
+  std::size_t unsent() const;  // Released or not.
+
+  // Input that on_input has not consumed.
+  std::size_t backlog() const { return in_.size() - consumed_; }
+  // Bytes that have reached this machine but not this stream.
+  std::size_t unread() const;
+  void offer_backlog();
+  void pause_reading(bool paused);
+
+  std::size_t buffer_bytes() const { return in_.capacity() + out_.capacity(); }
+  // Frees the memory of empty buffers.
+  void trim();
+
+ protected:
+  // Returns how many bytes it has consumed; the rest is offered again, with whatever follows.
+  virtual std::size_t on_input(std::string_view bytes) = 0;
+  // The peer will send no more, but may still read.
+  virtual void on_end_of_input() { fail(); }
+  // The connection broke, and is closed.
+  virtual void on_broken() = 0;
+  // After await_drain(): all released output has gone to the kernel.
+  virtual void on_drained() {}
+
+  void await_drain();
+  void fail();
+
+ private:
+  friend class Loop;
+
+  void on_ready(std::uint32_t events) override;
+  void read_now();
+  void received(std::string_view bytes);
+  void deliver(std::string_view bytes);
+  void queue_output();
+  void write_now();
+  std::string_view wire_output();
+  void wrote(std::size_t bytes);
+  void discard_sent(std::size_t bytes);
+  void update_watch();
+
+  Loop& loop_;
+  os::Fd socket_;
+  const bool bulk_;
+  bool queued_ = false;     // On the loop's list of streams with output.
+  bool congested_ = false;  // The kernel takes no more for now.
+  bool paused_ = false;
+  bool input_ended_ = false;
+  bool awaits_drain_ = false;
+  std::unique_ptr<TlsSession> tls_;
+  std::string in_;
+  std::size_t consumed_ = 0;
+  std::string out_;
+  std::size_t sent_ = 0;
+  std::size_t released_ = 0;
+};
+
+}  // namespace quorate::node
