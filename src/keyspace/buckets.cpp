@@ -1,0 +1,174 @@
+#include "keyspace/buckets.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "keyspace/memory.h"
+
+namespace quorate::keyspace {
+namespace {
+
+// Words to a bucket, on average, above which the table grows and below which it shrinks.
+constexpr std::size_t kMaxLoad = 7;
+constexpr std::size_t kMinLoad = 4;
+
+constexpr std::align_val_t kAlignment{alignof(Bucket)};
+
+std::size_t room_for(std::size_t count) { return size_class(count * sizeof(Bucket)); }
+
+Bucket* allocate_buckets(std::size_t count) {
+  allocated_bytes += room_for(count);
+  return static_cast<Bucket*>(::operator new(room_for(count), kAlignment));
+}
+
+void free_buckets(Bucket* buckets, std::size_t count) {
+  allocated_bytes -= room_for(count);
+  ::operator delete(buckets, room_for(count), kAlignment);
+}
+
+Bucket* resize_segment(Bucket* segment, std::size_t from, std::size_t to) {
+  if (room_for(from) == room_for(to)) return segment;
+  Bucket* const resized = to == 0 ? nullptr : allocate_buckets(to);
+  if (from != 0) {
+    std::copy_n(segment, std::min(from, to), resized);
+    free_buckets(segment, from);
+  }
+  return resized;
+}
+
+// A directory of one segment is that segment itself.
+void* resize_directory(void* root, std::size_t from, std::size_t to) {
+  const auto room = [](std::size_t segments) { return std::bit_ceil(segments) * sizeof(void*); };
+  if (room(from) == room(to)) return root;
+  void* single = nullptr;
+  void** const resized = to == 1 ? &single : static_cast<void**>(allocate(room(to)));
+  std::copy_n(from == 1 ? &root : static_cast<void**>(root), std::min(from, to), resized);
+  if (from != 1) deallocate(root, room(from));
+  return to == 1 ? single : resized;
+}
+
+// Adds a word to the chain that `bucket` is in, and returns the chain's last bucket.
+Bucket* append(Bucket* bucket, std::uint8_t tag, std::uintptr_t word) {
+  while (bucket->chained) bucket = bucket->next();
+  if (bucket->count == Bucket::kCapacity) {
+    Bucket* const next = new (allocate_buckets(1)) Bucket{};
+    QUORATE_CHECK(std::bit_cast<std::uintptr_t>(next) >> 48 == 0);
+    append(next, bucket->tags[Bucket::kLink], bucket->word(Bucket::kLink));
+    bucket->set_word(Bucket::kLink, std::bit_cast<std::uintptr_t>(next));
+    bucket->count = Bucket::kLink;
+    bucket->chained = true;
+    bucket = next;
+  }
+  bucket->tags[bucket->count] = tag;
+  bucket->set_word(bucket->count++, word);
+  return bucket;
+}
+
+// Empties a chain, passing a copy of each of its buckets to `visit`.
+template <typename Visit>
+void take_chain(Bucket& head, Visit visit) {
+  for (Bucket bucket = std::exchange(head, Bucket{});;) {
+    visit(bucket);
+    Bucket* const next = bucket.next();
+    if (next == nullptr) return;
+    bucket = *next;
+    free_buckets(next, 1);
+  }
+}
+
+}  // namespace
+
+Buckets::~Buckets() {
+  while (count_ != 0) drop_last();
+}
+
+void Buckets::insert(std::uint64_t hash, std::uintptr_t word, Rehash rehash) {
+  QUORATE_CHECK(word >> 48 == 0);
+  if (count_ == 0) set_count(1);
+  append(&home(hash), Bucket::tag_of(hash), word);
+  if (++size_ > std::max<std::size_t>(count_ * kMaxLoad, Bucket::kCapacity)) split(rehash);
+}
+
+void Buckets::erase(std::uint64_t hash, Bucket& bucket, unsigned index) {
+  Bucket* previous = nullptr;
+  Bucket* last = &home(hash);
+  while (last->chained) previous = std::exchange(last, last->next());
+  --last->count;
+  bucket.tags[index] = last->tags[last->count];
+  bucket.set_word(index, last->word(last->count));
+  if (previous != nullptr && last->count == 1) {
+    previous->chained = false;
+    append(previous, last->tags[0], last->word(0));
+    free_buckets(last, 1);
+  }
+  --size_;
+  if (count_ > 1 && size_ < count_ * kMinLoad) merge();
+  if (size_ == 0) drop_last();
+}
+
+void Buckets::drop_last() {
+  take_chain(at(count_ - 1), [&](const Bucket& bucket) { size_ -= bucket.count; });
+  set_count(count_ - 1);
+}
+
+// Adds an empty bucket, or removes the last.
+void Buckets::set_count(std::size_t count) {
+  const auto segments = [](std::size_t buckets) { return buckets == 0 ? 1 : (buckets - 1) / kSegment + 1; };
+  const std::size_t old_count = count_;
+  const std::size_t last = std::min(old_count, count) / kSegment;
+  if (count > old_count) root_ = resize_directory(root_, segments(old_count), segments(count));
+  void*& segment = last == 0 ? root_ : static_cast<void**>(root_)[last];
+  segment =
+      resize_segment(static_cast<Bucket*>(segment), old_count - last * kSegment, count - last * kSegment);
+  if (count < old_count) root_ = resize_directory(root_, segments(old_count), segments(count));
+  count_ = count;
+  mask_ = std::bit_ceil(count) - 1;
+  if (count > old_count) at(old_count) = Bucket{};
+}
+
+void Buckets::split(Rehash rehash) {
+  const std::size_t added = count_;
+  set_count(added + 1);
+  const std::size_t high_bit = std::bit_floor(added);
+  Bucket* tails[2] = {&at(added - high_bit), &at(added)};
+  take_chain(*tails[0], [&](const Bucket& bucket) {
+    std::uintptr_t words[Bucket::kCapacity];
+    std::uint64_t hashes[Bucket::kCapacity];
+    for (unsigned i = 0; i < bucket.count; ++i) words[i] = bucket.word(i);
+    rehash(words, bucket.count, hashes);
+    for (unsigned i = 0; i < bucket.count; ++i) {
+      Bucket*& tail = tails[(hashes[i] & high_bit) != 0];
+      tail = append(tail, bucket.tags[i], words[i]);
+    }
+  });
+}
+
+void Buckets::merge() {
+  const std::size_t removed = count_ - 1;
+  Bucket* tail = &at(removed - std::bit_floor(removed));
+  take_chain(at(removed), [&](const Bucket& bucket) {
+    for (unsigned i = 0; i < bucket.count; ++i) tail = append(tail, bucket.tags[i], bucket.word(i));
+  });
+  set_count(removed);
+}
+
+std::uint64_t Buckets::advance(std::uint64_t cursor) const {
+  // A bucket that has not split yet stands for both of its halves.
+  const std::uint64_t high_bit = mask_ ^ mask_ >> 1;
+  const std::uint64_t mask = ((cursor & mask_) | high_bit) < count_ ? mask_ : mask_ >> 1;
+  const std::uint64_t highest_zero = std::bit_floor(~cursor & mask);
+  return highest_zero == 0 ? 0 : (cursor & (highest_zero - 1)) | highest_zero;
+}
+
+std::uintptr_t Buckets::pick(Random& random) const {
+  // Draws a place among more than nearly any chain has, and tries again if it is vacant.
+  for (std::size_t places = 3 * kMaxLoad;; ++places) {
+    std::size_t place = random.below(std::min(places, size_));
+    for (const Bucket* bucket = &at(random.below(count_)); bucket != nullptr; bucket = bucket->next()) {
+      if (place < bucket->count) return bucket->word(place);
+      place -= bucket->count;
+    }
+  }
+}
+
+}  // namespace quorate::keyspace

@@ -1,0 +1,28 @@
+// The two hashes of the keyspace: a secret one that places keys in tables, and a public one that compares
+// copies.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+namespace quorate::keyspace {
+
+// Keyed afresh in each process, so that nobody can choose keys that collide.
+std::uint64_t hash_key(std::string_view key);
+
+// A fingerprint of data that is the same on every node, however the data is laid out.
+class Digest {
+ public:
+  // These two depend on order.
+  Digest& add(std::string_view bytes);
+  Digest& add(std::uint64_t number);
+  // Adds one member of a collection that has no order: digest.include(Digest().add(field).add(value)).
+  void include(const Digest& member) { state_ += member.state_; }
+
+  std::uint64_t value() const { return state_; }
+
+ private:
+  std::uint64_t state_ = 0;
+};
+
+}  // namespace quorate::keyspace

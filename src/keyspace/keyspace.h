@@ -1,0 +1,164 @@
+// A node's data. Commands change it through methods that record their effects; replication changes it by
+// applying those effects. It belongs to the data thread and reads no clock.
+//
+//   keyspace.begin(slot, now);
+//   ... a command, a transaction or a script ...
+//   replica.executed(keyspace.end());
+//
+// strings.h, hashes.h and the other types' headers add the operations on values.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/random.h"
+#include "base/time.h"
+#include "keyspace/store.h"
+#include "replication/dataset.h"
+
+namespace quorate::keyspace {
+
+class Keyspace final : public replication::Dataset {
+ public:
+  // The seed drives random picks, such as RANDOMKEY's.
+  explicit Keyspace(std::uint64_t seed = 1);
+
+  // Entries.
+
+  // Starts an entry for `slot` (any slot, for a command with no key). Time stands at `now` until the next.
+  void begin(Slot slot, UnixMillis now) {
+    entry_slot_ = slot_ = slot;
+    now_ = now;
+    if (recorded()) forget_recorded();
+  }
+  // The entries recorded since begin(), valid until the next. A read can record one too, by expiring a key.
+  std::string_view end() { return recorded() ? close_entries() : std::string_view(); }
+  bool recorded() const { return !entry_.empty() || !side_entries_.empty(); }
+  // Looks for keys in another slot, such as the library's, and returns the slot that was in use. Effects
+  // there form entries of their own, ahead of the one that begin() started.
+  Slot use_slot(Slot slot) { return std::exchange(slot_, slot); }
+  Slot slot() const { return slot_; }
+  UnixMillis now() const { return now_; }
+  Random& random() { return random_; }
+
+  // Keys of the slot in use. An item, and any view into it, lasts until its key is next changed.
+
+  // Null if the key is absent. One that is past its deadline is deleted first.
+  const Item* find(std::string_view key) { return open(key).item; }
+  // Returns whether the key was there.
+  bool erase(std::string_view key);
+  // Gives the key a new, empty value with no deadline, in place of any other.
+  template <typename T>
+  T& create(std::string_view key) {
+    return static_cast<T&>(create(key, std::make_unique<T>()));
+  }
+  Object& create(std::string_view key, std::unique_ptr<Object> empty);
+  // For the methods that change the key's object. It refers to `key`, and records nothing by itself.
+  Recorder recorder(std::string_view key) {
+    return {slot_ == entry_slot_ ? writer_ : side_writer_, slot_, key};
+  }
+  // The key must exist. kNoDeadline makes it permanent.
+  void set_deadline(std::string_view key, UnixMillis deadline);
+  // `from` must exist and differ from `to`, which is replaced. The deadline goes along.
+  void rename(std::string_view from, std::string_view to);
+  void copy(std::string_view from, std::string_view to);
+
+  // The same lookup as find(), for the types that lie inside their items and so change the store themselves.
+  Handle open(std::string_view key) {
+    Handle handle = store_.locate(slot_, key);
+    if (handle.item != nullptr && handle.place.marked()) expire(handle, SIZE_MAX);
+    return handle;
+  }
+  void erase(Handle& handle);
+  Store& store() { return store_; }
+
+  // A lookup that changes nothing, and so may return an expired item. It needs no begin().
+  const Item* peek(Slot slot, std::string_view key) const { return store_.locate(slot, key).item; }
+  // Warms the cache for a batch of commands: call the first for each key, then the second for each.
+  std::uint64_t prefetch_bucket(Slot slot, std::string_view key) const {
+    const std::uint64_t hash = hash_key(key);
+    store_.slot(slot).table.prefetch_bucket(hash);
+    return hash;
+  }
+  void prefetch_item(Slot slot, std::uint64_t hash) const {
+    store_.slot(slot).table.prefetch_node(hash, 128);
+  }
+
+  // The served slots: at first, all but the library's. Other slots may hold keys that clients must not see.
+
+  void set_served(SlotSet slots) { served_ = std::move(slots); }
+  const SlotSet& served() const { return served_; }
+  struct Counts {
+    std::size_t keys = 0;
+    std::size_t expiring = 0;
+  };
+  Counts counts() const;
+  // Visits about `count` unexpired items and returns the next cursor; a scan starts and ends at zero.
+  using Visit = std::function<void(const Item&)>;
+  std::uint64_t scan(std::uint64_t cursor, std::size_t count, const Visit& visit) const;
+  const Item* random_item();
+  // Deletes every key of the served slots.
+  void flush();
+
+  // Any one slot, served or not. Expired keys count until they are deleted.
+
+  std::size_t count(Slot slot) const { return store_.slot(slot).table.size(); }
+  // Visits a few items, with the guarantees of HashTable::scan.
+  std::uint64_t scan_slot(Slot slot, std::uint64_t cursor, const Visit& visit) const;
+  void flush_slot(Slot slot);
+
+  // Background work, in steps of well under a millisecond.
+
+  // On a primary, between begin() and end(): deletes expired keys in the served slots that `writable` allows.
+  // Returns how long to wait before the next step.
+  Duration expire_step(const std::function<bool(Slot)>& writable);
+  // On every node: frees deleted data. Returns true if there is more to free. Costs nothing if there is none.
+  bool free_step() { return store_.has_garbage() && store_.free_step(kFreeStep); }
+
+  // One listener at most; null for none, which is fastest.
+  void set_listener(Listener* listener);
+  // The memory that this thread's data holds, with what is waiting to be freed.
+  static std::size_t used_bytes() { return allocated_bytes; }
+  std::uint64_t expired_keys() const { return expired_keys_; }
+  // Equal on copies that hold the same data, and zero for none. It reads every slot in one go.
+  std::uint64_t digest() const;
+
+  bool apply(std::string_view entries) override;
+  void clear() override;
+  std::unique_ptr<replication::SnapshotCursor> snapshot(const SlotSet& slots) override;
+  void describe_drop(const SlotSet& slots, std::string& entries) const override;
+  std::uint64_t snapshot_bytes() const override { return used_bytes(); }
+
+ private:
+  static constexpr std::size_t kFreeStep = 512;
+
+  // Where active expiry has got to.
+  struct Sweep {
+    Slot slot = 0;
+    std::size_t bucket = 0;
+  };
+
+  void forget_recorded();
+  std::string_view close_entries();
+  // Deletes the key if it is due, or else up to `limit` of its parts that are.
+  void expire(Handle& handle, std::size_t limit);
+
+  Store store_;
+  SlotSet served_ = SlotSet::all();
+  Slot slot_ = 0;
+  Slot entry_slot_ = 0;
+  UnixMillis now_ = 0;
+  std::string entry_;
+  std::string side_entries_;
+  EntryWriter writer_{entry_};
+  EntryWriter side_writer_{side_entries_};
+  Listener* listener_ = nullptr;
+  Random random_;
+  Sweep sweep_;
+  std::uint64_t expired_keys_ = 0;
+};
+
+}  // namespace quorate::keyspace

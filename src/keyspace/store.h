@@ -1,0 +1,95 @@
+// Holds the items of every slot. It knows no time and records no effects: commands reach it through Keyspace.
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <vector>
+
+#include "base/slots.h"
+#include "keyspace/hash_table.h"
+#include "keyspace/item.h"
+
+namespace quorate::keyspace {
+
+using ItemTable = HashTable<Item>;
+
+// One slot's items. Those that may expire, whole or in part, are marked in the table.
+struct SlotItems {
+  ItemTable table;
+  std::size_t marked = 0;
+  UnixMillis earliest = INT64_MAX;  // No marked item has a deadline before this.
+};
+
+// The result of looking a key up, whether or not it was found. Changes made through it keep it valid; any
+// other insertion or removal in the slot does not.
+struct Handle {
+  Slot slot;
+  std::string_view key;
+  std::uint64_t hash;
+  Item* item;  // Null if the key is absent.
+  ItemTable::Place place;
+};
+
+class Store {
+ public:
+  // What an open snapshot cursor has to know.
+  class Observer {
+   public:
+    virtual ~Observer() = default;
+    virtual void object_leaving(const Object& object) = 0;
+    virtual void slot_leaving(Slot slot) = 0;
+    // The key got its value from another key, by an effect that does not spell the value out.
+    virtual void value_arrived(Slot slot, std::string_view key) = 0;
+  };
+
+  Store();
+  Store(const Store&) = delete;
+  ~Store();
+
+  SlotItems& slot(Slot slot) { return slots_[slot]; }
+  const SlotItems& slot(Slot slot) const { return slots_[slot]; }
+
+  Handle locate(Slot slot, std::string_view key, std::uint64_t hash) const {
+    const ItemTable::Place place = slots_[slot].table.locate(key, hash);
+    return {slot, key, hash, place ? place.node() : nullptr, place};
+  }
+  Handle locate(Slot slot, std::string_view key) const { return locate(slot, key, hash_key(key)); }
+
+  // These create the key or replace its value. The payload must not lie in the item that it replaces.
+  void put(Handle& handle, Type type, UnixMillis deadline, std::string_view payload);
+  Object& put(Handle& handle, UnixMillis deadline, std::unique_ptr<Object> object);
+  // Replaces `removed` bytes at `offset` of an unboxed payload with a gap of `added` bytes, and returns it.
+  char* splice(Handle& handle, std::size_t offset, std::size_t removed, std::size_t added);
+  void set_deadline(Handle& handle, UnixMillis deadline);
+  // Call this when a part of the key's object has been given a deadline.
+  void note_deadlines(Handle& handle);
+  void erase(Handle& handle);
+  // Both replace `to`, which differs from `from`. If `from` is absent, `to` ends up absent.
+  void rename(Slot slot, std::string_view from, std::string_view to);
+  void copy(Slot slot, std::string_view from, std::string_view to);
+  void drop(Slot slot);
+
+  // Large values and dropped slots are freed later, by this. Returns true if there is more to free.
+  bool free_step(std::size_t budget);
+  bool has_garbage() const { return !dead_objects_.empty() || !dead_tables_.empty(); }
+
+  void add_observer(Observer* observer) { observers_.push_back(observer); }
+  void remove_observer(Observer* observer) { std::erase(observers_, observer); }
+
+ private:
+  Item* reshape(Handle& handle, const Item::Shape& shape);
+  void install(Handle& handle, Item* item);
+  void unlink(Handle& handle);
+  void release_value(const Item& item);
+  void discard(Object& object, std::size_t& budget);
+
+  std::vector<SlotItems> slots_;
+  std::deque<std::unique_ptr<Object>> dead_objects_;
+  std::deque<ItemTable> dead_tables_;
+  std::vector<Observer*> observers_;
+};
+
+// The earliest time at which the item or a part of it expires, or kNoDeadline.
+UnixMillis next_deadline(const Item& item);
+
+}  // namespace quorate::keyspace
