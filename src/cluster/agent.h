@@ -1,0 +1,89 @@
+// A node's part in the control plane: gossip, failure detection, ballots, the roll and healing.
+//
+// A plain state machine for one thread, with no socket, clock or file inside. Give it any number of inputs,
+// then call turn() and carry out what that returns. The same inputs give the same outputs.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/address.h"
+#include "base/ids.h"
+#include "base/time.h"
+#include "cluster/options.h"
+#include "cluster/output.h"
+#include "cluster/routing.h"
+#include "replication/control.h"
+
+namespace quorate::cluster {
+
+class Map;
+
+inline constexpr std::size_t kMaxLabel = 255;  // For an address's host, and for host and rack labels.
+
+struct Boot {
+  NodeId id;        // Kept in the folder by the driver.
+  Address address;  // As announced to clients and peers.
+  std::string host;
+  std::string rack;
+  std::vector<Address> seeds;
+  Files files;               // What the folder holds. Leave out one that is missing or fails its checksum.
+  std::uint64_t seed = 0;    // Fresh for every run: the run's id comes from it.
+  std::int64_t unix_us = 0;  // The wall clock at the start, to stamp events.
+};
+
+// Figures for metrics. Counts are since the start of the run.
+struct Stats {
+  std::uint64_t datagrams_sent = 0;
+  std::uint64_t bytes_sent = 0;
+  std::uint64_t datagrams_received = 0;
+  std::uint64_t bytes_received = 0;
+  std::uint64_t datagrams_refused = 0;  // Malformed, or of another cluster.
+  std::uint64_t suspicions = 0;
+  std::uint64_t fails_declared = 0;
+  std::uint64_t ballots = 0;
+  std::uint64_t take_overs = 0;
+  std::uint64_t evictions = 0;
+  std::uint64_t renewals = 0;
+  std::uint64_t roll = 0;
+  unsigned seats = 0;
+  bool seated = false;
+};
+
+class Agent {
+ public:
+  // It stays silent until the copy's first Status has been reported.
+  Agent(Boot boot, const Options& options, Instant now);
+  ~Agent();
+
+  // An authenticated datagram. `from` is its source, less kBusPortOffset; answers go there.
+  void receive(const Address& from, std::string_view bytes, Instant now);
+  // A datagram or a knock met a closed port. `to` is spelled as it was in the Output.
+  void refused(const Address& to, Instant now);
+  // A replication link closed or could not be opened: probe this node's shard-mates at once.
+  void link_broke(Instant now);
+  void report(replication::Report report, Instant now);
+  // The outcome of Output::save. After a failure the agent gives up its seat, and keeps trying.
+  void saved(bool ok, Instant now);
+  // While the data loop is stuck the agent answers no probe, so that the node is declared FAIL.
+  void set_stuck(bool stuck, Instant now);
+  // A verb of docs/admin-api.md, in any case, and its JSON argument or "". Each gets one Answer, some late.
+  // On SIGTERM send LEAVE, and stop when it is answered. CLUSTER FAILOVER is FAILOVER.
+  void request(RequestId id, std::string_view verb, std::string_view json, Instant now);
+
+  // Runs the timers that are due, and hands over all that the inputs since the last call have caused.
+  Output turn(Instant now);
+
+  std::shared_ptr<const Routing> routing() const;  // Built anew by each call.
+  Stats stats() const;
+  const Map& map() const;  // In cluster/map.h.
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace quorate::cluster

@@ -1,0 +1,20 @@
+// The control plane's settings. None of them bears on safety.
+#pragma once
+
+#include "base/time.h"
+
+namespace quorate::cluster {
+
+struct Options {
+  // A silent node is suspected after 40% of this, and declared FAIL after another 40%.
+  Duration node_timeout = 800ms;
+  Duration replace_after = 5s;  // A shard that is short of copies, but takes writes, waits so long for them.
+  Duration rebalance_after = 10s;  // Primaries and copies are spread again after so long with no failure.
+  Duration leave_limit = 10s;      // The longest that a node spends on handing over before it stops.
+  unsigned rebuilds_per_host = 2;  // Full catch-ups at once into one host, for shards that take writes.
+
+  Duration probe_every() const { return node_timeout / 8; }
+  Duration probe_window() const { return node_timeout * 2 / 5; }
+};
+
+}  // namespace quorate::cluster

@@ -1,0 +1,68 @@
+// Everything that an Agent asks of the world.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/address.h"
+#include "base/ids.h"
+#include "cluster/record.h"
+#include "replication/control.h"
+
+namespace quorate::cluster {
+
+// Leaves 64 bytes for authentication within a 1,500-byte MTU, over IPv6 too.
+inline constexpr std::size_t kMaxDatagram = 1500 - 48 - 64;
+
+// Every Address here and in Agent is a node's client address. The driver uses its bus().
+struct Datagram {
+  Address to;
+  std::string bytes;
+};
+
+// The agent keeps two files, and replaces each whole. After a crash each must read as its last synced
+// contents, or as a later Save's.
+struct Files {
+  std::optional<std::string> map;    // About 200 bytes a node. Written seldom.
+  std::optional<std::string> table;  // Votes since the map was saved: small, and on the path of a failover.
+};
+
+// A step worth a line in the operator's log. docs/admin-api.md lists the kinds.
+struct Event {
+  std::string kind;
+  std::string text;
+  std::optional<ShardId> shard;
+  std::optional<NodeId> node;
+  Epoch epoch;
+  std::vector<NodeId> voters;  // Those whose answers decided it, out of `seats`.
+  unsigned seats = 0;
+  std::int64_t time_us = 0;  // Unix time.
+};
+
+using RequestId = std::uint64_t;
+
+struct Answer {
+  RequestId id = 0;
+  bool ok = false;
+  std::string text;  // JSON, or else an error's words with no prefix.
+};
+
+struct Output {
+  std::vector<Datagram> datagrams;
+  // Open a TCP connection to each one's bus port and close it again. If it is refused, call Agent::refused.
+  // Linux limits the rate of ICMP refusals, so datagrams alone find a crashed machine's processes slowly.
+  std::vector<Address> knocks;
+  // Write and sync `map`, if set, and then `table`, if set; then call Agent::saved. One is out at a time.
+  // Votes wait inside the agent until then (S10), so all of `datagrams` may leave at once.
+  std::optional<Files> save;
+  std::vector<replication::Order> orders;
+  std::vector<Event> events;
+  std::vector<Answer> answers;
+  bool routing_changed = false;  // Publish Agent::routing(), before passing on `orders`.
+  std::vector<Record> chosen;    // Records that this node's ballots chose, for the simulator's checks.
+  Instant wake_at = kNever;      // Call Agent::turn again by then.
+};
+
+}  // namespace quorate::cluster

@@ -1,0 +1,59 @@
+// What the data thread needs of the map, to redirect clients and to answer CLUSTER SLOTS, SHARDS, NODES and
+// INFO. Immutable once made, so any thread may read it.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/address.h"
+#include "base/ids.h"
+#include "base/slots.h"
+
+namespace quorate::cluster {
+
+struct Routing {
+  using NodeIndex = std::uint32_t;  // Into `nodes`.
+  static constexpr std::uint16_t kNoShard = 0xffff;
+
+  struct Node {
+    NodeId id;
+    Address address;
+    std::string host;
+    std::string rack;
+    bool failed = false;
+    bool in_sync = false;                // False for a spare, and for a copy that is catching up.
+    std::optional<std::uint16_t> shard;  // Into `shards`: the one that it holds or is joining.
+  };
+
+  struct Shard {
+    ShardId id;
+    Epoch epoch;
+    SlotSet slots;
+    NodeIndex primary = 0;            // As the record says, dead or alive.
+    std::vector<NodeIndex> replicas;  // In sync, and not known to be dead.
+    // The node to name in CLUSTER SLOTS and MOVED: the primary, or a live stand-in once that is known to be
+    // dead. A node that finds itself named here, but does not serve the slot, must refuse and not redirect.
+    NodeIndex contact = 0;
+    enum class State : std::uint8_t {
+      kServing,
+      kElecting,  // The primary is dead and a live in-sync copy is about to take over.
+      kDown,      // No copy can take over at present; `why` has words for the error.
+    };
+    State state = State::kServing;
+    std::string why;
+  };
+
+  ClusterId cluster;  // Zero until the node is in a cluster. Until then it lists itself alone, and no shard.
+  Epoch current_epoch;
+  NodeIndex self = 0;
+  std::vector<Node> nodes;
+  std::vector<Shard> shards;
+  std::array<std::uint16_t, kSlotCount> owners;  // Into `shards`, or kNoShard.
+
+  const Shard* owner(Slot slot) const { return owners[slot] == kNoShard ? nullptr : &shards[owners[slot]]; }
+};
+
+}  // namespace quorate::cluster
