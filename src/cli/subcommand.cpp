@@ -56,6 +56,8 @@ void Arguments::flag(const std::string& name, bool& variable, const std::string&
 
 void Arguments::footer(const std::string& text) { app_.footer(text); }
 
+bool Arguments::given(const std::string& name) const { return app_.count(name) > 0; }
+
 Subcommand::Subcommand(const char* name, const char* summary, Define define)
     : name(name), summary(summary), define(define) {
   registry()[name] = this;

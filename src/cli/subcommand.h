@@ -51,6 +51,7 @@ class Arguments {
   Declared required(const std::string& name, Variable variable, const std::string& help);
   void flag(const std::string& name, bool& variable, const std::string& help);
   void footer(const std::string& text);
+  bool given(const std::string& name) const;  // After parsing; an Action may keep a copy of this object.
   CLI::App& app() { return app_; }
 
  private:

@@ -1,0 +1,47 @@
+# Each target first installs the Debian packages that it lacks.
+BUILD ?= build
+PORT ?= 7000
+DIR ?= $(BUILD)/cluster
+JOBS ?= $(shell nproc)
+# address,undefined or thread; use it with a BUILD folder of its own.
+SANITIZE ?=
+
+# A test cluster keeps a few cores busy.
+WORKERS := $(shell echo $$(( ($(JOBS) + 3) / 4 + 1 )))
+PYTEST := QUORATE=$(abspath $(BUILD))/quorate /usr/bin/python3 -m pytest -n $(WORKERS)
+CONFIGURE := cmake -S . -B $(BUILD) -G Ninja -DQUORATE_SANITIZE=$(SANITIZE) --log-level=WARNING
+
+.PHONY: build run test build-tests unit-test cluster-test lint format clean
+
+build:
+	@scripts/install-packages build
+	$(CONFIGURE)
+	cmake --build $(BUILD) -j $(JOBS) --target quorate
+
+run: build
+	@exec $(BUILD)/quorate up --shards 3 --replicas 2 --racks 3 --port $(PORT) --dir $(DIR)
+
+test: unit-test cluster-test
+
+build-tests:
+	@scripts/install-packages build test
+	$(CONFIGURE)
+	cmake --build $(BUILD) -j $(JOBS)
+
+unit-test: build-tests
+	ctest --test-dir $(BUILD) -j $(JOBS) --output-on-failure
+
+cluster-test: build-tests
+	$(PYTEST) $(TESTS)
+
+lint:
+	@scripts/install-packages lint
+	scripts/lint
+
+format:
+	git ls-files '*.h' '*.cpp' | xargs clang-format -i
+
+clean:
+	rm -rf $(BUILD)
+
+.NOTPARALLEL:

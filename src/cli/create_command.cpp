@@ -1,0 +1,51 @@
+// quorate create.
+#include <fmt/core.h>
+
+#include <memory>
+
+#include "cli/target.h"
+#include "tools/admin/create.h"
+
+namespace quorate::cli {
+namespace {
+
+struct CreateOptions {
+  std::vector<std::string> nodes;
+  unsigned shards = 0;
+  unsigned replicas = 2;
+  unsigned timeout_seconds = 60;
+  tools::AccessSettings access;
+};
+
+int create(const CreateOptions& options) {
+  const tools::Access access = tools::Access::load(options.access);
+  const std::chrono::seconds timeout(options.timeout_seconds);
+  std::vector<Address> nodes;
+  for (const std::string& node : options.nodes) nodes.push_back(tools::parse_address(node));
+
+  for (const std::string& warning :
+       tools::create_cluster(nodes, options.shards, options.replicas, access, timeout)) {
+    fmt::print("Warning: {}\n", warning);
+  }
+  tools::wait_until_serving(nodes, access, timeout);
+  fmt::print("Ready: every slot is served. See: quorate status {}\n", options.nodes.front());
+  return 0;
+}
+
+Action define(Arguments& arguments) {
+  auto options = std::make_shared<CreateOptions>();
+  arguments.required("nodes", options->nodes, "HOST:PORT of each node. None may be in a cluster yet");
+  arguments.optional("--replicas", options->replicas, "Replicas of each primary").within(0, 8);
+  arguments
+      .optional("--shards", options->shards, "Shards, or 0 for as many as fit. Nodes left over are spares")
+      .within(0, 9999);
+  arguments.optional("--timeout", options->timeout_seconds, "Seconds to wait for the slots to be served")
+      .within(1, 86400);
+  declare_access(arguments, options->access);
+  return [options] { return create(*options); };
+}
+
+const Subcommand kCreate("create", "Form a cluster from running nodes", define);
+
+}  // namespace
+}  // namespace quorate::cli

@@ -1,0 +1,40 @@
+#include "cli/target.h"
+
+#include <fmt/core.h>
+
+#include <iostream>
+
+namespace quorate::cli {
+
+void declare_access(Arguments& arguments, tools::AccessSettings& settings) {
+  arguments.optional("--user", settings.user, "The ACL user to log in as");
+  arguments.optional("--password-file", settings.password_file,
+                     "A file with the password; or set QUORATE_PASSWORD");
+  arguments.optional("--tls-ca-file", settings.tls_ca_file, "Use TLS, and trust this authority");
+  arguments.optional("--tls-cert-file", settings.tls_cert_file,
+                     "A client certificate, if the nodes ask for one");
+  arguments.optional("--tls-key-file", settings.tls_key_file, "That certificate's key");
+}
+
+void Target::declare(Arguments& arguments) {
+  arguments.required("address", address, "HOST:PORT of any node");
+  declare_access(arguments, access);
+}
+
+tools::Client Target::connect(Duration timeout) const {
+  return {tools::parse_address(address), tools::Access::load(access), timeout};
+}
+
+void confirm(const std::string& question, bool assumed) {
+  if (assumed) return;
+  fmt::print("{} Type yes to go ahead: ", question);
+  std::fflush(stdout);
+  std::string answer;
+  std::getline(std::cin, answer);
+  if (answer.ends_with('\r')) answer.pop_back();
+  if (::strcasecmp(answer.c_str(), "yes") == 0) return;
+  fmt::print("\n");
+  throw std::runtime_error("nothing was changed. To go ahead without the question, add --yes");
+}
+
+}  // namespace quorate::cli

@@ -1,0 +1,22 @@
+// The arguments that say which node a subcommand talks to, and how it gets in.
+#pragma once
+
+#include "cli/subcommand.h"
+#include "tools/client/client.h"
+
+namespace quorate::cli {
+
+void declare_access(Arguments& arguments, tools::AccessSettings& settings);
+
+struct Target {
+  void declare(Arguments& arguments);  // The first positional argument, and the access options.
+  tools::Client connect(Duration timeout = 15s) const;
+
+  std::string address;
+  tools::AccessSettings access;
+};
+
+// Returns if `assumed` or if the user types yes. Otherwise it throws.
+void confirm(const std::string& question, bool assumed);
+
+}  // namespace quorate::cli

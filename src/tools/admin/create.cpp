@@ -1,0 +1,73 @@
+#include "tools/admin/create.h"
+
+#include <map>
+
+#include "tools/admin/admin.h"
+#include "tools/client/retry.h"
+#include "tools/client/slot_map.h"
+
+namespace quorate::tools {
+namespace {
+
+constexpr Duration kCallTimeout = 10s;
+
+std::string key_in(SlotRange slots) {
+  for (unsigned number = 0;; ++number) {
+    std::string key = "quorate-probe-" + std::to_string(number);
+    const Slot slot = key_slot(key);
+    if (slots.first <= slot && slot <= slots.last) return key;
+  }
+}
+
+SlotMap complete_map(const Address& node, const Access& access) {
+  Client client(node, access, kCallTimeout);
+  SlotMap map = SlotMap::fetch(client);
+  if (!map.complete()) throw RefusedError(node.text() + " does not know who serves every slot");
+  return map;
+}
+
+}  // namespace
+
+std::vector<std::string> create_cluster(const std::vector<Address>& nodes, unsigned shards, unsigned replicas,
+                                        const Access& access, Duration timeout) {
+  const auto describe = [&](const Address& address) {
+    Client client(address, access, kCallTimeout);
+    return administer(client, "NODE");
+  };
+  Json request{{"replicas", replicas}};
+  if (shards != 0) request["shards"] = shards;
+  std::map<std::string, Address> seen;
+  for (const Address& address : nodes) {
+    const Json& node = request["nodes"].emplace_back(describe(address));
+    if (!node.at("cluster").is_null()) throw RefusedError(address.text() + " is already in a cluster");
+    if (const auto [earlier, fresh] = seen.emplace(node.at("id"), address); !fresh) {
+      throw RefusedError(earlier->second.text() + " and " + address.text() + " are the same node");
+    }
+  }
+  Client first(nodes.front(), access, kCallTimeout);
+  const Json created = administer(first, "CREATE", request);
+
+  const Instant deadline = os::now() + timeout;
+  for (const Address& address : nodes) {
+    retry_until(deadline, [&] {
+      if (describe(address).at("ready")) return;
+      throw RefusedError(address.text() +
+                         " has not taken up its part. Do all nodes have the same cluster secret, "
+                         "and can they reach each other's bus ports by TCP and UDP?");
+    });
+  }
+  return created.at("warnings");
+}
+
+void wait_until_serving(const std::vector<Address>& nodes, const Access& access, Duration timeout) {
+  const Instant deadline = os::now() + timeout;
+  retry_until(deadline, [&] {
+    for (const SlotMap::Range& range : complete_map(nodes.front(), access).ranges) {
+      // It passes a write's checks and changes nothing.
+      Client(range.primary, access, kCallTimeout).demand({"PERSIST", key_in(range.slots)});
+    }
+  });
+  for (const Address& node : nodes) retry_until(deadline, [&] { complete_map(node, access); });
+}
+
+}  // namespace quorate::tools

@@ -1,0 +1,31 @@
+// What a tool needs to be let in by a cluster's nodes.
+#pragma once
+
+#include <memory>
+#include <string>
+
+struct ssl_ctx_st;
+
+namespace quorate::tools {
+
+// Each empty field is taken from the environment: QUORATE_USER, QUORATE_PASSWORD_FILE (else the password
+// itself from QUORATE_PASSWORD), QUORATE_TLS_CA_FILE, QUORATE_TLS_CERT_FILE and QUORATE_TLS_KEY_FILE.
+struct AccessSettings {
+  std::string user;
+  std::string password_file;
+  std::string tls_ca_file;  // Turns TLS on.
+  std::string tls_cert_file;
+  std::string tls_key_file;
+};
+
+// Cheap to copy, and safe to share between threads.
+struct Access {
+  // Throws std::runtime_error if a file cannot be used.
+  static Access load(const AccessSettings& settings = {});
+
+  std::string user;
+  std::string password;
+  std::shared_ptr<ssl_ctx_st> tls;
+};
+
+}  // namespace quorate::tools

@@ -1,0 +1,29 @@
+// Which node serves each slot, as CLUSTER SLOTS tells it.
+#pragma once
+
+#include <vector>
+
+#include "base/address.h"
+#include "base/slots.h"
+#include "tools/client/client.h"
+
+namespace quorate::tools {
+
+struct SlotMap {
+  struct Range {
+    SlotRange slots;
+    Address primary;
+    std::vector<Address> replicas;
+    friend bool operator==(const Range&, const Range&) = default;
+  };
+
+  // Throws RefusedError or ConnectionError.
+  static SlotMap fetch(Client& client);
+
+  bool complete() const;
+  friend bool operator==(const SlotMap&, const SlotMap&) = default;
+
+  std::vector<Range> ranges;  // In the order of their slots.
+};
+
+}  // namespace quorate::tools
