@@ -40,11 +40,11 @@ Bucket* resize_segment(Bucket* segment, std::size_t from, std::size_t to) {
 void* resize_directory(void* root, std::size_t from, std::size_t to) {
   const auto room = [](std::size_t segments) { return std::bit_ceil(segments) * sizeof(void*); };
   if (room(from) == room(to)) return root;
-  void* single = nullptr;
-  void** const resized = to == 1 ? &single : static_cast<void**>(allocate(room(to)));
-  std::copy_n(from == 1 ? &root : static_cast<void**>(root), std::min(from, to), resized);
+  void** const segments = from == 1 ? &root : static_cast<void**>(root);
+  void* const resized = to == 1 ? segments[0] : allocate(room(to));
+  if (to != 1) std::copy_n(segments, std::min(from, to), static_cast<void**>(resized));
   if (from != 1) deallocate(root, room(from));
-  return to == 1 ? single : resized;
+  return resized;
 }
 
 // Adds a word to the chain that `bucket` is in, and returns the chain's last bucket.

@@ -33,6 +33,12 @@ inline constexpr EffectCode kCopyFrom = 0x08;     // source key
 // Added to a code when the key is left out because it is that of the entry's previous effect.
 inline constexpr EffectCode kSameKey = 0x80;
 
+inline UnixMillis read_deadline(ByteReader& operands) {
+  const auto deadline = static_cast<UnixMillis>(operands.varint());
+  if (deadline < 0) operands.fail();
+  return deadline;
+}
+
 // Hears of the changes that commands and expiry make, but not of those that Dataset::apply makes. It is
 // called in the middle of a change, so it must not use the keyspace.
 class Listener {

@@ -90,24 +90,21 @@ class HashTable {
   // shrinks. No visitor here may change the table.
   template <typename Visit>
   std::uint64_t scan(std::uint64_t cursor, Visit visit) const {
-    if (empty()) return 0;
-    const std::uint64_t next = buckets_.advance(cursor);
-    prefetch_bucket(next);
-    visit_chain(buckets_.home(cursor), visit);
-    return next;
+    return scan_chains(cursor, [&](const Bucket& head) { visit_chain(head, visit); });
   }
   template <typename Visit>
   void for_each(Visit visit) const {
     for (std::size_t index = 0; index < buckets_.count(); ++index) visit_chain(buckets_.at(index), visit);
   }
-  // Visits the marked nodes of one bucket, without touching them. Buckets count from zero.
+  // A scan of the marked nodes only, which touches none of them.
   template <typename Visit>
-  void for_each_marked(std::size_t index, Visit visit) const {
-    for_each_word(buckets_.at(index), [&](std::uintptr_t word) {
-      if ((word & 1) != 0) visit(node_of(word));
+  std::uint64_t scan_marked(std::uint64_t cursor, Visit visit) const {
+    return scan_chains(cursor, [&](const Bucket& head) {
+      for_each_word(head, [&](std::uintptr_t word) {
+        if ((word & 1) != 0) visit(node_of(word));
+      });
     });
   }
-  std::size_t bucket_count() const { return buckets_.count(); }
 
   // Hands about `budget` nodes to dispose(Node*), and subtracts them from it. Returns true once the table is
   // empty. Until then it is fit for nothing else.
@@ -136,6 +133,14 @@ class HashTable {
     for (unsigned i = 0; i < count; ++i) hashes[i] = hash_key(node_of(words[i])->key());
   }
 
+  template <typename Visit>
+  std::uint64_t scan_chains(std::uint64_t cursor, Visit visit) const {
+    if (empty()) return 0;
+    const std::uint64_t next = buckets_.advance(cursor);
+    prefetch_bucket(next);
+    visit(buckets_.home(cursor));
+    return next;
+  }
   template <typename Visit>
   static void for_each_word(const Bucket& head, Visit visit) {
     for (const Bucket* bucket = &head; bucket != nullptr; bucket = bucket->next()) {

@@ -28,6 +28,10 @@ class Item {
   // its place.
   static Item* format(void* memory, const Shape& shape);
 
+  static Item* create(const Shape& shape) { return format(allocate(shape.size()), shape); }
+  // Leaves the object of a boxed item alone.
+  static void destroy(Item* item) { deallocate(item, item->size()); }
+
   Item() = delete;
   Item(const Item&) = delete;
 
@@ -40,6 +44,11 @@ class Item {
     return kShortDeadlineBase + static_cast<UnixMillis>(load<std::uint64_t>(end - 8) >> 24);
   }
   bool expired(UnixMillis now) const { return deadline_size() != 0 && deadline() < now; }
+  // The earliest deadline of the item or of a part of its value.
+  UnixMillis next_deadline() const {
+    const UnixMillis part = boxed() ? object().next_deadline() : kNoDeadline;
+    return part != kNoDeadline && (deadline_size() == 0 || part < deadline()) ? part : deadline();
+  }
 
   bool boxed() const { return (header() & kBoxed) != 0; }
   std::string_view payload() const { return {bytes() + key_offset() + key_size(), payload_size()}; }

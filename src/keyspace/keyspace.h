@@ -135,16 +135,11 @@ class Keyspace final : public replication::Dataset {
  private:
   static constexpr std::size_t kFreeStep = 512;
 
-  // Where active expiry has got to.
-  struct Sweep {
-    Slot slot = 0;
-    std::size_t bucket = 0;
-  };
-
   void forget_recorded();
   std::string_view close_entries();
   // Deletes the key if it is due, or else up to `limit` of its parts that are.
   void expire(Handle& handle, std::size_t limit);
+  void transfer(std::string_view from, std::string_view to, EffectCode code);
 
   Store store_;
   SlotSet served_ = SlotSet::all();
@@ -157,7 +152,8 @@ class Keyspace final : public replication::Dataset {
   EntryWriter side_writer_{side_entries_};
   Listener* listener_ = nullptr;
   Random random_;
-  Sweep sweep_;
+  Slot sweep_slot_ = 0;  // Where active expiry has got to.
+  std::uint64_t sweep_cursor_ = 0;
   std::uint64_t expired_keys_ = 0;
 };
 

@@ -60,5 +60,7 @@ class Object : public Counted {
 
 // An empty value of the type, or null if there is no such type.
 std::unique_ptr<Object> make_object(Type type);
+// The name that TYPE gives.
+std::string_view type_name(Type type);
 
 }  // namespace quorate::keyspace

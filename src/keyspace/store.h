@@ -26,8 +26,8 @@ struct Handle {
   Slot slot;
   std::string_view key;
   std::uint64_t hash;
-  Item* item;  // Null if the key is absent.
-  ItemTable::Place place;
+  Item* item;              // Null if the key is absent.
+  ItemTable::Place place;  // Not set by an insertion.
 };
 
 class Store {
@@ -77,19 +77,17 @@ class Store {
   void remove_observer(Observer* observer) { std::erase(observers_, observer); }
 
  private:
-  Item* reshape(Handle& handle, const Item::Shape& shape);
+  void put(Handle& handle, const Item::Shape& shape, const void* payload);
   void install(Handle& handle, Item* item);
+  ItemTable::Place place_of(Handle& handle) const;
   void unlink(Handle& handle);
-  void release_value(const Item& item);
-  void discard(Object& object, std::size_t& budget);
+  void announce_leaving(const Item& item);
+  void discard(Object& object);
 
   std::vector<SlotItems> slots_;
   std::deque<std::unique_ptr<Object>> dead_objects_;
   std::deque<ItemTable> dead_tables_;
   std::vector<Observer*> observers_;
 };
-
-// The earliest time at which the item or a part of it expires, or kNoDeadline.
-UnixMillis next_deadline(const Item& item);
 
 }  // namespace quorate::keyspace

@@ -11,7 +11,8 @@ namespace quorate::keyspace {
 inline constexpr std::size_t kMaxStringSize = std::size_t{512} << 20;
 inline constexpr std::size_t kMaxInlineString = 64 << 10;
 
-inline constexpr EffectCode kWriteString = 0x10;  // offset, bytes
+inline constexpr EffectCode kWriteString = 0x10;    // offset, bytes
+inline constexpr EffectCode kReserveString = 0x11;  // size; changes no value
 
 std::unique_ptr<Object> make_long_string();
 std::string_view long_string_value(const Object& object);

@@ -1,0 +1,17 @@
+// Turns effects back into data.
+#pragma once
+
+#include <memory>
+#include <string_view>
+
+#include "keyspace/store.h"
+
+namespace quorate::keyspace {
+
+// Returns false at the first malformed effect, with those before it applied.
+bool apply_entries(Store& store, std::string_view entries);
+
+// A copy made by replaying the object's walk.
+std::unique_ptr<Object> clone(const Object& object);
+
+}  // namespace quorate::keyspace

@@ -1,0 +1,66 @@
+// Hash values, whether packed inside their items or large.
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "keyspace/keyspace.h"
+#include "keyspace/large_hash.h"
+#include "keyspace/packed_hash.h"
+
+namespace quorate::keyspace {
+
+// One key, seen as a hash for the length of a command. An absent key is an empty hash: the first field
+// creates it and the last takes it away. No other key may change meanwhile. A Field lasts until the next
+// change.
+class Hash {
+ public:
+  Hash(Keyspace& keyspace, std::string_view key) : keyspace_(keyspace), handle_(keyspace.open(key)) {}
+
+  // If this is true, nothing else may be called.
+  bool wrong_type() const { return exists() && handle_.item->type() != Type::kHash; }
+  bool exists() const { return handle_.item != nullptr; }
+
+  std::size_t size() const { return large() ? large()->size() : packed().size(); }
+  std::optional<Field> find(std::string_view name) const {
+    return large() ? large()->find(name) : packed().find(name);
+  }
+  // The hash must exist.
+  Field pick(Random& random) const {
+    return large() ? large()->pick(random) : packed().at(random.below(size()));
+  }
+  template <typename Visit>
+  void for_each(Visit visit) const {
+    large() ? large()->for_each(visit) : packed().for_each(visit);
+  }
+  // As HashTable::scan.
+  template <typename Visit>
+  std::uint64_t scan(std::uint64_t cursor, Visit visit) const {
+    if (large()) return large()->scan(cursor, visit);
+    packed().for_each(visit);
+    return 0;
+  }
+
+  // Returns whether the field is new. It must not point into the hash.
+  bool set(const Field& field);
+  // Takes names and values in turn, and returns how many fields are new.
+  std::size_t set_all(std::span<const std::string_view> pairs);
+  bool erase(std::string_view name);
+  // The field must exist.
+  void set_deadline(std::string_view name, UnixMillis deadline);
+
+ private:
+  const LargeHash* large() const {
+    return exists() && handle_.item->boxed() ? static_cast<LargeHash*>(&handle_.item->object()) : nullptr;
+  }
+  PackedHash packed() const { return PackedHash(exists() ? handle_.item->payload() : PackedHash::kEmpty); }
+  bool create_packed(std::span<const std::string_view> pairs);
+
+  Keyspace& keyspace_;
+  Handle handle_;
+};
+
+// The key is a hash or absent.
+bool apply_hash_effect(Store& store, Handle& handle, EffectCode code, ByteReader& operands);
+
+}  // namespace quorate::keyspace

@@ -1,0 +1,204 @@
+#include "keyspace/keyspace.h"
+
+#include "base/check.h"
+#include "keyspace/apply.h"
+#include "keyspace/hashes.h"
+#include "keyspace/snapshot.h"
+#include "keyspace/strings.h"
+
+namespace quorate::keyspace {
+namespace {
+
+// A buffer that one huge entry has grown past this is given back.
+constexpr std::size_t kKeptBufferSize = 1 << 20;
+// A scan's cursor is its slot, with the cursor of that slot's table above it.
+constexpr int kSlotBits = std::bit_width(kSlotCount - 1U);
+constexpr int kRandomTries = 16;
+
+std::optional<Slot> first_from(const SlotSet& slots, unsigned slot) {
+  const auto range = std::ranges::lower_bound(slots.ranges(), slot, {}, &SlotRange::last);
+  if (range == slots.ranges().end()) return std::nullopt;
+  return static_cast<Slot>(std::max<unsigned>(slot, range->first));
+}
+
+Digest digest_of(Slot slot, const Item& item) {
+  Digest value;
+  if (item.type() == Type::kString) {
+    value.add(string_value(item));
+  } else if (item.boxed()) {
+    item.object().digest(value);
+  } else {
+    PackedHash(item.payload()).for_each([&](const Field& field) { value.include(field.digest()); });
+  }
+  return Digest()
+      .add(slot)
+      .add(item.key())
+      .add(type_name(item.type()))
+      .add(item.deadline())
+      .add(value.value());
+}
+
+}  // namespace
+
+Keyspace::Keyspace(std::uint64_t seed) : random_(seed) {}
+
+std::string_view Keyspace::close_entries() {
+  writer_.close();
+  if (side_entries_.empty()) return entry_;
+  side_writer_.close();
+  side_entries_ += entry_;
+  entry_.clear();
+  return side_entries_;
+}
+
+void Keyspace::forget_recorded() {
+  writer_.close();
+  side_writer_.close();
+  for (std::string* buffer : {&entry_, &side_entries_}) {
+    buffer->clear();
+    if (buffer->capacity() > kKeptBufferSize) buffer->shrink_to_fit();
+  }
+}
+
+void Keyspace::set_listener(Listener* listener) {
+  listener_ = listener;
+  writer_.set_listener(listener);
+  side_writer_.set_listener(listener);
+}
+
+bool Keyspace::erase(std::string_view key) {
+  Handle handle = open(key);
+  if (handle.item == nullptr) return false;
+  erase(handle);
+  return true;
+}
+
+void Keyspace::erase(Handle& handle) {
+  if (handle.item == nullptr) return;
+  recorder(handle.key).add(kDeleteKey);
+  store_.erase(handle);
+}
+
+Object& Keyspace::create(std::string_view key, std::unique_ptr<Object> empty) {
+  Handle handle = store_.locate(slot_, key);
+  Object& object = store_.put(handle, kNoDeadline, std::move(empty));
+  describe(*handle.item, recorder(key));
+  return object;
+}
+
+void Keyspace::set_deadline(std::string_view key, UnixMillis deadline) {
+  Handle handle = store_.locate(slot_, key);
+  QUORATE_CHECK(handle.item != nullptr && deadline >= 0);
+  recorder(key).add(kSetDeadline).varint(deadline);
+  store_.set_deadline(handle, deadline);
+}
+
+void Keyspace::rename(std::string_view from, std::string_view to) {
+  transfer(from, to, kRenameFrom);
+  Handle source = store_.locate(slot_, from);
+  recorder(from).add(kDeleteKey);
+  store_.erase(source);
+}
+
+void Keyspace::copy(std::string_view from, std::string_view to) { transfer(from, to, kCopyFrom); }
+
+// A small value is spelled out, which spares open snapshots from going back for it.
+void Keyspace::transfer(std::string_view from, std::string_view to, EffectCode code) {
+  const Item* const source = peek(slot_, from);
+  QUORATE_CHECK(source != nullptr && from != to);
+  if (source->boxed()) {
+    recorder(to).add(code).string(from);
+    code == kRenameFrom ? store_.rename(slot_, from, to) : store_.copy(slot_, from, to);
+  } else {
+    describe(*source, recorder(to));
+    Handle target = store_.locate(slot_, to);
+    store_.put(target, source->type(), source->deadline(), source->payload());
+  }
+}
+
+Keyspace::Counts Keyspace::counts() const {
+  Counts counts;
+  served_.for_each([&](Slot slot) {
+    counts.keys += count(slot);
+    counts.expiring += store_.slot(slot).marked;
+  });
+  return counts;
+}
+
+std::uint64_t Keyspace::scan(std::uint64_t cursor, std::size_t count, const Visit& visit) const {
+  std::optional<Slot> slot = first_from(served_, cursor % kSlotCount);
+  cursor = slot == cursor % kSlotCount ? cursor >> kSlotBits : 0;
+  for (std::size_t seen = 0; slot && (seen < count || seen == 0);) {
+    cursor = store_.slot(*slot).table.scan(cursor, [&](const Item* item) {
+      ++seen;
+      if (!item->expired(now_)) visit(*item);
+    });
+    while (cursor == 0 && (slot = first_from(served_, *slot + 1)) && this->count(*slot) == 0) {
+    }
+  }
+  return slot ? cursor << kSlotBits | *slot : 0;
+}
+
+std::uint64_t Keyspace::scan_slot(Slot slot, std::uint64_t cursor, const Visit& visit) const {
+  return store_.slot(slot).table.scan(cursor, [&](const Item* item) { visit(*item); });
+}
+
+const Item* Keyspace::random_item() {
+  const std::size_t keys = counts().keys;
+  const Item* found = nullptr;
+  for (int tries = 0; keys != 0 && tries < kRandomTries; ++tries) {
+    std::size_t rank = random_.below(keys);
+    served_.for_each([&](Slot slot) {
+      if (rank < count(slot)) found = store_.slot(slot).table.pick(random_);
+      rank = rank < count(slot) ? SIZE_MAX : rank - count(slot);
+    });
+    if (!found->expired(now_)) return found;
+  }
+  found = nullptr;
+  std::uint64_t cursor = 0;
+  do {
+    cursor = scan(cursor, 1, [&](const Item& item) { found = &item; });
+  } while (found == nullptr && cursor != 0);
+  return found;
+}
+
+void Keyspace::flush() {
+  served_.for_each([&](Slot slot) { flush_slot(slot); });
+}
+
+void Keyspace::flush_slot(Slot slot) {
+  if (count(slot) == 0) return;
+  if (listener_ != nullptr) listener_->slot_dropping(slot);
+  const Slot used = use_slot(slot);
+  recorder({}).add(kDropSlot);
+  use_slot(used);
+  store_.drop(slot);
+}
+
+std::uint64_t Keyspace::digest() const {
+  Digest digest;
+  for (Slot slot = 0; slot <= kLibrarySlot; ++slot) {
+    store_.slot(slot).table.for_each([&](const Item* item) { digest.include(digest_of(slot, *item)); });
+  }
+  return digest.value();
+}
+
+bool Keyspace::apply(std::string_view entries) { return apply_entries(store_, entries); }
+
+void Keyspace::clear() {
+  for (Slot slot = 0; slot <= kLibrarySlot; ++slot) store_.drop(slot);
+}
+
+std::unique_ptr<replication::SnapshotCursor> Keyspace::snapshot(const SlotSet& slots) {
+  return open_snapshot(store_, slots);
+}
+
+void Keyspace::describe_drop(const SlotSet& slots, std::string& entries) const {
+  EntryWriter writer(entries);
+  slots.for_each([&](Slot slot) {
+    if (count(slot) != 0) writer.add(slot, {}, kDropSlot);
+  });
+  writer.close();
+}
+
+}  // namespace quorate::keyspace

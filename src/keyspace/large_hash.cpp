@@ -1,0 +1,97 @@
+#include "keyspace/large_hash.h"
+
+namespace quorate::keyspace {
+namespace {
+
+constexpr std::size_t kDeadlineNodeBytes = 48;
+
+class FieldWalk final : public Walk {
+ public:
+  explicit FieldWalk(const LargeHash& hash) : hash_(hash) {}
+
+  bool next(Recorder out, std::size_t budget) override {
+    const std::size_t start = out.written();
+    do {
+      cursor_ = hash_.scan(cursor_, [&](const Field& field) { field.record(kSetField, out); });
+    } while (cursor_ != 0 && out.written() - start < budget);
+    return cursor_ == 0;
+  }
+
+ private:
+  const LargeHash& hash_;
+  std::uint64_t cursor_ = 0;
+};
+
+}  // namespace
+
+std::optional<Field> LargeHash::find(std::string_view name) const {
+  const Item* const item = fields_.find(name);
+  return item == nullptr ? std::nullopt : std::optional(field_of(item));
+}
+
+bool LargeHash::set(const Field& field) {
+  const std::uint64_t hash = hash_key(field.name);
+  const auto place = fields_.locate(field.name, hash);
+  Item* const item = Item::create({Type::kString, false, field.deadline, field.name, field.value.size()});
+  field.value.copy(item->payload_data(), field.value.size());
+  field_bytes_ += size_class(item->size());
+  if (field.deadline != kNoDeadline) deadlines_.emplace(field.deadline, item);
+  if (!place) {
+    fields_.insert(item, hash);
+    return true;
+  }
+  release(place.node());
+  place.replace(item);
+  return false;
+}
+
+bool LargeHash::erase(std::string_view name) {
+  Item* const item = fields_.erase(name);
+  if (item != nullptr) release(item);
+  return item != nullptr;
+}
+
+void LargeHash::set_deadline(std::string_view name, UnixMillis deadline) {
+  if (const std::optional<Field> field = find(name)) set({name, field->value, deadline});
+}
+
+void LargeHash::release(Item* item) {
+  if (item->deadline() != kNoDeadline) deadlines_.erase({item->deadline(), item});
+  field_bytes_ -= size_class(item->size());
+  Item::destroy(item);
+}
+
+std::size_t LargeHash::bytes() const {
+  return sizeof *this + fields_.bytes() + field_bytes_ + deadlines_.size() * kDeadlineNodeBytes;
+}
+
+bool LargeHash::apply(EffectCode code, ByteReader& operands) {
+  const Field field = Field::read(code, operands);
+  if (!operands.ok()) return false;
+  if (code == kSetField) set(field);
+  if (code == kEraseField) erase(field.name);
+  if (code == kSetFieldDeadline) set_deadline(field.name, field.deadline);
+  return true;
+}
+
+std::unique_ptr<Walk> LargeHash::walk() const { return std::make_unique<FieldWalk>(*this); }
+
+void LargeHash::digest(Digest& digest) const {
+  for_each([&](const Field& field) { digest.include(field.digest()); });
+}
+
+bool LargeHash::free_step(std::size_t& budget) {
+  for (; budget != 0 && !deadlines_.empty(); --budget) deadlines_.erase(deadlines_.begin());
+  return fields_.drain(budget, Item::destroy);
+}
+
+bool LargeHash::expire_parts(UnixMillis now, std::size_t limit, Recorder out) {
+  for (; limit != 0 && !deadlines_.empty() && next_deadline() < now; --limit) {
+    const Field field = field_of(deadlines_.begin()->second);
+    field.record(kEraseField, out);
+    erase(field.name);
+  }
+  return fields_.empty();
+}
+
+}  // namespace quorate::keyspace

@@ -1,0 +1,57 @@
+// A hash that is too large to pack, or whose fields have deadlines. Each field is an Item.
+#pragma once
+
+#include <optional>
+#include <set>
+
+#include "keyspace/field.h"
+#include "keyspace/hash_table.h"
+#include "keyspace/item.h"
+
+namespace quorate::keyspace {
+
+class LargeHash final : public Object {
+ public:
+  ~LargeHash() override { fields_.drain(Item::destroy); }
+
+  std::size_t size() const { return fields_.size(); }
+  std::optional<Field> find(std::string_view name) const;
+  Field pick(Random& random) const { return field_of(fields_.pick(random)); }
+  template <typename Visit>
+  std::uint64_t scan(std::uint64_t cursor, Visit visit) const {
+    return fields_.scan(cursor, [&](const Item* item) { visit(field_of(item)); });
+  }
+  template <typename Visit>
+  void for_each(Visit visit) const {
+    fields_.for_each([&](const Item* item) { visit(field_of(item)); });
+  }
+
+  // These record nothing. The first returns whether the field is new, the second whether it was there.
+  bool set(const Field& field);
+  bool erase(std::string_view name);
+  void set_deadline(std::string_view name, UnixMillis deadline);
+
+  Type type() const override { return Type::kHash; }
+  std::string_view encoding() const override { return "hashtable"; }
+  std::size_t bytes() const override;
+  bool apply(EffectCode code, ByteReader& operands) override;
+  std::unique_ptr<Walk> walk() const override;
+  void digest(Digest& digest) const override;
+  bool free_step(std::size_t& budget) override;
+  UnixMillis next_deadline() const override {
+    return deadlines_.empty() ? kNoDeadline : deadlines_.begin()->first;
+  }
+  bool expire_parts(UnixMillis now, std::size_t limit, Recorder out) override;
+
+ private:
+  using Deadline = std::pair<UnixMillis, const Item*>;
+
+  static Field field_of(const Item* item) { return {item->key(), item->payload(), item->deadline()}; }
+  void release(Item* item);
+
+  HashTable<Item> fields_;
+  std::set<Deadline, std::less<>, Allocator<Deadline>> deadlines_;
+  std::size_t field_bytes_ = 0;
+};
+
+}  // namespace quorate::keyspace

@@ -1,0 +1,24 @@
+#include "keyspace/object.h"
+
+#include "keyspace/large_hash.h"
+#include "keyspace/strings.h"
+
+namespace quorate::keyspace {
+
+std::unique_ptr<Object> make_object(Type type) {
+  switch (type) {
+    case Type::kString:
+      return make_long_string();
+    case Type::kHash:
+      return std::make_unique<LargeHash>();
+    default:
+      return nullptr;
+  }
+}
+
+std::string_view type_name(Type type) {
+  constexpr std::string_view kNames[] = {"none", "string", "hash", "zset", "list", "set", "stream"};
+  return kNames[static_cast<std::size_t>(type)];
+}
+
+}  // namespace quorate::keyspace

@@ -1,0 +1,126 @@
+#include "keyspace/snapshot.h"
+
+#include <set>
+#include <string>
+#include <utility>
+
+namespace quorate::keyspace {
+namespace {
+
+// Items gathered before any is read, so that their cache misses overlap.
+constexpr std::size_t kGroup = 32;
+
+class Cursor final : public replication::SnapshotCursor, Store::Observer {
+ public:
+  Cursor(Store& store, SlotSet slots) : store_(store), slots_(std::move(slots)) {
+    remaining_.push_back(kLibrarySlot);
+    slots_.for_each([&](Slot slot) { remaining_.push_back(slot); });
+    store_.add_observer(this);
+  }
+  ~Cursor() override { store_.remove_observer(this); }
+
+  Step next(std::string& piece, std::size_t budget) override {
+    EntryWriter out(piece);
+    const Step step = fill(out, piece.size() + std::clamp<std::size_t>(budget, 1, SIZE_MAX / 2));
+    out.close();
+    return step;
+  }
+
+ private:
+  struct Walking {
+    Slot slot = 0;
+    std::string key;
+    const Object* object = nullptr;
+    std::unique_ptr<Walk> walk;
+  };
+
+  Step fill(EntryWriter& out, std::size_t end) {
+    // This piece has an old stamp, so nothing live may go into it.
+    if (pinned()) {
+      continue_walk(out, end);
+      return pinned() ? Step::kPinned : Step::kMore;
+    }
+    while (out.size() < end) {
+      if (walking_.walk != nullptr) {
+        continue_walk(out, end);
+        if (walking_.walk != nullptr) break;
+      } else if (!owed_.empty()) {
+        const auto owed = owed_.extract(owed_.begin());
+        const auto& [slot, key] = owed.value();
+        if (const Item* item = store_.locate(slot, key).item) start(out, slot, *item);
+      } else if (!remaining_.empty()) {
+        scan(out, end);
+      } else {
+        return Step::kDone;
+      }
+    }
+    return pinned() ? Step::kPinned : Step::kMore;
+  }
+
+  bool pinned() const { return walking_.walk != nullptr && walking_.walk->frozen(); }
+
+  // Each key gets an entry of its own, because whoever applies them prefetches one key an entry.
+  void start(EntryWriter& out, Slot slot, const Item& item) {
+    out.close();
+    describe(item, {out, slot, item.key()});
+    if (item.boxed()) walking_ = {slot, std::string(item.key()), &item.object(), item.object().walk()};
+  }
+
+  void continue_walk(EntryWriter& out, std::size_t end) {
+    if (walking_.walk->next({out, walking_.slot, walking_.key}, end - out.size())) walking_ = {};
+  }
+
+  void scan(EntryWriter& out, std::size_t end) {
+    const Slot slot = remaining_.front();
+    group_.clear();
+    do {
+      cursor_ = store_.slot(slot).table.scan(cursor_, [&](const Item* item) {
+        __builtin_prefetch(reinterpret_cast<const char*>(item) + 64);
+        group_.push_back(item);
+      });
+    } while (cursor_ != 0 && group_.size() < std::min(kGroup, (end - out.size()) / 256));
+    if (cursor_ == 0) remaining_.pop_front();
+    for (const Item* item : group_) {
+      if (item->boxed() || out.size() >= end) {
+        owed_.emplace(slot, item->key());
+      } else {
+        start(out, slot, *item);
+      }
+    }
+  }
+
+  // The stream tells what became of a value that leaves, so its walk can stop.
+  void object_leaving(const Object& object) override {
+    if (&object == walking_.object && !pinned()) walking_ = {};
+  }
+  void slot_leaving(Slot slot) override {
+    if (slot == walking_.slot && !pinned()) walking_ = {};
+  }
+  void value_arrived(Slot slot, std::string_view key) override {
+    if (slot == kLibrarySlot || slots_.contains(slot)) owed_.emplace(slot, key);
+  }
+
+  Store& store_;
+  const SlotSet slots_;
+  std::deque<Slot> remaining_;
+  std::uint64_t cursor_ = 0;                     // In the first remaining slot.
+  std::set<std::pair<Slot, std::string>> owed_;  // Keys that the scan will not bring, or not again.
+  Walking walking_;
+  std::vector<const Item*> group_;
+};
+
+}  // namespace
+
+void describe(const Item& item, Recorder out) {
+  ByteWriter operands = out.add(item.boxed()                 ? kPutObject
+                                : item.type() == Type::kHash ? kPutHash
+                                                             : kPutString);
+  operands.varint(item.deadline());
+  item.boxed() ? operands.fixed(item.type()) : operands.string(item.payload());
+}
+
+std::unique_ptr<replication::SnapshotCursor> open_snapshot(Store& store, const SlotSet& slots) {
+  return std::make_unique<Cursor>(store, slots);
+}
+
+}  // namespace quorate::keyspace

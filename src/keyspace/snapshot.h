@@ -1,0 +1,18 @@
+// Turns data into effects.
+#pragma once
+
+#include <memory>
+
+#include "keyspace/store.h"
+#include "replication/dataset.h"
+
+namespace quorate::keyspace {
+
+// Records the effect that replaces a key with this item's value and deadline. For a boxed item that value is
+// empty, and the object's walk gives the rest.
+void describe(const Item& item, Recorder out);
+
+// The cursor covers the library slot too, and must not outlive the store.
+std::unique_ptr<replication::SnapshotCursor> open_snapshot(Store& store, const SlotSet& slots);
+
+}  // namespace quorate::keyspace

@@ -1,0 +1,187 @@
+#include "keyspace/store.h"
+
+#include "base/check.h"
+#include "keyspace/apply.h"
+
+namespace quorate::keyspace {
+namespace {
+
+// A value that takes more than this many frees goes to the queue.
+constexpr std::size_t kFreeAtOnce = 32;
+
+}  // namespace
+
+Store::Store() : slots_(kLibrarySlot + 1) {}
+
+Store::~Store() {
+  QUORATE_CHECK(observers_.empty());
+  for (Slot slot = 0; slot <= kLibrarySlot; ++slot) drop(slot);
+  while (free_step(SIZE_MAX)) {
+  }
+}
+
+void Store::put(Handle& handle, Type type, UnixMillis deadline, std::string_view payload) {
+  put(handle, {type, false, deadline, handle.key, payload.size()}, payload.data());
+}
+
+Object& Store::put(Handle& handle, UnixMillis deadline, std::unique_ptr<Object> object) {
+  Object* const pointer = object.release();
+  put(handle, {pointer->type(), true, deadline, handle.key, sizeof(void*)}, &pointer);
+  return *pointer;
+}
+
+void Store::put(Handle& handle, const Item::Shape& shape, const void* payload) {
+  Item* const old = handle.item;
+  if (old != nullptr && old->boxed()) {
+    announce_leaving(*old);
+    discard(old->object());
+  }
+  const bool fits = old != nullptr && size_class(old->size()) == size_class(shape.size());
+  Item* const item = fits ? Item::format(old, shape) : Item::create(shape);
+  if (shape.payload_size != 0) std::memcpy(item->payload_data(), payload, shape.payload_size);
+  install(handle, item);
+}
+
+char* Store::splice(Handle& handle, std::size_t offset, std::size_t removed, std::size_t added) {
+  Item* const old = handle.item;
+  if (removed == added) return old->payload_data() + offset;
+  const std::string_view payload = old->payload();
+  Item::Shape shape = old->shape();
+  shape.payload_size += added - removed;
+  const bool fits = shape.size() - shape.payload_size == old->size() - payload.size() &&
+                    size_class(shape.size()) == size_class(old->size());
+  Item* const item = fits ? Item::format(old, shape) : Item::create(shape);
+  char* const gap = item->payload_data() + offset;
+  std::memmove(gap + added, payload.data() + offset + removed, payload.size() - offset - removed);
+  if (!fits) {
+    std::memcpy(item->payload_data(), payload.data(), offset);
+    install(handle, item);
+  }
+  return gap;
+}
+
+void Store::set_deadline(Handle& handle, UnixMillis deadline) {
+  Item* const old = handle.item;
+  Item::Shape shape = old->shape();
+  shape.deadline = deadline;
+  const bool fits = shape.size() == old->size();
+  Item* const item = fits ? Item::format(old, shape) : Item::create(shape);
+  if (!fits) std::memcpy(item->payload_data(), old->payload().data(), shape.payload_size);
+  install(handle, item);
+}
+
+void Store::note_deadlines(Handle& handle) { install(handle, handle.item); }
+
+// Makes `item` the key's, and frees the bytes of any other that was.
+void Store::install(Handle& handle, Item* item) {
+  SlotItems& items = slots_[handle.slot];
+  const UnixMillis deadline = item->next_deadline();
+  const bool mark = deadline != kNoDeadline;
+  if (mark) {
+    ++items.marked;
+    items.earliest = std::min(items.earliest, deadline);
+  }
+  if (handle.item == nullptr) {
+    items.table.insert(item, handle.hash, mark);
+  } else {
+    const ItemTable::Place place = place_of(handle);
+    items.marked -= place.marked();
+    // Skipping the write leaves the bucket's cache line clean.
+    if (item != handle.item || mark != place.marked()) place.replace(item, mark);
+    if (item != handle.item) Item::destroy(handle.item);
+  }
+  handle.item = item;
+}
+
+ItemTable::Place Store::place_of(Handle& handle) const {
+  if (!handle.place) handle.place = slots_[handle.slot].table.locate(handle.key, handle.hash);
+  return handle.place;
+}
+
+// Removes the item, but not its object.
+void Store::unlink(Handle& handle) {
+  SlotItems& items = slots_[handle.slot];
+  const ItemTable::Place place = place_of(handle);
+  announce_leaving(*handle.item);
+  items.marked -= place.marked();
+  items.table.erase(place, handle.hash);
+  Item::destroy(handle.item);
+  handle.item = nullptr;
+  handle.place = {};
+}
+
+void Store::erase(Handle& handle) {
+  if (handle.item == nullptr) return;
+  Object* const object = handle.item->boxed() ? &handle.item->object() : nullptr;
+  unlink(handle);
+  if (object != nullptr) discard(*object);
+}
+
+void Store::rename(Slot slot, std::string_view from, std::string_view to) {
+  const Item* const source = locate(slot, from).item;
+  Handle target = locate(slot, to);
+  if (source == nullptr) {
+    erase(target);
+  } else {
+    Item::Shape shape = source->shape();
+    shape.key = to;
+    put(target, shape, source->payload().data());
+    Handle old = locate(slot, from);
+    unlink(old);
+  }
+  for (Observer* observer : observers_) observer->value_arrived(slot, to);
+}
+
+void Store::copy(Slot slot, std::string_view from, std::string_view to) {
+  const Item* const source = locate(slot, from).item;
+  Handle target = locate(slot, to);
+  if (source == nullptr) {
+    erase(target);
+  } else if (source->boxed()) {
+    put(target, source->deadline(), clone(source->object()));
+  } else {
+    put(target, source->type(), source->deadline(), source->payload());
+  }
+  for (Observer* observer : observers_) observer->value_arrived(slot, to);
+}
+
+void Store::drop(Slot slot) {
+  SlotItems& items = slots_[slot];
+  if (items.table.empty()) return;
+  for (Observer* observer : observers_) observer->slot_leaving(slot);
+  dead_tables_.push_back(std::move(items.table));
+  items = {};
+}
+
+void Store::announce_leaving(const Item& item) {
+  if (!item.boxed()) return;
+  for (Observer* observer : observers_) observer->object_leaving(item.object());
+}
+
+void Store::discard(Object& object) {
+  std::unique_ptr<Object> owned(&object);
+  std::size_t budget = kFreeAtOnce;
+  if (!owned->free_step(budget)) dead_objects_.push_back(std::move(owned));
+}
+
+bool Store::free_step(std::size_t budget) {
+  while (budget != 0 && has_garbage()) {
+    if (!dead_objects_.empty()) {
+      if (!dead_objects_.front()->free_step(budget)) break;
+      dead_objects_.pop_front();
+    } else {
+      std::size_t items = std::min(budget, kFreeAtOnce);
+      budget -= items;
+      const bool empty = dead_tables_.front().drain(items, [&](Item* item) {
+        if (item->boxed()) dead_objects_.emplace_back(&item->object());
+        Item::destroy(item);
+      });
+      budget += items;
+      if (empty) dead_tables_.pop_front();
+    }
+    if (budget != 0) --budget;
+  }
+  return has_garbage();
+}
+
+}  // namespace quorate::keyspace

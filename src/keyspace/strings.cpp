@@ -1,0 +1,146 @@
+#include "keyspace/strings.h"
+
+#include <sys/mman.h>
+#include <unistd.h>
+
+namespace quorate::keyspace {
+namespace {
+
+void record_write(Recorder out, std::size_t offset, std::string_view bytes) {
+  ByteWriter operands = out.add(kWriteString);
+  operands.varint(offset);
+  operands.string(bytes);
+}
+
+struct Write {
+  explicit Write(ByteReader& operands) : offset(operands.varint()), bytes(operands.string()) {
+    if (offset > kMaxStringSize || bytes.size() > kMaxStringSize - offset) operands.fail();
+  }
+  std::size_t offset;
+  std::string_view bytes;
+};
+
+class LongString final : public Object {
+ public:
+  explicit LongString(std::string_view value) : value_(value) {}
+
+  std::string_view value() const { return value_; }
+  void write(std::size_t offset, std::string_view bytes) {
+    if (value_.size() < offset) value_.resize(offset);
+    value_.replace(offset, bytes.size(), bytes);
+  }
+
+  Type type() const override { return Type::kString; }
+  std::string_view encoding() const override { return "raw"; }
+  std::size_t bytes() const override { return sizeof *this + value_.capacity(); }
+  void digest(Digest& digest) const override { digest.add(value()); }
+  std::unique_ptr<Walk> walk() const override { return std::make_unique<Ranges>(*this); }
+
+  bool apply(EffectCode code, ByteReader& operands) override {
+    if (code == kReserveString) {
+      value_.reserve(std::min<std::size_t>(operands.varint(), kMaxStringSize));
+      return true;
+    }
+    const Write effect(operands);
+    if (code != kWriteString || !operands.ok()) return false;
+    write(effect.offset, effect.bytes);
+    return true;
+  }
+
+  // Freeing a huge buffer in one go would keep the kernel busy for many milliseconds.
+  bool free_step(std::size_t& budget) override {
+    static const std::size_t page = ::getpagesize();
+    if (value_.size() <= kQuickToFree) return true;
+    const std::size_t pages = std::min(budget, value_.size() / page - 1);
+    const std::size_t kept =
+        value_.size() - pages * page - std::bit_cast<std::uintptr_t>(&*value_.end()) % page;
+    ::madvise(value_.data() + kept, pages * page, MADV_DONTNEED);
+    value_.resize(kept);
+    budget -= pages;
+    return kept <= kQuickToFree;
+  }
+
+ private:
+  static constexpr std::size_t kQuickToFree = 4 << 20;
+
+  // A string never shrinks, and the stream carries whatever is added after the walk begins.
+  class Ranges final : public Walk {
+   public:
+    explicit Ranges(const LongString& string) : string_(string), end_(string.value().size()) {}
+
+    bool next(Recorder out, std::size_t budget) override {
+      if (offset_ == 0) out.add(kReserveString).varint(end_);
+      const std::string_view range = string_.value().substr(offset_, std::min(budget, end_ - offset_));
+      record_write(out, offset_, range);
+      offset_ += range.size();
+      return offset_ == end_;
+    }
+
+   private:
+    const LongString& string_;
+    const std::size_t end_;
+    std::size_t offset_ = 0;
+  };
+
+  Bytes value_;
+};
+
+LongString& box(Store& store, Handle& handle) {
+  if (handle.item == nullptr) store.put(handle, Type::kString, kNoDeadline, "");
+  if (!handle.item->boxed()) {
+    store.put(handle, handle.item->deadline(), std::make_unique<LongString>(handle.item->payload()));
+  }
+  return static_cast<LongString&>(handle.item->object());
+}
+
+void overwrite(Store& store, Handle& handle, std::size_t offset, std::string_view bytes) {
+  if (handle.item == nullptr) store.put(handle, Type::kString, kNoDeadline, "");
+  const std::size_t end = offset + bytes.size();
+  if (handle.item->boxed() || end > kMaxInlineString) return box(store, handle).write(offset, bytes);
+  if (const std::size_t size = handle.item->payload().size(); end > size) {
+    std::memset(store.splice(handle, size, 0, end - size), 0, end - size);
+  }
+  bytes.copy(handle.item->payload_data() + offset, bytes.size());
+}
+
+}  // namespace
+
+std::unique_ptr<Object> make_long_string() { return std::make_unique<LongString>(""); }
+
+std::string_view long_string_value(const Object& object) {
+  return static_cast<const LongString&>(object).value();
+}
+
+void put_string(Store& store, Handle& handle, std::string_view value, UnixMillis deadline) {
+  if (value.size() <= kMaxInlineString) {
+    store.put(handle, Type::kString, deadline, value);
+  } else {
+    store.put(handle, deadline, std::make_unique<LongString>(value));
+  }
+}
+
+void set_string(Keyspace& keyspace, Handle& handle, std::string_view value, UnixMillis deadline) {
+  ByteWriter operands = keyspace.recorder(handle.key).add(kPutString);
+  operands.varint(deadline);
+  operands.string(value);
+  put_string(keyspace.store(), handle, value, deadline);
+}
+
+void set_string(Keyspace& keyspace, std::string_view key, std::string_view value, UnixMillis deadline) {
+  Handle handle = keyspace.store().locate(keyspace.slot(), key);
+  set_string(keyspace, handle, value, deadline);
+}
+
+void write_string(Keyspace& keyspace, Handle& handle, std::size_t offset, std::string_view bytes) {
+  record_write(keyspace.recorder(handle.key), offset, bytes);
+  overwrite(keyspace.store(), handle, offset, bytes);
+}
+
+bool apply_string_effect(Store& store, Handle& handle, EffectCode code, ByteReader& operands) {
+  if (code != kWriteString) return box(store, handle).apply(code, operands);
+  const Write effect(operands);
+  if (operands.ok()) overwrite(store, handle, effect.offset, effect.bytes);
+  return operands.ok();
+}
+
+}  // namespace quorate::keyspace
