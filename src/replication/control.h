@@ -95,7 +95,7 @@ struct Remnant {
   CopyId copy;
   bool complete = false;  // The log holds all that the copy had: it shut down cleanly, or its ring survived.
   bool synced = false;    // The log has no gap, and the copy synced every batch before acknowledging it.
-  HoldId alone;           // The copy's last kAlone mark in the log, if any.
+  std::vector<HoldId> alone;  // The copy's last few kAlone marks in the log.
 
   QUORATE_FIELDS(copy, complete, synced, alone)
   friend bool operator==(const Remnant&, const Remnant&) = default;

@@ -13,11 +13,14 @@ struct Options {
   Duration abdicate_after = 3s;  // When all followers are this late, the primary asks one to take over.
   Duration fresh_for = 500ms;  // With no confirmed round for this long, a primary confirms before executing.
   unsigned rounds_in_flight = 2;             // Further commands share the next batch.
-  std::size_t frame_bytes = 256 << 10;       // The most stream or snapshot in one frame or step.
+  std::size_t frame_bytes = 256 << 10;       // The most stream or snapshot in one frame; 512 KiB at most.
   std::size_t unconfirmed_bytes = 32 << 20;  // Past this, writes wait.
   std::size_t backlog_bytes = 256 << 20;     // The most stream kept for a copy that is away or catching up.
   std::size_t idle_backlog_bytes = 1 << 20;  // The stream kept when every copy is in sync.
   std::size_t compact_after_bytes = 128 << 20;  // A log is compacted once it outgrows this and its snapshot.
+
+  // The stream or snapshot handled in one step, so that commands between steps wait little.
+  std::size_t step_bytes() const { return frame_bytes / 4 + 1; }
 };
 
 }  // namespace quorate::replication

@@ -1,0 +1,73 @@
+#include "replication/backlog.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/entry.h"
+
+namespace quorate::replication {
+
+void Backlog::append(std::string_view bytes) {
+  while (!bytes.empty()) {
+    const std::size_t room = chunks_.size() * chunk_bytes_ - (end_ - start_);
+    if (room == 0) {
+      chunks_.push_back(std::make_unique_for_overwrite<char[]>(chunk_bytes_));
+      continue;
+    }
+    const std::size_t taken = bytes.copy(chunks_.back().get() + chunk_bytes_ - room, room);
+    bytes.remove_prefix(taken);
+    end_ = end_ + taken;
+  }
+}
+
+std::string_view Backlog::read(Offset from, Offset to) const {
+  QUORATE_CHECK(start_ <= from && from <= to && to <= end_);
+  if (from == to) return {};
+  const std::size_t within = (from - start_) % chunk_bytes_;
+  return {chunks_[(from - start_) / chunk_bytes_].get() + within, std::min(chunk_bytes_ - within, to - from)};
+}
+
+void Backlog::copy(Offset from, Offset to, std::string& out) const {
+  while (from < to) {
+    const std::string_view bytes = read(from, to);
+    out.append(bytes);
+    from = from + bytes.size();
+  }
+}
+
+std::string_view Backlog::entries(Offset from, Offset to, std::string& scratch) const {
+  const std::string_view together = read(from, to);
+  std::string_view rest = together;
+  while (take_entry(rest)) {
+  }
+  if (rest.size() < together.size()) return together.substr(0, together.size() - rest.size());
+
+  if (to - from < kEntryHeaderSize) return {};
+  scratch.clear();
+  copy(from, from + kEntryHeaderSize, scratch);
+  const std::size_t size = entry_size(scratch.data());
+  if (to - from < size) return {};
+  scratch.reserve(size);
+  copy(from + kEntryHeaderSize, from + size, scratch);
+  return scratch;
+}
+
+void Backlog::cut(Offset end) {
+  QUORATE_CHECK(start_ <= end && end <= end_);
+  end_ = end;
+  chunks_.resize((end_ - start_ + chunk_bytes_ - 1) / chunk_bytes_);
+}
+
+void Backlog::trim(Offset offset) {
+  while (start_ + chunk_bytes_ <= std::min(offset, end_)) {
+    chunks_.pop_front();
+    start_ = start_ + chunk_bytes_;
+  }
+}
+
+void Backlog::restart(Offset at) {
+  chunks_.clear();
+  start_ = end_ = at;
+}
+
+}  // namespace quorate::replication

@@ -1,0 +1,41 @@
+// The recent part of a stream, in memory, in chunks so that neither end ever moves the rest.
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "base/ids.h"
+
+namespace quorate::replication {
+
+class Backlog {
+ public:
+  explicit Backlog(std::size_t chunk_bytes) : chunk_bytes_(chunk_bytes) {}
+
+  Offset start() const { return start_; }
+  Offset end() const { return end_; }
+
+  void append(std::string_view bytes);
+  // The bytes at `from` that lie together, up to `to`. Valid until the next cut, trim or restart.
+  std::string_view read(Offset from, Offset to) const;
+  // Appends all of [from, to) to `out`.
+  void copy(Offset from, Offset to, std::string& out) const;
+  // The longest run of whole entries at `from` that lies together before `to`. An entry that spans chunks is
+  // returned alone, through `scratch`. Empty if the first entry does not end by `to`.
+  std::string_view entries(Offset from, Offset to, std::string& scratch) const;
+
+  void cut(Offset end);
+  // May forget what lies before `offset`.
+  void trim(Offset offset);
+  void restart(Offset at);
+
+ private:
+  std::size_t chunk_bytes_;
+  std::deque<std::unique_ptr<char[]>> chunks_;  // The first begins at start_.
+  Offset start_;
+  Offset end_;
+};
+
+}  // namespace quorate::replication

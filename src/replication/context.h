@@ -1,0 +1,41 @@
+// What every role works with. It belongs to the Replica and outlives them.
+#pragma once
+
+#include <fmt/core.h>
+
+#include "replication/copy.h"
+#include "replication/host.h"
+
+namespace quorate::replication {
+
+struct Context {
+  Context(NodeId own_node, const Options& settings, Dataset& dataset, Disk& disk, Host& driver,
+          std::uint64_t seed)
+      : node(own_node),
+        options(settings),
+        host(driver),
+        random(seed),
+        copy(options, dataset, disk, random, counters) {}
+
+  template <typename... Args>
+  void note(fmt::format_string<Args...> format, Args&&... args) {
+    host.report(Note{fmt::format(format, std::forward<Args>(args)...)});
+  }
+
+  // How long a link may be silent before it is given up. A rebuild starts over then, so it gets more
+  // patience.
+  Duration patience(bool rebuilding) const {
+    return std::max(options.evict_after, 3 * options.fresh_for) * (rebuilding ? 5 : 1);
+  }
+
+  const NodeId node;
+  const Options options;
+  Host& host;
+  Random random;
+  Counters counters;
+  Copy copy;
+  std::optional<View> view;  // Always set while there is a Follower or a Primary.
+  Round last_round;          // The last one sealed, in any tenure.
+};
+
+}  // namespace quorate::replication

@@ -1,0 +1,205 @@
+#include "replication/copy.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/entry.h"
+#include "base/testing.h"
+#include "replication/frames.h"
+
+namespace quorate::replication {
+namespace {
+
+constexpr Duration kRetrySnapshotAfter = 2s;
+
+}  // namespace
+
+Copy::Copy(const Options& options, Dataset& dataset, Disk& disk, Random& random, Counters& counters)
+    : options_(options),
+      disk_(disk),
+      random_(random),
+      counters_(counters),
+      stream_(options, dataset),
+      snapshotter_(options, stream_, disk),
+      identity_{.copy = CopyId(random.nonzero()), .syncs = options.ack_after_disk},
+      loader_(std::in_place, options, stream_, disk),
+      compact_slack_(1 + random.fraction() / 2) {}
+
+Instant Copy::turn(Instant now) {
+  if (loader_) load();
+  if (loader_) return now;
+  if (began_ && disk_.synced() < began_) return kNever;
+  began_ = {};
+
+  switch (snapshotter_.poll()) {
+    case Snapshotter::Outcome::kPublished:
+      ++counters_.snapshots;
+      whole_ = true;
+      compact_slack_ = 1 + random_.fraction() / 2;
+      break;
+    case Snapshotter::Outcome::kFailed:
+      ++counters_.snapshot_failures;
+      snapshot_after_ = now + kRetrySnapshotAfter;
+      break;
+    case Snapshotter::Outcome::kPending:
+      break;
+  }
+  if (snapshot_due(now)) begin_snapshot(true);
+  const Instant next = snapshotter_.walk(now);
+  if (snapshotter_.may_publish()) {
+    flush(false);
+    write(log::Appended{stream_.commit});
+    snapshotter_.publish();
+  }
+  return now < snapshot_after_ ? std::min(next, snapshot_after_) : next;
+}
+
+void Copy::load() {
+  std::optional<Loader::Result> loaded = loader_->step();
+  if (!loaded) return;
+  loader_.reset();
+  identity_.remnants = std::move(loaded->remnants);
+  found_damage_ = loaded->damaged;
+  logged_ = end();
+  if (found_damage_) {
+    whole_ = false;
+    write(log::Discarded{});
+  }
+  write(log::Began{identity_});
+  began_ = flush(true);
+}
+
+bool Copy::snapshot_due(Instant now) const {
+  if (!snapshotter_.idle() || partial_ || now < snapshot_after_) return false;
+  if (!whole_) return stream_.shard || free_disk_;
+  const auto log_bytes = static_cast<double>(disk_.log_bytes()) / compact_slack_;
+  return log_bytes > static_cast<double>(options_.compact_after_bytes) &&
+         log_bytes > static_cast<double>(stream_.dataset.snapshot_bytes());
+}
+
+void Copy::begin_snapshot(bool walk) {
+  flush(false);
+  std::string buffered;
+  stream_.backlog.copy(stream_.applied, end(), buffered);
+  const log::SnapshotStart start{identity_,       stream_.shard,  stream_.history,
+                                 stream_.applied, stream_.commit, buffered};
+  snapshotter_.begin(encoded(start), walk);
+}
+
+void Copy::follow(ShardId shard, const History& history, Offset end) {
+  QUORATE_CHECK(!partial_ && (end >= stream_.applied || QUORATE_BROKEN("S5_diverged")));
+  flush(false);
+  if (end < this->end()) QUORATE_PROBE("tail_cut");
+  if (end < stream_.applied) {  // Only with S5 broken on purpose.
+    stream_.backlog.restart(end);
+    stream_.applied = end;
+  }
+  stream_.backlog.cut(end);
+  stream_.commit = std::min(stream_.commit, end);
+  stream_.shard = shard;
+  stream_.history = history;
+  logged_ = end;
+  synced_ = std::min(synced_, end);
+  for (auto& [mark, offset] : syncing_) offset = std::min(offset, end);
+  identity_.remnants.clear();
+  write(log::Adopted{shard, history, end});
+  disk_.forget_earlier_rings();
+}
+
+bool Copy::lead(ShardId shard, Tenure tenure) {
+  if (!QUORATE_BROKEN("S5_apply") && !stream_.apply_through(end())) return false;
+  History history = stream_.history;
+  history.begin(tenure, id(), stream_.applied);
+  follow(shard, history, stream_.applied);
+  // An empty entry opens the tenure. Without it, a log that has confirmed this tenure's reads could count as
+  // older than one that holds an unconfirmed write of the tenure before (S14).
+  std::string opening;
+  end_entry(opening, begin_entry(opening, kLibrarySlot));
+  if (!QUORATE_BROKEN("S14_opening_entry")) buffer(opening);
+  return true;
+}
+
+void Copy::discard(CopyId id, bool free_disk) {
+  snapshotter_.cancel();
+  write(log::Discarded{});
+  stream_.clear({});
+  identity_ = {.copy = id, .syncs = options_.ack_after_disk};
+  partial_ = whole_ = false;
+  free_disk_ = free_disk;
+  logged_ = synced_ = {};
+  syncing_.clear();
+}
+
+void Copy::begin_rebuild(CopyId id, ShardId shard, const History& history, Offset from) {
+  discard(id, false);
+  ++counters_.rebuilds;
+  stream_.backlog.restart(from);
+  stream_.applied = logged_ = from;
+  follow(shard, history, from);
+  partial_ = true;
+  begin_snapshot(false);
+}
+
+bool Copy::add_piece(std::string_view entries) {
+  if (!stream_.apply_through(end()) || stream_.applied != end() || !stream_.dataset.apply(entries))
+    return false;
+  snapshotter_.add(entries);
+  return true;
+}
+
+void Copy::end_rebuild() {
+  partial_ = false;
+  snapshotter_.end();
+}
+
+void Copy::executed(std::string_view entries) {
+  stream_.backlog.append(entries);
+  stream_.applied = end();
+}
+
+bool Copy::apply_committed() { return stream_.apply_through(stream_.commit); }
+
+void Copy::write(const log::Record& record, std::string_view bytes) {
+  head_.clear();
+  wire::encode_head(head_, record, bytes.size());
+  log_end_ = disk_.append(head_, bytes);
+}
+
+LogMark Copy::flush(bool sync) {
+  while (logged_ < end()) {
+    const std::string_view bytes = stream_.backlog.read(logged_, end());
+    logged_ = logged_ + bytes.size();
+    write(log::Appended{std::min(stream_.commit, logged_)}, bytes);
+  }
+  if (sync && sync_asked_ < log_end_) {
+    synced();
+    sync_asked_ = log_end_;
+    syncing_.emplace_back(log_end_, logged_);
+    disk_.request_sync();
+  }
+  return log_end_;
+}
+
+Offset Copy::synced() {
+  for (; !syncing_.empty() && syncing_.front().first <= disk_.synced(); syncing_.pop_front()) {
+    synced_ = syncing_.front().second;
+  }
+  return synced_;
+}
+
+LogMark Copy::mark_alone(HoldId id) {
+  flush(false);
+  identity_.mark_alone(id);
+  write(log::Alone{id});
+  return flush(true);
+}
+
+LogMark Copy::mark_stopped() {
+  snapshotter_.cancel();
+  flush(false);
+  write(log::Appended{std::min(stream_.commit, logged_)});
+  write(log::Stopped{});
+  return flush(true);
+}
+
+}  // namespace quorate::replication

@@ -1,0 +1,103 @@
+// This node's copy: its stream and dataset, with every change to them written to the log.
+// The roles decide what happens to it; it knows nothing of other nodes.
+#pragma once
+
+#include <deque>
+
+#include "base/random.h"
+#include "replication/loader.h"
+#include "replication/snapshotter.h"
+#include "replication/stats.h"
+
+namespace quorate::replication {
+
+class Copy {
+ public:
+  Copy(const Options& options, Dataset& dataset, Disk& disk, Random& random, Counters& counters);
+
+  CopyId id() const { return identity_.copy; }
+  const Stream& stream() const { return stream_; }
+  Offset end() const { return stream_.end(); }
+  Disk& disk() const { return disk_; }
+  const Options& options() const { return options_; }
+  const std::vector<Remnant>& remnants() const { return identity_.remnants; }
+
+  // Reading its disk, or syncing its new id. Until this ends, only turn() may change it.
+  bool loading() const { return loader_ || began_; }
+  bool found_damage() const { return found_damage_; }
+  // Taking a primary's snapshot, so its dataset is not a state that the shard ever had.
+  bool partial() const { return partial_; }
+  // Its disk holds a snapshot from which its log goes on.
+  bool whole() const { return whole_; }
+  bool writing_snapshot() const { return !snapshotter_.idle(); }
+
+  // Loads and compacts. Returns when to call again.
+  Instant turn(Instant now);
+
+  // ---- Changes of tenure and of copy ----
+
+  // Cuts the buffered stream at `end` and takes the primary's history (S5).
+  void follow(ShardId shard, const History& history, Offset end);
+  // Applies all that is buffered and opens a tenure (S5). False if that spoiled the data.
+  bool lead(ShardId shard, Tenure tenure);
+  // Becomes an empty copy. The disk keeps the old data until a snapshot replaces it, which happens at once
+  // with `free_disk` and otherwise when the copy next follows or leads.
+  void discard(CopyId id, bool free_disk);
+  // Becomes an empty copy whose stream starts at `from`, and which takes pieces until end_rebuild().
+  void begin_rebuild(CopyId id, ShardId shard, const History& history, Offset from);
+  bool add_piece(std::string_view entries);
+  void end_rebuild();
+
+  // ---- The stream ----
+
+  // Entries that are in the dataset already.
+  void executed(std::string_view entries);
+  // Bytes from the primary.
+  void buffer(std::string_view bytes) { stream_.backlog.append(bytes); }
+  void commit(Offset mark) { stream_.commit = std::max(stream_.commit, mark); }
+  // Applies what is committed. False if that spoiled the data.
+  bool apply_committed();
+  void trim(Offset needed) { stream_.trim(std::min(needed, logged_)); }
+
+  // ---- The log ----
+
+  // Logs the stream to its end, and starts a sync if `sync` is set. Returns the log's end.
+  LogMark flush(bool sync);
+  // How much of the stream a finished flush has synced.
+  Offset synced();
+  // Each flushes, adds its mark and starts a sync.
+  LogMark mark_alone(HoldId id);
+  LogMark mark_stopped();
+
+ private:
+  void load();
+  void write(const log::Record& record, std::string_view bytes = {});
+  void begin_snapshot(bool walk);
+  bool snapshot_due(Instant now) const;
+
+  const Options& options_;
+  Disk& disk_;
+  Random& random_;
+  Counters& counters_;
+  Stream stream_;
+  Snapshotter snapshotter_;
+  log::Identity identity_;
+  std::optional<Loader> loader_;
+  LogMark began_;  // Set while the Began record is not synced.
+  bool found_damage_ = false;
+  bool partial_ = false;
+  bool whole_ = true;
+  bool free_disk_ = false;
+
+  Offset logged_;
+  LogMark log_end_;
+  std::string head_;
+  LogMark sync_asked_;
+  std::deque<std::pair<LogMark, Offset>> syncing_;
+  Offset synced_;
+
+  double compact_slack_;  // Random, so that a shard's copies do not compact together.
+  Instant snapshot_after_{};
+};
+
+}  // namespace quorate::replication

@@ -1,0 +1,86 @@
+#include "replication/downstream.h"
+
+#include <algorithm>
+
+#include "base/testing.h"
+
+namespace quorate::replication {
+namespace {
+
+constexpr std::uint64_t kPieceFramesInFlight = 64;
+constexpr std::size_t kUnsentFrames = 4;
+
+}  // namespace
+
+Downstream::Downstream(Context& context, LinkId link, Offset from, bool rebuild, Instant now)
+    : context_(&context), link_(link), sent_(from), sent_at_(now), acked_{.end = from}, heard_at_(now) {
+  const Stream& stream = context.copy.stream();
+  if (rebuild) cursor_ = stream.dataset.snapshot(SlotSet::all());
+  wire::send(context.host, link, wire::Welcome{stream.history, from, rebuild});
+}
+
+bool Downstream::receive(const wire::Ack& ack, Instant now) {
+  const bool overshoots = ack.end > sent_ && !QUORATE_BROKEN("S5_cut");
+  if (ack.round > sent_round_ || overshoots || ack.piece_frames > piece_frames_) return false;
+  acked_ = ack;
+  acked_.end = std::min(ack.end, sent_);
+  heard_at_ = now;
+  return true;
+}
+
+bool Downstream::has_room() const {
+  return context_->host.unsent(link_) < kUnsentFrames * context_->options.frame_bytes;
+}
+
+Instant Downstream::send(const Rounds& rounds, Offset sync_to, Instant now) {
+  if (!pinned_) send_stream(rounds, sync_to, now);
+  const bool more_pieces = cursor_ && send_piece(now);
+  const Duration keep_alive = context_->options.fresh_for;
+  if (now >= sent_at_ + keep_alive) {
+    if (has_room()) wire::send(context_->host, link_, wire::Batch{.commit = context_->copy.stream().commit});
+    sent_at_ = now;
+  }
+  return more_pieces ? now : sent_at_ + keep_alive;
+}
+
+void Downstream::send_stream(const Rounds& rounds, Offset sync_to, Instant now) {
+  const Stream& stream = context_->copy.stream();
+  // A piece is stamped with the stream's very end, so a follower that takes pieces gets unsealed bytes too.
+  const Offset goal = cursor_ ? stream.end() : std::max(sent_, rounds.sealed_end());
+  while (sent_ < goal || sent_round_ < rounds.sealed() || (sync_asked_ < sync_to && sync_to <= sent_)) {
+    if (!has_room() || sent_ - acked_.end > context_->options.unconfirmed_bytes) return;
+    const std::string_view bytes = stream.backlog.read(sent_, goal);
+    sent_ = sent_ + bytes.size();
+    wire::Batch batch{.commit = stream.commit, .sync = sync_asked_ < sync_to && sync_to <= sent_};
+    if (sent_ >= rounds.sealed_end()) batch.round = sent_round_ = rounds.sealed();
+    if (batch.sync) sync_asked_ = sent_;
+    wire::send(context_->host, link_, batch, bytes);
+    sent_at_ = now;
+  }
+}
+
+bool Downstream::send_piece(Instant now) {
+  if (!pinned_ && sent_ < context_->copy.end()) return false;
+  if (piece_frames_ - acked_.piece_frames >= kPieceFramesInFlight || !has_room()) return false;
+
+  piece_.clear();
+  const SnapshotCursor::Step step = cursor_->next(piece_, context_->options.step_bytes());
+  pinned_ = step == SnapshotCursor::Step::kPinned;
+  const bool done = step == SnapshotCursor::Step::kDone;
+  using Ends = wire::Piece::Ends;
+  std::string_view rest = piece_;
+  do {
+    const std::string_view part = rest.substr(0, context_->options.frame_bytes);
+    rest.remove_prefix(part.size());
+    const Ends ends = !rest.empty() ? Ends::kNothing : done ? Ends::kSnapshot : Ends::kPiece;
+    wire::send(context_->host, link_, wire::Piece{ends}, part);
+    ++piece_frames_;
+  } while (!rest.empty());
+  sent_at_ = now;
+
+  if (done) cursor_.reset();
+  if (done || piece_.size() > context_->options.frame_bytes) std::string().swap(piece_);
+  return true;
+}
+
+}  // namespace quorate::replication

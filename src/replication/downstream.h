@@ -1,0 +1,45 @@
+// A primary's link to one follower: sends it the stream, and a snapshot first if it rebuilds.
+#pragma once
+
+#include "replication/frames.h"
+#include "replication/rounds.h"
+
+namespace quorate::replication {
+
+class Downstream {
+ public:
+  // Sends the Welcome.
+  Downstream(Context& context, LinkId link, Offset from, bool rebuild, Instant now);
+
+  LinkId link() const { return link_; }
+  const wire::Ack& acked() const { return acked_; }
+  bool taking_snapshot() const { return cursor_ != nullptr; }
+  Instant give_up_at() const { return heard_at_ + context_->patience(!acked_.whole); }
+  void stalled(Instant now) { heard_at_ = now; }
+
+  // False if it acknowledges what was never sent.
+  bool receive(const wire::Ack& ack, Instant now);
+  // Sends what the link has room for, asking for a sync through `sync_to`. Returns when to call again.
+  Instant send(const Rounds& rounds, Offset sync_to, Instant now);
+
+ private:
+  bool has_room() const;
+  void send_stream(const Rounds& rounds, Offset sync_to, Instant now);
+  bool send_piece(Instant now);
+
+  Context* context_;
+  LinkId link_;
+  Offset sent_;
+  Round sent_round_;
+  Offset sync_asked_;
+  Instant sent_at_;
+  wire::Ack acked_;
+  Instant heard_at_;
+
+  std::unique_ptr<SnapshotCursor> cursor_;
+  bool pinned_ = false;  // The stream waits, so that the next piece gets the same stamp.
+  std::uint64_t piece_frames_ = 0;
+  std::string piece_;
+};
+
+}  // namespace quorate::replication

@@ -1,0 +1,42 @@
+#include "replication/export.h"
+
+#include "base/entry.h"
+#include "replication/copy.h"
+
+namespace quorate::replication {
+
+Export::Export(Copy& copy, SlotSet slots)
+    : copy_(&copy),
+      slots_(std::move(slots)),
+      sent_(copy.end()),
+      cursor_(copy.stream().dataset.snapshot(slots_)) {}
+
+Export::Step Export::next(std::string& entries) {
+  if (copy_ == nullptr) return Step::kLost;
+  const Stream& stream = copy_->stream();
+  const std::size_t step_bytes = copy_->options().step_bytes();
+  const Offset enough = sent_ + copy_->options().frame_bytes;
+  std::string scratch;
+  while (!pinned_ && sent_ < stream.end()) {
+    if (sent_ >= enough) return Step::kMore;
+    std::string_view run = stream.backlog.entries(sent_, stream.end(), scratch);
+    sent_ = sent_ + run.size();
+    while (const std::optional<Entry> entry = take_entry(run)) {
+      if (entry->slot == kLibrarySlot || slots_.contains(entry->slot)) entries.append(entry->whole);
+    }
+  }
+  if (!cursor_) return Step::kDone;
+  const SnapshotCursor::Step step = cursor_->next(entries, step_bytes);
+  pinned_ = step == SnapshotCursor::Step::kPinned;
+  if (step == SnapshotCursor::Step::kDone) cursor_.reset();
+  return Step::kMore;
+}
+
+std::optional<Offset> Export::needs() const { return copy_ != nullptr ? std::optional(sent_) : std::nullopt; }
+
+void Export::lose() {
+  cursor_.reset();
+  copy_ = nullptr;
+}
+
+}  // namespace quorate::replication

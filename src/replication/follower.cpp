@@ -1,0 +1,187 @@
+#include "replication/follower.h"
+
+#include <algorithm>
+
+#include "base/testing.h"
+
+namespace quorate::replication {
+namespace {
+
+constexpr Duration kFirstRetry = 1ms;
+constexpr Duration kLongestRetry = 200ms;
+// Entries are applied in bulk, which lets the dataset prefetch: once a quarter of a step waits, or this
+// often.
+constexpr Duration kApplyEvery = 50ms;
+
+}  // namespace
+
+Follower::Follower(Context& context)
+    : context_(context),
+      copy_(context.copy),
+      tenure_(context.view->tenure),
+      primary_(context.view->primary_address),
+      retry_after_(kFirstRetry) {}
+
+bool Follower::current() const {
+  const bool same_tenure = context_.view->tenure == tenure_;
+  return same_tenure && context_.view->primary_address == primary_;
+}
+
+Status::Phase Follower::phase() const {
+  if (copy_.partial()) return Status::Phase::kRebuilding;
+  if (session_.welcomed) return Status::Phase::kFollowing;
+  return needs_rebuild_ ? Status::Phase::kWaiting : Status::Phase::kIdle;
+}
+
+bool Follower::receive(LinkId link, const wire::Frame& frame, Instant now) {
+  if (link != session_.link) return false;
+  heard_at_ = now;
+  if (session_.welcomed) {
+    if (const auto* batch = std::get_if<wire::Batch>(&frame)) return take(*batch);
+    const auto* piece = std::get_if<wire::Piece>(&frame);
+    return piece != nullptr && take(*piece);
+  }
+  needs_rebuild_ = std::holds_alternative<wire::NeedsRebuild>(frame);
+  const auto* welcome = std::get_if<wire::Welcome>(&frame);
+  return welcome != nullptr && welcomed(*welcome);
+}
+
+bool Follower::welcomed(const wire::Welcome& welcome) {
+  if (welcome.history.latest() != tenure_) return false;
+  const ShardId shard = context_.view->shard;
+  if (welcome.rebuild) {
+    if (!session_.next_copy) return false;
+    QUORATE_PROBE("rebuild");
+    context_.note("taking a full copy of shard {} from {}", shard.value, primary_.text());
+    copy_.begin_rebuild(session_.next_copy, shard, welcome.history, welcome.from);
+  } else {
+    if (welcome.from > copy_.end()) return false;
+    if (welcome.from < copy_.stream().applied && !QUORATE_BROKEN("S5_diverged")) return false;
+    copy_.follow(shard, welcome.history, QUORATE_BROKEN("S5_cut") ? copy_.end() : welcome.from);
+    context_.note("following {} in tenure {} from offset {}", primary_.text(), tenure_.value,
+                  welcome.from.value);
+  }
+  session_.welcomed = true;
+  session_.acked.end = welcome.from;
+  retry_after_ = kFirstRetry;
+  return true;
+}
+
+bool Follower::take(const wire::Batch& batch) {
+  copy_.buffer(batch.bytes);
+  copy_.commit(std::min(batch.commit, copy_.end()));
+  session_.round = std::max(session_.round, batch.round);
+  session_.sync |= batch.sync;
+  session_.batch_came = true;
+  return true;
+}
+
+bool Follower::take(const wire::Piece& piece) {
+  if (!copy_.partial()) return false;
+  ++session_.piece_frames;
+  std::string_view entries = piece.bytes;
+  if (piece.ends == wire::Piece::Ends::kNothing || !session_.piece.empty())
+    entries = session_.piece.append(entries);
+  if (piece.ends == wire::Piece::Ends::kNothing) return true;
+  if (!copy_.add_piece(entries)) return false;
+  session_.piece = std::string();
+  if (piece.ends == wire::Piece::Ends::kSnapshot) copy_.end_rebuild();
+  return true;
+}
+
+void Follower::link_closed(LinkId link, Instant now) {
+  if (link != session_.link) return;
+  session_ = {};
+  if (copy_.partial()) {
+    QUORATE_PROBE("rebuild_interrupted");
+    context_.note("lost the link to {} during a full copy; starting again", primary_.text());
+    copy_.discard(CopyId(context_.random.nonzero()), false);
+  }
+  retry_at_ = now + retry_after_;
+  retry_after_ = std::min(2 * retry_after_, kLongestRetry);
+}
+
+void Follower::stop() {
+  if (!session_.link) return;
+  context_.host.close(session_.link);
+  link_closed(session_.link, heard_at_);
+}
+
+void Follower::spoiled() {
+  context_.note("the stream held a malformed entry; discarding this copy");
+  stop();
+  copy_.discard(CopyId(context_.random.nonzero()), false);
+}
+
+Instant Follower::turn(Instant now) {
+  if (session_.link && now >= heard_at_ + context_.patience(copy_.partial())) {
+    QUORATE_PROBE("primary_silent");
+    stop();
+  }
+  if (!session_.link) return connect(now);
+  const Instant give_up = heard_at_ + context_.patience(copy_.partial());
+  return session_.welcomed ? std::min(give_up, apply(now, acknowledge())) : give_up;
+}
+
+Instant Follower::connect(Instant now) {
+  if (now < retry_at_) return retry_at_;
+  if (needs_rebuild_ && !context_.view->may_rebuild) return kNever;
+  // A log that is stuck would only pile up more batches in memory.
+  if (copy_.disk().failing() || copy_.disk().kept() < copy_.flush(false)) return now + kLongestRetry;
+
+  const View& view = *context_.view;
+  const Stream& stream = copy_.stream();
+  session_.link = context_.host.connect(primary_);
+  if (view.may_rebuild) session_.next_copy = CopyId(context_.random.nonzero());
+  heard_at_ = now;
+  wire::send(context_.host, session_.link,
+             wire::Hello{view.shard, tenure_, context_.node, copy_.id(), session_.next_copy, stream.history,
+                         stream.applied, stream.end()});
+  return now + context_.patience(false);
+}
+
+bool Follower::acknowledge() {
+  Disk& disk = copy_.disk();
+  const bool syncs = context_.options.ack_after_disk;
+  if (std::exchange(session_.batch_came, false)) {
+    const LogMark mark = copy_.flush(std::exchange(session_.sync, false) || syncs);
+    session_.owed.push_back({mark, session_.round, copy_.end()});
+  }
+
+  wire::Ack ack = session_.acked;
+  const LogMark safe = syncs ? disk.synced() : disk.kept();
+  const std::size_t owed = session_.owed.size();
+  for (; !session_.owed.empty(); session_.owed.pop_front()) {
+    if (session_.owed.front().mark > safe && !QUORATE_BROKEN("S14_ack_before_log")) break;
+    ack.round = session_.owed.front().round;
+    ack.end = session_.owed.front().end;
+  }
+  ack.synced = copy_.synced();
+  ack.whole = copy_.whole();
+  if (disk.snapshot_has_room()) ack.piece_frames = session_.piece_frames;
+
+  if (session_.owed.size() == owed && ack.fields() == session_.acked.fields()) return false;
+  session_.acked = ack;
+  wire::send(context_.host, session_.link, ack);
+  return true;
+}
+
+Instant Follower::apply(Instant now, bool ack_is_queued) {
+  const Stream& stream = copy_.stream();
+  // While pieces come, the stream is sent no further than the next one's stamp, so this cannot pass it.
+  if (stream.applied >= stream.commit) return kNever;
+  const std::uint64_t waiting = stream.commit - stream.applied;
+  const std::size_t step = context_.options.step_bytes();
+  if (waiting < step / 4 && now < applied_at_ + kApplyEvery) return kNever;
+  if (ack_is_queued && waiting < 4 * step) return now;  // The acknowledgement leaves first.
+
+  applied_at_ = now;
+  if (!copy_.apply_committed()) {
+    spoiled();
+    return now;
+  }
+  copy_.trim(copy_.end());
+  return kNever;
+}
+
+}  // namespace quorate::replication

@@ -1,0 +1,70 @@
+// Follows the primary of one tenure: keeps a link to it, logs its batches and acknowledges them (S4).
+#pragma once
+
+#include <deque>
+
+#include "replication/context.h"
+#include "replication/frames.h"
+
+namespace quorate::replication {
+
+class Follower {
+ public:
+  explicit Follower(Context& context);
+
+  // Whether the context's View still names the tenure and address that it follows.
+  bool current() const;
+  Status::Phase phase() const;
+
+  // False if the link must be closed.
+  bool receive(LinkId link, const wire::Frame& frame, Instant now);
+  void link_closed(LinkId link, Instant now);
+  Instant turn(Instant now);
+  // The loop did not turn for a while, so silence until now proves nothing.
+  void stalled(Instant now) { heard_at_ = now; }
+  // Acknowledges nothing more.
+  void stop();
+
+ private:
+  // An acknowledgement that waits for the log.
+  struct Owed {
+    LogMark mark;
+    Round round;
+    Offset end;
+  };
+
+  Instant connect(Instant now);
+  bool welcomed(const wire::Welcome& welcome);
+  bool take(const wire::Batch& batch);
+  bool take(const wire::Piece& piece);
+  bool acknowledge();
+  Instant apply(Instant now, bool ack_is_queued);
+  void spoiled();
+
+  Context& context_;
+  Copy& copy_;
+  const Tenure tenure_;
+  const Address primary_;
+
+  Instant retry_at_{};
+  Duration retry_after_;
+  bool needs_rebuild_ = false;
+  Instant applied_at_{};
+
+  // All of this starts afresh with each link.
+  struct Session {
+    LinkId link;
+    CopyId next_copy;
+    bool welcomed = false;
+    Round round;
+    bool sync = false;
+    bool batch_came = false;
+    std::string piece;
+    std::uint64_t piece_frames = 0;
+    std::deque<Owed> owed;
+    wire::Ack acked;
+  } session_;
+  Instant heard_at_{};
+};
+
+}  // namespace quorate::replication

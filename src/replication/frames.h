@@ -1,0 +1,108 @@
+// What travels on a link: frames, each a u32 size and then one of these messages.
+#pragma once
+
+#include <variant>
+
+#include "replication/history.h"
+#include "replication/host.h"
+
+namespace quorate::replication::wire {
+
+inline constexpr std::size_t kMostFrameBytes = 1 << 20;
+
+// ---- Following: the follower connects and says Hello ----
+
+struct Hello {
+  ShardId shard;
+  Tenure tenure;  // The highest that it knows.
+  NodeId node;
+  CopyId copy;
+  CopyId next_copy;  // Its id if it is told to rebuild; none if it may not now.
+  History history;
+  Offset applied;
+  Offset end;
+
+  QUORATE_FIELDS(shard, tenure, node, copy, next_copy, history, applied, end)
+};
+
+// The stream goes on at `from`: the follower cuts its own there or, with `rebuild`, starts empty and takes
+// pieces.
+struct Welcome {
+  History history;
+  Offset from;
+  bool rebuild = false;
+
+  QUORATE_FIELDS(history, from, rebuild)
+};
+
+// Only a rebuild would do, and the Hello did not allow one.
+struct NeedsRebuild {};
+
+struct Batch {
+  Round round;  // The round that these bytes complete, if any.
+  Offset commit;
+  bool sync = false;  // Sync everything so far, and say when that is done.
+  std::string_view bytes;
+
+  QUORATE_FIELDS(round, commit, sync, bytes)
+};
+
+// Part of a piece of a snapshot, stamped with the end of the stream sent so far.
+struct Piece {
+  enum class Ends : std::uint8_t { kNothing, kPiece, kSnapshot };
+  Ends ends = Ends::kNothing;
+  std::string_view bytes;
+
+  QUORATE_FIELDS(ends, bytes)
+};
+
+struct Ack {
+  Round round;  // The latest whose batches will outlive the process.
+  Offset end;
+  Offset synced;
+  std::uint64_t piece_frames = 0;  // How many it has passed on to its disk.
+  bool whole = false;              // Its snapshot is on disk, so it may be admitted.
+
+  QUORATE_FIELDS(round, end, synced, piece_frames, whole)
+};
+
+// ---- Moving slots: the source's primary connects and makes an Offer ----
+
+struct Offer {
+  MoveId id;
+
+  QUORATE_FIELDS(id)
+};
+
+// The next bytes of an Export.
+struct Cargo {
+  bool last = false;
+  std::string_view bytes;
+
+  QUORATE_FIELDS(last, bytes)
+};
+
+// How many Cargo frames the target's in-sync copies have confirmed. The first, for none, accepts the Offer.
+struct Receipt {
+  std::uint64_t frames = 0;
+
+  QUORATE_FIELDS(frames)
+};
+
+using Frame = std::variant<Hello, Welcome, NeedsRebuild, Batch, Piece, Ack, Offer, Cargo, Receipt>;
+
+// Appends the encoding of `message`, whose last field is an empty string, as if that field held `size` bytes.
+// The bytes themselves can then follow with no copy.
+template <typename Message>
+void encode_head(std::string& out, const Message& message, std::size_t size) {
+  ByteWriter writer(out);
+  encode(writer, message);
+  if (size == 0) return;
+  out.pop_back();
+  writer.varint(size);
+}
+
+// `bytes` stands for the frame's own, empty, last field.
+void send(Host& host, LinkId link, const Frame& frame, std::string_view bytes = {});
+
+}  // namespace quorate::replication::wire

@@ -1,0 +1,41 @@
+// Which tenure wrote each part of a stream. Two copies agree on exactly the bytes that one tenure wrote in
+// both.
+#pragma once
+
+#include <vector>
+
+#include "base/codec.h"
+#include "base/ids.h"
+
+namespace quorate::replication {
+
+class History {
+ public:
+  // Older tenures are forgotten, so a copy that missed this many needs a full catch-up.
+  static constexpr std::size_t kMostEras = 48;
+
+  // Opens a tenure at `start`, dropping any that begin there or later.
+  void begin(Tenure tenure, CopyId primary, Offset start);
+  Tenure latest() const { return eras_.empty() ? Tenure() : eras_.back().tenure; }
+  Position position(Offset end) const;
+  // The length of the prefix that this stream, ending at `end`, shares with another.
+  Offset shared(Offset end, const History& other, Offset other_end) const;
+
+  QUORATE_FIELDS(eras_)
+  bool valid() const;
+
+ private:
+  struct Era {
+    Tenure tenure;
+    CopyId primary;  // Tells apart the histories that an operator's recovery may have given the same tenure.
+    Offset start;
+
+    QUORATE_FIELDS(tenure, primary, start)
+  };
+
+  Offset end_of(std::size_t era, Offset end) const;
+
+  std::vector<Era> eras_;  // A follower's may begin past the end of its stream.
+};
+
+}  // namespace quorate::replication

@@ -1,0 +1,51 @@
+#include "replication/inbound_move.h"
+
+#include "base/entry.h"
+
+namespace quorate::replication {
+
+InboundMove::InboundMove(Context& context, Rounds& rounds, LinkId link)
+    : context_(context), rounds_(rounds), link_(link), transfer_(*context.view->incoming) {
+  wire::send(context_.host, link_, wire::Receipt{});
+}
+
+bool InboundMove::receive(const wire::Cargo& cargo) {
+  if (complete_) return false;
+  waiting_.append(cargo.bytes);
+  complete_ = cargo.last;
+  ++frames_received_;
+  return true;
+}
+
+bool InboundMove::turn(bool may_write) {
+  if (may_write && frames_executed_ < frames_received_ && !execute()) return false;
+  std::uint64_t confirmed = 0;
+  for (; !unconfirmed_.empty() && unconfirmed_.front().first <= rounds_.confirmed();
+       unconfirmed_.pop_front()) {
+    confirmed = unconfirmed_.front().second;
+  }
+  if (confirmed != 0) wire::send(context_.host, link_, wire::Receipt{confirmed});
+  return true;
+}
+
+bool InboundMove::execute() {
+  if (frames_executed_ == 0) {  // An abandoned move may have left keys in these slots.
+    std::string drop;
+    context_.copy.stream().dataset.describe_drop(transfer_.slots, drop);
+    rounds_.execute(drop);
+  }
+  std::string_view rest = waiting_;
+  while (const std::optional<Entry> entry = take_entry(rest)) {
+    if (entry->slot != kLibrarySlot && !transfer_.slots.contains(entry->slot)) return false;
+  }
+  if (complete_ && !rest.empty()) return false;
+  const std::size_t whole = waiting_.size() - rest.size();
+  const std::optional<Round> round = rounds_.execute(std::string_view(waiting_).substr(0, whole));
+  if (!round) return false;
+  waiting_.erase(0, whole);
+  frames_executed_ = frames_received_;
+  unconfirmed_.emplace_back(*round, frames_executed_);
+  return true;
+}
+
+}  // namespace quorate::replication

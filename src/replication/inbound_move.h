@@ -1,0 +1,39 @@
+// The target's side of a slot move (S15): commits the source's entries through its own in-sync set, unserved.
+#pragma once
+
+#include <deque>
+
+#include "replication/frames.h"
+#include "replication/rounds.h"
+
+namespace quorate::replication {
+
+class InboundMove {
+ public:
+  // Accepts the Offer for the View's incoming transfer.
+  InboundMove(Context& context, Rounds& rounds, LinkId link);
+
+  LinkId link() const { return link_; }
+  MoveId id() const { return transfer_.id; }
+  bool started() const { return frames_received_ > 0; }
+
+  // Each is false if the link must be closed.
+  bool receive(const wire::Cargo& cargo);
+  // Executes what has come, if `may_write`, and confirms what its rounds have.
+  bool turn(bool may_write);
+
+ private:
+  bool execute();
+
+  Context& context_;
+  Rounds& rounds_;
+  const LinkId link_;
+  const Transfer transfer_;
+  std::string waiting_;
+  bool complete_ = false;
+  std::uint64_t frames_received_ = 0;
+  std::uint64_t frames_executed_ = 0;
+  std::deque<std::pair<Round, std::uint64_t>> unconfirmed_;
+};
+
+}  // namespace quorate::replication

@@ -1,0 +1,121 @@
+#include "replication/loader.h"
+
+#include <algorithm>
+
+#include "base/overloaded.h"
+#include "base/testing.h"
+
+namespace quorate::replication {
+namespace {
+
+// Each restart that neither follows nor leads adds a remnant. The oldest is kept: a record most likely names
+// it.
+constexpr std::size_t kMostRemnants = 4;
+
+}  // namespace
+
+Loader::Loader(const Options& options, Stream& stream, Disk& disk)
+    : stream_(stream), disk_(disk), step_bytes_(4 * options.frame_bytes) {
+  const std::optional<std::string_view> first = disk_.load_piece();
+  if (!first) return;
+  std::optional<log::SnapshotStart> start = decoded<log::SnapshotStart>(*first);
+  if (!start) {
+    damaged_ = true;
+    return;
+  }
+  identity_ = std::move(start->identity);
+  stream_.clear(start->applied);
+  stream_.shard = start->shard;
+  stream_.history = std::move(start->history);
+  stream_.commit = start->commit;
+  stream_.backlog.append(start->buffered);
+  damaged_ = !fetch_piece();
+}
+
+std::optional<Loader::Result> Loader::step() {
+  for (std::size_t bytes = 0; bytes < step_bytes_;) {
+    const Progress progress = damaged_ ? Progress::kDamaged : advance(bytes);
+    if (progress != Progress::kMore) return finish(progress);
+  }
+  stream_.trim(stream_.end());
+  return std::nullopt;
+}
+
+Loader::Progress Loader::advance(std::size_t& bytes) {
+  if (disk_.snapshot_damaged()) return Progress::kDamaged;
+  if (!stream_.apply_through(std::min(stream_.commit, stamp_.value_or(stream_.commit))))
+    return Progress::kDamaged;
+  if (stamp_ && *stamp_ == stream_.applied) {
+    bytes += piece_.size() + 1;
+    return stream_.dataset.apply(piece_) && fetch_piece() ? Progress::kMore : Progress::kDamaged;
+  }
+  const std::optional<std::string_view> next = disk_.load_record();
+  if (!next) return Progress::kEnded;
+  bytes += next->size();
+  const std::optional<log::Record> record = decoded<log::Record>(*next);
+  return record ? replay(*record) : Progress::kDamaged;
+}
+
+bool Loader::fetch_piece() {
+  stamp_.reset();
+  const std::optional<std::string_view> next = disk_.load_piece();
+  if (!next) return true;
+  ByteReader reader(*next);
+  stamp_ = reader.fixed<Offset>();
+  piece_ = reader.rest();
+  return reader.ok() && *stamp_ >= stream_.applied;
+}
+
+Loader::Progress Loader::replay(const log::Record& record) {
+  Progress progress = Progress::kMore;
+  std::visit(Overloaded{
+                 [&](const log::Began& began) {
+                   identity_ = began.identity;
+                   stopped_ = false;
+                 },
+                 [&](const log::Adopted& adopted) {
+                   if (adopted.end < stream_.applied || adopted.end > stream_.end()) {
+                     progress = Progress::kDamaged;
+                     return;
+                   }
+                   stream_.backlog.cut(adopted.end);
+                   stream_.commit = std::min(stream_.commit, adopted.end);
+                   stream_.shard = adopted.shard;
+                   stream_.history = adopted.history;
+                   identity_.remnants.clear();
+                 },
+                 [&](const log::Appended& appended) {
+                   stream_.backlog.append(appended.bytes);
+                   stream_.commit = std::max(stream_.commit, appended.commit);
+                 },
+                 [&](const log::Alone& alone) { identity_.mark_alone(alone.id); },
+                 [&](const log::Stopped&) { stopped_ = true; },
+                 [&](const log::Discarded&) { progress = Progress::kDiscarded; },
+             },
+             record);
+  return progress;
+}
+
+Loader::Result Loader::finish(Progress progress) {
+  const bool damaged = progress == Progress::kDamaged || stamp_ || disk_.snapshot_damaged();
+  const Disk::Loaded loaded = disk_.finish_loading(progress == Progress::kDiscarded);
+  if (damaged) {
+    QUORATE_PROBE("load_damaged");
+    stream_.clear({});
+    return {.damaged = true};
+  }
+  if (progress == Progress::kDiscarded) {
+    QUORATE_PROBE("load_before_unfinished_rebuild");
+    return {};
+  }
+  std::vector<Remnant> remnants = std::move(identity_.remnants);
+  const Remnant last{.copy = identity_.copy,
+                     .complete = stopped_ || loaded.complete || QUORATE_BROKEN("S14_any_log"),
+                     .synced = identity_.syncs && loaded.gapless,
+                     .alone = identity_.alone};
+  if (last.copy && (last.complete || last.synced || !last.alone.empty())) remnants.push_back(last);
+  if (remnants.size() > kMostRemnants) remnants.erase(remnants.begin() + kMostRemnants / 2);
+  return {.remnants = std::move(remnants)};
+}
+
+}  // namespace quorate::replication

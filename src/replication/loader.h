@@ -1,0 +1,40 @@
+// Rebuilds a stream and its dataset from the disk, in steps, by weaving the snapshot's pieces into the log.
+#pragma once
+
+#include "replication/disk.h"
+#include "replication/log_records.h"
+#include "replication/stream.h"
+
+namespace quorate::replication {
+
+class Loader {
+ public:
+  struct Result {
+    std::vector<Remnant> remnants;
+    bool damaged = false;  // Nothing could be loaded, and the disk needs a new snapshot.
+  };
+
+  Loader(const Options& options, Stream& stream, Disk& disk);
+
+  // Loads a little more. The result comes once, when the log is open for appending.
+  std::optional<Result> step();
+
+ private:
+  enum class Progress { kMore, kEnded, kDiscarded, kDamaged };
+
+  Progress advance(std::size_t& bytes);
+  bool fetch_piece();
+  Progress replay(const log::Record& record);
+  Result finish(Progress progress);
+
+  Stream& stream_;
+  Disk& disk_;
+  std::size_t step_bytes_;
+  bool damaged_ = false;
+  log::Identity identity_;
+  bool stopped_ = false;
+  std::optional<Offset> stamp_;  // Of the next piece.
+  std::string_view piece_;
+};
+
+}  // namespace quorate::replication

@@ -1,0 +1,80 @@
+// What a copy writes to its disk. This is a stored format: see docs/file-formats.md before changing it.
+#pragma once
+
+#include <variant>
+
+#include "replication/control.h"
+#include "replication/history.h"
+
+namespace quorate::replication::log {
+
+// Which copy is writing the log.
+struct Identity {
+  CopyId copy;
+  bool syncs = false;  // It syncs every batch before acknowledging it.
+  std::vector<HoldId> alone;
+  std::vector<Remnant> remnants;  // Earlier copies that this log still stands for.
+
+  // A claim may be lost after its mark is made, which leaves a record that names an earlier mark.
+  void mark_alone(HoldId id) {
+    constexpr std::size_t kMostMarks = 4;
+    std::erase(alone, id);
+    if (alone.size() >= kMostMarks) alone.erase(alone.begin());
+    alone.push_back(id);
+  }
+
+  QUORATE_FIELDS(copy, syncs, alone, remnants)
+};
+
+// A run has loaded the log and continues it as a new copy.
+struct Began {
+  Identity identity;
+
+  QUORATE_FIELDS(identity)
+};
+
+// The copy follows or leads a tenure: its stream is cut to `end` and has this history.
+struct Adopted {
+  ShardId shard;
+  History history;
+  Offset end;
+
+  QUORATE_FIELDS(shard, history, end)
+};
+
+// More of the stream, which may end inside an entry, and the commit mark.
+struct Appended {
+  Offset commit;
+  std::string_view bytes;
+
+  QUORATE_FIELDS(commit, bytes)
+};
+
+// The copy has stopped acknowledging, to claim a record that leaves it alone.
+struct Alone {
+  HoldId id;
+
+  QUORATE_FIELDS(id)
+};
+
+// The copy shut down cleanly.
+struct Stopped {};
+
+// The copy ended and its data was dropped. What follows makes sense only with a later snapshot.
+struct Discarded {};
+
+using Record = std::variant<Began, Adopted, Appended, Alone, Stopped, Discarded>;
+
+// A snapshot's first piece. Each later one is an eight-byte stamp and then entries.
+struct SnapshotStart {
+  Identity identity;
+  std::optional<ShardId> shard;
+  History history;
+  Offset applied;
+  Offset commit;
+  std::string_view buffered;  // The stream after `applied`.
+
+  QUORATE_FIELDS(identity, shard, history, applied, commit, buffered)
+};
+
+}  // namespace quorate::replication::log

@@ -1,0 +1,118 @@
+#include "replication/outbound_move.h"
+
+#include "base/testing.h"
+
+namespace quorate::replication {
+namespace {
+
+// The target's own rounds pace the move. Few frames in flight also keep the final stop short.
+constexpr std::uint64_t kFramesInFlight = 8;
+constexpr Duration kRetryAfter = 20ms;
+
+}  // namespace
+
+OutboundMove::OutboundMove(Context& context, Rounds& rounds, Transfer transfer,
+                           std::shared_ptr<Export> source, Instant now)
+    : context_(context),
+      rounds_(rounds),
+      transfer_(std::move(transfer)),
+      source_(std::move(source)),
+      progress_at_(now) {}
+
+bool OutboundMove::stops(std::optional<Slot> slot) const {
+  const bool stopped = stage_ == Stage::kDraining || stage_ == Stage::kConfirming || stage_ == Stage::kCopied;
+  return stopped && (!slot || transfer_.slots.contains(*slot)) && !QUORATE_BROKEN("S15_stop");
+}
+
+bool OutboundMove::over() const {
+  const View& view = *context_.view;
+  return (!view.outgoing || view.outgoing->id != transfer_.id) && view.epoch > ended_in_;
+}
+
+bool OutboundMove::receive(const wire::Receipt& receipt, Instant now) {
+  if (receipt.frames < frames_confirmed_ || receipt.frames > frames_sent_) return false;
+  if (stage_ == Stage::kOffering) stage_ = Stage::kCopying;
+  frames_confirmed_ = receipt.frames;
+  progress_at_ = now;
+  return true;
+}
+
+void OutboundMove::link_closed(Instant now) {
+  link_ = {};
+  retry_at_ = now + kRetryAfter;
+  if (stage_ != Stage::kOffering) end(Stage::kFailed, "the link to the target broke");
+}
+
+void OutboundMove::close_link() {
+  if (link_) context_.host.close(std::exchange(link_, {}));
+}
+
+void OutboundMove::end(Stage stage, std::string_view why) {
+  stage_ = stage;
+  close_link();
+  source_->lose();
+  if (stage == Stage::kCopied) {
+    ended_in_ = context_.view->epoch;
+  } else {
+    QUORATE_PROBE("move_failed");
+  }
+  context_.note("moving slots {}: {}, after {} bytes", transfer_.slots.text(), why, bytes_sent_);
+  context_.host.report(TransferEnded{context_.view->tenure, transfer_.id, stage == Stage::kCopied});
+}
+
+Instant OutboundMove::turn(Instant now) {
+  if (stage_ == Stage::kCopied || stage_ == Stage::kFailed) return kNever;
+  // Clients wait while the slots are stopped, so the target gets less time then.
+  const Instant give_up = progress_at_ + context_.patience(stage_ == Stage::kCopying);
+  if (now >= give_up) {
+    end(Stage::kFailed, "the target is not confirming");
+    return now;
+  }
+  if (stage_ == Stage::kOffering) {
+    if (link_) return give_up;
+    if (now < retry_at_) return retry_at_;
+    link_ = context_.host.connect(transfer_.target);
+    wire::send(context_.host, link_, wire::Offer{transfer_.id});
+    return give_up;
+  }
+  if (stage_ != Stage::kConfirming) return std::min(give_up, send_cargo(now));
+  const bool target_has_all = frames_confirmed_ == frames_sent_ || QUORATE_BROKEN("S15_committed");
+  if (target_has_all && rounds_.confirmed() >= last_round_) end(Stage::kCopied, "the target has them all");
+  return give_up;
+}
+
+Instant OutboundMove::send_cargo(Instant now) {
+  if (frames_sent_ - frames_confirmed_ >= kFramesInFlight) return kNever;
+  bool last = false;
+  if (cargo_sent_ == cargo_.size()) {
+    cargo_.clear();
+    cargo_sent_ = 0;
+    const Export::Step step = source_->next(cargo_);
+    if (step == Export::Step::kLost) {
+      end(Stage::kFailed, "the copy fell too far behind");
+      return now;
+    }
+    if (step == Export::Step::kDone && cargo_.size() <= context_.options.frame_bytes) {
+      last = stage_ == Stage::kDraining;
+      // Whatever is in flight at the stop lengthens it, so a large backlog goes first.
+      if (frames_sent_ - frames_confirmed_ <= 2) stage_ = Stage::kDraining;
+      if (cargo_.empty() && !last) return stage_ == Stage::kDraining ? now : kNever;
+    }
+    if (cargo_.empty() && !last) {
+      progress_at_ = frames_sent_ == frames_confirmed_ ? now : progress_at_;
+      return now;
+    }
+  }
+  const std::string_view part = std::string_view(cargo_).substr(cargo_sent_, context_.options.frame_bytes);
+  cargo_sent_ += part.size();
+  bytes_sent_ += part.size();
+  ++frames_sent_;
+  wire::send(context_.host, link_, wire::Cargo{last}, part);
+  if (last) {
+    stage_ = Stage::kConfirming;
+    last_round_ = rounds_.executed({});
+  }
+  return now;
+}
+
+}  // namespace quorate::replication

@@ -1,0 +1,57 @@
+// The source's side of a slot move (S15): sends an Export of the slots, stops them, and reports the end.
+#pragma once
+
+#include "replication/export.h"
+#include "replication/frames.h"
+#include "replication/rounds.h"
+
+namespace quorate::replication {
+
+class OutboundMove {
+ public:
+  OutboundMove(Context& context, Rounds& rounds, Transfer transfer, std::shared_ptr<Export> source,
+               Instant now);
+
+  // Whether commands on `slot`, or on the whole shard if it is empty, must wait.
+  bool stops(std::optional<Slot> slot) const;
+  // A chosen record has dropped the slots or abandoned the move.
+  bool over() const;
+  LinkId link() const { return link_; }
+
+  bool receive(const wire::Receipt& receipt, Instant now);
+  void link_closed(Instant now);
+  Instant turn(Instant now);
+  void stalled(Instant now) { progress_at_ = now; }
+  void close_link();
+
+ private:
+  enum class Stage {
+    kOffering,  // Retried freely. Cargo goes on one link only, so no earlier try can spoil a later one.
+    kCopying,
+    kDraining,    // The slots are stopped, and their last changes are being sent.
+    kConfirming,  // All is sent. Both shards must confirm it.
+    kCopied,
+    kFailed,
+  };
+
+  Instant send_cargo(Instant now);
+  void end(Stage stage, std::string_view why);
+
+  Context& context_;
+  Rounds& rounds_;
+  const Transfer transfer_;
+  std::shared_ptr<Export> source_;
+  Stage stage_ = Stage::kOffering;
+  LinkId link_;
+  Instant retry_at_{};
+  Instant progress_at_;
+  std::string cargo_;
+  std::size_t cargo_sent_ = 0;
+  std::uint64_t frames_sent_ = 0;
+  std::uint64_t frames_confirmed_ = 0;
+  std::uint64_t bytes_sent_ = 0;
+  Round last_round_;
+  Epoch ended_in_;
+};
+
+}  // namespace quorate::replication

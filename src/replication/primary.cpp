@@ -1,0 +1,211 @@
+#include "replication/primary.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/overloaded.h"
+#include "base/testing.h"
+
+namespace quorate::replication {
+namespace {
+
+constexpr Duration kKeepBacklogFor = 10min;
+
+}  // namespace
+
+Primary::Primary(Context& context, const std::optional<Hold>& hold, const std::size_t& full_size, Instant now)
+    : context_(context),
+      hold_(hold),
+      full_size_(full_size),
+      tenure_(context.view->tenure),
+      rounds_(context, now),
+      followers_(context, rounds_, now),
+      was_below_min_copies_(below_min_copies()),
+      in_sync_size_(full_size) {
+  request_sync();
+  view_changed(now);
+}
+
+void Primary::view_changed(Instant now) {
+  const View& view = *context_.view;
+  followers_.view_changed(now);
+
+  if (view.in_sync.size() < in_sync_size_) keep_backlog_until_ = now + kKeepBacklogFor;
+  if (view.in_sync.size() >= full_size_) keep_backlog_until_ = {};
+  in_sync_size_ = view.in_sync.size();
+
+  if (below_min_copies() && !was_below_min_copies_) {
+    QUORATE_PROBE("below_min_copies");
+    context_.note("{} of the {} copies needed are in sync: refusing writes", view.in_sync.size(),
+                  view.min_copies);
+    rounds_.abandon();
+    close_inbound();
+  }
+  was_below_min_copies_ = below_min_copies();
+
+  if (outbound_ && outbound_->over()) {
+    outbound_->close_link();
+    outbound_.reset();
+  }
+  if (inbound_ && (!view.incoming || view.incoming->id != inbound_->id())) close_inbound();
+  if (view.slots != slots_) lose_exports();
+  slots_ = view.slots;
+  const SlotSet kept = view.incoming ? view.slots | view.incoming->slots : view.slots;
+  purge_due_ |= !(kept_slots_ - kept).empty();
+  kept_slots_ = kept;
+}
+
+Gate Primary::gate(std::optional<Slot> slot, bool write, Instant now) const {
+  if (slot && *slot != kLibrarySlot && !slots_.contains(*slot)) return Gate::kNotMine;
+  if (outbound_ && outbound_->stops(slot)) return Gate::kWait;
+  return admits(write, now);
+}
+
+Gate Primary::admits(bool write, Instant now) const {
+  const Copy& copy = context_.copy;
+  if (hold_) return Gate::kWait;
+  if (write && below_min_copies()) return Gate::kTooFewCopies;
+  if (write && copy.disk().failing()) return Gate::kDiskFailing;
+  if (!rounds_.fresh(now) || !copy.whole()) return Gate::kWait;
+  const bool congested = copy.end() - copy.stream().commit > context_.options.unconfirmed_bytes;
+  return write && congested ? Gate::kWait : Gate::kOpen;
+}
+
+Offset Primary::request_sync() {
+  context_.copy.flush(true);
+  followers_.request_sync(context_.copy.end());
+  return context_.copy.end();
+}
+
+std::shared_ptr<Export> Primary::begin_export(const SlotSet& slots) {
+  auto made = std::make_shared<Export>(context_.copy, slots);
+  exports_.push_back(made);
+  return made;
+}
+
+bool Primary::receive(LinkId link, const wire::Frame& frame, Instant now) {
+  return std::visit(Overloaded{
+                        [&](const wire::Ack& ack) { return followers_.receive(link, ack, now); },
+                        [&](const wire::Hello& hello) {
+                          return hello.tenure == tenure_ && followers_.greet(link, hello, now);
+                        },
+                        [&](const wire::Offer& offer) { return accept(link, offer); },
+                        [&](const wire::Cargo& cargo) {
+                          return inbound_ && inbound_->link() == link && inbound_->receive(cargo);
+                        },
+                        [&](const wire::Receipt& receipt) {
+                          return outbound_ && outbound_->link() == link && outbound_->receive(receipt, now);
+                        },
+                        [](const auto&) { return false; },
+                    },
+                    frame);
+}
+
+bool Primary::accept(LinkId link, const wire::Offer& offer) {
+  const std::optional<Transfer>& incoming = context_.view->incoming;
+  if (!incoming || incoming->id != offer.id || last_inbound_ == offer.id) return false;
+  if (inbound_ && (inbound_->started() || inbound_->link() == link)) return false;
+  close_inbound();
+  inbound_.emplace(context_, rounds_, link);
+  return true;
+}
+
+void Primary::close_inbound() {
+  if (!inbound_) return;
+  context_.host.close(inbound_->link());
+  link_closed(inbound_->link(), {});
+}
+
+void Primary::link_closed(LinkId link, Instant now) {
+  if (inbound_ && inbound_->link() == link) {
+    if (inbound_->started()) last_inbound_ = inbound_->id();
+    inbound_.reset();
+  } else if (outbound_ && outbound_->link() == link) {
+    outbound_->link_closed(now);
+  } else {
+    followers_.link_closed(link, now);
+  }
+}
+
+Instant Primary::turn(Instant now) {
+  const bool releasing = !hold_ || hold_->kind != Hold::Kind::kAlone;
+  if (releasing) rounds_.confirm(followers_.acknowledged(), now);
+  Instant next = move_slots(now);
+  if (rounds_.seal(now)) {
+    followers_.round_sealed(now);
+    // With no follower to wait for, nothing else would bring the turn that confirms it.
+    if (releasing) rounds_.confirm(followers_.acknowledged(), now);
+  }
+  next = std::min({next, followers_.turn(now), doubt_own_disk(now)});
+  trim(now);
+  const Instant heartbeat = rounds_.heartbeat_at();
+  return std::min(next, heartbeat > now ? heartbeat : now + context_.options.fresh_for / 2);
+}
+
+Instant Primary::move_slots(Instant now) {
+  const View& view = *context_.view;
+  if (!purge_due_ && !inbound_ && !view.outgoing) return kNever;
+  const bool may_write = admits(true, now) == Gate::kOpen;
+  if (purge_due_ && may_write) {
+    purge_due_ = false;
+    std::string drop;
+    context_.copy.stream().dataset.describe_drop(SlotSet::all() - kept_slots_, drop);
+    if (!drop.empty()) QUORATE_CHECK(rounds_.execute(drop));
+  }
+  if (inbound_ && !inbound_->turn(may_write)) close_inbound();
+  if (view.outgoing && !outbound_) {
+    outbound_.emplace(context_, rounds_, *view.outgoing, begin_export(view.outgoing->slots), now);
+  }
+  return outbound_ ? outbound_->turn(now) : kNever;
+}
+
+Instant Primary::doubt_own_disk(Instant now) {
+  if (now < abdicate_at_) return abdicate_at_;
+  const Duration patience = context_.options.abdicate_after;
+  const bool stuck = rounds_.waiting_for_log_since() <= now - patience;
+  if ((stuck || context_.copy.disk().failing()) && context_.view->in_sync.size() > 1) {
+    QUORATE_PROBE("own_disk_doubted");
+    context_.host.report(Abdicate{tenure_});
+    abdicate_at_ = now + patience / 4;
+  }
+  return kNever;
+}
+
+void Primary::trim(Instant now) {
+  Copy& copy = context_.copy;
+  const std::size_t most = context_.options.backlog_bytes;
+  if (copy.end() - copy.stream().backlog.start() > most) keep_backlog_until_ = {};
+  Offset needed = now < keep_backlog_until_ ? Offset{} : followers_.needs();
+  std::erase_if(exports_, [&](const std::weak_ptr<Export>& weak) {
+    const std::shared_ptr<Export> reader = weak.lock();
+    if (!reader || !reader->needs()) return true;
+    if (copy.end() - *reader->needs() > most) reader->lose();
+    needed = std::min(needed, reader->needs().value_or(needed));
+    return false;
+  });
+  copy.trim(needed);
+}
+
+void Primary::lose_exports() {
+  for (const std::weak_ptr<Export>& weak : exports_) {
+    if (const std::shared_ptr<Export> reader = weak.lock()) reader->lose();
+  }
+}
+
+void Primary::stalled(Instant now) {
+  QUORATE_PROBE("primary_stalled");
+  rounds_.stalled(now);
+  followers_.stalled(now);
+  if (outbound_) outbound_->stalled(now);
+}
+
+void Primary::stop() {
+  rounds_.abandon();
+  context_.last_round = context_.last_round.next();  // The open round is never released.
+  followers_.close_links();
+  lose_exports();
+  close_inbound();
+  if (outbound_) outbound_->close_link();
+}
+
+}  // namespace quorate::replication

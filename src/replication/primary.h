@@ -1,0 +1,67 @@
+// Leads one tenure: decides whether commands may run, and releases their replies once they are confirmed.
+#pragma once
+
+#include "replication/followers.h"
+#include "replication/gate.h"
+#include "replication/inbound_move.h"
+#include "replication/outbound_move.h"
+
+namespace quorate::replication {
+
+class Primary {
+ public:
+  // The copy has opened the tenure already. `full_size` is the most copies that the shard has had in sync.
+  Primary(Context& context, const std::optional<Hold>& hold, const std::size_t& full_size, Instant now);
+
+  bool current() const { return context_.view->tenure == tenure_; }
+  void view_changed(Instant now);
+  void settled(CopyId copy, Instant now) { followers_.settled(copy, now); }
+
+  Gate gate(std::optional<Slot> slot, bool write, Instant now) const;
+  Round executed(std::string_view entries) { return rounds_.executed(entries); }
+  bool drained() const { return rounds_.drained(); }
+  Offset request_sync();
+  Offset synced() const { return followers_.synced(); }
+  std::shared_ptr<Export> begin_export(const SlotSet& slots);
+  std::vector<FollowerStats> stats() const { return followers_.stats(); }
+
+  // False if the link must be closed.
+  bool receive(LinkId link, const wire::Frame& frame, Instant now);
+  void link_closed(LinkId link, Instant now);
+  Instant turn(Instant now);
+  // The loop did not turn for a while, so nothing heard until now is recent.
+  void stalled(Instant now);
+  // Releases nothing more.
+  void stop();
+
+ private:
+  bool below_min_copies() const { return context_.view->in_sync.size() < context_.view->min_copies; }
+  Gate admits(bool write, Instant now) const;
+  bool accept(LinkId link, const wire::Offer& offer);
+  void close_inbound();
+  Instant move_slots(Instant now);
+  Instant doubt_own_disk(Instant now);
+  void trim(Instant now);
+  void lose_exports();
+
+  Context& context_;
+  const std::optional<Hold>& hold_;
+  const std::size_t& full_size_;
+  const Tenure tenure_;
+  Rounds rounds_;
+  Followers followers_;
+  bool was_below_min_copies_;
+  Instant abdicate_at_{};
+  Instant keep_backlog_until_{};  // For a copy that left and may come back.
+  std::size_t in_sync_size_;
+
+  SlotSet slots_;
+  SlotSet kept_slots_;  // Served or incoming, as of the last purge.
+  bool purge_due_ = true;
+  std::vector<std::weak_ptr<Export>> exports_;
+  std::optional<OutboundMove> outbound_;
+  std::optional<InboundMove> inbound_;
+  MoveId last_inbound_;  // A transfer's cargo is taken once.
+};
+
+}  // namespace quorate::replication

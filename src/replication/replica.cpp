@@ -1,0 +1,311 @@
+#include "replication/replica.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/overloaded.h"
+#include "base/testing.h"
+#include "replication/follower.h"
+#include "replication/primary.h"
+
+namespace quorate::replication {
+
+// Picks the role that the View gives the copy, and passes events to it.
+class Replica::Roles {
+ public:
+  Roles(NodeId node, const Options& options, Dataset& dataset, Disk& disk, Host& host, std::uint64_t seed)
+      : context(node, options, dataset, disk, host, seed) {}
+
+  Primary* primary() { return std::get_if<Primary>(&role_); }
+
+  void order(Order order, Instant now) {
+    notice_time(now);
+    std::visit(Overloaded{
+                   [&](View& view) { adopt(std::move(view)); },
+                   [&](const Unassign& unassign) {
+                     leave_role();
+                     context.view.reset();
+                     hold_.reset();
+                     discard_due_ = unassign.discard;
+                   },
+                   [&](const Settled& settled) {
+                     if (primary() != nullptr) primary()->settled(settled.copy, now);
+                   },
+                   [&](const Hold& hold) {
+                     hold_ = hold;
+                     hold_mark_ = {};
+                     hold_answered_ = false;
+                   },
+                   [&](const Resume&) { hold_.reset(); },
+               },
+               order);
+    choose_role(now);
+    if (primary() != nullptr && std::holds_alternative<View>(order)) primary()->view_changed(now);
+  }
+
+  bool receive(LinkId link, const wire::Frame& frame, Instant now) {
+    const auto* hello = std::get_if<wire::Hello>(&frame);
+    if (hello != nullptr && primary() != nullptr) {
+      if (hello->shard != context.view->shard) return false;
+      if (hello->tenure > highest_tenure_ && !QUORATE_BROKEN("S2_tenure")) {
+        QUORATE_PROBE("deposed_by_hello");
+        highest_tenure_ = hello->tenure;
+        choose_role(now);
+      }
+    }
+    bool keep = false;
+    with_role([&](auto& role) { keep = role.receive(link, frame, now); });
+    return keep;
+  }
+
+  void link_closed(LinkId link, Instant now) {
+    with_role([&](auto& role) { role.link_closed(link, now); });
+  }
+
+  Instant turn(Instant now) {
+    if (stopping_) {
+      context.copy.disk().kept();  // Moves any records that wait for room in the ring.
+      return kNever;
+    }
+    notice_time(now);
+    const bool was_loading = context.copy.loading();
+    Instant next = context.copy.turn(now);
+    if (was_loading && !context.copy.loading()) {
+      note_loaded();
+      choose_role(now);
+    }
+    with_role([&](auto& role) { next = std::min(next, role.turn(now)); });
+    // A commit mark or a role may have just made a snapshot possible.
+    if (!context.copy.whole()) next = std::min(next, context.copy.turn(now));
+    report_status();
+    answer_hold();
+    expected_at_ = next;
+    return next;
+  }
+
+  // A loop that comes much later than it asked to was paused, or busy with one long command.
+  void notice_time(Instant now) {
+    if (now - context.options.fresh_for / 2 <= expected_at_) return;
+    expected_at_ = now;
+    with_role([&](auto& role) { role.stalled(now); });
+  }
+
+  Status status() const {
+    const Copy& copy = context.copy;
+    Status status{.copy = copy.id(), .shard = copy.stream().shard, .disk_failing = copy.disk().failing()};
+    if (copy.loading()) return status;
+    status.phase = std::visit(Overloaded{
+                                  [](const std::monostate&) { return Status::Phase::kIdle; },
+                                  [](const Follower& follower) { return follower.phase(); },
+                                  [](const Primary&) { return Status::Phase::kLeading; },
+                              },
+                              role_);
+    status.position = copy.stream().history.position(copy.end());
+    status.remnants = copy.remnants();
+    return status;
+  }
+
+  void shut_down() {
+    if (std::exchange(stopping_, true)) return;
+    leave_role();
+    if (!context.copy.loading()) stop_mark_ = context.copy.mark_stopped();
+  }
+
+  bool stopped() const {
+    const Disk& disk = context.copy.disk();
+    return stopping_ && (disk.synced() >= stop_mark_ || disk.failing());
+  }
+
+  Context context;
+
+ private:
+  template <typename Visit>
+  void with_role(Visit visit) {
+    std::visit(Overloaded{[](std::monostate&) {}, [&](auto& role) { visit(role); }}, role_);
+  }
+
+  void adopt(View view) {
+    if (view.shard != shard_) {
+      shard_ = view.shard;
+      highest_tenure_ = {};
+      full_size_ = 0;
+    }
+    if (!context.view || view.tenure != context.view->tenure) hold_.reset();
+    highest_tenure_ = std::max(highest_tenure_, view.tenure);
+    full_size_ = std::max(full_size_, view.in_sync.size());
+    discard_due_ = false;
+    context.view = std::move(view);
+  }
+
+  void leave_role() {
+    with_role([](auto& role) { role.stop(); });
+    role_.emplace<std::monostate>();
+  }
+
+  void choose_role(Instant now) {
+    Copy& copy = context.copy;
+    if (stopping_ || copy.loading()) return;
+    if (std::exchange(discard_due_, false) && (copy.stream().shard || !copy.whole())) {
+      context.note("this node holds no shard now: discarding its data");
+      copy.discard(CopyId(context.random.nonzero()), true);
+    }
+    if (!context.view) return;
+    const View& view = *context.view;
+    // A restarted node may be told of an older tenure than the one in its own log (S4).
+    if (copy.stream().shard == view.shard)
+      highest_tenure_ = std::max(highest_tenure_, copy.stream().history.latest());
+    const bool outdated = view.tenure < highest_tenure_;
+    const bool held_follower = hold_ && hold_->kind == Hold::Kind::kAlone && primary() == nullptr;
+
+    bool current = false;
+    with_role([&](auto& role) { current = role.current() && !outdated && !held_follower; });
+    if (current || (QUORATE_BROKEN("S4_highest") && role_.index() == 1 && view.primary != copy.id())) return;
+    if (primary() != nullptr)
+      context.note("no longer the primary: tenure {} has begun", highest_tenure_.value);
+    leave_role();
+    if (outdated) return;
+
+    const auto earlier_copy = [&](const Member& member) {
+      return member.node == context.node && member.copy != copy.id();
+    };
+    if (view.primary == copy.id()) {
+      lead(now);
+    } else if (!held_follower && std::ranges::none_of(view.in_sync, earlier_copy)) {
+      role_.emplace<Follower>(context);
+    }
+  }
+
+  void lead(Instant now) {
+    Copy& copy = context.copy;
+    const View& view = *context.view;
+    if (copy.stream().shard.value_or(view.shard) != view.shard) copy.discard(copy.id(), true);
+    if (!copy.lead(view.shard, view.tenure)) {
+      context.note("the stream held a malformed entry; discarding this copy");
+      copy.discard(CopyId(context.random.nonzero()), false);
+      return;
+    }
+    context.note("leading shard {} in tenure {} from offset {}", view.shard.value, view.tenure.value,
+                 copy.end().value);
+    role_.emplace<Primary>(context, hold_, full_size_, now);
+  }
+
+  void answer_hold() {
+    Copy& copy = context.copy;
+    if (!hold_ || hold_answered_ || copy.loading()) return;
+    if (hold_->kind == Hold::Kind::kAlone) {
+      if (!hold_mark_) hold_mark_ = copy.mark_alone(hold_->id);
+      hold_answered_ = copy.disk().kept() >= hold_mark_ && copy.disk().synced() >= hold_mark_;
+    } else {
+      hold_answered_ = primary() != nullptr && primary()->drained();
+    }
+    if (hold_answered_) context.host.report(Held{hold_->id});
+  }
+
+  void note_loaded() {
+    const Stream& stream = context.copy.stream();
+    if (context.copy.found_damage()) {
+      context.note("the snapshot or the log is damaged: starting with no data");
+    } else if (stream.shard) {
+      context.note("loaded shard {} up to offset {}", stream.shard->value, stream.end().value);
+    }
+  }
+
+  void report_status() {
+    Status now = status();
+    if (reported_) reported_->position = now.position;
+    if (reported_ == now) return;
+    if (now.disk_failing != (reported_ && reported_->disk_failing)) {
+      if (now.disk_failing) {
+        context.note("cannot write the log, and will keep trying: {}", context.copy.disk().failure());
+      } else {
+        context.note("the log can be written again");
+      }
+    }
+    reported_ = now;
+    context.host.report(std::move(now));
+  }
+
+  std::variant<std::monostate, Follower, Primary> role_;
+  std::optional<ShardId> shard_;
+  Tenure highest_tenure_;
+  std::size_t full_size_ = 0;
+  bool discard_due_ = false;
+  std::optional<Hold> hold_;
+  LogMark hold_mark_;
+  bool hold_answered_ = false;
+  std::optional<Status> reported_;
+  Instant expected_at_ = kNever;
+  bool stopping_ = false;
+  LogMark stop_mark_;
+};
+
+Replica::Replica(NodeId node, const Options& options, Dataset& dataset, Disk& disk, Host& host,
+                 std::uint64_t seed)
+    : roles_(std::make_unique<Roles>(node, options, dataset, disk, host, seed)) {}
+
+Replica::~Replica() = default;
+
+void Replica::order(Order order, Instant now) { roles_->order(std::move(order), now); }
+
+std::size_t Replica::received(LinkId link, std::string_view bytes, Instant now) {
+  roles_->notice_time(now);
+  std::string_view rest = bytes;
+  while (rest.size() >= sizeof(std::uint32_t)) {
+    ByteReader reader(rest);
+    const std::size_t size = reader.fixed<std::uint32_t>();
+    if (size <= wire::kMostFrameBytes && size > reader.left()) break;
+    const auto frame = size <= wire::kMostFrameBytes ? decoded<wire::Frame>(reader.raw(size)) : std::nullopt;
+    if (!frame || !roles_->receive(link, *frame, now)) {
+      roles_->context.host.close(link);
+      roles_->link_closed(link, now);
+      return bytes.size();
+    }
+    rest = reader.rest();
+  }
+  return bytes.size() - rest.size();
+}
+
+void Replica::link_closed(LinkId link, Instant now) { roles_->link_closed(link, now); }
+
+Instant Replica::turn(Instant now) { return roles_->turn(now); }
+
+Gate Replica::gate(std::optional<Slot> slot, bool write, Instant now) {
+  return leading() ? roles_->primary()->gate(slot, write, now) : Gate::kNotMine;
+}
+
+Round Replica::executed(std::string_view entries) {
+  QUORATE_CHECK(leading());
+  return roles_->primary()->executed(entries);
+}
+
+const View* Replica::view() const { return roles_->context.view ? &*roles_->context.view : nullptr; }
+
+bool Replica::leading() const { return roles_->primary() != nullptr; }
+
+Offset Replica::request_sync() {
+  return leading() ? roles_->primary()->request_sync() : roles_->context.copy.end();
+}
+
+Offset Replica::synced() const { return leading() ? roles_->primary()->synced() : Offset{}; }
+
+std::shared_ptr<Export> Replica::begin_export() {
+  return leading() ? roles_->primary()->begin_export(view()->slots) : nullptr;
+}
+
+Stats Replica::stats() const {
+  const Copy& copy = roles_->context.copy;
+  return {.status = roles_->status(),
+          .applied = copy.stream().applied,
+          .committed = copy.stream().commit,
+          .backlog_bytes = copy.end() - copy.stream().backlog.start(),
+          .log_bytes = copy.disk().log_bytes(),
+          .writing_snapshot = copy.writing_snapshot(),
+          .followers = leading() ? roles_->primary()->stats() : std::vector<FollowerStats>(),
+          .counters = roles_->context.counters};
+}
+
+void Replica::shut_down() { roles_->shut_down(); }
+
+bool Replica::stopped() const { return roles_->stopped(); }
+
+}  // namespace quorate::replication

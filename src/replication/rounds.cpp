@@ -1,0 +1,72 @@
+#include "replication/rounds.h"
+
+#include <algorithm>
+
+#include "base/testing.h"
+
+namespace quorate::replication {
+
+Rounds::Rounds(Context& context, Instant now)
+    : context_(context), sealed_end_(context.copy.end()), sealed_at_(now), stalled_at_(now) {}
+
+Round Rounds::executed(std::string_view entries) {
+  if (!entries.empty()) context_.copy.executed(entries);
+  wanted_ = true;
+  return sealed().next();
+}
+
+std::optional<Round> Rounds::execute(std::string_view entries) {
+  if (!context_.copy.stream().dataset.apply(entries)) return std::nullopt;
+  return executed(entries);
+}
+
+bool Rounds::seal(Instant now) {
+  Copy& copy = context_.copy;
+  const bool empty = copy.end() == sealed_end_;
+  if (in_flight_.empty()) {
+    if (!wanted_ && now < heartbeat_at()) return false;
+  } else if (!wanted_ || in_flight_.size() >= context_.options.rounds_in_flight ||
+             (empty && std::ranges::any_of(in_flight_, &Sealed::empty))) {
+    return false;
+  }
+  const bool needs_sync = context_.options.ack_after_disk || context_.view->in_sync.size() == 1;
+  context_.last_round = sealed().next();
+  in_flight_.push_back({sealed(), copy.end(), copy.flush(needs_sync), needs_sync, empty, now});
+  ++context_.counters.rounds;
+  wanted_ = false;
+  sealed_end_ = copy.end();
+  sealed_at_ = now;
+  return true;
+}
+
+bool Rounds::logged(const Sealed& sealed) const {
+  Disk& disk = context_.copy.disk();
+  return sealed.mark <= (sealed.needs_sync ? disk.synced() : disk.kept()) ||
+         QUORATE_BROKEN("S14_ack_before_log");
+}
+
+void Rounds::confirm(Round acknowledged, Instant now) {
+  const Round before = confirmed_;
+  for (; !in_flight_.empty(); in_flight_.pop_front()) {
+    const Sealed& oldest = in_flight_.front();
+    const bool waived = QUORATE_BROKEN("S1_async") || (oldest.empty && QUORATE_BROKEN("S1_read"));
+    if ((oldest.round > acknowledged && !waived) || !logged(oldest)) break;
+    confirmed_ = oldest.round;
+    context_.copy.commit(oldest.end);
+    if (oldest.at >= stalled_at_) fresh_until_ = now + context_.options.fresh_for;
+  }
+  if (confirmed_ == before) return;
+  context_.copy.apply_committed();  // Only the tenure's opening entry can be waiting.
+  context_.host.release(confirmed_);
+}
+
+void Rounds::abandon() { context_.host.abandon(); }
+
+bool Rounds::drained() const { return !wanted_ && in_flight_.empty(); }
+
+Instant Rounds::waiting_for_log_since() const {
+  if (in_flight_.empty() || logged(in_flight_.front())) return kNever;
+  return std::max(in_flight_.front().at, stalled_at_);
+}
+
+}  // namespace quorate::replication

@@ -1,0 +1,61 @@
+// A primary's batches from sealing to confirmation (S1). Commands join the open round; sealing it fixes the
+// end of its batch, which is sent only afterwards.
+#pragma once
+
+#include <deque>
+
+#include "replication/context.h"
+
+namespace quorate::replication {
+
+class Rounds {
+ public:
+  Rounds(Context& context, Instant now);
+
+  // Adds commands that just ran to the open round, and returns it.
+  Round executed(std::string_view entries);
+  // Applies entries that no command made, and adds them likewise. Empty if they are malformed.
+  std::optional<Round> execute(std::string_view entries);
+
+  // Seals the open round if commands wait for it and it may go, or if a heartbeat is due.
+  bool seal(Instant now);
+  // Confirms the rounds up to `acknowledged` that this copy's log has too, and releases their replies.
+  void confirm(Round acknowledged, Instant now);
+  // Gives up every reply held now.
+  void abandon();
+
+  Round sealed() const { return context_.last_round; }
+  Offset sealed_end() const { return sealed_end_; }
+  Round confirmed() const { return confirmed_; }
+  // No reply is held, and every copy in the wait set has the whole stream.
+  bool drained() const;
+  // A round was confirmed lately, and was sent since the loop last stalled.
+  bool fresh(Instant now) const { return now < fresh_until_; }
+  void stalled(Instant now) { stalled_at_ = now; }
+  // Since when the oldest round has waited for this copy's own log.
+  Instant waiting_for_log_since() const;
+  Instant heartbeat_at() const { return sealed_at_ + context_.options.fresh_for / 2; }
+
+ private:
+  struct Sealed {
+    Round round;
+    Offset end;
+    LogMark mark;
+    bool needs_sync;
+    bool empty;
+    Instant at;
+  };
+
+  bool logged(const Sealed& sealed) const;
+
+  Context& context_;
+  std::deque<Sealed> in_flight_;
+  bool wanted_ = true;
+  Offset sealed_end_;
+  Instant sealed_at_;
+  Round confirmed_;
+  Instant stalled_at_;
+  Instant fresh_until_{};
+};
+
+}  // namespace quorate::replication

@@ -1,0 +1,81 @@
+#include "replication/snapshotter.h"
+
+#include "base/testing.h"
+
+namespace quorate::replication {
+namespace {
+
+// A walk takes a step this often, or as often as the stream grows by a step, so that it outruns the log.
+constexpr Duration kStepEvery = 500us;
+
+}  // namespace
+
+Snapshotter::Snapshotter(const Options& options, Stream& stream, Disk& disk)
+    : stream_(stream), disk_(disk), step_bytes_(options.step_bytes()) {}
+
+void Snapshotter::begin(std::string start, bool walk) {
+  disk_.begin_snapshot();
+  disk_.add_piece(std::move(start));
+  state_ = State::kCollecting;
+  stamp_ = stream_.applied;
+  pinned_ = false;
+  cursor_ = walk ? stream_.dataset.snapshot(SlotSet::all()) : nullptr;
+}
+
+std::string Snapshotter::stamped() {
+  if (!pinned_) stamp_ = stream_.applied;
+  std::string piece;
+  ByteWriter(piece).fixed(stamp_);
+  return piece;
+}
+
+void Snapshotter::add(std::string_view entries) {
+  if (state_ == State::kCollecting) disk_.add_piece(std::move(stamped().append(entries)));
+}
+
+void Snapshotter::end() {
+  cursor_.reset();
+  if (state_ == State::kCollecting) state_ = State::kCollected;
+}
+
+void Snapshotter::cancel() {
+  cursor_.reset();
+  if (!idle()) disk_.cancel_snapshot();
+  state_ = State::kIdle;
+}
+
+Instant Snapshotter::walk(Instant now) {
+  if (!cursor_ || !disk_.snapshot_has_room()) return kNever;
+  if (now < stepped_at_ + kStepEvery && stream_.applied < stepped_to_ + step_bytes_ / 2) {
+    return stepped_at_ + kStepEvery;
+  }
+  stepped_at_ = now;
+  stepped_to_ = stream_.applied;
+  std::string piece = stamped();
+  piece.reserve(step_bytes_ + step_bytes_ / 8);
+  const SnapshotCursor::Step step = cursor_->next(piece, step_bytes_);
+  pinned_ = step == SnapshotCursor::Step::kPinned;
+  disk_.add_piece(std::move(piece));
+  if (step == SnapshotCursor::Step::kDone) end();
+  return now + kStepEvery;
+}
+
+bool Snapshotter::may_publish() const { return state_ == State::kCollected && stream_.commit >= stamp_; }
+
+void Snapshotter::publish() {
+  disk_.publish_snapshot();
+  state_ = State::kPublishing;
+}
+
+Snapshotter::Outcome Snapshotter::poll() {
+  if (idle()) return Outcome::kPending;
+  const Disk::Snapshot fate = disk_.snapshot();
+  if (fate == Disk::Snapshot::kWriting) return Outcome::kPending;
+  cursor_.reset();
+  state_ = State::kIdle;
+  if (fate == Disk::Snapshot::kPublished) return Outcome::kPublished;
+  QUORATE_PROBE("snapshot_failed");
+  return Outcome::kFailed;
+}
+
+}  // namespace quorate::replication

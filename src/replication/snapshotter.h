@@ -1,0 +1,46 @@
+// Takes one snapshot at a time to the disk: from a walk of this copy's own data, or as a primary sends it.
+#pragma once
+
+#include "replication/disk.h"
+#include "replication/stream.h"
+
+namespace quorate::replication {
+
+class Snapshotter {
+ public:
+  enum class Outcome { kPending, kPublished, kFailed };
+
+  Snapshotter(const Options& options, Stream& stream, Disk& disk);
+
+  bool idle() const { return state_ == State::kIdle; }
+  // `start` is an encoded log::SnapshotStart. With no `walk`, pieces come through add() and end().
+  void begin(std::string start, bool walk);
+  void add(std::string_view entries);
+  void end();
+  void cancel();
+
+  // Makes the next piece of a walk, if it is due. Returns when to call again.
+  Instant walk(Instant now);
+  // All pieces are made and every write in them is confirmed, so the snapshot holds nothing that may be cut.
+  bool may_publish() const;
+  void publish();
+  // Reports each snapshot's end once.
+  Outcome poll();
+
+ private:
+  enum class State { kIdle, kCollecting, kCollected, kPublishing };
+
+  std::string stamped();
+
+  Stream& stream_;
+  Disk& disk_;
+  std::size_t step_bytes_;
+  State state_ = State::kIdle;
+  Offset stamp_;  // Of the latest piece.
+  std::unique_ptr<SnapshotCursor> cursor_;
+  bool pinned_ = false;
+  Instant stepped_at_{};
+  Offset stepped_to_;
+};
+
+}  // namespace quorate::replication

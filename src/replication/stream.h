@@ -1,0 +1,35 @@
+// A copy's stream and how far its dataset has come along it. Running and replaying a log change it alike.
+#pragma once
+
+#include <optional>
+
+#include "replication/backlog.h"
+#include "replication/dataset.h"
+#include "replication/history.h"
+#include "replication/options.h"
+
+namespace quorate::replication {
+
+struct Stream {
+  Stream(const Options& options, Dataset& data);
+
+  Offset end() const { return backlog.end(); }
+  // Applies the whole entries that end by `limit`. False if one was malformed, which spoils the dataset.
+  bool apply_through(Offset limit);
+  // Forgets the part that no reader needs, keeping from `needed` on and a little for copies that come back.
+  void trim(Offset needed);
+  // Empties the dataset and the stream, which then goes on from `at`.
+  void clear(Offset at);
+
+  Dataset& dataset;
+  std::optional<ShardId> shard;
+  History history;
+  Backlog backlog;
+  Offset applied;  // Ahead of `commit` only on a primary, a former one, or a copy that took a snapshot.
+  Offset commit;   // Every in-sync copy holds the stream up to here.
+
+ private:
+  std::size_t spare_bytes_;
+};
+
+}  // namespace quorate::replication

@@ -1,0 +1,89 @@
+#include "storage/block.h"
+
+#include <fmt/core.h>
+#include <xxhash.h>
+
+#include <algorithm>
+#include <system_error>
+
+#include "base/bytes.h"
+
+namespace quorate::storage {
+namespace {
+
+constexpr std::string_view kMagic = "QBLK";
+constexpr std::size_t kReadAhead = 256 << 10;
+
+// Every later version keeps this header, so that an earlier one can tell a newer file from a damaged one.
+struct Header {
+  std::uint32_t magic;
+  std::uint32_t version;
+  std::uint64_t size;
+  std::uint64_t position;
+  std::uint64_t mark;
+  std::uint64_t checksum;
+};
+
+std::uint64_t checksum(const Header& header, std::string_view payload, std::uint64_t salt) {
+  const std::uint64_t seed = XXH3_64bits_withSeed(&header, offsetof(Header, checksum), salt);
+  return seed ^ XXH3_64bits(payload.data(), payload.size());
+}
+
+}  // namespace
+
+std::string block_header(const Block& block, std::uint64_t salt) {
+  Header header{load<std::uint32_t>(kMagic.data()), kFormatVersion, block.payload.size(), block.position,
+                block.mark};
+  header.checksum = checksum(header, block.payload, salt);
+  return {reinterpret_cast<const char*>(&header), sizeof header};
+}
+
+BlockReader::BlockReader(FileSystem& files, const std::string& name, std::uint64_t salt) : salt_(salt) {
+  try {
+    file_ = files.open(name);
+    if (file_) size_ = file_->size();
+  } catch (const std::system_error& error) {
+    if (error.code() != std::errc::no_such_file_or_directory && error.code() != std::errc::io_error) throw;
+  }
+}
+
+std::string_view BlockReader::peek(std::size_t size) {
+  if (size > size_ - at_) return {};
+  if (at_ + size > buffer_at_ + buffer_.size()) {
+    buffer_.resize(std::min(std::max(size, kReadAhead), size_ - at_));
+    buffer_at_ = at_;
+    try {
+      buffer_.resize(file_->read(at_, buffer_));
+    } catch (const std::system_error&) {
+      buffer_.clear();
+      size_ = at_;
+    }
+  }
+  const std::string_view bytes = std::string_view(buffer_).substr(at_ - buffer_at_, size);
+  return bytes.size() == size ? bytes : std::string_view();
+}
+
+std::optional<Block> BlockReader::next() {
+  const std::string_view head = peek(sizeof(Header));
+  if (!head.starts_with(kMagic)) return std::nullopt;
+  const auto header = load<Header>(head.data());
+  const std::string_view whole =
+      header.size <= size_ ? peek(sizeof header + header.size) : std::string_view();
+  if (whole.empty() || header.checksum != checksum(header, whole.substr(sizeof header), salt_))
+    return std::nullopt;
+  if (header.version > kFormatVersion) {
+    throw std::runtime_error(fmt::format("this folder has format version {}, and this program reads up to {}",
+                                         header.version, kFormatVersion));
+  }
+  at_ += whole.size();
+  return Block{header.position, header.mark, whole.substr(sizeof header)};
+}
+
+std::optional<Block> BlockReader::next_after_damage() {
+  for (; at_ < size_; ++at_) {
+    if (std::optional<Block> block = next()) return block;
+  }
+  return std::nullopt;
+}
+
+}  // namespace quorate::storage

@@ -1,0 +1,44 @@
+// Log and snapshot files are runs of checksummed blocks. See docs/file-formats.md.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "storage/file_system.h"
+
+namespace quorate::storage {
+
+inline constexpr std::uint32_t kFormatVersion = 1;
+
+struct Block {
+  std::uint64_t position = 0;  // In a log, the payload's place in it. In a snapshot, the block's number.
+  std::uint64_t mark = 0;      // In a log, how much was synced already. In a snapshot, where its log begins.
+  std::string_view payload;
+};
+
+// The header that goes before the block's payload. `salt` ties the checksum to one run's files.
+std::string block_header(const Block& block, std::uint64_t salt);
+
+class BlockReader {
+ public:
+  // A file that cannot be opened or read has no further blocks. Throws std::runtime_error for a newer format.
+  BlockReader(FileSystem& files, const std::string& name, std::uint64_t salt);
+
+  // The next block, valid until the next call; none at the end of the file or at a damaged block.
+  std::optional<Block> next();
+  // Skips damage to the next sound block, if there is one.
+  std::optional<Block> next_after_damage();
+
+ private:
+  std::string_view peek(std::size_t size);
+
+  std::unique_ptr<File> file_;
+  std::uint64_t salt_;
+  std::uint64_t size_ = 0;
+  std::uint64_t at_ = 0;
+  std::string buffer_;
+  std::uint64_t buffer_at_ = 0;
+};
+
+}  // namespace quorate::storage

@@ -1,0 +1,173 @@
+#include "storage/log_writer.h"
+
+#include <algorithm>
+#include <system_error>
+
+#include "base/check.h"
+#include "base/testing.h"
+
+namespace quorate::storage {
+namespace {
+
+constexpr std::size_t kKeptCapacity = 256 << 10;
+
+}  // namespace
+
+LogWriter::LogWriter(FileSystem& files, SharedMemory& memory, const Options& options, const Signals& signals,
+                     RingId ring)
+    : files_(files),
+      memory_(memory),
+      options_(options),
+      signals_(signals),
+      ring_id_(ring),
+      ring_(memory.create(ring, Ring::kHeaderBytes + options.ring_bytes)) {}
+
+void LogWriter::start(LogResumption resumption) {
+  resumption_ = std::move(resumption);
+  segment_ = resumption_.segment;
+  segment_.ring = ring_id_;
+  end_ = drained_ = segment_.start + resumption_.carried.size();
+  if (!resumption_.carried.empty()) {
+    unsynced_ = block_header({segment_.start, 0, resumption_.carried}, ring_id_.value) + resumption_.carried;
+    std::string().swap(resumption_.carried);
+  }
+  ring_.start_at(end_);
+  started_ = true;
+}
+
+std::uint64_t LogWriter::append(std::string_view head, std::string_view body) {
+  const auto size = static_cast<std::uint32_t>(head.size() + body.size());
+  const std::string_view prefix(reinterpret_cast<const char*>(&size), sizeof size);
+  QUORATE_CHECK(prefix.size() + size <= ring_.capacity() * 3 / 4);
+  end_ += prefix.size() + size;
+  if (overflow_.empty() && ring_.push({prefix, head, body})) {
+    announce();
+  } else {
+    QUORATE_PROBE("ring_full");
+    overflow_.emplace_back(prefix).append(head).append(body);
+    kept();
+  }
+  return end_;
+}
+
+std::uint64_t LogWriter::kept() {
+  if (overflow_.empty()) return end_;
+  room_wanted_ = true;
+  while (!overflow_.empty() && ring_.push({overflow_.front()})) overflow_.pop_front();
+  announce();
+  return ring_.head();
+}
+
+void LogWriter::announce() {
+  if (ring_.head() < wake_at_.load()) return;
+  wake_at_ = UINT64_MAX;
+  signals_.wake_log();
+}
+
+void LogWriter::request_sync() {
+  sync_wanted_ = end_;
+  signals_.wake_log();
+}
+
+void LogWriter::forget_earlier_rings() {
+  if (!std::exchange(earlier_rings_forgotten_, true)) forget_rings_ = true;
+}
+
+std::string LogWriter::failure() const {
+  const std::lock_guard lock(failure_mutex_);
+  return failure_;
+}
+
+void LogWriter::set_failure(std::string why) {
+  const bool failing = !why.empty();
+  {
+    const std::lock_guard lock(failure_mutex_);
+    failure_ = std::move(why);
+  }
+  if (failing_.exchange(failing) != failing) signals_.wake_data();
+}
+
+Instant LogWriter::step(Instant now) {
+  if (!started_) return kNever;
+  if (now < retry_at_) return retry_at_;
+  bool busy = false;
+  try {
+    const std::uint64_t wanted = sync_wanted_;
+    busy = drain();
+    if (!unsynced_.empty()) {
+      sync_at_ = std::min(sync_at_, now + options_.sync_every);
+      write();
+      const bool large = unsynced_.size() >= options_.unsynced_bytes ||
+                         file_synced_ + unsynced_.size() >= options_.segment_bytes;
+      if (wanted > synced_ || now >= sync_at_ || large || failing()) sync();
+    }
+    if (failing()) set_failure({});
+  } catch (const std::system_error& error) {
+    QUORATE_PROBE("log_write_failed");
+    set_failure(error.what());
+    return retry_at_ = now + options_.retry_after;
+  }
+  if (forget_rings_.exchange(false)) memory_.remove_all_but(ring_id_);
+
+  // While records flow they are drained on a timer, and the data thread makes no system call for them.
+  const bool poll = busy && sync_wanted_ <= synced_;
+  wake_at_ = drained_ + (poll ? ring_.capacity() / 4 : 1);
+  if (ring_.head() >= wake_at_) return now;
+  return poll ? std::min(sync_at_, now + options_.drain_every) : sync_at_;
+}
+
+bool LogWriter::drain() {
+  const std::uint64_t head = ring_.head();
+  if (head == drained_ || written_ < unsynced_.size()) return false;
+  const std::size_t start = unsynced_.size();
+  const std::size_t header_size = block_header({}, 0).size();
+  unsynced_.append(header_size, '\0');
+  ring_.copy(drained_, head, unsynced_);
+  const Block block{drained_, synced_, std::string_view(unsynced_).substr(start + header_size)};
+  unsynced_.replace(start, header_size, block_header(block, ring_id_.value));
+  drained_ = head;
+  return true;
+}
+
+void LogWriter::write() {
+  if (!file_) {
+    // A run that crashed may have left its last bytes in the page cache alone.
+    for (const Segment& earlier : resumption_.earlier) files_.open(earlier.name())->sync();
+    if (!resumption_.earlier.empty()) files_.remove(kUnfinishedSnapshotName);
+    resumption_.earlier.clear();
+    file_ = files_.create(segment_.name());
+  }
+  if (written_ == unsynced_.size()) return;
+  file_->write(file_synced_ + written_, std::string_view(unsynced_).substr(written_));
+  written_ = unsynced_.size();
+  ring_.free_to(drained_);
+  if (room_wanted_.exchange(false)) signals_.wake_data();
+}
+
+void LogWriter::sync() {
+  written_ = 0;  // Stays so if the sync fails, and then all of it is written again.
+  file_->sync();
+  if (file_synced_ == 0) files_.sync_names();
+  file_synced_ += unsynced_.size();
+  if (unsynced_.size() < unsynced_.capacity() / 4 && unsynced_.capacity() > kKeptCapacity) {
+    std::string().swap(unsynced_);
+  }
+  unsynced_.clear();
+  sync_at_ = kNever;
+  const std::uint64_t before = synced_.exchange(drained_);
+  if (sync_wanted_ > before) signals_.wake_data();
+  if (snapshot_waits_.exchange(false)) signals_.wake_snapshot();
+  if (resumption_.old_ring) memory_.remove(std::exchange(resumption_.old_ring, {}));
+
+  if (file_synced_ >= options_.segment_bytes) {
+    file_.reset();
+    file_synced_ = 0;
+    segment_ = {segment_.number + 1, drained_, ring_id_};
+  }
+}
+
+void LogWriter::close() {
+  if (!started_ || synced_ == end_) memory_.remove(ring_id_);
+}
+
+}  // namespace quorate::storage

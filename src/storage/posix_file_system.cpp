@@ -1,0 +1,83 @@
+#include "storage/posix_file_system.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+namespace quorate::storage {
+namespace {
+
+class PosixFile final : public File {
+ public:
+  PosixFile(os::Fd fd, std::string name) : fd_(std::move(fd)), name_(std::move(name)) {}
+
+  std::uint64_t size() override {
+    struct stat status {};
+    os::checked(::fstat(fd_.get(), &status), name_);
+    return status.st_size;
+  }
+
+  std::size_t read(std::uint64_t at, std::span<char> into) override {
+    std::size_t done = 0;
+    while (done < into.size()) {
+      const auto offset = static_cast<off_t>(at + done);
+      const ssize_t got =
+          os::checked(::pread(fd_.get(), into.data() + done, into.size() - done, offset), name_);
+      if (got == 0) break;
+      done += got;
+    }
+    return done;
+  }
+
+  void write(std::uint64_t at, std::string_view bytes) override {
+    while (!bytes.empty()) {
+      const ssize_t put =
+          os::checked(::pwrite(fd_.get(), bytes.data(), bytes.size(), static_cast<off_t>(at)), name_);
+      bytes.remove_prefix(put);
+      at += put;
+    }
+  }
+
+  void sync() override { os::checked(::fdatasync(fd_.get()), name_); }
+
+ private:
+  const os::Fd fd_;
+  const std::string name_;
+};
+
+}  // namespace
+
+os::Fd open_file(const std::filesystem::path& path, int flags) {
+  return os::Fd(os::checked(::open(path.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR), path.string()));
+}
+
+std::unique_ptr<File> adopt_file(os::Fd fd, std::string name) {
+  return std::make_unique<PosixFile>(std::move(fd), std::move(name));
+}
+
+PosixFileSystem::PosixFileSystem(std::filesystem::path folder)
+    : folder_(std::move(folder)), fd_(open_file(folder_, O_RDONLY | O_DIRECTORY)) {}
+
+std::vector<std::string> PosixFileSystem::list() {
+  std::vector<std::string> names;
+  for (const auto& entry : std::filesystem::directory_iterator(folder_))
+    names.push_back(entry.path().filename());
+  return names;
+}
+
+std::unique_ptr<File> PosixFileSystem::open(const std::string& name) {
+  return adopt_file(open_file(folder_ / name, O_RDONLY), folder_ / name);
+}
+
+std::unique_ptr<File> PosixFileSystem::create(const std::string& name) {
+  return adopt_file(open_file(folder_ / name, O_WRONLY | O_CREAT | O_TRUNC), folder_ / name);
+}
+
+void PosixFileSystem::rename(const std::string& from, const std::string& to) {
+  std::filesystem::rename(folder_ / from, folder_ / to);
+}
+
+void PosixFileSystem::remove(const std::string& name) { std::filesystem::remove(folder_ / name); }
+
+void PosixFileSystem::sync_names() { os::checked(::fsync(fd_.get()), folder_.string()); }
+
+}  // namespace quorate::storage

@@ -1,0 +1,67 @@
+#include "storage/ring.h"
+
+#include <algorithm>
+#include <atomic>
+
+namespace quorate::storage {
+namespace {
+
+// On separate cache lines.
+constexpr std::size_t kHeadAt = 0;
+constexpr std::size_t kTailAt = 64;
+
+std::atomic_ref<std::uint64_t> counter(std::span<char> region, std::size_t at) {
+  return std::atomic_ref(*reinterpret_cast<std::uint64_t*>(region.data() + at));
+}
+
+}  // namespace
+
+std::uint64_t Ring::head() const { return counter(region_, kHeadAt).load(); }
+
+std::uint64_t Ring::tail() const { return counter(region_, kTailAt).load(); }
+
+void Ring::start_at(std::uint64_t position) {
+  counter(region_, kTailAt).store(position);
+  counter(region_, kHeadAt).store(position);
+}
+
+bool Ring::push(std::initializer_list<std::string_view> parts) {
+  std::uint64_t at = head();
+  std::size_t size = 0;
+  for (const std::string_view part : parts) size += part.size();
+  if (at + size - tail() > capacity()) return false;
+  for (std::string_view part : parts) {
+    while (!part.empty()) {
+      const std::size_t within = at % capacity();
+      const std::size_t taken = part.copy(region_.data() + kHeaderBytes + within, capacity() - within);
+      part.remove_prefix(taken);
+      at += taken;
+    }
+  }
+  counter(region_, kHeadAt).store(at);
+  return true;
+}
+
+void Ring::copy(std::uint64_t from, std::uint64_t to, std::string& out) const {
+  while (from < to) {
+    const std::size_t within = from % capacity();
+    const std::size_t size = std::min(to - from, capacity() - within);
+    out.append(region_.data() + kHeaderBytes + within, size);
+    from += size;
+  }
+}
+
+void Ring::free_to(std::uint64_t position) { counter(region_, kTailAt).store(position); }
+
+std::optional<std::string> Ring::remainder(std::string region, std::uint64_t position) {
+  if (region.size() <= kHeaderBytes) return std::nullopt;
+  const Ring ring(region);
+  if (position < ring.tail() || position > ring.head() || ring.head() - ring.tail() > ring.capacity()) {
+    return std::nullopt;
+  }
+  std::string bytes;
+  ring.copy(position, ring.head(), bytes);
+  return bytes;
+}
+
+}  // namespace quorate::storage

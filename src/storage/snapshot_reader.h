@@ -1,0 +1,29 @@
+// Reads the published snapshot: a block for each piece, then an empty one.
+#pragma once
+
+#include "storage/block.h"
+
+namespace quorate::storage {
+
+class SnapshotReader {
+ public:
+  // Throws std::runtime_error for a newer format.
+  explicit SnapshotReader(FileSystem& files);
+
+  bool exists() const { return blocks_.has_value(); }
+  // Where in the log its replay begins.
+  std::uint64_t log_start() const { return log_start_; }
+  // The next piece, valid until the next call.
+  std::optional<std::string_view> next();
+  bool damaged() const { return damaged_; }
+
+ private:
+  std::optional<BlockReader> blocks_;
+  std::optional<Block> first_;
+  std::uint64_t log_start_ = 0;
+  std::uint64_t count_ = 0;
+  bool ended_ = false;
+  bool damaged_ = false;
+};
+
+}  // namespace quorate::storage

@@ -1,0 +1,135 @@
+#include "storage/snapshot_writer.h"
+
+#include <algorithm>
+#include <system_error>
+
+namespace quorate::storage {
+
+SnapshotWriter::SnapshotWriter(FileSystem& files, LogWriter& log, const Options& options,
+                               const Signals& signals, std::uint64_t log_start)
+    : files_(files), log_(log), options_(options), signals_(signals), published_start_(log_start) {}
+
+void SnapshotWriter::replace_job(Fate fate) {
+  const std::lock_guard lock(mutex_);
+  job_ = {.number = job_.number + 1, .log_start = log_.end()};
+  queued_bytes_ = 0;
+  fate_ = fate;
+}
+
+void SnapshotWriter::begin() { replace_job(Fate::kWriting); }
+
+void SnapshotWriter::cancel() {
+  replace_job(Fate::kNone);
+  signals_.wake_snapshot();
+}
+
+void SnapshotWriter::add(std::string piece) {
+  bool was_empty = false;
+  {
+    const std::lock_guard lock(mutex_);
+    if (fate_ != Fate::kWriting) return;
+    was_empty = job_.pieces.empty();
+    queued_bytes_ += piece.size();
+    job_.pieces.push_back(std::move(piece));
+  }
+  if (was_empty) signals_.wake_snapshot();
+}
+
+bool SnapshotWriter::has_room() const { return queued_bytes_ < options_.queued_piece_bytes; }
+
+void SnapshotWriter::publish() {
+  {
+    const std::lock_guard lock(mutex_);
+    job_.publish_after = log_.end();
+  }
+  log_.request_sync();
+  signals_.wake_snapshot();
+}
+
+void SnapshotWriter::step() {
+  for (;;) {
+    std::unique_lock lock(mutex_);
+    if (number_ != job_.number) {
+      number_ = job_.number;
+      lock.unlock();
+      abandon_file();
+      continue;
+    }
+    if (fate_ != Fate::kWriting) return;
+    const std::uint64_t log_start = job_.log_start;
+    std::string piece;
+    bool made_room = false;
+    if (!job_.pieces.empty()) {
+      piece = std::move(job_.pieces.front());
+      job_.pieces.pop_front();
+      made_room = !has_room();
+      queued_bytes_ -= piece.size();
+    } else {
+      if (!job_.publish_after) return;
+      log_.wake_snapshot_after_sync();
+      if (log_.synced() < *job_.publish_after) return;
+    }
+    lock.unlock();
+
+    if (made_room) signals_.wake_data();
+    try {
+      write(piece, log_start);
+      if (piece.empty()) finish(log_start);
+    } catch (const std::system_error&) {
+      abandon_file();
+      conclude(Fate::kFailed);
+    }
+  }
+}
+
+void SnapshotWriter::write(std::string_view piece, std::uint64_t log_start) {
+  if (!file_) {
+    blocks_ = size_ = synced_size_ = 0;
+    file_ = files_.create(kUnfinishedSnapshotName);
+  }
+  const std::string header = block_header({blocks_++, log_start, piece}, 0);
+  file_->write(size_, header);
+  file_->write(size_ + header.size(), piece);
+  size_ += header.size() + piece.size();
+  // One huge sync at the end would hold up the syncs of votes and of the log.
+  if (piece.empty() || size_ - synced_size_ >= options_.unsynced_bytes) {
+    file_->sync();
+    synced_size_ = size_;
+  }
+}
+
+void SnapshotWriter::finish(std::uint64_t log_start) {
+  files_.rename(kUnfinishedSnapshotName, kSnapshotName);
+  files_.sync_names();
+  file_.reset();
+  published_start_ = log_start;
+  conclude(Fate::kPublished);
+
+  const std::vector<Segment> all = list_segments(files_);
+  const std::vector<Segment> live = live_segments(all, log_start);
+  for (const Segment& segment : all) {
+    if (std::ranges::count(live, segment) == 0) files_.remove(segment.name());
+  }
+}
+
+void SnapshotWriter::conclude(Fate fate) {
+  {
+    const std::lock_guard lock(mutex_);
+    if (number_ != job_.number || fate_ != Fate::kWriting) return;
+    job_.pieces.clear();
+    queued_bytes_ = 0;
+    fate_ = fate;
+  }
+  signals_.wake_data();
+}
+
+void SnapshotWriter::abandon_file() {
+  if (!std::exchange(file_, nullptr)) return;
+  try {
+    files_.remove(kUnfinishedSnapshotName);
+  } catch (const std::system_error&) {
+    // The next snapshot replaces it.
+  }
+}
+
+}  // namespace quorate::storage

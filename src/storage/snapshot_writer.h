@@ -1,0 +1,69 @@
+// Carries a snapshot's pieces from the data thread to its file, publishes it, and removes the log that it
+// replaces.
+#pragma once
+
+#include <deque>
+#include <mutex>
+
+#include "replication/disk.h"
+#include "storage/log_writer.h"
+
+namespace quorate::storage {
+
+class SnapshotWriter {
+ public:
+  using Fate = replication::Disk::Snapshot;
+
+  SnapshotWriter(FileSystem& files, LogWriter& log, const Options& options, const Signals& signals,
+                 std::uint64_t log_start);
+
+  // ---- The data thread ----
+
+  void begin();
+  void add(std::string piece);
+  bool has_room() const;
+  void publish();
+  void cancel();
+  Fate fate() const { return fate_.load(); }
+  // Of the published snapshot.
+  std::uint64_t log_start() const { return published_start_.load(std::memory_order_relaxed); }
+
+  // ---- The snapshot's thread ----
+
+  void step();
+
+ private:
+  // What the data thread wants.
+  struct Job {
+    std::uint64_t number = 0;
+    std::uint64_t log_start = 0;
+    std::optional<std::uint64_t> publish_after;  // Once the log is synced to here.
+    std::deque<std::string> pieces;
+  };
+
+  void replace_job(Fate fate);
+  void write(std::string_view piece, std::uint64_t log_start);
+  void finish(std::uint64_t log_start);
+  void conclude(Fate fate);
+  void abandon_file();
+
+  FileSystem& files_;
+  LogWriter& log_;
+  const Options& options_;
+  const Signals& signals_;
+
+  std::mutex mutex_;  // Never held across a disk call.
+  Job job_;
+  std::atomic<Fate> fate_ = Fate::kNone;
+  std::atomic<std::size_t> queued_bytes_ = 0;
+  std::atomic<std::uint64_t> published_start_;
+
+  // The snapshot thread's.
+  std::uint64_t number_ = 0;
+  std::unique_ptr<File> file_;
+  std::uint64_t blocks_ = 0;
+  std::uint64_t size_ = 0;
+  std::uint64_t synced_size_ = 0;
+};
+
+}  // namespace quorate::storage

@@ -1,0 +1,75 @@
+#include "storage/store.h"
+
+#include "storage/snapshot_reader.h"
+#include "storage/snapshot_writer.h"
+
+namespace quorate::storage {
+
+using replication::LogMark;
+
+class Store::Parts final : public replication::Disk {
+ public:
+  Parts(FileSystem& files, SharedMemory& memory, Options options, Signals signals, RingId ring)
+      : options_(std::move(options)),
+        signals_(std::move(signals)),
+        snapshot_reader_(files),
+        log_reader_(std::in_place, files, memory, snapshot_reader_->log_start()),
+        log(files, memory, options_, signals_, ring),
+        snapshots(files, log, options_, signals_, snapshot_reader_->log_start()) {}
+
+  std::optional<std::string_view> load_piece() override { return snapshot_reader_->next(); }
+  std::optional<std::string_view> load_record() override { return log_reader_->next(); }
+  bool snapshot_damaged() const override {
+    return snapshot_reader_->damaged() || (!snapshot_reader_->exists() && log_reader_->start_is_missing());
+  }
+  Loaded finish_loading(bool drop_last) override {
+    const Loaded loaded{log_reader_->gapless(), log_reader_->complete()};
+    log.start(log_reader_->resumption(drop_last));
+    snapshot_reader_.reset();
+    log_reader_.reset();
+    return loaded;
+  }
+
+  LogMark append(std::string_view head, std::string_view body) override {
+    return LogMark(log.append(head, body));
+  }
+  LogMark kept() override { return LogMark(log.kept()); }
+  LogMark synced() const override { return LogMark(log.synced()); }
+  void request_sync() override { log.request_sync(); }
+  std::string failure() const override { return log.failure(); }
+  bool failing() const override { return log.failing(); }
+  std::uint64_t log_bytes() const override { return log.end() - std::min(log.end(), snapshots.log_start()); }
+  void forget_earlier_rings() override { log.forget_earlier_rings(); }
+
+  void begin_snapshot() override { snapshots.begin(); }
+  void add_piece(std::string piece) override { snapshots.add(std::move(piece)); }
+  bool snapshot_has_room() const override { return snapshots.has_room(); }
+  void publish_snapshot() override { snapshots.publish(); }
+  void cancel_snapshot() override { snapshots.cancel(); }
+  Snapshot snapshot() const override { return snapshots.fate(); }
+
+ private:
+  const Options options_;
+  const Signals signals_;
+  std::optional<SnapshotReader> snapshot_reader_;
+  std::optional<LogReader> log_reader_;
+
+ public:
+  LogWriter log;
+  SnapshotWriter snapshots;
+};
+
+Store::Store(FileSystem& files, SharedMemory& memory, const Options& options, Signals signals, RingId ring)
+    : parts_(std::make_unique<Parts>(files, memory, options, std::move(signals), ring)) {}
+
+Store::~Store() = default;
+
+replication::Disk& Store::disk() { return *parts_; }
+
+Instant Store::write_log(Instant now) { return parts_->log.step(now); }
+
+void Store::write_snapshot() { parts_->snapshots.step(); }
+
+void Store::close() { parts_->log.close(); }
+
+}  // namespace quorate::storage
