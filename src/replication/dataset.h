@@ -36,6 +36,7 @@ class Dataset {
 
   // Applies whole entries, with no regard to clocks, and records no effects. Returns false if one is
   // malformed.
+  // An entry may have no effects.
   virtual bool apply(std::string_view entries) = 0;
   // Forgets everything, the library slot included, without a long pause.
   virtual void clear() = 0;
