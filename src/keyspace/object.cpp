@@ -1,6 +1,9 @@
 #include "keyspace/object.h"
 
 #include "keyspace/large_hash.h"
+#include "keyspace/list/list.h"
+#include "keyspace/set/set.h"
+#include "keyspace/sorted_set/sorted_set.h"
 #include "keyspace/strings.h"
 
 namespace quorate::keyspace {
@@ -11,6 +14,12 @@ std::unique_ptr<Object> make_object(Type type) {
       return make_long_string();
     case Type::kHash:
       return std::make_unique<LargeHash>();
+    case Type::kSortedSet:
+      return std::make_unique<SortedSet>();
+    case Type::kList:
+      return std::make_unique<List>();
+    case Type::kSet:
+      return std::make_unique<Set>();
     default:
       return nullptr;
   }

@@ -1,0 +1,35 @@
+// A list of strings.
+#pragma once
+
+#include "keyspace/list/chunk_list.h"
+#include "keyspace/object.h"
+
+namespace quorate::keyspace {
+
+// Its effects go by position, so a snapshot walks a frozen copy. The methods are ChunkList's.
+class List final : public Object {
+ public:
+  static constexpr Type kType = Type::kList;
+
+  std::size_t size() const { return elements_.size(); }
+  const ChunkList& elements() const { return elements_; }
+
+  void push(End end, std::string_view element, Recorder out);
+  void pop(End end, std::size_t count, Recorder out);
+  void insert(std::size_t index, std::string_view element, Recorder out);
+  void replace(std::size_t index, std::string_view element, Recorder out);
+  std::size_t remove(std::string_view element, End from, std::size_t limit, Recorder out);
+
+  Type type() const override { return kType; }
+  std::string_view encoding() const override { return elements_.one_chunk() ? "listpack" : "quicklist"; }
+  std::size_t bytes() const override { return sizeof *this + elements_.bytes(); }
+  bool apply(EffectCode code, ByteReader& operands) override;
+  std::unique_ptr<Walk> walk() const override;
+  void digest(Digest& digest) const override;
+  bool free_step(std::size_t& budget) override { return elements_.dismantle(budget); }
+
+ private:
+  ChunkList elements_;
+};
+
+}  // namespace quorate::keyspace

@@ -1,0 +1,104 @@
+// The order of a large sorted set: a B+tree over (score, name) that also knows each member's rank.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <limits>
+#include <string_view>
+
+#include "keyspace/memory.h"
+
+namespace quorate::keyspace {
+
+// A score and the name that follows it in the same allocation.
+struct ScoredMember {
+  double score;
+  std::uint32_t name_size;
+
+  static ScoredMember* make(std::string_view name, double score);
+  static void destroy(ScoredMember* member) { deallocate(member, member->bytes()); }
+  std::size_t bytes() const { return size_class(sizeof score + sizeof name_size + name_size); }
+  std::string_view key() const { return name(); }
+  std::string_view name() const { return {reinterpret_cast<const char*>(&name_size + 1), name_size}; }
+};
+
+// Does not own the members. A member's score must not change while it is in the tree.
+class ScoreTree : public Counted {
+ public:
+  static constexpr unsigned kWidth = 32;
+
+  // Scores are copied into the nodes, so that a search reads a member only to break a tie. In a branch,
+  // item i is the least one under child i.
+  struct Node : Counted {
+    Node() { scores.fill(std::numeric_limits<double>::infinity()); }
+
+    unsigned count = 0;
+    std::array<double, kWidth> scores;  // Infinite from `count` on, so a search needs no bound.
+    std::array<const ScoredMember*, kWidth> members;
+  };
+  struct Leaf : Node {
+    Leaf* previous = nullptr;
+    Leaf* next = nullptr;
+  };
+  // Valid until the tree changes. Past the last member, `index` is the count of the last leaf.
+  struct Place {
+    const Leaf* leaf;
+    unsigned index;
+  };
+
+  ScoreTree() : root_(new Leaf) {}
+  ScoreTree(const ScoreTree&) = delete;
+  ScoreTree& operator=(const ScoreTree&) = delete;
+  ~ScoreTree();
+
+  void insert(const ScoredMember* member);
+  void erase(const ScoredMember* member);
+
+  Place at(std::size_t rank) const;
+  Place first_from(double score) const;
+
+  // The number of members for which before(score, name) holds. Those must precede all the others.
+  template <typename Before>
+  std::size_t count_before(Before before) const {
+    std::size_t rank = 0;
+    const Node* node = root_;
+    for (unsigned level = height_;; --level) {
+      unsigned low = 0;
+      for (unsigned high = node->count; low < high;) {
+        const unsigned middle = (low + high) / 2;
+        if (before(node->scores[middle], [&] { return node->members[middle]->name(); })) {
+          low = middle + 1;
+        } else {
+          high = middle;
+        }
+      }
+      if (level == 0 || low == 0) return rank + low;
+      const auto* branch = static_cast<const Branch*>(node);
+      for (unsigned child = 0; child + 1 < low; ++child) rank += branch->sizes[child];
+      node = branch->children[low - 1];
+    }
+  }
+
+  // Frees nodes as Object::free_step does. Afterwards the tree can only be destroyed.
+  bool dismantle(std::size_t& budget);
+
+ private:
+  struct Branch : Node {
+    std::array<Node*, kWidth> children;
+    std::array<std::uint32_t, kWidth> sizes;  // Members under each child.
+  };
+
+  Node* insert_under(Node* node, unsigned level, const ScoredMember* member);
+  void erase_under(Node* node, unsigned level, const ScoredMember* member);
+  static void move_items(Node* to, unsigned at, Node* from, unsigned first, unsigned count, unsigned level);
+  static void describe_child(Branch* parent, unsigned index, Node* child, unsigned child_level);
+  static Node* split(Node* node, unsigned level, unsigned kept);
+  static void refill(Branch* parent, unsigned index, unsigned child_level);
+  static bool free_under(Node* node, unsigned level, std::size_t& budget);
+
+  Node* root_;
+  unsigned height_ = 0;  // The root's level. Leaves are at level 0.
+};
+
+}  // namespace quorate::keyspace
