@@ -1,0 +1,209 @@
+// A Store on a real folder, stepped by hand, and crashed by dropping it.
+#include "storage/store.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <fstream>
+
+#include "storage/block.h"
+#include "storage/posix_file_system.h"
+#include "storage/posix_shared_memory.h"
+#include "storage/segments.h"
+
+namespace quorate::storage {
+namespace {
+
+namespace fs = std::filesystem;
+using replication::Disk;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class StoreTest : public testing::Test {
+ protected:
+  StoreTest() {
+    std::string name = testing::TempDir() + "quorate-store-XXXXXX";
+    root_ = ::mkdtemp(name.data());
+    fs::create_directory(folder());
+    fs::create_directory(rings());
+    options_.ring_bytes = 4096;
+    options_.segment_bytes = 1000;
+  }
+  ~StoreTest() override { fs::remove_all(root_); }
+
+  fs::path folder() const { return root_ / "node"; }
+  fs::path rings() const { return root_ / "rings"; }
+  Disk& disk() { return store_->disk(); }
+
+  void open() {
+    store_.reset();
+    memory_.emplace(rings(), folder());
+    files_.emplace(folder());
+    store_.emplace(*files_, *memory_, options_, Signals{[] {}, [] {}, [] {}}, RingId(++runs_));
+  }
+
+  // Ends the last run as kill -9 would, and loads what it left.
+  void restart() {
+    open();
+    pieces_.clear();
+    records_.clear();
+    while (const auto piece = disk().load_piece()) pieces_.emplace_back(*piece);
+    while (const auto record = disk().load_record()) records_.emplace_back(*record);
+    damaged_ = disk().snapshot_damaged();
+    loaded_ = disk().finish_loading(false);
+  }
+
+  void append_synced(const std::string& record) {
+    const replication::LogMark end = disk().append(record, {});
+    disk().request_sync();
+    while (disk().synced() < end) {
+      disk().kept();
+      store_->write_log({});
+    }
+  }
+
+  void publish(const std::string& piece) {
+    disk().begin_snapshot();
+    disk().add_piece(piece);
+    disk().publish_snapshot();
+    store_->write_log({});
+    store_->write_snapshot();
+    ASSERT_EQ(disk().snapshot(), Disk::Snapshot::kPublished);
+  }
+
+  void lose_rings() {
+    fs::remove_all(rings());
+    fs::create_directory(rings());
+  }
+
+  fs::path last_segment() { return folder() / list_segments(*files_).back().name(); }
+
+  static void flip(const fs::path& path, std::streamoff at) {
+    std::fstream file(path, std::ios::in | std::ios::out | std::ios::binary);
+    const int byte = file.seekg(at).get();
+    file.seekp(at).put(static_cast<char>(byte ^ 1));
+  }
+
+  fs::path root_;
+  Options options_;
+  std::uint64_t runs_ = 0;
+  std::optional<PosixFileSystem> files_;
+  std::optional<PosixSharedMemory> memory_;
+  std::optional<Store> store_;
+  std::vector<std::string> pieces_;
+  std::vector<std::string> records_;
+  bool damaged_ = false;
+  Disk::Loaded loaded_;
+};
+
+TEST_F(StoreTest, TheRingCompletesTheLogAfterACrash) {
+  restart();
+  append_synced("a");
+  disk().append("b", "c");
+  for (int crash = 0; crash < 2; ++crash) {
+    restart();
+    EXPECT_THAT(records_, ElementsAre("a", "bc"));
+    EXPECT_TRUE(loaded_.complete);
+  }
+  append_synced("d");
+  lose_rings();
+  restart();
+  EXPECT_THAT(records_, ElementsAre("a", "bc", "d"));
+  EXPECT_FALSE(loaded_.complete);
+  EXPECT_TRUE(loaded_.gapless);
+}
+
+TEST_F(StoreTest, AnOlderFolderIsNotComplete) {
+  restart();
+  append_synced("a");
+  fs::copy(folder(), root_ / "old");
+  append_synced("b");
+  fs::remove_all(folder());
+  fs::rename(root_ / "old", folder());
+  restart();
+  EXPECT_THAT(records_, ElementsAre("a"));
+  EXPECT_FALSE(loaded_.complete);
+}
+
+TEST_F(StoreTest, ATornTailIsNoGap) {
+  restart();
+  append_synced("a");
+  append_synced("b");
+  fs::resize_file(last_segment(), fs::file_size(last_segment()) - 1);
+  restart();
+  EXPECT_THAT(records_, ElementsAre("a"));
+  EXPECT_TRUE(loaded_.gapless);
+  EXPECT_FALSE(loaded_.complete);
+  append_synced("c");
+  restart();
+  EXPECT_THAT(records_, ElementsAre("a", "c"));
+}
+
+TEST_F(StoreTest, AnyFlippedBitBeforeTheTailIsAGap) {
+  restart();
+  append_synced("first");
+  const auto size = static_cast<std::streamoff>(fs::file_size(last_segment()));
+  append_synced("second");
+  const fs::path segment = last_segment();
+  for (std::streamoff at = 0; at < size; ++at) {
+    flip(segment, at);
+    restart();
+    EXPECT_THAT(records_, IsEmpty());
+    EXPECT_FALSE(loaded_.gapless || loaded_.complete) << at;
+    flip(segment, at);
+  }
+}
+
+TEST_F(StoreTest, RecordsWaitForRoomInTheRing) {
+  restart();
+  replication::LogMark end;
+  for (int i = 0; i < 20; ++i) end = disk().append(std::string(1000, static_cast<char>('a' + i)), {});
+  EXPECT_LT(disk().kept(), end);
+  append_synced("last");
+  restart();
+  ASSERT_EQ(records_.size(), 21);
+  EXPECT_EQ(records_[19], std::string(1000, 'a' + 19));
+}
+
+TEST_F(StoreTest, ASnapshotReplacesTheLogBeforeIt) {
+  restart();
+  for (int i = 0; i < 10; ++i) append_synced(std::string(600, 'x'));
+  publish("piece");
+  append_synced("after");
+  EXPECT_LE(list_segments(*files_).size(), 2);
+  restart();
+  EXPECT_THAT(pieces_, ElementsAre("piece"));
+  EXPECT_THAT(records_, ElementsAre("after"));
+  EXPECT_TRUE(loaded_.complete && !damaged_);
+
+  flip(folder() / kSnapshotName, 42);
+  restart();
+  EXPECT_TRUE(damaged_);
+  fs::remove(folder() / kSnapshotName);
+  restart();
+  EXPECT_TRUE(damaged_);
+}
+
+TEST_F(StoreTest, RingsDoNotPileUp) {
+  const auto count = [&] { return std::distance(fs::directory_iterator(rings()), {}); };
+  for (int run = 0; run < 3; ++run) {
+    restart();
+    append_synced("a");
+    EXPECT_EQ(count(), 1);
+  }
+  store_.reset();
+  memory_.reset();
+  fs::remove_all(folder());
+  const PosixSharedMemory other(rings(), root_);
+  EXPECT_EQ(count(), 0);
+}
+
+TEST_F(StoreTest, ACleanExitLeavesNoRing) {
+  restart();
+  append_synced("a");
+  store_->close();
+  EXPECT_TRUE(fs::is_empty(rings()));
+}
+
+}  // namespace
+}  // namespace quorate::storage
