@@ -1,1 +1,1 @@
-quorate_layer(commands quorate_keyspace quorate_resp)
+quorate_layer(commands quorate_keyspace quorate_resp lib::absl lib::openssl)

@@ -18,7 +18,10 @@
 namespace quorate::commands {
 
 using resp::Args;
+class Executor;
 struct Call;
+struct Need;
+struct Session;
 
 // Writes exactly one reply, unless Call::block returned true.
 using Handler = void (*)(Call& call);
@@ -63,7 +66,7 @@ enum class Group : std::uint8_t {
   kCluster,
 };
 
-// Which arguments are keys; the command's name is argument 0. The three ways add up.
+// Which arguments are keys; the command's name is argument 0. The ways add up.
 struct Keys {
   int first = 0;  // 0 for none.
   int last = 0;   // Inclusive. Negative counts from the end: -1 is the last argument.
@@ -71,6 +74,7 @@ struct Keys {
   int count_at = 0;  // The index of a "numkeys" argument, which that many keys follow.
   // Appends the indexes of further keys. Arity has been checked, but nothing else.
   void (*find)(Args args, std::vector<int>& indexes) = nullptr;
+  int inner_at = 0;  // The index at which another command starts, whose keys count too.
 
   constexpr bool movable() const { return count_at != 0 || find != nullptr; }
 };
@@ -89,10 +93,13 @@ struct Command {
   Handler handler;
   std::string_view usage;    // The arguments: "key value [NX | XX]".
   std::string_view summary;  // One sentence.
+  // Corrects what the flags say that this request needs from the gate. It changes nothing else.
+  void (*refine)(Executor& executor, const Session& session, Args args, Need& need) = nullptr;
 
   // Set by the table.
   std::uint16_t id = 0;  // Its index in Table::all().
-  std::span<const Command> subcommands = {};
+  std::uint16_t first_subcommand = 0;
+  std::uint16_t subcommand_count = 0;
 
   bool has(std::uint32_t any_of) const { return (flags & any_of) != 0; }
   bool accepts(std::size_t count) const {

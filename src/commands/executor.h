@@ -30,6 +30,9 @@ class Keyspace;
 
 namespace quorate::commands {
 
+// The version of Redis that clients are told to expect.
+inline constexpr std::string_view kRedisVersion = "7.4.0";
+
 struct Options {
   std::string version;                            // Quorate's own.
   std::size_t max_reply_bytes = 1 << 30;          // A longer reply is replaced by an error.
@@ -91,11 +94,11 @@ class Executor {
   void open(Session& session);
   void close(Session& session);
 
-  // Call it after reading from clients and before running what was read. It sets the keyspace's time too.
+  // Call it after reading from clients and before running what was read.
   void set_time(Instant now, std::int64_t unix_micros);
   // Call it whenever either changes, with no tenure and no slots unless this node leads. For slots that left,
   // or all of them if the tenure changed, it fails watches, wakes blocked clients (whom the gate then
-  // redirects) and ends shard subscriptions.
+  // redirects) and ends shard subscriptions. It tells the keyspace too.
   void set_served(Tenure tenure, const SlotSet& slots);
 
   Prepared prepare(Args args);  // `args` is not empty.

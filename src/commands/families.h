@@ -1,4 +1,4 @@
-// Every family of commands that needs no server. Each is defined in the file of the same name.
+// Every family of commands that needs no server. Each is defined in a file of its own.
 #pragma once
 
 #include "commands/command.h"
@@ -17,6 +17,12 @@ Family geo_commands();
 Family geo_search_commands();
 
 // Connections, transactions, scripts and messages.
+Family connection_commands();
+Family introspection_commands();
+Family acl_commands();
+Family transaction_commands();
+Family once_commands();
+Family pubsub_commands();
 
 inline std::vector<Family> builtin_families() {
   return {
@@ -32,6 +38,8 @@ inline std::vector<Family> builtin_families() {
       geo_search_commands(),
 
       // Connections, transactions, scripts and messages.
+      connection_commands(),  introspection_commands(), acl_commands(),
+      transaction_commands(), once_commands(),          pubsub_commands(),
   };
 }
 

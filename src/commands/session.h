@@ -29,7 +29,7 @@ struct Session {
     std::size_t channels = 0, patterns = 0, shard_channels = 0;
   };
   SubscriptionCounts subscription_counts() const;
-  std::size_t held_bytes() const;  // Memory taken by queued commands, watches and subscriptions.
+  std::size_t held_bytes() const;  // Memory taken by queued commands, watches, subscriptions and a wait.
 
   std::uint64_t id = 0;  // Set by the server.
   std::string name;

@@ -1,0 +1,107 @@
+#include "commands/channels.h"
+
+#include <vector>
+
+#include "commands/arguments.h"
+
+namespace quorate::commands {
+namespace {
+
+constexpr std::string_view kSubscribeWords[] = {"subscribe", "psubscribe", "ssubscribe"};
+constexpr std::string_view kUnsubscribeWords[] = {"unsubscribe", "punsubscribe", "sunsubscribe"};
+
+std::size_t bytes_for(std::string_view name) { return 2 * name.size() + 128; }
+
+void confirm(const Session& session, ChannelKind kind, std::string_view word,
+             std::optional<std::string_view> name, resp::Writer& reply) {
+  const auto counts = session.subscription_counts();
+  reply.push(3);
+  reply.bulk(word);
+  reply.bulk_or_null(name);
+  reply.integer(static_cast<std::int64_t>(kind == kShardChannel ? counts.shard_channels
+                                                                : counts.channels + counts.patterns));
+}
+
+std::vector<std::string> names_of(const Session& session, ChannelKind kind) {
+  if (!session.subscriptions) return {};
+  const StringSet& names = session.subscriptions->names[kind];
+  return {names.begin(), names.end()};
+}
+
+}  // namespace
+
+void Channels::subscribe(Session& session, ChannelKind kind, std::string_view name, resp::Writer& reply) {
+  if (!session.subscriptions) session.subscriptions = std::make_unique<Subscriptions>();
+  if (subscribers_[kind][name].insert(&session).second) {
+    session.subscriptions->names[kind].emplace(name);
+    session.subscriptions->bytes += bytes_for(name);
+  }
+  confirm(session, kind, kSubscribeWords[kind], name, reply);
+}
+
+void Channels::remove(Session& session, ChannelKind kind, std::string_view name) {
+  const auto found = subscribers_[kind].find(name);
+  if (found == subscribers_[kind].end() || found->second.erase(&session) == 0) return;
+  if (found->second.empty()) subscribers_[kind].erase(found);
+  session.subscriptions->names[kind].erase(name);
+  session.subscriptions->bytes -= bytes_for(name);
+  if (session.subscriptions->bytes == 0) session.subscriptions.reset();
+}
+
+void Channels::unsubscribe(Session& session, ChannelKind kind, std::string_view name, resp::Writer& reply) {
+  remove(session, kind, name);
+  confirm(session, kind, kUnsubscribeWords[kind], name, reply);
+}
+
+void Channels::unsubscribe_all(Session& session, ChannelKind kind, resp::Writer& reply) {
+  const std::vector<std::string> names = names_of(session, kind);
+  for (const std::string& name : names) unsubscribe(session, kind, name, reply);
+  if (names.empty()) confirm(session, kind, kUnsubscribeWords[kind], std::nullopt, reply);
+}
+
+void Channels::forget(Session& session) {
+  for (const ChannelKind kind : {kPlainChannel, kChannelPattern, kShardChannel}) {
+    for (const std::string& name : names_of(session, kind)) remove(session, kind, name);
+  }
+}
+
+void Channels::end_shard_channels_outside(const SlotSet& slots) {
+  std::vector<std::pair<std::string, Session*>> ended;
+  for (const auto& [name, subscribers] : subscribers_[kShardChannel]) {
+    if (slots.contains(key_slot(name))) continue;
+    for (Session* session : subscribers) ended.emplace_back(name, session);
+  }
+  for (const auto& [name, session] : ended) {
+    resp::Buffer message;
+    resp::Writer writer(message, session->protocol);
+    unsubscribe(*session, kShardChannel, name, writer);
+    outlet_.push(*session, message.view());
+  }
+}
+
+std::size_t Channels::send(const Subscribers& subscribers, std::initializer_list<std::string_view> message) {
+  resp::Buffer encoded;
+  resp::Writer(encoded).bulks(message);
+  for (Session* session : subscribers) {
+    encoded.data()[0] = session->protocol == resp::Protocol::kResp3 ? '>' : '*';  // The only difference.
+    outlet_.push(*session, encoded.view());
+  }
+  return subscribers.size();
+}
+
+std::size_t Channels::publish(std::string_view channel, std::string_view message) {
+  const auto found = subscribers_[kPlainChannel].find(channel);
+  std::size_t sent =
+      found == subscribers_[kPlainChannel].end() ? 0 : send(found->second, {"message", channel, message});
+  for (const auto& [pattern, subscribers] : subscribers_[kChannelPattern]) {
+    if (glob_match(pattern, channel)) sent += send(subscribers, {"pmessage", pattern, channel, message});
+  }
+  return sent;
+}
+
+std::size_t Channels::publish_to_shard(std::string_view channel, std::string_view message) {
+  const auto found = subscribers_[kShardChannel].find(channel);
+  return found == subscribers_[kShardChannel].end() ? 0 : send(found->second, {"smessage", channel, message});
+}
+
+}  // namespace quorate::commands

@@ -1,0 +1,55 @@
+// Who on this node subscribes to what.
+#pragma once
+
+#include <array>
+#include <string_view>
+
+#include "base/slots.h"
+#include "commands/session.h"
+#include "commands/string_map.h"
+
+namespace quorate::commands {
+
+enum ChannelKind : std::uint8_t { kPlainChannel, kChannelPattern, kShardChannel };
+
+struct Subscriptions {
+  std::array<StringSet, 3> names;  // By ChannelKind.
+  std::size_t bytes = 0;
+};
+
+class Channels {
+ public:
+  using Subscribers = absl::flat_hash_set<Session*>;
+
+  class Outlet {
+   public:
+    virtual ~Outlet() = default;
+    virtual void push(Session& session, std::string_view message) = 0;
+  };
+
+  explicit Channels(Outlet& outlet) : outlet_(outlet) {}
+
+  // These write the confirmations that the client expects.
+  void subscribe(Session& session, ChannelKind kind, std::string_view name, resp::Writer& reply);
+  void unsubscribe(Session& session, ChannelKind kind, std::string_view name, resp::Writer& reply);
+  void unsubscribe_all(Session& session, ChannelKind kind, resp::Writer& reply);
+
+  void forget(Session& session);
+  // Tells the subscribers of shard channels in other slots that they are unsubscribed.
+  void end_shard_channels_outside(const SlotSet& slots);
+
+  // Each returns how many messages it sent.
+  std::size_t publish(std::string_view channel, std::string_view message);
+  std::size_t publish_to_shard(std::string_view channel, std::string_view message);
+
+  const StringMap<Subscribers>& all(ChannelKind kind) const { return subscribers_[kind]; }
+
+ private:
+  void remove(Session& session, ChannelKind kind, std::string_view name);
+  std::size_t send(const Subscribers& subscribers, std::initializer_list<std::string_view> message);
+
+  Outlet& outlet_;
+  std::array<StringMap<Subscribers>, 3> subscribers_;
+};
+
+}  // namespace quorate::commands

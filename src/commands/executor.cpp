@@ -1,0 +1,259 @@
+#include "commands/executor.h"
+
+#include <fmt/core.h>
+
+#include "commands/families.h"
+#include "commands/parts.h"
+
+namespace quorate::commands {
+namespace {
+
+using Fault = Prepared::Fault;
+using Parts = Executor::Parts;
+
+std::vector<Family> with_builtins(std::vector<Family> families) {
+  for (const Family family : builtin_families()) families.push_back(family);
+  return families;
+}
+
+bool is_exec(const Prepared& request) {
+  return request.command != nullptr && request.command->name == "exec";
+}
+
+bool is_queued(const Session& session, const Command& command) {
+  return session.in_multi && !command.has(kUnqueued);
+}
+
+// Calls visit(slot, key) for each key.
+template <typename Visit>
+Prepared resolve_with(const Table& table, Args args, Visit visit) {
+  Prepared request{table.find(args), args};
+  if (request.command == nullptr) {
+    request.fault = Fault::kUnknown;
+  } else if (!request.command->accepts(args.size())) {
+    request.fault = Fault::kArity;
+  } else if (request.command->handler == nullptr) {
+    request.fault = Fault::kUnknownSubcommand;
+  } else {
+    table.for_each_key(*request.command, args, [&](std::string_view key) {
+      const Slot slot = key_slot(key);
+      if (request.slot && *request.slot != slot) request.fault = Fault::kCrossSlot;
+      request.slot = slot;
+      visit(slot, key);
+    });
+  }
+  return request;
+}
+
+bool would_exceed_memory(Parts& parts, const Command& command) {
+  return (command.flags & (kGrows | kRunsOthers)) == kGrows && parts.host.out_of_memory();
+}
+
+// Why the request may be neither run nor queued, in the order in which Redis checks.
+std::optional<std::string> objection(Parts& parts, const Session& session, const Prepared& request) {
+  if (request.fault != Fault::kNone && request.fault != Fault::kCrossSlot) return fault_error(request);
+  const Command& command = *request.command;
+  if (!session.authenticated && !command.has(kNoAuth)) return "NOAUTH Authentication required.";
+  if (session.in_multi && command.has(kNoMulti)) return "ERR Command not allowed inside a transaction";
+  if (auto denial = parts.denial(session, command, request.args)) return denial;
+  if (request.fault == Fault::kCrossSlot) return fault_error(request);
+  if (would_exceed_memory(parts, command)) return std::string(kOutOfMemory);
+  if (session.subscriptions && session.protocol == resp::Protocol::kResp2 && !command.has(kSubscribed)) {
+    return fmt::format(
+        "ERR Can't execute '{}': only (P|S)SUBSCRIBE / (P|S)UNSUBSCRIBE / PING / QUIT / RESET are allowed in "
+        "this context",
+        command.name);
+  }
+  if (is_queued(session, command) && session.transaction->bytes() > parts.options.max_transaction_bytes) {
+    return fmt::format("ERR A transaction may queue {} bytes at most", parts.options.max_transaction_bytes);
+  }
+  if (session.blocked && session.blocked->end == Blocked::End::kError) {
+    return "UNBLOCKED client unblocked via CLIENT UNBLOCK";
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Prepared Parts::resolve(Args args) const {
+  return resolve_with(table, args, [](Slot, std::string_view) {});
+}
+
+void Parts::run(Call& call) {
+  const std::size_t mark = call.reply.mark();
+  call.command.handler(call);
+  CommandStats& counted = stats[call.command.id];
+  counted.calls += current.blocked ? 0 : 1;
+  counted.failed += call.reply.since(mark).starts_with('-') ? 1 : 0;
+  if ((call.command.flags & (kWrite | kRunsOthers)) == kWrite && db.recorded()) current.wrote = true;
+}
+
+Executor::Executor(keyspace::Keyspace& db, Host& host, Options options, std::vector<Family> server_families)
+    : parts_(
+          std::make_unique<Parts>(db, host, std::move(options), with_builtins(std::move(server_families)))) {}
+
+Executor::~Executor() = default;
+
+void Executor::load_users(std::string_view default_password, std::string_view acl_file) {
+  parts_->users.load(default_password, acl_file);
+}
+
+void Executor::open(Session& session) {
+  parts_->sessions.insert(&session);
+  session.name.clear();
+  session.protocol = resp::Protocol::kResp2;
+  session.readonly = false;
+  session.user = parts_->users.find(kDefaultUser);
+  session.authenticated = session.user->enabled && session.user->any_password;
+}
+
+void Executor::close(Session& session) {
+  parts_->sessions.erase(&session);
+  parts_->transactions.end(session);
+  parts_->channels.forget(session);
+  if (session.blocked) parts_->waiters.remove(session);
+}
+
+void Executor::set_time(Instant now, std::int64_t unix_micros) {
+  Parts& parts = *parts_;
+  parts.now = now;
+  parts.now_us = unix_micros;
+  parts.now_ms = unix_micros / 1000;
+  if (parts.listening && parts.transactions.watched_keys() == 0 && parts.waiters.size() == 0) {
+    parts.listening = false;
+    parts.db.set_listener(nullptr);
+  }
+}
+
+void Executor::set_served(Tenure tenure, const SlotSet& slots) {
+  Parts& parts = *parts_;
+  const SlotSet kept = std::exchange(parts.tenure, tenure) == tenure ? slots : SlotSet();
+  parts.db.set_served(slots);
+  parts.transactions.fail_watches_outside(kept);
+  parts.waiters.wake_outside(kept);
+  parts.channels.end_shard_channels_outside(kept);
+}
+
+Prepared Executor::prepare(Args args) {
+  Parts& parts = *parts_;
+  return resolve_with(parts.table, args, [&](Slot slot, std::string_view key) {
+    if (parts.fetch_count == parts.fetches.size()) return;
+    parts.fetches[parts.fetch_count++] = {parts.db.prefetch_bucket(slot, key), slot};
+  });
+}
+
+Need Executor::need(const Session& session, const Prepared& request) {
+  if (request.fault != Fault::kNone || !session.authenticated) return {};
+  const Command& command = *request.command;
+  Need need{access_for(command.flags), request.slot};
+  if (is_queued(session, command)) {
+    return {need.access != Access::kNone && need.slot ? Access::kRoute : Access::kNone, need.slot};
+  }
+  if (command.has(kOnReplicas) && !parts_->tenure) return {};
+  if (command.refine != nullptr) command.refine(*this, session, request.args, need);
+  return need;
+}
+
+Outcome Executor::execute(Session& session, const Prepared& request, resp::Buffer& out) {
+  Parts& parts = *parts_;
+  if (const std::size_t count = std::exchange(parts.fetch_count, 0); count > 1) {
+    for (std::size_t i = 0; i < count; ++i)
+      parts.db.prefetch_item(parts.fetches[i].slot, parts.fetches[i].hash);
+  }
+  const std::size_t start = out.size();
+  resp::Writer reply(out, session.protocol, parts.options.max_reply_bytes);
+
+  const bool ordinary = request.fault == Fault::kNone && session.authenticated &&
+                        session.user->unrestricted && !session.in_multi && !session.subscriptions &&
+                        !session.blocked;
+  if (!ordinary || would_exceed_memory(parts, *request.command)) {
+    if (const auto error = objection(parts, session, request)) {
+      reply.error(
+          session.in_multi && is_exec(request)
+              ? fmt::format("{}{}", kDiscardedBecause, error->substr(error->starts_with("ERR ") ? 4 : 0))
+              : *error);
+      refused(session, request);
+      return {};
+    }
+    if (is_queued(session, *request.command)) {
+      if (!session.transaction->rejected) session.transaction->add(request);
+      reply.raw("+QUEUED\r\n");
+      return {};
+    }
+  }
+
+  const bool was_blocked = session.blocked != nullptr;
+  const bool may_block = !was_blocked || session.blocked->end == Blocked::End::kNotYet;
+  const std::size_t change_mark = parts.listening ? parts.waiters.change_mark() : 0;
+  const Slot slot = request.slot.value_or(0);
+  parts.current = {&session, request.slot};
+  parts.db.begin(slot, parts.now_ms);
+  Call call{*request.command, request.args, slot, parts.db, reply, parts.now_ms, session, *this, may_block};
+  parts.run(call);
+  parts.current.session = nullptr;
+
+  if (parts.current.blocked) {
+    parts.waiters.forget_changes(change_mark);
+    parts.listen();
+  } else if (was_blocked) {
+    parts.waiters.remove(session);
+  }
+  if (reply.overflowed()) [[unlikely]] {
+    out.truncate(start);
+    resp::Writer(out).error(
+        fmt::format("ERR The command ran, but its reply exceeds {} bytes", parts.options.max_reply_bytes));
+  }
+  if (!parts.own_pushes.empty()) [[unlikely]] {
+    out.append(parts.own_pushes.view());
+    parts.own_pushes.release();
+  }
+  return {parts.db.end(), parts.current.wrote, parts.current.blocked};
+}
+
+void Executor::refused(Session& session, const Prepared& request) {
+  if (request.command != nullptr) ++parts_->stats[request.command->id].rejected;
+  if (is_exec(request)) {
+    parts_->transactions.end(session);
+  } else if (session.in_multi) {
+    session.transaction->rejected = true;
+  } else if (request.command != nullptr && request.command->name == "watch") {
+    // A client that pipelines WATCH with its transaction must not have that run unguarded.
+    parts_->transactions.of(session).watch_failed = true;
+  }
+  if (session.blocked) parts_->waiters.remove(session);
+}
+
+Session* Executor::next_woken() { return parts_->waiters.next_woken(parts_->now); }
+
+Prepared Executor::blocked_request(const Session& session) { return parts_->resolve(session.blocked->args); }
+
+Instant Executor::next_timeout() const { return parts_->waiters.next_timeout(); }
+
+bool Executor::unblock(Session& session, bool with_error) {
+  if (!session.blocked) return false;
+  session.blocked->end = with_error ? Blocked::End::kError : Blocked::End::kTimeout;
+  parts_->waiters.wake(session);
+  return true;
+}
+
+void Executor::deliver(std::string_view channel, std::string_view message) {
+  parts_->channels.publish(channel, message);
+}
+
+Executor::Counts Executor::counts() const {
+  const Parts& parts = *parts_;
+  return {parts.waiters.size(),
+          parts.transactions.watching_clients(),
+          parts.transactions.watched_keys(),
+          parts.channels.all(kPlainChannel).size(),
+          parts.channels.all(kChannelPattern).size(),
+          parts.channels.all(kShardChannel).size(),
+          0};
+}
+
+std::span<const Command> Executor::commands() const { return parts_->table.all(); }
+std::span<CommandStats> Executor::stats() { return parts_->stats; }
+Host& Executor::host() { return parts_->host; }
+Options& Executor::options() { return parts_->options; }
+
+}  // namespace quorate::commands

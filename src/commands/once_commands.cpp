@@ -1,0 +1,153 @@
+// ONCE: runs a command and keeps its reply under a token key in the same entry, so that the two are
+// replicated, stored and moved together. The token is a string: kTokenMark, the request's fingerprint, the
+// encoded reply.
+#include <absl/strings/ascii.h>
+#include <xxhash.h>
+
+#include "commands/digest.h"
+#include "commands/families.h"
+#include "commands/parts.h"
+#include "keyspace/strings.h"
+#include "resp/reply.h"
+
+namespace quorate::commands {
+namespace {
+
+constexpr int kInnerAt = 3;
+constexpr std::string_view kTokenMark = "ONCE1";
+
+// The mark and a hash of the request. EVAL and EVALSHA of one script count as the same request, because
+// clients switch between them by themselves.
+std::string token_header(const Command& command, Args args) {
+  const bool by_body = command.name == "eval" || command.name == "eval_ro";
+  const bool script = command.name.starts_with("eval");
+  std::string name(command.name);
+  if (script) name = by_body ? sha1_hex(args[1]) : absl::AsciiStrToLower(std::string(args[1]));
+  XXH3_state_t state;
+  XXH3_128bits_reset(&state);
+  const auto add = [&](std::string_view bytes) {
+    const std::uint64_t size = bytes.size();
+    XXH3_128bits_update(&state, &size, sizeof size);
+    XXH3_128bits_update(&state, bytes.data(), size);
+  };
+  add(name);
+  const bool named_twice = script || container_name(command) != command.name;
+  for (const std::string_view argument : args.subspan(named_twice ? 2 : 1)) add(argument);
+  std::string header(kTokenMark);
+  ByteWriter(header).fixed(XXH3_128bits_digest(&state));
+  return header;
+}
+
+// Writes a stored reply in the protocol of the client that asks now.
+void replay(std::string_view stored, resp::Writer& reply) {
+  using resp::Type;
+  for (resp::Token token; !stored.empty();) {
+    const std::string_view before = stored;
+    resp::read_token(stored, token);
+    const auto count = static_cast<std::size_t>(token.integer);
+    switch (token.type) {
+      case Type::kNull:
+        before.front() == '*' ? reply.null_array() : reply.null();
+        break;
+      case Type::kDouble:
+        reply.real_text(token.text);
+        break;
+      case Type::kBoolean:
+        reply.boolean(count != 0);
+        break;
+      case Type::kBigNumber:
+        reply.big_number(token.text);
+        break;
+      case Type::kVerbatim:
+        reply.verbatim(token.text.substr(std::min<std::size_t>(4, token.text.size())),
+                       token.text.substr(0, 3));
+        break;
+      case Type::kMap:
+        reply.map(count / 2);
+        break;
+      case Type::kSet:
+        reply.set(count);
+        break;
+      default:
+        reply.raw(before.substr(0, before.size() - stored.size()));
+    }
+  }
+}
+
+void repeat(Call& call, const keyspace::Item& token, std::string_view header) {
+  const std::string_view value = token.type() == keyspace::Type::kString ? keyspace::string_value(token) : "";
+  const std::string_view stored = value.substr(std::min(header.size(), value.size()));
+  std::string_view rest = stored;
+  if (!value.starts_with(kTokenMark) || resp::skip_reply(rest) != resp::ReadStatus::kComplete ||
+      !rest.empty()) {
+    return call.fail("WRONGTYPE The token key holds a value that ONCE did not store");
+  }
+  if (!value.starts_with(header)) {
+    return call.fail("ERR This ONCE token was used with another command or other arguments");
+  }
+  replay(stored, call.reply);
+}
+
+void run_and_store(Call& call, const Command& inner, std::int64_t ttl_ms, std::string token) {
+  Executor::Parts& parts = call.executor.parts();
+  // Inside EXEC it may follow an effect, and EXEC has made this check before any.
+  if (!call.session.in_multi && parts.host.out_of_memory()) return call.fail(kOutOfMemory);
+  const std::size_t mark = call.reply.mark();
+  const bool wrote_before = std::exchange(parts.current.wrote, false);
+  parts.current.refused = false;
+  parts.run_inside(call, inner, call.args.subspan(kInnerAt), call.reply);
+  const std::string_view reply = call.reply.since(mark);
+  if (!parts.current.wrote && (parts.current.refused || is_refusal(reply))) {
+    parts.current.wrote = wrote_before;
+    return;
+  }
+  const bool fits = !call.reply.overflowed() && reply.size() <= keyspace::kMaxStringSize - token.size();
+  token += fits ? reply : "-ERR The command ran, but its reply was too large for ONCE to keep\r\n";
+  keyspace::set_string(call.db, call[1], token, call.now_ms + ttl_ms);
+  parts.current.wrote = true;
+}
+
+void once(Call& call) {
+  const auto ttl_ms =
+      call.integer_between(2, 1, INT64_MAX - call.now_ms, "ERR invalid expire time in 'once' command");
+  if (!ttl_ms) return;
+  Executor::Parts& parts = call.executor.parts();
+  const Prepared inner = parts.resolve(call.args.subspan(kInnerAt));
+  if (inner.fault != Prepared::Fault::kNone) return call.fail(fault_error(inner));
+  const Command& command = *inner.command;
+  const bool runs_script = command.group == Group::kScripting && command.has(kRunsOthers);
+  if (command.has(kNoScript | kAdmin) && !runs_script)
+    return call.fail("ERR This command is not allowed in ONCE");
+  if (const auto denial = parts.denial(call.session, command, inner.args)) return call.fail(*denial);
+  bool uses_token = false;
+  parts.table.for_each_key(command, inner.args, [&](std::string_view key) { uses_token |= key == call[1]; });
+  if (uses_token) return call.fail("ERR The ONCE token key must differ from the command's keys");
+
+  std::string header = token_header(command, inner.args);
+  if (const keyspace::Item* token = call.db.find(call[1])) return repeat(call, *token, header);
+  run_and_store(call, command, *ttl_ms, std::move(header));
+}
+
+// A repeat changes nothing, so a shard that refuses writes still answers it.
+void refine_once(Executor& executor, const Session& /*session*/, Args args, Need& need) {
+  const keyspace::Item* token = executor.parts().db.peek(*need.slot, args[1]);
+  if (token != nullptr && !token->expired(executor.parts().now_ms)) need.access = Access::kRead;
+}
+
+constexpr Command kCommands[] = {
+    {"once",
+     -4,
+     kWrite | kGrows | kRunsOthers | kNoScript,
+     Group::kTransactions,
+     {.first = 1, .last = 1, .inner_at = kInnerAt},
+     once,
+     "token-key ttl-ms command [argument ...]",
+     "Runs a command at most once for a token, and gives every repeat the first reply.",
+     refine_once},
+};
+
+}  // namespace
+
+Family once_commands() { return kCommands; }
+
+}  // namespace quorate::commands

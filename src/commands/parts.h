@@ -1,0 +1,88 @@
+// The inside of the Executor, for the handlers in this folder that work on more than the keyspace.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include "commands/call.h"
+#include "commands/channels.h"
+#include "commands/executor.h"
+#include "commands/table.h"
+#include "commands/transaction.h"
+#include "commands/users.h"
+#include "commands/waiters.h"
+
+namespace quorate::commands {
+
+inline constexpr std::string_view kOutOfMemory = "OOM command not allowed when used memory > 'maxmemory'.";
+inline constexpr std::string_view kCrossSlot = "CROSSSLOT Keys in request don't hash to the same slot";
+inline constexpr std::string_view kDiscardedBecause = "EXECABORT Transaction discarded because of: ";
+
+constexpr Access access_for(std::uint32_t flags) {
+  if ((flags & kWrite) != 0) return Access::kWrite;
+  if ((flags & kRead) != 0) return Access::kRead;
+  return (flags & kRouted) != 0 ? Access::kRoute : Access::kNone;
+}
+
+std::string fault_error(const Prepared& request);
+// Whether an encoded reply is an error that clients take to mean "this did not happen", and so retry.
+bool is_refusal(std::string_view reply);
+
+struct Executor::Parts final : keyspace::Listener, Channels::Outlet {
+  Parts(keyspace::Keyspace& keyspace, Host& server, Options settings, const std::vector<Family>& families);
+  ~Parts() override;
+
+  // Executor::prepare, without the prefetching.
+  Prepared resolve(Args args) const;
+  std::optional<std::string> denial(const Session& session, const Command& command, Args args) const {
+    if (session.user->unrestricted) return std::nullopt;
+    return users.denial(*session.user, command, args);
+  }
+  void run(Call& call);
+  // Runs a command as part of `outer`. The caller has checked its arity, slot and permissions.
+  void run_inside(const Call& outer, const Command& command, Args args, resp::Writer& reply);
+  // The keyspace reports changes only from this call until no one watches or waits any more.
+  void listen();
+
+  void key_changed(Slot slot, std::string_view key) override;
+  void slot_dropping(Slot slot) override;
+  void push(Session& session, std::string_view message) override;
+
+  // The request that is running.
+  struct Current {
+    Session* session = nullptr;
+    std::optional<Slot> slot;  // A script with no keys settles it with its first command that has one.
+    bool wrote = false;
+    bool blocked = false;
+    bool refused = false;  // A script did not start, for a reason that a retry may not meet.
+  };
+
+  keyspace::Keyspace& db;
+  Host& host;
+  Current current;
+  Instant now;
+  std::int64_t now_us = 0;
+  std::int64_t now_ms = 0;
+  Tenure tenure;
+  bool listening = false;
+  Options options;
+  resp::Buffer own_pushes;  // For the current session. They follow its reply.
+
+  // Keys whose buckets are on their way to the cache, and whose items should follow.
+  struct Fetch {
+    std::uint64_t hash;
+    Slot slot;
+  };
+  std::size_t fetch_count = 0;
+  std::array<Fetch, 64> fetches;
+
+  Table table;
+  std::vector<CommandStats> stats;
+  Users users;
+  absl::flat_hash_set<Session*> sessions;
+  Transactions transactions;
+  std::vector<std::string_view> queued_args;  // Of the command that EXEC is running.
+  Waiters waiters;
+  Channels channels;
+};
+
+}  // namespace quorate::commands

@@ -1,0 +1,102 @@
+// Publishing and subscribing. Messages are not data: they are neither stored nor confirmed.
+#include "commands/families.h"
+#include "commands/parts.h"
+
+namespace quorate::commands {
+namespace {
+
+constexpr std::size_t kMaxSubscriptionBytes = 64 << 20;
+
+Channels& channels_of(const Call& call) { return call.executor.parts().channels; }
+
+template <ChannelKind kKind>
+void subscribe(Call& call) {
+  if (call.session.subscriptions && call.session.subscriptions->bytes > kMaxSubscriptionBytes) {
+    return call.fail("ERR too many subscriptions on this connection");
+  }
+  for (const std::string_view name : call.args.subspan(1)) {
+    channels_of(call).subscribe(call.session, kKind, name, call.reply);
+  }
+}
+
+template <ChannelKind kKind>
+void unsubscribe(Call& call) {
+  if (call.size() == 1) return channels_of(call).unsubscribe_all(call.session, kKind, call.reply);
+  for (const std::string_view name : call.args.subspan(1)) {
+    channels_of(call).unsubscribe(call.session, kKind, name, call.reply);
+  }
+}
+
+// A transaction or script that has published cannot be said not to have happened.
+void published(Call& call, std::size_t receivers) {
+  call.executor.parts().current.wrote = true;
+  call.reply.integer(static_cast<std::int64_t>(receivers));
+}
+
+void publish(Call& call) {
+  call.executor.host().broadcast(call[1], call[2]);
+  published(call, channels_of(call).publish(call[1], call[2]));
+}
+
+void spublish(Call& call) { published(call, channels_of(call).publish_to_shard(call[1], call[2])); }
+
+template <ChannelKind kKind>
+void list_channels(Call& call) {
+  if (call.size() > 3) return call.fail_arity();
+  std::vector<std::string_view> names;
+  for (const auto& [name, subscribers] : channels_of(call).all(kKind)) {
+    if (call.size() == 2 || glob_match(call[2], name)) names.push_back(name);
+  }
+  call.reply.bulks(names);
+}
+
+template <ChannelKind kKind>
+void count_subscribers(Call& call) {
+  const auto& all = channels_of(call).all(kKind);
+  call.reply.array(2 * (call.size() - 2));
+  for (const std::string_view name : call.args.subspan(2)) {
+    const auto found = all.find(name);
+    call.reply.bulk(name);
+    call.reply.integer(found == all.end() ? 0 : static_cast<std::int64_t>(found->second.size()));
+  }
+}
+
+void count_patterns(Call& call) {
+  call.reply.integer(static_cast<std::int64_t>(channels_of(call).all(kChannelPattern).size()));
+}
+
+constexpr std::uint32_t kListening = kNoScript | kSubscribed;
+constexpr Group kGroup = Group::kPubSub;
+constexpr Command kCommands[] = {
+    {"subscribe", -2, kListening, kGroup, kNoKeys, subscribe<kPlainChannel>, "channel [channel ...]",
+     "Listens to channels, on any node."},
+    {"psubscribe", -2, kListening, kGroup, kNoKeys, subscribe<kChannelPattern>, "pattern [pattern ...]",
+     "Listens to the channels that match patterns."},
+    {"ssubscribe", -2, kListening | kChannels | kRouted, kGroup, kAllKeys, subscribe<kShardChannel>,
+     "channel [channel ...]", "Listens to shard channels, on the primary of their slot."},
+    {"unsubscribe", -1, kListening, kGroup, kNoKeys, unsubscribe<kPlainChannel>, "[channel ...]",
+     "Stops listening to channels."},
+    {"punsubscribe", -1, kListening, kGroup, kNoKeys, unsubscribe<kChannelPattern>, "[pattern ...]",
+     "Stops listening to patterns."},
+    {"sunsubscribe", -1, kListening | kChannels, kGroup, kAllKeys, unsubscribe<kShardChannel>,
+     "[channel ...]", "Stops listening to shard channels."},
+    {"publish", 3, kFast, kGroup, kNoKeys, publish, "channel message",
+     "Sends a message to a channel's subscribers on every node, and counts those on this one."},
+    {"spublish", 3, kFast | kChannels | kRouted, kGroup, kOneKey, spublish, "channel message",
+     "Sends a message to a shard channel's subscribers."},
+    {"pubsub|channels", -2, 0, kGroup, kNoKeys, list_channels<kPlainChannel>, "[pattern]",
+     "Lists the channels with subscribers on this node."},
+    {"pubsub|shardchannels", -2, 0, kGroup, kNoKeys, list_channels<kShardChannel>, "[pattern]",
+     "Lists the shard channels with subscribers on this node."},
+    {"pubsub|numsub", -2, 0, kGroup, kNoKeys, count_subscribers<kPlainChannel>, "[channel ...]",
+     "Counts each channel's subscribers on this node."},
+    {"pubsub|shardnumsub", -2, 0, kGroup, kNoKeys, count_subscribers<kShardChannel>, "[channel ...]",
+     "Counts each shard channel's subscribers on this node."},
+    {"pubsub|numpat", 2, 0, kGroup, kNoKeys, count_patterns, "", "Counts the patterns in use on this node."},
+};
+
+}  // namespace
+
+Family pubsub_commands() { return kCommands; }
+
+}  // namespace quorate::commands

@@ -1,0 +1,94 @@
+#include "commands/transaction.h"
+
+#include <algorithm>
+
+namespace quorate::commands {
+
+void Transaction::add(const Prepared& request) {
+  queued.push_back({request.command, static_cast<std::uint32_t>(request.args.size())});
+  for (const std::string_view argument : request.args) {
+    sizes.push_back(static_cast<std::uint32_t>(argument.size()));
+    text.append(argument);
+  }
+  flags |= request.command->flags;
+  if (!request.slot) return;
+  cross_slot |= slot && slot != request.slot;
+  slot = request.slot;
+}
+
+Transaction& Transactions::of(Session& session) {
+  if (!session.transaction) {
+    if (spare_.empty()) spare_.push_back(std::make_unique<Transaction>());
+    session.transaction = std::move(spare_.back());
+    spare_.pop_back();
+  }
+  return *session.transaction;
+}
+
+void Transactions::end(Session& session) {
+  constexpr std::size_t kMaxSpares = 64;
+  constexpr std::size_t kMaxSpareBytes = 8 << 10;
+  session.in_multi = false;
+  if (!session.transaction) return;
+  const bool small = session.transaction->bytes() <= kMaxSpareBytes;
+  unwatch(session);
+  std::unique_ptr<Transaction> ended = std::move(session.transaction);
+  if (!small || spare_.size() == kMaxSpares) return;
+  ended->queued.clear();
+  ended->sizes.clear();
+  ended->text.clear();
+  ended->flags = 0;
+  ended->slot.reset();
+  ended->cross_slot = ended->rejected = false;
+  spare_.push_back(std::move(ended));
+}
+
+void Transactions::watch(Session& session, Slot slot, std::string_view key) {
+  constexpr std::size_t kOverhead = 128;
+  Transaction& transaction = of(session);
+  Watchers& watchers = watched_[key];
+  if (std::ranges::count(watchers.transactions, &transaction) != 0) return;
+  watchers.slot = slot;
+  watchers.transactions.push_back(&transaction);
+  watching_clients_ += transaction.watches.empty() ? 1 : 0;
+  transaction.watches.push_back({slot, std::string(key)});
+  transaction.watch_bytes += 2 * key.size() + kOverhead;
+}
+
+void Transactions::unwatch(Session& session) {
+  Transaction* const transaction = session.transaction.get();
+  if (transaction == nullptr) return;
+  for (const Transaction::Watch& watch : transaction->watches) {
+    const auto found = watched_.find(watch.key);
+    auto& others = found->second.transactions;
+    others.erase(std::ranges::find(others, transaction));
+    if (others.empty()) watched_.erase(found);
+  }
+  watching_clients_ -= transaction->watches.empty() ? 0 : 1;
+  transaction->watches.clear();
+  transaction->watch_bytes = 0;
+  transaction->watch_failed = false;
+}
+
+void Transactions::Watchers::fail() const {
+  for (Transaction* transaction : transactions) transaction->watch_failed = true;
+}
+
+void Transactions::key_changed(std::string_view key) {
+  if (watched_.empty()) return;
+  if (const auto found = watched_.find(key); found != watched_.end()) found->second.fail();
+}
+
+void Transactions::slot_dropping(const keyspace::Keyspace& db, Slot slot) {
+  for (const auto& [key, watchers] : watched_) {
+    if (watchers.slot == slot && db.peek(slot, key) != nullptr) watchers.fail();
+  }
+}
+
+void Transactions::fail_watches_outside(const SlotSet& slots) {
+  for (const auto& [key, watchers] : watched_) {
+    if (!slots.contains(watchers.slot)) watchers.fail();
+  }
+}
+
+}  // namespace quorate::commands

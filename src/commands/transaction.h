@@ -1,0 +1,70 @@
+// What clients have queued with MULTI and watch with WATCH.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "commands/executor.h"
+#include "commands/string_map.h"
+#include "keyspace/keyspace.h"
+
+namespace quorate::commands {
+
+struct Transaction {
+  struct Queued {
+    const Command* command;
+    std::uint32_t argument_count;
+  };
+  struct Watch {
+    Slot slot;
+    std::string key;
+  };
+
+  void add(const Prepared& request);
+  std::size_t bytes() const { return text.size() + sizes.size() * sizeof sizes[0] + watch_bytes; }
+
+  std::vector<Queued> queued;
+  std::vector<std::uint32_t> sizes;  // Of every queued argument,
+  resp::Buffer text;                 // and their bytes.
+  std::uint32_t flags = 0;           // Of all the queued commands together.
+  std::optional<Slot> slot;
+  bool cross_slot = false;
+  bool rejected = false;  // A command could not be queued.
+
+  std::vector<Watch> watches;
+  std::size_t watch_bytes = 0;
+  bool watch_failed = false;
+};
+
+class Transactions {
+ public:
+  Transaction& of(Session& session);  // Made on first use.
+  // Ends MULTI and every watch.
+  void end(Session& session);
+
+  void watch(Session& session, Slot slot, std::string_view key);
+  void unwatch(Session& session);
+  void key_changed(std::string_view key);
+  void slot_dropping(const keyspace::Keyspace& db, Slot slot);
+  void fail_watches_outside(const SlotSet& slots);
+
+  std::size_t watched_keys() const { return watched_.size(); }
+  std::size_t watching_clients() const { return watching_clients_; }
+
+ private:
+  struct Watchers {
+    Slot slot = 0;
+    absl::InlinedVector<Transaction*, 2> transactions;
+
+    void fail() const;
+  };
+
+  StringMap<Watchers> watched_;
+  std::size_t watching_clients_ = 0;
+  std::vector<std::unique_ptr<Transaction>> spare_;  // Reused, so that a small transaction allocates nothing.
+};
+
+}  // namespace quorate::commands

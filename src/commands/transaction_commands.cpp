@@ -1,0 +1,133 @@
+// MULTI, EXEC and WATCH. A transaction is one entry, and whatever refuses it does so before its first
+// command.
+#include <fmt/core.h>
+
+#include "commands/families.h"
+#include "commands/parts.h"
+
+namespace quorate::commands {
+namespace {
+
+void multi(Call& call) {
+  if (call.session.in_multi) return call.fail("ERR MULTI calls can not be nested");
+  call.executor.parts().transactions.of(call.session);
+  call.session.in_multi = true;
+  call.reply.ok();
+}
+
+void discard(Call& call) {
+  if (!call.session.in_multi) return call.fail("ERR DISCARD without MULTI");
+  call.executor.parts().transactions.end(call.session);
+  call.reply.ok();
+}
+
+bool has_expired(const Executor::Parts& parts, Slot slot, std::string_view key) {
+  const keyspace::Item* item = parts.db.peek(slot, key);
+  return item != nullptr && item->expired(parts.now_ms);
+}
+
+// WATCH tells the client nothing about data, so it waits for no round unless it has to delete an expired key.
+void refine_watch(Executor& executor, const Session& /*session*/, Args args, Need& need) {
+  for (const std::string_view key : args.subspan(1)) {
+    if (has_expired(executor.parts(), *need.slot, key)) need.access = Access::kRead;
+  }
+}
+
+void watch(Call& call) {
+  if (call.session.in_multi) return call.fail("ERR WATCH inside MULTI is not allowed");
+  Executor::Parts& parts = call.executor.parts();
+  Transaction& transaction = parts.transactions.of(call.session);
+  if (transaction.bytes() > parts.options.max_transaction_bytes) {
+    transaction.watch_failed = true;
+    return call.fail("ERR too many watched keys");
+  }
+  for (const std::string_view key : call.args.subspan(1)) {
+    if (has_expired(parts, call.slot, key)) call.db.find(key);
+    parts.transactions.watch(call.session, call.slot, key);
+  }
+  parts.listen();
+  call.reply.ok();
+}
+
+void unwatch(Call& call) {
+  Transactions& transactions = call.executor.parts().transactions;
+  call.session.in_multi ? transactions.unwatch(call.session) : transactions.end(call.session);
+  call.reply.ok();
+}
+
+void refine_exec(Executor& /*executor*/, const Session& session, Args /*args*/, Need& need) {
+  if (!session.in_multi) return;
+  const Transaction& transaction = *session.transaction;
+  if (transaction.rejected || transaction.cross_slot) return;
+  need = {access_for(transaction.flags), transaction.slot};
+  if (!transaction.watches.empty()) need.access = std::max(need.access, Access::kRead);
+}
+
+bool watches_hold(Call& call, const Transaction& transaction) {
+  for (const Transaction::Watch& watch : transaction.watches) {
+    if (transaction.watch_failed) break;
+    // A slot that is stopped for a move may already be taking writes at its new owner.
+    if (watch.slot != transaction.slot && !call.executor.host().is_open(watch.slot, false)) return false;
+    const Slot own = call.db.use_slot(watch.slot);
+    call.db.find(watch.key);  // Its expiry counts as a change.
+    call.db.use_slot(own);
+  }
+  return !transaction.watch_failed;
+}
+
+// Calls visit(command, args) for each queued command.
+template <typename Visit>
+void for_each_queued(const Transaction& transaction, std::vector<std::string_view>& args, Visit visit) {
+  const char* text = transaction.text.data();
+  const std::uint32_t* size = transaction.sizes.data();
+  for (const Transaction::Queued& queued : transaction.queued) {
+    args.clear();
+    for (; args.size() < queued.argument_count; text += *size++) args.emplace_back(text, *size);
+    visit(*queued.command, Args(args));
+  }
+}
+
+void run_queued(Call& call, const Transaction& transaction) {
+  Executor::Parts& parts = call.executor.parts();
+  if (transaction.rejected) return call.fail("EXECABORT Transaction discarded because of previous errors.");
+  if (transaction.cross_slot) return call.fail(kCrossSlot);
+  if ((transaction.flags & kGrows) != 0 && parts.host.out_of_memory()) {
+    return call.fail(fmt::format("{}{}", kDiscardedBecause, kOutOfMemory));
+  }
+  parts.current.slot = transaction.slot;
+  call.slot = transaction.slot.value_or(0);
+  call.db.begin(call.slot, call.now_ms);
+  if (!watches_hold(call, transaction)) return call.reply.null_array();
+
+  parts.transactions.unwatch(call.session);
+  call.reply.array(transaction.queued.size());
+  for_each_queued(transaction, parts.queued_args, [&](const Command& command, Args args) {
+    // Permissions may have changed since it was queued.
+    if (const auto denial = parts.denial(call.session, command, args)) return call.fail(*denial);
+    parts.run_inside(call, command, args, call.reply);
+  });
+}
+
+void exec(Call& call) {
+  if (!call.session.in_multi) return call.fail("ERR EXEC without MULTI");
+  run_queued(call, *call.session.transaction);
+  call.executor.parts().transactions.end(call.session);
+}
+
+constexpr std::uint32_t kControl = kUnqueued | kNoScript;
+constexpr Group kGroup = Group::kTransactions;
+constexpr Command kCommands[] = {
+    {"multi", 1, kControl | kFast, kGroup, kNoKeys, multi, "", "Starts a transaction."},
+    {"exec", 1, kControl | kRunsOthers, kGroup, kNoKeys, exec, "",
+     "Runs the queued commands as one write, unless a watched key has changed.", refine_exec},
+    {"discard", 1, kControl | kFast, kGroup, kNoKeys, discard, "", "Drops the queued commands."},
+    {"watch", -2, kControl | kRouted | kFast, kGroup, kAllKeys, watch, "key [key ...]",
+     "Makes the next EXEC fail if one of the keys changes first.", refine_watch},
+    {"unwatch", 1, kNoScript | kFast, kGroup, kNoKeys, unwatch, "", "Forgets all watched keys."},
+};
+
+}  // namespace
+
+Family transaction_commands() { return kCommands; }
+
+}  // namespace quorate::commands

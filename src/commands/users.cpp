@@ -1,0 +1,275 @@
+#include "commands/users.h"
+
+#include <absl/strings/ascii.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <sstream>
+#include <stdexcept>
+
+#include "commands/digest.h"
+
+namespace quorate::commands {
+namespace {
+
+// An administrative command is in no category of data, so that +@read or +@write never grants one.
+template <std::uint32_t kFlags>
+bool data_with(const Command& command) {
+  return command.has(kFlags) && !command.has(kAdmin | kRunsOthers) && command.group != Group::kScripting;
+}
+
+template <Group kGroup>
+bool in_group(const Command& command) {
+  return command.group == kGroup && !command.has(kAdmin);
+}
+
+constexpr Category kCategories[] = {
+    {"keyspace", in_group<Group::kGeneric>},
+    {"read", data_with<kRead>},
+    {"write",
+     [](const Command& c) { return c.has(kWrite) && !c.has(kAdmin) && c.group != Group::kScripting; }},
+    {"set", in_group<Group::kSet>},
+    {"sortedset", in_group<Group::kSortedSet>},
+    {"list", in_group<Group::kList>},
+    {"hash", in_group<Group::kHash>},
+    {"string", in_group<Group::kString>},
+    {"bitmap", in_group<Group::kBitmap>},
+    {"hyperloglog", in_group<Group::kHyperLogLog>},
+    {"geo", in_group<Group::kGeo>},
+    {"stream", in_group<Group::kStream>},
+    {"pubsub", in_group<Group::kPubSub>},
+    {"admin", [](const Command& c) { return c.has(kAdmin); }},
+    {"fast", [](const Command& c) { return c.has(kFast); }},
+    {"slow", [](const Command& c) { return !c.has(kFast); }},
+    {"blocking", data_with<kBlocking>},
+    {"dangerous", [](const Command& c) { return c.has(kAdmin | kDangerous); }},
+    {"connection", in_group<Group::kConnection>},
+    {"transaction", in_group<Group::kTransactions>},
+    {"scripting", in_group<Group::kScripting>},
+};
+
+// The rules that each shorthand stands for.
+constexpr std::pair<std::string_view, std::string_view> kShorthands[] = {
+    {"allkeys", "~*"}, {"allchannels", "&*"}, {"allcommands", "+@all"}, {"nocommands", "-@all"}};
+
+std::string lower(std::string_view text) { return absl::AsciiStrToLower(std::string(text)); }
+
+std::string_view apply_password_rule(User& user, std::string_view rule) {
+  const bool hashed = rule[0] == '#' || rule[0] == '!';
+  const std::string hash = hashed ? std::string(rule.substr(1)) : sha256_hex(rule.substr(1));
+  if (hash.size() != 64 || hash.find_first_not_of("0123456789abcdef") != std::string::npos) {
+    return "The password hash must be exactly 64 characters and contain only lowercase hexadecimal "
+           "characters";
+  }
+  if (rule[0] == '<' || rule[0] == '!') {
+    return user.password_hashes.erase(hash) != 0
+               ? ""
+               : "The password you are trying to remove from the user does not exist";
+  }
+  user.password_hashes.insert(hash);
+  user.any_password = false;
+  return {};
+}
+
+std::string_view apply_key_rule(User& user, std::string_view rule) {
+  const std::size_t tilde = rule.find('~');
+  if (tilde == std::string_view::npos) return "Syntax error";
+  const std::string access = lower(rule.substr(0, tilde));
+  if (access == "%w") return "Write-only key patterns are not supported";
+  if (!access.empty() && access != "%r" && access != "%rw" && access != "%wr") return "Syntax error";
+  const User::KeyPattern pattern{std::string(rule.substr(tilde + 1)), access != "%r"};
+  const auto same = std::ranges::find(user.keys, pattern.glob, &User::KeyPattern::glob);
+  if (same == user.keys.end()) {
+    user.keys.push_back(pattern);
+  } else {
+    same->writable |= pattern.writable;
+  }
+  return {};
+}
+
+bool is_unrestricted(const User& user) {
+  return std::ranges::count(user.commands, false) == 0 && std::ranges::count(user.channels, "*") != 0 &&
+         std::ranges::any_of(user.keys, [](const auto& key) { return key.glob == "*" && key.writable; });
+}
+
+bool may_use_key(const User& user, std::string_view key, bool write) {
+  return std::ranges::any_of(user.keys, [&](const User::KeyPattern& pattern) {
+    return (pattern.writable || !write) && glob_match(pattern.glob, key);
+  });
+}
+
+bool may_use_channels(const User& user, const Command& command, Args args) {
+  const bool publishes = command.name.ends_with("publish");
+  if (!publishes && (!command.name.ends_with("subscribe") || command.name.ends_with("unsubscribe")))
+    return true;
+  // A pattern could match anything, so it must be granted word for word.
+  const bool patterns = command.name == "psubscribe";
+  return std::ranges::all_of(publishes ? args.subspan(1, 1) : args.subspan(1), [&](std::string_view name) {
+    return std::ranges::any_of(user.channels, [&](const std::string& glob) {
+      return patterns ? glob == "*" || glob == name : glob_match(glob, name);
+    });
+  });
+}
+
+}  // namespace
+
+std::span<const Category> categories() { return kCategories; }
+
+const Category* find_category(std::string_view name) {
+  const auto* found =
+      std::ranges::find_if(kCategories, [&](const Category& c) { return is_word(name, c.name); });
+  return found == std::end(kCategories) ? nullptr : found;
+}
+
+// Comparing hashes, not passwords, leaves the timing nothing useful to reveal.
+bool User::accepts(std::string_view password) const {
+  return enabled && (any_password || password_hashes.contains(sha256_hex(password)));
+}
+
+std::string User::describe_keys() const {
+  std::vector<std::string> rules;
+  for (const KeyPattern& key : keys) rules.push_back((key.writable ? "~" : "%R~") + key.glob);
+  return fmt::format("{}", fmt::join(rules, " "));
+}
+
+std::string User::describe_channels() const {
+  return channels.empty() ? "" : fmt::format("&{}", fmt::join(channels, " &"));
+}
+
+std::string User::describe() const {
+  std::string line = fmt::format("user {} {}{}", name, enabled ? "on" : "off", any_password ? " nopass" : "");
+  for (const std::string& hash : password_hashes) line += " #" + hash;
+  if (!keys.empty()) line += " " + describe_keys();
+  return fmt::format("{} {} {}", line, channels.empty() ? "resetchannels" : describe_channels(),
+                     command_rules);
+}
+
+Users::Users(const Table& table) : table_(table) {
+  constexpr std::string_view kEverything[] = {"on", "nopass", "~*", "&*", "+@all"};
+  apply(kDefaultUser, kEverything);
+}
+
+void Users::load(std::string_view default_password, std::string_view acl_file) {
+  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+  if (acl_file.starts_with(kByteOrderMark)) acl_file.remove_prefix(kByteOrderMark.size());
+  if (!default_password.empty()) {
+    apply_password_rule(*users_.find(kDefaultUser)->second, fmt::format(">{}", default_password));
+  } else if (!acl_file.empty()) {
+    // Otherwise anyone could bypass the file's users by not logging in.
+    apply(kDefaultUser, std::array<std::string_view, 1>{"reset"});
+  }
+
+  std::istringstream lines{std::string(acl_file)};
+  std::set<std::string> seen;
+  int number = 0;
+  for (std::string line, storage; std::getline(lines, line);) {
+    ++number;
+    const auto fail = [&](std::string_view why) {
+      throw std::runtime_error(fmt::format("ACL file, line {}: {}", number, why));
+    };
+    const std::size_t start = line.find_first_not_of(" \t\r");
+    if (start == std::string::npos || line[start] == '#') continue;
+    std::vector<std::string_view> words;
+    if (!resp::split_words(line, storage, words)) fail("a quote is not closed");
+    if (words.size() < 2 || !is_word(words[0], "user")) fail("expected 'user NAME RULE...'");
+    if (!seen.emplace(words[1]).second) fail("this user is defined twice");
+    if (const auto error = apply(words[1], Args(words).subspan(2))) fail(*error);
+  }
+}
+
+std::optional<std::string> Users::apply(std::string_view name, Args rules) {
+  if (name.empty() || name.find_first_of(std::string_view(" \t\r\n\0", 5)) != std::string_view::npos) {
+    return "Usernames can't contain spaces or null characters";
+  }
+  const auto known = find(name);
+  User user =
+      known ? *known : User{.name = std::string(name), .commands = std::vector<bool>(table_.all().size())};
+  for (const std::string_view& rule : rules) {
+    const std::string_view why = apply_rule(user, rule);
+    if (why.empty()) continue;
+    // Any other word may be a password, or a piece of one.
+    const bool safe_to_show = rule.starts_with('+') || rule.starts_with('-') || rule.starts_with('%');
+    return safe_to_show ? fmt::format("Error in ACL SETUSER modifier '{}': {}", rule.substr(0, 128), why)
+                        : fmt::format("Error in ACL SETUSER modifier {}: {}", &rule - rules.data() + 1, why);
+  }
+  user.unrestricted = is_unrestricted(user);
+  *users_.emplace(name, std::make_shared<User>()).first->second = std::move(user);
+  return std::nullopt;
+}
+
+std::string_view Users::apply_rule(User& user, std::string_view rule) const {
+  for (const auto& [shorthand, meaning] : kShorthands) {
+    if (is_word(rule, shorthand)) rule = meaning;
+  }
+  if (rule.empty()) return "Syntax error";
+  if (std::string_view("><#!").find(rule[0]) != std::string_view::npos)
+    return apply_password_rule(user, rule);
+  if (rule[0] == '~' || rule[0] == '%') return apply_key_rule(user, rule);
+  if (rule[0] == '+' || rule[0] == '-') return apply_command_rule(user, rule);
+  if (rule[0] == '(') return "Selectors are not supported";
+
+  if (rule[0] == '&') {
+    if (std::ranges::count(user.channels, rule.substr(1)) == 0) user.channels.emplace_back(rule.substr(1));
+  } else if (is_word(rule, "on") || is_word(rule, "off")) {
+    user.enabled = is_word(rule, "on");
+  } else if (is_word(rule, "nopass") || is_word(rule, "resetpass")) {
+    user.any_password = is_word(rule, "nopass");
+    user.password_hashes.clear();
+  } else if (is_word(rule, "resetkeys")) {
+    user.keys.clear();
+  } else if (is_word(rule, "resetchannels")) {
+    user.channels.clear();
+  } else if (is_word(rule, "reset")) {
+    user = User{.name = user.name, .commands = std::vector<bool>(user.commands.size())};
+  } else if (!is_word(rule, "sanitize-payload")) {
+    return "Syntax error";
+  }
+  return {};
+}
+
+std::string_view Users::apply_command_rule(User& user, std::string_view rule) const {
+  const std::string_view name = rule.substr(1);
+  const bool all = is_word(name, "@all");
+  const Category* category = name.starts_with('@') ? find_category(name.substr(1)) : nullptr;
+  const Command* named = table_.find_full_name(name);
+  if (!all && category == nullptr && named == nullptr) return "Unknown command or category name in ACL";
+  for (const Command& command : table_.all()) {
+    if (all || (category != nullptr ? category->contains(command)
+                                    : &command == named || container_name(command) == named->name)) {
+      user.commands[command.id] = rule[0] == '+';
+    }
+  }
+  user.command_rules = all ? lower(rule) : fmt::format("{} {}", user.command_rules, lower(rule));
+  return {};
+}
+
+bool Users::erase(std::string_view name) {
+  const auto found = users_.find(name);
+  if (found == users_.end()) return false;
+  apply(name, std::array<std::string_view, 1>{"reset"});
+  users_.erase(found);
+  return true;
+}
+
+std::shared_ptr<const User> Users::find(std::string_view name) const {
+  const auto found = users_.find(name);
+  return found == users_.end() ? nullptr : found->second;
+}
+
+std::optional<std::string> Users::denial(const User& user, const Command& command, Args args) const {
+  if (command.has(kNoAuth)) return std::nullopt;
+  if (!user.commands[command.id]) {
+    return fmt::format("NOPERM User {} has no permissions to run the '{}' command", user.name, command.name);
+  }
+  if (command.group == Group::kPubSub) {
+    if (may_use_channels(user, command, args)) return std::nullopt;
+    return "NOPERM No permissions to access a channel";
+  }
+  bool allowed = true;
+  table_.for_each_key(command, args,
+                      [&](std::string_view key) { allowed &= may_use_key(user, key, command.has(kWrite)); });
+  if (allowed) return std::nullopt;
+  return "NOPERM No permissions to access a key";
+}
+
+}  // namespace quorate::commands

@@ -1,0 +1,73 @@
+// Users, their passwords and what each may do, set by Redis's ACL rules.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "commands/table.h"
+
+namespace quorate::commands {
+
+inline constexpr std::string_view kDefaultUser = "default";
+
+struct User {
+  struct KeyPattern {
+    std::string glob;
+    bool writable;
+  };
+
+  bool accepts(std::string_view password) const;
+  std::string describe_keys() const;
+  std::string describe_channels() const;
+  std::string describe() const;  // As a line of an ACL file. It shows passwords' hashes only.
+
+  std::string name;
+  bool enabled = false;
+  bool any_password = false;
+  std::set<std::string> password_hashes;
+  std::vector<bool> commands;  // By Command::id.
+  std::string command_rules = "-@all";
+  std::vector<KeyPattern> keys;
+  std::vector<std::string> channels;
+  bool unrestricted = false;  // Follows from the rest, and spares the checks.
+};
+
+class Users {
+ public:
+  // At first there is only the default user, who needs no password and may do everything.
+  explicit Users(const Table& table);
+
+  // See Executor::load_users.
+  void load(std::string_view default_password, std::string_view acl_file);
+  // Creates or changes a user, whose sessions see the change. On an error, which it returns, nothing changes.
+  std::optional<std::string> apply(std::string_view name, Args rules);
+  // Sessions that still hold the user may do nothing more.
+  bool erase(std::string_view name);
+
+  std::shared_ptr<const User> find(std::string_view name) const;
+  const auto& all() const { return users_; }
+
+  // The NOPERM error for this request, if it deserves one.
+  std::optional<std::string> denial(const User& user, const Command& command, Args args) const;
+
+ private:
+  // Each returns why the rule is wrong, or nothing.
+  std::string_view apply_rule(User& user, std::string_view rule) const;
+  std::string_view apply_command_rule(User& user, std::string_view rule) const;
+
+  const Table& table_;
+  std::map<std::string, std::shared_ptr<User>, std::less<>> users_;
+};
+
+struct Category {
+  std::string_view name;
+  bool (*contains)(const Command& command);
+};
+std::span<const Category> categories();
+const Category* find_category(std::string_view name);
+
+}  // namespace quorate::commands

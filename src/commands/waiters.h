@@ -1,0 +1,75 @@
+// The clients that are blocked on keys, and the order in which to run their commands again.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "commands/call.h"
+#include "commands/session.h"
+#include "commands/string_map.h"
+
+namespace quorate::commands {
+
+struct Blocked {
+  enum class End : std::uint8_t { kNotYet, kTimeout, kError };
+
+  std::vector<std::string> storage;
+  std::vector<std::string_view> args;  // Into `storage`.
+  std::vector<std::string> keys;
+  std::size_t bytes = 0;  // Roughly, of all of this.
+  Slot slot = 0;
+  keyspace::Type type{};
+  bool or_deleted = false;
+  std::uint64_t arrival = 0;
+  Instant deadline = kNever;
+  End end = End::kNotYet;
+  bool woken = false;  // The server has been told, or is about to be, and has yet to run it.
+};
+
+class Waiters {
+ public:
+  explicit Waiters(const keyspace::Keyspace& db) : db_(db) {}
+
+  // A session that is blocked already keeps its place and its deadline.
+  void block(const Call& call, const Wait& wait, Instant now);
+  void remove(Session& session);
+  void wake(Session& session);
+  void wake_outside(const SlotSet& slots);
+
+  void key_changed(std::string_view key);
+  void slot_dropping(Slot slot);
+  // The changes of a command that then blocks wake no one, or two readers could wake each other for ever.
+  std::size_t change_mark() const { return changed_.size(); }
+  void forget_changes(std::size_t mark);
+
+  Session* next_woken(Instant now) { return sessions_.empty() ? nullptr : find_woken(now); }
+  Instant next_timeout() const { return deadlines_.empty() ? kNever : deadlines_.begin()->first; }
+  std::size_t size() const { return sessions_.size(); }
+
+ private:
+  using ByArrival = std::map<std::uint64_t, Session*>;
+  struct Queue {
+    ByArrival sessions;
+    Slot slot = 0;
+    std::size_t wanting_deletion = 0;
+    bool changed = false;
+  };
+
+  Session* find_woken(Instant now);
+  Session* next_of_key();
+
+  const keyspace::Keyspace& db_;
+  ByArrival sessions_;
+  StringMap<Queue> queues_;
+  std::set<std::pair<Instant, std::uint64_t>> deadlines_;
+  std::deque<std::uint64_t> woken_;
+  std::deque<std::string> changed_;
+  std::optional<std::string> serving_;  // The changed key whose queue is being walked,
+  std::uint64_t served_through_ = 0;    // and how far.
+  std::uint64_t arrivals_ = 0;
+};
+
+}  // namespace quorate::commands
