@@ -48,11 +48,6 @@ Executor::Parts::~Parts() {
 }
 
 void Executor::Parts::run_inside(const Call& outer, const Command& command, Args args, resp::Writer& reply) {
-  // An error that no client retries: earlier commands have taken effect.
-  constexpr std::size_t kMaxEffectBytes = 1 << 30;
-  if (command.has(kWrite) && db.recorded_bytes() > kMaxEffectBytes) {
-    return reply.error("ERR One transaction or script may write 1 GiB at most");
-  }
   Call call{command, args, db.slot(), db, reply, outer.now_ms, outer.session, outer.executor, false};
   run(call);
 }
