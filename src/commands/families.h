@@ -6,6 +6,10 @@
 namespace quorate::commands {
 
 // Strings, keys and hashes.
+Family string_commands();
+Family key_commands();
+Family hash_commands();
+Family hash_expiry_commands();
 
 // Collections.
 Family list_commands();
@@ -27,15 +31,11 @@ Family pubsub_commands();
 inline std::vector<Family> builtin_families() {
   return {
       // Strings, keys and hashes.
+      string_commands(), key_commands(), hash_commands(), hash_expiry_commands(),
 
       // Collections.
-      list_commands(),
-      set_commands(),
-      sorted_set_commands(),
-      sorted_set_range_commands(),
-      sorted_set_algebra_commands(),
-      geo_commands(),
-      geo_search_commands(),
+      list_commands(), set_commands(), sorted_set_commands(), sorted_set_range_commands(),
+      sorted_set_algebra_commands(), geo_commands(), geo_search_commands(),
 
       // Connections, transactions, scripts and messages.
       connection_commands(),  introspection_commands(), acl_commands(),

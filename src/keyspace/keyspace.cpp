@@ -125,18 +125,16 @@ Keyspace::Counts Keyspace::counts() const {
   return counts;
 }
 
-std::uint64_t Keyspace::scan(std::uint64_t cursor, std::size_t count, const Visit& visit) const {
-  std::optional<Slot> slot = first_from(served_, cursor % kSlotCount);
-  cursor = slot == cursor % kSlotCount ? cursor >> kSlotBits : 0;
-  for (std::size_t seen = 0; slot && (seen < count || seen == 0);) {
-    cursor = store_.slot(*slot).table.scan(cursor, [&](const Item* item) {
-      ++seen;
-      if (!item->expired(now_)) visit(*item);
-    });
-    while (cursor == 0 && (slot = first_from(served_, *slot + 1)) && this->count(*slot) == 0) {
-    }
-  }
-  return slot ? cursor << kSlotBits | *slot : 0;
+std::uint64_t Keyspace::scan(std::uint64_t cursor, const Visit& visit) const {
+  const auto occupied_from = [&](unsigned first) {
+    std::optional<Slot> slot = first_from(served_, first);
+    while (slot && count(*slot) == 0) slot = first_from(served_, *slot + 1);
+    return slot;
+  };
+  const std::optional<Slot> slot = occupied_from(cursor % kSlotCount);
+  if (!slot) return 0;
+  cursor = scan_slot(*slot, slot == cursor % kSlotCount ? cursor >> kSlotBits : 0, visit);
+  return cursor != 0 ? cursor << kSlotBits | *slot : occupied_from(*slot + 1).value_or(0);
 }
 
 std::uint64_t Keyspace::scan_slot(Slot slot, std::uint64_t cursor, const Visit& visit) const {
@@ -157,7 +155,7 @@ const Item* Keyspace::random_item() {
   found = nullptr;
   std::uint64_t cursor = 0;
   do {
-    cursor = scan(cursor, 1, [&](const Item& item) { found = &item; });
+    cursor = scan(cursor, [&](const Item& item) { found = item.expired(now_) ? found : &item; });
   } while (found == nullptr && cursor != 0);
   return found;
 }

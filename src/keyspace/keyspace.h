@@ -96,9 +96,9 @@ class Keyspace final : public replication::Dataset {
     std::size_t expiring = 0;
   };
   Counts counts() const;
-  // Visits about `count` unexpired items and returns the next cursor; a scan starts and ends at zero.
+  // Visits a few items, expired ones too, and returns the next cursor; a scan starts and ends at zero.
   using Visit = std::function<void(const Item&)>;
-  std::uint64_t scan(std::uint64_t cursor, std::size_t count, const Visit& visit) const;
+  std::uint64_t scan(std::uint64_t cursor, const Visit& visit) const;
   const Item* random_item();
   // Deletes every key of the served slots.
   void flush();

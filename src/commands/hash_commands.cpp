@@ -1,0 +1,124 @@
+#include "commands/counters.h"
+#include "commands/families.h"
+#include "commands/hash_key.h"
+#include "commands/scan.h"
+
+namespace quorate::commands {
+namespace {
+
+template <bool kCountsAdded>
+void hset(Call& call) {
+  if (call.size() % 2 != 0) return call.fail_arity();
+  Hash hash(call.db, call[1]);
+  if (refuse_other_type(call, hash)) return;
+  const auto added = static_cast<std::int64_t>(hash.set_all(call.args.subspan(2)));
+  kCountsAdded ? call.reply.integer(added) : call.reply.ok();
+}
+
+void hsetnx(Call& call, Hash& hash) {
+  call.reply.integer(!hash.find(call[2]) && hash.set({call[2], call[3]}));
+}
+
+void hget(Call& call, Hash& hash) { reply_value(call, hash.find(call[2])); }
+
+void hmget(Call& call, Hash& hash) {
+  call.reply.array(call.size() - 2);
+  for (const std::string_view name : call.args.subspan(2)) reply_value(call, hash.find(name));
+}
+
+template <bool kNames, bool kValues>
+void list_fields(Call& call, Hash& hash) {
+  kNames&& kValues ? call.reply.map(hash.size()) : call.reply.array(hash.size());
+  hash.for_each([&](const Field& field) {
+    if (kNames) call.reply.bulk(field.name);
+    if (kValues) call.reply.bulk(field.value);
+  });
+}
+
+void hdel(Call& call, Hash& hash) {
+  call.reply.integer(
+      std::ranges::count_if(call.args.subspan(2), [&](auto name) { return hash.erase(name); }));
+}
+
+void hlen(Call& call, Hash& hash) { call.reply.integer(static_cast<std::int64_t>(hash.size())); }
+
+void hexists(Call& call, Hash& hash) { call.reply.integer(hash.find(call[2]).has_value()); }
+
+void hstrlen(Call& call, Hash& hash) {
+  call.reply.integer(std::ssize(hash.find(call[2]).value_or(Field{}).value));
+}
+
+Field counter(const Hash& hash, std::string_view name) { return hash.find(name).value_or(Field{name, "0"}); }
+
+void hincrby(Call& call) {
+  const auto increment = call.integer(3);
+  if (!increment) return;
+  Hash hash(call.db, call[1]);
+  if (refuse_other_type(call, hash)) return;
+  const Field old = counter(hash, call[2]);
+  const auto sum = IntegerSum::of(call, old.value, *increment, "ERR hash value is not an integer");
+  if (!sum) return;
+  hash.set({call[2], sum->text(), old.deadline});
+  call.reply.integer(sum->value());
+}
+
+void hincrbyfloat(Call& call) {
+  const auto increment = parse_long_double(call[3]);
+  if (!increment) return call.fail(kNotFloat);
+  if (!std::isfinite(*increment)) return call.fail("ERR value is NaN or Infinity");
+  Hash hash(call.db, call[1]);
+  if (refuse_other_type(call, hash)) return;
+  const Field old = counter(hash, call[2]);
+  const auto sum = float_sum(call, old.value, *increment, "ERR hash value is not a float");
+  if (!sum) return;
+  hash.set({call[2], *sum, old.deadline});
+  call.reply.bulk(*sum);
+}
+
+void hscan(Call& call) {
+  std::optional<Scan> scan = Scan::start(call, 2);
+  if (!scan) return;
+  const Hash hash(call.db, call[1]);
+  if (refuse_other_type(call, hash)) return;
+  if (!hash.exists()) return scan->reply_empty();
+  scan->run([&](std::uint64_t cursor) {
+    return hash.scan(cursor, [&](const Field& field) { scan->add(field.name, field.value); });
+  });
+}
+
+constexpr Group kGroup = Group::kHash;
+constexpr std::uint32_t kStores = kWrite | kGrows | kFast;
+
+constexpr Command kCommands[] = {
+    {"hset", -4, kStores, kGroup, kOneKey, hset<true>, "key field value [field value ...]",
+     "Sets fields, and counts the new ones."},
+    {"hmset", -4, kStores, kGroup, kOneKey, hset<false>, "key field value [field value ...]", "Sets fields."},
+    {"hsetnx", 4, kStores, kGroup, kOneKey, on_hash<hsetnx>, "key field value",
+     "Sets a field if it is absent."},
+    {"hget", 3, kRead | kFast, kGroup, kOneKey, on_hash<hget>, "key field", "Returns a field's value."},
+    {"hmget", -3, kRead | kFast, kGroup, kOneKey, on_hash<hmget>, "key field [field ...]",
+     "Returns the values of several fields."},
+    {"hgetall", 2, kRead, kGroup, kOneKey, on_hash<list_fields<true, true>>, "key",
+     "Returns every field with its value."},
+    {"hkeys", 2, kRead, kGroup, kOneKey, on_hash<list_fields<true, false>>, "key",
+     "Returns the name of every field."},
+    {"hvals", 2, kRead, kGroup, kOneKey, on_hash<list_fields<false, true>>, "key",
+     "Returns the value of every field."},
+    {"hdel", -3, kWrite | kFast, kGroup, kOneKey, on_hash<hdel>, "key field [field ...]", "Deletes fields."},
+    {"hlen", 2, kRead | kFast, kGroup, kOneKey, on_hash<hlen>, "key", "Counts the fields."},
+    {"hexists", 3, kRead | kFast, kGroup, kOneKey, on_hash<hexists>, "key field",
+     "Tells whether a field exists."},
+    {"hstrlen", 3, kRead | kFast, kGroup, kOneKey, on_hash<hstrlen>, "key field",
+     "Returns the length of a field's value."},
+    {"hincrby", 4, kStores, kGroup, kOneKey, hincrby, "key field increment", "Adds to a counter in a field."},
+    {"hincrbyfloat", 4, kStores, kGroup, kOneKey, hincrbyfloat, "key field increment",
+     "Adds to a decimal number in a field."},
+    {"hscan", -3, kRead, kGroup, kOneKey, hscan, "key cursor [MATCH pattern] [COUNT count] [NOVALUES]",
+     "Lists the fields, a few at a time."},
+};
+
+}  // namespace
+
+Family hash_commands() { return kCommands; }
+
+}  // namespace quorate::commands

@@ -1,0 +1,239 @@
+#include <algorithm>
+
+#include "commands/deadlines.h"
+#include "commands/families.h"
+#include "commands/scan.h"
+
+namespace quorate::commands {
+namespace {
+
+using keyspace::Item;
+
+constexpr std::string_view kNoSuchDatabase = "ERR DB index is out of range";
+constexpr std::string_view kSameObject = "ERR source and destination objects are the same";
+
+void del(Call& call) {
+  call.reply.integer(
+      std::ranges::count_if(call.args.subspan(1), [&](auto key) { return call.db.erase(key); }));
+}
+
+void exists(Call& call) {
+  call.reply.integer(
+      std::ranges::count_if(call.args.subspan(1), [&](auto key) { return call.db.find(key); }));
+}
+
+void type(Call& call) {
+  const Item* item = call.db.find(call[1]);
+  call.reply.simple(item == nullptr ? "none" : type_name(item->type()));
+}
+
+template <TimeForm kForm>
+void expire(Call& call) {
+  const auto condition = ExpireCondition::read(call, call.size());
+  const auto deadline = condition ? read_deadline(call, 2, kForm, INT64_MIN) : std::nullopt;
+  if (!deadline) return;
+  const Item* item = call.db.find(call[1]);
+  if (item == nullptr || !condition->allows(item->deadline(), *deadline)) return call.reply.integer(0);
+  *deadline <= call.now_ms ? void(call.db.erase(call[1])) : call.db.set_deadline(call[1], *deadline);
+  call.reply.integer(1);
+}
+
+template <TimeForm kForm>
+void ttl(Call& call) {
+  const Item* item = call.db.find(call[1]);
+  call.reply.integer(item == nullptr ? -2 : show_deadline(call, item->deadline(), kForm));
+}
+
+void persist(Call& call) {
+  const Item* item = call.db.find(call[1]);
+  const bool expiring = item != nullptr && item->deadline() != kNoDeadline;
+  if (expiring) call.db.set_deadline(call[1], kNoDeadline);
+  call.reply.integer(expiring);
+}
+
+void rename(Call& call) {
+  if (call.db.find(call[1]) == nullptr) return call.fail(kNoSuchKey);
+  if (call[1] != call[2]) call.db.rename(call[1], call[2]);
+  call.reply.ok();
+}
+
+void renamenx(Call& call) {
+  if (call.db.find(call[1]) == nullptr) return call.fail(kNoSuchKey);
+  const bool vacant = call.db.find(call[2]) == nullptr;
+  if (vacant) call.db.rename(call[1], call[2]);
+  call.reply.integer(vacant);
+}
+
+// A cluster has only database 0.
+bool read_database(const Call& call, std::size_t index) {
+  const auto number = call.integer(index);
+  if (number && *number != 0) call.fail(kNoSuchDatabase);
+  return number == 0;
+}
+
+void copy(Call& call) {
+  bool replace = false;
+  for (std::size_t i = 3; i < call.size(); ++i) {
+    if (call.is(i, "replace")) {
+      replace = true;
+    } else if (!call.is(i, "db") || ++i == call.size()) {
+      return call.fail(kSyntaxError);
+    } else if (!read_database(call, i)) {
+      return;
+    }
+  }
+  if (call[1] == call[2]) return call.fail(kSameObject);
+  const bool allowed = call.db.find(call[1]) != nullptr && (replace || call.db.find(call[2]) == nullptr);
+  if (allowed) call.db.copy(call[1], call[2]);
+  call.reply.integer(allowed);
+}
+
+void move(Call& call) {
+  if (read_database(call, 2)) call.fail(kSameObject);
+}
+
+void scan(Call& call) {
+  std::optional<Scan> scan = Scan::start(call, 1);
+  if (!scan) return;
+  const keyspace::Keyspace::Visit visit = [&](const Item& item) { scan->add_key(item); };
+  scan->run([&](std::uint64_t cursor) { return call.db.scan(cursor, visit); });
+}
+
+// The slot of every key that matches, if the pattern spells out a hash tag.
+std::optional<Slot> slot_of_pattern(std::string_view pattern) {
+  const std::string_view literal = pattern.substr(0, pattern.find_first_of("*?[\\"));
+  const std::size_t open = literal.find('{');
+  const std::size_t close = literal.find('}', open);
+  const bool tagged = close != std::string_view::npos && close != open + 1;
+  return tagged || literal == pattern ? std::optional(key_slot(literal)) : std::nullopt;
+}
+
+void keys(Call& call) {
+  const std::size_t mark = call.reply.mark();
+  std::size_t count = 0;
+  const keyspace::Keyspace::Visit visit = [&](const Item& item) {
+    if (item.expired(call.now_ms) || (call[1] != "*" && !glob_match(call[1], item.key()))) return;
+    call.reply.bulk(item.key());
+    ++count;
+  };
+  const std::optional<Slot> slot = slot_of_pattern(call[1]);
+  if (!slot || call.db.served().contains(*slot)) {
+    std::uint64_t cursor = 0;
+    do {
+      cursor = slot ? call.db.scan_slot(*slot, cursor, visit) : call.db.scan(cursor, visit);
+    } while (cursor != 0 && !call.reply.overflowed());
+  }
+  call.reply.array_at(mark, count);
+}
+
+void randomkey(Call& call) {
+  const Item* item = call.db.random_item();
+  item == nullptr ? call.reply.null() : call.reply.bulk(item->key());
+}
+
+void dbsize(Call& call) { call.reply.integer(static_cast<std::int64_t>(call.db.counts().keys)); }
+
+void flush(Call& call) {
+  if (call.size() > 2 || (call.size() == 2 && !call.is(1, "sync") && !call.is(1, "async"))) {
+    return call.fail(kSyntaxError);
+  }
+  call.db.flush();
+  call.reply.ok();
+}
+
+std::string_view encoding_of(const Item& item) {
+  constexpr std::size_t kLongestEmbedded = 44;
+  if (item.boxed()) return item.object().encoding();
+  if (item.type() == keyspace::Type::kHash) return "listpack";
+  if (parse_integer(item.payload())) return "int";
+  return item.payload().size() <= kLongestEmbedded ? "embstr" : "raw";
+}
+
+void object_encoding(Call& call) {
+  const Item* item = call.db.find(call[2]);
+  item == nullptr ? call.reply.null() : call.reply.bulk(encoding_of(*item));
+}
+
+void object_refcount(Call& call) {
+  call.db.find(call[2]) == nullptr ? call.reply.null() : call.reply.integer(1);
+}
+
+void object_untracked(Call& call) {
+  if (call.db.find(call[2]) == nullptr) return call.reply.null();
+  call.fail("ERR keys are never evicted, so their use is not tracked");
+}
+
+void memory_usage(Call& call) {
+  constexpr std::size_t kShareOfTable = 11;
+  for (std::size_t i = 3; i < call.size(); ++i) {
+    if (!call.is(i, "samples") || ++i == call.size()) return call.fail(kSyntaxError);
+    const auto samples = call.integer(i);
+    if (!samples) return;
+    if (*samples < 0) return call.fail(kSyntaxError);
+  }
+  const Item* item = call.db.find(call[2]);
+  if (item == nullptr) return call.reply.null();
+  const std::size_t object_bytes = item->boxed() ? item->object().bytes() : 0;
+  call.reply.integer(
+      static_cast<std::int64_t>(kShareOfTable + keyspace::size_class(item->size()) + object_bytes));
+}
+
+using enum TimeForm;
+constexpr Group kGroup = Group::kGeneric;
+constexpr Keys kSecondKey{2, 2};
+
+constexpr Command kCommands[] = {
+    {"del", -2, kWrite, kGroup, kAllKeys, del, "key [key ...]",
+     "Deletes keys. Large values are freed in the background."},
+    {"unlink", -2, kWrite | kFast, kGroup, kAllKeys, del, "key [key ...]", "The same as DEL."},
+    {"exists", -2, kRead | kFast, kGroup, kAllKeys, exists, "key [key ...]", "Counts the keys that exist."},
+    {"touch", -2, kRead | kFast, kGroup, kAllKeys, exists, "key [key ...]", "The same as EXISTS."},
+    {"type", 2, kRead | kFast, kGroup, kOneKey, type, "key", "Returns the type of a key's value."},
+    {"expire", -3, kWrite | kFast, kGroup, kOneKey, expire<kSeconds>, "key seconds [NX | XX | GT | LT]",
+     "Makes a key expire after some seconds."},
+    {"pexpire", -3, kWrite | kFast, kGroup, kOneKey, expire<kMillis>, "key ms [NX | XX | GT | LT]",
+     "Makes a key expire after some milliseconds."},
+    {"expireat", -3, kWrite | kFast, kGroup, kOneKey, expire<kUnixSeconds>, "key seconds [NX | XX | GT | LT]",
+     "Makes a key expire at a Unix time in seconds."},
+    {"pexpireat", -3, kWrite | kFast, kGroup, kOneKey, expire<kUnixMillis>, "key ms [NX | XX | GT | LT]",
+     "Makes a key expire at a Unix time in milliseconds."},
+    {"ttl", 2, kRead | kFast, kGroup, kOneKey, ttl<kSeconds>, "key",
+     "Returns the seconds that a key has left."},
+    {"pttl", 2, kRead | kFast, kGroup, kOneKey, ttl<kMillis>, "key",
+     "Returns the milliseconds that a key has left."},
+    {"expiretime", 2, kRead | kFast, kGroup, kOneKey, ttl<kUnixSeconds>, "key",
+     "Returns a key's deadline in Unix seconds."},
+    {"pexpiretime", 2, kRead | kFast, kGroup, kOneKey, ttl<kUnixMillis>, "key",
+     "Returns a key's deadline in Unix milliseconds."},
+    {"persist", 2, kWrite | kFast, kGroup, kOneKey, persist, "key", "Removes a key's deadline."},
+    {"rename", 3, kWrite, kGroup, kTwoKeys, rename, "key newkey", "Renames a key, replacing any other."},
+    {"renamenx", 3, kWrite | kFast, kGroup, kTwoKeys, renamenx, "key newkey",
+     "Renames a key if the new name is free."},
+    {"copy", -3, kWrite | kGrows, kGroup, kTwoKeys, copy, "source destination [DB 0] [REPLACE]",
+     "Copies a key."},
+    {"move", 3, kWrite | kFast, kGroup, kOneKey, move, "key db", "Always fails, as there is one database."},
+    {"scan", -2, kRead, kGroup, kNoKeys, scan, "cursor [MATCH pattern] [COUNT count] [TYPE type]",
+     "Lists this shard's keys, a few at a time."},
+    {"keys", 2, kRead | kDangerous, kGroup, kNoKeys, keys, "pattern",
+     "Lists all of this shard's keys that match."},
+    {"randomkey", 1, kRead, kGroup, kNoKeys, randomkey, "", "Returns one of this shard's keys at random."},
+    {"dbsize", 1, kRead | kFast | kOnReplicas, kGroup, kNoKeys, dbsize, "", "Counts this shard's keys."},
+    {"flushall", -1, kWrite | kDangerous, kGroup, kNoKeys, flush, "[ASYNC | SYNC]",
+     "Deletes all of this shard's keys."},
+    {"flushdb", -1, kWrite | kDangerous, kGroup, kNoKeys, flush, "[ASYNC | SYNC]", "The same as FLUSHALL."},
+    {"object|encoding", 3, kRead, kGroup, kSecondKey, object_encoding, "key",
+     "Names the Redis encoding nearest to a value's."},
+    {"object|refcount", 3, kRead, kGroup, kSecondKey, object_refcount, "key",
+     "Returns 1, as values are not shared."},
+    {"object|idletime", 3, kRead, kGroup, kSecondKey, object_untracked, "key",
+     "Fails, as use is not tracked."},
+    {"object|freq", 3, kRead, kGroup, kSecondKey, object_untracked, "key", "Fails, as use is not tracked."},
+    {"memory|usage", -3, kRead, Group::kServer, kSecondKey, memory_usage, "key [SAMPLES count]",
+     "Estimates the bytes that a key takes."},
+};
+
+}  // namespace
+
+Family key_commands() { return kCommands; }
+
+}  // namespace quorate::commands
