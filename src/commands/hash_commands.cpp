@@ -1,6 +1,7 @@
 #include "commands/counters.h"
 #include "commands/families.h"
 #include "commands/hash_key.h"
+#include "commands/sampling.h"
 #include "commands/scan.h"
 
 namespace quorate::commands {
@@ -75,6 +76,40 @@ void hincrbyfloat(Call& call) {
   call.reply.bulk(*sum);
 }
 
+// A hash in the form that Sample draws from.
+struct FieldSource {
+  std::size_t size() const { return hash.size(); }
+  std::pair<std::string_view, std::string_view> pick(Random& random) const {
+    const Field field = hash.pick(random);
+    return {field.name, field.value};
+  }
+  template <typename Visit>
+  void for_each(Visit visit) const {
+    hash.for_each([&](const Field& field) { visit(field.name, field.value); });
+  }
+
+  const Hash& hash;
+};
+
+void random_field(Call& call, Hash& hash) {
+  hash.exists() ? call.reply.bulk(hash.pick(call.random()).name) : call.reply.null();
+}
+
+void hrandfield(Call& call) {
+  if (call.size() == 2) return on_hash<random_field>(call);
+  const auto sample = Sample::parse(call, "withvalues");
+  if (!sample) return;
+  const Hash hash(call.db, call[1]);
+  if (refuse_other_type(call, hash)) return;
+  const bool paired = sample->with_values && call.reply.resp3();
+  call.reply.array(sample->taken_from(hash.size()) * (sample->with_values && !paired ? 2 : 1));
+  sample->draw(call, FieldSource{hash}, [&](const auto& field) {
+    if (paired) call.reply.array(2);
+    call.reply.bulk(field.first);
+    if (sample->with_values) call.reply.bulk(field.second);
+  });
+}
+
 void hscan(Call& call) {
   std::optional<Scan> scan = Scan::start(call, 2);
   if (!scan) return;
@@ -113,6 +148,8 @@ constexpr Command kCommands[] = {
     {"hincrby", 4, kStores, kGroup, kOneKey, hincrby, "key field increment", "Adds to a counter in a field."},
     {"hincrbyfloat", 4, kStores, kGroup, kOneKey, hincrbyfloat, "key field increment",
      "Adds to a decimal number in a field."},
+    {"hrandfield", -2, kRead, kGroup, kOneKey, hrandfield, "key [count [WITHVALUES]]",
+     "Returns fields at random."},
     {"hscan", -3, kRead, kGroup, kOneKey, hscan, "key cursor [MATCH pattern] [COUNT count] [NOVALUES]",
      "Lists the fields, a few at a time."},
 };

@@ -37,6 +37,7 @@ class Keyspace final : public replication::Dataset {
   // The entries recorded since begin(), valid until the next. A read can record one too, by expiring a key.
   std::string_view end() { return recorded() ? close_entries() : std::string_view(); }
   bool recorded() const { return !entry_.empty() || !side_entries_.empty(); }
+  std::size_t recorded_bytes() const { return entry_.size() + side_entries_.size(); }
   // Looks for keys in another slot, such as the library's, and returns the slot that was in use. Effects
   // there form entries of their own, ahead of the one that begin() started.
   Slot use_slot(Slot slot) { return std::exchange(slot_, slot); }
