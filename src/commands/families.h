@@ -19,6 +19,10 @@ Family sorted_set_range_commands();
 Family sorted_set_algebra_commands();
 Family geo_commands();
 Family geo_search_commands();
+Family stream_commands();
+Family stream_read_commands();
+Family stream_group_commands();
+Family stream_pending_commands();
 
 // Connections, transactions, scripts and messages.
 Family connection_commands();
@@ -31,15 +35,31 @@ Family pubsub_commands();
 inline std::vector<Family> builtin_families() {
   return {
       // Strings, keys and hashes.
-      string_commands(), key_commands(), hash_commands(), hash_expiry_commands(),
+      string_commands(),
+      key_commands(),
+      hash_commands(),
+      hash_expiry_commands(),
 
       // Collections.
-      list_commands(), set_commands(), sorted_set_commands(), sorted_set_range_commands(),
-      sorted_set_algebra_commands(), geo_commands(), geo_search_commands(),
+      list_commands(),
+      set_commands(),
+      sorted_set_commands(),
+      sorted_set_range_commands(),
+      sorted_set_algebra_commands(),
+      geo_commands(),
+      geo_search_commands(),
+      stream_commands(),
+      stream_read_commands(),
+      stream_group_commands(),
+      stream_pending_commands(),
 
       // Connections, transactions, scripts and messages.
-      connection_commands(),  introspection_commands(), acl_commands(),
-      transaction_commands(), once_commands(),          pubsub_commands(),
+      connection_commands(),
+      introspection_commands(),
+      acl_commands(),
+      transaction_commands(),
+      once_commands(),
+      pubsub_commands(),
   };
 }
 

@@ -4,6 +4,7 @@
 #include "keyspace/list/list.h"
 #include "keyspace/set/set.h"
 #include "keyspace/sorted_set/sorted_set.h"
+#include "keyspace/stream/stream.h"
 #include "keyspace/strings.h"
 
 namespace quorate::keyspace {
@@ -20,6 +21,8 @@ std::unique_ptr<Object> make_object(Type type) {
       return std::make_unique<List>();
     case Type::kSet:
       return std::make_unique<Set>();
+    case Type::kStream:
+      return std::make_unique<Stream>();
     default:
       return nullptr;
   }

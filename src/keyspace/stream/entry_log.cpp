@@ -57,10 +57,6 @@ std::optional<StreamEntry> EntryLog::first() const {
   return size_ == 0 ? std::nullopt : std::optional(Reader(*blocks_.begin()).next());
 }
 
-std::optional<StreamEntry> EntryLog::last() const {
-  return size_ == 0 ? std::nullopt : find(blocks_.rbegin()->second.last);
-}
-
 void EntryLog::walk(StreamId low, StreamId high, Visit visit) const {
   for (auto block = block_for(blocks_, low); block != blocks_.end(); ++block) {
     if (block->second.last < low) continue;

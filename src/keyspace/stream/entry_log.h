@@ -49,7 +49,7 @@ class EntryLog {
   std::size_t block_count() const { return blocks_.size(); }
   std::optional<StreamEntry> find(StreamId id) const;
   std::optional<StreamEntry> first() const;
-  std::optional<StreamEntry> last() const;
+  StreamId last_id() const { return size_ == 0 ? StreamId{} : blocks_.rbegin()->second.last; }
   // Both ends are included.
   void walk(StreamId low, StreamId high, Visit visit) const;
   void walk_back(StreamId low, StreamId high, Visit visit) const;
