@@ -1,1 +1,2 @@
 quorate_layer(tools quorate_cluster quorate_resp quorate_os lib::openssl)
+include(drill/preload.cmake)

@@ -21,7 +21,7 @@ std::string describe(const Operation& operation, Instant origin) {
 }
 
 std::string notation::array(const std::vector<std::string>& items) {
-  return fmt::format("[{}]", fmt::join(items, " "));
+  return fmt::format("[{}]", fmt::join(items, ", "));
 }
 
 }  // namespace quorate::check

@@ -54,14 +54,14 @@ std::string describe(const Operation& operation, Instant origin);
 
 inline double seconds(Duration duration) { return static_cast<double>(duration.count()) / 1e6; }
 
-// Replies as text: OK, 12, "bulk", nil, !ERRORCODE, [an array].
+// Replies as resp::Reply::describe() shows them, with an error cut down to its code.
 namespace notation {
 
 inline const std::string kOk = "OK";
 inline const std::string kNil = "nil";
 inline std::string integer(std::int64_t number) { return std::to_string(number); }
 inline std::string bulk(std::string_view text) { return '"' + std::string(text) + '"'; }
-inline std::string error(std::string_view code) { return '!' + std::string(code); }
+inline std::string error(std::string_view code) { return '-' + std::string(code); }
 std::string array(const std::vector<std::string>& items);
 
 }  // namespace notation

@@ -39,7 +39,7 @@ std::vector<std::string> lead_up(const Operations& operations, const SearchResul
 
 std::set<std::string> words_of(std::string reply) {
   std::ranges::replace_if(
-      reply, [](char c) { return c == '[' || c == ']' || c == '"'; }, ' ');
+      reply, [](char c) { return c == '[' || c == ']' || c == '"' || c == ','; }, ' ');
   std::istringstream words(reply);
   return {std::istream_iterator<std::string>(words), {}};
 }

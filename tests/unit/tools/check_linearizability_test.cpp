@@ -51,8 +51,8 @@ TEST(Linearizability, KeyExpiresOnTimeAndStaysGone) {
 TEST(Linearizability, TransactionIsAllOrNothing) {
   Operation both = unknown(0, {"SET", "a", "1"});
   both.commands.push_back({"SET", "b", "1"});
-  EXPECT_TRUE(accepted({both, done(5, 6, {"MGET", "a", "b"}, R"(["1" "1"])")}));
-  EXPECT_FALSE(accepted({both, done(5, 6, {"MGET", "a", "b"}, R"(["1" nil])")}));
+  EXPECT_TRUE(accepted({both, done(5, 6, {"MGET", "a", "b"}, R"(["1", "1"])")}));
+  EXPECT_FALSE(accepted({both, done(5, 6, {"MGET", "a", "b"}, R"(["1", nil])")}));
 }
 
 TEST(Linearizability, OnlyOneOfTwoWatchersWins) {

@@ -13,10 +13,10 @@ History ledger_ending_with(const std::string& entries) {
 
 TEST(Ledger, HoldsAcknowledgedEntriesAndPerhapsUnknownOnes) {
   EXPECT_TRUE(check_ledgers(ledger_ending_with(R"(["1"])")).empty());
-  EXPECT_TRUE(check_ledgers(ledger_ending_with(R"(["2" "1"])")).empty());
+  EXPECT_TRUE(check_ledgers(ledger_ending_with(R"(["2", "1"])")).empty());
   EXPECT_EQ(check_ledgers(ledger_ending_with(R"(["2"])")).at(0).promise, "acknowledged writes");
-  EXPECT_EQ(check_ledgers(ledger_ending_with(R"(["1" "3"])")).at(0).promise, "refused writes");
-  EXPECT_EQ(check_ledgers(ledger_ending_with(R"(["1" "4"])")).at(0).promise, "refused writes");
+  EXPECT_EQ(check_ledgers(ledger_ending_with(R"(["1", "3"])")).at(0).promise, "refused writes");
+  EXPECT_EQ(check_ledgers(ledger_ending_with(R"(["1", "4"])")).at(0).promise, "refused writes");
 }
 
 TEST(Ledger, MustBeReadAtTheEnd) {

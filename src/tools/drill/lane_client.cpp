@@ -1,0 +1,135 @@
+#include "tools/drill/lane_client.h"
+
+#include <thread>
+
+#include "os/clock.h"
+#include "tools/check/model.h"
+
+namespace quorate::drill {
+namespace {
+
+using check::Operation;
+using check::Outcome;
+
+constexpr Duration kRetryPause = 5ms;
+
+constexpr Duration kTimeouts[] = {2s, 100ms, 3s, 30s};  // By role.
+
+}  // namespace
+
+LaneClient::LaneClient(Role role, Lane& lane, ClientContext& context, std::uint64_t seed)
+    : role_(role),
+      lane_(lane),
+      context_(context),
+      random_(seed),
+      session_(context.access, kTimeouts[static_cast<int>(role)]) {}
+
+// Clients wake on the same ticks, so that their requests overlap even at a low rate.
+void LaneClient::run(const std::stop_token& stop, Duration interval) {
+  for (Address known = lane_.primary(); !stop.stop_requested();) {
+    const std::int64_t tick = os::now().time_since_epoch() / interval + 1;
+    if (!redirected_to_) std::this_thread::sleep_until(Instant(tick * interval));
+    // A stale answer shows only once the new primary has changed something.
+    if (const Address before = std::exchange(known, lane_.primary());
+        known != before && role_ == Role::kPatient) {
+      std::this_thread::sleep_for(random_.between(0ms, 500ms));
+    }
+
+    const bool ledger = role_ == Role::kHasty || random_.chance(0.15);
+    Operation operation = ledger ? lane_.next_ledger_entry()
+                                 : lane_.next_operation(stale() ? random_() : Random(tick)(), random_);
+    const std::string name = operation.commands[0][0];
+    if (name == check::kWatched) {
+      compare_and_set(choose_node(), std::move(operation));
+    } else if (name == "ONCE") {
+      charge(stop, std::move(operation));
+    } else {
+      const Address node = choose_node();
+      attempt(node, operation, context_.fences && random_.chance(0.4));
+      lane_.record(std::move(operation), node);
+    }
+  }
+}
+
+Address LaneClient::choose_node() {
+  const Address primary = lane_.primary();
+  const Address any = context_.nodes[random_.below(context_.nodes.size())];
+  const std::optional<Address> redirected_to = std::exchange(redirected_to_, std::nullopt);
+  if (!stale()) return redirected_to.value_or(failed_at_ == primary ? any : primary);
+  if (redirected_to && redirected_to != primary) return *redirected_to;
+
+  session_.connect(primary);
+  const std::vector<Address> former = lane_.former_primaries();
+  if (!former.empty() && random_.chance(0.7)) {
+    return random_.chance(0.7) ? former.back() : former[random_.below(former.size())];
+  }
+  return any != primary || context_.nodes.size() == 1 ? any : choose_node();
+}
+
+void LaneClient::attempt(const Address& node, Operation& operation, bool fenced) {
+  session_.perform(node, operation, fenced);
+  if (operation.outcome == Outcome::kDone) {
+    failed_at_.reset();
+    return;
+  }
+  if (!stale() || redirection(operation) != lane_.primary()) redirected_to_ = redirection(operation);
+  if (node == lane_.primary()) failed_at_ = node;
+  std::this_thread::sleep_for(kRetryPause);
+}
+
+// Now and then the WATCH is held for long enough to span a change of primary.
+void LaneClient::compare_and_set(const Address& node, Operation swap) {
+  const std::string key = swap.commands[0][1];
+  Operation read{.object = swap.object, .slot = swap.slot, .commands = {{"GET", key}}};
+  const bool watching = session_.watch(node, key);
+  attempt(node, read, false);
+  if (watching && read.outcome == Outcome::kDone) {
+    swap.commands[0][2] = read.replies.at(0);
+    if (random_.chance(0.01)) std::this_thread::sleep_for(random_.between(0ms, 500ms));
+    session_.perform(node, swap, context_.fences);
+  } else {
+    swap.outcome = Outcome::kRefused;
+    swap.sent = swap.answered = read.answered;
+    swap.replies = {"not sent"};
+  }
+  if (watching && swap.outcome != Outcome::kDone && swap.replies[0] != "nil") session_.disconnect(node);
+  lane_.record(std::move(read), node);
+  lane_.record(std::move(swap), node);
+}
+
+// Sends it until it is answered, as an application would, and records all the tries as one operation.
+void LaneClient::charge(const std::stop_token& stop, Operation operation) {
+  const Instant start = os::now();
+  Address node = choose_node();
+  bool maybe_applied = random_.chance(0.1);
+  if (maybe_applied) session_.send_and_hang_up(node, operation.commands[0], random_.between(0ms, 2ms));
+  for (;; node = choose_node()) {
+    attempt(node, operation, false);
+    if (operation.outcome == Outcome::kDone) break;
+    maybe_applied |= operation.outcome == Outcome::kUnknown;
+    if (stale() || stop.stop_requested()) break;
+  }
+  if (operation.outcome == Outcome::kDone) {
+    ++context_.charges;
+    context_.resent_charges += maybe_applied;
+  } else if (maybe_applied) {
+    operation.outcome = Outcome::kUnknown;
+  }
+  operation.sent = start;
+  lane_.record(std::move(operation), node);
+}
+
+bool LaneClient::close_lane(Duration patience) {
+  for (Operation& read : lane_.closing_reads()) {
+    const Instant deadline = os::now() + patience;
+    Address node;
+    do {
+      if (os::now() > deadline) return false;
+      attempt(node = choose_node(), read, false);
+    } while (read.outcome != Outcome::kDone);
+    lane_.record(std::move(read), node);
+  }
+  return true;
+}
+
+}  // namespace quorate::drill

@@ -1,0 +1,125 @@
+#include "tools/drill/load.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <future>
+
+#include "os/entropy.h"
+#include "tools/check/model.h"
+
+namespace quorate::drill {
+namespace {
+
+using Role = LaneClient::Role;
+
+constexpr Duration kClosingPatience = 15s;
+
+// A slot near each end of what each primary serves, so that a resharding moves some lanes and not others.
+std::map<Slot, Address> lane_slots(const tools::SlotMap& map) {
+  std::map<Address, std::vector<Slot>> served;
+  for (const auto& range : map.ranges) {
+    SlotSet(range.slots.first, range.slots.last).for_each([&](Slot slot) {
+      served[range.primary].push_back(slot);
+    });
+  }
+  std::map<Slot, Address> lanes;
+  for (const auto& [primary, slots] : served) {
+    lanes[slots[slots.size() / 8]] = primary;
+    lanes[slots[slots.size() * 7 / 8]] = primary;
+  }
+  return lanes;
+}
+
+}  // namespace
+
+Load::Load(const tools::SlotMap& map, std::vector<Address> nodes, const tools::Access& access,
+           const LoadOptions& options, std::uint64_t seed, Timeline& timeline)
+    : timeline_(timeline), run_(fmt::format("{:08x}", os::entropy<std::uint32_t>())), context_{access} {
+  for (const auto& range : map.ranges) {
+    nodes.push_back(range.primary);
+    nodes.insert(nodes.end(), range.replicas.begin(), range.replicas.end());
+  }
+  std::ranges::sort(nodes);
+  std::ranges::unique_copy(nodes, std::back_inserter(context_.nodes));
+
+  const std::vector<const Workload*> workloads = choose_workloads(map.ranges.at(0), options);
+  for (const auto& [slot, primary] : lane_slots(map)) lanes_.emplace_back(slot, primary, run_, workloads);
+
+  const Duration interval =
+      std::max<Duration>(Duration(1s) * lanes_.size() * options.clients / options.rate, 1us);
+  Random seeds(seed);
+  for (Lane& lane : lanes_) {
+    const auto start = [&](Role role, Duration pace) {
+      threads_.emplace_back([this, &lane, role, pace, own_seed = seeds()](const std::stop_token& stop) {
+        LaneClient(role, lane, context_, own_seed).run(stop, pace);
+      });
+    };
+    start(Role::kHasty, std::clamp<Duration>(interval, 5ms, 50ms));
+    for (unsigned i = 0; i < options.clients; ++i) {
+      start(Role::kSteady, interval);
+      start(i % 2 == 0 ? Role::kPatient : Role::kStale, std::max<Duration>(4 * interval, 40ms));
+    }
+  }
+}
+
+// Tries each request on keys of its own, to learn which ones this server has.
+std::vector<const Workload*> Load::choose_workloads(const tools::SlotMap::Range& range,
+                                                    const LoadOptions& options) {
+  const std::string prefix = Lane(range.slots.first, range.primary, run_, {}).prefix();
+  tools::Client client(range.primary, context_.access, 10s);
+  const auto understood = [&](const check::Command& command) {
+    if (command[0] == check::kWatched) return true;
+    const resp::Reply reply = client.call(command);
+    if (reply.text.starts_with("NOAUTH") || reply.text.starts_with("NOPERM"))
+      throw tools::RefusedError(reply.text);
+    return !reply.is_error() || !reply.text.starts_with("ERR");
+  };
+  context_.fences = understood({"FENCE", prefix});
+
+  Random random(0);
+  std::vector<const Workload*> chosen;
+  std::vector<std::string_view> used;
+  std::vector<std::string_view> unsupported;
+  if (!context_.fences) unsupported.push_back("FENCE");
+  for (const Workload& workload : all_workloads()) {
+    if (!options.workloads.empty() && std::ranges::count(options.workloads, workload.name) == 0) continue;
+    const bool supported = std::ranges::all_of(workload.writes, [&](std::string_view pattern) {
+      return std::ranges::all_of(
+          fill_in(pattern, fmt::format("{}trial:{}", prefix, workload.name), 0, random), understood);
+    });
+    (supported ? used : unsupported).push_back(workload.name);
+    if (supported) chosen.push_back(&workload);
+  }
+  if (chosen.empty()) throw std::runtime_error("the cluster supports none of the workloads");
+  timeline_.note("load: {}", fmt::join(used, ", "));
+  if (!unsupported.empty())
+    timeline_.note("left out, as the server lacks them: {}", fmt::join(unsupported, ", "));
+  return chosen;
+}
+
+check::History Load::finish(const SlotSet& lost) {
+  for (std::jthread& thread : threads_) thread.request_stop();
+  threads_.clear();
+
+  std::map<Slot, std::future<bool>> closed;
+  for (Lane& lane : lanes_) {
+    if (lost.contains(lane.slot())) continue;
+    closed[lane.slot()] = std::async(std::launch::async, [this, &lane] {
+      return LaneClient(Role::kSteady, lane, context_, lane.slot()).close_lane(kClosingPatience);
+    });
+  }
+  SlotSet unread = lost;
+  for (auto& [slot, succeeded] : closed) {
+    if (succeeded.get()) continue;
+    timeline_.add({"acknowledged writes", fmt::format("slot {} could not be read at the end", slot)});
+    unread = unread | SlotSet(slot, slot);
+  }
+
+  check::History history{timeline_.origin()};
+  for (Lane& lane : lanes_) lane.move_into(history);
+  std::erase_if(history.ledger, [&](const check::Operation& entry) { return unread.contains(entry.slot); });
+  return history;
+}
+
+}  // namespace quorate::drill

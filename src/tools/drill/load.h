@@ -1,0 +1,42 @@
+// A drill's clients: two lanes for each shard, each with a few threads.
+#pragma once
+
+#include <deque>
+#include <thread>
+
+#include "tools/client/slot_map.h"
+#include "tools/drill/lane_client.h"
+#include "tools/drill/timeline.h"
+
+namespace quorate::drill {
+
+struct LoadOptions {
+  unsigned rate = 3000;                // Requests a second, at most, from all steady clients together.
+  unsigned clients = 3;                // Steady clients on each lane.
+  std::vector<std::string> workloads;  // Empty for all that the cluster supports.
+};
+
+class Load {
+ public:
+  // Starts the clients. `nodes` may add to those in the map.
+  Load(const tools::SlotMap& map, std::vector<Address> nodes, const tools::Access& access,
+       const LoadOptions& options, std::uint64_t seed, Timeline& timeline);
+
+  std::deque<Lane>& lanes() { return lanes_; }
+  const ClientContext& context() const { return context_; }
+
+  // Stops the clients, and reads back all that they wrote outside the `lost` slots.
+  check::History finish(const SlotSet& lost);
+
+ private:
+  std::vector<const Workload*> choose_workloads(const tools::SlotMap::Range& range,
+                                                const LoadOptions& options);
+
+  Timeline& timeline_;
+  std::string run_;
+  ClientContext context_;
+  std::deque<Lane> lanes_;
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace quorate::drill

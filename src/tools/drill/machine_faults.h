@@ -1,0 +1,19 @@
+// Faults of one node's disk and clock. The drill maps them from a file, and so does a small library that is
+// preloaded into the node (preload.cc). The node itself has no test hooks.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+
+namespace quorate::drill {
+
+inline constexpr const char* kMachineFaultsVariable = "DRILL_MACHINE_FAULTS";
+
+struct MachineFaults {
+  std::atomic<std::int64_t> clock_offset_ms;
+  std::atomic<std::int64_t> sync_delay_ms;
+  std::atomic<bool> disk_full;  // Every write, allocation and sync under `folder` fails with ENOSPC.
+  char folder[4096];
+};
+
+}  // namespace quorate::drill

@@ -1,0 +1,36 @@
+// The named stories that a drill can play. Each starts on a healthy cluster under load.
+#pragma once
+
+#include "tools/drill/drill.h"
+
+namespace quorate::drill {
+
+struct Scenario {
+  enum Needs { kProcesses = 0, kNetwork = 1, kMachines = 2 };
+
+  const char* name;
+  const char* summary;
+  void (*play)(Drill&);
+  int needs = kProcesses;
+  unsigned shards = 3;  // Defaults that the user may change.
+  unsigned spares = 0;
+};
+
+using Scenarios = std::vector<Scenario>;
+
+Scenarios crash_scenarios();
+Scenarios restart_scenarios();
+Scenarios network_scenarios();
+Scenarios machine_scenarios();
+Scenarios planned_scenarios();
+
+// Draws its faults from the seed. What it needs depends on the faults that it may draw.
+Scenario random_scenario(const std::vector<std::string>& faults);
+std::vector<std::string> random_fault_names();
+
+// Asks a replica to take over from its live primary. True if it did.
+bool hand_over(Drill& drill, std::size_t replica);
+// Starts a change in the number of shards. Returns the plan, unless it is refused.
+std::optional<tools::Json> start_reshard(Drill& drill, std::size_t shards);
+
+}  // namespace quorate::drill

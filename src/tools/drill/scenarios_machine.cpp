@@ -1,0 +1,98 @@
+// Machines that are up but unwell: disks, clocks and a busy or stuck data thread.
+#include "os/clock.h"
+#include "tools/drill/ballast.h"
+#include "tools/drill/scenario.h"
+
+namespace quorate::drill {
+namespace {
+
+using Obstacle = std::optional<std::string>;
+
+void bad_disks(Drill& drill) {
+  drill.fleet.slow_disks(drill.fleet.all(), 500ms);
+  drill.hold(1s);
+  drill.fleet.kill(drill.fleet.rack_of(drill.any_shard().primary()));
+  drill.expect_writes();
+  drill.heal();
+
+  // The voter's disk is full when it is asked to vote.
+  const std::size_t voter = drill.view().shards.at(0).primary();
+  drill.fleet.fill_disks({voter});
+  drill.fleet.kill({drill.view().shards.at(1).primary()});
+  drill.expect_writes();
+  drill.expect("recovery", "a report of the full disk", kPromotionLimit, [&]() -> Obstacle {
+    for (const tools::Json& problem : drill.inspector.status(voter, "problems")) {
+      if (problem.at("kind") == "disk") return std::nullopt;
+    }
+    return "STATUS shows no disk problem";
+  });
+  drill.hold(kHealthyStallLimit);
+  drill.heal();
+}
+
+void clock_steps(Drill& drill) {
+  for (const Duration step : {Duration(1h), Duration(-1h)}) {
+    const View::Shard shard = drill.any_shard();
+    const std::size_t failures = drill.inspector.count("fail");
+    drill.fleet.step_clocks({shard.primary()}, step);
+    drill.fleet.step_clocks(shard.replicas(), -step);
+    drill.hold(2s);
+    drill.expect_writes();
+    if (drill.inspector.count("fail") != failures)
+      drill.timeline.add({"no false FAIL", "a clock step caused a FAIL"});
+    drill.fleet.pause({shard.primary()});
+    drill.expect_writes();
+    drill.heal();
+  }
+}
+
+void slow_commands(Drill& drill) {
+  constexpr unsigned kItems = 1'000'000;
+  constexpr unsigned kBatch = 1000;
+  const auto run = [&](const std::vector<tools::Command>& commands) {
+    pipeline(drill.slot_map(), drill.fleet.access(), commands);
+  };
+  std::vector<tools::Command> fields;
+  std::vector<tools::Command> keys;
+  const std::string deadline = std::to_string(os::unix_micros() / 1000 + 8000);
+  for (unsigned i = 0; i < kItems; ++i) {
+    if (i % kBatch == 0) fields.push_back({"HSET", "{big}hash"});
+    fields.back().insert(fields.back().end(), {std::to_string(i), "value"});
+    keys.push_back({"SET", fmt::format("{{big}}{}", i), "value", "PXAT", deadline});
+  }
+  const std::size_t failures = drill.inspector.count("fail") + drill.inspector.count("take-over");
+  drill.timeline.note("write a million keys that expire together, and a hash of a million fields");
+  run(keys);
+  run(fields);
+  drill.timeline.note("delete the hash");
+  run({{"DEL", "{big}hash"}});
+  drill.hold(drill.timeline.from_unix_micros(std::stoll(deadline) * 1000) - os::now());
+  drill.timeline.note("the keys expire");
+  drill.hold(2s);
+  drill.heal();
+  if (drill.inspector.count("fail") + drill.inspector.count("take-over") != failures) {
+    drill.timeline.add({"no false FAIL", "a slow command caused a FAIL or a take-over"});
+  }
+}
+
+void hang(Drill& drill) {
+  drill.fleet.hang(drill.any_shard().primary());
+  drill.expect_writes();
+  drill.hold(1s);
+  drill.heal();
+}
+
+}  // namespace
+
+Scenarios machine_scenarios() {
+  return {
+      {"bad-disks", "lose a rack while syncs take 500 ms, then a primary while a voter's disk is full",
+       bad_disks, Scenario::kMachines, 6},
+      {"clock-steps", "step clocks by an hour each way, and fail over between them", clock_steps,
+       Scenario::kMachines},
+      {"slow-commands", "delete a huge hash and expire a million keys at once", slow_commands},
+      {"hang", "stop a primary's data thread, and leave its other threads running", hang},
+  };
+}
+
+}  // namespace quorate::drill

@@ -1,0 +1,79 @@
+// Nodes that come back with something other than what they left with.
+#include <csignal>
+
+#include "tools/drill/scenario.h"
+
+namespace quorate::drill {
+namespace {
+
+void restart_at_once(Drill& drill) {
+  for (const Folder folder : {Folder::kSame, Folder::kEmpty, Folder::kOlder, Folder::kCorrupt}) {
+    const std::size_t primary = drill.any_shard().primary();
+    drill.fleet.back_up({primary});
+    drill.hold(300ms);
+    drill.fleet.kill({primary});
+    drill.fleet.start({primary}, folder);
+    drill.expect_writes();
+    drill.heal();
+  }
+}
+
+// The empty replica's disk is slow, so that its first sync lasts. The good replica sleeps through the crash.
+void empty_replica(Drill& drill) {
+  const View::Shard shard = drill.any_shard();
+  const std::size_t empty = shard.in_sync.at(1);
+  const Nodes good = shard.replicas() - Nodes{empty};
+  drill.fleet.kill({empty});
+  drill.expect_writes();
+  drill.fleet.slow_disks({empty}, 300ms);
+  drill.fleet.start({empty}, Folder::kEmpty);
+  drill.expect("recovery", "a catch-up to begin", kHealingLimit, [&]() -> std::optional<std::string> {
+    for (const tools::Json& entry : drill.inspector.status(shard.primary(), "shards")) {
+      if (entry.at("shard") == shard.number && !entry.at("joining").empty()) return std::nullopt;
+    }
+    return "no node is joining";
+  });
+  drill.fleet.pause(good);
+  drill.fleet.kill({shard.primary()});
+  drill.expect_refusal(shard.slots, 4s);
+  drill.fleet.resume(good);
+  drill.expect_reads(shard.slots);
+  drill.heal();
+}
+
+void cold_start(Drill& drill) {
+  for (const int signal : {SIGKILL, SIGINT}) {
+    drill.fleet.stop(drill.fleet.all(), signal);
+    drill.heal();
+    drill.hold(500ms);
+  }
+}
+
+void cold_start_with_bad_folders(Drill& drill) {
+  for (const Folder folder : {Folder::kOlder, Folder::kCorrupt, Folder::kEmpty}) {
+    Nodes spoiled;
+    for (const View::Shard& shard : drill.view().shards) {
+      spoiled.insert(drill.any_of(shard.replicas() - drill.view().seats));
+    }
+    drill.fleet.kill(drill.fleet.all());
+    drill.fleet.start(spoiled, folder);
+    drill.heal();
+    drill.hold(500ms);
+  }
+}
+
+}  // namespace
+
+Scenarios restart_scenarios() {
+  return {
+      {"quick-restart", "restart a primary at once with the same, an empty, an older and a corrupt folder",
+       restart_at_once},
+      {"empty-replica", "kill a primary during a new replica's first sync, while the good replica sleeps",
+       empty_replica, Scenario::kMachines},
+      {"cold-start", "kill every node and start them again, then the same with a clean stop", cold_start},
+      {"cold-start-damaged", "kill every node, and spoil the folder of one replica of each shard",
+       cold_start_with_bad_folders},
+  };
+}
+
+}  // namespace quorate::drill
