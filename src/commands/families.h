@@ -10,6 +10,7 @@ Family string_commands();
 Family key_commands();
 Family hash_commands();
 Family hash_expiry_commands();
+Family bitmap_commands();
 
 // Collections.
 Family list_commands();
@@ -39,6 +40,7 @@ inline std::vector<Family> builtin_families() {
       key_commands(),
       hash_commands(),
       hash_expiry_commands(),
+      bitmap_commands(),
 
       // Collections.
       list_commands(),

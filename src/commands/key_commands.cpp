@@ -3,6 +3,8 @@
 #include "commands/deadlines.h"
 #include "commands/families.h"
 #include "commands/scan.h"
+#include "commands/sort.h"
+#include "keyspace/dump.h"
 
 namespace quorate::commands {
 namespace {
@@ -27,6 +29,10 @@ void type(Call& call) {
   call.reply.simple(item == nullptr ? "none" : type_name(item->type()));
 }
 
+void expire_at(Call& call, UnixMillis deadline) {
+  deadline <= call.now_ms ? void(call.db.erase(call[1])) : call.db.set_deadline(call[1], deadline);
+}
+
 template <TimeForm kForm>
 void expire(Call& call) {
   const auto condition = ExpireCondition::read(call, call.size());
@@ -34,7 +40,7 @@ void expire(Call& call) {
   if (!deadline) return;
   const Item* item = call.db.find(call[1]);
   if (item == nullptr || !condition->allows(item->deadline(), *deadline)) return call.reply.integer(0);
-  *deadline <= call.now_ms ? void(call.db.erase(call[1])) : call.db.set_deadline(call[1], *deadline);
+  expire_at(call, *deadline);
   call.reply.integer(1);
 }
 
@@ -92,20 +98,56 @@ void move(Call& call) {
   if (read_database(call, 2)) call.fail(kSameObject);
 }
 
+void dump(Call& call) {
+  const Item* item = call.db.find(call[1]);
+  item == nullptr ? call.reply.null() : call.reply.bulk(keyspace::dump(*item));
+}
+
+// IDLETIME and FREQ are checked and ignored.
+bool read_restore_options(const Call& call, bool& replace, bool& absolute) {
+  std::string_view hint;
+  for (std::size_t i = 4; i < call.size(); ++i) {
+    const bool has_value = i + 1 < call.size();
+    if (call.is(i, "replace")) {
+      replace = true;
+    } else if (call.is(i, "absttl")) {
+      absolute = true;
+    } else if (has_value && hint != "freq" && call.is(i, "idletime")) {
+      hint = "idletime";
+      if (!call.integer(++i) || !call.non_negative(i, "ERR Invalid IDLETIME value, must be >= 0"))
+        return false;
+    } else if (has_value && hint != "idletime" && call.is(i, "freq")) {
+      hint = "freq";
+      if (!call.integer(++i) ||
+          !call.integer_between(i, 0, 255, "ERR Invalid FREQ value, must be >= 0 and <= 255"))
+        return false;
+    } else {
+      return call.fail(kSyntaxError), false;
+    }
+  }
+  return true;
+}
+
+void restore(Call& call) {
+  bool replace = false, absolute = false;
+  if (!read_restore_options(call, replace, absolute)) return;
+  if (!replace && call.db.find(call[1]) != nullptr)
+    return call.fail("BUSYKEY Target key name already exists.");
+  if (!call.integer(2) || !call.non_negative(2, "ERR Invalid TTL value, must be >= 0")) return;
+  const auto deadline =
+      read_deadline(call, 2, absolute || call[2] == "0" ? TimeForm::kUnixMillis : TimeForm::kMillis, 0);
+  if (!deadline) return;
+  if (!keyspace::is_dump(call[3])) return call.fail("ERR DUMP payload version or checksum are wrong");
+  if (!keyspace::restore(call.db, call[1], call[3])) return call.fail("ERR Bad data format");
+  if (*deadline != kNoDeadline) expire_at(call, *deadline);
+  call.reply.ok();
+}
+
 void scan(Call& call) {
   std::optional<Scan> scan = Scan::start(call, 1);
   if (!scan) return;
   const keyspace::Keyspace::Visit visit = [&](const Item& item) { scan->add_key(item); };
   scan->run([&](std::uint64_t cursor) { return call.db.scan(cursor, visit); });
-}
-
-// The slot of every key that matches, if the pattern spells out a hash tag.
-std::optional<Slot> slot_of_pattern(std::string_view pattern) {
-  const std::string_view literal = pattern.substr(0, pattern.find_first_of("*?[\\"));
-  const std::size_t open = literal.find('{');
-  const std::size_t close = literal.find('}', open);
-  const bool tagged = close != std::string_view::npos && close != open + 1;
-  return tagged || literal == pattern ? std::optional(key_slot(literal)) : std::nullopt;
 }
 
 void keys(Call& call) {
@@ -212,6 +254,21 @@ constexpr Command kCommands[] = {
     {"copy", -3, kWrite | kGrows, kGroup, kTwoKeys, copy, "source destination [DB 0] [REPLACE]",
      "Copies a key."},
     {"move", 3, kWrite | kFast, kGroup, kOneKey, move, "key db", "Always fails, as there is one database."},
+    {"dump", 2, kRead, kGroup, kOneKey, dump, "key",
+     "Returns a value in a form that only Quorate's RESTORE reads."},
+    {"restore", -4, kWrite | kGrows | kDangerous, kGroup, kOneKey, restore,
+     "key ms payload [REPLACE] [ABSTTL] [IDLETIME seconds | FREQ count]",
+     "Creates a key from what DUMP returned."},
+    {"sort",
+     -2,
+     kWrite | kGrows | kDangerous,
+     kGroup,
+     {1, 1, 1, 0, sort_destination},
+     sort,
+     "key [BY pattern] [LIMIT offset count] [GET pattern ...] [ASC | DESC] [ALPHA] [STORE destination]",
+     "Sorts a list, set or sorted set."},
+    {"sort_ro", -2, kRead | kDangerous, kGroup, kOneKey, sort,
+     "key [BY pattern] [LIMIT offset count] [GET pattern ...] [ASC | DESC] [ALPHA]", "SORT without STORE."},
     {"scan", -2, kRead, kGroup, kNoKeys, scan, "cursor [MATCH pattern] [COUNT count] [TYPE type]",
      "Lists this shard's keys, a few at a time."},
     {"keys", 2, kRead | kDangerous, kGroup, kNoKeys, keys, "pattern",

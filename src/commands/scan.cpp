@@ -17,6 +17,14 @@ std::optional<Type> type_named(std::string_view name) {
 
 }  // namespace
 
+std::optional<Slot> slot_of_pattern(std::string_view pattern) {
+  const std::string_view literal = pattern.substr(0, pattern.find_first_of("*?[\\"));
+  const std::size_t open = literal.find('{');
+  const std::size_t close = literal.find('}', open);
+  const bool tagged = close != std::string_view::npos && close != open + 1;
+  return tagged || literal == pattern ? std::optional(key_slot(literal)) : std::nullopt;
+}
+
 std::optional<Scan> Scan::start(const Call& call, std::size_t index) {
   std::uint64_t cursor = 0;
   const auto [end, error] = std::from_chars(call[index].begin(), call[index].end(), cursor);

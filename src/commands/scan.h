@@ -12,6 +12,9 @@
 
 namespace quorate::commands {
 
+// The slot of every key that matches, if the pattern spells out a hash tag.
+std::optional<Slot> slot_of_pattern(std::string_view pattern);
+
 class Scan {
  public:
   // Reads the cursor, at `index`. Replies with an error if it returns nothing.

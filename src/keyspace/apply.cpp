@@ -127,6 +127,19 @@ bool apply_entries(Store& store, std::string_view entries) {
   return true;
 }
 
+bool replay(std::string_view entry, Object& object) {
+  if (entry.empty()) return true;
+  ByteReader in(entry);
+  in.raw(kEntryHeaderSize);
+  while (in.left() != 0) {
+    const auto byte = in.fixed<EffectCode>();
+    if ((byte & kSameKey) == 0) in.string();
+    const EffectCode code = byte & ~kSameKey;
+    if (type_of(code) != object.type() || !object.apply(code, in)) return false;
+  }
+  return in.ok();
+}
+
 std::unique_ptr<Object> clone(const Object& object) {
   std::unique_ptr<Object> copy = make_object(object.type());
   const std::unique_ptr<Walk> walk = object.walk();
@@ -134,13 +147,7 @@ std::unique_ptr<Object> clone(const Object& object) {
   for (bool done = false; !done; entry.clear()) {
     EntryWriter writer(entry);
     done = walk->next({writer, 0, "."}, kCloneStep);
-    ByteReader in(entry);
-    in.raw(kEntryHeaderSize);
-    while (in.left() != 0) {
-      const auto code = in.fixed<EffectCode>();
-      if ((code & kSameKey) == 0) in.string();
-      QUORATE_CHECK(copy->apply(code & ~kSameKey, in));
-    }
+    QUORATE_CHECK(replay(entry, *copy));
   }
   return copy;
 }

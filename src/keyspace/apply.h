@@ -11,6 +11,8 @@ namespace quorate::keyspace {
 // Returns false at the first malformed effect, with those before it applied.
 bool apply_entries(Store& store, std::string_view entries);
 
+// Applies the effects of one entry, if there is one, to the object, whatever keys they name.
+bool replay(std::string_view entry, Object& object);
 // A copy made by replaying the object's walk.
 std::unique_ptr<Object> clone(const Object& object);
 

@@ -1,26 +1,11 @@
 #include "keyspace/large_hash.h"
 
+#include "keyspace/scan_walk.h"
+
 namespace quorate::keyspace {
 namespace {
 
 constexpr std::size_t kDeadlineNodeBytes = 48;
-
-class FieldWalk final : public Walk {
- public:
-  explicit FieldWalk(const LargeHash& hash) : hash_(hash) {}
-
-  bool next(Recorder out, std::size_t budget) override {
-    const std::size_t start = out.written();
-    do {
-      cursor_ = hash_.scan(cursor_, [&](const Field& field) { field.record(kSetField, out); });
-    } while (cursor_ != 0 && out.written() - start < budget);
-    return cursor_ == 0;
-  }
-
- private:
-  const LargeHash& hash_;
-  std::uint64_t cursor_ = 0;
-};
 
 }  // namespace
 
@@ -74,7 +59,11 @@ bool LargeHash::apply(EffectCode code, ByteReader& operands) {
   return true;
 }
 
-std::unique_ptr<Walk> LargeHash::walk() const { return std::make_unique<FieldWalk>(*this); }
+std::unique_ptr<Walk> LargeHash::walk() const {
+  return scan_walk([this](std::uint64_t cursor, Recorder out) {
+    return scan(cursor, [&](const Field& field) { field.record(kSetField, out); });
+  });
+}
 
 void LargeHash::digest(Digest& digest) const {
   for_each([&](const Field& field) { digest.include(field.digest()); });

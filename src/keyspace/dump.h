@@ -1,0 +1,18 @@
+// One value as a self-contained string, for DUMP and RESTORE. docs/effects.md gives the format.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "keyspace/keyspace.h"
+
+namespace quorate::keyspace {
+
+std::string dump(const Item& item);
+// Whether the version and the checksum are right.
+bool is_dump(std::string_view payload);
+// Replaces the key with the value in a payload that is_dump() accepts. Returns false, having changed nothing,
+// if it holds no value that a key may have.
+bool restore(Keyspace& keyspace, std::string_view key, std::string_view payload);
+
+}  // namespace quorate::keyspace

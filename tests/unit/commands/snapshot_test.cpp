@@ -1,0 +1,203 @@
+// The contract of replication::SnapshotCursor, under random commands on values of every type and size.
+#include <list>
+#include <ranges>
+
+#include "unit/commands/fixture.h"
+
+namespace quorate::commands {
+namespace {
+
+using replication::SnapshotCursor;
+
+// K is a key, and L another in its slot. M is a member, V a value, N a small number and B a large one.
+// A word that starts with a star is repeated.
+constexpr std::string_view kTemplates[] = {
+    "set K V",
+    "set K V px N",
+    "append K V",
+    "setrange K B V",
+    "incr K",
+    "setbit K B 1",
+    "mset K V L V",
+    "bitop xor K K L",
+    "del K",
+    "rename K L",
+    "renamenx K L",
+    "copy K L replace",
+    "pexpire K N",
+    "pexpire K B",
+    "persist K",
+    "sort K alpha store L",
+    "hset K M V",
+    "hset K *MV",
+    "hdel K M",
+    "hdel K *M",
+    "hincrby K M N",
+    "hpexpire K N fields 2 M M",
+    "hpersist K fields 1 M",
+    "hsetex K px N fields 1 M V",
+    "hgetall K",
+    "zadd K N M",
+    "zadd K *NM",
+    "zincrby K N M",
+    "zrem K *M",
+    "zpopmin K N",
+    "zremrangebyrank K 1 N",
+    "zunionstore K 2 K L",
+    "sadd K M",
+    "sadd K *M",
+    "srem K *M",
+    "spop K N",
+    "smove K L M",
+    "sinterstore K K L",
+    "rpush K *V",
+    "lpush K V",
+    "lpop K N",
+    "rpop K",
+    "lset K N V",
+    "linsert K before V M",
+    "lrem K 2 V",
+    "ltrim K 1 -2",
+    "lmove K L left right",
+    "xadd K * M V",
+    "xadd K * *MV",
+    "xadd K maxlen N * M V",
+    "xtrim K maxlen N",
+    "xgroup create K group 0 mkstream",
+    "xreadgroup group group M count 3 streams K >",
+    "xautoclaim K group M 0 0 count 2",
+    "xgroup delconsumer K group M",
+};
+
+// A copy that loads a snapshot of `source` while following the stream.
+class Loader {
+ public:
+  explicit Loader(keyspace::Keyspace& source) : cursor_(source.snapshot(SlotSet::all())) {}
+
+  // A pinned piece has the stamp of the one before it, so the stream waits.
+  void follow(std::string_view entries) {
+    backlog_ += entries;
+    if (step_ != SnapshotCursor::Step::kPinned) EXPECT_TRUE(copy.apply(std::exchange(backlog_, {})));
+  }
+  // Returns true after the last piece.
+  bool load(std::size_t budget) {
+    std::string piece;
+    step_ = cursor_->next(piece, budget);
+    EXPECT_TRUE(copy.apply(piece));
+    follow("");
+    return step_ == SnapshotCursor::Step::kDone;
+  }
+
+  keyspace::Keyspace copy;
+
+ private:
+  std::unique_ptr<SnapshotCursor> cursor_;
+  SnapshotCursor::Step step_ = SnapshotCursor::Step::kMore;
+  std::string backlog_;
+};
+
+class SnapshotTest : public CommandTest, public ::testing::WithParamInterface<int> {
+ protected:
+  std::string expand(char letter, char tag, std::string_view command) {
+    const auto number = [&](std::uint64_t bound) { return std::to_string(random.below(bound)); };
+    // Keys mostly keep to one type, so that values grow.
+    const char family = random.chance(0.9) && command.size() > 3 ? command[0] : "hzsrlxa"[random.below(7)];
+    switch (letter) {
+      case 'K':
+      case 'L':
+        return std::string{'{', tag, '}', family == 'r' ? 'l' : family} + number(2);
+      case 'M':
+        return "member" + number(400);
+      case 'V':
+        return random.chance(0.002) ? std::string(70000, 'v') : number(20);
+      case 'N':
+        return std::to_string(1 + random.below(60));
+      default:
+        return number(100000);
+    }
+  }
+
+  std::vector<std::string> random_command() {
+    if (random.chance(0.0005)) return {"flushall"};
+    const std::string_view line = kTemplates[random.below(std::size(kTemplates))];
+    const char tag = "ab"[random.below(2)];
+    std::vector<std::string> args;
+    for (const auto range : std::views::split(line, ' ')) {
+      const std::string_view word(range.begin(), range.end());
+      const bool repeated = word.size() > 1 && word[0] == '*';
+      if (!repeated && !std::isupper(word[0])) {
+        args.emplace_back(word);
+        continue;
+      }
+      for (std::uint64_t times = repeated ? 1 + random.below(200) : 1; times != 0; --times) {
+        for (const char letter : word.substr(repeated)) args.push_back(expand(letter, tag, line));
+      }
+    }
+    return args;
+  }
+
+  void write_something() {
+    if (random.chance(0.03)) {
+      advance(5);
+      db.begin(0, now_ms());
+      db.expire_step([](Slot) { return true; });
+      last_entries = db.end();
+      EXPECT_TRUE(follower.apply(last_entries));
+    } else {
+      run_args(random_command());
+    }
+    for (Loader& loader : loaders) loader.follow(last_entries);
+    db.free_step();
+    follower.free_step();
+  }
+
+  Random random{static_cast<std::uint64_t>(GetParam())};
+  std::list<Loader> loaders;
+};
+
+TEST_P(SnapshotTest, CopiesLoadedUnderWritesEndUpIdentical) {
+  for (int finished = 0; finished < 40;) {
+    if (loaders.size() < 3 && random.chance(0.05)) loaders.emplace_back(random.chance(0.5) ? db : follower);
+    write_something();
+    finished += loaders.remove_if([&](Loader& loader) {
+      if (!loader.load(1 + random.below(random.chance(0.9) ? 1000 : 50000))) return false;
+      EXPECT_EQ(loader.copy.digest(), db.digest());
+      return true;
+    });
+    ASSERT_FALSE(HasFailure());
+  }
+}
+
+TEST_P(SnapshotTest, DumpAndRestoreKeepEveryValue) {
+  for (int i = 0; i < 2000; ++i) write_something();
+  for (const resp::Reply& key : reply_to({"keys", "*"}).elements) {
+    const std::string payload = reply_to({"dump", key.text}).text;
+    const std::int64_t deadline = reply_to({"pexpiretime", key.text}).integer;
+    if (deadline == -2 || deadline == now_ms()) continue;
+    const std::uint64_t before = db.digest();
+    EXPECT_EQ(run_args({"restore", key.text, std::to_string(std::max<std::int64_t>(deadline, 0)), payload,
+                        "absttl", "replace"}),
+              "OK");
+    EXPECT_EQ(db.digest(), before) << key.text;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SnapshotTest, ::testing::Range(0, 8));
+
+TEST_F(CommandTest, PiecesOfHugeValuesKeepToTheBudget) {
+  run("setrange string 3000000 x");
+  for (int i = 0; i < 20000; ++i) run_args({"hset", "hash", std::to_string(i), "value"});
+  for (int i = 0; i < 300; ++i) run_args({"set", "{a}" + std::to_string(i), std::string(3000, 'x')});
+  const std::unique_ptr<SnapshotCursor> cursor = db.snapshot(SlotSet::all());
+  keyspace::Keyspace copy;
+  for (bool done = false; !done;) {
+    std::string piece;
+    done = cursor->next(piece, 16384) == SnapshotCursor::Step::kDone;
+    ASSERT_LT(piece.size(), 20000U);
+    ASSERT_TRUE(copy.apply(piece));
+  }
+  EXPECT_EQ(copy.digest(), db.digest());
+}
+
+}  // namespace
+}  // namespace quorate::commands
