@@ -162,7 +162,7 @@ std::uint64_t Buckets::advance(std::uint64_t cursor) const {
 
 std::uintptr_t Buckets::pick(Random& random) const {
   // Draws a place among more than nearly any chain has, and tries again if it is vacant.
-  for (std::size_t places = 3 * kMaxLoad;; ++places) {
+  for (std::size_t places = 4 * kMaxLoad;; ++places) {
     std::size_t place = random.below(std::min(places, size_));
     for (const Bucket* bucket = &at(random.below(count_)); bucket != nullptr; bucket = bucket->next()) {
       if (place < bucket->count) return bucket->word(place);

@@ -77,7 +77,8 @@ class Loader {
   // A pinned piece has the stamp of the one before it, so the stream waits.
   void follow(std::string_view entries) {
     backlog_ += entries;
-    if (step_ != SnapshotCursor::Step::kPinned) EXPECT_TRUE(copy.apply(std::exchange(backlog_, {})));
+    if (step_ == SnapshotCursor::Step::kPinned) return;
+    EXPECT_TRUE(copy.apply(std::exchange(backlog_, {})));
   }
   // Returns true after the last piece.
   bool load(std::size_t budget) {
