@@ -1,0 +1,27 @@
+if(NOT EXISTS ${PROJECT_SOURCE_DIR}/src/cluster/agent.cpp)
+  return()
+endif()
+# The state machines are compiled once more here, with their probes and their broken variants.
+set(src ${PROJECT_SOURCE_DIR}/src)
+file(GLOB_RECURSE machines CONFIGURE_DEPENDS ${src}/base/*.cpp ${src}/replication/*.cpp ${src}/cluster/*.cpp
+     ${src}/storage/*.cpp)
+list(FILTER machines EXCLUDE REGEX "/(check|posix_[a-z_]+|folder_store)\\.cpp$")
+file(GLOB harness CONFIGURE_DEPENDS *.cpp)
+list(FILTER harness EXCLUDE REGEX "/main\\.cpp$")
+
+add_custom_command(
+  OUTPUT PROBE.inc BROKEN.inc
+  COMMAND ${CMAKE_COMMAND} "-DSOURCES=${machines}" -P ${CMAKE_CURRENT_SOURCE_DIR}/list_hooks.cmake
+  DEPENDS ${machines} list_hooks.cmake
+  VERBATIM)
+
+add_library(simulator STATIC ${machines} ${harness} PROBE.inc BROKEN.inc)
+target_compile_definitions(simulator PUBLIC QUORATE_TESTING)
+target_include_directories(simulator PUBLIC ${src} ${PROJECT_SOURCE_DIR}/tests PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
+target_link_libraries(simulator PUBLIC lib::absl)
+if(NOT QUORATE_SANITIZE)
+  target_link_libraries(simulator PUBLIC lib::jemalloc)
+endif()
+
+add_executable(simulate main.cpp)
+target_link_libraries(simulate simulator)

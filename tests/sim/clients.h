@@ -1,0 +1,34 @@
+// Traffic from clients that can reach every node, and whose maps are often out of date.
+#pragma once
+
+#include "sim/world.h"
+
+namespace quorate::sim {
+
+class Clients {
+ public:
+  explicit Clients(World& world);
+
+  void start();
+  void stop() { running_ = false; }
+  const std::vector<Slot>& slots() const { return slots_; }
+  // Sends a write to the primary of each slot that has had none since then.
+  void write_everywhere(Instant since);
+  // Whether a write that ran after `since` has been acknowledged for each of these slots that has a key.
+  bool written_since(Instant since, const SlotSet& slots = SlotSet::all()) const;
+  // Runs the world until the node replies. A node that is silent for five seconds leaves it in doubt.
+  Outcome call(NodeNumber node, Command command);
+
+ private:
+  void send_burst();
+  NodeNumber target(std::size_t key);
+  NodeNumber primary(Slot slot) const;
+
+  World& world_;
+  std::vector<Slot> slots_;
+  std::vector<Nodes> former_primaries_;  // For each key, with the present one last.
+  bool running_ = false;
+  bool scheduled_ = false;
+};
+
+}  // namespace quorate::sim

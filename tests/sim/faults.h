@@ -1,0 +1,74 @@
+// Random faults, within the bounds that the design states: until the cluster is back at full strength, at
+// most one folder is older, corrupt or empty, or else one of each shard on nodes that hold no seat.
+#pragma once
+
+#include <map>
+
+#include "sim/world.h"
+
+namespace quorate::sim {
+
+class Faults {
+ public:
+  // Draws the kinds that this run will use, because some bugs hide unless other faults are absent.
+  explicit Faults(World& world);
+
+  void start();
+  // Undoes every fault, and makes no more.
+  void stop();
+  // Whether a folder that may have held a seat's table has been emptied or corrupted.
+  bool table_lost() const { return table_lost_; }
+
+ private:
+  struct Kind {
+    void (Faults::*strike)(const Nodes& victims, Duration lasting);
+    unsigned weight;
+  };
+
+  void strike_next();
+  void strike(const Nodes& victims);
+  void aim(std::string_view moment, NodeNumber node);
+  Nodes draw_victims();
+  ShardId any_shard();
+  void undo_after(Duration delay, Task undo);
+  void restart_after(NodeNumber node, Duration delay);
+  void start_once_stopped(NodeNumber node);
+  void spoil(NodeNumber node);
+  void note(const char* what, const Nodes& victims, Duration lasting);
+  template <typename Act>
+  void for_processes(const Nodes& victims, Act act);
+
+  void kill(const Nodes& victims, Duration lasting);
+  void kill_during_disk_work(const Nodes& victims, Duration lasting);
+  void terminate(const Nodes& victims, Duration lasting);
+  void cut_power(const Nodes& victims, Duration lasting);
+  void spoil_folder(const Nodes& victims, Duration lasting);
+  void cold_start(const Nodes& victims, Duration lasting);
+  void readdress(const Nodes& victims, Duration lasting);
+  void pause(const Nodes& victims, Duration lasting);
+  void starve(const Nodes& victims, Duration lasting);
+  void partition(const Nodes& victims, Duration lasting);
+  void degrade_network(const Nodes& victims, Duration lasting);
+  void reset_links(const Nodes& victims, Duration lasting);
+  void trouble_disk(const Nodes& victims, Duration lasting);
+  void skew_clock(const Nodes& victims, Duration lasting);
+  void hand_over(const Nodes& victims, Duration lasting);
+  void drain(const Nodes& victims, Duration lasting);
+  void reshard(const Nodes& victims, Duration lasting);
+
+  World& world_;
+  Stage& stage_;
+  std::vector<Kind> kinds_;  // Each as often as its weight.
+  Duration gap_;
+  Duration longest_;
+  bool aims_;
+  bool running_ = false;
+  std::string_view aimed_at_;
+  std::map<unsigned, Task> undos_;
+  unsigned last_undo_ = 0;
+  bool folder_spoiled_ = false;
+  bool table_lost_ = false;
+  std::vector<bool> backed_up_with_seat_;
+};
+
+}  // namespace quorate::sim

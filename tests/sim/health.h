@@ -1,0 +1,24 @@
+// What a cluster at full strength looks like. Each function returns the first thing amiss, if any.
+#pragma once
+
+#include <optional>
+
+#include "sim/world.h"
+
+namespace quorate::sim {
+
+// Every node runs, every shard has all its copies, no slot is moving, and every seat is held by a live run.
+std::optional<Violation> weakness(const World& world);
+// With no traffic: copies are identical, every node routes by the newest records, and nothing has piled up.
+std::optional<Violation> disagreement(const World& world);
+
+struct RollHealth {
+  unsigned seats = 0;  // Of the newest roll that a live node knows.
+  unsigned live = 0;
+  bool known_to_all = true;
+
+  bool has_majority() const { return 2 * live > seats; }
+};
+RollHealth roll_health(const World& world);
+
+}  // namespace quorate::sim

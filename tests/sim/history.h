@@ -1,0 +1,67 @@
+// What clients have been told, checked reply by reply against the first three promises.
+//
+// Every write extends the value that it found, so a key's values form a tree. The key is linearizable, and
+// has lost nothing, exactly if all replies lie on one branch and none is older than a reply that came before
+// its command ran.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "base/ids.h"
+#include "sim/lists.h"
+#include "sim/stage.h"
+
+namespace quorate::sim {
+
+// A command that has run, and whose reply is held.
+struct Execution {
+  Slot slot = 0;
+  bool write = false;
+  NodeNumber node = 0;
+  Epoch epoch;
+  Value value;  // What it read, or left.
+  Instant at;
+  std::size_t length_known = 0;  // What replies had shown when it ran.
+  Epoch epoch_known;
+};
+
+class History {
+ public:
+  explicit History(Stage& stage) : stage_(stage) {}
+
+  // For a write, the result's `value.last` is its new id.
+  Execution execute(NodeNumber node, Epoch epoch, Slot slot, bool write, Value found);
+  void answer(const Execution& command);
+  // The value is on the disk of every in-sync copy, so that even an accepted loss must keep it.
+  void make_durable(const Execution& command);
+  // An operator has accepted that the slots may go back. The next reply of each says to where.
+  void accept_loss(const SlotSet& slots, bool keep_durable);
+
+  std::size_t length(Slot slot) { return keys_[slot].branch.size(); }
+  // When the last acknowledged write to the slot ran.
+  Instant last_write(Slot slot) { return keys_[slot].last_write; }
+  std::uint64_t answers() const { return answers_; }
+
+ private:
+  struct Write {
+    Slot slot = 0;
+    WriteId previous = 0;
+    Value value;
+  };
+  struct Key {
+    std::vector<WriteId> branch;  // The longest value in any reply.
+    std::size_t durable = 0;
+    std::map<Epoch, NodeNumber> servers;
+    Instant last_write;
+  };
+
+  void extend_branch(Key& key, const Execution& command);
+
+  Stage& stage_;
+  std::vector<Write> writes_{1};
+  std::map<Slot, Key> keys_;
+  std::uint64_t answers_ = 0;
+};
+
+}  // namespace quorate::sim

@@ -1,0 +1,118 @@
+#include "sim/lists.h"
+
+#include <algorithm>
+#include <span>
+
+#include "base/check.h"
+#include "base/codec.h"
+#include "base/entry.h"
+
+namespace quorate::sim {
+namespace {
+
+struct Effect {
+  bool replaces = false;
+  std::vector<WriteId> writes;
+  std::string padding;
+
+  QUORATE_FIELDS(replaces, writes, padding)
+  bool valid() const { return padding.find_first_not_of('.') == std::string::npos; }
+};
+
+void add_entry(std::string& entries, Slot slot, const Effect& effect) {
+  const std::size_t start = begin_entry(entries, slot);
+  entries += encoded(effect);
+  end_entry(entries, start);
+}
+
+}  // namespace
+
+// Sends a list that outgrows the budget as pinned pieces of a frozen copy.
+class Lists::Cursor final : public replication::SnapshotCursor {
+ public:
+  Cursor(Lists& lists, SlotSet slots) : lists_(lists), slots_(std::move(slots)) { ++lists_.open_cursors_; }
+  ~Cursor() override { --lists_.open_cursors_; }
+
+  Step next(std::string& piece, std::size_t budget) override {
+    const bool starts_list = sent_ == frozen_.size();
+    if (starts_list && !freeze_next_list()) return Step::kDone;
+    const auto part = std::span(frozen_).subspan(sent_, std::min(frozen_.size() - sent_, budget / 4 + 1));
+    add_entry(piece, slot_, {starts_list, {part.begin(), part.end()}, ""});
+    sent_ += part.size();
+    return sent_ < frozen_.size() ? Step::kPinned : Step::kMore;
+  }
+
+ private:
+  bool freeze_next_list() {
+    auto list = frozen_.empty() ? lists_.lists_.begin() : lists_.lists_.upper_bound(slot_);
+    while (list != lists_.lists_.end() && !slots_.contains(list->first)) ++list;
+    if (list == lists_.lists_.end()) return false;
+    slot_ = list->first;
+    frozen_ = list->second.writes;
+    sent_ = 0;
+    return true;
+  }
+
+  Lists& lists_;
+  SlotSet slots_;
+  Slot slot_ = 0;
+  std::vector<WriteId> frozen_;
+  std::size_t sent_ = 0;
+};
+
+Value Lists::read(Slot slot) const {
+  const auto list = lists_.find(slot);
+  return list == lists_.end() ? Value{} : list->second.value;
+}
+
+void Lists::append(Slot slot, WriteId write, std::size_t padding, std::string& entries) {
+  const std::size_t start = entries.size();
+  add_entry(entries, slot, {false, {write}, std::string(padding, '.')});
+  apply(std::string_view(entries).substr(start));
+}
+
+std::vector<Slot> Lists::slots() const {
+  std::vector<Slot> slots;
+  for (const auto& [slot, list] : lists_) slots.push_back(slot);
+  return slots;
+}
+
+// Checksums stand between a damaged disk and this function, so malformed entries are a bug here.
+bool Lists::apply(std::string_view entries) {
+  while (const auto entry = take_entry(entries)) {
+    if (entry->effects.empty()) continue;
+    const auto effect = decoded<Effect>(entry->effects);
+    QUORATE_CHECK(effect.has_value());
+    if (effect->replaces) lists_.erase(entry->slot);
+    for (const WriteId write : effect->writes) {
+      List& list = lists_[entry->slot];
+      list.writes.push_back(write);
+      list.value = list.value.plus(write);
+    }
+  }
+  QUORATE_CHECK(entries.empty());
+  return true;
+}
+
+void Lists::clear() {
+  QUORATE_CHECK(open_cursors_ == 0);
+  lists_.clear();
+}
+
+std::unique_ptr<replication::SnapshotCursor> Lists::snapshot(const SlotSet& slots) {
+  return std::make_unique<Cursor>(*this, slots);
+}
+
+void Lists::describe_drop(const SlotSet& slots, std::string& entries) const {
+  for (const auto& [slot, list] : lists_) {
+    if (slots.contains(slot)) add_entry(entries, slot, {true, {}, ""});
+  }
+}
+
+std::uint64_t Lists::snapshot_bytes() const {
+  std::uint64_t bytes = 0;
+  for (const auto& [slot, list] : lists_) bytes += kEntryHeaderSize + 2 * list.writes.size();
+  return bytes;
+}
+
+}  // namespace quorate::sim

@@ -1,0 +1,40 @@
+// What outlasts a node's process: its labels, its folder and its shared memory.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "base/address.h"
+#include "cluster/output.h"
+#include "sim/stage.h"
+#include "sim/volume.h"
+
+namespace quorate::sim {
+
+class Process;
+
+struct Folder {
+  NodeId id;
+  cluster::Files agent_files;
+  Volume volume;
+
+  Folder copy() const { return {id, agent_files, volume.copy()}; }
+};
+
+struct Machine {
+  NodeNumber number = 0;
+  Address address;
+  unsigned host = 0;
+  unsigned rack = 0;
+
+  Folder folder;
+  std::optional<Folder> backup;
+  Rings rings;
+  bool powered = true;
+  DiskTrouble disk_trouble = DiskTrouble::kNone;
+  Duration sync_time{};
+
+  Process* process = nullptr;  // Null while it is down.
+};
+
+}  // namespace quorate::sim

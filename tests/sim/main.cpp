@@ -1,0 +1,110 @@
+// The simulator's command line. docs/simulator.md describes it.
+#include <getopt.h>
+
+#include <array>
+#include <ranges>
+
+#include "sim/hooks.h"
+#include "sim/sweep.h"
+#include "sim/trial.h"
+
+namespace quorate::sim {
+namespace {
+
+constexpr const char* kUsage = R"(usage: simulate [OPTION...]
+  --seed N       the first seed (default 1)
+  --seeds N      run N seeds and sum them up. Without it, one seed runs and prints its trace
+  --nodes N      a cluster of N nodes (default: the seed picks 3 to 24)
+  --jobs N       processes to run seeds in (default 1)
+  --seconds N    start no seed after N seconds
+  --failures N   start no seed after N have failed
+  --probes       list the rare paths, with the number of seeds that reached each
+  --detail N     trace 0: nothing, 1: faults and steps (default), 2: commands too, 3: packets too
+  --break RULE   break a safety rule on purpose
+)";
+
+struct Arguments {
+  Sweep sweep{.seeds = 0};
+  Detail detail = Detail::kSteps;
+  bool list_probes = false;
+};
+
+void break_rule(const std::string& name) {
+  if (switches().contains(name)) {
+    switches()[name] = true;
+    return;
+  }
+  std::string names;
+  for (const auto& [known, setting] : switches()) names += " " + known;
+  throw std::invalid_argument("no such rule; there are:" + names);
+}
+
+Arguments parse(int count, char** words) {
+  constexpr std::array<option, 10> kOptions{{{"seed", required_argument, nullptr, 's'},
+                                             {"seeds", required_argument, nullptr, 'n'},
+                                             {"nodes", required_argument, nullptr, 'N'},
+                                             {"jobs", required_argument, nullptr, 'j'},
+                                             {"seconds", required_argument, nullptr, 't'},
+                                             {"failures", required_argument, nullptr, 'f'},
+                                             {"probes", no_argument, nullptr, 'p'},
+                                             {"detail", required_argument, nullptr, 'd'},
+                                             {"break", required_argument, nullptr, 'b'}}};
+  Arguments arguments;
+  Sweep& sweep = arguments.sweep;
+  for (int key = 0; (key = getopt_long(count, words, "", kOptions.data(), nullptr)) != -1;) {
+    if (key == 's') sweep.first_seed = std::stoull(optarg);
+    if (key == 'n') sweep.seeds = std::stoull(optarg);
+    if (key == 'N') sweep.nodes = std::max(3, std::stoi(optarg));
+    if (key == 'j') sweep.jobs = std::max(1, std::stoi(optarg));
+    if (key == 't') sweep.time_limit = std::chrono::seconds(std::stoi(optarg));
+    if (key == 'f') sweep.failure_limit = std::stoull(optarg);
+    if (key == 'p') arguments.list_probes = true;
+    if (key == 'd') arguments.detail = static_cast<Detail>(std::stoi(optarg));
+    if (key == 'b') break_rule(optarg);
+    if (key == '?') throw std::invalid_argument("bad option");
+  }
+  if (optind < count) throw std::invalid_argument(std::string("stray argument ") + words[optind]);
+  return arguments;
+}
+
+void print(const Tally& tally, bool list_probes) {
+  constexpr int kSeedsShown = 6;
+  for (const auto& [name, seeds] : tally.seeds_by_probe) {
+    if (list_probes) fmt::print("{:9} {}\n", seeds, name);
+  }
+  for (const auto& [kind, seeds] : tally.failures) {
+    fmt::print("FAILED {} x {}\n", seeds.size(), kind);
+    int shown = 0;
+    for (const auto& [seed, detail] : seeds) {
+      if (shown++ < kSeedsShown) fmt::print("    seed {}: {}\n", seed, detail);
+    }
+  }
+  fmt::print("{} seeds, {} failed; {} simulated seconds, {} replies checked\n", tally.seeds, tally.failed,
+             tally.simulated_seconds, tally.answers);
+}
+
+int run(const Arguments& arguments) {
+  if (arguments.sweep.seeds > 0) {
+    const Tally tally = run_sweep(arguments.sweep);
+    print(tally, arguments.list_probes);
+    return tally.failed == 0 ? 0 : 1;
+  }
+  std::setvbuf(stdout, nullptr, _IOLBF, 0);
+  const Verdict verdict = run_trial(arguments.sweep.first_seed, arguments.sweep.nodes, arguments.detail);
+  fmt::print("{}; {:.1f} simulated seconds, {} replies checked, fingerprint {:016x}\n",
+             verdict.violation ? "FAILED: " + verdict.violation->kind : "passed", seconds(verdict.simulated),
+             verdict.answers, verdict.fingerprint);
+  return verdict.violation ? 1 : 0;
+}
+
+}  // namespace
+}  // namespace quorate::sim
+
+int main(int count, char** words) {
+  try {
+    return quorate::sim::run(quorate::sim::parse(count, words));
+  } catch (const std::invalid_argument& error) {
+    fmt::print(stderr, "simulate: {}\n{}", error.what(), quorate::sim::kUsage);
+    return 2;
+  }
+}

@@ -1,0 +1,51 @@
+#include "sim/operator.h"
+
+#include <nlohmann/json.hpp>
+
+#include "sim/health.h"
+
+namespace quorate::sim {
+
+using nlohmann::json;
+
+cluster::Answer ask(World& world, NodeNumber node, const std::string& verb, const std::string& json) {
+  const auto answer = std::make_shared<std::optional<cluster::Answer>>();
+  world.process(node)->request(verb, json, [answer](const cluster::Answer& given) { *answer = given; });
+  if (!world.run_until([&] { return answer->has_value(); }, 15s, 100us)) throw Violation{"no answer", verb};
+  return **answer;
+}
+
+void create_cluster(World& world) {
+  world.run_for(20 * world.plan.sync_time);
+  json nodes = json::array();
+  for (const NodeNumber node : world.all()) nodes.push_back(json::parse(ask(world, node, "NODE").text));
+  const json request{{"replicas", world.plan.replicas}, {"shards", world.plan.shards}, {"nodes", nodes}};
+  const auto creator = static_cast<NodeNumber>(world.stage.random.below(world.size()));
+  const cluster::Answer answer = ask(world, creator, "CREATE", request.dump());
+  if (!answer.ok) throw Violation{"creation is refused", answer.text};
+  if (!world.run_until([&] { return !weakness(world); }, 10s)) {
+    const Violation amiss = *weakness(world);
+    throw Violation{"after creation, " + amiss.kind, amiss.detail};
+  }
+}
+
+bool recover(World& world, NodeNumber node) {
+  const cluster::Answer answer = ask(world, node, "RECOVER");
+  if (!answer.ok) return false;
+  const json report = json::parse(answer.text);
+  const bool roll_lost = report["roll_lost"];
+  if (!roll_lost && report["shards"].empty()) return false;
+  if (!ask(world, node, "RECOVER", json{{"confirm", report["token"]}}.dump()).ok) return false;
+  if (roll_lost) return true;
+  for (const json& shard : report["shards"]) {
+    const cluster::Record& record = world.records.newest().at(ShardId(shard["shard"].get<std::uint16_t>()));
+    const auto damaged = [&](const cluster::Member& member) {
+      return world.records.copy(member.copy).damaged;
+    };
+    world.history.accept_loss(record.incoming ? record.slots | record.incoming->slots : record.slots,
+                              std::ranges::none_of(record.in_sync, damaged));
+  }
+  return true;
+}
+
+}  // namespace quorate::sim

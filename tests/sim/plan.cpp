@@ -1,0 +1,95 @@
+#include "sim/plan.h"
+
+#include <algorithm>
+
+#include "sim/stage.h"
+
+namespace quorate::sim {
+namespace {
+
+template <typename T>
+T one_of(Random& random, std::initializer_list<T> choices) {
+  return choices.begin()[random.below(choices.size())];
+}
+
+// Leaves `setting` alone half of the time.
+template <typename T>
+void vary(Random& random, T& setting, std::initializer_list<std::type_identity_t<T>> choices) {
+  if (random.chance(0.5)) setting = one_of(random, choices);
+}
+
+void draw_small_shape(Random& random, Plan& plan) {
+  plan.shards = one_of(random, {1U, 1U, 2U, 2U, 3U, 3U, 3U, 3U, 4U, 5U});
+  plan.replicas = one_of(random, {0U, 1U, 1U, 2U, 2U, 2U, 2U, 2U, 2U, 2U, 2U, 3U});
+  plan.spares = one_of(random, {0U, 0U, 0U, 1U, 1U, 2U, plan.replicas + 1});
+  while (plan.nodes() < 3) ++plan.spares;
+  plan.racks = one_of(random, {1U, 3U, 3U, 3U, 4U, 5U});
+  plan.nodes_per_host = one_of(random, {1U, 1U, 1U, 2U});
+  vary(random, plan.command_gap, {20ms, 100ms, 400ms});
+}
+
+void draw_large_shape(Random& random, Plan& plan, unsigned nodes) {
+  plan.shards = nodes / 3;
+  plan.spares = nodes % 3;
+  plan.racks = nodes >= 21 ? 7 : 3;
+  plan.nodes_per_host = nodes >= 100 ? one_of(random, {1U, 4U, 8U}) : 1;
+  plan.keys_per_shard = 1;
+  plan.command_gap = 200ms;
+}
+
+void draw_timers(Random& random, Plan& plan) {
+  vary(random, plan.cluster.node_timeout, {400ms, 1s, 2s});
+  vary(random, plan.cluster.replace_after, {100ms, 1s});
+  vary(random, plan.cluster.rebalance_after, {1s, 3s});
+  vary(random, plan.cluster.rebuilds_per_host, {1});
+  vary(random, plan.replication.evict_after, {300ms, 1s});
+  vary(random, plan.replication.abdicate_after, {500ms, 2s});
+  vary(random, plan.replication.fresh_for, {50ms, 5s});
+  vary(random, plan.storage.drain_every, {5ms, 300ms});
+  vary(random, plan.storage.sync_every, {50ms, 10s});
+  vary(random, plan.latency, {30us, 1ms, 5ms});
+  vary(random, plan.sync_time, {100us, 10ms, 20ms});
+}
+
+void draw_buffers(Random& random, Plan& plan) {
+  vary(random, plan.replication.rounds_in_flight, {1, 8});
+  vary(random, plan.replication.frame_bytes, {64, 100, 500});
+  vary(random, plan.replication.unconfirmed_bytes, {100, 2000});
+  vary(random, plan.replication.backlog_bytes, {4000, 20000});
+  vary(random, plan.replication.idle_backlog_bytes, {0, 200, 2000});
+  plan.replication.compact_after_bytes = one_of(random, {1000U, 5000U, 20000U, 1U << 20});
+  vary(random, plan.storage.ring_bytes, {4096, 8192});
+  vary(random, plan.storage.segment_bytes, {500, 3000});
+  vary(random, plan.storage.unsynced_bytes, {200, 2000});
+  vary(random, plan.storage.queued_piece_bytes, {50, 500});
+  vary(random, plan.link_window, {200, 1500});
+}
+
+}  // namespace
+
+std::string Plan::text() const {
+  return fmt::format(
+      "seed {}: {} shards x {} copies + {} spares, {} racks, {} to a host; ack after {}; node timeout {} ms, "
+      "evict after {} ms; latency {} us, sync {} us; frames of {} B, window {} B, backlog {} B, ring {} B, "
+      "compaction at {} B",
+      seed, shards, replicas + 1, spares, racks, nodes_per_host,
+      replication.ack_after_disk ? "disk" : "memory", to_millis(cluster.node_timeout),
+      to_millis(replication.evict_after), latency.count(), sync_time.count(), replication.frame_bytes,
+      link_window, replication.backlog_bytes, storage.ring_bytes, replication.compact_after_bytes);
+}
+
+Plan draw_plan(std::uint64_t seed, unsigned nodes) {
+  Random random(~seed);
+  Plan plan{.seed = seed};
+  if (nodes == 0) {
+    draw_small_shape(random, plan);
+  } else {
+    draw_large_shape(random, plan, nodes);
+  }
+  plan.replication.ack_after_disk = random.chance(0.3);
+  if (random.chance(0.6)) draw_timers(random, plan);
+  if (random.chance(0.8)) draw_buffers(random, plan);
+  return plan;
+}
+
+}  // namespace quorate::sim

@@ -1,0 +1,40 @@
+// The shape and the settings of one simulated cluster.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "cluster/options.h"
+#include "replication/options.h"
+#include "storage/options.h"
+
+namespace quorate::sim {
+
+// Its defaults are the product's, with small buffers.
+struct Plan {
+  std::uint64_t seed = 1;
+  unsigned shards = 3;
+  unsigned replicas = 2;
+  unsigned spares = 0;
+  unsigned racks = 3;
+  unsigned nodes_per_host = 1;
+
+  cluster::Options cluster;
+  replication::Options replication{.frame_bytes = 2048};
+  storage::Options storage{.ring_bytes = 16 << 10};
+
+  unsigned keys_per_shard = 3;
+  Duration command_gap = 40ms;  // The mean time between bursts of commands, for each shard.
+  Duration latency = 200us;
+  Duration sync_time = 2ms;
+  Duration stall_timeout = 2s;
+  std::size_t link_window = 64 << 10;
+
+  unsigned nodes() const { return shards * (replicas + 1) + spares; }
+  std::string text() const;
+};
+
+// A cluster of 3 to about 20 nodes, or else of `nodes`, often with odd timers and tiny buffers.
+Plan draw_plan(std::uint64_t seed, unsigned nodes);
+
+}  // namespace quorate::sim

@@ -1,0 +1,204 @@
+#include "sim/process.h"
+
+#include "base/check.h"
+#include "sim/words.h"
+#include "sim/world.h"
+
+namespace quorate::sim {
+namespace {
+
+constexpr std::size_t kReceiveBuffer = 4000;  // Datagrams.
+
+}  // namespace
+
+Process::Process(World& world, Machine& machine)
+    : world_(world),
+      machine_(machine),
+      clock_(world.stage),
+      data_thread_(world.stage, clock_, "data", [this] { return guarded([this] { return data_->turn(); }); }),
+      bus_thread_(world.stage, clock_, "bus", [this] { return bus_turn(); }),
+      table_thread_(world.stage, clock_, "table", [] { return kNever; }),
+      log_thread_(world.stage, clock_, "log",
+                  [this] { return guarded([this] { return store_->write_log(clock_.now()); }); }),
+      snapshot_thread_(world.stage, clock_, "snapshot", [this] {
+        return guarded([this] {
+          store_->write_snapshot();
+          return kNever;
+        });
+      }) {
+  Random& random = world.stage.random;
+  disk_speed_changed();
+  mount_ = std::make_unique<Mount>(machine.folder.volume, machine.rings, machine.disk_trouble, random);
+  storage::Signals signals{[this] { data_thread_.wake(); }, [this] { log_thread_.wake(); },
+                           [this] { snapshot_thread_.wake(); }};
+  store_ = std::make_unique<storage::Store>(*mount_, mount_->memory(), world.plan.storage, std::move(signals),
+                                            storage::RingId(random.nonzero()));
+  cluster::Boot boot{.id = machine.folder.id,
+                     .address = machine.address,
+                     .host = fmt::format("h{}", machine.host),
+                     .rack = fmt::format("r{}", machine.rack),
+                     .seeds = world.seeds_of(machine.number),
+                     .files = machine.folder.agent_files,
+                     .seed = random(),
+                     .unix_us = world.stage.now().time_since_epoch().count()};
+  agent_ = std::make_unique<cluster::Agent>(std::move(boot), world.plan.cluster, clock_.now());
+  data_ = std::make_unique<DataSide>(world, *this, store_->disk());
+  for (Thread* thread : threads(Part::kAll)) thread->wake();
+}
+
+void Process::end(bool powered) {
+  Random& random = world_.stage.random;
+  alive_ = false;
+  mount_->detach();
+  for (Thread* thread : threads(Part::kAll)) thread->stop();
+  for (Socket* socket : data_->sockets()) {
+    if (powered) {
+      socket->close();
+    } else {
+      socket->vanish([&machine = machine_] { return machine.powered; });
+    }
+  }
+  if (saving_ && random.chance(0.5)) {
+    cluster::Files& files = machine_.folder.agent_files;
+    if (saving_->map) files.map = saving_->map;
+    if (saving_->table && random.chance(0.5)) files.table = saving_->table;
+  }
+  // Later, because this may be called from inside any of them.
+  world_.stage.after(0us, [this] {
+    data_.reset();
+    agent_.reset();
+    store_.reset();
+    mount_.reset();
+  });
+}
+
+void Process::stop(bool leave_first) {
+  stopping_ = true;
+  const auto shut_down = [this] { data_thread_.post([this] { data_->shut_down(); }); };
+  if (!leave_first) return shut_down();
+  request("LEAVE", "", [shut_down](const cluster::Answer&) { shut_down(); });
+}
+
+void Process::interrupt_disk_work(unsigned changes, Task end_it) {
+  mount_->interrupt_after(changes);
+  on_interrupt_ = std::move(end_it);
+}
+
+void Process::spare_disk_work() {
+  if (alive_) mount_->disarm();
+}
+
+Instant Process::guarded(const std::function<Instant()>& step) {
+  try {
+    return step();
+  } catch (const Interrupted&) {
+    on_interrupt_();
+    return kNever;
+  }
+}
+
+std::vector<Thread*> Process::threads(Part part) {
+  if (part == Part::kData) return {&data_thread_};
+  if (part == Part::kBus) return {&bus_thread_};
+  if (part == Part::kDisk) return {&table_thread_, &log_thread_, &snapshot_thread_};
+  return {&data_thread_, &bus_thread_, &table_thread_, &log_thread_, &snapshot_thread_};
+}
+
+void Process::pause(Part part) {
+  for (Thread* thread : threads(part)) thread->pause();
+  if (part != Part::kData) return;
+  world_.stage.after(world_.plan.stall_timeout, [this, stall = data_stalls_ |= 1] {
+    if (stall == data_stalls_) set_stuck(true);
+  });
+}
+
+void Process::resume(Part part) {
+  for (Thread* thread : threads(part)) thread->resume();
+  if (part != Part::kData) return;
+  data_stalls_ = (data_stalls_ | 1) + 1;
+  set_stuck(false);
+}
+
+void Process::set_stuck(bool stuck) {
+  bus_thread_.post([this, stuck] { agent_->set_stuck(stuck, clock_.now()); });
+}
+
+void Process::set_lag(Duration lag) {
+  data_thread_.set_lag(lag);
+  bus_thread_.set_lag(lag);
+}
+
+void Process::disk_speed_changed() {
+  for (Thread* thread : threads(Part::kDisk)) thread->set_lag(machine_.sync_time);
+}
+
+void Process::set_clock_rate(int percent) {
+  clock_.set_rate(percent);
+  for (Thread* thread : threads(Part::kAll)) thread->wake();
+}
+
+void Process::jump_clock(Duration ahead) {
+  clock_.jump(ahead);
+  for (Thread* thread : threads(Part::kAll)) thread->wake();
+}
+
+void Process::submit(Command command) {
+  if (!alive_) return;
+  data_->submit(std::move(command));
+  data_thread_.wake();
+}
+
+void Process::receive(const Address& from, std::string bytes) {
+  if (bus_thread_.backlog() >= kReceiveBuffer) return;
+  bus_thread_.post([this, from, bytes = std::move(bytes)] { agent_->receive(from, bytes, clock_.now()); });
+}
+
+void Process::refused(const Address& to) {
+  bus_thread_.post([this, to] { agent_->refused(to, clock_.now()); });
+}
+
+void Process::request(std::string verb, std::string json, Answered answered) {
+  world_.stage.trace(Detail::kSteps, number(), "is asked {} {:.200}", verb, json);
+  requests_[++last_request_] = std::move(answered);
+  bus_thread_.post([this, id = last_request_, verb = std::move(verb), json = std::move(json)] {
+    agent_->request(id, verb, json, clock_.now());
+  });
+}
+
+Instant Process::bus_turn() {
+  cluster::Output output = agent_->turn(clock_.now());
+  for (cluster::Datagram& datagram : output.datagrams) world_.send(*this, std::move(datagram));
+  for (const Address& to : output.knocks) world_.knock(*this, to);
+  if (output.save) save(std::move(*output.save));
+  for (const cluster::Record& record : output.chosen) world_.chosen(number(), record);
+  for (const cluster::Event& event : output.events) world_.logged(number(), event);
+  for (replication::Order& order : output.orders) {
+    data_thread_.post([this, order = std::move(order)] { data_->order(order); });
+  }
+  for (cluster::Answer& answer : output.answers) {
+    world_.stage.trace(Detail::kSteps, number(), "answers {:.300}", answer.text);
+    auto request = requests_.extract(answer.id);
+    QUORATE_CHECK(!request.empty());
+    if (!request.mapped()) continue;
+    world_.stage.after(0us, [answered = std::move(request.mapped()), answer] { answered(answer); });
+  }
+  return output.wake_at;
+}
+
+void Process::save(cluster::Files files) {
+  QUORATE_CHECK(!saving_);
+  saving_ = std::move(files);
+  table_thread_.post([this] { finish_save(); });
+  world_.reach("save", number());
+}
+
+void Process::finish_save() {
+  const cluster::Files files = *std::exchange(saving_, std::nullopt);
+  const bool ok = machine_.disk_trouble == DiskTrouble::kNone;
+  cluster::Files& stored = machine_.folder.agent_files;
+  if (files.map && (ok || world_.stage.random.chance(0.3))) stored.map = files.map;
+  if (files.table && ok) stored.table = files.table;
+  bus_thread_.post([this, ok] { agent_->saved(ok, clock_.now()); });
+}
+
+}  // namespace quorate::sim

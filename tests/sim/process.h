@@ -1,0 +1,153 @@
+// One run of a node: the real Agent, Replica and Store on simulated threads, wired as the server wires them.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "cluster/agent.h"
+#include "replication/replica.h"
+#include "sim/history.h"
+#include "sim/lists.h"
+#include "sim/machine.h"
+#include "sim/socket.h"
+#include "sim/thread.h"
+#include "storage/store.h"
+
+namespace quorate::sim {
+
+class World;
+
+enum class Outcome { kDone, kRefused, kInDoubt };
+
+struct Command {
+  Slot slot = 0;
+  bool write = false;
+  bool wait_for_disk = false;  // As if followed by WAITAOF.
+  std::size_t padding = 0;
+  std::function<void(Outcome)> reply;  // May be empty, and is never called if the process ends first.
+};
+
+// The data thread: clients, links and the copy.
+class DataSide final : private replication::Host {
+ public:
+  DataSide(World& world, Process& process, replication::Disk& disk);
+
+  void submit(Command command);
+  void order(replication::Order order);
+  Socket& accept();
+  void shut_down() { replica_.shut_down(); }
+  Instant turn();
+
+  const replication::Replica& replica() const { return replica_; }
+  const Lists& lists() const { return lists_; }
+  std::vector<Socket*> sockets() const;
+
+ private:
+  struct Link {
+    Socket* socket = nullptr;
+    std::string received;
+  };
+  struct Waiting {
+    Command command;
+    Instant give_up_at;
+  };
+  struct Held {
+    Command command;
+    Execution execution;
+    replication::Round round;
+    Offset end;  // Of the stream, once it had run.
+    Tenure tenure;
+  };
+
+  replication::LinkId connect(const Address& node) override;
+  void send(replication::LinkId link, std::string_view head, std::string_view body) override;
+  std::size_t unsent(replication::LinkId link) const override;
+  void close(replication::LinkId link) override;
+  void report(replication::Report report) override;
+  void release(replication::Round round) override;
+  void abandon() override;
+
+  replication::LinkId add_link();
+  void read_link(replication::LinkId id);
+  bool serve_waiting();
+  void execute(Command command, std::string& entries);
+  void watch_syncs();
+
+  World& world_;
+  Process& process_;
+  Lists lists_;
+  std::map<replication::LinkId, Link> links_;
+  replication::LinkId last_link_;
+  std::vector<Waiting> waiting_;
+  std::deque<Held> held_;
+  std::deque<Held> awaiting_disk_;
+  replication::Replica replica_;
+};
+
+// It must outlive the simulation, though end() soon frees most of it.
+class Process {
+ public:
+  using Answered = std::function<void(const cluster::Answer&)>;
+  enum class Part { kData, kBus, kDisk, kAll };
+
+  Process(World& world, Machine& machine);
+
+  // Without power, its peers get no word, and a save in progress may or may not be on the disk.
+  void end(bool powered);
+  // What SIGTERM does, with or without handing over first.
+  void stop(bool leave_first);
+  // Calls `end_it` in the middle of the disk threads' work, just before that many changes have been made.
+  void interrupt_disk_work(unsigned changes, Task end_it);
+  void spare_disk_work();
+  void pause(Part part);
+  void resume(Part part);
+  void set_lag(Duration lag);
+  void disk_speed_changed();
+  void set_clock_rate(int percent);
+  void jump_clock(Duration ahead);
+
+  void submit(Command command);
+  void receive(const Address& from, std::string bytes);
+  void refused(const Address& to);
+  void request(std::string verb, std::string json, Answered answered);
+
+  bool alive() const { return alive_; }
+  bool stopping() const { return stopping_; }
+  NodeNumber number() const { return machine_.number; }
+  const cluster::Agent& agent() const { return *agent_; }
+  DataSide& data() { return *data_; }
+
+ private:
+  friend class DataSide;
+
+  std::vector<Thread*> threads(Part part);
+  Instant guarded(const std::function<Instant()>& step);
+  Instant bus_turn();
+  void save(cluster::Files files);
+  void finish_save();
+  void set_stuck(bool stuck);
+
+  World& world_;
+  Machine& machine_;
+  bool alive_ = true;
+  bool stopping_ = false;
+  Clock clock_;
+  Thread data_thread_;
+  Thread bus_thread_;
+  Thread table_thread_;
+  Thread log_thread_;
+  Thread snapshot_thread_;
+  std::unique_ptr<Mount> mount_;
+  std::unique_ptr<storage::Store> store_;
+  std::unique_ptr<DataSide> data_;
+  std::unique_ptr<cluster::Agent> agent_;
+  std::optional<cluster::Files> saving_;
+  std::map<cluster::RequestId, Answered> requests_;
+  cluster::RequestId last_request_ = 0;
+  Task on_interrupt_;
+  unsigned data_stalls_ = 0;  // Odd while the data thread alone is paused.
+};
+
+}  // namespace quorate::sim

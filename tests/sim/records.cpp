@@ -1,0 +1,91 @@
+#include "sim/records.h"
+
+#include <set>
+
+namespace quorate::sim {
+
+using cluster::Record;
+
+void Records::chosen(const Record& record) {
+  auto& chain = chosen_[record.shard()];
+  const auto [place, is_new] = chain.try_emplace(record.epoch, record);
+  if (place->second != record)
+    stage_.violate("two records in one epoch", fmt::format("{}", record.epoch.value));
+  if (!is_new) return;
+  if (place != chain.begin()) check_order(std::prev(place)->second, record);
+  if (std::next(place) != chain.end()) return check_order(record, std::next(place)->second);
+  if (record.retired()) {
+    newest_.erase(record.shard());
+  } else {
+    newest_[record.shard()] = record;
+  }
+}
+
+// Records that were chosen without their proposer's knowledge may lie between the two.
+void Records::check_order(const Record& earlier, const Record& later) {
+  if (later.retired()) return;
+  const bool new_tenure = later.tenure != earlier.tenure;
+  const bool follows = !earlier.retired() && (new_tenure ? later.tenure.value > earlier.epoch.value
+                                                         : later.led_by(earlier.primary().copy));
+  if (!follows) {
+    stage_.violate("chosen records form no chain",
+                   fmt::format("epoch {} of tenure {} cannot follow epoch {} of tenure {}", later.epoch.value,
+                               later.tenure.value, earlier.epoch.value, earlier.tenure.value));
+  }
+}
+
+void Records::check_server(NodeNumber node, const replication::View& view, Slot slot) {
+  const auto& chain = chosen_[view.shard];
+  const auto found = chain.find(view.epoch);
+  if (found == chain.end() || !found->second.led_by(view.primary) || copy(view.primary).node != node ||
+      !found->second.slots.contains(slot)) {
+    stage_.violate("a command ran under no chosen record",
+                   fmt::format("n{}, slot {}, epoch {}", node, slot, view.epoch.value));
+  }
+}
+
+void Records::check_majority(NodeNumber node, const cluster::Event& event) {
+  const bool counted = event.kind == "fail" || event.kind == "take-over" || event.kind == "evict" ||
+                       event.kind == "admit" || event.kind == "renewal" || event.seats != 0;
+  const std::size_t voters = std::set(event.voters.begin(), event.voters.end()).size();
+  if (counted && (event.seats == 0 || 2 * voters <= event.seats)) {
+    stage_.violate("a decision without a majority",
+                   fmt::format("n{}: {} by {} of {} seats", node, event.kind, voters, event.seats));
+  }
+}
+
+void Records::saw(NodeNumber node, const replication::Status& status) {
+  copies_[status.copy].node = node;
+  for (const replication::Remnant& remnant : status.remnants) {
+    if (remnant.complete) copies_[remnant.copy].proved = true;
+  }
+}
+
+void Records::lost_power(NodeNumber node) {
+  for (auto& [id, copy] : copies_) copy.lost_power = copy.lost_power || copy.node == node;
+}
+
+void Records::damaged(NodeNumber node) {
+  for (auto& [id, copy] : copies_) copy.damaged = copy.damaged || copy.node == node;
+}
+
+bool Records::can_come_back(const Record& record, bool ack_after_disk) const {
+  unsigned logs = 0;
+  for (const cluster::Member& member : record.in_sync) {
+    const Copy& fate = copy(member.copy);
+    if (fate.damaged) continue;
+    if (fate.proved || !fate.lost_power || record.alone) return true;
+    ++logs;
+  }
+  return ack_after_disk && logs >= 2;
+}
+
+const Record* Records::owner(Slot slot) const {
+  const Record* owner = nullptr;
+  for (const auto& [shard, record] : newest_) {
+    if (record.slots.contains(slot) && (owner == nullptr || owner->epoch < record.epoch)) owner = &record;
+  }
+  return owner;
+}
+
+}  // namespace quorate::sim

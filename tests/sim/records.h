@@ -1,0 +1,56 @@
+// Every record that has been chosen, and what has become of each copy: knowledge that no node has.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "base/time.h"
+#include "cluster/output.h"
+#include "cluster/record.h"
+#include "sim/stage.h"
+
+namespace quorate::sim {
+
+class Records {
+ public:
+  struct Copy {
+    NodeNumber node = 0;
+    bool proved = false;  // A later run has found that its log is complete.
+    bool lost_power = false;
+    bool damaged = false;  // Its folder was emptied, corrupted or rolled back.
+  };
+
+  explicit Records(Stage& stage) : stage_(stage) {}
+
+  // ---- Checks ----
+
+  void chosen(const cluster::Record& record);
+  // A copy runs commands only under a chosen record that makes it the slot's primary (S8).
+  void check_server(NodeNumber node, const replication::View& view, Slot slot);
+  // A FAIL, a record and a roll each need a majority.
+  void check_majority(NodeNumber node, const cluster::Event& event);
+
+  // ---- Copies ----
+
+  void saw(NodeNumber node, const replication::Status& status);
+  void lost_power(NodeNumber node);
+  void damaged(NodeNumber node);
+  const Copy& copy(CopyId id) const { return copies_.at(id); }
+  // Whether S14, or a live copy, obliges the shard to serve again with no operator.
+  bool can_come_back(const cluster::Record& record, bool ack_after_disk) const;
+
+  // The newest of each shard that has not retired.
+  const std::map<ShardId, cluster::Record>& newest() const { return newest_; }
+  // Null while the slot is between owners.
+  const cluster::Record* owner(Slot slot) const;
+
+ private:
+  void check_order(const cluster::Record& earlier, const cluster::Record& later);
+
+  Stage& stage_;
+  std::map<ShardId, std::map<Epoch, cluster::Record>> chosen_;
+  std::map<ShardId, cluster::Record> newest_;
+  std::map<CopyId, Copy> copies_;
+};
+
+}  // namespace quorate::sim

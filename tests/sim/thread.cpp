@@ -1,0 +1,79 @@
+#include "sim/thread.h"
+
+namespace quorate::sim {
+namespace {
+
+// Far more than any workload here needs in two seconds.
+constexpr unsigned kSpinningTurns = 30000;
+
+}  // namespace
+
+Clock::Clock(Stage& stage)
+    : stage_(stage), set_at_(stage.now()), shown_(stage.any_scale(1s, std::chrono::hours(1000))) {}
+
+void Clock::set_rate(int percent) {
+  shown_ = now();
+  set_at_ = stage_.now();
+  percent_ = percent;
+}
+
+Thread::Thread(Stage& stage, const Clock& clock, std::string name, std::function<Instant()> turn)
+    : stage_(stage), clock_(clock), name_(std::move(name)), turn_(std::move(turn)) {}
+
+void Thread::post(Task task) {
+  if (stopped_) return;
+  inbox_.push_back(std::move(task));
+  wake();
+}
+
+void Thread::wake() {
+  if (waking_ || stopped_ || pauses_ > 0) return;
+  waking_ = true;
+  stage_.after(stage_.random.between(lag_ / 2, lag_), [this] { run(); });
+}
+
+void Thread::resume() {
+  if (pauses_ > 0) --pauses_;
+  wake();
+}
+
+void Thread::stop() {
+  stopped_ = true;
+  inbox_.clear();
+}
+
+void Thread::run() {
+  waking_ = false;
+  if (stopped_ || pauses_ > 0) return;
+  running_.swap(inbox_);
+  for (const Task& task : running_) {
+    if (!stopped_) task();
+  }
+  running_.clear();
+  if (stopped_) return;
+  wanted_ = turn_();
+  check_for_spinning();
+  arm();
+}
+
+void Thread::arm() {
+  if (wanted_ == kNever || stopped_) return;
+  if (wanted_ <= clock_.now()) return wake();
+  const Duration delay = clock_.until(wanted_);
+  if (stage_.now() + delay >= armed_) return;
+  armed_ = stage_.now() + delay;
+  stage_.after(delay, [this] {
+    if (stage_.now() != armed_) return;
+    armed_ = kNever;
+    arm();
+  });
+}
+
+void Thread::check_for_spinning() {
+  if (++turns_ < kSpinningTurns) return;
+  if (stage_.now() - counting_since_ < 2s) stage_.violate("a thread spins", name_);
+  turns_ = 0;
+  counting_since_ = stage_.now();
+}
+
+}  // namespace quorate::sim

@@ -1,0 +1,68 @@
+// A simulated thread, and the clock that the threads of one process read.
+#pragma once
+
+#include <vector>
+
+#include "sim/stage.h"
+
+namespace quorate::sim {
+
+// Monotonic, but with an origin and a rate of its own.
+class Clock {
+ public:
+  explicit Clock(Stage& stage);
+
+  Instant now() const { return shown_ + (stage_.now() - set_at_) * percent_ / 100; }
+  // How much true time passes until it shows `when`.
+  Duration until(Instant when) const { return ((when - now()) * 100 + Duration(percent_ - 1)) / percent_; }
+  void set_rate(int percent);
+  void jump(Duration ahead) { shown_ += ahead; }
+
+ private:
+  Stage& stage_;
+  Instant set_at_;
+  Instant shown_;
+  int percent_ = 100;
+};
+
+// Each time it wakes it runs its queued tasks in order, and then one turn. It must outlive the simulation.
+class Thread {
+ public:
+  static constexpr Duration kUsualLag = 40us;
+
+  // `turn` returns when it next wants to run, by `clock`.
+  Thread(Stage& stage, const Clock& clock, std::string name, std::function<Instant()> turn);
+
+  void post(Task task);
+  void wake();
+  std::size_t backlog() const { return inbox_.size(); }
+
+  // Waking takes between half of this and all of it.
+  void set_lag(Duration lag) { lag_ = lag; }
+  // Pauses nest.
+  void pause() { ++pauses_; }
+  void resume();
+  void stop();
+
+ private:
+  void run();
+  void arm();
+  void check_for_spinning();
+
+  Stage& stage_;
+  const Clock& clock_;
+  std::string name_;
+  std::function<Instant()> turn_;
+  std::vector<Task> inbox_;
+  std::vector<Task> running_;
+  Duration lag_ = kUsualLag;
+  Instant wanted_ = kNever;  // By `clock_`.
+  Instant armed_ = kNever;   // By the stage's time.
+  Instant counting_since_;
+  unsigned turns_ = 0;
+  unsigned pauses_ = 0;
+  bool waking_ = false;
+  bool stopped_ = false;
+};
+
+}  // namespace quorate::sim

@@ -1,0 +1,169 @@
+#include "sim/trial.h"
+
+#include "base/testing.h"
+#include "sim/clients.h"
+#include "sim/faults.h"
+#include "sim/health.h"
+#include "sim/operator.h"
+#include "sim/words.h"
+
+namespace quorate::sim {
+namespace {
+
+constexpr Duration kFaultsLast = 30s;
+constexpr Duration kPromotionLimit = 10s;
+// From the end of the faults, or from the operator's last command.
+constexpr Duration kWritesLimit = 20s;
+constexpr Duration kStrengthLimit = 90s;
+constexpr Duration kOperatorWaits = 8s;
+constexpr unsigned kOperatorTries = 4;
+
+class Trial {
+ public:
+  Trial(const Plan& plan, Detail detail) : world_(plan, detail), clients_(world_), faults_(world_) {}
+
+  void run() {
+    create_cluster(world_);
+    clients_.start();
+    world_.run_for(world_.stage.any_scale(1ms, 1s));
+    if (world_.plan.replicas > 0 && world_.stage.random.chance(0.1)) {
+      for (const Instant end = now() + kFaultsLast; now() < end;) demand_promotion();
+    } else {
+      faults_.start();
+      world_.run_for(kFaultsLast);
+      faults_.stop();
+    }
+    demand_recovery();
+    demand_agreement();
+  }
+
+  Verdict verdict(std::optional<Violation> violation) {
+    if (violation)
+      world_.stage.trace(Detail::kSteps, kNobody, "!!! {}: {}", violation->kind, violation->detail);
+    return {std::move(violation), world_.stage.fingerprint(), world_.history.answers(),
+            now().time_since_epoch()};
+  }
+
+ private:
+  Instant now() const { return world_.stage.now(); }
+
+  bool await_writes(Instant since, Duration limit) {
+    const auto written = [&] {
+      if (clients_.written_since(since)) return true;
+      clients_.write_everywhere(since);
+      return false;
+    };
+    return world_.run_until(written, limit, 100ms);
+  }
+
+  // Promises 4 and 5: from full strength, one node or one of seven racks is lost and stays lost.
+  void demand_promotion() {
+    Random& random = world_.stage.random;
+    const Machine& any = world_.machine(static_cast<NodeNumber>(random.below(world_.size())));
+    const Nodes victims = world_.plan.racks >= 7 ? world_.rack(any.rack) : Nodes{any.number};
+    enum { kKill, kPowerCut, kPause, kPartition, kKinds };
+    const auto kind = random.below(kKinds);
+    world_.stage.trace(Detail::kSteps, any.number, "* is lost, in way {}", kind);
+    if (kind == kPartition) world_.network.impair(victims, world_.all_but(victims), {});
+    for (const NodeNumber node : victims) {
+      if (kind == kKill) world_.kill(node);
+      if (kind == kPowerCut) world_.cut_power(node);
+      if (kind == kPause) world_.process(node)->pause(Process::Part::kAll);
+    }
+    if (!await_writes(now(), kPromotionLimit))
+      throw Violation{"no promotion in 10 s", unwritten(now() - kPromotionLimit)};
+    world_.run_for(world_.stage.any_scale(10ms, 8s));
+    world_.network.mend_all();
+    for (const NodeNumber node : victims) {
+      if (kind == kPause) world_.process(node)->resume(Process::Part::kAll);
+      world_.start(node);
+    }
+    demand_recovery();
+    world_.run_for(world_.stage.any_scale(500ms, 4s));
+    demand_recovery();
+  }
+
+  std::string unwritten(Instant since) {
+    for (const Slot slot : clients_.slots()) {
+      if (world_.history.last_write(slot) > since) continue;
+      const cluster::Record* owner = world_.records.owner(slot);
+      return owner == nullptr ? fmt::format("slot {} has no owner", slot) : words(world_, *owner);
+    }
+    return "";
+  }
+
+  // S13 gives up when a lost table leaves too few seats to make a majority and a margin.
+  bool roll_is_past_proof() const {
+    const RollHealth roll = roll_health(world_);
+    const unsigned margin = std::max({1U, roll.seats / 10, world_.plan.nodes_per_host});
+    return faults_.table_lost() && !roll.has_majority() && roll.seats - 1 < roll.seats / 2 + 1 + margin;
+  }
+
+  bool a_shard_is_past_proof() const {
+    return std::ranges::any_of(world_.records.newest(), [&](const auto& shard) {
+      const cluster::Record& record = shard.second;
+      return !world_.records.can_come_back(record, world_.plan.replication.ack_after_disk) &&
+             world_.holder(record.primary()) == nullptr;
+    });
+  }
+
+  bool call_operator_if_allowed() {
+    if (!roll_is_past_proof() && !(roll_health(world_).has_majority() && a_shard_is_past_proof()))
+      return false;
+    const Nodes staying = world_.nodes([&](NodeNumber node) {
+      return world_.process(node) != nullptr && !world_.process(node)->stopping();
+    });
+    if (staying.empty() || !recover(world_, world_.stage.pick(staying))) return false;
+    QUORATE_PROBE("sim: an operator had to recover");
+    return true;
+  }
+
+  void demand_recovery() {
+    Instant since = now();
+    for (unsigned tries = 0;;) {
+      const bool writes = await_writes(since, kOperatorWaits);
+      if (writes && world_.run_until([&] { return !weakness(world_); }, kOperatorWaits, 100ms)) return;
+      if (tries < kOperatorTries && call_operator_if_allowed()) {
+        ++tries;
+        since = now();
+      } else if (!writes && now() > since + kWritesLimit) {
+        const char* kind = roll_health(world_).has_majority() ? "a shard stays down" : "the roll stays lost";
+        throw Violation{tries > 0 ? std::string("after RECOVER, ") + kind : kind, unwritten(since)};
+      } else if (now() > since + kStrengthLimit) {
+        throw weakness(world_).value();
+      }
+    }
+  }
+
+  // Clients see every key once more. Then all falls quiet, and no one may be declared FAIL.
+  void demand_agreement() {
+    world_.run_for(2 * world_.plan.cluster.node_timeout);
+    clients_.stop();
+    const unsigned fails = world_.events("fail");
+    if (!await_writes(now(), kWritesLimit))
+      throw Violation{"a shard stops again", unwritten(now() - kWritesLimit)};
+    if (!world_.run_until([&] { return !disagreement(world_); }, kStrengthLimit, 500ms)) {
+      throw disagreement(world_).value();
+    }
+    // Stragglers from before the faults stopped may still be on their way for a few seconds.
+    if (world_.events("fail") > fails) QUORATE_PROBE("sim: a FAIL after recovery");
+  }
+
+  World world_;
+  Clients clients_;
+  Faults faults_;
+};
+
+}  // namespace
+
+Verdict run_trial(std::uint64_t seed, unsigned nodes, Detail detail) {
+  Trial trial(draw_plan(seed, nodes), detail);
+  try {
+    trial.run();
+  } catch (const Violation& violation) {
+    return trial.verdict(violation);
+  }
+  return trial.verdict(std::nullopt);
+}
+
+}  // namespace quorate::sim

@@ -1,0 +1,99 @@
+#include "sim/words.h"
+
+#include <array>
+
+#include "base/overloaded.h"
+#include "sim/world.h"
+
+namespace quorate::sim {
+namespace {
+
+using namespace replication;  // NOLINT(google-build-using-namespace)
+
+template <typename Id>
+std::string brief(Id id) {
+  return fmt::format("{:04x}", id.value >> 48);
+}
+
+template <typename Members>
+std::string member_words(const World& world, const Members& members) {
+  std::string text;
+  for (const auto& member : members) {
+    text +=
+        fmt::format("{}n{}/{}", text.empty() ? "" : " ", world.number_of(member.node), words(member.copy));
+  }
+  return "[" + text + "]";
+}
+
+template <typename Move>
+std::string move_words(const char* direction, const std::optional<Move>& move) {
+  return move ? fmt::format(", {} {:x}: {}", direction, move->id.value, move->slots.text()) : "";
+}
+
+std::string view_words(const World& world, const View& view) {
+  return fmt::format("view of shard {}, epoch {}, tenure {}, led by {}, {}{}{}{}", view.shard.value,
+                     view.epoch.value, view.tenure.value, view.primary_address.host,
+                     member_words(world, view.in_sync), view.may_rebuild ? "" : ", may not rebuild",
+                     move_words("outgoing", view.outgoing), move_words("incoming", view.incoming));
+}
+
+}  // namespace
+
+std::string words(CopyId copy) { return brief(copy); }
+
+std::string words(Gate gate) {
+  constexpr std::array kNames{"open", "waited too long", "not mine", "too few copies", "disk failing"};
+  return kNames.at(static_cast<std::size_t>(gate));
+}
+
+std::string words(const Status& status) {
+  constexpr std::array kPhases{"loading", "idle", "waiting", "rebuilding", "following", "leading"};
+  std::string text =
+      fmt::format("copy {} is {}", words(status.copy), kPhases.at(static_cast<int>(status.phase)));
+  if (status.shard) text += fmt::format(", shard {}", status.shard->value);
+  text += fmt::format(" at ({}, {})", status.position.tenure.value, status.position.offset.value);
+  for (const Remnant& remnant : status.remnants) {
+    text += fmt::format(", remnant {}{}{}", words(remnant.copy), remnant.complete ? " complete" : "",
+                        remnant.synced ? " synced" : "");
+  }
+  return text + (status.disk_failing ? ", disk failing" : "");
+}
+
+std::string words(const World& world, const cluster::Record& record) {
+  return fmt::format(
+      "shard {}, epoch {}, tenure {}, {}, slots {}{}{}{}{}", record.shard().value, record.epoch.value,
+      record.tenure.value, member_words(world, record.in_sync), record.slots.text(),
+      record.alone ? ", alone " + brief(record.alone) : "", move_words("outgoing", record.outgoing),
+      record.outgoing && record.outgoing->dropped ? " dropped" : "", move_words("incoming", record.incoming));
+}
+
+std::string words(const World& world, const Order& order) {
+  return std::visit(
+      Overloaded{
+          [&](const View& view) { return view_words(world, view); },
+          [](const Unassign& unassign) { return std::string(unassign.discard ? "discard" : "unassign"); },
+          [](const Settled& settled) { return "settled " + words(settled.copy); },
+          [](const Hold& hold) {
+            return (hold.kind == Hold::Kind::kAlone ? "hold alone " : "hold to hand over ") + brief(hold.id);
+          },
+          [](const Resume&) { return std::string("resume"); },
+          [](const auto&) { return std::string("another order"); }},
+      order);
+}
+
+std::string words(const World& world, const Report& report) {
+  return std::visit(
+      Overloaded{[](const Status& status) { return words(status); },
+                 [&](const Admit& admit) { return "admit " + member_words(world, std::array{admit.member}); },
+                 [](const Evict& evict) { return "evict " + words(evict.copy) + ": " + evict.reason; },
+                 [](const Abdicate&) { return std::string("abdicate"); },
+                 [](const Held& held) { return "held " + brief(held.id); },
+                 [](const TransferEnded& ended) {
+                   return fmt::format("transfer {:x} {}", ended.id.value, ended.copied ? "copied" : "failed");
+                 },
+                 [](const Note& note) { return note.text; },
+                 [](const auto&) { return std::string("another report"); }},
+      report);
+}
+
+}  // namespace quorate::sim

@@ -1,0 +1,287 @@
+#include "sim/world.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "sim/words.h"
+
+namespace quorate::sim {
+namespace {
+
+using Protocol = Network::Protocol;
+
+// Ports below this stand for the names of seeds, which follow a node to its new address.
+constexpr std::uint16_t kFirstPort = 100;
+constexpr unsigned kSeeds = 3;
+
+}  // namespace
+
+World::World(const Plan& plan, Detail detail)
+    : plan(plan),
+      stage(plan.seed, detail),
+      network(stage, plan.latency),
+      history(stage),
+      records(stage),
+      machines_(plan.nodes()),
+      by_port_(kFirstPort, kNobody),
+      bus_bytes_(plan.nodes()) {
+  stage.trace(Detail::kSteps, kNobody, "{}", plan.text());
+  for (NodeNumber node = 0; node < size(); ++node) {
+    Machine& machine = machines_[node];
+    machine.number = node;
+    machine.rack = node % plan.racks;
+    machine.host = node / (plan.racks * plan.nodes_per_host) * plan.racks + machine.rack;
+    machine.sync_time = plan.sync_time;
+    if (node < kSeeds) by_port_[node + 1] = node;
+    change_address(node);
+    new_folder(machine);
+  }
+  for (NodeNumber node = 0; node < size(); ++node) start(node);
+}
+
+bool World::run_until(const std::function<bool()>& done, Duration limit, Duration step) {
+  for (const Instant end = stage.now() + limit; !done(); run_for(step)) {
+    if (stage.now() >= end) return false;
+  }
+  return true;
+}
+
+// ---- Machines ----
+
+void World::new_folder(Machine& machine) {
+  machine.folder = {};
+  machine.backup.reset();
+  auto& id = machine.folder.id.bytes;
+  std::ranges::generate(id, [&] { return static_cast<std::uint8_t>(stage.random()); });
+  // The second half of the id's short form, which the nodes' own messages show, reads as the node's number.
+  const auto digits = [](unsigned two) { return static_cast<std::uint8_t>(two / 10 * 16 + two % 10); };
+  id[2] = digits(machine.number / 100);
+  id[3] = digits(machine.number % 100);
+  numbers_[machine.folder.id] = machine.number;
+}
+
+void World::start(NodeNumber node) {
+  Machine& machine = machines_[node];
+  if (machine.process != nullptr) return;
+  stage.trace(Detail::kSteps, node, "* starts as {}", machine.folder.id.brief());
+  machine.powered = true;
+  machine.process = &processes_.emplace_back(*this, machine);
+}
+
+void World::end_process(Machine& machine) {
+  if (machine.process != nullptr) std::exchange(machine.process, nullptr)->end(machine.powered);
+}
+
+void World::kill(NodeNumber node) {
+  if (process(node) != nullptr) stage.trace(Detail::kSteps, node, "* is killed");
+  end_process(machines_[node]);
+}
+
+void World::exited(NodeNumber node) {
+  stage.trace(Detail::kSteps, node, "* exits cleanly");
+  end_process(machines_[node]);
+}
+
+void World::cut_power(NodeNumber node, bool rings_left) {
+  stage.trace(Detail::kSteps, node, "* loses power{}", rings_left ? ", but keeps its rings" : "");
+  Machine& machine = machines_[node];
+  machine.powered = false;
+  end_process(machine);
+  machine.folder.volume.lose_power(stage.random);
+  if (!rings_left) machine.rings.clear();
+  records.lost_power(node);
+}
+
+void World::back_up(NodeNumber node) {
+  stage.trace(Detail::kSteps, node, "* has its folder copied");
+  machines_[node].backup = machines_[node].folder.copy();
+}
+
+void World::damage(NodeNumber node, Damage damage) {
+  Machine& machine = machines_[node];
+  QUORATE_CHECK(machine.process == nullptr);
+  records.damaged(node);
+  std::string what = "an empty folder";
+  if (damage == Damage::kOlder) {
+    machine.folder = machine.backup.value().copy();
+    what = "its older folder";
+  } else if (damage == Damage::kEmpty) {
+    new_folder(machine);
+  } else if (stage.random.chance(0.8)) {
+    what = "a corrupt folder: " + machine.folder.volume.corrupt(stage.random);
+  } else if (stage.random.chance(0.5)) {
+    machine.folder.agent_files.map.reset();
+    what = "a corrupt map";
+  } else {
+    machine.folder.agent_files.table.reset();
+    what = "a corrupt table";
+  }
+  stage.trace(Detail::kSteps, node, "* gets {}", what);
+}
+
+void World::change_address(NodeNumber node) {
+  Machine& machine = machines_[node];
+  if (machine.process != nullptr) return;
+  if (machine.address.port != 0) by_port_[machine.address.port] = kNobody;
+  machine.address = {fmt::format("n{}", node), static_cast<std::uint16_t>(by_port_.size())};
+  by_port_.push_back(node);
+  if (stage.now() != Instant()) stage.trace(Detail::kSteps, node, "* moves to {}", machine.address.text());
+}
+
+void World::set_disk(NodeNumber node, DiskTrouble trouble, Duration sync_time) {
+  machines_[node].disk_trouble = trouble;
+  machines_[node].sync_time = sync_time;
+  if (process(node) != nullptr) process(node)->disk_speed_changed();
+}
+
+Nodes World::nodes(const std::function<bool(NodeNumber)>& wanted) const {
+  Nodes found;
+  for (NodeNumber node = 0; node < size(); ++node) {
+    if (wanted(node)) found.push_back(node);
+  }
+  return found;
+}
+
+Nodes World::all() const { return all_but({}); }
+
+Nodes World::all_but(const Nodes& some) const {
+  return nodes([&](NodeNumber node) { return std::ranges::find(some, node) == some.end(); });
+}
+
+Nodes World::rack(unsigned rack) const {
+  return nodes([&](NodeNumber node) { return machines_[node].rack == rack; });
+}
+
+Nodes World::members(ShardId shard) const {
+  Nodes found;
+  for (const cluster::Member& member : records.newest().at(shard).in_sync) {
+    found.push_back(number_of(member.node));
+  }
+  return found;
+}
+
+Process* World::holder(const cluster::Member& member) const {
+  Process* found = process(number_of(member.node));
+  return found != nullptr && found->data().replica().stats().status.copy == member.copy ? found : nullptr;
+}
+
+// ---- Packets ----
+
+std::vector<Address> World::seeds_of(NodeNumber node) const {
+  std::vector<Address> seeds;
+  for (NodeNumber seed = 0; seed < std::min(kSeeds, size()); ++seed) {
+    if (seed != node) seeds.push_back({"seed", static_cast<std::uint16_t>(seed + 1)});
+  }
+  return seeds;
+}
+
+Machine* World::at(const Address& address) {
+  QUORATE_CHECK(address.port != 0 && address.port < by_port_.size());
+  return by_port_[address.port] == kNobody ? nullptr : &machines_[by_port_[address.port]];
+}
+
+void World::send(Process& from, cluster::Datagram datagram) {
+  QUORATE_CHECK(datagram.bytes.size() <= cluster::kMaxDatagram);
+  bus_bytes_[from.number()] += datagram.bytes.size();
+  const Machine* target = at(datagram.to);
+  if (target == nullptr || (filter && !filter(from.number(), target->number, datagram.bytes))) return;
+  const auto passage = network.pass(from.number(), target->number, Protocol::kDatagram);
+  if (stage.tracing(Detail::kPackets)) {
+    stage.trace(Detail::kPackets, from.number(), "      to n{}{}: {} bytes", target->number,
+                passage ? "" : " (lost)", datagram.bytes.size());
+  }
+  if (!passage) return;
+  const Address& source = machines_[from.number()].address;
+  if (passage->twice) {
+    stage.after(passage->delay + stage.any_scale(10us, 2s),
+                [=, this, &from] { deliver(from, source, datagram); });
+  }
+  stage.after(passage->delay, [this, &from, source, datagram = std::move(datagram)]() mutable {
+    deliver(from, source, std::move(datagram));
+  });
+}
+
+void World::deliver(Process& from, const Address& source, cluster::Datagram datagram) {
+  const Machine* target = at(datagram.to);
+  if (target == nullptr || !target->powered) return;
+  if (target->process != nullptr) return target->process->receive(source, std::move(datagram.bytes));
+  // Linux limits the rate of these refusals.
+  const auto back = network.pass(target->number, from.number(), Protocol::kDatagram);
+  if (back && stage.random.chance(0.5))
+    stage.after(back->delay, [&from, to = datagram.to] { from.refused(to); });
+}
+
+void World::knock(Process& from, const Address& to) {
+  const Machine* target = at(to);
+  if (target == nullptr) return;
+  const auto out = network.pass(from.number(), target->number, Protocol::kLink);
+  const auto back = network.pass(target->number, from.number(), Protocol::kLink);
+  if (!out || !back) return;
+  stage.after(out->delay, [this, &from, to, target, delay = back->delay] {
+    if (target->powered && target->process == nullptr) stage.after(delay, [&from, to] { from.refused(to); });
+  });
+}
+
+Socket& World::new_socket(NodeNumber node) {
+  return sockets_.emplace_back(stage, network, node, plan.link_window);
+}
+
+void World::dial(Socket& socket, const Address& to) {
+  const Machine* first_target = at(to);
+  socket.connect(first_target == nullptr ? 0 : first_target->number, [this, to]() -> Socket::Greeting {
+    const Machine* target = at(to);
+    if (target == nullptr || !target->powered) return {};
+    return {true, target->process == nullptr ? nullptr : &target->process->data().accept()};
+  });
+}
+
+// ---- Watching ----
+
+void World::reach(std::string_view moment, NodeNumber node) {
+  if (on_moment) on_moment(moment, node);
+}
+
+void World::logged(NodeNumber node, const cluster::Event& event) {
+  const bool hearsay =
+      event.kind == "node-failed" || event.kind == "node-back" || event.kind == "new-primary";
+  if (event.kind != "note") {
+    stage.trace(hearsay ? Detail::kCommands : Detail::kSteps, node, "{}: {}", event.kind, event.text);
+  }
+  ++events_[event.kind];
+  records.check_majority(node, event);
+  reach(event.kind, node);
+}
+
+void World::chosen(NodeNumber node, const cluster::Record& record) {
+  if (stage.tracing(Detail::kSteps)) stage.trace(Detail::kSteps, node, "CHOSEN {}", words(*this, record));
+  records.chosen(record);
+}
+
+void World::reported(NodeNumber node, const replication::Report& report) {
+  if (stage.tracing(Detail::kSteps)) stage.trace(Detail::kSteps, node, "  report: {}", words(*this, report));
+  if (const auto* status = std::get_if<replication::Status>(&report)) {
+    records.saw(node, *status);
+    if (status->phase == replication::Status::Phase::kRebuilding) reach("rebuilding", node);
+    if (!status->remnants.empty()) reach("remnants", node);
+  }
+  if (std::holds_alternative<replication::Admit>(report)) reach("caught-up", node);
+  if (std::holds_alternative<replication::Held>(report)) reach("held", node);
+  if (std::holds_alternative<replication::TransferEnded>(report)) reach("transferred", node);
+}
+
+void World::check_copies_hold(NodeNumber primary, Tenure tenure, Offset end) {
+  const auto found = records.newest().find(cluster::shard_of(Epoch(tenure.value)));
+  if (found == records.newest().end() || found->second.tenure != tenure) return;
+  for (const cluster::Member& member : found->second.in_sync) {
+    Process* follower = process(number_of(member.node));
+    if (follower == nullptr || follower->number() == primary) continue;
+    const replication::Status status = follower->data().replica().stats().status;
+    if (status.copy == member.copy && status.position.offset < end) {
+      stage.violate("an in-sync copy lacks an answered command",
+                    fmt::format("n{} answered up to offset {}, but n{}'s {}", primary, end.value,
+                                follower->number(), words(status)));
+    }
+  }
+}
+
+}  // namespace quorate::sim

@@ -1,0 +1,103 @@
+// A fleet of simulated machines, the network between them, and the checks that watch their every step.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <string_view>
+
+#include "sim/history.h"
+#include "sim/machine.h"
+#include "sim/network.h"
+#include "sim/plan.h"
+#include "sim/process.h"
+#include "sim/records.h"
+
+namespace quorate::sim {
+
+class World {
+ public:
+  enum class Damage { kOlder, kCorrupt, kEmpty };
+
+  // Starts every node, in no cluster yet.
+  World(const Plan& plan, Detail detail);
+
+  // ---- Time ----
+
+  void run_for(Duration duration) { stage.run_to(stage.now() + duration); }
+  // Returns false if `limit` passes first.
+  bool run_until(const std::function<bool()>& done, Duration limit, Duration step = 10ms);
+
+  // ---- Machines. Each call does nothing to a node for which it makes no sense. ----
+
+  void start(NodeNumber node);
+  void kill(NodeNumber node);
+  void cut_power(NodeNumber node, bool rings_left = false);
+  void back_up(NodeNumber node);
+  // For a node that is down.
+  void damage(NodeNumber node, Damage damage);
+  void change_address(NodeNumber node);
+  void set_disk(NodeNumber node, DiskTrouble trouble, Duration sync_time);
+
+  unsigned size() const { return static_cast<unsigned>(machines_.size()); }
+  const Machine& machine(NodeNumber node) const { return machines_[node]; }
+  Process* process(NodeNumber node) const { return machines_[node].process; }
+  NodeNumber number_of(const NodeId& id) const { return numbers_.at(id); }
+  Nodes nodes(const std::function<bool(NodeNumber)>& wanted) const;
+  Nodes all() const;
+  Nodes all_but(const Nodes& some) const;
+  Nodes rack(unsigned rack) const;
+  // By the newest chosen record, the primary first.
+  Nodes members(ShardId shard) const;
+  // The copy's process, if the copy is still alive in it.
+  Process* holder(const cluster::Member& member) const;
+
+  // ---- Watching ----
+
+  // Called when a node logs an event of that kind, or reaches "save", "hold", "rebuilding" and the like. It
+  // must put off whatever it does, with Stage::after.
+  std::function<void(std::string_view moment, NodeNumber node)> on_moment;
+  // Returning false drops the datagram.
+  std::function<bool(NodeNumber from, NodeNumber to, std::string_view bytes)> filter;
+  // How often any node has logged an event of that kind.
+  unsigned events(const std::string& kind) { return events_[kind]; }
+  std::uint64_t bus_bytes_sent(NodeNumber node) const { return bus_bytes_[node]; }
+
+  // ---- For processes ----
+
+  std::vector<Address> seeds_of(NodeNumber node) const;
+  void send(Process& from, cluster::Datagram datagram);
+  void knock(Process& from, const Address& to);
+  Socket& new_socket(NodeNumber node);
+  void dial(Socket& socket, const Address& to);
+  void exited(NodeNumber node);
+  void reach(std::string_view moment, NodeNumber node);
+  void logged(NodeNumber node, const cluster::Event& event);
+  void chosen(NodeNumber node, const cluster::Record& record);
+  void reported(NodeNumber node, const replication::Report& report);
+  // S1 to S3: when a primary answers, each copy of its tenure's newest record holds the stream up to there.
+  void check_copies_hold(NodeNumber primary, Tenure tenure, Offset end);
+
+  const Plan plan;
+  Stage stage;
+  Network network;
+  History history;
+  Records records;
+
+ private:
+  void new_folder(Machine& machine);
+  void end_process(Machine& machine);
+  // Null if the address is no longer anyone's.
+  Machine* at(const Address& address);
+  void deliver(Process& from, const Address& source, cluster::Datagram datagram);
+
+  std::vector<Machine> machines_;
+  std::vector<NodeNumber> by_port_;
+  std::map<NodeId, NodeNumber> numbers_;
+  std::map<std::string, unsigned> events_;
+  std::vector<std::uint64_t> bus_bytes_;
+  std::deque<Socket> sockets_;
+  std::deque<Process> processes_;
+};
+
+}  // namespace quorate::sim
