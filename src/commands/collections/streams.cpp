@@ -1,10 +1,9 @@
-// What streams.h declares.
 #include <charconv>
 
 #include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
-#include "commands/streams.h"
+#include "commands/collections/streams.h"
 
 namespace quorate::commands {
 namespace {

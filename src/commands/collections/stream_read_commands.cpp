@@ -5,7 +5,7 @@
 #include <fmt/format.h>
 
 #include "commands/families.h"
-#include "commands/streams.h"
+#include "commands/collections/streams.h"
 
 namespace quorate::commands {
 namespace {

@@ -4,7 +4,7 @@
 #include <string>
 
 #include "commands/families.h"
-#include "commands/sorted_sets.h"
+#include "commands/collections/sorted_sets.h"
 
 namespace quorate::commands {
 namespace {

@@ -1,5 +1,5 @@
 // Sorted sets: the commands that work on members by name, and the pops.
-#include "commands/sorted_sets.h"
+#include "commands/collections/sorted_sets.h"
 
 #include <cmath>
 
@@ -149,6 +149,8 @@ constexpr Command kCommands[] = {
      "Returns a member's position from the highest score."},
     {"zrandmember", -2, kRead, kGroup, kOneKey, zrandmember, "key [count [WITHSCORES]]",
      "Returns random members."},
+    {"zscan", -3, kRead, kGroup, kOneKey, scan_members<SortedSet>,
+     "key cursor [MATCH pattern] [COUNT count] [NOSCORES]", "Returns the members a few at a time."},
     {"zpopmin", -2, kWrite | kFast, kGroup, kOneKey, zpop<false>, "key [count]", "Takes the lowest members."},
     {"zpopmax", -2, kWrite | kFast, kGroup, kOneKey, zpop<true>, "key [count]", "Takes the highest members."},
     {"bzpopmin",

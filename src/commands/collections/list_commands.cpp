@@ -1,7 +1,7 @@
 // Lists.
 #include <string>
 
-#include "commands/collection.h"
+#include "commands/collections/collection.h"
 #include "commands/families.h"
 #include "keyspace/list/list.h"
 

@@ -1,5 +1,5 @@
 // Streams: adding, listing and removing entries.
-#include "commands/streams.h"
+#include "commands/collections/streams.h"
 
 #include <string>
 

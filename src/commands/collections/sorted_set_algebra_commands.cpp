@@ -6,7 +6,7 @@
 #include <fmt/format.h>
 
 #include "commands/families.h"
-#include "commands/sorted_sets.h"
+#include "commands/collections/sorted_sets.h"
 #include "keyspace/set/set.h"
 
 namespace quorate::commands {

@@ -1,6 +1,6 @@
 // Streams: XGROUP, which manages groups and consumers, and XINFO, which describes them.
 #include "commands/families.h"
-#include "commands/streams.h"
+#include "commands/collections/streams.h"
 
 namespace quorate::commands {
 namespace {

@@ -3,7 +3,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
-#include "commands/collection.h"
+#include "commands/collections/collection.h"
 #include "commands/families.h"
 #include "commands/sampling.h"
 #include "keyspace/set/set.h"
@@ -165,6 +165,8 @@ constexpr Command kCommands[] = {
     {"sismember", 3, kRead | kFast, kGroup, kOneKey, sismember<false>, "key member", "Tests for a member."},
     {"smismember", -3, kRead | kFast, kGroup, kOneKey, sismember<true>, kMembersUsage, "Tests for members."},
     {"smembers", 2, kRead, kGroup, kOneKey, smembers, "key", "Returns all members."},
+    {"sscan", -3, kRead, kGroup, kOneKey, scan_members<Set>, "key cursor [MATCH pattern] [COUNT count]",
+     "Returns the members a few at a time."},
     {"smove", 4, kWrite | kFast, kGroup, kTwoKeys, smove, "source destination member",
      "Moves a member from one set to another."},
     {"spop", -2, kWrite | kFast, kGroup, kOneKey, spop, "key [count]", "Takes random members."},

@@ -1,4 +1,4 @@
-#include "commands/collection.h"
+#include "commands/collections/collection.h"
 
 namespace quorate::commands {
 

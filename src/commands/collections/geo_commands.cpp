@@ -1,5 +1,5 @@
 // Geo: the commands that work on members by name.
-#include "commands/geo.h"
+#include "commands/collections/geo.h"
 
 #include <charconv>
 #include <cmath>
@@ -8,7 +8,7 @@
 #include <fmt/format.h>
 
 #include "commands/families.h"
-#include "commands/sorted_sets.h"
+#include "commands/collections/sorted_sets.h"
 
 namespace quorate::commands {
 namespace {

@@ -5,7 +5,7 @@
 #include <string_view>
 #include <vector>
 
-#include "commands/collection.h"
+#include "commands/collections/collection.h"
 #include "keyspace/stream/stream.h"
 
 namespace quorate::commands {

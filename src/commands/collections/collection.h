@@ -8,7 +8,9 @@
 #include <optional>
 #include <string_view>
 
+#include "base/overloaded.h"
 #include "commands/call.h"
+#include "commands/scan.h"
 
 namespace quorate::commands {
 
@@ -63,6 +65,19 @@ void remove_members(Call& call) {
     collection->erase(call[i], collection.recorder());
   call.reply.integer(before - collection.size());
   collection.erase_if_empty();
+}
+
+template <typename T>
+void scan_members(Call& call) {
+  std::optional<Scan> scan = Scan::start(call, 2);
+  if (!scan) return;
+  const Collection<T> collection(call, call[1]);
+  if (collection.refused()) return;
+  if (!collection) return scan->reply_empty();
+  const Overloaded add = {
+      [&](std::string_view name) { scan->add(name); },
+      [&](std::string_view name, double score) { scan->add(name, resp::DoubleText(score).view()); }};
+  scan->run([&](std::uint64_t cursor) { return collection->scan(cursor, add); });
 }
 
 // Calls pop(collection) on the first of `keys` that exists. With none, waits if there is a timeout.

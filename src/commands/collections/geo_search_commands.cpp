@@ -2,8 +2,8 @@
 #include <fmt/format.h>
 
 #include "commands/families.h"
-#include "commands/geo.h"
-#include "commands/sorted_sets.h"
+#include "commands/collections/geo.h"
+#include "commands/collections/sorted_sets.h"
 #include "keyspace/geo/search.h"
 
 namespace quorate::commands {

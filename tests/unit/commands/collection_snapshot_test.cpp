@@ -1,0 +1,121 @@
+// Snapshots of lists, sets, sorted sets and streams, taken while commands change them.
+#include <fmt/format.h>
+
+#include "base/entry.h"
+#include "unit/commands/fixture.h"
+
+namespace quorate::commands {
+namespace {
+
+using Step = replication::SnapshotCursor::Step;
+
+// In these, # is a number, and @ and & are one of a few keys and one of a few names.
+struct Workload {
+  std::string name;
+  std::vector<std::string> filling;
+  std::vector<std::string> changing;
+};
+
+class CollectionSnapshotTest : public CommandTest, public ::testing::WithParamInterface<Workload> {
+ protected:
+  // Returns the entries that the command recorded.
+  std::string run_one_of(const std::vector<std::string>& patterns) {
+    std::string line;
+    const bool rare = random_.chance(0.004);
+    for (const char c : rare ? kWholeKeys[random_.below(3)] : patterns[random_.below(patterns.size())]) {
+      line += c == '#'   ? std::to_string(random_.below(600))
+              : c == '@' ? fmt::format("{{k}}{}", random_.below(2))
+              : c == '&' ? std::to_string(random_.below(3))
+                         : std::string(1, c);
+    }
+    run(line);
+    return last_entries;
+  }
+
+  void fill() {
+    run("flushall");
+    for (int i = 0; i < 1200; ++i) run_one_of(GetParam().filling);
+  }
+
+  inline static const std::string kWholeKeys[] = {"del @", "rename @ @", "copy @ @ replace"};
+  Random random_{1};
+};
+
+TEST_P(CollectionSnapshotTest, ACopyEndsUpEqual) {
+  for (int round = 0; round < 15; ++round) {
+    fill();
+    keyspace::Keyspace copy;
+    const auto cursor = db.snapshot(SlotSet(key_slot("k"), key_slot("k")));
+    std::string waiting;
+    for (Step step = Step::kMore; step != Step::kDone;) {
+      if (step != Step::kPinned) {
+        ASSERT_TRUE(copy.apply(std::exchange(waiting, {})));
+      }
+      std::string piece;
+      step = cursor->next(piece, 200);
+      ASSERT_LT(piece.size(), 2000u);
+      ASSERT_TRUE(copy.apply(piece));
+      for (auto writes = random_.below(6); writes > 0; --writes) waiting += run_one_of(GetParam().changing);
+      advance(1);
+    }
+    ASSERT_TRUE(copy.apply(waiting));
+    ASSERT_EQ(copy.digest(), db.digest()) << "round " << round;
+  }
+}
+
+TEST_P(CollectionSnapshotTest, DamagedEffectsLeaveAUsableKeyspace) {
+  fill();
+  keyspace::Keyspace copy;
+  int refused = 0;
+  for (int i = 0; i < 5000; ++i) {
+    std::string entry = run_one_of(GetParam().changing);
+    if (entry.empty()) continue;
+    entry[kEntryHeaderSize + random_.below(entry.size() - kEntryHeaderSize)] ^= 1 << random_.below(8);
+    refused += !copy.apply(entry);
+  }
+  EXPECT_GT(refused, 100);
+  EXPECT_NE(copy.digest(), 0u);
+}
+
+TEST_P(CollectionSnapshotTest, ALargeValueIsFreedInSteps) {
+  for (int i = 0; i < 3000; ++i) {
+    const std::string number = std::to_string(i);
+    const std::string large = number + std::string(4000, 'x');
+    const std::map<std::string, std::vector<std::string>> kAdd = {{"List", {"rpush", "k", large}},
+                                                                  {"Set", {"sadd", "k", large}},
+                                                                  {"SortedSet", {"zadd", "k", number, large}},
+                                                                  {"Stream", {"xadd", "k", "*", "f", large}}};
+    run_args(kAdd.at(GetParam().name));
+  }
+  const std::size_t full = db.used_bytes();
+  EXPECT_EQ(run("del k"), "1");
+  EXPECT_TRUE(db.free_step());
+  while (db.free_step() | follower.free_step()) continue;
+  EXPECT_LT(db.used_bytes(), full - 2 * 3000 * 4000);
+}
+
+const Workload kWorkloads[] = {
+    {"List",
+     {"rpush @ element-of-some-length-#"},
+     {"lpush @ # #", "rpush @ &", "lpop @", "rpop @ &", "lset @ # &", "linsert @ after & #", "lrem @ -& &",
+      "ltrim @ & -2", "lmove @ @ left right"}},
+    {"Set", {"sadd @ #"}, {"sadd @ # #", "srem @ #", "spop @ &", "smove @ @ #"}},
+    {"SortedSet",
+     {"zadd @ # #"},
+     {"zadd @ # # # #", "zincrby @ & #", "zrem @ #", "zpopmin @ &", "zremrangebyrank @ 10& 10&",
+      "geoadd @ & & #"}},
+    {"Stream",
+     {"xadd @ * f #", "xadd @ * f #", "xadd @ * g # h #", "xgroup create @ g& 0",
+      "xreadgroup group g& c& count 1 streams @ >"},
+     {"xadd @ * f #", "xadd @ maxlen 3&& * f #", "xdel @ 1800000000000-#",
+      "xreadgroup group g& c& count 2 streams @ >", "xreadgroup group g& c& count 2 streams @ 0",
+      "xack @ g& 1800000000000-&&", "xautoclaim @ g& c& 5 0 count 2",
+      "xclaim @ g& c& 0 1800000000000-# force", "xgroup delconsumer @ g& c&&", "xgroup destroy @ g&&&",
+      "xgroup create @ g&&& 0 mkstream", "xgroup delconsumer @ g& c&", "xgroup setid @ g& 1800000000000-#"}},
+};
+
+INSTANTIATE_TEST_SUITE_P(Types, CollectionSnapshotTest, ::testing::ValuesIn(kWorkloads),
+                         [](const auto& info) { return info.param.name; });
+
+}  // namespace
+}  // namespace quorate::commands
