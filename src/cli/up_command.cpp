@@ -50,7 +50,6 @@ LocalCluster choose_cluster(const Arguments& arguments, const LocalPlan& plan) {
       return found;
     }
     found.down();  // What an earlier attempt left before it could form a cluster.
-    for (const tools::LocalNode& node : found.nodes()) std::filesystem::remove_all(node.dir);
   }
   if (plan.replicas > 0 && plan.nodes() < 3) {
     throw std::runtime_error("a cluster with replicas needs three nodes to vote; add --spares 1");

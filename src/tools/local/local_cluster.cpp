@@ -184,7 +184,9 @@ void LocalCluster::await(LocalNode& node, Duration timeout) {
         std::string::npos) {
       throw RefusedError(fmt::format("another server listens on port {}", node.address.port));
     }
-    node.id = administer(client, "NODE").at("id");
+    const Json description = administer(client, "NODE");
+    node.id = description.at("id");
+    if (!description.at("cluster").is_null()) formed_ = true;
   });
 }
 

@@ -1,0 +1,104 @@
+#include "tools/bench/map_watcher.h"
+
+#include <algorithm>
+
+#include "os/clock.h"
+#include "os/entropy.h"
+
+namespace quorate::tools::bench {
+namespace {
+
+constexpr Duration kPause = 10ms;
+constexpr Duration kPatience = 100ms;    // For one node. It grows when several in a row are too slow.
+constexpr Duration kSameSource = 300ms;  // A node that answers may still be cut off, with an old map.
+constexpr Duration kShunFor = 10s;
+
+SlotMap first_map(const Options& options) {
+  for (const Address& seed : options.seeds) try {
+      Client client(seed, options.access, 10s);
+      SlotMap map = SlotMap::fetch(client);
+      if (map.complete()) return map;
+      throw RefusedError(seed.text() + " does not know who serves every slot. Has the cluster been created?");
+    } catch (const std::runtime_error&) {
+      if (&seed == &options.seeds.back()) throw;
+    }
+  throw std::invalid_argument("no address was given");
+}
+
+}  // namespace
+
+Shards::Shards(const SlotMap& map) : of_slot(kSlotCount) {
+  for (const SlotMap::Range& range : map.ranges) {
+    const std::size_t shard = std::ranges::find(primaries, range.primary) - primaries.begin();
+    if (shard == primaries.size()) {
+      primaries.push_back(range.primary);
+      slots.emplace_back();
+    }
+    slots[shard] = slots[shard] | SlotSet(range.slots.first, range.slots.last);
+    std::fill(of_slot.begin() + range.slots.first, of_slot.begin() + range.slots.last + 1, shard);
+  }
+}
+
+MapWatcher::MapWatcher(const Options& options)
+    : options_(options),
+      map_(std::make_shared<SlotMap>(first_map(options))),
+      thread_([this](const std::stop_token& stop) { run(stop); }) {}
+
+void MapWatcher::refresh() {
+  const std::lock_guard lock(mutex_);
+  wanted_ = true;
+  wake_.notify_one();
+}
+
+std::shared_ptr<const SlotMap> MapWatcher::map() const {
+  const std::lock_guard lock(mutex_);
+  return map_;
+}
+
+void MapWatcher::run(const std::stop_token& stop) {
+  for (; !stop.stop_requested(); std::this_thread::sleep_for(kPause)) {
+    {
+      std::unique_lock lock(mutex_);
+      if (!wake_.wait(lock, stop, [&] { return std::exchange(wanted_, false); })) return;
+    }
+    fetch();
+  }
+}
+
+void MapWatcher::fetch() {
+  if (os::now() > source_since_ + kSameSource) source_.reset();
+  const Address address = source_ ? source_->address() : choose_source();
+  try {
+    if (!source_) {
+      source_since_ = os::now();
+      source_.emplace(address, options_.access, kPatience * (1 << std::min(failures_ / 4, 5U)));
+    }
+    auto fetched = std::make_shared<SlotMap>(SlotMap::fetch(*source_));
+    failures_ = 0;
+    const std::lock_guard lock(mutex_);
+    if (!fetched->ranges.empty() && *fetched != *map_) map_ = std::move(fetched);
+    ++fetches_;
+  } catch (const std::runtime_error&) {
+    source_.reset();
+    failed_at_[address] = os::now();
+    ++failures_;
+    refresh();
+  }
+}
+
+Address MapWatcher::choose_source() {
+  std::vector<Address> known = options_.seeds;
+  const std::shared_ptr<const SlotMap> current = map();
+  for (const SlotMap::Range& range : current->ranges) {
+    known.push_back(range.primary);
+    known.insert(known.end(), range.replicas.begin(), range.replicas.end());
+  }
+  std::erase_if(failed_at_,
+                [now = os::now()](const auto& failure) { return now > failure.second + kShunFor; });
+  std::vector<Address> sound = known;
+  std::erase_if(sound, [&](const Address& address) { return failed_at_.contains(address); });
+  const std::vector<Address>& choices = sound.empty() ? known : sound;
+  return choices[os::entropy() % choices.size()];
+}
+
+}  // namespace quorate::tools::bench

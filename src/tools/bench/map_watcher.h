@@ -1,0 +1,56 @@
+// Fetches the slot map on a thread of its own, over and over for as long as some worker is in trouble.
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <thread>
+
+#include "tools/bench/options.h"
+#include "tools/client/slot_map.h"
+
+namespace quorate::tools::bench {
+
+// The slots that each primary served at the start. Reports are by these shards, whoever serves them later.
+struct Shards {
+  explicit Shards(const SlotMap& map);
+
+  std::vector<std::uint16_t> of_slot;
+  std::vector<SlotSet> slots;
+  std::vector<Address> primaries;
+};
+
+// Safe from any thread.
+class MapWatcher {
+ public:
+  // Fetches the first map from a seed, or throws std::runtime_error.
+  explicit MapWatcher(const Options& options);
+
+  void refresh();  // Returns at once.
+  std::uint64_t fetches() const { return fetches_; }
+  std::shared_ptr<const SlotMap> map() const;  // The same pointer while the map is the same.
+
+ private:
+  void run(const std::stop_token& stop);
+  void fetch();
+  Address choose_source();
+
+  const Options& options_;
+  mutable std::mutex mutex_;
+  std::condition_variable_any wake_;
+  std::shared_ptr<const SlotMap> map_;
+  bool wanted_ = false;
+  std::atomic<std::uint64_t> fetches_ = 0;
+
+  // The fetching thread's own.
+  std::optional<Client> source_;
+  Instant source_since_;
+  std::map<Address, Instant> failed_at_;
+  unsigned failures_ = 0;
+
+  std::jthread thread_;
+};
+
+}  // namespace quorate::tools::bench

@@ -1,0 +1,42 @@
+// The load generator's settings.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "base/address.h"
+#include "base/slots.h"
+#include "base/time.h"
+#include "tools/bench/operation.h"
+#include "tools/client/access.h"
+
+namespace quorate::tools::bench {
+
+struct Options {
+  std::vector<Address> seeds;
+  Access access;
+
+  Mix mix;
+  std::uint64_t seed = 0;        // Decides which slots are hot.
+  std::uint64_t keys = 1000000;  // Drivers, and as many trips.
+  double skew = 0.8;             // Zipf's exponent; zero is uniform.
+  unsigned value_size = 100;
+  unsigned members = 0;  // In every hash, map cell and stream. Zero gives Tollgate's varied sizes.
+  SlotRange slots{0, kSlotCount - 1};
+
+  unsigned threads = 4;
+  unsigned connections = 0;  // In all. Zero picks enough for the cluster's size.
+  unsigned pipeline = 1;
+  double rate = 0;    // Operations a second; zero is flat out.
+  unsigned wait = 0;  // The replicas that a WAIT after each write asks for.
+  bool lazy_map = false;
+
+  Duration duration = 10s;
+  Duration warmup = 0s;
+  Duration timeout = 3s;
+  double start_at = 0;  // Unix time.
+  bool verify = true;
+  bool clean = false;
+};
+
+}  // namespace quorate::tools::bench

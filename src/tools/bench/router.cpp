@@ -1,0 +1,187 @@
+#include "tools/bench/router.h"
+
+#include <poll.h>
+#include <sys/epoll.h>
+
+#include "os/clock.h"
+
+namespace quorate::tools::bench {
+namespace {
+
+// Errors that mean "this did not happen", and that may pass.
+constexpr std::string_view kRefusals[] = {"MOVED",   "ASK",        "TRYAGAIN", "CLUSTERDOWN",
+                                          "LOADING", "NOREPLICAS", "READONLY", "MASTERDOWN"};
+constexpr unsigned kQuickRedirects = 3;
+
+std::string_view first_word(std::string_view text) { return text.substr(0, text.find(' ')); }
+
+}  // namespace
+
+Router::Router(const Options& options, const Shards& shards, std::vector<unsigned> widths,
+               MapWatcher& watcher, Traffic& traffic, Observer& observer)
+    : options_(options),
+      shards_(shards),
+      widths_(std::move(widths)),
+      watcher_(watcher),
+      traffic_(traffic),
+      observer_(observer),
+      epoll_(os::checked(::epoll_create1(EPOLL_CLOEXEC), "making an epoll set")),
+      routes_(kSlotCount),
+      now_(os::now()) {
+  follow_map();
+}
+
+Router::~Router() = default;
+
+void Router::submit(const Operation& operation) {
+  ++outstanding_;
+  enqueue(operation);
+}
+
+void Router::enqueue(const Operation& operation) {
+  Pool& pool = *routes_[operation.slot];
+  if (pool.load() == 0 && !pool.stalled) pool.progress_at = std::max(now_, operation.due);
+  if (pool.stalled) ++stalled_load_;
+  pool.queue.push_back(operation);
+  list_sendable(pool);
+}
+
+bool Router::backed_up(Slot slot) const {
+  const Pool& pool = *routes_[slot];
+  return pool.stalled && pool.queue.size() + pool.refused.size() >= widths_[pool.shard] * policy_.pipeline;
+}
+
+void Router::list_sendable(Pool& pool) {
+  if (!std::exchange(pool.listed, true)) sendable_.push_back(&pool);
+}
+
+void Router::turn(Instant deadline) {
+  now_ = os::now();
+  if (now_ >= next_tick_) tick();
+  while (!sendable_.empty()) {
+    Pool& pool = *sendable_.back();
+    sendable_.pop_back();
+    pool.listed = false;
+    send_batches(pool);
+  }
+
+  // epoll_wait counts whole milliseconds, which is too coarse for a fixed rate.
+  const Duration pause = std::min(deadline, next_tick_) - os::now();
+  const bool precise = deadline < next_tick_;
+  if (precise && pause > 0s) {
+    pollfd set{.fd = epoll_.get(), .events = POLLIN};
+    const timespec limit{.tv_sec = 0, .tv_nsec = pause.count() * 1000};
+    if (::ppoll(&set, 1, &limit, nullptr) == 0) return;
+  }
+  epoll_event events[256];
+  const int count =
+      ::epoll_wait(epoll_.get(), events, std::size(events), precise || pause < 0s ? 0 : to_millis(pause) + 1);
+  for (int event = 0; event < count; ++event) {
+    now_ = os::now();
+    handle_event(*static_cast<Link*>(events[event].data.ptr), events[event].events);
+  }
+}
+
+void Router::send_batches(Pool& pool) {
+  while (!pool.queue.empty() && !pool.idle.empty()) {
+    Link& link = *pool.idle.front();
+    pool.idle.pop_front();
+    if (policy_.due_when_sent) now_ = os::now();
+    for (unsigned size = 0; size < policy_.pipeline && !pool.queue.empty(); ++size) {
+      Operation& operation = pool.queue.front();
+      if (policy_.due_when_sent && operation.refusals == 0) operation.due = now_;
+      traffic_.send(operation, now_, link.output());
+      if (policy_.wait != 0 && operation.write()) {
+        resp::append_request(link.output(), {"WAIT", std::to_string(policy_.wait),
+                                             std::to_string(to_millis(policy_.timeout) / 2 + 1)});
+      }
+      link.add(operation, policy_.wait != 0, now_);
+      pool.queue.pop_front();
+      ++pool.in_flight;
+    }
+    try {
+      link.flush();
+    } catch (const ConnectionError& error) {
+      drop(link, error.what());
+    }
+  }
+}
+
+void Router::handle_event(Link& link, std::uint32_t events) try {
+  const bool was_idle = link.idle();
+  link.flush();
+  if (events != EPOLLOUT) link.receive(scratch_, *this);
+  if ((events & EPOLLRDHUP) != 0) throw ConnectionError("the connection was closed");
+  if (was_idle || !link.idle()) return;
+  link.pool.reachable = true;
+  link.pool.idle.push_back(&link);
+  list_sendable(link.pool);
+} catch (const ConnectionError& error) {
+  drop(link, error.what());
+}
+
+void Router::drop(Link& link, std::string_view cause) {
+  Pool& pool = link.pool;
+  pool.trouble = cause;
+  if (!link.greeted()) pool.reachable = false;
+  for (const Operation& operation : link.unanswered()) {
+    --pool.in_flight;
+    lose(pool, operation, cause);
+  }
+  std::erase(pool.idle, &link);
+  pool.links.erase(link.place);
+  if (pool.slots != 0) watcher_.refresh();
+}
+
+void Router::answered(Connection& connection, Operation& operation, const Answer& answer) {
+  Pool& pool = static_cast<Link&>(connection).pool;
+  --pool.in_flight;
+  if (!answer.error.empty()) return handle_error(pool, operation, answer.error);
+  if (operation.write() && answer.confirmed < policy_.wait) return lose(pool, operation, "WAIT fell short");
+  pool.progress_at = now_;
+  --outstanding_;
+  observer_.succeeded(operation, traffic_.answered(operation, answer.reply, now_), answer, now_);
+}
+
+void Router::handle_error(Pool& pool, Operation& operation, std::string_view error) {
+  const std::string_view code = first_word(error);
+  if (code == "INDOUBT") return lose(pool, operation, code);
+  if (std::ranges::find(kRefusals, code) == std::end(kRefusals)) {
+    traffic_.in_doubt(operation);
+    return fail(operation, error);
+  }
+  traffic_.refused(operation);
+  const std::optional<Address> owner =
+      code == "MOVED" ? Address::parse(error.substr(error.rfind(' ') + 1)) : std::nullopt;
+  if (owner) {
+    route(operation.slot, pool_for(pool.shard, *owner));
+    map_.reset();
+    redirected_ = true;
+  }
+  if (!owner || operation.refusals >= kQuickRedirects) {
+    pool.trouble = code;
+    return retry(pool, operation, code);
+  }
+  observer_.retrying(code);
+  ++operation.refusals;
+  enqueue(operation);
+}
+
+void Router::retry(Pool& pool, const Operation& operation, std::string_view cause) {
+  observer_.retrying(cause);
+  std::uint8_t& refusals = pool.refused.emplace_back(operation).refusals;
+  refusals = std::min(refusals + 1U, kQuickRedirects);
+}
+
+void Router::lose(Pool& pool, const Operation& operation, std::string_view cause) {
+  traffic_.in_doubt(operation);
+  if (!operation.write() || policy_.patient) return retry(pool, operation, cause);
+  fail(operation, "write in doubt: " + std::string(cause));
+}
+
+void Router::fail(const Operation& operation, std::string_view cause) {
+  --outstanding_;
+  observer_.failed(operation, cause, now_);
+}
+
+}  // namespace quorate::tools::bench
