@@ -1,0 +1,78 @@
+"""Fixtures for tests of real processes. Whatever a test starts is killed and removed when it ends."""
+
+import contextlib
+import shutil
+import tempfile
+from pathlib import Path
+
+import pytest
+from harness import Bench, Cluster, Ports
+from harness.cluster import kill_strays, remove_rings
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport(item):
+    report = (yield).get_result()
+    item.failed = getattr(item, "failed", False) or report.failed
+    if report.failed and "folder" in getattr(item, "funcargs", {}):
+        for log in sorted(item.funcargs["folder"].glob("*/node-*.log"))[:12]:
+            report.sections.append((str(log), "\n".join(log.read_text(errors="replace").splitlines()[-15:])))
+
+
+@pytest.fixture
+def folder(request):
+    """A scratch folder. It is kept, with the nodes' logs, if the test fails."""
+    path = Path(tempfile.mkdtemp(prefix="quorate-test-")).resolve()
+    yield path
+    kill_strays(path)
+    remove_rings(path)
+    if not getattr(request.node, "failed", False):
+        shutil.rmtree(path)
+
+
+@pytest.fixture
+def ports():
+    """ports.take(count) gives the first of some free ports."""
+    with contextlib.closing(Ports()) as ports:
+        yield ports
+
+
+@pytest.fixture
+def make_cluster(ports, folder):
+    """make_cluster(shards=3, replicas=2, racks=3, spares=0, env={...}, **settings) gives a healthy Cluster.
+
+    With start=False the nodes are only laid out; call start() and create() on the result.
+    """
+    with contextlib.ExitStack() as cleanup:
+
+        def make(shards=3, replicas=2, racks=3, spares=0, env=None, start=True, **settings):
+            cluster = Cluster(folder / f"cluster-{len(list(folder.glob('cluster-*')))}", ports, settings, env)
+            cleanup.callback(cluster.close)
+            for index in range(shards * (replicas + 1) + spares):
+                cluster.add_node(f"rack-{index % racks + 1}", start=False)
+            if start:
+                cluster.start()
+                cluster.create(shards, replicas)
+            return cluster
+
+        yield make
+
+
+@pytest.fixture
+def cluster(make_cluster):
+    """Three shards with two replicas each, in three racks, with default settings."""
+    return make_cluster()
+
+
+@pytest.fixture
+def load(make_cluster, folder):
+    """load(cluster, **options) starts checked traffic, and gives a Bench whose finish() has the report."""
+    with contextlib.ExitStack() as cleanup:
+
+        def start(cluster, **options):
+            bench = Bench([node.address for node in cluster.awake()[:3]], folder, cluster.env, **options)
+            cleanup.callback(bench.close)
+            bench.wait_running()
+            return bench
+
+        yield start
