@@ -1,2 +1,2 @@
-quorate_layer(tools quorate_cluster quorate_resp quorate_os lib::openssl)
+quorate_layer(tools quorate_cluster quorate_storage quorate_resp quorate_os lib::openssl)
 include(drill/preload.cmake)

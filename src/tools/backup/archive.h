@@ -1,0 +1,40 @@
+// A backup on disk: a file of entries for each shard, and a manifest that is written last.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+
+#include "storage/posix_file_system.h"
+
+namespace quorate::tools {
+
+struct ArchivePart {
+  std::string file;
+  std::string slots;
+  std::uint64_t bytes = 0;  // Of entries.
+};
+
+// Writes one shard's file. Each thread has its own.
+class PartWriter {
+ public:
+  PartWriter(const std::filesystem::path& folder, std::string name);
+
+  void add(std::string_view entries);
+  ArchivePart finish(std::string slots);
+
+ private:
+  void write_block(std::string_view payload);
+
+  std::unique_ptr<storage::File> file_;
+  ArchivePart part_;
+  std::uint64_t blocks_ = 0;
+  std::uint64_t size_ = 0;
+};
+
+// These throw std::runtime_error, naming the file, for one that is missing, cut short or damaged.
+void read_part(const std::filesystem::path& folder, const ArchivePart& part,
+               const std::function<void(std::string_view entries)>& visit);
+void write_manifest(const std::filesystem::path& folder, const std::vector<ArchivePart>& parts);
+std::vector<ArchivePart> read_manifest(const std::filesystem::path& folder);
+
+}  // namespace quorate::tools

@@ -1,0 +1,76 @@
+#include "tools/backup/backup.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "tools/backup/archive.h"
+#include "tools/backup/shards.h"
+#include "tools/client/retry.h"
+
+namespace quorate::tools {
+namespace {
+
+constexpr int kRequestsInFlight = 4;
+// A shard that fails over is saved again from its start, a few times at most.
+constexpr int kMostTries = 4;
+constexpr Duration kFailoverPatience = 15s;
+
+const Command kExport{"QUORATE", "EXPORT"};
+
+// Saves the reply's entries, and returns whether they were the last.
+bool save(const resp::Reply& reply, const ShardSlots& shard, PartWriter& writer, BackupProgress& progress) {
+  if (reply.elements.size() != 3 || reply.elements[1].text != shard.slots.text()) {
+    throw RefusedError(fmt::format("{} does not serve exactly slots {}: a shard is down, or slots are moving",
+                                   shard.primary.text(), shard.slots.text()));
+  }
+  writer.add(reply.elements[2].text);
+  progress.bytes += reply.elements[2].text.size();
+  return reply.elements[0].integer != 0;
+}
+
+ArchivePart save_shard(const BackupJob& job, std::vector<Address> nodes, ShardSlots shard,
+                       const std::string& name, BackupProgress& progress) {
+  PartWriter writer(job.folder, name);
+  std::optional<Client> client;
+  const auto begin = [&] {
+    for (const ShardSlots& now : fetch_shards(nodes, job.access)) {
+      if (now.slots.contains(shard.slots.ranges().front().first)) shard.primary = now.primary;
+    }
+    return save(client.emplace(shard.primary, job.access, kBackupTimeout).demand(kExport), shard, writer,
+                progress);
+  };
+  bool done = retry_until(os::now() + kFailoverPatience, begin, 200ms);
+  for (int i = 1; i < kRequestsInFlight; ++i) client->queue(kExport);
+  while (!done) done = save(client->demand(kExport), shard, writer, progress);
+  return writer.finish(shard.slots.text());
+}
+
+}  // namespace
+
+void back_up(const BackupJob& job, BackupProgress& progress) {
+  std::vector<Address> nodes{job.seed};
+  const std::vector<ShardSlots> shards = fetch_shards(nodes, job.access);
+  std::filesystem::create_directories(job.folder);
+  if (!std::filesystem::is_empty(job.folder)) {
+    throw std::runtime_error(fmt::format("{} is not empty: give a new folder", job.folder.string()));
+  }
+  progress.shards = shards.size();
+  std::vector<ArchivePart> parts(shards.size());
+  run_in_parallel(shards.size(), job.parallel, [&](std::size_t index) {
+    for (int tries = 1; parts[index].file.empty(); ++tries) {
+      try {
+        parts[index] =
+            save_shard(job, nodes, shards[index], fmt::format("shard-{}.entries", index), progress);
+      } catch (const std::system_error&) {
+        throw;
+      } catch (const std::runtime_error&) {
+        if (tries == kMostTries) throw;
+      }
+    }
+    ++progress.shards_done;
+  });
+  write_manifest(job.folder, parts);
+}
+
+}  // namespace quorate::tools

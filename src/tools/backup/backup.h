@@ -1,0 +1,30 @@
+// Copying a running cluster's data to a folder, and from there into a cluster of any size.
+#pragma once
+
+#include <atomic>
+#include <filesystem>
+
+#include "tools/client/client.h"
+
+namespace quorate::tools {
+
+// Updated as the work goes on, for another thread to show.
+struct BackupProgress {
+  std::atomic<std::size_t> shards = 0;
+  std::atomic<std::size_t> shards_done = 0;
+  std::atomic<std::uint64_t> bytes = 0;
+};
+
+struct BackupJob {
+  Address seed;
+  Access access;
+  std::filesystem::path folder;
+  unsigned parallel = 8;  // Shards at a time.
+};
+
+// Each shard is saved as of one confirmed position. The folder must be new or empty.
+void back_up(const BackupJob& job, BackupProgress& progress);
+// Checks every file first. The cluster must hold no keys, unless `replace` is set, which deletes them.
+void restore(const BackupJob& job, bool replace, BackupProgress& progress);
+
+}  // namespace quorate::tools

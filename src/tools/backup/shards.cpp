@@ -1,0 +1,57 @@
+#include "tools/backup/shards.h"
+
+#include <algorithm>
+#include <future>
+
+#include "tools/client/slot_map.h"
+
+namespace quorate::tools {
+namespace {
+
+SlotMap fetch_map(const std::vector<Address>& nodes, const Access& access) {
+  for (auto node = nodes.begin();; ++node) {
+    try {
+      Client client(*node, access, 3s);
+      return SlotMap::fetch(client);
+    } catch (const ConnectionError&) {
+      if (node + 1 == nodes.end()) throw;
+    }
+  }
+}
+
+}  // namespace
+
+std::vector<ShardSlots> fetch_shards(std::vector<Address>& nodes, const Access& access) {
+  const SlotMap map = fetch_map(nodes, access);
+  if (!map.complete()) throw RefusedError("some slots have no owner");
+  std::vector<ShardSlots> shards;
+  nodes.clear();
+  for (const SlotMap::Range& range : map.ranges) {
+    auto shard = std::ranges::find(shards, range.primary, &ShardSlots::primary);
+    if (shard == shards.end()) {
+      shard = shards.insert(shard, {range.primary});
+      nodes.push_back(range.primary);
+      nodes.insert(nodes.end(), range.replicas.begin(), range.replicas.end());
+    }
+    shard->slots = shard->slots | SlotSet(range.slots.first, range.slots.last);
+  }
+  return shards;
+}
+
+void run_in_parallel(std::size_t count, unsigned threads, const std::function<void(std::size_t)>& work) {
+  std::atomic<std::size_t> next = 0;
+  std::vector<std::future<void>> workers(std::min<std::size_t>(threads, count));
+  for (std::future<void>& worker : workers) {
+    worker = std::async(std::launch::async, [&] {
+      try {
+        for (std::size_t index = next++; index < count; index = next++) work(index);
+      } catch (...) {
+        next = count;
+        throw;
+      }
+    });
+  }
+  for (std::future<void>& worker : workers) worker.get();
+}
+
+}  // namespace quorate::tools
