@@ -36,6 +36,7 @@ drill::Scenarios all_scenarios(const std::vector<std::string>& faults) {
                                          drill::network_scenarios(),
                                          drill::machine_scenarios(),
                                          drill::planned_scenarios(),
+                                         drill::disaster_scenarios(),
                                          {drill::random_scenario(faults)}}) {
     all.insert(all.end(), family.begin(), family.end());
   }
@@ -64,6 +65,8 @@ bool run(const Arguments& arguments, Options& options) {
   const Scenario& scenario = *std::ranges::find(scenarios, options.scenario, &Scenario::name);
   if (!arguments.given("--shards")) drill.fleet.plan.shards = scenario.shards;
   if (!arguments.given("--spares")) drill.fleet.plan.spares = scenario.spares;
+  std::vector<std::string>& settings = drill.fleet.plan.settings;
+  settings.insert(settings.begin(), scenario.settings.begin(), scenario.settings.end());
   drill.fleet.network = (scenario.needs & Scenario::kNetwork) != 0;
   drill.fleet.machines = (scenario.needs & Scenario::kMachines) != 0;
   return drill::run_scenario(scenario, drill, evidence);

@@ -169,13 +169,17 @@ void Drill::heal() {
 
 void Drill::give_up(const SlotSet& slots) {
   lost_ = slots;
-  check_untouched_shards();
+  if (!history_) check_untouched_shards();
+}
+
+void Drill::stop_load() {
+  if (!history_) history_ = load_->finish(lost_);
 }
 
 check::History Drill::finish() {
   if (!timeline.violations().empty()) inspector.save_statuses(fleet.awake());
   fleet.repair();
-  check::History history = load_->finish(lost_);
+  stop_load();
   try {
     const Obstacle wrong = tools::retry_until(os::now() + kSettlingLimit, [&] {
       return check_ballast(slot_map(), fleet.access(), options.ballast, lost_);
@@ -198,7 +202,7 @@ check::History Drill::finish() {
   } catch (const Stopped&) {  // NOLINT(bugprone-empty-catch): it is in the timeline.
   }
   fleet.check_alive();
-  return history;
+  return std::move(*history_);
 }
 
 }  // namespace quorate::drill

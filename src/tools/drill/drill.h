@@ -65,6 +65,8 @@ class Drill {
   void give_up(const SlotSet& slots);
   Duration worst_outage(Instant from, const SlotSet& slots = SlotSet::all());
 
+  // Ends the history here, with its closing reads, before a step that is allowed to lose writes.
+  void stop_load();
   // Stops the load, reads everything back and compares the copies.
   check::History finish();
 
@@ -72,6 +74,7 @@ class Drill {
   void check_untouched_shards();
 
   std::optional<Load> load_;
+  std::optional<check::History> history_;
   View view_;
   Instant healthy_at_;
   SlotSet lost_;

@@ -77,6 +77,7 @@ Fleet::Fleet(FleetOptions options, std::uint64_t seed, Timeline& timeline)
 Fleet::~Fleet() {
   unhang();
   cluster_->down();
+  for (const std::size_t index : all()) remove_rings(node(index));
 }
 
 std::vector<Address> Fleet::addresses() const {
@@ -135,6 +136,7 @@ void Fleet::start(const Nodes& nodes, Folder folder) {
     if (folder == Folder::kOlder) restore_backup(node(index).dir);
     if (folder == Folder::kCorrupt) harm.push_back(": " + corrupt(node(index).dir, random_));
     if (folder == Folder::kEmpty) fs::remove_all(node(index).dir);
+    if (folder != Folder::kSame && !machines_.empty()) forget_unsynced_writes(node(index));
     launch(index);
   }
   down_ = down_ - starting;
@@ -202,6 +204,17 @@ void Fleet::repair_network() {
   network_->repair();
 }
 
+void Fleet::cut_power(const Nodes& nodes, bool rings_survive) {
+  kill(nodes);
+  std::size_t dropped = 0;
+  for (const std::size_t index : nodes) {
+    dropped += drop_unsynced_writes(node(index), random_);
+    if (!rings_survive) remove_rings(node(index));
+  }
+  timeline_.note("as in a power cut, undo {} unsynced writes{}", dropped,
+                 rings_survive ? "" : " and remove the rings");
+}
+
 void Fleet::slow_disks(const Nodes& nodes, Duration sync_time) {
   timeline_.note("make each sync take {} ms on {}", to_millis(sync_time), names(nodes));
   for (const std::size_t index : nodes) machines_.at(index)->sync_delay_ms = to_millis(sync_time);
@@ -232,7 +245,7 @@ void Fleet::repair() {
   }
   unhang();
   resume(paused_);
-  start(down_ - abandoned_);
+  start(down_);
 }
 
 bool Fleet::check_alive() {

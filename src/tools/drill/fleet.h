@@ -53,6 +53,8 @@ class Fleet {
   void isolate(const Nodes& nodes) { cut(nodes, all() - nodes); }
   void repair_network();
 
+  // Kills the nodes, and drops what they had not synced. A reboot also empties shared memory.
+  void cut_power(const Nodes& nodes, bool rings_survive = false);
   void slow_disks(const Nodes& nodes, Duration sync_time);
   void fill_disks(const Nodes& nodes);
   void step_clocks(const Nodes& nodes, Duration offset);
@@ -60,8 +62,6 @@ class Fleet {
 
   // Undoes every fault. Nodes that are down start with the folders they have.
   void repair();
-  void abandon(const Nodes& nodes) { abandoned_ = abandoned_ | nodes; }  // repair() leaves these down.
-  const Nodes& abandoned() const { return abandoned_; }
 
   // Reports a violation for each node that has ended by itself. False if there was one.
   bool check_alive();
@@ -82,7 +82,7 @@ class Fleet {
   std::unique_ptr<Network> network_;
   std::unique_ptr<tools::LocalCluster> cluster_;
   std::vector<std::shared_ptr<MachineFaults>> machines_;
-  Nodes down_, paused_, hung_, abandoned_, touched_;
+  Nodes down_, paused_, hung_, touched_;
   bool network_damaged_ = false;
   bool machines_damaged_ = false;
   Duration largest_clock_step_ = 0ms;

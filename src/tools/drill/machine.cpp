@@ -3,9 +3,12 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 
 #include <fstream>
+#include <sstream>
 
+#include "base/bytes.h"
 #include "os/fd.h"
 
 // The library travels inside the executable.
@@ -18,6 +21,57 @@ extern "C" const char drill_preload_begin[];
 extern "C" const char drill_preload_end[];
 
 namespace quorate::drill {
+namespace fs = std::filesystem;
+namespace {
+
+fs::path undo_folder(const tools::LocalNode& node) { return node.dir.string() + kUnsyncedSuffix; }
+
+std::size_t undo_writes(const fs::path& path, const fs::path& undo_path, Random& random) {
+  const std::string undo = (std::ostringstream() << std::ifstream(undo_path, std::ios::binary).rdbuf()).str();
+  std::vector<std::pair<UnsyncedWrite, std::string_view>> writes;
+  for (ByteReader in(undo); in.left() > 0;) {
+    const auto write = in.fixed<UnsyncedWrite>();
+    const std::string_view old = in.raw(write.old_bytes);
+    if (in.ok()) writes.emplace_back(write, old);
+  }
+  const std::size_t kept = random.chance(0.5) ? 0 : random.below(writes.size());
+  for (std::size_t i = writes.size(); i-- > kept;) {
+    const auto& [write, old] = writes[i];
+    std::fstream(path, std::ios::in | std::ios::out | std::ios::binary).seekp(write.offset) << old;
+    // The oldest lost write may be torn.
+    const std::int64_t growth = static_cast<std::int64_t>(fs::file_size(path)) - write.old_file_size;
+    fs::resize_file(path, write.old_file_size + (i == kept && growth > 0 ? random.below(growth) : 0));
+  }
+  return writes.size() - kept;
+}
+
+}  // namespace
+
+std::size_t drop_unsynced_writes(const tools::LocalNode& node, Random& random) {
+  std::size_t dropped = 0;
+  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(node.dir)) {
+    struct stat status {};
+    os::checked(::stat(entry.path().c_str(), &status), "reading " + entry.path().string());
+    const fs::path undo = undo_folder(node) / std::to_string(status.st_ino);
+    if (entry.is_regular_file() && fs::exists(undo)) dropped += undo_writes(entry.path(), undo, random);
+  }
+  forget_unsynced_writes(node);
+  return dropped;
+}
+
+void forget_unsynced_writes(const tools::LocalNode& node) {
+  fs::remove_all(undo_folder(node));
+  fs::create_directory(undo_folder(node));
+}
+
+void remove_rings(const tools::LocalNode& node) {
+  for (const fs::directory_entry& entry : fs::directory_iterator("/dev/shm")) {
+    if (!entry.path().filename().string().starts_with("quorate-ring-")) continue;
+    std::string folder;
+    std::getline(std::ifstream(entry.path()), folder, '\0');
+    if (folder == node.dir) fs::remove(entry.path());
+  }
+}
 
 std::shared_ptr<MachineFaults> rig_machine(tools::LocalNode& node) {
   const std::filesystem::path library = node.dir.parent_path() / "preload.so";
@@ -33,6 +87,7 @@ std::shared_ptr<MachineFaults> rig_machine(tools::LocalNode& node) {
       new (mapped) MachineFaults{}, [](MachineFaults* switches) { ::munmap(switches, sizeof *switches); });
   node.dir.string().copy(faults->folder, sizeof faults->folder - 1);
 
+  forget_unsynced_writes(node);
   node.wrapper = {"env", "LD_PRELOAD=" + library.string(),
                   fmt::format("{}={}", kMachineFaultsVariable, path)};
   return faults;

@@ -13,7 +13,17 @@ struct MachineFaults {
   std::atomic<std::int64_t> clock_offset_ms;
   std::atomic<std::int64_t> sync_delay_ms;
   std::atomic<bool> disk_full;  // Every write, allocation and sync under `folder` fails with ENOSPC.
-  char folder[4096];
+  char folder[2048];
+};
+
+// Before a node writes to a file in its folder, the library appends one of these, and the bytes that are
+// about to be overwritten, to FOLDER.unsynced/INODE. Syncing the file removes that record of it.
+inline constexpr const char* kUnsyncedSuffix = ".unsynced";
+
+struct UnsyncedWrite {
+  std::int64_t offset;
+  std::int64_t old_file_size;
+  std::int64_t old_bytes;
 };
 
 }  // namespace quorate::drill

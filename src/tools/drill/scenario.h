@@ -14,6 +14,7 @@ struct Scenario {
   int needs = kProcesses;
   unsigned shards = 3;  // Defaults that the user may change.
   unsigned spares = 0;
+  std::vector<std::string> settings;
 };
 
 using Scenarios = std::vector<Scenario>;
@@ -23,6 +24,7 @@ Scenarios restart_scenarios();
 Scenarios network_scenarios();
 Scenarios machine_scenarios();
 Scenarios planned_scenarios();
+Scenarios disaster_scenarios();
 
 // Draws its faults from the seed. What it needs depends on the faults that it may draw.
 Scenario random_scenario(const std::vector<std::string>& faults);

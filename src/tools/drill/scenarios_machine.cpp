@@ -75,6 +75,14 @@ void slow_commands(Drill& drill) {
   }
 }
 
+void power_cuts(Drill& drill) {
+  for (const bool rings_survive : {false, true, false}) {
+    drill.fleet.cut_power(drill.fleet.all(), rings_survive);
+    drill.heal();
+    drill.hold(500ms);
+  }
+}
+
 void hang(Drill& drill) {
   drill.fleet.hang(drill.any_shard().primary());
   drill.expect_writes();
@@ -90,6 +98,13 @@ Scenarios machine_scenarios() {
        bad_disks, Scenario::kMachines, 6},
       {"clock-steps", "step clocks by an hour each way, and fail over between them", clock_steps,
        Scenario::kMachines},
+      {"power-cut",
+       "cut the power to every machine, with ack-after disk",
+       power_cuts,
+       Scenario::kMachines,
+       3,
+       0,
+       {"ack-after=disk"}},
       {"slow-commands", "delete a huge hash and expire a million keys at once", slow_commands},
       {"hang", "stop a primary's data thread, and leave its other threads running", hang},
   };

@@ -47,6 +47,11 @@ Lost kill_all(Drill& drill, const Nodes&) {
   return drill.fleet.all();
 }
 
+Lost power_cut(Drill& drill, const Nodes& victims) {
+  drill.fleet.cut_power(victims);
+  return victims;
+}
+
 Lost terminate(Drill& drill, const Nodes& victims) {
   drill.fleet.stop(victims, SIGTERM);
   return victims;
@@ -133,6 +138,7 @@ const std::vector<Fault> kFaults = {
     {"flaky-network", 3, Scenario::kNetwork, Harm::kNone, flaky},
     {"slow-disk", 2, Scenario::kMachines, Harm::kNone, slow_disk},
     {"full-disk", 2, Scenario::kMachines, Harm::kNone, full_disk},
+    {"power-cut", 2, Scenario::kMachines, Harm::kSpoilsFolder, power_cut, true},
     {"clock-step", 1, Scenario::kMachines, Harm::kNone, clock_step},
 };
 

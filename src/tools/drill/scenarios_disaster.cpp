@@ -1,0 +1,112 @@
+// Losses past what the cluster can prove, where an operator has to step in.
+#include "tools/drill/ballast.h"
+#include "tools/drill/scenario.h"
+
+namespace quorate::drill {
+namespace {
+
+using Obstacle = std::optional<std::string>;
+
+tools::Client connect(Drill& drill, std::size_t node) {
+  return {drill.fleet.addresses()[node], drill.fleet.access(), 5s};
+}
+
+// Sends a command to the cluster that `node` belongs to.
+std::string call(Drill& drill, std::size_t node, const tools::Command& command) try {
+  tools::Client client = connect(drill, node);
+  return pipeline(tools::SlotMap::fetch(client), drill.fleet.access(), {command}).at(0).second.describe();
+} catch (const std::runtime_error& error) {
+  return error.what();
+}
+
+// Does what `quorate recover` does, and says yes to everything.
+void recover(Drill& drill, std::size_t node) {
+  drill.expect("recovery", "RECOVER to revive every shard", kHealingLimit, [&]() -> Obstacle {
+    const tools::Json state = drill.inspector.status(node, "state");
+    if (state == "ok" || state == "degraded") return std::nullopt;
+    const std::optional<tools::Json> report = drill.inspector.ask(node, "RECOVER");
+    if (report && (report->at("roll_lost") == true || !report->at("shards").empty())) {
+      drill.timeline.note("accept the loss of {}",
+                          report->at("roll_lost") == true
+                              ? "the roll"
+                              : fmt::format("{} shards' last writes", report->at("shards").size()));
+      drill.inspector.ask(node, "RECOVER", {{"confirm", report->at("token")}});
+    }
+    drill.hold(1s);
+    return "the cluster is " + state.dump();
+  });
+}
+
+void expect_value(Drill& drill, std::size_t node, const std::string& key, const std::string& value) {
+  drill.expect("acknowledged writes", fmt::format("{} to be {}", key, value), kPromotionLimit,
+               [&]() -> Obstacle {
+                 const std::string found = call(drill, node, {"GET", key});
+                 return found == check::notation::bulk(value) ? Obstacle() : "the answer is " + found;
+               });
+}
+
+// With ack-after memory the last writes are gone, so the shards must wait for an operator.
+void blackout(Drill& drill) {
+  std::vector<std::string> holds;
+  for (const tools::SlotMap::Range& range : drill.slot_map().ranges) {
+    unsigned number = 0;
+    const SlotSet slots(range.slots.first, range.slots.last);
+    while (!slots.contains(key_slot(fmt::format("hold:{}", number)))) ++number;
+    tools::Client client(range.primary, drill.fleet.access(), kPromotionLimit);
+    client.demand({"SET", holds.emplace_back(fmt::format("hold:{}", number)), "held"});
+    client.demand({"WAITAOF", "1", std::to_string(drill.fleet.plan().replicas), "0"});
+  }
+  drill.timeline.note("each shard has a fare hold, followed by WAITAOF");
+  drill.fleet.cut_power(drill.fleet.all());
+  drill.fleet.repair();
+  drill.expect_refusal(SlotSet::all(), 5s);
+  drill.give_up(SlotSet::all());
+  drill.stop_load();
+
+  recover(drill, 0);
+  for (const std::string& key : holds) expect_value(drill, 0, key, "held");
+  drill.give_up({});
+}
+
+// An operator gives up on the larger site, which is in fact alive.
+void split_brain(Drill& drill) {
+  drill.stop_load();
+  const Nodes site = drill.fleet.rack_of(drill.any_shard().primary());
+  const std::map<std::size_t, std::string> sides = {{*site.begin(), "small"},
+                                                    {*(drill.fleet.all() - site).begin(), "large"}};
+  drill.fleet.isolate(site);
+  drill.expect("recovery", "the small site to miss the roll", kHealingLimit, [&]() -> Obstacle {
+    const std::optional<tools::Json> report = drill.inspector.ask(*site.begin(), "RECOVER");
+    return report && report->at("roll_lost") == true ? Obstacle() : "RECOVER does not call it lost";
+  });
+  recover(drill, *site.begin());
+  for (const auto& [node, name] : sides) {
+    drill.expect("recovery", fmt::format("the {} site to take a write", name), kHealingLimit,
+                 [&, node = node, name = name]() -> Obstacle {
+                   const std::string answer = call(drill, node, {"SET", "site", name});
+                   return answer == "OK" ? Obstacle() : "the answer is " + answer;
+                 });
+  }
+  drill.fleet.repair_network();
+  drill.hold(3s);
+  for (const auto& [node, name] : sides) expect_value(drill, node, "site", name);
+  drill.timeline.note("each site kept its own history");
+}
+
+}  // namespace
+
+Scenarios disaster_scenarios() {
+  return {
+      {"blackout",
+       "cut the power to every machine, with ack-after memory, and then recover",
+       blackout,
+       Scenario::kMachines,
+       3,
+       0,
+       {"ack-after=memory"}},
+      {"split-brain", "force the small side of a split to recover, then join the sides", split_brain,
+       Scenario::kNetwork, 3, 9},
+  };
+}
+
+}  // namespace quorate::drill
