@@ -25,6 +25,8 @@ tools::Client Target::connect(Duration timeout) const {
   return {tools::parse_address(address), tools::Access::load(access), timeout};
 }
 
+tools::Session Target::open() const { return {tools::parse_address(address), tools::Access::load(access)}; }
+
 void confirm(const std::string& question, bool assumed) {
   if (assumed) return;
   fmt::print("{} Type yes to go ahead: ", question);

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "cli/subcommand.h"
-#include "tools/client/client.h"
+#include "tools/admin/session.h"
 
 namespace quorate::cli {
 
@@ -11,6 +11,7 @@ void declare_access(Arguments& arguments, tools::AccessSettings& settings);
 struct Target {
   void declare(Arguments& arguments);  // The first positional argument, and the access options.
   tools::Client connect(Duration timeout = 15s) const;
+  tools::Session open() const;
 
   std::string address;
   tools::AccessSettings access;

@@ -1,0 +1,88 @@
+// quorate drain and quorate forget.
+#include <fmt/core.h>
+
+#include <thread>
+
+#include "cli/target.h"
+#include "os/clock.h"
+#include "tools/admin/table.h"
+
+namespace quorate::cli {
+namespace {
+
+using tools::Json;
+
+struct Options {
+  Target target;
+  std::string node;
+  std::string host;
+  std::string rack;
+  unsigned timeout_seconds = 600;
+  bool undo = false;
+};
+
+Json drain_request(const Options& options) {
+  Json request = Json::object();
+  if (!options.node.empty()) request["node"] = options.node;
+  if (!options.host.empty()) request["host"] = options.host;
+  if (!options.rack.empty()) request["rack"] = options.rack;
+  if (request.size() > 1) throw std::invalid_argument("give only one of --node, --host and --rack");
+  return request;
+}
+
+int drain(const Options& options) {
+  Json request = drain_request(options);
+  tools::Session session = options.target.open();
+  if (request.empty()) request["node"] = session.status().at("self");
+  if (options.undo) request["undo"] = true;
+
+  const Instant deadline = os::now() + std::chrono::seconds(options.timeout_seconds);
+  for (std::size_t last_shown = 0;; std::this_thread::sleep_for(100ms)) {
+    const Json answer = session.ask("DRAIN", request);
+    const std::size_t nodes = answer.at("nodes").size();
+    const std::size_t remaining = answer.at("remaining").size();
+    if (answer.at("done")) {
+      fmt::print("{}: {}.\n", nodes == 1 ? "1 node" : fmt::format("{} nodes", nodes),
+                 options.undo ? "back in service" : "drained, and safe to stop");
+      return 0;
+    }
+    if (std::exchange(last_shown, remaining) != remaining)
+      fmt::print("Waiting for {} of {} nodes\n", remaining, nodes);
+    if (os::now() > deadline) {
+      throw std::runtime_error(
+          "the drain has not finished, and goes on until --undo. A copy stays while its shard "
+          "needs it for min-copies, so add a node or see quorate status");
+    }
+  }
+}
+
+Action define_drain(Arguments& arguments) {
+  auto options = std::make_shared<Options>();
+  options->target.declare(arguments);
+  arguments.optional("--node", options->node, "The id or address of the node to drain");
+  arguments.optional("--host", options->host, "Drain every node with this host label");
+  arguments.optional("--rack", options->rack, "Drain every node in this rack");
+  arguments.flag("--undo", options->undo, "Let them take work again. A restart does that too");
+  arguments.optional("--timeout", options->timeout_seconds, "Seconds to wait").within(1, 86400);
+  arguments.footer("Without --node, --host or --rack, it drains the node at the address.");
+  return [options] { return drain(*options); };
+}
+
+Action define_forget(Arguments& arguments) {
+  auto options = std::make_shared<Options>();
+  options->target.declare(arguments);
+  arguments.required("node", options->node, "The id or address of the failed node");
+  arguments.footer(
+      "A spare takes a failed node's place by itself. To supply one, start a new node with --join.");
+  return [options] {
+    const Json answer = options->target.open().ask("FORGET", {{"node", options->node}});
+    fmt::print("Node {} is no longer in the cluster.\n", tools::shown(answer.at("forgotten")));
+    return 0;
+  };
+}
+
+const Subcommand kDrain("drain", "Move all work off a node, host or rack, with no errors", define_drain);
+const Subcommand kForget("forget", "Remove a node that is gone for good", define_forget);
+
+}  // namespace
+}  // namespace quorate::cli

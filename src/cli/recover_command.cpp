@@ -1,0 +1,128 @@
+// quorate recover.
+#include <fmt/core.h>
+
+#include "cli/target.h"
+#include "tools/admin/table.h"
+#include "tools/client/retry.h"
+
+namespace quorate::cli {
+namespace {
+
+using tools::Json;
+using tools::shown;
+
+struct Options {
+  Target target;
+  unsigned timeout_seconds = 120;
+  bool yes = false;
+};
+
+void show_shard(const Json& shard) {
+  fmt::print("Shard {} (slots {}) is down: {}\n", shown(shard.at("shard")),
+             tools::shown_slots(shard.at("slots")), shown(shard.at("why")));
+  std::vector<tools::Row> rows{{"", "SURVIVOR", "WAS IN SYNC", "TENURE", "OFFSET"}};
+  for (const Json& survivor : shard.at("survivors")) {
+    rows.push_back({"", shown(survivor.at("address")), survivor.at("was_in_sync") ? "yes" : "no",
+                    shown(survivor.at("tenure")), shown(survivor.at("offset")),
+                    survivor.at("node") == shard.at("choice") ? "<- would become primary" : ""});
+  }
+  fmt::print("{}", rows.size() > 1 ? tools::table(rows) : "  No copy of its data survives.\n");
+  if (shard.at("choice").is_null()) fmt::print("  No node is free to take it. Start one with --join.\n");
+  fmt::print("  At risk: {}\n\n", shown(shard.at("risk")));
+}
+
+void show_lost_roll(const Json& report) {
+  fmt::print(
+      "The roll is lost: {}.\n"
+      "Recovery forms a new one from the nodes in reach, and gives the cluster a new id. The other nodes are "
+      "then\n"
+      "refused for good, and any write that only they hold is lost. If they may still be running, stop them "
+      "first.\n\n",
+      shown(report.at("roll")));
+}
+
+// Whether what `report` set out to recover has come back.
+bool recovered(const Json& report, const Json& status) {
+  if (report.at("roll_lost")) return status.at("roll").at("live") >= status.at("roll").at("majority");
+  return std::ranges::none_of(report.at("shards"), [&](const Json& dead) {
+    return !dead.at("choice").is_null() && std::ranges::any_of(status.at("shards"), [&](const Json& shard) {
+      return shard.at("shard") == dead.at("shard") &&
+             (shard.at("state") == "down" || shard.at("state") == "electing");
+    });
+  });
+}
+
+// Shows one step, and takes it once it is confirmed. Returns what was recovered.
+Json recover_step(tools::Client& client, const Options& options) {
+  const Json report = tools::administer(client, "RECOVER");
+  const Json& shards = report.at("shards");
+  if (!report.at("roll_lost") && shards.empty()) return nullptr;
+  if (report.at("roll_lost")) {
+    show_lost_roll(report);
+  } else {
+    std::ranges::for_each(shards, show_shard);
+    if (std::ranges::all_of(shards, [](const Json& shard) { return shard.at("choice").is_null(); })) {
+      throw std::runtime_error("no shard can be recovered until a node is free");
+    }
+  }
+  confirm("This cannot be undone, and acknowledged writes may be lost.", options.yes);
+
+  // The question may have waited longer than a connection lasts.
+  client = options.target.connect();
+  tools::administer(client, "RECOVER", {{"confirm", report.at("token")}});
+  tools::retry_until(
+      os::now() + std::chrono::seconds(options.timeout_seconds),
+      [&] {
+        if (recovered(report, tools::administer(client, "STATUS"))) return;
+        throw tools::RefusedError("recovery has started but not finished; see quorate status");
+      },
+      100ms);
+  return report;
+}
+
+int recover(const Options& options) {
+  tools::Client client = options.target.connect();
+  Json done = recover_step(client, options);
+  if (done.is_null()) {
+    fmt::print("Nothing needs recovery.\n");
+    return 0;
+  }
+  if (done.at("roll_lost")) {
+    fmt::print("The roll is recovered.\n");
+    // Shards that kept an in-sync copy now elect a primary by themselves, and lose nothing.
+    const auto electing = [](const Json& shard) { return shard.at("state") == "electing"; };
+    tools::retry_until(
+        os::now() + std::chrono::seconds(options.timeout_seconds),
+        [&] {
+          if (std::ranges::none_of(tools::administer(client, "STATUS").at("shards"), electing)) return;
+          throw tools::RefusedError("some shards are still electing; see quorate status");
+        },
+        100ms);
+    done = recover_step(client, options);
+    if (done.is_null()) return 0;
+  }
+  int status = 0;
+  for (const Json& shard : done.at("shards")) {
+    const bool revived = !shard.at("choice").is_null();
+    fmt::print("Shard {} {}.\n", shown(shard.at("shard")), revived ? "has a primary again" : "is still down");
+    if (!revived) status = 1;
+  }
+  return status;
+}
+
+Action define(Arguments& arguments) {
+  auto options = std::make_shared<Options>();
+  options->target.declare(arguments);
+  arguments.flag("--yes", options->yes, "Accept the loss without being asked");
+  arguments.optional("--timeout", options->timeout_seconds, "Seconds to wait for the outcome")
+      .within(1, 86400);
+  arguments.footer(
+      "It shows what each survivor holds and what may be lost, and changes nothing until you agree.");
+  return [options] { return recover(*options); };
+}
+
+const Subcommand kRecover("recover", "After a disaster, revive a dead shard or a lost roll, accepting a loss",
+                          define);
+
+}  // namespace
+}  // namespace quorate::cli

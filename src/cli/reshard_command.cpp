@@ -1,0 +1,114 @@
+// quorate reshard.
+#include <fmt/core.h>
+
+#include <thread>
+
+#include "cli/target.h"
+#include "os/clock.h"
+#include "tools/admin/table.h"
+#include "tools/admin/weights.h"
+
+namespace quorate::cli {
+namespace {
+
+using tools::Json;
+using tools::shown;
+
+constexpr std::size_t kMovesShown = 20;
+constexpr Duration kLoadWindow = 5s;
+
+struct Options {
+  Target target;
+  unsigned shards = 0;
+  std::string by = "count";
+  bool yes = false;
+  bool plan_only = false;
+};
+
+tools::Weights weigh(const Options& options, const tools::Access& access) {
+  tools::Client client = options.target.connect();
+  const tools::SlotMap map = tools::SlotMap::fetch(client);
+  fmt::print("Measuring each slot's {}\n", options.by);
+  tools::Weights weights =
+      options.by == "data" ? tools::weigh_data(map, access) : tools::weigh_load(map, access, kLoadWindow);
+  for (std::uint64_t& weight : weights) ++weight;  // So that unused slots are spread too.
+  return weights;
+}
+
+void show_plan(const Json& plan, std::size_t shards_now) {
+  fmt::print("From {} shards to {}: {} slots move.\n", shards_now, shown(plan.at("shards")),
+             shown(plan.at("slots_moved")));
+  if (!plan.at("form").empty()) fmt::print("Spares form the shards {}.\n", plan.at("form").dump());
+  if (!plan.at("retire").empty())
+    fmt::print("The shards {} are emptied, and their nodes become spares.\n", plan.at("retire").dump());
+  const Json& moves = plan.at("moves");
+  std::vector<tools::Row> rows{{"", "FROM", "TO", "SLOTS"}};
+  for (std::size_t index = 0; index < std::min(moves.size(), kMovesShown); ++index) {
+    const Json& move = moves[index];
+    rows.push_back({"", shown(move.at("from")), shown(move.at("to")), tools::shown_slots(move.at("slots"))});
+  }
+  fmt::print("{}", tools::table(rows));
+  if (moves.size() > kMovesShown) fmt::print("  and {} more moves\n", moves.size() - kMovesShown);
+}
+
+// Another node may not have heard of the reshard yet, so its silence alone does not mean the end.
+void follow(tools::Session& session, const Json& shards) {
+  Json last_shown;
+  for (Instant next_line = os::now();; std::this_thread::sleep_for(100ms)) {
+    const Json status = session.ask("STATUS");
+    const Json& reshard = status.at("reshard");
+    if (reshard.is_null() && status.at("shards").size() == shards) break;
+    if (reshard.is_null()) continue;
+    if (reshard.at("shards") != shards) throw std::runtime_error("another reshard has replaced this one");
+    if (os::now() < next_line || reshard == last_shown) continue;
+    fmt::print("{} slots left to move\n", shown(reshard.at("slots_left")));
+    last_shown = reshard;
+    next_line = os::now() + 1s;
+  }
+  fmt::print("Done: {} shards serve every slot.\n", shown(shards));
+}
+
+int reshard(const Options& options) {
+  tools::Session session = options.target.open();
+  const Json& status = session.status();
+  const std::size_t shards_now = status.value("shards", Json::array()).size();
+  const Json running = status.value("reshard", Json());
+  if (!running.is_null() && (options.shards == 0 || running.at("shards") == options.shards)) {
+    fmt::print("A reshard to {} shards is already running.\n", shown(running.at("shards")));
+    if (!options.plan_only) follow(session, running.at("shards"));
+    return 0;
+  }
+
+  Json request{{"shards", options.shards != 0 ? options.shards : shards_now}};
+  if (options.by != "count") request["weights"] = weigh(options, session.access());
+  const Json plan = session.ask("RESHARD", request);
+  if (plan.at("moves").empty() && plan.at("shards") == shards_now) {
+    fmt::print("The {} shards are already even.\n", shards_now);
+    return 0;
+  }
+  show_plan(plan, shards_now);
+  if (options.plan_only) return 0;
+  confirm("The servers carry this out under load, even if this command is stopped.", options.yes);
+  request["confirm"] = true;
+  session.ask("RESHARD", request);
+  follow(session, plan.at("shards"));
+  return 0;
+}
+
+Action define(Arguments& arguments) {
+  auto options = std::make_shared<Options>();
+  options->target.declare(arguments);
+  arguments.optional("--shards", options->shards, "The number of shards to end with; 0 keeps it")
+      .within(0, 9999);
+  arguments.optional("--by", options->by, "What to even out: the count of slots, their data or their load")
+      .one_of({"count", "data", "load"});
+  arguments.flag("--yes", options->yes, "Start without being asked");
+  arguments.flag("--plan", options->plan_only, "Only show the plan");
+  arguments.footer("New shards are formed from spares: start nodes with --join first.");
+  return [options] { return reshard(*options); };
+}
+
+const Subcommand kReshard("reshard", "Grow, shrink or even out the shards, online", define);
+
+}  // namespace
+}  // namespace quorate::cli

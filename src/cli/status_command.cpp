@@ -1,0 +1,67 @@
+// quorate status and quorate events.
+#include <fmt/core.h>
+
+#include <thread>
+
+#include "cli/target.h"
+#include "os/clock.h"
+#include "tools/admin/events.h"
+#include "tools/admin/status_text.h"
+
+namespace quorate::cli {
+namespace {
+
+struct Options {
+  Target target;
+  bool json = false;
+  bool all = false;
+  bool follow = false;
+  double last_seconds = 0;
+};
+
+Action define_status(Arguments& arguments) {
+  auto options = std::make_shared<Options>();
+  options->target.declare(arguments);
+  arguments.flag("--json", options->json, "Print the node's answer as JSON");
+  arguments.flag("--all", options->all, "List every shard, node and problem");
+  return [options] {
+    const tools::Json status = options->target.open().status();
+    fmt::print("{}", options->json ? status.dump(2) + '\n' : tools::status_text(status, options->all));
+    return 0;
+  };
+}
+
+int show_events(const Options& options) {
+  tools::Session session = options.target.open();
+  const auto span = static_cast<std::int64_t>(options.last_seconds * 1e6);
+  tools::EventReader reader(session, span == 0 ? 0 : os::unix_micros() - span, options.all);
+  for (;; std::this_thread::sleep_for(1s)) {
+    for (const tools::Json& event : reader.read())
+      fmt::print("{}\n", options.json ? event.dump() : tools::event_line(event));
+    if (!options.follow) break;
+  }
+  if (reader.silent() != 0)
+    fmt::print(stderr, "{} nodes did not answer, so their events are missing.\n", reader.silent());
+  return 0;
+}
+
+Action define_events(Arguments& arguments) {
+  auto options = std::make_shared<Options>();
+  options->target.declare(arguments);
+  arguments
+      .optional("--last", options->last_seconds,
+                "Only the last so many seconds; 0 for all that nodes remember")
+      .within(0, 1e8);
+  arguments.flag("--follow", options->follow, "Keep printing new events");
+  arguments.flag("--all", options->all, "Also show when each node heard of a change");
+  arguments.flag("--json", options->json, "Print one JSON object a line");
+  arguments.footer("Times are UTC, by each node's own clock.");
+  return [options] { return show_events(*options); };
+}
+
+const Subcommand kStatus("status", "Show shards, racks and what is wrong", define_status);
+const Subcommand kEvents("events", "Show recent failures, elections and healing as one timeline",
+                         define_events);
+
+}  // namespace
+}  // namespace quorate::cli

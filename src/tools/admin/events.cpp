@@ -1,0 +1,69 @@
+#include "tools/admin/events.h"
+
+#include <fmt/chrono.h>
+
+#include <future>
+
+#include "tools/admin/table.h"
+
+namespace quorate::tools {
+namespace {
+
+constexpr std::size_t kAtOnce = 64;
+constexpr std::string_view kEchoes[] = {"node-failed", "node-back", "new-primary", "join"};
+
+Json fetch(const Address& address, const Access& access, std::int64_t since_us) try {
+  Client client(address, access, 1s);
+  return administer(client, "EVENTS", {{"since_us", since_us}});
+} catch (const std::runtime_error&) {
+  return nullptr;
+}
+
+}  // namespace
+
+EventReader::EventReader(Session& session, std::int64_t since_us, bool all)
+    : session_(session), since_us_(since_us), all_(all) {}
+
+Json EventReader::read() {
+  const Json status = session_.ask("STATUS");
+  std::vector<Address> nodes;
+  silent_ = 0;
+  for (const Json& node : status.value("nodes", Json::array())) {
+    if (node.at("failed")) {
+      ++silent_;
+    } else {
+      nodes.push_back(parse_address(node.at("address")));
+    }
+  }
+
+  Json::array_t events;
+  for (std::size_t first = 0; first < nodes.size(); first += kAtOnce) {
+    std::map<Address, std::future<Json>> answers;
+    for (std::size_t index = first; index < std::min(nodes.size(), first + kAtOnce); ++index) {
+      const std::int64_t since = read_to_.try_emplace(nodes[index], since_us_).first->second;
+      answers[nodes[index]] = std::async(std::launch::async, fetch, nodes[index], session_.access(), since);
+    }
+    for (auto& [address, answer] : answers) {
+      Json list = answer.get();
+      silent_ += list.is_null() ? 1 : 0;
+      for (Json& event : list) {
+        read_to_[address] = event.at("time_us");
+        event["from"] = address.text();
+        if (all_ || std::ranges::count(kEchoes, shown(event.at("kind"))) == 0)
+          events.push_back(std::move(event));
+      }
+    }
+  }
+  std::ranges::stable_sort(events, {},
+                           [](const Json& event) { return event.at("time_us").get<std::int64_t>(); });
+  return events;
+}
+
+std::string event_line(const Json& event) {
+  const std::int64_t micros = event.at("time_us");
+  return fmt::format("{:%F %T}.{:03}  {:<21}  {:<9}  {}",
+                     fmt::gmtime(static_cast<std::time_t>(micros / 1000000)), micros / 1000 % 1000,
+                     shown(event.at("from")), shown(event.at("kind")), shown(event.at("text")));
+}
+
+}  // namespace quorate::tools

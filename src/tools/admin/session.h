@@ -1,0 +1,31 @@
+// Administration that outlasts any one node: when the node in use fails, it turns to another of the cluster.
+#pragma once
+
+#include <optional>
+
+#include "tools/admin/admin.h"
+
+namespace quorate::tools {
+
+class Session {
+ public:
+  // Throws RefusedError or ConnectionError if that first node does not give its STATUS.
+  Session(const Address& address, Access access);
+
+  // The request must be safe to repeat. Throws RefusedError, or ConnectionError once every node has failed.
+  Json ask(const std::string& verb, const Json& arguments = nullptr);
+
+  // The STATUS from when the session began, and the nodes that had not failed then.
+  const Json& status() const { return status_; }
+  const std::vector<Address>& nodes() const { return nodes_; }
+  const Access& access() const { return access_; }
+
+ private:
+  Access access_;
+  std::optional<Client> client_;
+  Json status_;
+  std::vector<Address> nodes_;
+  std::size_t next_ = 0;
+};
+
+}  // namespace quorate::tools
