@@ -28,6 +28,12 @@ Endpoint endpoint_from(int (*query)(int, sockaddr*, socklen_t*), int socket) {
 
 Endpoint::Endpoint(const sockaddr* address, socklen_t size) {
   std::memcpy(&storage_, address, std::min<std::size_t>(size, sizeof storage_));
+  // A dual-stack socket shows IPv4 peers in IPv6's form. Each peer gets one spelling.
+  if (family() != AF_INET6 || !IN6_IS_ADDR_V4MAPPED(&storage_.v6.sin6_addr)) return;
+  sockaddr_in plain{AF_INET, storage_.v6.sin6_port};
+  plain.sin_addr.s_addr = storage_.v6.sin6_addr.s6_addr32[3];
+  storage_ = {};
+  storage_.v4 = plain;
 }
 
 std::optional<Endpoint> Endpoint::numeric(const Address& address) {
@@ -140,6 +146,13 @@ bool wait_for(int fd, short events, Duration timeout) {
 
 void set_option(int socket, int level, int name, int value) {
   ::setsockopt(socket, level, name, &value, sizeof value);
+}
+
+void keep_alive(int socket, std::chrono::seconds after) {
+  set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, static_cast<int>(after.count()));
+  set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, static_cast<int>(after.count() / 3));
+  set_option(socket, IPPROTO_TCP, TCP_KEEPCNT, 3);
 }
 
 std::size_t raise_descriptor_limit() {

@@ -60,6 +60,8 @@ Fd connect_tcp(const Address& address, Duration timeout);
 bool wait_for(int fd, short events, Duration timeout);
 
 void set_option(int socket, int level, int name, int value);
+// Breaks the connection once its peer has been gone for about twice `after`. Accepted sockets inherit it.
+void keep_alive(int socket, std::chrono::seconds after);
 
 // Raises this process's limit on descriptors as far as it may, and returns it.
 std::size_t raise_descriptor_limit();

@@ -15,7 +15,8 @@ constexpr Duration kRest = 250ms;
 }  // namespace
 
 Listener::Listener(Loop& loop, os::Fd socket, std::function<void(os::Fd)> on_accept)
-    : watch_(loop, std::move(socket), [this](std::uint32_t) { accept_some(); }), on_accept_(std::move(on_accept)) {}
+    : watch_(loop, std::move(socket), [this](std::uint32_t) { accept_some(); }),
+      on_accept_(std::move(on_accept)) {}
 
 Instant Listener::tick(Instant now) {
   if (now >= resume_at_) {

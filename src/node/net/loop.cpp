@@ -14,7 +14,7 @@ namespace quorate::node {
 namespace {
 
 constexpr int kEventsPerTurn = 256;
-constexpr std::size_t kFreshBufferBytes = 500;
+constexpr std::size_t kFreshBufferBytes = 512;
 constexpr std::size_t kLargestSpareBuffer = 16 << 10;
 constexpr std::size_t kMostSpareBuffers = 256;
 
@@ -75,7 +75,8 @@ void Loop::dispatch(bool sleep) {
   for (int i = 0; i < count; ++i) {
     const int fd = events[i].data.fd;
     if (fd == timer_.get()) timer_due_ = kNever;
-    if (std::cmp_less(fd, watchers_.size()) && watchers_[fd] != nullptr) watchers_[fd]->on_ready(events[i].events);
+    if (std::cmp_less(fd, watchers_.size()) && watchers_[fd] != nullptr)
+      watchers_[fd]->on_ready(events[i].events);
   }
 }
 
@@ -86,23 +87,28 @@ void Loop::watch(int fd, std::uint32_t events, Watcher& watcher) {
 }
 
 void Loop::forget(int fd) {
-  if (std::cmp_less(fd, watchers_.size()) && std::exchange(watchers_[fd], nullptr) != nullptr) {
+  if (fd >= 0 && std::cmp_less(fd, watchers_.size()) && std::exchange(watchers_[fd], nullptr) != nullptr) {
     ::epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, fd, nullptr);
   }
 }
 
 void Loop::queue_output(Stream& stream) { with_output_[stream.bulk_ ? 0 : 1].push_back(&stream); }
 
-void Loop::drop_output(Stream& stream) { std::ranges::replace(with_output_[stream.bulk_ ? 0 : 1], &stream, nullptr); }
+void Loop::drop_output(Stream& stream) {
+  std::ranges::replace(with_output_[stream.bulk_ ? 0 : 1], &stream, nullptr);
+}
 
-void Loop::lend(std::string& buffer) {
-  if (spare_buffers_.empty()) return buffer.reserve(kFreshBufferBytes);
+void Loop::lend(resp::Buffer& buffer) {
+  if (spare_buffers_.empty()) {
+    buffer.room(kFreshBufferBytes);
+    return;
+  }
   buffer = std::move(spare_buffers_.back());
   spare_buffers_.pop_back();
 }
 
-void Loop::take_back(std::string& buffer) {
-  std::string taken = std::exchange(buffer, {});
+void Loop::take_back(resp::Buffer& buffer) {
+  resp::Buffer taken = std::move(buffer);
   const bool worth_keeping = taken.capacity() >= kFreshBufferBytes && taken.capacity() <= kLargestSpareBuffer;
   if (!worth_keeping || spare_buffers_.size() >= kMostSpareBuffers) return;
   taken.clear();

@@ -5,11 +5,11 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
-#include <string>
 #include <vector>
 
 #include "base/time.h"
 #include "os/fd.h"
+#include "resp/buffer.h"
 
 namespace quorate::node {
 
@@ -52,8 +52,8 @@ class Loop {
   void dispatch(bool sleep);
 
   // Idle streams own no buffers: they borrow them here.
-  void lend(std::string& buffer);
-  void take_back(std::string& buffer);
+  void lend(resp::Buffer& buffer);
+  void take_back(resp::Buffer& buffer);
 
   os::Fd epoll_;
   os::Fd wakeups_;
@@ -62,7 +62,7 @@ class Loop {
   std::vector<Watcher*> watchers_;  // By descriptor.
   // Links go before clients: their peers' answers are what the next replies wait for.
   std::array<std::vector<Stream*>, 2> with_output_;
-  std::vector<std::string> spare_buffers_;
+  std::vector<resp::Buffer> spare_buffers_;
   std::unique_ptr<char[]> read_buffer_;
   bool turn_again_ = false;  // A stream's owner may have been waiting for output that has now gone.
   std::uint64_t turns_ = 0;

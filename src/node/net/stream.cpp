@@ -30,10 +30,13 @@ void Stream::open(os::Fd socket, std::unique_ptr<TlsSession> tls) {
 }
 
 void Stream::close() {
-  if (!socket_) return;
   if (std::exchange(queued_, false)) loop_.drop_output(*this);
   loop_.forget(socket_.get());
   socket_ = {};
+  tls_.reset();
+  out_.release();
+  if (!offering_) in_.release();
+  consumed_ = sent_ = released_ = 0;
 }
 
 void Stream::fail() {
@@ -41,11 +44,6 @@ void Stream::fail() {
   close();
   loop_.turn_again_ = true;
   on_broken();
-}
-
-void Stream::trim() {
-  if (in_.empty()) loop_.take_back(in_);
-  if (out_.empty()) loop_.take_back(out_);
 }
 
 void Stream::update_watch() {
@@ -102,7 +100,7 @@ void Stream::received(std::string_view bytes) {
 void Stream::deliver(std::string_view bytes) {
   if (in_.empty()) {
     bytes.remove_prefix(on_input(bytes));
-    if (!bytes.empty() && socket_) in_.assign(bytes);
+    if (!bytes.empty() && socket_) in_.append(bytes);
   } else {
     in_.append(bytes);
     offer_backlog();
@@ -111,9 +109,12 @@ void Stream::deliver(std::string_view bytes) {
 
 void Stream::offer_backlog() {
   if (!socket_ || backlog() == 0) return;
-  consumed_ += on_input(std::string_view(in_).substr(consumed_));
+  offering_ = true;
+  consumed_ += on_input(in_.view().substr(consumed_));
+  offering_ = false;
+  if (!socket_) return close();
   if (consumed_ < backlog()) return;
-  in_.erase(0, std::exchange(consumed_, 0));
+  in_.erase_front(std::exchange(consumed_, 0));
   if (in_.empty() && (!bulk_ || in_.capacity() > kLargestBulkBuffer)) loop_.take_back(in_);
 }
 
@@ -131,11 +132,6 @@ void Stream::send(std::string_view bytes) {
 
 std::size_t Stream::unsent() const { return out_.size() - sent_ + (tls_ ? tls_->output().size() : 0); }
 
-void Stream::await_drain() {
-  awaits_drain_ = true;
-  queue_output();
-}
-
 void Stream::queue_output() {
   if (queued_ || congested_ || !socket_) return;
   queued_ = true;
@@ -143,7 +139,7 @@ void Stream::queue_output() {
 }
 
 std::string_view Stream::wire_output() {
-  const std::string_view plain = std::string_view(out_).substr(sent_, released_ - sent_);
+  const std::string_view plain = out_.view().substr(sent_, released_ - sent_);
   if (!tls_) return plain;
   if (tls_->output().empty()) discard_sent(tls_->encrypt(plain.substr(0, kTlsBytesPerWrite)));
   return tls_->output();
@@ -160,24 +156,20 @@ void Stream::write_now() {
 }
 
 void Stream::wrote(std::size_t bytes) {
-  if (bytes >= kLargeWrite) loop_.turn_again_ = true;
+  if (bytes >= kLargeWrite || turn_after_writes_) loop_.turn_again_ = true;
   if (tls_) {
     tls_->discard_output(bytes);
-    if (bytes > 0 && sent_ < released_) return queue_output();
+    if (bytes > 0 && sent_ < released_) queue_output();
   } else {
     discard_sent(bytes);
-  }
-  if (!congested_ && sent_ == released_ && std::exchange(awaits_drain_, false)) {
-    loop_.turn_again_ = true;
-    on_drained();
   }
 }
 
 void Stream::discard_sent(std::size_t bytes) {
   sent_ += bytes;
-  if (sent_ < out_.size() - sent_) return;
+  if (sent_ < out_.size() - sent_ || out_.capacity() == 0) return;
   released_ -= sent_;
-  out_.erase(0, std::exchange(sent_, 0));
+  out_.erase_front(std::exchange(sent_, 0));
   if (out_.empty() && (!bulk_ || out_.capacity() > kLargestBulkBuffer)) loop_.take_back(out_);
 }
 

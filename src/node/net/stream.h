@@ -2,7 +2,6 @@
 #pragma once
 
 #include <memory>
-#include <string>
 #include <string_view>
 
 #include "node/net/loop.h"
@@ -25,18 +24,19 @@ class Stream : Watcher {
 
   // The socket may still be connecting. Output may have been queued before.
   void open(os::Fd socket, std::unique_ptr<TlsSession> tls);
-  // Closes the socket and drops the output. No callback follows.
+  // Closes the socket and frees the buffers. No callback follows.
   void close();
   bool is_open() const { return static_cast<bool>(socket_); }
   int fd() const { return socket_.get(); }
 
-  std::string& out() {
-    if (out_.capacity() <= std::string().capacity() && out_.empty()) loop_.lend(out_);
+  resp::Buffer& out() {
+    if (out_.capacity() == 0) loop_.lend(out_);
     return out_;
   }
   void release(std::size_t bytes);
   void send(std::string_view bytes);  // Appends and releases.
   std::size_t unreleased() const { return out_.size() - released_; }
+  bool congested() const { return congested_; }
   std::size_t unsent() const;  // Released or not.
 
   // Input that on_input has not consumed.
@@ -45,10 +45,11 @@ class Stream : Watcher {
   std::size_t unread() const;
   void offer_backlog();
   void pause_reading(bool paused);
+  bool input_ended() const { return input_ended_; }
 
   std::size_t buffer_bytes() const { return in_.capacity() + out_.capacity(); }
-  // Frees the memory of empty buffers.
-  void trim();
+  // Makes the loop turn again after each write, for an owner that polls unsent().
+  void turn_after_writes() { turn_after_writes_ = true; }
 
  protected:
   // Returns how many bytes it has consumed; the rest is offered again, with whatever follows.
@@ -57,10 +58,7 @@ class Stream : Watcher {
   virtual void on_end_of_input() { fail(); }
   // The connection broke, and is closed.
   virtual void on_broken() = 0;
-  // After await_drain(): all released output has gone to the kernel.
-  virtual void on_drained() {}
 
-  void await_drain();
   void fail();
 
  private:
@@ -82,13 +80,14 @@ class Stream : Watcher {
   const bool bulk_;
   bool queued_ = false;     // On the loop's list of streams with output.
   bool congested_ = false;  // The kernel takes no more for now.
+  bool offering_ = false;   // on_input is reading in_.
   bool paused_ = false;
   bool input_ended_ = false;
-  bool awaits_drain_ = false;
+  bool turn_after_writes_ = false;
   std::unique_ptr<TlsSession> tls_;
-  std::string in_;
+  resp::Buffer in_;
   std::size_t consumed_ = 0;
-  std::string out_;
+  resp::Buffer out_;
   std::size_t sent_ = 0;
   std::size_t released_ = 0;
 };

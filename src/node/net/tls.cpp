@@ -12,7 +12,8 @@ namespace {
 void require(int result, const std::string& doing) {
   if (result == 1) return;
   const unsigned long error = ERR_get_error();
-  const char* reason = ERR_SYSTEM_ERROR(error) ? strerror(ERR_GET_REASON(error)) : ERR_reason_error_string(error);
+  const char* reason =
+      ERR_SYSTEM_ERROR(error) ? strerror(ERR_GET_REASON(error)) : ERR_reason_error_string(error);
   throw std::runtime_error(doing + ": " + (reason != nullptr ? reason : "unknown error"));
 }
 
@@ -26,12 +27,13 @@ TlsSession::TlsSession(SSL* ssl) : ssl_(ssl) {
 
 TlsSession::~TlsSession() { SSL_free(ssl_); }
 
-bool TlsSession::decrypt(std::string_view bytes, std::string& plain) {
+bool TlsSession::decrypt(std::string_view bytes, resp::Buffer& plain) {
   ERR_clear_error();
   BIO_write(SSL_get_rbio(ssl_), bytes.data(), static_cast<int>(bytes.size()));
   std::array<char, SSL3_RT_MAX_PLAIN_LENGTH> record;
   int size = 0;
-  while ((size = SSL_read(ssl_, record.data(), record.size())) > 0) plain.append(record.data(), size);
+  while ((size = SSL_read(ssl_, record.data(), record.size())) > 0)
+    plain.append(std::string_view(record.data(), size));
   const int error = SSL_get_error(ssl_, size);
   collect_output();
   return error == SSL_ERROR_WANT_READ || error == SSL_ERROR_ZERO_RETURN;
@@ -73,7 +75,8 @@ TlsContext::TlsContext(const std::string& certificate, const std::string& key, c
 
 std::unique_ptr<TlsSession> TlsContext::accept(bool demand_certificate) const {
   SSL* const ssl = SSL_new(context_.get());
-  SSL_set_verify(ssl, demand_certificate ? SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT : SSL_VERIFY_NONE, nullptr);
+  SSL_set_verify(
+      ssl, demand_certificate ? SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT : SSL_VERIFY_NONE, nullptr);
   SSL_set_accept_state(ssl);
   return std::make_unique<TlsSession>(ssl);
 }

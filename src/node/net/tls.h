@@ -7,6 +7,8 @@
 #include <string>
 #include <string_view>
 
+#include "resp/buffer.h"
+
 namespace quorate::node {
 
 class TlsSession {
@@ -16,7 +18,7 @@ class TlsSession {
   ~TlsSession();
 
   // Appends what `bytes` completes to `plain`. False if the peer does not speak TLS or is not trusted.
-  bool decrypt(std::string_view bytes, std::string& plain);
+  bool decrypt(std::string_view bytes, resp::Buffer& plain);
   // Returns how much of `plain` it took: nothing until the handshake is over.
   std::size_t encrypt(std::string_view plain);
 

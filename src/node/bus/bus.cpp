@@ -1,0 +1,132 @@
+#include "node/bus/bus.h"
+
+#include <sys/resource.h>
+
+#include "os/clock.h"
+#include "os/entropy.h"
+#include "os/log.h"
+
+namespace quorate::node {
+namespace {
+
+constexpr Duration kRecheckStuck = 10ms;
+constexpr std::size_t kMostUnloggedTurns = 10'000;
+constexpr int kNiceness = -10;
+
+cluster::Options options_for(const Settings& settings) {
+  cluster::Options options;
+  options.node_timeout = settings.node_timeout;
+  options.leave_limit = settings.leave_timeout;
+  return options;
+}
+
+}  // namespace
+
+Bus::Bus(const Settings& settings, const Folder& folder, os::Fd socket, Resolver& resolver, BusStats& stats,
+         Mailbox<BusNews>& news)
+    : stall_timeout_(settings.stall_timeout),
+      stats_(stats),
+      news_(news),
+      map_file_(folder, "map"),
+      table_file_(folder, "votes"),
+      agent_({.id = folder.id(),
+              .address = settings.announced(),
+              .host = settings.host,
+              .rack = settings.rack,
+              .seeds = settings.join,
+              .files = {map_file_.load(), table_file_.load()},
+              .seed = os::entropy(),
+              .unix_us = os::unix_micros()},
+             options_for(settings), os::now()),
+      port_(loop_, std::move(socket), settings.cluster_secret, resolver, stats,
+            {[this](const Address& from, std::string_view bytes) { agent_.receive(from, bytes, os::now()); },
+             [this](const Address& to) { agent_.refused(to, os::now()); }}),
+      knocker_(loop_, resolver, [this](const Address& to) { agent_.refused(to, os::now()); }),
+      last_beat_(os::now()) {
+  news_.post(agent_.routing());
+  thread_ = std::thread([this] { run(); });
+}
+
+Bus::~Bus() {
+  silence();
+  thread_.join();
+}
+
+void Bus::report(replication::Report report) {
+  tasks_.post(
+      [this, report = std::move(report)](Instant now) mutable { agent_.report(std::move(report), now); });
+}
+
+void Bus::link_broke() {
+  tasks_.post([this](Instant now) { agent_.link_broke(now); });
+}
+
+void Bus::request(cluster::RequestId id, std::string verb, std::string json) {
+  tasks_.post([this, id, verb = std::move(verb), json = std::move(json)](Instant now) {
+    agent_.request(id, verb, json, now);
+  });
+}
+
+void Bus::silence() {
+  silenced_ = true;
+  loop_.wake();
+}
+
+cluster::Stats Bus::agent_stats() const {
+  const std::lock_guard lock(agent_stats_mutex_);
+  return agent_stats_;
+}
+
+void Bus::run() {
+  ::pthread_setname_np(::pthread_self(), "bus");
+  ::setpriority(PRIO_PROCESS, ::gettid(), kNiceness);  // Where allowed, probes outrun a busy machine's work.
+  while (!silenced_) {
+    const Instant now = os::now();
+    for (const Task& task : tasks_.collect()) task(now);
+    knocker_.collect(now);
+    const Instant recheck = watch_data_thread(now);
+    cluster::Output output = agent_.turn(now);
+    const Instant wake_at = std::min(output.wake_at, recheck);
+    carry_out(std::move(output), now);
+    loop_.turn(wake_at);
+  }
+}
+
+Instant Bus::watch_data_thread(Instant now) {
+  const Instant due = last_beat_.load(std::memory_order_relaxed) + stall_timeout_;
+  if (std::exchange(stuck_, now >= due) != (now >= due)) agent_.set_stuck(stuck_, now);
+  return stuck_ ? now + kRecheckStuck : due;
+}
+
+void Bus::carry_out(cluster::Output output, Instant now) {
+  if (output.save) saver_.post([this, files = std::move(*output.save)] { save(files); });
+  if (output.routing_changed) news_.post(agent_.routing());
+  for (replication::Order& order : output.orders) news_.post(std::move(order));
+  for (cluster::Answer& answer : output.answers) news_.post(std::move(answer));
+  for (const cluster::Datagram& datagram : output.datagrams) port_.send(datagram.to, datagram.bytes, now);
+  for (const Address& node : output.knocks) knocker_.knock(node, now);
+  if (!output.events.empty() && logger_.waiting() < kMostUnloggedTurns) {
+    logger_.post([events = std::move(output.events)] {
+      for (const cluster::Event& event : events) os::log_line(os::LogLevel::kInfo, event.text);
+    });
+  }
+  const std::lock_guard lock(agent_stats_mutex_);
+  agent_stats_ = agent_.stats();
+}
+
+void Bus::save(const cluster::Files& files) {
+  std::string problem;
+  try {
+    if (files.map) map_file_.save(*files.map);
+    if (files.table) table_file_.save(*files.table);
+  } catch (const std::system_error& error) {
+    problem = error.what();
+  }
+  (problem.empty() ? stats_.table_syncs : stats_.table_failures) += 1;
+  tasks_.post([this, ok = problem.empty()](Instant now) { agent_.saved(ok, now); });
+  if (std::exchange(save_problem_, problem) == problem) return;
+  if (problem.empty()) return os::log_info("This node can save its votes again");
+  os::log_warning("This node cannot save its votes, so it stops voting until it can: {}", problem);
+}
+
+}  // namespace quorate::node

@@ -1,0 +1,71 @@
+// The bus thread, which drives the cluster agent. It never waits for the disk, the log or the data thread.
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <thread>
+#include <variant>
+
+#include "cluster/agent.h"
+#include "node/bus/datagram_port.h"
+#include "node/bus/knocker.h"
+#include "node/folder.h"
+#include "node/net/mailbox.h"
+#include "node/settings/settings.h"
+#include "node/worker.h"
+
+namespace quorate::node {
+
+// What the bus thread tells the data thread.
+using BusNews = std::variant<std::shared_ptr<const cluster::Routing>, replication::Order, cluster::Answer>;
+
+// The public methods are for the data thread.
+class Bus {
+ public:
+  Bus(const Settings& settings, const Folder& folder, os::Fd socket, Resolver& resolver, BusStats& stats,
+      Mailbox<BusNews>& news);
+  ~Bus();
+
+  void report(replication::Report report);
+  void link_broke();
+  // The answer comes as news.
+  void request(cluster::RequestId id, std::string verb, std::string json);
+  // Shows that the data loop is turning. Call it several times in each stall timeout.
+  void beat(Instant now) { last_beat_.store(now, std::memory_order_relaxed); }
+  // Ends this node's part in the cluster. The port stays open, so that peers see silence and not a crash.
+  void silence();
+
+  cluster::Stats agent_stats() const;
+
+ private:
+  using Task = std::function<void(Instant now)>;
+
+  void run();
+  Instant watch_data_thread(Instant now);
+  void carry_out(cluster::Output output, Instant now);
+  void save(const cluster::Files& files);
+
+  const Duration stall_timeout_;
+  BusStats& stats_;
+  Mailbox<BusNews>& news_;
+  TwinFile map_file_;
+  TwinFile table_file_;
+  std::string save_problem_;  // The saver's.
+  Loop loop_;
+  Mailbox<Task> tasks_{loop_};
+  cluster::Agent agent_;
+  DatagramPort port_;
+  Knocker knocker_;
+  bool stuck_ = false;
+  std::atomic<Instant> last_beat_;
+  std::atomic<bool> silenced_ = false;
+  mutable std::mutex agent_stats_mutex_;
+  cluster::Stats agent_stats_;
+  Worker logger_{"events"};
+  Worker saver_{"votes"};
+  std::thread thread_;
+};
+
+}  // namespace quorate::node

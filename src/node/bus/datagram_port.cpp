@@ -1,0 +1,126 @@
+#include "node/bus/datagram_port.h"
+
+#include <linux/errqueue.h>
+#include <sys/epoll.h>
+
+#include <algorithm>
+
+#include "cluster/output.h"
+#include "os/clock.h"
+#include "os/entropy.h"
+
+namespace quorate::node {
+namespace {
+
+constexpr int kSocketBufferBytes = 4 << 20;
+constexpr unsigned kBatch = 16;
+constexpr unsigned kBatchesPerTurn = 32;
+constexpr int kSendAttempts = 4;
+constexpr std::size_t kMostPeers = 16384;
+constexpr std::size_t kLargestDatagram = cluster::kMaxDatagram + Seal::kOverhead;
+
+}  // namespace
+
+DatagramPort::DatagramPort(Loop& loop, os::Fd socket, std::string_view secret, Resolver& resolver,
+                           BusStats& stats, Events events)
+    : socket_(loop, std::move(socket),
+              [this](std::uint32_t ready) {
+                if ((ready & EPOLLERR) != 0) read_refusals();
+                if ((ready & EPOLLIN) != 0) receive_some();
+              }),
+      seal_(secret, os::entropy()),
+      resolver_(resolver),
+      stats_(stats),
+      events_(std::move(events)) {
+  os::set_option(socket_.fd(), SOL_SOCKET, SO_RCVBUF, kSocketBufferBytes);
+  os::set_option(socket_.fd(), SOL_SOCKET, SO_SNDBUF, kSocketBufferBytes);
+  os::set_option(socket_.fd(), IPPROTO_IP, IP_RECVERR, 1);
+  os::set_option(socket_.fd(), IPPROTO_IPV6, IPV6_RECVERR, 1);
+}
+
+DatagramPort::Peer& DatagramPort::peer_at(const os::Endpoint& endpoint) {
+  if (peers_.size() >= kMostPeers) peers_.clear();
+  return peers_[absl::string_view(reinterpret_cast<const char*>(endpoint.get()), endpoint.size())];
+}
+
+void DatagramPort::send(const Address& to, std::string_view payload, Instant now) {
+  const auto endpoint = resolver_.find(to.bus(), now);
+  if (!endpoint) return;
+  Peer& peer = peer_at(*endpoint);
+  if (std::ranges::find(peer.spellings, to) == peer.spellings.end()) peer.spellings.push_back(to);
+  transmit(*endpoint, seal_.close(peer.name, payload, now));
+}
+
+// The kernel reports an earlier datagram's refusal by failing the next call, whoever that is for.
+void DatagramPort::transmit(const os::Endpoint& to, std::string_view datagram) {
+  for (int attempt = 0; attempt < kSendAttempts; ++attempt) {
+    if (::sendto(socket_.fd(), datagram.data(), datagram.size(), 0, to.get(), to.size()) < 0) continue;
+    stats_.datagrams_sent += 1;
+    stats_.bytes_sent += datagram.size();
+    return;
+  }
+}
+
+void DatagramPort::receive_some() {
+  struct Place {
+    std::array<char, kLargestDatagram> bytes;
+    sockaddr_in6 from;
+    iovec span;
+  };
+  std::array<Place, kBatch> places;
+  std::array<mmsghdr, kBatch> messages;
+  for (unsigned batch = 0; batch < kBatchesPerTurn; ++batch) {
+    for (unsigned i = 0; i < kBatch; ++i) {
+      Place& place = places[i];
+      place.span = {place.bytes.data(), place.bytes.size()};
+      messages[i] = {{&place.from, sizeof place.from, &place.span, 1}};
+    }
+    const int count = ::recvmmsg(socket_.fd(), messages.data(), kBatch, 0, nullptr);
+    for (int i = 0; i < count; ++i) {
+      handle({reinterpret_cast<sockaddr*>(&places[i].from), messages[i].msg_hdr.msg_namelen},
+             {places[i].bytes.data(), messages[i].msg_len});
+    }
+    if (count < 0 ? errno == EAGAIN : std::cmp_less(count, kBatch)) return;
+  }
+}
+
+void DatagramPort::handle(const os::Endpoint& from, std::string_view datagram) {
+  stats_.datagrams_received += 1;
+  stats_.bytes_received += datagram.size();
+  const Instant now = os::now();
+  Address sender = from.address();
+  const Seal::Opened opened = sender.port > kBusPortOffset ? seal_.open(datagram, now) : Seal::Opened{};
+  switch (opened.verdict) {
+    using enum Seal::Opened::Verdict;
+    case kRejected:
+      stats_.datagrams_rejected += 1;
+      return;
+    case kMisnamed:
+      return transmit(from, opened.bounce);
+    case kReturned:
+      peer_at(from).name = opened.sender;
+      return transmit(from, seal_.close(opened.sender, opened.payload, now));
+    case kFresh:
+      peer_at(from).name = opened.sender;
+      sender.port -= kBusPortOffset;
+      return events_.received(sender, opened.payload);
+  }
+}
+
+void DatagramPort::read_refusals() {
+  for (unsigned i = 0; i < kBatch * kBatchesPerTurn; ++i) {
+    sockaddr_in6 to{};
+    alignas(cmsghdr) std::array<char, 256> control;
+    msghdr message{&to, sizeof to, nullptr, 0, control.data(), control.size()};
+    if (::recvmsg(socket_.fd(), &message, MSG_ERRQUEUE) < 0) break;
+    const cmsghdr* header = CMSG_FIRSTHDR(&message);
+    if (header == nullptr || load<sock_extended_err>(CMSG_DATA(header)).ee_errno != ECONNREFUSED) continue;
+    for (const Address& spelling :
+         peer_at({reinterpret_cast<sockaddr*>(&to), message.msg_namelen}).spellings) {
+      events_.refused(spelling);
+    }
+  }
+  os::socket_error(socket_.fd());  // Clears an error that did not fit in the queue.
+}
+
+}  // namespace quorate::node

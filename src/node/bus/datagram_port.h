@@ -1,0 +1,50 @@
+// The bus's UDP socket: it sends and receives sealed datagrams, and notices closed ports.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <functional>
+#include <vector>
+
+#include "node/bus/seal.h"
+#include "node/net/loop.h"
+#include "node/net/resolver.h"
+#include "node/stats.h"
+
+namespace quorate::node {
+
+// Addresses are nodes' client addresses.
+class DatagramPort {
+ public:
+  struct Events {
+    std::function<void(const Address& from, std::string_view payload)> received;
+    std::function<void(const Address& to)> refused;
+  };
+
+  DatagramPort(Loop& loop, os::Fd socket, std::string_view secret, Resolver& resolver, BusStats& stats,
+               Events events);
+
+  // The datagram is lost if the name is not resolved yet or the socket is full.
+  void send(const Address& to, std::string_view payload, Instant now);
+
+ private:
+  struct Peer {
+    Seal::Name name = 0;
+    std::vector<Address> spellings;  // How senders have named it.
+  };
+
+  Peer& peer_at(const os::Endpoint& endpoint);
+  void transmit(const os::Endpoint& to, std::string_view datagram);
+  void receive_some();
+  void handle(const os::Endpoint& from, std::string_view datagram);
+  void read_refusals();
+
+  ReadWatch socket_;
+  Seal seal_;
+  Resolver& resolver_;
+  BusStats& stats_;
+  Events events_;
+  absl::flat_hash_map<std::string, Peer> peers_;  // By the endpoint's bytes.
+};
+
+}  // namespace quorate::node

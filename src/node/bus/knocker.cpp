@@ -1,0 +1,49 @@
+#include "node/bus/knocker.h"
+
+#include <sys/epoll.h>
+
+namespace quorate::node {
+namespace {
+
+constexpr Duration kPatience = 1s;
+
+}  // namespace
+
+struct Knocker::Knock final : Watcher {
+  Knock(Loop& loop, os::Fd socket, Instant deadline)
+      : loop(loop), socket(std::move(socket)), deadline(deadline) {
+    loop.watch(this->socket.get(), EPOLLOUT, *this);
+  }
+  ~Knock() { loop.forget(socket.get()); }
+
+  void on_ready(std::uint32_t /*events*/) override { outcome = os::socket_error(socket.get()); }
+
+  Loop& loop;
+  os::Fd socket;
+  Instant deadline;
+  std::optional<int> outcome;
+};
+
+Knocker::Knocker(Loop& loop, Resolver& resolver, std::function<void(const Address&)> on_refused)
+    : loop_(loop), resolver_(resolver), on_refused_(std::move(on_refused)) {}
+
+Knocker::~Knocker() = default;
+
+void Knocker::knock(const Address& node, Instant now) {
+  const auto endpoint = resolver_.find(node.bus(), now);
+  os::Fd socket = endpoint ? os::start_connect(*endpoint) : os::Fd();
+  if (!socket) return;
+  const linger reset{1, 0};  // Leaves nothing in TIME_WAIT.
+  ::setsockopt(socket.get(), SOL_SOCKET, SO_LINGER, &reset, sizeof reset);
+  knocks_[node] = std::make_unique<Knock>(loop_, std::move(socket), now + kPatience);
+}
+
+void Knocker::collect(Instant now) {
+  std::erase_if(knocks_, [&](const auto& entry) {
+    const auto& [node, knock] = entry;
+    if (knock->outcome == ECONNREFUSED) on_refused_(node);
+    return knock->outcome || now >= knock->deadline;
+  });
+}
+
+}  // namespace quorate::node

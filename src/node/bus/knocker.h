@@ -1,0 +1,32 @@
+// Finds closed ports by opening TCP connections, whose refusals no kernel rate-limits.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "node/net/loop.h"
+#include "node/net/resolver.h"
+
+namespace quorate::node {
+
+class Knocker {
+ public:
+  Knocker(Loop& loop, Resolver& resolver, std::function<void(const Address&)> on_refused);
+  ~Knocker();
+
+  // Tries the bus port of the node with this client address. It replaces an earlier try.
+  void knock(const Address& node, Instant now);
+  // Call it between turns. It reports refusals and gives up on old knocks.
+  void collect(Instant now);
+
+ private:
+  struct Knock;
+
+  Loop& loop_;
+  Resolver& resolver_;
+  std::function<void(const Address&)> on_refused_;
+  std::map<Address, std::unique_ptr<Knock>> knocks_;
+};
+
+}  // namespace quorate::node

@@ -1,0 +1,93 @@
+#include "node/clients/clients.h"
+
+#include <algorithm>
+
+#include "os/clock.h"
+#include "os/log.h"
+#include "os/socket.h"
+
+namespace quorate::node {
+namespace {
+
+constexpr std::size_t kMostReservedDescriptors = 1024;  // For links, knocks and files.
+constexpr Duration kTimeToAuthenticate = 60s;
+
+}  // namespace
+
+Clients::Clients(commands::Executor& executor, const Settings& settings, Stats& stats)
+    : executor_(executor), settings_(settings), stats_(stats), descriptors_(os::raise_descriptor_limit()) {}
+
+std::size_t Clients::limit() const {
+  return std::min(settings_.maxclients, descriptors_ - std::min(descriptors_ / 4, kMostReservedDescriptors));
+}
+
+void Clients::add(std::unique_ptr<Connection> client, Instant now) {
+  ++stats_.connections_accepted;
+  client->id = ++last_id_;
+  client->opened_at = client->active_at = now;
+  client->has_session = true;
+  executor_.open(*client);
+  open_[last_id_] = std::move(client);
+}
+
+void Clients::drop(Connection& client) {
+  if (std::exchange(client.state, Connection::State::kClosed) == Connection::State::kClosed) return;
+  client.close();
+  counted_bytes_ -= std::exchange(client.counted_bytes, 0);
+  dropped_.push_back(std::move(open_.extract(client.id).mapped()));
+}
+
+void Clients::end_session(Connection& client) {
+  if (std::exchange(client.has_session, false)) executor_.close(client);
+}
+
+std::size_t Clients::recount() {
+  counted_bytes_ = 0;
+  for (const auto& [id, client] : open_) counted_bytes_ += client->counted_bytes = memory_of(*client);
+  return counted_bytes_;
+}
+
+// It goes a tenth below the limit, so that the next pass over all clients is some way off.
+void Clients::shed(const Connection* spared) {
+  const std::size_t goal = settings_.client_memory / 10 * 9;
+  if (recount() <= goal) return;
+  std::vector<Connection*> largest_first;
+  for (const auto& [id, client] : open_) largest_first.push_back(client.get());
+  std::ranges::sort(largest_first, std::greater(), &Connection::counted_bytes);
+  for (Connection* client : largest_first) {
+    if (counted_bytes_ <= goal) break;
+    if (client == spared) continue;
+    ++stats_.clients_closed_for_memory;
+    if (const Instant now = os::now(); now >= quiet_until_) {
+      quiet_until_ = now + 1s;
+      os::log_warning("Closed the client at {}: it held {} bytes, the most of any, and client-memory is full",
+                      os::Endpoint::peer_of(client->fd()).address().text(), client->counted_bytes);
+    }
+    drop(*client);
+  }
+}
+
+void Clients::tick(Instant now) {
+  if (now >= next_idle_check_) close_idle(now);
+  if (dropped_.empty()) return;
+  for (std::unique_ptr<Connection>& client : std::exchange(dropped_, {})) {
+    end_session(*client);
+    if (client->held > 0 || client->listed) dropped_.push_back(std::move(client));
+  }
+}
+
+void Clients::close_idle(Instant now) {
+  const bool limited = settings_.idle_timeout > 0us;
+  next_idle_check_ = now + (limited ? 1s : 10s);
+  std::vector<Connection*> idle;
+  for (const auto& [id, client] : open_) {
+    const bool quiet =
+        client->state == Connection::State::kRunning && client->unsent() == 0 && !client->subscriptions;
+    const bool stranger = !client->authenticated && now - client->opened_at > kTimeToAuthenticate;
+    if (stranger || (limited && quiet && now - client->active_at > settings_.idle_timeout))
+      idle.push_back(client.get());
+  }
+  for (Connection* client : idle) drop(*client);
+}
+
+}  // namespace quorate::node

@@ -1,0 +1,199 @@
+#include "node/clients/dispatcher.h"
+
+#include "commands/arguments.h"
+#include "os/clock.h"
+
+namespace quorate::node {
+namespace {
+
+using commands::Access;
+using commands::Prepared;
+using replication::Gate;
+using Status = resp::RequestParser::Status;
+
+constexpr std::size_t kInputPerTurn = 128 << 10;
+constexpr Duration kTimePerTurn = 2ms;
+// With this much input waiting on the node, the socket is left unread, which slows the client down.
+constexpr std::size_t kReadAhead = 1 << 20;
+
+// A web page can make a browser post commands to a node on its machine.
+bool is_http(const Prepared& request) {
+  return commands::is_word(request.args[0], "post") || commands::is_word(request.args[0], "host:");
+}
+
+}  // namespace
+
+std::size_t Connection::on_input(std::string_view bytes) { return dispatcher.on_input(*this, bytes); }
+void Connection::on_end_of_input() { dispatcher.on_end_of_input(*this); }
+void Connection::on_broken() { dispatcher.on_broken(*this); }
+
+Dispatcher::Dispatcher(const Settings& settings, commands::Executor& executor, replication::Replica& replica,
+                       Router& router, Clients& clients, SlowLog& slow_log, Stats& stats)
+    : settings_(settings),
+      executor_(executor),
+      replica_(replica),
+      router_(router),
+      clients_(clients),
+      slow_log_(slow_log),
+      stats_(stats),
+      held_(stats) {
+  stats_.command_time.resize(executor_.commands().size());
+}
+
+void Dispatcher::read_clocks() {
+  now_ = os::now();
+  executor_.set_time(now_, os::unix_micros());
+}
+
+std::size_t Dispatcher::on_input(Connection& client, std::string_view input) {
+  std::size_t consumed = 0;
+  if (client.state == State::kRunning) {
+    read_clocks();
+    client.active_at = now_;
+    reading_ = &client;
+    read_end_ = client.position + input.size();
+    unread_counted_ = false;
+    consumed = run_requests(client, input);
+    reading_ = nullptr;
+    stats_.client_bytes_in += consumed;
+  }
+  if (client.ending()) consumed = input.size();
+  // A congested client is still read, since many write a whole pipeline before they read any reply.
+  const bool stalled = client.state != State::kRunning && client.state != State::kCongested;
+  client.pause_reading(stalled && input.size() - consumed > kReadAhead);
+  if (client.is_open()) clients_.count(client, client.backlog() == 0 ? input.size() - consumed : 0);
+  return consumed;
+}
+
+std::size_t Dispatcher::run_requests(Connection& client, std::string_view input) {
+  const resp::RequestLimits limits{.argument_bytes = settings_.max_request_size,
+                                   .request_bytes = settings_.max_request_size};
+  const Instant started = now_;
+  std::size_t consumed = 0;
+  while (consumed < input.size()) {
+    // A stranger's limits may change with each request.
+    const std::size_t most = client.authenticated ? kBatch : 1;
+    std::size_t count = 0;
+    Status status = Status::kComplete;
+    for (std::size_t at = consumed; count < most && at < input.size(); at += requests_[count++].size) {
+      resp::Request& request = requests_[count];
+      status = client.parser.parse(input.substr(at), client.authenticated ? limits : resp::kStrangerLimits,
+                                   request);
+      if (status != Status::kComplete) break;
+      if (!request.args.empty()) prepared_[count] = executor_.prepare(request.args);
+    }
+    for (std::size_t i = 0; i < count; ++i) {
+      if (requests_[i].args.empty() || run(client, prepared_[i])) {
+        consumed += requests_[i].size;
+        client.position += requests_[i].size;
+        run_woken();
+      }
+      if (client.state != State::kRunning) {
+        client.parser.reset();
+        return consumed;
+      }
+    }
+    if (status == Status::kMalformed) fail(client, requests_[count].error);
+    if (status != Status::kComplete) break;
+    if (consumed < input.size() && (consumed >= kInputPerTurn || now_ - started >= kTimePerTurn)) {
+      wait(client, State::kYielded);
+      break;
+    }
+  }
+  return consumed;
+}
+
+Gate Dispatcher::ask_gate(const commands::Need& need) {
+  if (stopped_) return Gate::kNotMine;
+  const bool write = need.access == Access::kWrite;
+  const Gate gate = replica_.gate(need.slot, write, now_);
+  if (gate == Gate::kOpen && write) router_.note_open_for_writes();
+  return gate;
+}
+
+bool Dispatcher::run(Connection& client, const Prepared& request) {
+  if (client.unsent() > kMostUnsent && client.state == State::kRunning && !client.blocked) [[unlikely]] {
+    wait(client, State::kCongested);
+    return false;
+  }
+  if (request.command == nullptr && is_http(request)) [[unlikely]] {
+    fail(client, "ERR This port speaks the Redis protocol, not HTTP");
+    return true;
+  }
+  const commands::Need need = executor_.need(client, request);
+  if (need.access != Access::kNone) {
+    if (client.has_refusals && need.slot && follows_refusal(client, request, *need.slot)) return true;
+    if (const Gate gate = ask_gate(need); gate != Gate::kOpen) return turn_away(client, request, need, gate);
+  }
+  execute(client, request, need);
+  return true;
+}
+
+void Dispatcher::execute(Connection& client, const Prepared& request, const commands::Need& need) {
+  resp::Buffer& out = client.out();
+  const std::size_t mark = out.size();
+  const bool woken = client.blocked != nullptr;  // Its arguments end with the wait.
+  client.last_command = request.command;
+  client.waiting_since = kNever;
+  executing_ = &client;
+  const commands::Outcome outcome = executor_.execute(client, request, out);
+  executing_ = nullptr;
+  ++work_done_;
+  if (need.slot && need.confirmed()) ++stats_.slot_commands[*need.slot];
+  const auto round = need.confirmed() ? replica_.executed(outcome.entries) : replication::Round();
+  if (!woken) record_time(client, request);
+
+  const std::string_view reply = out.view().substr(mark);
+  if (need.slot && reply.starts_with("-OOM")) [[unlikely]] {
+    remember_refusal(client, *need.slot, reply.substr(1, reply.find('\r') - 1));
+  }
+  if (client.replies != Connection::Replies::kOn && !outcome.blocked) [[unlikely]]
+    apply_reply_mode(client, mark);
+  if (LateAnswer ready = reply_delay_ ? std::exchange(reply_delay_, {}) : nullptr;
+      ready && !need.confirmed()) {
+    withhold_reply(client, out.size() - mark, std::move(ready));
+  } else if (out.size() > mark) {
+    held_.hold(client, out.size() - mark, round, need.slot, outcome.wrote, now_);
+  }
+  if (outcome.blocked && !client.ending()) client.state = State::kBlocked;
+  if (client.closing) [[unlikely]]
+    finish(client);
+}
+
+void Dispatcher::record_time(const Connection& client, const Prepared& request) {
+  const Instant started = std::exchange(now_, os::now());
+  const Duration took = now_ - started;
+  ++stats_.commands;
+  if (request.command == nullptr) return;
+  stats_.command_time[request.command->id].add(took);
+  if (static_cast<std::uint64_t>(took.count()) >= settings_.slowlog_log_slower_than) [[unlikely]] {
+    slow_log_.add(client, request, took);
+  }
+}
+
+void Dispatcher::apply_reply_mode(Connection& client, std::size_t mark) {
+  using enum Connection::Replies;
+  if (client.replies == kOn) return;
+  if (!client.out().view().substr(mark).starts_with('>')) client.out().truncate(mark);
+  if (client.replies != kOff) client.replies = client.replies == kSkipNext ? kSkipThis : kOn;
+}
+
+void Dispatcher::fail(Connection& client, std::string_view error) {
+  const std::size_t mark = client.out().size();
+  resp::Writer(client.out()).error(error);
+  held_.pass(client, client.out().size() - mark);
+  finish(client);
+}
+
+void Dispatcher::push(Connection& client, std::string_view message) {
+  if (client.ending()) return;
+  if (client.unsent() > settings_.subscriber_backlog) {
+    ++stats_.clients_closed_for_memory;
+    return clients_.drop(client);
+  }
+  client.out().append(message);
+  held_.pass(client, message.size());
+  clients_.count(client, 0, executing_);
+}
+
+}  // namespace quorate::node

@@ -1,0 +1,64 @@
+// Replies that wait in their connections' buffers for a round to be confirmed (S1).
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "node/clients/connection.h"
+#include "node/stats.h"
+#include "replication/host.h"
+
+namespace quorate::node {
+
+// Each call takes the last `size` bytes of the connection's output. A connection's replies leave in order.
+class HeldReplies {
+ public:
+  explicit HeldReplies(Stats& stats) : stats_(stats) {}
+
+  void hold(Connection& client, std::size_t size, replication::Round round, std::optional<Slot> slot,
+            bool wrote, Instant now) {
+    if (round <= released_) return pass(client, size);
+    add({&client, round, now, static_cast<std::uint32_t>(size), slot.value_or(kNoSlot),
+         wrote ? Kind::kWrite : Kind::kRead});
+  }
+  // For output that depends on no data.
+  void pass(Connection& client, std::size_t size) {
+    if (client.held > 0)
+      return add({&client, {}, {}, static_cast<std::uint32_t>(size), kNoSlot, Kind::kFree});
+    stats_.client_bytes_out += size;
+    client.release(size);
+  }
+
+  void release(replication::Round round, Instant now);
+  // Replaces every held write's reply with INDOUBT, and every held read's with the error that `refuse` gives
+  // (S6).
+  void abandon(const std::function<std::string(Connection&, std::optional<Slot>)>& refuse);
+
+  bool empty() const { return replies_.empty(); }
+
+ private:
+  static constexpr Slot kNoSlot = 0xffff;
+  enum class Kind : std::uint8_t { kFree, kRead, kWrite };
+  struct Reply {
+    Connection* client;
+    replication::Round round;
+    Instant since;
+    std::uint32_t size;
+    Slot slot;
+    Kind kind;
+  };
+
+  void add(const Reply& reply) {
+    ++reply.client->held;
+    replies_.push_back(reply);
+  }
+  void doubt_reads_before_writes();
+
+  Stats& stats_;
+  std::deque<Reply> replies_;  // Rounds never decrease along it, free replies aside.
+  replication::Round released_;
+};
+
+}  // namespace quorate::node

@@ -1,0 +1,171 @@
+// The dispatcher's clients that cannot go on at once, and how they resume.
+#include <sys/socket.h>
+
+#include <algorithm>
+
+#include "node/clients/dispatcher.h"
+
+namespace quorate::node {
+namespace {
+
+using replication::Gate;
+
+constexpr Duration kLinger = 1s;
+// With many clients waiting, passes over them are spaced out to take a small share of the thread's time.
+constexpr std::size_t kClientsPerMicrosecond = 4;
+constexpr std::size_t kFewClients = 256;
+
+}  // namespace
+
+void Dispatcher::wait(Connection& client, State state) {
+  client.state = state;
+  if (state == State::kCongested || state == State::kClosing) client.turn_after_writes();
+  if (!std::exchange(client.listed, true)) waiting_.push_back(&client);
+}
+
+void Dispatcher::defer(Connection& client, LateAnswer answer) {
+  client.extras().late_answer = std::move(answer);
+  wait(client, State::kDeferred);
+}
+
+void Dispatcher::delay_reply(LateAnswer ready) {
+  if (executing_ != nullptr) reply_delay_ = std::move(ready);
+}
+
+void Dispatcher::withhold_reply(Connection& client, std::size_t size, LateAnswer ready) {
+  if (client.held > 0 || client.state != State::kRunning) return held_.pass(client, size);
+  defer(client, [&client, size, ready = std::move(ready)](resp::Writer& reply, Instant now) {
+    const std::optional<Instant> next = ready(reply, now);
+    if (!next) client.release(size);
+    return next;
+  });
+}
+
+std::size_t Dispatcher::deferred() const {
+  return std::ranges::count(waiting_, State::kDeferred, &Connection::state);
+}
+
+void Dispatcher::finish(Connection& client) {
+  if (!client.ending()) wait(client, State::kClosing);
+}
+
+void Dispatcher::on_end_of_input(Connection& client) {
+  if (client.state != State::kRunning && client.state != State::kBlocked) return;
+  finish(client);
+  clients_.end_session(client);
+}
+
+void Dispatcher::on_broken(Connection& client) {
+  clients_.drop(client);
+  clients_.end_session(client);
+}
+
+Instant Dispatcher::resume(Instant now) {
+  if (now >= executor_.next_timeout()) read_clocks();
+  now_ = now;
+  run_woken();
+  if (waiting_.empty()) return executor_.next_timeout();
+  if (now < next_pass_) return next_pass_;
+  read_clocks();
+  Instant due = kNever;
+  std::size_t stayed = 0;
+  polled_.swap(waiting_);
+  for (Connection* client : polled_) {
+    if (const std::optional<Instant> next = poll(*client)) {
+      waiting_.push_back(client);
+      due = std::min(due, *next);
+      ++stayed;
+    } else {
+      client->listed = false;
+      go_on(*client);
+    }
+  }
+  polled_.clear();
+  run_woken();
+  next_pass_ = stayed > kFewClients ? now_ + Duration(stayed / kClientsPerMicrosecond) : now;
+  return waiting_.size() > stayed ? now : std::min(due, executor_.next_timeout());
+}
+
+std::optional<Instant> Dispatcher::poll(Connection& client) {
+  switch (client.state) {
+    case State::kCongested:
+      return client.unsent() > kMostUnsent ? std::optional(kNever) : std::nullopt;
+    case State::kParked: {
+      const Gate gate = ask_gate(client.need);
+      const Instant deadline = gate == Gate::kOpen ? now_ : hold_deadline(client, gate, client.need);
+      // The client of a request that was held for long, and has since closed its end, has given up on it.
+      if (client.input_ended() && now_ - client.waiting_since > kHoldAfterEndOfInput && gate == Gate::kOpen) {
+        client.state = State::kClosing;
+        return poll_closing(client);
+      }
+      return now_ < deadline ? std::optional(deadline) : std::nullopt;
+    }
+    case State::kDeferred:
+      return poll_deferred(client);
+    case State::kClosing:
+    case State::kLingering:
+      return poll_closing(client);
+    default:
+      return std::nullopt;
+  }
+}
+
+std::optional<Instant> Dispatcher::poll_deferred(Connection& client) {
+  const std::size_t mark = client.out().size();
+  resp::Writer reply(client.out(), client.protocol);
+  const std::optional<Instant> next = client.extras().late_answer(reply, now_);
+  if (!next) {
+    ++work_done_;
+    client.extras().late_answer = nullptr;
+    held_.pass(client, client.out().size() - mark);
+    return std::nullopt;
+  }
+  if (!client.input_ended()) return next;
+  if (now_ < client.active_at + kLinger) return std::min(*next, client.active_at + kLinger);
+  client.state = State::kClosing;
+  return poll_closing(client);
+}
+
+std::optional<Instant> Dispatcher::poll_closing(Connection& client) {
+  clients_.end_session(client);
+  client.turn_after_writes();
+  client.pause_reading(false);
+  if (client.held == 0 && client.unreleased() > 0) client.release(client.unreleased());
+  if (client.unsent() > 0) return kNever;
+  if (std::exchange(client.state, State::kLingering) == State::kClosing) {
+    ::shutdown(client.fd(), SHUT_WR);
+    client.waiting_since = now_;
+  }
+  if (!client.input_ended() && now_ < client.waiting_since + kLinger) return client.waiting_since + kLinger;
+  clients_.drop(client);
+  return std::nullopt;
+}
+
+void Dispatcher::go_on(Connection& client) {
+  if (client.ending() || client.state == State::kBlocked) return;
+  if (client.blocked) return run_blocked(client);
+  client.state = State::kRunning;
+  client.pause_reading(false);
+  client.offer_backlog();
+  if (client.input_ended()) on_end_of_input(client);
+}
+
+void Dispatcher::run_woken() {
+  while (commands::Session* session = executor_.next_woken()) {
+    auto& client = static_cast<Connection&>(*session);
+    if (client.ending()) clients_.end_session(client);
+    if (client.state != State::kBlocked) continue;
+    if (reading_ == nullptr) read_clocks();
+    run_blocked(client);
+  }
+}
+
+// Its later requests wait for the next pass, since another client's may be in the middle of being run.
+void Dispatcher::run_blocked(Connection& client) {
+  client.state = State::kRunning;
+  run(client, executor_.blocked_request(client));
+  if (client.state == State::kRunning) wait(client, State::kYielded);
+  if (client.state == State::kBlocked && client.input_ended()) on_end_of_input(client);
+}
+
+}  // namespace quorate::node

@@ -1,0 +1,70 @@
+// QUORATE: the administration API. The cluster agent answers every verb that does not touch data.
+#include <fmt/core.h>
+
+#include "node/commands/families.h"
+
+namespace quorate::node {
+namespace {
+
+using namespace commands;  // NOLINT(google-build-using-namespace)
+
+constexpr std::size_t kLongestArgument = 4 << 20;
+
+void verb(Call& call) {
+  if (call.size() > 3) return call.fail_arity();
+  const std::string_view json = call.size() == 3 ? call[2] : "";
+  if (json.size() > kLongestArgument)
+    return call.fail(fmt::format("ERR The argument may be {} bytes at most", kLongestArgument));
+  relay_to_agent(call, std::string(call[1].substr(0, 64)), std::string(json),
+                 [](resp::Writer& reply, std::string_view answer) { reply.bulk(answer); });
+}
+
+void digest(Call& call) {
+  const Server& server = server_of(call);
+  call.reply.array(2);
+  call.reply.integer(static_cast<std::int64_t>(server.replica.stats().applied.value));
+  call.reply.bulk(fmt::format("{:016x}", server.data.digest()));
+}
+
+constexpr Group kGroup = Group::kCluster;
+constexpr std::uint32_t kLooks = kNoMulti | kNoScript | kDangerous;
+constexpr std::uint32_t kChanges = kNoMulti | kAdmin;
+constexpr Command kCommands[] = {
+    {"quorate", -2, kChanges, kGroup, kNoKeys, verb, "verb [json]", "Administers the cluster."},
+    {"quorate|node", -2, kLooks, kGroup, kNoKeys, verb, "", "Describes this node."},
+    {"quorate|status", -2, kLooks, kGroup, kNoKeys, verb, "", "Describes the cluster as this node knows it."},
+    {"quorate|events", -2, kLooks, kGroup, kNoKeys, verb, "[json]",
+     "Lists this node's recent election steps."},
+    {"quorate|create", 3, kChanges, kGroup, kNoKeys, verb, "json", "Forms a cluster."},
+    {"quorate|failover", -2, kChanges, kGroup, kNoKeys, verb, "", "Makes this replica its shard's primary."},
+    {"quorate|leave", -2, kChanges, kGroup, kNoKeys, verb, "", "Hands over before a stop."},
+    {"quorate|drain", -2, kChanges, kGroup, kNoKeys, verb, "json", "Moves work off a node, host or rack."},
+    {"quorate|forget", -2, kChanges, kGroup, kNoKeys, verb, "json", "Removes a dead node."},
+    {"quorate|recover", -2, kChanges, kGroup, kNoKeys, verb, "[json]",
+     "Accepts a loss, to revive a dead shard or a lost roll."},
+    {"quorate|reshard", -2, kChanges, kGroup, kNoKeys, verb, "json",
+     "Changes the number of shards, or evens out their slots."},
+    {"quorate|digest", 2, kChanges, kGroup, kNoKeys, digest, "",
+     "Returns this copy's stream offset and a digest of its data."},
+};
+
+}  // namespace
+
+Family admin_commands() { return kCommands; }
+
+void relay_to_agent(Call& call, std::string verb, std::string json,
+                    void (*write)(resp::Writer&, std::string_view)) {
+  if (!call.may_block) return call.fail("ERR This command must be sent by itself");
+  Server& server = server_of(call);
+  auto answer = std::make_shared<std::optional<cluster::Answer>>();
+  server.ask_agent(std::move(verb), std::move(json),
+                   [answer](cluster::Answer given) { *answer = std::move(given); });
+  server.dispatcher.defer(
+      client_of(call), [answer, write](resp::Writer& reply, Instant) -> std::optional<Instant> {
+        if (!*answer) return kNever;
+        (*answer)->ok ? write(reply, (*answer)->text) : reply.error("ERR " + (*answer)->text);
+        return std::nullopt;
+      });
+}
+
+}  // namespace quorate::node

@@ -1,0 +1,219 @@
+// CLIENT.
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "node/commands/families.h"
+#include "os/clock.h"
+
+namespace quorate::node {
+namespace {
+
+using namespace commands;  // NOLINT(google-build-using-namespace)
+using Filter = std::function<bool(const Connection&)>;
+
+std::string peer_text(const Connection& client) {
+  return os::Endpoint::peer_of(client.fd()).address().text();
+}
+std::string local_text(const Connection& client) {
+  return os::Endpoint::local_of(client.fd()).address().text();
+}
+long long seconds_since(Instant then) { return to_millis(os::now() - then) / 1000; }
+
+std::string describe(const Connection& client) {
+  std::string flags;
+  if (client.subscriptions) flags += 'P';
+  if (client.in_multi) flags += 'x';
+  if (client.blocked || client.state == Connection::State::kDeferred) flags += 'b';
+  if (client.ending()) flags += 'c';
+  if (client.readonly) flags += 'r';
+  const Session::SubscriptionCounts subscribed = client.subscription_counts();
+  const Connection::Extras* const extras = client.extras_or_null.get();
+  return fmt::format(
+      "id={} addr={} laddr={} fd={} name={} age={} idle={} flags={} db=0 sub={} psub={} ssub={} multi={} "
+      "watch={} "
+      "qbuf={} qbuf-free=0 argv-mem=0 multi-mem=0 obl=0 oll=0 omem={} tot-mem={} events=r cmd={} user={} "
+      "redir=-1 resp={} "
+      "lib-name={} lib-ver={}\n",
+      client.id, peer_text(client), local_text(client), client.fd(), client.name,
+      seconds_since(client.opened_at), seconds_since(client.active_at), flags.empty() ? "N" : flags,
+      subscribed.channels, subscribed.patterns, subscribed.shard_channels, client.queued_commands(),
+      client.watched_keys(), client.backlog(), client.unsent(), sizeof client + Clients::memory_of(client),
+      client.last_command != nullptr ? client.last_command->name : "NULL", client.user_name(),
+      static_cast<int>(client.protocol), extras != nullptr ? extras->library_name : "",
+      extras != nullptr ? extras->library_version : "");
+}
+
+// Reads the filter at `index` and moves past it. Returns none after replying with an error.
+Filter read_filter(const Call& call, std::size_t& index) {
+  const std::size_t name = index;
+  if (name + 1 >= call.size()) return call.fail(kSyntaxError), nullptr;
+  const std::string_view value = call[name + 1];
+  index += 2;
+  if (call.is(name, "addr")) return [=](const Connection& client) { return peer_text(client) == value; };
+  if (call.is(name, "laddr")) return [=](const Connection& client) { return local_text(client) == value; };
+  if (call.is(name, "user")) return [=](const Connection& client) { return client.user_name() == value; };
+  if (call.is(name, "name")) return [=](const Connection& client) { return client.name == value; };
+  if (call.is(name, "maxage")) {
+    const auto age = call.non_negative(name + 1);
+    return age ? [=](const Connection& client) { return seconds_since(client.opened_at) >= *age; } : Filter();
+  }
+  if (call.is(name, "id")) {
+    if (!call.integer_between(name + 1, 1, INT64_MAX, "ERR client-id should be greater than 0"))
+      return nullptr;
+    std::vector<std::uint64_t> ids;
+    for (index = name + 1; index < call.size() && parse_integer(call[index]); ++index)
+      ids.push_back(*parse_integer(call[index]));
+    std::ranges::sort(ids);
+    return [=](const Connection& client) { return std::ranges::binary_search(ids, client.id); };
+  }
+  if (!call.is(name, "type")) return call.fail(kSyntaxError), nullptr;
+  constexpr std::array kTypes{"normal", "pubsub", "master", "primary", "replica", "slave"};
+  if (std::ranges::none_of(kTypes, [&](std::string_view type) { return is_word(value, type); })) {
+    return call.fail(fmt::format("ERR Unknown client type '{}'", value.substr(0, 64))), nullptr;
+  }
+  return [=](const Connection& client) { return is_word(value, client.subscriptions ? "pubsub" : "normal"); };
+}
+
+// The clients that pass the filters from argument 2 on, oldest first.
+std::optional<std::vector<Connection*>> select(const Call& call, bool skip_caller) {
+  constexpr std::size_t kMostFilters = 16;
+  std::vector<Filter> filters;
+  for (std::size_t i = 2; i < call.size();) {
+    if (call.is(i, "skipme") && i + 1 < call.size() && (call.is(i + 1, "yes") || call.is(i + 1, "no"))) {
+      skip_caller = call.is(i + 1, "yes");
+      i += 2;
+    } else if (filters.size() == kMostFilters) {
+      return call.fail(kSyntaxError), std::nullopt;
+    } else if (!filters.emplace_back(read_filter(call, i))) {
+      return std::nullopt;
+    }
+  }
+  std::vector<Connection*> chosen;
+  for (const auto& entry : server_of(call).clients.all()) {
+    Connection& client = *entry.second;
+    if (client.ending() || (skip_caller && &client == &client_of(call))) continue;
+    if (std::ranges::all_of(filters, [&](const Filter& passes) { return passes(client); }))
+      chosen.push_back(&client);
+  }
+  std::ranges::sort(chosen, {}, &Connection::id);
+  return chosen;
+}
+
+void list(Call& call) {
+  const auto chosen = select(call, false);
+  if (!chosen) return;
+  std::string text;
+  for (const Connection* client : *chosen) text += describe(*client);
+  call.reply.verbatim(text);
+}
+
+// A client that is reading gets the replies that it is owed.
+void close_client(const Call& call, Connection& client) {
+  Server& server = server_of(call);
+  const bool stuck =
+      client.unsent() > client.unreleased() && client.congested() && &client != &client_of(call);
+  stuck ? server.clients.drop(client) : server.dispatcher.finish(client);
+}
+
+void kill(Call& call) {
+  if (call.size() == 3) {
+    for (const auto& [id, client] : server_of(call).clients.all()) {
+      if (peer_text(*client) != call[2]) continue;
+      close_client(call, *client);
+      return call.reply.ok();
+    }
+    return call.fail("ERR No such client");
+  }
+  const auto chosen = select(call, true);
+  if (!chosen) return;
+  for (Connection* client : *chosen) close_client(call, *client);
+  call.reply.integer(std::ssize(*chosen));
+}
+
+void id(Call& call) { call.reply.integer(static_cast<std::int64_t>(call.session.id)); }
+
+void info(Call& call) { call.reply.verbatim(describe(client_of(call))); }
+
+void getname(Call& call) {
+  call.session.name.empty() ? call.reply.null() : call.reply.bulk(call.session.name);
+}
+
+bool is_label(std::string_view text) { return text.size() <= 1024 && is_printable_word(text); }
+
+void setname(Call& call) {
+  if (!is_label(call[2]))
+    return call.fail("ERR Client names cannot contain spaces, newlines or special characters.");
+  call.session.name = call[2];
+  call.reply.ok();
+}
+
+void setinfo(Call& call) {
+  const bool name = call.is(2, "lib-name");
+  if (!name && !call.is(2, "lib-ver"))
+    return call.fail(fmt::format("ERR Unrecognized option '{}'", call[2].substr(0, 64)));
+  if (!is_label(call[3]))
+    return call.fail(fmt::format("ERR {} cannot contain spaces, newlines or special characters.", call[2]));
+  Connection::Extras& extras = client_of(call).extras();
+  (name ? extras.library_name : extras.library_version) = call[3];
+  call.reply.ok();
+}
+
+void reply_mode(Call& call) {
+  using enum Connection::Replies;
+  Connection::Replies& replies = client_of(call).replies;
+  if (call.is(2, "on") || call.is(2, "off")) {
+    replies = call.is(2, "on") ? kOn : kOff;
+  } else if (!call.is(2, "skip")) {
+    return call.fail(kSyntaxError);
+  } else if (replies != kOff) {
+    replies = kSkipNext;
+  }
+  call.reply.ok();
+}
+
+void unblock(Call& call) {
+  if (call.size() > 4) return call.fail_arity();
+  const bool with_error = call.size() == 4 && call.is(3, "error");
+  if (call.size() == 4 && !with_error && !call.is(3, "timeout"))
+    return call.fail("ERR CLIENT UNBLOCK reason should be TIMEOUT or ERROR");
+  const auto target = call.integer(2);
+  if (!target) return;
+  const Clients::ById& clients = server_of(call).clients.all();
+  const auto found = clients.find(*target);
+  call.reply.integer(found != clients.end() && call.executor.unblock(*found->second, with_error) ? 1 : 0);
+}
+
+void accept_switch(Call& call) {
+  call.is(2, "on") || call.is(2, "off") ? call.reply.ok() : call.fail(kSyntaxError);
+}
+
+constexpr Group kGroup = Group::kConnection;
+constexpr std::string_view kFilters =
+    "[ID id ...] [TYPE type] [USER user] [NAME name] [ADDR address] [LADDR address] [MAXAGE seconds] [SKIPME "
+    "yes | no]";
+constexpr Command kCommands[] = {
+    {"client|id", 2, kNoScript, kGroup, kNoKeys, id, "", "Returns the connection's id."},
+    {"client|info", 2, kNoScript, kGroup, kNoKeys, info, "", "Describes the connection."},
+    {"client|getname", 2, kNoScript, kGroup, kNoKeys, getname, "", "Returns the connection's name."},
+    {"client|setname", 3, kNoScript, kGroup, kNoKeys, setname, "name", "Names the connection."},
+    {"client|setinfo", 4, kNoScript, kGroup, kNoKeys, setinfo, "LIB-NAME name | LIB-VER version",
+     "Names the client's library."},
+    {"client|reply", 3, kNoScript | kNoMulti, kGroup, kNoKeys, reply_mode, "ON | OFF | SKIP",
+     "Turns replies on or off."},
+    {"client|list", -2, kAdmin, kGroup, kNoKeys, list, kFilters, "Describes this node's clients."},
+    {"client|kill", -3, kAdmin, kGroup, kNoKeys, kill, kFilters,
+     "Closes clients, once they have their replies."},
+    {"client|unblock", -3, kAdmin, kGroup, kNoKeys, unblock, "id [TIMEOUT | ERROR]",
+     "Ends a client's blocking command."},
+    {"client|no-evict", 3, kNoScript, kGroup, kNoKeys, accept_switch, "ON | OFF",
+     "Does nothing: the memory limit holds for every client."},
+    {"client|no-touch", 3, kNoScript, kGroup, kNoKeys, accept_switch, "ON | OFF",
+     "Does nothing: keys have no access times."},
+};
+
+}  // namespace
+
+Family client_commands() { return kCommands; }
+
+}  // namespace quorate::node

@@ -1,0 +1,179 @@
+// CLUSTER, ROLE and FENCE.
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "node/commands/families.h"
+
+namespace quorate::node {
+namespace {
+
+using namespace commands;  // NOLINT(google-build-using-namespace)
+using cluster::Routing;
+
+template <Topology::Form form>
+void show_map(Call& call) {
+  Server& server = server_of(call);
+  server.topology.write(form, server.router.routing(), call.reply);
+}
+
+const Routing::Shard* own_shard(const Routing& routing) {
+  const auto index = routing.nodes[routing.self].shard;
+  return index ? &routing.shards[*index] : nullptr;
+}
+
+void info(Call& call) {
+  const Server& server = server_of(call);
+  const Routing& routing = server.router.routing();
+  std::array<std::size_t, 3> slots{};  // By Shard::State.
+  std::size_t size = 0;
+  for (const Routing::Shard& shard : routing.shards) {
+    slots[static_cast<std::size_t>(shard.state)] += shard.slots.size();
+    size += shard.slots.empty() ? 0 : 1;
+  }
+  const Routing::Shard* const own = own_shard(routing);
+  call.reply.verbatim(fmt::format(
+      "cluster_state:{}\r\ncluster_slots_assigned:{}\r\ncluster_slots_ok:{}\r\ncluster_slots_pfail:{}\r\n"
+      "cluster_slots_fail:{}\r\ncluster_known_nodes:{}\r\ncluster_size:{}\r\ncluster_current_epoch:{}\r\n"
+      "cluster_my_epoch:{}\r\ncluster_stats_messages_sent:{}\r\ncluster_stats_messages_received:{}\r\n",
+      routing.shards.empty() ? "fail" : "ok", slots[0] + slots[1] + slots[2], slots[0], slots[1], slots[2],
+      routing.nodes.size(), size, routing.current_epoch.value, own != nullptr ? own->epoch.value : 0,
+      server.stats.bus.datagrams_sent.load(), server.stats.bus.datagrams_received.load()));
+}
+
+void keyslot(Call& call) { call.reply.integer(key_slot(call[2])); }
+
+void myid(Call& call) { call.reply.bulk(server_of(call).folder.id().hex()); }
+
+void myshardid(Call& call) {
+  const Routing& routing = server_of(call).router.routing();
+  const Routing::Shard* const own = own_shard(routing);
+  if (own == nullptr) return myid(call);
+  call.reply.bulk(fmt::format("{:016x}{:024x}", routing.cluster.value, own->id.value));
+}
+
+void replicas(Call& call) {
+  const Routing& routing = server_of(call).router.routing();
+  const auto node = std::ranges::find(routing.nodes, NodeId::parse(call[2]), &Routing::Node::id);
+  if (node == routing.nodes.end())
+    return call.fail(fmt::format("ERR Unknown node {}", call[2].substr(0, 64)));
+  if (!node->shard) return call.reply.array(0);
+  const Routing::Shard& shard = routing.shards[*node->shard];
+  if (&routing.nodes[shard.primary] != &*node) return call.fail("ERR The specified node is not a master");
+  call.reply.array(shard.replicas.size());
+  for (const Routing::NodeIndex index : shard.replicas) call.reply.bulk(describe_node(routing, index));
+}
+
+void countkeysinslot(Call& call) {
+  const auto slot = call.integer_between(2, 0, kSlotCount - 1, "ERR Invalid slot");
+  if (slot) call.reply.integer(call.db.served().contains(*slot) ? call.db.count(*slot) : 0);
+}
+
+void getkeysinslot(Call& call) {
+  constexpr std::string_view kInvalid = "ERR Invalid slot or number of keys";
+  const auto slot = call.integer_between(2, 0, kSlotCount - 1, kInvalid);
+  const auto most = slot ? call.non_negative(3, kInvalid) : std::nullopt;
+  if (!most) return;
+  const std::size_t mark = call.reply.mark();
+  std::int64_t count = 0;
+  for (std::uint64_t cursor = 0; count < *most && call.db.served().contains(*slot);) {
+    cursor = call.db.scan_slot(*slot, cursor, [&](const keyspace::Item& item) {
+      if (count == *most) return;
+      ++count;
+      call.reply.bulk(item.key());
+    });
+    if (cursor == 0) break;
+  }
+  call.reply.array_at(mark, count);
+}
+
+void slot_stats(Call& call) {
+  constexpr std::string_view kInvalid = "ERR Invalid or out of range slot";
+  if (!call.is(2, "slotsrange")) return call.fail(kSyntaxError);
+  const auto first = call.integer_between(3, 0, kSlotCount - 1, kInvalid);
+  const auto last = first ? call.integer_between(4, *first, kSlotCount - 1, kInvalid) : std::nullopt;
+  if (!last) return;
+  const SlotSet slots = call.db.served() & SlotSet(*first, *last);
+  call.reply.array(slots.size());
+  slots.for_each([&](Slot slot) {
+    call.reply.array(2);
+    call.reply.integer(slot);
+    call.reply.map(2);
+    call.reply.bulk("key-count");
+    call.reply.integer(static_cast<std::int64_t>(call.db.count(slot)));
+    call.reply.bulk("commands");
+    call.reply.integer(static_cast<std::int64_t>(server_of(call).stats.slot_commands[slot]));
+  });
+}
+
+void failover(Call& call) {
+  if (call.size() > 2) {
+    return call.fail("ERR CLUSTER FAILOVER has no forced form, which could lose writes; see quorate recover");
+  }
+  relay_to_agent(call, "FAILOVER", "", [](resp::Writer& reply, std::string_view) { reply.ok(); });
+}
+
+void role(Call& call) {
+  const Server& server = server_of(call);
+  const replication::Stats copy = server.replica.stats();
+  const replication::View* const view = server.replica.view();
+  const auto offset = static_cast<std::int64_t>(copy.applied.value);
+  if (view != nullptr && !server.replica.leading()) {
+    call.reply.array(5);
+    call.reply.bulk("slave");
+    call.reply.bulk(view->primary_address.host);
+    call.reply.integer(view->primary_address.port);
+    call.reply.bulk(copy.status.phase == replication::Status::Phase::kFollowing ? "connected" : "connecting");
+    return call.reply.integer(offset);
+  }
+  call.reply.array(3);
+  call.reply.bulk("master");
+  call.reply.integer(offset);
+  call.reply.array(copy.followers.size());
+  for (const replication::FollowerStats& follower : copy.followers) {
+    const Address address = server.router.address_of(follower.member.node);
+    call.reply.bulks(
+        std::array{address.host, std::to_string(address.port), std::to_string(follower.acknowledged.value)});
+  }
+}
+
+void fence(Call& call) {
+  const Server& server = server_of(call);
+  call.reply.array(2);
+  call.reply.bulk(server.folder.id().hex());
+  call.reply.integer(static_cast<std::int64_t>(server.replica.view()->epoch.value));
+}
+
+constexpr Group kGroup = Group::kCluster;
+constexpr Command kCommands[] = {
+    {"cluster|slots", 2, 0, kGroup, kNoKeys, show_map<Topology::kSlots>, "",
+     "Lists the nodes that serve each range of slots."},
+    {"cluster|shards", 2, 0, kGroup, kNoKeys, show_map<Topology::kShards>, "",
+     "Lists each shard's slots and nodes."},
+    {"cluster|nodes", 2, 0, kGroup, kNoKeys, show_map<Topology::kNodes>, "",
+     "Lists every node, failed ones too."},
+    {"cluster|info", 2, 0, kGroup, kNoKeys, info, "", "Sums up the cluster as this node knows it."},
+    {"cluster|keyslot", 3, kFast, kGroup, kNoKeys, keyslot, "key", "Returns a key's slot."},
+    {"cluster|myid", 2, kFast, kGroup, kNoKeys, myid, "", "Returns this node's id."},
+    {"cluster|myshardid", 2, kFast, kGroup, kNoKeys, myshardid, "", "Returns an id for this node's shard."},
+    {"cluster|replicas", 3, 0, kGroup, kNoKeys, replicas, "node-id", "Lists a primary's in-sync replicas."},
+    {"cluster|slaves", 3, 0, kGroup, kNoKeys, replicas, "node-id", "An older name for CLUSTER REPLICAS."},
+    {"cluster|countkeysinslot", 3, kRead | kOnReplicas, kGroup, kNoKeys, countkeysinslot, "slot",
+     "Counts a slot's keys on this node."},
+    {"cluster|getkeysinslot", 4, kRead | kOnReplicas | kDangerous, kGroup, kNoKeys, getkeysinslot,
+     "slot count", "Lists a slot's keys on this node."},
+    {"cluster|slot-stats", 5, 0, kGroup, kNoKeys, slot_stats, "SLOTSRANGE first last",
+     "Counts the keys of this node's slots, and the commands that it has run on each."},
+    {"cluster|failover", -2, kAdmin | kNoMulti, kGroup, kNoKeys, failover, "",
+     "Makes this replica its shard's primary, with no errors, and answers when it is."},
+    {"role", 1, kFast | kNoScript, Group::kServer, kNoKeys, role, "",
+     "Says whether this node is a primary or a replica."},
+    {"fence", 2, kRead | kFast, kGroup, kOneKey, fence, "key",
+     "Returns the id and config epoch of the node that serves a key, as a fencing token."},
+};
+
+}  // namespace
+
+Family cluster_commands() { return kCommands; }
+
+}  // namespace quorate::node

@@ -1,0 +1,82 @@
+// CONFIG.
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "node/commands/families.h"
+
+namespace quorate::node {
+namespace {
+
+using namespace commands;  // NOLINT(google-build-using-namespace)
+
+// Redis's settings that tools ask about, with the values that describe this server.
+constexpr std::pair<std::string_view, std::string_view> kFixed[] = {
+    {"appendonly", "yes"}, {"cluster-enabled", "yes"},         {"cluster-require-full-coverage", "no"},
+    {"databases", "1"},    {"maxmemory-policy", "noeviction"}, {"notify-keyspace-events", ""},
+    {"save", ""},
+};
+
+void get(Call& call) {
+  const std::size_t mark = call.reply.mark();
+  std::size_t count = 0;
+  const auto offer = [&](std::string_view name, std::string_view value) {
+    if (std::ranges::none_of(call.args.subspan(2),
+                             [&](std::string_view pattern) { return glob_match(pattern, name, true); }))
+      return;
+    ++count;
+    call.reply.bulk(name);
+    call.reply.bulk(value);
+  };
+  for (const Setting& setting : all_settings()) offer(setting.name, setting.show(server_of(call).settings));
+  for (const auto& [name, value] : kFixed) offer(name, value);
+  call.reply.map_at(mark, count);
+}
+
+void change(Settings& settings, std::string_view name, std::string_view value) {
+  for (const auto& [fixed_name, fixed_value] : kFixed) {
+    if (!is_word(name, fixed_name)) continue;
+    if (is_word(value, fixed_value)) return;
+    throw std::runtime_error(fmt::format("{} is always '{}'", fixed_name, fixed_value));
+  }
+  const Setting& setting = require_setting(name);
+  if (setting.change != Setting::Change::kLive) throw std::runtime_error("can't set immutable config");
+  setting.assign(settings, value);
+}
+
+void set(Call& call) {
+  if (call.size() % 2 != 0) return call.fail_arity();
+  Server& server = server_of(call);
+  Settings changed = server.settings;
+  for (std::size_t i = 2; i < call.size(); i += 2) {
+    try {
+      change(changed, call[i], call[i + 1]);
+    } catch (const std::runtime_error& error) {
+      return call.fail(fmt::format("ERR CONFIG SET failed (possibly related to argument '{}') - {}",
+                                   call[i].substr(0, 60), error.what()));
+    }
+  }
+  server.settings = std::move(changed);
+  server.apply_settings();
+  call.reply.ok();
+}
+
+void resetstat(Call& call) {
+  std::ranges::fill(call.executor.stats(), CommandStats());
+  std::ranges::fill(server_of(call).stats.command_time, Histogram());
+  call.reply.ok();
+}
+
+constexpr Command kCommands[] = {
+    {"config|get", -3, kAdmin, Group::kServer, kNoKeys, get, "pattern [pattern ...]", "Returns settings."},
+    {"config|set", -4, kAdmin | kSecret, Group::kServer, kNoKeys, set, "name value [name value ...]",
+     "Changes settings on this node until it restarts."},
+    {"config|resetstat", 2, kAdmin, Group::kServer, kNoKeys, resetstat, "",
+     "Zeroes the counts and times of commands."},
+};
+
+}  // namespace
+
+Family config_commands() { return kCommands; }
+
+}  // namespace quorate::node

@@ -1,0 +1,80 @@
+// WAIT and WAITAOF.
+#include "node/commands/families.h"
+#include "os/clock.h"
+
+namespace quorate::node {
+namespace {
+
+using namespace commands;  // NOLINT(google-build-using-namespace)
+
+std::optional<Instant> deadline_at(const Call& call, std::size_t index) {
+  constexpr std::int64_t kForever = std::int64_t{1} << 40;
+  const auto millis = call.timeout_in_millis(index);
+  if (!millis) return std::nullopt;
+  if (!call.may_block) return Instant();
+  return *millis == 0 || *millis > kForever ? kNever : os::now() + std::chrono::milliseconds(*millis);
+}
+
+std::int64_t replicas_in_sync(const replication::Replica& replica) {
+  return replica.leading() ? static_cast<std::int64_t>(replica.view()->in_sync.size()) - 1 : 0;
+}
+
+void answer_when(Call& call, LateAnswer answer) {
+  if (answer(call.reply, os::now())) server_of(call).dispatcher.defer(client_of(call), std::move(answer));
+}
+
+// Every in-sync replica has each write that was acknowledged, so it is enough to count them once the client's
+// earlier replies have left.
+void wait(Call& call) {
+  const auto wanted = call.integer(1);
+  const auto deadline = wanted ? deadline_at(call, 2) : std::nullopt;
+  if (!deadline) return;
+  const replication::Replica& replica = server_of(call).replica;
+  if (!replica.leading()) return call.fail("ERR WAIT cannot be used with replica instances.");
+  answer_when(call,
+              [&replica, &client = client_of(call), wanted = *wanted, deadline = *deadline,
+               in_doubt = client_of(call).doubts,
+               may_block = call.may_block](resp::Writer& reply, Instant now) -> std::optional<Instant> {
+                if (client.held > 0 && may_block) return kNever;
+                const bool lost = client.doubts != in_doubt || !replica.leading();
+                if (!lost && replicas_in_sync(replica) < wanted && now < deadline) return deadline;
+                reply.integer(lost ? 0 : replicas_in_sync(replica));
+                return std::nullopt;
+              });
+}
+
+void waitaof(Call& call) {
+  const auto local = call.integer_between(1, 0, 1, "ERR value is out of range, value must between 0 and 1");
+  const auto wanted = local ? call.non_negative(2) : std::nullopt;
+  const auto deadline = wanted ? deadline_at(call, 3) : std::nullopt;
+  if (!deadline) return;
+  replication::Replica& replica = server_of(call).replica;
+  if (!replica.leading()) return call.fail("ERR WAITAOF cannot be used with replica instances.");
+  // Inside a transaction, what it has written is not in the stream yet, so nothing can be promised.
+  const Offset target = call.may_block ? replica.request_sync() : Offset{UINT64_MAX};
+  answer_when(call,
+              [&replica, target, tenure = replica.view()->tenure, wanted = *wanted, deadline = *deadline](
+                  resp::Writer& reply, Instant now) -> std::optional<Instant> {
+                const bool lost = !replica.leading() || replica.view()->tenure != tenure;
+                const bool synced = !lost && replica.synced() >= target;
+                if (!lost && (!synced || replicas_in_sync(replica) < wanted) && now < deadline)
+                  return deadline;
+                reply.array(2);
+                reply.integer(synced ? 1 : 0);
+                reply.integer(synced ? replicas_in_sync(replica) : 0);
+                return std::nullopt;
+              });
+}
+
+constexpr Command kCommands[] = {
+    {"wait", 3, kBlocking, Group::kConnection, kNoKeys, wait, "replicas timeout",
+     "Counts the in-sync replicas, all of which have every acknowledged write."},
+    {"waitaof", 4, kBlocking, Group::kConnection, kNoKeys, waitaof, "local replicas timeout",
+     "Waits until every in-sync copy has synced all earlier writes to its disk."},
+};
+
+}  // namespace
+
+Family durability_commands() { return kCommands; }
+
+}  // namespace quorate::node

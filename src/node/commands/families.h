@@ -1,0 +1,31 @@
+// The commands that need the server, and what their handlers share.
+#pragma once
+
+#include <vector>
+
+#include "commands/call.h"
+#include "node/server.h"
+
+namespace quorate::node {
+
+commands::Family admin_commands();
+commands::Family client_commands();
+commands::Family cluster_commands();
+commands::Family config_commands();
+commands::Family durability_commands();
+commands::Family info_commands();
+commands::Family latency_commands();
+
+inline std::vector<commands::Family> server_families() {
+  return {admin_commands(),      client_commands(), cluster_commands(), config_commands(),
+          durability_commands(), info_commands(),   latency_commands()};
+}
+
+inline Server& server_of(const commands::Call& call) { return static_cast<Server&>(call.executor.host()); }
+inline Connection& client_of(const commands::Call& call) { return static_cast<Connection&>(call.session); }
+
+// Asks the cluster agent, and has the client wait. An error is passed on; `write` replies for a success.
+void relay_to_agent(commands::Call& call, std::string verb, std::string json,
+                    void (*write)(resp::Writer& reply, std::string_view json));
+
+}  // namespace quorate::node

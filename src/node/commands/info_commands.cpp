@@ -1,0 +1,227 @@
+// INFO.
+#include <fmt/format.h>
+#include <sys/resource.h>
+
+#include <algorithm>
+
+#include "node/commands/families.h"
+#include "node/memory.h"
+#include "os/clock.h"
+
+namespace quorate::node {
+namespace {
+
+using namespace commands;  // NOLINT(google-build-using-namespace)
+using Phase = replication::Status::Phase;
+
+struct Page {
+  template <typename Value>
+  void add(std::string_view name, const Value& value) {
+    fmt::format_to(std::back_inserter(text), "{}:{}\r\n", name, value);
+  }
+  void add(std::string_view name, bool value) { add(name, value ? 1 : 0); }
+  void add_size(std::string_view name, std::uint64_t bytes) {
+    add(name, bytes);
+    add(fmt::format("{}_human", name), fmt::format("{:.2f}M", static_cast<double>(bytes) / (1 << 20)));
+  }
+
+  std::string text;
+};
+
+void server_section(Server& server, Page& page) {
+  const long long uptime = to_millis(os::now() - server.started_at) / 1000;
+  page.add("redis_version", kRedisVersion);
+  page.add("server_name", "quorate");
+  page.add("quorate_version", server.version);
+  page.add("redis_mode", "cluster");
+  page.add("os", "Linux");
+  page.add("arch_bits", 64);
+  page.add("multiplexing_api", server.io_name());
+  page.add("process_id", ::getpid());
+  page.add("run_id", fmt::format("{:040x}", server.run_id));
+  page.add("tcp_port", server.settings.port);
+  page.add("server_time_usec", os::unix_micros());
+  page.add("uptime_in_seconds", uptime);
+  page.add("uptime_in_days", uptime / 86400);
+  page.add("availability_zone", server.settings.rack);
+}
+
+void clients_section(Server& server, Page& page) {
+  const Executor::Counts counts = server.executor.counts();
+  page.add("connected_clients", server.clients.all().size());
+  page.add("maxclients", server.clients.limit());
+  page.add("blocked_clients", counts.blocked_clients + server.dispatcher.deferred());
+  page.add("watching_clients", counts.watching_clients);
+  page.add("total_watched_keys", counts.watched_keys);
+}
+
+void memory_section(Server& server, Page& page) {
+  const std::size_t used = keyspace::Keyspace::used_bytes();
+  page.add_size("used_memory", used);
+  page.add_size("used_memory_rss", resident_memory());
+  page.add_size("used_memory_peak", std::max(used, server.peak_memory));
+  page.add_size("used_memory_lua", server.executor.counts().script_memory);
+  page.add_size("maxmemory", server.settings.maxmemory);
+  page.add("maxmemory_policy", "noeviction");
+  page.add("mem_clients_normal", server.clients.counted_bytes());
+  page.add("mem_replication_backlog", server.replica.stats().backlog_bytes);
+}
+
+void persistence_section(Server& server, Page& page) {
+  const replication::Stats copy = server.replica.stats();
+  page.add("loading", 0);  // A node that reads its disk redirects clients, so they need not wait for it.
+  page.add("reading_disk", copy.status.phase == Phase::kLoading);
+  page.add("ack_after", server.settings.ack_after);
+  page.add("aof_enabled", 1);
+  page.add("aof_rewrite_in_progress", copy.writing_snapshot);
+  page.add("aof_rewrites", copy.counters.snapshots);
+  page.add("aof_last_write_status", copy.status.disk_failing ? "err" : "ok");
+  page.add("aof_current_size", copy.log_bytes);
+  page.add("rdb_bgsave_in_progress", 0);
+  page.add("snapshot_failures", copy.counters.snapshot_failures);
+  page.add("vote_syncs", server.stats.bus.table_syncs.load());
+  page.add("vote_sync_failures", server.stats.bus.table_failures.load());
+}
+
+void stats_section(Server& server, Page& page) {
+  const Stats& stats = server.stats;
+  const Executor::Counts counts = server.executor.counts();
+  const replication::Counters copy = server.replica.stats().counters;
+  page.add("total_connections_received", stats.connections_accepted);
+  page.add("total_commands_processed", stats.commands);
+  page.add("instantaneous_ops_per_sec", stats.commands_per_second);
+  page.add("total_net_input_bytes", stats.client_bytes_in);
+  page.add("total_net_output_bytes", stats.client_bytes_out);
+  page.add("total_net_repl_input_bytes", stats.link_bytes_in);
+  page.add("total_net_repl_output_bytes", stats.link_bytes_out);
+  page.add("rejected_connections", stats.connections_rejected);
+  page.add("sync_full", copy.full_catch_ups);
+  page.add("sync_partial_ok", copy.partial_catch_ups);
+  page.add("expired_keys", server.data.expired_keys());
+  page.add("evicted_keys", 0);
+  page.add("evicted_clients", stats.clients_closed_for_memory);
+  page.add("pubsub_channels", counts.channels);
+  page.add("pubsub_patterns", counts.patterns);
+  page.add("pubsubshard_channels", counts.shard_channels);
+  page.add("pubsub_messages_dropped", stats.broadcasts_dropped);
+  page.add("eventloop_cycles", server.loop_turns());
+  page.add("confirmation_rounds", copy.rounds);
+  page.add("confirmation_wait_p50_usec", stats.confirmation_wait.quantile(0.5).count());
+  page.add("confirmation_wait_p99_usec", stats.confirmation_wait.quantile(0.99).count());
+  page.add("requests_held", stats.requests_held);
+  page.add("requests_redirected", stats.redirects);
+  page.add("requests_refused", stats.refusals);
+  page.add("requests_in_doubt", stats.in_doubt);
+  page.add("bus_bytes_sent", stats.bus.bytes_sent.load());
+  page.add("bus_bytes_received", stats.bus.bytes_received.load());
+  page.add("bus_datagrams_rejected", stats.bus.datagrams_rejected.load());
+  page.add("links_rejected", stats.links_rejected);
+}
+
+void replication_section(Server& server, Page& page) {
+  const replication::Stats copy = server.replica.stats();
+  const replication::View* const view = server.replica.view();
+  const bool follows = view != nullptr && !server.replica.leading();
+  page.add("role", follows ? "slave" : "master");
+  if (follows) {
+    page.add("master_host", view->primary_address.host);
+    page.add("master_port", view->primary_address.port);
+    page.add("master_link_status", copy.status.phase == Phase::kFollowing ? "up" : "down");
+    page.add("master_sync_in_progress", copy.status.phase == Phase::kRebuilding);
+    page.add("slave_repl_offset", copy.applied.value);
+  }
+  page.add("connected_slaves", std::ranges::count(copy.followers, true, &replication::FollowerStats::linked));
+  int index = 0;
+  for (const replication::FollowerStats& follower : copy.followers) {
+    if (!follower.linked) continue;
+    const Address address = server.router.address_of(follower.member.node);
+    page.add(fmt::format("slave{}", index++),
+             fmt::format("ip={},port={},state={},offset={},lag=0", address.host, address.port,
+                         follower.in_sync ? "online" : "send_bulk", follower.acknowledged.value));
+  }
+  page.add("master_repl_offset", copy.applied.value);
+  page.add("in_sync_copies", view != nullptr ? view->in_sync.size() : 0);
+}
+
+void cpu_section(Server& /*server*/, Page& page) {
+  rusage usage{};
+  ::getrusage(RUSAGE_SELF, &usage);
+  page.add("used_cpu_sys", fmt::format("{}.{:06}", usage.ru_stime.tv_sec, usage.ru_stime.tv_usec));
+  page.add("used_cpu_user", fmt::format("{}.{:06}", usage.ru_utime.tv_sec, usage.ru_utime.tv_usec));
+}
+
+void commandstats_section(Server& server, Page& page) {
+  for (const Command& command : server.executor.commands()) {
+    const CommandStats& counted = server.executor.stats()[command.id];
+    if (counted.calls + counted.rejected == 0) continue;
+    const std::uint64_t micros = server.stats.command_time[command.id].total_micros;
+    page.add(
+        fmt::format("cmdstat_{}", command.name),
+        fmt::format(
+            "calls={},usec={},usec_per_call={:.2f},rejected_calls={},failed_calls={}", counted.calls, micros,
+            static_cast<double>(micros) / static_cast<double>(std::max<std::uint64_t>(counted.calls, 1)),
+            counted.rejected, counted.failed));
+  }
+}
+
+void latencystats_section(Server& server, Page& page) {
+  for (const Command& command : server.executor.commands()) {
+    const Histogram& times = server.stats.command_time[command.id];
+    if (times.count() == 0) continue;
+    page.add(fmt::format("latency_percentiles_usec_{}", command.name),
+             fmt::format("p50={},p99={},p99.9={}", times.quantile(0.5).count(), times.quantile(0.99).count(),
+                         times.quantile(0.999).count()));
+  }
+}
+
+void cluster_section(Server& /*server*/, Page& page) { page.add("cluster_enabled", 1); }
+
+void keyspace_section(Server& server, Page& page) {
+  const keyspace::Keyspace::Counts counts = server.data.counts();
+  if (counts.keys > 0)
+    page.add("db0", fmt::format("keys={},expires={},avg_ttl=0", counts.keys, counts.expiring));
+}
+
+struct Section {
+  std::string_view title;
+  void (*write)(Server&, Page&);
+  bool by_default = true;
+};
+
+constexpr Section kSections[] = {
+    {"Server", server_section},
+    {"Clients", clients_section},
+    {"Memory", memory_section},
+    {"Persistence", persistence_section},
+    {"Stats", stats_section},
+    {"Replication", replication_section},
+    {"CPU", cpu_section},
+    {"Commandstats", commandstats_section, false},
+    {"Latencystats", latencystats_section, false},
+    {"Cluster", cluster_section},
+    {"Keyspace", keyspace_section},
+};
+
+void info(Call& call) {
+  Page page;
+  for (const Section& section : kSections) {
+    const auto asks = [&](std::string_view word) {
+      return glob_match(section.title, word, true) || is_word(word, "all") || is_word(word, "everything") ||
+             (section.by_default && is_word(word, "default"));
+    };
+    if (call.size() == 1 ? !section.by_default : std::ranges::none_of(call.args.subspan(1), asks)) continue;
+    page.text += fmt::format("{}# {}\r\n", page.text.empty() ? "" : "\r\n", section.title);
+    section.write(server_of(call), page);
+  }
+  call.reply.verbatim(page.text);
+}
+
+constexpr Command kCommands[] = {
+    {"info", -1, kDangerous, Group::kServer, kNoKeys, info, "[section ...]", "Returns this node's figures."},
+};
+
+}  // namespace
+
+Family info_commands() { return kCommands; }
+
+}  // namespace quorate::node

@@ -1,0 +1,28 @@
+// The cluster's map in the forms that clients ask for. Each is built once for each map, because thousands of
+// clients ask at the moment of a failover.
+#pragma once
+
+#include <array>
+#include <string>
+#include <string_view>
+
+#include "cluster/routing.h"
+#include "resp/writer.h"
+
+namespace quorate::node {
+
+class Topology {
+ public:
+  enum Form { kSlots, kShards, kNodes };
+
+  void write(Form form, const cluster::Routing& routing, resp::Writer& reply);
+  void forget() { replies_ = {}; }
+
+ private:
+  std::array<std::array<resp::Buffer, 2>, 3> replies_;  // By form, then RESP2 or RESP3.
+};
+
+// One line of CLUSTER NODES, without its line end.
+std::string describe_node(const cluster::Routing& routing, cluster::Routing::NodeIndex index);
+
+}  // namespace quorate::node

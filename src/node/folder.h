@@ -1,0 +1,54 @@
+// A node's folder: its lock, the node's id, and the files in which the cluster agent keeps its map and votes.
+#pragma once
+
+#include <array>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/ids.h"
+#include "os/fd.h"
+
+namespace quorate::node {
+
+class Folder {
+ public:
+  // Makes the folder and the id if they are missing. Throws std::runtime_error, naming the path; a folder
+  // that another process holds gives a std::system_error of EWOULDBLOCK.
+  explicit Folder(std::string path);
+
+  const std::string& path() const { return path_; }
+  int fd() const { return directory_.get(); }
+  const NodeId& id() const { return id_; }
+
+ private:
+  NodeId make_id() const;
+
+  std::string path_;
+  os::Fd directory_;
+  NodeId id_;
+};
+
+// A value that is replaced whole, with one sync and no new disk space. Saves alternate between NAME.0 and
+// NAME.1, each of which starts with a header and a checksum, so a torn save leaves the one before it.
+class TwinFile {
+ public:
+  TwinFile(const Folder& folder, std::string name);
+
+  // The latest sound value that this node saved. Call it once, before any save.
+  std::optional<std::string> load();
+  // Throws std::system_error, naming the file.
+  void save(std::string_view value);
+
+ private:
+  std::string path(std::size_t side) const;
+  void prepare(std::size_t side);
+
+  const Folder& folder_;
+  std::string name_;
+  std::array<os::Fd, 2> sides_;
+  bool named_ = false;  // Both files exist, and their names are synced.
+  std::uint64_t generation_ = 0;
+};
+
+}  // namespace quorate::node

@@ -1,0 +1,219 @@
+#include "node/links/links.h"
+
+#include "node/net/stream.h"
+#include "node/net/tls.h"
+#include "os/clock.h"
+#include "os/entropy.h"
+#include "os/log.h"
+
+namespace quorate::node {
+namespace {
+
+using Nonce = std::array<char, 16>;
+
+// The handshake: the dialler sends a Hello; the other end answers with a nonce and a tag over both; the
+// dialler returns a tag of its own.
+struct Hello {
+  std::array<char, 7> magic{'Q', 'R', 'L', 'I', 'N', 'K', '1'};
+  Purpose purpose{};
+  ClusterId cluster;
+  Nonce nonce{};
+};
+static_assert(sizeof(Hello) == 32);
+
+constexpr Duration kHandshakeTime = 3s;
+constexpr auto kKeepAlive = 15s;
+constexpr std::size_t kMostUnproven = 2048;
+constexpr Duration kLogRejectionsEvery = 10s;
+
+template <typename Plain>
+std::string_view bytes_of(const Plain& value) {
+  return {reinterpret_cast<const char*>(&value), sizeof value};
+}
+
+}  // namespace
+
+class Links::Link final : public Stream {
+ public:
+  enum class Stage { kUndialled, kAwaitingAnswer, kAwaitingHello, kAwaitingProof, kProven };
+
+  Link(Links& links, LinkId id) : Stream(links.loop_, true), id(id), links_(links) {}
+
+  void greet() {
+    transcript_ =
+        bytes_of(Hello{.purpose = purpose, .cluster = links_.cluster_, .nonce = os::entropy<Nonce>()});
+    send(transcript_);
+    stage = Stage::kAwaitingAnswer;
+  }
+  bool known_to_user() const { return stage != Stage::kAwaitingHello && stage != Stage::kAwaitingProof; }
+  LinkUser& user() const { return *links_.users_[static_cast<std::size_t>(purpose)]; }
+
+  const LinkId id;
+  Stage stage = Stage::kAwaitingHello;
+  Purpose purpose{};
+  Address peer;
+  Instant deadline = os::now() + kHandshakeTime;
+  std::string early_output;  // Sent once the link is proven.
+
+ private:
+  std::size_t on_input(std::string_view bytes) override {
+    std::size_t used = stage == Stage::kProven ? 0 : shake_hands(bytes);
+    if (stage == Stage::kProven && used < bytes.size()) used += user().on_link_input(id, bytes.substr(used));
+    links_.stats_.link_bytes_in += used;
+    return used;
+  }
+  void on_broken() override { links_.lose(*this); }
+
+  std::size_t shake_hands(std::string_view bytes) {
+    if (stage == Stage::kAwaitingHello) return take_hello(bytes);
+    const bool dialled = stage == Stage::kAwaitingAnswer;
+    const std::size_t nonce_size = dialled ? sizeof(Nonce) : 0;
+    if (bytes.size() < nonce_size + Signer::kTagBytes) return 0;
+    transcript_ += bytes.substr(0, nonce_size);
+    if (!links_.signer_.verify(transcript_ + (dialled ? "answer" : "proof"),
+                               bytes.substr(nonce_size, Signer::kTagBytes))) {
+      return refuse("it has another cluster secret");
+    }
+    if (dialled) send(links_.signer_.tag(transcript_ + "proof") + std::exchange(early_output, {}));
+    stage = Stage::kProven;
+    return nonce_size + Signer::kTagBytes;
+  }
+
+  std::size_t take_hello(std::string_view bytes) {
+    if (bytes.size() < sizeof(Hello)) return 0;
+    if (bytes.size() > sizeof(Hello)) return refuse("it is not a node, or its tls setting differs");
+    const auto hello = load<Hello>(bytes.data());
+    if (hello.magic != Hello{}.magic || hello.purpose > Purpose::kBroadcast)
+      return refuse("it is not a node");
+    if (!links_.cluster_) return 0;  // A peer can hear of a new cluster first.
+    if (hello.cluster != links_.cluster_) return refuse("it belongs to another cluster");
+    purpose = hello.purpose;
+    const auto nonce = os::entropy<Nonce>();
+    transcript_.append(bytes).append(bytes_of(nonce));
+    send(std::string(bytes_of(nonce)) + links_.signer_.tag(transcript_ + "answer"));
+    stage = Stage::kAwaitingProof;
+    return sizeof(Hello);
+  }
+
+  std::size_t refuse(std::string_view why) {
+    links_.reject(*this, why);
+    return 0;
+  }
+
+  Links& links_;
+  std::string transcript_;
+};
+
+Links::Links(Loop& loop, os::Fd listener, std::string_view secret, const TlsContext* tls, Resolver& resolver,
+             Stats& stats)
+    : loop_(loop),
+      listener_(loop, std::move(listener), [this](os::Fd socket) { accept(std::move(socket)); }),
+      signer_(secret, "quorate link 1"),
+      tls_(tls),
+      resolver_(resolver),
+      stats_(stats) {}
+
+Links::~Links() = default;
+
+void Links::set_cluster(ClusterId cluster) {
+  if (std::exchange(cluster_, cluster) == cluster) return;
+  for (const LinkId id : std::vector(unproven_)) {
+    if (Link* link = find(id)) link->offer_backlog();
+  }
+}
+
+Links::Link& Links::add() {
+  last_id_ = last_id_.next();
+  unproven_.push_back(last_id_);
+  return *(links_[last_id_] = std::make_unique<Link>(*this, last_id_));
+}
+
+Links::Link* Links::find(LinkId id) const {
+  const auto found = links_.find(id);
+  return found == links_.end() ? nullptr : found->second.get();
+}
+
+void Links::accept(os::Fd socket) {
+  if (unproven_.size() >= kMostUnproven) return;
+  os::keep_alive(socket.get(), kKeepAlive);
+  add().open(std::move(socket), tls_ != nullptr ? tls_->accept(true) : nullptr);
+}
+
+LinkId Links::connect(const Address& node, Purpose purpose) {
+  Link& link = add();
+  link.stage = Link::Stage::kUndialled;
+  link.purpose = purpose;
+  link.peer = node;
+  return link.id;
+}
+
+void Links::dial(Link& link, Instant now) {
+  const auto endpoint = resolver_.find(link.peer.bus(), now);
+  if (!endpoint) return;
+  os::Fd socket = os::start_connect(*endpoint);
+  if (!socket) return lose(link);
+  os::keep_alive(socket.get(), kKeepAlive);
+  link.open(std::move(socket), tls_ != nullptr ? tls_->connect() : nullptr);
+  link.greet();
+}
+
+void Links::send(LinkId id, std::string_view head, std::string_view body) {
+  Link* const link = find(id);
+  if (link == nullptr) return;
+  stats_.link_bytes_out += head.size() + body.size();
+  if (link->stage != Link::Stage::kProven) {
+    link->early_output.append(head).append(body);
+    return;
+  }
+  link->out().append(head);
+  link->out().append(body);
+  link->release(head.size() + body.size());
+}
+
+std::size_t Links::unsent(LinkId id) const {
+  const Link* const link = find(id);
+  return link == nullptr ? 0 : link->unsent() + link->early_output.size();
+}
+
+void Links::close(LinkId id) {
+  auto entry = links_.extract(id);
+  if (entry.empty()) return;
+  entry.mapped()->close();
+  closed_.push_back(std::move(entry.mapped()));
+}
+
+void Links::lose(Link& link) {
+  close(link.id);
+  if (!link.known_to_user()) return;
+  link.user().on_link_closed(link.id);
+  loop_.wake();  // The user gets a turn to act on it.
+}
+
+void Links::reject(Link& link, std::string_view why) {
+  ++stats_.links_rejected;
+  if (const Instant now = os::now(); now >= quiet_until_) {
+    quiet_until_ = now + kLogRejectionsEvery;
+    os::log_warning("Refused a link with {}: {}", os::Endpoint::peer_of(link.fd()).address().text(), why);
+  }
+  lose(link);
+}
+
+Instant Links::tick(Instant now) {
+  closed_.clear();
+  Instant due = listener_.tick(now);
+  if (unproven_.empty()) return due;
+  for (const LinkId id : std::exchange(unproven_, {})) {
+    Link* const link = find(id);
+    if (link == nullptr || link->stage == Link::Stage::kProven) continue;
+    if (now >= link->deadline) {
+      lose(*link);
+      continue;
+    }
+    if (link->stage == Link::Stage::kUndialled) dial(*link, now);
+    unproven_.push_back(id);
+    due = std::min(due, link->deadline);
+  }
+  return due;
+}
+
+}  // namespace quorate::node

@@ -1,0 +1,81 @@
+// TCP links between nodes, on the bus port. Before a link carries anything, each end proves that it is in the
+// same cluster and knows its secret.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <array>
+#include <memory>
+#include <vector>
+
+#include "node/net/listener.h"
+#include "node/net/resolver.h"
+#include "node/net/signer.h"
+#include "node/stats.h"
+#include "replication/host.h"
+
+namespace quorate::node {
+
+class TlsContext;
+using replication::LinkId;
+
+enum class Purpose : std::uint8_t { kReplication, kBroadcast };
+
+// Hears from the links of one purpose, whichever end opened them. Never called from inside connect, send or
+// close.
+class LinkUser {
+ public:
+  // Returns how many bytes it has consumed.
+  virtual std::size_t on_link_input(LinkId link, std::string_view bytes) = 0;
+  virtual void on_link_closed(LinkId link) = 0;
+
+ protected:
+  ~LinkUser() = default;
+};
+
+class Links {
+ public:
+  // `tls` is null for plain TCP.
+  Links(Loop& loop, os::Fd listener, std::string_view secret, const TlsContext* tls, Resolver& resolver,
+        Stats& stats);
+  ~Links();
+
+  void set_user(Purpose purpose, LinkUser& user) { users_[static_cast<std::size_t>(purpose)] = &user; }
+  void set_cluster(ClusterId cluster);
+
+  // These follow replication::Host, and ignore a link that has closed.
+  LinkId connect(const Address& node, Purpose purpose);
+  void send(LinkId id, std::string_view head, std::string_view body);
+  std::size_t unsent(LinkId id) const;
+  void close(LinkId id);
+
+  // Call it every turn. It dials, times out handshakes and frees closed links, and returns when it is next
+  // due.
+  Instant tick(Instant now);
+
+ private:
+  class Link;
+
+  Link& add();
+  Link* find(LinkId id) const;
+  void accept(os::Fd socket);
+  void dial(Link& link, Instant now);
+  void lose(Link& link);
+  void reject(Link& link, std::string_view why);
+
+  Loop& loop_;
+  Listener listener_;
+  Signer signer_;
+  const TlsContext* tls_;
+  Resolver& resolver_;
+  Stats& stats_;
+  ClusterId cluster_;
+  std::array<LinkUser*, 2> users_{};
+  LinkId last_id_;
+  absl::flat_hash_map<LinkId, std::unique_ptr<Link>> links_;
+  std::vector<LinkId> unproven_;
+  std::vector<std::unique_ptr<Link>> closed_;
+  Instant quiet_until_{};  // Limits the log of rejections.
+};
+
+}  // namespace quorate::node

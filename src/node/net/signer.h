@@ -1,0 +1,26 @@
+// Authenticates messages under the cluster secret, with HMAC-SHA-256 cut to 128 bits.
+#pragma once
+
+#include <openssl/types.h>
+
+#include <memory>
+#include <string>
+#include <string_view>
+
+namespace quorate::node {
+
+// For one thread. Signers for different purposes never agree on a tag.
+class Signer {
+ public:
+  static constexpr std::size_t kTagBytes = 16;
+
+  Signer(std::string_view secret, std::string_view purpose);
+
+  std::string tag(std::string_view message);
+  bool verify(std::string_view message, std::string_view claimed);
+
+ private:
+  std::shared_ptr<EVP_MAC_CTX> context_;
+};
+
+}  // namespace quorate::node

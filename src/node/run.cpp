@@ -1,0 +1,50 @@
+#include "node/run.h"
+
+#include <csignal>
+#include <cstdlib>
+
+#include "node/server.h"
+#include "os/clock.h"
+#include "os/log.h"
+
+namespace quorate::node {
+namespace {
+
+constexpr Duration kWaitForPredecessor = 1s;
+constexpr auto kClientKeepAlive = 120s;
+
+Premises claim(const Settings& settings) {
+  for (const Instant deadline = os::now() + kWaitForPredecessor;; std::this_thread::sleep_for(5ms)) {
+    try {
+      return Premises(settings);
+    } catch (const std::system_error& error) {
+      const bool taken =
+          error.code() == std::errc::address_in_use || error.code() == std::errc::operation_would_block;
+      if (!taken || os::now() >= deadline) throw;
+    }
+  }
+}
+
+}  // namespace
+
+Premises::Premises(const Settings& settings) : folder(settings.dir) {
+  const Address address{settings.bind, static_cast<std::uint16_t>(settings.port)};
+  client_listener = os::listen_tcp(os::Endpoint::resolve(address));
+  os::keep_alive(client_listener.get(), kClientKeepAlive);
+  const auto bus = os::Endpoint::resolve(address.bus());
+  link_listener = os::listen_tcp(bus);
+  bus_socket = os::bind_udp(bus);
+}
+
+void run_node(const Settings& settings, const std::string& version) {
+  // A closed terminal or a limit on file sizes must not end the node.
+  for (const int signal : {SIGHUP, SIGXFSZ}) std::signal(signal, SIG_IGN);
+  Server server(settings, version, claim(settings));
+  os::log_info("Quorate {}: node {} is listening on {}", version, server.folder.id().hex(),
+               Address{settings.bind, static_cast<std::uint16_t>(settings.port)}.text());
+  server.run();
+  os::log_info("Stopped");
+  std::exit(0);  // Leaves the keyspace to the kernel, which frees it far faster.
+}
+
+}  // namespace quorate::node

@@ -1,0 +1,228 @@
+#include "node/server.h"
+
+#include <sys/socket.h>
+
+#include "base/overloaded.h"
+#include "node/commands/families.h"
+#include "node/memory.h"
+#include "node/settings/load.h"
+#include "os/clock.h"
+#include "os/entropy.h"
+#include "os/log.h"
+
+namespace quorate::node {
+namespace {
+
+using replication::Gate;
+
+constexpr Duration kHousekeepEvery = 1s;
+constexpr Duration kWaitForHubs = 250ms;
+// The kernel frees a heap of this size in a few tens of milliseconds.
+constexpr std::size_t kHeapWorthKeeping = 256 << 20;
+
+std::optional<TlsContext> tls_context(const Settings& settings) {
+  if (settings.tls == "off") return std::nullopt;
+  return TlsContext(settings.tls_cert_file, settings.tls_key_file, settings.tls_ca_file);
+}
+
+bool uses_tls(const Settings& settings, std::string_view kind) {
+  return settings.tls == kind || settings.tls == "all";
+}
+
+replication::Options replication_options(const Settings& settings) {
+  replication::Options options;
+  options.ack_after_disk = settings.ack_after == "disk";
+  options.evict_after = settings.evict_after;
+  options.abdicate_after = settings.evict_after * 3 / 2;
+  options.backlog_bytes = settings.backlog_memory;
+  return options;
+}
+
+os::LogLevel log_level(std::string_view name) {
+  using enum os::LogLevel;
+  return name == "debug" ? kDebug : name == "info" ? kInfo : name == "warning" ? kWarning : kError;
+}
+
+}  // namespace
+
+Server::Server(Settings initial, std::string version, Premises premises)
+    : settings(std::move(initial)),
+      version(std::move(version)),
+      started_at(os::now()),
+      run_id(os::entropy()),
+      shutdown_(*this, loop_),
+      tls_(tls_context(settings)),
+      news_(loop_),
+      resolver_([this] { loop_.wake(); }),
+      folder(std::move(premises.folder)),
+      data(os::entropy()),
+      store(std::in_place, folder.path(), storage::Options{.ring_folder = settings.ring_folder},
+            [this] { loop_.wake(); }),
+      replica(folder.id(), replication_options(settings), data, store->disk(), *this, os::entropy()),
+      executor(data, *this, {.version = this->version, .seed = os::entropy()}, server_families()),
+      router(settings, started_at),
+      clients(executor, settings, stats),
+      slow_log(settings),
+      dispatcher(settings, executor, replica, router, clients, slow_log, stats),
+      links(loop_, std::move(premises.link_listener), settings.cluster_secret,
+            uses_tls(settings, "replication") ? &*tls_ : nullptr, resolver_, stats),
+      broadcaster(
+          links, stats,
+          [this](std::string_view channel, std::string_view message) { executor.deliver(channel, message); }),
+      bus(settings, folder, std::move(premises.bus_socket), resolver_, stats.bus, news_),
+      listener(std::in_place, loop_, std::move(premises.client_listener),
+               [this](os::Fd socket) { accept(std::move(socket)); }),
+      last_rate_sample_(started_at, 0) {
+  apply_settings();
+  executor.load_users(settings.password, settings.acl_file.empty() ? "" : read_text_file(settings.acl_file));
+  executor.set_served({}, {});
+  links.set_user(Purpose::kReplication, *this);
+}
+
+void Server::apply_settings() {
+  os::set_log_level(log_level(settings.log_level));
+  commands::Options& options = executor.options();
+  options.max_reply_bytes = settings.max_request_size + (1 << 10);
+  options.max_transaction_bytes = settings.max_request_size;
+  options.script_time = std::min(settings.script_time, settings.stall_timeout / 2);
+}
+
+void Server::run() {
+  service_manager.notify("READY=1");
+  for (Instant due = turn(); !shutdown_.done(); due = turn()) loop_.turn(due);
+  store.reset();
+}
+
+Instant Server::turn() {
+  const Instant now = os::now();
+  bus.beat(now);
+  read_news(now);
+  Instant due = tend_keyspace(now);
+  Instant replica_due = turn_replica(now);
+  // The replica's turn may have opened the gate for waiting clients, whose commands need another.
+  const std::uint64_t work = dispatcher.work_done();
+  due = std::min({due, shutdown_.tick(now), dispatcher.resume(now)});
+  if (dispatcher.work_done() != work) {
+    replica_due = turn_replica(os::now());
+    if (dispatcher.has_waiting()) due = now;
+  }
+  clients.tick(now);
+  return std::min({due, replica_due, housekeep(now), broadcaster.tick(now), links.tick(now),
+                   service_manager.tick(now), listener ? listener->tick(now) : kNever});
+}
+
+void Server::read_news(Instant now) {
+  for (BusNews& news : news_.collect()) {
+    std::visit(Overloaded{[&](std::shared_ptr<const cluster::Routing>& routing) {
+                            router.update(std::move(routing), now);
+                            topology.forget();
+                            links.set_cluster(router.routing().cluster);
+                            broadcaster.update(router.routing());
+                          },
+                          [&](replication::Order& order) { replica.order(std::move(order), now); },
+                          [&](cluster::Answer& answer) {
+                            if (const auto entry = awaited_.extract(answer.id))
+                              entry.mapped()(std::move(answer));
+                          }},
+               news);
+  }
+}
+
+void Server::ask_agent(std::string verb, std::string json, std::function<void(cluster::Answer)> on_answer) {
+  awaited_[++last_request_] = std::move(on_answer);
+  bus.request(last_request_, std::move(verb), std::move(json));
+}
+
+Instant Server::turn_replica(Instant now) {
+  const Instant due = replica.turn(now);
+  follow_view();
+  return due;
+}
+
+void Server::follow_view() {
+  const replication::View* const view = replica.view();
+  const std::pair latest(view != nullptr ? view->epoch : Epoch(), replica.leading());
+  if (std::exchange(followed_view_, latest) == latest) return;
+  loop_.wake();  // Blocked clients may have been woken.
+  if (replica.leading()) return executor.set_served(view->tenure, view->slots);
+  executor.set_served({}, {});
+  if (view != nullptr) data.set_served(view->slots);  // So that a replica's DBSIZE counts its keys.
+}
+
+Instant Server::tend_keyspace(Instant now) {
+  if (now >= next_expiry_ && replica.leading()) {
+    follow_view();
+    data.begin(0, os::unix_micros() / 1000);
+    next_expiry_ =
+        now + data.expire_step([&](Slot slot) { return replica.gate(slot, true, now) == Gate::kOpen; });
+    if (const std::string_view entries = data.end(); !entries.empty()) replica.executed(entries);
+  }
+  if (data.free_step()) return now;
+  return replica.leading() ? next_expiry_ : kNever;
+}
+
+Instant Server::housekeep(Instant now) {
+  if (now < next_housekeeping_) return next_housekeeping_;
+  next_housekeeping_ = now + std::min(kHousekeepEvery, settings.stall_timeout / 4);
+  const auto [then, commands] = std::exchange(last_rate_sample_, {now, stats.commands});
+  if (now > then && stats.commands >= commands)
+    stats.commands_per_second = (stats.commands - commands) * 1'000'000 / (now - then).count();
+  peak_memory = std::max(peak_memory, keyspace::Keyspace::used_bytes());
+  if (!heap_keeper_ && peak_memory > kHeapWorthKeeping) heap_keeper_ = start_heap_keeper();
+  return next_housekeeping_;
+}
+
+void Server::accept(os::Fd socket) {
+  const bool secure = uses_tls(settings, "clients");
+  if (clients.all().size() >= clients.limit()) {
+    ++stats.connections_rejected;
+    constexpr std::string_view kFull = "-ERR max number of clients reached\r\n";
+    if (!secure) ::send(socket.get(), kFull.data(), kFull.size(), MSG_NOSIGNAL);
+    return;
+  }
+  auto client = std::make_unique<Connection>(loop_, dispatcher);
+  client->open(std::move(socket), secure ? tls_->accept(settings.tls_auth_clients) : nullptr);
+  clients.add(std::move(client), os::now());
+}
+
+// ---- For commands ----
+
+Instant Server::clock() { return os::now(); }
+
+bool Server::is_open(Slot slot, bool write) { return replica.gate(slot, write, os::now()) == Gate::kOpen; }
+
+void Server::push(commands::Session& session, std::string_view message) {
+  dispatcher.push(static_cast<Connection&>(session), message);
+}
+
+void Server::broadcast(std::string_view channel, std::string_view message) {
+  broadcaster.publish(channel, message);
+}
+
+// A client expects every message that is published after it has seen its subscription confirmed.
+void Server::interest(std::string_view name, bool pattern, bool wanted) {
+  broadcaster.set_interest(name, pattern, wanted);
+  if (!wanted || broadcaster.settled()) return;
+  dispatcher.delay_reply([this, deadline = os::now() + kWaitForHubs](resp::Writer&, Instant now) {
+    return broadcaster.settled() || now >= deadline ? std::nullopt : std::optional(deadline);
+  });
+}
+
+void Server::disconnect(commands::Session& session) { dispatcher.finish(static_cast<Connection&>(session)); }
+
+void Server::log(std::string_view line) { os::log_info("A script says: {}", line); }
+
+// ---- For replication ----
+
+void Server::release(replication::Round round) { dispatcher.release(round, os::now()); }
+
+std::size_t Server::on_link_input(LinkId link, std::string_view bytes) {
+  return replica.received(link, bytes, os::now());
+}
+
+void Server::on_link_closed(LinkId link) {
+  replica.link_closed(link, os::now());
+  bus.link_broke();
+}
+
+}  // namespace quorate::node

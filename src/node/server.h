@@ -1,0 +1,121 @@
+// A running node. Its data thread serves clients, keeps the copy of a shard and talks to the bus thread.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+
+#include "keyspace/keyspace.h"
+#include "node/bus/bus.h"
+#include "node/clients/dispatcher.h"
+#include "node/commands/topology.h"
+#include "node/links/broadcaster.h"
+#include "node/net/tls.h"
+#include "node/service_manager.h"
+#include "node/shutdown.h"
+#include "storage/folder_store.h"
+
+namespace quorate::node {
+
+// What a node must hold alone. A process that has just been killed may keep these for a moment.
+struct Premises {
+  explicit Premises(const Settings& settings);
+
+  Folder folder;
+  os::Fd client_listener;
+  os::Fd link_listener;
+  os::Fd bus_socket;
+};
+
+// All of it belongs to the data thread. The parts are public for the server's own commands.
+class Server final : public commands::Host, replication::Host, LinkUser {
+ public:
+  // The calling thread becomes the data thread, and must be the only one so far. Throws std::runtime_error.
+  Server(Settings initial, std::string version, Premises premises);
+
+  // Returns once a signal has asked the node to stop, and all is on disk. The server is not usable after it.
+  void run();
+
+  // Sends a verb of the administration API to the agent. `on_answer` runs in a later turn.
+  void ask_agent(std::string verb, std::string json, std::function<void(cluster::Answer)> on_answer);
+  // Passes on settings that CONFIG SET has changed.
+  void apply_settings();
+
+  std::string_view io_name() const { return "epoll"; }
+  std::uint64_t loop_turns() const { return loop_.turns(); }
+  bool out_of_memory() override {
+    return settings.maxmemory != 0 && keyspace::Keyspace::used_bytes() > settings.maxmemory;
+  }
+
+  Settings settings;
+  const std::string version;
+  const Instant started_at;
+  const std::uint64_t run_id;
+  Stats stats;
+  std::size_t peak_memory = 0;
+
+ private:
+  // These come first: signals must be blocked before any thread starts, and every stream needs the loop.
+  Loop loop_;
+  Shutdown shutdown_;
+  std::optional<TlsContext> tls_;
+  Mailbox<BusNews> news_;
+  Resolver resolver_;
+
+ public:
+  const Folder folder;
+  keyspace::Keyspace data;
+  std::optional<storage::FolderStore> store;
+  replication::Replica replica;
+  commands::Executor executor;
+  Router router;
+  Topology topology;
+  Clients clients;
+  SlowLog slow_log;
+  Dispatcher dispatcher;
+  Links links;
+  Broadcaster broadcaster;
+  Bus bus;
+  ServiceManager service_manager;
+  std::optional<Listener> listener;
+
+ private:
+  Instant turn();
+  void read_news(Instant now);
+  Instant turn_replica(Instant now);
+  void follow_view();
+  Instant tend_keyspace(Instant now);
+  Instant housekeep(Instant now);
+  void accept(os::Fd socket);
+
+  Instant clock() override;
+  bool is_open(Slot slot, bool write) override;
+  void push(commands::Session& session, std::string_view message) override;
+  void broadcast(std::string_view channel, std::string_view message) override;
+  void interest(std::string_view name, bool pattern, bool wanted);
+  void disconnect(commands::Session& session) override;
+  void log(std::string_view line) override;
+
+  LinkId connect(const Address& node) override { return links.connect(node, Purpose::kReplication); }
+  void send(LinkId link, std::string_view head, std::string_view body) override {
+    links.send(link, head, body);
+  }
+  std::size_t unsent(LinkId link) const override { return links.unsent(link); }
+  void close(LinkId link) override { links.close(link); }
+  void report(replication::Report report) override { bus.report(std::move(report)); }
+  void release(replication::Round round) override;
+  void abandon() override { dispatcher.abandon(); }
+
+  std::size_t on_link_input(LinkId link, std::string_view bytes) override;
+  void on_link_closed(LinkId link) override;
+
+  std::map<cluster::RequestId, std::function<void(cluster::Answer)>> awaited_;
+  cluster::RequestId last_request_ = 0;
+  std::pair<Epoch, bool> followed_view_;  // Its epoch, and whether this node leads.
+  Instant next_expiry_{};
+  Instant next_housekeeping_{};
+  std::pair<Instant, std::uint64_t> last_rate_sample_;
+  os::Fd heap_keeper_;
+};
+
+}  // namespace quorate::node

@@ -1,0 +1,166 @@
+#include "node/settings/load.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <array>
+#include <climits>
+#include <cstdlib>
+#include <set>
+#include <stdexcept>
+
+#include "os/socket.h"
+
+namespace quorate::node {
+namespace {
+
+constexpr std::size_t kLargestFile = 1 << 20;
+constexpr std::size_t kShortestSecret = 16;
+constexpr std::size_t kLongestLabel = 64;
+constexpr std::string_view kBlanks = " \t\r\n";
+
+std::string_view trimmed(std::string_view text) {
+  text.remove_prefix(std::min(text.size(), text.find_first_not_of(kBlanks)));
+  return text.substr(0, text.find_last_not_of(kBlanks) + 1);
+}
+
+// What follows a name: an optional '=' or ':', then a quoted value or one that runs to a comment.
+std::string_view value_of(std::string_view rest) {
+  rest = trimmed(rest);
+  if (rest.starts_with('=') || (rest.starts_with(':') && !rest.starts_with("::")))
+    rest = trimmed(rest.substr(1));
+  if (rest.starts_with('"') || rest.starts_with('\'')) {
+    const std::size_t end = rest.find(rest.front(), 1);
+    const std::string_view after = end == std::string_view::npos ? "?" : trimmed(rest.substr(end + 1));
+    if (!after.empty() && !after.starts_with('#'))
+      throw std::runtime_error("a quote must enclose the whole value");
+    return rest.substr(1, end - 1);
+  }
+  if (rest.starts_with('#')) return {};
+  return trimmed(rest.substr(0, std::min(rest.find(" #"), rest.find("\t#"))));
+}
+
+// Within one source a list grows, but a later source replaces it.
+class Source {
+ public:
+  explicit Source(Settings& settings) : settings_(settings) {}
+
+  void set(const Setting& setting, std::string_view value) {
+    const auto* list = std::get_if<Setting::Addresses>(&setting.kind);
+    if (list != nullptr && seen_.insert(&setting).second) (settings_.*list->member).clear();
+    setting.assign(settings_, value);
+  }
+
+ private:
+  Settings& settings_;
+  std::set<const Setting*> seen_;
+};
+
+template <typename Action>
+void blaming(std::string_view place, Action action) {
+  try {
+    action();
+  } catch (const std::runtime_error& error) {
+    throw std::runtime_error(fmt::format("{}: {}", place, error.what()));
+  }
+}
+
+void require(bool met, std::string_view otherwise) {
+  if (!met) throw std::runtime_error(std::string(otherwise));
+}
+
+std::string read_secret(const std::string& file, const char* variable) {
+  if (file.empty()) return std::getenv(variable) != nullptr ? std::getenv(variable) : "";
+  std::string secret(trimmed(read_text_file(file)));
+  require(!secret.empty(), file + " is empty");
+  return secret;
+}
+
+std::string machine_name() {
+  std::array<char, HOST_NAME_MAX + 1> name{};
+  os::checked(::gethostname(name.data(), name.size()), "reading the machine's name");
+  return name.data();
+}
+
+bool is_plain(std::string_view text) {
+  return std::ranges::none_of(text, [](unsigned char c) { return c < ' ' || c == 0x7f; });
+}
+
+void complete(Settings& settings) {
+  require(!settings.dir.empty(), "a node needs a folder: pass --dir, or set dir in its file");
+  settings.cluster_secret = read_secret(settings.cluster_secret_file, "QUORATE_CLUSTER_SECRET");
+  settings.password = read_secret(settings.password_file, "QUORATE_PASSWORD");
+
+  const auto bound = os::Endpoint::resolve({settings.bind, static_cast<std::uint16_t>(settings.port)});
+  if (!bound.loopback()) {
+    require(!settings.cluster_secret.empty() && !settings.password.empty(),
+            fmt::format(
+                "listening on {} needs a cluster secret (QUORATE_CLUSTER_SECRET or --cluster-secret-file) "
+                "and a password (QUORATE_PASSWORD or --password-file)",
+                settings.bind));
+    require(settings.cluster_secret.size() >= kShortestSecret,
+            fmt::format("the cluster secret must have at least {} characters", kShortestSecret));
+  }
+  if (settings.announce.empty()) settings.announce = bound.wildcard() ? machine_name() : settings.bind;
+  if (settings.host.empty()) settings.host = machine_name();
+  const Address announced = settings.announced();
+  const bool named = announced.host.find_first_of(" ,@:") == std::string::npos && is_plain(announced.host);
+  require((named || os::Endpoint::numeric(announced)) && announced.host.size() <= 253 &&
+              announced.port <= 65535 - kBusPortOffset,
+          fmt::format("announce must be a host or host:port, not '{}'", settings.announce));
+  for (const std::string& label : {settings.rack, settings.host}) {
+    require(label.size() <= kLongestLabel && is_plain(label),
+            fmt::format("a rack or host label is {} printable characters at most", kLongestLabel));
+  }
+  require(settings.tls == "off" || (!settings.tls_cert_file.empty() && !settings.tls_key_file.empty() &&
+                                    !settings.tls_ca_file.empty()),
+          "tls needs tls-cert-file, tls-key-file and tls-ca-file");
+}
+
+}  // namespace
+
+std::string read_text_file(const std::string& path) {
+  const os::Fd file(os::checked(::open(path.c_str(), O_RDONLY | O_CLOEXEC), "reading " + path));
+  std::string text;
+  std::array<char, 4096> block;
+  while (const auto size = os::checked(::read(file.get(), block.data(), block.size()), "reading " + path)) {
+    text.append(block.data(), size);
+    require(text.size() <= kLargestFile, path + " is larger than 1 MB");
+  }
+  require(text.find('\0') == std::string::npos, path + " is not UTF-8 text; save it as UTF-8");
+  return text.starts_with("\xEF\xBB\xBF") ? text.substr(3) : text;
+}
+
+void apply_file(Settings& settings, std::string_view text, std::string_view path) {
+  Source source(settings);
+  for (int number = 1; !text.empty(); ++number) {
+    const std::size_t end = std::min(text.size(), text.find_first_of("\r\n"));
+    const std::string_view line = trimmed(text.substr(0, end));
+    text.remove_prefix(std::min(text.size(), end + (text.substr(end).starts_with("\r\n") ? 2 : 1)));
+    if (line.empty() || line.starts_with('#')) continue;
+    blaming(fmt::format("{}, line {}", path, number), [&] {
+      const std::string_view name = line.substr(0, line.find_first_of(" \t=:"));
+      const Setting& setting = require_setting(name);
+      source.set(setting, value_of(line.substr(name.size())));
+    });
+  }
+}
+
+Settings load_settings(const std::string& file, const Flags& flags) {
+  Settings settings = default_settings();
+  if (!file.empty()) apply_file(settings, read_text_file(file), file);
+  Source environment(settings);
+  for (const Setting& setting : all_settings()) {
+    const std::string variable = setting.environment_name();
+    const char* value = std::getenv(variable.c_str());
+    if (value != nullptr && *value != '\0')
+      blaming(variable, [&] { environment.set(setting, trimmed(value)); });
+  }
+  Source command_line(settings);
+  for (const auto& [setting, value] : flags) command_line.set(*setting, value);
+  complete(settings);
+  return settings;
+}
+
+}  // namespace quorate::node

@@ -1,0 +1,25 @@
+// Gathers a node's settings: a file, the environment over it, and flags over both.
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "node/settings/settings.h"
+
+namespace quorate::node {
+
+using Flags = std::vector<std::pair<const Setting*, std::string>>;
+
+// Applies a file's `name value` lines. Throws std::runtime_error, naming `path` and the line.
+void apply_file(Settings& settings, std::string_view text, std::string_view path);
+
+// `file` may be empty. Reads the secrets, fills in what follows from other settings, and refuses unsafe
+// mixtures. Throws std::runtime_error, naming the source of what is wrong.
+Settings load_settings(const std::string& file, const Flags& flags);
+
+// A small text file, less any byte-order mark. Throws std::runtime_error.
+std::string read_text_file(const std::string& path);
+
+}  // namespace quorate::node

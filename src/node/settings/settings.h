@@ -1,0 +1,108 @@
+// A node's settings, and the one table that names them for files, flags, the environment and CONFIG.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <span>
+#include <string>
+#include <string_view>
+#include <variant>
+#include <vector>
+
+#include "base/address.h"
+#include "base/time.h"
+
+namespace quorate::node {
+
+struct Settings {
+  std::string dir;
+  std::uint64_t port = 0;
+  std::string bind;
+  std::string announce;
+  std::string rack;
+  std::string host;
+  std::vector<Address> join;
+
+  Duration node_timeout{};
+  Duration stall_timeout{};
+  Duration evict_after{};
+  Duration hold_time{};
+  Duration leave_timeout{};
+  std::string ack_after;
+  std::string ring_folder;
+  std::uint64_t backlog_memory = 0;
+
+  std::uint64_t maxmemory = 0;
+  std::uint64_t client_memory = 0;
+  std::uint64_t maxclients = 0;
+  std::uint64_t max_request_size = 0;
+  std::uint64_t subscriber_backlog = 0;
+  Duration idle_timeout{};
+  Duration script_time{};
+
+  std::string cluster_secret_file;
+  std::string password_file;
+  std::string acl_file;
+  std::string tls;
+  std::string tls_cert_file;
+  std::string tls_key_file;
+  std::string tls_ca_file;
+  bool tls_auth_clients = false;
+
+  std::string log_level;
+  std::uint64_t slowlog_log_slower_than = 0;
+  std::uint64_t slowlog_max_len = 0;
+
+  // Not in the table, so that nothing can show them.
+  std::string cluster_secret;
+  std::string password;
+
+  // The address for clients and peers.
+  Address announced() const;
+};
+
+struct Setting {
+  struct Text {
+    std::string Settings::*member;
+    std::string_view choices = {};  // "a|b", or empty for any text.
+  };
+  struct Count {
+    std::uint64_t Settings::*member;
+    std::uint64_t low, high;
+  };
+  struct Bytes {  // "64mb", or "50%" of the memory that this process may use.
+    std::uint64_t Settings::*member;
+    std::uint64_t low;
+  };
+  struct Time {  // Milliseconds unless a unit follows.
+    Duration Settings::*member;
+    Duration low;
+  };
+  struct Switch {
+    bool Settings::*member;
+  };
+  struct Addresses {
+    std::vector<Address> Settings::*member;
+  };
+  enum class Change { kAtStart, kLive };
+
+  std::string_view name;
+  std::variant<Text, Count, Bytes, Time, Switch, Addresses> kind;
+  std::string_view initial;
+  std::string_view help;
+  Change change = Change::kAtStart;
+
+  // Throws std::runtime_error, saying what it expects. A list grows; anything else is replaced.
+  void assign(Settings& settings, std::string_view value) const;
+  std::string show(const Settings& settings) const;
+  std::string environment_name() const;
+};
+
+std::span<const Setting> all_settings();
+// Ignores case, and takes '_' for '-'. Null if there is none.
+const Setting* find_setting(std::string_view name);
+// The same, but it throws std::runtime_error, naming the nearest setting.
+const Setting& require_setting(std::string_view name);
+Settings default_settings();
+
+}  // namespace quorate::node

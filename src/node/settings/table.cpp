@@ -1,0 +1,134 @@
+#include <absl/strings/ascii.h>
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <numeric>
+#include <stdexcept>
+
+#include "node/settings/settings.h"
+
+namespace quorate::node {
+namespace {
+
+using S = Settings;
+using Addresses = Setting::Addresses;
+using Bytes = Setting::Bytes;
+using Count = Setting::Count;
+using Switch = Setting::Switch;
+using Text = Setting::Text;
+using Time = Setting::Time;
+constexpr auto kLive = Setting::Change::kLive;
+
+constexpr Setting kSettings[] = {
+    {"dir", Text{&S::dir}, "", "The node's folder, made if it is missing. Required."},
+    {"port", Count{&S::port, 1, 65535 - kBusPortOffset}, "7000",
+     "The port for clients. The bus takes the TCP and UDP port 10000 higher."},
+    {"bind", Text{&S::bind}, "127.0.0.1",
+     "The address to listen on. Any but loopback needs a cluster secret and a password."},
+    {"announce", Text{&S::announce}, "",
+     "The host, or host:port, given to clients and peers. If empty, the bound address, or the machine's name "
+     "when that is a wildcard."},
+    {"rack", Text{&S::rack}, "", "The rack or zone. Copies of a shard are kept on different racks."},
+    {"host", Text{&S::host}, "", "The machine's label for placement. If empty, the machine's name."},
+    {"join", Addresses{&S::join}, "", "Nodes to find the cluster through, as host:port. May be repeated."},
+
+    {"node-timeout", Time{&S::node_timeout, 50ms}, "800ms",
+     "How long a silent node lasts before it is failed."},
+    {"stall-timeout", Time{&S::stall_timeout, 100ms}, "5s",
+     "A node whose data thread is stuck for this long stops answering probes."},
+    {"evict-after", Time{&S::evict_after, 50ms}, "2s",
+     "A replica that makes no progress for this long leaves the in-sync set."},
+    {"hold-time", Time{&S::hold_time, 10ms}, "1500ms",
+     "How long a request waits, unexecuted, for its slot to be served.", kLive},
+    {"leave-timeout", Time{&S::leave_timeout, 0ms}, "10s",
+     "How long SIGTERM waits for a hand-over before the node stops anyway.", kLive},
+    {"ack-after", Text{&S::ack_after, "memory|disk"}, "memory",
+     "Where every in-sync copy has a write before it is acknowledged: `memory` that outlives the process, or "
+     "`disk`."},
+    {"ring-folder", Text{&S::ring_folder}, "/dev/shm", "The tmpfs folder for the log's shared-memory ring."},
+    {"backlog-memory", Bytes{&S::backlog_memory, 1 << 20}, "256mb",
+     "The most stream kept for a replica that is away or catching up."},
+
+    {"maxmemory", Bytes{&S::maxmemory, 0}, "50%",
+     "With this much data, commands that add more get OOM. 0 for no limit.", kLive},
+    {"client-memory", Bytes{&S::client_memory, 1 << 20}, "15%",
+     "The most memory for all clients' buffers. Past it, the largest client is closed.", kLive},
+    {"maxclients", Count{&S::maxclients, 1, 10'000'000}, "100000",
+     "The most client connections, if the descriptor limit allows.", kLive},
+    {"max-request-size", Bytes{&S::max_request_size, 1 << 10}, "512mb",
+     "The longest request, transaction or reply.", kLive},
+    {"subscriber-backlog", Bytes{&S::subscriber_backlog, 1 << 10}, "32mb",
+     "A subscriber with this much unread is closed.", kLive},
+    {"idle-timeout", Time{&S::idle_timeout, 0ms}, "0",
+     "Closes a client that is idle for this long and is neither blocked nor subscribed. 0 for never.", kLive},
+    {"script-time", Time{&S::script_time, 1ms}, "1s", "The longest that a script may run.", kLive},
+
+    {"cluster-secret-file", Text{&S::cluster_secret_file}, "",
+     "A file with the secret that the cluster's nodes share. Or set `QUORATE_CLUSTER_SECRET`."},
+    {"password-file", Text{&S::password_file}, "",
+     "A file with the default user's password. Or set `QUORATE_PASSWORD`."},
+    {"acl-file", Text{&S::acl_file}, "", "A file of further users, one `user` line each."},
+    {"tls", Text{&S::tls, "off|clients|replication|all"}, "off",
+     "Which connections use TLS: `off`, `clients`, `replication` or `all`."},
+    {"tls-cert-file", Text{&S::tls_cert_file}, "", "The node's certificate chain, in PEM."},
+    {"tls-key-file", Text{&S::tls_key_file}, "", "The certificate's private key, in PEM."},
+    {"tls-ca-file", Text{&S::tls_ca_file}, "", "The authority that signs peers' and clients' certificates."},
+    {"tls-auth-clients", Switch{&S::tls_auth_clients}, "no", "Whether clients must show a certificate."},
+
+    {"log-level", Text{&S::log_level, "debug|info|warning|error"}, "info",
+     "The least that is logged: `debug`, `info`, `warning` or `error`.", kLive},
+    {"slowlog-log-slower-than", Count{&S::slowlog_log_slower_than, 0, INT64_MAX}, "10000",
+     "SLOWLOG keeps commands that ran for this many microseconds.", kLive},
+    {"slowlog-max-len", Count{&S::slowlog_max_len, 0, 10'000}, "128", "How many commands SLOWLOG keeps.",
+     kLive},
+};
+
+std::string canonical(std::string_view name) {
+  std::string result(name);
+  for (char& c : result) c = c == '_' ? '-' : absl::ascii_tolower(c);
+  return result;
+}
+
+std::size_t edit_distance(std::string_view from, std::string_view to) {
+  std::vector<std::size_t> row(to.size() + 1);
+  std::iota(row.begin(), row.end(), 0);
+  for (const char c : from) {
+    std::size_t diagonal = row[0]++;
+    for (std::size_t i = 1; i < row.size(); ++i) {
+      diagonal = std::exchange(row[i], std::min({row[i] + 1, row[i - 1] + 1, diagonal + (c != to[i - 1])}));
+    }
+  }
+  return row.back();
+}
+
+}  // namespace
+
+std::span<const Setting> all_settings() { return kSettings; }
+
+const Setting* find_setting(std::string_view name) {
+  const auto* found = std::ranges::find(kSettings, canonical(name), &Setting::name);
+  return found == std::end(kSettings) ? nullptr : found;
+}
+
+const Setting& require_setting(std::string_view name) {
+  if (const Setting* setting = find_setting(name)) return *setting;
+  const std::string_view shown = name.substr(0, 60);
+  const Setting& nearest = *std::ranges::min_element(
+      kSettings, {},
+      [typed = canonical(shown)](const Setting& known) { return edit_distance(typed, known.name); });
+  throw std::runtime_error(fmt::format("unknown setting '{}'; the nearest is '{}'", shown, nearest.name));
+}
+
+std::string Setting::environment_name() const {
+  std::string result = "QUORATE_";
+  for (const char c : name) result += c == '-' ? '_' : absl::ascii_toupper(c);
+  return result;
+}
+
+Settings default_settings() {
+  Settings settings;
+  for (const Setting& setting : kSettings) setting.assign(settings, setting.initial);
+  return settings;
+}
+
+}  // namespace quorate::node

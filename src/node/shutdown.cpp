@@ -1,0 +1,103 @@
+#include "node/shutdown.h"
+
+#include <sys/signalfd.h>
+
+#include <csignal>
+
+#include "node/server.h"
+#include "os/clock.h"
+#include "os/log.h"
+
+namespace quorate::node {
+namespace {
+
+constexpr Duration kCheckEvery = 2ms;
+constexpr Duration kLeaveSlack = 1s;
+constexpr Duration kClientsMovedAfter = 200ms;
+constexpr Duration kMostRedirecting = 2s;
+// When a whole cluster stops, replicas acknowledge for this long, so that primaries can answer what they
+// hold.
+constexpr Duration kLeastConfirming = 50ms;
+constexpr Duration kMostConfirming = 500ms;
+constexpr Duration kMostWaitForClients = 250ms;
+constexpr Duration kMostClosing = 30s;
+
+os::Fd take_signals() {
+  sigset_t signals;
+  ::sigemptyset(&signals);
+  ::sigaddset(&signals, SIGTERM);
+  ::sigaddset(&signals, SIGINT);
+  ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  return os::Fd(os::checked(::signalfd(-1, &signals, SFD_NONBLOCK | SFD_CLOEXEC), "watching for signals"));
+}
+
+}  // namespace
+
+Shutdown::Shutdown(Server& server, Loop& loop)
+    : server_(server), signals_(loop, take_signals(), [this](std::uint32_t) { on_signal(); }) {}
+
+void Shutdown::on_signal() {
+  signalfd_siginfo signal{};
+  if (::read(signals_.fd(), &signal, sizeof signal) < 0 || stage_ >= Stage::kConfirming) return;
+  server_.service_manager.notify("STOPPING=1");
+  if (signal.ssi_signo == SIGTERM && stage_ == Stage::kServing) return leave();
+  os::log_info("Stopping at once, with no change to the cluster's records");
+  stop_serving();
+}
+
+void Shutdown::enter(Stage stage, Duration limit) {
+  stage_ = stage;
+  entered_at_ = os::now();
+  deadline_ = entered_at_ + limit;
+}
+
+void Shutdown::leave() {
+  os::log_info("Handing over before stopping");
+  enter(Stage::kLeaving, server_.settings.leave_timeout + kLeaveSlack);
+  server_.ask_agent("LEAVE", "", [this](const cluster::Answer&) {
+    if (stage_ == Stage::kLeaving) enter(Stage::kRedirecting, kMostRedirecting);
+  });
+}
+
+void Shutdown::stop_serving() {
+  server_.bus.silence();
+  server_.dispatcher.stop_serving();
+  enter(Stage::kConfirming, kMostConfirming);
+}
+
+void Shutdown::close() {
+  server_.replica.shut_down();
+  server_.listener.reset();
+  enter(Stage::kClosing, kMostClosing);
+  for (const auto& [id, client] : server_.clients.all()) server_.dispatcher.finish(*client);
+}
+
+bool Shutdown::stage_complete(Instant now) const {
+  const Duration spent = now - entered_at_;
+  switch (stage_) {
+    case Stage::kRedirecting:
+      return std::min(spent, now - server_.dispatcher.last_redirect()) >= kClientsMovedAfter;
+    case Stage::kConfirming:
+      return spent >= kLeastConfirming && !server_.dispatcher.replies_held();
+    case Stage::kClosing:
+      return server_.replica.stopped() && (server_.clients.all().empty() || spent >= kMostWaitForClients);
+    default:
+      return false;
+  }
+}
+
+Instant Shutdown::tick(Instant now) {
+  if (stage_ == Stage::kServing) return kNever;
+  if (now >= deadline_ || stage_complete(now)) {
+    if (stage_ < Stage::kConfirming) {
+      stop_serving();
+    } else if (stage_ == Stage::kConfirming) {
+      close();
+    } else {
+      stage_ = Stage::kDone;
+    }
+  }
+  return now + kCheckEvery;
+}
+
+}  // namespace quorate::node

@@ -1,0 +1,40 @@
+// Stops a node when a signal asks, without leaving any request unanswered.
+//
+// SIGTERM leaves the cluster first: the node hands over, and then redirects until its clients have moved.
+// SIGINT, or a second SIGTERM, changes no record, so that a whole cluster can stop and later start as it was.
+#pragma once
+
+#include "base/time.h"
+#include "node/net/loop.h"
+
+namespace quorate::node {
+
+class Server;
+
+class Shutdown {
+ public:
+  // Blocks both signals in this thread, and so in every thread that it starts.
+  Shutdown(Server& server, Loop& loop);
+
+  // Call it every turn. Returns when it is next due.
+  Instant tick(Instant now);
+  bool done() const { return stage_ == Stage::kDone; }
+
+ private:
+  enum class Stage { kServing, kLeaving, kRedirecting, kConfirming, kClosing, kDone };
+
+  void on_signal();
+  void leave();
+  void stop_serving();
+  void close();
+  void enter(Stage stage, Duration limit);
+  bool stage_complete(Instant now) const;
+
+  Server& server_;
+  ReadWatch signals_;
+  Stage stage_ = Stage::kServing;
+  Instant entered_at_;
+  Instant deadline_;
+};
+
+}  // namespace quorate::node
