@@ -42,7 +42,7 @@ Duration Keyspace::expire_step(const std::function<bool(Slot)>& writable) {
       marked.clear();
       do {
         sweep_cursor_ = items.table.scan_marked(sweep_cursor_, [&](const Item* item) {
-          __builtin_prefetch(item);
+          prefetch(item);
           marked.push_back(item);
         });
       } while (++buckets < kStepBuckets && sweep_cursor_ != 0 && marked.size() < kStepKeys / 4);

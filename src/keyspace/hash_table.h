@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <string_view>
 
+#include "base/prefetch.h"
 #include "keyspace/buckets.h"
 #include "keyspace/hashing.h"
 
@@ -72,16 +73,16 @@ class HashTable {
 
   // The two stages of warming the cache for a lookup. Leave other work between them.
   void prefetch_bucket(std::uint64_t hash) const {
-    if (!empty()) __builtin_prefetch(&buckets_.home(hash));
+    if (!empty()) prefetch(&buckets_.home(hash));
   }
   void prefetch_node(std::uint64_t hash, std::size_t bytes = 64) const {
     if (empty()) return;
     const Bucket& bucket = buckets_.home(hash);
     if (const unsigned matches = bucket.matches(Bucket::tag_of(hash)); matches != 0) {
       const auto* node = std::bit_cast<const char*>(bucket.word(std::countr_zero(matches)));
-      for (std::size_t offset = 0; offset < bytes; offset += 64) __builtin_prefetch(node + offset);
+      for (std::size_t offset = 0; offset < bytes; offset += 64) prefetch(node + offset);
     } else if (bucket.chained) {
-      __builtin_prefetch(bucket.next());
+      prefetch(bucket.next());
     }
   }
 
@@ -129,7 +130,7 @@ class HashTable {
   static std::uintptr_t word_of(Node* node, bool mark) { return std::bit_cast<std::uintptr_t>(node) | mark; }
 
   static void rehash(const std::uintptr_t* words, unsigned count, std::uint64_t* hashes) {
-    for (unsigned i = 0; i < count; ++i) __builtin_prefetch(node_of(words[i]));
+    for (unsigned i = 0; i < count; ++i) prefetch(node_of(words[i]));
     for (unsigned i = 0; i < count; ++i) hashes[i] = hash_key(node_of(words[i])->key());
   }
 
@@ -149,7 +150,7 @@ class HashTable {
   }
   template <typename Visit>
   static void visit_chain(const Bucket& head, Visit& visit) {
-    for_each_word(head, [](std::uintptr_t word) { __builtin_prefetch(node_of(word)); });
+    for_each_word(head, [](std::uintptr_t word) { prefetch(node_of(word)); });
     for_each_word(head, [&](std::uintptr_t word) { visit(node_of(word)); });
   }
 

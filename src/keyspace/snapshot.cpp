@@ -75,7 +75,7 @@ class Cursor final : public replication::SnapshotCursor, Store::Observer {
     group_.clear();
     do {
       cursor_ = store_.slot(slot).table.scan(cursor_, [&](const Item* item) {
-        __builtin_prefetch(reinterpret_cast<const char*>(item) + 64);
+        prefetch(reinterpret_cast<const char*>(item) + 64);
         group_.push_back(item);
       });
     } while (cursor_ != 0 && group_.size() < std::min(kGroup, (end - out.size()) / 256));
