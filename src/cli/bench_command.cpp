@@ -108,6 +108,8 @@ Action define(Arguments& arguments) {
   arguments.optional("--last-slot", options.slots.last, "Use no key above this slot")
       .within(0, kSlotCount - 1);
   arguments.optional("--start-at", options.start_at, "After the preload, wait for this Unix time");
+  arguments.flag("--await-input", options.await_input,
+                 "After the preload, wait for a line on standard input");
   arguments.flag("--lazy-map", options.lazy_map,
                  "Keep the map through silence, as stock clients do, until an error comes");
   arguments.flag("--no-read-back", given->no_read_back, "Skip the final check of every key that was written");

@@ -1,2 +1,5 @@
 quorate_layer(tools quorate_cluster quorate_storage quorate_resp quorate_os lib::openssl)
 include(drill/preload.cmake)
+
+add_executable(floor_server ${PROJECT_SOURCE_DIR}/bench/floor_server.cpp)
+target_link_libraries(floor_server quorate_resp quorate_os)

@@ -1,6 +1,7 @@
 #include "tools/bench/bench.h"
 
 #include <fmt/core.h>
+#include <poll.h>
 
 #include <future>
 
@@ -28,6 +29,10 @@ void in_parallel(
 }
 
 void measure(const Options& options, const Workers& workers, Timeline& timeline, Result& result) {
+  if (options.await_input) {
+    fmt::print(stderr, "Preloaded. Press Enter to start\n");
+    while (!os::interrupted() && !os::wait_for(STDIN_FILENO, POLLIN, 100ms)) continue;
+  }
   while (static_cast<double>(os::unix_micros()) < options.start_at * 1e6 && !os::interrupted()) {
     std::this_thread::sleep_for(1ms);
   }

@@ -35,6 +35,7 @@ struct Options {
   Duration warmup = 0s;
   Duration timeout = 3s;
   double start_at = 0;  // Unix time.
+  bool await_input = false;
   bool verify = true;
   bool clean = false;
 };

@@ -1,0 +1,132 @@
+"""The command line: runs the chosen rows on each server in turn, and prints medians and ranges."""
+
+import argparse
+import contextlib
+import dataclasses
+import fnmatch
+import json
+import shutil
+import signal
+import statistics
+import sys
+import tempfile
+from pathlib import Path
+
+from harness import QUORATE, Ports, wait_until
+from harness.cluster import remove_rings
+
+from .load import Figures, Setup
+from .rows import ROWS, Row
+from .servers import SHARDS, Server
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        description="Compares servers, each as a primary with two replicas, in alternating runs.",
+        epilog="Rows: " + " ".join(row.name for row in ROWS),
+    )
+    parser.add_argument(
+        "rows", nargs="+", metavar="ROW", help="a row's name, or a pattern such as 'set-*' or '*'"
+    )
+    parser.add_argument(
+        "--server",
+        action="append",
+        type=Server.parse,
+        metavar="NAME=PROGRAM[,SETTING=VALUE...]",
+        help="may be repeated; by default build/quorate, and valkey-server and redis-server from PATH",
+    )
+    parser.add_argument("--alone", action="store_true", help="run only the first server")
+    parser.add_argument("--seconds", type=float, default=3, help="of each measured run (default 3)")
+    parser.add_argument("--repeats", type=int, default=3, help="runs of each server (default 3)")
+    parser.add_argument("--keys", type=int, default=1000000, help="drivers and trips (default 1000000)")
+    parser.add_argument("--threads", type=int, default=4, help="of the load generator (default 4)")
+    parser.add_argument(
+        "--profile", metavar="FOLDER", help="keep a perf profile of each row and server there"
+    )
+    parser.add_argument("--json", metavar="FILE", help="write every run's figures there")
+    return parser.parse_args()
+
+
+def default_servers() -> list[Server]:
+    others = {
+        "valkey": "valkey-server",
+        "redis": "redis-server",
+        "floor": str(Path(QUORATE).with_name("floor_server")),
+    }
+    found = [f"{name}={program}" for name, program in others.items() if shutil.which(program)]
+    return [Server.parse(text) for text in (f"quorate={QUORATE}", *found)]
+
+
+def run_once(row: Row, server: Server, setup: Setup) -> Figures:
+    with (
+        tempfile.TemporaryDirectory(prefix="quorate-compare-") as folder,
+        contextlib.closing(Ports()) as ports,
+    ):
+        shard = SHARDS[server.kind](server, Path(folder), ports.take(3))
+        try:
+            for port in shard.ports:
+                shard.start(port)
+            shard.form()
+            wait_until(shard.in_sync, "the replicas")
+            return row.measure(shard, setup)
+        finally:
+            for port in list(shard.processes):
+                shard.kill(port)
+            remove_rings(folder)
+
+
+def number(value: float) -> str:
+    return f"{value:.0f}" if value >= 100 else f"{value:.3g}"
+
+
+def show(row: Row, runs: dict[Server, list[Figures]]) -> None:
+    """The first figure gets its range, and the first server's ratio to each of the others."""
+    medians = {
+        server: {name: statistics.median(run[name] for run in done) for name in done[0]}
+        for server, done in runs.items()
+        if done
+    }
+    print(row.name)
+    for server, figures in medians.items():
+        (headline, value), *rest = figures.items()
+        values = [run[headline] for run in runs[server]]
+        first = next(iter(medians))
+        ratio = "" if server == first else f"{first.name} is {medians[first][headline] / value:.2f}x"
+        spread = f"({number(min(values))}-{number(max(values))})"
+        details = "  ".join(f"{number(figure):>8} {name}" for name, figure in rest)
+        print(
+            f"  {server.name:<10} {number(value):>8} {headline} {spread:<18} {details}  {ratio}".rstrip(),
+            flush=True,
+        )
+
+
+def main() -> None:
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
+    arguments = parse_arguments()
+    servers = (arguments.server or default_servers())[: 1 if arguments.alone else None]
+    for pattern in arguments.rows:
+        if not fnmatch.filter((row.name for row in ROWS), pattern):
+            sys.exit(f"no row matches {pattern}; --help lists them")
+    setup = Setup(QUORATE, arguments.seconds, arguments.keys, arguments.threads)
+
+    results, failed = {}, False
+    for row in (row for row in ROWS if any(fnmatch.fnmatch(row.name, pattern) for pattern in arguments.rows)):
+        runs: dict[Server, list[Figures]] = {
+            server: [] for server in servers if row.floor or server.kind != "floor"
+        }
+        for server in list(runs) * arguments.repeats:
+            if arguments.profile:
+                Path(arguments.profile).mkdir(parents=True, exist_ok=True)
+                setup = dataclasses.replace(
+                    setup, profile=f"{arguments.profile}/{row.name}.{server.name}.perf"
+                )
+            try:
+                runs[server].append(run_once(row, server, setup))
+            except (RuntimeError, AssertionError, OSError) as error:
+                print(f"{row.name} failed on {server.name}: {error}", file=sys.stderr)
+                failed = True
+        show(row, runs)
+        results[row.name] = {server.name: done for server, done in runs.items()}
+        if arguments.json:
+            Path(arguments.json).write_text(json.dumps(results, indent=1) + "\n")
+    sys.exit(1 if failed else 0)

@@ -1,0 +1,69 @@
+"""Every row of the comparison."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import partial
+
+from . import experiments
+from .load import Figures, Load, Setup
+from .servers import Shard
+
+
+@dataclass(frozen=True)
+class Row:
+    name: str
+    measure: Callable[[Shard, Setup], Figures]
+    floor: bool = False  # Whether the server that does nothing can run it.
+
+
+def traffic(
+    name: str, options: str, peer_waits: bool = False, floor: bool = False, fewer_keys: int = 1
+) -> Row:
+    """Quorate's replies are always confirmed by both replicas. A peer's are only if `peer_waits`."""
+
+    def measure(shard: Shard, setup: Setup) -> Figures:
+        wait = " --wait 2" if peer_waits and shard.server.kind == "peer" else ""
+        figures = Load(shard, setup, f"{options} --keys {max(setup.keys // fewer_keys, 100)}{wait}").figures()
+        return {name: figures[name] for name in ("ops/cpu-s", "ops/s", "p99 ms")}
+
+    return Row(name, measure, floor)
+
+
+PIPELINE_8 = "--pipeline 8 --connections 48"
+PIPELINE_32 = "--pipeline 32 --connections 48"
+HASHES = ("hset", "hgetall", "multi")
+CELLS = ("geoadd", "geosearch", "zadd", "xadd")
+
+ROWS = [
+    traffic("tollgate-wait", "--connections 200", peer_waits=True),
+    traffic("tollgate-p8", PIPELINE_8),
+    traffic("customer-wait", experiments.CUSTOMER_RATE, peer_waits=True),
+    traffic("customer-async", experiments.CUSTOMER_RATE),
+    traffic("read-heavy-p8", f"--workload read-heavy {PIPELINE_8}"),
+    traffic("values-1k-p8", f"--workload get,set --value-size 1024 {PIPELINE_8}", fewer_keys=4),
+    traffic("values-32k-p8", f"--workload get,set --value-size 32768 {PIPELINE_8}", fewer_keys=100),
+    traffic("watch-p8", f"--workload watch {PIPELINE_8}"),
+    traffic("lua-p8", f"--workload evalsha {PIPELINE_8}"),
+    traffic("set-wait", "--workload set --connections 200", peer_waits=True),
+    traffic("set-async", "--workload set --connections 200"),
+    traffic("set-p32", f"--workload set {PIPELINE_32}"),
+    traffic("get", "--workload get --connections 200", floor=True),
+    traffic("get-p32", f"--workload get {PIPELINE_32}", floor=True),
+    traffic("evalsha-p32", f"--workload evalsha {PIPELINE_32}"),
+    *(traffic(f"{kind}-small", f"--workload {kind} --members 10 {PIPELINE_32}") for kind in HASHES),
+    *(
+        traffic(f"{kind}-large", f"--workload {kind} --members 1000 {PIPELINE_32}", fewer_keys=500)
+        for kind in HASHES
+    ),
+    *(traffic(f"{kind}-small", f"--workload {kind} --members 50 {PIPELINE_32}") for kind in CELLS),
+    *(traffic(f"{kind}-large", f"--workload {kind} --members 5000 {PIPELINE_32}") for kind in CELLS),
+    Row("bytes-string", partial(experiments.bytes_per_key, experiments.string)),
+    Row("bytes-ttl", partial(experiments.bytes_per_key, experiments.string_with_ttl)),
+    Row("bytes-hash", partial(experiments.bytes_per_key, experiments.small_hash)),
+    Row("catch-up", experiments.catch_up),
+    Row("tail-quiet", partial(experiments.tail, experiments.quiet)),
+    Row("tail-snapshot", partial(experiments.tail, experiments.snapshot)),
+    Row("tail-growth", partial(experiments.tail, experiments.growth)),
+    Row("tail-expiry", partial(experiments.tail, experiments.mass_expiry)),
+    Row("tail-delete", partial(experiments.tail, experiments.huge_delete)),
+]
