@@ -32,17 +32,26 @@ std::vector<std::string> names_of(const Session& session, ChannelKind kind) {
 
 void Channels::subscribe(Session& session, ChannelKind kind, std::string_view name, resp::Writer& reply) {
   if (!session.subscriptions) session.subscriptions = std::make_unique<Subscriptions>();
-  if (subscribers_[kind][name].insert(&session).second) {
+  Subscribers& subscribers = subscribers_[kind][name];
+  if (subscribers.empty()) announce(kind, name, true);
+  if (subscribers.insert(&session).second) {
     session.subscriptions->names[kind].emplace(name);
     session.subscriptions->bytes += bytes_for(name);
   }
   confirm(session, kind, kSubscribeWords[kind], name, reply);
 }
 
+void Channels::announce(ChannelKind kind, std::string_view name, bool wanted) {
+  if (kind != kShardChannel) host_.interest(name, kind == kChannelPattern, wanted);
+}
+
 void Channels::remove(Session& session, ChannelKind kind, std::string_view name) {
   const auto found = subscribers_[kind].find(name);
   if (found == subscribers_[kind].end() || found->second.erase(&session) == 0) return;
-  if (found->second.empty()) subscribers_[kind].erase(found);
+  if (found->second.empty()) {
+    subscribers_[kind].erase(found);
+    announce(kind, name, false);
+  }
   session.subscriptions->names[kind].erase(name);
   session.subscriptions->bytes -= bytes_for(name);
   if (session.subscriptions->bytes == 0) session.subscriptions.reset();

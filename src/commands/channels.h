@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "base/slots.h"
+#include "commands/host.h"
 #include "commands/session.h"
 #include "commands/string_map.h"
 
@@ -27,7 +28,7 @@ class Channels {
     virtual void push(Session& session, std::string_view message) = 0;
   };
 
-  explicit Channels(Outlet& outlet) : outlet_(outlet) {}
+  Channels(Outlet& outlet, Host& host) : outlet_(outlet), host_(host) {}
 
   // These write the confirmations that the client expects.
   void subscribe(Session& session, ChannelKind kind, std::string_view name, resp::Writer& reply);
@@ -45,10 +46,12 @@ class Channels {
   const StringMap<Subscribers>& all(ChannelKind kind) const { return subscribers_[kind]; }
 
  private:
+  void announce(ChannelKind kind, std::string_view name, bool wanted);
   void remove(Session& session, ChannelKind kind, std::string_view name);
   std::size_t send(const Subscribers& subscribers, std::initializer_list<std::string_view> message);
 
   Outlet& outlet_;
+  Host& host_;
   std::array<StringMap<Subscribers>, 3> subscribers_;
 };
 

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "commands/families.h"
+#include "commands/lua/engine.h"
 #include "commands/parts.h"
 
 namespace quorate::commands {
@@ -248,7 +249,7 @@ Executor::Counts Executor::counts() const {
           parts.channels.all(kPlainChannel).size(),
           parts.channels.all(kChannelPattern).size(),
           parts.channels.all(kShardChannel).size(),
-          0};
+          parts.lua ? parts.lua->used_bytes() : 0};
 }
 
 std::span<const Command> Executor::commands() const { return parts_->table.all(); }

@@ -32,13 +32,14 @@ namespace quorate::commands {
 
 // The version of Redis that clients are told to expect.
 inline constexpr std::string_view kRedisVersion = "7.4.0";
+inline constexpr int kRedisVersionNumber = 0x070400;
 
 struct Options {
   std::string version;                            // Quorate's own.
   std::size_t max_reply_bytes = 1 << 30;          // A longer reply is replaced by an error.
   std::size_t max_transaction_bytes = 512 << 20;  // Of the commands queued by one MULTI.
   Duration script_time = 1s;                      // Keep it well under the stall timeout.
-  std::size_t script_memory = 256 << 20;          // Of the Lua interpreter.
+  std::size_t script_memory = 128 << 20;          // Of the Lua interpreter.
   std::uint64_t seed = 1;
 };
 

@@ -32,6 +32,8 @@ Family acl_commands();
 Family transaction_commands();
 Family once_commands();
 Family pubsub_commands();
+Family script_commands();
+Family function_commands();
 
 inline std::vector<Family> builtin_families() {
   return {
@@ -62,6 +64,8 @@ inline std::vector<Family> builtin_families() {
       transaction_commands(),
       once_commands(),
       pubsub_commands(),
+      script_commands(),
+      function_commands(),
   };
 }
 

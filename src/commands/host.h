@@ -26,6 +26,8 @@ class Host {
   virtual void push(Session& session, std::string_view message) = 0;
   // Carries a PUBLISH to the other nodes, each of which passes it to Executor::deliver.
   virtual void broadcast(std::string_view channel, std::string_view message) = 0;
+  // A classic channel or pattern has got its first subscriber on this node, or lost its last.
+  virtual void interest(std::string_view /*name*/, bool /*pattern*/, bool /*wanted*/) {}
   // Closes the connection soon, because its user was removed.
   virtual void disconnect(Session& session) = 0;
   // A line from a script, for the node's log.

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "commands/lua/engine.h"
+
 namespace quorate::commands {
 
 std::string fault_error(const Prepared& request) {
@@ -41,13 +43,18 @@ Executor::Parts::Parts(keyspace::Keyspace& keyspace, Host& server, Options setti
       stats(table.all().size()),
       users(table),
       waiters(keyspace),
-      channels(*this) {}
+      channels(*this, server) {}
 
 Executor::Parts::~Parts() {
   if (listening) db.set_listener(nullptr);
 }
 
 void Executor::Parts::run_inside(const Call& outer, const Command& command, Args args, resp::Writer& reply) {
+  // An error that no client retries: earlier commands have taken effect.
+  constexpr std::size_t kMaxEffectBytes = 1 << 30;
+  if (command.has(kWrite) && db.recorded_bytes() > kMaxEffectBytes) {
+    return reply.error("ERR One transaction or script may write 1 GiB at most");
+  }
   Call call{command, args, db.slot(), db, reply, outer.now_ms, outer.session, outer.executor, false};
   run(call);
 }

@@ -13,6 +13,10 @@
 
 namespace quorate::commands {
 
+namespace lua {
+class Engine;
+}
+
 inline constexpr std::string_view kOutOfMemory = "OOM command not allowed when used memory > 'maxmemory'.";
 inline constexpr std::string_view kCrossSlot = "CROSSSLOT Keys in request don't hash to the same slot";
 inline constexpr std::string_view kDiscardedBecause = "EXECABORT Transaction discarded because of: ";
@@ -54,6 +58,8 @@ struct Executor::Parts final : keyspace::Listener, Channels::Outlet {
     bool wrote = false;
     bool blocked = false;
     bool refused = false;  // A script did not start, for a reason that a retry may not meet.
+    int logged_lines = 0;
+    Instant script_deadline = kNever;
   };
 
   keyspace::Keyspace& db;
@@ -83,6 +89,8 @@ struct Executor::Parts final : keyspace::Listener, Channels::Outlet {
   std::vector<std::string_view> queued_args;  // Of the command that EXEC is running.
   Waiters waiters;
   Channels channels;
+  std::unique_ptr<lua::Engine> lua;  // Null until a script needs it.
+  std::uint64_t script_eviction_cursor = 0;
 };
 
 }  // namespace quorate::commands

@@ -1,0 +1,42 @@
+// Scripts and functions as strings in the library slot, which is replicated, stored and backed up like any
+// other. The first letter of a key says what it is; keys and values are a file format.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "commands/call.h"
+
+namespace quorate::commands {
+
+class LibrarySlot {
+ public:
+  enum class Kind : char {
+    kScript = 's',    // By SHA-1: a letter for how it arrived, then its body.
+    kLibrary = 'l',   // By name: the SHA-1 of its code, then its encoded description.
+    kFunction = 'f',  // By lower-case name: the name of its library.
+  };
+
+  explicit LibrarySlot(keyspace::Keyspace& db) : db_(db) {}
+
+  // The view lasts until that name is next changed.
+  std::optional<std::string_view> get(Kind kind, std::string_view name) const;
+  void set(Kind kind, std::string_view name, std::string_view value);
+  void erase(Kind kind, std::string_view name);
+  std::vector<std::string> names(Kind kind) const;  // Sorted.
+  void clear(Kind kind);
+
+ private:
+  keyspace::Keyspace& db_;
+};
+
+// For EVAL, FCALL and their like: reads argument 2, or replies with the error.
+std::optional<std::size_t> read_key_count(const Call& call);
+// For SCRIPT FLUSH and FUNCTION FLUSH: whether the rest is nothing, SYNC or ASYNC.
+bool has_flush_options(const Call& call);
+// SCRIPT KILL and FUNCTION KILL: no other command runs during a script, so there is never one to kill.
+void reply_not_busy(Call& call);
+
+}  // namespace quorate::commands

@@ -1,0 +1,143 @@
+// EVAL, EVALSHA and SCRIPT.
+#include <absl/strings/ascii.h>
+#include <fmt/core.h>
+
+#include "commands/digest.h"
+#include "commands/families.h"
+#include "commands/library_slot.h"
+#include "commands/lua/engine.h"
+#include "commands/parts.h"
+#include "keyspace/strings.h"
+
+namespace quorate::commands {
+namespace {
+
+constexpr auto kScript = LibrarySlot::Kind::kScript;
+constexpr std::string_view kNoSuchScript = "NOSCRIPT No matching script. Please use EVAL.";
+
+// How a script arrived. Only those of EVAL are ever evicted: their clients know what to do on NOSCRIPT.
+constexpr char kLoaded = 'L';
+constexpr char kEvaluated = 'E';
+constexpr std::size_t kScriptsBeforeEviction = 4096;
+
+// A hash as the client gave it, in lower case.
+class Sha {
+ public:
+  explicit Sha(std::string_view given) : size_(given.size() == sizeof text_ ? sizeof text_ : 0) {
+    std::transform(given.begin(), given.begin() + size_, text_, absl::ascii_tolower);
+  }
+  std::string_view view() const { return {text_, size_}; }
+
+ private:
+  char text_[40];
+  std::size_t size_;
+};
+
+std::optional<std::string_view> stored_body(const Call& call, std::string_view sha) {
+  const auto stored = LibrarySlot(call.db).get(kScript, sha);
+  return stored && !stored->empty() ? std::optional(stored->substr(1)) : std::nullopt;
+}
+
+// Evicts the next few evaluated scripts that a cursor, going round and round the slot, comes to.
+void evict_scripts(Call& call) {
+  constexpr int kMaxSteps = 64;
+  std::uint64_t& cursor = call.executor.parts().script_eviction_cursor;
+  std::vector<std::string> victims;
+  for (int step = 0; step < kMaxSteps && victims.empty(); ++step) {
+    cursor = call.db.scan_slot(kLibrarySlot, cursor, [&](const keyspace::Item& item) {
+      if (item.key().starts_with(static_cast<char>(kScript)) && item.type() == keyspace::Type::kString &&
+          keyspace::string_value(item).starts_with(kEvaluated)) {
+        victims.emplace_back(item.key().substr(1));
+      }
+    });
+  }
+  for (const std::string& sha : victims) LibrarySlot(call.db).erase(kScript, sha);
+}
+
+void store(Call& call, std::string_view sha, char arrival, std::string_view body) {
+  LibrarySlot library(call.db);
+  const auto stored = library.get(kScript, sha);
+  if (stored && (arrival == kEvaluated || stored->starts_with(kLoaded))) return;
+  if (arrival == kEvaluated && call.executor.host().out_of_memory()) return;
+  if (call.db.count(kLibrarySlot) >= kScriptsBeforeEviction) evict_scripts(call);
+  library.set(kScript, sha, fmt::format("{}{}", arrival, body));
+}
+
+bool run_script(Call& call, std::string_view sha, std::string_view body) {
+  const auto key_count = read_key_count(call);
+  if (!key_count) return false;
+  lua::Engine& engine = lua::Engine::of(call);
+  const lua::Program* program = engine.compile_script(call, sha, body);
+  if (program != nullptr) engine.run(call, *program, sha, *key_count, call.command.has(kRead));
+  return program != nullptr;
+}
+
+void eval(Call& call) {
+  const std::string sha = sha1_hex(call[1]);
+  if (run_script(call, sha, call[1])) store(call, sha, kEvaluated, call[1]);
+}
+
+void evalsha(Call& call) {
+  const Sha sha(call[1]);
+  const auto body = stored_body(call, sha.view());
+  if (!body) return call.fail(kNoSuchScript);
+  run_script(call, sha.view(), *body);
+}
+
+// Some clients send these to replicas too. A replica answers, but gets its scripts from its primary.
+bool leads(const Call& call) { return static_cast<bool>(call.executor.parts().tenure); }
+
+void load(Call& call) {
+  const std::string sha = sha1_hex(call[2]);
+  if (lua::Engine::of(call).compile_script(call, sha, call[2]) == nullptr) return;
+  if (leads(call)) store(call, sha, kLoaded, call[2]);
+  call.reply.bulk(sha);
+}
+
+void flush(Call& call) {
+  if (!has_flush_options(call)) return call.fail("ERR SCRIPT FLUSH only support SYNC|ASYNC option");
+  if (leads(call)) LibrarySlot(call.db).clear(kScript);
+  call.executor.parts().lua.reset();
+  call.reply.ok();
+}
+
+void exists(Call& call) {
+  call.reply.array(call.size() - 2);
+  for (const std::string_view sha : call.args.subspan(2))
+    call.reply.integer(stored_body(call, Sha(sha).view()) ? 1 : 0);
+}
+
+void show(Call& call) {
+  const auto body = stored_body(call, Sha(call[2]).view());
+  body ? call.reply.bulk(*body) : call.fail(kNoSuchScript);
+}
+
+constexpr std::uint32_t kRuns = kNoScript | kRunsOthers;
+constexpr std::uint32_t kManages = kNoScript | kOnReplicas;
+constexpr Keys kCountedKeys{.count_at = 2};
+constexpr Group kGroup = Group::kScripting;
+constexpr Command kCommands[] = {
+    {"eval", -3, kWrite | kRuns, kGroup, kCountedKeys, eval, "script numkeys [key ...] [argument ...]",
+     "Runs a Lua script, whose writes form one entry."},
+    {"eval_ro", -3, kRead | kRuns, kGroup, kCountedKeys, eval, "script numkeys [key ...] [argument ...]",
+     "Runs a Lua script that may not write."},
+    {"evalsha", -3, kWrite | kRuns, kGroup, kCountedKeys, evalsha, "sha1 numkeys [key ...] [argument ...]",
+     "Runs a stored script."},
+    {"evalsha_ro", -3, kRead | kRuns, kGroup, kCountedKeys, evalsha, "sha1 numkeys [key ...] [argument ...]",
+     "Runs a stored script, which may not write."},
+    {"script|load", 3, kWrite | kGrows | kManages, kGroup, kNoKeys, load, "script",
+     "Stores a script on every copy of this shard, and returns its SHA-1."},
+    {"script|flush", -2, kWrite | kManages, kGroup, kNoKeys, flush, "[ASYNC | SYNC]",
+     "Removes this shard's scripts."},
+    {"script|exists", -3, kRead | kManages, kGroup, kNoKeys, exists, "sha1 [sha1 ...]",
+     "Says which scripts are stored."},
+    {"script|show", 3, kRead | kManages, kGroup, kNoKeys, show, "sha1", "Returns a stored script."},
+    {"script|kill", 2, kNoScript, kGroup, kNoKeys, reply_not_busy, "",
+     "Replies NOTBUSY: a script is stopped at its time limit instead."},
+};
+
+}  // namespace
+
+Family script_commands() { return kCommands; }
+
+}  // namespace quorate::commands

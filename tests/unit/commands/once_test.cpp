@@ -1,0 +1,68 @@
+#include "base/entry.h"
+#include "commands/digest.h"
+#include "unit/commands/fixture.h"
+
+namespace quorate::commands {
+namespace {
+
+using ::testing::HasSubstr;
+using ::testing::StartsWith;
+using OnceTest = CommandTest;
+
+TEST_F(OnceTest, ARepeatIsAReadOfTheFirstReplyUntilTheTokenExpires) {
+  EXPECT_EQ(run("once {r}t 1000 incrby {r} 5"), "5");
+  EXPECT_EQ(entry_size(last_entries.data()), last_entries.size());
+  EXPECT_TRUE(last_wrote);
+  advance(1000);
+  memory_full = true;
+  EXPECT_EQ(run("ONCE {r}t 50 INCRBY {r} 5"), "5");
+  EXPECT_EQ(last_need.access, Access::kRead);
+  EXPECT_EQ(last_entries, "");
+  memory_full = false;
+  advance(1);
+  EXPECT_EQ(run("once {r}t 1000 incrby {r} 5"), "10");
+  EXPECT_EQ(last_need.access, Access::kWrite);
+}
+
+TEST_F(OnceTest, ATokenBelongsToOneRequest) {
+  run("once {r}t 1000 rpush {r} ab c");
+  for (const char* other : {"rpush {r} a bc", "lpush {r} ab c", "rpush {r} ab"}) {
+    EXPECT_THAT(run(std::string("once {r}t 1000 ") + other), HasSubstr("another command or other arguments"));
+  }
+  EXPECT_THAT(run("once {r} 1000 incr {r}n"), StartsWith("-WRONGTYPE"));
+  EXPECT_EQ(run("llen {r}"), "2");
+}
+
+TEST_F(OnceTest, ARefusalStoresNothing) {
+  for (const char* line :
+       {"once {r}t 0 incr {r}", "once {r}t 9 incr elsewhere", "once {r}t 9 nonsense", "once {r}t 9 incr",
+        "once {r}t 9 multi", "once {r}t 9 del {r}t", "once {r}t 9 fcall f 0",
+        "once {r}t 9 once {r}u 9 incr {r}", "once {r}t 9 evalsha 0 0"}) {
+    EXPECT_THAT(run(line), StartsWith("-")) << line;
+    EXPECT_FALSE(last_wrote);
+  }
+  memory_full = true;
+  EXPECT_THAT(run("once {r}t 9 incr {r}"), StartsWith("-OOM"));
+  EXPECT_EQ(run("dbsize"), "0");
+}
+
+TEST_F(OnceTest, AScriptIsTheSameByBodyOrHashAndItsFailureIsKept) {
+  const std::string body = "redis.call('incr', KEYS[1]) error('late')";
+  const std::string first = run_args({"once", "{r}t", "1000", "eval", body, "1", "{r}"});
+  EXPECT_THAT(first, HasSubstr("late"));
+  run("script flush");
+  EXPECT_EQ(run_args({"once", "{r}t", "1000", "evalsha", sha1_hex(body), "1", "{r}"}), first);
+  EXPECT_EQ(run("get {r}"), R"("1")");
+}
+
+TEST_F(OnceTest, ARepeatComesInTheAskersProtocol) {
+  run("hello 3");
+  run("hset {r} f v");
+  EXPECT_EQ(run("once {r}t 1000 hgetall {r}"), R"({"f": "v"})");
+  EXPECT_EQ(client().run("once {r}t 1000 hgetall {r}"), R"(["f", "v"])");
+}
+
+TEST_F(OnceTest, NeverBlocks) { EXPECT_EQ(run("once {r}t 1000 blpop {r} 0"), "nil"); }
+
+}  // namespace
+}  // namespace quorate::commands

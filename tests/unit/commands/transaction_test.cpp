@@ -1,0 +1,90 @@
+#include "base/entry.h"
+#include "unit/commands/fixture.h"
+
+namespace quorate::commands {
+namespace {
+
+using ::testing::StartsWith;
+
+class TransactionTest : public CommandTest {
+ protected:
+  std::string transact(std::initializer_list<std::string_view> lines) {
+    run("multi");
+    for (const std::string_view line : lines) run(line);
+    return run("exec");
+  }
+  static SlotSet slot_of(std::string_view key) { return {key_slot(key), key_slot(key)}; }
+};
+
+TEST_F(TransactionTest, IsOneEntryAndNeedsWhatItsCommandsNeed) {
+  EXPECT_EQ(transact({"set {a}1 x", "incr {a}1", "incr {a}2"}),
+            "[OK, -ERR value is not an integer or out of range, 1]");
+  EXPECT_EQ(entry_size(last_entries.data()), last_entries.size());
+  EXPECT_EQ(last_need.access, Access::kWrite);
+  EXPECT_EQ(last_need.slot, key_slot("a"));
+  EXPECT_TRUE(last_wrote);
+  transact({"get a"});
+  EXPECT_EQ(last_need.access, Access::kRead);
+  transact({"ping"});
+  EXPECT_EQ(last_need.access, Access::kNone);
+}
+
+TEST_F(TransactionTest, AnyRefusalLeavesNoEffect) {
+  EXPECT_THAT(transact({"set a 1", "nonsense"}), StartsWith("-EXECABORT"));
+  EXPECT_THAT(transact({"set a 1", "set b 1"}), StartsWith("-CROSSSLOT"));
+  run("multi");
+  run("set a 1");
+  memory_full = true;
+  EXPECT_THAT(run("exec"), StartsWith("-EXECABORT Transaction discarded because of: OOM"));
+  memory_full = false;
+  executor.options().max_transaction_bytes = 30;
+  EXPECT_THAT(transact({"set a 12345678901234567890", "set a 2"}), StartsWith("-EXECABORT"));
+  run("multi");
+  run("set a 1");
+  serve(Tenure(), {});
+  EXPECT_EQ(run("exec"), "-MOVED");
+  serve(Tenure(2), SlotSet::all());
+  EXPECT_EQ(run("exec"), "-ERR EXEC without MULTI");
+  EXPECT_EQ(run("dbsize"), "0");
+}
+
+TEST_F(TransactionTest, AWatchFailsWheneverItsKeyMayHaveChanged) {
+  const std::vector<std::function<void()>> events = {
+      [&] { client().run("set w 2"); },
+      [&] { client().run("flushall"); },
+      [&] { advance(101); },
+      [&] { serve(Tenure(2), SlotSet::all()); },
+      [&] {
+        serve(Tenure(2), SlotSet::all() - slot_of("w"));
+        serve(Tenure(2), SlotSet::all());
+      },
+      [&] { stopped = slot_of("w"); },
+  };
+  for (const auto& event : events) {
+    run("set w 1 px 100");
+    run("watch w");
+    event();
+    EXPECT_EQ(transact({"set other 1"}), "nil") << &event - events.data();
+  }
+}
+
+TEST_F(TransactionTest, AWatchSurvivesWhatDoesNotChangeItsKey) {
+  run("set w 1 px 1");
+  advance(5);
+  run("watch w");
+  client().run("del w");
+  client().run("flushall");
+  serve(Tenure(1), SlotSet::all() - slot_of("other"));
+  EXPECT_EQ(transact({"set w 2"}), "[OK]");
+  EXPECT_EQ(executor.counts().watched_keys, 0);
+}
+
+TEST_F(TransactionTest, ARefusedWatchFailsTheTransactionBehindIt) {
+  serve(Tenure(1), SlotSet::all() - slot_of("w"));
+  EXPECT_EQ(run("watch w"), "-MOVED");
+  serve(Tenure(1), SlotSet::all());
+  EXPECT_EQ(transact({"set w 1"}), "nil");
+}
+
+}  // namespace
+}  // namespace quorate::commands
