@@ -3,6 +3,7 @@
 
 #include "commands/collections/collection.h"
 #include "commands/families.h"
+#include "commands/session.h"
 #include "keyspace/list/list.h"
 
 namespace quorate::commands {
@@ -78,7 +79,8 @@ void move_element(Call& call, End from, End to) {
   if (source.refused()) return;
   if (!source) {
     if (timeout && call.block({call.args.subspan(1, 1), List::kType, *timeout})) return;
-    return call.reply.null();
+    const bool timed_out = call.session.blocked != nullptr;
+    return timed_out ? call.reply.null_array() : call.reply.null();
   }
   Collection<List> destination(call, call[2]);
   if (destination.refused()) return;

@@ -4,8 +4,8 @@
 #include <absl/container/inlined_vector.h>
 #include <fmt/format.h>
 
-#include "commands/families.h"
 #include "commands/collections/streams.h"
+#include "commands/families.h"
 
 namespace quorate::commands {
 namespace {
@@ -108,7 +108,7 @@ class Read {
           id));
     }
     if (id == "$" && stream) after = stream->history().last_id;
-    if (id == "+" && stream.size() > 0) after = stream->entries().last_id().previous().value_or(StreamId{});
+    if (id == "+" && stream.size() > 0) after = stream->history().last_id.previous().value_or(StreamId{});
     return true;
   }
 
@@ -143,7 +143,8 @@ class Read {
     std::size_t delivered = 0;
     stream->entries().walk(*progress.last_delivered.next(), StreamId::max(), [&](const StreamEntry& entry) {
       write_entry(call_.reply, entry);
-      if (progress.entries_read && stream->countable_from(progress.last_delivered)) {
+      if (progress.entries_read && progress.last_delivered >= stream->first_id() &&
+          stream->countable_from(progress.last_delivered)) {
         ++*progress.entries_read;
       } else {
         progress.entries_read = stream->added_through(entry.id);

@@ -48,6 +48,14 @@ class ChunkList {
   Iterator at(std::size_t index) const;
   Iterator at(End end) const { return at(end == End::kFront ? 0 : size_ - 1); }
 
+  template <typename Visit>
+  void for_each(Visit visit) const {
+    for (const Chunk& chunk : chunks()) {
+      for (std::size_t offset = 0; offset < chunk.size(); offset = chunk.after(offset))
+        visit(chunk.element_at(offset));
+    }
+  }
+
   void push(End end, std::string_view element);
   void pop(End end, std::size_t count);
   void insert(std::size_t index, std::string_view element);  // Before the element at `index`.

@@ -95,9 +95,7 @@ bool List::apply(EffectCode code, ByteReader& operands) {
 std::unique_ptr<Walk> List::walk() const { return std::make_unique<FrozenWalk>(elements_); }
 
 void List::digest(Digest& digest) const {
-  if (size() == 0) return;
-  auto element = elements_.at(End::kFront);
-  for (std::size_t left = size(); left > 0; --left, element.step_towards(End::kBack)) digest.add(*element);
+  elements_.for_each([&](std::string_view element) { digest.add(element); });
 }
 
 }  // namespace quorate::keyspace

@@ -28,7 +28,9 @@ StreamId Stream::first_id() const { return size() == 0 ? StreamId{} : entries_.f
 
 std::optional<std::uint64_t> Stream::added_through(StreamId id) const {
   const auto& [last_id, max_deleted_id, added] = history_;
-  if (added == 0 || id == last_id || (size() == 0 && id < last_id)) return added;
+  if (added == 0 || (size() == 0 && id <= last_id)) return added;
+  if (id != StreamId{} && id < max_deleted_id) return std::nullopt;
+  if (id == last_id) return added;
   const StreamId first = first_id();
   if (id > last_id || id > first || max_deleted_id >= first) return std::nullopt;
   return added - size() + (id == first);
@@ -36,7 +38,7 @@ std::optional<std::uint64_t> Stream::added_through(StreamId id) const {
 
 bool Stream::countable_from(StreamId id) const {
   const StreamId deleted = history_.max_deleted_id;
-  return id >= first_id() && (size() == 0 || deleted == StreamId{} || deleted < id);
+  return size() == 0 || deleted == StreamId{} || deleted < id;
 }
 
 std::optional<std::int64_t> Stream::lag(const ConsumerGroup& group) const {
