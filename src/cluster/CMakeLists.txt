@@ -1,1 +1,1 @@
-quorate_layer(cluster quorate_replication)
+quorate_layer(cluster quorate_replication lib::absl)

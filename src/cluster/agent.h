@@ -13,6 +13,7 @@
 #include "base/address.h"
 #include "base/ids.h"
 #include "base/time.h"
+#include "cluster/node_entry.h"
 #include "cluster/options.h"
 #include "cluster/output.h"
 #include "cluster/routing.h"
@@ -21,8 +22,6 @@
 namespace quorate::cluster {
 
 class Map;
-
-inline constexpr std::size_t kMaxLabel = 255;  // For an address's host, and for host and rack labels.
 
 struct Boot {
   NodeId id;        // Kept in the folder by the driver.

@@ -8,6 +8,7 @@
 
 #include "base/address.h"
 #include "base/ids.h"
+#include "base/time.h"
 #include "cluster/record.h"
 #include "replication/control.h"
 

@@ -55,9 +55,11 @@ struct Record {
   replication::HoldId alone;  // Set while one copy is alone below min-copies: the mark in its log (S14).
   std::optional<Move> outgoing;
   std::optional<Move> incoming;
+  Epoch added;  // When slots last came in. Only a move begun later may be staged, so none is added twice.
 
   ShardId shard() const { return shard_of(epoch); }
   bool retired() const { return in_sync.empty(); }  // Emptied by resharding. Its number is not used again.
+  bool bare() const { return slots.empty() && !outgoing && !incoming; }
   const Member& primary() const { return in_sync.front(); }
   bool led_by(CopyId copy) const { return !retired() && primary().copy == copy; }
   const Member* find(CopyId copy) const {
@@ -69,7 +71,7 @@ struct Record {
     return found == in_sync.end() ? nullptr : &*found;
   }
 
-  QUORATE_FIELDS(epoch, tenure, in_sync, slots, alone, outgoing, incoming)
+  QUORATE_FIELDS(epoch, tenure, in_sync, slots, alone, outgoing, incoming, added)
   bool valid() const { return round_of(epoch) > 0 && tenure.value <= epoch.value; }
   friend bool operator==(const Record&, const Record&) = default;
 };

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -55,5 +56,8 @@ struct Routing {
 
   const Shard* owner(Slot slot) const { return owners[slot] == kNoShard ? nullptr : &shards[owners[slot]]; }
 };
+
+class Map;
+std::shared_ptr<const Routing> make_routing(const Map& map);
 
 }  // namespace quorate::cluster

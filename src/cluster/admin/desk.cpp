@@ -1,0 +1,132 @@
+#include "cluster/admin/desk.h"
+
+#include <fmt/format.h>
+
+#include <cctype>
+
+#include "cluster/admin/json.h"
+
+namespace quorate::cluster {
+namespace {
+
+constexpr std::size_t kMaxOpen = 1024;
+constexpr std::size_t kMaxRequestBytes = 4 << 20;
+constexpr int kMaxDepth = 8;
+constexpr Duration kFailoverLimit = 5s;
+
+Json parse_request(const std::string& text) {
+  if (text.empty()) return Json::object();
+  Json request = Json::parse(text, [](int depth, Json::parse_event_t, const Json&) {
+    if (depth > kMaxDepth) throw Refused("the argument is nested too deeply");
+    return true;
+  });
+  if (!request.is_object()) throw Refused("the argument must be a JSON object");
+  return request;
+}
+
+std::string text_of(const Json& json) { return json.dump(-1, ' ', false, Json::error_handler_t::replace); }
+
+auto answer(const Json& json) {
+  return [text = text_of(json)] { return std::optional(text); };
+}
+
+}  // namespace
+
+void Desk::request(RequestId id, std::string_view verb, std::string_view json) {
+  if (open_.size() >= kMaxOpen)
+    return context_.out.answers.push_back({id, false, "too many requests are waiting"});
+  if (json.size() > kMaxRequestBytes)
+    return context_.out.answers.push_back({id, false, "the argument is larger than 4 MB"});
+  std::string name(verb.substr(0, 32));
+  for (char& letter : name)
+    letter = std::isalnum(static_cast<unsigned char>(letter)) ? static_cast<char>(std::toupper(letter)) : '?';
+  open_.push_back({id, std::move(name), std::string(json)});
+}
+
+void Desk::on(const Sender&, const Drain& drain) {
+  Local& local = context_.local;
+  if (drain.run != context_.run || local.leaving || local.draining != drain.undo) return;
+  local.draining = !drain.undo;
+  context_.log({.kind = "leave",
+                .text = drain.undo ? "this node is back in service" : "this node is being drained",
+                .node = context_.id});
+}
+
+Desk::Work Desk::start_failover() {
+  const Record* record = context_.home_record();
+  const NodeEntry& self = context_.self();
+  if (record && record->led_by(self.copy))
+    throw Refused("this node is the primary already; send it to a replica");
+  if (!record || !record->find(self.copy)) throw Refused("this node is not an in-sync replica");
+  if (!self.staying() || self.disk_failing)
+    throw Refused("this node is draining or its disk is failing, so it cannot lead");
+  context_.send(context_.id, Succeed{record->tenure});
+  return [this, record, tenure = record->tenure,
+          limit = context_.now + kFailoverLimit]() -> std::optional<std::string> {
+    if (record->led_by(context_.self().copy)) return text_of({{"epoch", record->epoch.value}});
+    if (record->tenure != tenure) throw Refused("another node took over first");
+    if (context_.due(limit))
+      throw Refused("no hand-over was chosen in time; it needs the primary and a majority of the voters");
+    return std::nullopt;
+  };
+}
+
+Desk::Work Desk::start(const std::string& verb, const std::string& json) {
+  const Json request = parse_request(json);
+  if (verb == "NODE") return answer(describe_node(context_, ledger_.knows_cluster()));
+  if (verb == "STATUS") return answer(describe_cluster(context_));
+  if (verb == "EVENTS") return answer(describe_events(context_, request));
+  if (verb == "CREATE") {
+    const auto created = answer(create_cluster(context_, request));
+    gossip_.introduce();
+    return
+        [this, created] { return ledger_.knows_cluster() || ledger_.failing() ? created() : std::nullopt; };
+  }
+  if (verb == "LEAVE") {
+    departure_.begin();
+    return [this]() -> std::optional<std::string> {
+      const std::optional<bool> clean = departure_.turn();
+      return clean ? std::optional(text_of({{"clean", *clean}})) : std::nullopt;
+    };
+  }
+
+  constexpr std::array kClusterVerbs = {"FAILOVER", "DRAIN", "FORGET", "RESHARD", "RECOVER"};
+  if (std::ranges::find(kClusterVerbs, verb) == kClusterVerbs.end())
+    throw Refused(fmt::format("unknown verb '{}'", verb));
+  if (!context_.map.formed()) throw Refused("this node is in no cluster yet");
+  if (verb == "FAILOVER") return start_failover();
+  if (verb == "DRAIN") return answer(drain_nodes(context_, request));
+  if (verb == "FORGET") return answer(forget_node(context_, request));
+  if (verb == "RESHARD") return answer(reshard(context_, request));
+  const std::string token = request.value("confirm", "");
+  recovery.call_roll();
+  return
+      [this, token] { return recovery.calling() ? std::nullopt : std::optional(recovery.conclude(token)); };
+}
+
+bool Desk::finish(Open& open) {
+  try {
+    if (!open.work) open.work = start(open.verb, open.json);
+    std::optional<std::string> text = open.work();
+    if (text) context_.out.answers.push_back({open.id, true, std::move(*text)});
+    return text.has_value();
+  } catch (const Refused& refused) {
+    context_.out.answers.push_back({open.id, false, refused.what()});
+  } catch (const Json::exception& error) {
+    context_.out.answers.push_back({open.id, false, fmt::format("bad argument: {:.300}", error.what())});
+  }
+  return true;
+}
+
+void Desk::turn() {
+  const bool was_calling = recovery.calling();
+  recovery.turn();
+  std::vector<Open> still_open;
+  for (Open& open : open_) {
+    if (!finish(open)) still_open.push_back(std::move(open));
+  }
+  open_ = std::move(still_open);
+  if (was_calling != recovery.calling()) recovery.turn();
+}
+
+}  // namespace quorate::cluster

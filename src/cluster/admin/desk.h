@@ -1,0 +1,49 @@
+// Takes administration requests (docs/admin-api.md), and answers each at once or when its work is done.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "cluster/admin/departure.h"
+#include "cluster/admin/recovery.h"
+#include "cluster/bus/gossip.h"
+#include "cluster/context.h"
+
+namespace quorate::cluster {
+
+class Desk {
+ public:
+  Desk(Context& context, Ledger& ledger, Gossip& gossip)
+      : recovery(context), context_(context), ledger_(ledger), gossip_(gossip), departure_(context, ledger) {}
+
+  Recovery recovery;
+
+  void request(RequestId id, std::string_view verb, std::string_view json);
+  void on(const Sender& from, const Drain& drain);
+  void turn();
+
+ private:
+  // Called each turn until it returns the answer, or throws.
+  using Work = std::function<std::optional<std::string>()>;
+  struct Open {
+    RequestId id;
+    std::string verb;
+    std::string json;
+    Work work;
+  };
+
+  Work start(const std::string& verb, const std::string& json);
+  Work start_failover();
+  bool finish(Open& open);
+
+  Context& context_;
+  Ledger& ledger_;
+  Gossip& gossip_;
+  Departure departure_;
+  std::vector<Open> open_;
+};
+
+}  // namespace quorate::cluster

@@ -1,0 +1,222 @@
+#include "cluster/admin/recovery.h"
+
+#include <fmt/format.h>
+#include <xxhash.h>
+
+#include "cluster/admin/json.h"
+#include "cluster/healing/census.h"
+#include "cluster/shard/succession.h"
+#include "cluster/voting/seating.h"
+
+namespace quorate::cluster {
+namespace {
+
+constexpr Duration kOrdersLast = 10s;
+// Far above any round that the abandoned side may have reached, since a copy follows no lower tenure than its
+// own.
+constexpr std::uint64_t kRoundsSkipped = 1'000'000;
+
+std::string risk_of(const Record& record, const NodeEntry* choice) {
+  if (!choice) return "no node is free to take the shard; join a spare";
+  if (!choice->holding || choice->holding->shard != record.shard())
+    return "no survivor holds its data: its slots come back empty";
+  if (!record.find(choice->id))
+    return "the best survivor had fallen out of sync: every write since then is lost";
+  return "writes acknowledged after the end of this node's log are lost; those followed by WAITAOF are kept, "
+         "unless its disk was rolled back";
+}
+
+}  // namespace
+
+void Recovery::call_roll() {
+  if (calling()) return;
+  nonce_ = context_.random.nonzero();
+  roll_ = context_.map.roll().number;
+  tally_ = Tally(context_.map.roll());
+  present_.clear();
+  accepted_.clear();
+  call_until_ = context_.now + context_.options.node_timeout;
+  call_timer_.start(context_.now, context_.options.probe_every(), context_.options.probe_every());
+}
+
+void Recovery::on(const Sender& from, const Present& present) {
+  const Roll& roll = context_.map.roll();
+  if (!calling() || present.nonce != nonce_ || roll.number != roll_) return;
+  present_.insert(from.node);
+  if (const auto seat = roll.seat_of(from.node)) tally_.count(*seat, present.voice);
+  for (const Record& record : present.accepted) {
+    if (record.epoch > accepted_[record.shard()].epoch) accepted_[record.shard()] = record;
+  }
+}
+
+// The furthest first.
+std::vector<const NodeEntry*> Recovery::survivors_of(const Record& record) const {
+  Group survivors;
+  for (const NodeEntry& entry : context_.map.nodes()) {
+    if (present_.contains(entry.id) && entry.holding && entry.holding->shard == record.shard())
+      survivors.push_back(&entry);
+  }
+  std::ranges::sort(survivors, std::greater{},
+                    [](const NodeEntry* entry) { return std::pair(entry->holding->position, entry->id); });
+  return survivors;
+}
+
+std::vector<Recovery::Revival> Recovery::dead_shards() const {
+  const Map& map = context_.map;
+  Census census(map);
+  std::vector<Revival> dead;
+  std::set<const NodeEntry*> taken;
+  const auto first_free = [&](const Group& nodes, auto suitable) -> const NodeEntry* {
+    const auto found = std::ranges::find_if(nodes, [&](const NodeEntry* node) {
+      return present_.contains(node->id) && node->staying() && !node->disk_failing && suitable(node) &&
+             taken.insert(node).second;
+    });
+    return found == nodes.end() ? nullptr : *found;
+  };
+  const auto any = [](const NodeEntry*) { return true; };
+  for (const Record& record : map.active_records()) {
+    const Group& holders = census.shards.at(record.shard()).holders;
+    const bool loading = std::ranges::any_of(
+        holders, [](const NodeEntry* node) { return node->activity == NodeEntry::Activity::kLoading; });
+    if (map.live_copies(record) > 0 || loading || condition_of(map, record).state != Condition::State::kDown)
+      continue;
+    dead.push_back({&record, record.tenure, first_free(survivors_of(record), any)});
+  }
+  // Failing a survivor: one of the shard's own nodes, a spare, or a replica that another shard can do
+  // without.
+  for (Revival& revival : dead) {
+    if (!revival.choice) revival.choice = first_free(census.shards.at(revival.record->shard()).holders, any);
+    if (!revival.choice) revival.choice = first_free(census.spares, any);
+    for (auto& [id, donor] : census.shards) {
+      if (revival.choice || !donor.at_rest() || donor.in_sync < map.copies() ||
+          donor.in_sync <= map.min_copies())
+        continue;
+      revival.choice =
+          first_free(donor.holders, [&donor](const NodeEntry* node) { return !donor.leads(node); });
+      if (revival.choice) --donor.in_sync;
+    }
+  }
+  return dead;
+}
+
+std::string Recovery::conclude(const std::string& token) {
+  const Map& map = context_.map;
+  const Roll& roll = map.roll();
+  if (roll.number != roll_) throw Refused("the roll has just been renewed; ask again");
+  const bool lost = !tally_.renewal_quorum();
+  const std::vector<Revival> dead = lost ? std::vector<Revival>() : dead_shards();
+
+  Json report = {{"roll_lost", lost}, {"shards", Json::array()}, {"started", !token.empty()}};
+  report["roll"] = fmt::format(
+      "{} of {} seats answer{}", tally_.total(), roll.seats.size(),
+      !lost ? ""
+            : fmt::format(
+                  ", too few to renew the roll. Recovery makes a new cluster of the {} nodes that answer, "
+                  "and bars the other {}. Writes that only those others hold are lost, and if they are "
+                  "running they must be stopped",
+                  present_.size(), std::ranges::count_if(map.nodes(), [this](const NodeEntry& entry) {
+                    return entry.standing != NodeEntry::Standing::kForgotten && !present_.contains(entry.id);
+                  })));
+  for (const auto& [record, tenure, choice] : dead) {
+    Json survivors = Json::array();
+    for (const NodeEntry* node : survivors_of(*record)) {
+      survivors.push_back({{"node", node->id.hex()},
+                           {"address", node->address.text()},
+                           {"was_in_sync", record->find(node->id) != nullptr},
+                           {"tenure", node->holding->position.tenure.value},
+                           {"offset", node->holding->position.offset.value}});
+    }
+    report["shards"].push_back({{"shard", record->shard().value},
+                                {"tenure", tenure.value},
+                                {"slots", json_of(record->slots)},
+                                {"why", condition_of(map, *record).why},
+                                {"choice", choice ? Json(choice->id.hex()) : Json()},
+                                {"risk", risk_of(*record, choice)},
+                                {"survivors", std::move(survivors)}});
+  }
+  const std::string picture = encoded(report["shards"].dump(-1, ' ', false, Json::error_handler_t::replace)) +
+                              (lost ? encoded(std::vector(present_.begin(), present_.end())) : "");
+  report["token"] = hex_id(XXH3_64bits_withSeed(picture.data(), picture.size(), map.cluster.value));
+
+  if (!token.empty()) {
+    if (report["token"] != token) throw Refused("the cluster has changed since that report; look again");
+    if (!lost && dead.empty()) throw Refused("there is nothing to recover");
+    if (lost) replace_roll();
+    revivals_ = dead;
+    for (const Revival& revival : revivals_) {
+      if (!revival.choice) continue;
+      context_.log({.kind = "recover",
+                    .text = fmt::format("an operator gave shard {} to {}: {}", revival.record->shard().value,
+                                        revival.choice->name(), risk_of(*revival.record, revival.choice)),
+                    .shard = revival.record->shard(),
+                    .node = revival.choice->id});
+    }
+    orders_until_ = context_.now + kOrdersLast;
+    order_timer_.start(context_.now, 50ms, 200ms);
+  }
+  return report.dump(-1, ' ', false, Json::error_handler_t::replace);
+}
+
+// The survivors become a cluster with a new id, so no message of the abandoned side can ever count here.
+void Recovery::replace_roll() {
+  Map& map = context_.map;
+  const Roll old = map.roll();
+  for (const Record& record : old.pending) {
+    if (record.epoch > accepted_[record.shard()].epoch) accepted_[record.shard()] = record;
+  }
+  for (const Record& record : map.records()) {
+    if (record.epoch >= accepted_[record.shard()].epoch) accepted_[record.shard()] = record;
+  }
+  const std::uint64_t round = map.top_round() + kRoundsSkipped;
+  for (auto& [shard, record] : accepted_) {
+    record.epoch = make_epoch(round, shard);
+    context_.learn(record);
+    context_.out.chosen.push_back(record);
+  }
+  for (const NodeEntry& entry : map.nodes()) {
+    if (entry.alive() && !present_.contains(entry.id))
+      context_.learn(entry.with(NodeEntry::Standing::kFailed));
+  }
+  former_ = std::exchange(map.cluster, ClusterId(context_.random.nonzero()));
+  reborn_.assign(present_.begin(), present_.end());
+  std::erase(reborn_, context_.id);
+  map.drop_roll();
+  map.merge(founding_roll(map, old.number + kRoundsSkipped, old.replicas));
+  context_.log({.kind = "recover",
+                .text = fmt::format("an operator replaced the lost roll: {} nodes go on as cluster {}",
+                                    present_.size(), hex_id(map.cluster.value)),
+                .node = context_.id});
+}
+
+void Recovery::repeat_orders() {
+  Header former = context_.header();
+  former.cluster = former_;
+  for (const NodeId& id : reborn_) {
+    const NodeEntry* node = context_.map.node(id);
+    if (!node) continue;
+    context_.reply(Sender{{.node = id}, node->address}, Reborn{context_.map.cluster}, former);
+    context_.send(id, Probe{});
+  }
+  for (const auto& [record, tenure, choice] : revivals_) {
+    if (!choice || record->tenure != tenure) continue;
+    if (choice->shard != record->shard()) context_.send(choice->id, Assign{choice->version, record->shard()});
+    context_.send(choice->id, Revive{tenure});
+  }
+}
+
+void Recovery::turn() {
+  if (context_.now < orders_until_ && order_timer_.fire(context_)) repeat_orders();
+  if (!calling()) return;
+  std::vector<NodeId> absent;
+  for (const NodeEntry& entry : context_.map.nodes()) {
+    if (entry.standing != NodeEntry::Standing::kForgotten && !present_.contains(entry.id))
+      absent.push_back(entry.id);
+  }
+  if (absent.empty() || context_.due(call_until_)) {
+    call_until_ = kNever;
+  } else if (call_timer_.fire(context_)) {
+    context_.send(absent, PreVote{nonce_, true});
+  }
+}
+
+}  // namespace quorate::cluster

@@ -1,0 +1,229 @@
+// NODE, STATUS and EVENTS: what this node knows.
+#include <fmt/format.h>
+
+#include <set>
+
+#include "cluster/admin/json.h"
+#include "cluster/healing/census.h"
+#include "cluster/healing/resharding.h"
+#include "cluster/shard/succession.h"
+
+namespace quorate::cluster {
+namespace {
+
+constexpr std::array kShardStates = {"ok", "short", "read-only", "electing", "down"};
+
+Json json_of(std::optional<ShardId> shard) { return shard ? Json(shard->value) : Json(); }
+Json json_of(std::optional<NodeId> node) { return node ? Json(node->hex()) : Json(); }
+
+class Report {
+ public:
+  explicit Report(const Context& context) : context_(context), map_(context.map), census_(map_) {}
+
+  Json build() {
+    if (context_.isolated())
+      problem("isolated", "this node hears from no other, so what it reports may be old");
+    Json report = {{"cluster", hex_id(map_.cluster.value)},
+                   {"self", context_.id.hex()},
+                   {"replicas", map_.roll().replicas},
+                   {"min_copies", map_.min_copies()},
+                   {"epoch", map_.top_epoch().value},
+                   {"roll", roll()},
+                   {"reshard", resharding()}};
+    for (const Record& record : map_.active_records()) report["shards"].push_back(shard(record));
+    for (const NodeEntry& entry : map_.nodes()) {
+      if (entry.standing != NodeEntry::Standing::kForgotten) report["nodes"].push_back(node(entry));
+    }
+    check_racks();
+    report["slots_served"] = slots_served_;
+    report["state"] = down_ ? "down" : degraded_ ? "degraded" : "ok";
+    report["problems"] = std::move(problems_);
+    return report;
+  }
+
+ private:
+  void problem(std::string_view kind, std::string text, std::optional<ShardId> shard = {},
+               std::optional<NodeId> node = {}) {
+    problems_.push_back(
+        {{"kind", kind}, {"text", std::move(text)}, {"shard", json_of(shard)}, {"node", json_of(node)}});
+  }
+
+  Json roll() {
+    const Roll& roll = map_.roll();
+    std::vector<NodeId> seats;
+    std::size_t live = 0;
+    for (const Seat& seat : roll.seats) {
+      seats.push_back(seat.node);
+      const NodeEntry* entry = map_.node(seat.node);
+      live += entry && entry->alive() && entry->run == seat.run && entry->can_vote;
+    }
+    if (live < roll.majority()) {
+      problem(
+          "roll",
+          fmt::format(
+              "{} of {} voters are seated and live, and a ballot needs {}. After a restart the roll renews "
+              "itself once {} of them are back with their folders; if they are lost, see quorate recover",
+              live, seats.size(), roll.majority(), Tally(roll).cold_quorum()));
+    }
+    return {{"number", roll.number},
+            {"seats", cluster::json_of(seats)},
+            {"live", live},
+            {"majority", roll.majority()}};
+  }
+
+  Json resharding() const {
+    if (goal_reached(map_)) return nullptr;
+    std::size_t left = 0;
+    for (const Transfer& transfer : transfers_to(map_, map_.goal().shares)) left += transfer.slots.size();
+    return {{"shards", map_.goal().shares.size()}, {"slots_left", left}};
+  }
+
+  Json shard(const Record& record) {
+    const Condition condition = condition_of(map_, record);
+    const char* state = kShardStates[static_cast<std::size_t>(condition.state)];
+    if (!condition.why.empty()) problem(state, condition.why, record.shard());
+    degraded_ |= condition.state != Condition::State::kOk;
+    down_ |= condition.state > Condition::State::kShort && !record.slots.empty();
+    if (condition.led()) slots_served_ += record.slots.size();
+
+    std::vector<NodeId> in_sync;
+    std::vector<NodeId> joining;
+    Group copies;
+    for (const Member& member : record.in_sync) {
+      in_sync.push_back(member.node);
+      records_.emplace(member.node, &record);
+      if (map_.node(member.node) && !map_.gone(member)) copies.push_back(map_.node(member.node));
+    }
+    for (const NodeEntry* holder : census_.shards.at(record.shard()).holders) {
+      if (!record.find(holder->copy)) joining.push_back(holder->id);
+    }
+    if (clash_within(copies) > 0) {
+      problem("placement",
+              fmt::format("shard {} has copies that share a rack or a host", record.shard().value),
+              record.shard());
+    }
+    Json move;
+    if (const auto& out = record.outgoing)
+      move = {{"to", out->peer.value}, {"slots", cluster::json_of(out->slots)}, {"dropped", out->dropped}};
+    return {{"shard", record.shard().value},           {"epoch", record.epoch.value},
+            {"tenure", record.tenure.value},           {"state", state},
+            {"slots", cluster::json_of(record.slots)}, {"slot_count", record.slots.size()},
+            {"primary", record.primary().node.hex()},  {"in_sync", cluster::json_of(in_sync)},
+            {"joining", cluster::json_of(joining)},    {"move", std::move(move)}};
+  }
+
+  Json node(const NodeEntry& entry) {
+    const auto found = records_.find(entry.id);
+    const Record* record =
+        found != records_.end() && found->second->find(entry.copy) ? found->second : nullptr;
+    const bool joining = entry.shard && !entry.draining;
+    const bool leads = record && record->led_by(entry.copy);
+    const char* role = leads            ? "primary"
+                       : record         ? "replica"
+                       : !entry.alive() ? "failed"
+                       : joining        ? "joining"
+                                        : "spare";
+    const std::optional<ShardId> shard = record ? record->shard() : joining ? entry.shard : std::nullopt;
+    const char* running = !entry.alive() || entry.holding || !shard ? "idle"
+                          : leads                                   ? "leading"
+                                                                    : "following";
+    const std::array phases = {running, "loading", "waiting", "rebuilding"};
+
+    if (!entry.alive()) {
+      problem("failed", fmt::format("{} on rack {} is FAIL", entry.name(), entry.rack), shard, entry.id);
+    } else if (entry.disk_failing || !entry.can_vote) {
+      problem("disk",
+              fmt::format("{} cannot write its {}", entry.name(), entry.disk_failing ? "log" : "vote table"),
+              shard, entry.id);
+    }
+    return {{"id", entry.id.hex()},
+            {"address", entry.address.text()},
+            {"host", entry.host},
+            {"rack", entry.rack},
+            {"role", role},
+            {"shard", json_of(shard)},
+            {"phase", phases[static_cast<std::size_t>(entry.activity)]},
+            {"failed", !entry.alive()},
+            {"seat", map_.roll().seats_run(entry.id, entry.run)},
+            {"draining", entry.draining},
+            {"leaving", entry.leaving},
+            {"disk_failing", entry.disk_failing}};
+  }
+
+  void check_racks() {
+    const Roll& roll = map_.roll();
+    std::map<std::string_view, std::size_t> seats;
+    for (const Seat& seat : roll.seats) {
+      if (const NodeEntry* entry = map_.node(seat.node)) ++seats[entry->rack];
+    }
+    for (const auto& [rack, count] : seats) {
+      if (roll.replicas == 0 || seats.size() < 2 || roll.seats.size() - count >= roll.majority()) continue;
+      problem("placement",
+              fmt::format("rack {} holds {} of {} seats, so the cluster would not fail over if it were lost",
+                          rack, count, roll.seats.size()));
+    }
+  }
+
+  const Context& context_;
+  const Map& map_;
+  const Census census_;
+  std::map<NodeId, const Record*> records_;
+  Json problems_ = Json::array();
+  std::size_t slots_served_ = 0;
+  bool degraded_ = false;
+  bool down_ = false;
+};
+
+}  // namespace
+
+Json describe_node(const Context& context, bool saved) {
+  using Phase = replication::Status::Phase;
+  const NodeEntry& self = context.self();
+  const replication::Status& status = *context.local.status;
+  const Record* record = context.home_record();
+  const bool in_sync = record && record->find(self.copy) &&
+                       (status.phase == Phase::kLeading || status.phase == Phase::kFollowing);
+  return {{"id", self.id.hex()},
+          {"address", self.address.text()},
+          {"host", self.host},
+          {"rack", self.rack},
+          {"run", hex_id(self.run.value)},
+          {"copy", hex_id(self.copy.value)},
+          {"version", self.version},
+          {"has_data", status.shard.has_value()},
+          {"cluster", context.map.cluster ? Json(hex_id(context.map.cluster.value)) : Json()},
+          {"ready", context.map.formed() && saved && (in_sync || !context.home)}};
+}
+
+Json describe_cluster(const Context& context) {
+  if (context.map.formed()) return Report(context).build();
+  return {{"cluster", nullptr},
+          {"self", context.id.hex()},
+          {"state", "unformed"},
+          {"replicas", 0},
+          {"min_copies", 0},
+          {"epoch", 0},
+          {"slots_served", 0},
+          {"roll", {{"number", 0}, {"seats", Json::array()}, {"live", 0}, {"majority", 0}}},
+          {"shards", Json::array()},
+          {"nodes", Json::array()},
+          {"reshard", nullptr},
+          {"problems", Json::array()}};
+}
+
+Json describe_events(const Context& context, const Json& request) {
+  const auto since = request.value<std::int64_t>("since_us", -1);
+  Json events = Json::array();
+  for (const Event& event : context.events()) {
+    if (event.time_us <= since) continue;
+    Json described = {{"time_us", event.time_us},    {"kind", event.kind},
+                      {"text", event.text},          {"shard", json_of(event.shard)},
+                      {"node", json_of(event.node)}, {"epoch", event.epoch.value}};
+    if (event.seats > 0)
+      described.update({{"voters", cluster::json_of(event.voters)}, {"seats", event.seats}});
+    events.push_back(std::move(described));
+  }
+  return events;
+}
+
+}  // namespace quorate::cluster

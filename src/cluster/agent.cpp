@@ -1,0 +1,280 @@
+#include "cluster/agent.h"
+
+#include <fmt/format.h>
+
+#include "base/overloaded.h"
+#include "base/testing.h"
+#include "cluster/admin/desk.h"
+#include "cluster/bus/detector.h"
+#include "cluster/bus/fragments.h"
+#include "cluster/bus/gossip.h"
+#include "cluster/bus/publisher.h"
+#include "cluster/healing/steward.h"
+#include "cluster/shard/keeper.h"
+#include "cluster/voting/renewer.h"
+#include "cluster/voting/voter.h"
+
+namespace quorate::cluster {
+namespace {
+
+constexpr unsigned kMaxPasses = 16;  // Of one turn, while the agent keeps sending to itself.
+constexpr Duration kLogRefusalsEvery = 30s;
+
+template <typename Part, typename Kind>
+void offer(Part& part, const Sender& from, const Kind& message) {
+  if constexpr (requires { part.on(from, message); }) part.on(from, message);
+}
+
+}  // namespace
+
+struct Agent::Parts {
+  Parts(Boot boot, const Options& options, Instant now)
+      : context(boot, options, now), gossip(context, std::move(boot.seeds)) {
+    publisher.begin(ledger.load(boot.files));
+  }
+
+  void receive(const Address& address, std::string_view bytes);
+  bool accepts(const Sender& from, std::uint64_t addressee, const Message& message);
+  void dispatch(const Sender& from, const Message& message);
+  void absorb(const News& news);
+  void pass();
+  void flag_routing();
+
+  Context context;
+  Publisher publisher{context};
+  Gossip gossip;
+  Detector detector{context};
+  Ledger ledger{context};
+  Voter voter{context, ledger, gossip};
+  Renewer renewer{context, ledger, detector};
+  Home home{context};
+  Keeper keeper{context, home, detector};
+  Steward steward{context};
+  Desk desk{context, ledger, gossip};
+  Reassembler reassembler;
+
+  bool stuck = false;
+  Instant wake_at = kNever;
+  Revision routed;
+  Instant route_at = kNever;
+  Instant routed_at{};
+  Instant next_refusal_log{};
+};
+
+bool Agent::Parts::accepts(const Sender& from, std::uint64_t addressee, const Message& message) {
+  Map& map = context.map;
+  const bool for_me = addressee == key_of(context.id);
+  const Probe* probe = std::get_if<Probe>(&message);
+  if (from.run == context.run) return false;  // This node is among its own seeds.
+  if (for_me && std::holds_alternative<NotHere>(message)) return true;
+  if (for_me && !map.cluster && from.roll != 0) map.cluster = from.cluster;
+  if (map.cluster && (for_me || addressee == 0) && from.cluster == map.cluster) return true;
+
+  const bool foreign = map.cluster && from.cluster && from.cluster != map.cluster;
+  if (foreign) ++context.stats.datagrams_refused;
+  if (foreign && context.now >= next_refusal_log) {
+    QUORATE_PROBE("other_cluster_refused");
+    next_refusal_log = context.now + kLogRefusalsEvery;
+    context.log(
+        {.kind = "refused",
+         .text = fmt::format("refused {} at {}: it is in cluster {:016x}, and this is {:016x}",
+                             from.node.brief(), from.address.text(), from.cluster.value, map.cluster.value),
+         .node = from.node});
+  }
+  if (!probe || probe->answer) return false;
+  if (!from.cluster && map.formed()) {
+    context.reply(from, make_probe(context, true, true));  // Its header invites the newcomer.
+  } else if (foreign || (addressee != 0 && !for_me)) {
+    context.reply(from, NotHere{addressee});
+  }
+  return false;
+}
+
+void Agent::Parts::receive(const Address& address, std::string_view bytes) {
+  ByteReader in(bytes);
+  const auto addressee = in.fixed<std::uint64_t>();
+  Sender from{{}, address};
+  decode(in, static_cast<Header&>(from));
+  std::optional<Message> message = in.ok() ? decoded<Message>(in.rest()) : std::nullopt;
+  if (!message) ++context.stats.datagrams_refused;
+  if (!message || !accepts(from, addressee, *message)) return;
+  if (auto* fragment = std::get_if<Fragment>(&*message)) {
+    const std::optional<std::string> whole = reassembler.add(from.node, std::move(*fragment));
+    message = whole ? decoded<Message>(*whole) : std::nullopt;
+    if (!message) return;
+  }
+  dispatch(from, *message);
+  if (from.cluster != context.map.cluster) return;
+  context.last_heard = context.now;
+  // These two are the questions and answers that on_header starts.
+  if (!std::holds_alternative<Who>(*message) && !std::holds_alternative<News>(*message))
+    gossip.on_header(from);
+  if (std::holds_alternative<Who>(*message) && from.roll > context.map.roll().number)
+    gossip.pull_records(from);
+}
+
+void Agent::Parts::absorb(const News& news) {
+  const auto age = context.self().age();
+  context.learn(news);
+  const NodeEntry& self = context.self();
+  if (self.age() == age) return;
+  if (self.run == context.run && self.version % 2 == 1 && !context.local.wish)
+    context.local.wish = self.shard;
+  publisher.refresh();
+}
+
+void Agent::Parts::dispatch(const Sender& from, const Message& message) {
+  std::visit(Overloaded{
+                 [&](const News& news) { absorb(news); },
+                 [&](const Goal& goal) { context.map_unsaved |= context.map.merge(goal); },
+                 [&](const Who& who) {
+                   if (who.known) absorb({.nodes = {*who.known}});
+                   gossip.on(from, who);
+                 },
+                 [&](const auto& other) {
+                   offer(gossip, from, other);
+                   offer(detector, from, other);
+                   if (!context.map.formed()) return;
+                   offer(voter, from, other);
+                   offer(renewer, from, other);
+                   offer(home, from, other);
+                   offer(keeper, from, other);
+                   offer(keeper.ballot, from, other);
+                   offer(keeper.requests, from, other);
+                   offer(desk, from, other);
+                   offer(desk.recovery, from, other);
+                 },
+             },
+             message);
+  if (!context.self().alive() || context.self().run != context.run) publisher.refresh();
+}
+
+void Agent::Parts::pass() {
+  while (!context.loopback.empty()) {
+    const auto [from, message] = std::move(context.loopback.front());
+    context.loopback.pop_front();
+    dispatch(from, message);
+  }
+  if (context.map.formed()) {
+    keeper.finish_ballot();
+    home.turn();
+    publisher.refresh();
+    keeper.turn();
+    detector.turn();
+    renewer.turn();
+    steward.turn();
+  } else {
+    publisher.refresh();
+  }
+  desk.turn();
+  gossip.turn();
+  publisher.refresh();
+  publisher.turn();
+  ledger.turn();
+}
+
+// A rack's loss changes the map a hundred times in a moment. Other shards' changes are passed on in batches.
+void Agent::Parts::flag_routing() {
+  if (routed.changed(context.map))
+    route_at = std::min<Instant>(route_at, routed_at + 30us * context.map.nodes().size());
+  if (!context.out.routing_changed && !context.due(route_at)) return;
+  context.out.routing_changed = true;
+  route_at = kNever;
+  routed_at = context.now;
+}
+
+Agent::Agent(Boot boot, const Options& options, Instant now)
+    : parts_(std::make_unique<Parts>(std::move(boot), options, now)) {}
+
+Agent::~Agent() = default;
+
+void Agent::receive(const Address& from, std::string_view bytes, Instant now) {
+  Context& context = parts_->context;
+  context.now = now;
+  ++context.stats.datagrams_received;
+  context.stats.bytes_received += bytes.size();
+  if (context.local.status && !parts_->stuck) parts_->receive(from, bytes);
+}
+
+void Agent::refused(const Address& to, Instant now) {
+  parts_->context.now = now;
+  parts_->detector.refused(to);
+}
+
+void Agent::link_broke(Instant now) {
+  parts_->context.now = now;
+  parts_->detector.probe_mates_now();
+}
+
+void Agent::report(replication::Report report, Instant now) {
+  Context& context = parts_->context;
+  context.now = now;
+  std::visit(
+      Overloaded{
+          [&](const replication::Status& status) {
+            parts_->home.on_status(status);
+            parts_->publisher.refresh();
+          },
+          [&](const replication::Held& held) { parts_->keeper.holds.on(held); },
+          [&](const replication::Note& note) {
+            context.log({.kind = "note", .text = note.text, .shard = context.home, .node = context.id});
+          },
+          [&](const auto& request) { parts_->keeper.requests.on(request); },
+      },
+      report);
+}
+
+void Agent::saved(bool ok, Instant now) {
+  parts_->context.now = now;
+  parts_->ledger.saved(ok);
+}
+
+void Agent::set_stuck(bool stuck, Instant now) {
+  parts_->context.now = now;
+  if (std::exchange(parts_->stuck, stuck) && !stuck) parts_->detector.ran_late();
+}
+
+void Agent::request(RequestId id, std::string_view verb, std::string_view json, Instant now) {
+  parts_->context.now = now;
+  parts_->desk.request(id, verb, json);
+}
+
+Output Agent::turn(Instant now) {
+  Parts& parts = *parts_;
+  Context& context = parts.context;
+  context.now = now;
+  if (parts.wake_at != kNever && now - parts.wake_at > context.options.probe_window() / 2) {
+    QUORATE_PROBE("timers_ran_late");
+    parts.detector.ran_late();
+    context.last_heard = now;
+  }
+  if (context.local.status && !parts.stuck) {
+    // One part's work may be another's input, so go round until nothing more changes.
+    bool again = true;
+    for (unsigned pass = 0; again && pass < kMaxPasses; ++pass) {
+      const std::uint64_t revision = context.map.revision();
+      context.out.wake_at = kNever;
+      parts.pass();
+      again = !context.loopback.empty() || revision != context.map.revision();
+    }
+    if (again) context.wake_by(now);
+    parts.flag_routing();
+  }
+  parts.wake_at = context.out.wake_at;
+  return std::exchange(context.out, {});
+}
+
+std::shared_ptr<const Routing> Agent::routing() const { return make_routing(map()); }
+
+Stats Agent::stats() const {
+  const Context& context = parts_->context;
+  Stats stats = context.stats;
+  stats.roll = context.map.roll().number;
+  stats.seats = context.map.roll().seats.size();
+  stats.seated = context.map.roll().seats_run(context.id, context.run);
+  return stats;
+}
+
+const Map& Agent::map() const { return parts_->context.map; }
+
+}  // namespace quorate::cluster

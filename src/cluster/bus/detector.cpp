@@ -1,0 +1,247 @@
+#include "cluster/bus/detector.h"
+
+#include <fmt/format.h>
+
+#include "base/testing.h"
+#include "cluster/bus/gossip.h"
+
+namespace quorate::cluster {
+namespace {
+
+constexpr unsigned kMatesProbesPerRandom = 5;
+constexpr std::size_t kMaxRandomWatches = 4;
+constexpr Duration kKnockAfter = 5ms;  // Time for an answer or an ICMP refusal to make a knock needless.
+// A FAIL is usually followed at once by a record, and one broadcast then carries both.
+constexpr Duration kAnnounceWithin = 100ms;
+
+}  // namespace
+
+Detector::Watch& Detector::watch(const NodeEntry& entry) {
+  Watch& watch = watches_[entry.id];
+  if (watch.run != entry.run)
+    watch = {.run = entry.run, .heard = context_.now, .next_probe = context_.now, .until = context_.now};
+  return watch;
+}
+
+void Detector::on(const Sender& from, const Probe& probe) {
+  if (!probe.answer) context_.reply(from, make_probe(context_, true, true));
+  const auto found = watches_.find(from.node);
+  if (found == watches_.end() || found->second.run != from.run || !probe.hears_you) return;
+  if (!found->second.mate) {
+    watches_.erase(found);
+    return;
+  }
+  // One exchange serves both mates: the one that answered waits longer, and so seldom has to ask.
+  const Duration interval = context_.options.probe_every();
+  found->second = {.run = from.run,
+                   .heard = context_.now,
+                   .next_probe = context_.now + (probe.answer ? interval : interval * 3 / 2),
+                   .mate = true,
+                   .own = true,
+                   .answered = true};
+}
+
+void Detector::on(const Sender&, const NotHere& not_here) {
+  for (auto& [node, watch] : watches_) {
+    if (key_of(node) == not_here.key) watch.refused_at = std::min(watch.refused_at, context_.now);
+  }
+}
+
+void Detector::refused(const Address& address) {
+  for (auto& [node, watch] : watches_) {
+    if (context_.map.node(node)->address == address)
+      watch.refused_at = std::min(watch.refused_at, context_.now);
+  }
+}
+
+void Detector::probe_mates_now() {
+  for (auto& [node, watch] : watches_) {
+    if (!watch.mate || watch.knock_at != kNever || watch.refused_at != kNever) continue;
+    watch.next_probe = context_.now;
+    watch.knock_at = context_.now + kKnockAfter;
+  }
+}
+
+void Detector::on(const Sender& from, const Check& check) {
+  const NodeEntry* entry = context_.map.node(check.node);
+  if (!entry || check.node == context_.id) return;
+  if (!entry->alive() || entry->run != check.run) {
+    context_.reply(from, News{.nodes = {*entry}});
+    // With two runs in play, this node may be the one that is behind.
+    if (entry->run != check.run) context_.send(entry->id, make_probe(context_, false, false));
+    return;
+  }
+  Watch& checked = watch(*entry);
+  checked.until = std::max(checked.until, context_.now + 2 * context_.options.probe_window());
+  if (std::ranges::find(checked.askers, from.node) == checked.askers.end())
+    checked.askers.push_back(from.node);
+  if (check.refused && checked.refused_at == kNever) {
+    checked.next_probe = context_.now;
+    checked.knock_at = std::min(checked.knock_at, context_.now + kKnockAfter);
+  }
+}
+
+void Detector::on(const Sender& from, const Unreachable& report) {
+  const auto found = watches_.find(report.node);
+  const Roll& roll = context_.map.roll();
+  const auto seat = roll.seat_of(from.node);
+  if (found == watches_.end() || found->second.run != report.run || !seat) return;
+  std::optional<Suspicion>& suspicion = found->second.suspicion;
+  if (!suspicion || suspicion->roll != roll.number) return;
+  suspicion->reports.count(*seat);
+  const NodeEntry& entry = *context_.map.node(report.node);
+  if (!suspicion->reports.majority() || !entry.alive() || entry.run != report.run) return;
+  declare(entry, suspicion->reports);
+  watches_.erase(found);
+}
+
+void Detector::declare(const NodeEntry& entry, const Tally& reports) {
+  const Roll& roll = context_.map.roll();
+  ++context_.stats.fails_declared;
+  context_.log({.kind = "fail",
+                .text = fmt::format("declared {} FAIL: {} of {} voters cannot reach it", entry.name(),
+                                    reports.total(), roll.seats.size()),
+                .shard = entry.shard,
+                .node = entry.id,
+                .voters = reports.voters(roll),
+                .seats = static_cast<unsigned>(roll.seats.size())});
+  const NodeEntry failed = entry.with(NodeEntry::Standing::kFailed);
+  context_.learn(failed);
+  std::vector<NodeId> concerned = context_.mates();
+  if (std::ranges::find(concerned, failed.id) == concerned.end()) {
+    announce_at_ = context_.now;
+  } else {
+    context_.send(concerned, News{.nodes = {failed}});
+  }
+  unannounced_.push_back(failed);
+  announce_at_ = std::min(announce_at_, context_.now + kAnnounceWithin);
+}
+
+std::vector<NodeEntry> Detector::take_unannounced() {
+  announce_at_ = kNever;
+  return std::exchange(unannounced_, {});
+}
+
+bool Detector::busy() const {
+  return std::ranges::any_of(
+      watches_, [](const auto& pair) { return pair.second.suspicion || !pair.second.askers.empty(); });
+}
+
+void Detector::follow_map() {
+  const std::vector<NodeId> mates = context_.mates();
+  std::erase_if(watches_, [&](const auto& pair) {
+    const auto& [node, watch] = pair;
+    const NodeEntry& entry = *context_.map.node(node);
+    if (entry.alive() && entry.run == watch.run)
+      return watch.mate && std::ranges::find(mates, node) == mates.end();
+    if (!entry.alive() || !watch.mate) context_.send(watch.askers, News{.nodes = {entry}});
+    return true;
+  });
+  for (const NodeId& node : mates) {
+    const NodeEntry* entry = context_.map.node(node);
+    if (!entry || !entry->alive()) continue;
+    Watch& mate = watch(*entry);
+    mate.mate = mate.own = true;
+  }
+}
+
+void Detector::probe_at_random() {
+  next_random_ = context_.now + context_.jittered(kMatesProbesPerRandom * context_.options.probe_every());
+  context_.wake_by(next_random_);
+  const auto& nodes = context_.map.nodes();
+  if (nodes.size() < 2) return;
+  const NodeEntry& entry = nodes[1 + context_.random.below(nodes.size() - 1)];
+  if (entry.standing == NodeEntry::Standing::kForgotten) return;
+  const auto open =
+      std::ranges::count_if(watches_, [](const auto& pair) { return pair.second.own && !pair.second.mate; });
+  if (!entry.alive() || watches_.contains(entry.id) || static_cast<std::size_t>(open) >= kMaxRandomWatches) {
+    context_.send(entry.id, make_probe(context_, false, false));
+    return;
+  }
+  Watch& chosen = watch(entry);
+  chosen.own = true;
+  chosen.until = context_.now + 3 * context_.options.node_timeout;
+}
+
+// The mate that would act on a FAIL asks for it at once. Others give it time, to spare the voters.
+Duration Detector::patience(const NodeEntry& entry, const Watch& watch) const {
+  if (!watch.mate) return context_.options.node_timeout * 3 / 4;
+  for (const Member& member : context_.home_record()->in_sync) {
+    if (member.node == context_.id) return {};
+    if (member.node == entry.id || context_.map.gone(member)) continue;
+    const auto other = watches_.find(member.node);
+    if (other == watches_.end() || other->second.refused_at == kNever) break;
+  }
+  return context_.options.probe_every();
+}
+
+void Detector::tend(const NodeEntry& entry, Watch& watch) {
+  const Options& options = context_.options;
+  const bool refused = watch.refused_at != kNever;
+  if (context_.due(watch.next_probe)) {
+    const bool hears = watch.answered && context_.now - watch.heard < 2 * options.probe_every();
+    context_.send(entry.id, make_probe(context_, false, hears));
+    watch.next_probe = context_.now + (refused ? options.probe_window() : options.probe_every() * 3 / 4);
+    context_.wake_by(watch.next_probe);
+  }
+  if (context_.due(watch.knock_at)) {
+    if (!refused) context_.out.knocks.push_back(entry.address);
+    watch.knock_at = kNever;
+  }
+
+  const Instant silent_at = std::max(watch.heard, punctual_since_) + options.probe_window();
+  const Instant lost_at = std::min(silent_at, watch.refused_at);
+  if (!context_.due(lost_at)) return;
+  if (!watch.askers.empty()) context_.send(std::exchange(watch.askers, {}), Unreachable{entry.id, entry.run});
+  if (watch.own && context_.due(lost_at + patience(entry, watch))) ask_voters(entry, watch);
+}
+
+void Detector::ask_voters(const NodeEntry& entry, Watch& watch) {
+  const Options& options = context_.options;
+  const Roll& roll = context_.map.roll();
+  const bool refused = watch.refused_at != kNever;
+  std::optional<Suspicion>& suspicion = watch.suspicion;
+  if (!suspicion) {
+    ++context_.stats.suspicions;
+    context_.log({.kind = "suspect",
+                  .text = fmt::format("{} {}; asking the voters to check it", entry.name(),
+                                      refused ? "refuses connections"
+                                              : fmt::format("has been silent for {} ms",
+                                                            to_millis(context_.now - watch.heard))),
+                  .shard = entry.shard,
+                  .node = entry.id});
+  }
+  if (!suspicion || suspicion->roll != roll.number) {
+    suspicion = Suspicion{context_.now, roll.number, Tally(roll)};
+    suspicion->timer.start(context_.now, refused ? options.probe_every() : options.probe_window() * 5 / 4,
+                           options.node_timeout / 2);
+  }
+  if (!suspicion->timer.fire(context_)) return;
+  if (context_.now - suspicion->since > 2 * options.node_timeout) {
+    QUORATE_PROBE("reports_expired");
+    suspicion->since = context_.now;
+    suspicion->reports = Tally(roll);
+  }
+  std::vector<NodeId> voters;
+  for (std::size_t seat = 0; seat < roll.seats.size(); ++seat) {
+    if (!suspicion->reports.has(seat) && roll.seats[seat].node != entry.id)
+      voters.push_back(roll.seats[seat].node);
+  }
+  context_.send(voters, Check{entry.id, entry.run, refused});
+}
+
+void Detector::turn() {
+  const bool moved = std::exchange(watched_home_, context_.home) != context_.home;
+  if (revision_.changed(context_.map) || moved) follow_map();
+  if (context_.due(next_random_)) probe_at_random();
+  std::erase_if(watches_,
+                [this](const auto& pair) { return !pair.second.mate && pair.second.until <= context_.now; });
+  for (auto& [node, watch] : watches_) tend(*context_.map.node(node), watch);
+  if (context_.due(announce_at_)) {
+    News news{.nodes = take_unannounced()};
+    for (const NodeEntry& entry : news.nodes) context_.send(entry.id, News{.nodes = {entry}});
+    context_.broadcast(news);
+  }
+}
+
+}  // namespace quorate::cluster

@@ -1,0 +1,71 @@
+// Failure detection. A node watches its shard-mates and a few random others. When one is silent or refuses,
+// it asks the voters to check; each probes for itself, and reports from a majority make it FAIL.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "cluster/context.h"
+
+namespace quorate::cluster {
+
+class Detector {
+ public:
+  explicit Detector(Context& context)
+      : context_(context), next_random_(context.now), punctual_since_(context.now) {}
+
+  void on(const Sender& from, const Probe& probe);
+  void on(const Sender& from, const NotHere& not_here);
+  void on(const Sender& from, const Check& check);
+  void on(const Sender& from, const Unreachable& report);
+  void refused(const Address& address);
+  void probe_mates_now();
+  void ran_late() { punctual_since_ = context_.now; }  // The silence so far may be this node's own fault.
+  void turn();
+
+  bool busy() const;  // Some node is under suspicion here, so more FAILs may be on their way.
+  // The FAILs declared here and not yet broadcast. The caller takes on that duty.
+  std::vector<NodeEntry> take_unannounced();
+
+ private:
+  struct Suspicion {
+    Instant since;
+    std::uint64_t roll;
+    Tally reports;
+    Backoff timer;
+  };
+
+  struct Watch {
+    RunId run;
+    Instant heard;  // Or when the watch began.
+    Instant next_probe;
+    Instant until;  // When a watch on any but a mate ends.
+    bool mate = false;
+    bool own = false;  // This node may come to suspect it. Otherwise it only checks for others.
+    bool answered = false;
+    Instant knock_at = kNever;
+    Instant refused_at = kNever;
+    std::vector<NodeId> askers;  // Waiting for this voter's report.
+    std::optional<Suspicion> suspicion;
+  };
+
+  Watch& watch(const NodeEntry& entry);
+  void follow_map();
+  void probe_at_random();
+  void tend(const NodeEntry& entry, Watch& watch);
+  Duration patience(const NodeEntry& entry, const Watch& watch) const;
+  void ask_voters(const NodeEntry& entry, Watch& watch);
+  void declare(const NodeEntry& entry, const Tally& reports);
+
+  Context& context_;
+  std::map<NodeId, Watch> watches_;
+  Revision revision_;
+  std::optional<ShardId> watched_home_;
+  Instant next_random_;
+  Instant punctual_since_;
+  std::vector<NodeEntry> unannounced_;
+  Instant announce_at_ = kNever;
+};
+
+}  // namespace quorate::cluster

@@ -1,0 +1,37 @@
+// Carries a message that is larger than a datagram.
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "cluster/bus/messages.h"
+
+namespace quorate::cluster {
+
+inline constexpr std::size_t kMaxBody = 1280;       // Of an encoded Message in one datagram.
+inline constexpr std::size_t kMaxFragments = 1024;  // Of one message.
+
+// The encoded message itself if it fits in a datagram, or else its encoded Fragments.
+std::vector<std::string> datagram_bodies(const Message& message);
+
+class Reassembler {
+ public:
+  // Returns the whole once its last piece is in. With too many unfinished, it drops the oldest.
+  std::optional<std::string> add(const NodeId& from, Fragment fragment);
+
+ private:
+  struct Partial {
+    NodeId from;
+    std::uint64_t hash;
+    std::vector<std::string> pieces;
+    std::size_t missing;
+  };
+  static constexpr std::size_t kMaxPartials = 32;
+
+  std::deque<Partial> partials_;
+};
+
+}  // namespace quorate::cluster

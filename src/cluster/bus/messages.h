@@ -1,0 +1,269 @@
+// What agents say to each other. Any message may be lost, repeated, delayed or reordered.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "cluster/map.h"
+
+namespace quorate::cluster {
+
+// A datagram is the key_of() its addressee (zero for a seed), this header, and one Message.
+struct Header {
+  static constexpr std::uint8_t kFormat = 1;
+
+  std::uint8_t format = kFormat;
+  ClusterId cluster;
+  NodeId node;
+  RunId run;
+  std::uint64_t version = 0;  // Of the sender's entry.
+  std::uint64_t roll = 0;  // The roll that the message is about, and the newest that the sender holds (S10).
+
+  QUORATE_FIELDS(format, cluster, node, run, version, roll)
+  bool valid() const { return format == kFormat; }
+};
+
+struct Sender : Header {
+  Address address;
+};
+
+// ---- Probes and gossip ----
+
+struct Probe {
+  bool answer = false;     // Otherwise it asks for one.
+  bool hears_you = false;  // Then it shows, as an answer does, that the link works both ways.
+  std::uint32_t digest = 0;
+  Epoch epoch;  // Of the sender's shard.
+  QUORATE_FIELDS(answer, hears_you, digest, epoch)
+};
+
+// The answer to a probe that was meant for another node or cluster.
+struct NotHere {
+  std::uint64_t key = 0;
+  QUORATE_FIELDS(key)
+};
+
+// The sender's entry for the addressee does not match what the addressee's header said.
+struct Who {
+  std::optional<NodeEntry> known;
+  QUORATE_FIELDS(known)
+};
+
+struct News {
+  std::vector<NodeEntry> nodes;
+  std::vector<Record> records;  // Chosen.
+  QUORATE_FIELDS(nodes, records)
+};
+
+// Asks for all that the sender lacks.
+struct Pull {
+  std::vector<std::uint64_t> rounds;  // Of its records, by shard.
+  std::uint64_t goal = 0;
+  std::uint8_t shift = 0;  // Which bits of the entries' fingerprints `buckets` sums.
+  std::string buckets;     // Two bytes each. Empty if it wants no entries.
+  QUORATE_FIELDS(rounds, goal, shift, buckets)
+  bool valid() const { return shift <= 48 && buckets.size() % 2 == 0; }
+};
+
+// The answer to a Pull was cut short.
+struct PullAgain {};
+
+// An operator has recovered a lost roll, and the addressee is among the survivors.
+struct Reborn {
+  ClusterId cluster;
+  QUORATE_FIELDS(cluster)
+};
+
+// A piece of an encoded Message that is too large for a datagram.
+struct Fragment {
+  std::uint64_t hash = 0;  // Of the whole, so that pieces of a repeat fill the gaps of the first try.
+  std::uint16_t index = 0;
+  std::uint16_t count = 0;
+  std::string bytes;
+  QUORATE_FIELDS(hash, index, count, bytes)
+  bool valid() const { return index < count && !bytes.empty(); }
+};
+
+// ---- Failure detection ----
+
+struct Check {
+  NodeId node;
+  RunId run;
+  bool refused = false;
+  QUORATE_FIELDS(node, run, refused)
+};
+
+struct Unreachable {
+  NodeId node;
+  RunId run;
+  QUORATE_FIELDS(node, run)
+};
+
+// ---- A shard's ballot ----
+
+// Why a primary may be replaced against its will.
+struct Evidence {
+  Member primary;
+  NodeEntry entry;
+  QUORATE_FIELDS(primary, entry)
+};
+
+struct VoteRequest {
+  Epoch epoch;
+  Epoch known;  // The proposer's newest chosen record.
+  std::optional<Evidence> evidence;
+  QUORATE_FIELDS(epoch, known, evidence)
+};
+
+struct Vote {
+  Epoch epoch;
+  std::optional<Record> accepted;  // Left out unless it is newer than the known one.
+  QUORATE_FIELDS(epoch, accepted)
+};
+
+struct Claim {
+  Record record;
+  QUORATE_FIELDS(record)
+};
+
+struct Accepted {
+  Epoch epoch;
+  QUORATE_FIELDS(epoch)
+};
+
+struct Refusal {
+  Epoch epoch;
+  Epoch voted;
+  News facts;  // What the proposer lacked.
+  QUORATE_FIELDS(epoch, voted, facts)
+};
+
+// ---- A renewal ----
+
+struct RenewalBallot {
+  std::uint64_t round = 0;
+  RunId driver;
+  QUORATE_FIELDS(round, driver)
+  friend auto operator<=>(const RenewalBallot&, const RenewalBallot&) = default;
+};
+
+// Binds no one. Every node answers it.
+struct PreVote {
+  std::uint64_t nonce = 0;
+  bool with_table = false;
+  QUORATE_FIELDS(nonce, with_table)
+};
+
+struct Present {
+  std::uint64_t nonce = 0;
+  Tally::Voice voice = Tally::Voice::kNone;
+  RenewalBallot seal;
+  std::vector<Record> accepted;
+  QUORATE_FIELDS(nonce, voice, seal, accepted)
+  bool valid() const { return voice <= Tally::Voice::kSeated; }
+};
+
+struct SealRequest {
+  RenewalBallot ballot;
+  std::vector<Epoch> known;  // The driver's chosen records above the roll's floors.
+  QUORATE_FIELDS(ballot, known)
+};
+
+struct RenewalClaim {
+  RenewalBallot ballot;
+  Renewal renewal;
+  QUORATE_FIELDS(ballot, renewal)
+};
+
+// A voter's table, less what the driver knows.
+struct Sealed {
+  RenewalBallot ballot;
+  Tally::Voice voice = Tally::Voice::kNone;
+  std::uint64_t round = 0;  // The highest that it has voted in, for any shard.
+  std::vector<Record> chosen;
+  std::vector<Record> accepted;
+  std::optional<RenewalClaim> claim;
+  QUORATE_FIELDS(ballot, voice, round, chosen, accepted, claim)
+  bool valid() const { return voice <= Tally::Voice::kSeated; }
+};
+
+struct RenewalAccepted {
+  RenewalBallot ballot;
+  Tally::Voice voice = Tally::Voice::kNone;
+  QUORATE_FIELDS(ballot, voice)
+  bool valid() const { return voice <= Tally::Voice::kSeated; }
+};
+
+struct Outbid {
+  RenewalBallot seal;
+  QUORATE_FIELDS(seal)
+};
+
+// ---- A planned hand-over ----
+
+// Asks an in-sync replica to succeed the primary of this tenure.
+struct Succeed {
+  Tenure tenure;
+  QUORATE_FIELDS(tenure)
+};
+
+// The heir has its votes, and wants the primary of this record to stop and drain.
+struct YieldRequest {
+  Epoch epoch;
+  QUORATE_FIELDS(epoch)
+};
+
+// The primary executes nothing more until a later record than this is chosen.
+struct Yielded {
+  Epoch epoch;
+  QUORATE_FIELDS(epoch)
+};
+
+// ---- Directives from the steward or an operator. The addressee checks each for itself. ----
+
+struct Assign {
+  std::uint64_t version = 0;  // Of the addressee's entry, as the sender saw it.
+  std::optional<ShardId> shard;
+  bool found = false;  // Start the shard, which has no data.
+  QUORATE_FIELDS(version, shard, found)
+  bool valid() const { return shard ? shard->value < kMaxShards : !found; }
+};
+
+struct MayRebuild {};
+
+struct Drain {
+  RunId run;
+  bool undo = false;
+  QUORATE_FIELDS(run, undo)
+};
+
+// Take over the dead shard of this tenure, with whatever data is at hand.
+struct Revive {
+  Tenure tenure;
+  QUORATE_FIELDS(tenure)
+};
+
+struct BeginMove {
+  Epoch epoch;  // Of the source's record.
+  ShardId target;
+  SlotSet slots;
+  QUORATE_FIELDS(epoch, target, slots)
+  bool valid() const { return target.value < kMaxShards && target != shard_of(epoch) && !slots.empty(); }
+};
+
+struct Retire {
+  Epoch epoch;
+  QUORATE_FIELDS(epoch)
+};
+
+// The order is the wire format: add at the end. A Roll or Renewal by itself is news of a chosen one.
+using Message =
+    std::variant<Probe, NotHere, Who, News, Pull, PullAgain, Roll, Renewal, Goal, Reborn, Fragment, Check,
+                 Unreachable, VoteRequest, Vote, Claim, Accepted, Refusal, PreVote, Present, SealRequest,
+                 Sealed, RenewalClaim, RenewalAccepted, Outbid, Succeed, YieldRequest, Yielded, Assign,
+                 MayRebuild, Drain, Revive, BeginMove, Retire>;
+
+}  // namespace quorate::cluster

@@ -1,0 +1,88 @@
+#include "cluster/bus/publisher.h"
+
+#include "base/testing.h"
+
+namespace quorate::cluster {
+namespace {
+
+constexpr std::uint64_t kVersionsPerRun = 1 << 20;
+
+NodeEntry::Activity activity_of(replication::Status::Phase phase) {
+  using Phase = replication::Status::Phase;
+  switch (phase) {
+    case Phase::kLoading:
+      return NodeEntry::Activity::kLoading;
+    case Phase::kWaiting:
+      return NodeEntry::Activity::kWaiting;
+    case Phase::kRebuilding:
+      return NodeEntry::Activity::kRebuilding;
+    default:
+      return NodeEntry::Activity::kRunning;
+  }
+}
+
+}  // namespace
+
+void Publisher::begin(std::uint64_t saved_version) {
+  published_.version = (saved_version / kVersionsPerRun + 1) * kVersionsPerRun;
+  context_.map.overwrite(published_);
+}
+
+NodeEntry Publisher::describe() const {
+  const Local& local = context_.local;
+  const replication::Status& status = *local.status;
+  NodeEntry entry = published_;
+  entry.activity = activity_of(status.phase);
+  entry.can_vote = local.can_vote;
+  entry.disk_failing = status.disk_failing;
+  entry.leaving = local.leaving;
+  entry.draining = local.draining;
+  entry.reassigned = local.reassigned;
+  entry.shard = local.wish;
+  entry.copy = status.copy;
+  entry.abdicated = local.abdicated;
+  entry.holding.reset();
+  if (status.phase == replication::Status::Phase::kIdle && status.shard) {
+    const std::size_t kept = std::min(status.remnants.size(), kMaxRemnants);
+    entry.holding =
+        Holding{*status.shard, status.position, {status.remnants.end() - kept, status.remnants.end()}};
+  }
+  return entry;
+}
+
+void Publisher::refresh() {
+  const NodeEntry& shown = context_.self();
+  NodeEntry entry = describe();
+  entry.version = shown.version;
+  if (entry == shown) return;
+
+  const bool refuting = !shown.alive() || shown.run != entry.run;
+  if (refuting) QUORATE_PROBE("entry_refuted");
+  const bool urgent = refuting || entry.copy != shown.copy || entry.leaving != shown.leaving ||
+                      entry.draining != shown.draining || entry.can_vote != shown.can_vote ||
+                      entry.abdicated != shown.abdicated;
+  owed_ = std::max(owed_, urgent ? Audience::kEveryone : Audience::kConcerned);
+  // Odd versions are left for the entries that CREATE writes on a node's behalf.
+  if (context_.map.cluster) entry.version = (shown.version + 2) & ~1ULL;
+  published_ = entry;
+  context_.map.overwrite(entry);
+}
+
+void Publisher::turn() {
+  if (owed_ == Audience::kNone || !context_.map.formed()) return;
+  const News news{.nodes = {context_.self()}};
+  if (context_.self().version % 2 == 1) {
+    owed_ = Audience::kNone;  // It came with the cluster's first map.
+  } else if (owed_ == Audience::kConcerned) {
+    std::vector<NodeId> nodes = context_.mates();
+    if (const NodeEntry* steward = context_.steward()) nodes.push_back(steward->id);
+    context_.send(nodes, news);
+    owed_ = Audience::kNone;
+  } else if (context_.due(next_broadcast_)) {
+    context_.broadcast(news);
+    next_broadcast_ = context_.now + 100us * context_.map.nodes().size();
+    owed_ = Audience::kNone;
+  }
+}
+
+}  // namespace quorate::cluster

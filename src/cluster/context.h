@@ -1,0 +1,120 @@
+// What the parts of an Agent share: the time, the map, this node's own state and the Output being built.
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/random.h"
+#include "cluster/agent.h"
+#include "cluster/bus/messages.h"
+#include "cluster/map.h"
+
+namespace quorate::cluster {
+
+// The facts from which this node's entry is made.
+struct Local {
+  std::optional<replication::Status> status;
+  std::optional<ShardId> wish;  // NodeEntry::shard.
+  bool can_vote = false;
+  bool leaving = false;
+  bool draining = false;
+  bool reassigned = false;
+  Tenure abdicated;
+};
+
+class Context {
+ public:
+  static constexpr std::size_t kEventsKept = 512;
+
+  Context(const Boot& boot, const Options& settings, Instant start);
+
+  const Options options;
+  Instant now;
+  Random random;
+  const NodeId id;
+  const RunId run;
+  Map map;
+  Local local;
+  std::optional<ShardId> home;  // The shard that this node holds or is joining.
+  Output out;
+  Stats stats;
+  std::deque<std::pair<Sender, Message>> loopback;  // Sent to this node by itself.
+
+  Instant last_heard;        // From any other node of the cluster.
+  Instant last_trouble;      // A node failed, came back or restarted.
+  bool map_unsaved = false;  // It has changed in a way that is worth having after a restart.
+
+  const NodeEntry& self() const { return map.nodes().front(); }
+  const Record* home_record() const { return home ? map.record(*home) : nullptr; }
+  // The node that plans healing: the first seated run that is staying. To be seated it has learned all that
+  // was chosen before its roll, so it never plans from an old disk's map.
+  const NodeEntry* steward() const;
+  bool cluster_stopping() const;  // Most of the roll is leaving.
+  bool isolated() const { return map.nodes().size() > 1 && now - last_heard > 4 * options.node_timeout; }
+
+  // Whether the time has come. If not, the agent is woken when it does.
+  bool due(Instant time) {
+    if (time > now) wake_by(time);
+    return time <= now;
+  }
+  void wake_by(Instant time) { out.wake_at = std::min(out.wake_at, time); }
+  Duration jittered(Duration mean) { return random.between(mean / 2, mean * 3 / 2); }
+
+  Header header() const;
+  void send(const NodeId& to, const Message& message);  // Does nothing if the node is unknown.
+  void send(std::span<const NodeId> to, const Message& message);
+  void send_to_address(const Address& to, const Message& message);
+  void reply(const Sender& to, const Message& message) { reply(to, message, header()); }
+  void reply(const Sender& to, const Message& message, const Header& as);
+  void broadcast(const Message& message);  // To every other live node, this one's shard-mates first.
+  std::vector<NodeId> mates() const;       // The other nodes in this one's record.
+
+  // Merge into the map, and log what an operator would want to know. Each returns whether it was news.
+  bool learn(const NodeEntry& entry);
+  bool learn(const Record& record);
+  void learn(const News& news);
+
+  void log(Event event);
+  const std::deque<Event>& events() const { return events_; }
+
+ private:
+  void emit(const Address& to, std::uint64_t key, std::string_view head, std::span<const std::string> bodies);
+
+  const std::int64_t unix_offset_us_;
+  std::deque<Event> events_;
+};
+
+// Lets a part skip its work while the map is unchanged.
+class Revision {
+ public:
+  bool changed(const Map& map) { return std::exchange(seen_, map.revision()) != map.revision(); }
+
+ private:
+  std::uint64_t seen_ = 0;
+};
+
+// Paces the repeats of a request: each wait is twice the last, up to a limit.
+class Backoff {
+ public:
+  void start(Instant now, Duration first, Duration limit) {
+    at_ = now;
+    wait_ = first;
+    limit_ = std::max(first, limit);
+  }
+  bool fire(Context& context) {
+    if (!context.due(at_)) return false;
+    at_ = context.now + wait_;
+    wait_ = std::min(wait_ * 2, limit_);
+    context.wake_by(at_);
+    return true;
+  }
+
+ private:
+  Instant at_ = kNever;
+  Duration wait_{};
+  Duration limit_{};
+};
+
+}  // namespace quorate::cluster

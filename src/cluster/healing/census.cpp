@@ -1,0 +1,43 @@
+#include "cluster/healing/census.h"
+
+#include <absl/container/flat_hash_map.h>
+
+namespace quorate::cluster {
+
+bool Census::Shard::at_rest() const {
+  return led && holders.size() == record->in_sync.size() && !record->incoming && !record->outgoing &&
+         std::ranges::all_of(holders,
+                             [this](const NodeEntry* node) { return synced(node) && node->staying(); });
+}
+
+Census::Census(const Map& map) {
+  absl::flat_hash_map<NodeId, ShardId> recorded;
+  for (const Record& record : map.active_records()) {
+    shards[record.shard()] = {&record, !map.gone(record.primary()), map.live_copies(record)};
+    for (const Member& member : record.in_sync) {
+      if (!map.gone(member)) recorded[member.node] = record.shard();
+    }
+  }
+  for (const NodeEntry& node : map.nodes()) {
+    if (!node.alive() || node.draining) continue;
+    const auto in_record = recorded.find(node.id);
+    if (in_record != recorded.end()) {
+      Shard& shard = shards[in_record->second];
+      (node.reassigned ? shard.departing : shard.holders).push_back(&node);
+      if (!node.reassigned) continue;
+    }
+    if (node.disk_failing) continue;  // It could not be admitted anywhere.
+    const Record* wished = node.shard ? map.record(*node.shard) : nullptr;
+    if (node.shard && !(wished && wished->retired())) {
+      shards[*node.shard].holders.push_back(&node);
+    } else if (in_record == recorded.end() && !node.leaving &&
+               node.activity != NodeEntry::Activity::kLoading) {
+      spares.push_back(&node);
+    }
+  }
+  // Every steward then makes the same choices, whatever the order in which it learned of the nodes.
+  std::ranges::sort(spares, {}, &NodeEntry::id);
+  for (auto& [id, shard] : shards) std::ranges::sort(shard.holders, {}, &NodeEntry::id);
+}
+
+}  // namespace quorate::cluster

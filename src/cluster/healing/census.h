@@ -1,0 +1,38 @@
+// Which live nodes hold, or are joining, each shard. The steward edits it as it plans.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "cluster/bus/messages.h"
+#include "cluster/healing/placement.h"
+#include "cluster/map.h"
+
+namespace quorate::cluster {
+
+struct Directive {
+  NodeId to;
+  Message message;
+};
+
+struct Census {
+  struct Shard {
+    const Record* record = nullptr;  // Null while it is being formed.
+    bool led = false;
+    std::size_t in_sync = 0;  // Live copies in the record.
+    Group holders;            // In sync or joining, and meaning to stay.
+    Group departing;          // In sync, but reassigned.
+
+    bool synced(const NodeEntry* node) const { return record && record->find(node->copy); }
+    bool leads(const NodeEntry* node) const { return record && record->led_by(node->copy); }
+    // Every holder is in sync, nothing else is, and no slots are moving.
+    bool at_rest() const;
+  };
+
+  explicit Census(const Map& map);
+
+  std::map<ShardId, Shard> shards;
+  Group spares;
+};
+
+}  // namespace quorate::cluster

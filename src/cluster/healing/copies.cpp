@@ -1,0 +1,158 @@
+#include "cluster/healing/copies.h"
+
+#include "base/testing.h"
+
+namespace quorate::cluster {
+namespace {
+
+constexpr unsigned kUntanglesAtOnce = 4;
+
+Group without(Group group, const NodeEntry* node) {
+  std::erase(group, node);
+  return group;
+}
+
+}  // namespace
+
+void CopyPlanner::assign(Offer offer, std::optional<ShardId> shard, bool found) {
+  if (offer.from) std::erase(*offer.from, offer.node);
+  if (shard) census_.shards[*shard].holders.push_back(offer.node);
+  moved_.insert(offer.node->id);
+  directives_.push_back({offer.node->id, Assign{offer.node->version, shard, found}});
+}
+
+// Among equals, one from the rack with most spares, which keeps a choice of racks for the next shard.
+CopyPlanner::Offer CopyPlanner::best_spare(const Group& group) {
+  if (census_.spares.empty()) return {};
+  std::map<std::string_view, int> in_rack;
+  for (const NodeEntry* node : census_.spares) ++in_rack[node->rack];
+  return {std::ranges::min(
+              census_.spares, {},
+              [&](const NodeEntry* node) { return std::pair(clash(*node, group), -in_rack[node->rack]); }),
+          &census_.spares};
+}
+
+// A replica of a full shard, best one that is surplus there.
+CopyPlanner::Offer CopyPlanner::best_loan(const Group& group) {
+  Offer best;
+  std::tuple<bool, unsigned, bool> best_cost;
+  for (auto& [id, donor] : census_.shards) {
+    if (!donor.led || donor.in_sync < map_.copies() || donor.holders.size() < map_.copies() ||
+        !donor.departing.empty())
+      continue;
+    if (donor.holders.size() <= map_.min_copies()) continue;
+    for (const NodeEntry* node : donor.holders) {
+      if (donor.leads(node) || !node->staying() || node->disk_failing || moved_.contains(node->id)) continue;
+      const std::tuple cost(donor.holders.size() == map_.copies(), clash(*node, group), donor.synced(node));
+      if (best.node && cost >= best_cost) continue;
+      best = {node, &donor.holders};
+      best_cost = cost;
+    }
+  }
+  return best;
+}
+
+// The holder to do without: one that shares a rack, then one that would suit a short shard, then one not yet
+// in sync.
+const NodeEntry* CopyPlanner::surplus_of(const Census::Shard& shard) const {
+  const auto suits_short_shard = [this](const NodeEntry* node) {
+    return std::ranges::any_of(census_.shards, [&](const auto& pair) {
+      return pair.second.led && pair.second.holders.size() < map_.copies() &&
+             clash(*node, pair.second.holders) == 0;
+    });
+  };
+  return std::ranges::max(shard.holders, {}, [&](const NodeEntry* node) {
+    return std::tuple(!shard.leads(node), node->disk_failing, clash(*node, shard.holders),
+                      suits_short_shard(node), !shard.synced(node));
+  });
+}
+
+void CopyPlanner::recall_departing(ShardId id, Census::Shard& shard) {
+  for (const NodeEntry* node : shard.departing) {
+    if (shard.in_sync >= map_.copies() && shard.in_sync > map_.min_copies() && shard.led &&
+        !shard.leads(node))
+      continue;
+    QUORATE_PROBE("loan_recalled");
+    const auto wished = node->shard ? census_.shards.find(*node->shard) : census_.shards.end();
+    assign({node, wished == census_.shards.end() ? nullptr : &wished->second.holders}, id);
+  }
+}
+
+void CopyPlanner::shed_surplus(Census::Shard& shard) {
+  // Until the shard is whole, any of its joiners may be the one that it needs.
+  if (!shard.led || shard.holders.size() <= map_.copies() || shard.in_sync < map_.min_copies()) return;
+  const NodeEntry* node = surplus_of(shard);
+  if (moved_.contains(node->id) || node->activity == NodeEntry::Activity::kLoading) return;
+  if (shard.synced(node) && shard.in_sync - shard.departing.size() <= map_.copies()) return;
+  QUORATE_PROBE("surplus_shed");
+  assign({node, &shard.holders}, std::nullopt);
+}
+
+void CopyPlanner::restore(const std::set<ShardId>& overdue) {
+  for (auto& [id, shard] : census_.shards) recall_departing(id, shard);
+  for (auto& [id, shard] : census_.shards) {
+    while (shard.led && shard.holders.size() < map_.min_copies()) {
+      Offer offer = best_spare(shard.holders);
+      if (!offer.node && !shard.record->bare()) offer = best_loan(shard.holders);
+      if (!offer.node) break;
+      if (offer.from != &census_.spares) QUORATE_PROBE("replica_borrowed");
+      assign(offer, id);
+    }
+  }
+  for (const ShardId id : overdue) {
+    Census::Shard& shard = census_.shards[id];
+    while (shard.holders.size() < map_.copies() && !census_.spares.empty())
+      assign(best_spare(shard.holders), id);
+  }
+  for (auto& [id, shard] : census_.shards) shed_surplus(shard);
+}
+
+void CopyPlanner::form(ShardId shard) {
+  Group& holders = census_.shards[shard].holders;
+  if (!holders.empty()) {
+    directives_.push_back({holders.front()->id, Assign{holders.front()->version, shard, true}});
+  } else if (const Offer offer = best_spare({}); offer.node) {
+    assign(offer, shard, true);
+  }
+}
+
+// Sends the node to a shard that can give one back. That shard's surplus then finds its own way here.
+bool CopyPlanner::swap_away(Census::Shard& shard, const NodeEntry* node) {
+  const Group rest = without(shard.holders, node);
+  for (auto& [id, other] : census_.shards) {
+    if (&other == &shard || !other.at_rest() || other.holders.size() != map_.copies()) continue;
+    if (clash(*node, other.holders) > 0) continue;
+    if (std::ranges::none_of(other.holders, [&](const NodeEntry* back) {
+          return !other.leads(back) && clash(*back, rest) == 0;
+        }))
+      continue;
+    QUORATE_PROBE("copies_swapped");
+    assign({node, &shard.holders}, id);
+    return true;
+  }
+  return false;
+}
+
+void CopyPlanner::untangle() {
+  const bool all_at_rest = std::ranges::all_of(census_.shards, [this](const auto& pair) {
+    return !pair.second.led || (pair.second.at_rest() && pair.second.holders.size() <= map_.copies());
+  });
+  if (!all_at_rest) return;
+  unsigned steps = 0;
+  for (auto& [id, shard] : census_.shards) {
+    if (steps == kUntanglesAtOnce) return;
+    if (!shard.at_rest() || shard.holders.size() != map_.copies() || clash_within(shard.holders) == 0)
+      continue;
+    const NodeEntry* node = surplus_of(shard);
+    const Group rest = without(shard.holders, node);
+    const Offer spare = best_spare(rest);
+    if (spare.node && clash(*spare.node, rest) < clash(*node, rest)) {
+      assign(spare, id);
+      ++steps;
+    } else if (map_.copies() > 2 && swap_away(shard, node)) {
+      ++steps;
+    }
+  }
+}
+
+}  // namespace quorate::cluster

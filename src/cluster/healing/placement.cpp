@@ -1,0 +1,100 @@
+#include "cluster/healing/placement.h"
+
+#include <map>
+#include <string_view>
+
+namespace quorate::cluster {
+namespace {
+
+using Counts = std::map<std::string_view, int>;
+
+// Each shard draws on the racks and hosts that have most nodes left, which keeps distinct ones for the last
+// shards.
+std::vector<Group> deal(std::span<const NodeEntry> nodes, std::size_t shards, unsigned copies) {
+  struct Host {
+    Group free;
+    int* rack_left;
+  };
+  Counts rack_left;
+  std::map<std::pair<std::string_view, std::string_view>, Host> hosts;
+  for (auto node = nodes.rbegin(); node != nodes.rend(); ++node) {
+    Host& host = hosts[{node->rack, node->host}];
+    host.free.push_back(&*node);
+    ++*(host.rack_left = &rack_left[node->rack]);
+  }
+  std::vector<Group> groups(shards);
+  for (Group& group : groups) {
+    while (group.size() < copies) {
+      Host* best = nullptr;
+      std::tuple<int, int, std::size_t> best_score;
+      for (auto& [name, host] : hosts) {
+        if (host.free.empty()) continue;
+        const std::tuple score(-static_cast<int>(clash(*host.free.back(), group)), *host.rack_left,
+                               host.free.size());
+        if (best && score <= best_score) continue;
+        best = &host;
+        best_score = score;
+      }
+      group.push_back(best->free.back());
+      best->free.pop_back();
+      --*best->rack_left;
+    }
+  }
+  return groups;
+}
+
+// Moves a primary to a less loaded rack, or host, until none can be.
+void spread_primaries(std::vector<Group>& groups) {
+  Counts in_rack;
+  Counts on_host;
+  const auto count = [&](const NodeEntry* node, int change) {
+    in_rack[node->rack] += change;
+    on_host[node->host] += change;
+  };
+  const auto load = [&](const NodeEntry* node) {
+    return std::pair(in_rack[node->rack], on_host[node->host]);
+  };
+  for (const Group& group : groups) count(group.front(), 1);
+  for (bool moved = true; moved;) {
+    moved = false;
+    for (Group& group : groups) {
+      count(group.front(), -1);
+      const auto best = std::ranges::min_element(group, {}, load);
+      moved |= best != group.begin();
+      std::iter_swap(group.begin(), best);
+      count(group.front(), 1);
+    }
+  }
+}
+
+}  // namespace
+
+unsigned clash(const NodeEntry& node, std::span<const NodeEntry* const> group) {
+  unsigned total = 0;
+  for (const NodeEntry* other : group) {
+    if (other != &node) total += (other->rack == node.rack ? 2 : 0) + (other->host == node.host ? 3 : 0);
+  }
+  return total;
+}
+
+unsigned clash_within(std::span<const NodeEntry* const> group) {
+  unsigned total = 0;
+  for (const NodeEntry* node : group) total += clash(*node, group);
+  return total / 2;
+}
+
+std::vector<Group> place_shards(std::span<const NodeEntry> nodes, std::size_t shards, unsigned copies) {
+  std::vector<Group> groups = deal(nodes, shards, copies);
+  for (std::size_t shard = 0; shard < shards; ++shard) {
+    std::ranges::rotate(groups[shard], groups[shard].begin() + shard % copies);
+  }
+  spread_primaries(groups);
+  return groups;
+}
+
+SlotSet equal_share(std::size_t shard, std::size_t shards) {
+  return {static_cast<Slot>(kSlotCount * shard / shards),
+          static_cast<Slot>(kSlotCount * (shard + 1) / shards - 1)};
+}
+
+}  // namespace quorate::cluster

@@ -1,0 +1,169 @@
+#include "cluster/healing/resharding.h"
+
+#include <numeric>
+#include <set>
+
+namespace quorate::cluster {
+namespace {
+
+constexpr std::size_t kSlotsPerMove =
+    512;  // Bounds the work that a failure throws away, and the memory held twice.
+constexpr std::size_t kMovesAtOnce = 16;
+
+bool in_goal(const Goal& goal, ShardId shard) {
+  return std::ranges::find(goal.shares, shard, &Goal::Share::shard) != goal.shares.end();
+}
+
+SlotSet first_slots(const SlotSet& slots, std::size_t count) {
+  SlotSet first;
+  for (const SlotRange range : slots.ranges()) {
+    const std::size_t room = count - first.size();
+    if (room == 0) break;
+    first = first | SlotSet(range.first,
+                            static_cast<Slot>(std::min<std::size_t>(range.last, range.first + room - 1)));
+  }
+  return first;
+}
+
+// With the slots that have left their source for it, but are not yet in its record.
+SlotSet slots_of(const Map& map, const Record& record) {
+  SlotSet slots = record.slots;
+  for (const ShardId source : map.sources()) {
+    const Move& move = *map.record(source)->outgoing;
+    if (move.dropped && move.peer == record.shard() && record.added < move.begun) slots = slots | move.slots;
+  }
+  return slots;
+}
+
+}  // namespace
+
+std::vector<Goal::Share> share_out(const Map& map, std::size_t shards, std::span<const double> weights) {
+  struct Pile {
+    ShardId shard;
+    std::vector<Slot> slots;
+    double weight = 0;
+  };
+  std::vector<Pile> piles;
+  std::vector<bool> kept(kSlotCount);
+  const double fair = std::reduce(weights.begin(), weights.end()) / static_cast<double>(shards);
+  const auto put = [&](Pile& pile, Slot slot) {
+    pile.slots.push_back(slot);
+    pile.weight += weights[slot];
+  };
+
+  // Each shard that stays keeps its lowest slots, up to its share.
+  for (const Record& record : map.active_records() | std::views::take(shards)) {
+    Pile& pile = piles.emplace_back(Pile{record.shard()});
+    slots_of(map, record).for_each([&](Slot slot) {
+      if (kept[slot] || (!pile.slots.empty() && pile.weight + weights[slot] / 2 > fair)) return;
+      kept[slot] = true;
+      put(pile, slot);
+    });
+  }
+  std::uint16_t next = map.shard_limit();
+  for (const Goal::Share& share : map.goal().shares)
+    next = std::max<std::uint16_t>(next, share.shard.value + 1);
+  while (piles.size() < shards) piles.push_back({ShardId(next++)});
+
+  // The rest go in runs, so that ranges stay long. What rounding leaves over goes to the lightest, slot by
+  // slot.
+  auto filling = piles.begin();
+  for (Slot slot = 0; slot < kSlotCount; ++slot) {
+    if (kept[slot]) continue;
+    while (filling != piles.end() && !filling->slots.empty() && filling->weight + weights[slot] / 2 > fair)
+      ++filling;
+    if (filling != piles.end()) {
+      put(*filling, slot);
+      continue;
+    }
+    const auto owned = [&](const Pile& pile) {
+      return map.record(pile.shard) && map.record(pile.shard)->slots.contains(slot);
+    };
+    put(*std::ranges::min_element(
+            piles, {},
+            [&](const Pile& pile) { return pile.weight - (owned(pile) ? weights[slot] * 0.99 : 0); }),
+        slot);
+  }
+
+  std::vector<Goal::Share> shares;
+  for (const Pile& pile : piles) {
+    SlotSet slots;
+    for (const Slot slot : pile.slots) slots = slots | SlotSet(slot, slot);
+    shares.push_back({pile.shard, std::move(slots)});
+  }
+  return shares;
+}
+
+std::vector<Transfer> transfers_to(const Map& map, const std::vector<Goal::Share>& shares) {
+  std::vector<Transfer> transfers;
+  for (const Record& record : map.active_records()) {
+    const auto own = std::ranges::find(shares, record.shard(), &Goal::Share::shard);
+    const SlotSet stray = own == shares.end() ? record.slots : record.slots - own->slots;
+    if (stray.empty()) continue;
+    for (const Goal::Share& share : shares) {
+      const Record* target = map.record(share.shard);
+      if (target && target->retired()) continue;
+      if (SlotSet slots = stray & share.slots; !slots.empty())
+        transfers.push_back({record.shard(), share.shard, std::move(slots)});
+    }
+  }
+  return transfers;
+}
+
+bool goal_reached(const Map& map) {
+  const Goal& goal = map.goal();
+  if (goal.version == 0) return true;
+  const auto settled = [&](const Record& record) {
+    return !record.incoming && !record.outgoing && !(record.bare() && !in_goal(goal, record.shard()));
+  };
+  return std::ranges::all_of(map.active_records(), settled) && transfers_to(map, goal.shares).empty() &&
+         std::ranges::all_of(goal.shares,
+                             [&](const Goal::Share& share) { return map.record(share.shard) != nullptr; });
+}
+
+bool plan_resharding(const Map& map, const Census& census, CopyPlanner& copies,
+                     std::vector<Directive>& directives) {
+  const Goal& goal = map.goal();
+  for (const auto& [id, shard] : census.shards) {
+    if (shard.record || in_goal(goal, id)) continue;
+    for (const NodeEntry* node : shard.holders)
+      directives.push_back({node->id, Assign{node->version}});  // An earlier goal's founder.
+  }
+  if (goal_reached(map)) return false;
+
+  for (const Goal::Share& share : goal.shares) {
+    const Record* record = map.record(share.shard);
+    if (!record || (!record->retired() && record->bare() && map.live_copies(*record) == 0))
+      copies.form(share.shard);
+  }
+
+  // A shard takes part in one move at a time.
+  std::set<ShardId> busy;
+  for (const ShardId source : map.sources()) busy.insert({source, map.record(source)->outgoing->peer});
+  const auto ready = [&](ShardId id) {
+    const auto shard = census.shards.find(id);
+    if (shard == census.shards.end() || busy.contains(id) || !shard->second.led ||
+        shard->second.record->incoming)
+      return false;
+    // A new shard gets all the copies that it can before its first slots, while they cost nothing.
+    const std::size_t needed =
+        shard->second.record->bare() ? std::min<std::size_t>(shard->second.holders.size(), map.copies()) : 0;
+    return shard->second.in_sync >= std::max<std::size_t>(needed, map.min_copies());
+  };
+  for (const Transfer& transfer : transfers_to(map, goal.shares)) {
+    if (busy.size() >= 2 * kMovesAtOnce || !ready(transfer.from) || !ready(transfer.to)) continue;
+    const Record& source = *map.record(transfer.from);
+    directives.push_back({source.primary().node,
+                          BeginMove{source.epoch, transfer.to, first_slots(transfer.slots, kSlotsPerMove)}});
+    busy.insert({transfer.from, transfer.to});
+  }
+
+  for (const Record& record : map.active_records()) {
+    if (!record.bare() || in_goal(goal, record.shard()) || busy.contains(record.shard())) continue;
+    if (map.live_copies(record) == 0) copies.form(record.shard());  // Only a primary can retire it.
+    directives.push_back({record.primary().node, Retire{record.epoch}});
+  }
+  return true;
+}
+
+}  // namespace quorate::cluster

@@ -1,0 +1,144 @@
+#include "cluster/healing/steward.h"
+
+#include <fmt/format.h>
+
+#include "cluster/healing/copies.h"
+#include "cluster/healing/resharding.h"
+#include "cluster/shard/succession.h"
+
+namespace quorate::cluster {
+namespace {
+
+constexpr Duration kRepeatAfter = 250ms;
+constexpr Duration kSpreadEvery = 1s;
+constexpr std::size_t kHandOversAtOnce = 16;
+
+}  // namespace
+
+std::set<ShardId> Steward::overdue_shards(const Census& census) {
+  const Map& map = context_.map;
+  std::map<ShardId, Instant> short_since;
+  std::set<ShardId> overdue;
+  std::set<ShardId> drained;  // Their nodes are not coming back soon.
+  for (const NodeEntry& node : map.nodes()) {
+    if (node.alive() && node.draining && !node.leaving && node.shard) drained.insert(*node.shard);
+  }
+  for (const auto& [id, shard] : census.shards) {
+    if (!shard.led || shard.holders.size() >= map.copies()) continue;
+    const auto known = short_since_.find(id);
+    const Instant due = (short_since[id] = known == short_since_.end() ? context_.now : known->second) +
+                        context_.options.replace_after;
+    if (due <= context_.now || drained.contains(id) || shard.record->bare()) {
+      overdue.insert(id);
+    } else {
+      plan_at_ = std::min(plan_at_, due);
+    }
+  }
+  short_since_ = std::move(short_since);
+  return overdue;
+}
+
+void Steward::grant_rebuilds(std::vector<Directive>& directives) const {
+  std::map<std::string_view, unsigned> on_host;
+  Group waiting;
+  for (const NodeEntry& node : context_.map.nodes()) {
+    const Record* record = node.alive() && node.shard ? context_.map.record(*node.shard) : nullptr;
+    if (!record || record->retired() || context_.map.gone(record->primary())) continue;
+    if (node.activity == NodeEntry::Activity::kRebuilding) ++on_host[node.host];
+    if (node.activity == NodeEntry::Activity::kWaiting) waiting.push_back(&node);
+  }
+  for (const NodeEntry* node : waiting) {
+    if (on_host[node->host]++ < context_.options.rebuilds_per_host)
+      directives.push_back({node->id, MayRebuild{}});
+  }
+}
+
+void Steward::spread_primaries(const Census& census, std::vector<Directive>& directives) const {
+  const Map& map = context_.map;
+  std::map<std::string_view, int> in_rack;
+  std::map<std::string_view, int> on_host;
+  const auto count = [&](const NodeEntry* node, int change) {
+    in_rack[node->rack] += change;
+    on_host[node->host] += change;
+  };
+  const auto load = [&](const NodeEntry* node) {
+    return std::pair(in_rack[node->rack], on_host[node->host]);
+  };
+  const auto primary_of = [&](const Census::Shard& shard) {
+    return shard.led ? map.node(shard.record->primary().node) : nullptr;
+  };
+  for (const auto& [id, shard] : census.shards) {
+    if (const NodeEntry* primary = primary_of(shard)) count(primary, 1);
+  }
+  std::size_t hand_overs = 0;
+  for (const auto& [id, shard] : census.shards) {
+    const NodeEntry* primary = primary_of(shard);
+    if (!primary || !shard.at_rest() || hand_overs == kHandOversAtOnce) continue;
+    count(primary, -1);
+    const NodeEntry* best = primary;
+    for (const NodeEntry* heir : live_heirs(map, *shard.record)) {
+      if (heir->can_vote && load(heir) < load(best)) best = heir;
+    }
+    count(best, 1);
+    if (best == primary) continue;
+    directives.push_back({best->id, Succeed{shard.record->tenure}});
+    ++hand_overs;
+  }
+}
+
+void Steward::forget_replaced_nodes() {
+  const Map& map = context_.map;
+  std::map<Address, const NodeEntry*> failed;
+  for (const NodeEntry& node : map.nodes()) {
+    if (node.standing == NodeEntry::Standing::kFailed) failed[node.address] = &node;
+  }
+  if (failed.empty()) return;
+  for (const NodeEntry& node : map.nodes()) {
+    const auto replaced = node.alive() ? failed.find(node.address) : failed.end();
+    if (replaced == failed.end() || map.recorded(replaced->second->id)) continue;
+    const NodeEntry forgotten = replaced->second->with(NodeEntry::Standing::kForgotten);
+    failed.erase(replaced);
+    context_.log({.kind = "heal",
+                  .text = fmt::format("forgot {}: {} has its address", forgotten.name(), node.id.brief()),
+                  .node = forgotten.id});
+    context_.learn(forgotten);
+    context_.broadcast(News{.nodes = {forgotten}});
+  }
+}
+
+void Steward::plan() {
+  const Map& map = context_.map;
+  forget_replaced_nodes();
+  Census census(map);
+  std::vector<Directive> directives;
+  CopyPlanner copies(map, census, directives);
+  copies.restore(overdue_shards(census));
+  const bool resharding = plan_resharding(map, census, copies, directives);
+
+  const Instant calm_at = std::max(context_.last_trouble + context_.options.rebalance_after, next_spread_);
+  if (context_.now < calm_at) {
+    plan_at_ = std::min(plan_at_, calm_at);
+  } else if (directives.empty() && !resharding) {
+    spread_primaries(census, directives);
+    if (directives.empty()) copies.untangle();
+    if (!directives.empty()) next_spread_ = context_.now + kSpreadEvery;
+  }
+  grant_rebuilds(directives);
+
+  for (const Directive& directive : directives) context_.send(directive.to, directive.message);
+  if (!directives.empty()) plan_at_ = std::min(plan_at_, context_.now + kRepeatAfter);
+}
+
+void Steward::turn() {
+  const Duration pace = 10ms + 100us * context_.map.nodes().size();
+  if (revision_.changed(context_.map))
+    plan_at_ = std::min(plan_at_, std::max(context_.now, planned_at_ + pace));
+  if (!context_.due(plan_at_)) return;
+  plan_at_ = kNever;
+  planned_at_ = context_.now;
+  if (context_.steward() != &context_.self() || context_.cluster_stopping()) return short_since_.clear();
+  plan();
+  context_.wake_by(plan_at_);
+}
+
+}  // namespace quorate::cluster

@@ -1,0 +1,36 @@
+// Plans the cluster's healing, on one node at a time. It has no authority and no memory that matters: it
+// reads the map and repeats suggestions, which their addressees check and carry out by ballots. So two
+// stewards, or none for a moment, can only waste a little work.
+#pragma once
+
+#include <map>
+#include <set>
+#include <vector>
+
+#include "cluster/context.h"
+#include "cluster/healing/census.h"
+
+namespace quorate::cluster {
+
+class Steward {
+ public:
+  explicit Steward(Context& context) : context_(context) {}
+
+  void turn();
+
+ private:
+  void plan();
+  std::set<ShardId> overdue_shards(const Census& census);
+  void grant_rebuilds(std::vector<Directive>& directives) const;
+  void spread_primaries(const Census& census, std::vector<Directive>& directives) const;
+  void forget_replaced_nodes();
+
+  Context& context_;
+  Revision revision_;
+  Instant plan_at_ = kNever;
+  Instant planned_at_{};
+  Instant next_spread_{};
+  std::map<ShardId, Instant> short_since_;
+};
+
+}  // namespace quorate::cluster

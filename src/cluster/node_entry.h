@@ -1,0 +1,78 @@
+// What the cluster knows of one node.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <tuple>
+#include <vector>
+
+#include "base/address.h"
+#include "base/codec.h"
+#include "base/ids.h"
+#include "cluster/record.h"
+#include "replication/control.h"
+
+namespace quorate::cluster {
+
+inline constexpr std::size_t kMaxNodes = 4096;
+inline constexpr std::size_t kMaxLabel = 255;  // For an address's host, and for host and rack labels.
+inline constexpr std::size_t kMaxRemnants = 16;
+
+// Whole data that is following no primary.
+struct Holding {
+  ShardId shard;
+  Position position;
+  std::vector<replication::Remnant> remnants;
+
+  QUORATE_FIELDS(shard, position, remnants)
+  bool valid() const { return shard.value < kMaxShards && remnants.size() <= kMaxRemnants; }
+  friend bool operator==(const Holding&, const Holding&) = default;
+};
+
+// The node alone writes its entry, raising `version` each time. Others change only `standing`, so a node
+// clears a FAIL by publishing again.
+struct NodeEntry {
+  enum class Standing : std::uint8_t { kAlive, kFailed, kForgotten };
+  enum class Activity : std::uint8_t { kRunning, kLoading, kWaiting, kRebuilding };
+
+  NodeId id;
+  Standing standing = Standing::kAlive;
+  Activity activity = Activity::kRunning;
+  bool can_vote = true;          // Its table reaches the disk.
+  bool disk_failing = false;     // Its log does not.
+  bool leaving = false;          // It is about to stop.
+  bool draining = false;         // It wants to hold no seat and no copy.
+  bool reassigned = false;       // It asks to be dropped from the record that names it.
+  std::optional<ShardId> shard;  // The one it wants to hold. A record that names its copy comes first.
+  std::uint64_t version = 0;
+  RunId run;
+  CopyId copy;
+  Tenure abdicated;  // As the primary of this tenure, it asks to be replaced.
+  Address address;
+  std::string host;
+  std::string rack;
+  std::optional<Holding> holding;
+
+  bool alive() const { return standing == Standing::kAlive; }
+  bool staying() const { return alive() && !leaving && !draining; }
+  auto age() const { return std::tuple(version, run, standing); }  // The greater replaces the lesser.
+  Member member() const { return {id, copy, version}; }
+  std::string name() const { return id.brief() + " (" + address.text() + ")"; }
+  NodeEntry with(Standing verdict) const {
+    NodeEntry judged = *this;
+    judged.standing = verdict;
+    return judged;
+  }
+
+  QUORATE_FIELDS(id, standing, activity, can_vote, disk_failing, leaving, draining, reassigned, shard,
+                 version, run, copy, abdicated, address, host, rack, holding)
+  bool valid() const {
+    return standing <= Standing::kForgotten && activity <= Activity::kRebuilding &&
+           (!shard || shard->value < kMaxShards) && version < (1ULL << 62) &&
+           std::max({address.host.size(), host.size(), rack.size()}) <= kMaxLabel;
+  }
+  friend bool operator==(const NodeEntry&, const NodeEntry&) = default;
+};
+
+}  // namespace quorate::cluster

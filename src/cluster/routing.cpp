@@ -1,0 +1,137 @@
+#include "cluster/routing.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include "cluster/map.h"
+#include "cluster/shard/succession.h"
+
+namespace quorate::cluster {
+namespace {
+
+class Builder {
+ public:
+  Builder(const Map& map, Routing& routing) : map_(map), routing_(routing) {}
+
+  void build() {
+    routing_.cluster = map_.formed() ? map_.cluster : ClusterId();
+    routing_.current_epoch = map_.top_epoch();
+    routing_.owners.fill(Routing::kNoShard);
+    index_of(map_.nodes().front().id);
+    if (!map_.formed()) return;
+    routing_.nodes.reserve(map_.nodes().size());
+    indices_.reserve(map_.nodes().size());
+    for (const NodeEntry& entry : map_.nodes()) {
+      if (entry.standing != NodeEntry::Standing::kForgotten) index_of(entry.id);
+    }
+    places_.resize(map_.shard_limit(), Routing::kNoShard);
+    for (const Record& record : map_.active_records()) add_shard(record);
+    for (const NodeEntry& entry : map_.nodes()) place_joiner(entry);
+    assign_slots();
+    choose_stand_ins();
+  }
+
+ private:
+  Routing::NodeIndex index_of(const NodeId& id) {
+    const auto [place, fresh] = indices_.try_emplace(id, routing_.nodes.size());
+    if (fresh) {
+      const NodeEntry* entry = map_.node(id);
+      routing_.nodes.push_back(
+          entry ? Routing::Node{id, entry->address, entry->host, entry->rack, !entry->alive()}
+                : Routing::Node{.id = id, .failed = true});
+    }
+    return place->second;
+  }
+
+  void add_shard(const Record& record) {
+    using State = Routing::Shard::State;
+    const std::uint16_t place = places_[record.shard().value] = routing_.shards.size();
+    Routing::Shard shard{.id = record.shard(), .epoch = record.epoch, .slots = record.slots};
+    shard.primary = shard.contact = index_of(record.primary().node);
+    for (const Member& member : record.in_sync) {
+      const Routing::NodeIndex index = index_of(member.node);
+      routing_.nodes[index].shard = place;
+      routing_.nodes[index].in_sync = index == shard.primary || !map_.gone(member);
+      if (index != shard.primary && !map_.gone(member) && map_.node(member.node))
+        shard.replicas.push_back(index);
+    }
+    if (map_.gone(record.primary())) {
+      Condition condition = condition_of(map_, record);
+      shard.state = condition.state == Condition::State::kElecting ? State::kElecting : State::kDown;
+      shard.why = std::move(condition.why);
+    } else if (!map_.node(record.primary().node)) {
+      shard.state = State::kElecting;
+      shard.why = "this node has not yet learned the primary's address";
+    }
+    routing_.shards.push_back(std::move(shard));
+  }
+
+  void place_joiner(const NodeEntry& entry) {
+    if (!entry.shard || entry.shard->value >= places_.size() ||
+        entry.standing == NodeEntry::Standing::kForgotten)
+      return;
+    std::optional<std::uint16_t>& shard = routing_.nodes[index_of(entry.id)].shard;
+    if (!shard && places_[entry.shard->value] != Routing::kNoShard) shard = places_[entry.shard->value];
+  }
+
+  void fill(const SlotSet& slots, ShardId shard) {
+    if (shard.value >= places_.size() || places_[shard.value] == Routing::kNoShard) return;
+    for (const SlotRange range : slots.ranges()) {
+      std::fill(routing_.owners.begin() + range.first, routing_.owners.begin() + range.last + 1,
+                places_[shard.value]);
+    }
+  }
+
+  // Records arrive in any order, so while slots move two may claim them, or none. The higher epoch is right.
+  void assign_slots() {
+    std::vector<const Record*> records;
+    for (const Record& record : map_.active_records()) records.push_back(&record);
+    std::ranges::sort(records, {}, &Record::epoch);
+    std::size_t claimed = 0;
+    for (const Record* record : records) {
+      if (record->incoming) fill(record->incoming->slots, record->shard());
+    }
+    for (const Record* record : records) {
+      fill(record->slots, record->shard());
+      if (record->outgoing && record->outgoing->dropped)
+        fill(record->outgoing->slots, record->outgoing->peer);
+      claimed += record->slots.size();
+    }
+    if (claimed == kSlotCount && map_.sources().empty()) return;
+
+    for (Routing::Shard& shard : routing_.shards) shard.slots = {};
+    for (unsigned first = 0, last = 0; first < kSlotCount; first = ++last) {
+      const std::uint16_t owner = routing_.owners[first];
+      while (last + 1 < kSlotCount && routing_.owners[last + 1] == owner) ++last;
+      if (owner != Routing::kNoShard)
+        routing_.shards[owner].slots = routing_.shards[owner].slots | SlotSet(first, last);
+    }
+  }
+
+  void choose_stand_ins() {
+    const auto serving =
+        std::ranges::find(routing_.shards, Routing::Shard::State::kServing, &Routing::Shard::state);
+    for (Routing::Shard& shard : routing_.shards) {
+      if (shard.state == Routing::Shard::State::kServing) continue;
+      if (!shard.replicas.empty()) {
+        shard.contact = shard.replicas.front();
+      } else if (routing_.nodes[shard.primary].failed) {
+        shard.contact = serving != routing_.shards.end() ? serving->primary : routing_.self;
+      }
+    }
+  }
+
+  const Map& map_;
+  Routing& routing_;
+  absl::flat_hash_map<NodeId, Routing::NodeIndex> indices_;
+  std::vector<std::uint16_t> places_;  // In `routing_.shards`, by shard number.
+};
+
+}  // namespace
+
+std::shared_ptr<const Routing> make_routing(const Map& map) {
+  auto routing = std::make_shared<Routing>();
+  Builder(map, *routing).build();
+  return routing;
+}
+
+}  // namespace quorate::cluster

@@ -1,0 +1,130 @@
+#include "cluster/shard/home.h"
+
+#include <fmt/format.h>
+
+#include "base/testing.h"
+
+namespace quorate::cluster {
+
+void Home::on_status(const replication::Status& status) {
+  using Phase = replication::Status::Phase;
+  Local& local = context_.local;
+  if (!local.status && status.shard) local.wish = status.shard;
+  if (status.phase == Phase::kFollowing || status.phase == Phase::kLeading) may_rebuild_ = false;
+  local.status = status;
+  stale_ = true;
+}
+
+void Home::on(const Sender& from, const Assign& assign) {
+  Local& local = context_.local;
+  if (assign.version != context_.self().version)
+    return context_.reply(from, News{.nodes = {context_.self()}});
+  if (from.roll != context_.map.roll().number || local.leaving) return;
+  if (local.wish != assign.shard) {
+    context_.log({.kind = "heal",
+                  .text = assign.shard ? fmt::format("this node is to {} shard {}",
+                                                     assign.found ? "form" : "hold", assign.shard->value)
+                                       : "this node is to be a spare",
+                  .shard = assign.shard,
+                  .node = context_.id});
+  }
+  local.wish = assign.shard;
+  local.reassigned = true;  // Cleared at once unless a record of another shard names this node.
+  founding_ = assign.found;
+  stale_ = true;
+}
+
+void Home::on(const Sender&, const MayRebuild&) {
+  if (context_.local.status->phase != replication::Status::Phase::kWaiting) return;
+  may_rebuild_ = stale_ = true;
+}
+
+// The record that counts on this node's data: by its present copy, or else by an earlier one.
+const Record* Home::naming_record() const {
+  const Map& map = context_.map;
+  const replication::Status& status = *context_.local.status;
+  for (const Record& record : map.records()) {
+    if (record.find(status.copy)) return &record;
+  }
+  const Record* held = status.shard ? map.record(*status.shard) : nullptr;
+  if (!held) return nullptr;
+  const Record* pending = map.roll().pending_for(*status.shard);
+  const bool perhaps = pending && pending->epoch > held->epoch && pending->find(context_.id);
+  return held->find(context_.id) || perhaps ? held : nullptr;
+}
+
+void Home::choose_home() {
+  Local& local = context_.local;
+  if (const Record* record = naming_record()) {
+    if (!local.reassigned || local.wish == record->shard()) {
+      local.wish = record->shard();
+      local.reassigned = false;
+    }
+    if (record->find(local.status->copy)) founding_ = false;
+    context_.home = record->shard();
+    return;
+  }
+  local.reassigned = false;
+  const Record* wished = local.wish ? context_.map.record(*local.wish) : nullptr;
+  if (wished && wished->retired()) local.wish.reset();
+  if (wished && context_.map.live_copies(*wished) > 0) founding_ = false;
+  context_.home = local.draining ? std::nullopt : local.wish;
+}
+
+void Home::order_view(const Record& record) {
+  const Map& map = context_.map;
+  const NodeEntry* primary = map.node(record.primary().node);
+  if (!primary) return;
+  replication::View view{
+      .shard = record.shard(),
+      .epoch = record.epoch,
+      .tenure = record.tenure,
+      .primary = record.primary().copy,
+      .primary_address = primary->address,
+      .slots = record.slots,
+      .min_copies = map.min_copies(),
+      .may_rebuild = may_rebuild_ || record.in_sync.size() < map.min_copies() || record.bare()};
+  for (const Member& member : record.in_sync) view.in_sync.push_back({member.copy, member.node});
+  if (record.incoming) view.incoming = replication::Transfer{record.incoming->id, record.incoming->slots};
+  if (const auto& move = record.outgoing; move && !move->dropped) {
+    const Record* target = map.record(move->peer);
+    const NodeEntry* peer = target && target->incoming && target->incoming->id == move->id
+                                ? map.node(target->primary().node)
+                                : nullptr;
+    if (peer) view.outgoing = replication::Transfer{move->id, move->slots, peer->address};
+  }
+  if (view == view_) return;
+  view_ = view;
+  discarded_ = false;
+  context_.out.orders.emplace_back(std::move(view));
+  context_.out.routing_changed = true;
+}
+
+void Home::order_unassign() {
+  const Map& map = context_.map;
+  const Local& local = context_.local;
+  // Old data is kept, to shorten a catch-up or to serve in a recovery, until its shard plainly does without
+  // it.
+  const Record* held = local.status->shard ? map.record(*local.status->shard) : nullptr;
+  const bool needless =
+      held && local.wish != held->shard() && (held->retired() || map.live_copies(*held) >= map.copies());
+  const bool discard = local.status->shard && (needless || founding_);
+  if (!view_ && (discarded_ || !discard)) return;
+  view_.reset();
+  discarded_ = discard;
+  context_.out.orders.emplace_back(replication::Unassign{discard});
+}
+
+void Home::turn() {
+  if (!revision_.changed(context_.map) && !stale_) return;
+  stale_ = false;
+  choose_home();
+  const Record* record = context_.home_record();
+  if (record && !founding_) {
+    order_view(*record);
+  } else {
+    order_unassign();
+  }
+}
+
+}  // namespace quorate::cluster

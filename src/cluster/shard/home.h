@@ -1,0 +1,37 @@
+// Works out which shard this node should hold, and keeps its copy's View of that shard up to date.
+#pragma once
+
+#include <optional>
+
+#include "cluster/context.h"
+
+namespace quorate::cluster {
+
+class Home {
+ public:
+  explicit Home(Context& context) : context_(context) {}
+
+  void on_status(const replication::Status& status);
+  void on(const Sender& from, const Assign& assign);
+  void on(const Sender& from, const MayRebuild&);
+  void turn();
+
+  // This node has been told to start its shard, and holds no data that would stand in the way.
+  bool founding() const { return founding_ && context_.home && !context_.local.status->shard; }
+
+ private:
+  const Record* naming_record() const;
+  void choose_home();
+  void order_view(const Record& record);
+  void order_unassign();
+
+  Context& context_;
+  Revision revision_;
+  bool stale_ = true;
+  bool founding_ = false;
+  bool may_rebuild_ = false;
+  std::optional<replication::View> view_;  // The last sent.
+  bool discarded_ = false;
+};
+
+}  // namespace quorate::cluster

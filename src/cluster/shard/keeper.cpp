@@ -1,0 +1,207 @@
+#include "cluster/shard/keeper.h"
+
+#include <fmt/format.h>
+
+#include "base/testing.h"
+#include "cluster/shard/succession.h"
+
+namespace quorate::cluster {
+namespace {
+
+constexpr Duration kStandStagger = 200ms;
+constexpr Duration kLiveCopiesFirst = 1500ms;  // A restarted node waits so long for copies that may be alive.
+constexpr Duration kInvitationLasts = 3s;
+constexpr Duration kAskAgain = 50ms;
+
+using Step = Ballot::Step;
+
+}  // namespace
+
+void Keeper::on(const Sender&, const Succeed& succeed) {
+  if (context_.self().staying()) succeed_ = {succeed.tenure, context_.now + kInvitationLasts};
+}
+
+void Keeper::on(const Sender&, const Revive& revive) {
+  revive_ = {revive.tenure, context_.now + kInvitationLasts};
+}
+
+void Keeper::on(const Sender& from, const YieldRequest& request) {
+  const Record* record = context_.home_record();
+  if (!record || record->epoch != request.epoch || !record->led_by(context_.self().copy) ||
+      !record->find(from.node))
+    return;
+  if (!ballot.unsettled()) holds.yield_to(from.node, *record);
+}
+
+bool Keeper::invited(const Invitation& invitation, const Record& record) {
+  return invitation.tenure == record.tenure && !context_.due(invitation.until);
+}
+
+std::optional<Change> Keeper::change_to(const Record* base, Epoch epoch) {
+  const Map& map = context_.map;
+  const NodeEntry& self = context_.self();
+  if (self.leaving && !self.draining) return std::nullopt;  // The whole cluster may be stopping.
+  if (home_.founding()) return found(map, base, self, epoch);
+  if (!base || base->retired()) return std::nullopt;
+
+  const Record* chosen = context_.home_record();
+  const bool acting =
+      chosen && chosen->led_by(self.copy) && base->led_by(self.copy) && base->tenure == chosen->tenure;
+  if (acting) return change_as_primary(map, *base, requests.wishes(), epoch);
+  if (QUORATE_BROKEN("S9_tenure") && chosen && chosen->led_by(self.copy))
+    return change_as_primary(map, *chosen, requests.wishes(), epoch);
+  if (self.leaving) return std::nullopt;
+  if (auto change = take_over(map, *base, self, epoch)) return change;
+  if (invited(succeed_, *base)) return succeed(map, *base, self, epoch);
+  const bool own_data = context_.local.status->shard.value_or(base->shard()) == base->shard();
+  if (invited(revive_, *base) && own_data && self.activity == NodeEntry::Activity::kRunning)
+    return revive(map, *base, self, epoch);
+  return std::nullopt;
+}
+
+bool Keeper::my_turn_to_stand(const Record& record) {
+  const Map& map = context_.map;
+  const auto rank_in = [this](const std::vector<const NodeEntry*>& heirs) {
+    return std::ranges::find(heirs, &context_.self()) - heirs.begin();
+  };
+  const std::vector<const NodeEntry*> live = live_heirs(map, record);
+  if (record.find(context_.self().copy)) return context_.due(vacant_since_ + kStandStagger * rank_in(live));
+  const bool others_first = !live.empty() && !context_.due(vacant_since_ + kLiveCopiesFirst);
+  return !others_first && context_.due(vacant_since_ + kStandStagger * rank_in(restarted_heirs(map, record)));
+}
+
+// A ballot that changes nothing finds out whether a record was chosen unbeknown to this node, or ends a wait.
+bool Keeper::should_settle(const Record& record) {
+  if (context_.local.leaving && !context_.local.draining) return false;
+  if (ballot.unsettled() || holds.yield_overdue()) return true;
+  const Record* pending = context_.map.roll().pending_for(record.shard());
+  const bool in_doubt =
+      vacant_ || (pending && pending->epoch > record.epoch && record.led_by(context_.self().copy));
+  return in_doubt && !record.retired() && (!vacant_ || settle_timer_.fire(context_));
+}
+
+void Keeper::consider_ballot() {
+  const Map& map = context_.map;
+  const Record* record = context_.home_record();
+  const std::optional<Change> change = change_to(record, make_epoch(map.top_round() + 1, *context_.home));
+  const bool standing = change && record && change->record.tenure != record->tenure;
+  const bool deposing = standing && vacant_ && !home_.founding();
+  const bool blocked =
+      holds.yielding() && !holds.yield_overdue() && map.live_copies(*record) == record->in_sync.size();
+  const bool wanted = change && !blocked && (!deposing || my_turn_to_stand(*record));
+  const bool settling = !wanted && !standing && (record ? should_settle(*record) : ballot.unsettled());
+
+  if (ballot.step() == Step::kVoting && !wanted && !settling && !only_settling_) ballot.end();
+  if (!(wanted || settling) || !ballot.may_begin()) return;
+  only_settling_ = settling;
+  std::optional<Evidence> evidence;
+  if (wanted && deposing) evidence = Evidence{record->primary(), *map.node(record->primary().node)};
+  ballot.begin(*context_.home, std::move(evidence));
+  if (!wanted || !standing) return;
+  context_.log(
+      {.kind = "stand",
+       .text = fmt::format("shard {}: asking for votes in epoch {}, to succeed {}", context_.home->value,
+                           ballot.epoch().value, map.name(record->primary().node)),
+       .shard = context_.home,
+       .node = context_.id,
+       .epoch = ballot.epoch()});
+}
+
+bool Keeper::prepared_to_claim(Change& change, const Record* base) {
+  if (change.needs_yield && yielded_ != base->epoch && !QUORATE_BROKEN("S9_drained")) {
+    if (context_.due(next_yield_request_)) {
+      context_.send(base->primary().node, YieldRequest{base->epoch});
+      context_.wake_by(next_yield_request_ = context_.now + kAskAgain);
+    }
+    return false;
+  }
+  Record& record = change.record;
+  wants_mark_ =
+      record.in_sync.size() == 1 && context_.map.min_copies() > 1 && !record.alone && !record.bare();
+  if (wants_mark_) record.alone = holds.mark_alone();
+  return !wants_mark_ || record.alone;
+}
+
+void Keeper::decide() {
+  const Record* base = ballot.base();
+  const bool base_in_doubt = base && base != context_.home_record();
+  std::optional<Change> change = change_to(base, ballot.epoch());
+  // A primary yields only under a record that it knows to be chosen.
+  if (change && change->needs_yield && base_in_doubt) change.reset();
+  if (!change && base && (base_in_doubt || ballot.unsettled() || holds.yield_overdue())) {
+    QUORATE_PROBE("ballot_settles");
+    change = Change{*base};
+    const bool mine = base->led_by(context_.self().copy) && base->tenure == ballot.claimed().tenure;
+    const Record* chosen = context_.home_record();
+    if (mine && (!chosen || chosen->tenure != base->tenure))
+      change->events = events_;  // This node's own take-over.
+    if (change->events.empty()) {
+      change->events.push_back({.kind = "settle",
+                                .text = fmt::format("shard {}: confirmed the record of epoch {}",
+                                                    base->shard().value, base->epoch.value),
+                                .shard = base->shard(),
+                                .node = context_.id});
+    }
+  } else if (!change) {
+    return ballot.end();
+  } else if (!prepared_to_claim(*change, base)) {
+    return;
+  }
+  events_ = std::move(change->events);
+  requests.claimed(change->record);
+  ballot.claim(std::move(change->record));
+}
+
+void Keeper::finish_ballot() {
+  if (ballot.step() != Step::kChosen) return;
+  const Record& record = ballot.claimed();
+  for (Event& event : std::exchange(events_, {})) {
+    context_.stats.take_overs += event.kind == "take-over";
+    context_.stats.evictions += event.kind == "evict";
+    event.epoch = record.epoch;
+    event.voters = ballot.voters();
+    event.seats = ballot.seats();
+    context_.log(std::move(event));
+  }
+  context_.out.chosen.push_back(record);
+  // Before learning it, so that a copy that it drops is among the first to hear.
+  const News news{detector_.take_unannounced(), {record}};
+  context_.broadcast(news);
+  for (const NodeEntry& failed : news.nodes) context_.send(failed.id, news);
+  context_.learn(record);
+  ballot.end();
+}
+
+// A primary that is being drained asks its first heir to stand.
+void Keeper::offer_hand_over(const Record& record) {
+  if (!context_.local.draining || !record.led_by(context_.self().copy) || !context_.due(next_offer_)) return;
+  const std::vector<const NodeEntry*> heirs = live_heirs(context_.map, record);
+  if (heirs.empty() || !heirs.front()->staying()) return;
+  context_.send(heirs.front()->id, Succeed{record.tenure});
+  context_.wake_by(next_offer_ = context_.now + 4 * kAskAgain);
+}
+
+void Keeper::turn() {
+  const Record* record = context_.home_record();
+  ballot.check();
+  if (ballot.step() != Step::kIdle && context_.home != shard_of(ballot.epoch())) ballot.end();
+  requests.review(ballot.unsettled());
+
+  const Tenure vacant = record && deposable(context_.map, *record) && !record->led_by(context_.self().copy)
+                            ? record->tenure
+                            : Tenure();
+  if (std::exchange(vacant_, vacant) != vacant) {
+    vacant_since_ = context_.now;
+    settle_timer_.start(context_.now + context_.options.node_timeout + context_.jittered(kStandStagger), 2s,
+                        8s);
+  }
+
+  wants_mark_ = false;
+  if (ballot.step() == Step::kDeciding) decide();
+  if (context_.home && ballot.step() <= Step::kVoting) consider_ballot();
+  holds.review(record, wants_mark_ || ballot.unsettled());
+  if (record) offer_hand_over(*record);
+  ballot.repeat();
+}
+
+}  // namespace quorate::cluster

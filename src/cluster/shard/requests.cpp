@@ -1,0 +1,128 @@
+#include "cluster/shard/requests.h"
+
+#include "base/testing.h"
+
+namespace quorate::cluster {
+namespace {
+
+constexpr Duration kAdmitPatience = 500ms;
+constexpr Duration kEvictionLasts = 3s;  // The copy repeats its reports while their reasons last.
+constexpr Duration kAbdicationLasts = 3s;
+constexpr Duration kStagePatience = 5s;
+
+}  // namespace
+
+const Record* Requests::led_record() const {
+  const Record* record = context_.home_record();
+  return record && record->led_by(context_.self().copy) ? record : nullptr;
+}
+
+bool Requests::leads(Tenure tenure) {
+  const Record* record = led_record();
+  const Tenure led = record ? record->tenure : Tenure();
+  if (pending_.tenure != led) {
+    pending_ = {.tenure = led};
+    context_.local.abdicated = {};
+  }
+  return record && tenure == led;
+}
+
+void Requests::on(const replication::Admit& admit) {
+  if (!leads(admit.tenure)) return;
+  std::erase_if(pending_.evictions,
+                [&](const Eviction& eviction) { return eviction.wish.copy == admit.member.copy; });
+  if (std::ranges::find(pending_.admissions, admit.member, &Admission::member) != pending_.admissions.end())
+    return;
+  pending_.admissions.push_back({admit.member, context_.now + kAdmitPatience});
+}
+
+void Requests::on(const replication::Evict& evict) {
+  if (!leads(evict.tenure)) return;
+  if (!context_.local.status->disk_failing) context_.local.abdicated = {};
+  std::erase_if(pending_.evictions,
+                [&](const Eviction& eviction) { return eviction.wish.copy == evict.copy; });
+  pending_.evictions.push_back({{evict.copy, evict.reason}, context_.now + kEvictionLasts});
+}
+
+void Requests::on(const replication::Abdicate& abdicate) {
+  if (!leads(abdicate.tenure)) return;
+  QUORATE_PROBE("abdicated");
+  context_.local.abdicated = abdicate.tenure;
+  pending_.abdicated_until = context_.now + kAbdicationLasts;
+}
+
+void Requests::on(const replication::TransferEnded& ended) {
+  if (leads(ended.tenure)) (ended.copied ? pending_.drop_move : pending_.abandon_move) = ended.id;
+}
+
+void Requests::on(const Sender&, const BeginMove& begin) {
+  const Record* record = led_record();
+  if (!record || !leads(record->tenure) || record->epoch != begin.epoch) return;
+  pending_.directed = begin.epoch;
+  pending_.begin_move = Move{MoveId(context_.random.nonzero()), begin.slots, begin.target};
+}
+
+void Requests::on(const Sender&, const Retire& retire) {
+  const Record* record = led_record();
+  if (!record || !leads(record->tenure) || record->epoch != retire.epoch) return;
+  pending_.directed = retire.epoch;
+  pending_.retire = true;
+}
+
+std::optional<Member> Requests::admissible(const replication::Member& member) const {
+  const NodeEntry* entry = context_.map.node(member.node);
+  const bool evicted = std::ranges::any_of(
+      pending_.evictions, [&](const Eviction& eviction) { return eviction.wish.copy == member.copy; });
+  if (!entry || evicted || entry->copy != member.copy || !entry->staying() || entry->shard != context_.home)
+    return std::nullopt;
+  return entry->member();
+}
+
+Wishes Requests::wishes() const {
+  Wishes wishes{.begin_move = pending_.begin_move,
+                .drop_move = pending_.drop_move,
+                .abandon_move = pending_.abandon_move,
+                .retire = pending_.retire};
+  for (const Eviction& eviction : pending_.evictions) wishes.evict.push_back(eviction.wish);
+  for (const Admission& admission : pending_.admissions) {
+    if (const auto member = admissible(admission.member)) wishes.admit.push_back(*member);
+  }
+  return wishes;
+}
+
+void Requests::claimed(const Record& record) {
+  for (Admission& admission : pending_.admissions)
+    admission.claimed |= record.find(admission.member.copy) != nullptr;
+}
+
+void Requests::review_move(const Record& record) {
+  if (record.epoch != pending_.directed) {
+    pending_.begin_move.reset();
+    pending_.retire = false;
+  }
+  if (!record.outgoing || record.outgoing->dropped) return;
+  const Move& move = *record.outgoing;
+  const Record* target = context_.map.record(move.peer);
+  if (target && target->incoming && target->incoming->id == move.id) return;
+  if (std::exchange(pending_.unstaged, move.id) != move.id)
+    pending_.unstaged_until = context_.now + kStagePatience;
+  if (context_.due(pending_.unstaged_until)) pending_.abandon_move = move.id;
+}
+
+void Requests::review(bool unsettled) {
+  const Record* record = led_record();
+  if (!leads(record ? record->tenure : Tenure())) return;
+  std::erase_if(pending_.admissions, [&](const Admission& admission) {
+    const bool open = admission.claimed
+                          ? unsettled && !QUORATE_BROKEN("S2_settled")
+                          : !record->find(admission.member.copy) &&
+                                (admissible(admission.member) || !context_.due(admission.until));
+    if (!open) context_.out.orders.emplace_back(replication::Settled{admission.member.copy});
+    return !open;
+  });
+  std::erase_if(pending_.evictions, [&](const Eviction& eviction) { return context_.due(eviction.until); });
+  if (context_.local.abdicated && context_.due(pending_.abdicated_until)) context_.local.abdicated = {};
+  review_move(*record);
+}
+
+}  // namespace quorate::cluster

@@ -1,0 +1,113 @@
+#include "cluster/shard/succession.h"
+
+#include <fmt/format.h>
+
+#include "base/testing.h"
+
+namespace quorate::cluster {
+namespace {
+
+// What the member's node has on disk of the member's copy.
+const replication::Remnant* remnant_of(const NodeEntry* entry, const Record& record, const Member& member) {
+  if (!entry || !entry->holding || entry->holding->shard != record.shard()) return nullptr;
+  const auto& remnants = entry->holding->remnants;
+  const auto found = std::ranges::find(remnants, member.copy, &replication::Remnant::copy);
+  return found == remnants.end() ? nullptr : &*found;
+}
+
+bool outlasts_another_synced_log(const Map& map, const Record& record, const NodeEntry& entry) {
+  if (QUORATE_BROKEN("S14_later_of_two")) return true;
+  return std::ranges::any_of(record.in_sync, [&](const Member& other) {
+    const NodeEntry* peer = map.node(other.node);
+    const replication::Remnant* remnant = remnant_of(peer, record, other);
+    return other.node != entry.id && remnant && remnant->synced &&
+           peer->holding->position <= entry.holding->position;
+  });
+}
+
+bool any_loading(const Map& map, const Record& record) {
+  return std::ranges::any_of(record.in_sync, [&](const Member& member) {
+    const NodeEntry* entry = map.node(member.node);
+    return entry && entry->alive() && entry->activity == NodeEntry::Activity::kLoading;
+  });
+}
+
+}  // namespace
+
+std::vector<const NodeEntry*> live_heirs(const Map& map, const Record& record) {
+  std::vector<const NodeEntry*> heirs;
+  for (const bool staying : {true, false}) {
+    for (const Member& member : record.in_sync | std::views::drop(1)) {
+      const NodeEntry* entry = map.node(member.node);
+      if (entry && !map.gone(member) && !entry->disk_failing &&
+          (entry->staying() && !entry->reassigned) == staying) {
+        heirs.push_back(entry);
+      }
+    }
+  }
+  return heirs;
+}
+
+std::string_view proof_of_log(const Map& map, const Record& record, const NodeEntry& entry) {
+  const Member* member = record.find(entry.id);
+  if (!member || member->copy == entry.copy) return {};
+  if (QUORATE_BROKEN("S14_any_disk") && entry.activity == NodeEntry::Activity::kRunning) return "nothing";
+  const replication::Remnant* remnant = remnant_of(&entry, record, *member);
+  if (!remnant) return {};
+  if (remnant->complete || QUORATE_BROKEN("S14_complete")) return "its log is complete";
+  if (remnant->synced && outlasts_another_synced_log(map, record, entry))
+    return "its log is the later of two synced logs";
+  const bool marked = std::ranges::find(remnant->alone, record.alone) != remnant->alone.end();
+  if (record.in_sync.size() == 1 && record.alone && (marked || QUORATE_BROKEN("S14_mark"))) {
+    return "its log reaches the mark from when it was left alone";
+  }
+  return {};
+}
+
+std::vector<const NodeEntry*> restarted_heirs(const Map& map, const Record& record) {
+  std::vector<const NodeEntry*> heirs;
+  for (const Member& member : record.in_sync) {
+    const NodeEntry* entry = map.node(member.node);
+    if (entry && entry->alive() && !entry->disk_failing && !proof_of_log(map, record, *entry).empty())
+      heirs.push_back(entry);
+  }
+  std::ranges::stable_sort(heirs, std::greater{}, [](const NodeEntry* entry) {
+    return entry->holding.value_or(Holding{}).position;
+  });
+  return heirs;
+}
+
+Condition condition_of(const Map& map, const Record& record) {
+  using State = Condition::State;
+  const unsigned shard = record.shard().value;
+  const std::size_t live = map.live_copies(record);
+  if (!map.gone(record.primary())) {
+    if (live >= map.copies()) return {State::kOk};
+    const std::string count = fmt::format("shard {} has {} of {} copies in sync", shard, live, map.copies());
+    if (live >= map.min_copies()) return {State::kShort, count};
+    return {State::kReadOnly, fmt::format("{}, and refuses writes until it has {}", count, map.min_copies())};
+  }
+  if (!live_heirs(map, record).empty() || !restarted_heirs(map, record).empty()) {
+    return {State::kElecting, fmt::format("shard {} is electing a new primary", shard)};
+  }
+  if (live > 0)
+    return {State::kDown,
+            fmt::format("shard {} has lost its primary, and its replicas' disks are failing", shard)};
+  if (any_loading(map, record))
+    return {State::kDown, fmt::format("shard {} is loading its data from disk", shard)};
+  const bool restarted = std::ranges::any_of(record.in_sync, [&](const Member& member) {
+    const NodeEntry* entry = map.node(member.node);
+    return entry && entry->alive();
+  });
+  return {State::kDown,
+          restarted
+              ? fmt::format(
+                    "shard {} is down: no restarted copy can prove that its disk holds every acknowledged "
+                    "write; start its other copies, or see quorate recover",
+                    shard)
+              : fmt::format(
+                    "shard {} is down: every in-sync copy has failed; restart one, or see quorate recover",
+                    shard)};
+}
+
+}  // namespace quorate::cluster

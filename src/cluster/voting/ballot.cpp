@@ -1,0 +1,110 @@
+#include "cluster/voting/ballot.h"
+
+#include "base/check.h"
+#include "base/testing.h"
+
+namespace quorate::cluster {
+
+std::vector<NodeId> silent_seats(const Roll& roll, const Tally& tally) {
+  std::vector<NodeId> nodes;
+  for (std::size_t seat = 0; seat < roll.seats.size(); ++seat) {
+    if (!tally.has(seat)) nodes.push_back(roll.seats[seat].node);
+  }
+  return nodes;
+}
+
+void start_repeats(Backoff& timer, const Context& context) {
+  timer.start(context.now, 30ms + 400us * context.map.roll().seats.size(),
+              200ms + 2ms * context.map.roll().seats.size());
+}
+
+void Ballot::begin(ShardId shard, std::optional<Evidence> evidence) {
+  const Map& map = context_.map;
+  ++context_.stats.ballots;
+  top_round_ = std::max(top_round_, map.top_round()) + 1;
+  epoch_ = make_epoch(top_round_, shard);
+  known_ = map.epoch(shard);
+  roll_ = map.roll().number;
+  evidence_ = std::move(evidence);
+  tally_ = Tally(map.roll());
+  returned_.reset();
+  step_ = Step::kVoting;
+  start_repeats(timer_, context_);
+}
+
+const Record* Ballot::base() const {
+  const Record* chosen = context_.map.record(shard_of(epoch_));
+  return returned_ && (!chosen || returned_->epoch > chosen->epoch) ? &*returned_ : chosen;
+}
+
+void Ballot::claim(Record record) {
+  QUORATE_CHECK(step_ == Step::kDeciding);
+  claimed_ = std::move(record);
+  claimed_.epoch = epoch_;
+  tally_ = Tally(context_.map.roll());
+  step_ = Step::kClaiming;
+  start_repeats(timer_, context_);
+}
+
+std::optional<std::size_t> Ballot::seat_of(const Sender& from, Epoch epoch) const {
+  const Roll& roll = context_.map.roll();
+  if (epoch != epoch_ || roll.number != roll_ || (from.roll != roll_ && !QUORATE_BROKEN("S12_one_roll")))
+    return std::nullopt;
+  return roll.seats_run(from.node, from.run) || QUORATE_BROKEN("S12_restart") ? roll.seat_of(from.node)
+                                                                              : std::nullopt;
+}
+
+void Ballot::on(const Sender& from, const Vote& vote) {
+  const auto seat = seat_of(from, vote.epoch);
+  if (!seat || step_ != Step::kVoting) return;
+  if (vote.accepted && vote.accepted->shard() == shard_of(epoch_) && !QUORATE_BROKEN("S8_highest") &&
+      (!returned_ || vote.accepted->epoch > returned_->epoch)) {
+    returned_ = vote.accepted;
+  }
+  tally_.count(*seat);
+  if (tally_.majority()) step_ = Step::kDeciding;
+}
+
+void Ballot::on(const Sender& from, const Accepted& accepted) {
+  const auto seat = seat_of(from, accepted.epoch);
+  if (!seat || step_ != Step::kClaiming) return;
+  tally_.count(*seat);
+  if (!tally_.majority()) return;
+  step_ = Step::kChosen;
+  voters_ = tally_.voters(context_.map.roll());
+  seats_ = context_.map.roll().seats.size();
+  refusals_ = 0;
+}
+
+void Ballot::on(const Sender& from, const Refusal& refusal) {
+  context_.learn(refusal.facts);
+  top_round_ = std::max(top_round_, round_of(refusal.voted));
+  if (!seat_of(from, refusal.epoch) || step_ != Step::kVoting) {
+    // A late refusal of the vote says nothing of the claim, unless a rival has been promised more.
+    if (step_ != Step::kClaiming || refusal.epoch != epoch_ || refusal.voted <= epoch_) return;
+  }
+  step_ = Step::kIdle;
+  not_before_ = context_.now + context_.random.between(0ms, 10ms * (1 << std::min(refusals_++, 6U)));
+}
+
+void Ballot::check() {
+  if (step_ == Step::kIdle || step_ == Step::kChosen) return;
+  const Epoch chosen = context_.map.epoch(shard_of(epoch_));
+  if (roll_ != context_.map.roll().number || chosen >= epoch_ ||
+      (step_ == Step::kVoting && chosen != known_)) {
+    QUORATE_PROBE("ballot_overtaken");
+    step_ = Step::kIdle;
+  }
+}
+
+void Ballot::repeat() {
+  if ((step_ != Step::kVoting && step_ != Step::kClaiming) || !timer_.fire(context_)) return;
+  const std::vector<NodeId> voters = silent_seats(context_.map.roll(), tally_);
+  if (step_ == Step::kVoting) {
+    context_.send(voters, VoteRequest{epoch_, known_, evidence_});
+  } else {
+    context_.send(voters, Claim{claimed_});
+  }
+}
+
+}  // namespace quorate::cluster

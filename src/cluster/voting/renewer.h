@@ -1,0 +1,62 @@
+// Drives a renewal of the roll when its seats are not the wanted ones, or when another driver has left this
+// voter sealed (S11-S13). Every voter and would-be voter runs one; they take turns by rank.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+
+#include "cluster/bus/detector.h"
+#include "cluster/context.h"
+#include "cluster/voting/ledger.h"
+
+namespace quorate::cluster {
+
+class Renewer {
+ public:
+  Renewer(Context& context, Ledger& ledger, const Detector& detector)
+      : context_(context), ledger_(ledger), detector_(detector) {}
+
+  void on(const Sender& from, const Present& present);
+  void on(const Sender& from, const Sealed& sealed);
+  void on(const Sender& from, const RenewalAccepted& accepted);
+  void on(const Sender& from, const Outbid& outbid);
+  void turn();
+
+ private:
+  enum class Step { kIdle, kPreVote, kSealing, kClaiming };
+
+  void consider();
+  bool elections_pending() const;
+  Duration stagger() const;
+  void enter(Step step);
+  bool count(const Sender& from, Tally::Voice voice);
+  Renewal merged_renewal() const;
+  void repeat();
+  void finish();
+
+  Context& context_;
+  Ledger& ledger_;
+  const Detector& detector_;
+
+  Revision revision_;
+  RenewalBallot seal_seen_;
+  Instant look_at_ = kNever;
+  Instant needed_since_ = kNever;
+  Instant ripe_since_ = kNever;  // Needed, and with no election left to wait for.
+  std::vector<Seat> wanted_;
+
+  Step step_ = Step::kIdle;
+  std::uint64_t roll_ = 0;
+  std::uint64_t nonce_ = 0;
+  RenewalBallot ballot_;
+  Tally tally_;
+  Backoff timer_;
+  Instant step_began_{};
+  std::set<NodeId> present_;  // Of the wanted seats.
+  std::uint64_t top_round_ = 0;
+  std::map<ShardId, Record> accepted_;
+  std::optional<RenewalClaim> claim_;
+};
+
+}  // namespace quorate::cluster
