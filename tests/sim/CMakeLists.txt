@@ -1,6 +1,3 @@
-if(NOT EXISTS ${PROJECT_SOURCE_DIR}/src/cluster/agent.cpp)
-  return()
-endif()
 # The state machines are compiled once more here, with their probes and their broken variants.
 set(src ${PROJECT_SOURCE_DIR}/src)
 file(GLOB_RECURSE machines CONFIGURE_DEPENDS ${src}/base/*.cpp ${src}/replication/*.cpp ${src}/cluster/*.cpp
@@ -25,3 +22,8 @@ endif()
 
 add_executable(simulate main.cpp)
 target_link_libraries(simulate simulator)
+
+find_package(GTest REQUIRED)
+file(GLOB stories CONFIGURE_DEPENDS stories/*.cpp)
+add_executable(stories ${stories})
+target_link_libraries(stories simulator GTest::gmock GTest::gtest_main)

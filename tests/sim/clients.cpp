@@ -61,16 +61,17 @@ void Clients::send_burst() {
   world_.stage.after(random.between(1us, gap), [this] { send_burst(); });
 }
 
-void Clients::write_everywhere(Instant since) {
-  for (const Slot slot : slots_) {
-    if (world_.history.last_write(slot) > since) continue;
-    if (Process* process = world_.process(primary(slot))) process->submit({slot, true});
-  }
-}
-
-bool Clients::written_since(Instant since, const SlotSet& slots) const {
-  return std::ranges::all_of(
-      slots_, [&](Slot slot) { return !slots.contains(slot) || world_.history.last_write(slot) > since; });
+bool Clients::await_writes(Instant since, Duration limit, Duration step, const SlotSet& slots) {
+  const auto written = [&] {
+    bool all = true;
+    for (const Slot slot : slots_) {
+      if (!slots.contains(slot) || world_.history.last_write(slot) > since) continue;
+      all = false;
+      if (Process* process = world_.process(primary(slot))) process->submit({slot, true});
+    }
+    return all;
+  };
+  return world_.run_until(written, limit, step);
 }
 
 Outcome Clients::call(NodeNumber node, Command command) {

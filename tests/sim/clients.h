@@ -12,10 +12,10 @@ class Clients {
   void start();
   void stop() { running_ = false; }
   const std::vector<Slot>& slots() const { return slots_; }
-  // Sends a write to the primary of each slot that has had none since then.
-  void write_everywhere(Instant since);
-  // Whether a write that ran after `since` has been acknowledged for each of these slots that has a key.
-  bool written_since(Instant since, const SlotSet& slots = SlotSet::all()) const;
+  // Runs the world until each key in `slots` has taken a write that ran after `since`, trying each one's
+  // primary at every step. Returns false if `limit` passes first.
+  bool await_writes(Instant since, Duration limit, Duration step = 100ms,
+                    const SlotSet& slots = SlotSet::all());
   // Runs the world until the node replies. A node that is silent for five seconds leaves it in doubt.
   Outcome call(NodeNumber node, Command command);
 

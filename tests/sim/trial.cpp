@@ -38,8 +38,7 @@ class Trial {
   }
 
   Verdict verdict(std::optional<Violation> violation) {
-    if (violation)
-      world_.stage.trace(Detail::kSteps, kNobody, "!!! {}: {}", violation->kind, violation->detail);
+    if (violation && world_.stage.tracing(Detail::kSteps)) trace_the_end(*violation);
     return {std::move(violation), world_.stage.fingerprint(), world_.history.answers(),
             now().time_since_epoch()};
   }
@@ -47,13 +46,16 @@ class Trial {
  private:
   Instant now() const { return world_.stage.now(); }
 
-  bool await_writes(Instant since, Duration limit) {
-    const auto written = [&] {
-      if (clients_.written_since(since)) return true;
-      clients_.write_everywhere(since);
-      return false;
-    };
-    return world_.run_until(written, limit, 100ms);
+  void trace_the_end(const Violation& violation) {
+    const Stage& stage = world_.stage;
+    for (const auto& [shard, record] : world_.records.newest()) {
+      stage.trace(Detail::kSteps, kNobody, "= {}", words(world_, record));
+    }
+    for (const NodeNumber node : world_.all()) {
+      Process* process = world_.process(node);
+      stage.trace(Detail::kSteps, node, "= {}", process == nullptr ? "down" : words(*process));
+    }
+    stage.trace(Detail::kSteps, kNobody, "!!! {}: {}", violation.kind, violation.detail);
   }
 
   // Promises 4 and 5: from full strength, one node or one of seven racks is lost and stays lost.
@@ -70,7 +72,7 @@ class Trial {
       if (kind == kPowerCut) world_.cut_power(node);
       if (kind == kPause) world_.process(node)->pause(Process::Part::kAll);
     }
-    if (!await_writes(now(), kPromotionLimit))
+    if (!clients_.await_writes(now(), kPromotionLimit))
       throw Violation{"no promotion in 10 s", unwritten(now() - kPromotionLimit)};
     world_.run_for(world_.stage.any_scale(10ms, 8s));
     world_.network.mend_all();
@@ -121,7 +123,7 @@ class Trial {
   void demand_recovery() {
     Instant since = now();
     for (unsigned tries = 0;;) {
-      const bool writes = await_writes(since, kOperatorWaits);
+      const bool writes = clients_.await_writes(since, kOperatorWaits);
       if (writes && world_.run_until([&] { return !weakness(world_); }, kOperatorWaits, 100ms)) return;
       if (tries < kOperatorTries && call_operator_if_allowed()) {
         ++tries;
@@ -140,7 +142,7 @@ class Trial {
     world_.run_for(2 * world_.plan.cluster.node_timeout);
     clients_.stop();
     const unsigned fails = world_.events("fail");
-    if (!await_writes(now(), kWritesLimit))
+    if (!clients_.await_writes(now(), kWritesLimit))
       throw Violation{"a shard stops again", unwritten(now() - kWritesLimit)};
     if (!world_.run_until([&] { return !disagreement(world_); }, kStrengthLimit, 500ms)) {
       throw disagreement(world_).value();

@@ -1,6 +1,9 @@
 #include "sim/words.h"
 
+#include <cxxabi.h>
+
 #include <array>
+#include <cstring>
 
 #include "base/overloaded.h"
 #include "sim/world.h"
@@ -38,6 +41,37 @@ std::string view_words(const World& world, const View& view) {
 }
 
 }  // namespace
+
+cluster::Message message_in(std::string_view datagram) {
+  ByteReader reader(datagram);
+  reader.fixed<std::uint64_t>();
+  cluster::Header header;
+  decode(reader, header);
+  return decoded<cluster::Message>(reader.rest()).value();
+}
+
+std::string words(const cluster::Message& message) {
+  const auto name = [](const auto& held) {
+    const std::unique_ptr<char, decltype(&std::free)> full(
+        abi::__cxa_demangle(typeid(held).name(), nullptr, nullptr, nullptr), &std::free);
+    std::string text = std::strrchr(full.get(), ':') + 1;
+    if constexpr (requires { held.epoch; }) text += fmt::format(" {}", held.epoch.value);
+    return text;
+  };
+  return std::visit(name, message);
+}
+
+std::string words(Process& process) {
+  const cluster::Map& map = process.agent().map();
+  const cluster::NodeEntry& self = map.nodes().front();
+  const auto flag = [](bool set, const char* text) { return set ? text : ""; };
+  return fmt::format(
+      "{}; {}{}{}{}{}; roll {}{}, map {:04x} of cluster {}", words(process.data().replica().stats().status),
+      self.shard ? fmt::format("wants shard {}", self.shard->value) : "a spare",
+      flag(self.reassigned, ", reassigned"), flag(self.draining, ", draining"),
+      flag(self.leaving, ", leaving"), flag(!self.can_vote, ", cannot vote"), map.roll().number,
+      flag(process.agent().stats().seated, " (seated)"), map.digest() & 0xffff, brief(map.cluster));
+}
 
 std::string words(CopyId copy) { return brief(copy); }
 

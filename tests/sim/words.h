@@ -3,15 +3,21 @@
 
 #include <string>
 
-#include "cluster/record.h"
+#include "cluster/bus/messages.h"
 #include "replication/control.h"
 #include "replication/gate.h"
 #include "sim/history.h"
 
 namespace quorate::sim {
 
+class Process;
 class World;
 
+cluster::Message message_in(std::string_view datagram);
+
+std::string words(const cluster::Message& message);
+// What a live node holds, wants and knows.
+std::string words(Process& process);
 std::string words(CopyId copy);
 std::string words(replication::Gate gate);
 std::string words(const replication::Status& status);

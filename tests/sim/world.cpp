@@ -176,8 +176,9 @@ std::vector<Address> World::seeds_of(NodeNumber node) const {
 }
 
 Machine* World::at(const Address& address) {
-  QUORATE_CHECK(address.port != 0 && address.port < by_port_.size());
-  return by_port_[address.port] == kNobody ? nullptr : &machines_[by_port_[address.port]];
+  return address.port >= by_port_.size() || by_port_[address.port] == kNobody
+             ? nullptr
+             : &machines_[by_port_[address.port]];
 }
 
 void World::send(Process& from, cluster::Datagram datagram) {
@@ -187,8 +188,8 @@ void World::send(Process& from, cluster::Datagram datagram) {
   if (target == nullptr || (filter && !filter(from.number(), target->number, datagram.bytes))) return;
   const auto passage = network.pass(from.number(), target->number, Protocol::kDatagram);
   if (stage.tracing(Detail::kPackets)) {
-    stage.trace(Detail::kPackets, from.number(), "      to n{}{}: {} bytes", target->number,
-                passage ? "" : " (lost)", datagram.bytes.size());
+    stage.trace(Detail::kPackets, from.number(), "      to n{}{}: {}", target->number,
+                passage ? "" : " (lost)", words(message_in(datagram.bytes)));
   }
   if (!passage) return;
   const Address& source = machines_[from.number()].address;

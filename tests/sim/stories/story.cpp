@@ -1,0 +1,60 @@
+#include "sim/stories/story.h"
+
+#include <cstdlib>
+
+namespace quorate::sim {
+namespace {
+
+Detail wanted_detail() {
+  const char* level = std::getenv("STORY_TRACE");
+  return level == nullptr ? Detail::kSilent : static_cast<Detail>(std::stoi(level));
+}
+
+}  // namespace
+
+Story::Story(const Plan& plan) : World(plan, wanted_detail()), clients(*this) {
+  create_cluster(*this);
+  clients.start();
+  run_for(1s);
+}
+
+const cluster::Record& Story::record(unsigned shard) const {
+  return records.newest().at(ShardId(static_cast<std::uint16_t>(shard)));
+}
+
+Nodes Story::copies(unsigned shard) const { return members(record(shard).shard()); }
+
+Slot Story::key_of(unsigned shard) const {
+  return *std::ranges::find_if(clients.slots(),
+                               [&](Slot slot) { return record(shard).slots.contains(slot); });
+}
+
+double Story::outage(const SlotSet& slots) {
+  const Instant since = now();
+  clients.await_writes(since, 20s, 5ms, slots);
+  return seconds(now() - since);
+}
+
+NodeNumber Story::await(std::string_view moment, NodeNumber node) {
+  NodeNumber found = kNobody;
+  on_moment = [&](std::string_view reached, NodeNumber by) {
+    if (reached == moment && (node == kNobody || node == by)) found = by;
+  };
+  const bool came = run_until([&] { return found != kNobody; }, 20s, 10us);
+  on_moment = nullptr;
+  if (!came) throw Violation{"the moment never came", std::string(moment)};
+  return found;
+}
+
+void Story::heal() {
+  filter = nullptr;
+  network.mend_all();
+  for (const NodeNumber node : all()) start(node);
+  run_until([&] { return !weakness(*this); }, 60s, 100ms);
+  if (outage() >= 20) throw Violation{"a shard stays down", ""};
+  clients.stop();
+  if (!run_until([&] { return !disagreement(*this); }, 30s, 200ms)) throw disagreement(*this).value();
+  clients.start();
+}
+
+}  // namespace quorate::sim

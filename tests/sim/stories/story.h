@@ -1,0 +1,58 @@
+// A formed cluster under load, and the words in which stories are told. Every check of the simulator runs
+// throughout. With STORY_TRACE=1 (or 2, or 3) a story prints its trace.
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include "cluster/bus/messages.h"
+#include "sim/clients.h"
+#include "sim/health.h"
+#include "sim/operator.h"
+#include "sim/words.h"
+
+namespace quorate::sim {
+
+class Story : public World {
+ public:
+  explicit Story(const Plan& plan);
+
+  Instant now() const { return stage.now(); }
+  const cluster::Record& record(unsigned shard) const;
+  Nodes copies(unsigned shard) const;
+  NodeNumber primary(unsigned shard) const { return copies(shard).front(); }
+  NodeNumber heir(unsigned shard) const { return copies(shard).at(1); }
+  Slot key_of(unsigned shard) const;
+
+  Outcome write(NodeNumber node, unsigned shard) { return clients.call(node, {key_of(shard), true}); }
+  Outcome read(NodeNumber node, unsigned shard) { return clients.call(node, {key_of(shard), false}); }
+  // Runs until all of `slots` have taken a write again, for 20 s at most, and returns the seconds that took.
+  double outage(const SlotSet& slots = SlotSet::all());
+  // Runs until the node, or any node, reaches that moment.
+  NodeNumber await(std::string_view moment, NodeNumber node = kNobody);
+  // Drops every message of this kind for which `wanted` holds, until the filter is replaced.
+  template <typename Message>
+  void drop(std::function<bool(NodeNumber from, NodeNumber to, const Message&)> wanted) {
+    filter = [wanted](NodeNumber from, NodeNumber to, std::string_view bytes) {
+      const cluster::Message message = message_in(bytes);
+      return !std::holds_alternative<Message>(message) || !wanted(from, to, std::get<Message>(message));
+    };
+  }
+  // Restarts the dead and mends the network. The cluster must return to full strength, with nothing lost.
+  void heal();
+
+  Clients clients;
+};
+
+}  // namespace quorate::sim
+
+// A TEST that reports a broken promise in words.
+#define STORY(suite, name)                                  \
+  void tell_##name();                                       \
+  TEST(suite, name) {                                       \
+    try {                                                   \
+      tell_##name();                                        \
+    } catch (const Violation& violation) {                  \
+      FAIL() << violation.kind << ": " << violation.detail; \
+    }                                                       \
+  }                                                         \
+  void tell_##name()
