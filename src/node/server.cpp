@@ -153,8 +153,9 @@ Instant Server::tend_keyspace(Instant now) {
   if (now >= next_expiry_ && replica.leading()) {
     follow_view();
     data.begin(0, os::unix_micros() / 1000);
-    next_expiry_ =
-        now + data.expire_step([&](Slot slot) { return replica.gate(slot, true, now) == Gate::kOpen; });
+    next_expiry_ = now + data.expire_step([&](Slot slot) {
+      return importers.use_count() == 1 && replica.gate(slot, true, now) == Gate::kOpen;
+    });
     if (const std::string_view entries = data.end(); !entries.empty()) replica.executed(entries);
   }
   if (data.free_step()) return now;

@@ -53,6 +53,9 @@ class Server final : public commands::Host, replication::Host, LinkUser {
   const std::uint64_t run_id;
   Stats stats;
   std::size_t peak_memory = 0;
+  // Shared by connections that restore a backup. A later entry may lift a deadline, so no key expires
+  // meanwhile.
+  const std::shared_ptr<void> importers = std::make_shared<char>();
 
  private:
   // These come first: signals must be blocked before any thread starts, and every stream needs the loop.

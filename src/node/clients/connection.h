@@ -11,6 +11,7 @@
 #include "commands/executor.h"
 #include "commands/session.h"
 #include "node/net/stream.h"
+#include "replication/export.h"
 #include "resp/request_parser.h"
 
 namespace quorate::node {
@@ -46,6 +47,8 @@ struct Connection final : Stream, commands::Session {
     std::uint64_t refusals_until = 0;   // The latest of them.
     std::uint64_t impatient_until = 0;  // Requests before this have already waited behind one that was held.
     LateAnswer late_answer;
+    std::shared_ptr<replication::Export> export_source;
+    std::shared_ptr<void> importing;  // A share in Server::importers.
     std::string library_name;
     std::string library_version;
   };

@@ -9,6 +9,7 @@
 namespace quorate::node {
 
 commands::Family admin_commands();
+commands::Family backup_commands();
 commands::Family client_commands();
 commands::Family cluster_commands();
 commands::Family config_commands();
@@ -17,8 +18,8 @@ commands::Family info_commands();
 commands::Family latency_commands();
 
 inline std::vector<commands::Family> server_families() {
-  return {admin_commands(),      client_commands(), cluster_commands(), config_commands(),
-          durability_commands(), info_commands(),   latency_commands()};
+  return {admin_commands(),  backup_commands(),     client_commands(), cluster_commands(),
+          config_commands(), durability_commands(), info_commands(),   latency_commands()};
 }
 
 inline Server& server_of(const commands::Call& call) { return static_cast<Server&>(call.executor.host()); }

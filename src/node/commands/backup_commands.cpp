@@ -1,0 +1,70 @@
+// QUORATE EXPORT and QUORATE IMPORT, on which quorate backup and quorate restore are built.
+#include "base/check.h"
+#include "base/entry.h"
+#include "commands/parts.h"
+#include "node/commands/families.h"
+
+namespace quorate::node {
+namespace {
+
+using namespace commands;  // NOLINT(google-build-using-namespace)
+using Step = replication::Export::Step;
+
+constexpr std::size_t kLargestImport = 600 << 20;
+
+template <Access kAccess>
+void needs(Executor&, const Session&, Args, Need& need) {
+  need.access = kAccess;
+}
+
+// The reply waits for its round like any read, so what it carries is confirmed.
+void export_entries(Call& call) {
+  replication::Replica& replica = server_of(call).replica;
+  std::shared_ptr<replication::Export>& source = client_of(call).extras().export_source;
+  if (!source) source = replica.begin_export();
+  std::string entries;
+  const Step step = source->next(entries);
+  if (step == Step::kLost) {
+    return call.fail("ERR The export was cut off by a failover, a slot move or its own slowness");
+  }
+  call.reply.array(3);
+  call.reply.integer(step == Step::kDone ? 1 : 0);
+  call.reply.bulk(replica.view()->slots.text());
+  call.reply.bulk(entries);
+}
+
+void import_entries(Call& call) {
+  Server& server = server_of(call);
+  const std::string_view entries = call[2];
+  if (entries.size() > kLargestImport) return call.fail("ERR Too many entries at once");
+  if (server.out_of_memory()) return call.fail("OOM command not allowed when used memory > 'maxmemory'.");
+  std::string_view rest = entries;
+  while (const std::optional<Entry> entry = take_entry(rest)) {
+    if (entry->slot != kLibrarySlot && !server.replica.view()->slots.contains(entry->slot)) {
+      return call.fail("ERR An entry is for a slot that this node does not serve");
+    }
+  }
+  // A trial on an empty keyspace first, since entries cannot be taken back.
+  if (!rest.empty() || !keyspace::Keyspace().apply(entries))
+    return call.fail("ERR The entries are malformed");
+
+  QUORATE_CHECK(server.data.apply(entries));
+  server.replica.executed(entries);
+  call.executor.parts().current.wrote = true;
+  client_of(call).extras().importing = server.importers;
+  call.reply.ok();
+}
+
+constexpr std::uint32_t kFlags = kNoMulti | kAdmin;
+constexpr Command kCommands[] = {
+    {"quorate|export", 2, kFlags, Group::kCluster, kNoKeys, export_entries, "",
+     "Returns the next part of a backup of this primary's slots.", needs<Access::kRead>},
+    {"quorate|import", 3, kFlags, Group::kCluster, kNoKeys, import_entries, "entries",
+     "Applies part of a backup.", needs<Access::kWrite>},
+};
+
+}  // namespace
+
+Family backup_commands() { return kCommands; }
+
+}  // namespace quorate::node
