@@ -83,9 +83,12 @@ bool Followers::greet(LinkId link, const wire::Hello& hello, Instant now) {
   const Stream& stream = context_.copy.stream();
   const Offset shared = stream.history.shared(stream.end(), hello.history, hello.end);
   const bool diverged = shared < hello.applied && !QUORATE_BROKEN("S5_diverged");
-  const bool rebuild = diverged || shared < stream.backlog.start();
   Peer* peer = find(hello.copy);
-  if (rebuild && peer != nullptr && peer->waited_for()) {
+  const bool waited_for = peer != nullptr && peer->waited_for();
+  // The backlog may reach further than its limit, but turn() would drop a copy that started there.
+  const bool too_far_behind = !waited_for && stream.end() - shared > context_.options.backlog_bytes;
+  const bool rebuild = diverged || too_far_behind || shared < stream.backlog.start();
+  if (rebuild && waited_for) {
     QUORATE_PROBE("member_cannot_follow");
     peer->unfit = "it cannot follow this primary's history";
     judge_at_ = now;
