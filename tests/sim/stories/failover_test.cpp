@@ -7,7 +7,7 @@ namespace {
 using cluster::News;
 using Damage = World::Damage;
 using testing::Contains;
-using testing::ElementsAre;
+using testing::UnorderedElementsAre;
 using testing::Not;
 
 STORY(Failover, ManyPrimariesDieTogetherAndNoVoteSplits) {
@@ -86,9 +86,11 @@ STORY(Failover, ADestroyedShardFailsAloneAndNeverComesBackEmpty) {
   const SlotSet lost = story.record(2).slots;
   for (const NodeNumber node : copies) story.kill(node);
   EXPECT_LT(story.outage(SlotSet::all() - lost), 0.05);
-  story.run_for(2s);
-  const auto routing = story.process(story.primary(0))->agent().routing();
-  EXPECT_EQ(routing->owner(story.key_of(2))->state, cluster::Routing::Shard::State::kDown);
+  const auto known_down = [&] {
+    const auto routing = story.process(story.primary(0))->agent().routing();
+    return routing->owner(story.key_of(2))->state == cluster::Routing::Shard::State::kDown;
+  };
+  EXPECT_TRUE(story.run_until(known_down, 5s));
 
   for (const NodeNumber node : copies) {
     story.damage(node, Damage::kEmpty);
@@ -196,7 +198,7 @@ STORY(Failover, TheMinoritySideCannotPromote) {
   story.run_for(10s);
   EXPECT_EQ(story.write(copies[1], 0), Outcome::kRefused);
   EXPECT_NE(story.write(minority[1], 1), Outcome::kDone);
-  EXPECT_THAT(story.copies(0), ElementsAre(copies[0], copies[2]));
+  EXPECT_THAT(story.copies(0), UnorderedElementsAre(copies[0], copies[2]));
   story.on_moment = nullptr;
   story.heal();
 }

@@ -24,7 +24,7 @@ STORY(Bus, ItsCostIsFlatAndItRaisesNoFalseFail) {
     EXPECT_EQ(story.events("fail"), 0);
 
     for (const NodeNumber node : story.rack(0)) story.kill(node);
-    story.run_for(8s);
+    story.run_for(4s);  // Primaries are spread again after 10 s, which is not the quiet cost.
     const unsigned fails = story.events("fail");
     EXPECT_LT(peak_bus_rate(story), 10'000) << nodes;
     EXPECT_EQ(story.events("fail"), fails);
