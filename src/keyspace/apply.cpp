@@ -119,7 +119,8 @@ bool apply_entries(Store& store, std::string_view entries) {
       opened.slot = entry->slot;
       store.slot(opened.slot).table.prefetch_bucket(opened.hash);
     }
-    for (std::size_t i = 0; i < count; ++i) store.slot(group[i].slot).table.prefetch_node(group[i].hash, 128);
+    for (std::size_t i = 0; i < count; ++i) store.prefetch_item(group[i].slot, group[i].hash);
+    for (std::size_t i = 0; i < count; ++i) store.prefetch_value(group[i].slot, group[i].hash);
     for (std::size_t i = 0; i < count; ++i) {
       if (!apply_entry(store, group[i])) return false;
     }

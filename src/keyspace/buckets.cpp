@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/prefetch.h"
 #include "keyspace/memory.h"
 
 namespace quorate::keyspace {
@@ -141,6 +142,13 @@ void Buckets::split(Rehash rehash) {
       tail = append(tail, bucket.tags[i], words[i]);
     }
   });
+  // The next split will read the keys of the next chain.
+  const std::size_t next = added - high_bit + 1;
+  if (next + 1 >= high_bit) return;
+  prefetch(at(next + 1).next());
+  for (const Bucket* bucket = &at(next); bucket != nullptr; bucket = bucket->next()) {
+    for (unsigned i = 0; i < bucket->count; ++i) prefetch(std::bit_cast<const void*>(bucket->word(i)));
+  }
 }
 
 void Buckets::merge() {

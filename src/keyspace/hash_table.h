@@ -71,19 +71,23 @@ class HashTable {
   // The table must not be empty.
   Node* pick(Random& random) const { return node_of(buckets_.pick(random)); }
 
-  // The two stages of warming the cache for a lookup. Leave other work between them.
+  // The stages of warming the cache for a lookup. Leave other work between them.
   void prefetch_bucket(std::uint64_t hash) const {
     if (!empty()) prefetch(&buckets_.home(hash));
   }
   void prefetch_node(std::uint64_t hash, std::size_t bytes = 64) const {
     if (empty()) return;
     const Bucket& bucket = buckets_.home(hash);
-    if (const unsigned matches = bucket.matches(Bucket::tag_of(hash)); matches != 0) {
-      const auto* node = std::bit_cast<const char*>(bucket.word(std::countr_zero(matches)));
-      for (std::size_t offset = 0; offset < bytes; offset += 64) prefetch(node + offset);
-    } else if (bucket.chained) {
-      prefetch(bucket.next());
-    }
+    if (!prefetch_match(bucket, hash, bytes) && bucket.chained) prefetch(bucket.next());
+  }
+  // Returns the node that the last stage fetched, which probably has the key. If it fetched none, this one
+  // goes on to the chain's second bucket.
+  const Node* prefetch_further(std::uint64_t hash, std::size_t bytes = 64) const {
+    if (empty()) return nullptr;
+    const Bucket& bucket = buckets_.home(hash);
+    const Node* const node = first_match(bucket, hash);
+    if (node == nullptr && bucket.chained) prefetch_match(*bucket.next(), hash, bytes);
+    return node;
   }
 
   // Calls visit(Node*) for a few nodes, and returns the next cursor. A scan starts and ends at zero. It meets
@@ -128,6 +132,16 @@ class HashTable {
  private:
   static Node* node_of(std::uintptr_t word) { return std::bit_cast<Node*>(word & ~std::uintptr_t{1}); }
   static std::uintptr_t word_of(Node* node, bool mark) { return std::bit_cast<std::uintptr_t>(node) | mark; }
+
+  static const Node* first_match(const Bucket& bucket, std::uint64_t hash) {
+    const unsigned matches = bucket.matches(Bucket::tag_of(hash));
+    return matches == 0 ? nullptr : node_of(bucket.word(std::countr_zero(matches)));
+  }
+  static bool prefetch_match(const Bucket& bucket, std::uint64_t hash, std::size_t bytes) {
+    const auto* const node = reinterpret_cast<const char*>(first_match(bucket, hash));
+    for (std::size_t offset = 0; node != nullptr && offset < bytes; offset += 64) prefetch(node + offset);
+    return node != nullptr;
+  }
 
   static void rehash(const std::uintptr_t* words, unsigned count, std::uint64_t* hashes) {
     for (unsigned i = 0; i < count; ++i) prefetch(node_of(words[i]));

@@ -173,12 +173,21 @@ void Keyspace::flush_slot(Slot slot) {
   store_.drop(slot);
 }
 
-std::uint64_t Keyspace::digest() const {
+std::uint64_t Keyspace::digest(Slot slot) const {
   Digest digest;
-  for (Slot slot = 0; slot <= kLibrarySlot; ++slot) {
-    store_.slot(slot).table.for_each([&](const Item* item) { digest.include(digest_of(slot, *item)); });
-  }
+  store_.slot(slot).table.for_each([&](const Item* item) { digest.include(digest_of(slot, *item)); });
   return digest.value();
+}
+
+std::uint64_t Keyspace::digest() const {
+  std::uint64_t sum = 0;
+  for (Slot slot = 0; slot <= kLibrarySlot; ++slot) sum += digest(slot);
+  return sum;
+}
+
+bool Keyspace::well_formed(std::string_view entries) {
+  Store scratch;
+  return apply_entries(scratch, entries);
 }
 
 bool Keyspace::apply(std::string_view entries) { return apply_entries(store_, entries); }

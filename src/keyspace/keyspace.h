@@ -78,15 +78,14 @@ class Keyspace final : public replication::Dataset {
 
   // A lookup that changes nothing, and so may return an expired item. It needs no begin().
   const Item* peek(Slot slot, std::string_view key) const { return store_.locate(slot, key).item; }
-  // Warms the cache for a batch of commands: call the first for each key, then the second for each.
+  // Warms the cache for a batch of commands: call the first for each key, then the second, then the third.
   std::uint64_t prefetch_bucket(Slot slot, std::string_view key) const {
     const std::uint64_t hash = hash_key(key);
     store_.slot(slot).table.prefetch_bucket(hash);
     return hash;
   }
-  void prefetch_item(Slot slot, std::uint64_t hash) const {
-    store_.slot(slot).table.prefetch_node(hash, 128);
-  }
+  void prefetch_item(Slot slot, std::uint64_t hash) const { store_.prefetch_item(slot, hash); }
+  void prefetch_value(Slot slot, std::uint64_t hash) const { store_.prefetch_value(slot, hash); }
 
   // The served slots: at first, all but the library's. Other slots may hold keys that clients must not see.
 
@@ -126,6 +125,10 @@ class Keyspace final : public replication::Dataset {
   std::uint64_t expired_keys() const { return expired_keys_; }
   // Equal on copies that hold the same data, and zero for none. It reads every slot in one go.
   std::uint64_t digest() const;
+  // The digests of all the slots, the library's too, add up to that.
+  std::uint64_t digest(Slot slot) const;
+  // Whether apply() would accept these entries, whatever the data. It takes as long as applying them.
+  static bool well_formed(std::string_view entries);
 
   bool apply(std::string_view entries) override;
   void clear() override;

@@ -1,8 +1,5 @@
 #include "keyspace/strings.h"
 
-#include <sys/mman.h>
-#include <unistd.h>
-
 namespace quorate::keyspace {
 namespace {
 
@@ -47,22 +44,9 @@ class LongString final : public Object {
     return true;
   }
 
-  // Freeing a huge buffer in one go would keep the kernel busy for many milliseconds.
-  bool free_step(std::size_t& budget) override {
-    static const std::size_t page = ::getpagesize();
-    if (value_.size() <= kQuickToFree) return true;
-    const std::size_t pages = std::min(budget, value_.size() / page - 1);
-    const std::size_t kept =
-        value_.size() - pages * page - std::bit_cast<std::uintptr_t>(&*value_.end()) % page;
-    ::madvise(value_.data() + kept, pages * page, MADV_DONTNEED);
-    value_.resize(kept);
-    budget -= pages;
-    return kept <= kQuickToFree;
-  }
+  bool free_step(std::size_t& /*budget*/) override { return true; }
 
  private:
-  static constexpr std::size_t kQuickToFree = 4 << 20;
-
   // A string never shrinks, and the stream carries whatever is added after the walk begins.
   class Ranges final : public Walk {
    public:

@@ -84,6 +84,7 @@ class Benchmark {
         for (std::size_t i = 0; prefetch && i < kBatch; ++i)
           hashes[i] = db_.prefetch_bucket(slots[i], keys[i].text());
         for (std::size_t i = 0; prefetch && i < kBatch; ++i) db_.prefetch_item(slots[i], hashes[i]);
+        for (std::size_t i = 0; prefetch && i < kBatch; ++i) db_.prefetch_value(slots[i], hashes[i]);
         for (std::size_t i = 0; i < kBatch; ++i) {
           db_.begin(slots[i], kNow);
           command(keys[i].text());

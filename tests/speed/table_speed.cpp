@@ -25,6 +25,7 @@ struct Linear {
   const Item* find(Hashed key) const { return table.locate(key.key, key.hash).node(); }
   void prefetch_first(Hashed key) const { table.prefetch_bucket(key.hash); }
   void prefetch_second(Hashed key) const { table.prefetch_node(key.hash, 128); }
+  void prefetch_third(Hashed key) const { table.prefetch_further(key.hash, 128); }
   keyspace::ItemTable table;
 };
 
@@ -42,9 +43,15 @@ struct Library {
   void insert(Item* item) { table.insert(item); }
   const Item* find(Hashed key) const { return *table.find(key); }
   void prefetch_first(Hashed key) const {
-    if constexpr (requires { table.prefetch(key); }) table.prefetch(key);
+    if constexpr (requires {
+                    table.prefetch(key);
+                    prefetch(nullptr);  // Keeps the call from being deleted.
+                  })
+      table.prefetch(key);
+    prefetch(nullptr);  // Keeps the call from being deleted.
   }
   void prefetch_second(Hashed) const {}
+  void prefetch_third(Hashed) const {}
   Set table;
 };
 
@@ -83,6 +90,7 @@ void run(std::size_t keys, Slot slots) {
           if (prefetch) homes[i]->prefetch_first(hashed[i]);
         }
         for (std::size_t i = 0; prefetch && i < kBatch; ++i) homes[i]->prefetch_second(hashed[i]);
+        for (std::size_t i = 0; prefetch && i < kBatch; ++i) homes[i]->prefetch_third(hashed[i]);
         for (std::size_t i = 0; i < kBatch; ++i)
           QUORATE_CHECK(homes[i]->find(hashed[i])->payload().back() == 'v');
       });

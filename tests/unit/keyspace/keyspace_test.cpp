@@ -187,11 +187,9 @@ TEST_F(KeyspaceTest, LargeValuesAreFreedInStepsAndEntirely) {
   const std::size_t before = Keyspace::used_bytes();
   fill(0, 20000);
   fill_hash("hash", 20000, kStart + 10);
-  entry(0, [&] { set_string(db, "string", std::string(9 << 20, 'x')); });
   const std::size_t full = Keyspace::used_bytes();
   entry(0, [&] {
     db.erase("hash");
-    db.erase("string");
     db.flush();
   });
   EXPECT_GT(Keyspace::used_bytes(), full * 9 / 10);
