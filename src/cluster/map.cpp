@@ -36,6 +36,11 @@ Epoch Map::epoch(ShardId shard) const {
   return shard.value < records_.size() ? records_[shard.value].epoch : Epoch();
 }
 
+const Record* Map::in_doubt(ShardId shard) const {
+ const Record* pending = roll_.pending_for(shard);
+ return pending && pending->epoch > epoch(shard) ? pending : nullptr;
+}
+
 bool Map::gone(const Member& member) const {
   const NodeEntry* entry = node(member.node);
   return entry && entry->version >= member.since && (!entry->alive() || entry->copy != member.copy);

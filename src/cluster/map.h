@@ -52,6 +52,7 @@ class Map {
   // Chosen records only.
   const Record* record(ShardId shard) const;
   Epoch epoch(ShardId shard) const;
+  const Record* in_doubt(ShardId shard) const;  // A later record that the roll began with, and that may be chosen.
   auto records() const {
     return records_ | std::views::filter([](const Record& record) { return bool(record.epoch); });
   }

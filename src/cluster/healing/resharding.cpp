@@ -125,7 +125,7 @@ bool plan_resharding(const Map& map, const Census& census, CopyPlanner& copies,
                      std::vector<Directive>& directives) {
   const Goal& goal = map.goal();
   for (const auto& [id, shard] : census.shards) {
-    if (shard.record || in_goal(goal, id)) continue;
+    if (shard.record || map.in_doubt(id) || in_goal(goal, id)) continue;
     for (const NodeEntry* node : shard.holders)
       directives.push_back({node->id, Assign{node->version}});  // An earlier goal's founder.
   }

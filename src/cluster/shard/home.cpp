@@ -46,11 +46,11 @@ const Record* Home::naming_record() const {
   for (const Record& record : map.records()) {
     if (record.find(status.copy)) return &record;
   }
-  const Record* held = status.shard ? map.record(*status.shard) : nullptr;
-  if (!held) return nullptr;
-  const Record* pending = map.roll().pending_for(*status.shard);
-  const bool perhaps = pending && pending->epoch > held->epoch && pending->find(context_.id);
-  return held->find(context_.id) || perhaps ? held : nullptr;
+  if (!status.shard) return nullptr;
+  for (const Record* record : {map.record(*status.shard), map.in_doubt(*status.shard)}) {
+    if (record && record->find(context_.id)) return record;
+  }
+  return nullptr;
 }
 
 void Home::choose_home() {

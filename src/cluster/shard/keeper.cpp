@@ -71,13 +71,16 @@ bool Keeper::my_turn_to_stand(const Record& record) {
 }
 
 // A ballot that changes nothing finds out whether a record was chosen unbeknown to this node, or ends a wait.
-bool Keeper::should_settle(const Record& record) {
+bool Keeper::should_settle() {
   if (context_.local.leaving && !context_.local.draining) return false;
   if (ballot.unsettled() || holds.yield_overdue()) return true;
-  const Record* pending = context_.map.roll().pending_for(record.shard());
-  const bool in_doubt =
-      vacant_ || (pending && pending->epoch > record.epoch && record.led_by(context_.self().copy));
-  return in_doubt && !record.retired() && (!vacant_ || settle_timer_.fire(context_));
+  if (!context_.map.in_doubt(*context_.home)) {
+    doubted_since_ = kNever;
+    return vacant_ && settle_timer_.fire(context_);
+  }
+  // Whoever claimed it is best placed to settle it.
+  doubted_since_ = std::min(doubted_since_, context_.now);
+  return context_.map.in_doubt(*context_.home)->led_by(context_.self().copy) || context_.due(doubted_since_ + kStandStagger);
 }
 
 void Keeper::consider_ballot() {
@@ -89,7 +92,7 @@ void Keeper::consider_ballot() {
   const bool blocked =
       holds.yielding() && !holds.yield_overdue() && map.live_copies(*record) == record->in_sync.size();
   const bool wanted = change && !blocked && (!deposing || my_turn_to_stand(*record));
-  const bool settling = !wanted && !standing && (record ? should_settle(*record) : ballot.unsettled());
+  const bool settling = !wanted && !standing && should_settle();
 
   if (ballot.step() == Step::kVoting && !wanted && !settling && !only_settling_) ballot.end();
   if (!(wanted || settling) || !ballot.may_begin()) return;

@@ -49,7 +49,7 @@ class Keeper {
   bool invited(const Invitation& invitation, const Record& record);
   std::optional<Change> change_to(const Record* base, Epoch epoch);
   bool my_turn_to_stand(const Record& record);
-  bool should_settle(const Record& record);
+  bool should_settle();
   void consider_ballot();
   void decide();
   bool prepared_to_claim(Change& change, const Record* base);
@@ -64,6 +64,7 @@ class Keeper {
   Tenure vacant_;  // The tenure whose primary is to be replaced.
   Instant vacant_since_{};
   Backoff settle_timer_;
+ Instant doubted_since_ = kNever;
   bool only_settling_ = false;
 
   Invitation succeed_;
