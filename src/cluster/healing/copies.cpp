@@ -111,7 +111,7 @@ void CopyPlanner::form(ShardId shard) {
   Group& holders = census_.shards[shard].holders;
   if (!holders.empty()) {
     directives_.push_back({holders.front()->id, Assign{holders.front()->version, shard, true}});
-  } else if (const Offer offer = best_spare({}); offer.node) {
+  } else if (const Offer offer = census_.spares.empty() && map_.record(shard) ? best_loan({}) : best_spare({}); offer.node) {
     assign(offer, shard, true);
   }
 }

@@ -60,14 +60,14 @@ void Home::choose_home() {
       local.wish = record->shard();
       local.reassigned = false;
     }
-    if (record->find(local.status->copy)) founding_ = false;
+    if (record->find(local.status->copy) || !record->bare()) founding_ = false;
     context_.home = record->shard();
     return;
   }
   local.reassigned = false;
   const Record* wished = local.wish ? context_.map.record(*local.wish) : nullptr;
   if (wished && wished->retired()) local.wish.reset();
-  if (wished && context_.map.live_copies(*wished) > 0) founding_ = false;
+  if (wished && (!wished->bare() || context_.map.live_copies(*wished) > 0)) founding_ = false;
   context_.home = local.draining ? std::nullopt : local.wish;
 }
 
@@ -108,7 +108,7 @@ void Home::order_unassign() {
   const Record* held = local.status->shard ? map.record(*local.status->shard) : nullptr;
   const bool needless =
       held && local.wish != held->shard() && (held->retired() || map.live_copies(*held) >= map.copies());
-  const bool discard = local.status->shard && (needless || founding_);
+  const bool discard = needless || (founding_ && context_.home && holds_other_data());
   if (!view_ && (discarded_ || !discard)) return;
   view_.reset();
   discarded_ = discard;

@@ -17,10 +17,11 @@ class Home {
   void turn();
 
   // This node has been told to start its shard, and holds no data that would stand in the way.
-  bool founding() const { return founding_ && context_.home && !context_.local.status->shard; }
+  bool founding() const { return founding_ && context_.home && !holds_other_data(); }
 
  private:
-  const Record* naming_record() const;
+  bool holds_other_data() const { return context_.local.status->shard && context_.local.status->shard != context_.home; }
+ const Record* naming_record() const;
   void choose_home();
   void order_view(const Record& record);
   void order_unassign();

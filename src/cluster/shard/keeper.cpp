@@ -41,7 +41,7 @@ std::optional<Change> Keeper::change_to(const Record* base, Epoch epoch) {
   const Map& map = context_.map;
   const NodeEntry& self = context_.self();
   if (self.leaving && !self.draining) return std::nullopt;  // The whole cluster may be stopping.
-  if (home_.founding()) return found(map, base, self, epoch);
+  if (home_.founding() && self.activity == NodeEntry::Activity::kRunning) return found(map, base, self, epoch);
   if (!base || base->retired()) return std::nullopt;
 
   const Record* chosen = context_.home_record();
