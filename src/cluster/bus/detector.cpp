@@ -91,8 +91,7 @@ void Detector::on(const Sender& from, const Unreachable& report) {
   suspicion->reports.count(*seat);
   const NodeEntry& entry = *context_.map.node(report.node);
   if (!suspicion->reports.majority() || !entry.alive() || entry.run != report.run) return;
-  declare(entry, suspicion->reports);
-  watches_.erase(found);
+  declare(entry, suspicion->reports);  // The watch ends in follow_map, which tells those who asked this voter.
 }
 
 void Detector::declare(const NodeEntry& entry, const Tally& reports) {
@@ -109,12 +108,27 @@ void Detector::declare(const NodeEntry& entry, const Tally& reports) {
   context_.learn(failed);
   std::vector<NodeId> concerned = context_.mates();
   if (std::ranges::find(concerned, failed.id) == concerned.end()) {
-    announce_at_ = context_.now;
+        announce_at_ = context_.now;
+    watch_mates_of(failed);
   } else {
     context_.send(concerned, News{.nodes = {failed}});
   }
   unannounced_.push_back(failed);
   announce_at_ = std::min(announce_at_, context_.now + kAnnounceWithin);
+}
+
+// A stranger found it first, which suggests that its whole shard has died.
+void Detector::watch_mates_of(const NodeEntry& failed) {
+  const Record* record = context_.map.recorded(failed.id);
+  if (!record) return;
+  for (const Member& member : record->in_sync) {
+    const NodeEntry* entry = context_.map.node(member.node);
+    if (!entry || !entry->alive() || entry->id == context_.id) continue;
+    Watch& mate = watch(*entry);
+    mate.own = mate.urgent = true;
+    mate.until = context_.now + 3 * context_.options.node_timeout;
+    mate.knock_at = std::min(mate.knock_at, context_.now + kKnockAfter);
+  }
 }
 
 std::vector<NodeEntry> Detector::take_unannounced() {
@@ -165,7 +179,8 @@ void Detector::probe_at_random() {
 
 // The mate that would act on a FAIL asks for it at once. Others give it time, to spare the voters.
 Duration Detector::patience(const NodeEntry& entry, const Watch& watch) const {
-  if (!watch.mate) return context_.options.node_timeout * 3 / 4;
+  if (watch.urgent) return {};
+ if (!watch.mate) return context_.options.node_timeout * (watch.refused_at == kNever ? 2 : 1) / 4;
   for (const Member& member : context_.home_record()->in_sync) {
     if (member.node == context_.id) return {};
     if (member.node == entry.id || context_.map.gone(member)) continue;

@@ -43,7 +43,8 @@ class Detector {
     Instant until;  // When a watch on any but a mate ends.
     bool mate = false;
     bool own = false;  // This node may come to suspect it. Otherwise it only checks for others.
-    bool answered = false;
+    bool urgent = false;  // Its shard-mates may all be dead, so no one else is watching it.
+ bool answered = false;
     Instant knock_at = kNever;
     Instant refused_at = kNever;
     std::vector<NodeId> askers;  // Waiting for this voter's report.
@@ -53,6 +54,7 @@ class Detector {
   Watch& watch(const NodeEntry& entry);
   void follow_map();
   void probe_at_random();
+ void watch_mates_of(const NodeEntry& failed);
   void tend(const NodeEntry& entry, Watch& watch);
   Duration patience(const NodeEntry& entry, const Watch& watch) const;
   void ask_voters(const NodeEntry& entry, Watch& watch);
