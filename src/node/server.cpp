@@ -34,7 +34,14 @@ replication::Options replication_options(const Settings& settings) {
   options.ack_after_disk = settings.ack_after == "disk";
   options.evict_after = settings.evict_after;
   options.abdicate_after = settings.evict_after * 3 / 2;
+  options.compact_after_bytes = settings.compact_after;
   options.backlog_bytes = settings.backlog_memory;
+  return options;
+}
+
+storage::Options storage_options(const Settings& settings) {
+  storage::Options options{.ring_folder = settings.ring_folder};
+  options.segment_bytes = std::min(options.segment_bytes, settings.compact_after / 4);
   return options;
 }
 
@@ -56,8 +63,7 @@ Server::Server(Settings initial, std::string version, Premises premises)
       resolver_([this] { loop_.wake(); }),
       folder(std::move(premises.folder)),
       data(os::entropy()),
-      store(std::in_place, folder.path(), storage::Options{.ring_folder = settings.ring_folder},
-            [this] { loop_.wake(); }),
+      store(std::in_place, folder.path(), storage_options(settings), [this] { loop_.wake(); }),
       replica(folder.id(), replication_options(settings), data, store->disk(), *this, os::entropy()),
       executor(data, *this, {.version = this->version, .seed = os::entropy()}, server_families()),
       router(settings, started_at),
@@ -74,9 +80,19 @@ Server::Server(Settings initial, std::string version, Premises premises)
                [this](os::Fd socket) { accept(std::move(socket)); }),
       last_rate_sample_(started_at, 0) {
   apply_settings();
+  choose_io();
   executor.load_users(settings.password, settings.acl_file.empty() ? "" : read_text_file(settings.acl_file));
   executor.set_served({}, {});
   links.set_user(Purpose::kReplication, *this);
+}
+
+void Server::choose_io() {
+  try {
+    if (settings.io != "epoll") loop_.use_uring();
+  } catch (const std::system_error& error) {
+    if (settings.io != "auto") throw;
+    os::log_info("Using epoll: {}", error.what());
+  }
 }
 
 void Server::apply_settings() {

@@ -41,7 +41,7 @@ class Server final : public commands::Host, replication::Host, LinkUser {
   // Passes on settings that CONFIG SET has changed.
   void apply_settings();
 
-  std::string_view io_name() const { return "epoll"; }
+  std::string_view io_name() const { return loop_.uses_uring() ? "io_uring" : "epoll"; }
   std::uint64_t loop_turns() const { return loop_.turns(); }
   bool out_of_memory() override {
     return settings.maxmemory != 0 && keyspace::Keyspace::used_bytes() > settings.maxmemory;
@@ -83,6 +83,7 @@ class Server final : public commands::Host, replication::Host, LinkUser {
   std::optional<Listener> listener;
 
  private:
+  void choose_io();
   Instant turn();
   void read_news(Instant now);
   Instant turn_replica(Instant now);
@@ -95,7 +96,7 @@ class Server final : public commands::Host, replication::Host, LinkUser {
   bool is_open(Slot slot, bool write) override;
   void push(commands::Session& session, std::string_view message) override;
   void broadcast(std::string_view channel, std::string_view message) override;
-  void interest(std::string_view name, bool pattern, bool wanted);
+  void interest(std::string_view name, bool pattern, bool wanted) override;
   void disconnect(commands::Session& session) override;
   void log(std::string_view line) override;
 

@@ -1,5 +1,6 @@
 #include "node/clients/dispatcher.h"
 
+#include "base/prefetch.h"
 #include "commands/arguments.h"
 #include "os/clock.h"
 
@@ -12,7 +13,9 @@ using replication::Gate;
 using Status = resp::RequestParser::Status;
 
 constexpr std::size_t kInputPerTurn = 128 << 10;
-constexpr Duration kTimePerTurn = 2ms;
+constexpr Duration kTimePerClient = 1ms;
+// Past this, other clients wait for the next turn, so that slow commands cannot add up to a stall.
+constexpr Duration kTimePerTurn = 10ms;
 // With this much input waiting on the node, the socket is left unread, which slows the client down.
 constexpr std::size_t kReadAhead = 1 << 20;
 
@@ -42,6 +45,7 @@ Dispatcher::Dispatcher(const Settings& settings, commands::Executor& executor, r
 
 void Dispatcher::read_clocks() {
   now_ = os::now();
+  turn_ends_at_ = std::min(turn_ends_at_, now_ + kTimePerTurn);
   executor_.set_time(now_, os::unix_micros());
 }
 
@@ -68,7 +72,7 @@ std::size_t Dispatcher::on_input(Connection& client, std::string_view input) {
 std::size_t Dispatcher::run_requests(Connection& client, std::string_view input) {
   const resp::RequestLimits limits{.argument_bytes = settings_.max_request_size,
                                    .request_bytes = settings_.max_request_size};
-  const Instant started = now_;
+  const Instant yield_at = std::min(now_ + kTimePerClient, turn_ends_at_);
   std::size_t consumed = 0;
   while (consumed < input.size()) {
     // A stranger's limits may change with each request.
@@ -80,10 +84,14 @@ std::size_t Dispatcher::run_requests(Connection& client, std::string_view input)
       status = client.parser.parse(input.substr(at), client.authenticated ? limits : resp::kStrangerLimits,
                                    request);
       if (status != Status::kComplete) break;
-      if (!request.args.empty()) prepared_[count] = executor_.prepare(request.args);
+      if (request.args.empty()) continue;
+      prepared_[count] = executor_.prepare(request.args);
+      prefetch(&stats_.slot_commands[prepared_[count].slot.value_or(0)]);
     }
     for (std::size_t i = 0; i < count; ++i) {
-      if (requests_[i].args.empty() || run(client, prepared_[i])) {
+      if (now_ >= yield_at || consumed >= kInputPerTurn) [[unlikely]] {
+        wait(client, State::kYielded);
+      } else if (requests_[i].args.empty() || run(client, prepared_[i])) {
         consumed += requests_[i].size;
         client.position += requests_[i].size;
         run_woken();
@@ -95,10 +103,6 @@ std::size_t Dispatcher::run_requests(Connection& client, std::string_view input)
     }
     if (status == Status::kMalformed) fail(client, requests_[count].error);
     if (status != Status::kComplete) break;
-    if (consumed < input.size() && (consumed >= kInputPerTurn || now_ - started >= kTimePerTurn)) {
-      wait(client, State::kYielded);
-      break;
-    }
   }
   return consumed;
 }

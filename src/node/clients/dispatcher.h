@@ -78,6 +78,7 @@ class Dispatcher {
   void remember_refusal(Connection& client, Slot slot, std::string_view error);
   std::uint64_t input_end(const Connection& client);
 
+  Instant pass_over_waiting();
   void wait(Connection& client, State state);
   Instant hold_deadline(const Connection& client, replication::Gate gate, const commands::Need& need);
   // Returns when the client is next due, or nothing if it has stopped waiting for this reason.
@@ -97,6 +98,7 @@ class Dispatcher {
   HeldReplies held_;
 
   Instant now_;
+  Instant turn_ends_at_ = kNever;
   std::array<resp::Request, kBatch> requests_;
   std::array<commands::Prepared, kBatch> prepared_;
   const Connection* executing_ = nullptr;

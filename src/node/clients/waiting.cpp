@@ -61,29 +61,37 @@ void Dispatcher::on_broken(Connection& client) {
 }
 
 Instant Dispatcher::resume(Instant now) {
-  if (now >= executor_.next_timeout()) read_clocks();
   now_ = now;
+  turn_ends_at_ = kNever;
+  if (now >= executor_.next_timeout()) read_clocks();
   run_woken();
-  if (waiting_.empty()) return executor_.next_timeout();
-  if (now < next_pass_) return next_pass_;
+  const Instant due = waiting_.empty() ? kNever : now < next_pass_ ? next_pass_ : pass_over_waiting();
+  turn_ends_at_ = kNever;
+  return std::min(due, executor_.next_timeout());
+}
+
+Instant Dispatcher::pass_over_waiting() {
   read_clocks();
   Instant due = kNever;
   std::size_t stayed = 0;
   polled_.swap(waiting_);
-  for (Connection* client : polled_) {
-    if (const std::optional<Instant> next = poll(*client)) {
-      waiting_.push_back(client);
-      due = std::min(due, *next);
+  auto next = polled_.begin();
+  for (; next != polled_.end() && now_ < turn_ends_at_; ++next) {
+    Connection& client = **next;
+    if (const std::optional<Instant> again = poll(client)) {
+      waiting_.push_back(&client);
+      due = std::min(due, *again);
       ++stayed;
     } else {
-      client->listed = false;
-      go_on(*client);
+      client.listed = false;
+      go_on(client);
     }
   }
+  waiting_.insert(waiting_.begin(), next, polled_.end());
   polled_.clear();
   run_woken();
-  next_pass_ = stayed > kFewClients ? now_ + Duration(stayed / kClientsPerMicrosecond) : now;
-  return waiting_.size() > stayed ? now : std::min(due, executor_.next_timeout());
+  next_pass_ = stayed > kFewClients ? now_ + Duration(stayed / kClientsPerMicrosecond) : Instant();
+  return waiting_.size() > stayed ? now_ : due;
 }
 
 std::optional<Instant> Dispatcher::poll(Connection& client) {

@@ -8,6 +8,7 @@
 #include <array>
 
 #include "node/net/stream.h"
+#include "node/net/uring.h"
 #include "os/clock.h"
 
 namespace quorate::node {
@@ -37,12 +38,16 @@ Loop::Loop()
 
 Loop::~Loop() = default;
 
+void Loop::use_uring() { uring_ = std::make_unique<Uring>(epoll_.get()); }
+
 void Loop::turn(Instant deadline) {
   ++turns_;
   flush();
   const bool sleep = !std::exchange(turn_again_, false) && (deadline == kNever || deadline > os::now());
   if (sleep) arm_timer(deadline);
-  dispatch(sleep);
+  if (!uring_) return dispatch(sleep);
+  uring_->exchange(sleep);
+  if (uring_->dispatch()) dispatch(false);
 }
 
 void Loop::flush() {
@@ -50,7 +55,10 @@ void Loop::flush() {
   while (!with_output_[0].empty() || !with_output_[1].empty()) {
     for (std::vector<Stream*>& streams : with_output_) {
       for (std::size_t i = 0; i < streams.size(); ++i) {  // NOLINT(modernize-loop-convert)
-        if (Stream* stream = std::exchange(streams[i], nullptr)) stream->write_now();
+        Stream* const stream = std::exchange(streams[i], nullptr);
+        if (stream == nullptr) continue;
+        uring_ ? uring_->write(*stream) : stream->write_now();
+        if (uring_ && uring_->full()) uring_->exchange(false);
       }
       streams.clear();
     }

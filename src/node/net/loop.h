@@ -14,6 +14,7 @@
 namespace quorate::node {
 
 class Stream;
+class Uring;
 
 // Something that waits for a descriptor to be ready. `events` are epoll's.
 class Watcher {
@@ -30,10 +31,13 @@ class Loop {
   Loop();
   ~Loop();
 
+  // Moves streams' bytes with io_uring in place of epoll. Call it on the loop's thread before any stream
+  // opens. Throws std::system_error if the system does not allow it.
+  void use_uring();
+  bool uses_uring() const { return uring_ != nullptr; }
+
   // Writes the streams' output, waits for an event or `deadline`, and dispatches. It may return early.
   void turn(Instant deadline);
-  // Writes the streams' output now, ahead of the turn.
-  void flush();
   // Makes the present or next turn return. Safe in a signal handler.
   void wake() const;
 
@@ -48,6 +52,7 @@ class Loop {
 
   void queue_output(Stream& stream);
   void drop_output(Stream& stream);
+  void flush();
   void arm_timer(Instant deadline);
   void dispatch(bool sleep);
 
@@ -56,6 +61,7 @@ class Loop {
   void take_back(resp::Buffer& buffer);
 
   os::Fd epoll_;
+  std::unique_ptr<Uring> uring_;
   os::Fd wakeups_;
   os::Fd timer_;
   Instant timer_due_ = kNever;

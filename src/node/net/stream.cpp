@@ -5,6 +5,7 @@
 #include <sys/socket.h>
 
 #include "node/net/tls.h"
+#include "node/net/uring.h"
 
 namespace quorate::node {
 namespace {
@@ -31,7 +32,8 @@ void Stream::open(os::Fd socket, std::unique_ptr<TlsSession> tls) {
 
 void Stream::close() {
   if (std::exchange(queued_, false)) loop_.drop_output(*this);
-  loop_.forget(socket_.get());
+  loop_.forget(fd());
+  if (socket_ && loop_.uring_) loop_.uring_->forget(*this);
   socket_ = {};
   tls_.reset();
   out_.release();
@@ -48,7 +50,10 @@ void Stream::fail() {
 
 void Stream::update_watch() {
   if (!socket_) return;
-  loop_.watch(socket_.get(), (paused_ || input_ended_ ? 0U : EPOLLIN) | (congested_ ? EPOLLOUT : 0U), *this);
+  const bool reading = !paused_ && !input_ended_;
+  if (!loop_.uring_) return loop_.watch(fd(), (reading ? EPOLLIN : 0U) | (congested_ ? EPOLLOUT : 0U), *this);
+  loop_.uring_->set_reading(*this, reading);
+  congested_ ? loop_.watch(fd(), EPOLLOUT, *this) : loop_.forget(fd());
 }
 
 void Stream::on_ready(std::uint32_t events) {
@@ -138,30 +143,34 @@ void Stream::queue_output() {
   loop_.queue_output(*this);
 }
 
-std::string_view Stream::wire_output() {
-  const std::string_view plain = out_.view().substr(sent_, released_ - sent_);
-  if (!tls_) return plain;
-  if (tls_->output().empty()) discard_sent(tls_->encrypt(plain.substr(0, kTlsBytesPerWrite)));
-  return tls_->output();
+std::string_view Stream::begin_write() {
+  queued_ = false;
+  std::string_view bytes = out_.view().substr(sent_, released_ - sent_);
+  if (tls_) {
+    if (tls_->output().empty()) discard_sent(tls_->encrypt(bytes.substr(0, kTlsBytesPerWrite)));
+    bytes = tls_->output();
+  }
+  if (bytes.size() >= kLargeWrite || turn_after_writes_ || (tls_ && !bytes.empty() && sent_ < released_))
+    loop_.turn_again_ = true;
+  return bytes;
 }
 
 void Stream::write_now() {
-  queued_ = false;
-  const std::string_view bytes = wire_output();
-  const ssize_t size = bytes.empty() ? 0 : ::send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
-  if (size < 0 && !transient(errno)) return fail();
-  congested_ = std::cmp_less(size, bytes.size());
-  if (congested_) update_watch();
-  wrote(std::max<ssize_t>(size, 0));
+  const std::string_view bytes = begin_write();
+  if (bytes.empty()) return;
+  const ssize_t size = ::send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
+  end_write(bytes.size(), size < 0 ? -errno : size);
 }
 
-void Stream::wrote(std::size_t bytes) {
-  if (bytes >= kLargeWrite || turn_after_writes_) loop_.turn_again_ = true;
-  if (tls_) {
-    tls_->discard_output(bytes);
-    if (bytes > 0 && sent_ < released_) queue_output();
-  } else {
-    discard_sent(bytes);
+void Stream::end_write(std::size_t offered, ssize_t result) {
+  if (result < 0 && !transient(static_cast<int>(-result))) return fail();
+  const std::size_t written = std::max<ssize_t>(result, 0);
+  tls_ ? tls_->discard_output(written) : discard_sent(written);
+  if (written < offered) {
+    congested_ = true;
+    update_watch();
+  } else if (sent_ < released_) {
+    queue_output();
   }
 }
 

@@ -63,6 +63,7 @@ class Stream : Watcher {
 
  private:
   friend class Loop;
+  friend class Uring;
 
   void on_ready(std::uint32_t events) override;
   void read_now();
@@ -70,8 +71,8 @@ class Stream : Watcher {
   void deliver(std::string_view bytes);
   void queue_output();
   void write_now();
-  std::string_view wire_output();
-  void wrote(std::size_t bytes);
+  std::string_view begin_write();
+  void end_write(std::size_t offered, ssize_t result);  // A count, or a negated errno.
   void discard_sent(std::size_t bytes);
   void update_watch();
 

@@ -30,6 +30,7 @@ struct Settings {
   Duration leave_timeout{};
   std::string ack_after;
   std::string ring_folder;
+  std::uint64_t compact_after = 0;
   std::uint64_t backlog_memory = 0;
 
   std::uint64_t maxmemory = 0;
@@ -49,6 +50,7 @@ struct Settings {
   std::string tls_ca_file;
   bool tls_auth_clients = false;
 
+  std::string io;
   std::string log_level;
   std::uint64_t slowlog_log_slower_than = 0;
   std::uint64_t slowlog_max_len = 0;

@@ -46,6 +46,8 @@ constexpr Setting kSettings[] = {
      "Where every in-sync copy has a write before it is acknowledged: `memory` that outlives the process, or "
      "`disk`."},
     {"ring-folder", Text{&S::ring_folder}, "/dev/shm", "The tmpfs folder for the log's shared-memory ring."},
+    {"compact-after", Bytes{&S::compact_after, 64 << 10}, "128mb",
+     "The log is compacted once it outgrows both this and its snapshot."},
     {"backlog-memory", Bytes{&S::backlog_memory, 1 << 20}, "256mb",
      "The most stream kept for a replica that is away or catching up."},
 
@@ -75,6 +77,8 @@ constexpr Setting kSettings[] = {
     {"tls-ca-file", Text{&S::tls_ca_file}, "", "The authority that signs peers' and clients' certificates."},
     {"tls-auth-clients", Switch{&S::tls_auth_clients}, "no", "Whether clients must show a certificate."},
 
+    {"io", Text{&S::io, "auto|epoll|io_uring"}, "epoll",
+     "How sockets are read and written: `epoll`, `io_uring`, or `auto` for io_uring where it is allowed."},
     {"log-level", Text{&S::log_level, "debug|info|warning|error"}, "info",
      "The least that is logged: `debug`, `info`, `warning` or `error`.", kLive},
     {"slowlog-log-slower-than", Count{&S::slowlog_log_slower_than, 0, INT64_MAX}, "10000",

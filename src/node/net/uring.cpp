@@ -1,0 +1,196 @@
+#include "node/net/uring.h"
+
+#include <liburing.h>
+#include <poll.h>
+
+#include <algorithm>
+#include <array>
+
+#include "base/check.h"
+#include "node/net/stream.h"
+
+namespace quorate::node {
+namespace {
+
+constexpr unsigned kEntries = 512;
+constexpr unsigned kCompletions = 2048;
+constexpr unsigned kBufferCount = 128;
+constexpr unsigned kBufferBytes = 32 << 10;
+constexpr std::size_t kMostRequests = 100;  // Of each kind but writes, in one submission.
+constexpr std::size_t kLargestWrite = 1 << 30;
+constexpr std::size_t kArrivalsPerTurn = 256;
+
+// A request's tag: its kind, a generation, and a descriptor or an index.
+enum Kind : std::uint64_t { kRead, kWrite, kEpoll, kCancel };
+constexpr std::uint32_t kGenerationMask = (1U << 30) - 1;
+constexpr std::uint64_t make_tag(Kind kind, std::uint32_t index, std::uint32_t generation = 0) {
+  return kind << 62 | std::uint64_t{generation & kGenerationMask} << 32 | index;
+}
+constexpr Kind kind_of(std::uint64_t tag) { return static_cast<Kind>(tag >> 62); }
+constexpr int index_of(std::uint64_t tag) { return static_cast<int>(tag & INT32_MAX); }
+
+void require(int result) {
+  if (result < 0) throw std::system_error(-result, std::generic_category(), "setting up io_uring");
+}
+
+}  // namespace
+
+struct Uring::Buffers {
+  io_uring_buf_ring* ring() { return reinterpret_cast<io_uring_buf_ring*>(offers.data()); }
+
+  std::array<io_uring_buf, kBufferCount> offers{};
+  // The odd size spreads the buffers' first lines over the cache's sets.
+  std::array<std::array<char, kBufferBytes + 256>, kBufferCount> bytes;
+};
+
+Uring::Uring(int epoll) : ring_(std::make_unique<io_uring>()), buffers_(new Buffers), epoll_(epoll) {
+  io_uring_params parameters{};
+  parameters.cq_entries = kCompletions;
+  parameters.flags = IORING_SETUP_SINGLE_ISSUER | IORING_SETUP_DEFER_TASKRUN | IORING_SETUP_TASKRUN_FLAG |
+                     IORING_SETUP_SUBMIT_ALL | IORING_SETUP_CQSIZE;
+  require(io_uring_queue_init_params(kEntries, ring_.get(), &parameters));
+  io_uring_buf_reg registration{reinterpret_cast<std::uintptr_t>(buffers_->ring()), kBufferCount};
+  const int registered = io_uring_register_buf_ring(ring_.get(), &registration, 0);
+  if (registered < 0) io_uring_queue_exit(ring_.get());
+  require(registered);
+  io_uring_register_ring_fd(ring_.get());
+  for (unsigned id = 0; id < kBufferCount; ++id) offer_buffer(id);
+}
+
+Uring::~Uring() { io_uring_queue_exit(ring_.get()); }
+
+// liburing's own helper is not used: in C++ its header lays the ring out wrongly on some systems.
+void Uring::offer_buffer(unsigned id) {
+  io_uring_buf& offer = buffers_->offers[buffers_->ring()->tail % kBufferCount];
+  offer.addr = reinterpret_cast<std::uintptr_t>(buffers_->bytes[id].data());
+  offer.len = kBufferBytes;
+  offer.bid = id;
+  io_uring_buf_ring_advance(buffers_->ring(), 1);
+}
+
+io_uring_sqe* Uring::next_entry() {
+  io_uring_sqe* const entry = io_uring_get_sqe(ring_.get());
+  QUORATE_CHECK(entry != nullptr);
+  return entry;
+}
+
+void Uring::set_reading(Stream& stream, bool reading) {
+  const int fd = stream.fd();
+  if (std::cmp_greater_equal(fd, readers_.size())) readers_.resize(fd + 1);
+  readers_[fd].stream = &stream;
+  if (std::exchange(readers_[fd].wanted, reading) == reading) return;
+  reading ? to_arm_.push_back(fd) : cancel_read(fd);
+}
+
+void Uring::cancel_read(int fd) {
+  if (readers_[fd].armed) to_cancel_.push_back(make_tag(kRead, fd, readers_[fd].generation));
+}
+
+void Uring::forget(Stream& stream) {
+  cancel_read(stream.fd());
+  Reader& reader = readers_[stream.fd()];
+  reader = {.generation = reader.generation + 1};
+}
+
+// A write that succeeds in full posts no completion. One that falls short counts as failed, and posts its
+// count.
+void Uring::write(Stream& stream) {
+  const std::string_view bytes = stream.begin_write().substr(0, kLargestWrite);
+  if (bytes.empty()) return;
+  io_uring_sqe* const entry = next_entry();
+  io_uring_prep_send(entry, stream.fd(), bytes.data(), bytes.size(),
+                     MSG_NOSIGNAL | MSG_DONTWAIT | MSG_WAITALL);
+  entry->flags |= IOSQE_CQE_SKIP_SUCCESS;
+  entry->user_data = make_tag(kWrite, writes_.size());
+  writes_.push_back({&stream, static_cast<int>(bytes.size()), static_cast<int>(bytes.size())});
+}
+
+void Uring::queue_requests() {
+  for (std::size_t i = 0; i < kMostRequests && !to_cancel_.empty(); ++i, to_cancel_.pop_back()) {
+    io_uring_sqe* const entry = next_entry();
+    io_uring_prep_cancel64(entry, to_cancel_.back(), 0);
+    entry->user_data = make_tag(kCancel, 0);
+  }
+  for (std::size_t i = 0; i < kMostRequests && !to_arm_.empty(); ++i, to_arm_.pop_front()) {
+    const int fd = to_arm_.front();
+    Reader& reader = readers_[fd];
+    if (!reader.wanted || std::exchange(reader.armed, true)) continue;
+    io_uring_sqe* const entry = next_entry();
+    io_uring_prep_recv_multishot(entry, fd, nullptr, 0, 0);
+    entry->flags |= IOSQE_BUFFER_SELECT;
+    entry->buf_group = 0;
+    entry->user_data = make_tag(kRead, fd, reader.generation);
+  }
+  if (std::exchange(epoll_armed_, true)) return;
+  io_uring_sqe* const entry = next_entry();
+  io_uring_prep_poll_add(entry, epoll_, POLLIN);
+  entry->user_data = make_tag(kEpoll, 0);
+}
+
+void Uring::exchange(bool sleep) {
+  queue_requests();
+  sleep = sleep && !has_arrivals() && to_cancel_.empty();
+  sleep ? io_uring_submit_and_wait(ring_.get(), 1) : io_uring_submit_and_get_events(ring_.get());
+  while (io_uring_sq_ready(ring_.get()) > 0) io_uring_submit(ring_.get());  // The kernel was short of memory.
+  collect();
+  for (const Write& write : writes_) {
+    if (write.stream->is_open()) write.stream->end_write(write.size, write.result);
+  }
+  writes_.clear();
+}
+
+void Uring::collect() {
+  unsigned head = 0;
+  unsigned count = 0;
+  io_uring_cqe* completion = nullptr;
+  io_uring_for_each_cqe(ring_.get(), head, completion) {
+    ++count;
+    if (kind_of(completion->user_data) == kWrite) {
+      writes_.at(index_of(completion->user_data)).result = completion->res;
+    } else if (kind_of(completion->user_data) != kCancel) {
+      arrivals_.push_back({completion->user_data, completion->res, completion->flags});
+    }
+  }
+  io_uring_cq_advance(ring_.get(), count);
+}
+
+bool Uring::dispatch() {
+  // The kernel hands over a few arrivals at a time. Taking the rest now makes for larger batches.
+  for (std::size_t seen = 0;;) {
+    for (const Arrival& arrival : arrivals_) {
+      if (kind_of(arrival.tag) == kEpoll) {
+        epoll_armed_ = false;
+      } else {
+        deliver(arrival);
+      }
+    }
+    seen += std::max<std::size_t>(arrivals_.size(), 1);
+    const bool many = arrivals_.size() >= 20;
+    arrivals_.clear();
+    if (!many || seen >= kArrivalsPerTurn || (IO_URING_READ_ONCE(*ring_->sq.kflags) & IORING_SQ_TASKRUN) == 0)
+      break;
+    io_uring_get_events(ring_.get());
+    collect();
+  }
+  return !epoll_armed_;
+}
+
+void Uring::deliver(const Arrival& arrival) {
+  const int fd = index_of(arrival.tag);
+  const bool filled = (arrival.flags & IORING_CQE_F_BUFFER) != 0;
+  const unsigned id = arrival.flags >> IORING_CQE_BUFFER_SHIFT;
+  if (Reader& reader = readers_[fd]; make_tag(kRead, fd, reader.generation) == arrival.tag) {
+    if ((arrival.flags & IORING_CQE_F_MORE) == 0) {
+      reader.armed = false;
+      to_arm_.push_back(fd);
+    }
+    if (arrival.result >= 0) {
+      reader.stream->received({buffers_->bytes[id].data(), static_cast<std::size_t>(arrival.result)});
+    } else if (arrival.result != -ENOBUFS && arrival.result != -ECANCELED && arrival.result != -EINTR) {
+      reader.stream->fail();
+    }
+  }
+  if (filled) offer_buffer(id);
+}
+
+}  // namespace quorate::node

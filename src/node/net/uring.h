@@ -1,0 +1,81 @@
+// Moves streams' bytes through io_uring, so that a whole turn of the loop takes one system call.
+//
+// Only reads are ever in flight, into buffers that belong to this object. Writes never wait: each has ended,
+// in full or in part, when the call that submitted it returns, so streams keep their own output buffers.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <memory>
+#include <span>
+#include <vector>
+
+struct io_uring;
+struct io_uring_buf_ring;
+struct io_uring_sqe;
+
+namespace quorate::node {
+
+class Stream;
+
+// For the thread that made it.
+class Uring {
+ public:
+  // `epoll` covers every descriptor that is not a stream. Throws std::system_error if io_uring is forbidden,
+  // or the kernel is older than 6.1.
+  explicit Uring(int epoll);
+  ~Uring();
+
+  void set_reading(Stream& stream, bool reading);
+  // Precedes closing the stream's socket.
+  void forget(Stream& stream);
+
+  // Queues the stream's output. It must not change until exchange(), which must come next once full().
+  void write(Stream& stream);
+  bool full() const { return writes_.size() >= kMostWrites; }
+  // Submits what is queued, sleeps until something arrives if asked to, and tells streams what was written.
+  void exchange(bool sleep);
+  // Hands streams what has arrived. Returns whether the epoll descriptor is ready.
+  bool dispatch();
+  bool has_arrivals() const { return !arrivals_.empty() || !to_arm_.empty(); }
+
+ private:
+  static constexpr std::size_t kMostWrites = 256;
+
+  struct Reader {
+    Stream* stream = nullptr;
+    std::uint32_t generation = 0;  // Tells a descriptor's earlier streams from its present one.
+    bool wanted = false;
+    bool armed = false;
+  };
+  struct Write {
+    Stream* stream;
+    int size;
+    int result;
+  };
+  struct Arrival {
+    std::uint64_t tag;
+    int result;
+    unsigned flags;
+  };
+  struct alignas(4096) Buffers;
+
+  io_uring_sqe* next_entry();
+  void queue_requests();
+  void cancel_read(int fd);
+  void collect();
+  void deliver(const Arrival& arrival);
+  void offer_buffer(unsigned id);
+
+  std::unique_ptr<io_uring> ring_;
+  std::unique_ptr<Buffers> buffers_;
+  int epoll_;
+  bool epoll_armed_ = false;
+  std::vector<Reader> readers_;  // By descriptor.
+  std::deque<int> to_arm_;
+  std::vector<std::uint64_t> to_cancel_;
+  std::vector<Write> writes_;
+  std::vector<Arrival> arrivals_;
+};
+
+}  // namespace quorate::node
