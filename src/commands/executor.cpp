@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "base/prefetch.h"
 #include "commands/families.h"
 #include "commands/lua/engine.h"
 #include "commands/parts.h"
@@ -44,6 +45,14 @@ Prepared resolve_with(const Table& table, Args args, Visit visit) {
     });
   }
   return request;
+}
+
+// A lookup reads a slot, then a bucket, then an item. Taking each step for all keys overlaps their cache misses.
+void finish_prefetching(Parts& parts) {
+  const auto fetches = std::span(parts.fetches).first(std::exchange(parts.fetch_count, 0));
+  if (fetches.size() == 1) return;
+  for (const auto& [hash, slot] : fetches) parts.db.store().slot(slot).table.prefetch_bucket(hash);
+  for (const auto& [hash, slot] : fetches) parts.db.prefetch_item(slot, hash);
 }
 
 bool would_exceed_memory(Parts& parts, const Command& command) {
@@ -139,7 +148,8 @@ Prepared Executor::prepare(Args args) {
   Parts& parts = *parts_;
   return resolve_with(parts.table, args, [&](Slot slot, std::string_view key) {
     if (parts.fetch_count == parts.fetches.size()) return;
-    parts.fetches[parts.fetch_count++] = {parts.db.prefetch_bucket(slot, key), slot};
+    prefetch(&parts.db.store().slot(slot));
+    parts.fetches[parts.fetch_count++] = {keyspace::hash_key(key), slot};
   });
 }
 
@@ -157,10 +167,7 @@ Need Executor::need(const Session& session, const Prepared& request) {
 
 Outcome Executor::execute(Session& session, const Prepared& request, resp::Buffer& out) {
   Parts& parts = *parts_;
-  if (const std::size_t count = std::exchange(parts.fetch_count, 0); count > 1) {
-    for (std::size_t i = 0; i < count; ++i)
-      parts.db.prefetch_item(parts.fetches[i].slot, parts.fetches[i].hash);
-  }
+  if (parts.fetch_count != 0) finish_prefetching(parts);
   const std::size_t start = out.size();
   resp::Writer reply(out, session.protocol, parts.options.max_reply_bytes);
 

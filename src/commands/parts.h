@@ -73,7 +73,7 @@ struct Executor::Parts final : keyspace::Listener, Channels::Outlet {
   Options options;
   resp::Buffer own_pushes;  // For the current session. They follow its reply.
 
-  // Keys whose buckets are on their way to the cache, and whose items should follow.
+  // The keys of the requests that have been prepared since one last ran.
   struct Fetch {
     std::uint64_t hash;
     Slot slot;
