@@ -70,7 +70,11 @@ def main() -> int:
     stopping = threading.Event()
     signal.signal(signal.SIGINT, lambda *_: stopping.set())
     tag, fare, held = f"{{rider:{options.rider}}}", 250, 0
-    balance = int(fares.send("ONCE", f"{tag}:once:top-up", TOKEN_LIFE_MS, "INCRBY", f"{tag}:balance", fare * options.holds))
+    balance = int(
+        fares.send(
+            "ONCE", f"{tag}:once:top-up", TOKEN_LIFE_MS, "INCRBY", f"{tag}:balance", fare * options.holds
+        )
+    )
     while held < options.holds and not stopping.is_set():
         held += 1
         balance -= fare

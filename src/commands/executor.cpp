@@ -47,12 +47,14 @@ Prepared resolve_with(const Table& table, Args args, Visit visit) {
   return request;
 }
 
-// A lookup reads a slot, then a bucket, then an item. Taking each step for all keys overlaps their cache misses.
+// A lookup reads a slot, a bucket, an item and its value in turn. Taking each step for all keys overlaps
+// their cache misses.
 void finish_prefetching(Parts& parts) {
   const auto fetches = std::span(parts.fetches).first(std::exchange(parts.fetch_count, 0));
   if (fetches.size() == 1) return;
   for (const auto& [hash, slot] : fetches) parts.db.store().slot(slot).table.prefetch_bucket(hash);
   for (const auto& [hash, slot] : fetches) parts.db.prefetch_item(slot, hash);
+  for (const auto& [hash, slot] : fetches) parts.db.prefetch_value(slot, hash);
 }
 
 bool would_exceed_memory(Parts& parts, const Command& command) {

@@ -35,7 +35,10 @@ def test_waiting_clients_are_redirected_and_no_item_is_delivered_twice(make_clus
     cluster = make_cluster(shards=1, spares=3 if take_slot_away is add_a_shard else 0)
     old = cluster.primary()
     # Whichever half of the slots moves, one of these goes with it.
-    tags = [min((f"{{{n}}}" for n in range(99)), key=key_slot), max((f"{{{n}}}" for n in range(99)), key=key_slot)]
+    tags = [
+        min((f"{{{n}}}" for n in range(99)), key=key_slot),
+        max((f"{{{n}}}" for n in range(99)), key=key_slot),
+    ]
     with contextlib.ExitStack() as stack:
         waiting = {}
         for tag in tags:

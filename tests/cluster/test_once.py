@@ -35,7 +35,9 @@ def test_the_fare_hold_example_charges_once_through_a_crash_and_a_pause(make_clu
 
     def wait_for_more_holds():
         before = cluster.call("HLEN", "{rider:r}:holds")
-        wait_until(lambda: client.poll() or cluster.call("HLEN", "{rider:r}:holds") > before + 20, "more holds")
+        wait_until(
+            lambda: client.poll() or cluster.call("HLEN", "{rider:r}:holds") > before + 20, "more holds"
+        )
 
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as client:
         try:

@@ -88,7 +88,19 @@ SCRIPTS = [
 ]
 PATTERN_PIECES = "a b . %a %d %W [ab] [^a%d] [a-c] * + - ? ( ) () ^ $ %b12 %f[%d] %1".split()
 PATTERN_CALLS = ["find, s, p", "match, s, p, 2", "gsub, s, p, '<%0>'", "gsub, s, p, '%1', 2", "gmatch(s, p)"]
-VALUES = ["", "0", "-1", "10", "007", "1.5", " 1", "9223372036854775807", "-9223372036854775808", "text", "x" * 200]
+VALUES = [
+    "",
+    "0",
+    "-1",
+    "10",
+    "007",
+    "1.5",
+    " 1",
+    "9223372036854775807",
+    "-9223372036854775808",
+    "text",
+    "x" * 200,
+]
 # Past, or so far apart that the moment of asking cannot change their order.
 TIMES = ["-1", "0", "4000000000", "6000000000", "5000000000000", "9223372036854775807"]
 
@@ -123,5 +135,7 @@ class CoreRequests(CollectionRequests):
             subject = "".join(rng.choices("aab12 c", k=rng.randrange(10)))
             pattern = "".join(rng.choices(PATTERN_PIECES, k=rng.randint(1, 5)))
             call = rng.choice(PATTERN_CALLS)
-            return f"local s, p = '{subject}', '{pattern}' local r = {{pcall(string.{call})}} return r[1] and r"
+            return (
+                f"local s, p = '{subject}', '{pattern}' local r = {{pcall(string.{call})}} return r[1] and r"
+            )
         return rng.choice(SCRIPTS) if word == "?script" else word

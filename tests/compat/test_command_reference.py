@@ -35,7 +35,9 @@ def rows(connection, docs):
         if "subcommands" in about:
             yield from rows(connection, about["subcommands"])
         elif not name.endswith("|help"):
-            usage = " ".join([name.upper().replace("|", " "), *(a["name"] for a in about.get("arguments", []))])
+            usage = " ".join(
+                [name.upper().replace("|", " "), *(a["name"] for a in about.get("arguments", []))]
+            )
             categories = " ".join(connection.call("COMMAND", "INFO", name)[0][6]).replace("@", "")
             cells = [f"`{usage}`", about["summary"], categories]
             yield about["group"], "| " + " | ".join(cell.replace("|", "\\|") for cell in cells) + " |\n"
@@ -49,7 +51,10 @@ def test_the_command_reference_matches_the_table(make_cluster):
     page = HEAD
     for group, title in TITLES.items():
         if lines := [line for its_group, line in table if its_group == group]:
-            page += f"\n## {title}\n\n| Command | What it does | Categories |\n| --- | --- | --- |\n" + "".join(lines)
+            page += (
+                f"\n## {title}\n\n| Command | What it does | Categories |\n| --- | --- | --- |\n"
+                + "".join(lines)
+            )
     if os.environ.get("QUORATE_REWRITE"):
         PAGE.write_text(page)
     assert PAGE.read_text() == page, __doc__

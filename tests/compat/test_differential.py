@@ -76,7 +76,9 @@ def first_difference(servers, family, seed, valkey_9):
     for index, (words, *answers) in enumerate(zip(requests, *replies, strict=True)):
         ours, theirs = ((kind, comparable(words, reply)) for kind, reply in answers)
         if ours != theirs:
-            return f"{family}, seed {seed}, request {index}: {words}\n  ours:   {ours}\n  theirs: {theirs}"[:1500]
+            return f"{family}, seed {seed}, request {index}: {words}\n  ours:   {ours}\n  theirs: {theirs}"[
+                :1500
+            ]
     return None
 
 

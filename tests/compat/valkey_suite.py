@@ -34,7 +34,9 @@ RESULT = re.compile(r"^\[ok\]: (.*) \(\d+ ms\)$", re.MULTILINE)
 
 @contextlib.contextmanager
 def quorate_shard(port: int, folder: Path) -> Iterator[None]:
-    quorate("up", "--shards", 1, "--replicas", 2, "--racks", 3, "--port", port, "--dir", folder / "c", "--detach")
+    quorate(
+        "up", "--shards", 1, "--replicas", 2, "--racks", 3, "--port", port, "--dir", folder / "c", "--detach"
+    )
     try:
         yield
     finally:
@@ -46,8 +48,25 @@ def passed(options: argparse.Namespace, unit: str, ours: bool) -> collections.Co
     with contextlib.closing(Ports()) as ports, tempfile.TemporaryDirectory() as name:
         port, folder = ports.take(200), Path(name)
         shutil.copytree(options.source / "tests", folder / "tests")
-        command = ["tclsh", "tests/test_helper.tcl", *SWITCHES, "--single", f"unit/{unit}", "--tags", options.tags]
-        command += ["--host", "127.0.0.1", "--port", str(port), "--baseport", str(port + 100), "--timeout", "60"]
+        command = [
+            "tclsh",
+            "tests/test_helper.tcl",
+            *SWITCHES,
+            "--single",
+            f"unit/{unit}",
+            "--tags",
+            options.tags,
+        ]
+        command += [
+            "--host",
+            "127.0.0.1",
+            "--port",
+            str(port),
+            "--baseport",
+            str(port + 100),
+            "--timeout",
+            "60",
+        ]
         with (quorate_shard if ours else reference_server)(port, folder), log.open("w") as output:
             subprocess.run(command, cwd=folder, stdout=output, stderr=output, env={"PATH": "/usr/bin"})
     return collections.Counter(RESULT.findall(log.read_text(errors="replace")))
@@ -63,7 +82,10 @@ def main() -> None:
     options.logs.mkdir(parents=True, exist_ok=True)
 
     with concurrent.futures.ThreadPoolExecutor(6) as pool:
-        runs = [(unit, [pool.submit(passed, options, unit, ours) for ours in (False, True)]) for unit in options.units]
+        runs = [
+            (unit, [pool.submit(passed, options, unit, ours) for ours in (False, True)])
+            for unit in options.units
+        ]
     met = total = 0
     for unit, (reference, ours) in runs:
         expected = reference.result()

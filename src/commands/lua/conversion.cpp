@@ -82,6 +82,7 @@ class ValueWriter {
       return reply_.error("ERR reached lua stack limit");
     }
     Sandbox::of(lua_).spend(lua_, 64 + lua_objlen(lua_, -1));
+    if (is_short_array()) return write_array(depth);
     if (push_field(lua_, "err", LUA_TSTRING)) return reply_.error(to_text(lua_, -1));
     if (push_field(lua_, "ok", LUA_TSTRING)) return reply_.simple(to_text(lua_, -1));
     if (push_field(lua_, "double", LUA_TNUMBER)) return reply_.real(lua_tonumber(lua_, -1));
@@ -89,7 +90,23 @@ class ValueWriter {
     if (push_field(lua_, "verbatim_string", LUA_TTABLE)) return write_verbatim();
     if (push_field(lua_, "map", LUA_TTABLE)) return write_members(true, depth);
     if (push_field(lua_, "set", LUA_TTABLE)) return write_members(false, depth);
+    write_array(depth);
+  }
 
+  // The usual reply, which is quicker to walk than to search for each special field.
+  bool is_short_array() {
+    constexpr int kLongest = 8;
+    lua_pushnil(lua_);
+    for (int seen = 0; lua_next(lua_, -2) != 0; lua_pop(lua_, 1)) {
+      if (++seen > kLongest || lua_type(lua_, -2) != LUA_TNUMBER) {
+        lua_pop(lua_, 2);
+        return false;
+      }
+    }
+    return true;
+  }
+
+  void write_array(int depth) {
     int count = 0;  // An array ends at its first nil.
     for (; lua_rawgeti(lua_, -1, count + 1), !lua_isnil(lua_, -1); lua_pop(lua_, 1)) ++count;
     lua_pop(lua_, 1);

@@ -17,6 +17,19 @@ constexpr std::pair<std::string_view, std::string_view> kFixed[] = {
     {"save", ""},
 };
 
+// Redis's settings that tune its encodings, with its defaults. They are accepted and shown, and do nothing.
+constexpr std::pair<std::string_view, std::string_view> kIgnored[] = {
+    {"hash-max-listpack-entries", "512"}, {"hash-max-listpack-value", "64"},
+    {"zset-max-listpack-entries", "128"}, {"zset-max-listpack-value", "64"},
+    {"set-max-listpack-entries", "128"},  {"set-max-listpack-value", "64"},
+    {"set-max-intset-entries", "512"},    {"list-max-listpack-size", "-2"},
+    {"hash-max-ziplist-entries", "512"},  {"hash-max-ziplist-value", "64"},
+    {"zset-max-ziplist-entries", "128"},  {"zset-max-ziplist-value", "64"},
+    {"list-max-ziplist-size", "-2"},      {"list-compress-depth", "0"},
+    {"stream-node-max-entries", "100"},   {"stream-node-max-bytes", "4096"},
+    {"lazyfree-lazy-server-del", "yes"},
+};
+
 void get(Call& call) {
   const std::size_t mark = call.reply.mark();
   std::size_t count = 0;
@@ -30,6 +43,8 @@ void get(Call& call) {
   };
   for (const Setting& setting : all_settings()) offer(setting.name, setting.show(server_of(call).settings));
   for (const auto& [name, value] : kFixed) offer(name, value);
+  const auto& given = server_of(call).settings.ignored;
+  for (const auto& [name, value] : kIgnored) offer(name, given.contains(name) ? given.at(name) : value);
   call.reply.map_at(mark, count);
 }
 
@@ -38,6 +53,11 @@ void change(Settings& settings, std::string_view name, std::string_view value) {
     if (!is_word(name, fixed_name)) continue;
     if (is_word(value, fixed_value)) return;
     throw std::runtime_error(fmt::format("{} is always '{}'", fixed_name, fixed_value));
+  }
+  for (const auto& [ignored_name, default_value] : kIgnored) {
+    if (!is_word(name, ignored_name)) continue;
+    settings.ignored[ignored_name] = value.substr(0, 64);
+    return;
   }
   const Setting& setting = require_setting(name);
   if (setting.change != Setting::Change::kLive) throw std::runtime_error("can't set immutable config");

@@ -55,6 +55,9 @@ struct Settings {
   std::uint64_t slowlog_log_slower_than = 0;
   std::uint64_t slowlog_max_len = 0;
 
+  // Redis's tuning settings that CONFIG SET was given, by name. Only CONFIG GET reads them.
+  std::map<std::string_view, std::string> ignored;
+
   // Not in the table, so that nothing can show them.
   std::string cluster_secret;
   std::string password;
