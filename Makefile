@@ -31,7 +31,8 @@ build-tests:
 unit-test: build-tests
 	ctest --test-dir $(BUILD) -j $(JOBS) --output-on-failure
 
-cluster-test: build-tests
+cluster-test: build
+	@scripts/install-packages test
 	$(PYTEST) $(TESTS)
 
 lint:
@@ -39,7 +40,7 @@ lint:
 	scripts/lint
 
 format:
-	git ls-files '*.h' '*.cpp' | xargs clang-format -i
+	git ls-files '*.h' '*.cpp' ':!models' | xargs clang-format -i
 
 clean:
 	rm -rf $(BUILD)

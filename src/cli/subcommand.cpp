@@ -67,6 +67,9 @@ int run(int argc, char** argv) {
   CLI::App app("Quorate: a Redis-Cluster-compatible store that never loses an acknowledged write", "quorate");
   app.set_version_flag("--version", "quorate " QUORATE_VERSION);
   app.require_subcommand(0, 1);
+  app.failure_message([](const CLI::App*, const CLI::Error& error) {
+    return fmt::format("quorate: {} (see --help)\n", error.what());
+  });
   std::map<const CLI::App*, Action> actions;
   for (const auto& [name, subcommand] : registry()) {
     Arguments arguments(*app.add_subcommand(name, subcommand->summary));

@@ -28,10 +28,14 @@ Json describe_shards(const Result& result) {
       outages.push_back(
           {{"at_s", millis(outage.start - result.start) / 1000}, {"ms", millis(outage.length)}});
     }
+    Json failing = Json::array();
+    for (const std::size_t interval : shard.failing)
+      failing.push_back(millis(kInterval * (interval + 1)) / 1000);
     shards.push_back({{"slots", result.shards.slots[index].text()},
                       {"first_primary", result.shards.primaries[index].text()},
                       {"operations", shard.operations},
                       {"errors", shard.errors},
+                      {"errors_at_s", failing},
                       {"longest_write_outage_ms", millis(shard.longest.length)},
                       {"outages", outages}});
   }
@@ -67,7 +71,7 @@ std::string summarize_shards(const Json& report) {
   for (std::size_t shown = 0; shown < shards.size(); ++shown) {
     const Json& shard = shards[shown];
     const double outage = shard["longest_write_outage_ms"];
-    if (shown >= kShardsShown && shard["outages"].empty()) {
+    if (shown >= kShardsShown && outage < 100) {
       return text + fmt::format("  {:9.1f} ms or less in the other {}\n", outage, shards.size() - shown);
     }
     text += fmt::format("  {:9.1f} ms  slots {:<12} first on {}, {} errors\n", outage,

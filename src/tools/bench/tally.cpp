@@ -49,13 +49,14 @@ void ShardTally::close(Instant now) {
   if (waiting_since_ == kNever) return;
   const Outage outage{waiting_since_, now - waiting_since_};
   if (outage.length > longest.length) longest = outage;
-  if (outage.length >= 100ms) outages.push_back(outage);
+  if (outage.length >= 20ms) outages.push_back(outage);
   waiting_since_ = kNever;
 }
 
 ShardTally& ShardTally::operator+=(const ShardTally& other) {
   operations += other.operations;
   errors += other.errors;
+  failing.insert(other.failing.begin(), other.failing.end());
   if (other.longest.length > longest.length) longest = other.longest;
 
   // Threads see the same outage; of those that overlap, keep the longest.

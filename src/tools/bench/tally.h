@@ -4,6 +4,7 @@
 #include <array>
 #include <map>
 #include <mutex>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -75,8 +76,9 @@ class ShardTally {
 
   std::uint64_t operations = 0;
   std::uint64_t errors = 0;
+  std::set<std::size_t> failing;  // The intervals in which those errors came.
   Outage longest;
-  std::vector<Outage> outages;  // Those of 100 ms or more.
+  std::vector<Outage> outages;  // Those of 20 ms or more.
 
  private:
   Instant waiting_since_ = kNever;

@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 #include <openssl/sha.h>
 
+#include "base/prefetch.h"
 #include "os/clock.h"
 #include "os/entropy.h"
 
@@ -54,8 +55,8 @@ std::optional<Operation> Traffic::draw() {
   const Kind kind = deck_[random_.below(deck_.size())];
   const Table table = info(kind).table;
   const std::uint32_t index = share_.draw(random_);
-  if (table == Table::kPosition) __builtin_prefetch(&positions_[index]);
-  if (table == Table::kTrip) __builtin_prefetch(&trips_[index]);
+  if (table == Table::kPosition) prefetch(&positions_[index]);
+  if (table == Table::kTrip) prefetch(&trips_[index]);
   return make(kind, table, by_cell(table) ? population_.driver(share_.rank(index)) : index);
 }
 

@@ -153,6 +153,7 @@ void Worker::failed(const Operation& operation, std::string_view cause, Instant 
   ++shard.errors;
   if (operation.write()) shard.write_failed();
   ++sample_at(now).errors;
+  shard.failing.insert(interval_);
   count_cause(tally_.errors, cause);
 }
 

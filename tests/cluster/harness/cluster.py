@@ -126,6 +126,10 @@ class Node:
     def info(self, section="all"):
         return dict(line.split(":", 1) for line in self.call("INFO", section).splitlines() if ":" in line)
 
+    def heap(self):
+        """Resident anonymous memory, in bytes."""
+        return int(re.search(r"RssAnon:\s*(\d+)", Path(f"/proc/{self.pid}/status").read_text())[1]) * 1024
+
     def log(self):
         return self.log_path.read_text(errors="replace")
 

@@ -1,0 +1,111 @@
+"""The command line. Run the same one on every machine: each does its own share, which may be nothing."""
+
+import argparse
+import json
+import os
+import socket
+import sys
+import time
+from pathlib import Path
+
+from . import nodes, report, traffic
+from .plan import Plan
+
+TARGETS = (
+    "all, rack=NAME[,...], host=NAME[,...], machines=COUNT, primaries=COUNT, or shard=NUMBER for its primary"
+)
+
+
+def parser() -> argparse.ArgumentParser:
+    top = argparse.ArgumentParser(
+        description=__doc__, epilog="FLEET_HOSTS, FLEET_ME and so on set these options too."
+    )
+    for name, kind, default, text in (
+        ("hosts", Path, "hosts.txt", "lines of HOST RACK for servers, and HOST alone for load generators"),
+        ("me", str, socket.gethostname(), "this machine's name in that file, or 'all' to play every part"),
+        ("nodes", int, "540", "nodes in all, dealt out over the servers"),
+        ("port", int, "7000", "of each machine's first node"),
+        ("data", Path, "build/fleet/data", "for the nodes' folders and logs"),
+        ("out", Path, "build/fleet/out", "for measurements"),
+    ):
+        top.add_argument(
+            f"--{name}", type=kind, default=os.environ.get(f"FLEET_{name.upper()}", default), help=text
+        )
+    steps = top.add_subparsers(dest="step", required=True)
+
+    def step(name: str, text: str, timed: bool = False) -> argparse.ArgumentParser:
+        added = steps.add_parser(name, help=text, description=text)
+        if timed:
+            added.add_argument("--at", type=float, default=0, help="the Unix time at which all machines act")
+        return added
+
+    start = step("start", "start the nodes that are not running", timed=True)
+    start.add_argument("--set", action="append", default=[], metavar="NAME=VALUE", help="a setting for them")
+    step("create", "form the cluster, with two replicas a shard").add_argument(
+        "--spares", type=int, default=0
+    )
+    step("stop", "stop the nodes").add_argument(
+        "--wipe", action="store_true", help="kill them, and delete their data"
+    )
+    step("wait", "wait until every shard has all its copies").add_argument(
+        "--timeout", type=float, default=300
+    )
+
+    load = step("load", "run Tollgate's traffic to its end; it preloads before --at", timed=True)
+    load.add_argument("--rate", type=float, default=2_000_000, help="in all; 0 for flat out")
+    load.add_argument("--connections", type=int, default=60_000, help="in all")
+    load.add_argument("--keys", type=int, default=1_000_000, help="for each generator")
+    load.add_argument("--seconds", type=float, default=60, help="0 only preloads")
+    load.add_argument("--seed", type=int, help="decides which slots are hot; by default it follows from --at")
+    load.add_argument("--history", action="store_true", help="also record a history and check the promises")
+    load.add_argument("options", nargs="*", help="after --, further options for quorate bench")
+
+    fault = step("fault", "signal nodes; `mark` only notes a fault made by other means", timed=True)
+    fault.add_argument("action", choices=[*nodes.SIGNALS, "mark"])
+    fault.add_argument("target", help=TARGETS)
+    fault.add_argument("--seconds", type=float, default=0, help="end a pause after so long")
+
+    usage = step("usage", "measure each node's CPU, memory and bus traffic", timed=True)
+    usage.add_argument("--seconds", type=float, default=10)
+    step("events", "save the nodes' recent events; do it after each fault, before they are overwritten")
+
+    merged = step("report", "merge the measurements, once every machine's --out is copied here")
+    merged.add_argument("folders", nargs="+", type=Path)
+    merged.add_argument(
+        "--plot", type=Path, help="draw throughput and latency into this file; needs matplotlib"
+    )
+    return top
+
+
+def wait_healthy(plan: Plan, timeout: float) -> None:
+    began = time.time()
+    while plan.status()["state"] != "ok":
+        if time.time() > began + timeout:
+            sys.exit(plan.ask("status"))
+        time.sleep(0.25)
+    print(f"healthy after {time.time() - began:.1f} s")
+
+
+def main() -> None:
+    given = parser().parse_args()
+    if given.step == "report":
+        return report.show(given.folders, given.plot)
+    plan = Plan(given.hosts, given.me, given.nodes, given.port, given.data, given.out)
+    if given.step == "start":
+        nodes.start(plan, given.set, given.at)
+    elif given.step == "stop":
+        nodes.stop(plan, given.wipe)
+    elif given.step == "fault":
+        nodes.fault(plan, given.action, given.target, given.at, given.seconds)
+    elif given.step == "usage":
+        report.show_usage(nodes.usage(plan, given.at, given.seconds))
+    elif given.step == "load":
+        seed = int(given.at or time.time()) if given.seed is None else given.seed
+        size = (given.rate, given.connections, given.keys, given.seconds)
+        sys.exit(traffic.run(plan, traffic.Load(*size, given.at, seed, given.history, given.options)))
+    elif given.step == "create" and plan.leads:
+        nodes.create(plan, given.spares)
+    elif given.step == "wait" and plan.leads:
+        wait_healthy(plan, given.timeout)
+    elif given.step == "events" and plan.leads:
+        plan.record("events", [json.loads(line) for line in plan.ask("events", "--json").splitlines()])

@@ -1,0 +1,190 @@
+"""Starting, breaking and measuring this machine's nodes."""
+
+import contextlib
+import os
+import random
+import re
+import select
+import shutil
+import signal
+import socket
+import subprocess
+import time
+from pathlib import Path
+from typing import Any
+
+from .plan import QUORATE, Node, Plan, sleep_until
+
+SIGNALS = {"kill": signal.SIGKILL, "pause": signal.SIGSTOP, "resume": signal.SIGCONT, "term": signal.SIGTERM}
+
+
+def folder_of(plan: Plan, node: Node) -> Path:
+    return plan.data / f"{node.host}-{node.port}"
+
+
+def running(plan: Plan) -> dict[Node, int]:
+    """The process of each of this machine's nodes that runs."""
+    by_folder = {str(folder_of(plan, node)): node for node in plan.own_nodes}
+    found = {}
+    for process in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(OSError, IndexError):
+            words = (process / "cmdline").read_text(errors="replace").split("\0")
+            if words[1:3] == ["node", "--dir"] and words[3] in by_folder:
+                found[by_folder[words[3]]] = int(process.name)
+    return found
+
+
+def start(plan: Plan, settings: list[str], at: float) -> None:
+    already = running(plan)
+    missing = [node for node in plan.own_nodes if node not in already]
+    sleep_until(at)
+    if missing:
+        plan.record("fault", {"at": at or time.time(), "what": "start"})
+    for node in missing:
+        bind = node.host if node.host.startswith("127.") else "0.0.0.0"
+        command = [
+            QUORATE,
+            "node",
+            "--dir",
+            str(folder_of(plan, node)),
+            f"--port={node.port}",
+            f"--bind={bind}",
+        ]
+        command += [f"--announce={node.host}", f"--host={node.host}", f"--rack={node.rack}"]
+        command += [f"--join={seed}" for seed in plan.seeds if seed != node.address]
+        command += [f"--{setting}" for setting in settings]
+        with open(f"{folder_of(plan, node)}.log", "ab") as log:
+            subprocess.Popen(
+                command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True
+            )
+    print(f"started {len(missing)} nodes; {len(already)} were running")
+
+
+def create(plan: Plan, spares: int) -> None:
+    began = time.time()
+    for node in plan.nodes:
+        while True:
+            with contextlib.suppress(OSError), socket.create_connection((node.host, node.port), timeout=2):
+                break
+            if time.time() > began + 60:
+                raise SystemExit(f"{node.address} does not answer; see its log")
+            time.sleep(0.05)
+    listening = time.time()
+    shards = (len(plan.nodes) - spares) // 3
+    subprocess.run(
+        [QUORATE, "create", f"--shards={shards}", *(node.address for node in plan.nodes)], check=True
+    )
+    print(
+        f"all nodes listened after {listening - began:.1f} s, and served {time.time() - listening:.1f} s later"
+    )
+
+
+def stop(plan: Plan, wipe: bool) -> None:
+    handles = [os.pidfd_open(pid) for pid in running(plan).values()]
+    for handle in handles:
+        signal.pidfd_send_signal(handle, signal.SIGKILL if wipe else signal.SIGINT)
+        with contextlib.suppress(ProcessLookupError):
+            signal.pidfd_send_signal(handle, signal.SIGCONT)
+    for handle in handles:
+        waiter = select.poll()
+        waiter.register(handle)
+        waiter.poll()
+    if wipe:
+        for node in plan.own_nodes:
+            shutil.rmtree(folder_of(plan, node), ignore_errors=True)
+            Path(f"{folder_of(plan, node)}.log").unlink(missing_ok=True)
+        folders = [os.fsencode(folder_of(plan, node)) for node in plan.own_nodes]
+        for ring in Path("/dev/shm").glob("quorate-ring-*"):
+            with contextlib.suppress(OSError), ring.open("rb") as file:
+                head = file.read(4096)
+                if any(folder in head for folder in folders):
+                    ring.unlink()
+    print(f"stopped {len(handles)} nodes")
+
+
+def victims(plan: Plan, target: str) -> list[Node]:
+    """Every machine makes the same choice, as long as the cluster does not change while they make it."""
+    kind, _, value = target.partition("=")
+    if kind == "all":
+        return plan.nodes
+    if kind in ("rack", "host"):
+        return [node for node in plan.nodes if getattr(node, kind) in value.split(",")]
+    if kind == "machines":
+        hosts = random.Random(0).sample(list(plan.servers), int(value))
+        return [node for node in plan.nodes if node.host in hosts]
+    if kind not in ("primaries", "shard"):
+        raise SystemExit(f"unknown target {target}; see --help")
+    status = plan.status()
+    shards = status["shards"][: int(value)] if kind == "primaries" else [status["shards"][int(value)]]
+    primaries = {shard["primary"] for shard in shards}
+    addresses = {node["address"] for node in status["nodes"] if node["id"] in primaries}
+    return [node for node in plan.nodes if node.address in addresses]
+
+
+def fault(plan: Plan, action: str, target: str, at: float, seconds: float) -> None:
+    """The action `mark` only notes the time, for a fault that is made by other means."""
+    chosen = [] if action == "mark" else victims(plan, target)
+    pids = [pid for node, pid in running(plan).items() if node in chosen]
+    sleep_until(at)
+    began = at or time.time()
+    for pid in pids:
+        os.kill(pid, SIGNALS[action])
+    plan.record(
+        "fault", {"at": began, "what": f"{action} {target}", "nodes": [node.address for node in chosen]}
+    )
+    if action == "pause" and seconds:
+        time.sleep(seconds)
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
+        plan.record("fault", {"at": began + seconds, "what": "resume"})
+    print(f"{action}: {len(pids)} nodes here, of {len(chosen)}")
+
+
+def counters(node: Node, pid: int) -> dict[str, float]:
+    password = os.environ.get("QUORATE_PASSWORD", "")
+    login = f"*2\r\n$4\r\nAUTH\r\n${len(password.encode())}\r\n{password}\r\n" if password else ""
+    with socket.create_connection((node.host, node.port), timeout=1) as connection:
+        connection.sendall(f"{login}INFO stats clients\r\nQUIT\r\n".encode())
+        info = dict(re.findall(r"(\w+):(\d+)\r", connection.makefile(newline="").read()))
+    found = {"time": time.time(), "cpu": 0.0, "bus_cpu": 0.0, "clients": float(info["connected_clients"])}
+    found |= {"bus_out": float(info["bus_bytes_sent"]), "bus_in": float(info["bus_bytes_received"])}
+    for thread in Path(f"/proc/{pid}/task").iterdir():
+        seconds = int((thread / "schedstat").read_text().split()[0]) / 1e9
+        found["cpu"] += seconds
+        found["bus_cpu"] += seconds if (thread / "comm").read_text() == "bus\n" else 0
+    memory = dict(re.findall(r"(\w+):\s*(\d+) kB", Path(f"/proc/{pid}/status").read_text()))
+    return found | {"rss": int(memory["VmRSS"]) / 1024, "heap": int(memory["RssAnon"]) / 1024}
+
+
+def usage(plan: Plan, at: float, seconds: float) -> list[dict[str, Any]]:
+    def sample() -> dict[Node, dict[str, float]]:
+        found = {}
+        for node, pid in running(plan).items():
+            with contextlib.suppress(OSError, KeyError):
+                if ") T " not in Path(f"/proc/{pid}/stat").read_text():
+                    found[node] = counters(node, pid)
+        return found
+
+    sleep_until(at)
+    began, before = time.time(), sample()
+    time.sleep(seconds)
+    rows = []
+    for node, after in sample().items():
+        if node in before:
+            rate = {
+                name: (after[name] - old) / (after["time"] - before[node]["time"])
+                for name, old in before[node].items()
+            }
+            rows.append(
+                {
+                    "CPU %": 100 * rate["cpu"],
+                    "bus CPU %": 100 * rate["bus_cpu"],
+                    "bus KB/s out": rate["bus_out"] / 1000,
+                    "bus KB/s in": rate["bus_in"] / 1000,
+                    "resident MB": after["rss"],
+                    "heap MB": after["heap"],
+                    "clients": after["clients"],
+                }
+            )
+    plan.record("usage", {"at": at or began, "seconds": seconds, "nodes": rows})
+    return rows

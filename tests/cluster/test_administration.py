@@ -1,0 +1,115 @@
+"""quorate status, events, drain, forget, recover and reshard."""
+
+import json
+
+import pytest
+from harness import Error, quorate, wait_until
+
+
+def test_status_and_events_tell_of_a_failover(cluster):
+    assert "Nothing is wrong" in quorate("status", cluster.address).stdout
+    old = cluster.primary(1)
+    old.kill()
+    heir = cluster.wait_for_heir(1, old)
+
+    text = quorate("status", cluster.address).stdout
+    assert "What is wrong" in text and old.address in text
+    assert next(line for line in text.splitlines() if line.startswith("1 ")).split()[1:5:3] == [
+        "short",
+        heir.address,
+    ]
+    assert json.loads(quorate("status", cluster.address, "--json").stdout)["state"] == "degraded"
+    assert old.id in quorate("status", cluster.address, "--all").stdout
+
+    events = [json.loads(line) for line in quorate("events", cluster.address, "--json").stdout.splitlines()]
+    steps = [event["kind"] for event in events if event["node"] in (old.id, heir.id)]
+    assert steps.index("suspect") < steps.index("fail") < steps.index("take-over")
+    assert "take-over" in quorate("events", cluster.address).stdout
+
+
+def test_draining_a_rack_costs_no_errors(cluster, load):
+    traffic = load(cluster, timeout=20)
+    rack = cluster.rack("rack-2")
+    assert "safe to stop" in quorate("drain", cluster.address, "--rack", "rack-2").stdout
+    working = {id for shard in cluster.status()["shards"] for id in shard["in_sync"]}
+    assert working.isdisjoint(node.id for node in rack)
+    traffic.wait_served()
+
+    quorate("drain", cluster.address, "--rack", "rack-2", "--undo")
+    cluster.wait_healthy()
+    assert traffic.finish()["errors"] == 0
+    assert quorate("drain", cluster.address, "--rack", "no-such-rack", check=False).returncode == 1
+
+
+def test_a_dead_node_is_replaced_and_forgotten(make_cluster):
+    cluster = make_cluster(shards=1)
+    assert cluster.call("SET", "key", "kept") == "OK"
+    dead = cluster.replicas()[0]
+    assert quorate("forget", cluster.address, dead.address, check=False).returncode == 1
+    dead.kill()
+    new = cluster.add_node(dead.rack)
+    wait_until(lambda: new in cluster.copies(), "the new node to take its place")
+    cluster.wait_healthy()
+
+    quorate("forget", cluster.address, dead.address)
+    wait_until(lambda: all(dead.id not in node.call("CLUSTER", "NODES") for node in cluster.awake()))
+    cluster.wait_identical()
+    assert cluster.call("GET", "key") == "kept"
+
+
+def test_recover_asks_before_it_revives_a_dead_shard(cluster):
+    lost, kept = cluster.key(0), cluster.key(1)
+    assert cluster.call("SET", lost, "lost") == cluster.call("SET", kept, "kept") == "OK"
+    assert "Nothing needs recovery" in quorate("recover", cluster.address).stdout
+    copies = cluster.copies(0)
+    cluster.kill(copies)
+    for node in copies:
+        node.wipe()
+    cluster.start(copies)
+    wait_until(
+        lambda: (report := cluster.primary(1).admin("RECOVER"))["shards"] and report["shards"][0]["choice"]
+    )
+
+    declined = quorate("recover", cluster.primary(1).address, input="no\n", check=False)
+    assert declined.returncode == 1 and "Shard 0" in declined.stdout and "At risk" in declined.stdout
+    assert all(isinstance(node.call("GET", lost), Error) for node in cluster.nodes)
+
+    quorate("recover", cluster.primary(1).address, input="yes\n")
+    cluster.wait_healthy()
+    assert (cluster.call("GET", lost), cluster.call("GET", kept)) == (None, "kept")
+
+
+def test_recover_revives_a_lost_roll(make_cluster):
+    cluster = make_cluster(shards=1)
+    assert cluster.call("SET", "key", "kept") == "OK"
+    survivor, *others = reversed(cluster.copies())
+    cluster.kill(others)
+    wait_until(lambda: survivor.admin("RECOVER")["roll_lost"])
+    assert "The roll is lost" in quorate("recover", survivor.address, "--yes").stdout
+    assert cluster.call("GET", "key") == "kept"
+
+
+def test_reshard_grows_and_shrinks_under_load(make_cluster, load):
+    cluster = make_cluster(shards=2, spares=3)
+    traffic = load(cluster, timeout=20)
+    assert quorate("reshard", cluster.address, "--shards", 4, "--yes", check=False).returncode == 1
+    assert "From 2 shards to 3" in quorate("reshard", cluster.address, "--shards", 3, check=False).stdout
+    assert len(cluster.status()["shards"]) == 2
+
+    for shards in (3, 2):
+        quorate("reshard", cluster.address, "--shards", shards, "--yes")
+        counts = [shard["slot_count"] for shard in cluster.status()["shards"]]
+        assert counts == pytest.approx([16384 / shards] * shards, abs=1)
+    assert traffic.finish()["errors"] == 0
+    cluster.wait_healthy()
+    cluster.wait_identical()
+
+
+@pytest.mark.parametrize("by", ["data", "load"])
+def test_reshard_evens_out_what_it_is_told_to(make_cluster, load, by):
+    cluster = make_cluster(shards=2, replicas=0)
+    traffic = load(cluster, workload="set", skew=0, last_slot=4000, keys=20_000, rate=10_000, timeout=20)
+    quorate("reshard", cluster.address, "--by", by, "--yes")
+    traffic.finish()
+    sizes = [node.call("DBSIZE") for node in cluster.nodes]
+    assert min(sizes) > sum(sizes) / 4

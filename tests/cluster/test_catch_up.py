@@ -1,0 +1,83 @@
+"""Replicas that fall behind, or start from nothing, while the primary is under load."""
+
+import time
+
+import pytest
+from harness import wait_until
+
+pytestmark = pytest.mark.slow
+MB = 1 << 20
+
+
+def syncs(node):
+    info = node.info("stats")
+    return int(info["sync_partial_ok"]), int(info["sync_full"])
+
+
+def peak_heap(node, until):
+    peak = 0
+
+    def sample():
+        nonlocal peak
+        peak = max(peak, node.heap())
+        return until()
+
+    wait_until(sample, timeout=120)
+    return peak
+
+
+def test_a_slow_replica_syncs_once_in_bounded_memory(make_cluster, load):
+    cluster = make_cluster(shards=1, backlog_memory="64mb")
+    traffic = load(cluster, workload="set", value_size=1000, keys=150_000, rate=5000, timeout=20)
+    primary, slow, _ = cluster.copies()
+    slow.kill()
+    slow.wipe()
+    wait_until(lambda: slow not in cluster.copies())
+    full_before, heap_before = syncs(primary)[1], primary.heap()
+    slow.start()
+
+    def limp():
+        """It gets a fifth of the time, in steps too short to look like a failure."""
+        slow.pause()
+        time.sleep(0.08)
+        slow.resume()
+        return slow in cluster.copies()
+
+    assert peak_heap(primary, limp) < heap_before + 80 * MB
+    assert syncs(primary)[1] == full_before + 1
+    assert traffic.finish()["errors"] == 0
+    cluster.wait_identical()
+
+
+def test_a_value_larger_than_every_buffer_replicates(make_cluster):
+    cluster = make_cluster(shards=1, backlog_memory="16mb")
+    value = "0123456789abcdef" * (6 * MB)
+    primary, replica, _ = cluster.copies()
+    assert primary.call("SET", "huge", value) == "OK"
+    replica.restart(empty=True)
+    cluster.wait_healthy()
+    cluster.wait_identical()
+    assert cluster.primary() is primary
+    primary.kill()
+    assert cluster.call("GET", "huge") == value
+
+
+def test_a_short_absence_needs_no_snapshot_and_a_long_one_disturbs_nothing(make_cluster, load):
+    cluster = make_cluster(shards=1, backlog_memory="32mb", maxmemory="260mb")
+    traffic = load(cluster, workload="set", value_size=1000, keys=200_000, rate=500, timeout=20)
+    primary, replica, _ = cluster.copies()
+    tenure, (partial, full), heap_before = cluster.shard()["tenure"], syncs(primary), primary.heap()
+
+    def absence(megabytes_missed):
+        replica.pause()
+        wait_until(lambda: replica not in cluster.copies())
+        assert all(cluster.call("SET", "filler", "x" * MB) == "OK" for _ in range(megabytes_missed))
+        replica.resume()
+        return peak_heap(primary, lambda: replica in cluster.copies())
+
+    absence(megabytes_missed=1)
+    assert syncs(primary)[0] > partial and syncs(primary)[1] == full
+    assert absence(megabytes_missed=50) < heap_before + 80 * MB
+    assert syncs(primary)[1] == full + 1
+    assert cluster.shard()["tenure"] == tenure and traffic.finish()["errors"] == 0
+    cluster.wait_identical()
