@@ -49,13 +49,15 @@ std::span<char> PosixSharedMemory::create(RingId ring, std::size_t size) {
   QUORATE_CHECK(mapping_.empty() && folder_.size() < kPathBytes);
   const std::filesystem::path path = path_of(ring);
   const std::string doing = fmt::format("making a ring of {} bytes at {}", size, path.string());
-  fd_ = open_file(path, O_RDWR | O_CREAT | O_EXCL);
+  const os::Fd fd = open_file(path, O_RDWR | O_CREAT | O_EXCL);
   try {
-    os::checked(::flock(fd_.get(), LOCK_EX), doing);
+    // A lock on the mapped description would last until a dead run's whole memory had been freed.
+    lock_ = open_file(path, O_RDONLY);
+    os::checked(::flock(lock_.get(), LOCK_EX), doing);
     // With the pages reserved now, a full tmpfs cannot kill the process later with SIGBUS.
-    os::checked(::fallocate(fd_.get(), 0, 0, static_cast<off_t>(kPathBytes + size)), doing);
-    os::checked(::pwrite(fd_.get(), folder_.data(), folder_.size(), 0), doing);
-    void* start = ::mmap(nullptr, kPathBytes + size, PROT_READ | PROT_WRITE, MAP_SHARED, fd_.get(), 0);
+    os::checked(::fallocate(fd.get(), 0, 0, static_cast<off_t>(kPathBytes + size)), doing);
+    os::checked(::pwrite(fd.get(), folder_.data(), folder_.size(), 0), doing);
+    void* start = ::mmap(nullptr, kPathBytes + size, PROT_READ | PROT_WRITE, MAP_SHARED, fd.get(), 0);
     os::checked(start == MAP_FAILED ? -1 : 0, doing);
     mapping_ = {static_cast<char*>(start), kPathBytes + size};
   } catch (const std::system_error&) {

@@ -28,7 +28,7 @@ class PosixSharedMemory final : public SharedMemory {
 
   const std::filesystem::path ring_folder_;
   const std::string folder_;
-  os::Fd fd_;
+  os::Fd lock_;
   std::span<char> mapping_;
 };
 

@@ -1,0 +1,86 @@
+"""What a node's folder gives it after a stop, a crash or a lost machine."""
+
+import shutil
+from pathlib import Path
+
+from harness import wait_until
+
+RELEASED = Path(__file__).parents[1] / "fixtures"
+
+
+def write(cluster, count, size=100, name="key"):
+    with cluster.primary().connect() as connection:
+        replies = connection.pipeline(("SET", f"{name}{n}", str(n).ljust(size)) for n in range(count))
+    assert set(replies) == {"OK"}
+
+
+def folder_bytes(node):
+    return sum(file.stat().st_size for file in node.dir.iterdir())
+
+
+def test_a_restarted_replica_fetches_only_what_it_missed(make_cluster):
+    cluster = make_cluster(shards=1)
+    write(cluster, 5000, 2000)
+    primary, replica, _ = cluster.copies()
+    replica.kill()
+    cluster.call("SET", "first", 1)
+    write(cluster, 2000, 2000, "missed")
+    replica.start()
+    cluster.wait_healthy()
+    cluster.wait_identical()
+    assert "is catching up on the last" in primary.log()
+    assert "full copy" not in primary.log()
+
+
+def test_compaction_bounds_the_folder_and_loses_nothing(make_cluster):
+    cluster = make_cluster(shards=1, compact_after="1mb")
+    for _ in range(40):
+        write(cluster, 500, 1000)
+    for node in cluster.nodes:
+        wait_until(lambda node=node: folder_bytes(node) < 6 << 20, f"{node} to compact 20 MB of log")
+    digest = cluster.primary().call("QUORATE", "DIGEST")[1]
+    cluster.kill()
+    cluster.start()
+    cluster.wait_healthy()
+    assert cluster.primary().call("QUORATE", "DIGEST")[1] == digest
+    cluster.wait_identical()
+
+
+def test_rings_do_not_outlast_their_use(make_cluster, folder):
+    rings = folder / "rings"
+    rings.mkdir()
+    cluster = make_cluster(shards=1, ring_folder=rings)
+    for empty in (False, True, False):
+        cluster.replicas()[0].restart(empty=empty)
+        cluster.wait_healthy()
+        wait_until(lambda: len(list(rings.iterdir())) == 3, "the old ring to go")
+    cluster.stop()
+    assert not list(rings.iterdir())
+
+
+def test_a_write_that_waitaof_covers_survives_recovery(make_cluster):
+    cluster = make_cluster(shards=1)
+    with cluster.primary().connect() as connection:
+        assert connection.pipeline([("SET", "hold", "12.50"), ("WAITAOF", 1, 2, 0)]) == ["OK", [1, 2]]
+    cluster.kill()
+    for node in cluster.nodes:
+        node.drop_shared_memory()
+    cluster.start()
+    wait_until(
+        lambda: "quorate recover" in str(cluster.nodes[0].call("GET", "hold")), "a refusal that says why"
+    )
+    cluster.run("recover", cluster.address, "--yes")
+    cluster.wait_healthy()
+    assert cluster.call("GET", "hold") == "12.50"
+
+
+def test_opens_the_folders_of_format_1(make_cluster):
+    cluster = make_cluster(shards=1, start=False)
+    for node, saved in zip(cluster.nodes, sorted((RELEASED / "format-1").glob("node-*")), strict=True):
+        shutil.copytree(saved, node.dir)
+    cluster.start()
+    cluster.wait_healthy()
+    for line in (RELEASED / "format-1" / "answers.txt").read_text().splitlines():
+        command, answer = line.split(" -> ")
+        assert repr(cluster.call(*command.split())) == answer, command
+    cluster.wait_identical()
