@@ -22,6 +22,7 @@ struct Local {
   bool draining = false;
   bool reassigned = false;
   Tenure abdicated;
+ std::uint64_t least_version = 0;  // Records name this node at it, perhaps by a run that an old folder has forgotten.
 };
 
 class Context {

@@ -43,7 +43,7 @@ const Record* Map::in_doubt(ShardId shard) const {
 
 bool Map::gone(const Member& member) const {
   const NodeEntry* entry = node(member.node);
-  return entry && entry->version >= member.since && (!entry->alive() || entry->copy != member.copy);
+  return entry && (!entry->alive() || (entry->version >= member.since && entry->copy != member.copy));
 }
 
 const Record* Map::recorded(const NodeId& node) const {

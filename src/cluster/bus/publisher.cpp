@@ -53,7 +53,7 @@ NodeEntry Publisher::describe() const {
 void Publisher::refresh() {
   const NodeEntry& shown = context_.self();
   NodeEntry entry = describe();
-  entry.version = shown.version;
+  entry.version = std::max(shown.version, context_.local.least_version);
   if (entry == shown) return;
 
   const bool refuting = !shown.alive() || shown.run != entry.run;
@@ -63,7 +63,7 @@ void Publisher::refresh() {
                       entry.abdicated != shown.abdicated;
   owed_ = std::max(owed_, urgent ? Audience::kEveryone : Audience::kConcerned);
   // Odd versions are left for the entries that CREATE writes on a node's behalf.
-  if (context_.map.cluster) entry.version = (shown.version + 2) & ~1ULL;
+  if (context_.map.cluster) entry.version = (entry.version + 2) & ~1ULL;
   published_ = entry;
   context_.map.overwrite(entry);
 }

@@ -55,6 +55,9 @@ const Record* Home::naming_record() const {
 
 void Home::choose_home() {
   Local& local = context_.local;
+  for (const Record& record : context_.map.records()) {
+    if (const Member* member = record.find(context_.id)) local.least_version = std::max(local.least_version, member->since);
+  }
   if (const Record* record = naming_record()) {
     if (!local.reassigned || local.wish == record->shard()) {
       local.wish = record->shard();

@@ -129,8 +129,8 @@ void Keeper::decide() {
   const Record* base = ballot.base();
   const bool base_in_doubt = base && base != context_.home_record();
   std::optional<Change> change = change_to(base, ballot.epoch());
-  // A primary yields only under a record that it knows to be chosen.
-  if (change && change->needs_yield && base_in_doubt) change.reset();
+  // A primary yields only under a record that it knows to be chosen, and a copy needs a View to be held.
+  if (change && base_in_doubt && (change->needs_yield || !context_.home_record())) change.reset();
   if (!change && base && (base_in_doubt || ballot.unsettled() || holds.yield_overdue())) {
     QUORATE_PROBE("ballot_settles");
     change = Change{*base};
