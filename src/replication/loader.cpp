@@ -10,7 +10,7 @@ namespace {
 
 // Each restart that neither follows nor leads adds a remnant. The oldest is kept: a record most likely names
 // it.
-constexpr std::size_t kMostRemnants = 4;
+constexpr std::size_t kMostRemnants = 16;
 
 }  // namespace
 
