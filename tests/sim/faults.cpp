@@ -5,6 +5,7 @@
 #include <array>
 
 #include "sim/health.h"
+#include "sim/words.h"
 
 namespace quorate::sim {
 namespace {
@@ -25,7 +26,7 @@ Faults::Faults(World& world)
       longest_(stage_.pick(std::array<Duration, 3>{1s, 6s, 20s})),
       aims_(stage_.random.chance(0.6)),
       backed_up_with_seat_(world.size()) {
-  constexpr std::array<Kind, 17> kAll{{{&Faults::kill, 5},
+  constexpr std::array<Kind, 18> kAll{{{&Faults::kill, 5},
                                        {&Faults::kill_during_disk_work, 2},
                                        {&Faults::terminate, 2},
                                        {&Faults::cut_power, 2},
@@ -36,6 +37,7 @@ Faults::Faults(World& world)
                                        {&Faults::starve, 1},
                                        {&Faults::partition, 6},
                                        {&Faults::degrade_network, 3},
+                                       {&Faults::censor, 5},
                                        {&Faults::reset_links, 2},
                                        {&Faults::trouble_disk, 3},
                                        {&Faults::skew_clock, 1},
@@ -54,11 +56,7 @@ void Faults::start() {
   running_ = true;
   world_.on_moment = [this](std::string_view moment, NodeNumber node) { aim(moment, node); };
   for (const NodeNumber node : world_.all()) {
-    stage_.after(stage_.any_scale(50ms, 20s), [this, node] {
-      const Process* process = world_.process(node);
-      backed_up_with_seat_[node] = process == nullptr || process->agent().stats().seated || weakness(world_);
-      world_.back_up(node);
-    });
+    stage_.after(stage_.any_scale(50ms, 20s), [this, node] { back_up(node); });
   }
   strike_next();
 }
@@ -189,6 +187,12 @@ void Faults::cut_power(const Nodes& victims, Duration lasting) {
   }
 }
 
+void Faults::back_up(NodeNumber node) {
+  const Process* process = world_.process(node);
+  backed_up_with_seat_[node] = process == nullptr || process->agent().stats().seated || weakness(world_);
+  world_.back_up(node);
+}
+
 void Faults::spoil(NodeNumber node) {
   const bool older = world_.machine(node).backup && stage_.random.chance(0.5);
   world_.damage(node, older ? Damage::kOlder : stage_.pick(std::array{Damage::kCorrupt, Damage::kEmpty}));
@@ -196,9 +200,19 @@ void Faults::spoil(NodeNumber node) {
   table_lost_ = table_lost_ || !older;
 }
 
+// A folder that is only a little older does most harm, and most of all when its peers restart too.
 void Faults::spoil_folder(const Nodes& victims, Duration lasting) {
-  kill(victims, lasting);
-  if (!folder_spoiled_) spoil(stage_.pick(victims));
+  const NodeNumber node = stage_.pick(victims);
+  if (stage_.random.chance(0.6)) back_up(node);
+  stage_.after(stage_.any_scale(2ms, 4s), [=, this] {
+    if (!running_) return;
+    const Nodes stopped = stage_.random.chance(0.3) ? world_.all() : victims;
+    if (stage_.random.chance(world_.plan.replication.ack_after_disk ? 0.5 : 0.1)) {
+      for (const NodeNumber each : stopped) world_.cut_power(each, stage_.random.chance(0.3));
+    }
+    kill(stopped, lasting);
+    if (!folder_spoiled_) spoil(node);
+  });
 }
 
 void Faults::cold_start(const Nodes& /*victims*/, Duration lasting) {
@@ -258,9 +272,9 @@ void Faults::partition(const Nodes& victims, Duration lasting) {
     others = world_.nodes([&](NodeNumber) { return stage_.random.chance(0.5); });
   const std::uint64_t direction = stage_.random.below(4);
   const std::uint64_t protocols = stage_.random.below(6);
-  const Impairment cut{.datagrams = protocols != 0, .links = protocols != 1};
+  const Impairment cut{protocols == 0 ? kLinkPackets : (protocols == 1 ? kDatagrams : ~Packets{})};
   stage_.trace(Detail::kSteps, kNobody, "* cut {} n{} {} n{} for {:.3f} s",
-               cut.datagrams ? (cut.links ? "all" : "datagrams") : "links", fmt::join(victims, ",n"),
+               protocols == 0 ? "links" : (protocols == 1 ? "datagrams" : "all"), fmt::join(victims, ",n"),
                direction == 0 ? "<-" : (direction == 1 ? "->" : "<->"), fmt::join(others, ",n"),
                seconds(lasting));
   const auto id = direction == 0 ? world_.network.impair(others, victims, cut, true)
@@ -277,6 +291,45 @@ void Faults::degrade_network(const Nodes& victims, Duration lasting) {
   note("lose, repeat and delay the packets of", affected, 2 * lasting);
   const auto id = world_.network.impair(affected, world_.all(), harm);
   undo_after(2 * lasting, [this, id] { world_.network.mend(id); });
+}
+
+// Holding up one step of a protocol keeps its rivals and its other steps racing for far longer.
+void Faults::censor(const Nodes& victims, Duration lasting) {
+  using namespace cluster;  // NOLINT(google-build-using-namespace)
+  static const std::vector<Message> kSteps{News{},
+                                           News{},
+                                           Pull{},
+                                           Renewal{},
+                                           Roll{},
+                                           Unreachable{},
+                                           VoteRequest{},
+                                           Vote{},
+                                           Claim{},
+                                           Claim{},
+                                           Accepted{},
+                                           Accepted{},
+                                           Refusal{},
+                                           SealRequest{},
+                                           Sealed{},
+                                           RenewalClaim{},
+                                           RenewalAccepted{},
+                                           Outbid{},
+                                           Yielded{},
+                                           Assign{}};
+  Impairment harm{.packets = 0,
+                  .loss = stage_.pick(std::array{0.0, 0.5, 0.9, 1.0}),
+                  .delay = stage_.any_scale(20ms, 3s),
+                  .stragglers = 0.1};
+  std::string what = "hold up";
+  do {
+    const Message step = stage_.pick(kSteps);
+    harm.packets |= 1ULL << step.index();
+    what += " " + words(step);
+  } while (stage_.random.chance(0.6));
+  const Nodes affected = stage_.random.chance(0.4) ? victims : world_.all();
+  note((what + " for").c_str(), affected, 3 * lasting);
+  const auto id = world_.network.impair(affected, world_.all(), harm);
+  undo_after(3 * lasting, [this, id] { world_.network.mend(id); });
 }
 
 void Faults::reset_links(const Nodes& victims, Duration /*lasting*/) {
@@ -313,9 +366,10 @@ void Faults::drain(const Nodes& victims, Duration lasting) {
   const NodeNumber node = victims.front();
   for_processes({node}, [&](Process& process) {
     const std::string target = fmt::format(R"({{"node": "{}")", world_.machine(node).folder.id.hex());
-    process.request("DRAIN", target + "}", nullptr);
-    undo_after(lasting,
-               [&process, target] { process.request("DRAIN", target + R"(, "undo": true})", nullptr); });
+    process.request("DRAIN", target + "}", [=, this, &process](const cluster::Answer&) {
+      undo_after(running_ ? lasting : 1ms,
+                 [&process, target] { process.request("DRAIN", target + R"(, "undo": true})", nullptr); });
+    });
   });
 }
 

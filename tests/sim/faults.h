@@ -33,6 +33,7 @@ class Faults {
   void undo_after(Duration delay, Task undo);
   void restart_after(NodeNumber node, Duration delay);
   void start_once_stopped(NodeNumber node);
+  void back_up(NodeNumber node);
   void spoil(NodeNumber node);
   void note(const char* what, const Nodes& victims, Duration lasting);
   template <typename Act>
@@ -49,6 +50,7 @@ class Faults {
   void starve(const Nodes& victims, Duration lasting);
   void partition(const Nodes& victims, Duration lasting);
   void degrade_network(const Nodes& victims, Duration lasting);
+  void censor(const Nodes& victims, Duration lasting);
   void reset_links(const Nodes& victims, Duration lasting);
   void trouble_disk(const Nodes& victims, Duration lasting);
   void skew_clock(const Nodes& victims, Duration lasting);

@@ -20,7 +20,7 @@ constexpr const char* kUsage = R"(usage: simulate [OPTION...]
   --failures N   start no seed after N have failed
   --probes       list the rare paths, with the number of seeds that reached each
   --detail N     trace 0: nothing, 1: faults and steps (default), 2: commands too, 3: packets too
-  --break RULE   break a safety rule on purpose
+  --break RULE   break a safety rule on purpose; with --seeds, only breaches of safety count
 )";
 
 struct Arguments {
@@ -61,6 +61,7 @@ Arguments parse(int count, char** words) {
     if (key == 'p') arguments.list_probes = true;
     if (key == 'd') arguments.detail = static_cast<Detail>(std::stoi(optarg));
     if (key == 'b') break_rule(optarg);
+    if (key == 'b') sweep.safety_only = true;
     if (key == '?') throw std::invalid_argument("bad option");
   }
   if (optind < count) throw std::invalid_argument(std::string("stray argument ") + words[optind]);

@@ -26,17 +26,16 @@ Network::ImpairmentId Network::impair(const Nodes& from, const Nodes& to, const 
   return last_id_;
 }
 
-std::optional<Network::Passage> Network::pass(NodeNumber from, NodeNumber to, Protocol protocol) {
+std::optional<Network::Passage> Network::pass(NodeNumber from, NodeNumber to, Packets kind) {
   Random& random = stage_.random;
   Passage passage{random.between(latency_ / 2, latency_)};
   if (from == to) return passage;
-  const bool datagram = protocol == Protocol::kDatagram;
   for (const auto& [id, rule] : rules_) {
     const Impairment& harm = rule.impairment;
-    if (!(datagram ? harm.datagrams : harm.links) || !rule.covers(from, to)) continue;
+    if ((harm.packets & kind) == 0 || !rule.covers(from, to)) continue;
     if (random.chance(harm.loss)) return std::nullopt;
     passage.delay += random.between(0us, harm.delay);
-    if (!datagram) continue;
+    if (kind == kLinkPackets) continue;
     passage.twice = passage.twice || random.chance(harm.duplication);
     if (random.chance(harm.stragglers)) passage.delay += stage_.any_scale(10ms, 8s);
   }

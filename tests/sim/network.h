@@ -11,20 +11,23 @@ namespace quorate::sim {
 
 using Nodes = std::vector<NodeNumber>;
 
+// A set of kinds of packet. Each kind of cluster::Message has the bit of its index.
+using Packets = std::uint64_t;
+inline constexpr Packets kLinkPackets = 1ULL << 63;
+inline constexpr Packets kDatagrams = ~kLinkPackets;
+
 // What happens to packets on the paths that an impairment covers.
 struct Impairment {
+  Packets packets = kLinkPackets | kDatagrams;
   double loss = 1;
   double duplication = 0;
   Duration delay{};       // Up to this much more for each, which reorders datagrams.
   double stragglers = 0;  // The share of datagrams that take up to several seconds.
-  bool datagrams = true;
-  bool links = true;
 };
 
 class Network {
  public:
   using ImpairmentId = unsigned;
-  enum class Protocol { kDatagram, kLink };
 
   Network(Stage& stage, Duration latency) : stage_(stage), latency_(latency) {}
 
@@ -38,7 +41,7 @@ class Network {
     bool twice = false;
   };
   // The fate of one packet. Empty if it is lost.
-  std::optional<Passage> pass(NodeNumber from, NodeNumber to, Protocol protocol);
+  std::optional<Passage> pass(NodeNumber from, NodeNumber to, Packets kind);
 
  private:
   struct Rule {

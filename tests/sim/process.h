@@ -147,6 +147,7 @@ class Process {
   std::map<cluster::RequestId, Answered> requests_;
   cluster::RequestId last_request_ = 0;
   Task on_interrupt_;
+  std::uint64_t roll_ = 0;
   unsigned data_stalls_ = 0;  // Odd while the data thread alone is paused.
 };
 

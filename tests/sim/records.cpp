@@ -34,6 +34,14 @@ void Records::check_order(const Record& earlier, const Record& later) {
   }
 }
 
+void Records::check_roll(NodeNumber node, const cluster::Map& map) {
+  const std::string roll = encoded(map.roll());
+  if (rolls_.try_emplace({map.cluster, map.roll().number}, roll).first->second != roll) {
+    stage_.violate("two rolls of one number",
+                   fmt::format("n{} holds another roll {}", node, map.roll().number));
+  }
+}
+
 void Records::check_server(NodeNumber node, const replication::View& view, Slot slot) {
   const auto& chain = chosen_[view.shard];
   const auto found = chain.find(view.epoch);

@@ -4,7 +4,7 @@
 #include <map>
 #include <vector>
 
-#include "base/time.h"
+#include "cluster/map.h"
 #include "cluster/output.h"
 #include "cluster/record.h"
 #include "sim/stage.h"
@@ -25,6 +25,8 @@ class Records {
   // ---- Checks ----
 
   void chosen(const cluster::Record& record);
+  // Whoever holds the roll of a number holds the same one (S11 to S13).
+  void check_roll(NodeNumber node, const cluster::Map& map);
   // A copy runs commands only under a chosen record that makes it the slot's primary (S8).
   void check_server(NodeNumber node, const replication::View& view, Slot slot);
   // A FAIL, a record and a roll each need a majority.
@@ -50,6 +52,7 @@ class Records {
   Stage& stage_;
   std::map<ShardId, std::map<Epoch, cluster::Record>> chosen_;
   std::map<ShardId, cluster::Record> newest_;
+  std::map<std::pair<ClusterId, std::uint64_t>, std::string> rolls_;  // Encoded.
   std::map<CopyId, Copy> copies_;
 };
 

@@ -16,8 +16,8 @@ void Socket::connect(NodeNumber to, std::function<Greeting()> greet) {
 }
 
 void Socket::try_to_connect(NodeNumber to, std::function<Greeting()> greet, unsigned tries_left) {
-  const auto out = network_.pass(node_, to, Network::Protocol::kLink);
-  const auto back = network_.pass(to, node_, Network::Protocol::kLink);
+  const auto out = network_.pass(node_, to, kLinkPackets);
+  const auto back = network_.pass(to, node_, kLinkPackets);
   const bool passes = out && back;
   stage_.after(passes ? out->delay + back->delay : 0us, [=, this] {
     if (closed_ || ended_) return;
@@ -45,7 +45,7 @@ void Socket::flush() {
 void Socket::transmit() {
   if (transmitting_ || peer_ == nullptr || (in_kernel_.empty() && !owes_end_)) return;
   transmitting_ = true;
-  const auto passage = network_.pass(node_, peer_->node_, Network::Protocol::kLink);
+  const auto passage = network_.pass(node_, peer_->node_, kLinkPackets);
   if (!passage) {
     return stage_.after(kRetransmitAfter, [this] {
       transmitting_ = false;
@@ -60,7 +60,7 @@ void Socket::deliver(std::size_t size) {
   transmitting_ = false;
   if (peer_->closed_ || peer_->ended_) {
     const bool machine_up = !peer_->answers_ || peer_->answers_();
-    if (closed_ || (machine_up && network_.pass(peer_->node_, node_, Network::Protocol::kLink))) {
+    if (closed_ || (machine_up && network_.pass(peer_->node_, node_, kLinkPackets))) {
       return end_stream();
     }
     return stage_.after(kRetransmitAfter, [this] { transmit(); });

@@ -24,6 +24,7 @@ using Task = std::function<void()>;
 struct Violation {
   std::string kind;  // The same for every seed that fails in this way.
   std::string detail;
+  bool of_safety = false;  // Otherwise something good failed to happen, or an assertion failed.
 };
 
 enum class Detail { kSilent, kSteps, kCommands, kPackets };
@@ -37,7 +38,7 @@ class Stage {
   // Runs the tasks that are due by `limit`, in order. Throws the first Violation.
   void run_to(Instant limit);
 
-  // Ends the simulation once the present task returns.
+  // Reports a breach of safety, which ends the simulation once the present task returns.
   void violate(std::string kind, std::string detail);
 
   bool tracing(Detail detail) const { return detail <= detail_; }

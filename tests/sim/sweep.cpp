@@ -38,11 +38,12 @@ struct Child {
   os::Fd results;
 };
 
-[[noreturn]] void work(const Child& child, unsigned nodes) {
+[[noreturn]] void work(const Child& child, const Sweep& sweep) {
   for (std::uint64_t seed = child.batch.first; seed < child.batch.first + child.batch.count; ++seed) {
-    alarm(120 + 4 * nodes);
-    const Verdict verdict = run_trial(seed, nodes);
-    const Violation violation = verdict.violation.value_or(Violation{});
+    alarm(120 + 4 * sweep.nodes);
+    const Verdict verdict = run_trial(seed, sweep.nodes);
+    Violation violation = verdict.violation.value_or(Violation{});
+    if (sweep.safety_only && !violation.of_safety) violation = {};
     Result result{violation.kind, violation.detail, verdict.answers,
                   static_cast<std::uint64_t>(verdict.simulated / 1s)};
     for (auto& [name, visits] : probes()) {
@@ -98,7 +99,7 @@ Tally run_sweep(const Sweep& sweep) {
       if (next.count == 0) waiting.pop_front();
       const pid_t pid = fork();
       if (pid < 0) throw std::system_error(errno, std::system_category(), "fork");
-      if (pid == 0) work(child, sweep.nodes);
+      if (pid == 0) work(child, sweep);
       children[pid] = std::move(child);
       continue;
     }

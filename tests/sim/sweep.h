@@ -14,6 +14,7 @@ struct Sweep {
   std::uint64_t seeds = 1;
   unsigned nodes = 0;
   unsigned jobs = 1;
+  bool safety_only = false;               // A seed that fails in any other way counts as passed.
   Duration time_limit = Duration::max();  // No seed starts after this much real time.
   std::size_t failure_limit = SIZE_MAX;   // Nor after this many have failed.
 };

@@ -71,7 +71,7 @@ void Thread::arm() {
 
 void Thread::check_for_spinning() {
   if (++turns_ < kSpinningTurns) return;
-  if (stage_.now() - counting_since_ < 2s) stage_.violate("a thread spins", name_);
+  if (stage_.now() - counting_since_ < 2s) throw Violation{"a thread spins", name_};
   turns_ = 0;
   counting_since_ = stage_.now();
 }

@@ -13,6 +13,14 @@ namespace {
 
 using namespace replication;  // NOLINT(google-build-using-namespace)
 
+std::string_view body_of(std::string_view datagram) {
+  ByteReader reader(datagram);
+  reader.fixed<std::uint64_t>();
+  cluster::Header header;
+  decode(reader, header);
+  return reader.rest();
+}
+
 template <typename Id>
 std::string brief(Id id) {
   return fmt::format("{:04x}", id.value >> 48);
@@ -43,12 +51,10 @@ std::string view_words(const World& world, const View& view) {
 }  // namespace
 
 cluster::Message message_in(std::string_view datagram) {
-  ByteReader reader(datagram);
-  reader.fixed<std::uint64_t>();
-  cluster::Header header;
-  decode(reader, header);
-  return decoded<cluster::Message>(reader.rest()).value();
+  return decoded<cluster::Message>(body_of(datagram)).value();
 }
+
+std::size_t kind_of(std::string_view datagram) { return static_cast<std::size_t>(body_of(datagram).front()); }
 
 std::string words(const cluster::Message& message) {
   const auto name = [](const auto& held) {

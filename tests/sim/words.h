@@ -14,6 +14,7 @@ class Process;
 class World;
 
 cluster::Message message_in(std::string_view datagram);
+std::size_t kind_of(std::string_view datagram);  // The index of its Message.
 
 std::string words(const cluster::Message& message);
 // What a live node holds, wants and knows.

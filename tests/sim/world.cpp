@@ -8,8 +8,6 @@
 namespace quorate::sim {
 namespace {
 
-using Protocol = Network::Protocol;
-
 // Ports below this stand for the names of seeds, which follow a node to its new address.
 constexpr std::uint16_t kFirstPort = 100;
 constexpr unsigned kSeeds = 3;
@@ -186,7 +184,7 @@ void World::send(Process& from, cluster::Datagram datagram) {
   bus_bytes_[from.number()] += datagram.bytes.size();
   const Machine* target = at(datagram.to);
   if (target == nullptr || (filter && !filter(from.number(), target->number, datagram.bytes))) return;
-  const auto passage = network.pass(from.number(), target->number, Protocol::kDatagram);
+  const auto passage = network.pass(from.number(), target->number, 1ULL << kind_of(datagram.bytes));
   if (stage.tracing(Detail::kPackets)) {
     stage.trace(Detail::kPackets, from.number(), "      to n{}{}: {}", target->number,
                 passage ? "" : " (lost)", words(message_in(datagram.bytes)));
@@ -207,7 +205,7 @@ void World::deliver(Process& from, const Address& source, cluster::Datagram data
   if (target == nullptr || !target->powered) return;
   if (target->process != nullptr) return target->process->receive(source, std::move(datagram.bytes));
   // Linux limits the rate of these refusals.
-  const auto back = network.pass(target->number, from.number(), Protocol::kDatagram);
+  const auto back = network.pass(target->number, from.number(), kDatagrams);
   if (back && stage.random.chance(0.5))
     stage.after(back->delay, [&from, to = datagram.to] { from.refused(to); });
 }
@@ -215,8 +213,8 @@ void World::deliver(Process& from, const Address& source, cluster::Datagram data
 void World::knock(Process& from, const Address& to) {
   const Machine* target = at(to);
   if (target == nullptr) return;
-  const auto out = network.pass(from.number(), target->number, Protocol::kLink);
-  const auto back = network.pass(target->number, from.number(), Protocol::kLink);
+  const auto out = network.pass(from.number(), target->number, kLinkPackets);
+  const auto back = network.pass(target->number, from.number(), kLinkPackets);
   if (!out || !back) return;
   stage.after(out->delay, [this, &from, to, target, delay = back->delay] {
     if (target->powered && target->process == nullptr) stage.after(delay, [&from, to] { from.refused(to); });
