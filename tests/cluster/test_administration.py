@@ -6,6 +6,11 @@ import pytest
 from harness import Error, quorate, wait_until
 
 
+def recovery(node):
+    """RECOVER is refused while the cluster may still recover by itself."""
+    return node.admin("RECOVER") or {}
+
+
 def test_status_and_events_tell_of_a_failover(cluster):
     assert "Nothing is wrong" in quorate("status", cluster.address).stdout
     old = cluster.primary(1)
@@ -66,9 +71,7 @@ def test_recover_asks_before_it_revives_a_dead_shard(cluster):
     for node in copies:
         node.wipe()
     cluster.start(copies)
-    wait_until(
-        lambda: (report := cluster.primary(1).admin("RECOVER"))["shards"] and report["shards"][0]["choice"]
-    )
+    wait_until(lambda: any(shard["choice"] for shard in recovery(cluster.primary(1)).get("shards", [])))
 
     declined = quorate("recover", cluster.primary(1).address, input="no\n", check=False)
     assert declined.returncode == 1 and "Shard 0" in declined.stdout and "At risk" in declined.stdout
@@ -84,7 +87,7 @@ def test_recover_revives_a_lost_roll(make_cluster):
     assert cluster.call("SET", "key", "kept") == "OK"
     survivor, *others = reversed(cluster.copies())
     cluster.kill(others)
-    wait_until(lambda: survivor.admin("RECOVER")["roll_lost"])
+    wait_until(lambda: recovery(survivor).get("roll_lost"))
     assert "The roll is lost" in quorate("recover", survivor.address, "--yes").stdout
     assert cluster.call("GET", "key") == "kept"
 

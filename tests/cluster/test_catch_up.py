@@ -69,10 +69,10 @@ def test_a_short_absence_needs_no_snapshot_and_a_long_one_disturbs_nothing(make_
     tenure, (partial, full), heap_before = cluster.shard()["tenure"], syncs(primary), primary.heap()
 
     def absence(megabytes_missed):
-        replica.pause()
+        replica.kill()
         wait_until(lambda: replica not in cluster.copies())
         assert all(cluster.call("SET", "filler", "x" * MB) == "OK" for _ in range(megabytes_missed))
-        replica.resume()
+        replica.start()
         return peak_heap(primary, lambda: replica in cluster.copies())
 
     absence(megabytes_missed=1)

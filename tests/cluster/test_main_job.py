@@ -4,7 +4,7 @@ import subprocess
 import time
 
 import pytest
-from harness import Error
+from harness import Error, wait_until
 from redis.cluster import RedisCluster
 
 PROMISED_MS = 10_000
@@ -83,6 +83,7 @@ def test_a_destroyed_shard_fails_only_its_own_slots(cluster, load):
     cluster.kill(cluster.copies(0))
 
     for node in cluster.awake():
+        wait_until(lambda node=node: node.admin("STATUS")["shards"][0]["state"] == "down")
         assert isinstance(node.call("GET", keys[0]), Error)
     client = RedisCluster(host="127.0.0.1", port=cluster.awake()[0].port, decode_responses=True)
     assert [client.get(key) for key in keys[1:]] == ["kept", "kept"]

@@ -25,8 +25,9 @@ std::vector<unsigned> deal_connections(const Options& options, const Shards& sha
       used.push_back(shard);
   }
   const std::size_t pairs = used.size() * options.threads;
-  const std::size_t total =
-      options.connections != 0 ? options.connections : std::max<std::size_t>(200, 4 * pairs);
+  // By default, enough to hold a fixed rate when each answer takes 20 ms.
+  const std::size_t enough = std::max<std::size_t>(std::clamp(options.rate / 50, 200.0, 5000.0), 4 * pairs);
+  const std::size_t total = options.connections != 0 ? options.connections : enough;
   std::vector<unsigned> widths(shards.slots.size());
   for (std::size_t at = 0; at < used.size(); ++at) {
     const bool extra = at * options.threads + thread < total % pairs;
