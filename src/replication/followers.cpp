@@ -16,7 +16,7 @@ constexpr Duration kForgiveAfter = 30s;
 }  // namespace
 
 Followers::Followers(Context& context, Rounds& rounds, Instant now)
-    : context_(context), rounds_(rounds), sync_to_(context.copy.end()), inherited_(context.copy.end()) {
+    : context_(context), rounds_(rounds), inherited_(request_sync()) {
   view_changed(now);
 }
 
@@ -177,13 +177,20 @@ Duration Followers::lateness(const Peer& peer, Instant now) const {
   return peer.acknowledged < rounds_.sealed() ? now - peer.progress_at : Duration::zero();
 }
 
-Instant Followers::turn(Instant now) {
+Offset Followers::request_sync() {
+  context_.copy.flush(true);
+  return sync_to_ = context_.copy.end();
+}
+
+void Followers::count_syncs() {
   Offset synced = context_.copy.synced();
   for (const Peer& peer : peers_) {
     if (peer.waited_for()) synced = std::min(synced, peer.synced);
   }
   synced_ = std::max(synced_, synced);
+}
 
+Instant Followers::turn(Instant now) {
   Instant next = kNever;
   for (Peer& peer : peers_) {
     if (!peer.downstream) continue;
@@ -217,6 +224,7 @@ void Followers::admit(Peer& peer, Instant now) {
     if (!QUORATE_BROKEN("S3_catch_up") && (barred || !acked.whole || !near)) return;
     peer.admission = Admission::kWaitedFor;
     peer.progress_at = now;
+    sync_to_ = std::max(sync_to_, synced_);  // A lone primary syncs without asking anyone else to.
   }
   if (peer.admission != Admission::kWaitedFor) return;
 

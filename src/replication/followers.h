@@ -30,9 +30,10 @@ class Followers {
   // Sends, admits and evicts. Returns when to call again.
   Instant turn(Instant now);
 
-  // Asks for the stream to be synced everywhere through `offset`.
-  void request_sync(Offset offset) { sync_to_ = offset; }
-  // How much of it the whole wait set has synced.
+  // Asks every copy, this one too, to sync the stream through its present end, and returns that.
+  Offset request_sync();
+  // How much of it the whole wait set had synced at the last count.
+  void count_syncs();
   Offset synced() const { return synced_; }
   // The oldest part of the stream that a linked follower lacks.
   Offset needs() const;

@@ -4,8 +4,12 @@
 
 namespace quorate::replication {
 
-InboundMove::InboundMove(Context& context, Rounds& rounds, LinkId link)
-    : context_(context), rounds_(rounds), link_(link), transfer_(*context.view->incoming) {
+InboundMove::InboundMove(Context& context, Rounds& rounds, Followers& followers, LinkId link)
+    : context_(context),
+      rounds_(rounds),
+      followers_(followers),
+      link_(link),
+      transfer_(*context.view->incoming) {
   wire::send(context_.host, link_, wire::Receipt{});
 }
 
@@ -20,9 +24,10 @@ bool InboundMove::receive(const wire::Cargo& cargo) {
 bool InboundMove::turn(bool may_write) {
   if (may_write && frames_executed_ < frames_received_ && !execute()) return false;
   std::uint64_t confirmed = 0;
-  for (; !unconfirmed_.empty() && unconfirmed_.front().first <= rounds_.confirmed();
-       unconfirmed_.pop_front()) {
-    confirmed = unconfirmed_.front().second;
+  for (; !unconfirmed_.empty(); unconfirmed_.pop_front()) {
+    const Executed& oldest = unconfirmed_.front();
+    if (oldest.round > rounds_.confirmed() || oldest.end > followers_.synced()) break;
+    confirmed = oldest.frames;
   }
   if (confirmed != 0) wire::send(context_.host, link_, wire::Receipt{confirmed});
   return true;
@@ -44,7 +49,7 @@ bool InboundMove::execute() {
   if (!round) return false;
   waiting_.erase(0, whole);
   frames_executed_ = frames_received_;
-  unconfirmed_.emplace_back(*round, frames_executed_);
+  unconfirmed_.push_back({*round, followers_.request_sync(), frames_executed_});
   return true;
 }
 

@@ -3,15 +3,14 @@
 
 #include <deque>
 
-#include "replication/frames.h"
-#include "replication/rounds.h"
+#include "replication/followers.h"
 
 namespace quorate::replication {
 
 class InboundMove {
  public:
   // Accepts the Offer for the View's incoming transfer.
-  InboundMove(Context& context, Rounds& rounds, LinkId link);
+  InboundMove(Context& context, Rounds& rounds, Followers& followers, LinkId link);
 
   LinkId link() const { return link_; }
   MoveId id() const { return transfer_.id; }
@@ -23,17 +22,25 @@ class InboundMove {
   bool turn(bool may_write);
 
  private:
+  // Frames are confirmed once they are synced too, since the source may have promised that of them.
+  struct Executed {
+    Round round;
+    Offset end;
+    std::uint64_t frames;
+  };
+
   bool execute();
 
   Context& context_;
   Rounds& rounds_;
+  Followers& followers_;
   const LinkId link_;
   const Transfer transfer_;
   std::string waiting_;
   bool complete_ = false;
   std::uint64_t frames_received_ = 0;
   std::uint64_t frames_executed_ = 0;
-  std::deque<std::pair<Round, std::uint64_t>> unconfirmed_;
+  std::deque<Executed> unconfirmed_;
 };
 
 }  // namespace quorate::replication

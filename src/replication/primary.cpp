@@ -22,7 +22,6 @@ Primary::Primary(Context& context, const std::optional<Hold>& hold, const std::s
       followers_(context, rounds_, now),
       was_below_min_copies_(below_min_copies()),
       in_sync_size_(full_size) {
-  request_sync();
   view_changed(now);
 }
 
@@ -71,12 +70,6 @@ Gate Primary::admits(bool write, Instant now) const {
   return write && congested ? Gate::kWait : Gate::kOpen;
 }
 
-Offset Primary::request_sync() {
-  context_.copy.flush(true);
-  followers_.request_sync(context_.copy.end());
-  return context_.copy.end();
-}
-
 std::shared_ptr<Export> Primary::begin_export(const SlotSet& slots) {
   auto made = std::make_shared<Export>(context_.copy, slots);
   exports_.push_back(made);
@@ -106,7 +99,7 @@ bool Primary::accept(LinkId link, const wire::Offer& offer) {
   if (!incoming || incoming->id != offer.id || last_inbound_ == offer.id) return false;
   if (inbound_ && (inbound_->started() || inbound_->link() == link)) return false;
   close_inbound();
-  inbound_.emplace(context_, rounds_, link);
+  inbound_.emplace(context_, rounds_, followers_, link);
   return true;
 }
 
@@ -130,6 +123,7 @@ void Primary::link_closed(LinkId link, Instant now) {
 Instant Primary::turn(Instant now) {
   const bool releasing = !hold_ || hold_->kind != Hold::Kind::kAlone;
   if (releasing) rounds_.confirm(followers_.acknowledged(), now);
+  followers_.count_syncs();
   Instant next = move_slots(now);
   if (rounds_.seal(now)) {
     followers_.round_sealed(now);
