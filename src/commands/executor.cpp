@@ -6,6 +6,7 @@
 #include "commands/families.h"
 #include "commands/lua/engine.h"
 #include "commands/parts.h"
+#include "keyspace/warmer.h"
 
 namespace quorate::commands {
 namespace {
@@ -52,9 +53,13 @@ Prepared resolve_with(const Table& table, Args args, Visit visit) {
 void finish_prefetching(Parts& parts) {
   const auto fetches = std::span(parts.fetches).first(std::exchange(parts.fetch_count, 0));
   if (fetches.size() == 1) return;
-  for (const auto& [hash, slot] : fetches) parts.db.store().slot(slot).table.prefetch_bucket(hash);
-  for (const auto& [hash, slot] : fetches) parts.db.prefetch_item(slot, hash);
-  for (const auto& [hash, slot] : fetches) parts.db.prefetch_value(slot, hash);
+  for (const auto& fetch : fetches) parts.db.store().slot(fetch.slot).table.prefetch_bucket(fetch.hash);
+  for (const auto& fetch : fetches) parts.db.prefetch_item(fetch.slot, fetch.hash);
+  keyspace::Warmer warmer;
+  for (const auto& [hash, slot, member_hash] : fetches) {
+    if (const auto* object = parts.db.prefetch_value(slot, hash)) warmer.add(*object, member_hash);
+  }
+  warmer.run();
 }
 
 bool would_exceed_memory(Parts& parts, const Command& command) {
@@ -148,11 +153,17 @@ void Executor::set_served(Tenure tenure, const SlotSet& slots) {
 
 Prepared Executor::prepare(Args args) {
   Parts& parts = *parts_;
-  return resolve_with(parts.table, args, [&](Slot slot, std::string_view key) {
+  const std::size_t first = parts.fetch_count;
+  const Prepared request = resolve_with(parts.table, args, [&](Slot slot, std::string_view key) {
     if (parts.fetch_count == parts.fetches.size()) return;
     prefetch(&parts.db.store().slot(slot));
     parts.fetches[parts.fetch_count++] = {keyspace::hash_key(key), slot};
   });
+  if (parts.fetch_count > first && request.command->group >= Group::kList &&
+      request.command->group <= Group::kStream) {
+    parts.fetches[first].member_hash = keyspace::hash_member(args.back());
+  }
+  return request;
 }
 
 Need Executor::need(const Session& session, const Prepared& request) {

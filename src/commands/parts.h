@@ -77,6 +77,7 @@ struct Executor::Parts final : keyspace::Listener, Channels::Outlet {
   struct Fetch {
     std::uint64_t hash;
     Slot slot;
+    std::uint64_t member_hash = 0;  // Of the last argument, for a command on a collection.
   };
   std::size_t fetch_count = 0;
   std::array<Fetch, 64> fetches;

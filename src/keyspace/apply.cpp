@@ -6,6 +6,7 @@
 #include "base/entry.h"
 #include "keyspace/hashes.h"
 #include "keyspace/strings.h"
+#include "keyspace/warmer.h"
 
 namespace quorate::keyspace {
 namespace {
@@ -120,7 +121,14 @@ bool apply_entries(Store& store, std::string_view entries) {
       store.slot(opened.slot).table.prefetch_bucket(opened.hash);
     }
     for (std::size_t i = 0; i < count; ++i) store.prefetch_item(group[i].slot, group[i].hash);
-    for (std::size_t i = 0; i < count; ++i) store.prefetch_value(group[i].slot, group[i].hash);
+    Warmer warmer;
+    for (std::size_t i = 0; i < count; ++i) {
+      // An effect on a member starts with its name.
+      if (const Object* object = store.prefetch_value(group[i].slot, group[i].hash)) {
+        warmer.add(*object, hash_member(ByteReader(group[i].in).string()));
+      }
+    }
+    warmer.run();
     for (std::size_t i = 0; i < count; ++i) {
       if (!apply_entry(store, group[i])) return false;
     }

@@ -89,6 +89,12 @@ class HashTable {
     if (node == nullptr && bucket.chained) prefetch_match(*bucket.next(), hash, bytes);
     return node;
   }
+  // The same stages, as Object::warm takes them.
+  bool warm(unsigned step, std::uint64_t hash) const {
+    if (step == 0) return prefetch_bucket(hash), true;
+    if (step == 1) return prefetch_node(hash), true;
+    return prefetch_further(hash), false;
+  }
 
   // Calls visit(Node*) for a few nodes, and returns the next cursor. A scan starts and ends at zero. It meets
   // every node that is present throughout, whatever happens between calls, and twice only if the table

@@ -85,7 +85,9 @@ class Keyspace final : public replication::Dataset {
     return hash;
   }
   void prefetch_item(Slot slot, std::uint64_t hash) const { store_.prefetch_item(slot, hash); }
-  void prefetch_value(Slot slot, std::uint64_t hash) const { store_.prefetch_value(slot, hash); }
+  const Object* prefetch_value(Slot slot, std::uint64_t hash) const {
+    return store_.prefetch_value(slot, hash);
+  }
 
   // The served slots: at first, all but the library's. Other slots may hold keys that clients must not see.
 

@@ -52,6 +52,10 @@ class Object : public Counted {
   // and subtracts those freed, stopping at zero. Returns true when what is left is quick to destroy.
   virtual bool free_step(std::size_t& budget) = 0;
 
+  // Prefetches the next link on the way to the member whose name has this hash_key, and returns whether
+  // another follows. Steps count from zero. See warmer.h.
+  virtual bool warm(unsigned /*step*/, std::uint64_t /*name_hash*/) const { return false; }
+
   // For values whose parts expire: the earliest deadline of a part.
   virtual UnixMillis next_deadline() const { return kNoDeadline; }
   // Removes up to `limit` parts whose deadline has passed. Returns true if the value is left empty.

@@ -59,13 +59,15 @@ class Store {
   void prefetch_item(Slot slot, std::uint64_t hash) const {
     slots_[slot].table.prefetch_node(hash, kItemStart);
   }
-  void prefetch_value(Slot slot, std::uint64_t hash) const {
+  // Returns the key's probable object, if it has one.
+  const Object* prefetch_value(Slot slot, std::uint64_t hash) const {
     const Item* const item = slots_[slot].table.prefetch_further(hash, kItemStart);
-    if (item == nullptr) return;
-    if (item->boxed()) return prefetch(&item->object());
+    if (item == nullptr) return nullptr;
+    if (item->boxed()) return prefetch(&item->object()), &item->object();
     const std::size_t end = std::min(item->size(), kItemPrefetched) + 32;
     for (std::size_t at = kItemStart; at < end && item->size() > kItemStart; at += 64)
       prefetch(reinterpret_cast<const char*>(item) + at);
+    return nullptr;
   }
 
   // These create the key or replace its value. The payload must not lie in the item that it replaces.

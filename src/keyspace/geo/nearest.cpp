@@ -86,6 +86,7 @@ class NearestSearch {
   void read_neighbours() {
     const auto centre = static_cast<double>(centre_cell().hash());
     const auto start = set_.first_from(centre);
+    start.warm_neighbours();
     // Each walk stops between two different scores, so what was read is a range of scores.
     auto member = start;
     read_from_ = read_to_ = centre;
@@ -186,6 +187,7 @@ class NearestSearch {
 
   void report(std::vector<Match>& matches) const {
     matches.clear();
+    for (std::size_t i = 0; i < found_; ++i) prefetch(best_[i].handle);
     bool close_call = false;
     for (std::size_t i = 0; i < found_; ++i) {
       close_call |= i > 0 && best_[i].gap <= clearly_beyond(best_[i - 1].gap);

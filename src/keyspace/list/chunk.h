@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/bytes.h"
+#include "base/prefetch.h"
 
 namespace quorate::keyspace {
 
@@ -43,6 +44,8 @@ class Chunk {
     return offset - framed_size(mark < kLongMark ? mark : load<std::uint32_t>(frame_end - 5));
   }
   std::size_t offset_of(std::size_t index) const;
+  // Starts to load the header, or the first and last elements, which takes the header.
+  void warm(bool ends) const { ends ? (prefetch(data()), prefetch(data() + size_)) : prefetch(block_); }
 
   // `element` must not point into this chunk.
   void insert(std::size_t offset, std::string_view element);

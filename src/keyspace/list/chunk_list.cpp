@@ -16,6 +16,14 @@ ChunkList::Iterator ChunkList::at(std::size_t index) const {
   return {chunks().data(), chunk, chunk->offset_of(index)};
 }
 
+bool ChunkList::warm(unsigned step) const {
+  if (size_ == 0) return false;
+  for (const Chunk* chunk : {&chunks().front(), &chunks().back()}) {
+    step == 0 ? prefetch(chunk) : chunk->warm(step == 2);
+  }
+  return step < 2;
+}
+
 void ChunkList::push(End end, std::string_view element) {
   const std::size_t framed = Chunk::framed_size(element.size());
   if (size_ == 0 || slots_[slot_at(end)].size() + framed > kChunkSize) add_chunk(end);

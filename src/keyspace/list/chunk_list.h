@@ -56,6 +56,9 @@ class ChunkList {
     }
   }
 
+  // As Object::warm, for both ends.
+  bool warm(unsigned step) const;
+
   void push(End end, std::string_view element);
   void pop(End end, std::size_t count);
   void insert(std::size_t index, std::string_view element);  // Before the element at `index`.

@@ -24,6 +24,7 @@ class List final : public Object {
   std::string_view encoding() const override { return elements_.one_chunk() ? "listpack" : "quicklist"; }
   std::size_t bytes() const override { return sizeof *this + elements_.bytes(); }
   bool apply(EffectCode code, ByteReader& operands) override;
+  bool warm(unsigned step, std::uint64_t) const override { return elements_.warm(step); }
   std::unique_ptr<Walk> walk() const override;
   void digest(Digest& digest) const override;
   bool free_step(std::size_t& budget) override { return elements_.dismantle(budget); }

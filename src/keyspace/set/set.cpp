@@ -48,6 +48,11 @@ bool Set::apply(EffectCode code, ByteReader& operands) {
   return true;
 }
 
+bool Set::warm(unsigned step, std::uint64_t name_hash) const {
+  if (!large_) return prefetch_bytes(packed_.data(), std::min<std::size_t>(packed_.size(), 1024)), false;
+  return step == 0 ? (prefetch(large_.get()), true) : large_->members.warm(step - 1, name_hash);
+}
+
 std::unique_ptr<Walk> Set::walk() const {
   return scan_walk([this](std::uint64_t cursor, Recorder out) {
     return scan(cursor, [&](std::string_view name) { out.add(kAddMember).string(name); });

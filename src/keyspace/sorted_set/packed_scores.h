@@ -1,9 +1,13 @@
 // A small sorted set in one allocation, at twelve bytes a member besides its name.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <string_view>
+#include <utility>
+
+#include "base/prefetch.h"
 
 namespace quorate::keyspace {
 
@@ -15,8 +19,8 @@ class PackedScores {
   static constexpr unsigned kMaxNameSize = 64;
 
   PackedScores() = default;
-  PackedScores(const PackedScores&) = delete;
-  PackedScores& operator=(const PackedScores&) = delete;
+  PackedScores(PackedScores&& other) noexcept
+      : scores_(other.scores_), count_(std::exchange(other.count_, 0)), name_bytes_(other.name_bytes_) {}
   ~PackedScores() { clear(); }
 
   unsigned size() const { return count_; }
@@ -31,6 +35,9 @@ class PackedScores {
     return {record + 1, static_cast<std::size_t>(*record)};
   }
   std::string_view name(unsigned rank) const { return name_in(record(rank)); }
+
+  // Starts to load the arrays, and the names if they are short.
+  void warm() const { prefetch_bytes(scores_, std::min<std::size_t>(bytes() + 63, count_ * 24)); }
 
   std::optional<unsigned> rank_of(std::string_view name) const;
   unsigned count_below(double score) const;

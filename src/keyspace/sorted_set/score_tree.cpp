@@ -4,6 +4,8 @@
 #include <cstring>
 #include <new>
 #include <numeric>
+#include <tuple>
+#include <vector>
 
 #include "base/bytes.h"
 #include "base/check.h"
@@ -14,6 +16,7 @@ namespace {
 using Node = ScoreTree::Node;
 constexpr unsigned kWidth = ScoreTree::kWidth;
 constexpr unsigned kFewest = kWidth / 4;
+constexpr unsigned kBuilt = kWidth * 3 / 4;
 
 // Compares with every score, which lets the node's cache lines load together and mispredicts no branch.
 unsigned count_below(const Node& node, double score) {
@@ -60,9 +63,56 @@ ScoredMember* ScoredMember::make(std::string_view name, double score) {
   return member;
 }
 
-ScoreTree::~ScoreTree() {
+void ScoreTree::build(std::span<const std::pair<double, const ScoredMember*>> sorted) {
+  // Cuts `count` items into even shares, each of which leaves room in its node.
+  const auto share_out = [](std::size_t count, auto make_node) {
+    std::vector<Node*> nodes(std::max<std::size_t>(1, (count + kBuilt - 1) / kBuilt));
+    for (std::size_t i = 0; i < nodes.size(); ++i)
+      nodes[i] = make_node(count * i / nodes.size(), count * (i + 1) / nodes.size());
+    return nodes;
+  };
+  Leaf* previous = nullptr;
+  std::vector<Node*> nodes = share_out(sorted.size(), [&](std::size_t first, std::size_t end) {
+    auto* leaf = new Leaf;
+    for (; first < end; ++leaf->count)
+      std::tie(leaf->scores[leaf->count], leaf->members[leaf->count]) = sorted[first++];
+    if (previous != nullptr) previous->next = leaf;
+    leaf->previous = std::exchange(previous, leaf);
+    return leaf;
+  });
+  for (height_ = 0; nodes.size() > 1; ++height_) {
+    nodes = share_out(nodes.size(), [&](std::size_t first, std::size_t end) {
+      auto* branch = new Branch;
+      while (first < end) describe_child(branch, branch->count++, nodes[first++], height_);
+      return branch;
+    });
+  }
+  root_ = nodes[0];
+}
+
+void ScoreTree::clear() {
   std::size_t budget = SIZE_MAX;
   dismantle(budget);
+}
+
+void ScoreTree::move(ScoredMember* member, double score) {
+  // Goes down both paths side by side first, so that their cache misses overlap.
+  const Node* from = root_;
+  const Node* to = root_;
+  for (unsigned level = height_; level > 0; --level) {
+    for (const auto& [node, wanted] : {std::pair(&from, member->score), std::pair(&to, score)}) {
+      const auto* branch = static_cast<const Branch*>(*node);
+      *node = branch->child(branch->child_for(wanted), level);
+    }
+  }
+  erase(member);
+  member->score = score;
+  insert(member);
+}
+
+// The last child that starts below the score, or else the first.
+unsigned ScoreTree::Branch::child_for(double score) const {
+  return std::max(count_below(*this, score), 1u) - 1;
 }
 
 void ScoreTree::insert(const ScoredMember* member) {
@@ -91,7 +141,7 @@ ScoreTree::Place ScoreTree::at(std::size_t rank) const {
     const auto* branch = static_cast<const Branch*>(node);
     unsigned child = 0;
     while (child + 1 < branch->count && rank >= branch->sizes[child]) rank -= branch->sizes[child++];
-    node = branch->children[child];
+    node = branch->child(child, level);
   }
   return {static_cast<const Leaf*>(node), static_cast<unsigned>(rank)};
 }
@@ -99,7 +149,8 @@ ScoreTree::Place ScoreTree::at(std::size_t rank) const {
 ScoreTree::Place ScoreTree::first_from(double score) const {
   const Node* node = root_;
   for (unsigned level = height_; level > 0; --level) {
-    node = static_cast<const Branch*>(node)->children[std::max(count_below(*node, score), 1u) - 1];
+    const auto* branch = static_cast<const Branch*>(node);
+    node = branch->child(branch->child_for(score), level);
   }
   const auto* leaf = static_cast<const Leaf*>(node);
   const unsigned index = count_below(*leaf, score);
@@ -118,7 +169,7 @@ Node* ScoreTree::insert_under(Node* node, unsigned level, const ScoredMember* me
   if (level > 0) {
     auto* branch = static_cast<Branch*>(node);
     const unsigned child = std::max(index, 1u) - 1;
-    new_child = insert_under(branch->children[child], level - 1, member);
+    new_child = insert_under(branch->child(child, level), level - 1, member);
     if (new_child == nullptr) {
       ++branch->sizes[child];
       if (index == 0) copy_least(branch, 0, branch->children[0]);
@@ -159,7 +210,7 @@ void ScoreTree::erase_under(Node* node, unsigned level, const ScoredMember* memb
     return;
   }
   auto* branch = static_cast<Branch*>(node);
-  Node* child = branch->children[index];
+  Node* child = branch->child(index, level);
   erase_under(child, level - 1, member);
   --branch->sizes[index];
   if (child->count < kFewest) {

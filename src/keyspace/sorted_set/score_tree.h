@@ -5,8 +5,11 @@
 #include <cstddef>
 #include <cstdint>
 #include <limits>
+#include <span>
 #include <string_view>
+#include <utility>
 
+#include "base/prefetch.h"
 #include "keyspace/memory.h"
 
 namespace quorate::keyspace {
@@ -24,7 +27,7 @@ struct ScoredMember {
 };
 
 // Does not own the members. A member's score must not change while it is in the tree.
-class ScoreTree : public Counted {
+class ScoreTree {
  public:
   static constexpr unsigned kWidth = 32;
 
@@ -47,13 +50,19 @@ class ScoreTree : public Counted {
     unsigned index;
   };
 
-  ScoreTree() : root_(new Leaf) {}
+  // A tree starts unbuilt, and then only build() and clear() may be called.
+  ScoreTree() = default;
   ScoreTree(const ScoreTree&) = delete;
   ScoreTree& operator=(const ScoreTree&) = delete;
-  ~ScoreTree();
+  ~ScoreTree() { clear(); }
+
+  bool built() const { return root_ != nullptr; }
+  void build(std::span<const std::pair<double, const ScoredMember*>> sorted);
+  void clear();
 
   void insert(const ScoredMember* member);
   void erase(const ScoredMember* member);
+  void move(ScoredMember* member, double score);
 
   Place at(std::size_t rank) const;
   Place first_from(double score) const;
@@ -76,7 +85,7 @@ class ScoreTree : public Counted {
       if (level == 0 || low == 0) return rank + low;
       const auto* branch = static_cast<const Branch*>(node);
       for (unsigned child = 0; child + 1 < low; ++child) rank += branch->sizes[child];
-      node = branch->children[low - 1];
+      node = branch->child(low - 1, level);
     }
   }
 
@@ -87,6 +96,13 @@ class ScoreTree : public Counted {
   struct Branch : Node {
     std::array<Node*, kWidth> children;
     std::array<std::uint32_t, kWidth> sizes;  // Members under each child.
+
+    // Starts to load all of the child, so that its parts cost one wait. `level` is this branch's.
+    Node* child(unsigned index, unsigned level) const {
+      prefetch_bytes(children[index], level == 1 ? sizeof(Leaf) : sizeof(Branch));
+      return children[index];
+    }
+    unsigned child_for(double score) const;
   };
 
   Node* insert_under(Node* node, unsigned level, const ScoredMember* member);
@@ -97,7 +113,7 @@ class ScoreTree : public Counted {
   static void refill(Branch* parent, unsigned index, unsigned child_level);
   static bool free_under(Node* node, unsigned level, std::size_t& budget);
 
-  Node* root_;
+  Node* root_ = nullptr;
   unsigned height_ = 0;  // The root's level. Leaves are at level 0.
 };
 

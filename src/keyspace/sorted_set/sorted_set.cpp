@@ -20,17 +20,21 @@ void record_score(Recorder out, std::string_view name, double score) {
 
 }  // namespace
 
+static_assert(size_class(sizeof(SortedSet)) == 64);
+
 SortedSet::~SortedSet() {
-  if (large_) large_->members.drain(ScoredMember::destroy);
+  if (large()) large()->members.drain(ScoredMember::destroy);
 }
 
 SortedSet::Lookup SortedSet::look_up(std::string_view name) const {
-  if (!large_) {
-    const auto rank = packed_.rank_of(name);
-    return rank ? Lookup{.name = name, .score = packed_.scores()[*rank], .packed_rank = *rank} : Lookup{name};
+  if (!large()) {
+    packed().warm();
+    const auto rank = packed().rank_of(name);
+    return rank ? Lookup{.name = name, .score = packed().scores()[*rank], .packed_rank = *rank}
+                : Lookup{name};
   }
   const std::uint64_t hash = hash_key(name);
-  const auto place = large_->members.locate(name, hash);
+  const auto place = large()->members.locate(name, hash);
   return place ? Lookup{name, place.node()->score, hash, place.node()} : Lookup{name, std::nullopt, hash};
 }
 
@@ -49,13 +53,13 @@ void SortedSet::erase_ranks(std::size_t first, std::size_t count, Recorder out) 
   for (; count > 0; --count) {
     const std::string_view name = at(first).name();
     out.add(kRemoveMember).string(name);
-    large_ ? static_cast<void>(remove(name)) : packed_.erase(first);
+    large() ? static_cast<void>(remove(name)) : packed().erase(first);
   }
 }
 
 std::pair<std::string_view, double> SortedSet::pick(Random& random) const {
-  if (large_) {
-    const ScoredMember* member = large_->members.pick(random);
+  if (large()) {
+    const ScoredMember* member = large()->members.pick(random);
     return {member->name(), member->score};
   }
   const Iterator member = at(random.below(size()));
@@ -63,9 +67,15 @@ std::pair<std::string_view, double> SortedSet::pick(Random& random) const {
 }
 
 std::size_t SortedSet::bytes() const {
-  if (!large_) return sizeof *this + packed_.bytes();
-  const std::size_t tree = large_->order ? size() * sizeof(ScoreTree::Leaf) * 3 / 2 / ScoreTree::kWidth : 0;
-  return sizeof *this + sizeof(Large) + large_->members.bytes() + large_->member_bytes + tree;
+  if (!large()) return sizeof *this + packed().bytes();
+  const std::size_t in_tree =
+      large()->order.built() ? sizeof(ScoreTree::Leaf) * 3 / 2 / ScoreTree::kWidth : 0;
+  return sizeof *this + large()->members.bytes() + size() * (16 * large()->member_size + in_tree);
+}
+
+bool SortedSet::warm(unsigned step, std::uint64_t name_hash) const {
+  if (large()) return large()->members.warm(step, name_hash);
+  return packed().warm(), false;
 }
 
 bool SortedSet::apply(EffectCode code, ByteReader& operands) {
@@ -90,54 +100,51 @@ void SortedSet::digest(Digest& digest) const {
 }
 
 bool SortedSet::free_step(std::size_t& budget) {
-  return !large_ || ((!large_->order || large_->order->dismantle(budget)) &&
-                     large_->members.drain(budget, ScoredMember::destroy));
+  return !large() ||
+         (large()->order.dismantle(budget) && large()->members.drain(budget, ScoredMember::destroy));
 }
 
 void SortedSet::build_order() const {
   std::vector<std::pair<double, const ScoredMember*>> sorted;
   sorted.reserve(size());
-  large_->members.for_each([&](const ScoredMember* member) { sorted.emplace_back(member->score, member); });
+  large()->members.for_each([&](const ScoredMember* member) { sorted.emplace_back(member->score, member); });
   std::ranges::sort(sorted, [](const auto& left, const auto& right) {
     return left.first != right.first ? left.first < right.first : left.second->name() < right.second->name();
   });
-  large_->order = std::make_unique<ScoreTree>();
-  for (const auto& [score, member] : sorted) large_->order->insert(member);
-  large_->unread_changes = 0;
+  large()->order.build(sorted);
+  large()->unread_changes = 0;
 }
 
 // Null if no order is being kept.
 ScoreTree* SortedSet::order_to_update() {
-  if (++large_->unread_changes > size() && size() <= kMaxUnordered) large_->order.reset();
-  return large_->order.get();
+  if (++large()->unread_changes > size() && size() <= kMaxUnordered) large()->order.clear();
+  return large()->order.built() ? &large()->order : nullptr;
 }
 
 void SortedSet::set(const Lookup& lookup, double score) {
   if (lookup.member != nullptr) {
     ScoreTree* order = order_to_update();
-    if (order != nullptr) order->erase(lookup.member);
-    lookup.member->score = score;
-    if (order != nullptr) order->insert(lookup.member);
-  } else if (large_) {
+    order != nullptr ? order->move(lookup.member, score) : static_cast<void>(lookup.member->score = score);
+  } else if (large()) {
     insert_large(lookup.name, lookup.hash, score);
   } else if (lookup.score) {
-    packed_.set_score(lookup.packed_rank, score);
-  } else if (packed_.has_room_for(lookup.name)) {
-    packed_.insert(lookup.name, score);
+    packed().set_score(lookup.packed_rank, score);
+  } else if (packed().has_room_for(lookup.name)) {
+    packed().insert(lookup.name, score);
   } else {
-    large_ = std::make_unique<Large>();
-    for (Iterator member(packed_, 0); member; member.next()) {
+    const PackedScores old = std::move(packed());
+    form_.emplace<Large>();
+    for (Iterator member(old, 0); member; member.next()) {
       insert_large(member.name(), hash_key(member.name()), member.score());
     }
-    packed_.clear();
     insert_large(lookup.name, hash_key(lookup.name), score);
   }
 }
 
 void SortedSet::insert_large(std::string_view name, std::uint64_t hash, double score) {
   ScoredMember* member = ScoredMember::make(name, score);
-  large_->members.insert(member, hash);
-  large_->member_bytes += member->bytes();
+  large()->members.insert(member, hash);
+  large()->member_size = std::min<std::size_t>(member->bytes() / 16, UINT16_MAX);
   if (ScoreTree* order = order_to_update()) {
     order->insert(member);
   } else if (size() > kMaxUnordered) {
@@ -146,15 +153,14 @@ void SortedSet::insert_large(std::string_view name, std::uint64_t hash, double s
 }
 
 bool SortedSet::remove(std::string_view name) {
-  if (!large_) {
-    const auto rank = packed_.rank_of(name);
-    if (rank) packed_.erase(*rank);
+  if (!large()) {
+    const auto rank = packed().rank_of(name);
+    if (rank) packed().erase(*rank);
     return rank.has_value();
   }
-  ScoredMember* member = large_->members.erase(name);
+  ScoredMember* member = large()->members.erase(name);
   if (member == nullptr) return false;
   if (ScoreTree* order = order_to_update()) order->erase(member);
-  large_->member_bytes -= member->bytes();
   ScoredMember::destroy(member);
   return true;
 }

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 #include <string_view>
+#include <variant>
 
 #include "keyspace/hash_table.h"
 #include "keyspace/object.h"
@@ -26,6 +27,11 @@ class SortedSet final : public Object {
     explicit operator bool() const { return index_ < count_; }
     double score() const { return scores_[index_]; }
     std::string_view name() const { return leaf_ ? leaf_->members[index_]->name() : packed_->name(index_); }
+    // Starts to load the nearer neighbouring leaf, before a walk that may reach it.
+    void warm_neighbours() const {
+      if (leaf_ == nullptr) return packed_->warm();
+      prefetch_bytes(index_ < count_ / 2 ? leaf_->previous : leaf_->next, sizeof *leaf_);
+    }
     // For name_of(), later. Taking it does not touch the name's memory.
     const void* handle() const {
       return leaf_ ? static_cast<const void*>(leaf_->members[index_]) : packed_->record(index_);
@@ -66,7 +72,7 @@ class SortedSet final : public Object {
 
   ~SortedSet() override;
 
-  std::size_t size() const { return large_ ? large_->members.size() : packed_.size(); }
+  std::size_t size() const { return large() ? large()->members.size() : packed().size(); }
   Lookup look_up(std::string_view name) const;
   std::optional<double> score(std::string_view name) const { return look_up(name).score; }
 
@@ -76,33 +82,34 @@ class SortedSet final : public Object {
   void erase_ranks(std::size_t first, std::size_t count, Recorder out);
 
   Iterator at(std::size_t rank) const {
-    return large_ ? Iterator(order().at(rank)) : Iterator(packed_, rank);
+    return large() ? Iterator(order().at(rank)) : Iterator(packed(), rank);
   }
   Iterator first_from(double score) const {
-    return large_ ? Iterator(order().first_from(score)) : Iterator(packed_, packed_.count_below(score));
+    return large() ? Iterator(order().first_from(score)) : Iterator(packed(), packed().count_below(score));
   }
   std::string_view name_of(const void* handle) const {
-    return large_ ? static_cast<const ScoredMember*>(handle)->name()
-                  : PackedScores::name_in(static_cast<const char*>(handle));
+    return large() ? static_cast<const ScoredMember*>(handle)->name()
+                   : PackedScores::name_in(static_cast<const char*>(handle));
   }
   // The number of members for which before(score, name) holds, where name() fetches the name. Those members
   // must precede all the others.
   template <typename Before>
   std::size_t count_before(Before before) const {
-    if (large_) return order().count_before(before);
-    const double* scores = packed_.scores();
+    if (large()) return order().count_before(before);
+    const double* scores = packed().scores();
     const auto holds = [&](const double& score) {
-      return before(score, [&] { return packed_.name(&score - scores); });
+      return before(score, [&] { return packed().name(&score - scores); });
     };
-    return std::partition_point(scores, scores + packed_.size(), holds) - scores;
+    return std::partition_point(scores, scores + packed().size(), holds) - scores;
   }
 
   // Calls visit(name, score) for a few members, with the guarantees of HashTable::scan.
   template <typename Visit>
   std::uint64_t scan(std::uint64_t cursor, Visit visit) const {
-    if (large_)
-      return large_->members.scan(cursor, [&](auto* member) { visit(member->name(), member->score); });
-    for (unsigned rank = 0; rank < packed_.size(); ++rank) visit(packed_.name(rank), packed_.scores()[rank]);
+    if (large())
+      return large()->members.scan(cursor, [&](auto* member) { visit(member->name(), member->score); });
+    for (unsigned rank = 0; rank < packed().size(); ++rank)
+      visit(packed().name(rank), packed().scores()[rank]);
     return 0;
   }
   // In no order.
@@ -114,25 +121,32 @@ class SortedSet final : public Object {
   std::pair<std::string_view, double> pick(Random& random) const;
 
   Type type() const override { return kType; }
-  std::string_view encoding() const override { return large_ ? "skiplist" : "listpack"; }
+  std::string_view encoding() const override { return large() ? "skiplist" : "listpack"; }
   std::size_t bytes() const override;
   bool apply(EffectCode code, ByteReader& operands) override;
+  bool warm(unsigned step, std::uint64_t name_hash) const override;
   std::unique_ptr<Walk> walk() const override;
   void digest(Digest& digest) const override;
   bool free_step(std::size_t& budget) override;
 
  private:
-  struct Large : Counted {
+  struct Large {
     HashTable<ScoredMember> members;
-    std::unique_ptr<ScoreTree> order;
-    std::size_t unread_changes = 0;  // Since the order was last read.
-    std::size_t member_bytes = 0;
+    [[no_unique_address]] mutable ScoreTree order;
+    mutable std::uint16_t unread_changes = 0;  // Since the order was last read.
+    std::uint16_t member_size = 0;             // Of the newest, in 16 bytes. It stands for all in bytes().
   };
 
+  // Null in a small set.
+  const Large* large() const { return std::get_if<Large>(&form_); }
+  Large* large() { return std::get_if<Large>(&form_); }
+  const PackedScores& packed() const { return *std::get_if<PackedScores>(&form_); }
+  PackedScores& packed() { return *std::get_if<PackedScores>(&form_); }
+
   const ScoreTree& order() const {
-    large_->unread_changes = 0;
-    if (!large_->order) build_order();
-    return *large_->order;
+    large()->unread_changes = 0;
+    if (!large()->order.built()) build_order();
+    return large()->order;
   }
   void build_order() const;
   ScoreTree* order_to_update();
@@ -140,8 +154,7 @@ class SortedSet final : public Object {
   void insert_large(std::string_view name, std::uint64_t hash, double score);
   bool remove(std::string_view name);
 
-  PackedScores packed_;
-  std::unique_ptr<Large> large_;
+  std::variant<PackedScores, Large> form_;  // In place, so that the whole object is one cache line.
 };
 
 }  // namespace quorate::keyspace
