@@ -93,11 +93,14 @@ std::vector<NodeId> Context::mates() const {
   return nodes;
 }
 
-void Context::broadcast(const Message& message) {
+void Context::broadcast(const Message& message, Reach reach) {
+  constexpr std::size_t kLargeCluster = 128;
+  const bool everyone = reach == Reach::kEveryone || map.nodes().size() < kLargeCluster;
   const std::vector<NodeId> first = mates();
   std::vector<NodeId> nodes = first;
   for (const NodeEntry& entry : map.nodes()) {
-    if (entry.alive() && entry.id != id && std::ranges::find(first, entry.id) == first.end())
+    const bool wanted = everyone || entry.shard == home || map.roll().seat_of(entry.id);
+    if (wanted && entry.alive() && entry.id != id && std::ranges::find(first, entry.id) == first.end())
       nodes.push_back(entry.id);
   }
   send(nodes, message);

@@ -22,7 +22,14 @@ struct Local {
   bool draining = false;
   bool reassigned = false;
   Tenure abdicated;
- std::uint64_t least_version = 0;  // Records name this node at it, perhaps by a run that an old folder has forgotten.
+  std::uint64_t least_version =
+      0;  // Records name this node at it, perhaps by a run that an old folder has forgotten.
+};
+
+enum class Reach {
+  kEveryone,
+  kVoters,  // In a large cluster: the voters and this node's shard-mates. The rest pull it within a second or
+            // two.
 };
 
 class Context {
@@ -69,8 +76,9 @@ class Context {
   void send_to_address(const Address& to, const Message& message);
   void reply(const Sender& to, const Message& message) { reply(to, message, header()); }
   void reply(const Sender& to, const Message& message, const Header& as);
-  void broadcast(const Message& message);  // To every other live node, this one's shard-mates first.
-  std::vector<NodeId> mates() const;       // The other nodes in this one's record.
+  void broadcast(const Message& message,
+                 Reach reach = Reach::kEveryone);  // To every other live node, this one's shard-mates first.
+  std::vector<NodeId> mates() const;               // The other nodes in this one's record.
 
   // Merge into the map, and log what an operator would want to know. Each returns whether it was news.
   bool learn(const NodeEntry& entry);

@@ -4,6 +4,7 @@
 
 #include "base/testing.h"
 #include "cluster/bus/gossip.h"
+#include "cluster/shard/changes.h"
 
 namespace quorate::cluster {
 namespace {
@@ -11,8 +12,6 @@ namespace {
 constexpr unsigned kMatesProbesPerRandom = 5;
 constexpr std::size_t kMaxRandomWatches = 4;
 constexpr Duration kKnockAfter = 5ms;  // Time for an answer or an ICMP refusal to make a knock needless.
-// A FAIL is usually followed at once by a record, and one broadcast then carries both.
-constexpr Duration kAnnounceWithin = 100ms;
 
 }  // namespace
 
@@ -23,6 +22,26 @@ Detector::Watch& Detector::watch(const NodeEntry& entry) {
   return watch;
 }
 
+// Routine probes leave together, on a beat of this run's own, so that the thread wakes once for them all.
+Instant Detector::next_beat() const {
+  const Duration interval = context_.options.probe_every();
+  const Duration phase(context_.run.value % interval.count());
+  return context_.now + interval - (context_.now.time_since_epoch() + phase) % interval;
+}
+
+bool Detector::troubled(const Watch& watch) const {
+  return watch.refused_at != kNever || watch.knock_at != kNever ||
+         context_.now >= watch.heard + context_.options.probe_every() * 3 / 2;
+}
+
+// Replicas need not watch each other while their primary is well.
+bool Detector::primary_watches(const NodeId& mate) const {
+  const Member& primary = context_.home_record()->primary();
+  const auto found = watches_.find(primary.node);
+  return primary.node != mate && found != watches_.end() && !troubled(found->second) &&
+         !deposable(context_.map, *context_.home_record());
+}
+
 void Detector::on(const Sender& from, const Probe& probe) {
   if (!probe.answer) context_.reply(from, make_probe(context_, true, true));
   const auto found = watches_.find(from.node);
@@ -31,14 +50,16 @@ void Detector::on(const Sender& from, const Probe& probe) {
     watches_.erase(found);
     return;
   }
-  // One exchange serves both mates: the one that answered waits longer, and so seldom has to ask.
-  const Duration interval = context_.options.probe_every();
-  found->second = {.run = from.run,
-                   .heard = context_.now,
-                   .next_probe = context_.now + (probe.answer ? interval : interval * 3 / 2),
-                   .mate = true,
-                   .own = true,
-                   .answered = true};
+  // One exchange serves both mates: the primary asks, and a replica does so only when that is late.
+  const Record* record = context_.home_record();
+  const bool leading = record && record->led_by(context_.self().copy);
+  found->second = {
+      .run = from.run,
+      .heard = context_.now,
+      .next_probe = leading ? next_beat() : context_.now + context_.options.probe_every() * 3 / 2,
+      .mate = true,
+      .own = true,
+      .answered = true};
 }
 
 void Detector::on(const Sender&, const NotHere& not_here) {
@@ -91,7 +112,7 @@ void Detector::on(const Sender& from, const Unreachable& report) {
   suspicion->reports.count(*seat);
   const NodeEntry& entry = *context_.map.node(report.node);
   if (!suspicion->reports.majority() || !entry.alive() || entry.run != report.run) return;
-  declare(entry, suspicion->reports);  // The watch ends in follow_map, which tells those who asked this voter.
+  declare(entry, suspicion->reports);
 }
 
 void Detector::declare(const NodeEntry& entry, const Tally& reports) {
@@ -106,15 +127,16 @@ void Detector::declare(const NodeEntry& entry, const Tally& reports) {
                 .seats = static_cast<unsigned>(roll.seats.size())});
   const NodeEntry failed = entry.with(NodeEntry::Standing::kFailed);
   context_.learn(failed);
-  std::vector<NodeId> concerned = context_.mates();
+  const std::vector<NodeId> concerned = context_.mates();
   if (std::ranges::find(concerned, failed.id) == concerned.end()) {
-        announce_at_ = context_.now;
+    announce_at_ = context_.now;
     watch_mates_of(failed);
   } else {
     context_.send(concerned, News{.nodes = {failed}});
   }
   unannounced_.push_back(failed);
-  announce_at_ = std::min(announce_at_, context_.now + kAnnounceWithin);
+  // A record usually follows at once, and one broadcast then carries both.
+  announce_at_ = std::min<Instant>(announce_at_, context_.now + 50ms + 2ms * roll.seats.size());
 }
 
 // A stranger found it first, which suggests that its whole shard has died.
@@ -148,7 +170,7 @@ void Detector::follow_map() {
     const NodeEntry& entry = *context_.map.node(node);
     if (entry.alive() && entry.run == watch.run)
       return watch.mate && std::ranges::find(mates, node) == mates.end();
-    if (!entry.alive() || !watch.mate) context_.send(watch.askers, News{.nodes = {entry}});
+    if (entry.alive()) context_.send(watch.askers, News{.nodes = {entry}});
     return true;
   });
   for (const NodeId& node : mates) {
@@ -160,7 +182,7 @@ void Detector::follow_map() {
 }
 
 void Detector::probe_at_random() {
-  next_random_ = context_.now + context_.jittered(kMatesProbesPerRandom * context_.options.probe_every());
+  next_random_ = next_beat() + (kMatesProbesPerRandom - 1) * context_.options.probe_every();
   context_.wake_by(next_random_);
   const auto& nodes = context_.map.nodes();
   if (nodes.size() < 2) return;
@@ -180,23 +202,31 @@ void Detector::probe_at_random() {
 // The mate that would act on a FAIL asks for it at once. Others give it time, to spare the voters.
 Duration Detector::patience(const NodeEntry& entry, const Watch& watch) const {
   if (watch.urgent) return {};
- if (!watch.mate) return context_.options.node_timeout * (watch.refused_at == kNever ? 2 : 1) / 4;
+  if (!watch.mate) return context_.options.node_timeout * (watch.refused_at == kNever ? 2 : 1) / 4;
   for (const Member& member : context_.home_record()->in_sync) {
     if (member.node == context_.id) return {};
     if (member.node == entry.id || context_.map.gone(member)) continue;
     const auto other = watches_.find(member.node);
-    if (other == watches_.end() || other->second.refused_at == kNever) break;
+    if (other == watches_.end() || !troubled(other->second)) break;
   }
-  return context_.options.probe_every();
+  return context_.options.probe_every() +
+         (watch.refused_at == kNever ? context_.options.probe_window() : 0ms);
 }
 
 void Detector::tend(const NodeEntry& entry, Watch& watch) {
   const Options& options = context_.options;
+  const bool dormant = watch.mate && watch.until <= context_.now && primary_watches(entry.id);
+  if (std::exchange(watch.dormant, dormant) && !dormant) watch.heard = watch.next_probe = context_.now;
+  if (dormant) {
+    watch = {.run = watch.run, .mate = true, .own = true, .dormant = true};
+    return;
+  }
   const bool refused = watch.refused_at != kNever;
   if (context_.due(watch.next_probe)) {
     const bool hears = watch.answered && context_.now - watch.heard < 2 * options.probe_every();
     context_.send(entry.id, make_probe(context_, false, hears));
-    watch.next_probe = context_.now + (refused ? options.probe_window() : options.probe_every() * 3 / 4);
+    watch.next_probe =
+        context_.now + (refused ? options.probe_window() : options.probe_every() * (watch.mate ? 3 : 4) / 4);
     context_.wake_by(watch.next_probe);
   }
   if (context_.due(watch.knock_at)) {
@@ -255,7 +285,7 @@ void Detector::turn() {
   if (context_.due(announce_at_)) {
     News news{.nodes = take_unannounced()};
     for (const NodeEntry& entry : news.nodes) context_.send(entry.id, News{.nodes = {entry}});
-    context_.broadcast(news);
+    context_.broadcast(news, Reach::kVoters);
   }
 }
 

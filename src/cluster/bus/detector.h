@@ -1,5 +1,6 @@
-// Failure detection. A node watches its shard-mates and a few random others. When one is silent or refuses,
-// it asks the voters to check; each probes for itself, and reports from a majority make it FAIL.
+// Failure detection. A primary and its replicas watch each other, and every node a few random others. When
+// one is silent or refuses, it asks the voters to check; each probes for itself, and reports from a majority
+// make it FAIL.
 #pragma once
 
 #include <map>
@@ -42,9 +43,10 @@ class Detector {
     Instant next_probe;
     Instant until;  // When a watch on any but a mate ends.
     bool mate = false;
-    bool own = false;  // This node may come to suspect it. Otherwise it only checks for others.
+    bool own = false;     // This node may come to suspect it. Otherwise it only checks for others.
     bool urgent = false;  // Its shard-mates may all be dead, so no one else is watching it.
- bool answered = false;
+    bool answered = false;
+    bool dormant = false;
     Instant knock_at = kNever;
     Instant refused_at = kNever;
     std::vector<NodeId> askers;  // Waiting for this voter's report.
@@ -53,8 +55,11 @@ class Detector {
 
   Watch& watch(const NodeEntry& entry);
   void follow_map();
+  Instant next_beat() const;
+  bool troubled(const Watch& watch) const;
+  bool primary_watches(const NodeId& mate) const;
   void probe_at_random();
- void watch_mates_of(const NodeEntry& failed);
+  void watch_mates_of(const NodeEntry& failed);
   void tend(const NodeEntry& entry, Watch& watch);
   Duration patience(const NodeEntry& entry, const Watch& watch) const;
   void ask_voters(const NodeEntry& entry, Watch& watch);

@@ -8,7 +8,7 @@
 namespace quorate::cluster {
 namespace {
 
-constexpr Duration kPullEvery = 1s;
+constexpr Duration kPullEvery = 700ms;
 constexpr Duration kUrgentPullEvery = 50ms;
 constexpr Duration kSeekSeedsFor = 30s;        // After the start; and whenever the node hears no one.
 constexpr std::size_t kMaxPullDatagrams = 48;  // Fits a socket's default buffer.
@@ -77,9 +77,10 @@ void Gossip::on(const Sender& from, const Probe& probe) {
     context_.reply(from, News{.records = {*map.record(shard_of(probe.epoch))}});
   }
   if (probe.digest == static_cast<std::uint32_t>(map.digest()) || context_.now < next_pull_) return;
-  // Shard-mates speak most often, and would otherwise be the only ones ever asked.
+  // Shard-mates speak most often, and would otherwise be the only ones ever asked. A voter hears most news
+  // first.
   const bool mate = context_.home && probe.epoch && shard_of(probe.epoch) == *context_.home;
-  if (mate && !context_.random.chance(0.125)) return;
+  if (mate && !context_.random.chance(map.roll().seat_of(from.node) ? 0.5 : 0.1)) return;
   next_pull_ = context_.now + context_.jittered(kPullEvery);
   pull(from, true);
 }

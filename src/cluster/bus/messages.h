@@ -141,6 +141,12 @@ struct Refusal {
   QUORATE_FIELDS(epoch, voted, facts)
 };
 
+// Tells the later heirs that an earlier one is at work on this tenure's succession.
+struct Standing {
+  Tenure tenure;
+  QUORATE_FIELDS(tenure)
+};
+
 // ---- A renewal ----
 
 struct RenewalBallot {
@@ -264,6 +270,6 @@ using Message =
     std::variant<Probe, NotHere, Who, News, Pull, PullAgain, Roll, Renewal, Goal, Reborn, Fragment, Check,
                  Unreachable, VoteRequest, Vote, Claim, Accepted, Refusal, PreVote, Present, SealRequest,
                  Sealed, RenewalClaim, RenewalAccepted, Outbid, Succeed, YieldRequest, Yielded, Assign,
-                 MayRebuild, Drain, Revive, BeginMove, Retire>;
+                 MayRebuild, Drain, Revive, BeginMove, Retire, Standing>;
 
 }  // namespace quorate::cluster

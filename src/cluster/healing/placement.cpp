@@ -3,6 +3,8 @@
 #include <map>
 #include <string_view>
 
+#include "base/random.h"
+
 namespace quorate::cluster {
 namespace {
 
@@ -22,15 +24,16 @@ std::vector<Group> deal(std::span<const NodeEntry> nodes, std::size_t shards, un
     host.free.push_back(&*node);
     ++*(host.rack_left = &rack_left[node->rack]);
   }
+  Random mixer(shards);  // Breaks ties, so that a lost rack's load falls on all the others.
   std::vector<Group> groups(shards);
   for (Group& group : groups) {
     while (group.size() < copies) {
       Host* best = nullptr;
-      std::tuple<int, int, std::size_t> best_score;
+      std::tuple<int, int, std::size_t, std::uint64_t> best_score;
       for (auto& [name, host] : hosts) {
         if (host.free.empty()) continue;
         const std::tuple score(-static_cast<int>(clash(*host.free.back(), group)), *host.rack_left,
-                               host.free.size());
+                               host.free.size(), mixer());
         if (best && score <= best_score) continue;
         best = &host;
         best_score = score;

@@ -191,6 +191,20 @@ std::optional<Change> revive(const Map& map, const Record& base, const NodeEntry
   return new_tenure(map, base, self, epoch, "an operator accepted the possible loss of writes");
 }
 
+Change confirm(const Map& map, const Record& base, const NodeEntry& self) {
+  Change change{base};
+  const Record* known = map.record(base.shard());
+  if (known && known->tenure != base.tenure && !base.retired()) {
+    const NodeId& primary = base.primary().node;
+    note(change, "take-over", primary,
+         fmt::format("{} took over in epoch {}, as a second ballot has confirmed", map.name(primary),
+                     base.tenure.value));
+  } else {
+    note(change, "settle", self.id, fmt::format("confirmed the record of epoch {}", base.epoch.value));
+  }
+  return change;
+}
+
 std::optional<Change> found(const Map& map, const Record* base, const NodeEntry& self, Epoch epoch) {
   if (base && (base->retired() || !base->bare() || map.live_copies(*base) > 0)) return std::nullopt;
   Change change{{.epoch = epoch,

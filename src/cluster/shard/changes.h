@@ -47,6 +47,9 @@ std::optional<Change> revive(const Map& map, const Record& base, const NodeEntry
 // Starts a shard that has no slots. `base` is null if it has never had a record.
 std::optional<Change> found(const Map& map, const Record* base, const NodeEntry& self, Epoch epoch);
 
+// Changes nothing, and so settles whether `base` is chosen.
+Change confirm(const Map& map, const Record& base, const NodeEntry& self);
+
 bool deposable(const Map& map, const Record& record);
 
 }  // namespace quorate::cluster

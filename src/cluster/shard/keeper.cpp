@@ -33,6 +33,11 @@ void Keeper::on(const Sender& from, const YieldRequest& request) {
   if (!ballot.unsettled()) holds.yield_to(from.node, *record);
 }
 
+// Only for a while, since the sender may be one that can send but not hear.
+void Keeper::on(const Sender&, const Standing& standing) {
+  if (standing.tenure == vacant_) rival_seen_ = std::min(context_.now, vacant_since_ + kLiveCopiesFirst);
+}
+
 bool Keeper::invited(const Invitation& invitation, const Record& record) {
   return invitation.tenure == record.tenure && !context_.due(invitation.until);
 }
@@ -41,7 +46,8 @@ std::optional<Change> Keeper::change_to(const Record* base, Epoch epoch) {
   const Map& map = context_.map;
   const NodeEntry& self = context_.self();
   if (self.leaving && !self.draining) return std::nullopt;  // The whole cluster may be stopping.
-  if (home_.founding() && self.activity == NodeEntry::Activity::kRunning) return found(map, base, self, epoch);
+  if (home_.founding() && self.activity == NodeEntry::Activity::kRunning)
+    return found(map, base, self, epoch);
   if (!base || base->retired()) return std::nullopt;
 
   const Record* chosen = context_.home_record();
@@ -65,9 +71,10 @@ bool Keeper::my_turn_to_stand(const Record& record) {
     return std::ranges::find(heirs, &context_.self()) - heirs.begin();
   };
   const std::vector<const NodeEntry*> live = live_heirs(map, record);
-  if (record.find(context_.self().copy)) return context_.due(vacant_since_ + kStandStagger * rank_in(live));
+  const Instant since = ballot.step() == Step::kIdle ? std::max(vacant_since_, rival_seen_) : vacant_since_;
+  if (record.find(context_.self().copy)) return context_.due(since + kStandStagger * rank_in(live));
   const bool others_first = !live.empty() && !context_.due(vacant_since_ + kLiveCopiesFirst);
-  return !others_first && context_.due(vacant_since_ + kStandStagger * rank_in(restarted_heirs(map, record)));
+  return !others_first && context_.due(since + kStandStagger * rank_in(restarted_heirs(map, record)));
 }
 
 // A ballot that changes nothing finds out whether a record was chosen unbeknown to this node, or ends a wait.
@@ -76,11 +83,12 @@ bool Keeper::should_settle() {
   if (ballot.unsettled() || holds.yield_overdue()) return true;
   if (!context_.map.in_doubt(*context_.home)) {
     doubted_since_ = kNever;
-    return vacant_ && settle_timer_.fire(context_);
+    return vacant_ && context_.due(rival_seen_ + kStandStagger) && settle_timer_.fire(context_);
   }
   // Whoever claimed it is best placed to settle it.
   doubted_since_ = std::min(doubted_since_, context_.now);
-  return context_.map.in_doubt(*context_.home)->led_by(context_.self().copy) || context_.due(doubted_since_ + kStandStagger);
+  return context_.map.in_doubt(*context_.home)->led_by(context_.self().copy) ||
+         context_.due(doubted_since_ + kStandStagger);
 }
 
 void Keeper::consider_ballot() {
@@ -133,18 +141,7 @@ void Keeper::decide() {
   if (change && base_in_doubt && (change->needs_yield || !context_.home_record())) change.reset();
   if (!change && base && (base_in_doubt || ballot.unsettled() || holds.yield_overdue())) {
     QUORATE_PROBE("ballot_settles");
-    change = Change{*base};
-    const bool mine = base->led_by(context_.self().copy) && base->tenure == ballot.claimed().tenure;
-    const Record* chosen = context_.home_record();
-    if (mine && (!chosen || chosen->tenure != base->tenure))
-      change->events = events_;  // This node's own take-over.
-    if (change->events.empty()) {
-      change->events.push_back({.kind = "settle",
-                                .text = fmt::format("shard {}: confirmed the record of epoch {}",
-                                                    base->shard().value, base->epoch.value),
-                                .shard = base->shard(),
-                                .node = context_.id});
-    }
+    change = confirm(context_.map, *base, context_.self());
   } else if (!change) {
     return ballot.end();
   } else if (!prepared_to_claim(*change, base)) {
@@ -169,7 +166,12 @@ void Keeper::finish_ballot() {
   context_.out.chosen.push_back(record);
   // Before learning it, so that a copy that it drops is among the first to hear.
   const News news{detector_.take_unannounced(), {record}};
-  context_.broadcast(news);
+  const Record* last = context_.home_record();
+  const bool reroutes = !last || last->tenure != record.tenure || last->slots != record.slots;
+  context_.broadcast(news, reroutes ? Reach::kEveryone : Reach::kVoters);
+  for (const Member& member : record.in_sync) {
+    if (!reroutes && !last->find(member.node)) context_.send(member.node, news);
+  }
   for (const NodeEntry& failed : news.nodes) context_.send(failed.id, news);
   context_.learn(record);
   ballot.end();
@@ -204,6 +206,10 @@ void Keeper::turn() {
   if (context_.home && ballot.step() <= Step::kVoting) consider_ballot();
   holds.review(record, wants_mark_ || ballot.unsettled());
   if (record) offer_hand_over(*record);
+  if (vacant_ && ballot.step() != Step::kIdle && !only_settling_ && context_.due(next_standing_)) {
+    context_.send(context_.mates(), Standing{vacant_});
+    context_.wake_by(next_standing_ = context_.now + kAskAgain);
+  }
   ballot.repeat();
 }
 

@@ -34,6 +34,7 @@ class Keeper {
   void on(const Sender& from, const YieldRequest& request);
   void on(const Sender&, const Yielded& yielded) { yielded_ = std::max(yielded_, yielded.epoch); }
   void on(const Sender& from, const Revive& revive);
+  void on(const Sender& from, const Standing& standing);
 
   void
   finish_ballot();  // Call before Home::turn, so that the View of a chosen record leaves in the same turn.
@@ -63,8 +64,10 @@ class Keeper {
 
   Tenure vacant_;  // The tenure whose primary is to be replaced.
   Instant vacant_since_{};
+  Instant rival_seen_{};
+  Instant next_standing_{};
   Backoff settle_timer_;
- Instant doubted_since_ = kNever;
+  Instant doubted_since_ = kNever;
   bool only_settling_ = false;
 
   Invitation succeed_;

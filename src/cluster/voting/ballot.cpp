@@ -14,7 +14,7 @@ std::vector<NodeId> silent_seats(const Roll& roll, const Tally& tally) {
 }
 
 void start_repeats(Backoff& timer, const Context& context) {
-  timer.start(context.now, 30ms + 400us * context.map.roll().seats.size(),
+  timer.start(context.now, 30ms + 1ms * context.map.roll().seats.size(),
               200ms + 2ms * context.map.roll().seats.size());
 }
 
