@@ -72,12 +72,14 @@ void Copy::load() {
 bool Copy::snapshot_due(Instant now) const {
   if (!snapshotter_.idle() || partial_ || now < snapshot_after_) return false;
   if (!whole_) return stream_.shard || free_disk_;
+  if (compaction_asked_) return true;
   const auto log_bytes = static_cast<double>(disk_.log_bytes()) / compact_slack_;
   return log_bytes > static_cast<double>(options_.compact_after_bytes) &&
          log_bytes > static_cast<double>(stream_.dataset.snapshot_bytes());
 }
 
 void Copy::begin_snapshot(bool walk) {
+  compaction_asked_ = false;
   flush(false);
   std::string buffered;
   stream_.backlog.copy(stream_.applied, end(), buffered);

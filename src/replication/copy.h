@@ -29,10 +29,11 @@ class Copy {
   bool partial() const { return partial_; }
   // Its disk holds a snapshot from which its log goes on.
   bool whole() const { return whole_; }
-  bool writing_snapshot() const { return !snapshotter_.idle(); }
+  bool writing_snapshot() const { return compaction_asked_ || !snapshotter_.idle(); }
 
   // Loads and compacts. Returns when to call again.
   Instant turn(Instant now);
+  void compact() { compaction_asked_ = true; }
 
   // ---- Changes of tenure and of copy ----
 
@@ -96,6 +97,7 @@ class Copy {
   std::deque<std::pair<LogMark, Offset>> syncing_;
   Offset synced_;
 
+  bool compaction_asked_ = false;
   double compact_slack_;  // Random, so that a shard's copies do not compact together.
   Instant snapshot_after_{};
 };

@@ -292,6 +292,8 @@ std::shared_ptr<Export> Replica::begin_export() {
   return leading() ? roles_->primary()->begin_export(view()->slots) : nullptr;
 }
 
+void Replica::compact() { roles_->context.copy.compact(); }
+
 Stats Replica::stats() const {
   const Copy& copy = roles_->context.copy;
   return {.status = roles_->status(),

@@ -52,6 +52,8 @@ class Replica {
   Offset synced() const;
   // The served slots, for a backup. Null unless leading.
   std::shared_ptr<Export> begin_export();
+  // Starts a compaction of the log as soon as one can start.
+  void compact();
   Stats stats() const;
 
   // ---- Stopping ----
