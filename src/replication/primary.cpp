@@ -130,7 +130,7 @@ Instant Primary::turn(Instant now) {
     // With no follower to wait for, nothing else would bring the turn that confirms it.
     if (releasing) rounds_.confirm(followers_.acknowledged(), now);
   }
-  next = std::min({next, followers_.turn(now), doubt_own_disk(now)});
+  next = std::min({next, followers_.turn(now), rounds_.due(now), doubt_own_disk(now)});
   trim(now);
   const Instant heartbeat = rounds_.heartbeat_at();
   return std::min(next, heartbeat > now ? heartbeat : now + context_.options.fresh_for / 2);

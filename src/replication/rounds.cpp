@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/testing.h"
+#include "replication/trial.h"
 
 namespace quorate::replication {
 
@@ -11,6 +12,9 @@ Rounds::Rounds(Context& context, Instant now)
 
 Round Rounds::executed(std::string_view entries) {
   if (!entries.empty()) context_.copy.executed(entries);
+  if (kTrialLease != 0 && context_.copy.end() == sealed_end_) {
+    return context_.copy.stream().commit == sealed_end_ ? confirmed_ : sealed();
+  }
   wanted_ = true;
   return sealed().next();
 }
@@ -23,9 +27,12 @@ std::optional<Round> Rounds::execute(std::string_view entries) {
 bool Rounds::seal(Instant now) {
   Copy& copy = context_.copy;
   const bool empty = copy.end() == sealed_end_;
+  if (now < seal_at()) return false;
   if (in_flight_.empty()) {
     if (!wanted_ && now < heartbeat_at()) return false;
-  } else if (!wanted_ || in_flight_.size() >= context_.options.rounds_in_flight ||
+  } else if (!wanted_ ||
+             in_flight_.size() >=
+                 (kTrialInFlight != 0 ? kTrialInFlight : context_.options.rounds_in_flight) ||
              (empty && std::ranges::any_of(in_flight_, &Sealed::empty))) {
     return false;
   }
@@ -37,6 +44,15 @@ bool Rounds::seal(Instant now) {
   sealed_end_ = copy.end();
   sealed_at_ = now;
   return true;
+}
+
+Instant Rounds::seal_at() const {
+  const bool large = context_.copy.end() - sealed_end_ >= context_.options.step_bytes() / 4;
+  return sealed_at_ + Duration(large ? 0 : in_flight_.empty() ? kTrialLinger : kTrialGap);
+}
+
+Instant Rounds::due(Instant now) const {
+  return wanted_ && in_flight_.empty() ? std::max(now, seal_at()) : kNever;
 }
 
 bool Rounds::logged(const Sealed& sealed) const {

@@ -34,6 +34,7 @@ class Rounds {
   void stalled(Instant now) { stalled_at_ = now; }
   // Since when the oldest round has waited for this copy's own log.
   Instant waiting_for_log_since() const;
+  Instant due(Instant now) const;
   Instant heartbeat_at() const { return sealed_at_ + context_.options.fresh_for / 2; }
 
  private:
@@ -46,6 +47,7 @@ class Rounds {
     Instant at;
   };
 
+  Instant seal_at() const;
   bool logged(const Sealed& sealed) const;
 
   Context& context_;
