@@ -86,8 +86,8 @@ void Router::expire(Pool& pool) {
   if (policy_.patient && now_ < pool.progress_at + policy_.timeout) return;
   const auto give_up = [&](const Operation& operation) {
     if (!policy_.patient && now_ < operation.due + policy_.timeout) return false;
-    const bool blocked = pool.stalled || operation.refusals != 0;
-    fail(operation, "gave up: " + (blocked && !pool.trouble.empty() ? pool.trouble : "no free connection"));
+    const bool troubled = pool.stalled && !pool.trouble.empty();
+    fail(operation, "timeout" + (troubled ? " after " + pool.trouble : ""));
     return true;
   };
   std::erase_if(pool.queue, give_up);
