@@ -53,9 +53,10 @@ def start(plan: Plan, settings: list[str], at: float) -> None:
         command += [f"--announce={node.host}", f"--host={node.host}", f"--rack={node.rack}"]
         command += [f"--join={seed}" for seed in plan.seeds if seed != node.address]
         command += [f"--{setting}" for setting in settings]
+        # Not a session each: Linux shares the CPU by session, which would starve a generator beside them.
         with open(f"{folder_of(plan, node)}.log", "ab") as log:
             subprocess.Popen(
-                command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True
+                command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, preexec_fn=os.setpgrp
             )
     print(f"started {len(missing)} nodes; {len(already)} were running")
 
