@@ -55,9 +55,7 @@ def start(plan: Plan, settings: list[str], at: float) -> None:
         command += [f"--{setting}" for setting in settings]
         # Not a session each: Linux shares the CPU by session, which would starve a generator beside them.
         with open(f"{folder_of(plan, node)}.log", "ab") as log:
-            subprocess.Popen(
-                command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, preexec_fn=os.setpgrp
-            )
+            subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, preexec_fn=os.setpgrp)
     print(f"started {len(missing)} nodes; {len(already)} were running")
 
 
