@@ -8,6 +8,7 @@ Kill or pause nodes while it runs: the balance at the end is still right. It nee
 
 import argparse
 import os
+import random
 import signal
 import sys
 import threading
@@ -36,9 +37,16 @@ def worth_retrying(error: Exception) -> bool:
 
 class Fares:
     def __init__(self, host: str, port: int) -> None:
-        # Without timeouts a client waits for ever on a frozen node.
+        self.seeds = [(host, port)]
+        self.client: RedisCluster | None = None
+
+    def connect(self) -> RedisCluster:
+        """Reads the map from any node. Without timeouts a client would wait for ever on a frozen one."""
         password = os.environ.get("QUORATE_PASSWORD")
-        self.client = RedisCluster(host, port, password=password, socket_timeout=1, socket_connect_timeout=1)
+        host, port = random.choice(self.seeds)
+        client = RedisCluster(host, port, password=password, socket_timeout=1, socket_connect_timeout=1, cluster_error_retry_attempts=1)
+        self.seeds = list({*self.seeds, *((node.host, node.port) for node in client.get_nodes())})
+        return client
 
     def hold(self, rider: str, trip: str, cents: int) -> int:
         """The trip names the token, so even a caller that crashes and starts again cannot hold twice."""
@@ -50,11 +58,13 @@ class Fares:
         deadline = time.monotonic() + GIVE_UP_AFTER_SECONDS
         while True:
             try:
+                self.client = self.client or self.connect()
                 reply: int | bytes = self.client.execute_command(*command)
                 return reply
             except (RedisError, RedisClusterException) as error:
                 if not worth_retrying(error) or time.monotonic() > deadline:
                     raise
+                self.client = None  # Its map may name a primary that is gone.
                 time.sleep(0.05)
 
 

@@ -1,4 +1,4 @@
-"""Blocked and subscribed clients are sent on when their slot leaves, and a pop is answered only once it is safe."""
+"""Waiting clients are sent on when their slot leaves, and a pop is answered only once it is safe."""
 
 import contextlib
 import select

@@ -1,6 +1,7 @@
 """Scripts outlive the node that they were sent to, and a runaway one does not take its node down."""
 
-LIBRARY = "#!lua name=fares\nredis.register_function('charge', function(keys) return redis.call('INCR', keys[1]) end)"
+LIBRARY = """#!lua name=fares
+redis.register_function('charge', function(keys) return redis.call('INCR', keys[1]) end)"""
 
 
 def test_scripts_and_functions_run_on_a_replica_that_was_replaced_and_promoted(make_cluster):

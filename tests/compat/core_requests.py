@@ -1,4 +1,7 @@
-"""Random requests on strings, keys, hashes, bitmaps, transactions and scripts, in collection_requests' notation."""
+"""Random requests on strings, keys, hashes, bitmaps, transactions and scripts.
+
+The notation is that of collection_requests.py.
+"""
 
 from collection_requests import CollectionRequests
 
@@ -84,7 +87,7 @@ SCRIPTS = [
     "return {tonumber(ARGV[1]), ARGV, true, false, {ok = 'fine'}, {err = 'MY error'}}",
     "return {cmsgpack.pack(ARGV, tonumber(ARGV[1])), cmsgpack.unpack(cmsgpack.pack({ARGV[1], {-1}}))}",
     "return {cjson.encode(ARGV), redis.sha1hex(ARGV[1] or ''), bit.tohex(#ARGV)}",
-    "local packed = struct.pack('>!4bi2Hs', 1, ARGV[2], 70000, ARGV[1]) return {packed, struct.unpack('<hI3', packed)}",
+    "local p = struct.pack('>!4bi2Hs', 1, ARGV[2], 70000, ARGV[1]) return {p, struct.unpack('<hI3', p)}",
 ]
 PATTERN_PIECES = "a b . %a %d %W [ab] [^a%d] [a-c] * + - ? ( ) () ^ $ %b12 %f[%d] %1".split()
 PATTERN_CALLS = ["find, s, p", "match, s, p, 2", "gsub, s, p, '<%0>'", "gsub, s, p, '%1', 2", "gmatch(s, p)"]

@@ -6,8 +6,8 @@ from pathlib import Path
 PAGE = Path(__file__).parents[2] / "docs" / "commands.md"
 HEAD = """# Commands
 
-Every command that a node knows. [Compatibility](compatibility.md) lists how they differ from Redis's. The last
-column gives the [ACL categories](security.md) of each. This page is made from the command table by
+Every command that a node knows. [Compatibility](compatibility.md) lists how they differ from Redis's. The
+last column gives the [ACL categories](security.md) of each. This page is made from the command table by
 `QUORATE_REWRITE=1 python3 -m pytest tests/compat/test_command_reference.py`.
 """
 TITLES = {

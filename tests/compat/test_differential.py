@@ -22,7 +22,7 @@ VALKEY_9_ONLY = re.compile(r"ifeq|noscores|novalues|bypolygon|withscore$|^xread 
 
 
 class ExactConnection(Connection):
-    """Keeps what the plain one hides: an aggregate is a flat list, and other scalars keep their type's byte."""
+    """Hides less than the plain one: a map is a flat list, and odd scalars keep their type's byte."""
 
     def read_typed(self):
         return self._input.peek(1)[:1], self.read()
@@ -71,14 +71,14 @@ def first_difference(servers, family, seed, valkey_9):
     requests = [words for words in requests if valkey_9 or not VALKEY_9_ONLY.search(" ".join(words))]
     for server in servers:
         server.pipeline([["reset"], ["flushall"], ["hello", 2 + seed % 2]])
-        server.send(*requests)
-    replies = [[server.read_typed() for _ in requests] for server in servers]
-    for index, (words, *answers) in enumerate(zip(requests, *replies, strict=True)):
+    for index, words in enumerate(requests):
+        for server in servers:
+            server.send(words)
+        answers = [server.read_typed() for server in servers]
         ours, theirs = ((kind, comparable(words, reply)) for kind, reply in answers)
         if ours != theirs:
-            return f"{family}, seed {seed}, request {index}: {words}\n  ours:   {ours}\n  theirs: {theirs}"[
-                :1500
-            ]
+            place = f"{family}, seed {seed}, request {index}: {words!s:.500}"
+            return f"{place}\n  ours:   {ours!s:.500}\n  theirs: {theirs!s:.500}"
     return None
 
 

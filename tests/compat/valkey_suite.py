@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 """Runs Valkey's Tcl suite against a one-shard Quorate cluster and against a real server, and compares them.
 
-The score is out of the cases that the real server passes, so a case that Quorate skips or never reaches counts
-as failed. It needs tclsh, and a checkout of Valkey's source, which is not built.
+The score is out of the cases that the real server passes, so a case that Quorate skips or never reaches
+counts as failed. It needs tclsh, and a checkout of Valkey's source, which is not built.
 """
 
 import argparse
