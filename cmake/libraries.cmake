@@ -19,6 +19,5 @@ static_library(absl absl_raw_hash_set absl_hash absl_city absl_low_level_hash ab
                absl_raw_logging_internal absl_base absl_spinlock_wait)
 static_library(jemalloc jemalloc_pic)
 static_library(openssl ssl crypto)
-static_library(lua lua5.1-cjson lua5.1)
 static_library(msgpack msgpackc)
 static_library(uring uring)

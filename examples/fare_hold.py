@@ -44,7 +44,14 @@ class Fares:
         """Reads the map from any node. Without timeouts a client would wait for ever on a frozen one."""
         password = os.environ.get("QUORATE_PASSWORD")
         host, port = random.choice(self.seeds)
-        client = RedisCluster(host, port, password=password, socket_timeout=1, socket_connect_timeout=1, cluster_error_retry_attempts=1)
+        client = RedisCluster(
+            host,
+            port,
+            password=password,
+            socket_timeout=1,
+            socket_connect_timeout=1,
+            cluster_error_retry_attempts=1,
+        )
         self.seeds = list({*self.seeds, *((node.host, node.port) for node in client.get_nodes())})
         return client
 

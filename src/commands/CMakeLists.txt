@@ -1,3 +1,3 @@
 # Lua's C++ build raises errors as exceptions, so that destructors run in the functions that scripts call.
-static_library(lua_cxx lua5.1-cjson lua5.1-bitop lua5.1-c++)
-quorate_layer(commands quorate_keyspace quorate_resp lib::absl lib::openssl lib::lua_cxx lib::msgpack)
+static_library(lua lua5.1-cjson lua5.1-bitop lua5.1-c++)
+quorate_layer(commands quorate_keyspace quorate_resp lib::absl lib::openssl lib::lua lib::msgpack)

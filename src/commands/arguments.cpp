@@ -12,6 +12,7 @@ namespace quorate::commands {
 namespace {
 
 constexpr std::size_t kMaxNumberText = 5 << 10;
+constexpr std::size_t kGlobStepsPerByte = 256;
 
 template <typename Real>
 std::optional<Real> parse_with(Real (*convert)(const char*, char**), std::string_view text) {
@@ -92,14 +93,15 @@ bool glob_match(std::string_view pattern, std::string_view text, bool ignore_cas
   std::size_t after_star = std::string_view::npos;
   std::size_t star_took_until = 0;
   std::size_t at = 0;
-  for (std::size_t position = 0; position < text.size();) {
+  const std::size_t allowed = kGlobStepsPerByte * (pattern.size() + text.size());
+  for (std::size_t position = 0, steps = 0; position < text.size();) {
     if (at < pattern.size() && pattern[at] == '*') {
       after_star = ++at;
       star_took_until = position;
       if (at == pattern.size()) return true;
     } else if (at < pattern.size() && match_element(pattern, at, text[position], ignore_case)) {
       ++position;
-    } else if (after_star != std::string_view::npos) {
+    } else if (after_star != std::string_view::npos && (steps += at - after_star) <= allowed) {
       at = after_star;
       position = ++star_took_until;
     } else {

@@ -34,7 +34,8 @@ std::optional<long double> parse_long_double(std::string_view text);
 // As INCRBYFLOAT stores and GEOPOS shows: 17 decimals, less trailing zeros.
 std::string format_long_double(long double value);
 
-// Glob matching with *, ?, [a-z], [^a] and backslash, in time proportional to the product of the lengths.
+// Glob matching with *, ?, [a-z], [^a] and backslash, in linear time. It is exact for patterns of up to 256
+// bytes; a longer one that needs endless backtracking is taken not to match.
 bool glob_match(std::string_view pattern, std::string_view text, bool ignore_case = false);
 
 }  // namespace quorate::commands

@@ -4,6 +4,7 @@
 
 #include "base/prefetch.h"
 #include "commands/families.h"
+#include "commands/library_slot.h"
 #include "commands/lua/engine.h"
 #include "commands/parts.h"
 #include "keyspace/warmer.h"
@@ -62,6 +63,16 @@ void finish_prefetching(Parts& parts) {
   warmer.run();
 }
 
+// Scripts can invent codes, so only so many are told apart.
+void count_error(Parts& parts, std::string_view reply) {
+  constexpr std::size_t kMaxCodes = 128;
+  constexpr std::size_t kLongestCode = 32;
+  if (reply.empty()) return;
+  const std::string code(reply.substr(1, std::min(reply.find_first_of(" \r") - 1, kLongestCode)));
+  const bool plain = is_printable_word(code) && code.find(':') == std::string::npos;
+  ++parts.errors[plain && (parts.errors.size() < kMaxCodes || parts.errors.contains(code)) ? code : "ERR"];
+}
+
 bool would_exceed_memory(Parts& parts, const Command& command) {
   return (command.flags & (kGrows | kRunsOthers)) == kGrows && parts.host.out_of_memory();
 }
@@ -71,7 +82,9 @@ std::optional<std::string> objection(Parts& parts, const Session& session, const
   if (request.fault != Fault::kNone && request.fault != Fault::kCrossSlot) return fault_error(request);
   const Command& command = *request.command;
   if (!session.authenticated && !command.has(kNoAuth)) return "NOAUTH Authentication required.";
-  if (session.in_multi && command.has(kNoMulti)) return "ERR Command not allowed inside a transaction";
+  if (session.in_multi && command.has(kNoMulti)) {
+    return fmt::format("ERR Command '{}' not allowed inside a transaction", command.name);
+  }
   if (auto denial = parts.denial(session, command, request.args)) return denial;
   if (request.fault == Fault::kCrossSlot) return fault_error(request);
   if (would_exceed_memory(parts, command)) return std::string(kOutOfMemory);
@@ -193,6 +206,7 @@ Outcome Executor::execute(Session& session, const Prepared& request, resp::Buffe
           session.in_multi && is_exec(request)
               ? fmt::format("{}{}", kDiscardedBecause, error->substr(error->starts_with("ERR ") ? 4 : 0))
               : *error);
+      count_error(parts, reply.since(start));
       refused(session, request);
       return {};
     }
@@ -212,6 +226,9 @@ Outcome Executor::execute(Session& session, const Prepared& request, resp::Buffe
   Call call{*request.command, request.args, slot, parts.db, reply, parts.now_ms, session, *this, may_block};
   parts.run(call);
   parts.current.session = nullptr;
+  if (reply.since(start).starts_with('-')) [[unlikely]] {
+    count_error(parts, reply.since(start));
+  }
 
   if (parts.current.blocked) {
     parts.waiters.forget_changes(change_mark);
@@ -237,9 +254,6 @@ void Executor::refused(Session& session, const Prepared& request) {
     parts_->transactions.end(session);
   } else if (session.in_multi) {
     session.transaction->rejected = true;
-  } else if (request.command != nullptr && request.command->name == "watch") {
-    // A client that pipelines WATCH with its transaction must not have that run unguarded.
-    parts_->transactions.of(session).watch_failed = true;
   }
   if (session.blocked) parts_->waiters.remove(session);
 }
@@ -264,16 +278,20 @@ void Executor::deliver(std::string_view channel, std::string_view message) {
 Executor::Counts Executor::counts() const {
   const Parts& parts = *parts_;
   return {parts.waiters.size(),
+          parts.waiters.key_count(false),
+          parts.waiters.key_count(true),
           parts.transactions.watching_clients(),
           parts.transactions.watched_keys(),
           parts.channels.all(kPlainChannel).size(),
           parts.channels.all(kChannelPattern).size(),
           parts.channels.all(kShardChannel).size(),
-          parts.lua ? parts.lua->used_bytes() : 0};
+          parts.lua ? parts.lua->used_bytes() : 0,
+          LibrarySlot(parts.db).names(LibrarySlot::Kind::kScript).size()};
 }
 
 std::span<const Command> Executor::commands() const { return parts_->table.all(); }
 std::span<CommandStats> Executor::stats() { return parts_->stats; }
+std::map<std::string, std::uint64_t>& Executor::errors() { return parts_->errors; }
 Host& Executor::host() { return parts_->host; }
 Options& Executor::options() { return parts_->options; }
 

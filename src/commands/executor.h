@@ -10,6 +10,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -121,12 +122,14 @@ class Executor {
 
   // For INFO and metrics.
   struct Counts {
-    std::size_t blocked_clients, watching_clients, watched_keys, channels, patterns, shard_channels;
-    std::size_t script_memory;
+    std::size_t blocked_clients, blocking_keys, blocking_keys_on_deletion;
+    std::size_t watching_clients, watched_keys, channels, patterns, shard_channels;
+    std::size_t script_memory, scripts;
   };
   Counts counts() const;
   std::span<const Command> commands() const;
-  std::span<CommandStats> stats();  // By Command::id.
+  std::span<CommandStats> stats();                 // By Command::id.
+  std::map<std::string, std::uint64_t>& errors();  // How many replies have had each error code.
 
   Host& host();
   Options& options();

@@ -84,6 +84,7 @@ struct Executor::Parts final : keyspace::Listener, Channels::Outlet {
 
   Table table;
   std::vector<CommandStats> stats;
+  std::map<std::string, std::uint64_t> errors;
   Users users;
   absl::flat_hash_set<Session*> sessions;
   Transactions transactions;

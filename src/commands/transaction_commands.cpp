@@ -9,7 +9,6 @@ namespace quorate::commands {
 namespace {
 
 void multi(Call& call) {
-  if (call.session.in_multi) return call.fail("ERR MULTI calls can not be nested");
   call.executor.parts().transactions.of(call.session);
   call.session.in_multi = true;
   call.reply.ok();
@@ -34,7 +33,6 @@ void refine_watch(Executor& executor, const Session& /*session*/, Args args, Nee
 }
 
 void watch(Call& call) {
-  if (call.session.in_multi) return call.fail("ERR WATCH inside MULTI is not allowed");
   Executor::Parts& parts = call.executor.parts();
   Transaction& transaction = parts.transactions.of(call.session);
   if (transaction.bytes() > parts.options.max_transaction_bytes) {
@@ -117,11 +115,11 @@ void exec(Call& call) {
 constexpr std::uint32_t kControl = kUnqueued | kNoScript;
 constexpr Group kGroup = Group::kTransactions;
 constexpr Command kCommands[] = {
-    {"multi", 1, kControl | kFast, kGroup, kNoKeys, multi, "", "Starts a transaction."},
+    {"multi", 1, kControl | kNoMulti | kFast, kGroup, kNoKeys, multi, "", "Starts a transaction."},
     {"exec", 1, kControl | kRunsOthers, kGroup, kNoKeys, exec, "",
      "Runs the queued commands as one write, unless a watched key has changed.", refine_exec},
     {"discard", 1, kControl | kFast, kGroup, kNoKeys, discard, "", "Drops the queued commands."},
-    {"watch", -2, kControl | kRouted | kFast, kGroup, kAllKeys, watch, "key [key ...]",
+    {"watch", -2, kControl | kNoMulti | kRouted | kFast, kGroup, kAllKeys, watch, "key [key ...]",
      "Makes the next EXEC fail if one of the keys changes first.", refine_watch},
     {"unwatch", 1, kNoScript | kFast, kGroup, kNoKeys, unwatch, "", "Forgets all watched keys."},
 };

@@ -79,6 +79,11 @@ void Waiters::forget_changes(std::size_t mark) {
   }
 }
 
+std::size_t Waiters::key_count(bool only_wanting_deletion) const {
+  if (!only_wanting_deletion) return queues_.size();
+  return std::ranges::count_if(queues_, [](const auto& entry) { return entry.second.wanting_deletion != 0; });
+}
+
 Session* Waiters::find_woken(Instant now) {
   while (serving_ || !changed_.empty()) {
     if (!serving_) {

@@ -48,6 +48,7 @@ class Waiters {
   Session* next_woken(Instant now) { return sessions_.empty() ? nullptr : find_woken(now); }
   Instant next_timeout() const { return deadlines_.empty() ? kNever : deadlines_.begin()->first; }
   std::size_t size() const { return sessions_.size(); }
+  std::size_t key_count(bool only_wanting_deletion) const;
 
  private:
   using ByArrival = std::map<std::uint64_t, Session*>;

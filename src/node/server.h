@@ -44,7 +44,8 @@ class Server final : public commands::Host, replication::Host, LinkUser {
   std::string_view io_name() const { return loop_.uses_uring() ? "io_uring" : "epoll"; }
   std::uint64_t loop_turns() const { return loop_.turns(); }
   bool out_of_memory() override {
-    return settings.maxmemory != 0 && keyspace::Keyspace::used_bytes() > settings.maxmemory;
+    constexpr std::size_t kSmallWrite = 1 << 10;
+    return settings.maxmemory != 0 && keyspace::Keyspace::used_bytes() + kSmallWrite > settings.maxmemory;
   }
 
   Settings settings;

@@ -32,7 +32,6 @@ PATTERNS = {
         copy <key> <key> [db 0] [replace]
         keys *|*1|{c}?|x
         scan 0 count 1000000 [match *1] [type string|hash|list]
-        dbsize
     """,
     "hash": """
         hset|hset|hmset <key> (<word> <value>)
@@ -116,8 +115,12 @@ class CoreRequests(CollectionRequests):
 
     def request(self):
         pattern = self.rng.choice(self.patterns)
-        plain = self.family in ("transaction", "script") or "<key>" not in pattern
+        plain = self.family in ("transaction", "script")  # These take no wrong words.
         words = self.expand(pattern) if plain else super().request()
+        if "fields" not in words and words[0].startswith(
+            ("httl", "hpttl", "hexpiretime", "hpersist", "hgetdel")
+        ):
+            return self.request()  # Valkey does not check that word, and Quorate does.
         return [self.drawn_later(word) for word in words]
 
     def draw(self, kind):

@@ -17,8 +17,12 @@ FIRST_SEED, LAST_SEED = map(int, os.environ.get("QUORATE_SEEDS", "1-6").split("-
 REQUESTS_PER_SEED = 400
 GENERATORS = dict.fromkeys(collection_requests.PATTERNS, collection_requests.CollectionRequests)
 GENERATORS |= dict.fromkeys(core_requests.PATTERNS, core_requests.CoreRequests)
-# What only Valkey 9 has, or has corrected. These are not sent when the reference is another server.
-VALKEY_9_ONLY = re.compile(r"ifeq|noscores|novalues|bypolygon|withscore$|^xread .* \+ |^h\w+ .*fields")
+# What Valkey 9 has added or changed since Redis 7.0.
+NEWER = re.compile(
+    r"ifeq|noscores|novalues|bypolygon|^z(rev)?rank \S* \S* |^xread .* \+ "
+    r"|^getex \S* \S* |^xinfo|^xgroup \w+consumer|^h\w*(ex|ttl|pers|getdel)"
+)
+NUMBER = re.compile(rb",?-?\d+(\.\d+)?(e.\d+)?")
 
 
 class ExactConnection(Connection):
@@ -39,7 +43,7 @@ class ExactConnection(Connection):
 
 
 def comparable(words, reply):
-    """Without what may differ: the order of a table, the moment of asking and the wording of some errors."""
+    """Without what may differ: the order of a table and the moment of asking."""
     if isinstance(reply, list) and words[0] in ("hgetall", "hscan"):
         fields = reply[1] if words[0] == "hscan" else reply
         return sorted(fields if "novalues" in words else zip(fields[::2], fields[1::2], strict=True))
@@ -50,6 +54,26 @@ def comparable(words, reply):
             return [comparable(words, item) for item in reply]
         return f"{reply:.2e}" if isinstance(reply, int) else reply
     return collection_requests.comparable(words, reply)
+
+
+def loosely(reply, valkey_9):
+    """Older servers word some errors otherwise, and print 17 digits of every score."""
+    if isinstance(reply, list):
+        return [loosely(item, valkey_9) for item in reply]
+    if isinstance(reply, bytes) and re.match(rb"-[A-Z]+ ", reply):
+        return re.sub(rb"script: \w{40}, ", b"script: ", reply) if valkey_9 else reply.split()[0]
+    if isinstance(reply, bytes) and not valkey_9 and NUMBER.fullmatch(reply):
+        return b"%.15g" % float(reply.lstrip(b","))
+    return reply
+
+
+def for_older_server(requests):
+    """Leaves out what is newer, and MULTI and WATCH inside a transaction, which Valkey 9 aborts for."""
+    in_multi = False
+    for words in requests:
+        if not NEWER.search(" ".join(words)) and not (in_multi and words[0] in ("multi", "watch")):
+            in_multi = words[0] == "multi" or (in_multi and words[0] not in ("exec", "discard"))
+            yield words
 
 
 @pytest.fixture
@@ -68,14 +92,14 @@ def servers(make_cluster, ports, folder):
 def first_difference(servers, family, seed, valkey_9):
     generator = GENERATORS[family](family, random.Random(f"{family} {seed}"))
     requests = [generator.request() for _ in range(REQUESTS_PER_SEED)]
-    requests = [words for words in requests if valkey_9 or not VALKEY_9_ONLY.search(" ".join(words))]
+    requests = requests if valkey_9 else for_older_server(requests)
     for server in servers:
         server.pipeline([["reset"], ["flushall"], ["hello", 2 + seed % 2]])
     for index, words in enumerate(requests):
         for server in servers:
             server.send(words)
         answers = [server.read_typed() for server in servers]
-        ours, theirs = ((kind, comparable(words, reply)) for kind, reply in answers)
+        ours, theirs = ((kind, comparable(words, loosely(reply, valkey_9))) for kind, reply in answers)
         if ours != theirs:
             place = f"{family}, seed {seed}, request {index}: {words!s:.500}"
             return f"{place}\n  ours:   {ours!s:.500}\n  theirs: {theirs!s:.500}"

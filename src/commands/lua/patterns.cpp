@@ -199,9 +199,10 @@ class Matcher {
   }
 
   std::size_t back_reference(std::size_t at, int index) const {
-    if (index < 0 || index >= capture_count_ || captures_[index].size >= kPosition) {
+    if (index < 0 || index >= capture_count_ || captures_[index].size == kOpen) {
       luaL_error(lua_, "invalid capture index");
     }
+    if (captures_[index].size == kPosition) return kNoMatch;
     const std::string_view text = subject_.substr(captures_[index].start, captures_[index].size);
     sandbox_.spend(lua_, text.size() + 1);
     return subject_.substr(at).starts_with(text) ? at + text.size() : kNoMatch;

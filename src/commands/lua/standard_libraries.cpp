@@ -85,6 +85,22 @@ int guard_pcall(lua_State* lua) {
   return results;
 }
 
+// A read-only view has no members of its own, so it is walked through a copy of what it shows.
+int guard_pairs(lua_State* lua) {
+  if (Sandbox::is_frozen(lua, 1)) {
+    lua_settop(lua, 1);
+    luaL_getmetafield(lua, 1, "__index");
+    lua_newtable(lua);
+    lua_replace(lua, 1);
+    for (lua_pushnil(lua); lua_next(lua, 2) != 0;) {
+      lua_pushvalue(lua, -2);
+      lua_insert(lua, -2);
+      lua_rawset(lua, 1);
+    }
+  }
+  return call_original(lua);
+}
+
 // Only tables have metatables that belong to a script.
 int guard_getmetatable(lua_State* lua) {
   luaL_checkany(lua, 1);
@@ -110,6 +126,7 @@ constexpr Guard kGuards[] = {
     {"_G", "rawset", guard_modification},
     {"_G", "setmetatable", guard_modification},
     {"_G", "getmetatable", guard_getmetatable},
+    {"_G", "pairs", guard_pairs},
     {"_G", "unpack", guard_unpack},
     {"_G", "pcall", guard_pcall},
     {"_G", "collectgarbage", guard_collectgarbage},

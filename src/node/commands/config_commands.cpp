@@ -83,6 +83,7 @@ void set(Call& call) {
 
 void resetstat(Call& call) {
   std::ranges::fill(call.executor.stats(), CommandStats());
+  call.executor.errors().clear();
   std::ranges::fill(server_of(call).stats.command_time, Histogram());
   call.reply.ok();
 }

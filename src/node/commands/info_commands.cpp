@@ -51,6 +51,8 @@ void clients_section(Server& server, Page& page) {
   page.add("connected_clients", server.clients.all().size());
   page.add("maxclients", server.clients.limit());
   page.add("blocked_clients", counts.blocked_clients + server.dispatcher.deferred());
+  page.add("total_blocking_keys", counts.blocking_keys);
+  page.add("total_blocking_keys_on_nokey", counts.blocking_keys_on_deletion);
   page.add("watching_clients", counts.watching_clients);
   page.add("total_watched_keys", counts.watched_keys);
 }
@@ -60,7 +62,9 @@ void memory_section(Server& server, Page& page) {
   page.add_size("used_memory", used);
   page.add_size("used_memory_rss", resident_memory());
   page.add_size("used_memory_peak", std::max(used, server.peak_memory));
-  page.add_size("used_memory_lua", server.executor.counts().script_memory);
+  const commands::Executor::Counts counts = server.executor.counts();
+  page.add_size("used_memory_lua", counts.script_memory);
+  page.add("number_of_cached_scripts", counts.scripts);
   page.add_size("maxmemory", server.settings.maxmemory);
   page.add("maxmemory_policy", "noeviction");
   page.add("mem_clients_normal", server.clients.counted_bytes());
@@ -176,6 +180,12 @@ void latencystats_section(Server& server, Page& page) {
 
 void cluster_section(Server& /*server*/, Page& page) { page.add("cluster_enabled", 1); }
 
+void errorstats_section(Server& server, Page& page) {
+  for (const auto& [code, count] : server.executor.errors()) {
+    page.add("errorstat_" + code, fmt::format("count={}", count));
+  }
+}
+
 void keyspace_section(Server& server, Page& page) {
   const keyspace::Keyspace::Counts counts = server.data.counts();
   if (counts.keys > 0)
@@ -198,6 +208,7 @@ constexpr Section kSections[] = {
     {"CPU", cpu_section},
     {"Commandstats", commandstats_section, false},
     {"Latencystats", latencystats_section, false},
+    {"Errorstats", errorstats_section},
     {"Cluster", cluster_section},
     {"Keyspace", keyspace_section},
 };

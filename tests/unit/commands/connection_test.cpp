@@ -29,7 +29,8 @@ TEST_F(CommandTest, TheWholeTableIsDescribedInWellFormedReplies) {
     EXPECT_EQ(reply_to({"command"}).elements.size(), count);
     EXPECT_EQ(reply_to({"command", "docs"}).elements.size(), 2 * count);
   }
-  EXPECT_THAT(run("command info watch"), StartsWith(R"([["watch", -2, [noscript, fast], 1, -1, 1, )"));
+  EXPECT_THAT(run("command info watch"),
+              StartsWith(R"([["watch", -2, [noscript, fast, no_multi], 1, -1, 1, )"));
 }
 
 }  // namespace

@@ -79,11 +79,11 @@ TEST_F(TransactionTest, AWatchSurvivesWhatDoesNotChangeItsKey) {
   EXPECT_EQ(executor.counts().watched_keys, 0);
 }
 
-TEST_F(TransactionTest, ARefusedWatchFailsTheTransactionBehindIt) {
+TEST_F(TransactionTest, ARefusedWatchLeavesLaterTransactionsAlone) {
   serve(Tenure(1), SlotSet::all() - slot_of("w"));
   EXPECT_EQ(run("watch w"), "-MOVED");
   serve(Tenure(1), SlotSet::all());
-  EXPECT_EQ(transact({"set w 1"}), "nil");
+  EXPECT_EQ(transact({"set w 1"}), "[OK]");
 }
 
 }  // namespace
