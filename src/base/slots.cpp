@@ -7,15 +7,34 @@
 namespace quorate {
 namespace {
 
-constexpr std::array<std::uint16_t, 256> kCrcTable = [] {
-  std::array<std::uint16_t, 256> table{};
-  for (unsigned byte = 0; byte < table.size(); ++byte) {
+// kCrcTables[n][byte] is the CRC of that byte followed by n zeros.
+constexpr auto kCrcTables = [] {
+  std::array<std::array<std::uint16_t, 256>, 8> tables{};
+  for (unsigned byte = 0; byte < 256; ++byte) {
     unsigned crc = byte << 8;
-    for (int bit = 0; bit < 8; ++bit) crc = (crc << 1) ^ ((crc & 0x8000) != 0 ? 0x1021 : 0);
-    table[byte] = static_cast<std::uint16_t>(crc);
+    for (auto& table : tables) {
+      for (int bit = 0; bit < 8; ++bit) crc = (crc << 1) ^ ((crc & 0x8000) != 0 ? 0x1021 : 0);
+      table[byte] = static_cast<std::uint16_t>(crc);
+    }
   }
-  return table;
+  return tables;
 }();
+
+// Takes kSize bytes with lookups that do not wait for each other.
+template <std::size_t kSize>
+unsigned extend_crc(unsigned crc, std::string_view& bytes) {
+  const auto* byte = reinterpret_cast<const std::uint8_t*>(bytes.data());
+  bytes.remove_prefix(kSize);
+  const unsigned first = kCrcTables[kSize - 1][byte[0] ^ (crc >> 8)];
+  if constexpr (kSize == 1) {
+    return first ^ ((crc << 8) & 0xffff);
+  } else {
+    unsigned rest = 0;
+#pragma GCC unroll 8
+    for (std::size_t i = 2; i < kSize; ++i) rest ^= kCrcTables[kSize - 1 - i][byte[i]];
+    return rest ^ first ^ kCrcTables[kSize - 2][byte[1] ^ (crc & 0xff)];
+  }
+}
 
 }  // namespace
 
@@ -24,8 +43,11 @@ Slot key_slot(std::string_view key) {
     const std::size_t close = key.find('}', open);
     if (close != std::string_view::npos && close > open + 1) key = key.substr(open + 1, close - open - 1);
   }
-  std::uint16_t crc = 0;
-  for (const char byte : key) crc = (crc << 8) ^ kCrcTable[(crc >> 8) ^ static_cast<std::uint8_t>(byte)];
+  unsigned crc = 0;
+  while (key.size() >= 8) crc = extend_crc<8>(crc, key);
+  if (key.size() >= 4) crc = extend_crc<4>(crc, key);
+  if (key.size() >= 2) crc = extend_crc<2>(crc, key);
+  if (!key.empty()) crc = extend_crc<1>(crc, key);
   return crc % kSlotCount;
 }
 
