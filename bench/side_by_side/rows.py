@@ -4,7 +4,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
 
-from . import experiments
+from . import experiments, families
 from .load import Figures, Load, Setup
 from .servers import Shard
 
@@ -57,6 +57,11 @@ ROWS = [
     ),
     *(traffic(f"{kind}-small", f"--workload {kind} --members 50 {PIPELINE_32}") for kind in CELLS),
     *(traffic(f"{kind}-large", f"--workload {kind} --members 5000 {PIPELINE_32}") for kind in CELLS),
+    *(
+        Row(f"{workload}-{name}", partial(families.measure, workload, size))
+        for workload in families.WORKLOADS
+        for name, size in families.SIZES.items()
+    ),
     Row("bytes-string", partial(experiments.bytes_per_key, experiments.string)),
     Row("bytes-ttl", partial(experiments.bytes_per_key, experiments.string_with_ttl)),
     Row("bytes-hash", partial(experiments.bytes_per_key, experiments.small_hash)),

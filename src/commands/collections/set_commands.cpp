@@ -6,6 +6,7 @@
 #include "commands/collections/collection.h"
 #include "commands/families.h"
 #include "commands/sampling.h"
+#include "commands/string_map.h"
 #include "keyspace/set/set.h"
 
 namespace quorate::commands {
@@ -95,9 +96,17 @@ std::optional<Names> combine(Call& call, Args keys, Operation operation, std::si
   }
   Names names;
   if (operation == Operation::kUnion) {
-    absl::flat_hash_set<std::string_view> seen;
-    for (const auto& set : sets) {
-      if (set) set->for_each([&](auto name) { seen.insert(name).second ? names.push_back(name) : void(); });
+    // Only what the largest set lacks needs remembering.
+    std::iter_swap(sets.begin(), std::ranges::max_element(sets, {}, &Collection<Set>::size));
+    if (!sets[0]) return names;
+    names.reserve(sets[0].size());
+    sets[0]->for_each([&](std::string_view name) { names.push_back(name); });
+    absl::flat_hash_set<std::string_view, StringHash> seen;
+    const auto add = [&](std::string_view name) {
+      if (!sets[0]->contains(name) && (sets.size() == 2 || seen.insert(name).second)) names.push_back(name);
+    };
+    for (const auto& set : std::span(sets).subspan(1)) {
+      if (set) set->for_each(add);
     }
     return names;
   }

@@ -5,8 +5,9 @@
 #include <absl/container/flat_hash_map.h>
 #include <fmt/format.h>
 
-#include "commands/families.h"
 #include "commands/collections/sorted_sets.h"
+#include "commands/families.h"
+#include "commands/string_map.h"
 #include "keyspace/set/set.h"
 
 namespace quorate::commands {
@@ -104,7 +105,9 @@ struct Combination {
 
   std::vector<Scored> unite() const {
     std::vector<Scored> members;
-    absl::flat_hash_map<std::string_view, std::size_t> places(inputs.back().size());
+    absl::flat_hash_map<std::string_view, std::size_t, StringHash> places;
+    places.reserve(inputs.back().size());
+    members.reserve(inputs.back().size());
     for (const Input& input : inputs) {
       const auto add = [&](std::string_view name, double score) {
         score = or_zero(score * input.weight);
@@ -139,7 +142,11 @@ struct Combination {
     if (operation != Operation::kDifference) std::ranges::stable_sort(inputs, {}, &Input::size);
     std::vector<Scored> members = operation == Operation::kUnion ? unite() : filter();
     if (output == Output::kCount) return call.reply.integer(std::min(members.size(), limit));
-    std::ranges::sort(members, {}, [](const Scored& member) { return std::tie(member.score, member.name); });
+    // A set that will not keep its order gains nothing from getting its members in order.
+    const bool ordered = output == Output::kReply || members.size() > SortedSet::kMaxUnordered;
+    if (ordered)
+      std::ranges::sort(members, {},
+                        [](const Scored& member) { return std::tie(member.score, member.name); });
     if (output == Output::kStore) return store_members(call, call[1], std::move(members));
     const MemberReply reply(call.reply, members.size(), with_scores);
     for (const auto& [name, score] : members) reply.add(name, score);
