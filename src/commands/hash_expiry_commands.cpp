@@ -31,9 +31,7 @@ Args read_fields(const Call& call, std::size_t keyword, std::size_t width = 1,
     const auto count = call.integer(keyword + 1);
     if (!count) return {};
     const Args fields = call.args.subspan(keyword + 2);
-    if (call.is(keyword, "fields") && *count > 0 && *count <= std::ssize(fields) &&
-        *count * width == fields.size())
-      return fields;
+    if (*count > 0 && *count <= std::ssize(fields) && *count * width == fields.size()) return fields;
   }
   call.fail(error);
   return {};
@@ -103,6 +101,7 @@ void with_options(Call& call, unsigned allowed, std::size_t width, Run run) {
   if (fields.empty()) return;
   Hash hash(call.db, call[1]);
   if (refuse_other_type(call, hash)) return;
+  if (options->has(hash.exists() ? kNx : kXx)) return call.reply.integer(kRefused);
   if (const auto deadline = options->deadline(call, 0)) run(hash, fields, *options, *deadline);
 }
 
@@ -123,7 +122,7 @@ void hsetex(Call& call) {
   constexpr unsigned kAllowed = kNx | kXx | kFieldNx | kFieldXx | kKeepTtl;
   with_options(
       call, kAllowed, 2, [&](Hash& hash, Args pairs, const WriteOptions& options, UnixMillis deadline) {
-        bool allowed = !options.has(hash.exists() ? kNx : kXx);
+        bool allowed = true;
         for (std::size_t i = 0; i < pairs.size() && allowed && options.has(kFieldNx | kFieldXx); i += 2) {
           allowed = !options.has(hash.find(pairs[i]) ? kFieldNx : kFieldXx);
         }

@@ -120,8 +120,8 @@ bool order(const Call& call, const Options& options, std::vector<Element>& eleme
   for (Element& element : elements) {
     element.weight = options.by ? follow(call, *options.by, element.text) : element.text;
     if (options.alphabetic) continue;
-    const std::string_view weight = std::exchange(element.weight, std::nullopt).value_or("");
-    const std::optional<double> score = weight.empty() ? 0 : parse_double(weight);
+    const std::string_view weight = std::exchange(element.weight, std::nullopt).value_or("0");
+    const std::optional<double> score = parse_double(weight);
     if (!score) return false;
     element.score = *score;
   }
