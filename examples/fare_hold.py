@@ -14,6 +14,7 @@ import sys
 import threading
 import time
 import uuid
+from typing import Any
 
 from redis.cluster import RedisCluster
 from redis.exceptions import ClusterError, ConnectionError, RedisClusterException, RedisError, TimeoutError
@@ -38,13 +39,13 @@ def worth_retrying(error: Exception) -> bool:
 class Fares:
     def __init__(self, host: str, port: int) -> None:
         self.seeds = [(host, port)]
-        self.client: RedisCluster | None = None
+        self.client: Any = None
 
-    def connect(self) -> RedisCluster:
+    def connect(self) -> Any:
         """Reads the map from any node. Without timeouts a client would wait for ever on a frozen one."""
         password = os.environ.get("QUORATE_PASSWORD")
         host, port = random.choice(self.seeds)
-        client = RedisCluster(
+        client: Any = RedisCluster(
             host,
             port,
             password=password,

@@ -15,6 +15,8 @@ namespace {
 using Fault = Prepared::Fault;
 using Parts = Executor::Parts;
 
+constexpr std::size_t kMaxQueuedCommands = 1 << 20;
+
 std::vector<Family> with_builtins(std::vector<Family> families) {
   for (const Family family : builtin_families()) families.push_back(family);
   return families;
@@ -97,6 +99,9 @@ std::optional<std::string> objection(Parts& parts, const Session& session, const
   if (is_queued(session, command) && session.transaction->bytes() > parts.options.max_transaction_bytes) {
     return fmt::format("ERR A transaction may queue {} bytes at most", parts.options.max_transaction_bytes);
   }
+  if (is_queued(session, command) && session.transaction->queued.size() == kMaxQueuedCommands) {
+    return fmt::format("ERR A transaction may queue {} commands at most", kMaxQueuedCommands);
+  }
   if (session.blocked && session.blocked->end == Blocked::End::kError) {
     return "UNBLOCKED client unblocked via CLIENT UNBLOCK";
   }
@@ -149,6 +154,7 @@ void Executor::set_time(Instant now, std::int64_t unix_micros) {
   parts.now = now;
   parts.now_us = unix_micros;
   parts.now_ms = unix_micros / 1000;
+  if (parts.lua && !parts.lua->reusable()) parts.lua.reset();
   if (parts.listening && parts.transactions.watched_keys() == 0 && parts.waiters.size() == 0) {
     parts.listening = false;
     parts.db.set_listener(nullptr);

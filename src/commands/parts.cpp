@@ -70,8 +70,11 @@ void Executor::Parts::key_changed(Slot slot, std::string_view key) {
 }
 
 void Executor::Parts::slot_dropping(Slot slot) {
-  transactions.slot_dropping(db, slot);
-  waiters.slot_dropping(slot);
+  // Served slots go all together, so one pass over the watched keys does for all that a request drops.
+  if (!db.served().contains(slot) || (current.session != nullptr && std::exchange(current.flushed, true)))
+    return;
+  transactions.keys_dropping(db);
+  waiters.keys_dropping();
 }
 
 void Executor::Parts::push(Session& session, std::string_view message) {

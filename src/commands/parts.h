@@ -58,6 +58,7 @@ struct Executor::Parts final : keyspace::Listener, Channels::Outlet {
     bool wrote = false;
     bool blocked = false;
     bool refused = false;  // A script did not start, for a reason that a retry may not meet.
+    bool flushed = false;
     int logged_lines = 0;
     Instant script_deadline = kNever;
   };

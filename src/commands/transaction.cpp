@@ -79,9 +79,9 @@ void Transactions::key_changed(std::string_view key) {
   if (const auto found = watched_.find(key); found != watched_.end()) found->second.fail();
 }
 
-void Transactions::slot_dropping(const keyspace::Keyspace& db, Slot slot) {
+void Transactions::keys_dropping(const keyspace::Keyspace& db) {
   for (const auto& [key, watchers] : watched_) {
-    if (watchers.slot == slot && db.peek(slot, key) != nullptr) watchers.fail();
+    if (db.peek(watchers.slot, key) != nullptr) watchers.fail();
   }
 }
 

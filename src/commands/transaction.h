@@ -48,7 +48,7 @@ class Transactions {
   void watch(Session& session, Slot slot, std::string_view key);
   void unwatch(Session& session);
   void key_changed(std::string_view key);
-  void slot_dropping(const keyspace::Keyspace& db, Slot slot);
+  void keys_dropping(const keyspace::Keyspace& db);
   void fail_watches_outside(const SlotSet& slots);
 
   std::size_t watched_keys() const { return watched_.size(); }

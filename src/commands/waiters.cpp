@@ -66,10 +66,8 @@ void Waiters::key_changed(std::string_view key) {
   if (found != queues_.end() && !std::exchange(found->second.changed, true)) changed_.emplace_back(key);
 }
 
-void Waiters::slot_dropping(Slot slot) {
-  for (const auto& [key, queue] : queues_) {
-    if (queue.slot == slot) key_changed(key);
-  }
+void Waiters::keys_dropping() {
+  for (const auto& [key, queue] : queues_) key_changed(key);
 }
 
 void Waiters::forget_changes(std::size_t mark) {

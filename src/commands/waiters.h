@@ -40,7 +40,7 @@ class Waiters {
   void wake_outside(const SlotSet& slots);
 
   void key_changed(std::string_view key);
-  void slot_dropping(Slot slot);
+  void keys_dropping();
   // The changes of a command that then blocks wake no one, or two readers could wake each other for ever.
   std::size_t change_mark() const { return changed_.size(); }
   void forget_changes(std::size_t mark);

@@ -9,8 +9,6 @@
 namespace quorate::commands::lua {
 namespace {
 
-constexpr std::size_t kMaxCompiled = 8192;
-
 // What stays at the bottom of the interpreter's stack.
 enum StackIndex { kErrorHandler = 1, kEntryPoint, kKept = kEntryPoint };
 
@@ -84,7 +82,7 @@ std::string_view objection(const Call& call, const Program& program, bool read_o
 
 Engine& Engine::of(const Call& call) {
   Executor::Parts& parts = call.executor.parts();
-  if (!parts.lua || !parts.lua->sandbox_.reusable() || parts.lua->compiled_ > kMaxCompiled) {
+  if (!parts.lua || !parts.lua->reusable()) {
     parts.lua.reset();
     parts.lua = std::make_unique<Engine>(parts.host, parts.options.script_memory);
   }

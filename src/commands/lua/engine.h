@@ -30,9 +30,12 @@ class Engine {
   // Runs the program for a request of the form COMMAND name numkeys key... argument..., and replies.
   void run(Call& call, const Program& program, std::string_view name, std::size_t key_count, bool read_only);
 
+  bool reusable() const { return sandbox_.reusable() && compiled_ <= kMaxCompiled; }
   std::size_t used_bytes() const { return sandbox_.used_bytes(); }
 
  private:
+  static constexpr std::size_t kMaxCompiled = 8192;
+
   // Runs body() within the limits. Returns the error that ended it, without the place.
   template <typename Body>
   std::optional<std::string> protect(Call& call, Body body);

@@ -88,6 +88,9 @@ void persistence_section(Server& server, Page& page) {
 }
 
 void stats_section(Server& server, Page& page) {
+  std::uint64_t errors = 0;
+  for (const auto& [code, count] : server.executor.errors()) errors += count;
+  page.add("total_error_replies", errors);
   const Stats& stats = server.stats;
   const Executor::Counts counts = server.executor.counts();
   const replication::Counters copy = server.replica.stats().counters;

@@ -1,0 +1,40 @@
+"""The users of the manual's example can do their jobs with a stock client, and no more."""
+
+import re
+from pathlib import Path
+
+import pytest
+import redis
+from harness import Connection
+
+MANUAL = Path(__file__).parents[2] / "docs" / "security.md"
+
+
+def test_the_manuals_users_are_kept_apart_and_their_passwords_stay_hidden(make_cluster, folder):
+    acl_file = folder / "users.acl"
+    acl_file.write_text("\r\n".join(re.findall("^user .*", MANUAL.read_text(), re.MULTILINE)))
+    env = {"QUORATE_PASSWORD": "LONG-RANDOM-0"}
+    cluster = make_cluster(shards=1, env=env, acl_file=acl_file, slowlog_log_slower_than=0)
+    node = cluster.primary()
+
+    app = redis.RedisCluster(node.host, node.port, username="trips", password="LONG-RANDOM-1")
+    assert app.execute_command("ONCE", "trip:{7}:token", 9000, "INCR", "trip:{7}") == 1
+    assert app.get("fare:7") is None
+    with pytest.raises(redis.exceptions.NoPermissionError):
+        app.set("fare:7", 1)
+
+    with Connection(node.host, node.port) as connection:
+        assert connection.call("GET", "trip:{7}").code == "NOAUTH"
+        assert connection.call("AUTH", "trips", "LONG-RANDOM-1") == "OK"
+        assert connection.call("QUORATE", "DRAIN", "{}").code == "NOPERM"
+        assert connection.call("HELLO", 2, "AUTH", "operator", "LONG-RANDOM-2")
+        for command in (["GET", "trip:{7}"], ["QUORATE", "EXPORT"], ["ACL", "SETUSER", "operator", "+@all"]):
+            assert connection.call(*command).code == "NOPERM"
+
+    cluster.env = {"QUORATE_USER": "operator", "QUORATE_PASSWORD": "LONG-RANDOM-2"}
+    assert node.id[:8] in cluster.run("status", node.address, "--json").stdout
+
+    asked = [["INFO", "everything"], ["CONFIG", "GET", "*"], ["SLOWLOG", "GET", 1000], ["ACL", "LIST"]]
+    shown = [node.call(*command) for command in asked]
+    assert all(shown)
+    assert "LONG-RANDOM" not in f"{shown} {node.log()} {Path(f'/proc/{node.pid}/cmdline').read_text()}"
