@@ -140,20 +140,13 @@ class CollectionRequests:
     def request(self):
         rng = self.rng
         if rng.random() < 0.01:
-            return self.expand(
-                rng.choice(["del <key>", "del <key> <key>", "set {c}2 text"])
-            )
+            return self.expand(rng.choice(["del <key>", "del <key> <key>", "set {c}2 text"]))
         pattern = rng.choice(self.patterns)
         words = self.expand(pattern)
         if rng.random() < 0.1 and not FRAGILE.search(pattern):
             at = rng.randrange(1, len(words))
-            if (
-                not any(word.startswith("{c}") for word in words[at:])
-                and self.family != "lexical"
-            ):
-                words[at : at + rng.randrange(2)] = rng.sample(
-                    ODD_WORDS, rng.randrange(2)
-                )
+            if not any(word.startswith("{c}") for word in words[at:]) and self.family != "lexical":
+                words[at : at + rng.randrange(2)] = rng.sample(ODD_WORDS, rng.randrange(2))
         return words
 
     def expand(self, pattern):
@@ -164,17 +157,11 @@ class CollectionRequests:
                 lambda part: part[1] if rng.random() < 0.4 else "",
                 pattern,
             )
-        pattern = re.sub(
-            r"\((.*?)\)", lambda part: f"{part[1]} " * rng.randint(1, 3), pattern
-        )
+        pattern = re.sub(r"\((.*?)\)", lambda part: f"{part[1]} " * rng.randint(1, 3), pattern)
         words = []
         for word in pattern.split():
             word = rng.choice(word.split("|"))
-            words += (
-                self.draw(word[1:-1]).split()
-                if re.fullmatch(r"<\w+>", word)
-                else [word]
-            )
+            words += self.draw(word[1:-1]).split() if re.fullmatch(r"<\w+>", word) else [word]
         return words
 
     def draw(self, kind):
@@ -191,32 +178,19 @@ class CollectionRequests:
                     ]
                 )
             case "int":
-                return str(
-                    rng.choice(
-                        [rng.randint(-4, 4), rng.randint(0, 9), rng.randint(-200, 200)]
-                    )
-                )
+                return str(rng.choice([rng.randint(-4, 4), rng.randint(0, 9), rng.randint(-200, 200)]))
             case "offset":
                 return str(rng.choice([0, 1, rng.randrange(9), rng.randrange(200)]))
             case "score":
-                odd = rng.choice(
-                    ["inf", "-inf", "1e100", "0.1", repr(rng.uniform(-9, 9))]
-                )
+                odd = rng.choice(["inf", "-inf", "1e100", "0.1", repr(rng.uniform(-9, 9))])
                 return rng.choice([odd, str(rng.randint(1, 9)), str(rng.randint(1, 9))])
             case "bound":
                 return rng.choice(["", "("]) + self.draw("score")
             case "name":
-                return (
-                    rng.choice("([") + self.draw("word")
-                    if rng.random() < 0.8
-                    else rng.choice("-+x")
-                )
+                return rng.choice("([") + self.draw("word") if rng.random() < 0.8 else rng.choice("-+x")
             case "many" | "scored" | "places":
                 before = {"many": "", "scored": "<score>", "places": "<point>"}[kind]
-                members = [
-                    f"{before} {rng.randrange(400)}"
-                    for _ in range(rng.choice([2, 2, 150]))
-                ]
+                members = [f"{before} {rng.randrange(400)}" for _ in range(rng.choice([2, 2, 150]))]
                 return " ".join(self.expand(" ".join(members)))
             case "point":
                 longitude, latitude, span = self.town
@@ -259,24 +233,14 @@ def comparable(words, reply):
     if words[0] == "xpending" and len(words) > 3:
         return [entry[:2] + entry[3:] for entry in reply]
     if words[0] == "xinfo":
-        kept = [
-            item
-            for before, item in zip([None, *reply], reply)
-            if not _is_varying(before)
-        ]
-        return [
-            comparable(words, item)
-            for item in kept
-            if not (isinstance(item, int) and item > 10**12)
-        ]
+        kept = [item for before, item in zip([None, *reply], reply) if not _is_varying(before)]
+        return [comparable(words, item) for item in kept if not (isinstance(item, int) and item > 10**12)]
     return [comparable(words, item) for item in reply]
 
 
 def _as_number(reply):
     """Valkey sometimes prints a score with one digit more than it needs."""
-    number = isinstance(reply, bytes) and re.fullmatch(
-        rb"(,?)(-?[\d.]{16,}(e.\d+)?)\s*", reply
-    )
+    number = isinstance(reply, bytes) and re.fullmatch(rb"(,?)(-?[\d.]{16,}(e.\d+)?)\s*", reply)
     return (number[1], float(number[2])) if number else reply
 
 

@@ -7,8 +7,8 @@
 #include <absl/container/inlined_vector.h>
 #include <fmt/format.h>
 
-#include "commands/families.h"
 #include "commands/collections/sorted_sets.h"
+#include "commands/families.h"
 
 namespace quorate::commands {
 namespace {

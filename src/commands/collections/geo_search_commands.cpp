@@ -1,9 +1,9 @@
 // Geo: GEOSEARCH and the older GEORADIUS forms.
 #include <fmt/format.h>
 
-#include "commands/families.h"
 #include "commands/collections/geo.h"
 #include "commands/collections/sorted_sets.h"
+#include "commands/families.h"
 #include "keyspace/geo/search.h"
 
 namespace quorate::commands {

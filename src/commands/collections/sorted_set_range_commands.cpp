@@ -3,8 +3,8 @@
 #include <cstdlib>
 #include <string>
 
-#include "commands/families.h"
 #include "commands/collections/sorted_sets.h"
+#include "commands/families.h"
 
 namespace quorate::commands {
 namespace {

@@ -1,6 +1,6 @@
 // Streams: XGROUP, which manages groups and consumers, and XINFO, which describes them.
-#include "commands/families.h"
 #include "commands/collections/streams.h"
+#include "commands/families.h"
 
 namespace quorate::commands {
 namespace {

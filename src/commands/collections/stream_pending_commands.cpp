@@ -1,8 +1,8 @@
 // Streams: listing, acknowledging and claiming a group's pending entries.
 #include <fmt/format.h>
 
-#include "commands/families.h"
 #include "commands/collections/streams.h"
+#include "commands/families.h"
 
 namespace quorate::commands {
 namespace {
