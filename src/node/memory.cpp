@@ -1,7 +1,9 @@
 #include "node/memory.h"
 
 #include <fcntl.h>
+#include <jemalloc/jemalloc.h>
 #include <sched.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
@@ -12,8 +14,22 @@
 #include <filesystem>
 #include <fstream>
 
+#pragma weak mallctl  // Sanitizers and unit tests run without jemalloc.
+
 namespace quorate::node {
 namespace {
+
+// jemalloc maps ever larger regions as a heap grows, and reaches this size at about 32 MB.
+constexpr std::size_t kLeastHugeRegion = 8 << 20;
+
+extent_hooks_t* plain_hooks = nullptr;
+
+void* map_region(extent_hooks_t* /*hooks*/, void* at, std::size_t size, std::size_t alignment, bool* zero,
+                 bool* commit, unsigned arena) {
+  void* const region = plain_hooks->alloc(plain_hooks, at, size, alignment, zero, commit, arena);
+  if (region != nullptr && size >= kLeastHugeRegion) ::madvise(region, size, MADV_HUGEPAGE);
+  return region;
+}
 
 std::uint64_t page_size() { return ::sysconf(_SC_PAGESIZE); }
 
@@ -67,6 +83,16 @@ std::uint64_t resident_memory() {
   std::uint64_t resident = 0;
   std::ifstream("/proc/self/statm") >> mapped >> resident;
   return resident * page_size();
+}
+
+void grow_heap_in_huge_pages() {
+  constexpr const char* kMainThreadsHooks = "arena.0.extent_hooks";
+  std::size_t size = sizeof(void*);
+  if (mallctl == nullptr || mallctl(kMainThreadsHooks, &plain_hooks, &size, nullptr, 0) != 0) return;
+  static extent_hooks_t hooks = *plain_hooks;
+  hooks.alloc = map_region;
+  extent_hooks_t* replacement = &hooks;
+  mallctl(kMainThreadsHooks, nullptr, nullptr, &replacement, size);
 }
 
 os::Fd start_heap_keeper() {

@@ -17,8 +17,8 @@ using replication::Gate;
 
 constexpr Duration kHousekeepEvery = 1s;
 constexpr Duration kWaitForHubs = 250ms;
-// The kernel frees a heap of this size in a few tens of milliseconds.
-constexpr std::size_t kHeapWorthKeeping = 256 << 20;
+// The kernel takes about ten milliseconds to free this much.
+constexpr std::size_t kHeapWorthKeeping = 32 << 20;
 
 std::optional<TlsContext> tls_context(const Settings& settings) {
   if (settings.tls == "off") return std::nullopt;
@@ -81,6 +81,7 @@ Server::Server(Settings initial, std::string version, Premises premises)
       last_rate_sample_(started_at, 0) {
   apply_settings();
   choose_io();
+  if (settings.huge_pages) grow_heap_in_huge_pages();
   executor.load_users(settings.password, settings.acl_file.empty() ? "" : read_text_file(settings.acl_file));
   executor.set_served({}, {});
   links.set_user(Purpose::kReplication, *this);

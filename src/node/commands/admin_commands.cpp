@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 
 #include "node/commands/families.h"
+#include "os/clock.h"
 
 namespace quorate::node {
 namespace {
@@ -9,6 +10,9 @@ namespace {
 using namespace commands;  // NOLINT(google-build-using-namespace)
 
 constexpr std::size_t kLongestArgument = 4 << 20;
+constexpr Duration kFirstDigestStep = 100ms;
+constexpr Duration kDigestStep = 2ms;
+constexpr std::string_view kNotAlone = "ERR This command must be sent by itself";
 
 void verb(Call& call) {
   if (call.size() > 3) return call.fail_arity();
@@ -19,11 +23,28 @@ void verb(Call& call) {
                  [](resp::Writer& reply, std::string_view answer) { reply.bulk(answer); });
 }
 
+// A small shard is read in one step, so under writes too. A large one takes more, and must be at rest.
 void digest(Call& call) {
-  const Server& server = server_of(call);
-  call.reply.array(2);
-  call.reply.integer(static_cast<std::int64_t>(server.replica.stats().applied.value));
-  call.reply.bulk(fmt::format("{:016x}", server.data.digest()));
+  if (!call.may_block) return call.fail(kNotAlone);
+  Server& server = server_of(call);
+  answer_when(call,
+              [&server, begun = server.replica.stats(), slot = Slot{0}, sum = std::uint64_t{0}](
+                  resp::Writer& reply, Instant) mutable -> std::optional<Instant> {
+                const replication::Stats copy = server.replica.stats();
+                if (copy.applied != begun.applied || copy.status.copy != begun.status.copy) {
+                  reply.error("ERR The data changed while it was being read; stop the writes first");
+                  return std::nullopt;
+                }
+                const Instant pause_at = os::now() + (slot == 0 ? kFirstDigestStep : kDigestStep);
+                for (; slot <= kLibrarySlot; ++slot) {
+                  if (os::now() > pause_at && slot > 0) return pause_at;
+                  sum += server.data.digest(slot);
+                }
+                reply.array(2);
+                reply.integer(static_cast<std::int64_t>(copy.applied.value));
+                reply.bulk(fmt::format("{:016x}", sum));
+                return std::nullopt;
+              });
 }
 
 constexpr Group kGroup = Group::kCluster;
@@ -54,7 +75,7 @@ Family admin_commands() { return kCommands; }
 
 void relay_to_agent(Call& call, std::string verb, std::string json,
                     void (*write)(resp::Writer&, std::string_view)) {
-  if (!call.may_block) return call.fail("ERR This command must be sent by itself");
+  if (!call.may_block) return call.fail(kNotAlone);
   Server& server = server_of(call);
   auto answer = std::make_shared<std::optional<cluster::Answer>>();
   server.ask_agent(std::move(verb), std::move(json),

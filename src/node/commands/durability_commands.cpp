@@ -1,4 +1,4 @@
-// WAIT and WAITAOF.
+// WAIT, WAITAOF and BGSAVE.
 #include "node/commands/families.h"
 #include "os/clock.h"
 
@@ -17,10 +17,6 @@ std::optional<Instant> deadline_at(const Call& call, std::size_t index) {
 
 std::int64_t replicas_in_sync(const replication::Replica& replica) {
   return replica.leading() ? static_cast<std::int64_t>(replica.view()->in_sync.size()) - 1 : 0;
-}
-
-void answer_when(Call& call, LateAnswer answer) {
-  if (answer(call.reply, os::now())) server_of(call).dispatcher.defer(client_of(call), std::move(answer));
 }
 
 // Every in-sync replica has each write that was acknowledged, so it is enough to count them once the client's
@@ -66,7 +62,15 @@ void waitaof(Call& call) {
               });
 }
 
+void compact(Call& call) {
+  server_of(call).replica.compact();
+  call.reply.simple("Background saving started");
+}
+
 constexpr Command kCommands[] = {
+    {"bgsave", -1, kAdmin, Group::kServer, kNoKeys, compact, "",
+     "Replaces this node's log with a snapshot, in small steps and with no fork."},
+    {"bgrewriteaof", 1, kAdmin, Group::kServer, kNoKeys, compact, "", "The same as BGSAVE."},
     {"wait", 3, kBlocking, Group::kConnection, kNoKeys, wait, "replicas timeout",
      "Counts the in-sync replicas, all of which have every acknowledged write."},
     {"waitaof", 4, kBlocking, Group::kConnection, kNoKeys, waitaof, "local replicas timeout",

@@ -5,6 +5,7 @@
 
 #include "commands/call.h"
 #include "node/server.h"
+#include "os/clock.h"
 
 namespace quorate::node {
 
@@ -24,6 +25,11 @@ inline std::vector<commands::Family> server_families() {
 
 inline Server& server_of(const commands::Call& call) { return static_cast<Server&>(call.executor.host()); }
 inline Connection& client_of(const commands::Call& call) { return static_cast<Connection&>(call.session); }
+
+// Replies now if `answer` can, and otherwise has the client wait for it.
+inline void answer_when(commands::Call& call, LateAnswer answer) {
+  if (answer(call.reply, os::now())) server_of(call).dispatcher.defer(client_of(call), std::move(answer));
+}
 
 // Asks the cluster agent, and has the client wait. An error is passed on; `write` replies for a success.
 void relay_to_agent(commands::Call& call, std::string verb, std::string json,

@@ -81,7 +81,7 @@ void persistence_section(Server& server, Page& page) {
   page.add("aof_rewrites", copy.counters.snapshots);
   page.add("aof_last_write_status", copy.status.disk_failing ? "err" : "ok");
   page.add("aof_current_size", copy.log_bytes);
-  page.add("rdb_bgsave_in_progress", 0);
+  page.add("rdb_bgsave_in_progress", copy.writing_snapshot);
   page.add("snapshot_failures", copy.counters.snapshot_failures);
   page.add("vote_syncs", server.stats.bus.table_syncs.load());
   page.add("vote_sync_failures", server.stats.bus.table_failures.load());

@@ -79,6 +79,7 @@ constexpr Setting kSettings[] = {
 
     {"io", Text{&S::io, "auto|epoll|io_uring"}, "epoll",
      "How sockets are read and written: `epoll`, `io_uring`, or `auto` for io_uring where it is allowed."},
+    {"huge-pages", Switch{&S::huge_pages}, "no", "Whether a large heap uses transparent huge pages."},
     {"log-level", Text{&S::log_level, "debug|info|warning|error"}, "info",
      "The least that is logged: `debug`, `info`, `warning` or `error`.", kLive},
     {"slowlog-log-slower-than", Count{&S::slowlog_log_slower_than, 0, INT64_MAX}, "10000",

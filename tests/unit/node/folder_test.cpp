@@ -1,0 +1,66 @@
+#include "node/folder.h"
+
+#include <gtest/gtest.h>
+
+#include <filesystem>
+#include <fstream>
+
+namespace quorate::node {
+namespace {
+
+class FolderTest : public testing::Test {
+ protected:
+  ~FolderTest() override { std::filesystem::remove_all(path); }
+
+  void overwrite(const std::string& name, std::streamoff at) {
+    std::fstream(path + '/' + name, std::ios::in | std::ios::out | std::ios::binary).seekp(at).put('!');
+  }
+  std::optional<std::string> load() {
+    const Folder folder(path);
+    return TwinFile(folder, "votes").load();
+  }
+  void save(std::initializer_list<std::string> values) {
+    const Folder folder(path);
+    TwinFile file(folder, "votes");
+    file.load();
+    for (const std::string& value : values) file.save(value);
+  }
+
+  const std::string path = testing::TempDir() + "quorate-folder-" + std::to_string(::getpid());
+};
+
+TEST_F(FolderTest, KeepsItsIdAndAdmitsOneNode) {
+  const NodeId id = Folder(path).id();
+  const Folder folder(path);
+  EXPECT_EQ(folder.id(), id);
+  EXPECT_THROW(Folder{path}, std::system_error);
+}
+
+TEST_F(FolderTest, LoadsTheLatestSaveOfAnySize) {
+  EXPECT_EQ(load(), std::nullopt);
+  save({std::string(1 << 20, 'a')});
+  EXPECT_EQ(load(), std::string(1 << 20, 'a'));
+  save({"b", "c"});
+  EXPECT_EQ(load(), "c");
+  save({""});
+  EXPECT_EQ(load(), "");
+}
+
+TEST_F(FolderTest, ATornSaveLeavesTheOneBeforeAndTheNextSaveSparesThat) {
+  save({"first", "second"});
+  overwrite("votes.0", 18);
+  EXPECT_EQ(load(), "first");
+  save({"third"});
+  EXPECT_EQ(load(), "third");
+  overwrite("votes.0", 18);
+  EXPECT_EQ(load(), "first");
+}
+
+TEST_F(FolderTest, ANodeThatLostItsIdInheritsNoVotes) {
+  save({"vote"});
+  overwrite("node-id", 3);
+  EXPECT_EQ(load(), std::nullopt);
+}
+
+}  // namespace
+}  // namespace quorate::node
