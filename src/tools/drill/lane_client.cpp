@@ -92,7 +92,8 @@ void LaneClient::compare_and_set(const Address& node, Operation swap) {
     swap.sent = swap.answered = read.answered;
     swap.replies = {"not sent"};
   }
-  if (watching && swap.outcome != Outcome::kDone && swap.replies[0] != "nil") session_.disconnect(node);
+  // Whatever became of the WATCH, it must not bear on this connection's next transaction.
+  if (swap.outcome != Outcome::kDone && swap.replies[0] != "nil") session_.disconnect(node);
   lane_.record(std::move(read), node);
   lane_.record(std::move(swap), node);
 }

@@ -22,18 +22,18 @@ std::string call(Drill& drill, std::size_t node, const tools::Command& command) 
 // Does what `quorate recover` does, and says yes to everything.
 void recover(Drill& drill, std::size_t node) {
   drill.expect("recovery", "RECOVER to revive every shard", kHealingLimit, [&]() -> Obstacle {
-    const tools::Json state = drill.inspector.status(node, "state");
-    if (state == "ok" || state == "degraded") return std::nullopt;
     const std::optional<tools::Json> report = drill.inspector.ask(node, "RECOVER");
-    if (report && (report->at("roll_lost") == true || !report->at("shards").empty())) {
-      drill.timeline.note("accept the loss of {}",
-                          report->at("roll_lost") == true
-                              ? "the roll"
-                              : fmt::format("{} shards' last writes", report->at("shards").size()));
-      drill.inspector.ask(node, "RECOVER", {{"confirm", report->at("token")}});
+    if (!report) return "it is refused";
+    const bool roll_lost = report->at("roll_lost");
+    const std::size_t dead = report->at("shards").size();
+    if (!roll_lost && dead == 0) {
+      return drill.inspector.status(node, "state") == "down" ? "the cluster is still down" : Obstacle();
     }
+    drill.timeline.note("accept the loss of {}",
+                        roll_lost ? "the roll" : fmt::format("{} shards' last writes", dead));
+    drill.inspector.ask(node, "RECOVER", {{"confirm", report->at("token")}});
     drill.hold(1s);
-    return "the cluster is " + state.dump();
+    return "it still finds something lost";
   });
 }
 
