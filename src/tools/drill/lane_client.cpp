@@ -92,8 +92,8 @@ void LaneClient::compare_and_set(const Address& node, Operation swap) {
     swap.sent = swap.answered = read.answered;
     swap.replies = {"not sent"};
   }
-  // Whatever became of the WATCH, it must not bear on this connection's next transaction.
-  if (swap.outcome != Outcome::kDone && swap.replies[0] != "nil") session_.disconnect(node);
+  // A WATCH that was accepted must not bear on this connection's next transaction.
+  if (watching && swap.outcome != Outcome::kDone && swap.replies[0] != "nil") session_.disconnect(node);
   lane_.record(std::move(read), node);
   lane_.record(std::move(swap), node);
 }

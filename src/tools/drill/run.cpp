@@ -4,6 +4,7 @@
 
 #include "os/clock.h"
 #include "os/interrupt.h"
+#include "tools/drill/stall_meter.h"
 
 namespace quorate::drill {
 namespace fs = std::filesystem;
@@ -13,6 +14,7 @@ using check::Outcome;
 using check::seconds;
 
 constexpr Duration kClockGrain = 20ms;  // A node reads its clock in milliseconds, once for a batch.
+constexpr Duration kStallWorthNoting = 1s;
 constexpr std::size_t kViolationsShown = 5;
 
 fs::path make_folder(const Evidence& evidence) {
@@ -98,6 +100,7 @@ bool run_scenario(const Scenario& scenario, DrillOptions options, const Evidence
   os::catch_interrupts();
   check::Violations violations;
   {
+    StallMeter meter(dir);
     Drill drill(options, timeline);
     try {
       drill.heal();
@@ -111,6 +114,10 @@ bool run_scenario(const Scenario& scenario, DrillOptions options, const Evidence
       timeline.add({"interrupted", fmt::format("the scenario could not go on: {}", error.what())});
     }
     const check::History history = drill.finish();
+    if (const check::Outage stall = meter.longest(); stall.length() > kStallWorthNoting) {
+      timeline.note_at(stall.from, fmt::format("this machine's own disk or processor stalled for {:.1f} s",
+                                               seconds(stall.length())));
+    }
     violations = judge(history, drill.fleet.largest_clock_step(), drill.clients(), drill.inspector, timeline,
                        dir, evidence.keep);
   }
