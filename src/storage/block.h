@@ -27,6 +27,8 @@ class BlockReader {
 
   // The next block, valid until the next call; none at the end of the file or at a damaged block.
   std::optional<Block> next();
+  // Where in the file the next block begins.
+  std::uint64_t at() const { return at_; }
   // Skips damage to the next sound block, if there is one.
   std::optional<Block> next_after_damage();
 

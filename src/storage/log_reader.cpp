@@ -51,8 +51,11 @@ std::optional<std::string_view> LogReader::next() {
 bool LogReader::read_block() {
   const auto limit = [&] { return index_ + 1 < live_.size() ? live_[index_ + 1].start : UINT64_MAX; };
   if (files_end_ == limit()) open_segment(index_ + 1);
+  const std::uint64_t block_at = blocks_->at();
   const std::optional<Block> block = blocks_->next();
   if (!block || block->position != files_end_) return false;
+  if (block_at == 0 || block->mark >= block->position) tail_ = {live_[index_].name(), block_at};
+  tail_->to = blocks_->at();
   const std::string_view payload = block->payload.substr(0, limit() - files_end_);
   records_ = payload.substr(std::min(payload.size(), position_ - files_end_));
   files_end_ += payload.size();
@@ -86,7 +89,7 @@ void LogReader::reach_end_of_files() {
 LogResumption LogReader::resumption(bool drop_last) const {
   const std::uint64_t end = drop_last ? last_position_ : position_;
   const std::uint64_t start = from_ring_.empty() ? end : std::min(end, files_end_);
-  return {{last_number_ + 1, start}, from_ring_.substr(0, end - start), live_, old_ring_};
+  return {{last_number_ + 1, start}, from_ring_.substr(0, end - start), tail_, old_ring_};
 }
 
 }  // namespace quorate::storage

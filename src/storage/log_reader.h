@@ -8,10 +8,17 @@ namespace quorate::storage {
 
 // Where a new run takes the log up.
 struct LogResumption {
-  Segment segment;               // Its first one, which names no ring yet.
-  std::string carried;           // Records from the old ring, which begin that segment.
-  std::vector<Segment> earlier;  // These may hold bytes that were never synced.
-  RingId old_ring;               // Set if it survived.
+  // The part of a file that was loaded, but may never have been synced.
+  struct Tail {
+    std::string file;
+    std::uint64_t from = 0;
+    std::uint64_t to = 0;
+  };
+
+  Segment segment;      // Its first one, which names no ring yet.
+  std::string carried;  // Records from the old ring, which begin that segment.
+  std::optional<Tail> tail;
+  RingId old_ring;  // Set if it survived.
 };
 
 class LogReader {
@@ -50,6 +57,7 @@ class LogReader {
   std::string_view records_;     // Not yet returned.
   std::uint64_t position_;       // Of records_.
   std::uint64_t last_position_;
+  std::optional<LogResumption::Tail> tail_;
   bool gapless_ = false;
   RingId old_ring_;
   std::string from_ring_;

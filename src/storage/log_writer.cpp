@@ -147,12 +147,22 @@ bool LogWriter::drain() {
   return true;
 }
 
+// A run that crashed may have left its last bytes in the page cache alone. If its sync of them failed, the
+// kernel counts them as written, so another sync is not enough.
+void LogWriter::save_earlier_tail() {
+  const LogResumption::Tail& tail = *resumption_.tail;
+  const std::unique_ptr<File> file = files_.open(tail.file);
+  std::string bytes(tail.to - tail.from, '\0');
+  bytes.resize(file->read(tail.from, bytes));
+  file->write(tail.from, bytes);
+  file->sync();
+  files_.remove(kUnfinishedSnapshotName);
+  resumption_.tail.reset();
+}
+
 void LogWriter::write() {
   if (!file_) {
-    // A run that crashed may have left its last bytes in the page cache alone.
-    for (const Segment& earlier : resumption_.earlier) files_.open(earlier.name())->sync();
-    if (!resumption_.earlier.empty()) files_.remove(kUnfinishedSnapshotName);
-    resumption_.earlier.clear();
+    if (resumption_.tail) save_earlier_tail();
     file_ = files_.create(segment_.name());
   }
   if (written_ == unsynced_.size()) return;

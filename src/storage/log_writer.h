@@ -41,6 +41,7 @@ class LogWriter {
  private:
   void announce();
   bool drain();
+  void save_earlier_tail();
   void write();
   void sync();
   void set_failure(std::string why);

@@ -65,7 +65,7 @@ std::vector<std::string> PosixFileSystem::list() {
 }
 
 std::unique_ptr<File> PosixFileSystem::open(const std::string& name) {
-  return adopt_file(open_file(folder_ / name, O_RDONLY), folder_ / name);
+  return adopt_file(open_file(folder_ / name, O_RDWR), folder_ / name);
 }
 
 std::unique_ptr<File> PosixFileSystem::create(const std::string& name) {
