@@ -7,8 +7,8 @@ namespace {
 using cluster::News;
 using Damage = World::Damage;
 using testing::Contains;
-using testing::UnorderedElementsAre;
 using testing::Not;
+using testing::UnorderedElementsAre;
 
 STORY(Failover, ManyPrimariesDieTogetherAndNoVoteSplits) {
   Story story({.shards = 180, .racks = 7, .keys_per_shard = 1, .command_gap = 500ms});
