@@ -83,7 +83,8 @@ bool Agent::Parts::accepts(const Sender& from, std::uint64_t addressee, const Me
   }
   if (!probe || probe->answer) return false;
   if (!from.cluster && map.formed()) {
-    context.reply(from, make_probe(context, true, true));  // Its header invites the newcomer.
+    if (map.population() < kMaxNodes)
+      context.reply(from, make_probe(context, true, true));  // Its header invites the newcomer.
   } else if (foreign || (addressee != 0 && !for_me)) {
     context.reply(from, NotHere{addressee});
   }

@@ -23,6 +23,10 @@ const NodeEntry* Map::node(const NodeId& id) const {
   return found == index_.end() ? nullptr : &nodes_[found->second];
 }
 
+std::size_t Map::population() const {
+  return nodes_.size() - std::ranges::count(nodes_, NodeEntry::Standing::kForgotten, &NodeEntry::standing);
+}
+
 std::string Map::name(const NodeId& id) const {
   const NodeEntry* entry = node(id);
   return entry ? entry->name() : id.brief();
@@ -37,8 +41,8 @@ Epoch Map::epoch(ShardId shard) const {
 }
 
 const Record* Map::in_doubt(ShardId shard) const {
- const Record* pending = roll_.pending_for(shard);
- return pending && pending->epoch > epoch(shard) ? pending : nullptr;
+  const Record* pending = roll_.pending_for(shard);
+  return pending && pending->epoch > epoch(shard) ? pending : nullptr;
 }
 
 bool Map::gone(const Member& member) const {

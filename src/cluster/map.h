@@ -46,13 +46,15 @@ class Map {
   unsigned min_copies() const { return min_copies_for(roll_.replicas); }
 
   const std::deque<NodeEntry>& nodes() const { return nodes_; }  // In the order learned, the forgotten too.
+  std::size_t population() const;                                // Without the forgotten.
   const NodeEntry* node(const NodeId& id) const;
   std::string name(const NodeId& id) const;
 
   // Chosen records only.
   const Record* record(ShardId shard) const;
   Epoch epoch(ShardId shard) const;
-  const Record* in_doubt(ShardId shard) const;  // A later record that the roll began with, and that may be chosen.
+  const Record* in_doubt(
+      ShardId shard) const;  // A later record that the roll began with, and that may be chosen.
   auto records() const {
     return records_ | std::views::filter([](const Record& record) { return bool(record.epoch); });
   }

@@ -1,11 +1,14 @@
 #include "cluster/bus/publisher.h"
 
+#include <fmt/format.h>
+
 #include "base/testing.h"
 
 namespace quorate::cluster {
 namespace {
 
 constexpr std::uint64_t kVersionsPerRun = 1 << 20;
+constexpr unsigned kRivalsBeforeAlarm = 8;
 
 NodeEntry::Activity activity_of(replication::Status::Phase phase) {
   using Phase = replication::Status::Phase;
@@ -58,6 +61,14 @@ void Publisher::refresh() {
 
   const bool refuting = !shown.alive() || shown.run != entry.run;
   if (refuting) QUORATE_PROBE("entry_refuted");
+  // An earlier run's entry is met once or twice after a restart. One that keeps coming back is alive.
+  if (shown.run != entry.run && ++rivals_met_ == kRivalsBeforeAlarm) {
+    context_.log(
+        {.kind = "refused",
+         .text = fmt::format("another process, at {}, is using this node's id; stop it and empty its folder",
+                             shown.address.text()),
+         .node = context_.id});
+  }
   const bool urgent = refuting || entry.copy != shown.copy || entry.leaving != shown.leaving ||
                       entry.draining != shown.draining || entry.can_vote != shown.can_vote ||
                       entry.abdicated != shown.abdicated;

@@ -24,6 +24,7 @@ class Publisher {
   NodeEntry published_;
   Audience owed_ = Audience::kEveryone;
   Instant next_broadcast_{};
+  unsigned rivals_met_ = 0;
 };
 
 }  // namespace quorate::cluster

@@ -40,12 +40,20 @@ SlotSet slots_of(const Map& map, const Record& record) {
 std::vector<Goal::Share> share_out(const Map& map, std::size_t shards, std::span<const double> weights) {
   struct Pile {
     ShardId shard;
+    double quota;
     std::vector<Slot> slots;
     double weight = 0;
   };
   std::vector<Pile> piles;
   std::vector<bool> kept(kSlotCount);
-  const double fair = std::reduce(weights.begin(), weights.end()) / static_cast<double>(shards);
+  const double mean = std::reduce(weights.begin(), weights.end()) / kSlotCount;
+  const auto add_pile = [&](ShardId shard) -> Pile& {
+    return piles.emplace_back(
+        Pile{shard, mean * static_cast<double>(equal_share(piles.size(), shards).size())});
+  };
+  const auto full = [&](const Pile& pile, Slot slot) {
+    return !pile.slots.empty() && pile.weight + weights[slot] / 2 > pile.quota;
+  };
   const auto put = [&](Pile& pile, Slot slot) {
     pile.slots.push_back(slot);
     pile.weight += weights[slot];
@@ -53,9 +61,9 @@ std::vector<Goal::Share> share_out(const Map& map, std::size_t shards, std::span
 
   // Each shard that stays keeps its lowest slots, up to its share.
   for (const Record& record : map.active_records() | std::views::take(shards)) {
-    Pile& pile = piles.emplace_back(Pile{record.shard()});
+    Pile& pile = add_pile(record.shard());
     slots_of(map, record).for_each([&](Slot slot) {
-      if (kept[slot] || (!pile.slots.empty() && pile.weight + weights[slot] / 2 > fair)) return;
+      if (kept[slot] || full(pile, slot)) return;
       kept[slot] = true;
       put(pile, slot);
     });
@@ -63,26 +71,15 @@ std::vector<Goal::Share> share_out(const Map& map, std::size_t shards, std::span
   std::uint16_t next = map.shard_limit();
   for (const Goal::Share& share : map.goal().shares)
     next = std::max<std::uint16_t>(next, share.shard.value + 1);
-  while (piles.size() < shards) piles.push_back({ShardId(next++)});
+  while (piles.size() < shards) add_pile(ShardId(next++));
 
   // The rest go in runs, so that ranges stay long. What rounding leaves over goes to the lightest, slot by
   // slot.
   auto filling = piles.begin();
   for (Slot slot = 0; slot < kSlotCount; ++slot) {
     if (kept[slot]) continue;
-    while (filling != piles.end() && !filling->slots.empty() && filling->weight + weights[slot] / 2 > fair)
-      ++filling;
-    if (filling != piles.end()) {
-      put(*filling, slot);
-      continue;
-    }
-    const auto owned = [&](const Pile& pile) {
-      return map.record(pile.shard) && map.record(pile.shard)->slots.contains(slot);
-    };
-    put(*std::ranges::min_element(
-            piles, {},
-            [&](const Pile& pile) { return pile.weight - (owned(pile) ? weights[slot] * 0.99 : 0); }),
-        slot);
+    while (filling != piles.end() && full(*filling, slot)) ++filling;
+    put(filling != piles.end() ? *filling : *std::ranges::min_element(piles, {}, &Pile::weight), slot);
   }
 
   std::vector<Goal::Share> shares;

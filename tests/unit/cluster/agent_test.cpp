@@ -1,0 +1,215 @@
+// One agent, driven by hand. Whole clusters run in tests/sim.
+#include "cluster/agent.h"
+
+#include <nlohmann/json.hpp>
+
+#include "cluster/bus/fragments.h"
+#include "unit/cluster/fleet.h"
+
+namespace quorate::cluster {
+namespace {
+
+using nlohmann::json;
+using testing::HasSubstr;
+
+// Node 0 of a cluster of three one-copy shards. The test speaks for node 1.
+class AgentTest : public testing::Test {
+ protected:
+  AgentTest() { start(); }
+
+  void start() {
+    const NodeEntry entry = entry_of(0, 3);
+    agent_.emplace(Boot{entry.id, entry.address, entry.host, entry.rack, {}, files_, ++runs_}, Options{},
+                   now_);
+    agent_->report(replication::Status{CopyId(runs_), replication::Status::Phase::kIdle}, now_);
+    saving_.reset();
+    turn();
+    sync();
+  }
+
+  void turn() {
+    Output output = agent_->turn(now_);
+    if (output.save) saving_ = output.save;
+    std::ranges::move(output.answers, std::back_inserter(answers_));
+    for (const Datagram& datagram : output.datagrams) {
+      ByteReader in(datagram.bytes);
+      in.fixed<std::uint64_t>();
+      Header header;
+      decode(in, header);
+      if (datagram.to == peer_.address) sent_.push_back(*decoded<Message>(in.rest()));
+    }
+  }
+
+  void sync(bool ok = true) {
+    while (const auto files = std::exchange(saving_, std::nullopt)) {
+      if (ok) files_ = {files->map ? files->map : files_.map, files->table};
+      agent_->saved(ok, now_);
+      turn();
+    }
+  }
+
+  Answer ask(std::string_view verb, const std::string& argument = "") {
+    agent_->request(1, verb, argument, now_);
+    turn();
+    sync();
+    return std::exchange(answers_, {}).at(0);
+  }
+
+  json creation(unsigned nodes, unsigned replicas) {
+    json request = {{"replicas", replicas}, {"nodes", {json::parse(ask("NODE").text)}}};
+    for (unsigned number = 1; number < nodes; ++number) {
+      const NodeEntry entry = entry_of(number, 3);
+      request["nodes"].push_back({{"id", entry.id.hex()},
+                                  {"address", entry.address.text()},
+                                  {"host", entry.host},
+                                  {"rack", entry.rack},
+                                  {"run", "1"},
+                                  {"copy", "1"},
+                                  {"version", 2}});
+    }
+    return request;
+  }
+
+  void create() { ASSERT_TRUE(ask("CREATE", creation(3, 0).dump()).ok); }
+
+  std::string datagram(const Message& message, ClusterId cluster) const {
+    std::string bytes;
+    ByteWriter(bytes).fixed(key_of(id_of(0)));
+    return bytes +
+           encoded(Header{.cluster = cluster, .node = peer_.id, .run = RunId(1), .version = 3, .roll = 1}) +
+           encoded(message);
+  }
+
+  void hear(const Message& message) {
+    sent_.clear();
+    agent_->receive(peer_.address, datagram(message, agent_->map().cluster), now_);
+    turn();
+  }
+
+  template <typename Kind>
+  const Kind* sent() const {
+    const auto found = std::ranges::find_if(
+        sent_, [](const Message& message) { return std::holds_alternative<Kind>(message); });
+    return found == sent_.end() ? nullptr : &std::get<Kind>(*found);
+  }
+
+  Record record_in(std::uint64_t round) const {
+    Record record = *agent_->map().record(ShardId(1));
+    record.epoch = make_epoch(round, ShardId(1));
+    return record;
+  }
+  VoteRequest request_in(std::uint64_t round) const { return {record_in(round).epoch, record_in(1).epoch}; }
+
+  const NodeEntry peer_ = entry_of(1, 3);
+  const Instant now_{1s};
+  std::uint64_t runs_ = 0;
+  Files files_;
+  std::optional<Agent> agent_;
+  std::optional<Files> saving_;
+  std::vector<Message> sent_;
+  std::vector<Answer> answers_;
+};
+
+TEST_F(AgentTest, AVoteAndItsRepeatWaitForTheSync) {
+  create();
+  hear(request_in(5));
+  EXPECT_FALSE(sent<Vote>());
+  hear(request_in(5));
+  EXPECT_FALSE(sent<Vote>());
+  sync();
+  EXPECT_TRUE(sent<Vote>());
+}
+
+TEST_F(AgentTest, AVoteThatCannotBeSavedIsNeverSent) {
+  create();
+  hear(request_in(5));
+  sync(false);
+  EXPECT_FALSE(sent<Vote>());
+  hear(request_in(5));
+  EXPECT_FALSE(sent<Vote>());
+  EXPECT_FALSE(agent_->map().node(id_of(0))->can_vote);
+}
+
+TEST_F(AgentTest, AVoterReturnsWhatItAcceptedAndRefusesLowerEpochs) {
+  create();
+  hear(Claim{record_in(5)});
+  sync();
+  EXPECT_TRUE(sent<Accepted>());
+  hear(request_in(4));
+  EXPECT_EQ(sent<Refusal>()->voted, record_in(5).epoch);
+  hear(request_in(6));
+  sync();
+  EXPECT_EQ(sent<Vote>()->accepted, record_in(5));
+}
+
+TEST_F(AgentTest, ARestartedVoterAnswersOnlyForARenewal) {
+  create();
+  hear(Claim{record_in(5)});
+  sync();
+  start();
+  hear(request_in(6));
+  sync();
+  EXPECT_FALSE(sent<Vote>());
+  hear(SealRequest{{1, RunId(1)}});
+  sync();
+  EXPECT_EQ(sent<Sealed>()->voice, Tally::Voice::kRestarted);
+  EXPECT_EQ(sent<Sealed>()->accepted, std::vector{record_in(5)});
+
+  files_.table.reset();
+  start();
+  hear(SealRequest{{2, RunId(1)}});
+  sync();
+  EXPECT_EQ(sent<Sealed>()->voice, Tally::Voice::kDoubtful);
+}
+
+TEST_F(AgentTest, AnotherClusterIsRefused) {
+  create();
+  agent_->receive(peer_.address, datagram(News{.records = {record_in(9)}}, ClusterId(1)), now_);
+  EXPECT_EQ(agent_->map().epoch(ShardId(1)), record_in(1).epoch);
+  EXPECT_EQ(agent_->stats().datagrams_refused, 1);
+}
+
+TEST_F(AgentTest, BadRequestsGetClearErrorsAndChangeNothing) {
+  const auto error = [this](std::string_view verb, const std::string& argument) {
+    const Answer answer = ask(verb, argument);
+    return answer.ok ? "" : answer.text;
+  };
+  json twice = creation(3, 0);
+  twice["nodes"].push_back(twice["nodes"][1]);
+  EXPECT_THAT(error("nonsense", ""), HasSubstr("unknown verb"));
+  EXPECT_THAT(error("drain", "{}"), HasSubstr("in no cluster"));
+  EXPECT_THAT(error("CREATE", "{"), HasSubstr("bad argument"));
+  EXPECT_THAT(error("CREATE", std::string(100000, '[')), HasSubstr("nested"));
+  EXPECT_THAT(error("CREATE", R"({"replicas": -1})"), HasSubstr("from 0 to 8"));
+  EXPECT_THAT(error("CREATE", creation(2, 1).dump()), HasSubstr("three nodes"));
+  EXPECT_THAT(error("CREATE", creation(2, 2).dump()), HasSubstr("need 3 nodes"));
+  EXPECT_THAT(error("CREATE", twice.dump()), HasSubstr("listed twice"));
+  create();
+  EXPECT_THAT(error("CREATE", creation(3, 0).dump()), HasSubstr("in a cluster already"));
+  EXPECT_THAT(error("FORGET", R"({"node": "127.0.0.1:7001"})"), HasSubstr("is not FAIL"));
+  EXPECT_THAT(error("DRAIN", R"({"rack": "rack-1"})"), HasSubstr("the shards need 3"));
+  EXPECT_THAT(error("RESHARD", R"({"shards": 4})"), HasSubstr("join more"));
+  EXPECT_THAT(error("RESHARD", R"({"shards": 2, "weights": [1]})"), HasSubstr("16384"));
+  EXPECT_EQ(json::parse(ask("STATUS").text)["state"], "ok");
+}
+
+TEST(Fragments, ARepeatFillsTheGapsOfTheFirstTry) {
+  Roll roll{.number = 1};
+  for (unsigned number = 0; number < 500; ++number)
+    roll.seats.push_back({id_of(number), RunId(~0ULL - number)});
+  const std::vector<std::string> bodies = datagram_bodies(roll);
+  ASSERT_GT(bodies.size(), 4);
+  Reassembler reassembler;
+  std::optional<std::string> whole;
+  for (const std::size_t parity : {1, 1, 0}) {
+    EXPECT_FALSE(whole);
+    for (std::size_t index = parity; index < bodies.size(); index += 2) {
+      EXPECT_LE(bodies[index].size(), kMaxBody);
+      whole = reassembler.add(id_of(1), std::get<Fragment>(*decoded<Message>(bodies[index])));
+    }
+  }
+  EXPECT_EQ(whole, encoded(Message(roll)));
+}
+
+}  // namespace
+}  // namespace quorate::cluster

@@ -1,0 +1,124 @@
+#include "cluster/shard/changes.h"
+
+#include "cluster/routing.h"
+#include "unit/cluster/fleet.h"
+
+namespace quorate::cluster {
+namespace {
+
+using replication::HoldId;
+using replication::Remnant;
+using testing::ElementsAre;
+
+class Changes : public testing::Test, public Fleet {
+ protected:
+  Changes() : Fleet(7, 3, {{0, 1, 2}, {4, 5, 3}}) {}
+
+  std::optional<Change> stand(unsigned number) {
+    return take_over(map, record(0), node(number), next_epoch(0));
+  }
+
+  void restart(unsigned number, Remnant remnant, std::uint64_t offset) {
+    edit(number, [&](NodeEntry& entry) {
+      remnant.copy = std::exchange(entry.copy, CopyId(9000 + number));
+      entry.holding = Holding{ShardId(0), {record(0).tenure, {offset}}, {remnant}};
+    });
+  }
+
+  // Whether the shard's primary had anything to choose.
+  bool step(std::uint16_t shard, const Wishes& wishes = {}) {
+    const auto change = change_as_primary(map, record(shard), wishes, next_epoch(shard));
+    if (change) choose(change->record);
+    return change.has_value();
+  }
+
+  unsigned routed_to(Slot slot) const { return make_routing(map)->owner(slot)->id.value; }
+
+  const Wishes kBegin{.begin_move = Move{MoveId(7), {0, 99}, ShardId(1)}};
+};
+
+TEST_F(Changes, OnlyAnInSyncCopyTakesOverAndOnlyFromAPrimaryThatIsGone) {
+  EXPECT_FALSE(stand(1));
+  fail(0);
+  fail(2);
+  EXPECT_FALSE(stand(6));
+  EXPECT_THAT(numbers_in(stand(1)->record), ElementsAre(1));
+  EXPECT_EQ(stand(1)->record.tenure.value, next_epoch(0).value);
+}
+
+TEST_F(Changes, ARestartedNodeNeedsACompleteLog) {
+  restart(0, {}, 50);
+  restart(1, {.complete = true}, 40);
+  EXPECT_FALSE(stand(0));
+  EXPECT_THAT(numbers_in(stand(1)->record), ElementsAre(1, 2));
+}
+
+TEST_F(Changes, OrTheLaterOfTwoSyncedLogs) {
+  restart(0, {.synced = true}, 50);
+  restart(2, {}, 10);
+  EXPECT_FALSE(stand(0));
+  restart(1, {.synced = true}, 60);
+  EXPECT_FALSE(stand(0));
+  EXPECT_TRUE(stand(1));
+}
+
+TEST_F(Changes, OrTheMarkThatItsLoneRecordNames) {
+  Record lone = record(0);
+  lone.in_sync.resize(1);
+  lone.alone = HoldId(2);
+  choose(lone);
+  restart(0, {.alone = {HoldId(1)}}, 50);
+  EXPECT_FALSE(stand(0));
+  edit(0, [](NodeEntry& entry) { entry.holding->remnants[0].alone = {HoldId(2), HoldId(3)}; });
+  EXPECT_TRUE(stand(0));
+}
+
+TEST_F(Changes, OnlyAFullShardLendsAReplica) {
+  for (const unsigned number : {1, 2}) edit(number, [](NodeEntry& entry) { entry.reassigned = true; });
+  EXPECT_TRUE(step(0));
+  EXPECT_THAT(numbers_in(record(0)), ElementsAre(0, 2));
+  EXPECT_FALSE(step(0));
+}
+
+TEST_F(Changes, SlotsAreAddedOnlyAfterTheDropAndAlwaysHaveARoute) {
+  ASSERT_TRUE(step(0, kBegin));
+  ASSERT_TRUE(step(1));
+  EXPECT_FALSE(step(1));
+  EXPECT_EQ(routed_to(0), 0);
+  ASSERT_TRUE(step(0, {.drop_move = MoveId(7)}));
+  EXPECT_FALSE(step(0, {.abandon_move = MoveId(7)}));
+  EXPECT_EQ(routed_to(0), 1);
+  ASSERT_TRUE(step(1));
+  ASSERT_TRUE(step(0));
+  EXPECT_EQ(record(0).slots.text(), "100-8191");
+  EXPECT_EQ(record(1).slots.text(), "0-99,8192-16383");
+  EXPECT_FALSE(step(0) || step(1));
+}
+
+TEST_F(Changes, ATakeOverAbandonsAMoveAndTheTargetThenUnstagesIt) {
+  ASSERT_TRUE(step(0, kBegin) && step(1));
+  fail(0);
+  choose(stand(1)->record);
+  EXPECT_FALSE(record(0).outgoing);
+  ASSERT_TRUE(step(1));
+  EXPECT_FALSE(record(1).incoming);
+  EXPECT_EQ(routed_to(0), 0);
+}
+
+TEST_F(Changes, OldNewsOfAMoveCannotStageItAgain) {
+  ASSERT_TRUE(step(0, kBegin));
+  Record target = record(1);
+  target.added = next_epoch(1);
+  choose(target);
+  EXPECT_FALSE(step(1));
+}
+
+TEST_F(Changes, ADeadShardIsRoutedToALiveStandIn) {
+  for (const unsigned number : {0, 1, 2}) fail(number);
+  const auto routing = make_routing(map);
+  EXPECT_EQ(routing->owner(0)->state, Routing::Shard::State::kDown);
+  EXPECT_EQ(routing->nodes[routing->owner(0)->contact].id, id_of(4));
+}
+
+}  // namespace
+}  // namespace quorate::cluster

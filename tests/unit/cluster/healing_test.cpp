@@ -1,0 +1,136 @@
+#include <numeric>
+
+#include "cluster/healing/copies.h"
+#include "cluster/healing/resharding.h"
+#include "unit/cluster/fleet.h"
+
+namespace quorate::cluster {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::Pair;
+
+constexpr int kSpare = -1;
+
+// Each node that is told to move, and where to.
+template <typename Plan>
+std::vector<std::pair<unsigned, int>> assignments(const Fleet& fleet, Plan plan) {
+  Census census(fleet.map);
+  std::vector<Directive> directives;
+  CopyPlanner planner(fleet.map, census, directives);
+  plan(planner);
+  std::vector<std::pair<unsigned, int>> moves;
+  for (const Directive& directive : directives) {
+    const auto shard = std::get<Assign>(directive.message).shard;
+    moves.emplace_back(number_of(directive.to), shard ? shard->value : kSpare);
+  }
+  return moves;
+}
+
+auto restored(const Fleet& fleet, const std::set<ShardId>& overdue = {}) {
+  return assignments(fleet, [&](CopyPlanner& planner) { planner.restore(overdue); });
+}
+
+TEST(Placement, KeepsCopiesApartAndPrimariesEven) {
+  for (const auto& [shards, racks] : {std::pair(3U, 3U), {4, 3}, {30, 4}, {180, 7}, {500, 7}}) {
+    std::vector<NodeEntry> nodes;
+    for (unsigned number = 0; number < 3 * shards; ++number) nodes.push_back(entry_of(number, racks));
+    std::map<std::string, unsigned> primaries;
+    std::set<const NodeEntry*> used;
+    for (const Group& group : place_shards(nodes, shards, 3)) {
+      EXPECT_EQ(clash_within(group), 0) << shards;
+      used.insert(group.begin(), group.end());
+      ++primaries[group.front()->rack];
+    }
+    EXPECT_EQ(used.size(), nodes.size());
+    for (const auto& [rack, count] : primaries) EXPECT_LE(count, shards / racks + 1) << shards;
+  }
+}
+
+TEST(Healing, AShortShardWaitsAndThenTakesASpareOnAFreeRack) {
+  Fleet fleet(6, 3, {{0, 1, 2}});
+  fleet.fail(1);
+  EXPECT_THAT(restored(fleet), IsEmpty());
+  EXPECT_THAT(restored(fleet, {ShardId(0)}), ElementsAre(Pair(4, 0)));
+}
+
+TEST(Healing, AShardBelowMinCopiesBorrowsAtOnce) {
+  Fleet fleet(6, 3, {{0, 1, 2}, {4, 5, 3}});
+  fleet.fail(1);
+  fleet.fail(2);
+  EXPECT_THAT(restored(fleet), ElementsAre(Pair(5, 0)));
+}
+
+TEST(Healing, ButNotWhileAFormerMemberIsLoading) {
+  Fleet fleet(6, 3, {{0, 1, 2}, {4, 5, 3}});
+  fleet.fail(1);
+  fleet.edit(2, [](NodeEntry& entry) {
+    entry.copy = CopyId(1);
+    entry.activity = NodeEntry::Activity::kLoading;
+  });
+  EXPECT_THAT(restored(fleet), IsEmpty());
+}
+
+TEST(Healing, TheSurvivorsOfADeadShardStayWhereTheyAre) {
+  Fleet fleet(6, 3, {{0, 1, 2}, {4, 5, 3}});
+  for (const unsigned number : {0, 1, 2})
+    fleet.edit(number, [](NodeEntry& entry) { entry.copy = CopyId(1); });
+  fleet.fail(5);
+  fleet.fail(3);
+  EXPECT_THAT(restored(fleet, {ShardId(1)}), IsEmpty());
+}
+
+TEST(Healing, TheSurplusCopyIsOneThatSharesARack) {
+  EXPECT_THAT(restored(Fleet(6, 3, {{0, 1, 3, 2}})), ElementsAre(Pair(3, kSpare)));
+}
+
+TEST(Healing, CopiesOnOneRackAreSwappedApart) {
+  const Fleet fleet(8, 4, {{0, 4, 1}, {2, 3, 5}});
+  Fleet full = fleet;
+  full.fail(6);
+  full.fail(7);
+  const auto untangle = [](CopyPlanner& planner) { planner.untangle(); };
+  EXPECT_THAT(assignments(fleet, untangle), ElementsAre(Pair(6, 0)));
+  EXPECT_THAT(assignments(full, untangle), ElementsAre(Pair(4, 1)));
+}
+
+std::size_t slots_moved(const Map& map, const std::vector<Goal::Share>& shares) {
+  std::size_t moved = 0;
+  for (const Transfer& transfer : transfers_to(map, shares)) moved += transfer.slots.size();
+  return moved;
+}
+
+TEST(Resharding, SharesAreEvenAndCoverEverySlotOnce) {
+  const Fleet fleet(3, 3, {{0}, {1}, {2}}, 0);
+  for (const std::size_t shards : {1, 2, 3, 4, 6, 7, 180, 1000}) {
+    const auto shares = share_out(fleet.map, shards, std::vector<double>(kSlotCount, 1));
+    ASSERT_EQ(shares.size(), shards);
+    SlotSet all;
+    for (const Goal::Share& share : shares) {
+      EXPECT_NEAR(share.slots.size(), static_cast<double>(kSlotCount) / shards, 0.999) << shards;
+      EXPECT_TRUE((all & share.slots).empty());
+      all = all | share.slots;
+    }
+    EXPECT_EQ(all, SlotSet::all());
+    const double least =
+        1 - static_cast<double>(std::min<std::size_t>(shards, 3)) / std::max<std::size_t>(shards, 3);
+    EXPECT_NEAR(slots_moved(fleet.map, shares), least * kSlotCount, shards == 3 ? 0 : 3) << shards;
+  }
+}
+
+TEST(Resharding, SharesFollowTheWeights) {
+  const Fleet fleet(2, 2, {{0}, {1}}, 0);
+  std::vector<double> weights(kSlotCount);
+  std::iota(weights.begin(), weights.end(), 1);
+  weights[9000] = 1e7;
+  const double fair = std::reduce(weights.begin(), weights.end()) / 4;
+  for (const Goal::Share& share : share_out(fleet.map, 4, weights)) {
+    double weight = 0;
+    share.slots.for_each([&](Slot slot) { weight += weights[slot]; });
+    EXPECT_NEAR(weight / fair, 1, 0.02);
+  }
+}
+
+}  // namespace
+}  // namespace quorate::cluster
