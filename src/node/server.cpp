@@ -106,7 +106,8 @@ void Server::apply_settings() {
 
 void Server::run() {
   service_manager.notify("READY=1");
-  for (Instant due = turn(); !shutdown_.done(); due = turn()) loop_.turn(due);
+  for (Instant due = turn(); !shutdown_.done(); due = turn())
+    loop_.turn(due, settings.io == "lazy" && dispatcher.replies_held());
   store.reset();
 }
 

@@ -40,13 +40,13 @@ Loop::~Loop() = default;
 
 void Loop::use_uring() { uring_ = std::make_unique<Uring>(epoll_.get()); }
 
-void Loop::turn(Instant deadline) {
+void Loop::turn(Instant deadline, bool answers_due) {
   ++turns_;
   flush();
   const bool sleep = !std::exchange(turn_again_, false) && (deadline == kNever || deadline > os::now());
   if (sleep) arm_timer(deadline);
   if (!uring_) return dispatch(sleep);
-  uring_->exchange(sleep);
+  uring_->exchange(sleep, answers_due);
   if (uring_->dispatch()) dispatch(false);
 }
 

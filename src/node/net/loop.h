@@ -37,7 +37,8 @@ class Loop {
   bool uses_uring() const { return uring_ != nullptr; }
 
   // Writes the streams' output, waits for an event or `deadline`, and dispatches. It may return early.
-  void turn(Instant deadline);
+  // `answers_due` says that nothing can be finished until the links have answered.
+  void turn(Instant deadline, bool answers_due = false);
   // Makes the present or next turn return. Safe in a signal handler.
   void wake() const;
 

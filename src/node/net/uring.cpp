@@ -89,6 +89,7 @@ void Uring::cancel_read(int fd) {
 void Uring::forget(Stream& stream) {
   cancel_read(stream.fd());
   Reader& reader = readers_[stream.fd()];
+  owed_ -= reader.owes ? 1 : 0;
   reader = {.generation = reader.generation + 1};
 }
 
@@ -97,6 +98,7 @@ void Uring::forget(Stream& stream) {
 void Uring::write(Stream& stream) {
   const std::string_view bytes = stream.begin_write().substr(0, kLargestWrite);
   if (bytes.empty()) return;
+  if (stream.bulk_ && !std::exchange(readers_[stream.fd()].owes, true)) ++owed_;
   io_uring_sqe* const entry = next_entry();
   io_uring_prep_send(entry, stream.fd(), bytes.data(), bytes.size(),
                      MSG_NOSIGNAL | MSG_DONTWAIT | MSG_WAITALL);
@@ -127,10 +129,16 @@ void Uring::queue_requests() {
   entry->user_data = make_tag(kEpoll, 0);
 }
 
-void Uring::exchange(bool sleep) {
+void Uring::exchange(bool sleep, bool answers_due) {
   queue_requests();
   sleep = sleep && !has_arrivals() && to_cancel_.empty();
-  sleep ? io_uring_submit_and_wait(ring_.get(), 1) : io_uring_submit_and_get_events(ring_.get());
+  if (sleep && answers_due && owed_ > 1) {
+    __kernel_timespec patience{0, 1'000'000};
+    io_uring_cqe* first = nullptr;
+    io_uring_submit_and_wait_timeout(ring_.get(), &first, owed_, &patience, nullptr);
+  } else {
+    sleep ? io_uring_submit_and_wait(ring_.get(), 1) : io_uring_submit_and_get_events(ring_.get());
+  }
   while (io_uring_sq_ready(ring_.get()) > 0) io_uring_submit(ring_.get());  // The kernel was short of memory.
   collect();
   for (const Write& write : writes_) {
@@ -180,6 +188,7 @@ void Uring::deliver(const Arrival& arrival) {
   const bool filled = (arrival.flags & IORING_CQE_F_BUFFER) != 0;
   const unsigned id = arrival.flags >> IORING_CQE_BUFFER_SHIFT;
   if (Reader& reader = readers_[fd]; make_tag(kRead, fd, reader.generation) == arrival.tag) {
+    owed_ -= std::exchange(reader.owes, false) ? 1 : 0;
     if ((arrival.flags & IORING_CQE_F_MORE) == 0) {
       reader.armed = false;
       to_arm_.push_back(fd);
