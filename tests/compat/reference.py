@@ -30,6 +30,6 @@ def reference_server(port, folder):
             with wait_until(lambda: Connection("127.0.0.1", port), "the reference server") as connection:
                 connection.call("CLUSTER", "ADDSLOTSRANGE", 0, 16383)
                 wait_until(lambda: "cluster_state:ok" in connection.call("CLUSTER", "INFO"), "its slots")
-            yield
+            yield port
         finally:
             process.kill()

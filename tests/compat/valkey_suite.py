@@ -9,6 +9,7 @@ import argparse
 import collections
 import concurrent.futures
 import contextlib
+import os
 import re
 import shutil
 import subprocess
@@ -19,7 +20,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).parents[1] / "cluster"))
 
-from harness import Ports, quorate  # noqa: E402
+from harness import Connection, Ports, quorate  # noqa: E402
 from reference import reference_server  # noqa: E402
 
 UNITS = """
@@ -27,20 +28,21 @@ UNITS = """
     type/stream-cgroups keyspace expire scan sort bitops bitfield multi scripting functions pubsub pubsubshard
 """.split()
 # The suite's own switches for a server whose insides are not Valkey's.
-SWITCHES = "--cluster-mode --singledb --ignore-encoding --ignore-digest --durable --clients 1".split()
+SWITCHES = "--cluster-mode --singledb --ignore-encoding --ignore-digest --durable --clients 1 --timeout 60"
 INTERNAL_TAGS = "-needs:debug -needs:repl -needs:save"
 RESULT = re.compile(r"^\[ok\]: (.*) \(\d+ ms\)$", re.MULTILINE)
 
 
 @contextlib.contextmanager
-def quorate_shard(port: int, folder: Path) -> Iterator[None]:
-    quorate(
-        "up", "--shards", 1, "--replicas", 2, "--racks", 3, "--port", port, "--dir", folder / "c", "--detach"
-    )
+def quorate_shard(port: int, folder: Path) -> Iterator[int]:
+    """Gives the primary's port."""
+    layout = ["--shards", 1, "--replicas", 2, "--racks", 3]
+    quorate("up", *layout, "--port", port, "--dir", folder / "cluster", "--detach")
     try:
-        yield
+        with Connection("127.0.0.1", port) as connection:
+            yield connection.call("CLUSTER", "SLOTS")[0][2][1]
     finally:
-        quorate("down", "--dir", folder / "c")
+        quorate("down", "--dir", folder / "cluster")
 
 
 def passed(options: argparse.Namespace, unit: str, ours: bool) -> collections.Counter[str]:
@@ -48,27 +50,13 @@ def passed(options: argparse.Namespace, unit: str, ours: bool) -> collections.Co
     with contextlib.closing(Ports()) as ports, tempfile.TemporaryDirectory() as name:
         port, folder = ports.take(200), Path(name)
         shutil.copytree(options.source / "tests", folder / "tests")
-        command = [
-            "tclsh",
-            "tests/test_helper.tcl",
-            *SWITCHES,
-            "--single",
-            f"unit/{unit}",
-            "--tags",
-            options.tags,
-        ]
-        command += [
-            "--host",
-            "127.0.0.1",
-            "--port",
-            str(port),
-            "--baseport",
-            str(port + 100),
-            "--timeout",
-            "60",
-        ]
-        with (quorate_shard if ours else reference_server)(port, folder), log.open("w") as output:
-            subprocess.run(command, cwd=folder, stdout=output, stderr=output, env={"PATH": "/usr/bin"})
+        command = ["tclsh", "tests/test_helper.tcl", *SWITCHES.split(), "--single", f"unit/{unit}"]
+        command += ["--tags", options.tags, "--baseport", str(port + 100), "--host", "127.0.0.1"]
+        with (quorate_shard if ours else reference_server)(port, folder) as served, log.open("w") as output:
+            plain = os.environ | {"TERM": "dumb"}  # No colours.
+            subprocess.run(
+                [*command, "--port", str(served)], cwd=folder, stdout=output, stderr=output, env=plain
+            )
     return collections.Counter(RESULT.findall(log.read_text(errors="replace")))
 
 
