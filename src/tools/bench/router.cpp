@@ -67,7 +67,7 @@ void Router::turn(Instant deadline) {
 
   // epoll_wait counts whole milliseconds, which is too coarse for a fixed rate.
   const Duration pause = std::min(deadline, next_tick_) - os::now();
-  const bool precise = deadline < next_tick_;
+  const bool precise = deadline != kNever;
   if (precise && pause > 0s) {
     pollfd set{.fd = epoll_.get(), .events = POLLIN};
     const timespec limit{.tv_sec = 0, .tv_nsec = pause.count() * 1000};

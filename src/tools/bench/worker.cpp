@@ -87,7 +87,7 @@ void Worker::run(double rate, Instant start, Instant end) {
                       .wait = options_.wait,
                       .timeout = options_.timeout,
                       .due_when_sent = rate == 0});
-  ::prctl(PR_SET_TIMERSLACK, 1000);
+  ::prctl(PR_SET_TIMERSLACK, 1);
 
   // Arrivals are a Poisson process, as from many independent users.
   Random random(os::entropy());
@@ -104,7 +104,7 @@ void Worker::run(double rate, Instant start, Instant end) {
       due = begin + Duration(static_cast<std::int64_t>(elapsed_micros));
     }
     sample_at(now);
-    router_.turn(std::min(due, end));
+    router_.turn(due);
   }
   while (router_.outstanding() > 0) router_.turn(kNever);
   for (ShardTally& shard : tally_.shards) shard.close(os::now());
