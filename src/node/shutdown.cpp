@@ -62,6 +62,7 @@ void Shutdown::leave() {
 void Shutdown::stop_serving() {
   server_.bus.silence();
   server_.dispatcher.stop_serving();
+  server_.executor.set_served({}, {});  // Wakes blocked clients, so that they get an answer too.
   enter(Stage::kConfirming, kMostConfirming);
 }
 

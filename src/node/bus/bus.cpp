@@ -9,7 +9,6 @@
 namespace quorate::node {
 namespace {
 
-constexpr Duration kRecheckStuck = 10ms;
 constexpr std::size_t kMostUnloggedTurns = 10'000;
 constexpr int kNiceness = -10;
 
@@ -24,7 +23,7 @@ cluster::Options options_for(const Settings& settings) {
 
 Bus::Bus(const Settings& settings, const Folder& folder, os::Fd socket, Resolver& resolver, BusStats& stats,
          Mailbox<BusNews>& news)
-    : stall_timeout_(settings.stall_timeout),
+    : pulse_(settings.stall_timeout),
       stats_(stats),
       news_(news),
       map_file_(folder, "map"),
@@ -41,8 +40,7 @@ Bus::Bus(const Settings& settings, const Folder& folder, os::Fd socket, Resolver
       port_(loop_, std::move(socket), settings.cluster_secret, resolver, stats,
             {[this](const Address& from, std::string_view bytes) { agent_.receive(from, bytes, os::now()); },
              [this](const Address& to) { agent_.refused(to, os::now()); }}),
-      knocker_(loop_, resolver, [this](const Address& to) { agent_.refused(to, os::now()); }),
-      last_beat_(os::now()) {
+      knocker_(loop_, resolver, [this](const Address& to) { agent_.refused(to, os::now()); }) {
   news_.post(agent_.routing());
   thread_ = std::thread([this] { run(); });
 }
@@ -84,18 +82,13 @@ void Bus::run() {
     const Instant now = os::now();
     for (const Task& task : tasks_.collect()) task(now);
     knocker_.collect(now);
-    const Instant recheck = watch_data_thread(now);
+    const Pulse::Reading pulse = pulse_.check(now);
+    if (std::exchange(stuck_, pulse.stuck) != pulse.stuck) agent_.set_stuck(stuck_, now);
     cluster::Output output = agent_.turn(now);
-    const Instant wake_at = std::min(output.wake_at, recheck);
+    const Instant wake_at = std::min(output.wake_at, pulse.check_again_at);
     carry_out(std::move(output), now);
     loop_.turn(wake_at);
   }
-}
-
-Instant Bus::watch_data_thread(Instant now) {
-  const Instant due = last_beat_.load(std::memory_order_relaxed) + stall_timeout_;
-  if (std::exchange(stuck_, now >= due) != (now >= due)) agent_.set_stuck(stuck_, now);
-  return stuck_ ? now + kRecheckStuck : due;
 }
 
 void Bus::carry_out(cluster::Output output, Instant now) {

@@ -11,6 +11,7 @@
 #include "cluster/agent.h"
 #include "node/bus/datagram_port.h"
 #include "node/bus/knocker.h"
+#include "node/bus/pulse.h"
 #include "node/folder.h"
 #include "node/net/mailbox.h"
 #include "node/settings/settings.h"
@@ -33,7 +34,7 @@ class Bus {
   // The answer comes as news.
   void request(cluster::RequestId id, std::string verb, std::string json);
   // Shows that the data loop is turning. Call it several times in each stall timeout.
-  void beat(Instant now) { last_beat_.store(now, std::memory_order_relaxed); }
+  void beat(Instant now) { pulse_.beat(now); }
   // Ends this node's part in the cluster. The port stays open, so that peers see silence and not a crash.
   void silence();
 
@@ -43,11 +44,10 @@ class Bus {
   using Task = std::function<void(Instant now)>;
 
   void run();
-  Instant watch_data_thread(Instant now);
   void carry_out(cluster::Output output, Instant now);
   void save(const cluster::Files& files);
 
-  const Duration stall_timeout_;
+  Pulse pulse_;
   BusStats& stats_;
   Mailbox<BusNews>& news_;
   TwinFile map_file_;
@@ -59,7 +59,6 @@ class Bus {
   DatagramPort port_;
   Knocker knocker_;
   bool stuck_ = false;
-  std::atomic<Instant> last_beat_;
   std::atomic<bool> silenced_ = false;
   mutable std::mutex agent_stats_mutex_;
   cluster::Stats agent_stats_;

@@ -35,7 +35,8 @@ constexpr Setting kSettings[] = {
     {"node-timeout", Time{&S::node_timeout, 50ms}, "800ms",
      "How long a silent node lasts before it is failed."},
     {"stall-timeout", Time{&S::stall_timeout, 100ms}, "5s",
-     "A node whose data thread is stuck for this long stops answering probes."},
+     "A node whose data thread is stuck for this long stops answering probes. One that is computing a long "
+     "command gets 12 times as long."},
     {"evict-after", Time{&S::evict_after, 50ms}, "2s",
      "A replica that makes no progress for this long leaves the in-sync set."},
     {"hold-time", Time{&S::hold_time, 10ms}, "1500ms",
