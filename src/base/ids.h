@@ -63,6 +63,10 @@ struct NodeId {
   std::string hex() const;
   std::string brief() const { return hex().substr(0, 8); }
   friend auto operator<=>(const NodeId&, const NodeId&) = default;
+  // The default would call the C library.
+  friend bool operator==(const NodeId& left, const NodeId& right) {
+    return __builtin_memcmp(left.bytes.data(), right.bytes.data(), sizeof left.bytes) == 0;
+  }
 
   template <typename Hasher>
   friend Hasher AbslHashValue(Hasher hasher, const NodeId& id) {
