@@ -52,7 +52,9 @@ Instant Rounds::seal_at() const {
 }
 
 Instant Rounds::due(Instant now) const {
-  return wanted_ && in_flight_.empty() ? std::max(now, seal_at()) : kNever;
+  if (wanted_ && in_flight_.empty()) return std::max(now, seal_at());
+  // Where rounds are quick, an acknowledgement comes first, and a timer would be set for nothing.
+  return wanted_ && now < seal_at() && round_time_ > 2 * Duration(kTrialGap) ? seal_at() : kNever;
 }
 
 bool Rounds::logged(const Sealed& sealed) const {
@@ -68,6 +70,7 @@ void Rounds::confirm(Round acknowledged, Instant now) {
     const bool waived = QUORATE_BROKEN("S1_async") || (oldest.empty && QUORATE_BROKEN("S1_read"));
     if ((oldest.round > acknowledged && !waived) || !logged(oldest)) break;
     confirmed_ = oldest.round;
+    round_time_ += (now - oldest.at - round_time_) / 8;
     context_.copy.commit(oldest.end);
     if (oldest.at >= stalled_at_) fresh_until_ = now + context_.options.fresh_for;
   }

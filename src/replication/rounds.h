@@ -56,6 +56,7 @@ class Rounds {
   Offset sealed_end_;
   Instant sealed_at_;
   Round confirmed_;
+  Duration round_time_{};  // A moving average.
   Instant stalled_at_;
   Instant fresh_until_{};
 };
