@@ -30,7 +30,7 @@ entries:
 
 ## What it costs
 
-- Lists and streams are addressed by position, so their effects are not harmless on half a value. They are
+- Lists and long strings are addressed by position, so their effects are not harmless on half a value. They are
   frozen, chunk by chunk, and all their pieces carry one stamp. The link holds the stream back meanwhile.
 - Effect codes are a stored format.
 

@@ -14,8 +14,9 @@ class Downstream {
   LinkId link() const { return link_; }
   const wire::Ack& acked() const { return acked_; }
   bool taking_snapshot() const { return cursor_ != nullptr; }
-  Instant give_up_at() const { return heard_at_ + context_->patience(!acked_.whole); }
-  void stalled(Instant now) { heard_at_ = now; }
+  Instant give_up_at(Instant excused_until) const {
+    return std::max(heard_at_, excused_until) + context_->patience(!acked_.whole);
+  }
 
   // False if it acknowledges what was never sent.
   bool receive(const wire::Ack& ack, Instant now);

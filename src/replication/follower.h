@@ -21,7 +21,7 @@ class Follower {
   void link_closed(LinkId link, Instant now);
   Instant turn(Instant now);
   // The loop did not turn for a while, so silence until now proves nothing.
-  void stalled(Instant now) { heard_at_ = now; }
+  void stalled(Instant now, Duration /*length*/) { heard_at_ = now; }
   // Acknowledges nothing more.
   void stop();
 

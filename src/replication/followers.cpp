@@ -143,13 +143,6 @@ void Followers::unlink(Peer& peer, Instant now) {
   peer.downstream.reset();
 }
 
-void Followers::stalled(Instant now) {
-  for (Peer& peer : peers_) {
-    peer.progress_at = now;
-    if (peer.downstream) peer.downstream->stalled(now);
-  }
-}
-
 void Followers::close_links() {
   for (const Peer& peer : peers_) {
     if (peer.downstream) context_.host.close(peer.downstream->link());
@@ -174,7 +167,8 @@ void Followers::round_sealed(Instant now) {
 }
 
 Duration Followers::lateness(const Peer& peer, Instant now) const {
-  return peer.acknowledged < rounds_.sealed() ? now - peer.progress_at : Duration::zero();
+  return peer.acknowledged < rounds_.sealed() ? now - std::max(peer.progress_at, excused_until_)
+                                              : Duration::zero();
 }
 
 Offset Followers::request_sync() {
@@ -196,7 +190,7 @@ Instant Followers::turn(Instant now) {
     if (!peer.downstream) continue;
     const bool too_far_behind = !peer.waited_for() && context_.copy.end() - peer.downstream->acked().end >
                                                           context_.options.backlog_bytes;
-    if (too_far_behind || now >= peer.downstream->give_up_at()) {
+    if (too_far_behind || now >= peer.downstream->give_up_at(excused_until_)) {
       QUORATE_PROBE("follower_dropped");
       context_.note("closing the link to node {}: it is {}", peer.member.node.brief(),
                     too_far_behind ? "further behind than the backlog reaches" : "silent");

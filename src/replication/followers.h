@@ -20,7 +20,8 @@ class Followers {
   bool greet(LinkId link, const wire::Hello& hello, Instant now);
   bool receive(LinkId link, const wire::Ack& ack, Instant now);
   void link_closed(LinkId link, Instant now);
-  void stalled(Instant now);
+  // No follower counts as late or silent before then.
+  void excuse_until(Instant until) { excused_until_ = std::max(excused_until_, until); }
   void close_links();
 
   // The latest round that the whole wait set has acknowledged.
@@ -76,6 +77,7 @@ class Followers {
   std::map<NodeId, Penalty> penalties_;
   std::vector<std::pair<LinkId, Instant>> refused_;  // Links that the other end should close by then.
   Instant judge_at_{};
+  Instant excused_until_{};
   Offset sync_to_;
   Offset synced_;
   Offset inherited_;

@@ -10,6 +10,7 @@ namespace quorate::replication {
 namespace {
 
 constexpr Duration kKeepBacklogFor = 10min;
+constexpr std::uint64_t kSlowestBytesPerMicrosecond = 5;
 
 }  // namespace
 
@@ -186,10 +187,14 @@ void Primary::lose_exports() {
   }
 }
 
-void Primary::stalled(Instant now) {
+void Primary::stalled(Instant now, Duration length) {
   QUORATE_PROBE("primary_stalled");
   rounds_.stalled(now);
-  followers_.stalled(now);
+  // If one huge command was the cause, each follower is about to spend as long on it, or longer on its
+  // effects.
+  const std::uint64_t unconfirmed = context_.copy.end() - context_.copy.stream().commit;
+  const Duration to_apply(unconfirmed / kSlowestBytesPerMicrosecond);
+  followers_.excuse_until(unconfirmed > 0 ? now + 2 * length + to_apply : now);
   if (outbound_) outbound_->stalled(now);
 }
 

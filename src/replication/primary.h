@@ -30,7 +30,7 @@ class Primary {
   void link_closed(LinkId link, Instant now);
   Instant turn(Instant now);
   // The loop did not turn for a while, so nothing heard until now is recent.
-  void stalled(Instant now);
+  void stalled(Instant now, Duration length);
   // Releases nothing more.
   void stop();
 

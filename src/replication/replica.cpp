@@ -86,8 +86,8 @@ class Replica::Roles {
   // A loop that comes much later than it asked to was paused, or busy with one long command.
   void notice_time(Instant now) {
     if (now - context.options.fresh_for / 2 <= expected_at_) return;
-    expected_at_ = now;
-    with_role([&](auto& role) { role.stalled(now); });
+    const Duration length = now - std::exchange(expected_at_, now);
+    with_role([&](auto& role) { role.stalled(now, length); });
   }
 
   Status status() const {
