@@ -65,6 +65,17 @@ Operation Lane::next_operation(std::uint64_t turn, Random& random) {
   return instantiate(active, patterns[random.below(patterns.size())], writes, random);
 }
 
+std::optional<Operation> Lane::next_prying_read(Random& random) {
+  const std::lock_guard lock(mutex_);
+  const std::size_t first = random.below(active_.size());
+  for (std::size_t i = 0; i < active_.size(); ++i) {
+    const std::size_t object = active_[(first + i) % active_.size()];
+    if (objects_[object].writing > 0)
+      return instantiate(object, objects_[object].workload->reads[0], false, random);
+  }
+  return std::nullopt;
+}
+
 std::string Lane::ledger_name(std::size_t entry) const {
   return fmt::format("{}{}:ledger", prefix_, entry / kLedgerSize);
 }

@@ -21,6 +21,8 @@ class Lane {
 
   // Clients that pass the same `turn` meet on the same object. Hand every result to record().
   check::Operation next_operation(std::uint64_t turn, Random& random);
+  // A read of an object that is being written, if one is.
+  std::optional<check::Operation> next_prying_read(Random& random);
   check::Operation next_ledger_entry();
   void record(check::Operation operation, const Address& server);
   // A read of everything that has been written.

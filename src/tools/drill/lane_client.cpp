@@ -13,7 +13,7 @@ using check::Outcome;
 
 constexpr Duration kRetryPause = 5ms;
 
-constexpr Duration kTimeouts[] = {2s, 100ms, 3s, 30s};  // By role.
+constexpr Duration kTimeouts[] = {2s, 100ms, 2s, 3s, 30s};  // By role.
 
 }  // namespace
 
@@ -35,9 +35,9 @@ void LaneClient::run(const std::stop_token& stop, Duration interval) {
       std::this_thread::sleep_for(random_.between(0ms, 500ms));
     }
 
-    const bool ledger = role_ == Role::kHasty || random_.chance(0.15);
-    Operation operation = ledger ? lane_.next_ledger_entry()
-                                 : lane_.next_operation(stale() ? random_() : Random(tick)(), random_);
+    std::optional<Operation> next = choose_operation(tick);
+    if (!next) continue;
+    Operation& operation = *next;
     const std::string name = operation.commands[0][0];
     if (name == check::kWatched) {
       compare_and_set(choose_node(), std::move(operation));
@@ -49,6 +49,16 @@ void LaneClient::run(const std::stop_token& stop, Duration interval) {
       lane_.record(std::move(operation), node);
     }
   }
+}
+
+std::optional<Operation> LaneClient::choose_operation(std::uint64_t tick) {
+  if (role_ == Role::kPrying) {
+    redirected_to_.reset();
+    failed_at_.reset();
+    return lane_.next_prying_read(random_);
+  }
+  if (role_ == Role::kHasty || random_.chance(0.15)) return lane_.next_ledger_entry();
+  return lane_.next_operation(stale() ? random_() : Random(tick)(), random_);
 }
 
 Address LaneClient::choose_node() {

@@ -23,6 +23,7 @@ class LaneClient {
   enum class Role {
     kSteady,   // Works on objects, at the primary.
     kHasty,    // Adds to the ledger and soon gives up on a silent node, so it times the outages.
+    kPrying,   // Reads what is being written, to catch sight of a write that is then lost.
     kStale,    // Goes to former primaries and other wrong nodes, over connections that it opened earlier.
     kPatient,  // The same, but it waits out a long pause.
   };
@@ -35,6 +36,7 @@ class LaneClient {
 
  private:
   bool stale() const { return role_ == Role::kStale || role_ == Role::kPatient; }
+  std::optional<check::Operation> choose_operation(std::uint64_t tick);
   Address choose_node();
   void attempt(const Address& node, check::Operation& operation, bool fenced);
   void compare_and_set(const Address& node, check::Operation swap);

@@ -56,6 +56,7 @@ Load::Load(const tools::SlotMap& map, std::vector<Address> nodes, const tools::A
       });
     };
     start(Role::kHasty, std::clamp<Duration>(interval, 5ms, 50ms));
+    start(Role::kPrying, std::max<Duration>(2 * interval, 20ms));
     for (unsigned i = 0; i < options.clients; ++i) {
       start(Role::kSteady, interval);
       start(i % 2 == 0 ? Role::kPatient : Role::kStale, std::max<Duration>(4 * interval, 40ms));
