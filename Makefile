@@ -15,7 +15,7 @@ CONFIGURE := cmake -S . -B $(BUILD) -G Ninja -DQUORATE_SANITIZE=$(SANITIZE) --lo
 
 build:
 	@scripts/install-packages build
-	$(CONFIGURE)
+	test -f $(BUILD)/build.ninja || $(CONFIGURE) -DQUORATE_TESTS=OFF
 	cmake --build $(BUILD) -j $(JOBS) --target quorate
 
 run: build
@@ -25,7 +25,7 @@ test: unit-test cluster-test
 
 build-tests:
 	@scripts/install-packages build test
-	$(CONFIGURE)
+	$(CONFIGURE) -DQUORATE_TESTS=ON
 	cmake --build $(BUILD) -j $(JOBS)
 
 unit-test: build-tests

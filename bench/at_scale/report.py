@@ -121,7 +121,7 @@ def plot(reports: list[Any], faults: list[Any], origin: float, path: Path) -> No
     top.set(ylabel="thousand ops/s", ylim=0)
     for kind, worst in latency.items():
         bottom.semilogy(*zip(*sorted(worst.items()), strict=True), linewidth=1, label=f"{kind}s")
-    bottom.set(ylabel="p99 of the slowest generator, ms", xlabel="seconds")
+    bottom.set(ylabel="worst p99, ms", xlabel="seconds")
     bottom.legend()
     for fault in faults:
         for axes in (top, bottom):

@@ -86,7 +86,7 @@ void Router::expire(Pool& pool) {
   if (policy_.patient && now_ < pool.progress_at + policy_.timeout) return;
   const auto give_up = [&](const Operation& operation) {
     if (!policy_.patient && now_ < operation.due + policy_.timeout) return false;
-    const bool troubled = pool.stalled && !pool.trouble.empty();
+    const bool troubled = pool.stalled && !pool.trouble.empty() && pool.trouble != "timeout";
     fail(operation, "timeout" + (troubled ? " after " + pool.trouble : ""));
     return true;
   };
