@@ -9,6 +9,14 @@ namespace {
 
 std::uint64_t mixed(std::uint64_t number) { return number == 0 ? 0 : Random(number)(); }
 
+void set_member(std::set<ShardId>& shards, ShardId shard, bool member) {
+  if (member) {
+    shards.insert(shard);
+  } else {
+    shards.erase(shard);
+  }
+}
+
 }  // namespace
 
 std::uint64_t key_of(const NodeId& id) { return XXH3_64bits(id.bytes.data(), id.bytes.size()) | 1; }
@@ -91,11 +99,8 @@ bool Map::merge(const Record& record) {
   if (records_.size() <= shard.value) records_.resize(shard.value + 1);
   digest_ += mixed(record.epoch.value) - mixed(epoch(shard).value);
   records_[shard.value] = record;
-  if (record.outgoing) {
-    sources_.insert(shard);
-  } else {
-    sources_.erase(shard);
-  }
+  set_member(sources_, shard, record.outgoing.has_value());
+  set_member(own_shards_, shard, record.find(nodes_.front().id) != nullptr);
   top_epoch_ = std::max(top_epoch_, record.epoch);
   ++revision_;
   return true;

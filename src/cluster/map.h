@@ -45,8 +45,10 @@ class Map {
   unsigned copies() const { return roll_.replicas + 1; }
   unsigned min_copies() const { return min_copies_for(roll_.replicas); }
 
-  const std::deque<NodeEntry>& nodes() const { return nodes_; }  // In the order learned, the forgotten too.
-  std::size_t population() const;                                // Without the forgotten.
+  const std::deque<NodeEntry>& nodes() const {
+    return nodes_;
+  }                                // This node, then the others in the order learned, the forgotten too.
+  std::size_t population() const;  // Without the forgotten.
   const NodeEntry* node(const NodeId& id) const;
   std::string name(const NodeId& id) const;
 
@@ -61,8 +63,9 @@ class Map {
   auto active_records() const {
     return records_ | std::views::filter([](const Record& record) { return !record.retired(); });
   }
-  std::size_t shard_limit() const { return records_.size(); }    // Above every shard number in use.
-  const std::set<ShardId>& sources() const { return sources_; }  // The shards with an outgoing move.
+  std::size_t shard_limit() const { return records_.size(); }          // Above every shard number in use.
+  const std::set<ShardId>& own_shards() const { return own_shards_; }  // Those whose records name this node.
+  const std::set<ShardId>& sources() const { return sources_; }        // The shards with an outgoing move.
   std::uint64_t top_round() const { return std::max(round_of(top_epoch_), roll_.round); }
   Epoch top_epoch() const { return top_epoch_; }
 
@@ -88,6 +91,7 @@ class Map {
   std::deque<NodeEntry> nodes_;
   absl::flat_hash_map<NodeId, std::uint32_t> index_;
   std::deque<Record> records_;  // By shard. A zero epoch marks a gap.
+  std::set<ShardId> own_shards_;
   std::set<ShardId> sources_;
   Roll roll_;
   Goal goal_;

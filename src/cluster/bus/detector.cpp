@@ -16,9 +16,13 @@ constexpr Duration kKnockAfter = 5ms;  // Time for an answer or an ICMP refusal 
 }  // namespace
 
 Detector::Watch& Detector::watch(const NodeEntry& entry) {
-  Watch& watch = watches_[entry.id];
+  Watch& watch = watches_[key_of(entry.id)];
   if (watch.run != entry.run)
-    watch = {.run = entry.run, .heard = context_.now, .next_probe = context_.now, .until = context_.now};
+    watch = {.entry = &entry,
+             .run = entry.run,
+             .heard = context_.now,
+             .next_probe = context_.now,
+             .until = context_.now};
   return watch;
 }
 
@@ -37,14 +41,14 @@ bool Detector::troubled(const Watch& watch) const {
 // Replicas need not watch each other while their primary is well.
 bool Detector::primary_watches(const NodeId& mate) const {
   const Member& primary = context_.home_record()->primary();
-  const auto found = watches_.find(primary.node);
+  const auto found = watches_.find(key_of(primary.node));
   return primary.node != mate && found != watches_.end() && !troubled(found->second) &&
          !deposable(context_.map, *context_.home_record());
 }
 
 void Detector::on(const Sender& from, const Probe& probe) {
   if (!probe.answer) context_.reply(from, make_probe(context_, true, true));
-  const auto found = watches_.find(from.node);
+  const auto found = watches_.find(key_of(from.node));
   if (found == watches_.end() || found->second.run != from.run || !probe.hears_you) return;
   if (!found->second.mate) {
     watches_.erase(found);
@@ -63,20 +67,20 @@ void Detector::on(const Sender& from, const Probe& probe) {
 }
 
 void Detector::on(const Sender&, const NotHere& not_here) {
-  for (auto& [node, watch] : watches_) {
-    if (key_of(node) == not_here.key) watch.refused_at = std::min(watch.refused_at, context_.now);
+  for (auto& [key, watch] : watches_) {
+    if (key == not_here.key) watch.refused_at = std::min(watch.refused_at, context_.now);
   }
 }
 
 void Detector::refused(const Address& address) {
-  for (auto& [node, watch] : watches_) {
-    if (context_.map.node(node)->address == address)
+  for (auto& [key, watch] : watches_) {
+    if (watch.entry->address.port == address.port && watch.entry->address == address)
       watch.refused_at = std::min(watch.refused_at, context_.now);
   }
 }
 
 void Detector::probe_mates_now() {
-  for (auto& [node, watch] : watches_) {
+  for (auto& [key, watch] : watches_) {
     if (!watch.mate || watch.knock_at != kNever || watch.refused_at != kNever) continue;
     watch.next_probe = context_.now;
     watch.knock_at = context_.now + kKnockAfter;
@@ -103,14 +107,14 @@ void Detector::on(const Sender& from, const Check& check) {
 }
 
 void Detector::on(const Sender& from, const Unreachable& report) {
-  const auto found = watches_.find(report.node);
+  const auto found = watches_.find(key_of(report.node));
   const Roll& roll = context_.map.roll();
   const auto seat = roll.seat_of(from.node);
   if (found == watches_.end() || found->second.run != report.run || !seat) return;
   std::optional<Suspicion>& suspicion = found->second.suspicion;
   if (!suspicion || suspicion->roll != roll.number) return;
   suspicion->reports.count(*seat);
-  const NodeEntry& entry = *context_.map.node(report.node);
+  const NodeEntry& entry = *found->second.entry;
   if (!suspicion->reports.majority() || !entry.alive() || entry.run != report.run) return;
   declare(entry, suspicion->reports);
 }
@@ -166,10 +170,10 @@ bool Detector::busy() const {
 void Detector::follow_map() {
   const std::vector<NodeId> mates = context_.mates();
   std::erase_if(watches_, [&](const auto& pair) {
-    const auto& [node, watch] = pair;
-    const NodeEntry& entry = *context_.map.node(node);
+    const Watch& watch = pair.second;
+    const NodeEntry& entry = *watch.entry;
     if (entry.alive() && entry.run == watch.run)
-      return watch.mate && std::ranges::find(mates, node) == mates.end();
+      return watch.mate && std::ranges::find(mates, entry.id) == mates.end();
     if (entry.alive()) context_.send(watch.askers, News{.nodes = {entry}});
     return true;
   });
@@ -190,7 +194,8 @@ void Detector::probe_at_random() {
   if (entry.standing == NodeEntry::Standing::kForgotten) return;
   const auto open =
       std::ranges::count_if(watches_, [](const auto& pair) { return pair.second.own && !pair.second.mate; });
-  if (!entry.alive() || watches_.contains(entry.id) || static_cast<std::size_t>(open) >= kMaxRandomWatches) {
+  if (!entry.alive() || watches_.contains(key_of(entry.id)) ||
+      static_cast<std::size_t>(open) >= kMaxRandomWatches) {
     context_.send(entry.id, make_probe(context_, false, false));
     return;
   }
@@ -206,19 +211,20 @@ Duration Detector::patience(const NodeEntry& entry, const Watch& watch) const {
   for (const Member& member : context_.home_record()->in_sync) {
     if (member.node == context_.id) return {};
     if (member.node == entry.id || context_.map.gone(member)) continue;
-    const auto other = watches_.find(member.node);
+    const auto other = watches_.find(key_of(member.node));
     if (other == watches_.end() || !troubled(other->second)) break;
   }
   return context_.options.probe_every() +
          (watch.refused_at == kNever ? context_.options.probe_window() : 0ms);
 }
 
-void Detector::tend(const NodeEntry& entry, Watch& watch) {
+void Detector::tend(Watch& watch) {
+  const NodeEntry& entry = *watch.entry;
   const Options& options = context_.options;
   const bool dormant = watch.mate && watch.until <= context_.now && primary_watches(entry.id);
   if (std::exchange(watch.dormant, dormant) && !dormant) watch.heard = watch.next_probe = context_.now;
   if (dormant) {
-    watch = {.run = watch.run, .mate = true, .own = true, .dormant = true};
+    watch = {.entry = &entry, .run = watch.run, .mate = true, .own = true, .dormant = true};
     return;
   }
   const bool refused = watch.refused_at != kNever;
@@ -281,7 +287,7 @@ void Detector::turn() {
   if (context_.due(next_random_)) probe_at_random();
   std::erase_if(watches_,
                 [this](const auto& pair) { return !pair.second.mate && pair.second.until <= context_.now; });
-  for (auto& [node, watch] : watches_) tend(*context_.map.node(node), watch);
+  for (auto& [key, watch] : watches_) tend(watch);
   if (context_.due(announce_at_)) {
     News news{.nodes = take_unannounced()};
     for (const NodeEntry& entry : news.nodes) context_.send(entry.id, News{.nodes = {entry}});

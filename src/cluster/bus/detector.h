@@ -38,6 +38,7 @@ class Detector {
   };
 
   struct Watch {
+    const NodeEntry* entry = nullptr;
     RunId run;
     Instant heard;  // Or when the watch began.
     Instant next_probe;
@@ -60,13 +61,13 @@ class Detector {
   bool primary_watches(const NodeId& mate) const;
   void probe_at_random();
   void watch_mates_of(const NodeEntry& failed);
-  void tend(const NodeEntry& entry, Watch& watch);
+  void tend(Watch& watch);
   Duration patience(const NodeEntry& entry, const Watch& watch) const;
   void ask_voters(const NodeEntry& entry, Watch& watch);
   void declare(const NodeEntry& entry, const Tally& reports);
 
   Context& context_;
-  std::map<NodeId, Watch> watches_;
+  std::map<std::uint64_t, Watch> watches_;  // By key_of.
   Revision revision_;
   std::optional<ShardId> watched_home_;
   Instant next_random_;

@@ -43,8 +43,8 @@ void Home::on(const Sender&, const MayRebuild&) {
 const Record* Home::naming_record() const {
   const Map& map = context_.map;
   const replication::Status& status = *context_.local.status;
-  for (const Record& record : map.records()) {
-    if (record.find(status.copy)) return &record;
+  for (const ShardId shard : map.own_shards()) {
+    if (map.record(shard)->find(status.copy)) return map.record(shard);
   }
   if (!status.shard) return nullptr;
   for (const Record* record : {map.record(*status.shard), map.in_doubt(*status.shard)}) {
@@ -55,8 +55,8 @@ const Record* Home::naming_record() const {
 
 void Home::choose_home() {
   Local& local = context_.local;
-  for (const Record& record : context_.map.records()) {
-    if (const Member* member = record.find(context_.id)) local.least_version = std::max(local.least_version, member->since);
+  for (const ShardId shard : context_.map.own_shards()) {
+    local.least_version = std::max(local.least_version, context_.map.record(shard)->find(context_.id)->since);
   }
   if (const Record* record = naming_record()) {
     if (!local.reassigned || local.wish == record->shard()) {

@@ -203,7 +203,9 @@ void Keeper::turn() {
 
   wants_mark_ = false;
   if (ballot.step() == Step::kDeciding) decide();
-  if (context_.home && ballot.step() <= Step::kVoting) consider_ballot();
+  const bool news = revision_.changed(context_.map);
+  if (context_.home && (ballot.step() == Step::kIdle || (ballot.step() == Step::kVoting && news)))
+    consider_ballot();
   holds.review(record, wants_mark_ || ballot.unsettled());
   if (record) offer_hand_over(*record);
   if (vacant_ && ballot.step() != Step::kIdle && !only_settling_ && context_.due(next_standing_)) {

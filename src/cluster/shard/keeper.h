@@ -61,6 +61,7 @@ class Keeper {
   Detector& detector_;
   std::vector<Event> events_;  // Of the claim that is out.
   bool wants_mark_ = false;
+  Revision revision_;
 
   Tenure vacant_;  // The tenure whose primary is to be replaced.
   Instant vacant_since_{};

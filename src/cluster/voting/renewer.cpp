@@ -25,32 +25,41 @@ bool Renewer::elections_pending() const {
          });
 }
 
-Duration Renewer::stagger() const {
+// The first few live seats go one by one, and the rest far behind them.
+std::size_t Renewer::rank() const {
   std::size_t rank = 0;
-  for (const Seat& seat : wanted_) {
-    if (seat.node == context_.id) break;
+  for (const Seat& seat : context_.map.roll().seats) {
+    if (seat.node == context_.id || rank == kStaggeredRanks) break;
     const NodeEntry* entry = context_.map.node(seat.node);
     if (entry && entry->alive()) ++rank;
   }
-  const Duration step = kStagger + 1ms * wanted_.size() + 4 * ledger_.latency();
-  return step * std::min(rank, kStaggeredRanks) + 20ms * rank;
+  return rank;
+}
+
+Duration Renewer::pace() const {
+  return rank() == kStaggeredRanks ? 1s : Duration(10ms + 100us * context_.map.nodes().size());
+}
+
+Duration Renewer::stagger() const {
+  const Roll& roll = context_.map.roll();
+  const Duration step = kStagger + 1ms * roll.seats.size() + 4 * ledger_.latency();
+  return step * rank() + 20ms * (rank() == kStaggeredRanks ? *roll.seat_of(context_.id) : 0);
 }
 
 void Renewer::consider() {
   const Map& map = context_.map;
   const Instant now = context_.now;
   look_at_ = kNever;
+  if (!map.roll().seat_of(context_.id)) return;
   wanted_ = wanted_seats(map);
   const bool sealed = ledger_.table().sealed();
-  const bool concerned = map.roll().seat_of(context_.id) ||
-                         std::ranges::find(wanted_, context_.id, &Seat::node) != wanted_.end();
-  if (!concerned || (!sealed && (wanted_ == map.roll().seats || context_.cluster_stopping()))) {
+  if (!sealed && (wanted_ == map.roll().seats || context_.cluster_stopping())) {
     needed_since_ = ripe_since_ = kNever;
     return;
   }
   needed_since_ = std::min(needed_since_, now);
   if (!sealed && now < needed_since_ + kWaitForElections && elections_pending()) {
-    look_at_ = now + 20ms + 200us * wanted_.size();
+    look_at_ = now + pace();
     return;
   }
   ripe_since_ = std::min(ripe_since_, now);
@@ -206,7 +215,7 @@ void Renewer::turn() {
     ripe_since_ = kNever;
     look_at_ = std::min<Instant>(look_at_, now + kStagger);
   }
-  if (revision_.changed(map)) look_at_ = std::min<Instant>(look_at_, now + 10ms + 100us * map.nodes().size());
+  if (revision_.changed(map)) look_at_ = std::min(look_at_, now + pace());
 
   if (step_ == Step::kPreVote && context_.due(step_began_ + kPreVoteFor)) {
     // No quorum is in reach. The first ranks go on trying; the rest would only add noise.

@@ -1,5 +1,5 @@
 // Drives a renewal of the roll when its seats are not the wanted ones, or when another driver has left this
-// voter sealed (S11-S13). Every voter and would-be voter runs one; they take turns by rank.
+// voter sealed (S11-S13). Every node with a seat runs one; they take turns by rank.
 #pragma once
 
 #include <map>
@@ -28,6 +28,8 @@ class Renewer {
 
   void consider();
   bool elections_pending() const;
+  std::size_t rank() const;
+  Duration pace() const;  // Between looks at a changing map.
   Duration stagger() const;
   void enter(Step step);
   bool count(const Sender& from, Tally::Voice voice);
