@@ -29,7 +29,8 @@ def running(plan: Plan) -> dict[Node, int]:
     for process in Path("/proc").glob("[0-9]*"):
         with contextlib.suppress(OSError, IndexError):
             words = (process / "cmdline").read_text(errors="replace").split("\0")
-            if words[1:3] == ["node", "--dir"] and words[3] in by_folder:
+            helper = (process / "comm").read_text() == "quorate-heap\n"  # It shares its node's command line.
+            if words[1:3] == ["node", "--dir"] and words[3] in by_folder and not helper:
                 found[by_folder[words[3]]] = int(process.name)
     return found
 

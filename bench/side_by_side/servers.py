@@ -93,7 +93,11 @@ class Shard:
             return sum(int(line.split()[1]) * 1024 for line in lines if line.startswith(field))
 
         pid = self.processes[self.primary].pid
-        children = subprocess.run(["pgrep", "-P", str(pid)], capture_output=True, text=True).stdout.split()
+        children = []
+        if self.server.kind == "peer":  # Quorate never forks; its one child shares its address space.
+            children = subprocess.run(
+                ["pgrep", "-P", str(pid)], capture_output=True, text=True
+            ).stdout.split()
         copied = sum(size(f"/proc/{child}/smaps_rollup", "Private_Dirty:") for child in children)
         return size(f"/proc/{pid}/status", "RssAnon:") + copied
 

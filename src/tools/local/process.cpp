@@ -70,6 +70,9 @@ std::map<fs::path, pid_t> running_nodes() {
     std::ifstream command_line(process.path() / "cmdline");
     for (std::string word; std::getline(command_line, word, '\0');) words.push_back(word);
     if (words.size() < 3 || words[1] != "node") continue;
+    // A node's helper shares its memory, and so its command line.
+    std::string name;
+    if (std::ifstream(process.path() / "comm") >> name && name == "quorate-heap") continue;
 
     for (std::size_t i = 2; i < words.size(); ++i) {
       const bool joined = words[i].starts_with("--dir=");
