@@ -58,6 +58,7 @@ void Detector::on(const Sender& from, const Probe& probe) {
   const Record* record = context_.home_record();
   const bool leading = record && record->led_by(context_.self().copy);
   found->second = {
+      .entry = found->second.entry,
       .run = from.run,
       .heard = context_.now,
       .next_probe = leading ? next_beat() : context_.now + context_.options.probe_every() * 3 / 2,
