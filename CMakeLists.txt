@@ -12,7 +12,7 @@ set(QUORATE_SANITIZE "" CACHE STRING "Sanitizers to build with: address,undefine
 add_compile_options(-O2 -g1 -Wall -Wextra -Wno-missing-field-initializers -fno-omit-frame-pointer
                     -ffile-prefix-map=${CMAKE_SOURCE_DIR}/=)
 if(QUORATE_SANITIZE)
-  add_compile_options(-fsanitize=${QUORATE_SANITIZE} -fno-sanitize-recover=all)
+  add_compile_options(-Og -fsanitize=${QUORATE_SANITIZE} -fno-sanitize-recover=all)
   add_link_options(-fsanitize=${QUORATE_SANITIZE})
 endif()
 

@@ -1,6 +1,6 @@
 # Debian's libraries, linked statically so that the executable needs only glibc.
 find_package(Threads REQUIRED)
-add_compile_definitions(FMT_HEADER_ONLY SPDLOG_FMT_EXTERNAL XXH_INLINE_ALL)
+add_compile_definitions(SPDLOG_FMT_EXTERNAL XXH_INLINE_ALL)
 
 # Defines lib::NAME from static archives, which may refer to each other in any order.
 function(static_library name)
