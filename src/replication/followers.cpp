@@ -213,7 +213,7 @@ void Followers::admit(Peer& peer, Instant now) {
     const auto penalty = penalties_.find(peer.member.node);
     const bool barred = !needed && penalty != penalties_.end() && now < penalty->second.until;
     const bool near = acked.end + 4 * options.frame_bytes >= rounds_.sealed_end() &&
-                      peer.acknowledged.value + 8 * options.rounds_in_flight >= rounds_.sealed().value &&
+                      peer.acknowledged.value + 2 * options.rounds_in_flight + 8 >= rounds_.sealed().value &&
                       peer.synced >= inherited_ && peer.acknowledged;
     if (!QUORATE_BROKEN("S3_catch_up") && (barred || !acked.whole || !near)) return;
     peer.admission = Admission::kWaitedFor;

@@ -131,10 +131,11 @@ Instant Primary::turn(Instant now) {
     // With no follower to wait for, nothing else would bring the turn that confirms it.
     if (releasing) rounds_.confirm(followers_.acknowledged(), now);
   }
-  next = std::min({next, followers_.turn(now), rounds_.due(now), doubt_own_disk(now)});
+  // Regular turns are what tells a stall from a quiet spell.
+  next = std::min(
+      {next, followers_.turn(now), rounds_.due(), doubt_own_disk(now), now + context_.options.fresh_for / 2});
   trim(now);
-  const Instant heartbeat = rounds_.heartbeat_at();
-  return std::min(next, heartbeat > now ? heartbeat : now + context_.options.fresh_for / 2);
+  return next;
 }
 
 Instant Primary::move_slots(Instant now) {

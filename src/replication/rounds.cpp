@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/testing.h"
-#include "replication/trial.h"
 
 namespace quorate::replication {
 
@@ -12,9 +11,6 @@ Rounds::Rounds(Context& context, Instant now)
 
 Round Rounds::executed(std::string_view entries) {
   if (!entries.empty()) context_.copy.executed(entries);
-  if (kTrialLease != 0 && context_.copy.end() == sealed_end_) {
-    return context_.copy.stream().commit == sealed_end_ ? confirmed_ : sealed();
-  }
   wanted_ = true;
   return sealed().next();
 }
@@ -26,19 +22,11 @@ std::optional<Round> Rounds::execute(std::string_view entries) {
 
 bool Rounds::seal(Instant now) {
   Copy& copy = context_.copy;
-  const bool empty = copy.end() == sealed_end_;
   if (now < seal_at()) return false;
-  if (in_flight_.empty()) {
-    if (!wanted_ && now < heartbeat_at()) return false;
-  } else if (!wanted_ ||
-             in_flight_.size() >=
-                 (kTrialInFlight != 0 ? kTrialInFlight : context_.options.rounds_in_flight) ||
-             (empty && std::ranges::any_of(in_flight_, &Sealed::empty))) {
-    return false;
-  }
   const bool needs_sync = context_.options.ack_after_disk || context_.view->in_sync.size() == 1;
   context_.last_round = sealed().next();
-  in_flight_.push_back({sealed(), copy.end(), copy.flush(needs_sync), needs_sync, empty, now});
+  in_flight_.push_back(
+      {sealed(), copy.end(), copy.flush(needs_sync), needs_sync, copy.end() == sealed_end_, now});
   ++context_.counters.rounds;
   wanted_ = false;
   sealed_end_ = copy.end();
@@ -47,14 +35,17 @@ bool Rounds::seal(Instant now) {
 }
 
 Instant Rounds::seal_at() const {
-  const bool large = context_.copy.end() - sealed_end_ >= context_.options.step_bytes() / 4;
-  return sealed_at_ + Duration(large ? 0 : in_flight_.empty() ? kTrialLinger : kTrialGap);
+  const Options& options = context_.options;
+  if (in_flight_.empty()) return wanted_ ? sealed_at_ : sealed_at_ + options.fresh_for / 2;
+  if (!wanted_ || in_flight_.size() >= options.rounds_in_flight) return kNever;
+  const std::uint64_t bytes = context_.copy.end() - sealed_end_;
+  if (bytes == 0 && std::ranges::any_of(in_flight_, &Sealed::empty)) return kNever;
+  return bytes >= options.step_bytes() / 4 ? sealed_at_ : sealed_at_ + options.round_gap;
 }
 
-Instant Rounds::due(Instant now) const {
-  if (wanted_ && in_flight_.empty()) return std::max(now, seal_at());
-  // Where rounds are quick, an acknowledgement comes first, and a timer would be set for nothing.
-  return wanted_ && now < seal_at() && round_time_ > 2 * Duration(kTrialGap) ? seal_at() : kNever;
+Instant Rounds::due() const {
+  // Where rounds are quick an acknowledgement comes first, and a timer would be set for nothing.
+  return in_flight_.empty() || round_time_ > 2 * context_.options.round_gap ? seal_at() : kNever;
 }
 
 bool Rounds::logged(const Sealed& sealed) const {

@@ -19,6 +19,8 @@ class Rounds {
 
   // Seals the open round if commands wait for it and it may go, or if a heartbeat is due.
   bool seal(Instant now);
+  // When to try that again, unless something happens first.
+  Instant due() const;
   // Confirms the rounds up to `acknowledged` that this copy's log has too, and releases their replies.
   void confirm(Round acknowledged, Instant now);
   // Gives up every reply held now.
@@ -34,8 +36,6 @@ class Rounds {
   void stalled(Instant now) { stalled_at_ = now; }
   // Since when the oldest round has waited for this copy's own log.
   Instant waiting_for_log_since() const;
-  Instant due(Instant now) const;
-  Instant heartbeat_at() const { return sealed_at_ + context_.options.fresh_for / 2; }
 
  private:
   struct Sealed {

@@ -5,7 +5,6 @@
 
 #include "base/check.h"
 #include "base/testing.h"
-#include "replication/trial.h"
 
 namespace quorate::storage {
 namespace {
@@ -33,7 +32,6 @@ void LogWriter::start(LogResumption resumption) {
     std::string().swap(resumption_.carried);
   }
   ring_.start_at(end_);
-  if (replication::kTrialWrite != 0) trial_file_ = files_.create("trial");
   started_ = true;
 }
 
@@ -42,14 +40,6 @@ std::uint64_t LogWriter::append(std::string_view head, std::string_view body) {
   const std::string_view prefix(reinterpret_cast<const char*>(&size), sizeof size);
   QUORATE_CHECK(prefix.size() + size <= ring_.capacity() * 3 / 4);
   end_ += prefix.size() + size;
-  if (replication::kTrialWrite != 0) {  // For timing only: a restart cannot read this file.
-    const std::string record = std::string(prefix).append(head).append(body);
-    const std::string block = block_header({end_, 0, record}, 0) + record;
-    trial_file_->write(trial_size_, block);
-    trial_size_ = (trial_size_ + block.size()) % (1 << 30);
-    trial_end_ = end_;
-    return end_;
-  }
   if (overflow_.empty() && ring_.push({prefix, head, body})) {
     announce();
   } else {
@@ -99,14 +89,6 @@ void LogWriter::set_failure(std::string why) {
 
 Instant LogWriter::step(Instant now) {
   if (!started_) return kNever;
-  if (replication::kTrialWrite != 0) {
-    const std::uint64_t end = trial_end_;
-    trial_file_->sync();
-    synced_ = end;
-    signals_.wake_data();
-    signals_.wake_snapshot();
-    return now + options_.sync_every;
-  }
   if (now < retry_at_) return retry_at_;
   bool busy = false;
   try {

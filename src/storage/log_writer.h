@@ -58,10 +58,6 @@ class LogWriter {
   std::deque<std::string> overflow_;  // Records that wait for room in the ring.
   bool earlier_rings_forgotten_ = false;
 
-  std::unique_ptr<File> trial_file_;
-  std::uint64_t trial_size_ = 0;
-  std::atomic<std::uint64_t> trial_end_ = 0;
-
   // Shared.
   std::atomic<bool> started_ = false;
   std::atomic<std::uint64_t> wake_at_ = 0;  // The data thread signals when the head gets here.
