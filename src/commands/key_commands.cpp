@@ -72,7 +72,7 @@ void renamenx(Call& call) {
 
 // A cluster has only database 0.
 bool read_database(const Call& call, std::size_t index) {
-  const auto number = call.integer(index);
+  const auto number = call.integer_between(index, INT32_MIN, INT32_MAX);
   if (number && *number != 0) call.fail(kNoSuchDatabase);
   return number == 0;
 }

@@ -34,12 +34,8 @@ bool apply_put(Store& store, Handle& handle, EffectCode code, ByteReader& in) {
   }
   const std::string_view value = in.string();
   if (!in.ok()) return false;
-  if (code == kPutString) {
-    put_string(store, handle, value, deadline);
-    return true;
-  }
-  if (!PackedHash::valid(value)) return false;
-  store.put(handle, Type::kHash, deadline, value);
+  if (code == kPutHash) return put_hash(store, handle, value, deadline);
+  put_string(store, handle, value, deadline);
   return true;
 }
 

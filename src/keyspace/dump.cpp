@@ -29,12 +29,11 @@ bool is_empty(const Object& object) {
   return digest.value() == of_nothing.value();
 }
 
-bool restore_packed_hash(Keyspace& keyspace, std::string_view key, std::string_view packed) {
-  if (!PackedHash::valid(packed) || packed == PackedHash::kEmpty) return false;
+bool restore_packed_hash(Keyspace& keyspace, std::string_view key, std::string_view spelled) {
+  if (spelled == PackedHash::kEmpty || !SpelledHash::read(spelled, [](const Field&) {})) return false;
   keyspace.erase(key);
   Hash hash(keyspace, key);
-  PackedHash(packed).for_each([&](const Field& field) { hash.set(field); });
-  return true;
+  return SpelledHash::read(spelled, [&](const Field& field) { hash.set(field); });
 }
 
 bool restore_object(Keyspace& keyspace, std::string_view key, Type type, std::string_view entry) {
@@ -60,8 +59,10 @@ std::string dump(const Item& item) {
     EntryWriter writer(payload);
     record_whole(item.object(), {writer, 0, "."});
     writer.close();
+  } else if (item.type() == Type::kHash) {
+    out.raw(SpelledHash(PackedHash(item.payload())).bytes());
   } else {
-    out.raw(item.type() == Type::kString ? string_value(item) : item.payload());
+    out.raw(string_value(item));
   }
   out.fixed(checksum(payload));
   return payload;

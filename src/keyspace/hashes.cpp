@@ -2,10 +2,28 @@
 
 #include <array>
 
-#include "keyspace/snapshot.h"
-
 namespace quorate::keyspace {
 namespace {
+
+// Makes a packed hash from fields with distinct names.
+class Packer {
+ public:
+  Packer() { bytes_[0] = 0; }
+  Packer(const Packer&) = delete;
+
+  std::string_view bytes() const { return {bytes_.data(), end_}; }
+  // Returns false if the field does not fit.
+  bool add(const Field& field) {
+    if (!PackedHash::can_hold(field) || !PackedHash(bytes()).has_room()) return false;
+    end_ = PackedHash::write(end_, field);
+    ++bytes_[0];
+    return true;
+  }
+
+ private:
+  std::array<char, PackedHash::kMaxBytes> bytes_;
+  char* end_ = bytes_.data() + 1;
+};
 
 LargeHash& unpack(Store& store, Handle& handle) {
   if (!handle.item->boxed()) {
@@ -20,15 +38,16 @@ bool set_field(Store& store, Handle& handle, const Field& field) {
   if (handle.item == nullptr) store.put(handle, Type::kHash, kNoDeadline, PackedHash::kEmpty);
   if (!handle.item->boxed() && PackedHash::can_hold(field)) {
     const PackedHash packed(handle.item->payload());
-    if (const std::optional<Field> old = packed.find(field.name)) {
-      const std::size_t offset = packed.offset_of(old->value);
-      PackedHash::write(store.splice(handle, offset, 1 + old->value.size(), 1 + field.value.size()),
+    if (const auto old = packed.locate(field.name)) {
+      const std::size_t old_size = 1 + old->field.value.size();
+      PackedHash::write(store.splice(handle, old->end - old_size, old_size, 1 + field.value.size()),
                         field.value);
       return false;
     }
-    if (packed.has_room(field)) {
-      char* const gap = store.splice(handle, handle.item->payload().size(), 0, PackedHash::size_of(field));
-      PackedHash::write(PackedHash::write(gap, field.name), field.value);
+    if (packed.has_room()) {
+      char bytes[PackedHash::kMaxFieldBytes];
+      const std::size_t size = PackedHash::write(bytes, field) - bytes;
+      std::memcpy(store.splice(handle, handle.item->payload().size(), 0, size), bytes, size);
       ++*handle.item->payload_data();
       return true;
     }
@@ -41,10 +60,9 @@ bool set_field(Store& store, Handle& handle, const Field& field) {
 bool erase_field(Store& store, Handle& handle, std::string_view name) {
   if (handle.item == nullptr) return false;
   if (handle.item->boxed()) return unpack(store, handle).erase(name);
-  const PackedHash packed(handle.item->payload());
-  const std::optional<Field> old = packed.find(name);
+  const auto old = PackedHash(handle.item->payload()).locate(name);
   if (!old) return false;
-  store.splice(handle, packed.offset_of(old->name), PackedHash::size_of(*old), 0);
+  store.splice(handle, old->begin, old->end - old->begin, 0);
   --*handle.item->payload_data();
   return true;
 }
@@ -71,18 +89,19 @@ std::size_t Hash::set_all(std::span<const std::string_view> pairs) {
 
 // Makes a new hash with one allocation and one effect, here and on the followers.
 bool Hash::create_packed(std::span<const std::string_view> pairs) {
-  std::array<char, PackedHash::kMaxBytes> bytes;
-  bytes[0] = 0;
-  char* end = bytes.data() + 1;
+  Packer packer;
+  SpelledHash spelled;
   for (std::size_t i = 0; i < pairs.size(); i += 2) {
-    const Field field{pairs[i], pairs[i + 1]};
-    const PackedHash packed({bytes.data(), end});
-    if (!PackedHash::can_hold(field) || !packed.has_room(field) || packed.find(field.name)) return false;
-    end = PackedHash::write(PackedHash::write(end, field.name), field.value);
-    ++bytes[0];
+    for (std::size_t earlier = 0; earlier < i; earlier += 2) {
+      if (PackedHash::same_name(pairs[earlier], pairs[i])) return false;
+    }
+    if (!packer.add({pairs[i], pairs[i + 1]})) return false;
+    spelled.add({pairs[i], pairs[i + 1]});
   }
-  keyspace_.store().put(handle_, Type::kHash, kNoDeadline, {bytes.data(), end});
-  describe(*handle_.item, keyspace_.recorder(handle_.key));
+  ByteWriter operands = keyspace_.recorder(handle_.key).add(kPutHash);
+  operands.varint(kNoDeadline);
+  operands.string(spelled.bytes());
+  keyspace_.store().put(handle_, Type::kHash, kNoDeadline, packer.bytes());
   return true;
 }
 
@@ -100,6 +119,16 @@ void Hash::set_deadline(std::string_view name, UnixMillis deadline) {
   const Field field{name, {}, deadline};
   field.record(kSetFieldDeadline, keyspace_.recorder(handle_.key));
   set_field_deadline(keyspace_.store(), handle_, field);
+}
+
+bool put_hash(Store& store, Handle& handle, std::string_view spelled, UnixMillis deadline) {
+  Packer packer;
+  bool fits = true;
+  if (!SpelledHash::read(spelled, [&](const Field& field) { fits = fits && packer.add(field); }))
+    return false;
+  store.put(handle, Type::kHash, deadline, packer.bytes());
+  // Another node may have codes for more of the names.
+  return fits || SpelledHash::read(spelled, [&](const Field& field) { set_field(store, handle, field); });
 }
 
 bool apply_hash_effect(Store& store, Handle& handle, EffectCode code, ByteReader& operands) {

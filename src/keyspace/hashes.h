@@ -60,6 +60,8 @@ class Hash {
   Handle handle_;
 };
 
+// Replaces any value, unrecorded. Returns false if the bytes are not a SpelledHash's.
+bool put_hash(Store& store, Handle& handle, std::string_view spelled, UnixMillis deadline);
 // The key is a hash or absent.
 bool apply_hash_effect(Store& store, Handle& handle, EffectCode code, ByteReader& operands);
 

@@ -4,6 +4,8 @@
 #include <string>
 #include <utility>
 
+#include "keyspace/packed_hash.h"
+
 namespace quorate::keyspace {
 namespace {
 
@@ -116,7 +118,9 @@ void describe(const Item& item, Recorder out) {
                                 : item.type() == Type::kHash ? kPutHash
                                                              : kPutString);
   operands.varint(item.deadline());
-  item.boxed() ? operands.fixed(item.type()) : operands.string(item.payload());
+  if (item.boxed()) return operands.fixed(item.type());
+  if (item.type() == Type::kString) return operands.string(item.payload());
+  operands.string(SpelledHash(PackedHash(item.payload())).bytes());
 }
 
 std::unique_ptr<replication::SnapshotCursor> open_snapshot(Store& store, const SlotSet& slots) {

@@ -49,6 +49,31 @@ class Benchmark {
     steps_.report("expire", keys_);
   }
 
+  void small_hashes() {
+    const std::string_view pairs[] = {
+        "rider",      "1234567890", "driver",      "1234567890",  "state",       "requested",    "fare",
+        "1250",       "origin",     "52.52,13.40", "destination", "52.49,13.35", "requested_at", "1800000000",
+        "updated_at", "1800000000", "vehicle",     "standard",    "currency",    "EUR"};
+    std::size_t next = 0;
+    const double before = Keyspace::used_bytes();
+    batches(
+        "hash: insert", true, [&] { return next++; },
+        [&](std::string_view key) { keyspace::Hash(db_, key).set_all(pairs); });
+    fmt::print("{:.1f} bytes a hash\n", (Keyspace::used_bytes() - before) / keys_);
+    const auto any = [&] { return random_.below(keys_); };
+    batches("hash: set a field", true, any, [&](std::string_view key) {
+      keyspace::Hash(db_, key).set({"updated_at", "1800000001"});
+    });
+    batches("hash: read all", true, any, [&](std::string_view key) {
+      keyspace::Hash(db_, key).for_each(
+          [&](const keyspace::Field& field) { stream_.append(field.name).append(field.value); });
+    });
+    Keyspace follower;
+    copy_to(follower, keys_);
+    db_.clear();
+    free_all(db_, "hash: flush", keys_);
+  }
+
   void huge_hash() {
     const std::size_t fields = keys_ / 4;
     for (std::size_t i = 0; i < fields;) {
@@ -130,5 +155,6 @@ int main(int count, char** args) {
   if (count != 3) return fmt::print(stderr, "usage: keyspace_speed KEYS SLOTS\n"), 2;
   quorate::speed::Benchmark benchmark(std::stoul(args[1]), std::stoi(args[2]));
   benchmark.strings();
+  benchmark.small_hashes();
   benchmark.huge_hash();
 }

@@ -4,6 +4,7 @@
 
 #include <map>
 #include <set>
+#include <thread>
 
 #include "base/entry.h"
 #include "keyspace/dump.h"
@@ -110,6 +111,45 @@ TEST_F(KeyspaceTest, HashesMatchAModelWhetherPackedOrNot) {
     EXPECT_EQ(follower.digest(), db.digest());
     entry(0, [&] { db.erase("hash"); });
   }
+}
+
+// A new thread has given out no codes.
+TEST(FieldNames, CommonNamesAreStoredOnceAndReachOtherNodesSpelledOut) {
+  std::string stream;
+  std::uint64_t digest = 0;
+  std::jthread([&] {
+    Keyspace db;
+    db.begin(0, kStart);
+    for (int trip = 0; trip < 1000; ++trip) {
+      const std::string rare = "rider " + std::to_string(trip);
+      const std::string_view pairs[] = {"destination", "x", "fare in cents", "y", rare, "z"};
+      Hash(db, std::to_string(trip)).set_all(pairs);
+    }
+    EXPECT_EQ(db.find("999")->payload().size(), 1 + 3 + 3 + 12U);
+    EXPECT_EQ(Hash(db, "999").find("destination")->value, "x");
+    EXPECT_TRUE(Hash(db, "999").erase("destination") && Hash(db, "0").erase("destination"));
+    stream = db.end();
+    digest = db.digest();
+  }).join();
+  Keyspace other;
+  EXPECT_TRUE(other.apply(stream));
+  EXPECT_EQ(other.digest(), digest);
+}
+
+TEST_F(KeyspaceTest, AHashThatAnotherNodeCouldPackIsLoadedEvenIfThisOneCannot) {
+  std::string entries, spelled(1, 40);
+  for (int i = 0; i < 40; ++i)
+    spelled += std::string{1, static_cast<char>(i), '\xff'} + std::string(255, 'v');
+  EntryWriter writer(entries);
+  ByteWriter operands = writer.add(0, "hash", kPutHash);
+  operands.varint(kStart + 5);
+  operands.string(spelled);
+  writer.close();
+  ASSERT_TRUE(db.apply(entries) && follower.apply(entries));
+  entry(0, [&] {
+    EXPECT_EQ(Hash(db, "hash").size(), 40U);
+    EXPECT_EQ(db.find("hash")->deadline(), kStart + 5);
+  });
 }
 
 TEST_F(KeyspaceTest, ATypicalKeyTakesOneSizeClassWithOrWithoutADeadline) {

@@ -1,0 +1,44 @@
+// Short codes for the field names that many hashes share, so that a packed hash need not spell them out.
+// A name that has been stored often gets a code for good, while codes last. Codes belong to the thread, and
+// never leave its memory.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <string_view>
+
+namespace quorate::keyspace {
+
+class FieldNames {
+ public:
+  static constexpr std::size_t kCodes = 191;
+
+  std::string_view name(unsigned code) const { return {names_[code].text, names_[code].size}; }
+  // Call it once each time that the name is to be stored.
+  std::optional<unsigned> code_for(std::string_view name);
+
+ private:
+  static constexpr std::size_t kCells = 1024;
+  static constexpr unsigned kUsesToEarnCode = 64;
+
+  struct Name {
+    std::uint8_t size;
+    char text[31];
+  };
+  // The name that leads among those with this cell, and by how many uses.
+  struct Candidate {
+    std::uint16_t fingerprint;
+    std::uint8_t lead;
+  };
+
+  std::array<Name, kCodes> names_{};
+  std::array<std::uint8_t, kCells> index_{};  // Codes plus one, with linear probing.
+  std::array<Candidate, kCells> candidates_{};
+  unsigned count_ = 0;
+  unsigned clashes_ = 0;
+};
+
+inline constinit thread_local FieldNames field_names;
+
+}  // namespace quorate::keyspace
