@@ -7,11 +7,6 @@
 #include "base/testing.h"
 
 namespace quorate::storage {
-namespace {
-
-constexpr std::size_t kKeptCapacity = 256 << 10;
-
-}  // namespace
 
 LogWriter::LogWriter(FileSystem& files, SharedMemory& memory, const Options& options, const Signals& signals,
                      RingId ring)
@@ -93,15 +88,17 @@ Instant LogWriter::step(Instant now) {
   bool busy = false;
   try {
     const std::uint64_t wanted = sync_wanted_;
+    const bool sync_due = now >= sync_at_;
     busy = drain();
     if (!unsynced_.empty()) {
       sync_at_ = std::min(sync_at_, now + options_.sync_every);
       write();
       const bool large = unsynced_.size() >= options_.unsynced_bytes ||
                          file_synced_ + unsynced_.size() >= options_.segment_bytes;
-      if (wanted > synced_ || now >= sync_at_ || large || failing()) sync();
+      if (wanted > synced_ || sync_due || large || failing()) sync();
     }
     if (failing()) set_failure({});
+    if ((sync_due || !busy) && unsynced_.empty()) std::string().swap(unsynced_);  // A burst has ended.
   } catch (const std::system_error& error) {
     QUORATE_PROBE("log_write_failed");
     set_failure(error.what());
@@ -159,9 +156,6 @@ void LogWriter::sync() {
   file_->sync();
   if (file_synced_ == 0) files_.sync_names();
   file_synced_ += unsynced_.size();
-  if (unsynced_.size() < unsynced_.capacity() / 4 && unsynced_.capacity() > kKeptCapacity) {
-    std::string().swap(unsynced_);
-  }
   unsynced_.clear();
   sync_at_ = kNever;
   const std::uint64_t before = synced_.exchange(drained_);
