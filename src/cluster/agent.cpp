@@ -46,7 +46,7 @@ struct Agent::Parts {
   Detector detector{context};
   Ledger ledger{context};
   Voter voter{context, ledger, gossip};
-  Renewer renewer{context, ledger, detector};
+  Renewer renewer{context, ledger, gossip, detector};
   Home home{context};
   Keeper keeper{context, home, detector};
   Steward steward{context};

@@ -109,19 +109,23 @@ class Backoff {
  public:
   void start(Instant now, Duration first, Duration limit) {
     at_ = now;
+    fired_ = 0;
     wait_ = first;
     limit_ = std::max(first, limit);
   }
   bool fire(Context& context) {
     if (!context.due(at_)) return false;
+    ++fired_;
     at_ = context.now + wait_;
     wait_ = std::min(wait_ * 2, limit_);
     context.wake_by(at_);
     return true;
   }
+  bool repeated() const { return fired_ > 1; }
 
  private:
   Instant at_ = kNever;
+  unsigned fired_ = 0;
   Duration wait_{};
   Duration limit_{};
 };

@@ -203,6 +203,12 @@ struct RenewalAccepted {
   bool valid() const { return voice <= Tally::Voice::kSeated; }
 };
 
+// For those who have the value already, from the claim.
+struct RenewalChosen {
+  RenewalBallot ballot;
+  QUORATE_FIELDS(ballot)
+};
+
 struct Outbid {
   RenewalBallot seal;
   QUORATE_FIELDS(seal)
@@ -270,6 +276,6 @@ using Message =
     std::variant<Probe, NotHere, Who, News, Pull, PullAgain, Roll, Renewal, Goal, Reborn, Fragment, Check,
                  Unreachable, VoteRequest, Vote, Claim, Accepted, Refusal, PreVote, Present, SealRequest,
                  Sealed, RenewalClaim, RenewalAccepted, Outbid, Succeed, YieldRequest, Yielded, Assign,
-                 MayRebuild, Drain, Revive, BeginMove, Retire, Standing>;
+                 MayRebuild, Drain, Revive, BeginMove, Retire, Standing, RenewalChosen>;
 
 }  // namespace quorate::cluster

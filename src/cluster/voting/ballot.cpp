@@ -5,10 +5,12 @@
 
 namespace quorate::cluster {
 
-std::vector<NodeId> silent_seats(const Roll& roll, const Tally& tally) {
+std::vector<NodeId> silent_seats(const Map& map, const Tally& tally, bool failed_too) {
+  const Roll& roll = map.roll();
   std::vector<NodeId> nodes;
   for (std::size_t seat = 0; seat < roll.seats.size(); ++seat) {
-    if (!tally.has(seat)) nodes.push_back(roll.seats[seat].node);
+    const NodeEntry* entry = tally.has(seat) ? nullptr : map.node(roll.seats[seat].node);
+    if (entry && (failed_too || entry->alive())) nodes.push_back(entry->id);
   }
   return nodes;
 }
@@ -99,7 +101,7 @@ void Ballot::check() {
 
 void Ballot::repeat() {
   if ((step_ != Step::kVoting && step_ != Step::kClaiming) || !timer_.fire(context_)) return;
-  const std::vector<NodeId> voters = silent_seats(context_.map.roll(), tally_);
+  const std::vector<NodeId> voters = silent_seats(context_.map, tally_, timer_.repeated());
   if (step_ == Step::kVoting) {
     context_.send(voters, VoteRequest{epoch_, known_, evidence_});
   } else {

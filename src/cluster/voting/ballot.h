@@ -7,8 +7,8 @@
 
 namespace quorate::cluster {
 
-// The seats that have not answered yet.
-std::vector<NodeId> silent_seats(const Roll& roll, const Tally& tally);
+// The seats that have not answered yet. A first request spares itself those that are FAIL.
+std::vector<NodeId> silent_seats(const Map& map, const Tally& tally, bool failed_too);
 // Repeats a request to voters, allowing more time on a larger roll.
 void start_repeats(Backoff& timer, const Context& context);
 

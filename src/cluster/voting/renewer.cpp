@@ -166,10 +166,14 @@ void Renewer::finish() {
        .voters = tally_.voters(roll),
        .seats = static_cast<unsigned>(roll.seats.size())});
   // Other nodes learn of it from the header of their next probe.
-  std::set<NodeId> concerned = {context_.id};
-  for (const Seat& seat : roll.seats) concerned.insert(seat.node);
-  for (const Seat& seat : renewal.seated) concerned.insert(seat.node);
-  context_.send(std::vector(concerned.begin(), concerned.end()), renewal);
+  const std::vector<NodeId> old_seats = silent_seats(context_.map, Tally(roll), false);
+  std::vector<NodeId> new_seats;
+  for (const Seat& seat : renewal.seated) {
+    if (!roll.seat_of(seat.node)) new_seats.push_back(seat.node);
+  }
+  gossip_.on(Sender{context_.header()}, renewal);
+  context_.send(new_seats, renewal);
+  context_.send(old_seats, RenewalChosen{ballot_});
   step_ = Step::kIdle;
   look_at_ = context_.now + kStagger;
 }
@@ -184,7 +188,7 @@ void Renewer::on(const Sender& from, const Outbid& outbid) {
 void Renewer::repeat() {
   const Map& map = context_.map;
   if (!timer_.fire(context_)) return;
-  std::vector<NodeId> nodes = silent_seats(map.roll(), tally_);
+  std::vector<NodeId> nodes = silent_seats(map, tally_, step_ == Step::kPreVote || timer_.repeated());
   if (step_ == Step::kPreVote) {
     for (const Seat& seat : wanted_) {
       if (!map.roll().seat_of(seat.node) && !present_.contains(seat.node)) nodes.push_back(seat.node);

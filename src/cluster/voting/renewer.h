@@ -7,6 +7,7 @@
 #include <set>
 
 #include "cluster/bus/detector.h"
+#include "cluster/bus/gossip.h"
 #include "cluster/context.h"
 #include "cluster/voting/ledger.h"
 
@@ -14,8 +15,8 @@ namespace quorate::cluster {
 
 class Renewer {
  public:
-  Renewer(Context& context, Ledger& ledger, const Detector& detector)
-      : context_(context), ledger_(ledger), detector_(detector) {}
+  Renewer(Context& context, Ledger& ledger, Gossip& gossip, const Detector& detector)
+      : context_(context), ledger_(ledger), gossip_(gossip), detector_(detector) {}
 
   void on(const Sender& from, const Present& present);
   void on(const Sender& from, const Sealed& sealed);
@@ -39,6 +40,7 @@ class Renewer {
 
   Context& context_;
   Ledger& ledger_;
+  Gossip& gossip_;
   const Detector& detector_;
 
   Revision revision_;

@@ -176,4 +176,10 @@ void Voter::on(const Sender& from, const RenewalClaim& claim) {
   ledger_.answer_once_saved(from, RenewalAccepted{claim.ballot, voice()});
 }
 
+void Voter::on(const Sender& from, const RenewalChosen& chosen) {
+  const std::optional<RenewalClaim>& accepted = ledger_.table().renewal;
+  if (accepted && accepted->ballot == chosen.ballot && accepted->renewal.number == from.roll)
+    gossip_.on(from, accepted->renewal);
+}
+
 }  // namespace quorate::cluster

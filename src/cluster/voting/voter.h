@@ -19,6 +19,7 @@ class Voter {
   void on(const Sender& from, const PreVote& request);
   void on(const Sender& from, const SealRequest& request);
   void on(const Sender& from, const RenewalClaim& claim);
+  void on(const Sender& from, const RenewalChosen& chosen);
 
  private:
   Tally::Voice voice() const;
