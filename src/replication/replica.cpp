@@ -47,11 +47,15 @@ class Replica::Roles {
     const auto* hello = std::get_if<wire::Hello>(&frame);
     if (hello != nullptr && primary() != nullptr) {
       if (hello->shard != context.view->shard) return false;
-      if (hello->tenure > highest_tenure_ && !QUORATE_BROKEN("S2_tenure")) {
+      if (hello->tenure > highest_tenure_) {
         QUORATE_PROBE("deposed_by_hello");
         highest_tenure_ = hello->tenure;
         choose_role(now);
       }
+    }
+    if (QUORATE_BROKEN("S4_stop") && primary() != nullptr && std::holds_alternative<wire::Batch>(frame)) {
+      wire::send(context.host, link, wire::Ack{.round = std::get<wire::Batch>(frame).round, .whole = true});
+      return true;
     }
     bool keep = false;
     with_role([&](auto& role) { keep = role.receive(link, frame, now); });
@@ -159,7 +163,8 @@ class Replica::Roles {
 
     bool current = false;
     with_role([&](auto& role) { current = role.current() && !outdated && !held_follower; });
-    if (current || (QUORATE_BROKEN("S4_highest") && role_.index() == 1 && view.primary != copy.id())) return;
+    if (current) return;
+    if (QUORATE_BROKEN("S4_stop") && view.primary == copy.id()) role_.emplace<std::monostate>();
     if (primary() != nullptr)
       context.note("no longer the primary: tenure {} has begun", highest_tenure_.value);
     leave_role();
