@@ -251,7 +251,7 @@ void Faults::starve(const Nodes& victims, Duration lasting) {
   const Duration lag = stage_.any_scale(2ms, 600ms);
   for_processes(victims, [&](Process& process) {
     process.set_lag(lag);
-    undo_after(lasting, [&process] { process.set_lag(Thread::kUsualLag); });
+    undo_after(lasting, [this, &process] { process.set_lag(world_.plan.thread_lag); });
   });
 }
 

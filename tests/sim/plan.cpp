@@ -34,7 +34,8 @@ void draw_large_shape(Random& random, Plan& plan, unsigned nodes) {
   plan.racks = nodes >= 21 ? 7 : 3;
   plan.nodes_per_host = nodes >= 100 ? one_of(random, {1U, 4U, 8U}) : 1;
   plan.keys_per_shard = 1;
-  plan.command_gap = 200ms;
+  plan.command_gap = 400ms;
+  plan.thread_lag = 2ms;
 }
 
 void draw_timers(Random& random, Plan& plan) {
@@ -47,6 +48,7 @@ void draw_timers(Random& random, Plan& plan) {
   vary(random, plan.replication.fresh_for, {50ms, 5s});
   vary(random, plan.storage.drain_every, {5ms, 300ms});
   vary(random, plan.storage.sync_every, {50ms, 10s});
+  vary(random, plan.thread_lag, {500us, 4ms});
   vary(random, plan.latency, {30us, 1ms, 5ms});
   vary(random, plan.sync_time, {100us, 10ms, 20ms});
 }

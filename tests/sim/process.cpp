@@ -27,6 +27,7 @@ Process::Process(World& world, Machine& machine)
         });
       }) {
   Random& random = world.stage.random;
+  set_lag(world.plan.thread_lag);
   disk_speed_changed();
   mount_ = std::make_unique<Mount>(machine.folder.volume, machine.rings, machine.disk_trouble, random);
   storage::Signals signals{[this] { data_thread_.wake(); }, [this] { log_thread_.wake(); },

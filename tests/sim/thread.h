@@ -28,8 +28,6 @@ class Clock {
 // Each time it wakes it runs its queued tasks in order, and then one turn. It must outlive the simulation.
 class Thread {
  public:
-  static constexpr Duration kUsualLag = 40us;
-
   // `turn` returns when it next wants to run, by `clock`.
   Thread(Stage& stage, const Clock& clock, std::string name, std::function<Instant()> turn);
 
@@ -55,7 +53,7 @@ class Thread {
   std::function<Instant()> turn_;
   std::vector<Task> inbox_;
   std::vector<Task> running_;
-  Duration lag_ = kUsualLag;
+  Duration lag_{};
   Instant wanted_ = kNever;  // By `clock_`.
   Instant armed_ = kNever;   // By the stage's time.
   Instant counting_since_;

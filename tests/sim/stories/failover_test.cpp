@@ -145,7 +145,7 @@ STORY(Failover, ASlowGoodReplicaBeatsAnEmptyOne) {
   story.kill(copies[0]);
 
   EXPECT_EQ(story.await("take-over"), copies[1]);
-  story.process(copies[1])->set_lag(Thread::kUsualLag);
+  story.process(copies[1])->set_lag(story.plan.thread_lag);
   story.heal();
 }
 
