@@ -102,7 +102,7 @@ void DataSide::release(replication::Round round) {
                        execution_words(held.execution));
     world_.history.answer(held.execution);
     if (held_.empty() || held_.front().round > round) {
-      world_.check_copies_hold(process_.number(), held.tenure, held.end);
+      world_.answered(held.tenure, held.end);
     }
     reply(held.command, Outcome::kDone);
     if (held.command.wait_for_disk) awaiting_disk_.push_back(std::move(held));

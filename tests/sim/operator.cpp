@@ -19,9 +19,11 @@ void create_cluster(World& world) {
   world.run_for(20 * world.plan.sync_time);
   json nodes = json::array();
   for (const NodeNumber node : world.all()) {
-    world.process(node)->request("NODE", "", [&](const auto& answer) { nodes.push_back(json::parse(answer.text)); });
+    world.process(node)->request("NODE", "",
+                                 [&](const auto& answer) { nodes.push_back(json::parse(answer.text)); });
   }
-  if (!world.run_until([&] { return nodes.size() == world.size(); }, 1s)) throw Violation{"no answer", "NODE"};
+  if (!world.run_until([&] { return nodes.size() == world.size(); }, 1s))
+    throw Violation{"no answer", "NODE"};
   const json request{{"replicas", world.plan.replicas}, {"shards", world.plan.shards}, {"nodes", nodes}};
   const auto creator = static_cast<NodeNumber>(world.stage.random.below(world.size()));
   const cluster::Answer answer = ask(world, creator, "CREATE", request.dump());

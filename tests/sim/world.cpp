@@ -254,6 +254,7 @@ void World::logged(NodeNumber node, const cluster::Event& event) {
 void World::chosen(NodeNumber node, const cluster::Record& record) {
   if (stage.tracing(Detail::kSteps)) stage.trace(Detail::kSteps, node, "CHOSEN {}", words(*this, record));
   records.chosen(record);
+  check_copies_hold(record.shard());
 }
 
 void World::reported(NodeNumber node, const replication::Report& report) {
@@ -268,17 +269,24 @@ void World::reported(NodeNumber node, const replication::Report& report) {
   if (std::holds_alternative<replication::TransferEnded>(report)) reach("transferred", node);
 }
 
-void World::check_copies_hold(NodeNumber primary, Tenure tenure, Offset end) {
-  const auto found = records.newest().find(cluster::shard_of(Epoch(tenure.value)));
-  if (found == records.newest().end() || found->second.tenure != tenure) return;
-  for (const cluster::Member& member : found->second.in_sync) {
+void World::answered(Tenure tenure, Offset end) {
+  answered_[tenure] = end;
+  check_copies_hold(cluster::shard_of(Epoch(tenure.value)));
+}
+
+// S1 to S3: each copy in the newest record holds the stream as far as that tenure's replies have shown it.
+void World::check_copies_hold(ShardId shard) {
+  const auto found = records.newest().find(shard);
+  if (found == records.newest().end()) return;
+  const Offset end = answered_[found->second.tenure];
+  for (const cluster::Member& member : found->second.in_sync | std::views::drop(1)) {
     Process* follower = process(number_of(member.node));
-    if (follower == nullptr || follower->number() == primary) continue;
+    if (follower == nullptr) continue;
     const replication::Status status = follower->data().replica().stats().status;
     if (status.copy == member.copy && status.position.offset < end) {
-      stage.violate("an in-sync copy lacks an answered command",
-                    fmt::format("n{} answered up to offset {}, but n{}'s {}", primary, end.value,
-                                follower->number(), words(status)));
+      stage.violate(
+          "an in-sync copy lacks an answered command",
+          fmt::format("replies reach offset {}, but n{}'s {}", end.value, follower->number(), words(status)));
     }
   }
 }

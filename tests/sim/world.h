@@ -75,8 +75,8 @@ class World {
   void logged(NodeNumber node, const cluster::Event& event);
   void chosen(NodeNumber node, const cluster::Record& record);
   void reported(NodeNumber node, const replication::Report& report);
-  // S1 to S3: when a primary answers, each copy of its tenure's newest record holds the stream up to there.
-  void check_copies_hold(NodeNumber primary, Tenure tenure, Offset end);
+  // A primary has released the replies of commands that ran up to there.
+  void answered(Tenure tenure, Offset end);
 
   const Plan plan;
   Stage stage;
@@ -85,6 +85,7 @@ class World {
   Records records;
 
  private:
+  void check_copies_hold(ShardId shard);
   void new_folder(Machine& machine);
   void end_process(Machine& machine);
   // Null if the address is no longer anyone's.
@@ -95,6 +96,7 @@ class World {
   std::vector<NodeNumber> by_port_;
   std::map<NodeId, NodeNumber> numbers_;
   std::map<std::string, unsigned> events_;
+  std::map<Tenure, Offset> answered_;
   std::vector<std::uint64_t> bus_bytes_;
   std::deque<Socket> sockets_;
   std::deque<Process> processes_;

@@ -18,13 +18,15 @@ double peak_bus_rate(Story& story) {
 
 STORY(Bus, ItsCostIsFlatAndItRaisesNoFalseFail) {
   for (const unsigned nodes : {60, 180, 540}) {
-    Story story({.shards = nodes / 3, .racks = 4, .keys_per_shard = 1, .command_gap = 500ms});
+    Plan plan{.shards = nodes / 3, .racks = 4, .keys_per_shard = 1, .command_gap = 500ms};
+    plan.cluster.rebalance_after = 1min;  // Hand-overs are no part of the quiet cost.
+    Story story(plan);
     story.run_for(2s);
     EXPECT_LT(peak_bus_rate(story), 10'000) << nodes;
     EXPECT_EQ(story.events("fail"), 0);
 
     for (const NodeNumber node : story.rack(0)) story.kill(node);
-    story.run_for(4s);  // Primaries are spread again after 10 s, which is not the quiet cost.
+    story.run_for(10s);
     const unsigned fails = story.events("fail");
     EXPECT_LT(peak_bus_rate(story), 10'000) << nodes;
     EXPECT_EQ(story.events("fail"), fails);

@@ -37,6 +37,10 @@ class Story : public World {
       return !std::holds_alternative<Message>(message) || !wanted(from, to, std::get<Message>(message));
     };
   }
+  template <typename... Messages>
+  static Packets kinds() {
+    return ((1ULL << cluster::Message(Messages{}).index()) | ...);
+  }
   // Restarts the dead and mends the network. The cluster must return to full strength, with nothing lost.
   void heal();
 

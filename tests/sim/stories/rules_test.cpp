@@ -1,0 +1,311 @@
+// The checks must be able to fail: each rule is broken in turn, in the real code, and has to be caught.
+// Random faults catch most. The rest need so exact a sequence that they get a story, which must also pass
+// with the rule intact.
+#include "sim/hooks.h"
+#include "sim/stories/story.h"
+#include "sim/trial.h"
+
+namespace quorate::sim {
+namespace {
+
+using namespace cluster;  // NOLINT(google-build-using-namespace)
+using Damage = World::Damage;
+
+Plan syncing_plan() {
+  Plan plan{.shards = 5};
+  plan.replication.ack_after_disk = true;
+  return plan;
+}
+
+// Only a ballot's proposer learns that it was chosen.
+void keep_records_secret(Story& story) {
+  story.drop<News>([](NodeNumber, NodeNumber, const News& news) { return !news.records.empty(); });
+}
+
+void an_admission_outlasts_another_ballot() {
+  Story story({.shards = 5, .replicas = 3, .racks = 4});
+  const Nodes copies = story.copies(0);
+  const NodeNumber joiner = copies[3];
+  story.kill(joiner);
+  story.await("evict");
+  const auto no_claims = story.network.impair({copies[0]}, story.all(), {Story::kinds<Accepted>()});
+  story.kill(copies[2]);
+  story.run_for(100ms);
+  story.start(joiner);
+  story.await("caught-up");
+
+  story.network.impair({copies[0]}, {joiner}, {kLinkPackets});
+  for (Socket* socket : story.process(joiner)->data().sockets()) socket->reset(false);
+  story.network.impair({copies[0]}, story.all(), {Story::kinds<Vote>(), 0, 0, 300ms});
+  story.network.mend(no_claims);
+  story.await("evict");
+  story.write(copies[0], 0);
+  story.heal();
+}
+
+void a_hand_over_under_load_drops_no_copy() {
+  Story story({.command_gap = 1ms});
+  story.network.impair(story.all(), story.all(), {kLinkPackets, 0, 0, 10ms});
+  ask(story, story.heir(0), "FAILOVER");
+  story.run_for(100ms);
+  if (story.events("evict") > 0) throw Violation{"a hand-over dropped a copy", ""};
+}
+
+void an_eviction_is_known_only_to_the_old_voters() {
+  Story story({.shards = 5});
+  const Nodes copies = story.copies(0);
+  keep_records_secret(story);
+  story.network.impair({copies[0]}, {copies[1]}, {kLinkPackets});
+  story.await("evict");
+  story.run_for(500ms);
+
+  const auto no_votes = story.network.impair(story.all(), story.all(), {Story::kinds<VoteRequest>()});
+  story.kill(copies[0]);
+  story.await("renewal");
+  story.network.impair({copies[2]}, story.all(), {Story::kinds<VoteRequest>()});
+  story.network.mend(no_votes);
+  story.run_for(3s);
+  story.heal();
+}
+
+void a_primary_claims_after_its_heir_has_won() {
+  Story story({.shards = 5, .replicas = 1});
+  const Nodes copies = story.copies(0);
+  keep_records_secret(story);
+  story.network.impair(story.all(), story.all(), {Story::kinds<PreVote, Assign>()});
+  story.network.impair({copies[0]}, {copies[1]}, {kLinkPackets});
+  const auto no_claims = story.network.impair({copies[0]}, story.all(), {Story::kinds<Claim>()});
+  const auto no_heir = story.network.impair({copies[1]}, story.all(), {Story::kinds<VoteRequest>()});
+  story.run_for(6s);
+
+  const auto away = story.network.impair({copies[0]}, story.all(), {});
+  story.network.mend(no_heir);
+  story.await("take-over");
+  story.run_for(500ms);
+  story.network.mend(away);
+  story.network.mend(no_claims);
+  story.run_for(3s);
+  story.heal();
+}
+
+void the_voters_die_before_they_have_synced() {
+  Story story({});
+  const Nodes copies = story.copies(0);
+  for (const unsigned shard : {1, 2}) story.process(story.primary(shard))->pause(Process::Part::kDisk);
+  story.network.impair(story.all(), story.all(), {Story::kinds<PreVote>()});
+  story.kill(copies[0]);
+  story.run_for(300ms);
+  for (const NodeNumber node : story.all()) story.kill(node);
+  story.network.mend_all();
+  for (const NodeNumber node : story.all_but({copies[1], copies[2]})) story.start(node);
+  story.run_for(5s);
+  story.heal();
+}
+
+void a_voter_comes_back_with_an_older_table() {
+  Story story({});
+  const Nodes copies = story.copies(0);
+  const Nodes side{story.primary(1), story.primary(2), copies[1]};
+  keep_records_secret(story);
+  story.network.impair(story.all(), story.all(), {Story::kinds<PreVote, Unreachable>()});
+  story.back_up(side[0]);
+  story.network.impair({side[1], side[2]}, story.all_but({side[1], side[2]}), {});
+  story.await("evict", copies[0]);
+  story.run_for(500ms);
+
+  story.kill(side[0]);
+  story.damage(side[0], Damage::kOlder);
+  story.network.mend_all();
+  story.network.impair(side, story.all_but(side), {});
+  story.start(side[0]);
+  story.run_for(8s);
+  story.heal();
+}
+
+void a_renewal_is_known_only_to_its_dead_driver() {
+  Story story({.shards = 5});
+  story.network.impair(story.all(), story.all(), {Story::kinds<Renewal, Roll>()});
+  story.kill(story.primary(4));
+  story.kill(story.await("renewal"));
+  story.run_for(5s);
+  story.heal();
+}
+
+void a_ballot_races_a_stalled_renewal() {
+  Story story({.shards = 5});
+  NodeNumber driver = kNobody;
+  story.drop<RenewalClaim>([&](NodeNumber from, NodeNumber, const RenewalClaim&) {
+    driver = from;
+    return true;
+  });
+  story.kill(story.primary(4));
+  story.run_until([&] { return driver != kNobody; }, 5s, 1ms);
+  const auto stall =
+      story.network.impair(story.all(), story.all(), {Story::kinds<SealRequest, RenewalClaim>()});
+  keep_records_secret(story);
+  story.network.impair(story.all(), story.all(), {Story::kinds<Refusal>()});
+
+  const Nodes copies = story.copies(driver == story.primary(0) ? 1 : 0);
+  story.network.impair({copies[0]}, {copies[1]}, {kLinkPackets});
+  story.run_for(4s);
+  story.kill(copies[0]);
+  story.network.mend(stall);
+  story.run_for(5s);
+  story.heal();
+}
+
+void two_sides_hold_different_rolls() {
+  Story story({});
+  const NodeNumber unseated = story.primary(2);
+  const Nodes behind{unseated, story.heir(1)};
+  story.network.impair(behind, story.all(), {Story::kinds<Roll, Renewal>()});
+  const auto away = story.network.impair({unseated}, story.all(), {});
+  story.await("renewal");
+  story.run_for(100ms);
+
+  story.network.mend(away);
+  const Nodes side{behind[0], behind[1], story.primary(0)};
+  story.network.impair(side, story.all_but(side), {});
+  story.run_for(5s);
+  story.heal();
+}
+
+void an_older_folder_meets_a_voter_that_missed_a_renewal() {
+  Story story({});
+  const Nodes side{story.primary(0), story.primary(2)};
+  story.back_up(side[0]);
+  const auto away = story.network.impair({side[1]}, story.all(), {});
+  story.await("renewal");
+  story.run_for(100ms);
+
+  story.kill(side[0]);
+  story.damage(side[0], Damage::kOlder);
+  story.network.impair(side, story.all_but(side), {});
+  story.network.impair(side, side, {.loss = 0, .duplication = 1});
+  story.network.mend(away);
+  story.start(side[0]);
+  story.run_for(15s);
+  story.heal();
+}
+
+void power_fails_while_every_disk_hangs() {
+  Story story(syncing_plan());
+  const Nodes copies = story.copies(0);
+  for (const NodeNumber node : copies) story.process(node)->pause(Process::Part::kDisk);
+  story.run_for(300ms);
+  for (const NodeNumber node : copies) story.cut_power(node);
+  story.heal();
+}
+
+void one_older_log_comes_back_first() {
+  Story story(syncing_plan());
+  const Nodes copies = story.copies(0);
+  story.back_up(copies[1]);
+  story.run_for(1s);
+  for (const NodeNumber node : copies) story.cut_power(node);
+  story.damage(copies[1], Damage::kOlder);
+  story.start(copies[1]);
+  story.run_for(8s);
+  story.heal();
+}
+
+void the_last_copy_loses_power_before_its_mark_is_synced() {
+  Story story({.shards = 5});
+  const Nodes copies = story.copies(0);
+  story.process(copies[0])->pause(Process::Part::kDisk);
+  story.kill(copies[1]);
+  story.kill(copies[2]);
+  story.run_until([&] { return story.copies(0).size() == 1; }, 1s, 100us);
+  story.cut_power(copies[0]);
+  story.heal();
+}
+
+void the_last_copy_comes_back_from_before_its_mark() {
+  Story story(syncing_plan());
+  const Nodes copies = story.copies(0);
+  story.back_up(copies[0]);
+  story.run_for(1s);
+  story.kill(copies[1]);
+  story.kill(copies[2]);
+  story.run_until([&] { return story.copies(0).size() == 1; }, 5s, 100us);
+  story.cut_power(copies[0]);
+  story.damage(copies[0], Damage::kOlder);
+  story.start(copies[0]);
+  story.run_for(5s);
+}
+
+void a_source_dies_just_after_its_drop() {
+  Story story({.spares = 3, .keys_per_shard = 20, .command_gap = 5ms});
+  ask(story, 0, "RESHARD", R"({"shards": 4, "confirm": true})");
+  story.run_until([&] { return story.record(0).outgoing && story.record(0).outgoing->dropped; }, 10s, 10us);
+  story.kill(story.primary(0));
+  story.run_for(3s);
+  story.heal();
+}
+
+const std::map<std::string, void (*)()> kStories{
+    {"S8_highest", an_eviction_is_known_only_to_the_old_voters},
+    {"S11_merge_record", an_eviction_is_known_only_to_the_old_voters},
+    {"S12_empty_table", an_eviction_is_known_only_to_the_old_voters},
+    {"S8_refuse", a_primary_claims_after_its_heir_has_won},
+    {"S9_tenure", a_primary_claims_after_its_heir_has_won},
+    {"S10_sync", the_voters_die_before_they_have_synced},
+    {"S12_restart", a_voter_comes_back_with_an_older_table},
+    {"S11_adopt", a_renewal_is_known_only_to_its_dead_driver},
+    {"S14_complete", one_older_log_comes_back_first},
+    {"S14_later_of_two", one_older_log_comes_back_first},
+    {"S15_drop_is_final", a_source_dies_just_after_its_drop},
+    {"S2_newer", an_admission_outlasts_another_ballot},
+    {"S9_drained", a_hand_over_under_load_drops_no_copy},
+    {"S11_seal", a_ballot_races_a_stalled_renewal},
+    {"S12_one_roll", two_sides_hold_different_rolls},
+    {"S13_margin", an_older_folder_meets_a_voter_that_missed_a_renewal},
+    {"S13_by_seat", an_older_folder_meets_a_voter_that_missed_a_renewal},
+    {"S14_ack_before_log", power_fails_while_every_disk_hangs},
+    {"S14_hold", the_last_copy_loses_power_before_its_mark_is_synced},
+    {"S14_mark", the_last_copy_comes_back_from_before_its_mark}};
+
+std::optional<Violation> ending_of(void (*story)()) {
+  try {
+    story();
+  } catch (const Violation& violation) {
+    return violation;
+  }
+  return std::nullopt;
+}
+
+std::optional<Violation> search() {
+  for (std::uint64_t seed = 1; seed <= 5000; ++seed) {
+    std::optional<Violation> violation = run_trial(seed).violation;
+    if (violation && violation->of_safety) return Violation{violation->kind, fmt::format("seed {}", seed)};
+  }
+  return std::nullopt;
+}
+
+class Rule : public testing::TestWithParam<std::string> {
+  void TearDown() override { switches()[GetParam()] = false; }
+};
+
+TEST_P(Rule, IsCaughtWhenBroken) {
+  const std::string& rule = GetParam();
+  if (kStories.contains(rule)) {
+    const std::optional<Violation> intact = ending_of(kStories.at(rule));
+    ASSERT_FALSE(intact) << intact->kind << ": " << intact->detail;
+  }
+  switches()[rule] = true;
+  const std::optional<Violation> caught = kStories.contains(rule) ? ending_of(kStories.at(rule)) : search();
+  ASSERT_TRUE(caught);
+  fmt::print("{} is caught: {} ({})\n", rule, caught->kind, caught->detail);
+}
+
+std::vector<std::string> rules() {
+  std::vector<std::string> names;
+  for (const auto& [name, broken] : switches()) names.push_back(name);
+  return names;
+}
+
+INSTANTIATE_TEST_SUITE_P(Safety, Rule, testing::ValuesIn(rules()),
+                         [](const auto& test) { return test.param; });
+
+}  // namespace
+}  // namespace quorate::sim
