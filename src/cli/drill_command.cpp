@@ -102,8 +102,9 @@ Action define(Arguments& arguments) {
   arguments.optional("--clients", drill.load.clients, "Clients that contend for each tested slot")
       .within(1, 8);
   arguments.optional("--keys", drill.ballast, "Further keys, written first and read last").within(0, 1e7);
-  arguments.optional("--workload", drill.load.workloads, "Use only these kinds of object").one_of(workloads);
-  arguments.optional("--fault", drill.faults, "For random: draw only these")
+  arguments.optional("--workload", drill.load.workloads, "Use only this kind of object. May be repeated")
+      .one_of(workloads);
+  arguments.optional("--fault", drill.faults, "For random: draw only this. May be repeated")
       .one_of(drill::random_fault_names());
   arguments.optional("--overlap", drill.overlap, "For random: the most faults at once").within(1, 20);
   arguments

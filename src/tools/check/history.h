@@ -31,6 +31,7 @@ struct Operation {
   std::string object;  // Names the keys that are checked together. No key belongs to two objects.
   Slot slot = 0;
   bool writes = false;
+  bool behind_refusal = false;  // It was sent in one packet with, and after, a request that was refused.
   Outcome outcome = Outcome::kUnknown;
   Instant sent;
   Instant answered;  // For an unknown outcome, when the client gave up.

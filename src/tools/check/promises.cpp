@@ -129,6 +129,19 @@ Violations check_ledgers(const History& history) {
   return found;
 }
 
+Violations check_pipelines(const History& history) {
+  Violations found;
+  for (const auto* part : {&history.operations, &history.ledger}) {
+    for (const Operation& operation : *part) {
+      if (!operation.behind_refusal || operation.outcome != Outcome::kDone) continue;
+      found.push_back({"pipeline order",
+                       "a request ran although one before it in its pipeline was refused",
+                       {describe(operation, history.origin)}});
+    }
+  }
+  return found;
+}
+
 Violations check_fences(const History& history) {
   std::map<Slot, Operations> slots;
   group(slots, history.operations, &Operation::slot);

@@ -26,6 +26,9 @@ Violations check_linearizable(const History& history, const SearchOptions& optio
 // A ledger ends with every acknowledged entry, no refused one, and none that was never sent.
 Violations check_ledgers(const History& history);
 
+// What is pipelined behind a refused request for the same slot does not run.
+Violations check_pipelines(const History& history);
+
 // One node answers for a slot in an epoch, and none answers in an epoch older than one already seen.
 Violations check_fences(const History& history);
 

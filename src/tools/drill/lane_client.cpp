@@ -35,6 +35,10 @@ void LaneClient::run(const std::stop_token& stop, Duration interval) {
       std::this_thread::sleep_for(random_.between(0ms, 500ms));
     }
 
+    if (role_ != Role::kPrying && role_ != Role::kHasty && random_.chance(0.05)) {
+      send_pipeline();
+      continue;
+    }
     std::optional<Operation> next = choose_operation(tick);
     if (!next) continue;
     Operation& operation = *next;
@@ -85,6 +89,18 @@ void LaneClient::attempt(const Address& node, Operation& operation, bool fenced)
   if (!stale() || redirection(operation) != lane_.primary()) redirected_to_ = redirection(operation);
   if (node == lane_.primary()) failed_at_ = node;
   std::this_thread::sleep_for(kRetryPause);
+}
+
+void LaneClient::send_pipeline() {
+  std::vector<Operation> pipeline;
+  for (int i = 0; i < 4; ++i) {
+    const std::optional<Operation> read =
+        random_.chance(0.4) ? lane_.next_prying_read(random_) : std::nullopt;
+    pipeline.push_back(read ? *read : lane_.next_ledger_entry());
+  }
+  const Address node = choose_node();
+  session_.perform(node, pipeline, context_.fences && random_.chance(0.4));
+  for (Operation& operation : pipeline) lane_.record(std::move(operation), node);
 }
 
 // Now and then the WATCH is held for long enough to span a change of primary.

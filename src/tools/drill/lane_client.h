@@ -39,6 +39,7 @@ class LaneClient {
   std::optional<check::Operation> choose_operation(std::uint64_t tick);
   Address choose_node();
   void attempt(const Address& node, check::Operation& operation, bool fenced);
+  void send_pipeline();
   void compare_and_set(const Address& node, check::Operation swap);
   void charge(const std::stop_token& stop, check::Operation operation);
 

@@ -63,8 +63,8 @@ check::Violations judge(const check::History& history, Duration clock_error, con
                         Inspector& inspector, Timeline& timeline, const fs::path& dir, bool keep) {
   check::Violations violations = check::check_ledgers(history);
   for (const check::Violations& more :
-       {check::check_fences(history), check::check_linearizable(history, {kClockGrain + clock_error}),
-        timeline.violations()}) {
+       {check::check_fences(history), check::check_pipelines(history),
+        check::check_linearizable(history, {kClockGrain + clock_error}), timeline.violations()}) {
     violations.insert(violations.end(), more.begin(), more.end());
   }
   const check::Operations operations = in_order(history);

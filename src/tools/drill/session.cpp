@@ -39,6 +39,19 @@ std::string canonical(const check::Command& command, Reply reply) {
   return reply.describe();
 }
 
+// Returns how many replies are due.
+std::size_t queue(tools::Client& connection, const Operation& operation, bool fenced) {
+  std::vector<check::Command> wire = operation.commands;
+  if (fenced || wire.size() > 1) {
+    std::erase_if(wire, [](const check::Command& command) { return command[0] == check::kWatched; });
+    wire.insert(wire.begin(), {"MULTI"});
+    if (fenced) wire.push_back({"FENCE", operation.object});
+    wire.push_back({"EXEC"});
+  }
+  for (const check::Command& command : wire) connection.queue(command);
+  return wire.size();
+}
+
 void conclude(Operation& operation, Outcome outcome, std::string reason) {
   operation.outcome = outcome;
   operation.replies = {std::move(reason)};
@@ -82,29 +95,38 @@ tools::Client& Session::client(const Address& node) {
   return clients_.try_emplace(node, node, access_, timeout_).first->second;
 }
 
-void Session::perform(const Address& node, Operation& operation, bool fenced) {
-  std::vector<check::Command> wire = operation.commands;
-  if (fenced || wire.size() > 1) {
-    std::erase_if(wire, [](const check::Command& command) { return command[0] == check::kWatched; });
-    wire.insert(wire.begin(), {"MULTI"});
-    if (fenced) wire.push_back({"FENCE", operation.object});
-    wire.push_back({"EXEC"});
-  }
-  operation.server = node.text();
-  operation.sent = os::now();
+void Session::perform(const Address& node, std::span<Operation> pipeline, bool fenced) {
+  const auto start = [&] {
+    const Instant now = os::now();
+    for (Operation& operation : pipeline) {
+      operation.server = node.text();
+      operation.sent = now;
+    }
+  };
+  start();
   Outcome on_failure = Outcome::kRefused;
   try {
     tools::Client& connection = client(node);
     on_failure = Outcome::kUnknown;
-    operation.sent = os::now();
-    for (const check::Command& command : wire) connection.queue(command);
-    std::vector<Reply> replies;
-    while (replies.size() < wire.size()) replies.push_back(connection.receive());
-    operation.answered = os::now();
-    interpret(operation, std::move(replies), fenced);
+    start();
+    std::vector<std::size_t> lengths;
+    for (const Operation& operation : pipeline) lengths.push_back(queue(connection, operation, fenced));
+    bool refused = false;
+    for (const std::size_t length : lengths) {
+      std::vector<Reply> replies;
+      while (replies.size() < length) replies.push_back(connection.receive());
+      Operation& operation = pipeline.front();
+      operation.answered = os::now();
+      operation.behind_refusal = refused;
+      interpret(operation, std::move(replies), fenced);
+      refused |= operation.outcome == Outcome::kRefused;
+      pipeline = pipeline.subspan(1);
+    }
   } catch (const std::runtime_error& error) {
-    operation.answered = os::now();
-    conclude(operation, on_failure, error.what());
+    for (Operation& operation : pipeline) {
+      operation.answered = os::now();
+      conclude(operation, on_failure, error.what());
+    }
     disconnect(node);
   }
 }

@@ -4,6 +4,7 @@
 
 #include <map>
 #include <optional>
+#include <span>
 
 #include "tools/check/history.h"
 #include "tools/client/client.h"
@@ -16,7 +17,10 @@ class Session {
 
   // Fills in the operation's times, outcome, replies, server and, if `fenced`, its fence. A connection that
   // cannot be made is a refusal.
-  void perform(const Address& node, check::Operation& operation, bool fenced);
+  void perform(const Address& node, check::Operation& operation, bool fenced) {
+    perform(node, {&operation, 1}, fenced);
+  }
+  void perform(const Address& node, std::span<check::Operation> pipeline, bool fenced);
 
   // Sends a command and hangs up before the answer.
   void send_and_hang_up(const Address& node, const check::Command& command, Duration after);

@@ -25,6 +25,14 @@ TEST(Ledger, MustBeReadAtTheEnd) {
   EXPECT_EQ(check_ledgers(history).size(), 1U);
 }
 
+TEST(Pipelines, NothingRunsBehindARefusal) {
+  History history = ledger_ending_with(R"(["1"])");
+  history.ledger[2].behind_refusal = true;
+  EXPECT_TRUE(check_pipelines(history).empty());
+  history.ledger[0].behind_refusal = true;
+  EXPECT_EQ(check_pipelines(history).size(), 1U);
+}
+
 Operation fenced(int sent, int answered, const char* node, int epoch) {
   Operation operation = done(sent, answered, {"GET", "k"}, "nil");
   operation.fence = Fence{node, epoch};
