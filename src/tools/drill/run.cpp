@@ -99,7 +99,7 @@ bool run_scenario(const Scenario& scenario, DrillOptions options, const Evidence
   timeline.print(fmt::format("Drill {} with seed {}: {}", scenario.name, options.seed, scenario.summary));
   os::catch_interrupts();
   check::Violations violations;
-  {
+  try {
     StallMeter meter(dir);
     Drill drill(options, timeline);
     try {
@@ -120,6 +120,8 @@ bool run_scenario(const Scenario& scenario, DrillOptions options, const Evidence
     }
     violations = judge(history, drill.fleet.largest_clock_step(), drill.clients(), drill.inspector, timeline,
                        dir, evidence.keep);
+  } catch (const std::runtime_error& error) {
+    violations.push_back({"set-up", error.what()});
   }
   return announce(violations, timeline, dir, evidence.keep);
 }
