@@ -91,7 +91,7 @@ Action define(Arguments& arguments) {
   arguments.optional("address", options->target.address, "For observe: HOST:PORT of any node");
   arguments.optional("--seed", drill.seed,
                      "Decides the faults and requests. A new one is drawn if not given");
-  arguments.optional("--duration", options->duration, "Seconds, for calm, random and observe")
+  arguments.optional("--duration", options->duration, "Seconds, for calm, random, havoc and observe")
       .within(0, 86400);
   arguments.optional("--shards", plan.shards, "Shards; some scenarios default to more").within(1, 1000);
   arguments.optional("--replicas", plan.replicas, "Replicas of each primary").within(2, 8);

@@ -103,6 +103,23 @@ void Drill::expect_reads(const SlotSet& slots) {
   timeline.note("slots {} are served", slots.text());
 }
 
+SlotSet Drill::unserved(Duration patience) {
+  const Instant from = os::now();
+  SlotSet slots;
+  do {
+    hold(kPollInterval);
+    slots = {};
+    for (const View::Shard& shard : view_.shards) {
+      const auto silent = [&](const Lane& lane) {
+        return shard.slots.contains(lane.slot()) && lane.last_success() < from;
+      };
+      if (std::ranges::any_of(load_->lanes(), silent)) slots = slots | shard.slots;
+    }
+  } while (!slots.empty() && os::now() < from + patience);
+  inspector.collect_events(fleet.awake());
+  return slots;
+}
+
 void Drill::expect_refusal(const SlotSet& slots, Duration duration) {
   const Instant from = os::now();
   hold(duration);

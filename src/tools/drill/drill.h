@@ -54,6 +54,8 @@ class Drill {
   // Every slot outside `except` takes a write, sent from now on, within kPromotionLimit.
   void expect_writes(const SlotSet& except = {});
   void expect_reads(const SlotSet& slots);
+  // The slots of the shards that serve nothing within `patience`. That is no violation by itself.
+  SlotSet unserved(Duration patience);
   // No request for these slots succeeds for that long.
   void expect_refusal(const SlotSet& slots, Duration duration);
   // No request sent since `from` is `wrong`.

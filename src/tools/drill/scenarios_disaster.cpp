@@ -1,4 +1,5 @@
 // Losses past what the cluster can prove, where an operator has to step in.
+#include "os/clock.h"
 #include "tools/drill/ballast.h"
 #include "tools/drill/scenario.h"
 
@@ -68,6 +69,51 @@ void blackout(Drill& drill) {
   drill.give_up({});
 }
 
+// Takes the nodes down one by one, each by a crash or a power cut, and brings them back in another order.
+void wreck(Drill& drill, const Nodes& victims) {
+  Random& random = drill.random;
+  const Duration spread = random.chance(0.4) ? 0ms : random.chance(0.5) ? 20ms : 300ms;
+  const double power_cuts = random.fraction();
+  for (Nodes left = victims; !left.empty();) {
+    const Nodes batch = spread == 0ms ? left : Nodes{drill.any_of(left)};
+    drill.fleet.kill(batch);
+    left = left - batch;
+    drill.hold(random.between(0ms, spread));
+  }
+  Nodes unpowered = victims;
+  std::erase_if(unpowered, [&](std::size_t) { return !random.chance(power_cuts); });
+  if (!unpowered.empty()) drill.fleet.cut_power(unpowered, random.chance(0.2));
+
+  // Disks that lose what they had synced can be outvoted only while they are few.
+  const std::size_t liar = drill.any_of(victims);
+  for (Nodes left = victims; !left.empty();) {
+    const std::size_t node = drill.any_of(left);
+    left.erase(node);
+    const Folder honest = random.chance(0.1) ? Folder::kEmpty : Folder::kSame;
+    drill.fleet.start({node}, node == liar ? static_cast<Folder>(random.below(4)) : honest);
+    drill.hold(random.between(0ms, random.chance(0.1) ? 1500ms : spread));
+  }
+}
+
+// The cluster need not recover from these, but whatever it serves must be right.
+void havoc(Drill& drill) {
+  for (const Instant end = os::now() + drill.options.duration; os::now() < end;) {
+    const View::Shard shard = drill.any_shard();
+    drill.fleet.back_up(shard.members());
+    drill.hold(drill.random.between(0ms, 300ms));
+    if (drill.random.chance(0.3)) {
+      drill.fleet.pause({drill.any_of(shard.members())});
+      drill.hold(drill.random.between(0ms, 1s));
+    }
+    wreck(drill, drill.random.chance(0.5) ? shard.members() : drill.fleet.all());
+    if (const SlotSet dead = drill.unserved(5s); !dead.empty()) {
+      drill.timeline.note("slots {} wait for an operator", dead.text());
+      return drill.give_up(dead);
+    }
+    drill.heal();
+  }
+}
+
 // An operator gives up on the larger site, which is in fact alive.
 void split_brain(Drill& drill) {
   drill.stop_load();
@@ -104,6 +150,8 @@ Scenarios disaster_scenarios() {
        3,
        0,
        {"ack-after=memory"}},
+      {"havoc", "wreck more than the cluster need survive, until it refuses or the duration ends", havoc,
+       Scenario::kMachines},
       {"split-brain", "force the small side of a split to recover, then join the sides", split_brain,
        Scenario::kNetwork, 3, 9},
   };
