@@ -48,6 +48,7 @@ void Clients::send_burst() {
   Random& random = world_.stage.random;
   const std::size_t key = random.below(slots_.size());
   if (Process* process = world_.process(target(key))) {
+    if (random.chance(0.01)) process->data().begin_export();
     const double write_share = random.chance(0.3) ? 0 : 0.8;
     do {
       const bool write = random.chance(write_share);

@@ -1,4 +1,5 @@
 #include "base/check.h"
+#include "base/testing.h"
 #include "sim/process.h"
 #include "sim/words.h"
 #include "sim/world.h"
@@ -40,6 +41,7 @@ Instant DataSide::turn() {
   Instant next = replica_.turn(process_.clock_.now());
   if (serve_waiting()) next = process_.clock_.now();
   watch_syncs();
+  if (export_) read_export();
   for (auto& [id, link] : links_) {
     const std::size_t unsent = link.socket->unsent();
     link.socket->flush();
@@ -113,6 +115,7 @@ void DataSide::abandon() {
   for (const Held& held : std::exchange(held_, {})) {
     world_.stage.trace(Detail::kCommands, process_.number(), "    abandons {}",
                        execution_words(held.execution));
+    world_.history.abandon(held.execution);
     reply(held.command, held.command.write ? Outcome::kInDoubt : Outcome::kRefused);
   }
   awaiting_disk_.clear();
@@ -126,6 +129,26 @@ void DataSide::watch_syncs() {
     world_.stage.trace(Detail::kCommands, process_.number(), "    has synced {}",
                        execution_words(held.execution));
     world_.history.make_durable(held.execution);
+  }
+}
+
+void DataSide::begin_export() {
+  export_ = replica_.begin_export();
+  exported_.clear();
+}
+
+void DataSide::read_export() {
+  using Step = replication::Export::Step;
+  std::string entries;
+  const Step step = export_->next(entries);
+  exported_.apply(entries);
+  if (step != Step::kMore) export_.reset();
+  if (step != Step::kDone) return;
+  QUORATE_PROBE("sim: an export was compared");
+  for (const Slot slot : lists_.slots()) {
+    if (replica_.view()->slots.contains(slot) && exported_.read(slot) != lists_.read(slot)) {
+      world_.stage.violate("an export differs from its source", fmt::format("slot {}", slot));
+    }
   }
 }
 

@@ -26,7 +26,7 @@ Faults::Faults(World& world)
       longest_(stage_.pick(std::array<Duration, 3>{1s, 6s, 20s})),
       aims_(stage_.random.chance(0.6)),
       backed_up_with_seat_(world.size()) {
-  constexpr std::array<Kind, 18> kAll{{{&Faults::kill, 5},
+  constexpr std::array<Kind, 19> kAll{{{&Faults::kill, 5},
                                        {&Faults::kill_during_disk_work, 2},
                                        {&Faults::terminate, 2},
                                        {&Faults::cut_power, 2},
@@ -43,6 +43,7 @@ Faults::Faults(World& world)
                                        {&Faults::skew_clock, 1},
                                        {&Faults::hand_over, 3},
                                        {&Faults::drain, 1},
+                                       {&Faults::forget, 1},
                                        {&Faults::reshard, 2}}};
   const double share = stage_.pick(std::array{0.15, 0.4, 0.4, 0.8});
   while (kinds_.empty()) {
@@ -369,6 +370,19 @@ void Faults::drain(const Nodes& victims, Duration lasting) {
     process.request("DRAIN", target + "}", [=, this, &process](const cluster::Answer&) {
       undo_after(running_ ? lasting : 1ms,
                  [&process, target] { process.request("DRAIN", target + R"(, "undo": true})", nullptr); });
+    });
+  });
+}
+
+// Refused unless the node is FAIL and in no record. One that was only away must find its way back in.
+void Faults::forget(const Nodes& victims, Duration lasting) {
+  const NodeNumber node = victims.front();
+  kill({node}, lasting);
+  stage_.after(stage_.random.between(0us, lasting), [this, node] {
+    if (!running_) return;
+    for_processes({stage_.pick(world_.all())}, [&](Process& process) {
+      process.request("FORGET", fmt::format(R"({{"node": "{}"}})", world_.machine(node).folder.id.hex()),
+                      nullptr);
     });
   });
 }

@@ -56,6 +56,7 @@ class Faults {
   void skew_clock(const Nodes& victims, Duration lasting);
   void hand_over(const Nodes& victims, Duration lasting);
   void drain(const Nodes& victims, Duration lasting);
+  void forget(const Nodes& victims, Duration lasting);
   void reshard(const Nodes& victims, Duration lasting);
 
   World& world_;

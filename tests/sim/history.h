@@ -33,6 +33,7 @@ class History {
   // For a write, the result's `value.last` is its new id.
   Execution execute(NodeNumber node, Epoch epoch, Slot slot, bool write, Value found);
   void answer(const Execution& command);
+  void abandon(const Execution& command) { writes_in_doubt_ += command.write ? 1 : 0; }
   // The value is on the disk of every in-sync copy, so that even an accepted loss must keep it.
   void make_durable(const Execution& command);
   // An operator has accepted that the slots may go back. The next reply of each says to where.
@@ -41,6 +42,7 @@ class History {
   std::size_t length(Slot slot) { return keys_[slot].branch.size(); }
   // When the last acknowledged write to the slot ran.
   Instant last_write(Slot slot) { return keys_[slot].last_write; }
+  std::uint64_t writes_in_doubt() const { return writes_in_doubt_; }
   std::uint64_t answers() const { return answers_; }
 
  private:
@@ -62,6 +64,7 @@ class History {
   std::vector<Write> writes_{1};
   std::map<Slot, Key> keys_;
   std::uint64_t answers_ = 0;
+  std::uint64_t writes_in_doubt_ = 0;
 };
 
 }  // namespace quorate::sim

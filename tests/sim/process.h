@@ -36,6 +36,8 @@ class DataSide final : private replication::Host {
 
   void submit(Command command);
   void order(replication::Order order);
+  // Reads an export as a backup does. It must end equal to the data.
+  void begin_export();
   Socket& accept();
   void shut_down() { replica_.shut_down(); }
   Instant turn();
@@ -74,6 +76,7 @@ class DataSide final : private replication::Host {
   bool serve_waiting();
   void execute(Command command, std::string& entries);
   void watch_syncs();
+  void read_export();
 
   World& world_;
   Process& process_;
@@ -84,6 +87,8 @@ class DataSide final : private replication::Host {
   std::deque<Held> held_;
   std::deque<Held> awaiting_disk_;
   replication::Replica replica_;
+  std::shared_ptr<replication::Export> export_;
+  Lists exported_;
 };
 
 // It must outlive the simulation, though end() soon frees most of it.

@@ -203,5 +203,25 @@ STORY(Failover, TheMinoritySideCannotPromote) {
   story.heal();
 }
 
+STORY(Failover, AfterADisasterOverrideTheAbandonedNodesStayOut) {
+  Story story({});
+  const Nodes survivors = story.rack(0);
+  const Nodes abandoned = story.all_but(survivors);
+  for (const NodeNumber node : abandoned) story.kill(node);
+  story.run_for(5s);
+  EXPECT_THAT(ask(story, survivors[0], "RECOVER").text, testing::HasSubstr("are lost"));
+  ASSERT_TRUE(recover(story, survivors[0]));
+  story.run_for(5s);
+
+  for (const NodeNumber node : abandoned) story.start(node);
+  story.run_for(20s);
+  for (unsigned shard = 0; shard < 3; ++shard) {
+    EXPECT_THAT(story.copies(shard), testing::IsSubsetOf(survivors));
+    EXPECT_EQ(story.read(story.primary(shard), shard), Outcome::kDone);
+    for (const NodeNumber node : abandoned) EXPECT_EQ(story.read(node, shard), Outcome::kRefused);
+  }
+  EXPECT_GT(story.events("refused"), 0);
+}
+
 }  // namespace
 }  // namespace quorate::sim

@@ -46,6 +46,7 @@ STORY(HandOver, AskedTwiceUnderLoadItHappensOnceInMilliseconds) {
   EXPECT_EQ(story.primary(0), heir);
   EXPECT_EQ(story.copies(0).size(), 3);
   EXPECT_EQ(story.events("take-over"), 1);
+  EXPECT_EQ(story.history.writes_in_doubt(), 0);
   story.heal();
 }
 
@@ -56,6 +57,7 @@ STORY(Placement, AfterRollingRestartsAnyRackMayBeLost) {
     ASSERT_TRUE(story.run_until([&] { return story.process(node) == nullptr; }, 5s));
     story.heal();
   }
+  EXPECT_EQ(story.history.writes_in_doubt(), 0);
   for (unsigned rack = 0; rack < 3; ++rack) {
     story.run_for(30s);
     story.network.impair(story.rack(rack), story.all_but(story.rack(rack)), {});
