@@ -2,6 +2,7 @@
 BUILD ?= build
 PORT ?= 7000
 DIR ?= $(BUILD)/cluster
+PREFIX ?= /usr/local
 JOBS ?= $(shell nproc)
 # address,undefined or thread; use it with a BUILD folder of its own.
 SANITIZE ?=
@@ -11,12 +12,18 @@ WORKERS := $(shell echo $$(( ($(JOBS) + 3) / 4 + 1 )))
 PYTEST := QUORATE=$(abspath $(BUILD))/quorate /usr/bin/python3 -m pytest -n $(WORKERS)
 CONFIGURE := cmake -S . -B $(BUILD) -G Ninja -DQUORATE_SANITIZE=$(SANITIZE) --log-level=WARNING
 
-.PHONY: build run test build-tests unit-test cluster-test lint format clean
+.PHONY: build install package run test build-tests unit-test cluster-test lint format clean
 
 build:
 	@scripts/install-packages build
 	test -f $(BUILD)/build.ninja || $(CONFIGURE) -DQUORATE_TESTS=OFF
 	cmake --build $(BUILD) -j $(JOBS) --target quorate
+
+install: build
+	packaging/install $(BUILD)/quorate "$(PREFIX)" "$(DESTDIR)"
+
+package: build
+	packaging/build-deb $(BUILD)/quorate dist
 
 run: build
 	@exec $(BUILD)/quorate up --shards 3 --replicas 2 --racks 3 --port $(PORT) --dir $(DIR)

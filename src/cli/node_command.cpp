@@ -26,7 +26,8 @@ Action define(Arguments& arguments) {
     app.add_option_function<std::vector<std::string>>(fmt::format("--{}", setting.name), remember,
                                                       std::string(setting.help))
         ->allow_extra_args(false)
-        ->type_name(setting.initial.empty() ? "VALUE" : fmt::format("VALUE={}", setting.initial));
+        ->type_name("VALUE")
+        ->default_str(std::string(setting.initial));
   }
   app.allow_extras();
   arguments.footer(

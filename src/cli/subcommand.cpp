@@ -22,6 +22,42 @@ CLI::Option* add(CLI::App& app, const std::string& name, Arguments::Variable var
   return option;
 }
 
+// Shows an option as "--port NUMBER", with its range and default in words, and wraps what it says.
+class HelpFormatter final : public CLI::Formatter {
+ public:
+  HelpFormatter() { column_width(32); }
+
+  std::string make_option_opts(const CLI::Option* option) const override {
+    if (option->get_type_size() == 0 || !option->nonpositional()) return "";
+    const std::string type = option->get_type_name();
+    const std::string name = type.substr(0, type.find(':'));
+    return name == "UINT" || name == "INT" || name == "FLOAT" ? " NUMBER" : " " + name;
+  }
+
+  std::string make_option_desc(const CLI::Option* option) const override {
+    std::vector<std::string> notes;
+    const std::string type = option->get_type_name();
+    if (type.find(':') != std::string::npos) notes.push_back(type.substr(type.find(':') + 1));
+    if (!option->get_default_str().empty()) notes.push_back("default " + option->get_default_str());
+    if (option->get_required() && option->nonpositional()) notes.emplace_back("required");
+    if (!option->get_envname().empty()) notes.push_back("or set " + option->get_envname());
+    return wrapped(option->get_description() +
+                   (notes.empty() ? "" : " [" + CLI::detail::join(notes, "; ") + "]"));
+  }
+
+ private:
+  static std::string wrapped(std::string text) {
+    constexpr std::size_t kWidth = 68;
+    for (std::size_t line = 0; text.size() - line > kWidth;) {
+      const std::size_t space = text.rfind(' ', line + kWidth);
+      if (space == std::string::npos || space < line) break;
+      text[space] = '\n';
+      line = space + 1;
+    }
+    return text;
+  }
+};
+
 }  // namespace
 
 Arguments::Declared& Arguments::Declared::within(double low, double high) {
@@ -65,6 +101,7 @@ Subcommand::Subcommand(const char* name, const char* summary, Define define)
 
 int run(int argc, char** argv) {
   CLI::App app("Quorate: a Redis-Cluster-compatible store that never loses an acknowledged write", "quorate");
+  app.formatter(std::make_shared<HelpFormatter>());
   app.set_version_flag("--version", "quorate " QUORATE_VERSION);
   app.require_subcommand(0, 1);
   app.failure_message([](const CLI::App*, const CLI::Error& error) {
@@ -75,6 +112,9 @@ int run(int argc, char** argv) {
     Arguments arguments(*app.add_subcommand(name, subcommand->summary));
     actions[&arguments.app()] = subcommand->define(arguments);
   }
+
+  app.footer(
+      "To try it: quorate up, and then quorate status 127.0.0.1:7000. Each subcommand has its own --help.");
 
   try {
     app.parse(argc, argv);

@@ -1,0 +1,67 @@
+// quorate wait: the step between two restarts.
+#include <fmt/core.h>
+
+#include <thread>
+
+#include "cli/target.h"
+#include "os/clock.h"
+#include "tools/admin/table.h"
+
+namespace quorate::cli {
+namespace {
+
+using tools::Json;
+
+struct Options {
+  Target target;
+  unsigned timeout_seconds = 600;
+};
+
+// Empty if there is nothing more to wait for. Only the node itself knows for sure that it has caught up.
+std::string obstacle(const Target& target) {
+  tools::Client client = target.connect(2s);
+  const bool ready = Json::parse(client.demand({"QUORATE", "NODE"}).text).at("ready");
+  const Json status = Json::parse(client.demand({"QUORATE", "STATUS"}).text);
+  if (status.at("state") == "unformed") return "the node is in no cluster yet";
+  if (!ready) return "the node is catching up";
+  for (const Json& problem : status.at("problems")) {
+    // A failed node that no shard needs, or an uneven placement, is no reason to hold a restart back.
+    if (problem.at("kind") != "failed" && problem.at("kind") != "placement")
+      return tools::shown(problem.at("text"));
+  }
+  if (status.at("state") != "ok") return "a shard is short of copies";
+  return status.at("roll").at("live") == status.at("roll").at("seats").size() ? ""
+                                                                              : "the roll is being renewed";
+}
+
+int wait(const Options& options) {
+  const Instant deadline = os::now() + std::chrono::seconds(options.timeout_seconds);
+  Instant next_report = os::now() + 1s;
+  for (std::string reason;; std::this_thread::sleep_for(50ms)) {
+    try {
+      reason = obstacle(options.target);
+    } catch (const tools::ConnectionError& error) {
+      reason = error.what();
+    }
+    if (reason.empty()) break;
+    if (os::now() > deadline) throw std::runtime_error("gave up waiting: " + reason);
+    if (os::now() < next_report) continue;
+    fmt::print("Waiting: {}\n", reason);
+    next_report = os::now() + 5s;
+  }
+  fmt::print("{} is ready, and every shard has all its copies.\n", options.target.address);
+  return 0;
+}
+
+Action define(Arguments& arguments) {
+  auto options = std::make_shared<Options>();
+  options->target.declare(arguments);
+  arguments.optional("--timeout", options->timeout_seconds, "Seconds to wait").within(1, 86400);
+  arguments.footer("Name the node that has just restarted. It is then safe to stop the next one.");
+  return [options] { return wait(*options); };
+}
+
+const Subcommand kWait("wait", "Wait until a node has caught up and the cluster is at full strength", define);
+
+}  // namespace
+}  // namespace quorate::cli

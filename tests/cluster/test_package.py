@@ -1,0 +1,67 @@
+"""The Debian package's files run a cluster as its systemd unit would, through a rolling restart under load."""
+
+import configparser
+import contextlib
+import os
+import socket
+import subprocess
+from pathlib import Path
+
+import pytest
+from harness import QUORATE, Bench, quorate
+
+PACKAGING = Path(__file__).parents[2] / "packaging"
+
+
+class Unit:
+    """One instance of quorate@.service, with every absolute path moved under `root`."""
+
+    def __init__(self, root, port):
+        unit = configparser.ConfigParser(interpolation=None)
+        unit.read(root / "usr/lib/systemd/system/quorate@.service")
+        words = unit["Service"]["ExecStart"].replace("%i", str(port)).split()
+        self.command = [f"{root}{word}" if word.startswith("/") else word for word in words]
+        self.address = f"127.0.0.1:{port}"
+        self.notify_path = root / f"notify-{port}"
+        self.env = {"QUORATE_RACK": f"r{port}", "QUORATE_HOST": f"m{port}", "WATCHDOG_USEC": "400000"}
+
+    def start(self):
+        self.notify_path.unlink(missing_ok=True)
+        with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as manager:
+            manager.bind(str(self.notify_path))
+            manager.settimeout(60)
+            environment = os.environ | self.env | {"NOTIFY_SOCKET": str(self.notify_path)}
+            self.process = subprocess.Popen(self.command, env=environment)
+            assert [manager.recv(99) for _ in range(3)] == [b"READY=1", b"WATCHDOG=1", b"WATCHDOG=1"]
+
+    def stop(self):
+        self.process.terminate()
+        assert self.process.wait(60) == 0
+
+
+@pytest.mark.slow
+def test_the_package_runs_a_cluster_through_a_rolling_restart(folder, ports):
+    package = subprocess.check_output([PACKAGING / "build-deb", QUORATE, folder], text=True).strip()
+    root = folder / "root"
+    subprocess.run(["dpkg-deb", "--extract", package, root], check=True)
+    assert (root / "usr/share/doc/quorate/docs/operations.md").exists()
+
+    first = ports.take(3)
+    units = [Unit(root, first + index) for index in range(3)]
+    addresses = [unit.address for unit in units]
+    with contextlib.ExitStack() as cleanup:
+        for unit in units:
+            cleanup.callback(lambda unit=unit: hasattr(unit, "process") and unit.process.kill())
+            unit.start()
+        early = quorate("wait", addresses[0], "--timeout", 1, check=False)
+        assert early.returncode == 1 and "in no cluster yet" in early.stderr
+        quorate("create", "--replicas", 2, *addresses)
+
+        bench = cleanup.enter_context(contextlib.closing(Bench(addresses, folder)))
+        bench.wait_running()
+        for unit in units:
+            unit.stop()
+            unit.start()
+            quorate("wait", unit.address)
+        bench.wait_served()
+        bench.finish()
