@@ -1,9 +1,7 @@
 #include "node/memory.h"
 
 #include <fcntl.h>
-#include <jemalloc/jemalloc.h>
 #include <sched.h>
-#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
@@ -14,22 +12,8 @@
 #include <filesystem>
 #include <fstream>
 
-#pragma weak mallctl  // Sanitizers and unit tests run without jemalloc.
-
 namespace quorate::node {
 namespace {
-
-// jemalloc maps ever larger regions as a heap grows, and reaches this size at about 32 MB.
-constexpr std::size_t kLeastHugeRegion = 8 << 20;
-
-extent_hooks_t* plain_hooks = nullptr;
-
-void* map_region(extent_hooks_t* /*hooks*/, void* at, std::size_t size, std::size_t alignment, bool* zero,
-                 bool* commit, unsigned arena) {
-  void* const region = plain_hooks->alloc(plain_hooks, at, size, alignment, zero, commit, arena);
-  if (region != nullptr && size >= kLeastHugeRegion) ::madvise(region, size, MADV_HUGEPAGE);
-  return region;
-}
 
 std::uint64_t page_size() { return ::sysconf(_SC_PAGESIZE); }
 
@@ -54,16 +38,28 @@ std::uint64_t control_group_limit() {
   return least;
 }
 
+struct Keeper {
+  struct Mapping {
+    void* start;
+    std::size_t size;
+  };
+  int pipe;
+  Mapping first, second;
+  alignas(16) std::array<char, 16 << 10> stack;
+};
+
 // It shares the creating thread's thread-local storage, so it makes bare system calls only.
 __attribute__((no_sanitize("address", "thread", "undefined"))) int keep_heap(void* argument) {
-  const auto pipe = reinterpret_cast<std::intptr_t>(argument);
-  ::syscall(SYS_dup3, pipe, STDIN_FILENO, 0);
+  const auto* const keeper = static_cast<const Keeper*>(argument);
+  ::syscall(SYS_dup3, keeper->pipe, STDIN_FILENO, 0);
   // Holding on to the node's sockets would be worse than being of no use.
   if (::syscall(SYS_close_range, STDIN_FILENO + 1, ~0U, 0) < 0) return 0;
   ::syscall(SYS_setsid);
   ::syscall(SYS_prctl, PR_SET_NAME, "quorate-heap");
   char byte = 0;
-  ::syscall(SYS_read, STDIN_FILENO, &byte, 1);
+  if (::syscall(SYS_read, STDIN_FILENO, &byte, 1) != 0) return 0;
+  ::syscall(SYS_munmap, keeper->first.start, keeper->first.size);
+  ::syscall(SYS_munmap, keeper->second.start, keeper->second.size);
   return 0;
 }
 
@@ -85,24 +81,15 @@ std::uint64_t resident_memory() {
   return resident * page_size();
 }
 
-void grow_heap_in_huge_pages() {
-  constexpr const char* kMainThreadsHooks = "arena.0.extent_hooks";
-  std::size_t size = sizeof(void*);
-  if (mallctl == nullptr || mallctl(kMainThreadsHooks, &plain_hooks, &size, nullptr, 0) != 0) return;
-  static extent_hooks_t hooks = *plain_hooks;
-  hooks.alloc = map_region;
-  extent_hooks_t* replacement = &hooks;
-  mallctl(kMainThreadsHooks, nullptr, nullptr, &replacement, size);
-}
-
-os::Fd start_heap_keeper() {
-  alignas(16) static std::array<char, 16 << 10> stack;
+os::Fd start_heap_keeper(const std::array<std::span<std::byte>, 2>& socket_holders) {
+  static Keeper keeper;
   std::array<int, 2> ends{};
   if (::pipe2(ends.data(), O_CLOEXEC) < 0) return {};
   const os::Fd reader(ends[0]);
-  // NOLINTNEXTLINE(performance-no-int-to-ptr)
-  ::clone(keep_heap, stack.data() + stack.size(), CLONE_VM | SIGCHLD,
-          reinterpret_cast<void*>(std::intptr_t{ends[0]}));
+  keeper.pipe = reader.get();
+  keeper.first = {socket_holders[0].data(), socket_holders[0].size()};
+  keeper.second = {socket_holders[1].data(), socket_holders[1].size()};
+  ::clone(keep_heap, keeper.stack.data() + keeper.stack.size(), CLONE_VM | SIGCHLD, &keeper);
   return os::Fd(ends[1]);
 }
 

@@ -81,7 +81,6 @@ Server::Server(Settings initial, std::string version, Premises premises)
       last_rate_sample_(started_at, 0) {
   apply_settings();
   choose_io();
-  if (settings.huge_pages) grow_heap_in_huge_pages();
   executor.load_users(settings.password, settings.acl_file.empty() ? "" : read_text_file(settings.acl_file));
   executor.set_served({}, {});
   links.set_user(Purpose::kReplication, *this);
@@ -106,8 +105,7 @@ void Server::apply_settings() {
 
 void Server::run() {
   service_manager.notify("READY=1");
-  for (Instant due = turn(); !shutdown_.done(); due = turn())
-    loop_.turn(due, settings.io == "lazy" && dispatcher.replies_held());
+  for (Instant due = turn(); !shutdown_.done(); due = turn()) loop_.turn(due);
   store.reset();
 }
 
@@ -187,7 +185,8 @@ Instant Server::housekeep(Instant now) {
   if (now > then && stats.commands >= commands)
     stats.commands_per_second = (stats.commands - commands) * 1'000'000 / (now - then).count();
   peak_memory = std::max(peak_memory, keyspace::Keyspace::used_bytes());
-  if (!heap_keeper_ && peak_memory > kHeapWorthKeeping) heap_keeper_ = start_heap_keeper();
+  if (!heap_keeper_ && peak_memory > kHeapWorthKeeping)
+    heap_keeper_ = start_heap_keeper(loop_.socket_holders());
   return next_housekeeping_;
 }
 

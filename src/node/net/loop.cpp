@@ -40,13 +40,17 @@ Loop::~Loop() = default;
 
 void Loop::use_uring() { uring_ = std::make_unique<Uring>(epoll_.get()); }
 
-void Loop::turn(Instant deadline, bool answers_due) {
+std::array<std::span<std::byte>, 2> Loop::socket_holders() const {
+  return uring_ ? uring_->mappings() : std::array<std::span<std::byte>, 2>();
+}
+
+void Loop::turn(Instant deadline) {
   ++turns_;
   flush();
   const bool sleep = !std::exchange(turn_again_, false) && (deadline == kNever || deadline > os::now());
   if (sleep) arm_timer(deadline);
   if (!uring_) return dispatch(sleep);
-  uring_->exchange(sleep, answers_due);
+  uring_->exchange(sleep);
   if (uring_->dispatch()) dispatch(false);
 }
 

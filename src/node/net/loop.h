@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "base/time.h"
@@ -34,11 +35,12 @@ class Loop {
   // Moves streams' bytes with io_uring in place of epoll. Call it on the loop's thread before any stream
   // opens. Throws std::system_error if the system does not allow it.
   void use_uring();
+  // Memory whose mapping keeps the streams' sockets open, even after their descriptors have closed.
+  std::array<std::span<std::byte>, 2> socket_holders() const;
   bool uses_uring() const { return uring_ != nullptr; }
 
   // Writes the streams' output, waits for an event or `deadline`, and dispatches. It may return early.
-  // `answers_due` says that nothing can be finished until the links have answered.
-  void turn(Instant deadline, bool answers_due = false);
+  void turn(Instant deadline);
   // Makes the present or next turn return. Safe in a signal handler.
   void wake() const;
 

@@ -59,7 +59,12 @@ Uring::Uring(int epoll) : ring_(std::make_unique<io_uring>()), buffers_(new Buff
 
 Uring::~Uring() { io_uring_queue_exit(ring_.get()); }
 
-// liburing's own helper is not used: in C++ its header lays the ring out wrongly on some systems.
+std::array<std::span<std::byte>, 2> Uring::mappings() const {
+  const io_uring_sq& queue = ring_->sq;
+  return {std::span(static_cast<std::byte*>(queue.ring_ptr), queue.ring_sz),
+          std::as_writable_bytes(std::span(queue.sqes, queue.ring_entries))};
+}
+
 void Uring::offer_buffer(unsigned id) {
   io_uring_buf& offer = buffers_->offers[buffers_->ring()->tail % kBufferCount];
   offer.addr = reinterpret_cast<std::uintptr_t>(buffers_->bytes[id].data());
@@ -89,7 +94,6 @@ void Uring::cancel_read(int fd) {
 void Uring::forget(Stream& stream) {
   cancel_read(stream.fd());
   Reader& reader = readers_[stream.fd()];
-  owed_ -= reader.owes ? 1 : 0;
   reader = {.generation = reader.generation + 1};
 }
 
@@ -98,7 +102,6 @@ void Uring::forget(Stream& stream) {
 void Uring::write(Stream& stream) {
   const std::string_view bytes = stream.begin_write().substr(0, kLargestWrite);
   if (bytes.empty()) return;
-  if (stream.bulk_ && !std::exchange(readers_[stream.fd()].owes, true)) ++owed_;
   io_uring_sqe* const entry = next_entry();
   io_uring_prep_send(entry, stream.fd(), bytes.data(), bytes.size(),
                      MSG_NOSIGNAL | MSG_DONTWAIT | MSG_WAITALL);
@@ -129,16 +132,10 @@ void Uring::queue_requests() {
   entry->user_data = make_tag(kEpoll, 0);
 }
 
-void Uring::exchange(bool sleep, bool answers_due) {
+void Uring::exchange(bool sleep) {
   queue_requests();
   sleep = sleep && !has_arrivals() && to_cancel_.empty();
-  if (sleep && answers_due && owed_ > 1) {
-    __kernel_timespec patience{0, 1'000'000};
-    io_uring_cqe* first = nullptr;
-    io_uring_submit_and_wait_timeout(ring_.get(), &first, owed_, &patience, nullptr);
-  } else {
-    sleep ? io_uring_submit_and_wait(ring_.get(), 1) : io_uring_submit_and_get_events(ring_.get());
-  }
+  sleep ? io_uring_submit_and_wait(ring_.get(), 1) : io_uring_submit_and_get_events(ring_.get());
   while (io_uring_sq_ready(ring_.get()) > 0) io_uring_submit(ring_.get());  // The kernel was short of memory.
   collect();
   for (const Write& write : writes_) {
@@ -188,7 +185,6 @@ void Uring::deliver(const Arrival& arrival) {
   const bool filled = (arrival.flags & IORING_CQE_F_BUFFER) != 0;
   const unsigned id = arrival.flags >> IORING_CQE_BUFFER_SHIFT;
   if (Reader& reader = readers_[fd]; make_tag(kRead, fd, reader.generation) == arrival.tag) {
-    owed_ -= std::exchange(reader.owes, false) ? 1 : 0;
     if ((arrival.flags & IORING_CQE_F_MORE) == 0) {
       reader.armed = false;
       to_arm_.push_back(fd);

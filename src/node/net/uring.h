@@ -4,6 +4,7 @@
 // in full or in part, when the call that submitted it returns, so streams keep their own output buffers.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <deque>
 #include <memory>
@@ -26,6 +27,8 @@ class Uring {
   explicit Uring(int epoll);
   ~Uring();
 
+  std::array<std::span<std::byte>, 2> mappings() const;
+
   void set_reading(Stream& stream, bool reading);
   // Precedes closing the stream's socket.
   void forget(Stream& stream);
@@ -34,9 +37,7 @@ class Uring {
   void write(Stream& stream);
   bool full() const { return writes_.size() >= kMostWrites; }
   // Submits what is queued, sleeps until something arrives if asked to, and tells streams what was written.
-  // With `answers_due`, it sleeps until as many things have arrived as links owe an answer, or a moment
-  // passes.
-  void exchange(bool sleep, bool answers_due = false);
+  void exchange(bool sleep);
   // Hands streams what has arrived. Returns whether the epoll descriptor is ready.
   bool dispatch();
   bool has_arrivals() const { return !arrivals_.empty() || !to_arm_.empty(); }
@@ -49,7 +50,6 @@ class Uring {
     std::uint32_t generation = 0;  // Tells a descriptor's earlier streams from its present one.
     bool wanted = false;
     bool armed = false;
-    bool owes = false;  // It is a link, written to since it was last heard from.
   };
   struct Write {
     Stream* stream;
@@ -73,7 +73,6 @@ class Uring {
   std::unique_ptr<io_uring> ring_;
   std::unique_ptr<Buffers> buffers_;
   int epoll_;
-  unsigned owed_ = 0;
   bool epoll_armed_ = false;
   std::vector<Reader> readers_;  // By descriptor.
   std::deque<int> to_arm_;

@@ -51,7 +51,6 @@ struct Settings {
   bool tls_auth_clients = false;
 
   std::string io;
-  bool huge_pages = false;
   std::string log_level;
   std::uint64_t slowlog_log_slower_than = 0;
   std::uint64_t slowlog_max_len = 0;

@@ -78,9 +78,8 @@ constexpr Setting kSettings[] = {
     {"tls-ca-file", Text{&S::tls_ca_file}, "", "The authority that signs peers' and clients' certificates."},
     {"tls-auth-clients", Switch{&S::tls_auth_clients}, "no", "Whether clients must show a certificate."},
 
-    {"io", Text{&S::io, "auto|epoll|io_uring|lazy"}, "epoll",
+    {"io", Text{&S::io, "auto|epoll|io_uring"}, "auto",
      "How sockets are read and written: `epoll`, `io_uring`, or `auto` for io_uring where it is allowed."},
-    {"huge-pages", Switch{&S::huge_pages}, "no", "Whether a large heap uses transparent huge pages."},
     {"log-level", Text{&S::log_level, "debug|info|warning|error"}, "info",
      "The least that is logged: `debug`, `info`, `warning` or `error`.", kLive},
     {"slowlog-log-slower-than", Count{&S::slowlog_log_slower_than, 0, INT64_MAX}, "10000",
