@@ -128,6 +128,8 @@ Instant Follower::connect(Instant now) {
   if (needs_rebuild_ && !context_.view->may_rebuild) return kNever;
   // A log that is stuck would only pile up more batches in memory.
   if (copy_.disk().failing() || copy_.disk().kept() < copy_.flush(false)) return now + kLongestRetry;
+  // Loading applies all that the log calls committed, so none of that may be offered for cutting.
+  if (!copy_.apply_committed()) spoiled();
 
   const View& view = *context_.view;
   const Stream& stream = copy_.stream();
