@@ -30,6 +30,7 @@ struct Machine {
   Folder folder;
   std::optional<Folder> backup;
   Rings rings;
+  bool ever_corrupted = false;
   bool powered = true;
   DiskTrouble disk_trouble = DiskTrouble::kNone;
   Duration sync_time{};

@@ -99,6 +99,7 @@ void World::damage(NodeNumber node, Damage damage) {
   Machine& machine = machines_[node];
   QUORATE_CHECK(machine.process == nullptr);
   records.damaged(node);
+  machine.ever_corrupted = machine.ever_corrupted || damage == Damage::kCorrupt;
   std::string what = "an empty folder";
   if (damage == Damage::kOlder) {
     machine.folder = machine.backup.value().copy();
@@ -263,6 +264,11 @@ void World::reported(NodeNumber node, const replication::Report& report) {
     records.saw(node, *status);
     if (status->phase == replication::Status::Phase::kRebuilding) reach("rebuilding", node);
     if (!status->remnants.empty()) reach("remnants", node);
+  }
+  const auto* note = std::get_if<replication::Note>(&report);
+  if (note != nullptr && note->text.find("is damaged") != std::string::npos &&
+      !machines_[node].ever_corrupted) {
+    stage.violate("a sound folder does not load", fmt::format("n{}", node));
   }
   if (std::holds_alternative<replication::Admit>(report)) reach("caught-up", node);
   if (std::holds_alternative<replication::Held>(report)) reach("held", node);
