@@ -14,6 +14,7 @@ add_compile_options(-O2 -g1 -Wall -Wextra -Wno-missing-field-initializers -fno-o
 if(QUORATE_SANITIZE)
   add_compile_options(-Og -fsanitize=${QUORATE_SANITIZE} -fno-sanitize-recover=all)
   add_link_options(-fsanitize=${QUORATE_SANITIZE})
+  add_compile_definitions(XXH_NO_INLINE_HINTS=1)
 endif()
 
 include(cmake/libraries.cmake)
