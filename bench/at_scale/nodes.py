@@ -10,6 +10,7 @@ import signal
 import socket
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -62,13 +63,17 @@ def start(plan: Plan, settings: list[str], at: float) -> None:
 
 def create(plan: Plan, spares: int) -> None:
     began = time.time()
-    for node in plan.nodes:
+
+    def await_listener(node: Node) -> None:
         while True:
             with contextlib.suppress(OSError), socket.create_connection((node.host, node.port), timeout=2):
-                break
-            if time.time() > began + 60:
+                return
+            if time.time() > began + 30:
                 raise SystemExit(f"{node.address} does not answer; see its log")
             time.sleep(0.05)
+
+    with ThreadPoolExecutor(64) as pool:
+        list(pool.map(await_listener, plan.nodes))
     listening = time.time()
     shards = (len(plan.nodes) - spares) // 3
     subprocess.run(

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "tools/admin/admin.h"
+#include "tools/client/fan_out.h"
 #include "tools/client/retry.h"
 #include "tools/client/slot_map.h"
 
@@ -37,8 +38,11 @@ std::vector<std::string> create_cluster(const std::vector<Address>& nodes, unsig
   Json request{{"replicas", replicas}};
   if (shards != 0) request["shards"] = shards;
   std::map<std::string, Address> seen;
-  for (const Address& address : nodes) {
-    const Json& node = request["nodes"].emplace_back(describe(address));
+  std::vector<Json> descriptions(nodes.size());
+  fan_out(nodes.size(), [&](std::size_t index) { descriptions[index] = describe(nodes[index]); });
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    const Address& address = nodes[index];
+    const Json& node = request["nodes"].emplace_back(descriptions[index]);
     if (!node.at("cluster").is_null()) throw RefusedError(address.text() + " is already in a cluster");
     if (const auto [earlier, fresh] = seen.emplace(node.at("id"), address); !fresh) {
       throw RefusedError(earlier->second.text() + " and " + address.text() + " are the same node");
@@ -48,26 +52,30 @@ std::vector<std::string> create_cluster(const std::vector<Address>& nodes, unsig
   const Json created = administer(first, "CREATE", request);
 
   const Instant deadline = os::now() + timeout;
-  for (const Address& address : nodes) {
+  fan_out(nodes.size(), [&](std::size_t index) {
+    const Address& address = nodes[index];
     retry_until(deadline, [&] {
       if (describe(address).at("ready")) return;
       throw RefusedError(address.text() +
                          " has not taken up its part. Do all nodes have the same cluster secret, "
                          "and can they reach each other's bus ports by TCP and UDP?");
     });
-  }
+  });
   return created.at("warnings");
 }
 
 void wait_until_serving(const std::vector<Address>& nodes, const Access& access, Duration timeout) {
   const Instant deadline = os::now() + timeout;
   retry_until(deadline, [&] {
-    for (const SlotMap::Range& range : complete_map(nodes.front(), access).ranges) {
+    const SlotMap map = complete_map(nodes.front(), access);
+    fan_out(map.ranges.size(), [&](std::size_t index) {
+      const SlotMap::Range& range = map.ranges[index];
       // It passes a write's checks and changes nothing.
       Client(range.primary, access, kCallTimeout).demand({"PERSIST", key_in(range.slots)});
-    }
+    });
   });
-  for (const Address& node : nodes) retry_until(deadline, [&] { complete_map(node, access); });
+  fan_out(nodes.size(),
+          [&](std::size_t index) { retry_until(deadline, [&] { complete_map(nodes[index], access); }); });
 }
 
 }  // namespace quorate::tools

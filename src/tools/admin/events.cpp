@@ -2,14 +2,14 @@
 
 #include <fmt/chrono.h>
 
-#include <future>
+#include <algorithm>
 
 #include "tools/admin/table.h"
+#include "tools/client/fan_out.h"
 
 namespace quorate::tools {
 namespace {
 
-constexpr std::size_t kAtOnce = 64;
 constexpr std::string_view kEchoes[] = {"node-failed", "node-back", "new-primary", "join"};
 
 Json fetch(const Address& address, const Access& access, std::int64_t since_us) try {
@@ -36,22 +36,20 @@ Json EventReader::read() {
     }
   }
 
+  for (const Address& node : nodes) read_to_.try_emplace(node, since_us_);
+  std::vector<Json> answers(nodes.size());
+  fan_out(nodes.size(), [&](std::size_t index) {
+    answers[index] = fetch(nodes[index], session_.access(), read_to_.at(nodes[index]));
+  });
+
   Json::array_t events;
-  for (std::size_t first = 0; first < nodes.size(); first += kAtOnce) {
-    std::map<Address, std::future<Json>> answers;
-    for (std::size_t index = first; index < std::min(nodes.size(), first + kAtOnce); ++index) {
-      const std::int64_t since = read_to_.try_emplace(nodes[index], since_us_).first->second;
-      answers[nodes[index]] = std::async(std::launch::async, fetch, nodes[index], session_.access(), since);
-    }
-    for (auto& [address, answer] : answers) {
-      Json list = answer.get();
-      silent_ += list.is_null() ? 1 : 0;
-      for (Json& event : list) {
-        read_to_[address] = event.at("time_us");
-        event["from"] = address.text();
-        if (all_ || std::ranges::count(kEchoes, shown(event.at("kind"))) == 0)
-          events.push_back(std::move(event));
-      }
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    silent_ += answers[index].is_null() ? 1 : 0;
+    for (Json& event : answers[index]) {
+      read_to_[nodes[index]] = event.at("time_us");
+      event["from"] = nodes[index].text();
+      if (all_ || std::ranges::count(kEchoes, shown(event.at("kind"))) == 0)
+        events.push_back(std::move(event));
     }
   }
   std::ranges::stable_sort(events, {},

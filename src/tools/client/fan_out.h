@@ -1,0 +1,29 @@
+// Asking hundreds of nodes without paying for their round trips one after another.
+#pragma once
+
+#include <algorithm>
+#include <atomic>
+#include <functional>
+#include <future>
+#include <vector>
+
+namespace quorate::tools {
+
+// Calls `task` with each index below `count`, on up to 64 threads. Once one throws, no more are begun, and
+// that exception escapes when the others have ended.
+inline void fan_out(std::size_t count, const std::function<void(std::size_t)>& task) {
+  std::atomic<std::size_t> next = 0;
+  const auto work = [&] {
+    try {
+      for (std::size_t index = next++; index < count; index = next++) task(index);
+    } catch (...) {
+      next = count;
+      throw;
+    }
+  };
+  std::vector<std::future<void>> threads(std::min<std::size_t>(count, 64));
+  for (std::future<void>& thread : threads) thread = std::async(std::launch::async, work);
+  for (std::future<void>& thread : threads) thread.get();
+}
+
+}  // namespace quorate::tools
