@@ -42,4 +42,4 @@ Answering as usual would let two of them decide one. So its answer counts toward
 
 ## Measured
 
-At 540 nodes on one machine, the busiest node sent 0.9 MB in the three seconds after a rack's loss, ballots and renewal included.
+In the simulator at 540 nodes, the busiest node sends 478 KB in the worst second of a rack loss, ballots and renewal included.

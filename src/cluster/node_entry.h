@@ -30,8 +30,13 @@ struct Holding {
   friend bool operator==(const Holding&, const Holding&) = default;
 };
 
-// The node alone writes its entry, raising `version` each time. Others change only `standing`, so a node
-// clears a FAIL by publishing again.
+// A version's upper bits count the node's lives. It starts another when it restarts, or to answer a FAIL.
+inline constexpr std::uint64_t kVersionsPerLife = 1 << 20;
+constexpr std::uint64_t life_of(std::uint64_t version) { return version / kVersionsPerLife; }
+constexpr std::uint64_t next_life(std::uint64_t version) { return (life_of(version) + 1) * kVersionsPerLife; }
+
+// The node alone writes its entry, raising `version` each time. Others change only `standing`, and their
+// verdict holds for the whole life, so that late news of a dead node's last moments does not clear it.
 struct NodeEntry {
   enum class Standing : std::uint8_t { kAlive, kFailed, kForgotten };
   enum class Activity : std::uint8_t { kRunning, kLoading, kWaiting, kRebuilding };
@@ -56,7 +61,9 @@ struct NodeEntry {
 
   bool alive() const { return standing == Standing::kAlive; }
   bool staying() const { return alive() && !leaving && !draining; }
-  auto age() const { return std::tuple(version, run, standing); }  // The greater replaces the lesser.
+  auto age() const {
+    return std::tuple(life_of(version), run, standing, version);
+  }  // The greater replaces the lesser.
   Member member() const { return {id, copy, version}; }
   std::string name() const { return id.brief() + " (" + address.text() + ")"; }
   NodeEntry with(Standing verdict) const {

@@ -7,7 +7,6 @@
 namespace quorate::cluster {
 namespace {
 
-constexpr std::uint64_t kVersionsPerRun = 1 << 20;
 constexpr unsigned kRivalsBeforeAlarm = 8;
 
 NodeEntry::Activity activity_of(replication::Status::Phase phase) {
@@ -27,7 +26,7 @@ NodeEntry::Activity activity_of(replication::Status::Phase phase) {
 }  // namespace
 
 void Publisher::begin(std::uint64_t saved_version) {
-  published_.version = (saved_version / kVersionsPerRun + 1) * kVersionsPerRun;
+  published_.version = next_life(saved_version);
   context_.map.overwrite(published_);
 }
 
@@ -74,7 +73,7 @@ void Publisher::refresh() {
                       entry.abdicated != shown.abdicated;
   owed_ = std::max(owed_, urgent ? Audience::kEveryone : Audience::kConcerned);
   // Odd versions are left for the entries that CREATE writes on a node's behalf.
-  if (context_.map.cluster) entry.version = (entry.version + 2) & ~1ULL;
+  if (context_.map.cluster) entry.version = refuting ? next_life(entry.version) : (entry.version + 2) & ~1ULL;
   published_ = entry;
   context_.map.overwrite(entry);
 }

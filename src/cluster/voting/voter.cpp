@@ -64,7 +64,8 @@ News Voter::missing_facts(const Sender& from, const VoteRequest& request) const 
   const ShardId shard = shard_of(request.epoch);
   if (map.epoch(shard) > request.known) facts.records.push_back(*map.record(shard));
   const NodeEntry* proposer = map.node(from.node);
-  if (proposer && !proposer->alive() && proposer->version >= from.version) facts.nodes.push_back(*proposer);
+  if (proposer && !proposer->alive() && life_of(proposer->version) >= life_of(from.version))
+    facts.nodes.push_back(*proposer);
   if (request.evidence && !map.gone(request.evidence->primary)) {
     const NodeEntry* primary = map.node(request.evidence->primary.node);
     if (primary && !primary->abdicated) facts.nodes.push_back(*primary);
