@@ -1,0 +1,45 @@
+# A round is sealed at once, or after 250 µs while another is in flight
+
+## The problem
+
+At the customer's 11,000 operations a second a shard, nearly every command gets a round of its own, and a round is
+four messages and up to four wake-ups. The first side-by-side run showed it: 9,200 operations per CPU-second, level
+with Valkey and WAIT, against 48,000 flat out, where rounds are shared. Fewer rounds cost less, and wait longer.
+
+## Options
+
+All were built behind variables in 8e7e3ad and 01c9610, and the losers were removed in e2aebe7.
+
+| Option | Rule |
+| --- | --- |
+| at once | a round at the end of every turn that ran a command |
+| one in flight | the next round waits for the last one's acknowledgements |
+| gap | at once if none is in flight; otherwise 250 µs after the last, or at 16 KiB; eight in flight at most |
+| linger | as gap, but never sooner than 250 µs after the last round |
+
+`bench/compare customer-wait tollgate-wait --seconds 2 --keys 100000` at 10f59ce, with epoll, on an otherwise idle
+32-core AMD EPYC virtual machine over loopback. Medians of three alternating runs, with the range.
+
+| Option | 11,000/s: per CPU-second | p99, ms | Flat out: per CPU-second |
+| --- | --- | --- | --- |
+| at once | 9,635 (9,556-9,666) | 0.62 (0.61-0.66) | 67,500 (61,600-69,500) |
+| one in flight | 10,129 (9,586-10,483) | 0.68 (0.62-0.70) | 71,600 (69,800-73,500) |
+| gap | 10,070 (9,722-10,698) | 0.63 (0.61-0.68) | 72,600 (64,800-73,200) |
+| linger | 12,400 (11,669-13,683) | 0.72 (0.70-0.77) | not run |
+| Valkey 9.1 with WAIT 2 | 8,709 (8,462-8,762) | 1.76 (1.39-1.81) | |
+
+An earlier set of three had shown a p99 of 1.1 to 1.2 ms for every option. That was the load generator, which
+slept a whole millisecond once a tick. Seven options with one figure was the clue.
+
+## The choice
+
+Gap. On loopback it cannot be told from one in flight. It is chosen for what loopback does not show: with one in
+flight, a command waits up to two round trips, and with the gap one round trip and 250 µs. That is arithmetic; the
+two were not timed against each other on a slow network.
+
+Linger saves a fifth of the CPU here, and was still turned down. It caps a client that sends one command at a
+time at 4,000 a second, and it buys nothing once a round trip is longer than the gap. A rule that lingers only
+while commands keep arriving was sketched: a few slow clients in a closed loop look just like that.
+
+The gap needs a timer only when rounds are slow. Setting one is dear in a virtual machine, so the primary keeps an
+average of its round time and sets none while an acknowledgement will come first.
