@@ -127,7 +127,9 @@ void Agent::Parts::absorb(const News& news) {
 void Agent::Parts::dispatch(const Sender& from, const Message& message) {
   std::visit(Overloaded{
                  [&](const News& news) { absorb(news); },
-                 [&](const Goal& goal) { context.map_unsaved |= context.map.merge(goal); },
+                 [&](const Goal& goal) {
+                   if (context.map.merge(goal)) ledger.save_map();
+                 },
                  [&](const Who& who) {
                    if (who.known) absorb({.nodes = {*who.known}});
                    gossip.on(from, who);

@@ -97,7 +97,11 @@ Desk::Work Desk::start(const std::string& verb, const std::string& json) {
   if (verb == "FAILOVER") return start_failover();
   if (verb == "DRAIN") return answer(drain_nodes(context_, request));
   if (verb == "FORGET") return answer(forget_node(context_, request));
-  if (verb == "RESHARD") return answer(reshard(context_, request));
+  if (verb == "RESHARD") {
+    const Json plan = reshard(context_, request);
+    if (plan["started"]) ledger_.save_map();
+    return answer(plan);
+  }
   const std::string token = request.value("confirm", "");
   recovery.call_roll();
   return

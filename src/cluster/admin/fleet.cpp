@@ -121,7 +121,7 @@ Json reshard(Context& context, const Json& request) {
        .text = fmt::format("resharding from {} to {} shards, which moves {} slots", present, shards, moved),
        .node = context.id});
   map.merge(goal);
-  context.map_unsaved = true;
+
   context.broadcast(goal);
   return plan;
 }

@@ -78,6 +78,7 @@ std::vector<Recovery::Revival> Recovery::dead_shards() const {
     const Group& holders = census.shards.at(record.shard()).holders;
     const bool loading = std::ranges::any_of(
         holders, [](const NodeEntry* node) { return node->activity == NodeEntry::Activity::kLoading; });
+    if (record.bare()) continue;  // It has nothing to lose, so the steward sees to it.
     if (map.live_copies(record) > 0 || loading || condition_of(map, record).state != Condition::State::kDown)
       continue;
     dead.push_back({&record, record.tenure, first_free(survivors_of(record), any)});

@@ -109,7 +109,7 @@ std::vector<Transfer> transfers_to(const Map& map, const std::vector<Goal::Share
 
 bool goal_reached(const Map& map) {
   const Goal& goal = map.goal();
-  if (goal.version == 0) return true;
+
   const auto settled = [&](const Record& record) {
     return !record.incoming && !record.outgoing && !(record.bare() && !in_goal(goal, record.shard()));
   };
