@@ -10,6 +10,8 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any
 
+from harness import wait_until
+
 from .servers import Shard
 
 Figures = dict[str, float]
@@ -58,6 +60,7 @@ class Load:
         for line in self._process.stdout:
             self._output += line
             if line.startswith("Preloaded"):
+                wait_until(shard.at_rest, "the preload's compaction", 300)
                 prepare()
                 print(file=self._process.stdin, flush=True)
             if line.startswith("Running"):

@@ -54,6 +54,9 @@ class Shard:
     def in_sync(self) -> bool:
         return True
 
+    def at_rest(self) -> bool:
+        return not any("aof_rewrite_in_progress:1" in self.call(port, "INFO") for port in self.processes)
+
     def start(self, port: int) -> None:
         (self.folder / str(port)).mkdir(exist_ok=True)
         with (self.folder / f"{port}.log").open("ab") as log:

@@ -51,6 +51,9 @@ void ShardTally::close(Instant now) {
   if (outage.length > longest.length) longest = outage;
   if (outage.length >= 20ms) outages.push_back(outage);
   waiting_since_ = kNever;
+  if (outages.size() < 2 * kOutagesKept) return;
+  std::ranges::nth_element(outages, outages.begin() + kOutagesKept, std::greater(), &Outage::length);
+  outages.resize(kOutagesKept);
 }
 
 ShardTally& ShardTally::operator+=(const ShardTally& other) {

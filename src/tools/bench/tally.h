@@ -78,9 +78,11 @@ class ShardTally {
   std::uint64_t errors = 0;
   std::set<std::size_t> failing;  // The intervals in which those errors came.
   Outage longest;
-  std::vector<Outage> outages;  // Those of 20 ms or more.
+  std::vector<Outage> outages;  // Those of 20 ms or more; of very many, the longest.
 
  private:
+  static constexpr std::size_t kOutagesKept = 50;
+
   Instant waiting_since_ = kNever;
   std::int64_t unanswered_ = 0;
 };
