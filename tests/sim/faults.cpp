@@ -314,6 +314,7 @@ void Faults::censor(const Nodes& victims, Duration lasting) {
                                            Sealed{},
                                            RenewalClaim{},
                                            RenewalAccepted{},
+                                           RenewalChosen{},
                                            Outbid{},
                                            Yielded{},
                                            Assign{}};

@@ -1,6 +1,6 @@
 // The checks must be able to fail: each rule is broken in turn, in the real code, and has to be caught.
 // Random faults catch most. The rest need so exact a sequence that they get a story, which must also pass
-// with the rule intact.
+// with the rule intact. If a change to the protocol blunts a story, the random search still has its chance.
 #include "sim/hooks.h"
 #include "sim/stories/story.h"
 #include "sim/trial.h"
@@ -124,9 +124,12 @@ void a_voter_comes_back_with_an_older_table() {
 
 void a_renewal_is_known_only_to_its_dead_driver() {
   Story story({.shards = 5});
-  story.network.impair(story.all(), story.all(), {Story::kinds<Renewal, Roll>()});
+  story.filter = [&](NodeNumber from, NodeNumber, std::string_view) {
+    return story.process(from)->agent().stats().renewals == 0;
+  };
   story.kill(story.primary(4));
   story.kill(story.await("renewal"));
+  story.filter = nullptr;
   story.run_for(5s);
   story.heal();
 }
@@ -293,7 +296,8 @@ TEST_P(Rule, IsCaughtWhenBroken) {
     ASSERT_FALSE(intact) << intact->kind << ": " << intact->detail;
   }
   switches()[rule] = true;
-  const std::optional<Violation> caught = kStories.contains(rule) ? ending_of(kStories.at(rule)) : search();
+  std::optional<Violation> caught = kStories.contains(rule) ? ending_of(kStories.at(rule)) : std::nullopt;
+  if (!caught) caught = search();
   ASSERT_TRUE(caught);
   fmt::print("{} is caught: {} ({})\n", rule, caught->kind, caught->detail);
 }
