@@ -38,6 +38,14 @@ default where it is allowed.
 It has a price. A killed node's sockets close about 10 ms later, because the kernel tears a ring down in the
 background ([sockets of a killed node](sockets-of-a-killed-node.md)).
 
+## Prefetching across connections
+
+A pipeline's keys are prefetched side by side, but a lone request used to take each cache miss in turn. The ring hands
+over up to 20 reads at once, so the loop now parses those that hold one short request, starts their fetches, and only
+then runs them. Parsing twice costs less than the misses. In profiles of one run each, the primary's own code fell from
+14.2% to 9.9% of all three processes' time on `get`, and from 22.1% to 17.3% on `tollgate-wait`. A gain of 5% is below
+the noise of the timed runs, so the profiles are the only evidence.
+
 ## Waking lazily
 
 A primary wakes for each replica's acknowledgement, though only the last lets it do anything. In 8a0751b it asked the

@@ -67,9 +67,10 @@ __attribute__((no_sanitize("address", "thread", "undefined"))) int keep_heap(voi
 
 std::uint64_t memory_allowed() {
   std::uint64_t least = std::min(::sysconf(_SC_PHYS_PAGES) * page_size(), control_group_limit());
+  // These bound addresses, of which stacks and the allocator hold many that have no memory behind them.
   for (const auto resource : {RLIMIT_AS, RLIMIT_DATA}) {
     rlimit limit{};
-    if (::getrlimit(resource, &limit) == 0) least = std::min(least, limit.rlim_cur);
+    if (::getrlimit(resource, &limit) == 0) least = std::min(least, limit.rlim_cur / 2);
   }
   return least;
 }

@@ -35,7 +35,7 @@ replication::Options replication_options(const Settings& settings) {
   options.evict_after = settings.evict_after;
   options.abdicate_after = settings.evict_after * 3 / 2;
   options.compact_after_bytes = settings.compact_after;
-  options.backlog_bytes = settings.backlog_memory;
+  options.backlog_bytes = std::min(settings.backlog_memory, memory_allowed() / 8);
   return options;
 }
 
@@ -98,8 +98,8 @@ void Server::choose_io() {
 void Server::apply_settings() {
   os::set_log_level(log_level(settings.log_level));
   commands::Options& options = executor.options();
-  options.max_reply_bytes = settings.max_request_size + (1 << 10);
-  options.max_transaction_bytes = settings.max_request_size;
+  options.max_reply_bytes = settings.largest_request() + (1 << 10);
+  options.max_transaction_bytes = settings.largest_request();
   options.script_time = std::min(settings.script_time, settings.stall_timeout / 2);
 }
 

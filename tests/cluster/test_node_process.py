@@ -1,5 +1,6 @@
 """A node as a process: its settings, folder, signals and reports."""
 
+import contextlib
 import os
 import re
 import signal
@@ -107,3 +108,28 @@ def test_a_large_heap_is_left_to_a_keeper_that_ends_with_the_node(lone):
     wait_until(lambda: len(os.listdir(f"/proc/{keeper}/fd")) == 1, "the keeper to close the node's sockets")
     lone.kill()
     wait_until(lambda: not os.path.exists(f"/proc/{keeper}/fd/0"), "the keeper to end")
+
+
+@pytest.mark.slow
+def test_greedy_clients_cannot_exhaust_a_node_under_a_memory_cap(lone):
+    lone.wrapper = ["prlimit", f"--as={1200 << 20}"]
+    lone.start()
+    lone.cluster.create(1, 0)
+    with lone.connect() as client:
+        while (reply := client.call("SET", f"{{k}}{client.call('DBSIZE')}", "x" * 2_000_000)) == "OK":
+            pass
+        assert reply.code == "OOM"
+        keys = client.call("DBSIZE")
+        assert "its reply exceeds" in client.call("MGET", *["{k}0"] * 1000)
+        greedy = [lone.connect() for _ in range(60)]
+        for number, other in enumerate(greedy):
+            with contextlib.suppress(ConnectionError):
+                if number % 3 == 0:
+                    other.socket.sendall(b"*2\r\n$4\r\nECHO\r\n$40000000\r\n" + b"x" * 30_000_000)
+                elif number % 3 == 1:
+                    other.send(("MGET", *["{k}0"] * 15))
+                else:
+                    other.send(("MULTI",), *[("ECHO", "x" * 1_000_000)] * 30)
+        assert client.call("DBSIZE") == keys and len(client.call("GET", "{k}0")) == 2_000_000
+        for other in greedy:
+            other.close()

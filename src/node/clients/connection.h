@@ -80,6 +80,7 @@ struct Connection final : Stream, commands::Session {
 
  private:
   std::size_t on_input(std::string_view bytes) override;
+  void on_preview(std::string_view bytes) override;
   void on_end_of_input() override;
   void on_broken() override;
 };

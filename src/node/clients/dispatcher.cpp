@@ -13,6 +13,7 @@ using replication::Gate;
 using Status = resp::RequestParser::Status;
 
 constexpr std::size_t kInputPerTurn = 128 << 10;
+constexpr std::size_t kLargestPreview = 512;
 constexpr Duration kTimePerClient = 1ms;
 // Past this, other clients wait for the next turn, so that slow commands cannot add up to a stall.
 constexpr Duration kTimePerTurn = 10ms;
@@ -27,6 +28,7 @@ bool is_http(const Prepared& request) {
 }  // namespace
 
 std::size_t Connection::on_input(std::string_view bytes) { return dispatcher.on_input(*this, bytes); }
+void Connection::on_preview(std::string_view bytes) { dispatcher.on_preview(*this, bytes); }
 void Connection::on_end_of_input() { dispatcher.on_end_of_input(*this); }
 void Connection::on_broken() { dispatcher.on_broken(*this); }
 
@@ -47,6 +49,21 @@ void Dispatcher::read_clocks() {
   now_ = os::now();
   turn_ends_at_ = std::min(turn_ends_at_, now_ + kTimePerTurn);
   executor_.set_time(now_, os::unix_micros());
+}
+
+Prepared Dispatcher::prepare(resp::Args args) {
+  const Prepared request = executor_.prepare(args);
+  prefetch(&stats_.slot_commands[request.slot.value_or(0)]);
+  return request;
+}
+
+// Lone requests from many clients get what a pipeline gets: their keys are fetched side by side.
+void Dispatcher::on_preview(const Connection& client, std::string_view input) {
+  if (input.size() > kLargestPreview || !client.authenticated) return;
+  resp::Request& request = requests_[0];
+  const bool lone =
+      resp::RequestParser().parse(input, {}, request) == Status::kComplete && request.size == input.size();
+  if (lone && !request.args.empty()) prepare(request.args);
 }
 
 std::size_t Dispatcher::on_input(Connection& client, std::string_view input) {
@@ -70,8 +87,8 @@ std::size_t Dispatcher::on_input(Connection& client, std::string_view input) {
 }
 
 std::size_t Dispatcher::run_requests(Connection& client, std::string_view input) {
-  const resp::RequestLimits limits{.argument_bytes = settings_.max_request_size,
-                                   .request_bytes = settings_.max_request_size};
+  const resp::RequestLimits limits{.argument_bytes = settings_.largest_request(),
+                                   .request_bytes = settings_.largest_request()};
   const Instant yield_at = std::min(now_ + kTimePerClient, turn_ends_at_);
   std::size_t consumed = 0;
   while (consumed < input.size()) {
@@ -84,9 +101,7 @@ std::size_t Dispatcher::run_requests(Connection& client, std::string_view input)
       status = client.parser.parse(input.substr(at), client.authenticated ? limits : resp::kStrangerLimits,
                                    request);
       if (status != Status::kComplete) break;
-      if (request.args.empty()) continue;
-      prepared_[count] = executor_.prepare(request.args);
-      prefetch(&stats_.slot_commands[prepared_[count].slot.value_or(0)]);
+      if (!request.args.empty()) prepared_[count] = prepare(request.args);
     }
     for (std::size_t i = 0; i < count; ++i) {
       if (now_ >= yield_at || consumed >= kInputPerTurn) [[unlikely]] {

@@ -21,6 +21,7 @@ class Dispatcher {
 
   // From connections.
   std::size_t on_input(Connection& client, std::string_view input);
+  void on_preview(const Connection& client, std::string_view input);
   void on_end_of_input(Connection& client);
   void on_broken(Connection& client);
 
@@ -60,6 +61,7 @@ class Dispatcher {
   static constexpr Duration kHoldAfterEndOfInput = 100ms;
 
   void read_clocks();
+  commands::Prepared prepare(resp::Args args);
   std::size_t run_requests(Connection& client, std::string_view input);
   // False if the request must be offered again.
   bool run(Connection& client, const commands::Prepared& request);

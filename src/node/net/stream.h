@@ -54,6 +54,8 @@ class Stream : Watcher {
  protected:
   // Returns how many bytes it has consumed; the rest is offered again, with whatever follows.
   virtual std::size_t on_input(std::string_view bytes) = 0;
+  // A look at what on_input is about to get, while other streams go first.
+  virtual void on_preview(std::string_view /*bytes*/) {}
   // The peer will send no more, but may still read.
   virtual void on_end_of_input() { fail(); }
   // The connection broke, and is closed.
@@ -67,6 +69,9 @@ class Stream : Watcher {
 
   void on_ready(std::uint32_t events) override;
   void read_now();
+  void preview(std::string_view bytes) {
+    if (in_.empty() && !tls_) on_preview(bytes);
+  }
   void received(std::string_view bytes);
   void deliver(std::string_view bytes);
   void queue_output();

@@ -19,6 +19,8 @@ constexpr unsigned kBufferBytes = 32 << 10;
 constexpr std::size_t kMostRequests = 100;  // Of each kind but writes, in one submission.
 constexpr std::size_t kLargestWrite = 1 << 30;
 constexpr std::size_t kArrivalsPerTurn = 256;
+constexpr std::size_t kKernelsBatch = 20;
+constexpr std::size_t kFewestToPreview = 4;
 
 // A request's tag: its kind, a generation, and a descriptor or an index.
 enum Kind : std::uint64_t { kRead, kWrite, kEpoll, kCancel };
@@ -162,6 +164,9 @@ void Uring::collect() {
 bool Uring::dispatch() {
   // The kernel hands over a few arrivals at a time. Taking the rest now makes for larger batches.
   for (std::size_t seen = 0;;) {
+    if (arrivals_.size() >= kFewestToPreview) {
+      for (const Arrival& arrival : arrivals_) preview(arrival);
+    }
     for (const Arrival& arrival : arrivals_) {
       if (kind_of(arrival.tag) == kEpoll) {
         epoll_armed_ = false;
@@ -170,7 +175,7 @@ bool Uring::dispatch() {
       }
     }
     seen += std::max<std::size_t>(arrivals_.size(), 1);
-    const bool many = arrivals_.size() >= 20;
+    const bool many = arrivals_.size() >= kKernelsBatch;
     arrivals_.clear();
     if (!many || seen >= kArrivalsPerTurn || (IO_URING_READ_ONCE(*ring_->sq.kflags) & IORING_SQ_TASKRUN) == 0)
       break;
@@ -180,22 +185,33 @@ bool Uring::dispatch() {
   return !epoll_armed_;
 }
 
+void Uring::preview(const Arrival& arrival) {
+  const int fd = index_of(arrival.tag);
+  if ((arrival.flags & IORING_CQE_F_BUFFER) == 0 ||
+      make_tag(kRead, fd, readers_[fd].generation) != arrival.tag)
+    return;
+  readers_[fd].stream->preview(bytes_of(arrival));
+}
+
+std::string_view Uring::bytes_of(const Arrival& arrival) const {
+  return {buffers_->bytes[arrival.flags >> IORING_CQE_BUFFER_SHIFT].data(),
+          static_cast<std::size_t>(arrival.result)};
+}
+
 void Uring::deliver(const Arrival& arrival) {
   const int fd = index_of(arrival.tag);
-  const bool filled = (arrival.flags & IORING_CQE_F_BUFFER) != 0;
-  const unsigned id = arrival.flags >> IORING_CQE_BUFFER_SHIFT;
   if (Reader& reader = readers_[fd]; make_tag(kRead, fd, reader.generation) == arrival.tag) {
     if ((arrival.flags & IORING_CQE_F_MORE) == 0) {
       reader.armed = false;
       to_arm_.push_back(fd);
     }
     if (arrival.result >= 0) {
-      reader.stream->received({buffers_->bytes[id].data(), static_cast<std::size_t>(arrival.result)});
+      reader.stream->received(bytes_of(arrival));
     } else if (arrival.result != -ENOBUFS && arrival.result != -ECANCELED && arrival.result != -EINTR) {
       reader.stream->fail();
     }
   }
-  if (filled) offer_buffer(id);
+  if ((arrival.flags & IORING_CQE_F_BUFFER) != 0) offer_buffer(arrival.flags >> IORING_CQE_BUFFER_SHIFT);
 }
 
 }  // namespace quorate::node

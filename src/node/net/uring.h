@@ -9,6 +9,7 @@
 #include <deque>
 #include <memory>
 #include <span>
+#include <string_view>
 #include <vector>
 
 struct io_uring;
@@ -67,6 +68,8 @@ class Uring {
   void queue_requests();
   void cancel_read(int fd);
   void collect();
+  std::string_view bytes_of(const Arrival& arrival) const;
+  void preview(const Arrival& arrival);
   void deliver(const Arrival& arrival);
   void offer_buffer(unsigned id);
 

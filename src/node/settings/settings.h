@@ -1,6 +1,7 @@
 // A node's settings, and the one table that names them for files, flags, the environment and CONFIG.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <span>
@@ -64,6 +65,10 @@ struct Settings {
 
   // The address for clients and peers.
   Address announced() const;
+  // A buffer can grow to twice its contents, and must still fit in the clients' memory.
+  std::uint64_t largest_request() const {
+    return std::min({max_request_size, client_memory / 2, std::uint64_t{1} << 30});
+  }
 };
 
 struct Setting {

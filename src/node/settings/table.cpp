@@ -50,7 +50,8 @@ constexpr Setting kSettings[] = {
     {"compact-after", Bytes{&S::compact_after, 64 << 10}, "128mb",
      "The log is compacted once it outgrows both this and its snapshot."},
     {"backlog-memory", Bytes{&S::backlog_memory, 1 << 20}, "256mb",
-     "The most stream kept for a replica that is away or catching up."},
+     "The most stream kept for a replica that is away or catching up. An eighth of the memory allowed bounds "
+     "it too."},
 
     {"maxmemory", Bytes{&S::maxmemory, 0}, "50%",
      "With this much data, commands that add more get OOM. 0 for no limit.", kLive},
@@ -59,7 +60,7 @@ constexpr Setting kSettings[] = {
     {"maxclients", Count{&S::maxclients, 1, 10'000'000}, "100000",
      "The most client connections, if the descriptor limit allows.", kLive},
     {"max-request-size", Bytes{&S::max_request_size, 1 << 10}, "512mb",
-     "The longest request, transaction or reply.", kLive},
+     "The longest request, transaction or reply. Half of `client-memory`, and 1 GB, bound it too.", kLive},
     {"subscriber-backlog", Bytes{&S::subscriber_backlog, 1 << 10}, "32mb",
      "A subscriber with this much unread is closed.", kLive},
     {"idle-timeout", Time{&S::idle_timeout, 0ms}, "0",
