@@ -19,7 +19,7 @@ class Unit:
     def __init__(self, root, port):
         unit = configparser.ConfigParser(interpolation=None)
         unit.read(root / "usr/lib/systemd/system/quorate@.service")
-        words = unit["Service"]["ExecStart"].replace("%i", str(port)).split()
+        words = unit["Service"]["ExecStart"].replace("%i", str(port)).replace('"', "").split()
         self.command = [f"{root}{word}" if word.startswith("/") else word for word in words]
         self.address = f"127.0.0.1:{port}"
         self.notify_path = root / f"notify-{port}"
