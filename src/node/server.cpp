@@ -81,6 +81,7 @@ Server::Server(Settings initial, std::string version, Premises premises)
       last_rate_sample_(started_at, 0) {
   apply_settings();
   choose_io();
+  for (const Address& seed : settings.join) resolver_.learn(seed);
   executor.load_users(settings.password, settings.acl_file.empty() ? "" : read_text_file(settings.acl_file));
   executor.set_served({}, {});
   links.set_user(Purpose::kReplication, *this);
@@ -132,6 +133,7 @@ void Server::read_news(Instant now) {
     std::visit(Overloaded{[&](std::shared_ptr<const cluster::Routing>& routing) {
                             router.update(std::move(routing), now);
                             topology.forget();
+                            for (const auto& node : router.routing().nodes) resolver_.learn(node.address);
                             links.set_cluster(router.routing().cluster);
                             broadcaster.update(router.routing());
                           },

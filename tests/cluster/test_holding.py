@@ -2,7 +2,7 @@
 
 import select
 
-from harness import key_slot, wait_until
+from harness import Error, key_in, key_slot, wait_until
 
 
 def unanswered(client):
@@ -100,3 +100,23 @@ def test_sigterm_answers_every_request(make_cluster):
     assert replies[: len(applied)] == list(range(1, len(applied) + 1))
     assert {reply.code for reply in replies[len(applied) :]} == {"MOVED"}
     assert cluster.call("GET", key) == str(len(applied))
+
+
+def test_writes_in_flight_are_in_doubt_when_the_replicas_are_lost(cluster):
+    def attempt():
+        cluster.wait_healthy()
+        (primary, *replicas), key, other = cluster.copies(0), cluster.key(0), key_in([[5, 5]])
+        with primary.connect() as client:
+            for replica in replicas:
+                replica.pause()
+            replies = client.pipeline(
+                [("GET", key), ("ECHO", "a"), ("INCR", key), ("GET", other), ("ECHO", "b")]
+            )
+            for replica in replicas:
+                replica.resume()
+            assert client.call("PING") == "PONG"
+        # If the primary doubted itself before it read them, they were all held unexecuted.
+        return isinstance(replies[2], Error) and replies[2].code == "INDOUBT" and replies
+
+    replies = wait_until(attempt, "a write to be caught in flight", 120)
+    assert [reply.split()[0] for reply in replies] == ["INDOUBT", "a", "INDOUBT", "TRYAGAIN", "b"]

@@ -133,3 +133,32 @@ def test_greedy_clients_cannot_exhaust_a_node_under_a_memory_cap(lone):
         assert client.call("DBSIZE") == keys and len(client.call("GET", "{k}0")) == 2_000_000
         for other in greedy:
             other.close()
+
+
+@pytest.mark.parametrize(("bind", "announce"), [("127.0.0.1", "localhost"), ("::1", "::1")])
+def test_nodes_fail_over_by_name_and_over_ipv6(make_cluster, bind, announce):
+    try:
+        socket.create_server((bind, 0), family=socket.getaddrinfo(bind, 0)[0][0]).close()
+    except OSError:
+        pytest.skip("this machine has no IPv6")
+    cluster = make_cluster(shards=1, start=False, bind=bind, announce=announce)
+    for node in cluster.nodes:
+        node.host = announce
+    cluster.start()
+    cluster.create(1, 2)
+    primary, replica, _ = cluster.copies()
+    assert replica.call("GET", "k") == f"MOVED 7629 {announce}:{primary.port}"
+    assert cluster.call("SET", "k", "v") == "OK"
+    primary.kill()
+    assert cluster.call("GET", "k") == "v"
+
+
+def test_idle_clients_are_closed_unless_they_wait(make_cluster):
+    node = make_cluster(shards=1, replicas=0).primary()
+    with node.connect() as idle, node.connect() as blocked, node.connect() as subscriber:
+        blocked.send(("BLPOP", "jobs", 0))
+        subscriber.call("SUBSCRIBE", "news")
+        assert idle.call("CONFIG", "SET", "idle-timeout", "500ms") == "OK"
+        assert idle.socket.recv(1) == b""
+        assert (node.call("RPUSH", "jobs", "a"), blocked.read()) == (1, ["jobs", "a"])
+        assert node.call("PUBLISH", "news", "b") == 1

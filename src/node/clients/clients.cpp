@@ -78,7 +78,9 @@ void Clients::tick(Instant now) {
 
 void Clients::close_idle(Instant now) {
   const bool limited = settings_.idle_timeout > 0us;
-  next_idle_check_ = now + (limited ? 1s : 10s);
+  next_idle_check_ = now + 1s;
+  if (!limited && now < next_stranger_check_) return;
+  next_stranger_check_ = now + 10s;
   std::vector<Connection*> idle;
   for (const auto& [id, client] : open_) {
     const bool quiet =

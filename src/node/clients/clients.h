@@ -57,6 +57,7 @@ class Clients {
   std::vector<std::unique_ptr<Connection>> dropped_;
   std::size_t counted_bytes_ = 0;  // Too high for clients whose output has left since they were counted.
   Instant next_idle_check_{};
+  Instant next_stranger_check_{};
   Instant quiet_until_{};  // Limits the log of clients closed for memory.
 };
 

@@ -171,6 +171,7 @@ void Dispatcher::run_woken() {
 // Its later requests wait for the next pass, since another client's may be in the middle of being run.
 void Dispatcher::run_blocked(Connection& client) {
   client.state = State::kRunning;
+  client.active_at = now_;
   run(client, executor_.blocked_request(client));
   if (client.state == State::kRunning) wait(client, State::kYielded);
   if (client.state == State::kBlocked && client.input_ended()) on_end_of_input(client);

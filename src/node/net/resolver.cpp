@@ -1,5 +1,6 @@
 #include "node/net/resolver.h"
 
+#include <deque>
 #include <map>
 #include <mutex>
 #include <thread>
@@ -11,38 +12,62 @@ namespace quorate::node {
 namespace {
 
 constexpr Duration kAnswerLife = 1s;
-constexpr unsigned kMostLookUps = 16;
+constexpr unsigned kMostThreads = 8;
 
 }  // namespace
 
-struct Resolver::Shared {
+struct Resolver::Shared : std::enable_shared_from_this<Shared> {
   struct Name {
-    std::optional<os::Endpoint> endpoint;
+    std::string number;  // Empty until the first answer.
     Instant renew_at{};
     bool failing = false;
   };
 
-  void look_up(const Address& address) {
-    std::optional<os::Endpoint> endpoint;
-    std::string problem;
+  // With the mutex held.
+  void ask(const std::string& host) {
+    names[host].renew_at = kNever;
+    queue.push_back(host);
+    if (threads == kMostThreads) return;
     try {
-      endpoint = os::Endpoint::resolve(address);
-    } catch (const std::runtime_error& error) {
-      problem = error.what();
+      std::thread([self = shared_from_this()] { self->work(); }).detach();
+      ++threads;
+    } catch (const std::system_error&) {
+      queue.pop_back();
+      names[host].renew_at = os::now() + kAnswerLife;
     }
-    const std::lock_guard lock(mutex);
-    --look_ups;
-    if (!on_answer) return;
-    Name& name = names[address];
-    name.renew_at = os::now() + kAnswerLife;
-    if (!std::exchange(name.failing, !endpoint) && !endpoint) os::log_warning("{}", problem);
-    // An outage of the name service must not look like the death of every peer, so an old answer stays.
-    if (endpoint && !std::exchange(name.endpoint, endpoint)) on_answer();
+  }
+
+  void work() {
+    std::unique_lock lock(mutex);
+    while (on_answer && !queue.empty()) {
+      const std::string host = std::move(queue.front());
+      queue.pop_front();
+      Name& name = names[host];
+      const bool failed_before = name.failing;
+      lock.unlock();
+      const std::string number = look_up(host, failed_before);
+      lock.lock();
+      name.renew_at = os::now() + kAnswerLife;
+      name.failing = number.empty();
+      // An outage of the name service must not look like the death of every peer, so an old answer stays.
+      if (!name.failing && std::exchange(name.number, number).empty() && on_answer) on_answer();
+    }
+    --threads;
+  }
+
+  static std::string look_up(const std::string& host, bool quietly) {
+    try {
+      return os::Endpoint::resolve({host}).address().host;
+    } catch (const std::runtime_error& error) {
+      if (!quietly) os::log_warning("{}", error.what());
+      return {};
+    }
   }
 
   std::mutex mutex;
-  std::map<Address, Name> names;
-  unsigned look_ups = 0;
+  std::map<std::string, Name> names;
+  std::deque<std::string> queue;
+  unsigned threads = 0;
   std::function<void()> on_answer;  // Empty once the resolver is gone.
 };
 
@@ -58,13 +83,15 @@ Resolver::~Resolver() {
 std::optional<os::Endpoint> Resolver::find(const Address& address, Instant now) {
   if (const auto endpoint = os::Endpoint::numeric(address)) return endpoint;
   const std::lock_guard lock(shared_->mutex);
-  Shared::Name& name = shared_->names[address];
-  if (now >= name.renew_at && shared_->look_ups < kMostLookUps) {
-    name.renew_at = kNever;
-    ++shared_->look_ups;
-    std::thread([shared = shared_, address] { shared->look_up(address); }).detach();
-  }
-  return name.endpoint;
+  const Shared::Name& name = shared_->names[address.host];
+  if (now >= name.renew_at) shared_->ask(address.host);
+  return os::Endpoint::numeric({name.number, address.port});
+}
+
+void Resolver::learn(const Address& address) {
+  if (os::Endpoint::numeric(address)) return;
+  const std::lock_guard lock(shared_->mutex);
+  if (!shared_->names.contains(address.host)) shared_->ask(address.host);
 }
 
 }  // namespace quorate::node

@@ -9,7 +9,7 @@
 
 namespace quorate::node {
 
-// Safe from any thread. Each look-up runs on a thread of its own, so a slow name delays no other.
+// Safe from any thread. A few look-ups run side by side, on threads that last only while there are some.
 class Resolver {
  public:
   // `on_answer` runs on a look-up's thread when a name has become known.
@@ -18,6 +18,8 @@ class Resolver {
 
   // A numeric address as it is, or the last answer for a name, which it renews in the background.
   std::optional<os::Endpoint> find(const Address& address, Instant now);
+  // Looks a new name up ahead of need, so that an election does not start with a wait for its voters' names.
+  void learn(const Address& address);
 
  private:
   struct Shared;

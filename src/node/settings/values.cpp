@@ -9,6 +9,7 @@
 #include "commands/arguments.h"
 #include "node/memory.h"
 #include "node/settings/settings.h"
+#include "os/socket.h"
 
 namespace quorate::node {
 namespace {
@@ -132,7 +133,8 @@ std::string Setting::show(const Settings& settings) const {
 }
 
 Address Settings::announced() const {
-  return Address::parse(announce).value_or(Address{announce, static_cast<std::uint16_t>(port)});
+  const Address bare{announce, static_cast<std::uint16_t>(port)};
+  return os::Endpoint::numeric(bare) ? bare : Address::parse(announce).value_or(bare);
 }
 
 }  // namespace quorate::node
