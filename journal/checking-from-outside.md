@@ -45,3 +45,32 @@ and whether a key whose deadline falls inside the request has expired. A new wor
 | Network | A tun device per node and a relay thread in the drill | nftables and netem: two more tools, and netem is missing from some kernels. The relay also repeats packets seconds late. It costs about half a core at 3,000 requests a second |
 | Disk, clock, power | A 150-line library, embedded in the executable and preloaded | seccomp notification cannot see the clock, which is read without a system call. Time namespaces leave the wall clock alone. A small tmpfs fills, but a preallocated file never notices |
 | A stuck data thread | ptrace on that one thread | A debug command would have to ship |
+
+## Can it fail?
+
+The simulator's switches for breaking a safety rule were compiled into a real executable, once, and drilled.
+
+| Drill | Broken rules that it caught |
+| --- | --- |
+| `random`, 40 s, one run for each of 43 switches | 10: `S1_async`, `S1_any`, `S4_highest`, `S5_apply`, `S5_cut`, `S5_diverged`, `S8_majority`, `S15_committed`, `S15_stop`, `S15_drop_first`. Two of them only as a failure to recover |
+| `havoc`, six runs for each of 9 switches that `random` had missed | 5: `S9_in_sync`, `S14_any_log`, `S14_any_disk`, `S14_later_of_two`, `S14_mark` |
+
+`random` caught no S14 rule, and could not have: it demands recovery, so it never makes a disk that must be refused.
+That is why `havoc` exists. Three of the five were caught on one seed, so that seed was also run 16 times with nothing
+broken, and passed.
+
+The rest need races of microseconds, or are hidden by a second guard. `S1_read`, reads with no confirming round, also
+survived a new client that reads writes in flight; the likely reason is that a primary with no recent round stops
+executing before an heir can take over. So the drills are good at faults in the data path and its disks, and say little
+about the ballot and roll rules. Those rest on the simulator and the models.
+
+## What it found in the first builds
+
+No lost write and no stale read. But:
+
+- A `WATCH` that was refused with `MOVED` made the connection's next transaction return nil, on any slot. It had been
+  meant as a guard for pipelines. 7 of 32 scenarios hit it. Removed.
+- With syncs of 500 ms and a dead rack, two heirs outbid each other for as long as the disks stayed slow. The same
+  scenario now takes writes again after 2.0 s.
+- A copy that joined a lone primary was never admitted.
+- A rack that had been cut off for a minute still called the cluster `ok`.

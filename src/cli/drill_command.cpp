@@ -94,7 +94,7 @@ Action define(Arguments& arguments) {
   arguments.optional("--duration", options->duration, "Seconds, for calm, random, havoc and observe")
       .within(0, 86400);
   arguments.optional("--shards", plan.shards, "Shards; some scenarios default to more").within(1, 1000);
-  arguments.optional("--replicas", plan.replicas, "Replicas of each primary").within(2, 8);
+  arguments.optional("--replicas", plan.replicas, "Replicas of each primary").within(1, 8);
   arguments.optional("--racks", plan.racks, "Racks").within(3, 1000);
   arguments.optional("--spares", plan.spares, "Spare nodes; some scenarios default to more").within(0, 1000);
   arguments.optional("--set", plan.settings, "NAME=VALUE: a setting for every node. May be repeated");

@@ -28,6 +28,7 @@ Drill::Drill(const DrillOptions& options, Timeline& timeline)
 }
 
 std::size_t Drill::any_of(const Nodes& nodes) {
+  if (nodes.empty()) throw std::runtime_error("it needs a larger cluster");
   return *std::next(nodes.begin(), static_cast<std::ptrdiff_t>(random.below(nodes.size())));
 }
 

@@ -139,6 +139,8 @@ void Inspector::collect_events(const Nodes& nodes) {
 
 void Inspector::judge(const Json& event, std::size_t witness) {
   if (!one_of(event.at("kind"), {"fail", "take-over", "evict", "admit", "move", "settle", "renewal"})) return;
+  // The announcement of a resharding is no ballot, and names neither a shard nor an epoch.
+  if (event.at("kind") == "move" && event.at("shard").is_null() && event.at("epoch") == 0) return;
   ++decisions_;
   const auto voters = event.value("voters", std::set<std::string>());
   const std::size_t seats = event.value("seats", 0);

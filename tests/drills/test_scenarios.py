@@ -1,0 +1,62 @@
+"""Plays every scenario of `quorate drill` on real processes. docs/drills.md says what each one expects."""
+
+import os
+import re
+import subprocess
+
+import pytest
+from harness import quorate
+
+HELP = quorate("drill", "--help").stdout
+SCENARIOS = dict(re.findall(r"^  ([a-z-]+) +?([* ]) [a-z]", HELP.partition("Scenarios")[2], re.MULTILINE))
+
+OPTIONS = {
+    "calm": ["--duration", "2", "--rate", "20000"],
+    "random": ["--duration", "20"],
+    "havoc": ["--duration", "10"],
+    "retries": ["--workload", "once"],
+}
+
+
+def has_test_hosts():
+    if not os.access("/dev/net/tun", os.R_OK | os.W_OK):
+        return False
+    return subprocess.run(["unshare", "--net", "true"], capture_output=True, check=False).returncode == 0
+
+
+def drill(*arguments):
+    return quorate("drill", *arguments, check=False, timeout=600)
+
+
+def test_help_lists_the_scenarios():
+    assert SCENARIOS["pause"] == " "
+    assert SCENARIOS["partition"] == "*"
+
+
+@pytest.mark.parametrize("scenario", SCENARIOS)
+def test_promises_hold(scenario, tmp_path):
+    if SCENARIOS[scenario] == "*" and not has_test_hosts():
+        pytest.skip("needs root, for network namespaces and /dev/net/tun")
+    options = OPTIONS.get(scenario, [])
+    rate = [] if "--rate" in options else ["--rate", "1500"]
+    result = drill(scenario, "--seed", "1", "--dir", tmp_path, *rate, *options)
+    print(result.stdout, result.stderr)
+    assert result.returncode == 0
+    assert "left out" not in result.stdout
+    answered, fenced = re.search(r"Checked (\d+) answered requests \((\d+) with", result.stdout).groups()
+    assert int(answered) > int(fenced) > 100
+
+
+def test_a_slow_promotion_fails_the_drill_and_leaves_evidence(tmp_path):
+    result = drill("pause", "--set", "node-timeout=60000", "--set", "evict-after=60000", "--dir", tmp_path)
+    assert result.returncode == 1
+    assert "BROKEN (promotion)" in result.stdout
+    assert {"timeline.txt", "history.txt", "events.jsonl"} <= {path.name for path in tmp_path.iterdir()}
+
+
+def test_a_folder_in_use_is_left_alone(tmp_path):
+    (tmp_path / "notes").write_text("mine")
+    result = drill("kill", "--dir", tmp_path)
+    assert result.returncode == 1
+    assert "is not empty" in result.stderr
+    assert (tmp_path / "notes").read_text() == "mine"
