@@ -52,27 +52,43 @@ void slow_commands(Drill& drill) {
   const auto run = [&](const std::vector<tools::Command>& commands) {
     pipeline(drill.slot_map(), drill.fleet.access(), commands);
   };
+  const auto write_keys = [&](std::int64_t deadline_micros) {
+    std::vector<tools::Command> keys;
+    const std::string deadline = std::to_string(deadline_micros / 1000);
+    for (unsigned i = 0; i < kItems; ++i)
+      keys.push_back({"SET", fmt::format("{{big}}{}", i), "value", "PXAT", deadline});
+    run(keys);
+  };
+  const auto alarms = [&] { return drill.inspector.count("fail") + drill.inspector.count("take-over"); };
+  const std::size_t earlier_alarms = alarms();
+
+  drill.timeline.note("write a million keys that expire together, and a hash of a million fields");
+  const std::int64_t deadline = os::unix_micros() + Duration(8s).count();
+  write_keys(deadline);
   std::vector<tools::Command> fields;
-  std::vector<tools::Command> keys;
-  const std::string deadline = std::to_string(os::unix_micros() / 1000 + 8000);
   for (unsigned i = 0; i < kItems; ++i) {
     if (i % kBatch == 0) fields.push_back({"HSET", "{big}hash"});
     fields.back().insert(fields.back().end(), {std::to_string(i), "value"});
-    keys.push_back({"SET", fmt::format("{{big}}{}", i), "value", "PXAT", deadline});
   }
-  const std::size_t failures = drill.inspector.count("fail") + drill.inspector.count("take-over");
-  drill.timeline.note("write a million keys that expire together, and a hash of a million fields");
-  run(keys);
   run(fields);
   drill.timeline.note("delete the hash");
   run({{"DEL", "{big}hash"}});
-  drill.hold(drill.timeline.from_unix_micros(std::stoll(deadline) * 1000) - os::now());
+  drill.hold(drill.timeline.from_unix_micros(deadline) - os::now());
   drill.timeline.note("the keys expire");
   drill.hold(2s);
   drill.heal();
-  if (drill.inspector.count("fail") + drill.inspector.count("take-over") != failures) {
-    drill.timeline.add({"no false FAIL", "a slow command caused a FAIL or a take-over"});
+
+  drill.stop_load();
+  drill.timeline.note("write a million keys again, and flush every shard");
+  write_keys(deadline + Duration(1h).count());
+  for (const tools::SlotMap::Range& range : drill.slot_map().ranges) {
+    tools::Client(range.primary, drill.fleet.access(), kHealingLimit).demand({"FLUSHALL", "SYNC"});
   }
+  write_ballast(drill.slot_map(), drill.fleet.access(), drill.options.ballast);
+  drill.hold(1s);
+  drill.inspector.collect_events(drill.fleet.all());
+  if (alarms() != earlier_alarms)
+    drill.timeline.add({"no false FAIL", "a slow command caused a FAIL or a take-over"});
 }
 
 void power_cuts(Drill& drill) {
@@ -105,7 +121,8 @@ Scenarios machine_scenarios() {
        3,
        0,
        {"ack-after=disk"}},
-      {"slow-commands", "delete a huge hash and expire a million keys at once", slow_commands},
+      {"slow-commands", "delete a huge hash, expire a million keys at once, and flush as many",
+       slow_commands},
       {"hang", "stop a primary's data thread, and leave its other threads running", hang},
   };
 }
