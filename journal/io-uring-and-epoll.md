@@ -38,6 +38,9 @@ default where it is allowed.
 It has a price. A killed node's sockets close about 10 ms later, because the kernel tears a ring down in the
 background ([sockets of a killed node](sockets-of-a-killed-node.md)).
 
+It also made every idle node look like a processor waiting for a disk: starting 45 nodes raised `procs_blocked` by
+about 40. The node passes `IORING_ENTER_NO_IOWAIT` where the kernel has it, and the count then stays put.
+
 ## Prefetching across connections
 
 A pipeline's keys are prefetched side by side, but a lone request used to take each cache miss in turn. The ring hands

@@ -22,6 +22,10 @@ constexpr std::size_t kArrivalsPerTurn = 256;
 constexpr std::size_t kKernelsBatch = 20;
 constexpr std::size_t kFewestToPreview = 4;
 
+// From Linux 6.15. Without it, the kernel reports an idle node's sleep as a processor waiting for a disk.
+constexpr unsigned kHasNoIoWait = 1U << 17;
+constexpr unsigned kNoIoWait = 1U << 7;
+
 // A request's tag: its kind, a generation, and a descriptor or an index.
 enum Kind : std::uint64_t { kRead, kWrite, kEpoll, kCancel };
 constexpr std::uint32_t kGenerationMask = (1U << 30) - 1;
@@ -55,7 +59,8 @@ Uring::Uring(int epoll) : ring_(std::make_unique<io_uring>()), buffers_(new Buff
   const int registered = io_uring_register_buf_ring(ring_.get(), &registration, 0);
   if (registered < 0) io_uring_queue_exit(ring_.get());
   require(registered);
-  io_uring_register_ring_fd(ring_.get());
+  if (io_uring_register_ring_fd(ring_.get()) == 1) enter_flags_ |= IORING_ENTER_REGISTERED_RING;
+  if ((parameters.features & kHasNoIoWait) != 0) enter_flags_ |= kNoIoWait;
   for (unsigned id = 0; id < kBufferCount; ++id) offer_buffer(id);
 }
 
@@ -137,13 +142,22 @@ void Uring::queue_requests() {
 void Uring::exchange(bool sleep) {
   queue_requests();
   sleep = sleep && !has_arrivals() && to_cancel_.empty();
-  sleep ? io_uring_submit_and_wait(ring_.get(), 1) : io_uring_submit_and_get_events(ring_.get());
-  while (io_uring_sq_ready(ring_.get()) > 0) io_uring_submit(ring_.get());  // The kernel was short of memory.
+  enter(sleep);
+  while (io_uring_sq_ready(ring_.get()) > 0) enter(false);  // The kernel was short of memory.
   collect();
   for (const Write& write : writes_) {
     if (write.stream->is_open()) write.stream->end_write(write.size, write.result);
   }
   writes_.clear();
+}
+
+// liburing's own calls cannot pass kNoIoWait.
+void Uring::enter(bool sleep) {
+  io_uring_sq& queue = ring_->sq;
+  queue.sqe_head = queue.sqe_tail;
+  io_uring_smp_store_release(queue.ktail, queue.sqe_tail);
+  io_uring_enter(ring_->enter_ring_fd, io_uring_sq_ready(ring_.get()), sleep ? 1 : 0,
+                 IORING_ENTER_GETEVENTS | enter_flags_, nullptr);
 }
 
 void Uring::collect() {
@@ -179,7 +193,7 @@ bool Uring::dispatch() {
     arrivals_.clear();
     if (!many || seen >= kArrivalsPerTurn || (IO_URING_READ_ONCE(*ring_->sq.kflags) & IORING_SQ_TASKRUN) == 0)
       break;
-    io_uring_get_events(ring_.get());
+    enter(false);
     collect();
   }
   return !epoll_armed_;

@@ -67,6 +67,7 @@ class Uring {
   io_uring_sqe* next_entry();
   void queue_requests();
   void cancel_read(int fd);
+  void enter(bool sleep);
   void collect();
   std::string_view bytes_of(const Arrival& arrival) const;
   void preview(const Arrival& arrival);
@@ -75,6 +76,7 @@ class Uring {
 
   std::unique_ptr<io_uring> ring_;
   std::unique_ptr<Buffers> buffers_;
+  unsigned enter_flags_ = 0;
   int epoll_;
   bool epoll_armed_ = false;
   std::vector<Reader> readers_;  // By descriptor.
