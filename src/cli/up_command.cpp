@@ -80,6 +80,7 @@ bool bring_up(LocalCluster& cluster, const UpOptions& options) {
              address.port, cluster.nodes().back().address.port, existed ? " again" : "", options.dir);
   fmt::print("  Connect:  redis-cli -c -p {}\n  Inspect:  quorate status {}\n  Load:     quorate bench {}\n",
              address.port, address.text(), address.text());
+  fmt::print("  Watch:    http://{}/\n", address.text());
   fmt::print("  Stop:     {}\n", options.detach ? "quorate down --dir " + options.dir : "Ctrl-C");
   return true;
 }

@@ -220,7 +220,7 @@ void Agent::report(replication::Report report, Instant now) {
           },
           [&](const replication::Held& held) { parts_->keeper.holds.on(held); },
           [&](const replication::Note& note) {
-            context.log({.kind = "note", .text = note.text, .shard = context.home, .node = context.id});
+            context.log({.kind = note.kind, .text = note.text, .shard = context.home, .node = context.id});
           },
           [&](const auto& request) { parts_->keeper.requests.on(request); },
       },
@@ -273,6 +273,8 @@ Stats Agent::stats() const {
   const Context& context = parts_->context;
   Stats stats = context.stats;
   stats.roll = context.map.roll().number;
+  stats.copies = context.map.roll().replicas + 1;
+  stats.min_copies = context.map.min_copies();
   stats.seats = context.map.roll().seats.size();
   stats.seated = context.map.roll().seats_run(context.id, context.run);
   return stats;

@@ -48,6 +48,8 @@ struct Stats {
   std::uint64_t evictions = 0;
   std::uint64_t renewals = 0;
   std::uint64_t roll = 0;
+  unsigned copies = 0;  // That a shard should have.
+  unsigned min_copies = 0;
   unsigned seats = 0;
   bool seated = false;
 };

@@ -28,7 +28,7 @@ struct alignas(64) Bucket {
   // A bit for each word that has this tag.
   unsigned matches(std::uint8_t tag) const {
     constexpr std::uint64_t kLow = 0x7f7f7f7f7f7f7f7f;
-    const std::uint64_t difference = load<std::uint64_t>(tags) ^ (0x0101010101010101 * tag);
+    const std::uint64_t difference = load<std::uint64_t>(tags) ^ (0x0101010101010101U * tag);
     const std::uint64_t zero_bytes = ~(((difference & kLow) + kLow) | difference | kLow);
     const auto first_eight = static_cast<unsigned>(zero_bytes * 0x0002040810204081 >> 56);
     return (first_eight | static_cast<unsigned>(tags[8] == tag) << 8) & ((1U << count) - 1);

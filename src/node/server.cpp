@@ -85,6 +85,7 @@ Server::Server(Settings initial, std::string version, Premises premises)
   executor.load_users(settings.password, settings.acl_file.empty() ? "" : read_text_file(settings.acl_file));
   executor.set_served({}, {});
   links.set_user(Purpose::kReplication, *this);
+  dispatcher.serve_http = std::bind_front(&http::Site::serve, &site_);
 }
 
 void Server::choose_io() {
@@ -163,6 +164,7 @@ void Server::follow_view() {
   if (std::exchange(followed_view_, latest) == latest) return;
   loop_.wake();  // Blocked clients may have been woken.
   if (replica.leading()) return executor.set_served(view->tenure, view->slots);
+  dispatcher.await_first_write();
   executor.set_served({}, {});
   if (view != nullptr) data.set_served(view->slots);  // So that a replica's DBSIZE counts its keys.
 }
@@ -234,7 +236,12 @@ void Server::log(std::string_view line) { os::log_info("A script says: {}", line
 
 // ---- For replication ----
 
-void Server::release(replication::Round round) { dispatcher.release(round, os::now()); }
+void Server::release(replication::Round round) {
+  dispatcher.release(round, os::now());
+  if (dispatcher.is_first_write(round)) {
+    bus.report(replication::Note{"acknowledged its first write as primary", "first-write"});
+  }
+}
 
 std::size_t Server::on_link_input(LinkId link, std::string_view bytes) {
   return replica.received(link, bytes, os::now());

@@ -9,6 +9,7 @@
 #include "node/bus/bus.h"
 #include "node/clients/dispatcher.h"
 #include "node/commands/topology.h"
+#include "node/http/site.h"
 #include "node/links/broadcaster.h"
 #include "node/net/tls.h"
 #include "node/service_manager.h"
@@ -42,6 +43,7 @@ class Server final : public commands::Host, replication::Host, LinkUser {
   void apply_settings();
 
   std::string_view io_name() const { return loop_.uses_uring() ? "io_uring" : "epoll"; }
+  bool stopping() const { return shutdown_.begun(); }
   std::uint64_t loop_turns() const { return loop_.turns(); }
   bool out_of_memory() override {
     constexpr std::size_t kSmallWrite = 1 << 10;
@@ -116,6 +118,7 @@ class Server final : public commands::Host, replication::Host, LinkUser {
 
   std::map<cluster::RequestId, std::function<void(cluster::Answer)>> awaited_;
   cluster::RequestId last_request_ = 0;
+  http::Site site_{*this};
   std::pair<Epoch, bool> followed_view_;  // Its epoch, and whether this node leads.
   Instant next_expiry_{};
   Instant next_housekeeping_{};

@@ -18,6 +18,7 @@ class Shutdown {
 
   // Call it every turn. Returns when it is next due.
   Instant tick(Instant now);
+  bool begun() const { return stage_ != Stage::kServing; }
   bool done() const { return stage_ == Stage::kDone; }
 
  private:

@@ -157,6 +157,7 @@ struct TransferEnded {
 // A step worth a line in the operator's log.
 struct Note {
   std::string text;
+  std::string kind = "note";
 };
 
 using Report = std::variant<Status, Admit, Evict, Abdicate, Held, TransferEnded, Note>;

@@ -2,6 +2,7 @@
 
 #include "base/prefetch.h"
 #include "commands/arguments.h"
+#include "node/http/request.h"
 #include "os/clock.h"
 
 namespace quorate::node {
@@ -74,7 +75,8 @@ std::size_t Dispatcher::on_input(Connection& client, std::string_view input) {
     reading_ = &client;
     read_end_ = client.position + input.size();
     unread_counted_ = false;
-    consumed = run_requests(client, input);
+    const bool browses = client.position == 0 && http::is_request(input);
+    consumed = browses ? serve_http(client, input) : run_requests(client, input);
     reading_ = nullptr;
     stats_.client_bytes_in += consumed;
   }
@@ -136,7 +138,7 @@ bool Dispatcher::run(Connection& client, const Prepared& request) {
     return false;
   }
   if (request.command == nullptr && is_http(request)) [[unlikely]] {
-    fail(client, "ERR This port speaks the Redis protocol, not HTTP");
+    fail(client, "ERR This port speaks the Redis protocol, and not HTTP beyond GET and HEAD");
     return true;
   }
   const commands::Need need = executor_.need(client, request);
@@ -160,6 +162,7 @@ void Dispatcher::execute(Connection& client, const Prepared& request, const comm
   ++work_done_;
   if (need.slot && need.confirmed()) ++stats_.slot_commands[*need.slot];
   const auto round = need.confirmed() ? replica_.executed(outcome.entries) : replication::Round();
+  if (first_write_ == kNoWriteYet && outcome.wrote) first_write_ = round;
   if (!woken) record_time(client, request);
 
   const std::string_view reply = out.view().substr(mark);

@@ -24,10 +24,17 @@ class Dispatcher {
   void on_preview(const Connection& client, std::string_view input);
   void on_end_of_input(Connection& client);
   void on_broken(Connection& client);
+  // Takes the input of a connection that begins with an HTTP request, and returns how much it consumed.
+  std::function<std::size_t(Connection&, std::string_view)> serve_http;
 
   // From replication.
   void release(replication::Round round, Instant now) { held_.release(round, now); }
   void abandon();
+  // The second is true once after each call of the first: when a write is first among what is released.
+  void await_first_write() { first_write_ = kNoWriteYet; }
+  bool is_first_write(replication::Round released) {
+    return first_write_ && first_write_ <= released && std::exchange(first_write_, {});
+  }
 
   // These four are safe inside the executor.
   // Queues a message behind the client's replies.
@@ -59,6 +66,7 @@ class Dispatcher {
   static constexpr std::size_t kMostUnsent = 1 << 20;
   // A client that has closed its end may still be reading, but more likely it has given up.
   static constexpr Duration kHoldAfterEndOfInput = 100ms;
+  static constexpr replication::Round kNoWriteYet{UINT64_MAX};
 
   void read_clocks();
   commands::Prepared prepare(resp::Args args);
@@ -114,6 +122,7 @@ class Dispatcher {
   Instant last_redirect_{};
   LateAnswer reply_delay_;
   std::uint64_t work_done_ = 0;
+  replication::Round first_write_ = kNoWriteYet;
   bool stopped_ = false;
 };
 

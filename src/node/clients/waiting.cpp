@@ -151,6 +151,7 @@ std::optional<Instant> Dispatcher::poll_closing(Connection& client) {
 
 void Dispatcher::go_on(Connection& client) {
   if (client.ending() || client.state == State::kBlocked) return;
+  if (client.closing) return finish(client);
   if (client.blocked) return run_blocked(client);
   client.state = State::kRunning;
   client.pause_reading(false);

@@ -83,8 +83,7 @@ class Links::Link final : public Stream {
     if (bytes.size() < sizeof(Hello)) return 0;
     if (bytes.size() > sizeof(Hello)) return refuse("it is not a node, or its tls setting differs");
     const auto hello = load<Hello>(bytes.data());
-    if (hello.magic != Hello{}.magic || hello.purpose > Purpose::kBroadcast)
-      return refuse("it is not a node");
+    if (hello.magic != Hello{}.magic || hello.purpose > Purpose::kEvents) return refuse("it is not a node");
     if (!links_.cluster_) return 0;  // A peer can hear of a new cluster first.
     if (hello.cluster != links_.cluster_) return refuse("it belongs to another cluster");
     purpose = hello.purpose;

@@ -19,7 +19,7 @@ namespace quorate::node {
 class TlsContext;
 using replication::LinkId;
 
-enum class Purpose : std::uint8_t { kReplication, kBroadcast };
+enum class Purpose : std::uint8_t { kReplication, kBroadcast, kEvents };
 
 // Hears from the links of one purpose, whichever end opened them. Never called from inside connect, send or
 // close.
@@ -70,7 +70,7 @@ class Links {
   Resolver& resolver_;
   Stats& stats_;
   ClusterId cluster_;
-  std::array<LinkUser*, 2> users_{};
+  std::array<LinkUser*, 3> users_{};
   LinkId last_id_;
   absl::flat_hash_map<LinkId, std::unique_ptr<Link>> links_;
   std::vector<LinkId> unproven_;

@@ -1,0 +1,223 @@
+#include "node/http/metrics.h"
+
+#include <absl/strings/str_replace.h>
+#include <fmt/format.h>
+#include <sys/resource.h>
+#include <sys/statvfs.h>
+
+#include <algorithm>
+
+#include "node/memory.h"
+#include "node/server.h"
+#include "os/clock.h"
+
+namespace quorate::node {
+namespace {
+
+using cluster::Routing;
+
+double seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+
+std::string label(std::string_view name, std::string_view value) {
+  return fmt::format(
+      R"({}="{}")", name,
+      absl::StrReplaceAll(std::string(value), {{"\\", R"(\\)"}, {"\"", R"(\")"}, {"\n", R"(\n)"}}));
+}
+
+// A name that ends in _total is a counter's.
+class Exposition {
+ public:
+  void family(std::string_view name, std::string_view help, std::string_view type = "gauge") {
+    name_ = name;
+    fmt::format_to(std::back_inserter(text), "# HELP quorate_{0} {1}\n# TYPE quorate_{0} {2}\n", name, help,
+                   name.ends_with("_total") ? "counter" : type);
+  }
+  template <typename Number>
+  void sample(std::string_view labels, Number value, std::string_view suffix = "") {
+    fmt::format_to(std::back_inserter(text), "quorate_{}{}{}{}{} {}\n", name_, suffix,
+                   labels.empty() ? "" : "{", labels, labels.empty() ? "" : "}", +value);
+  }
+  template <typename Number>
+  void add(std::string_view name, std::string_view help, Number value) {
+    family(name, help);
+    sample("", value);
+  }
+  void add(std::string_view name, std::string_view help, std::string_view by,
+           std::initializer_list<std::pair<std::string_view, std::uint64_t>> values) {
+    family(name, help);
+    for (const auto& [which, value] : values) sample(label(by, which), value);
+  }
+  void add(std::string_view name, std::string_view help, const Histogram& histogram) {
+    family(name, help, "histogram");
+    std::uint64_t count = 0;
+    for (std::size_t i = 0; i < Histogram::kBuckets; ++i) {
+      const bool last = i + 1 == Histogram::kBuckets;
+      sample(label("le", last ? "+Inf" : fmt::to_string(seconds(Histogram::bound(i)))),
+             count += histogram.buckets[i], "_bucket");
+    }
+    sample("", seconds(Duration(histogram.total_micros)), "_sum");
+    sample("", count, "_count");
+  }
+
+  std::string text;
+
+ private:
+  std::string_view name_;
+};
+
+void add_process(Exposition& out, const Server& server) {
+  const Routing& routing = server.router.routing();
+  const Routing::Node& self = routing.nodes[routing.self];
+  out.family("node_info", "Always 1. The labels describe the node.");
+  out.sample(
+      fmt::format("{},{},{},{},{}", label("id", self.id.hex()),
+                  label("cluster_id", fmt::format("{:016x}", routing.cluster.value)),
+                  label("rack", self.rack), label("host", self.host), label("version", server.version)),
+      1);
+  out.add("uptime_seconds", "Time since the process started.", seconds(os::now() - server.started_at));
+  rusage usage{};
+  ::getrusage(RUSAGE_SELF, &usage);
+  const auto time = [](timeval value) {
+    return std::chrono::seconds(value.tv_sec) + Duration(value.tv_usec);
+  };
+  out.add("cpu_seconds_total", "Processor time of all threads.",
+          seconds(time(usage.ru_utime) + time(usage.ru_stime)));
+  out.add("memory_data_bytes", "Memory that holds data, which maxmemory bounds.",
+          keyspace::Keyspace::used_bytes());
+  out.add("memory_limit_bytes", "The setting maxmemory; 0 for none.", server.settings.maxmemory);
+  out.add("memory_resident_bytes", "Resident memory of the process.", resident_memory());
+  out.add("memory_clients_bytes", "Memory held for clients.", server.clients.counted_bytes());
+  const keyspace::Keyspace::Counts counts = server.data.counts();
+  out.add("keys", "Keys in the shard's slots.", counts.keys);
+  out.add("keys_expiring", "Keys with a deadline.", counts.expiring);
+  out.add("keys_expired_total", "Keys that this node expired as a primary.", server.data.expired_keys());
+}
+
+void add_clients(Exposition& out, Server& server) {
+  const Stats& stats = server.stats;
+  out.add("clients", "Open client connections.", server.clients.all().size());
+  out.add("clients_limit", "The most client connections.", server.clients.limit());
+  out.add("connections_total", "Client connections.", "outcome",
+          {{"accepted", stats.connections_accepted}, {"rejected", stats.connections_rejected}});
+  out.add("clients_closed_for_memory_total", "Clients closed for holding too much.",
+          stats.clients_closed_for_memory);
+  out.add("client_bytes_total", "Bytes from and to clients.", "direction",
+          {{"in", stats.client_bytes_in}, {"out", stats.client_bytes_out}});
+  out.add("requests_held_total", "Requests that waited, unexecuted, for their slot.", stats.requests_held);
+  out.add("requests_redirected_total", "Requests answered with MOVED.", stats.redirects);
+  out.add("requests_refused_total", "Requests refused because their slot was not served.", stats.refusals);
+  out.add("requests_in_doubt_total", "Requests answered with INDOUBT.", stats.in_doubt);
+  out.add("published_messages_dropped_total", "PUBLISH messages dropped on a full link.",
+          stats.broadcasts_dropped);
+  out.family("errors_total", "Error replies of commands, by code.");
+  // Prometheus sees no increase in a series that begins above zero.
+  if (!server.executor.errors().contains("OOM")) out.sample(label("code", "OOM"), 0);
+  for (const auto& [code, count] : server.executor.errors()) {
+    // A script can make up a code of any bytes.
+    if (std::ranges::all_of(code, [](char c) { return c > ' ' && c <= '~'; }))
+      out.sample(label("code", code), count);
+  }
+
+  Histogram all;
+  out.family("commands_total", "Commands run, by name.");
+  for (const commands::Command& command : server.executor.commands()) {
+    const Histogram& times = stats.command_time[command.id];
+    std::ranges::transform(all.buckets, times.buckets, all.buckets.begin(), std::plus());
+    all.total_micros += times.total_micros;
+    if (times.count() != 0) out.sample(label("command", command.name), times.count());
+  }
+  out.family("command_seconds_total", "Time spent running commands, by name.");
+  for (const commands::Command& command : server.executor.commands()) {
+    const Histogram& times = stats.command_time[command.id];
+    if (times.count() != 0) out.sample(label("command", command.name), seconds(Duration(times.total_micros)));
+  }
+  out.add("command_duration_seconds", "How long commands ran.", all);
+  out.add("confirmation_wait_seconds", "How long replies then waited for every in-sync copy.",
+          stats.confirmation_wait);
+}
+
+void add_copy(Exposition& out, const Server& server) {
+  const replication::Stats copy = server.replica.stats();
+  const replication::View* const view = server.replica.view();
+  out.add("primary", "1 if this node leads a shard.", server.replica.leading());
+  const Routing::Node& self = server.router.routing().nodes[server.router.routing().self];
+  out.add("catching_up", "1 while this node is in a shard but not in sync.", self.shard && !self.in_sync);
+  out.family("shard_in_sync_copies", "In-sync copies of the shard, given by its primary.");
+  if (server.replica.leading())
+    out.sample(label("shard", std::to_string(view->shard.value)), view->in_sync.size());
+  std::uint64_t lag = 0;
+  for (const replication::FollowerStats& follower : copy.followers) {
+    if (follower.in_sync) lag = std::max(lag, copy.applied - std::min(copy.applied, follower.acknowledged));
+  }
+  out.add("replication_lag_bytes", "Stream that the slowest in-sync replica has yet to acknowledge.", lag);
+  out.add("replication_backlog_bytes", "Stream held in memory.", copy.backlog_bytes);
+  out.add("replication_rounds_total", "Rounds of confirmation.", copy.counters.rounds);
+  out.add("link_bytes_total", "Bytes on links to other nodes.", "direction",
+          {{"in", server.stats.link_bytes_in}, {"out", server.stats.link_bytes_out}});
+  out.add("catch_ups_total", "Catch-ups served as a primary.", "kind",
+          {{"full", copy.counters.full_catch_ups}, {"partial", copy.counters.partial_catch_ups}});
+
+  out.add("disk_failing", "1 while the log cannot be written.", copy.status.disk_failing);
+  out.add("disk_log_bytes", "Size of the log since the last snapshot.", copy.log_bytes);
+  out.add("snapshots_total", "Snapshots written to disk.", "outcome",
+          {{"saved", copy.counters.snapshots}, {"failed", copy.counters.snapshot_failures}});
+  out.add("vote_syncs_total", "Syncs of the vote table.", "outcome",
+          {{"saved", server.stats.bus.table_syncs}, {"failed", server.stats.bus.table_failures}});
+  if (struct statvfs disk = {}; ::fstatvfs(server.folder.fd(), &disk) == 0) {
+    out.add("disk_free_bytes", "Space left on the folder's file system.", disk.f_bavail * disk.f_frsize);
+  }
+}
+
+void add_cluster(Exposition& out, const Server& server) {
+  const cluster::Stats agent = server.bus.agent_stats();
+  const Routing& routing = server.router.routing();
+  const auto shards = [&](auto counts) -> std::uint64_t {
+    return std::ranges::count_if(routing.shards, counts);
+  };
+  const auto serving_with = [&](std::size_t fewest, std::size_t too_many) {
+    return shards([&](const Routing::Shard& shard) {
+      const std::size_t copies = 1 + shard.replicas.size();
+      return shard.state == Routing::Shard::State::kServing && copies >= fewest && copies < too_many;
+    });
+  };
+  out.add("shards", "The cluster's shards by state, as this node knows them.", "state",
+          {{"ok", serving_with(agent.copies, SIZE_MAX)},
+           {"short", serving_with(agent.min_copies, agent.copies)},
+           {"read-only", serving_with(0, agent.min_copies)},
+           {"electing", shards([](auto& shard) { return shard.state == Routing::Shard::State::kElecting; })},
+           {"down", shards([](auto& shard) { return shard.state == Routing::Shard::State::kDown; })}});
+  const std::uint64_t failed = std::ranges::count(routing.nodes, true, &Routing::Node::failed);
+  out.add("nodes", "The cluster's nodes by state, as this node knows them.", "state",
+          {{"live", routing.nodes.size() - failed}, {"failed", failed}});
+  out.add("config_epoch", "The highest config epoch that this node knows.", routing.current_epoch.value);
+  out.add("roll_seats", "Seats on the roll of voters.", agent.seats);
+  out.add("roll_seated", "1 if this node holds a seat.", agent.seated);
+  out.add("suspicions_total", "Nodes that this node asked the voters to check.", agent.suspicions);
+  out.add("fails_declared_total", "FAILs that this node declared.", agent.fails_declared);
+  out.add("ballots_total", "Ballots that this node began.", agent.ballots);
+  out.add("take_overs_total", "Elections that this node won, hand-overs included.", agent.take_overs);
+  out.add("evictions_total", "Copies that this node took out of its in-sync set.", agent.evictions);
+  out.add("roll_renewals_total", "Renewals of the roll that this node drove.", agent.renewals);
+
+  const BusStats& bus = server.stats.bus;
+  out.add("bus_bytes_total", "Bytes of probes, gossip and votes.", "direction",
+          {{"in", bus.bytes_received}, {"out", bus.bytes_sent}});
+  out.add("bus_datagrams_total", "Their datagrams.", "direction",
+          {{"in", bus.datagrams_received}, {"out", bus.datagrams_sent}});
+  out.add("peer_rejections_total", "What was refused as forged, replayed or foreign.", "kind",
+          {{"datagram", bus.datagrams_rejected + agent.datagrams_refused},
+           {"link", server.stats.links_rejected}});
+}
+
+}  // namespace
+
+std::string metrics(Server& server) {
+  Exposition out;
+  add_process(out, server);
+  add_clients(out, server);
+  add_copy(out, server);
+  add_cluster(out, server);
+  return std::move(out.text);
+}
+
+}  // namespace quorate::node

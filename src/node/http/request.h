@@ -1,0 +1,34 @@
+// Reads the HTTP requests that arrive on the client port.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+namespace quorate::node::http {
+
+inline constexpr std::size_t kLongestRequest = 16 << 10;
+
+// Whether a connection's first bytes are the line of a GET or HEAD request. No valid command looks like one.
+bool is_request(std::string_view input);
+
+struct Request {
+  enum class Status { kIncomplete, kMalformed, kComplete };
+  struct Login {
+    std::string user;
+    std::string password;
+  };
+
+  static Request parse(std::string_view input);
+  // Its value in the query, not decoded; empty if it is absent.
+  std::string_view parameter(std::string_view name) const;
+
+  Status status = Status::kIncomplete;
+  bool head = false;
+  std::string path;
+  std::string query;
+  std::string host;            // Without its port.
+  std::optional<Login> login;  // From basic authentication.
+};
+
+}  // namespace quorate::node::http

@@ -1,0 +1,141 @@
+#include "node/http/site.h"
+
+#include <fmt/format.h>
+#include <http_parser.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "commands/parts.h"
+#include "node/http/metrics.h"
+#include "node/http/page.h"
+#include "node/server.h"
+#include "os/clock.h"
+
+namespace quorate::node::http {
+
+struct Response {
+  http_status status;
+  std::string body;
+  std::string_view type = "text/plain";
+};
+
+namespace {
+
+constexpr Duration kLongestWait = 2s;
+
+void write(resp::Writer& out, const Response& response, bool head) {
+  out.raw(
+      fmt::format("HTTP/1.1 {} {}\r\nContent-Type: {}; charset=utf-8\r\nContent-Length: {}\r\n{}"
+                  "Content-Security-Policy: default-src 'self'; img-src data:; base-uri 'none'; "
+                  "frame-ancestors 'none'\r\n"
+                  "X-Content-Type-Options: nosniff\r\nCache-Control: no-store\r\nConnection: close\r\n\r\n",
+                  static_cast<int>(response.status), ::http_status_str(response.status), response.type,
+                  response.body.size(),
+                  response.status == HTTP_STATUS_UNAUTHORIZED
+                      ? "WWW-Authenticate: Basic realm=\"Quorate\", charset=\"UTF-8\"\r\n"
+                      : ""));
+  if (!head) out.raw(response.body);
+}
+
+Response json_response(cluster::Answer answer) {
+  if (!answer.ok) return {HTTP_STATUS_SERVICE_UNAVAILABLE, answer.text + '\n'};
+  return {HTTP_STATUS_OK, std::move(answer.text), "application/json"};
+}
+
+// Any web site can point a name of its own at this node, and then read it through a visitor's browser.
+bool is_own_name(const std::string& host, const Settings& settings) {
+  return host.empty() || commands::is_word(host, "localhost") || host == settings.announced().host ||
+         os::Endpoint::numeric({host, 1});
+}
+
+}  // namespace
+
+std::size_t Site::serve(Connection& client, std::string_view input) {
+  const Request request = Request::parse(input);
+  if (request.status == Request::Status::kIncomplete) return 0;
+
+  const auto response = std::make_shared<std::optional<Response>>();
+  client.closing = true;
+  server_.dispatcher.defer(
+      client,
+      [response, head = request.head, deadline = os::now() + kLongestWait](
+          resp::Writer& out, Instant now) -> std::optional<Instant> {
+        if (!*response && now < deadline) return deadline;
+        write(out, *response ? **response : Response{HTTP_STATUS_SERVICE_UNAVAILABLE, "No answer in time\n"},
+              head);
+        return std::nullopt;
+      });
+  route(request, [response](Response given) { *response = std::move(given); });
+  return input.size();
+}
+
+void Site::route(const Request& request, const Respond& respond) {
+  if (request.status == Request::Status::kMalformed) {
+    return respond({HTTP_STATUS_BAD_REQUEST,
+                    fmt::format("The request is malformed, or over {} bytes\n", kLongestRequest)});
+  }
+  const std::string& path = request.path;
+  if (path == "/live") return respond({HTTP_STATUS_OK, "live\n"});
+  if (path == "/ready") return report_readiness(respond);
+
+  const auto refusal = path == "/metrics"
+                           ? deny(request, {"info"})
+                           : deny(request, {"quorate", path == "/events" ? "events" : "status"});
+  if (refusal) return respond(*refusal);
+  if (path == "/metrics") return respond({HTTP_STATUS_OK, metrics(server_), "text/plain; version=0.0.4"});
+  if (path == "/events") return fetch_events(request, respond);
+  if (path == "/status") {
+    return server_.ask_agent(
+        "STATUS", "", [respond](cluster::Answer answer) { respond(json_response(std::move(answer))); });
+  }
+  const auto file = std::ranges::find(
+      page_files(), path == "/" ? "index.html" : std::string_view(path).substr(1), &PageFile::name);
+  if (file != page_files().end()) return respond({HTTP_STATUS_OK, std::string(file->text), file->type});
+  respond({HTTP_STATUS_NOT_FOUND, "Not found. Try /, /metrics, /status, /events, /live or /ready\n"});
+}
+
+std::optional<Response> Site::deny(const Request& request,
+                                   std::initializer_list<std::string_view> command) const {
+  const commands::Executor::Parts& parts = server_.executor.parts();
+  const bool named = request.login && !request.login->user.empty();
+  const auto user = parts.users.find(named ? std::string_view(request.login->user) : commands::kDefaultUser);
+  if (!user ||
+      !(request.login ? user->accepts(request.login->password) : user->enabled && user->any_password)) {
+    return Response{HTTP_STATUS_UNAUTHORIZED,
+                    "Log in as a client would; the user is 'default' unless you have another\n"};
+  }
+  if (user->any_password && !is_own_name(request.host, server_.settings)) {
+    return Response{HTTP_STATUS_FORBIDDEN,
+                    "With no password, use this node's IP address, localhost or its announced name\n"};
+  }
+  const auto denial = parts.users.denial(*user, *parts.table.find(command), command);
+  return denial ? std::optional(Response{HTTP_STATUS_FORBIDDEN, *denial + '\n'}) : std::nullopt;
+}
+
+void Site::report_readiness(const Respond& respond) {
+  if (server_.stopping()) return respond({HTTP_STATUS_SERVICE_UNAVAILABLE, "stopping\n"});
+  server_.ask_agent("NODE", "", [respond](const cluster::Answer& answer) {
+    if (!answer.ok) return respond(json_response(answer));
+    const auto node = nlohmann::json::parse(answer.text);
+    if (node.at("ready")) return respond({HTTP_STATUS_OK, "ready\n"});
+    respond({HTTP_STATUS_SERVICE_UNAVAILABLE,
+             node.at("cluster").is_null() ? "in no cluster\n" : "not in sync\n"});
+  });
+}
+
+void Site::fetch_events(const Request& request, const Respond& respond) {
+  const std::string_view since = request.parameter("since_us"), id = request.parameter("node");
+  const std::optional<std::int64_t> since_us = since.empty() ? 0 : commands::parse_integer(since);
+  if (!since_us) return respond({HTTP_STATUS_BAD_REQUEST, "since_us must be an integer\n"});
+  const auto relay = [respond](cluster::Answer answer) { respond(json_response(std::move(answer))); };
+  if (id.empty() || NodeId::parse(id) == server_.folder.id()) return peer_events_.ask_own(*since_us, relay);
+
+  const auto& nodes = server_.router.routing().nodes;
+  const auto peer =
+      std::ranges::find_if(nodes, [wanted = NodeId::parse(id)](auto& node) { return node.id == wanted; });
+  if (peer == nodes.end()) return respond({HTTP_STATUS_NOT_FOUND, "No node has that id\n"});
+  peer_events_.ask(peer->address, *since_us, relay);
+}
+
+}  // namespace quorate::node::http

@@ -1,0 +1,33 @@
+// What a node serves over HTTP on its client port: health checks, metrics and the status page. Nothing here
+// changes anything. A connection carries one request.
+#pragma once
+
+#include "node/clients/connection.h"
+#include "node/http/peer_events.h"
+#include "node/http/request.h"
+
+namespace quorate::node::http {
+
+struct Response;
+
+class Site {
+ public:
+  explicit Site(Server& server) : server_(server), peer_events_(server) {}
+
+  // For input that is_request() accepts. Returns how much it consumed: nothing until the request is whole.
+  std::size_t serve(Connection& client, std::string_view input);
+
+ private:
+  using Respond = std::function<void(Response)>;
+
+  void route(const Request& request, const Respond& respond);
+  // The refusal, unless the request's user may run this command.
+  std::optional<Response> deny(const Request& request, std::initializer_list<std::string_view> command) const;
+  void report_readiness(const Respond& respond);
+  void fetch_events(const Request& request, const Respond& respond);
+
+  Server& server_;
+  PeerEvents peer_events_;
+};
+
+}  // namespace quorate::node::http
