@@ -12,7 +12,7 @@ WORKERS := $(shell echo $$(( ($(JOBS) + 3) / 4 + 1 )))
 PYTEST := QUORATE=$(abspath $(BUILD))/quorate /usr/bin/python3 -m pytest -n $(WORKERS)
 CONFIGURE := cmake -S . -B $(BUILD) -G Ninja -DQUORATE_SANITIZE=$(SANITIZE) --log-level=WARNING
 
-.PHONY: build install package run test build-tests unit-test cluster-test lint format clean
+.PHONY: build install package run test build-tests unit-test cluster-test client-test lint format clean
 
 build:
 	@scripts/install-packages build
@@ -41,6 +41,13 @@ unit-test: build-tests
 cluster-test: build
 	@scripts/install-packages test
 	$(PYTEST) $(TESTS)
+
+# It also needs micromamba, and Node.js 20 or later with npm.
+client-test: build
+	@scripts/install-packages test clients
+	test -d build-clients || micromamba create -qy -p $(abspath build-clients) -c conda-forge redis-py=7.4 valkey-server=9.1
+	npm ci --prefix tests/clients --ignore-scripts --no-audit --no-fund
+	$(PYTEST) tests/clients
 
 lint:
 	@scripts/install-packages lint
