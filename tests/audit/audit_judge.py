@@ -1,0 +1,140 @@
+"""Checks a record against docs/promises.md. Each finding begins with its kind."""
+
+import bisect
+import math
+from collections import Counter, defaultdict
+
+from audit_load import LEASE_MS
+from audit_model import READ_ALL, Mixed
+
+ORDERED = ("string", "list", "stream", "mixed")
+
+
+def judge(ops, final, cut=None, clock_error=0.05):
+    """With `cut`, the final contents are a backup or a recovered copy: a prefix of what happened.
+
+    It must then hold the writes for which cut(op) is true.
+    """
+    findings = [f"odd: {op}" for op in ops if op.outcome == "odd"]
+    objects = defaultdict(list)
+    for op in ops:
+        objects[op.tag, op.kind].append(op)
+    for (tag, kind), history in objects.items():
+        if kind == "lease":
+            findings += check_leases(history, clock_error)
+            continue
+        tokens = final[tag, kind]
+        findings += check_contents(history, tokens, cut)
+        if kind in ORDERED:
+            findings += check_order(history, tokens, cut)
+        elif not cut:
+            findings += check_sizes(history, set(tokens))
+        if kind == "mixed":
+            findings += check_replies(history, tokens, final[tag, "state"])
+            findings += check_fences(history)
+    return findings
+
+
+def check_contents(history, tokens, cut):
+    counts, writes = Counter(tokens), {op.token: op for op in history if op.token}
+    yield from (f"invented: {token} in {history[0].tag}" for token in counts if token not in writes)
+    for token, op in writes.items():
+        if counts[token] > 1:
+            yield f"twice: {op}"
+        if counts[token] and op.outcome == "refused":
+            yield f"refused: but applied: {op}"
+        if not counts[token] and op.outcome == "ok" and (not cut or cut(op)):
+            yield f"lost: {op}"
+
+
+def inversions(ranked):
+    """Pairs of (op, rank) where one ended before the other began, yet has the higher rank."""
+    ended = sorted((pair for pair in ranked if pair[0].outcome == "ok"), key=lambda pair: pair[0].end)
+    highest, done = (None, -math.inf), 0
+    for op, rank in sorted(ranked, key=lambda pair: pair[0].start):
+        while done < len(ended) and ended[done][0].end < op.start:
+            highest = max(highest, ended[done], key=lambda pair: pair[1])
+            done += 1
+        if rank < highest[1]:
+            yield highest[0], op
+
+
+def check_order(history, tokens, cut):
+    places, ranked = {token: place for place, token in enumerate(tokens)}, []
+    for op in history:
+        if op.token in places:
+            ranked.append((op, 2 * places[op.token] + 1))
+            if op.size not in (None, places[op.token]):
+                yield f"misplaced: it ended at {places[op.token]}: {op}"
+        elif op.outcome == "ok" and not op.token:
+            ranked.append((op, 2 * op.size))
+            if op.size > len(tokens) and not cut:
+                yield f"dirty: only {len(tokens)} writes remain: {op}"
+        elif op.outcome == "ok" and cut:
+            ranked.append((op, 2 * (len(tokens) if op.size is None else op.size) + 1))
+    for first, second in inversions(ranked):
+        if not cut or second.token in places:
+            yield f"stale: {second} came after {first}"
+
+
+def check_sizes(history, tokens):
+    starts = sorted(op.start for op in history if op.token in tokens)
+    ends = sorted(op.end for op in history if op.token and op.outcome == "ok")
+    reads = [op for op in history if not op.token and op.outcome == "ok"]
+    for op in reads:
+        if op.size < bisect.bisect_left(ends, op.start):
+            yield f"stale: {op}"
+        if op.size > bisect.bisect_right(starts, op.end):
+            yield f"dirty: {op}"
+    yield from (f"stale: {b} came after {a}" for a, b in inversions([(op, op.size) for op in reads]))
+
+
+def check_replies(history, tokens, state):
+    """Replays the writes in their final order. Every reply must be the model's at its place."""
+    writes, reads, model = {op.token: op for op in history if op.token}, defaultdict(list), Mixed()
+    for op in history:
+        if not op.token and op.outcome == "ok":
+            reads[op.size].append(op)
+    for place, token in enumerate([*tokens, None]):
+        for op in reads[place] + ([writes[token]] if token in writes else []):
+            expected = [model.run(*step) for step in op.steps]
+            if op.outcome == "ok" and op.reply != expected:
+                yield f"wrong: expected {expected}: {op}"
+                return
+    if state != [model.run(*step) for step in READ_ALL]:
+        yield f"wrong: the final state of {history[0].tag} is not that of its writes"
+
+
+def check_fences(history):
+    fenced, owners = [op for op in history if op.fence], {}
+    for op in fenced:
+        if owners.setdefault(op.fence[1], op.fence[0]) != op.fence[0]:
+            yield f"fence: a second node in one epoch: {op}"
+    yield from (f"fence: {b} came after {a}" for a, b in inversions([(op, op.fence[1]) for op in fenced]))
+
+
+def check_leases(history, clock_error):
+    """A key with a lifetime goes neither early nor late, and stays gone."""
+    life, writes = LEASE_MS / 1000, {op.token: op for op in history}
+    answered = [op for op in history if op.outcome == "ok"]
+    grants = sorted((op for op in answered if op.reply is None), key=lambda op: op.start)
+    for a, b in zip(grants, grants[1:]):
+        if max(a.end, b.end) - a.start < life - clock_error:
+            yield f"expiry: two holders: {a} and {b}"
+    for op in answered:
+        holder = writes.get(op.reply)
+        if op.reply is None:
+            continue
+        if not holder or holder.outcome == "refused" or (holder.outcome == "ok" and holder.reply):
+            yield f"expiry: a holder that was never granted: {op}"
+        elif holder.outcome == "ok" and op.start > holder.end + life + clock_error:
+            yield f"expiry: {op} saw {holder} too late"
+
+
+def longest_outages(ops):
+    """For each tag, the longest time between two acknowledged writes, and when it began."""
+    ends = defaultdict(list)
+    for op in ops:
+        if op.token and op.outcome == "ok":
+            ends[op.tag].append(op.end)
+    return {t: max((b - a, a) for a, b in zip(sorted(e), sorted(e)[1:])) for t, e in ends.items()}

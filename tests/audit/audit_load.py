@@ -1,0 +1,198 @@
+"""Clients that record all they send and get back.
+
+Every write carries a unique token and leaves it in its object. The final contents then say which writes
+happened and in what order, so the judge needs no search.
+"""
+
+import hashlib
+import itertools
+import random
+import threading
+import time
+from dataclasses import dataclass, field
+
+from audit_model import (
+    GROWING,
+    READ_ALL,
+    SCRIPT,
+    TOKEN_WIDTH,
+    as_script,
+    draw_change,
+    draw_read,
+    tagged,
+    tokens_in,
+)
+from audit_wire import Client, Failure, slot_of
+
+SHA = hashlib.sha1(SCRIPT.encode()).hexdigest()
+DAY_MS = 86_400_000
+LEASE_MS = 400
+FAR_FUTURE_MS = 4_000_000_000_000
+
+
+@dataclass(slots=True)
+class Op:
+    tag: str
+    kind: str  # a key of GROWING, "mixed" or "lease"
+    token: str | None  # None for a read
+    start: float
+    end: float = 0
+    outcome: str = "unknown"  # or "ok", "refused", "odd"
+    node: str = ""
+    reply: object = None
+    size: int | None = None  # how many writes came before this one
+    steps: list = field(default_factory=list)
+    fence: list | None = None
+    synced: bool = False  # WAITAOF covered it
+
+
+def outcome_of(reply):
+    if not isinstance(reply, Failure):
+        return "ok"
+    return "refused" if reply.refused else "unknown" if reply.startswith("INDOUBT") else "odd"
+
+
+def spread_tags(count):
+    """Fresh hash tags, one in each of `count` equal ranges of slots."""
+    tags = {}
+    while len(tags) < count:
+        tag = f"audit{random.getrandbits(32):x}"
+        tags.setdefault(slot_of(tag) * count // 16384, tag)
+    return [tags[i] for i in range(count)]
+
+
+class Load:
+    def __init__(self, addresses, tags=8, pause=0.01, ballast=2000):
+        self.addresses, self.tags, self.pause, self.ballast = addresses, spread_tags(tags), pause, ballast
+        self.ops, self.complaints, self.last_write = [], [], {}
+        self.tokens, self.stopping, self.threads = itertools.count(), threading.Event(), []
+
+    def start(self):
+        for tag in self.tags:
+            client = Client(self.addresses, 30)
+            client.insist([("GET", tag)])
+            client.insist([("SCRIPT", "LOAD", SCRIPT)])
+            client.insist([("SET", *pair, "PXAT", FAR_FUTURE_MS) for pair in self._ballast(tag)])
+            client.close()
+            # The patient client is still waiting at a paused primary when it wakes.
+            for timeout in (0.3, 1, 25):
+                self.threads.append(threading.Thread(target=self._work, args=(tag, timeout), daemon=True))
+        for thread in self.threads:
+            thread.start()
+
+    def stop(self):
+        self.stopping.set()
+        for thread in self.threads:
+            thread.join()
+
+    def read_back(self, addresses=None):
+        """The final contents: {(tag, kind): tokens, (tag, "state"): the replies to READ_ALL}."""
+        final = {}
+        for tag in self.tags:
+            client = Client(addresses or self.addresses, 30)
+            reads = [read(f"{{{tag}}}{kind}") for kind, (_, _, read) in GROWING.items()]
+            reads += tagged(tag, [("LRANGE", "mixed", 0, -1), *READ_ALL])
+            replies = client.insist([("MULTI",), *reads, ("EXEC",)])[-1]
+            for kind, reply in zip([*GROWING, "mixed"], replies):
+                final[tag, kind] = tokens_in(kind, reply)
+            final[tag, "state"] = replies[-len(READ_ALL) :]
+            keys, values = zip(*self._ballast(tag))
+            found, *times = client.insist([("MGET", *keys), *(("PEXPIRETIME", key) for key in keys)])
+            if found != list(values) or set(times) != {FAR_FUTURE_MS}:
+                self.complaints.append(f"lost: keys or expiry times written first are wrong in {tag}")
+            if client.insist([("SCRIPT", "EXISTS", SHA)]) != [[1]]:
+                self.complaints.append(f"lost: the script is missing at {client.address}")
+            client.close()
+        return final
+
+    def _ballast(self, tag):
+        return [(f"{{{tag}}}ballast{i}", f"{i:0100}") for i in range(self.ballast)]
+
+    def _work(self, tag, timeout):
+        client, rng = Client(self.addresses, timeout), random.Random()
+        actions = [self._grow, self._measure, self._once, self._change, self._look, self._lease]
+        try:
+            while not self.stopping.wait(rng.uniform(0, 2 * self.pause)):
+                rng.choices(actions, [4, 4, 1, 4, 3, 1])[0](client, tag, rng)
+        except Exception as error:
+            self.complaints.append(f"odd: a client of {tag} stopped: {error!r}")
+        client.close()
+
+    def _begin(self, tag, kind, write):
+        token = f"{next(self.tokens):0{TOKEN_WIDTH}}" if write else None
+        return Op(tag, kind, token, time.monotonic())
+
+    def _finish(self, op, node, replies, index=-1):
+        op.end, op.node = time.monotonic(), node
+        if replies:
+            op.reply, op.outcome = replies[index], outcome_of(replies[index])
+        if op.outcome == "ok" and op.token:
+            self.last_write[op.tag] = max(op.start, self.last_write.get(op.tag, 0))
+        if op.outcome == "ok" and op.kind in GROWING and (not op.token or op.kind in ("string", "list")):
+            op.size = op.reply // (TOKEN_WIDTH if op.kind == "string" else 1) - bool(op.token)
+        self.ops.append(op)
+        return op.outcome == "ok"
+
+    def _grow(self, client, tag, rng):
+        """A pipeline of bare writes, now and then followed by WAITAOF."""
+        ops = [self._begin(tag, rng.choice(list(GROWING)), True) for _ in range(rng.choice([1, 1, 4]))]
+        commands = [GROWING[op.kind][0](f"{{{tag}}}{op.kind}", op.token) for op in ops]
+        sync = rng.random() < 0.05
+        node, replies = client.address, client.send(commands + [("WAITAOF", 1, 2, 200)] * sync)
+        for index, op in enumerate(ops):
+            op.synced = self._finish(op, node, replies, index) and sync and replies[-1] == [1, 2]
+        if any(a.outcome == "refused" and b.outcome == "ok" for a, b in itertools.pairwise(ops)):
+            self.complaints.append(f"order: {node} ran a write behind a refused one: {replies}")
+
+    def _measure(self, client, tag, rng):
+        op = self._begin(tag, rng.choice(list(GROWING)), False)
+        self._finish(op, client.address, client.send([(GROWING[op.kind][1], f"{{{tag}}}{op.kind}")]))
+
+    def _once(self, client, tag, rng):
+        """Sends one write until it has been answered twice, perhaps by different primaries."""
+        op = self._begin(tag, rng.choice(["string", "list", "stream"]), True)
+        write = GROWING[op.kind][0](f"{{{tag}}}{op.kind}", op.token)
+        answers = []
+        while len(answers) < 2 and not self.stopping.is_set():
+            replies = client.send([("ONCE", f"{{{tag}}}once{op.token}", DAY_MS, *write)])
+            if replies and outcome_of(replies[0]) in ("ok", "odd"):
+                answers += replies
+        self._finish(op, client.address, answers, 0)
+        if len(set(answers)) > 1:
+            self.complaints.append(f"once: {op} was answered {answers}")
+
+    def _change(self, client, tag, rng):
+        """Changes several types in one step, by a transaction, a watched one or a script."""
+        op, way = self._begin(tag, "mixed", True), rng.choice(["multi", "watch", "script"])
+        op.steps = [draw_change(rng, op.token) for _ in range(3)]
+        steps = [("RPUSH", "mixed", op.token), *op.steps]
+        if way == "watch":
+            seen = client.send(tagged(tag, [("WATCH", "mixed"), ("LLEN", "mixed")]))
+            if not seen or any(isinstance(reply, Failure) for reply in seen):
+                return client.close()
+        body = [as_script(tag, SHA, steps)] if way == "script" else tagged(tag, steps)
+        if self._transact(client, op, body) and way == "watch" and op.size != seen[1]:
+            self.complaints.append(f"watch: {op} ran though its key had changed from {seen[1]}")
+
+    def _look(self, client, tag, rng):
+        op = self._begin(tag, "mixed", False)
+        op.steps = draw_read(rng)
+        self._transact(client, op, tagged(tag, [("LLEN", "mixed"), *op.steps]))
+
+    def _transact(self, client, op, body):
+        script = body[0][0] == "EVALSHA"
+        commands = body if script else [("MULTI",), *body, ("FENCE", f"{{{op.tag}}}"), ("EXEC",)]
+        if not self._finish(op, client.address, client.send(commands)):
+            return False
+        if op.reply is None:
+            op.outcome = "refused"
+            return False
+        op.fence = None if script else op.reply.pop()
+        op.size = op.reply.pop(0) - bool(op.token)
+        return True
+
+    def _lease(self, client, tag, rng):
+        """Takes a key that expires, or learns who holds it."""
+        op = self._begin(tag, "lease", True)
+        command = ("SET", f"{{{tag}}}lease", op.token, "NX", "GET", "PX", LEASE_MS)
+        self._finish(op, client.address, client.send([command]))

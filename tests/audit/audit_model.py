@@ -1,0 +1,133 @@
+"""What the audited commands must answer, taken from the Redis command reference."""
+
+import json
+
+# Runs a JSON list of commands. Lua turns a nil reply into false, which comes back as nil.
+SCRIPT = """local replies = {}
+for i, command in ipairs(cjson.decode(ARGV[1])) do replies[i] = redis.call(unpack(command)) end
+return replies"""
+
+# Objects that only grow, so that bare commands show their own order: add, size, read all.
+GROWING = {
+    "string": (lambda k, t: ("APPEND", k, t), "STRLEN", lambda k: ("GET", k)),
+    "list": (lambda k, t: ("RPUSH", k, t), "LLEN", lambda k: ("LRANGE", k, 0, -1)),
+    "stream": (lambda k, t: ("XADD", k, "*", "t", t), "XLEN", lambda k: ("XRANGE", k, "-", "+")),
+    "hash": (lambda k, t: ("HSET", k, t, 1), "HLEN", lambda k: ("HKEYS", k)),
+    "set": (lambda k, t: ("SADD", k, t), "SCARD", lambda k: ("SMEMBERS", k)),
+    "zset": (lambda k, t: ("ZADD", k, int(t) % 97, t), "ZCARD", lambda k: ("ZRANGE", k, 0, -1)),
+    "geo": (lambda k, t: ("GEOADD", k, int(t) % 90, 50, t), "ZCARD", lambda k: ("ZRANGE", k, 0, -1)),
+}
+TOKEN_WIDTH = 9
+
+
+def tokens_in(kind, reply):
+    if kind == "string":
+        return [reply[i : i + TOKEN_WIDTH] for i in range(0, len(reply or ""), TOKEN_WIDTH)]
+    return [entry[1][1] for entry in reply] if kind == "stream" else reply
+
+
+def draw_change(rng, token):
+    """One command on the keys of a mixed object. Keys lack their hash tag."""
+    member, amount = f"m{rng.randrange(200)}", str(rng.randrange(1, 100))
+    return rng.choice(
+        [
+            ("SET", "s", token, "GET"),
+            ("GETDEL", "s"),
+            ("INCRBY", "n", amount),
+            ("HINCRBY", "h", member, amount),
+            ("HDEL", "h", member),
+            ("SADD", "e", member),
+            ("SREM", "e", member),
+            ("ZINCRBY", "z", amount, member),
+            ("ZINCRBY", "z", amount, member),
+            ("ZPOPMIN", "z"),
+            ("RPUSH", "l", token),
+            ("LPOP", "l"),
+        ]
+    )
+
+
+def draw_read(rng):
+    member = f"m{rng.randrange(200)}"
+    return [("GET", "s"), ("GET", "n"), ("HGET", "h", member), ("SCARD", "e"), ("ZSCORE", "z", member)]
+
+
+READ_ALL = [
+    ("GET", "s"),
+    ("GET", "n"),
+    ("HMGET", "h", *(f"m{i}" for i in range(200))),
+    ("SMISMEMBER", "e", *(f"m{i}" for i in range(200))),
+    ("ZRANGE", "z", "0", "-1", "WITHSCORES"),
+    ("LRANGE", "l", "0", "-1"),
+]
+
+
+def tagged(tag, commands):
+    return [(name, f"{{{tag}}}{key}", *rest) for name, key, *rest in commands]
+
+
+def as_script(tag, sha, commands):
+    return ("EVALSHA", sha, 1, f"{{{tag}}}mixed", json.dumps(tagged(tag, commands)))
+
+
+def text(value):
+    return None if value is None else str(value)
+
+
+class Mixed:
+    """A string, a counter, a hash, a set, a sorted set and a list that change together."""
+
+    def __init__(self):
+        self.strings, self.hash, self.set, self.scores, self.list = {}, {}, set(), {}, []
+
+    def ranking(self):
+        return [w for score, m in sorted((s, m) for m, s in self.scores.items()) for w in (m, str(score))]
+
+    def run(self, name, key, *words):
+        match name:
+            case "GET":
+                return text(self.strings.get(key))
+            case "SET":
+                old, self.strings[key] = self.strings.get(key), words[0]
+                return old
+            case "GETDEL":
+                return self.strings.pop(key, None)
+            case "INCRBY":
+                self.strings[key] = self.strings.get(key, 0) + int(words[0])
+                return self.strings[key]
+            case "HINCRBY":
+                self.hash[words[0]] = self.hash.get(words[0], 0) + int(words[1])
+                return self.hash[words[0]]
+            case "HDEL":
+                return int(self.hash.pop(words[0], None) is not None)
+            case "HGET":
+                return text(self.hash.get(words[0]))
+            case "HMGET":
+                return [text(self.hash.get(word)) for word in words]
+            case "SADD" | "SREM":
+                before = len(self.set)
+                (self.set.add if name == "SADD" else self.set.discard)(words[0])
+                return abs(len(self.set) - before)
+            case "SCARD":
+                return len(self.set)
+            case "SMISMEMBER":
+                return [int(word in self.set) for word in words]
+            case "ZINCRBY":
+                self.scores[words[1]] = self.scores.get(words[1], 0) + int(words[0])
+                return str(self.scores[words[1]])
+            case "ZPOPMIN":
+                if lowest := self.ranking()[:2]:
+                    del self.scores[lowest[0]]
+                return lowest
+            case "ZSCORE":
+                return text(self.scores.get(words[0]))
+            case "ZRANGE":
+                return self.ranking()
+            case "RPUSH":
+                self.list.append(words[0])
+                return len(self.list)
+            case "LPOP":
+                return self.list.pop(0) if self.list else None
+            case "LRANGE":
+                return list(self.list)
+        raise ValueError(name)
