@@ -32,7 +32,7 @@ the saved map has not overtaken, so the sync on a failover's path is a few KB.
 
 A record can be chosen, then lost from every map by a cold start, and survive only as a pending record of the next roll.
 If it was a new shard's first record, no node knew that the shard existed, and the steward made its only copy a spare. Pending
-records now count as naming their nodes, and any node of that shard settles them with a ballot that changes nothing.
+records now count as naming their nodes, and the steward settles them with a ballot that changes nothing.
 
 ## Folders known to be old
 

@@ -12,6 +12,7 @@
 #include "cluster/healing/steward.h"
 #include "cluster/shard/keeper.h"
 #include "cluster/voting/renewer.h"
+#include "cluster/voting/settler.h"
 #include "cluster/voting/voter.h"
 
 namespace quorate::cluster {
@@ -47,6 +48,7 @@ struct Agent::Parts {
   Ledger ledger{context};
   Voter voter{context, ledger, gossip};
   Renewer renewer{context, ledger, gossip, detector};
+  Settler settler{context};
   Home home{context};
   Keeper keeper{context, home, detector};
   Steward steward{context};
@@ -140,6 +142,7 @@ void Agent::Parts::dispatch(const Sender& from, const Message& message) {
                    if (!context.map.formed()) return;
                    offer(voter, from, other);
                    offer(renewer, from, other);
+                   offer(settler.ballot, from, other);
                    offer(home, from, other);
                    offer(keeper, from, other);
                    offer(keeper.ballot, from, other);
@@ -165,6 +168,7 @@ void Agent::Parts::pass() {
     keeper.turn();
     detector.turn();
     renewer.turn();
+    settler.turn();
     steward.turn();
   } else {
     publisher.refresh();

@@ -50,8 +50,10 @@ class Context {
   Stats stats;
   std::deque<std::pair<Sender, Message>> loopback;  // Sent to this node by itself.
 
-  Instant last_heard;        // From any other node of the cluster.
-  Instant last_trouble;      // A node failed, came back or restarted.
+  std::uint64_t top_round =
+      0;                 // Used by this run's ballots or seen in a refusal, so that none is used twice (S8).
+  Instant last_heard;    // From any other node of the cluster.
+  Instant last_trouble;  // A node failed, came back or restarted.
   bool map_unsaved = false;  // It has changed in a way that is worth having after a restart.
 
   const NodeEntry& self() const { return map.nodes().front(); }

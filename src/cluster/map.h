@@ -28,6 +28,8 @@ struct Goal {
   std::uint64_t version = 0;  // Zero if there has been none.
   std::vector<Share> shares;
 
+  bool has(ShardId shard) const { return std::ranges::find(shares, shard, &Share::shard) != shares.end(); }
+
   QUORATE_FIELDS(version, shares)
 };
 

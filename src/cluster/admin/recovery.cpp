@@ -16,10 +16,13 @@ constexpr Duration kOrdersLast = 10s;
 // own.
 constexpr std::uint64_t kRoundsSkipped = 1'000'000;
 
+bool holds_data(const NodeEntry& entry, const Record& record) {
+  return entry.holding && entry.holding->shard == record.shard() && entry.holding->position.tenure;
+}
+
 std::string risk_of(const Record& record, const NodeEntry* choice) {
   if (!choice) return "no node is free to take the shard; join a spare";
-  if (!choice->holding || choice->holding->shard != record.shard())
-    return "no survivor holds its data: its slots come back empty";
+  if (!holds_data(*choice, record)) return "no survivor holds its data: its slots come back empty";
   if (!record.find(choice->id))
     return "the best survivor had fallen out of sync: every write since then is lost";
   return "writes acknowledged after the end of this node's log are lost; those followed by WAITAOF are kept, "
@@ -53,8 +56,7 @@ void Recovery::on(const Sender& from, const Present& present) {
 std::vector<const NodeEntry*> Recovery::survivors_of(const Record& record) const {
   Group survivors;
   for (const NodeEntry& entry : context_.map.nodes()) {
-    if (present_.contains(entry.id) && entry.holding && entry.holding->shard == record.shard())
-      survivors.push_back(&entry);
+    if (present_.contains(entry.id) && holds_data(entry, record)) survivors.push_back(&entry);
   }
   std::ranges::sort(survivors, std::greater{},
                     [](const NodeEntry* entry) { return std::pair(entry->holding->position, entry->id); });

@@ -44,10 +44,12 @@ NodeEntry Publisher::describe() const {
   entry.copy = status.copy;
   entry.abdicated = local.abdicated;
   entry.holding.reset();
-  if (status.phase == replication::Status::Phase::kIdle && status.shard) {
+  // A copy that stopped before its first batch has remnants and no shard. Its empty log is a log like any
+  // other.
+  const std::optional<ShardId> shard = status.shard || status.remnants.empty() ? status.shard : context_.home;
+  if (status.phase == replication::Status::Phase::kIdle && shard) {
     const std::size_t kept = std::min(status.remnants.size(), kMaxRemnants);
-    entry.holding =
-        Holding{*status.shard, status.position, {status.remnants.end() - kept, status.remnants.end()}};
+    entry.holding = Holding{*shard, status.position, {status.remnants.end() - kept, status.remnants.end()}};
   }
   return entry;
 }

@@ -32,15 +32,16 @@ CopyPlanner::Offer CopyPlanner::best_spare(const Group& group) {
           &census_.spares};
 }
 
-// A replica of a full shard, best one that is surplus there.
-CopyPlanner::Offer CopyPlanner::best_loan(const Group& group) {
+// A replica of a full shard, best one that is surplus there. Growth may weaken only the shards that are to
+// retire.
+CopyPlanner::Offer CopyPlanner::best_loan(const Group& group, bool for_new_shard) {
   Offer best;
   std::tuple<bool, unsigned, bool> best_cost;
   for (auto& [id, donor] : census_.shards) {
     if (!donor.led || donor.in_sync < map_.copies() || donor.holders.size() < map_.copies() ||
         !donor.departing.empty())
       continue;
-    if (donor.holders.size() <= map_.min_copies()) continue;
+    if (donor.holders.size() <= map_.min_copies() || (for_new_shard && map_.goal().has(id))) continue;
     for (const NodeEntry* node : donor.holders) {
       if (donor.leads(node) || !node->staying() || node->disk_failing || moved_.contains(node->id)) continue;
       const std::tuple cost(donor.holders.size() == map_.copies(), clash(*node, group), donor.synced(node));
@@ -93,7 +94,8 @@ void CopyPlanner::restore(const std::set<ShardId>& overdue) {
   for (auto& [id, shard] : census_.shards) {
     while (shard.led && shard.holders.size() < map_.min_copies()) {
       Offer offer = best_spare(shard.holders);
-      if (!offer.node && !shard.record->bare()) offer = best_loan(shard.holders);
+      const bool bare = shard.record->bare();
+      if (!offer.node && (!bare || map_.goal().has(id))) offer = best_loan(shard.holders, bare);
       if (!offer.node) break;
       if (offer.from != &census_.spares) QUORATE_PROBE("replica_borrowed");
       assign(offer, id);
@@ -111,7 +113,9 @@ void CopyPlanner::form(ShardId shard) {
   Group& holders = census_.shards[shard].holders;
   if (!holders.empty()) {
     directives_.push_back({holders.front()->id, Assign{holders.front()->version, shard, true}});
-  } else if (const Offer offer = census_.spares.empty() && map_.record(shard) ? best_loan({}) : best_spare({}); offer.node) {
+  } else if (const Offer offer =
+                 census_.spares.empty() ? best_loan({}, map_.goal().has(shard)) : best_spare({});
+             offer.node) {
     assign(offer, shard, true);
   }
 }

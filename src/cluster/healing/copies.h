@@ -27,7 +27,7 @@ class CopyPlanner {
 
   void assign(Offer offer, std::optional<ShardId> shard, bool found = false);
   Offer best_spare(const Group& group);
-  Offer best_loan(const Group& group);
+  Offer best_loan(const Group& group, bool for_new_shard);
   const NodeEntry* surplus_of(const Census::Shard& shard) const;
   void recall_departing(ShardId id, Census::Shard& shard);
   void shed_surplus(Census::Shard& shard);

@@ -10,10 +10,6 @@ constexpr std::size_t kSlotsPerMove =
     512;  // Bounds the work that a failure throws away, and the memory held twice.
 constexpr std::size_t kMovesAtOnce = 16;
 
-bool in_goal(const Goal& goal, ShardId shard) {
-  return std::ranges::find(goal.shares, shard, &Goal::Share::shard) != goal.shares.end();
-}
-
 SlotSet first_slots(const SlotSet& slots, std::size_t count) {
   SlotSet first;
   for (const SlotRange range : slots.ranges()) {
@@ -111,7 +107,7 @@ bool goal_reached(const Map& map) {
   const Goal& goal = map.goal();
 
   const auto settled = [&](const Record& record) {
-    return !record.incoming && !record.outgoing && !(record.bare() && !in_goal(goal, record.shard()));
+    return !record.incoming && !record.outgoing && !(record.bare() && !goal.has(record.shard()));
   };
   return std::ranges::all_of(map.active_records(), settled) && transfers_to(map, goal.shares).empty() &&
          std::ranges::all_of(goal.shares,
@@ -122,7 +118,7 @@ bool plan_resharding(const Map& map, const Census& census, CopyPlanner& copies,
                      std::vector<Directive>& directives) {
   const Goal& goal = map.goal();
   for (const auto& [id, shard] : census.shards) {
-    if (shard.record || map.in_doubt(id) || in_goal(goal, id)) continue;
+    if (shard.record || map.in_doubt(id) || goal.has(id)) continue;
     for (const NodeEntry* node : shard.holders)
       directives.push_back({node->id, Assign{node->version}});  // An earlier goal's founder.
   }
@@ -156,7 +152,7 @@ bool plan_resharding(const Map& map, const Census& census, CopyPlanner& copies,
   }
 
   for (const Record& record : map.active_records()) {
-    if (!record.bare() || in_goal(goal, record.shard()) || busy.contains(record.shard())) continue;
+    if (!record.bare() || goal.has(record.shard()) || busy.contains(record.shard())) continue;
     if (map.live_copies(record) == 0) copies.form(record.shard());  // Only a primary can retire it.
     directives.push_back({record.primary().node, Retire{record.epoch}});
   }

@@ -46,7 +46,14 @@ const Record* Home::naming_record() const {
   for (const ShardId shard : map.own_shards()) {
     if (map.record(shard)->find(status.copy)) return map.record(shard);
   }
-  if (!status.shard) return nullptr;
+  if (!status.shard) {
+    for (const ShardId shard : map.own_shards()) {
+      const CopyId named = map.record(shard)->find(context_.id)->copy;
+      if (std::ranges::count(status.remnants, named, &replication::Remnant::copy) > 0)
+        return map.record(shard);
+    }
+    return nullptr;
+  }
   for (const Record* record : {map.record(*status.shard), map.in_doubt(*status.shard)}) {
     if (record && record->find(context_.id)) return record;
   }

@@ -81,14 +81,7 @@ bool Keeper::my_turn_to_stand(const Record& record) {
 bool Keeper::should_settle() {
   if (context_.local.leaving && !context_.local.draining) return false;
   if (ballot.unsettled() || holds.yield_overdue()) return true;
-  if (!context_.map.in_doubt(*context_.home)) {
-    doubted_since_ = kNever;
-    return vacant_ && context_.due(rival_seen_ + kStandStagger) && settle_timer_.fire(context_);
-  }
-  // Whoever claimed it is best placed to settle it.
-  doubted_since_ = std::min(doubted_since_, context_.now);
-  return context_.map.in_doubt(*context_.home)->led_by(context_.self().copy) ||
-         context_.due(doubted_since_ + kStandStagger);
+  return vacant_ && context_.due(rival_seen_ + kStandStagger) && settle_timer_.fire(context_);
 }
 
 void Keeper::consider_ballot() {
@@ -155,15 +148,7 @@ void Keeper::decide() {
 void Keeper::finish_ballot() {
   if (ballot.step() != Step::kChosen) return;
   const Record& record = ballot.claimed();
-  for (Event& event : std::exchange(events_, {})) {
-    context_.stats.take_overs += event.kind == "take-over";
-    context_.stats.evictions += event.kind == "evict";
-    event.epoch = record.epoch;
-    event.voters = ballot.voters();
-    event.seats = ballot.seats();
-    context_.log(std::move(event));
-  }
-  context_.out.chosen.push_back(record);
+  ballot.publish(std::exchange(events_, {}));
   // Before learning it, so that a copy that it drops is among the first to hear.
   const News news{detector_.take_unannounced(), {record}};
   const Record* last = context_.home_record();
@@ -174,7 +159,6 @@ void Keeper::finish_ballot() {
   }
   for (const NodeEntry& failed : news.nodes) context_.send(failed.id, news);
   context_.learn(record);
-  ballot.end();
 }
 
 // A primary that is being drained asks its first heir to stand.

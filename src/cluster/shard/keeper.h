@@ -68,7 +68,7 @@ class Keeper {
   Instant rival_seen_{};
   Instant next_standing_{};
   Backoff settle_timer_;
-  Instant doubted_since_ = kNever;
+
   bool only_settling_ = false;
 
   Invitation succeed_;

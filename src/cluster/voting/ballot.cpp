@@ -23,8 +23,8 @@ void start_repeats(Backoff& timer, const Context& context) {
 void Ballot::begin(ShardId shard, std::optional<Evidence> evidence) {
   const Map& map = context_.map;
   ++context_.stats.ballots;
-  top_round_ = std::max(top_round_, map.top_round()) + 1;
-  epoch_ = make_epoch(top_round_, shard);
+  context_.top_round = std::max(context_.top_round, map.top_round()) + 1;
+  epoch_ = make_epoch(context_.top_round, shard);
   known_ = map.epoch(shard);
   roll_ = map.roll().number;
   evidence_ = std::move(evidence);
@@ -46,6 +46,19 @@ void Ballot::claim(Record record) {
   tally_ = Tally(context_.map.roll());
   step_ = Step::kClaiming;
   start_repeats(timer_, context_);
+}
+
+void Ballot::publish(std::vector<Event> events) {
+  for (Event& event : events) {
+    context_.stats.take_overs += event.kind == "take-over";
+    context_.stats.evictions += event.kind == "evict";
+    event.epoch = epoch_;
+    event.voters = voters_;
+    event.seats = seats_;
+    context_.log(std::move(event));
+  }
+  context_.out.chosen.push_back(claimed_);
+  end();
 }
 
 std::optional<std::size_t> Ballot::seat_of(const Sender& from, Epoch epoch) const {
@@ -80,7 +93,7 @@ void Ballot::on(const Sender& from, const Accepted& accepted) {
 
 void Ballot::on(const Sender& from, const Refusal& refusal) {
   context_.learn(refusal.facts);
-  top_round_ = std::max(top_round_, round_of(refusal.voted));
+  context_.top_round = std::max(context_.top_round, round_of(refusal.voted));
   if (!seat_of(from, refusal.epoch) || step_ != Step::kVoting) {
     // A late refusal of the vote says nothing of the claim, unless a rival has been promised more.
     if (step_ != Step::kClaiming || refusal.epoch != epoch_ || refusal.voted <= epoch_) return;

@@ -19,7 +19,7 @@ class Ballot {
     kVoting,
     kDeciding,  // A majority has voted: claim() or end().
     kClaiming,
-    kChosen,  // end() when the outcome has been read.
+    kChosen,  // publish() it.
   };
 
   explicit Ballot(Context& context) : context_(context) {}
@@ -27,6 +27,7 @@ class Ballot {
   bool may_begin() { return step_ == Step::kIdle && context_.due(not_before_); }
   void begin(ShardId shard, std::optional<Evidence> evidence);
   void claim(Record record);
+  void publish(std::vector<Event> events);  // Logs them with the ballot's epoch and voters, and ends it.
   void end() { step_ = Step::kIdle; }
 
   void on(const Sender& from, const Vote& vote);
@@ -39,10 +40,6 @@ class Ballot {
   Epoch epoch() const { return epoch_; }
   const Record* base() const;  // While deciding: the record to build on, or null if the shard has none.
   const Record& claimed() const { return claimed_; }
-  const std::vector<NodeId>& voters() const {
-    return voters_;
-  }  // Once chosen: those who accepted, of seats().
-  unsigned seats() const { return seats_; }
   // The last claim on this node's shard may have been chosen, or may be yet.
   bool unsettled() const {
     return claimed_.shard() == context_.home && claimed_.epoch > context_.map.epoch(claimed_.shard());
@@ -56,12 +53,11 @@ class Ballot {
   Epoch epoch_;
   Epoch known_;
   std::uint64_t roll_ = 0;
-  std::uint64_t top_round_ = 0;
   std::optional<Evidence> evidence_;
   Tally tally_;
   std::optional<Record> returned_;
   Record claimed_;
-  std::vector<NodeId> voters_;
+  std::vector<NodeId> voters_;  // Those who accepted the chosen claim, of `seats_`.
   unsigned seats_ = 0;
   Backoff timer_;
   Instant not_before_{};
