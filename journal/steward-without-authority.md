@@ -24,6 +24,9 @@ A node that obeys a suggestion may discard data, and that is not a ballot.
   So the steward must be a *seated run*: it has then passed a renewal, and knows all that was chosen before it.
 - The simulator found a new shard whose only node restarted. The steward, with no record of the shard yet, told the node
   to found it again, and the node emptied itself to do so. A node now never discards a shard's own data to found it.
+- Two seeds in 9,000 lost acknowledged writes. A node claimed a new shard's first record, was sent to form another before it knew the
+  outcome, and kept its copy id since it was still empty. When a later ballot confirmed the first claim, two records named one copy, and the
+  node switched back and dropped the slots that it had taken in. A node now stays put while a claim of its own is unsettled.
 - Whether an in-sync replica wanted to leave was first inferred from its entry naming another shard, or none. A node that has only just
   joined names none. It is now an explicit flag.
 

@@ -49,8 +49,9 @@ struct Agent::Parts {
   Voter voter{context, ledger, gossip};
   Renewer renewer{context, ledger, gossip, detector};
   Settler settler{context};
-  Home home{context};
-  Keeper keeper{context, home, detector};
+  Ballot ballot{context};  // On this node's own shard.
+  Home home{context, ballot};
+  Keeper keeper{context, ballot, home, detector};
   Steward steward{context};
   Desk desk{context, ledger, gossip};
   Reassembler reassembler;
@@ -145,7 +146,7 @@ void Agent::Parts::dispatch(const Sender& from, const Message& message) {
                    offer(settler.ballot, from, other);
                    offer(home, from, other);
                    offer(keeper, from, other);
-                   offer(keeper.ballot, from, other);
+                   offer(ballot, from, other);
                    offer(keeper.requests, from, other);
                    offer(desk, from, other);
                    offer(desk.recovery, from, other);

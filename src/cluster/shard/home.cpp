@@ -19,7 +19,7 @@ void Home::on(const Sender& from, const Assign& assign) {
   Local& local = context_.local;
   if (assign.version != context_.self().version)
     return context_.reply(from, News{.nodes = {context_.self()}});
-  if (from.roll != context_.map.roll().number || local.leaving) return;
+  if (from.roll != context_.map.roll().number || local.leaving || ballot_.unsettled()) return;
   if (local.wish != assign.shard) {
     context_.log({.kind = "heal",
                   .text = assign.shard ? fmt::format("this node is to {} shard {}",
@@ -34,6 +34,11 @@ void Home::on(const Sender& from, const Assign& assign) {
   stale_ = true;
 }
 
+void Home::on(const Sender&, const Revive& revive) {
+  reviving_ = revive.tenure;
+  stale_ = true;
+}
+
 void Home::on(const Sender&, const MayRebuild&) {
   if (context_.local.status->phase != replication::Status::Phase::kWaiting) return;
   may_rebuild_ = stale_ = true;
@@ -44,7 +49,8 @@ const Record* Home::naming_record() const {
   const Map& map = context_.map;
   const replication::Status& status = *context_.local.status;
   for (const ShardId shard : map.own_shards()) {
-    if (map.record(shard)->find(status.copy)) return map.record(shard);
+    if (map.record(shard)->find(status.copy) && status.shard.value_or(shard) == shard)
+      return map.record(shard);
   }
   if (!status.shard) {
     for (const ShardId shard : map.own_shards()) {
@@ -65,6 +71,7 @@ void Home::choose_home() {
   for (const ShardId shard : context_.map.own_shards()) {
     local.least_version = std::max(local.least_version, context_.map.record(shard)->find(context_.id)->since);
   }
+  if (ballot_.unsettled()) return;
   if (const Record* record = naming_record()) {
     if (!local.reassigned || local.wish == record->shard()) {
       local.wish = record->shard();
@@ -79,6 +86,12 @@ void Home::choose_home() {
   if (wished && wished->retired()) local.wish.reset();
   if (wished && (!wished->bare() || context_.map.live_copies(*wished) > 0)) founding_ = false;
   context_.home = local.draining ? std::nullopt : local.wish;
+}
+
+// To lead a shard with no primary to copy from, a node first gives up the data of its last one.
+bool Home::must_empty() const {
+  const Record* record = context_.home_record();
+  return context_.home && holds_other_data() && (founding_ || (record && record->tenure == reviving_));
 }
 
 void Home::order_view(const Record& record) {
@@ -118,7 +131,7 @@ void Home::order_unassign() {
   const Record* held = local.status->shard ? map.record(*local.status->shard) : nullptr;
   const bool needless =
       held && local.wish != held->shard() && (held->retired() || map.live_copies(*held) >= map.copies());
-  const bool discard = needless || (founding_ && context_.home && holds_other_data());
+  const bool discard = needless || must_empty();
   if (!view_ && (discarded_ || !discard)) return;
   view_.reset();
   discarded_ = discard;
@@ -130,7 +143,7 @@ void Home::turn() {
   stale_ = false;
   choose_home();
   const Record* record = context_.home_record();
-  if (record && !founding_) {
+  if (record && !founding_ && !must_empty()) {
     order_view(*record);
   } else {
     order_unassign();

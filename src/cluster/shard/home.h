@@ -1,32 +1,42 @@
 // Works out which shard this node should hold, and keeps its copy's View of that shard up to date.
+//
+// No copy may ever be named by two shards' records. So a node stays where it is while a claim of its own may
+// yet be chosen.
 #pragma once
 
 #include <optional>
 
 #include "cluster/context.h"
+#include "cluster/voting/ballot.h"
 
 namespace quorate::cluster {
 
 class Home {
  public:
-  explicit Home(Context& context) : context_(context) {}
+  Home(Context& context, const Ballot& ballot) : context_(context), ballot_(ballot) {}
 
   void on_status(const replication::Status& status);
   void on(const Sender& from, const Assign& assign);
   void on(const Sender& from, const MayRebuild&);
+  void on(const Sender& from, const Revive& revive);
   void turn();
 
   // This node has been told to start its shard, and holds no data that would stand in the way.
   bool founding() const { return founding_ && context_.home && !holds_other_data(); }
 
  private:
-  bool holds_other_data() const { return context_.local.status->shard && context_.local.status->shard != context_.home; }
- const Record* naming_record() const;
+  bool holds_other_data() const {
+    return context_.local.status->shard && context_.local.status->shard != context_.home;
+  }
+  const Record* naming_record() const;
+  bool must_empty() const;
   void choose_home();
   void order_view(const Record& record);
   void order_unassign();
 
   Context& context_;
+  const Ballot& ballot_;
+  Tenure reviving_;
   Revision revision_;
   bool stale_ = true;
   bool founding_ = false;

@@ -30,7 +30,7 @@ void Keeper::on(const Sender& from, const YieldRequest& request) {
   if (!record || record->epoch != request.epoch || !record->led_by(context_.self().copy) ||
       !record->find(from.node))
     return;
-  if (!ballot.unsettled()) holds.yield_to(from.node, *record);
+  if (!ballot_.unsettled()) holds.yield_to(from.node, *record);
 }
 
 // Only for a while, since the sender may be one that can send but not hear.
@@ -71,7 +71,7 @@ bool Keeper::my_turn_to_stand(const Record& record) {
     return std::ranges::find(heirs, &context_.self()) - heirs.begin();
   };
   const std::vector<const NodeEntry*> live = live_heirs(map, record);
-  const Instant since = ballot.step() == Step::kIdle ? std::max(vacant_since_, rival_seen_) : vacant_since_;
+  const Instant since = ballot_.step() == Step::kIdle ? std::max(vacant_since_, rival_seen_) : vacant_since_;
   if (record.find(context_.self().copy)) return context_.due(since + kStandStagger * rank_in(live));
   const bool others_first = !live.empty() && !context_.due(vacant_since_ + kLiveCopiesFirst);
   return !others_first && context_.due(since + kStandStagger * rank_in(restarted_heirs(map, record)));
@@ -80,7 +80,7 @@ bool Keeper::my_turn_to_stand(const Record& record) {
 // A ballot that changes nothing finds out whether a record was chosen unbeknown to this node, or ends a wait.
 bool Keeper::should_settle() {
   if (context_.local.leaving && !context_.local.draining) return false;
-  if (ballot.unsettled() || holds.yield_overdue()) return true;
+  if (ballot_.unsettled() || holds.yield_overdue()) return true;
   return vacant_ && context_.due(rival_seen_ + kStandStagger) && settle_timer_.fire(context_);
 }
 
@@ -95,20 +95,20 @@ void Keeper::consider_ballot() {
   const bool wanted = change && !blocked && (!deposing || my_turn_to_stand(*record));
   const bool settling = !wanted && !standing && should_settle();
 
-  if (ballot.step() == Step::kVoting && !wanted && !settling && !only_settling_) ballot.end();
-  if (!(wanted || settling) || !ballot.may_begin()) return;
+  if (ballot_.step() == Step::kVoting && !wanted && !settling && !only_settling_) ballot_.end();
+  if (!(wanted || settling) || !ballot_.may_begin()) return;
   only_settling_ = settling;
   std::optional<Evidence> evidence;
   if (wanted && deposing) evidence = Evidence{record->primary(), *map.node(record->primary().node)};
-  ballot.begin(*context_.home, std::move(evidence));
+  ballot_.begin(*context_.home, std::move(evidence));
   if (!wanted || !standing) return;
   context_.log(
       {.kind = "stand",
        .text = fmt::format("shard {}: asking for votes in epoch {}, to succeed {}", context_.home->value,
-                           ballot.epoch().value, map.name(record->primary().node)),
+                           ballot_.epoch().value, map.name(record->primary().node)),
        .shard = context_.home,
        .node = context_.id,
-       .epoch = ballot.epoch()});
+       .epoch = ballot_.epoch()});
 }
 
 bool Keeper::prepared_to_claim(Change& change, const Record* base) {
@@ -127,28 +127,28 @@ bool Keeper::prepared_to_claim(Change& change, const Record* base) {
 }
 
 void Keeper::decide() {
-  const Record* base = ballot.base();
+  const Record* base = ballot_.base();
   const bool base_in_doubt = base && base != context_.home_record();
-  std::optional<Change> change = change_to(base, ballot.epoch());
+  std::optional<Change> change = change_to(base, ballot_.epoch());
   // A primary yields only under a record that it knows to be chosen, and a copy needs a View to be held.
   if (change && base_in_doubt && (change->needs_yield || !context_.home_record())) change.reset();
-  if (!change && base && (base_in_doubt || ballot.unsettled() || holds.yield_overdue())) {
+  if (!change && base && (base_in_doubt || ballot_.unsettled() || holds.yield_overdue())) {
     QUORATE_PROBE("ballot_settles");
     change = confirm(context_.map, *base, context_.self());
   } else if (!change) {
-    return ballot.end();
+    return ballot_.end();
   } else if (!prepared_to_claim(*change, base)) {
     return;
   }
   events_ = std::move(change->events);
   requests.claimed(change->record);
-  ballot.claim(std::move(change->record));
+  ballot_.claim(std::move(change->record));
 }
 
 void Keeper::finish_ballot() {
-  if (ballot.step() != Step::kChosen) return;
-  const Record& record = ballot.claimed();
-  ballot.publish(std::exchange(events_, {}));
+  if (ballot_.step() != Step::kChosen) return;
+  const Record& record = ballot_.claimed();
+  ballot_.publish(std::exchange(events_, {}));
   // Before learning it, so that a copy that it drops is among the first to hear.
   const News news{detector_.take_unannounced(), {record}};
   const Record* last = context_.home_record();
@@ -172,9 +172,9 @@ void Keeper::offer_hand_over(const Record& record) {
 
 void Keeper::turn() {
   const Record* record = context_.home_record();
-  ballot.check();
-  if (ballot.step() != Step::kIdle && context_.home != shard_of(ballot.epoch())) ballot.end();
-  requests.review(ballot.unsettled());
+  ballot_.check();
+  if (ballot_.step() != Step::kIdle && context_.home != shard_of(ballot_.epoch())) ballot_.end();
+  requests.review(ballot_.unsettled());
 
   const Tenure vacant = record && deposable(context_.map, *record) && !record->led_by(context_.self().copy)
                             ? record->tenure
@@ -186,17 +186,17 @@ void Keeper::turn() {
   }
 
   wants_mark_ = false;
-  if (ballot.step() == Step::kDeciding) decide();
+  if (ballot_.step() == Step::kDeciding) decide();
   const bool news = revision_.changed(context_.map);
-  if (context_.home && (ballot.step() == Step::kIdle || (ballot.step() == Step::kVoting && news)))
+  if (context_.home && (ballot_.step() == Step::kIdle || (ballot_.step() == Step::kVoting && news)))
     consider_ballot();
-  holds.review(record, wants_mark_ || ballot.unsettled());
+  holds.review(record, wants_mark_ || ballot_.unsettled());
   if (record) offer_hand_over(*record);
-  if (vacant_ && ballot.step() != Step::kIdle && !only_settling_ && context_.due(next_standing_)) {
+  if (vacant_ && ballot_.step() != Step::kIdle && !only_settling_ && context_.due(next_standing_)) {
     context_.send(context_.mates(), Standing{vacant_});
     context_.wake_by(next_standing_ = context_.now + kAskAgain);
   }
-  ballot.repeat();
+  ballot_.repeat();
 }
 
 }  // namespace quorate::cluster

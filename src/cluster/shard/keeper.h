@@ -18,15 +18,14 @@ namespace quorate::cluster {
 
 class Keeper {
  public:
-  Keeper(Context& context, Home& home, Detector& detector)
-      : ballot(context),
-        holds(context),
+  Keeper(Context& context, Ballot& ballot, Home& home, Detector& detector)
+      : holds(context),
         requests(context),
         context_(context),
+        ballot_(ballot),
         home_(home),
         detector_(detector) {}
 
-  Ballot ballot;
   Holds holds;
   Requests requests;
 
@@ -57,6 +56,7 @@ class Keeper {
   void offer_hand_over(const Record& record);
 
   Context& context_;
+  Ballot& ballot_;
   Home& home_;
   Detector& detector_;
   std::vector<Event> events_;  // Of the claim that is out.
