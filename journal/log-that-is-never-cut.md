@@ -40,3 +40,11 @@ Two holes in the first version were found by `models/restart.pml`, before any te
   unconfirmed write of the tenure before. Each tenure now opens with an empty entry.
 - Only the last "alone" mark was kept. If a later claim was lost, the record named an earlier mark and the
   shard stayed down. The last four are kept.
+
+## What the independent check changed
+
+With `ack-after disk`, it put older folders back on two of a shard's three nodes after `kill -9`, and the shard
+served the old value. The rule allows for one such folder, so this was past its bound. But the default setting
+refused the same case, because the surviving rings did not match, and the safer setting should not be the weaker.
+A ring now records how much was synced, and any ring of the folder that says more than the log holds makes it a
+gap. After a real power loss there are no rings, and the bound of one folder stands.

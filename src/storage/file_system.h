@@ -55,6 +55,8 @@ class SharedMemory {
   virtual std::span<char> create(RingId ring, std::size_t size) = 0;
   // What a dead run left in its region, or nothing if there is no such region.
   virtual std::string read(RingId ring) = 0;
+  // The regions that runs on this folder's path have left.
+  virtual std::vector<RingId> list() = 0;
   // These two never throw, and may be called from any thread.
   virtual void remove(RingId ring) = 0;
   // Removes every region that earlier runs on this folder's path left.

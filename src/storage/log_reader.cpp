@@ -70,6 +70,11 @@ void LogReader::reach_end_of_files() {
     if (!later) break;
     gapless_ = later->mark <= files_end_;
   }
+  // So does a surviving ring, which also exposes a folder that was put back from an older copy.
+  for (const RingId ring : memory_.list()) {
+    std::string region = memory_.read(ring);
+    if (Ring(region).synced() > position_) gapless_ = false;
+  }
   if (!gapless_) QUORATE_PROBE("log_gap");
 
   // A run that died before its first block was written has left the run before it in charge.

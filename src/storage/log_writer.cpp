@@ -158,6 +158,7 @@ void LogWriter::sync() {
   file_synced_ += unsynced_.size();
   unsynced_.clear();
   sync_at_ = kNever;
+  ring_.set_synced(drained_);
   const std::uint64_t before = synced_.exchange(drained_);
   if (sync_wanted_ > before) signals_.wake_data();
   if (snapshot_waits_.exchange(false)) signals_.wake_snapshot();

@@ -32,9 +32,10 @@ bool run_is_dead(const os::Fd& fd) { return ::flock(fd.get(), LOCK_SH | LOCK_NB)
 
 PosixSharedMemory::PosixSharedMemory(std::filesystem::path ring_folder, const std::filesystem::path& folder)
     : ring_folder_(std::move(ring_folder)), folder_(std::filesystem::canonical(folder)) {
-  sweep([](const std::filesystem::path&, const std::string& owner) {
+  const auto gone = [](const std::string& owner) {
     return ::access(owner.c_str(), F_OK) != 0 && errno == ENOENT;
-  });
+  };
+  for (const RingId ring : dead_rings(gone)) remove(ring);
 }
 
 PosixSharedMemory::~PosixSharedMemory() {
@@ -78,23 +79,31 @@ std::string PosixSharedMemory::read(RingId ring) {
 
 void PosixSharedMemory::remove(RingId ring) { ::unlink(path_of(ring).c_str()); }
 
-void PosixSharedMemory::remove_all_but(RingId ring) {
-  sweep([&](const std::filesystem::path& path, const std::string& owner) {
-    return owner == folder_ && path != path_of(ring);
-  });
+std::vector<RingId> PosixSharedMemory::list() {
+  return dead_rings([&](const std::string& owner) { return owner == folder_; });
 }
 
-void PosixSharedMemory::sweep(
-    const std::function<bool(const std::filesystem::path& ring, const std::string& folder)>& unwanted) {
+void PosixSharedMemory::remove_all_but(RingId ring) {
+  for (const RingId other : list()) {
+    if (other != ring) remove(other);
+  }
+}
+
+std::vector<RingId> PosixSharedMemory::dead_rings(
+    const std::function<bool(const std::string& folder)>& wanted) const {
+  std::vector<RingId> rings;
   std::error_code error;
   for (std::filesystem::directory_iterator entry(ring_folder_, error), end; !error && entry != end;
        entry.increment(error)) {
-    if (!entry->path().filename().string().starts_with(kPrefix)) continue;
+    const std::string name = entry->path().filename();
+    if (!name.starts_with(kPrefix)) continue;
     const os::Fd fd = open_own(entry->path());
     std::array<char, kPathBytes + 1> owner{};
     if (!fd || ::pread(fd.get(), owner.data(), kPathBytes, 0) <= 0 || owner[0] == '\0') continue;
-    if (unwanted(entry->path(), owner.data()) && run_is_dead(fd)) ::unlink(entry->path().c_str());
+    if (wanted(owner.data()) && run_is_dead(fd))
+      rings.emplace_back(std::strtoull(&name[kPrefix.size()], nullptr, 16));
   }
+  return rings;
 }
 
 }  // namespace quorate::storage

@@ -18,13 +18,14 @@ class PosixSharedMemory final : public SharedMemory {
 
   std::span<char> create(RingId ring, std::size_t size) override;
   std::string read(RingId ring) override;
+  std::vector<RingId> list() override;
   void remove(RingId ring) override;
   void remove_all_but(RingId ring) override;
 
  private:
   std::filesystem::path path_of(RingId ring) const;
-  void sweep(
-      const std::function<bool(const std::filesystem::path& ring, const std::string& folder)>& unwanted);
+  // The rings of dead runs whose folder's path is `wanted`.
+  std::vector<RingId> dead_rings(const std::function<bool(const std::string& folder)>& wanted) const;
 
   const std::filesystem::path ring_folder_;
   const std::string folder_;

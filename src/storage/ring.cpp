@@ -6,9 +6,10 @@
 namespace quorate::storage {
 namespace {
 
-// On separate cache lines.
+// Each thread writes to a cache line of its own.
 constexpr std::size_t kHeadAt = 0;
 constexpr std::size_t kTailAt = 64;
+constexpr std::size_t kSyncedAt = 72;
 
 std::atomic_ref<std::uint64_t> counter(std::span<char> region, std::size_t at) {
   return std::atomic_ref(*reinterpret_cast<std::uint64_t*>(region.data() + at));
@@ -52,6 +53,12 @@ void Ring::copy(std::uint64_t from, std::uint64_t to, std::string& out) const {
 }
 
 void Ring::free_to(std::uint64_t position) { counter(region_, kTailAt).store(position); }
+
+std::uint64_t Ring::synced() const {
+  return region_.size() > kHeaderBytes ? counter(region_, kSyncedAt).load() : 0;
+}
+
+void Ring::set_synced(std::uint64_t position) { counter(region_, kSyncedAt).store(position); }
 
 std::optional<std::string> Ring::remainder(std::string region, std::uint64_t position) {
   if (region.size() <= kHeaderBytes) return std::nullopt;

@@ -27,6 +27,9 @@ class Ring {
   // Appends the bytes from `from` to `to` to `out`.
   void copy(std::uint64_t from, std::uint64_t to, std::string& out) const;
   void free_to(std::uint64_t position);
+  // How much of the log was ever synced. A folder with less has lost some of it.
+  std::uint64_t synced() const;
+  void set_synced(std::uint64_t position);
 
   // What a dead run's region holds from `position` on, if it still has all of that.
   static std::optional<std::string> remainder(std::string region, std::uint64_t position);

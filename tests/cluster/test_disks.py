@@ -84,3 +84,33 @@ def test_opens_the_folders_of_format_1(make_cluster):
         command, answer = line.split(" -> ")
         assert repr(cluster.call(*command.split())) == answer, command
     cluster.wait_identical()
+
+
+def test_a_paused_replica_is_evicted_and_returns_with_no_snapshot(make_cluster):
+    cluster = make_cluster(shards=1)
+    write(cluster, 5000, 2000)
+    primary, replica, _ = cluster.copies()
+    replica.pause()
+    wait_until(lambda: replica not in cluster.copies(), "an eviction")
+    write(cluster, 2000, 2000, "missed")
+    replica.resume()
+    cluster.wait_healthy()
+    cluster.wait_identical()
+    assert "full copy" not in primary.log()
+
+
+def test_two_older_synced_folders_do_not_bring_old_data_back(make_cluster, folder):
+    cluster = make_cluster(shards=5, ack_after="disk")
+    key, (*rolled_back, intact) = cluster.key(0), cluster.copies(0)
+    cluster.call("SET", key, "old")
+    for node in rolled_back:
+        shutil.copytree(node.dir, folder / f"saved-{node.port}")
+    cluster.call("SET", key, "new")
+    cluster.kill([*rolled_back, intact])
+    for node in rolled_back:
+        shutil.rmtree(node.dir)
+        (folder / f"saved-{node.port}").rename(node.dir)
+    cluster.start(rolled_back)
+    wait_until(lambda: "can prove" in str(rolled_back[0].call("GET", key)), "a refusal")
+    intact.start()
+    assert cluster.call("GET", key) == "new"

@@ -168,6 +168,12 @@ std::span<char> Mount::Memory::create(storage::RingId ring, std::size_t size) {
 
 std::string Mount::Memory::read(storage::RingId ring) { return rings_.contains(ring) ? *rings_[ring] : ""; }
 
+std::vector<storage::RingId> Mount::Memory::list() {
+  std::vector<storage::RingId> all;
+  for (const auto& [ring, region] : rings_) all.push_back(ring);
+  return all;
+}
+
 void Mount::Memory::remove(storage::RingId ring) {
   if (attached_) rings_.erase(ring);
 }

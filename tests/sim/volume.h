@@ -77,6 +77,7 @@ class Mount final : public storage::FileSystem {
 
     std::span<char> create(storage::RingId ring, std::size_t size) override;
     std::string read(storage::RingId ring) override;
+    std::vector<storage::RingId> list() override;
     void remove(storage::RingId ring) override;
     void remove_all_but(storage::RingId ring) override;
 

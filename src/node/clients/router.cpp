@@ -69,8 +69,7 @@ std::string Router::refusal(Gate gate, const commands::Need& need) const {
                                                    : "TRYAGAIN This node is not a primary";
   }
   if (shard == nullptr) return "TRYAGAIN No shard serves this slot at present";
-  if (shard->state == Shard::State::kDown)
-    return fmt::format("TRYAGAIN Shard {} is down: {}", shard->id.value, shard->why);
+  if (shard->state == Shard::State::kDown) return "TRYAGAIN " + shard->why;
   return fmt::format("TRYAGAIN Shard {} is changing its primary", shard->id.value);
 }
 

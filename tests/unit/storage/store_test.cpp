@@ -122,13 +122,26 @@ TEST_F(StoreTest, AnOlderFolderIsNotComplete) {
   fs::rename(root_ / "old", folder());
   restart();
   EXPECT_THAT(records_, ElementsAre("a"));
-  EXPECT_FALSE(loaded_.complete);
+  EXPECT_FALSE(loaded_.complete || loaded_.gapless);
+}
+
+TEST_F(StoreTest, ALaterRunsRingExposesAnOlderFolder) {
+  restart();
+  append_synced("a");
+  fs::copy(folder(), root_ / "old");
+  restart();
+  append_synced("b");
+  fs::remove_all(folder());
+  fs::rename(root_ / "old", folder());
+  restart();
+  EXPECT_FALSE(loaded_.complete || loaded_.gapless);
 }
 
 TEST_F(StoreTest, ATornTailIsNoGap) {
   restart();
   append_synced("a");
-  append_synced("b");
+  disk().append("b", {});
+  store_->write_log({});
   fs::resize_file(last_segment(), fs::file_size(last_segment()) - 1);
   restart();
   EXPECT_THAT(records_, ElementsAre("a"));
