@@ -8,8 +8,8 @@
 namespace quorate::replication {
 namespace {
 
-// Each restart that neither follows nor leads adds a remnant. The oldest is kept: a record most likely names
-// it.
+// Each restart that neither follows nor leads adds a remnant. A record most likely names the oldest, or one
+// that marked its log for a claim, so the others are forgotten first.
 constexpr std::size_t kMostRemnants = 16;
 
 }  // namespace
@@ -114,7 +114,11 @@ Loader::Result Loader::finish(Progress progress) {
                      .synced = identity_.syncs && loaded.gapless,
                      .alone = identity_.alone};
   if (last.copy && (last.complete || last.synced || !last.alone.empty())) remnants.push_back(last);
-  if (remnants.size() > kMostRemnants) remnants.erase(remnants.begin() + kMostRemnants / 2);
+  if (remnants.size() > kMostRemnants) {
+    const auto unmarked = std::find_if(remnants.begin() + 1, remnants.end() - 1,
+                                       [](const Remnant& remnant) { return remnant.alone.empty(); });
+    remnants.erase(unmarked != remnants.end() - 1 ? unmarked : remnants.begin() + 1);
+  }
   return {.remnants = std::move(remnants)};
 }
 
