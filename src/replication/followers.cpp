@@ -12,6 +12,7 @@ constexpr std::size_t kMostPeers = 16;
 constexpr Duration kFirstPenalty = 500ms;
 constexpr Duration kLongestPenalty = 8s;
 constexpr Duration kForgiveAfter = 30s;
+constexpr Duration kTimeToCallAgain = 15ms;
 
 }  // namespace
 
@@ -114,6 +115,7 @@ bool Followers::greet(LinkId link, const wire::Hello& hello, Instant now) {
     }
   }
   peer->unfit.clear();
+  peer->hung_up_at = kNever;
   peer->downstream.emplace(context_, link, rebuild ? stream.end() : shared, rebuild, now);
   return true;
 }
@@ -131,7 +133,12 @@ bool Followers::receive(LinkId link, const wire::Ack& ack, Instant now) {
 }
 
 void Followers::link_closed(LinkId link, Instant now) {
-  if (Peer* peer = find(link)) unlink(*peer, now);
+  if (Peer* peer = find(link)) {
+    unlink(*peer, now);
+    // A follower closes its link to a primary that has stalled, which says nothing about the follower.
+    if (now > excused_until_ + context_.options.fresh_for) peer->hung_up_at = now;
+    judge_at_ = std::min(judge_at_, now + kTimeToCallAgain);
+  }
   std::erase_if(refused_, [&](const auto& refused) { return refused.first == link; });
 }
 
@@ -182,6 +189,21 @@ void Followers::count_syncs() {
     if (peer.waited_for()) synced = std::min(synced, peer.synced);
   }
   synced_ = std::max(synced_, synced);
+}
+
+// A closed link is almost always a crash. Evicting on it alone is safe, and spares the shard the wait for a
+// FAIL. It needs a timely follower to remain, since otherwise the trouble may be here.
+bool Followers::has_hung_up(const Peer& peer, Instant now) {
+  if (peer.hung_up_at == kNever) return false;
+  if (now < peer.hung_up_at + kTimeToCallAgain) {
+    judge_at_ = std::min(judge_at_, peer.hung_up_at + kTimeToCallAgain);
+    return false;
+  }
+  const auto timely = [&](const Peer& other) {
+    return other.in_record && other.downstream && lateness(other, now) < context_.options.evict_after / 2;
+  };
+  return std::cmp_greater_equal(std::ranges::count_if(peers_, timely),
+                                std::max(context_.view->min_copies, 2U) - 1);
 }
 
 Instant Followers::turn(Instant now) {
@@ -257,10 +279,14 @@ void Followers::evict(Instant now) {
     context_.host.report(Abdicate{tenure});
   }
   for (Peer& peer : peers_) {
-    const Duration late = lateness(peer, now);
-    if (!peer.in_record || (peer.unfit.empty() && (spare_all || late < options.evict_after))) continue;
-    const std::string reason =
-        peer.unfit.empty() ? fmt::format("it is {} ms late", to_millis(late)) : peer.unfit;
+    if (!peer.in_record) continue;
+    std::string reason = peer.unfit;
+    if (const Duration late = lateness(peer, now);
+        reason.empty() && !spare_all && late >= options.evict_after) {
+      reason = fmt::format("it is {} ms late", to_millis(late));
+    }
+    if (reason.empty() && has_hung_up(peer, now)) reason = "it closed its link";
+    if (reason.empty()) continue;
     context_.host.report(Evict{tenure, peer.member.copy, reason});
     if (QUORATE_BROKEN("S2_chosen")) peer.in_record = false;
   }

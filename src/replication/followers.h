@@ -53,8 +53,9 @@ class Followers {
     std::optional<Downstream> downstream;
     Round acknowledged;
     Offset synced;
-    Instant progress_at;  // When it last acknowledged more, or was given a round while it owed none.
-    std::string unfit;    // Why it must leave the record, however timely it is.
+    Instant progress_at;          // When it last acknowledged more, or was given a round while it owed none.
+    Instant hung_up_at = kNever;  // When its end closed the link, if it has made no other since.
+    std::string unfit;            // Why it must leave the record, however timely it is.
 
     bool waited_for() const { return in_record || admission != Admission::kNone; }
   };
@@ -69,6 +70,7 @@ class Followers {
   void penalize(Peer& peer, Instant now);
   void admit(Peer& peer, Instant now);
   void evict(Instant now);
+  bool has_hung_up(const Peer& peer, Instant now);
   Duration lateness(const Peer& peer, Instant now) const;
 
   Context& context_;
