@@ -27,6 +27,8 @@ A node that obeys a suggestion may discard data, and that is not a ballot.
 - Two seeds in 9,000 lost acknowledged writes. A node claimed a new shard's first record, was sent to form another before it knew the
   outcome, and kept its copy id since it was still empty. When a later ballot confirmed the first claim, two records named one copy, and the
   node switched back and dropped the slots that it had taken in. A node now stays put while a claim of its own is unsettled.
+- A restarted node took its shard from its copy's first report, which can come before the disk has been read. Its saved map, a few
+  seconds old, called it a spare, so it discarded an in-sync copy. Data on disk now outranks the saved map until a live steward speaks.
 - Whether an in-sync replica wanted to leave was first inferred from its entry naming another shard, or none. A node that has only just
   joined names none. It is now an explicit flag.
 

@@ -12,10 +12,15 @@ bool Census::Shard::at_rest() const {
 
 Census::Census(const Map& map) {
   absl::flat_hash_map<NodeId, ShardId> recorded;
+  absl::flat_hash_map<NodeId, ShardId> bereaved;  // Of dead shards. They are kept for their recovery.
   for (const Record& record : map.active_records()) {
     shards[record.shard()] = {&record, !map.gone(record.primary()), map.live_copies(record)};
     for (const Member& member : record.in_sync) {
-      if (!map.gone(member)) recorded[member.node] = record.shard();
+      if (!map.gone(member)) {
+        recorded[member.node] = record.shard();
+      } else if (map.live_copies(record) == 0) {
+        bereaved[member.node] = record.shard();
+      }
     }
   }
   for (const NodeEntry& node : map.nodes()) {
@@ -30,6 +35,8 @@ Census::Census(const Map& map) {
     const Record* wished = node.shard ? map.record(*node.shard) : nullptr;
     if (node.shard && !(wished && wished->retired())) {
       shards[*node.shard].holders.push_back(&node);
+    } else if (const auto dead = bereaved.find(node.id); dead != bereaved.end()) {
+      shards[dead->second].holders.push_back(&node);
     } else if (in_record == recorded.end() && !node.leaving &&
                node.activity != NodeEntry::Activity::kLoading) {
       spares.push_back(&node);

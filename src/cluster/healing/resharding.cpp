@@ -124,7 +124,12 @@ bool plan_resharding(const Map& map, const Census& census, CopyPlanner& copies,
   }
   if (goal_reached(map)) return false;
 
+  // A shard that is down may need the spares more.
+  const bool all_led = std::ranges::all_of(map.active_records(), [&](const Record& record) {
+    return record.bare() || !map.gone(record.primary());
+  });
   for (const Goal::Share& share : goal.shares) {
+    if (!all_led) break;
     const Record* record = map.record(share.shard);
     if (!record || (!record->retired() && record->bare() && map.live_copies(*record) == 0))
       copies.form(share.shard);

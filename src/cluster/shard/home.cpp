@@ -9,7 +9,10 @@ namespace quorate::cluster {
 void Home::on_status(const replication::Status& status) {
   using Phase = replication::Status::Phase;
   Local& local = context_.local;
-  if (!local.status && status.shard) local.wish = status.shard;
+  // The data on disk outranks the saved map, which may be old. Only a live steward can then send the node
+  // elsewhere.
+  const bool starting = !local.status || local.status->phase == Phase::kLoading;
+  if (starting && status.shard) local.wish = status.shard;
   if (status.phase == Phase::kFollowing || status.phase == Phase::kLeading) may_rebuild_ = false;
   local.status = status;
   stale_ = true;
@@ -19,7 +22,8 @@ void Home::on(const Sender& from, const Assign& assign) {
   Local& local = context_.local;
   if (assign.version != context_.self().version)
     return context_.reply(from, News{.nodes = {context_.self()}});
-  if (from.roll != context_.map.roll().number || local.leaving || ballot_.unsettled()) return;
+  const bool loading = local.status->phase == replication::Status::Phase::kLoading;
+  if (loading || from.roll != context_.map.roll().number || local.leaving || ballot_.unsettled()) return;
   if (local.wish != assign.shard) {
     context_.log({.kind = "heal",
                   .text = assign.shard ? fmt::format("this node is to {} shard {}",

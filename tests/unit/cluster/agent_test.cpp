@@ -11,17 +11,18 @@ namespace {
 
 using nlohmann::json;
 using testing::HasSubstr;
+using Phase = replication::Status::Phase;
 
 // Node 0 of a cluster of three one-copy shards. The test speaks for node 1.
 class AgentTest : public testing::Test {
  protected:
   AgentTest() { start(); }
 
-  void start() {
+  void start(Phase phase = Phase::kIdle) {
     const NodeEntry entry = entry_of(0, 3);
     agent_.emplace(Boot{entry.id, entry.address, entry.host, entry.rack, {}, files_, ++runs_}, Options{},
                    now_);
-    agent_->report(replication::Status{CopyId(runs_), replication::Status::Phase::kIdle}, now_);
+    agent_->report(replication::Status{CopyId(runs_), phase}, now_);
     saving_.reset();
     turn();
     sync();
@@ -30,6 +31,7 @@ class AgentTest : public testing::Test {
   void turn() {
     Output output = agent_->turn(now_);
     if (output.save) saving_ = output.save;
+    std::ranges::move(output.orders, std::back_inserter(orders_));
     std::ranges::move(output.answers, std::back_inserter(answers_));
     for (const Datagram& datagram : output.datagrams) {
       ByteReader in(datagram.bytes);
@@ -72,6 +74,16 @@ class AgentTest : public testing::Test {
 
   void create() { ASSERT_TRUE(ask("CREATE", creation(3, 0).dump()).ok); }
 
+  // It still has one of the three seats.
+  void create_with_this_node_spare() {
+    json request = creation(3, 0);
+    std::swap(request["nodes"][0], request["nodes"][2]);
+    for (json& node : request["nodes"]) node["rack"] = node["host"] = "same";
+    request["shards"] = 2;
+    ASSERT_TRUE(ask("CREATE", request.dump()).ok);
+    ASSERT_FALSE(agent_->map().recorded(id_of(0)));
+  }
+
   std::string datagram(const Message& message, ClusterId cluster) const {
     std::string bytes;
     ByteWriter(bytes).fixed(key_of(id_of(0)));
@@ -108,6 +120,7 @@ class AgentTest : public testing::Test {
   std::optional<Files> saving_;
   std::vector<Message> sent_;
   std::vector<Answer> answers_;
+  std::vector<replication::Order> orders_;
 };
 
 TEST_F(AgentTest, AVoteAndItsRepeatWaitForTheSync) {
@@ -160,6 +173,32 @@ TEST_F(AgentTest, ARestartedVoterAnswersOnlyForARenewal) {
   hear(SealRequest{{2, RunId(1)}});
   sync();
   EXPECT_EQ(sent<Sealed>()->voice, Tally::Voice::kDoubtful);
+}
+
+TEST_F(AgentTest, DataOnDiskOutranksASavedMapThatCallsTheNodeASpare) {
+  create_with_this_node_spare();
+  start(Phase::kLoading);
+  orders_.clear();
+  agent_->report(replication::Status{CopyId(runs_), Phase::kLoading, ShardId(1)}, now_);
+  turn();
+  ASSERT_EQ(orders_.size(), 1);
+  EXPECT_EQ(std::get<replication::View>(orders_[0]).shard, ShardId(1));
+}
+
+TEST_F(AgentTest, ANodeStaysOnAShardWhileItsClaimIsUnsettled) {
+  create_with_this_node_spare();
+  const auto form = [this](std::uint16_t shard) {
+    hear(Assign{agent_->map().node(id_of(0))->version, ShardId(shard), true});
+    sync();
+    return agent_->map().node(id_of(0))->shard;
+  };
+  ASSERT_EQ(form(7), ShardId(7));
+  hear(Vote{sent<VoteRequest>()->epoch});
+  sync();
+  const Epoch claimed = sent<Claim>()->record.epoch;
+  EXPECT_EQ(form(8), ShardId(7));
+  hear(Accepted{claimed});
+  EXPECT_EQ(agent_->map().epoch(ShardId(7)), claimed);
 }
 
 TEST_F(AgentTest, AnotherClusterIsRefused) {
