@@ -44,7 +44,7 @@ void run_node(const Settings& settings, const std::string& version) {
                Address{settings.bind, static_cast<std::uint16_t>(settings.port)}.text());
   server.run();
   os::log_info("Stopped");
-  std::exit(0);  // Leaves the keyspace to the kernel, which frees it far faster.
+  std::_Exit(0);  // Leaves the keyspace to the kernel, which frees it far faster.
 }
 
 }  // namespace quorate::node
