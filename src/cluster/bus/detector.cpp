@@ -101,9 +101,12 @@ void Detector::on(const Sender& from, const Check& check) {
   checked.until = std::max(checked.until, context_.now + 2 * context_.options.probe_window());
   if (std::ranges::find(checked.askers, from.node) == checked.askers.end())
     checked.askers.push_back(from.node);
-  if (check.refused && checked.refused_at == kNever) {
-    checked.next_probe = context_.now;
-    checked.knock_at = std::min(checked.knock_at, context_.now + kKnockAfter);
+  // Every voter does this for every node of a dead machine, and askers repeat themselves. So send one knock,
+  // and hold back the probe, whose refusal Linux would rate-limit anyway.
+  if (check.refused && checked.refused_at == kNever && context_.now >= checked.knock_again_at) {
+    checked.knock_at = context_.now;
+    checked.knock_again_at = context_.now + context_.options.probe_window();
+    if (!checked.mate) checked.next_probe = context_.now + context_.options.probe_every();
   }
 }
 

@@ -49,6 +49,7 @@ class Detector {
     bool answered = false;
     bool dormant = false;
     Instant knock_at = kNever;
+    Instant knock_again_at;  // For an asker, not before this.
     Instant refused_at = kNever;
     std::vector<NodeId> askers;  // Waiting for this voter's report.
     std::optional<Suspicion> suspicion;

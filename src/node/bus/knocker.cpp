@@ -30,6 +30,7 @@ Knocker::Knocker(Loop& loop, Resolver& resolver, std::function<void(const Addres
 Knocker::~Knocker() = default;
 
 void Knocker::knock(const Address& node, Instant now) {
+  if (knocks_.contains(node)) return;  // Starting again would discard an answer that is on its way.
   const auto endpoint = resolver_.find(node.bus(), now);
   os::Fd socket = endpoint ? os::start_connect(*endpoint) : os::Fd();
   if (!socket) return;
