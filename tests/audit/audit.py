@@ -6,6 +6,7 @@ audit.py observe HOST:PORT --dir D --duration 120     you cause the faults, and 
 """
 
 import argparse
+import contextlib
 import random
 import sys
 import time
@@ -52,7 +53,10 @@ def run_local(options):
             except AssertionError as error:
                 load.complaints.append(f"stuck: {error}")
                 say(error)
+                # The run has failed. Get the data back if possible, to see whether any was lost too.
                 nodes.revive()
+                with contextlib.suppress(AssertionError):
+                    tool("recover", nodes.addresses[0], "--yes")
                 break
         since = time.monotonic()
         tool("backup", nodes.addresses[0], options.dir / "backup")
