@@ -73,7 +73,8 @@ RollHealth roll_health(const World& world) {
   for (NodeNumber node = 0; node < world.size(); ++node) {
     if (world.process(node) == nullptr) continue;
     const cluster::Stats stats = world.process(node)->agent().stats();
-    if (stats.roll > newest) health = {stats.seats, 0, node == 0};
+    if (stats.roll > newest)
+      health = {stats.seats, 0, node == 0, world.process(node)->agent().map().roll().margin};
     if (stats.roll < newest) health.known_to_all = false;
     newest = std::max(newest, stats.roll);
     if (stats.roll == newest && stats.seated) ++health.live;

@@ -43,7 +43,9 @@ bool recover(World& world, NodeNumber node) {
   if (!ask(world, node, "RECOVER", json{{"confirm", report["token"]}}.dump()).ok) return false;
   if (roll_lost) return true;
   for (const json& shard : report["shards"]) {
-    const cluster::Record& record = world.records.newest().at(ShardId(shard["shard"].get<std::uint16_t>()));
+    const auto found = world.records.newest().find(ShardId(shard["shard"].get<std::uint16_t>()));
+    if (found == world.records.newest().end()) continue;  // It has retired, unbeknown to that node.
+    const cluster::Record& record = found->second;
     const auto damaged = [&](const cluster::Member& member) {
       return world.records.copy(member.copy).damaged;
     };

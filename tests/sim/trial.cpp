@@ -97,8 +97,7 @@ class Trial {
   // S13 gives up when a lost table leaves too few seats to make a majority and a margin.
   bool roll_is_past_proof() const {
     const RollHealth roll = roll_health(world_);
-    const unsigned margin = std::max({1U, roll.seats / 10, world_.plan.nodes_per_host});
-    return faults_.table_lost() && !roll.has_majority() && roll.seats - 1 < roll.seats / 2 + 1 + margin;
+    return faults_.table_lost() && !roll.has_majority() && roll.seats - 1 < roll.seats / 2 + 1 + roll.margin;
   }
 
   bool a_shard_is_past_proof() const {
@@ -137,7 +136,8 @@ class Trial {
     }
   }
 
-  // Clients see every key once more. Then all falls quiet, and no one may be declared FAIL.
+  // Clients see every key once more. Then all falls quiet. A FAIL is no error yet: stragglers from before
+  // the faults stopped may be on their way for a few more seconds.
   void demand_agreement() {
     world_.run_for(2 * world_.plan.cluster.node_timeout);
     clients_.stop();
@@ -147,7 +147,6 @@ class Trial {
     if (!world_.run_until([&] { return !disagreement(world_); }, kStrengthLimit, 500ms)) {
       throw disagreement(world_).value();
     }
-    // Stragglers from before the faults stopped may still be on their way for a few seconds.
     if (world_.events("fail") > fails) QUORATE_PROBE("sim: a FAIL after recovery");
   }
 
