@@ -1,11 +1,29 @@
-// Seeds that have failed, by cause.
-34, 256, 280, 290, 1081, 1086, 1094, 1108, 1125, 1256,  // Offered the stream from beyond the backlog's limit.
-121,                                                    // The remnant that the record named was dropped.
-137, 372, 727, 1038, 1278,                              // A joining copy was never asked to sync.
-633, 2153, 2974, 3533,                                  // Moved slots were not synced at the target.
-1210,                                                   // A full ring was not drained while awaiting a sync.
-1029,                                                   // A restart built on bytes whose sync had failed.
-702,                                                    // Committed bytes were cut before they were applied.
-1106, 1123, 1262, 1295, 1356, 1396, 1611, 1696, 2006,   // Shards left down by restarts and resharding.
-2140, 2479, 2666, 3210, 3241, 3259, 3694, 3721,         // The same, and recoveries.
-19631,                                                  // A reshard planned from a stale map.
+// Seeds that have failed, under their causes.
+// A copy was offered the stream from beyond the backlog's limit.
+34, 256, 280, 290, 1081, 1086, 1094, 1108, 1125, 1256,
+// The remnant that the record named was dropped.
+121,
+// A joining copy was never asked to sync.
+137, 372, 727, 1038, 1278,
+// Moved slots were not synced at the target.
+633, 2153, 2974, 3533,
+// A full ring was not drained while awaiting a sync.
+1210,
+// A restart built on bytes whose sync had failed.
+1029,
+// Committed bytes were cut before they were applied.
+702,
+// Shards left down by restarts, resharding and recoveries.
+1106, 1123, 1262, 1356, 1396, 1611, 1696, 2006, 2140, 2479, 2666, 3210, 3241, 3259, 3694, 3721,
+// A reshard was planned from a stale map.
+19631, 130001,
+// No node would settle a young shard's record.
+110140, 118003, 124523, 126931, 127146, 209856, 213940, 223562, 224916,
+// Power failed before a log named its shard.
+1295, 200082, 205383,
+// Every seed node came back with an empty folder.
+227147, 316798,
+// A copy discarded its data while it was being admitted.
+2867, 319964,
+// The simulator's own mistakes.
+1275, 214372,

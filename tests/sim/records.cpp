@@ -62,8 +62,22 @@ void Records::check_majority(NodeNumber node, const cluster::Event& event) {
   }
 }
 
+// A copy may be admitted just as it is sent away. That does no harm only if its shard is full without it.
+void Records::check_discard(NodeNumber node) {
+  for (const auto& [shard, record] : newest_) {
+    if (record.in_sync.size() <= full_size_ && !record.slots.empty() &&
+        record.find(live_copies_[node]) != nullptr) {
+      stage_.violate("an in-sync copy discards its data",
+                     fmt::format("n{}, epoch {}, of {}", node, record.epoch.value, record.in_sync.size()));
+    }
+  }
+}
+
 void Records::saw(NodeNumber node, const replication::Status& status) {
+  if (status.phase != replication::Status::Phase::kLoading && !copies_.contains(status.copy))
+    check_discard(node);
   copies_[status.copy].node = node;
+  live_copies_[node] = status.copy;
   for (const replication::Remnant& remnant : status.remnants) {
     if (remnant.complete) copies_[remnant.copy].proved = true;
   }

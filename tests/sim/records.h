@@ -20,7 +20,7 @@ class Records {
     bool damaged = false;  // Its folder was emptied, corrupted or rolled back.
   };
 
-  explicit Records(Stage& stage) : stage_(stage) {}
+  Records(Stage& stage, unsigned full_size) : stage_(stage), full_size_(full_size) {}
 
   // ---- Checks ----
 
@@ -47,13 +47,16 @@ class Records {
   const cluster::Record* owner(Slot slot) const;
 
  private:
+  void check_discard(NodeNumber node);
   void check_order(const cluster::Record& earlier, const cluster::Record& later);
 
   Stage& stage_;
+  unsigned full_size_;
   std::map<ShardId, std::map<Epoch, cluster::Record>> chosen_;
   std::map<ShardId, cluster::Record> newest_;
   std::map<std::pair<ClusterId, std::uint64_t>, std::string> rolls_;  // Encoded.
   std::map<CopyId, Copy> copies_;
+  std::map<NodeNumber, CopyId> live_copies_;
 };
 
 }  // namespace quorate::sim

@@ -19,7 +19,7 @@ World::World(const Plan& plan, Detail detail)
       stage(plan.seed, detail),
       network(stage, plan.latency),
       history(stage),
-      records(stage),
+      records(stage, plan.replicas + 1),
       machines_(plan.nodes()),
       by_port_(kFirstPort, kNobody),
       bus_bytes_(plan.nodes()) {
