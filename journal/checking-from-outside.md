@@ -68,9 +68,13 @@ about the ballot and roll rules. Those rest on the simulator and the models.
 
 No lost write and no stale read. But:
 
-- A `WATCH` that was refused with `MOVED` made the connection's next transaction return nil, on any slot. It had been
-  meant as a guard for pipelines. 7 of 32 scenarios hit it. Removed.
+- A `WATCH` that was refused with `MOVED` made the connection's next transaction return nil, on any slot. 7 of 32 scenarios hit it. Removed.
 - With syncs of 500 ms and a dead rack, two heirs outbid each other for as long as the disks stayed slow. The same
   scenario now takes writes again after 2.0 s.
 - A copy that joined a lone primary was never admitted.
 - A rack that had been cut off for a minute still called the cluster `ok`.
+
+Random faults ran for 152 minutes in all while the server was being written. The first 80 were muddied by the count of
+voters, which took the announcement of a resharding for a ballot, and two of those runs failed on the jammed disk. The
+last 72 passed. Left out of both figures are runs on a build that crashed at start, and four whose folders were deleted
+by mistake while they ran.
