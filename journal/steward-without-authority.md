@@ -29,6 +29,9 @@ A node that obeys a suggestion may discard data, and that is not a ballot.
   node switched back and dropped the slots that it had taken in. A node now stays put while a claim of its own is unsettled.
 - A restarted node took its shard from its copy's first report, which can come before the disk has been read. Its saved map, a few
   seconds old, called it a spare, so it discarded an in-sync copy. Data on disk now outranks the saved map until a live steward speaks.
+- A joiner that was told to be a spare discarded its data while its admission was in flight (1 seed in 200; in one it was the only in-sync
+  copy to survive a power cut). Waiting a while would only narrow that, and so would a ballot of its own, since the primary may claim
+  after it. The node now asks its primary, which answers once it has seen the new wish and has no open claim that names the node.
 - Whether an in-sync replica wanted to leave was first inferred from its entry naming another shard, or none. A node that has only just
   joined names none. It is now an explicit flag.
 

@@ -234,6 +234,22 @@ struct Yielded {
   QUORATE_FIELDS(epoch)
 };
 
+// ---- Leaving a shard ----
+
+// Asks the primary to say that it will not admit the sender, whose entry now names another shard or none.
+struct Quit {
+  std::uint64_t nonce = 0;
+  NodeEntry entry;
+  QUORATE_FIELDS(nonce, entry)
+};
+
+// This chosen record leaves the addressee out, and no claim of this tenure can still put it in.
+struct Released {
+  std::uint64_t nonce = 0;
+  Record record;
+  QUORATE_FIELDS(nonce, record)
+};
+
 // ---- Directives from the steward or an operator. The addressee checks each for itself. ----
 
 struct Assign {
@@ -276,6 +292,6 @@ using Message =
     std::variant<Probe, NotHere, Who, News, Pull, PullAgain, Roll, Renewal, Goal, Reborn, Fragment, Check,
                  Unreachable, VoteRequest, Vote, Claim, Accepted, Refusal, PreVote, Present, SealRequest,
                  Sealed, RenewalClaim, RenewalAccepted, Outbid, Succeed, YieldRequest, Yielded, Assign,
-                 MayRebuild, Drain, Revive, BeginMove, Retire, Standing, RenewalChosen>;
+                 MayRebuild, Drain, Revive, BeginMove, Retire, Standing, RenewalChosen, Quit, Released>;
 
 }  // namespace quorate::cluster

@@ -53,7 +53,14 @@ void Steward::grant_rebuilds(std::vector<Directive>& directives) const {
   }
 }
 
+// The hand-overs that help most go first, and slight unevenness is left alone, since each costs a short
+// pause.
 void Steward::spread_primaries(const Census& census, std::vector<Directive>& directives) const {
+  struct HandOver {
+    const NodeEntry* from;
+    const NodeEntry* to;
+    Tenure tenure;
+  };
   const Map& map = context_.map;
   std::map<std::string_view, int> in_rack;
   std::map<std::string_view, int> on_host;
@@ -61,28 +68,30 @@ void Steward::spread_primaries(const Census& census, std::vector<Directive>& dir
     in_rack[node->rack] += change;
     on_host[node->host] += change;
   };
-  const auto load = [&](const NodeEntry* node) {
-    return std::pair(in_rack[node->rack], on_host[node->host]);
+  const auto gain = [&](const HandOver& step) {
+    const int rack = in_rack[step.from->rack] - 1 - in_rack[step.to->rack];
+    const int host = on_host[step.from->host] - 1 - on_host[step.to->host];
+    if (rack > in_rack[step.from->rack] / 10) return std::pair(rack, host);
+    const bool racks_no_worse = rack >= 0 || step.from->rack == step.to->rack;
+    return std::pair(0, racks_no_worse && host > on_host[step.from->host] / 4 ? host : 0);
   };
-  const auto primary_of = [&](const Census::Shard& shard) {
-    return shard.led ? map.node(shard.record->primary().node) : nullptr;
-  };
+
+  std::vector<HandOver> possible;
   for (const auto& [id, shard] : census.shards) {
-    if (const NodeEntry* primary = primary_of(shard)) count(primary, 1);
-  }
-  std::size_t hand_overs = 0;
-  for (const auto& [id, shard] : census.shards) {
-    const NodeEntry* primary = primary_of(shard);
-    if (!primary || !shard.at_rest() || hand_overs == kHandOversAtOnce) continue;
-    count(primary, -1);
-    const NodeEntry* best = primary;
-    for (const NodeEntry* heir : live_heirs(map, *shard.record)) {
-      if (heir->can_vote && load(heir) < load(best)) best = heir;
+    const NodeEntry* primary = shard.led ? map.node(shard.record->primary().node) : nullptr;
+    if (!primary) continue;
+    count(primary, 1);
+    for (const NodeEntry* heir : shard.at_rest() ? live_heirs(map, *shard.record) : Group()) {
+      if (heir->can_vote) possible.push_back({primary, heir, shard.record->tenure});
     }
-    count(best, 1);
-    if (best == primary) continue;
-    directives.push_back({best->id, Succeed{shard.record->tenure}});
-    ++hand_overs;
+  }
+  for (std::size_t made = 0; made < kHandOversAtOnce && !possible.empty(); ++made) {
+    const HandOver best = std::ranges::max(possible, {}, gain);
+    if (gain(best) == std::pair(0, 0)) return;
+    directives.push_back({best.to->id, Succeed{best.tenure}});
+    count(best.from, -1);
+    count(best.to, 1);
+    std::erase_if(possible, [&](const HandOver& step) { return step.from == best.from; });
   }
 }
 

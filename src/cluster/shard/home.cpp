@@ -12,7 +12,7 @@ void Home::on_status(const replication::Status& status) {
   // The data on disk outranks the saved map, which may be old. Only a live steward can then send the node
   // elsewhere.
   const bool starting = !local.status || local.status->phase == Phase::kLoading;
-  if (starting && status.shard) local.wish = status.shard;
+  if (starting && status.shard) local.wish = bound_ = status.shard;
   if (status.phase == Phase::kFollowing || status.phase == Phase::kLeading) may_rebuild_ = false;
   local.status = status;
   stale_ = true;
@@ -25,6 +25,7 @@ void Home::on(const Sender& from, const Assign& assign) {
   const bool loading = local.status->phase == replication::Status::Phase::kLoading;
   if (loading || from.roll != context_.map.roll().number || local.leaving || ballot_.unsettled()) return;
   if (local.wish != assign.shard) {
+    quit_nonce_ = 0;
     context_.log({.kind = "heal",
                   .text = assign.shard ? fmt::format("this node is to {} shard {}",
                                                      assign.found ? "form" : "hold", assign.shard->value)
@@ -40,6 +41,19 @@ void Home::on(const Sender& from, const Assign& assign) {
 
 void Home::on(const Sender&, const Revive& revive) {
   reviving_ = revive.tenure;
+  stale_ = true;
+}
+
+void Home::on(const Sender&, const Released& released) {
+  const Record& record = released.record;
+  if (quit_nonce_ == 0 || released.nonce != quit_nonce_ || record.shard() != bound_) return;
+  context_.learn(record);
+  const Tenure latest =
+      std::max(context_.map.record(*bound_)->tenure,
+               context_.local.status->shard == bound_ ? context_.local.status->position.tenure : Tenure());
+  if (record.tenure != latest) return;
+  bound_.reset();
+  quit_nonce_ = 0;
   stale_ = true;
 }
 
@@ -70,6 +84,30 @@ const Record* Home::naming_record() const {
   return nullptr;
 }
 
+// Whether the node wants to go elsewhere, and must wait for its primary's word.
+bool Home::still_bound() {
+  Local& local = context_.local;
+  if (!bound_ || local.wish == bound_) return false;
+  const Record* record = context_.map.record(*bound_);
+  if (!record || record->retired() || (record->bare() && context_.map.gone(record->primary()))) {
+    bound_.reset();
+    return false;
+  }
+  founding_ = false;
+  if (!context_.map.gone(record->primary())) return true;
+  local.wish = bound_;  // The shard is in trouble, and may need this copy after all.
+  return false;
+}
+
+void Home::ask_to_quit() {
+  const Record* record = context_.home_record();
+
+  if (record && !record->retired() && context_.self().shard == context_.local.wish &&
+      quit_timer_.fire(context_)) {
+    context_.send(record->primary().node, Quit{quit_nonce_, context_.self()});
+  }
+}
+
 void Home::choose_home() {
   Local& local = context_.local;
   for (const ShardId shard : context_.map.own_shards()) {
@@ -83,9 +121,18 @@ void Home::choose_home() {
     }
     if (record->find(local.status->copy) || !record->bare()) founding_ = false;
     context_.home = record->shard();
+    quit_nonce_ = 0;
     return;
   }
   local.reassigned = false;
+  if (still_bound()) {
+    context_.home = bound_;
+    if (quit_nonce_ != 0) return;
+    quit_nonce_ = context_.random.nonzero();
+    quit_timer_.start(context_.now, 20ms, 200ms);
+    return;
+  }
+  quit_nonce_ = 0;
   const Record* wished = local.wish ? context_.map.record(*local.wish) : nullptr;
   if (wished && wished->retired()) local.wish.reset();
   if (wished && (!wished->bare() || context_.map.live_copies(*wished) > 0)) founding_ = false;
@@ -122,6 +169,7 @@ void Home::order_view(const Record& record) {
   }
   if (view == view_) return;
   view_ = view;
+  bound_ = view.shard;
   discarded_ = false;
   context_.out.orders.emplace_back(std::move(view));
   context_.out.routing_changed = true;
@@ -133,8 +181,8 @@ void Home::order_unassign() {
   // Old data is kept, to shorten a catch-up or to serve in a recovery, until its shard plainly does without
   // it.
   const Record* held = local.status->shard ? map.record(*local.status->shard) : nullptr;
-  const bool needless =
-      held && local.wish != held->shard() && (held->retired() || map.live_copies(*held) >= map.copies());
+  const bool needless = held && local.wish != held->shard() && bound_ != held->shard() &&
+                        (held->retired() || map.live_copies(*held) >= map.copies());
   const bool discard = needless || must_empty();
   if (!view_ && (discarded_ || !discard)) return;
   view_.reset();
@@ -143,15 +191,17 @@ void Home::order_unassign() {
 }
 
 void Home::turn() {
-  if (!revision_.changed(context_.map) && !stale_) return;
-  stale_ = false;
-  choose_home();
-  const Record* record = context_.home_record();
-  if (record && !founding_ && !must_empty()) {
-    order_view(*record);
-  } else {
-    order_unassign();
+  if (revision_.changed(context_.map) || stale_) {
+    stale_ = false;
+    choose_home();
+    const Record* record = context_.home_record();
+    if (record && !founding_ && !must_empty()) {
+      order_view(*record);
+    } else {
+      order_unassign();
+    }
   }
+  if (quit_nonce_ != 0) ask_to_quit();
 }
 
 }  // namespace quorate::cluster

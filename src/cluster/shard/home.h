@@ -19,6 +19,7 @@ class Home {
   void on(const Sender& from, const Assign& assign);
   void on(const Sender& from, const MayRebuild&);
   void on(const Sender& from, const Revive& revive);
+  void on(const Sender& from, const Released& released);
   void turn();
 
   // This node has been told to start its shard, and holds no data that would stand in the way.
@@ -30,6 +31,8 @@ class Home {
   }
   const Record* naming_record() const;
   bool must_empty() const;
+  bool still_bound();
+  void ask_to_quit();
   void choose_home();
   void order_view(const Record& record);
   void order_unassign();
@@ -37,6 +40,11 @@ class Home {
   Context& context_;
   const Ballot& ballot_;
   Tenure reviving_;
+  // The shard whose primary may yet admit this node. It keeps that shard's data until the primary releases
+  // it.
+  std::optional<ShardId> bound_;
+  std::uint64_t quit_nonce_ = 0;  // Zero unless it is asking to be released.
+  Backoff quit_timer_;
   Revision revision_;
   bool stale_ = true;
   bool founding_ = false;

@@ -122,6 +122,12 @@ bool Keeper::prepared_to_claim(Change& change, const Record* base) {
   Record& record = change.record;
   wants_mark_ =
       record.in_sync.size() == 1 && context_.map.min_copies() > 1 && !record.alone && !record.bare();
+  // When a whole cluster goes down, some copy is the last. If it wrote the others out at once, the restart
+  // would rest on its disk alone. Such a record takes no writes, so little is lost by making sure.
+  if (wants_mark_ && base && base->in_sync.size() > 1 && base->find(context_.self().copy)) {
+    if (std::exchange(lonely_in_, base->epoch) != base->epoch) lonely_since_ = context_.now;
+    if (!context_.due(lonely_since_ + context_.options.probe_window())) return false;
+  }
   if (wants_mark_) record.alone = holds.mark_alone();
   return !wants_mark_ || record.alone;
 }

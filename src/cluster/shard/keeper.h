@@ -61,6 +61,8 @@ class Keeper {
   Detector& detector_;
   std::vector<Event> events_;  // Of the claim that is out.
   bool wants_mark_ = false;
+  Epoch lonely_in_;
+  Instant lonely_since_{};
   Revision revision_;
 
   Tenure vacant_;  // The tenure whose primary is to be replaced.

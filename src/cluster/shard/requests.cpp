@@ -69,6 +69,17 @@ void Requests::on(const Sender&, const Retire& retire) {
   pending_.retire = true;
 }
 
+void Requests::on(const Sender& from, const Quit& quit) {
+  context_.learn(quit.entry);
+  const Record* record = led_record();
+  if (!record || !leads(record->tenure) || context_.map.node(quit.entry.id)->shard == context_.home) return;
+  const bool claimed = std::ranges::any_of(pending_.admissions, [&](const Admission& admission) {
+    return admission.claimed && admission.member.node == quit.entry.id;
+  });
+  if (claimed) QUORATE_PROBE("quit_during_admission");
+  if (!claimed && !record->find(quit.entry.id)) context_.reply(from, Released{quit.nonce, *record});
+}
+
 std::optional<Member> Requests::admissible(const replication::Member& member) const {
   const NodeEntry* entry = context_.map.node(member.node);
   const bool evicted = std::ranges::any_of(

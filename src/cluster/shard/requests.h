@@ -20,6 +20,7 @@ class Requests {
   void on(const replication::TransferEnded& ended);
   void on(const Sender& from, const BeginMove& begin);
   void on(const Sender& from, const Retire& retire);
+  void on(const Sender& from, const Quit& quit);
 
   // Forgets what is done or no longer wanted, and answers Admits. Call it after Home has sent the newest
   // View.

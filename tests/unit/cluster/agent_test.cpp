@@ -201,6 +201,20 @@ TEST_F(AgentTest, ANodeStaysOnAShardWhileItsClaimIsUnsettled) {
   EXPECT_EQ(agent_->map().epoch(ShardId(7)), claimed);
 }
 
+TEST_F(AgentTest, AJoinerKeepsItsDataUntilItsPrimaryReleasesIt) {
+  create_with_this_node_spare();
+  const Record& record = *agent_->map().recorded(peer_.id);
+  hear(Assign{agent_->map().node(id_of(0))->version, record.shard()});
+  agent_->report(replication::Status{CopyId(runs_), Phase::kFollowing, record.shard()}, now_);
+  turn();
+  orders_.clear();
+  hear(Assign{agent_->map().node(id_of(0))->version, std::nullopt});
+  EXPECT_TRUE(orders_.empty());
+  ASSERT_TRUE(sent<Quit>());
+  hear(Released{sent<Quit>()->nonce, record});
+  EXPECT_TRUE(std::get<replication::Unassign>(orders_.at(0)).discard);
+}
+
 TEST_F(AgentTest, AnotherClusterIsRefused) {
   create();
   agent_->receive(peer_.address, datagram(News{.records = {record_in(9)}}, ClusterId(1)), now_);
