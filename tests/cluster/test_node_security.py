@@ -84,3 +84,28 @@ def test_tls_covers_clients_and_replication(make_cluster, folder, io):
 
     primary.kill()
     assert cluster.call("GET", "k") == value
+
+
+@pytest.mark.parametrize("io", ["epoll", "auto"])
+def test_tls_closes_cleanly_from_either_side(make_cluster, folder, io):
+    cert, key = certificate(folder, "node")
+    files = {"tls_cert_file": cert, "tls_key_file": key, "tls_ca_file": cert}
+    cluster = make_cluster(shards=1, replicas=0, start=False, io=io, tls="clients", **files)
+    cluster.tls = ssl.create_default_context(cafile=cert)
+    cluster.tls.options &= ~ssl.OP_IGNORE_UNEXPECTED_EOF
+    cluster.start()
+    node = cluster.nodes[0]
+    with Connection(node.host, node.port, tls=cluster.tls) as client:
+        assert client.call("PING") == "PONG"
+        assert client.socket.unwrap().recv(1) == b""  # It waits for the node's own notice.
+    with Connection(node.host, node.port, tls=cluster.tls) as client:
+        client.socket.suppress_ragged_eofs = False
+        assert client.call("QUIT") == "OK" and client.socket.recv(1) == b""
+
+
+def test_a_key_of_another_kind_than_the_certificate_is_refused(folder, ports):
+    cert, key = certificate(folder, "node")
+    subprocess.run(["openssl", "genpkey", "-algorithm", "ed25519", "-out", key], check=True)
+    files = ["--tls-cert-file", cert, "--tls-key-file", key, "--tls-ca-file", cert]
+    done = quorate("node", "--dir", folder / "n", "--port", ports.take(), "--tls", "all", *files, check=False)
+    assert done.returncode == 1 and f"matching {key}" in done.stderr

@@ -1,6 +1,4 @@
 // The dispatcher's clients that cannot go on at once, and how they resume.
-#include <sys/socket.h>
-
 #include <algorithm>
 
 #include "node/clients/dispatcher.h"
@@ -141,7 +139,7 @@ std::optional<Instant> Dispatcher::poll_closing(Connection& client) {
   if (client.held == 0 && client.unreleased() > 0) client.release(client.unreleased());
   if (client.unsent() > 0) return kNever;
   if (std::exchange(client.state, State::kLingering) == State::kClosing) {
-    ::shutdown(client.fd(), SHUT_WR);
+    client.end_output();
     client.waiting_since = now_;
   }
   if (!client.input_ended() && now_ < client.waiting_since + kLinger) return client.waiting_since + kLinger;

@@ -87,6 +87,7 @@ void Stream::read_now() {
 }
 
 void Stream::received(std::string_view bytes) {
+  if (input_ended_) return;
   if (bytes.empty()) {
     input_ended_ = true;
     update_watch();
@@ -94,12 +95,12 @@ void Stream::received(std::string_view bytes) {
   }
   if (!tls_) return deliver(bytes);
   if (!tls_->decrypt(bytes, in_)) {
-    const std::string_view alert = tls_->output();
-    ::send(socket_.get(), alert.data(), alert.size(), MSG_NOSIGNAL);
+    end_output();  // Sends the alert that says why.
     return fail();
   }
   queue_output();
   offer_backlog();
+  if (tls_ && tls_->input_ended()) received({});
 }
 
 void Stream::deliver(std::string_view bytes) {
@@ -133,6 +134,16 @@ void Stream::release(std::size_t bytes) {
 void Stream::send(std::string_view bytes) {
   out().append(bytes);
   release(bytes.size());
+}
+
+void Stream::end_output() {
+  if (tls_) {
+    tls_->end_output();
+    const std::string_view last = tls_->output();
+    ::send(socket_.get(), last.data(), last.size(), MSG_NOSIGNAL);
+    tls_->discard_output(last.size());
+  }
+  ::shutdown(socket_.get(), SHUT_WR);
 }
 
 std::size_t Stream::unsent() const { return out_.size() - sent_ + (tls_ ? tls_->output().size() : 0); }

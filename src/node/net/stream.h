@@ -35,6 +35,8 @@ class Stream : Watcher {
   }
   void release(std::size_t bytes);
   void send(std::string_view bytes);  // Appends and releases.
+  // Tells the peer that no more will come. Call it once nothing is unsent.
+  void end_output();
   std::size_t unreleased() const { return out_.size() - released_; }
   bool congested() const { return congested_; }
   std::size_t unsent() const;  // Released or not.

@@ -47,6 +47,13 @@ std::size_t TlsSession::encrypt(std::string_view plain) {
   return taken;
 }
 
+bool TlsSession::input_ended() const { return (SSL_get_shutdown(ssl_) & SSL_RECEIVED_SHUTDOWN) != 0; }
+
+void TlsSession::end_output() {
+  if (SSL_is_init_finished(ssl_) != 0) SSL_shutdown(ssl_);
+  collect_output();
+}
+
 void TlsSession::discard_output(std::size_t bytes) {
   output_.erase(0, bytes);
   if (output_.empty()) output_.shrink_to_fit();
@@ -70,6 +77,7 @@ TlsContext::TlsContext(const std::string& certificate, const std::string& key, c
   SSL_CTX_set_num_tickets(context, 0);
   require(SSL_CTX_use_certificate_chain_file(context, certificate.c_str()), "reading " + certificate);
   require(SSL_CTX_use_PrivateKey_file(context, key.c_str(), SSL_FILETYPE_PEM), "reading " + key);
+  require(SSL_CTX_check_private_key(context), "matching " + key + " with " + certificate);
   require(SSL_CTX_load_verify_file(context, authority.c_str()), "reading " + authority);
 }
 

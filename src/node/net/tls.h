@@ -21,6 +21,10 @@ class TlsSession {
   bool decrypt(std::string_view bytes, resp::Buffer& plain);
   // Returns how much of `plain` it took: nothing until the handshake is over.
   std::size_t encrypt(std::string_view plain);
+  // The peer has said that it will send no more, though its socket may stay open. Do not decrypt after that.
+  bool input_ended() const;
+  // Adds the notice that this side will send no more, if the handshake is over and nothing has failed.
+  void end_output();
 
   // What is ready for the wire.
   std::string_view output() const { return output_; }
