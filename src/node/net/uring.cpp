@@ -143,8 +143,10 @@ void Uring::exchange(bool sleep) {
   queue_requests();
   sleep = sleep && !has_arrivals() && to_cancel_.empty();
   enter(sleep);
-  while (io_uring_sq_ready(ring_.get()) > 0) enter(false);  // The kernel was short of memory.
-  collect();
+  // A write counts as done unless it posts a completion, so none may be left unsubmitted or in the kernel's
+  // overflow list. Some kernels post every connection's arrival at once, which is more than the ring holds.
+  for (collect(); io_uring_sq_ready(ring_.get()) > 0 || io_uring_cq_has_overflow(ring_.get()); collect())
+    enter(false);
   for (const Write& write : writes_) {
     if (write.stream->is_open()) write.stream->end_write(write.size, write.result);
   }
