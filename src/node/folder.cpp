@@ -11,6 +11,7 @@
 #include "base/bytes.h"
 #include "os/entropy.h"
 #include "os/log.h"
+#include "storage/posix_file_system.h"
 
 namespace quorate::node {
 namespace {
@@ -61,8 +62,7 @@ NodeId Folder::make_id() const {
                                 "making " + path));
   write_and_sync(file, id.hex() + '\n', path);
   os::checked(::fsync(fd()), "syncing " + path_);
-  const os::Fd parent(::openat(fd(), "..", O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  ::fsync(parent.get());  // The folder's own name. Its parent need not be readable.
+  storage::sync_names_above(path_);
   return id;
 }
 
@@ -87,6 +87,7 @@ std::optional<std::string> TwinFile::load() {
       continue;
     generation_ = generation;
     latest = value;
+    loaded_ = bytes.substr(0, bytes.size() - in.left());
   }
   return latest;
 }
@@ -103,6 +104,10 @@ void TwinFile::save(std::string_view value) {
   if (!named_) {
     for (const std::size_t side : {0, 1}) prepare(side);
     os::checked(::fsync(folder_.fd()), "syncing " + folder_.path());
+    // A run that died may have left it in the page cache alone, and the other side is about to be
+    // overwritten.
+    if (!loaded_.empty()) write_and_sync(sides_[generation_ % 2], loaded_, path(generation_ % 2));
+    std::string().swap(loaded_);
     named_ = true;
   }
   const std::uint64_t generation = generation_ + 1;

@@ -49,6 +49,7 @@ class TwinFile {
   std::array<os::Fd, 2> sides_;
   bool named_ = false;  // Both files exist, and their names are synced.
   std::uint64_t generation_ = 0;
+  std::string loaded_;  // The bytes of the side that load() chose, until they are known to be synced.
 };
 
 }  // namespace quorate::node

@@ -54,6 +54,13 @@ std::unique_ptr<File> adopt_file(os::Fd fd, std::string name) {
   return std::make_unique<PosixFile>(std::move(fd), std::move(name));
 }
 
+void sync_names_above(const std::filesystem::path& folder) {
+  for (auto path = std::filesystem::canonical(folder); path.has_relative_path();) {
+    path = path.parent_path();
+    ::fsync(os::Fd(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)).get());
+  }
+}
+
 PosixFileSystem::PosixFileSystem(std::filesystem::path folder)
     : folder_(std::move(folder)), fd_(open_file(folder_, O_RDONLY | O_DIRECTORY)) {}
 

@@ -28,5 +28,8 @@ class PosixFileSystem final : public FileSystem {
 os::Fd open_file(const std::filesystem::path& path, int flags);
 // The open file as a File. `name` is for errors.
 std::unique_ptr<File> adopt_file(os::Fd fd, std::string name);
+// Makes a new folder's own name durable, and those of the folders above it, which may be new too. It skips
+// any that it cannot read or sync.
+void sync_names_above(const std::filesystem::path& folder);
 
 }  // namespace quorate::storage

@@ -63,6 +63,7 @@ void write_manifest(const std::filesystem::path& folder, const std::vector<Archi
   file->write(0, manifest.dump(1) + '\n');
   file->sync();
   files.sync_names();
+  storage::sync_names_above(folder);
 }
 
 std::vector<ArchivePart> read_manifest(const std::filesystem::path& folder) {
