@@ -212,10 +212,6 @@ void Detector::probe_at_random() {
 Duration Detector::patience(const NodeEntry& entry, const Watch& watch) const {
   if (watch.urgent) return {};
   if (!watch.mate) return context_.options.node_timeout * (watch.refused_at == kNever ? 2 : 1) / 4;
-  // A primary evicts a crashed replica with no FAIL, so the checks of crashed primaries go first.
-  if (watch.refused_at != kNever && context_.home_record()->led_by(context_.self().copy)) {
-    return context_.options.probe_window();
-  }
   for (const Member& member : context_.home_record()->in_sync) {
     if (member.node == context_.id) return {};
     if (member.node == entry.id || context_.map.gone(member)) continue;
