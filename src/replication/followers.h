@@ -20,7 +20,8 @@ class Followers {
   bool greet(LinkId link, const wire::Hello& hello, Instant now);
   bool receive(LinkId link, const wire::Ack& ack, Instant now);
   void link_closed(LinkId link, Instant now);
-  // No follower counts as late or silent before then.
+  // No copy counts as late or silent before then.
+  Instant excused_until() const { return excused_until_; }
   void excuse_until(Instant until) { excused_until_ = std::max(excused_until_, until); }
   void close_links();
 

@@ -158,7 +158,8 @@ Instant Primary::move_slots(Instant now) {
 Instant Primary::doubt_own_disk(Instant now) {
   if (now < abdicate_at_) return abdicate_at_;
   const Duration patience = context_.options.abdicate_after;
-  const bool stuck = rounds_.waiting_for_log_since() <= now - patience;
+  const bool stuck =
+      std::max(rounds_.waiting_for_log_since(now), followers_.excused_until()) <= now - patience;
   if ((stuck || context_.copy.disk().failing()) && context_.view->in_sync.size() > 1) {
     QUORATE_PROBE("own_disk_doubted");
     context_.host.report(Abdicate{tenure_});

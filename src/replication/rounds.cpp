@@ -48,10 +48,13 @@ Instant Rounds::due() const {
   return in_flight_.empty() || round_time_ > 2 * context_.options.round_gap ? seal_at() : kNever;
 }
 
-bool Rounds::logged(const Sealed& sealed) const {
+LogMark Rounds::log_reach(const Sealed& sealed) const {
   Disk& disk = context_.copy.disk();
-  return sealed.mark <= (sealed.needs_sync ? disk.synced() : disk.kept()) ||
-         QUORATE_BROKEN("S14_ack_before_log");
+  return sealed.needs_sync ? disk.synced() : disk.kept();
+}
+
+bool Rounds::logged(const Sealed& sealed) const {
+  return sealed.mark <= log_reach(sealed) || QUORATE_BROKEN("S14_ack_before_log");
 }
 
 void Rounds::confirm(Round acknowledged, Instant now) {
@@ -74,9 +77,11 @@ void Rounds::abandon() { context_.host.abandon(); }
 
 bool Rounds::drained() const { return !wanted_ && in_flight_.empty(); }
 
-Instant Rounds::waiting_for_log_since() const {
+Instant Rounds::waiting_for_log_since(Instant now) {
   if (in_flight_.empty() || logged(in_flight_.front())) return kNever;
-  return std::max(in_flight_.front().at, stalled_at_);
+  const LogMark reach = log_reach(in_flight_.front());
+  if (std::exchange(log_reached_, reach) != reach) log_moved_at_ = now;
+  return std::max(in_flight_.front().at, log_moved_at_);
 }
 
 }  // namespace quorate::replication

@@ -34,8 +34,8 @@ class Rounds {
   // A round was confirmed lately, and was sent since the loop last stalled.
   bool fresh(Instant now) const { return now < fresh_until_; }
   void stalled(Instant now) { stalled_at_ = now; }
-  // Since when the oldest round has waited for this copy's own log.
-  Instant waiting_for_log_since() const;
+  // Since when the oldest round has waited for this copy's own log with no progress.
+  Instant waiting_for_log_since(Instant now);
 
  private:
   struct Sealed {
@@ -48,6 +48,7 @@ class Rounds {
   };
 
   Instant seal_at() const;
+  LogMark log_reach(const Sealed& sealed) const;
   bool logged(const Sealed& sealed) const;
 
   Context& context_;
@@ -57,6 +58,8 @@ class Rounds {
   Instant sealed_at_;
   Round confirmed_;
   Duration round_time_{};  // A moving average.
+  LogMark log_reached_;
+  Instant log_moved_at_{};
   Instant stalled_at_;
   Instant fresh_until_{};
 };
