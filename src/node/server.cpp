@@ -5,10 +5,10 @@
 #include "base/overloaded.h"
 #include "node/commands/families.h"
 #include "node/memory.h"
-#include "node/settings/load.h"
 #include "os/clock.h"
 #include "os/entropy.h"
 #include "os/log.h"
+#include "os/text_file.h"
 
 namespace quorate::node {
 namespace {
@@ -82,7 +82,8 @@ Server::Server(Settings initial, std::string version, Premises premises)
   apply_settings();
   choose_io();
   for (const Address& seed : settings.join) resolver_.learn(seed);
-  executor.load_users(settings.password, settings.acl_file.empty() ? "" : read_text_file(settings.acl_file));
+  executor.load_users(settings.password,
+                      settings.acl_file.empty() ? "" : os::read_text_file(settings.acl_file));
   executor.set_served({}, {});
   links.set_user(Purpose::kReplication, *this);
   dispatcher.serve_http = std::bind_front(&http::Site::serve, &site_);

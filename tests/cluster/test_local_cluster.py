@@ -103,7 +103,7 @@ def test_a_failed_start_says_why_and_leaves_nothing_running(home, port):
 
 
 def test_tools_read_the_password_from_a_file_or_the_environment(folder, home, port):
-    (folder / "password").write_bytes(b"\xef\xbb\xbfcorrect horse battery\r\n")
+    (folder / "password").write_bytes(b"\xef\xbb\xbfcorrect horse battery \r\n")
     quorate(
         "up",
         "--shards",

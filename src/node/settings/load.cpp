@@ -1,6 +1,5 @@
 #include "node/settings/load.h"
 
-#include <fcntl.h>
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -11,19 +10,15 @@
 #include <stdexcept>
 
 #include "os/socket.h"
+#include "os/text_file.h"
 
 namespace quorate::node {
 namespace {
 
-constexpr std::size_t kLargestFile = 1 << 20;
 constexpr std::size_t kShortestSecret = 16;
 constexpr std::size_t kLongestLabel = 64;
-constexpr std::string_view kBlanks = " \t\r\n";
 
-std::string_view trimmed(std::string_view text) {
-  text.remove_prefix(std::min(text.size(), text.find_first_not_of(kBlanks)));
-  return text.substr(0, text.find_last_not_of(kBlanks) + 1);
-}
+using os::trimmed;
 
 // What follows a name: an optional '=' or ':', then a quoted value or one that runs to a comment.
 std::string_view value_of(std::string_view rest) {
@@ -72,9 +67,7 @@ void require(bool met, std::string_view otherwise) {
 
 std::string read_secret(const std::string& file, const char* variable) {
   if (file.empty()) return std::getenv(variable) != nullptr ? std::getenv(variable) : "";
-  std::string secret(trimmed(read_text_file(file)));
-  require(!secret.empty(), file + " is empty");
-  return secret;
+  return os::read_secret_file(file);
 }
 
 std::string machine_name() {
@@ -120,18 +113,6 @@ void complete(Settings& settings) {
 
 }  // namespace
 
-std::string read_text_file(const std::string& path) {
-  const os::Fd file(os::checked(::open(path.c_str(), O_RDONLY | O_CLOEXEC), "reading " + path));
-  std::string text;
-  std::array<char, 4096> block;
-  while (const auto size = os::checked(::read(file.get(), block.data(), block.size()), "reading " + path)) {
-    text.append(block.data(), size);
-    require(text.size() <= kLargestFile, path + " is larger than 1 MB");
-  }
-  require(text.find('\0') == std::string::npos, path + " is not UTF-8 text; save it as UTF-8");
-  return text.starts_with("\xEF\xBB\xBF") ? text.substr(3) : text;
-}
-
 void apply_file(Settings& settings, std::string_view text, std::string_view path) {
   Source source(settings);
   for (int number = 1; !text.empty(); ++number) {
@@ -149,7 +130,7 @@ void apply_file(Settings& settings, std::string_view text, std::string_view path
 
 Settings load_settings(const std::string& file, const Flags& flags) {
   Settings settings = default_settings();
-  if (!file.empty()) apply_file(settings, read_text_file(file), file);
+  if (!file.empty()) apply_file(settings, os::read_text_file(file), file);
   Source environment(settings);
   for (const Setting& setting : all_settings()) {
     const std::string variable = setting.environment_name();

@@ -19,7 +19,4 @@ void apply_file(Settings& settings, std::string_view text, std::string_view path
 // mixtures. Throws std::runtime_error, naming the source of what is wrong.
 Settings load_settings(const std::string& file, const Flags& flags);
 
-// A small text file, less any byte-order mark. Throws std::runtime_error.
-std::string read_text_file(const std::string& path);
-
 }  // namespace quorate::node

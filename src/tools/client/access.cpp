@@ -2,8 +2,8 @@
 
 #include <openssl/ssl.h>
 
-#include <fstream>
 #include <stdexcept>
+#include "os/text_file.h"
 
 namespace quorate::tools {
 namespace {
@@ -13,15 +13,6 @@ std::string or_environment(const std::string& given, const char* variable) {
   return given.empty() && value != nullptr ? value : given;
 }
 
-std::string read_password(const std::string& path) {
-  std::ifstream file(path);
-  std::string line;
-  if (!std::getline(file, line)) throw std::runtime_error("cannot read a password from " + path);
-  if (line.starts_with("\xEF\xBB\xBF")) line.erase(0, 3);
-  if (line.ends_with('\r')) line.pop_back();
-  return line;
-}
-
 }  // namespace
 
 Access Access::load(const AccessSettings& settings) {
@@ -29,7 +20,7 @@ Access Access::load(const AccessSettings& settings) {
   access.user = or_environment(settings.user, "QUORATE_USER");
   const std::string password_file = or_environment(settings.password_file, "QUORATE_PASSWORD_FILE");
   access.password =
-      password_file.empty() ? or_environment("", "QUORATE_PASSWORD") : read_password(password_file);
+      password_file.empty() ? or_environment("", "QUORATE_PASSWORD") : os::read_secret_file(password_file);
 
   const std::string authority = or_environment(settings.tls_ca_file, "QUORATE_TLS_CA_FILE");
   if (authority.empty()) return access;

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "node/settings/load.h"
+#include "os/text_file.h"
 
 namespace quorate::node {
 namespace {
@@ -51,7 +52,7 @@ TEST(SettingsTest, NamesTheLineAndWhatItExpected) {
 }
 
 TEST(SettingsTest, TheManualListsEachSettingOnce) {
-  const std::string manual = read_text_file(QUORATE_TESTS_DIR "/../docs/configuration.md");
+  const std::string manual = os::read_text_file(QUORATE_TESTS_DIR "/../docs/configuration.md");
   std::string table = "| Setting | Default | Live | Meaning |\n| --- | --- | --- | --- |\n";
   for (const Setting& setting : all_settings()) {
     table += fmt::format("| `{}` | {} | {} | {} |\n", setting.name, setting.initial,
