@@ -4,6 +4,7 @@
 #include "commands/executor.h"
 #include "fuzz/target.h"
 #include "keyspace/keyspace.h"
+#include "quiet_host.h"
 #include "resp/request_parser.h"
 
 namespace quorate::fuzz {
@@ -26,16 +27,6 @@ void apply(std::string_view input) {
   QUORATE_CHECK(copy.digest() == data.digest());
 }
 
-class QuietHost final : public commands::Host {
-  Instant clock() override { return {}; }
-  bool out_of_memory() override { return false; }
-  bool is_open(Slot, bool) override { return true; }
-  void push(commands::Session&, std::string_view) override {}
-  void broadcast(std::string_view, std::string_view) override {}
-  void disconnect(commands::Session&) override {}
-  void log(std::string_view) override {}
-};
-
 std::vector<std::string> seeds() {
   const std::vector<std::vector<std::string_view>> scripts{
       {"set k v px 900", "append k w", "setrange k 5 x", "persist k", "copy k {k}2", "rename k {k}3",
@@ -49,7 +40,7 @@ std::vector<std::string> seeds() {
   std::vector<std::string> found;
   for (const auto& script : scripts) {
     keyspace::Keyspace data;
-    QuietHost host;
+    commands::QuietHost host;
     commands::Executor executor(data, host, {});
     commands::Session session;
     executor.open(session);

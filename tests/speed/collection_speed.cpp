@@ -8,6 +8,7 @@
 #include "commands/executor.h"
 #include "keyspace/keyspace.h"
 #include "measure.h"
+#include "quiet_host.h"
 
 namespace quorate::speed {
 namespace {
@@ -15,7 +16,7 @@ namespace {
 using Request = std::vector<std::string>;
 constexpr std::size_t kBatch = 32;
 
-class Benchmark : commands::Host {
+class Benchmark : commands::QuietHost {
  public:
   Benchmark() {
     executor_.set_served(Tenure(1), SlotSet::all());
@@ -112,14 +113,6 @@ class Benchmark : commands::Host {
     steps.report("  free", 2 * count);
     replica_bytes_ = 0;
   }
-
-  Instant clock() override { return {}; }
-  bool out_of_memory() override { return false; }
-  bool is_open(Slot, bool) override { return true; }
-  void push(commands::Session&, std::string_view) override {}
-  void broadcast(std::string_view, std::string_view) override {}
-  void disconnect(commands::Session&) override {}
-  void log(std::string_view) override {}
 
   keyspace::Keyspace db_;
   keyspace::Keyspace replica_;

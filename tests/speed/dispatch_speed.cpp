@@ -10,6 +10,7 @@
 #include "commands/executor.h"
 #include "keyspace/keyspace.h"
 #include "os/clock.h"
+#include "quiet_host.h"
 #include "resp/reply.h"
 
 namespace quorate::commands {
@@ -23,7 +24,7 @@ constexpr std::string_view kRateLimit =
     "if count == 1 then redis.call('PEXPIRE', KEYS[1], ARGV[1]) end\n"
     "return {count, redis.call('PTTL', KEYS[1])}";
 
-class Bench : Host {
+class Bench : QuietHost {
  public:
   Bench() {
     executor_.set_served(Tenure(1), SlotSet::all());
@@ -51,12 +52,6 @@ class Bench : Host {
 
  private:
   Instant clock() override { return os::now(); }
-  bool out_of_memory() override { return false; }
-  bool is_open(Slot /*slot*/, bool /*write*/) override { return true; }
-  void push(Session& /*session*/, std::string_view /*message*/) override {}
-  void broadcast(std::string_view /*channel*/, std::string_view /*message*/) override {}
-  void disconnect(Session& /*session*/) override {}
-  void log(std::string_view /*line*/) override {}
 
   keyspace::Keyspace db_;
   Executor executor_{db_, *this, {}};
