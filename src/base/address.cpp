@@ -1,6 +1,6 @@
 #include "base/address.h"
 
-#include <charconv>
+#include "base/numbers.h"
 
 namespace quorate {
 
@@ -9,9 +9,8 @@ std::optional<Address> Address::parse(std::string_view text) {
   if (colon == std::string_view::npos) return std::nullopt;
   std::string_view host = text.substr(0, colon);
   if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
-  std::uint16_t port = 0;
-  const auto [end, error] = std::from_chars(text.begin() + colon + 1, text.end(), port);
-  if (host.empty() || error != std::errc() || end != text.end() || port == 0) return std::nullopt;
+  const auto port = parse_decimal<std::uint16_t>(text.substr(colon + 1)).value_or(0);
+  if (host.empty() || port == 0) return std::nullopt;
   return Address{std::string(host), port};
 }
 

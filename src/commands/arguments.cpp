@@ -1,12 +1,13 @@
 #include "commands/arguments.h"
 
+#include <absl/strings/ascii.h>
 #include <fast_float/fast_float.h>
 
 #include <cctype>
 #include <cerrno>
-#include <charconv>
 #include <cmath>
 #include <cstdio>
+#include "base/numbers.h"
 
 namespace quorate::commands {
 namespace {
@@ -61,12 +62,11 @@ bool match_element(std::string_view pattern, std::size_t& at, char character, bo
 
 }  // namespace
 
+std::string lower(std::string_view text) { return absl::AsciiStrToLower(std::string(text)); }
+
 std::optional<std::int64_t> parse_integer(std::string_view text) {
-  std::int64_t value = 0;
-  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
-  if (error != std::errc() || end != text.data() + text.size()) return std::nullopt;
   if (text.size() > 1 && text[text[0] == '-' ? 1 : 0] == '0') return std::nullopt;
-  return value;
+  return parse_decimal<std::int64_t>(text);
 }
 
 std::optional<double> parse_double(std::string_view text) {

@@ -26,6 +26,8 @@ inline bool is_word(std::string_view text, std::string_view lower_case) {
   return true;
 }
 
+std::string lower(std::string_view text);
+
 // Canonical decimals only: no plus sign, spaces, leading zeros or "-0".
 std::optional<std::int64_t> parse_integer(std::string_view text);
 // What strtod takes, "inf" included, but no NaN, leading space, or overflow or underflow to zero.

@@ -1,7 +1,6 @@
 // ONCE: runs a command and keeps its reply under a token key in the same entry, so that the two are
 // replicated, stored and moved together. The token is a string: kTokenMark, the request's fingerprint, the
 // encoded reply.
-#include <absl/strings/ascii.h>
 #include <xxhash.h>
 
 #include "commands/digest.h"
@@ -22,7 +21,7 @@ std::string token_header(const Command& command, Args args) {
   const bool by_body = command.name == "eval" || command.name == "eval_ro";
   const bool script = command.name.starts_with("eval");
   std::string name(command.name);
-  if (script) name = by_body ? sha1_hex(args[1]) : absl::AsciiStrToLower(std::string(args[1]));
+  if (script) name = by_body ? sha1_hex(args[1]) : lower(args[1]);
   XXH3_state_t state;
   XXH3_128bits_reset(&state);
   const auto add = [&](std::string_view bytes) {

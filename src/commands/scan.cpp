@@ -1,6 +1,6 @@
 #include "commands/scan.h"
 
-#include <charconv>
+#include "base/numbers.h"
 
 namespace quorate::commands {
 namespace {
@@ -26,9 +26,7 @@ std::optional<Slot> slot_of_pattern(std::string_view pattern) {
 }
 
 std::optional<Scan> Scan::start(const Call& call, std::size_t index) {
-  std::uint64_t cursor = 0;
-  const auto [end, error] = std::from_chars(call[index].begin(), call[index].end(), cursor);
-  if (error == std::errc() && end == call[index].end()) return Scan(call, index, cursor);
+  if (const auto cursor = parse_decimal<std::uint64_t>(call[index])) return Scan(call, index, *cursor);
   call.fail("ERR invalid cursor");
   return std::nullopt;
 }

@@ -1,12 +1,12 @@
 #include "commands/users.h"
 
-#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <sstream>
 #include <stdexcept>
 
+#include "commands/arguments.h"
 #include "commands/digest.h"
 
 namespace quorate::commands {
@@ -51,8 +51,6 @@ constexpr Category kCategories[] = {
 // The rules that each shorthand stands for.
 constexpr std::pair<std::string_view, std::string_view> kShorthands[] = {
     {"allkeys", "~*"}, {"allchannels", "&*"}, {"allcommands", "+@all"}, {"nocommands", "-@all"}};
-
-std::string lower(std::string_view text) { return absl::AsciiStrToLower(std::string(text)); }
 
 std::string_view apply_password_rule(User& user, std::string_view rule) {
   const bool hashed = rule[0] == '#' || rule[0] == '!';

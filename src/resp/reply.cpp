@@ -1,6 +1,6 @@
 #include "resp/reply.h"
 
-#include <charconv>
+#include "base/numbers.h"
 
 namespace quorate::resp {
 namespace {
@@ -8,8 +8,9 @@ namespace {
 constexpr std::int64_t kMaxCount = std::int64_t{1} << 40;
 
 bool read_number(std::string_view text, std::int64_t& number) {
-  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), number);
-  return error == std::errc() && end == text.data() + text.size();
+  const auto parsed = parse_decimal<std::int64_t>(text);
+  number = parsed.value_or(0);
+  return parsed.has_value();
 }
 
 // Reads what follows the first line of a string or an aggregate.

@@ -1,8 +1,8 @@
-#include <charconv>
 
 #include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
+#include "base/numbers.h"
 #include "commands/collections/streams.h"
 
 namespace quorate::commands {
@@ -10,9 +10,7 @@ namespace {
 
 std::optional<std::uint64_t> parse_part(std::string_view text) {
   text.remove_prefix(text.starts_with('+'));
-  std::uint64_t number = 0;
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
-  return error == std::errc() && end == text.end() ? std::optional(number) : std::nullopt;
+  return parse_decimal<std::uint64_t>(text);
 }
 
 }  // namespace

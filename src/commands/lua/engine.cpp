@@ -1,6 +1,5 @@
 #include "commands/lua/engine.h"
 
-#include <absl/strings/ascii.h>
 #include <fmt/core.h>
 
 #include "commands/lua/conversion.h"
@@ -176,7 +175,7 @@ std::optional<std::vector<Registered>> Engine::load_library(Call& call, std::str
     return std::nullopt;
   }
   for (const Registered& function : functions) {
-    programs_[std::string(id_prefix) + absl::AsciiStrToLower(function.name)] = function.program;
+    programs_[std::string(id_prefix) + lower(function.name)] = function.program;
   }
   return functions;
 }

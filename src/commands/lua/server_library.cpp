@@ -194,7 +194,7 @@ std::uint32_t read_flags(lua_State* lua) {
   }
   std::uint32_t flags = 0;
   for (int index = 1; lua_rawgeti(lua, -1, index), !lua_isnil(lua, -1); ++index, lua_pop(lua, 1)) {
-    const std::uint32_t flag = flag_named(absl::AsciiStrToLower(std::string(to_text(lua, -1))));
+    const std::uint32_t flag = flag_named(lower(to_text(lua, -1)));
     if (flag == 0) raise(lua, "unknown flag given");
     flags |= flag;
   }
@@ -253,7 +253,7 @@ int register_function(lua_State* lua) {
                  "one character long");
   }
   function.name = to_text(lua, 1);
-  const std::string lower_case = absl::AsciiStrToLower(function.name);
+  const std::string lower_case = lower(function.name);
   if (std::ranges::any_of(*registered,
                           [&](const Registered& other) { return is_word(other.name, lower_case); })) {
     return raise(lua, "Function already exists in the library");
