@@ -59,4 +59,9 @@ void open_server_library(Sandbox& sandbox, Context& context);
 // Points the two globals at the functions that suit `context.registered`.
 void expose_server_library(Sandbox& sandbox, const Context& context);
 
+// For the table's own functions.
+Context& context_of(lua_State* lua);
+int raise(lua_State* lua, std::string_view why);
+int register_function(lua_State* lua);
+
 }  // namespace quorate::commands::lua
