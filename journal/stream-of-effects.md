@@ -30,8 +30,9 @@ entries:
 
 ## What it costs
 
-- Lists and long strings are addressed by position, so their effects are not harmless on half a value. They are
-  frozen, chunk by chunk, and all their pieces carry one stamp. The link holds the stream back meanwhile.
+- Lists are addressed by a position that shifts, so their effects are not harmless on half a value. They are
+  frozen, chunk by chunk, and all their pieces carry one stamp. The link holds the stream back meanwhile. Long
+  strings and streams were expected to need the same, but offsets and ids do not shift, so both are read live.
 - Effect codes are a stored format.
 
 ## A wrong turn
