@@ -65,8 +65,11 @@ std::vector<Goal::Share> share_out(const Map& map, std::size_t shards, std::span
     });
   }
   std::uint16_t next = map.shard_limit();
-  for (const Goal::Share& share : map.goal().shares)
+  for (const Goal::Share& share : map.goal().shares) {
+    // The last goal's new shards may have taken the spares by now, unknown to this node.
+    if (!map.record(share.shard) && piles.size() < shards) add_pile(share.shard);
     next = std::max<std::uint16_t>(next, share.shard.value + 1);
+  }
   while (piles.size() < shards) add_pile(ShardId(next++));
 
   // The rest go in runs, so that ranges stay long. What rounding leaves over goes to the lightest, slot by

@@ -17,7 +17,8 @@ struct Transfer {
 };
 
 // Equal shares of the slots' weight for `shards` shards, moving as little as it can. The highest-numbered
-// shards retire, and new ones get numbers never used before. `weights` has one positive number for each slot.
+// shards retire, and new ones get numbers that no record has had. `weights` has one positive number for each
+// slot.
 std::vector<Goal::Share> share_out(const Map& map, std::size_t shards, std::span<const double> weights);
 
 // The slots that are not yet where `shares` wants them.
