@@ -69,7 +69,11 @@ bool Agent::Parts::accepts(const Sender& from, std::uint64_t addressee, const Me
   const bool for_me = addressee == key_of(context.id);
   const Probe* probe = std::get_if<Probe>(&message);
   if (from.run == context.run) return false;  // This node is among its own seeds.
-  if (for_me && std::holds_alternative<NotHere>(message)) return true;
+  if (for_me && std::holds_alternative<NotHere>(message)) {
+    // A newcomer has taken a lost node's address. Its seeds may be lost too, so it is invited from here.
+    if (!from.cluster && map.formed()) context.reply(from, make_probe(context, true, true));
+    return true;
+  }
   if (for_me && !map.cluster && from.roll != 0) map.cluster = from.cluster;
   if (map.cluster && (for_me || addressee == 0) && from.cluster == map.cluster) return true;
 
