@@ -83,9 +83,12 @@ void Router::expire(Pool& pool) {
     Link& link = *next++;
     if (!link.idle() && now_ > link.busy_since() + policy_.timeout) drop(link, "timeout");
   }
-  if (policy_.patient && now_ < pool.progress_at + policy_.timeout) return;
+  const bool answering = now_ < pool.progress_at + policy_.timeout;
+  if (policy_.patient && answering) return;
   const auto give_up = [&](const Operation& operation) {
     if (!policy_.patient && now_ < operation.due + policy_.timeout) return false;
+    // In a closed loop, a long queue is no fault of a shard that answers.
+    if (policy_.due_when_sent && answering && operation.refusals == 0) return false;
     const bool troubled = pool.stalled && !pool.trouble.empty() && pool.trouble != "timeout";
     fail(operation, "timeout" + (troubled ? " after " + pool.trouble : ""));
     return true;
