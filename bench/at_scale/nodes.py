@@ -58,6 +58,9 @@ def start(plan: Plan, settings: list[str], at: float) -> None:
         # Not a session each: Linux shares the CPU by session, which would starve a generator beside them.
         with open(f"{folder_of(plan, node)}.log", "ab") as log:
             subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, preexec_fn=os.setpgrp)
+    time.sleep(0.5 if missing else 0)
+    for node in set(missing) - set(running(plan)):
+        raise SystemExit(f"{node.address} stopped at once; see {folder_of(plan, node)}.log")
     print(f"started {len(missing)} nodes; {len(already)} were running")
 
 

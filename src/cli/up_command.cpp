@@ -78,10 +78,10 @@ bool bring_up(LocalCluster& cluster, const UpOptions& options) {
   fmt::print("Ready: {} on ports {}-{} serve every slot{}. Logs are in {}.\n",
              cluster.nodes().size() == 1 ? "1 node" : fmt::format("{} nodes", cluster.nodes().size()),
              address.port, cluster.nodes().back().address.port, existed ? " again" : "", options.dir);
-  fmt::print("  Connect:  redis-cli -c -p {}\n  Inspect:  quorate status {}\n  Load:     quorate bench {}\n",
-             address.port, address.text(), address.text());
-  fmt::print("  Watch:    http://{}/\n", address.text());
-  fmt::print("  Stop:     {}\n", options.detach ? "quorate down --dir " + options.dir : "Ctrl-C");
+  const std::string program = program_invocation_name;  // It may not be on the PATH.
+  fmt::print("  Connect:  redis-cli -c -p {}\n", address.port);
+  fmt::print("  Inspect:  {0} status {1}\n  Load:     {0} bench {1}\n", program, address.text());
+  fmt::print("  Stop:     {}\n", options.detach ? program + " down --dir " + options.dir : "Ctrl-C");
   return true;
 }
 

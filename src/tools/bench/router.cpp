@@ -168,6 +168,9 @@ void Router::handle_error(Pool& pool, Operation& operation, std::string_view err
 }
 
 void Router::retry(Pool& pool, const Operation& operation, std::string_view cause) {
+  if (!policy_.patient && now_ >= operation.due + policy_.timeout) {
+    return fail(operation, cause == "timeout" ? "timeout" : "timeout after " + std::string(cause));
+  }
   observer_.retrying(cause);
   std::uint8_t& refusals = pool.refused.emplace_back(operation).refusals;
   refusals = std::min(refusals + 1U, kQuickRedirects);

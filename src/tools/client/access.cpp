@@ -35,7 +35,8 @@ Access Access::load(const AccessSettings& settings) {
   const std::string certificate = or_environment(settings.tls_cert_file, "QUORATE_TLS_CERT_FILE");
   const std::string key = or_environment(settings.tls_key_file, "QUORATE_TLS_KEY_FILE");
   if (!certificate.empty() && (SSL_CTX_use_certificate_chain_file(context, certificate.c_str()) != 1 ||
-                               SSL_CTX_use_PrivateKey_file(context, key.c_str(), SSL_FILETYPE_PEM) != 1)) {
+                               SSL_CTX_use_PrivateKey_file(context, key.c_str(), SSL_FILETYPE_PEM) != 1 ||
+                               SSL_CTX_check_private_key(context) != 1)) {
     throw std::runtime_error("cannot use the certificate " + certificate + " with the key " + key);
   }
   return access;
