@@ -16,7 +16,7 @@ FAILs came in two waves, most by 0.45 s and the rest after 0.75 s. A dead machin
 connection attempts for each crash, where its 15 nodes and the 180 voters need 2,700. An asker repeats its check after 100 ms. Each repeat
 made the voter probe and knock again, and the new knock closed the socket of the one in flight. Once the dead machine's queue was longer than
 the interval, refusals came back to no one, and the repeats kept it long. Linux had rate-limited 96% of the refusals of those datagrams,
-so they were nearly useless. Loopback has no such queue and no such limit, and the simulator has neither.
+so they were nearly useless. Loopback has no such queue and no such limit.
 
 ## Options
 
