@@ -13,6 +13,16 @@ constexpr unsigned kMatesProbesPerRandom = 5;
 constexpr std::size_t kMaxRandomWatches = 4;
 constexpr Duration kKnockAfter = 5ms;  // Time for an answer or an ICMP refusal to make a knock needless.
 
+constexpr std::size_t kSmallRoll = 24;
+constexpr std::size_t kJurySize = 8;
+constexpr std::size_t kJuryVerdict = 5;
+// A node is wary while it owes more than the allowance: after one false alarm of its own, or a few of
+// others'.
+constexpr Duration kWaryAllowance = 5s;
+constexpr Duration kWaryPerOwnAlarm = 15s;
+constexpr Duration kWaryPerCheck = 2s;
+constexpr Duration kLongestWary = 20s;
+
 }  // namespace
 
 Detector::Watch& Detector::watch(const NodeEntry& entry) {
@@ -50,6 +60,7 @@ void Detector::on(const Sender& from, const Probe& probe) {
   if (!probe.answer) context_.reply(from, make_probe(context_, true, true));
   const auto found = watches_.find(key_of(from.node));
   if (found == watches_.end() || found->second.run != from.run || !probe.hears_you) return;
+  count_false_alarm(found->second);
   if (!found->second.mate) {
     watches_.erase(found);
     return;
@@ -65,6 +76,12 @@ void Detector::on(const Sender& from, const Probe& probe) {
       .mate = true,
       .own = true,
       .answered = true};
+}
+
+void Detector::count_false_alarm(const Watch& watch) {
+  if (!watch.suspicion && watch.askers.empty()) return;
+  const Duration more = watch.suspicion ? kWaryPerOwnAlarm : kWaryPerCheck;
+  wary_until_ = std::min(std::max(wary_until_, context_.now) + more, context_.now + kLongestWary);
 }
 
 void Detector::on(const Sender&, const NotHere& not_here) {
@@ -118,6 +135,11 @@ void Detector::on(const Sender& from, const Unreachable& report) {
   std::optional<Suspicion>& suspicion = found->second.suspicion;
   if (!suspicion || suspicion->roll != roll.number) return;
   suspicion->reports.count(*seat);
+  if (suspicion->before_jury && !needs_jury(found->second)) {
+    suspicion->before_jury = false;
+    suspicion->timer.start(context_.now, context_.options.node_timeout / 2,
+                           context_.options.node_timeout / 2);
+  }
   const NodeEntry& entry = *found->second.entry;
   if (!suspicion->reports.majority() || !entry.alive() || entry.run != report.run) return;
   declare(entry, suspicion->reports);
@@ -251,6 +273,15 @@ void Detector::tend(Watch& watch) {
   if (watch.own && context_.due(lost_at + patience(entry, watch))) ask_voters(entry, watch);
 }
 
+bool Detector::needs_jury(const Watch& watch) const {
+  const Suspicion& suspicion = *watch.suspicion;
+  if (context_.map.roll().seats.size() <= kSmallRoll || suspicion.reports.total() >= kJuryVerdict)
+    return false;
+  if (!watch.mate) return true;
+  if (watch.refused_at != kNever) return false;
+  return suspicion.before_jury || suspicion.timer.repeated() || wary_until_ > context_.now + kWaryAllowance;
+}
+
 void Detector::ask_voters(const NodeEntry& entry, Watch& watch) {
   const Options& options = context_.options;
   const Roll& roll = context_.map.roll();
@@ -281,6 +312,14 @@ void Detector::ask_voters(const NodeEntry& entry, Watch& watch) {
   for (std::size_t seat = 0; seat < roll.seats.size(); ++seat) {
     if (!suspicion->reports.has(seat) && roll.seats[seat].node != entry.id)
       voters.push_back(roll.seats[seat].node);
+  }
+  suspicion->before_jury = needs_jury(watch);
+  if (suspicion->before_jury) {
+    QUORATE_PROBE("jury_asked");
+    const std::size_t size = std::min(kJurySize, voters.size());
+    for (std::size_t i = 0; i < size; ++i)
+      std::swap(voters[i], voters[i + context_.random.below(voters.size() - i)]);
+    voters.resize(size);
   }
   context_.send(voters, Check{entry.id, entry.run, refused});
 }

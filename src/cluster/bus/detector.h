@@ -1,6 +1,10 @@
 // Failure detection. A primary and its replicas watch each other, and every node a few random others. When
 // one is silent or refuses, it asks the voters to check; each probes for itself, and reports from a majority
 // make it FAIL.
+//
+// A check costs packets in proportion to the roll, and lost packets cause checks. So in a large cluster only
+// a mate with no recent false alarm asks the whole roll at once. Anyone else must first convince a small
+// jury.
 #pragma once
 
 #include <map>
@@ -35,6 +39,7 @@ class Detector {
     std::uint64_t roll;
     Tally reports;
     Backoff timer;
+    bool before_jury = false;
   };
 
   struct Watch {
@@ -65,6 +70,8 @@ class Detector {
   void tend(Watch& watch);
   Duration patience(const NodeEntry& entry, const Watch& watch) const;
   void ask_voters(const NodeEntry& entry, Watch& watch);
+  bool needs_jury(const Watch& watch) const;
+  void count_false_alarm(const Watch& watch);
   void declare(const NodeEntry& entry, const Tally& reports);
 
   Context& context_;
@@ -73,6 +80,7 @@ class Detector {
   std::optional<ShardId> watched_home_;
   Instant next_random_;
   Instant punctual_since_;
+  Instant wary_until_{};  // Each false alarm moves it on.
   std::vector<NodeEntry> unannounced_;
   Instant announce_at_ = kNever;
 };
