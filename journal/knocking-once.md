@@ -31,8 +31,7 @@ Five rack kills each, at 300,000 ops/s.
 The third gave no clear gain and delayed some FAILs to 3.3 s, so it was removed. Of what remains, about 0.15 s passes between a take-over and
 the shard's first write.
 
-## What is still open
+## At 1,500 nodes
 
-At 1,500 nodes the same test did not recover. Live nodes were suspected 170 times in the first second, and then 800 to 1,000 times a second
-for as long as it ran. Each suspicion asks the whole roll, so lost packets cause more packets. Asking a few voters first, and stretching the
-window of a node whose suspects prove alive, are the next things to try.
+The same test did not recover. Live nodes were suspected 170 times in the first second, and then 800 to 1,000 times a second
+for as long as it ran. Each suspicion asks the whole roll, so lost packets cause more packets. [The jury](jury-before-the-roll.md) is the answer to that; it has not been tried at this size.
