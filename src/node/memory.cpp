@@ -49,7 +49,8 @@ struct Keeper {
 };
 
 // It shares the creating thread's thread-local storage, so it makes bare system calls only.
-__attribute__((no_sanitize("address", "thread", "undefined"))) int keep_heap(void* argument) {
+[[maybe_unused]] __attribute__((no_sanitize("address", "thread", "undefined"))) int keep_heap(
+    void* argument) {
   const auto* const keeper = static_cast<const Keeper*>(argument);
   ::syscall(SYS_dup3, keeper->pipe, STDIN_FILENO, 0);
   // Holding on to the node's sockets would be worse than being of no use.
@@ -90,7 +91,9 @@ os::Fd start_heap_keeper(const std::array<std::span<std::byte>, 2>& socket_holde
   keeper.pipe = reader.get();
   keeper.first = {socket_holders[0].data(), socket_holders[0].size()};
   keeper.second = {socket_holders[1].data(), socket_holders[1].size()};
+#ifndef __SANITIZE_THREAD__  // ThreadSanitizer takes this for a fork, and crashes.
   ::clone(keep_heap, keeper.stack.data() + keeper.stack.size(), CLONE_VM | SIGCHLD, &keeper);
+#endif
   return os::Fd(ends[1]);
 }
 
