@@ -25,5 +25,7 @@
 227147, 316798,
 // A copy discarded its data while it was being admitted.
 2867, 319964,
+// A restarted node counted its earlier run's votes.
+1019857,
 // The simulator's own mistakes.
 1275, 214372,

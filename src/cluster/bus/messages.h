@@ -121,7 +121,8 @@ struct VoteRequest {
 struct Vote {
   Epoch epoch;
   std::optional<Record> accepted;  // Left out unless it is newer than the known one.
-  QUORATE_FIELDS(epoch, accepted)
+  RunId proposer;  // A restarted node may pick its earlier run's epoch, and must not count that run's votes.
+  QUORATE_FIELDS(epoch, accepted, proposer)
 };
 
 struct Claim {

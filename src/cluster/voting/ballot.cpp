@@ -72,6 +72,7 @@ std::optional<std::size_t> Ballot::seat_of(const Sender& from, Epoch epoch) cons
 void Ballot::on(const Sender& from, const Vote& vote) {
   const auto seat = seat_of(from, vote.epoch);
   if (!seat || step_ != Step::kVoting) return;
+  if (vote.proposer != context_.run && !QUORATE_BROKEN("S7_same_run")) return;
   if (vote.accepted && vote.accepted->shard() == shard_of(epoch_) && !QUORATE_BROKEN("S8_highest") &&
       (!returned_ || vote.accepted->epoch > returned_->epoch)) {
     returned_ = vote.accepted;

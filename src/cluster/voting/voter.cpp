@@ -96,7 +96,8 @@ void Voter::on(const Sender& from, const VoteRequest& request) {
     granted_[shard] = context_.now;
   }
   const Record* record = accepted(shard);
-  ledger_.answer_once_saved(from, Vote{request.epoch, record ? std::optional(*record) : std::nullopt});
+  ledger_.answer_once_saved(from,
+                            Vote{request.epoch, record ? std::optional(*record) : std::nullopt, from.run});
 }
 
 void Voter::on(const Sender& from, const Claim& claim) {

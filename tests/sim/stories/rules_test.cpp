@@ -88,6 +88,28 @@ void a_primary_claims_after_its_heir_has_won() {
   story.heal();
 }
 
+void votes_for_an_earlier_run_arrive_late() {
+  Story story({.shards = 5, .replicas = 1});
+  const Nodes copies = story.copies(0);
+  std::vector<std::pair<NodeNumber, std::string>> votes;
+  story.filter = [&](NodeNumber from, NodeNumber, std::string_view bytes) {
+    const Message message = message_in(bytes);
+    if (std::holds_alternative<Vote>(message)) votes.emplace_back(from, bytes);
+    return !std::holds_alternative<News>(message) || std::get<News>(message).records.empty();
+  };
+  story.network.impair(story.all(), story.all(), {Story::kinds<PreVote, Refusal, Assign>()});
+  story.kill(copies[1]);
+  story.await("evict");
+  story.kill(copies[0]);
+  story.start(copies[0]);
+  story.await("stand");
+
+  for (const auto& [voter, vote] : votes)
+    story.process(copies[0])->receive(story.machine(voter).address, vote);
+  story.run_for(1s);
+  story.heal();
+}
+
 void the_voters_die_before_they_have_synced() {
   Story story({});
   const Nodes copies = story.copies(0);
@@ -252,6 +274,7 @@ const std::map<std::string, void (*)()> kStories{
     {"S12_empty_table", an_eviction_is_known_only_to_the_old_voters},
     {"S8_refuse", a_primary_claims_after_its_heir_has_won},
     {"S9_tenure", a_primary_claims_after_its_heir_has_won},
+    {"S7_same_run", votes_for_an_earlier_run_arrive_late},
     {"S10_sync", the_voters_die_before_they_have_synced},
     {"S12_restart", a_voter_comes_back_with_an_older_table},
     {"S11_adopt", a_renewal_is_known_only_to_its_dead_driver},

@@ -193,7 +193,7 @@ TEST_F(AgentTest, ANodeStaysOnAShardWhileItsClaimIsUnsettled) {
     return agent_->map().node(id_of(0))->shard;
   };
   ASSERT_EQ(form(7), ShardId(7));
-  hear(Vote{sent<VoteRequest>()->epoch});
+  hear(Vote{sent<VoteRequest>()->epoch, std::nullopt, agent_->map().node(id_of(0))->run});
   sync();
   const Epoch claimed = sent<Claim>()->record.epoch;
   EXPECT_EQ(form(8), ShardId(7));
