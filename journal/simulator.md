@@ -32,10 +32,12 @@ by a winner that goes on acknowledging.
 
 ## Bugs that it found
 
-No seed has broken promises 1 to 3 without an operator's `RECOVER`. These came close, or broke a weaker promise.
+Only the first broke a rule of the ballots. The others lost a copy or synced data, or kept a shard from recovering.
 
 | Kind | Bug | First seen |
 | --- | --- | --- |
+| Two records in one epoch | A vote did not name the run that had asked for it. A restarted node picked the same epoch as its earlier run, and counted that run's late votes | 1 seed in about 200,000 |
+| A copy lost | A node that was sent away discarded its data while its admission was being chosen | 1 in 6,500 |
 | Synced data lost | After a failed `fsync` the bytes stay readable but are never saved. A restarted node built on them, and a later power cut ended its log there | 1 seed in 3,000 |
 | Synced data lost | A slot move's target had committed only to memory when the source dropped the range, so a power cut lost writes made with `WAITAOF` | 3 in 3,000 |
 | A copy lost | A follower applies lazily, so it offered committed bytes for cutting to a primary of another history. Its log then failed to load | 1 in 2,000 |
@@ -48,8 +50,8 @@ No seed has broken promises 1 to 3 without an operator's `RECOVER`. These came c
 | Resharding stuck | A plan made from a stale map left an empty shard waiting for spares | 2 in 47,000 |
 | Nodes left out | All seeds came back with empty folders, and nobody invited them | 1 in 30,000 |
 
-The ballots and the roll, which were modelled first, had no safety bug. Nearly every bug was in what the models leave
-out: disks, healing and resharding.
+Every bug was in what the models leave out: disks, healing, resharding, and the difference between a proposer and its
+restarted self. `roll.pml` counts an answer as it is given, so it cannot deliver one to the wrong run.
 
 Three failures were the simulator's own: it undid a drain before the drain had been answered, guessed the roll's margin
 too low, and looked up a shard that had retired.
