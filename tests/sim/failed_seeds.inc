@@ -27,5 +27,9 @@
 2867, 319964,
 // A restarted node counted its earlier run's votes.
 1019857,
+// A copy was admitted while an order to discard waited for it.
+4400775,
+// RECOVER chose a node that was waiting to rebuild.
+2782,
 // The simulator's own mistakes.
 1275, 214372,

@@ -20,6 +20,8 @@ void Home::on_status(const replication::Status& status) {
 
 void Home::on(const Sender& from, const Assign& assign) {
   Local& local = context_.local;
+  // Until the copy has obeyed an order to discard, a primary could admit it for data that is about to go.
+  if (discarded_ && local.status->shard) return;
   if (assign.version != context_.self().version)
     return context_.reply(from, News{.nodes = {context_.self()}});
   const bool loading = local.status->phase == replication::Status::Phase::kLoading;

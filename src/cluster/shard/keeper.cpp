@@ -60,8 +60,9 @@ std::optional<Change> Keeper::change_to(const Record* base, Epoch epoch) {
   if (auto change = take_over(map, *base, self, epoch)) return change;
   if (invited(succeed_, *base)) return succeed(map, *base, self, epoch);
   const bool own_data = context_.local.status->shard.value_or(base->shard()) == base->shard();
-  if (invited(revive_, *base) && own_data && self.activity == NodeEntry::Activity::kRunning)
-    return revive(map, *base, self, epoch);
+  const bool at_rest =
+      self.activity == NodeEntry::Activity::kRunning || self.activity == NodeEntry::Activity::kWaiting;
+  if (invited(revive_, *base) && own_data && at_rest) return revive(map, *base, self, epoch);
   return std::nullopt;
 }
 

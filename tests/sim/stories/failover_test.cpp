@@ -90,7 +90,7 @@ STORY(Failover, ADestroyedShardFailsAloneAndNeverComesBackEmpty) {
     const auto routing = story.process(story.primary(0))->agent().routing();
     return routing->owner(story.key_of(2))->state == cluster::Routing::Shard::State::kDown;
   };
-  EXPECT_TRUE(story.run_until(known_down, 5s));
+  EXPECT_TRUE(story.run_until(known_down, 2s));
 
   for (const NodeNumber node : copies) {
     story.damage(node, Damage::kEmpty);
