@@ -63,8 +63,8 @@ commit about every six minutes. The long runs used both settings of `ack-after`,
 | The drills `dead-shard`, `power-cut`, `blackout`, `partition`, `split-brain`, `havoc` | `54878b8` | Once each | Passed |
 | `audit.py observe --recovered`: kill every node, delete the rings, recover | `44e1b42` | Once | Refused with the reason. After `recover`, 8 of 6,635 acknowledged writes were gone, and none of the 193 that `WAITAOF` covered |
 
-The last commit checked was `74d373e`. Four of the random drills and two of the long audits ran on it, with the short
-audit on two cores and the probe of finding 1 with its rings left. All passed.
+After the last fix the check was repeated on `553ebdd`: a random drill of 140 s and an audit of 130 s with each setting
+of `ack-after`, the short audit, and the probe of finding 1 with its rings left. All passed.
 
 The random drills had 1 to 7 shards, 1 to 3 replicas, up to 6 faults at once, up to 300,000 keys, and both kinds of I/O.
 The audit's longest write outage in a passing run was 2.2 s, cold starts included. No failure came from a stalled machine.
