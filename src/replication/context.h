@@ -22,6 +22,9 @@ struct Context {
     host.report(Note{fmt::format(format, std::forward<Args>(args)...)});
   }
 
+  // Ends the copy, and starts an empty one under a new id.
+  void discard_copy(bool free_disk) { copy.discard(CopyId(random.nonzero()), free_disk); }
+
   // How long a link may be silent before it is given up. A rebuild starts over then, so it gets more
   // patience.
   Duration patience(bool rebuilding) const {

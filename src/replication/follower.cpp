@@ -95,7 +95,7 @@ void Follower::link_closed(LinkId link, Instant now) {
   if (copy_.partial()) {
     QUORATE_PROBE("rebuild_interrupted");
     context_.note("lost the link to {} during a full copy; starting again", primary_.text());
-    copy_.discard(CopyId(context_.random.nonzero()), false);
+    context_.discard_copy(false);
   }
   retry_at_ = now + retry_after_;
   retry_after_ = std::min(2 * retry_after_, kLongestRetry);
@@ -110,7 +110,7 @@ void Follower::stop() {
 void Follower::spoiled() {
   context_.note("the stream held a malformed entry; discarding this copy");
   stop();
-  copy_.discard(CopyId(context_.random.nonzero()), false);
+  context_.discard_copy(false);
 }
 
 Instant Follower::turn(Instant now) {

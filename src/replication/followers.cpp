@@ -63,6 +63,10 @@ void Followers::penalize(Peer& peer, Instant now) {
   penalty.until = now + penalty.length;
 }
 
+bool Followers::past_backlog_limit(Offset offset) const {
+  return context_.copy.end() - offset > context_.options.backlog_bytes;
+}
+
 bool Followers::greet(LinkId link, const wire::Hello& hello, Instant now) {
   if (hello.node == context_.node || hello.copy == context_.copy.id() || find(link) != nullptr) return false;
   bool earlier_copy_counts = false;
@@ -87,7 +91,7 @@ bool Followers::greet(LinkId link, const wire::Hello& hello, Instant now) {
   Peer* peer = find(hello.copy);
   const bool waited_for = peer != nullptr && peer->waited_for();
   // The backlog may reach further than its limit, but turn() would drop a copy that started there.
-  const bool too_far_behind = !waited_for && stream.end() - shared > context_.options.backlog_bytes;
+  const bool too_far_behind = !waited_for && past_backlog_limit(shared);
   const bool rebuild = diverged || too_far_behind || shared < stream.backlog.start();
   if (rebuild && waited_for) {
     QUORATE_PROBE("member_cannot_follow");
@@ -210,8 +214,7 @@ Instant Followers::turn(Instant now) {
   Instant next = kNever;
   for (Peer& peer : peers_) {
     if (!peer.downstream) continue;
-    const bool too_far_behind = !peer.waited_for() && context_.copy.end() - peer.downstream->acked().end >
-                                                          context_.options.backlog_bytes;
+    const bool too_far_behind = !peer.waited_for() && past_backlog_limit(peer.downstream->acked().end);
     if (too_far_behind || now >= peer.downstream->give_up_at(excused_until_)) {
       QUORATE_PROBE("follower_dropped");
       context_.note("closing the link to node {}: it is {}", peer.member.node.brief(),

@@ -71,6 +71,7 @@ class Followers {
   void penalize(Peer& peer, Instant now);
   void admit(Peer& peer, Instant now);
   void evict(Instant now);
+  bool past_backlog_limit(Offset offset) const;
   bool has_hung_up(const Peer& peer, Instant now);
   Duration lateness(const Peer& peer, Instant now) const;
 

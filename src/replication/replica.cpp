@@ -151,7 +151,7 @@ class Replica::Roles {
     if (stopping_ || copy.loading()) return;
     if (std::exchange(discard_due_, false) && (copy.stream().shard || !copy.whole())) {
       context.note("this node holds no shard now: discarding its data");
-      copy.discard(CopyId(context.random.nonzero()), true);
+      context.discard_copy(true);
     }
     if (!context.view) return;
     const View& view = *context.view;
@@ -186,7 +186,7 @@ class Replica::Roles {
     if (copy.stream().shard.value_or(view.shard) != view.shard) copy.discard(copy.id(), true);
     if (!copy.lead(view.shard, view.tenure)) {
       context.note("the stream held a malformed entry; discarding this copy");
-      copy.discard(CopyId(context.random.nonzero()), false);
+      context.discard_copy(false);
       return;
     }
     context.note("leading shard {} in tenure {} from offset {}", view.shard.value, view.tenure.value,
