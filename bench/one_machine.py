@@ -1,0 +1,61 @@
+"""A cluster with default settings on this machine, under Tollgate's traffic."""
+
+import argparse
+import contextlib
+import signal
+import sys
+import tempfile
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+sys.path.append(str(Path(__file__).resolve().parents[1] / "tests" / "cluster"))
+
+from harness import Bench, Cluster, Ports
+from harness.cluster import remove_rings
+
+
+def parser(description: str, repeats: int) -> argparse.ArgumentParser:
+    made = argparse.ArgumentParser(description=description)
+    for name, default in {
+        "shards": 3,
+        "racks": 3,
+        "rate": 50000,
+        "keys": 1000000,
+        "repeats": repeats,
+    }.items():
+        made.add_argument(f"--{name}", type=int, default=default, help=f"default {default}")
+    made.add_argument("--dir", help="a new folder in which to leave the nodes' logs")
+    return made
+
+
+@contextlib.contextmanager
+def loaded_cluster(arguments: argparse.Namespace) -> Iterator[tuple[Any, Any]]:
+    """Gives the harness's Cluster and Bench, once the keys are loaded."""
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
+    with contextlib.ExitStack() as cleanup:
+        folder = Path(arguments.dir or cleanup.enter_context(tempfile.TemporaryDirectory(prefix="quorate-")))
+        cleanup.callback(remove_rings, folder)
+        ports = cleanup.enter_context(contextlib.closing(Ports()))
+        cluster = cleanup.enter_context(contextlib.closing(Cluster(folder / "cluster", ports)))
+        for index in range(3 * arguments.shards):
+            cluster.add_node(f"rack-{index % arguments.racks + 1}", start=False)
+        cluster.start()
+        cluster.create(arguments.shards, replicas=2)
+
+        options = {"rate": arguments.rate, "keys": arguments.keys, "threads": 4, "connections": 0}
+        traffic = Bench([cluster.address], folder, duration=86400, **options)
+        cleanup.callback(traffic.close)
+        traffic.wait_running()
+        yield cluster, traffic
+
+
+def worst_outage(report: dict[str, Any], start: float, end: float) -> float:
+    """The longest write outage, in ms, that began between two Unix times; 0 if none reached 20 ms."""
+    outages = (outage for shard in report["shards"] for outage in shard["outages"])
+    began = report["start_unix_s"]
+    return max((outage["ms"] for outage in outages if start <= began + outage["at_s"] < end), default=0)
+
+
+def totals(report: dict[str, Any]) -> str:
+    return f"{report['ops_per_second']:.0f} ops/s; errors: {report['errors_by_cause']}; checks: {report['checks']}"
