@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "sim/hooks.h"
+#include "sim/rack_loss.h"
 #include "sim/sweep.h"
 #include "sim/trial.h"
 
@@ -21,12 +22,20 @@ constexpr const char* kUsage = R"(usage: simulate [OPTION...]
   --probes       list the rare paths, with the number of seeds that reached each
   --detail N     trace 0: nothing, 1: faults and steps (default), 2: commands too, 3: packets too
   --break RULE   break a safety rule on purpose; with --seeds, only breaches of safety count
+
+  --lose-rack HOW  instead, lose one rack of seven by kill, power, pause or cut, and measure it. With:
+  --per-host N     nodes to a host (default: a 35th of --nodes, whose default is 540)
+  --capacity N     packets a second that a host can send, and receive (default: no limit)
+  --queue N        packets that may wait at a host, each way (default 10000)
+  --latency N      microseconds one way, at most (default 200)
 )";
 
 struct Arguments {
   Sweep sweep{.seeds = 0};
-  Detail detail = Detail::kSteps;
+  std::optional<Detail> detail;
   bool list_probes = false;
+  std::optional<Loss> loss;
+  RackLoss rack;
 };
 
 void break_rule(const std::string& name) {
@@ -39,8 +48,15 @@ void break_rule(const std::string& name) {
   throw std::invalid_argument("no such rule; there are:" + names);
 }
 
+Loss loss_named(const std::string& name) {
+  constexpr std::array<std::string_view, 4> kNames{"kill", "power", "pause", "cut"};
+  const auto* found = std::ranges::find(kNames, name);
+  if (found == kNames.end()) throw std::invalid_argument("no such way to lose a rack: " + name);
+  return static_cast<Loss>(found - kNames.begin());
+}
+
 Arguments parse(int count, char** words) {
-  constexpr std::array<option, 10> kOptions{{{"seed", required_argument, nullptr, 's'},
+  constexpr std::array<option, 15> kOptions{{{"seed", required_argument, nullptr, 's'},
                                              {"seeds", required_argument, nullptr, 'n'},
                                              {"nodes", required_argument, nullptr, 'N'},
                                              {"jobs", required_argument, nullptr, 'j'},
@@ -48,6 +64,11 @@ Arguments parse(int count, char** words) {
                                              {"failures", required_argument, nullptr, 'f'},
                                              {"probes", no_argument, nullptr, 'p'},
                                              {"detail", required_argument, nullptr, 'd'},
+                                             {"lose-rack", required_argument, nullptr, 'r'},
+                                             {"per-host", required_argument, nullptr, 'h'},
+                                             {"capacity", required_argument, nullptr, 'c'},
+                                             {"queue", required_argument, nullptr, 'q'},
+                                             {"latency", required_argument, nullptr, 'l'},
                                              {"break", required_argument, nullptr, 'b'}}};
   Arguments arguments;
   Sweep& sweep = arguments.sweep;
@@ -62,6 +83,11 @@ Arguments parse(int count, char** words) {
     if (key == 'd') arguments.detail = static_cast<Detail>(std::stoi(optarg));
     if (key == 'b') break_rule(optarg);
     if (key == 'b') sweep.safety_only = true;
+    if (key == 'r') arguments.loss = loss_named(optarg);
+    if (key == 'h') arguments.rack.nodes_per_host = std::max(1, std::stoi(optarg));
+    if (key == 'c') arguments.rack.capacity.packets_per_second = std::max(0, std::stoi(optarg));
+    if (key == 'q') arguments.rack.capacity.queue = std::max(1, std::stoi(optarg));
+    if (key == 'l') arguments.rack.latency = Duration(std::max(2, std::stoi(optarg)));
     if (key == '?') throw std::invalid_argument("bad option");
   }
   if (optind < count) throw std::invalid_argument(std::string("stray argument ") + words[optind]);
@@ -84,14 +110,31 @@ void print(const Tally& tally, bool list_probes) {
              tally.simulated_seconds, tally.answers);
 }
 
+int run_rack_loss(const Arguments& arguments) {
+  RackLoss setting = arguments.rack;
+  setting.loss = *arguments.loss;
+  setting.seed = arguments.sweep.first_seed;
+  if (arguments.sweep.nodes > 0) setting.nodes = std::max(21U, arguments.sweep.nodes);
+  try {
+    const Aftermath aftermath = lose_a_rack(setting, arguments.detail.value_or(Detail::kSilent));
+    fmt::print("{}{}\n", aftermath.timeline, aftermath.summary());
+    return aftermath.shards_down == 0 ? 0 : 1;
+  } catch (const Violation& violation) {
+    fmt::print("FAILED: {}: {}\n", violation.kind, violation.detail);
+    return 1;
+  }
+}
+
 int run(const Arguments& arguments) {
+  if (arguments.loss) return run_rack_loss(arguments);
   if (arguments.sweep.seeds > 0) {
     const Tally tally = run_sweep(arguments.sweep);
     print(tally, arguments.list_probes);
     return tally.failed == 0 ? 0 : 1;
   }
   std::setvbuf(stdout, nullptr, _IOLBF, 0);
-  const Verdict verdict = run_trial(arguments.sweep.first_seed, arguments.sweep.nodes, arguments.detail);
+  const Verdict verdict =
+      run_trial(arguments.sweep.first_seed, arguments.sweep.nodes, arguments.detail.value_or(Detail::kSteps));
   fmt::print("{}; {:.1f} simulated seconds, {} replies checked, fingerprint {:016x}\n",
              verdict.violation ? "FAILED: " + verdict.violation->kind : "passed", seconds(verdict.simulated),
              verdict.answers, verdict.fingerprint);

@@ -16,6 +16,35 @@ bool has(const std::vector<bool>& bits, NodeNumber node) { return node < bits.si
 
 }  // namespace
 
+Network::Network(Stage& stage, const Plan& plan) : stage_(stage), plan_(plan) {}
+
+void Network::limit(Capacity capacity) {
+  capacity_ = capacity;
+  hosts_.assign(plan_.nodes() + plan_.racks, {});
+}
+
+std::optional<Duration> Network::join(std::chrono::nanoseconds& empty_at) {
+  const std::chrono::nanoseconds now = stage_.now().time_since_epoch();
+  const auto each = std::chrono::nanoseconds(1s) / capacity_.packets_per_second;
+  const auto wait = std::max(empty_at, now) - now;
+  if (wait >= each * capacity_.queue) return std::nullopt;
+  empty_at = now + wait + each;
+  return std::chrono::duration_cast<Duration>(wait);
+}
+
+// A packet takes its place in both queues when it is sent, which keeps each of them first in, first out.
+std::optional<Duration> Network::queue_up(NodeNumber from, NodeNumber to) {
+  if (capacity_.packets_per_second == 0 || plan_.host_of(from) == plan_.host_of(to)) return 0us;
+  const std::optional<Duration> out = join(hosts_[plan_.host_of(from)].out);
+  const std::optional<Duration> in = out ? join(hosts_[plan_.host_of(to)].in) : std::nullopt;
+  if (!in) {
+    ++totals_.overflowed;
+    return std::nullopt;
+  }
+  totals_.longest_wait = std::max(totals_.longest_wait, *out + *in);
+  return *out + *in;
+}
+
 bool Network::Rule::covers(NodeNumber sender, NodeNumber receiver) const {
   return (has(from, sender) && has(to, receiver)) || (!one_way && has(from, receiver) && has(to, sender));
 }
@@ -28,8 +57,12 @@ Network::ImpairmentId Network::impair(const Nodes& from, const Nodes& to, const 
 
 std::optional<Network::Passage> Network::pass(NodeNumber from, NodeNumber to, Packets kind) {
   Random& random = stage_.random;
-  Passage passage{random.between(latency_ / 2, latency_)};
+  Passage passage{random.between(plan_.latency / 2, plan_.latency)};
   if (from == to) return passage;
+  ++(kind == kLinkPackets ? totals_.link_packets : totals_.datagrams);
+  const std::optional<Duration> wait = queue_up(from, to);
+  if (!wait) return std::nullopt;
+  passage.delay += *wait;
   for (const auto& [id, rule] : rules_) {
     const Impairment& harm = rule.impairment;
     if ((harm.packets & kind) == 0 || !rule.covers(from, to)) continue;

@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "sim/plan.h"
 #include "sim/stage.h"
 
 namespace quorate::sim {
@@ -25,11 +26,27 @@ struct Impairment {
   double stragglers = 0;  // The share of datagrams that take up to several seconds.
 };
 
+// What each host can send, and also receive. The nodes of a host share it, and packets among them are free.
+struct Capacity {
+  unsigned packets_per_second = 0;  // Zero is no limit.
+  unsigned queue = 10'000;          // A packet that finds this many waiting is dropped.
+};
+
 class Network {
  public:
   using ImpairmentId = unsigned;
 
-  Network(Stage& stage, Duration latency) : stage_(stage), latency_(latency) {}
+  Network(Stage& stage, const Plan& plan);
+
+  void limit(Capacity capacity);
+  struct Totals {
+    std::uint64_t datagrams = 0;
+    std::uint64_t link_packets = 0;
+    std::uint64_t overflowed = 0;
+    Duration longest_wait{};
+  };
+  // Since the last call.
+  Totals take_totals() { return std::exchange(totals_, {}); }
 
   // Covers packets from any of `from` to any of `to`, and those that go back unless `one_way` is set.
   ImpairmentId impair(const Nodes& from, const Nodes& to, const Impairment& impairment, bool one_way = false);
@@ -53,8 +70,21 @@ class Network {
     bool covers(NodeNumber sender, NodeNumber receiver) const;
   };
 
+  // Each holds the time at which that queue of the host will be empty.
+  struct Queues {
+    std::chrono::nanoseconds out{};
+    std::chrono::nanoseconds in{};
+  };
+
+  // How long a packet waits in the queue. Empty if the queue is full.
+  std::optional<Duration> join(std::chrono::nanoseconds& empty_at);
+  std::optional<Duration> queue_up(NodeNumber from, NodeNumber to);
+
   Stage& stage_;
-  Duration latency_;
+  const Plan& plan_;
+  Capacity capacity_;
+  std::vector<Queues> hosts_;
+  Totals totals_;
   std::map<ImpairmentId, Rule> rules_;
   ImpairmentId last_id_ = 0;
 };

@@ -32,6 +32,8 @@ struct Plan {
   std::size_t link_window = 64 << 10;
 
   unsigned nodes() const { return shards * (replicas + 1) + spares; }
+  unsigned rack_of(unsigned node) const { return node % racks; }
+  unsigned host_of(unsigned node) const { return node / (racks * nodes_per_host) * racks + rack_of(node); }
   std::string text() const;
 };
 

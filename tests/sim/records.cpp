@@ -102,6 +102,12 @@ bool Records::can_come_back(const Record& record, bool ack_after_disk) const {
   return ack_after_disk && logs >= 2;
 }
 
+bool Records::ever_dropped(const Record& since, CopyId copy) const {
+  const auto& chain = chosen_.at(since.shard());
+  return std::any_of(chain.upper_bound(since.epoch), chain.end(),
+                     [&](const auto& later) { return later.second.find(copy) == nullptr; });
+}
+
 const Record* Records::owner(Slot slot) const {
   const Record* owner = nullptr;
   for (const auto& [shard, record] : newest_) {

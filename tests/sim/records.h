@@ -41,6 +41,8 @@ class Records {
   // Whether S14, or a live copy, obliges the shard to serve again with no operator.
   bool can_come_back(const cluster::Record& record, bool ack_after_disk) const;
 
+  // Whether any record of that shard since this one has left the copy out.
+  bool ever_dropped(const cluster::Record& since, CopyId copy) const;
   // The newest of each shard that has not retired.
   const std::map<ShardId, cluster::Record>& newest() const { return newest_; }
   // Null while the slot is between owners.

@@ -63,23 +63,12 @@ class Trial {
     Random& random = world_.stage.random;
     const Machine& any = world_.machine(static_cast<NodeNumber>(random.below(world_.size())));
     const Nodes victims = world_.plan.racks >= 7 ? world_.rack(any.rack) : Nodes{any.number};
-    enum { kKill, kPowerCut, kPause, kPartition, kKinds };
-    const auto kind = random.below(kKinds);
-    world_.stage.trace(Detail::kSteps, any.number, "* is lost, in way {}", kind);
-    if (kind == kPartition) world_.network.impair(victims, world_.all_but(victims), {});
-    for (const NodeNumber node : victims) {
-      if (kind == kKill) world_.kill(node);
-      if (kind == kPowerCut) world_.cut_power(node);
-      if (kind == kPause) world_.process(node)->pause(Process::Part::kAll);
-    }
+    const auto loss = static_cast<Loss>(random.below(4));
+    world_.lose(victims, loss);
     if (!clients_.await_writes(now(), kPromotionLimit))
       throw Violation{"no promotion in 10 s", unwritten(now() - kPromotionLimit)};
     world_.run_for(world_.stage.any_scale(10ms, 8s));
-    world_.network.mend_all();
-    for (const NodeNumber node : victims) {
-      if (kind == kPause) world_.process(node)->resume(Process::Part::kAll);
-      world_.start(node);
-    }
+    world_.regain(victims, loss);
     demand_recovery();
     world_.run_for(world_.stage.any_scale(500ms, 4s));
     demand_recovery();

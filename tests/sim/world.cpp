@@ -17,7 +17,7 @@ constexpr unsigned kSeeds = 3;
 World::World(const Plan& plan, Detail detail)
     : plan(plan),
       stage(plan.seed, detail),
-      network(stage, plan.latency),
+      network(stage, this->plan),
       history(stage),
       records(stage, plan.replicas + 1),
       machines_(plan.nodes()),
@@ -27,8 +27,8 @@ World::World(const Plan& plan, Detail detail)
   for (NodeNumber node = 0; node < size(); ++node) {
     Machine& machine = machines_[node];
     machine.number = node;
-    machine.rack = node % plan.racks;
-    machine.host = node / (plan.racks * plan.nodes_per_host) * plan.racks + machine.rack;
+    machine.rack = plan.rack_of(node);
+    machine.host = plan.host_of(node);
     machine.sync_time = plan.sync_time;
     if (node < kSeeds) by_port_[node + 1] = node;
     change_address(node);
@@ -88,6 +88,25 @@ void World::cut_power(NodeNumber node, bool rings_left) {
   machine.folder.volume.lose_power(stage.random);
   if (!rings_left) machine.rings.clear();
   records.lost_power(node);
+}
+
+void World::lose(const Nodes& nodes, Loss loss) {
+  stage.trace(Detail::kSteps, nodes.front(), "* is lost with {} others, in way {}", nodes.size() - 1,
+              static_cast<int>(loss));
+  if (loss == Loss::kPartition) network.impair(nodes, all_but(nodes), {});
+  for (const NodeNumber node : nodes) {
+    if (loss == Loss::kKill) kill(node);
+    if (loss == Loss::kPowerCut) cut_power(node);
+    if (loss == Loss::kPause) process(node)->pause(Process::Part::kAll);
+  }
+}
+
+void World::regain(const Nodes& nodes, Loss loss) {
+  network.mend_all();
+  for (const NodeNumber node : nodes) {
+    if (loss == Loss::kPause) process(node)->resume(Process::Part::kAll);
+    start(node);
+  }
 }
 
 void World::back_up(NodeNumber node) {

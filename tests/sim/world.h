@@ -15,6 +15,8 @@
 
 namespace quorate::sim {
 
+enum class Loss { kKill, kPowerCut, kPause, kPartition };
+
 class World {
  public:
   enum class Damage { kOlder, kCorrupt, kEmpty };
@@ -33,6 +35,9 @@ class World {
   void start(NodeNumber node);
   void kill(NodeNumber node);
   void cut_power(NodeNumber node, bool rings_left = false);
+  // The nodes are lost until `regain`.
+  void lose(const Nodes& nodes, Loss loss);
+  void regain(const Nodes& nodes, Loss loss);
   void back_up(NodeNumber node);
   // For a node that is down.
   void damage(NodeNumber node, Damage damage);

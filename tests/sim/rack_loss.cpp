@@ -1,0 +1,133 @@
+#include "sim/rack_loss.h"
+
+#include "sim/bus_meter.h"
+#include "sim/clients.h"
+#include "sim/operator.h"
+#include "sim/words.h"
+
+namespace quorate::sim {
+namespace {
+
+constexpr unsigned kHosts = 35;
+constexpr Duration kPatience = 10s;
+constexpr Duration kAfterwards = 3s;
+constexpr Duration kRow = 250ms;
+
+Plan plan_for(const RackLoss& setting) {
+  const unsigned spread = (setting.nodes + kHosts - 1) / kHosts;
+  return {.seed = setting.seed,
+          .shards = setting.nodes / 3,
+          .racks = 7,
+          .nodes_per_host = setting.nodes_per_host > 0 ? setting.nodes_per_host : spread,
+          .keys_per_shard = 1,
+          .command_gap = 20ms,
+          .latency = setting.latency};
+}
+
+class Observer {
+ public:
+  Observer(const RackLoss& setting, Detail detail) : world_(plan_for(setting), detail), clients_(world_) {
+    create_cluster(world_);
+    world_.network.limit(setting.capacity);
+    clients_.start();
+    world_.run_for(3s);
+  }
+
+  Aftermath lose_a_rack(Loss loss) {
+    const Nodes rack = world_.rack(0);
+    const auto before = world_.records.newest();
+    const unsigned take_overs = world_.events("take-over");
+    const unsigned renewals = world_.events("renewal");
+    world_.network.take_totals();
+    world_.filter = [this](NodeNumber, NodeNumber, std::string_view bytes) {
+      Kind& kind = kinds_[kind_of(bytes)];
+      if (kind.sent++ == 0) kind.name = words(message_in(bytes));
+      return true;
+    };
+    const BusMeter meter(world_);
+    lost_at_ = world_.stage.now();
+    suspicions_before_ = world_.events("suspect");
+    result_.timeline = "     s  shards down  suspicions  datagrams  link packets  overflowed  longest wait\n";
+    world_.stage.after(kRow, [this] { add_row(); });
+    world_.lose(rack, loss);
+    const bool recovered = clients_.await_writes(lost_at_, kPatience, 5ms);
+    result_.outage = world_.stage.now() - lost_at_;
+    if (recovered) world_.run_for(kAfterwards);
+
+    result_.shards_down = shards_down();
+    result_.take_overs = world_.events("take-over") - take_overs;
+    result_.renewals = world_.events("renewal") - renewals;
+    result_.peak_bus_bytes = meter.peak();
+    count_victims(before);
+    list_kinds();
+    return result_;
+  }
+
+ private:
+  struct Kind {
+    std::string name;
+    std::uint64_t sent = 0;
+  };
+
+  unsigned shards_down() {
+    return static_cast<unsigned>(std::ranges::count_if(
+        clients_.slots(), [&](Slot slot) { return world_.history.last_write(slot) <= lost_at_; }));
+  }
+
+  void add_row() {
+    const Network::Totals row = world_.network.take_totals();
+    const unsigned suspicions = world_.events("suspect") - suspicions_before_ - result_.suspicions;
+    result_.timeline +=
+        fmt::format("{:6.2f} {:12} {:11} {:10} {:13} {:11} {:10} ms\n",
+                    seconds(world_.stage.now() - lost_at_), shards_down(), suspicions, row.datagrams,
+                    row.link_packets, row.overflowed, to_millis(row.longest_wait));
+    result_.suspicions += suspicions;
+    Network::Totals& sum = result_.packets;
+    sum = {sum.datagrams + row.datagrams, sum.link_packets + row.link_packets,
+           sum.overflowed + row.overflowed, std::max(sum.longest_wait, row.longest_wait)};
+    world_.stage.after(kRow, [this] { add_row(); });
+  }
+
+  void count_victims(const std::map<ShardId, cluster::Record>& before) {
+    const auto in_rack = [&](NodeNumber node) { return world_.machine(node).rack == 0; };
+    for (const auto& [shard, record] : before) {
+      if (in_rack(world_.number_of(record.primary().node))) ++result_.primaries_lost;
+      for (const cluster::Member& member : record.in_sync) {
+        const NodeNumber node = world_.number_of(member.node);
+        if (!in_rack(node) && world_.records.ever_dropped(record, member.copy)) ++result_.harmed;
+      }
+    }
+  }
+
+  void list_kinds() {
+    result_.timeline += "datagrams by kind:";
+    for (const auto& [index, kind] : kinds_) {
+      result_.timeline += fmt::format(" {} {},", kind.name.substr(0, kind.name.find(' ')), kind.sent);
+    }
+    result_.timeline.back() = '\n';
+  }
+
+  World world_;
+  Clients clients_;
+  Instant lost_at_;
+  unsigned suspicions_before_ = 0;
+  std::map<std::size_t, Kind> kinds_;
+  Aftermath result_;
+};
+
+}  // namespace
+
+std::string Aftermath::summary() const {
+  return fmt::format(
+      "worst outage {:.3f} s{}; {} take-overs for {} primaries, {} renewals, {} suspicions, {} live copies "
+      "dropped; {} datagrams and {} link packets, of which {} overflowed; peak bus {} KB/s",
+      seconds(outage), shards_down > 0 ? fmt::format(" and {} shards are STILL DOWN", shards_down) : "",
+      take_overs, primaries_lost, renewals, suspicions, harmed, packets.datagrams, packets.link_packets,
+      packets.overflowed, peak_bus_bytes / 1000);
+}
+
+Aftermath lose_a_rack(const RackLoss& setting, Detail detail) {
+  return Observer(setting, detail).lose_a_rack(setting.loss);
+}
+
+}  // namespace quorate::sim

@@ -1,0 +1,36 @@
+// Measures the loss of one rack in seven, with default settings, on a network of limited capacity.
+#pragma once
+
+#include "sim/world.h"
+
+namespace quorate::sim {
+
+struct RackLoss {
+  unsigned nodes = 540;
+  Loss loss = Loss::kKill;
+  Capacity capacity;
+  unsigned nodes_per_host = 0;  // Zero spreads the nodes over 35 hosts.
+  Duration latency = 200us;
+  std::uint64_t seed = 1;
+};
+
+// From the loss until three seconds after every shard has taken a write, or else for ten seconds.
+struct Aftermath {
+  Duration outage{};  // Of the worst shard.
+  unsigned shards_down = 0;
+  unsigned primaries_lost = 0;
+  unsigned take_overs = 0;
+  unsigned renewals = 0;
+  unsigned suspicions = 0;
+  unsigned harmed = 0;  // Copies outside the rack that some record left out.
+  Network::Totals packets;
+  std::uint64_t peak_bus_bytes = 0;  // Of any node in any second.
+  std::string timeline;
+
+  std::string summary() const;
+};
+
+// Throws the first Violation.
+Aftermath lose_a_rack(const RackLoss& setting, Detail detail = Detail::kSilent);
+
+}  // namespace quorate::sim
