@@ -3,7 +3,8 @@
  * The register is atomic (roll.pml), and a round is confirmed in one step (shard.pml), but a deposed
  * primary goes on acting until it hears of a later tenure. A log is a set of writes and the tenure of
  * its last entry. A node that is down looks like a slow one, so a crash and its restart are one step.
- * One folder is copied at some moment, and may come back at any of that node's later restarts.
+ * One folder is copied at some moment, and may come back at any of that node's later restarts. With
+ * MANY_OLD any number of them are, or are emptied, and a write is owed only while an in-sync copy is intact.
  *
  * With DISK defined, every copy syncs before it acknowledges. BREAK_* breaks a rule. DRAFT_* is a
  * looser reading that fails; FIX marks what the code does. LIMIT_* shows a known limit. */
@@ -46,8 +47,9 @@ typedef Node {
 }
 
 Node   node[NODES];
-Folder disk[NODES], old;
-byte   backed_up = NODES;       /* whose folder `old` is */
+Folder disk[NODES], old[NODES];
+byte   backed_up;               /* the nodes whose folders are in `old` */
+byte   spoiled;                 /* the copies whose folders were replaced */
 byte   primary, in_sync, alone; /* the record: a copy, a set of copies, and an alone mark */
 byte   ballots, restarts, ran, holds;
 byte   promised;                /* writes acknowledged, or seen by an answered read */
@@ -61,6 +63,7 @@ hidden byte i, j, x, no_lost_write, comes_back;
 #define FLUSHED(n)   (disk[n].has == node[n].has && disk[n].last == node[n].last)
 #define REMNANT(n)   (node[n].fresh -> (disk[n].copies & in_sync) : 0)
 #define SYNCED(n)    ((REMNANT(n) & disk[n].synced) != 0)
+#define SURE(n)      ((REMNANT(n) & (disk[n].synced | disk[n].complete)) != 0)
 
 /* ---- S14 ---- */
 
@@ -82,7 +85,13 @@ hidden byte i, j, x, no_lost_write, comes_back;
 #else
 #define BY_COMPLETE(n) ((REMNANT(n) & disk[n].complete) != 0)
 #endif
-#define BY_TWO_LOGS(n) (SYNCED(n) && (WITNESS(n, 0) || WITNESS(n, 1) || WITNESS(n, 2)))
+#if defined(DRAFT_S14_ANY_TWO) || defined(BREAK_S14_TWO)       /* the third copy need not be heard */
+#define HEARD(n, m) true
+#else                           /* FIX: each in-sync copy's node has restarted, and shows no later log */
+#define HEARD(n, m) (m >= NODES || !LIVE(m % NODES) && (!SURE(m % NODES) || LATER(n, m % NODES)))
+#endif
+#define BY_TWO_LOGS(n) (SYNCED(n) && (WITNESS(n, 0) || WITNESS(n, 1) || WITNESS(n, 2)) && \
+                        HEARD(n, 0) && HEARD(n, 1) && HEARD(n, 2))
 #ifdef BREAK_S14_MARK           /* any alone mark will do */
 #define BY_MARK(n) (REMNANT(n) != 0 && alone != 0 && disk[n].marks != 0)
 #else
@@ -204,6 +213,9 @@ inline admit(n, m) {            /* S3, once its snapshot is on disk */
 inline take_over(n, keep) {     /* S9: it keeps the other followers, or drops them */
   d_step {
     node[n].copy != primary && MAY_STAND(n) && MAY_CLAIM(n, HEIRS(n, keep));
+#ifdef MANY_OLD
+    if :: SUB(in_sync, spoiled) -> promised = promised & node[n].has :: else fi;
+#endif
     x = HEIRS(n, keep);
     choose(n, x);
     CHECK(no_lost_write, SUB(promised, node[n].has));
@@ -235,7 +247,7 @@ inline take_over(n, keep) {     /* S9: it keeps the other followers, or drops th
 
 /* When a shard may stay down: after an older folder unless it had three copies in sync, and after a loss
  * of power unless its logs were synced. */
-#define OLD_AND_SHORT (rolled_back && (NODES < 3 || in_sync != 7))
+#define OLD_AND_SHORT (rolled_back && (NODES < 3 || in_sync != 7 || MANY(backed_up)))
 #if defined(LIMIT_S14_LONE_WRITER)
 #define EXCUSED OLD_AND_SHORT
 #elif defined(DISK)             /* a lone log that took writes cannot show that it is the newest */
@@ -246,11 +258,14 @@ inline take_over(n, keep) {     /* S9: it keeps the other followers, or drops th
 
 inline restart(n, how, roll_back) {
   d_step {
-    restarts < RESTARTS && (!roll_back || backed_up == n);
+    restarts < RESTARTS && (!roll_back || IN(n, backed_up));
     printf("> node %d restarts (kind %d, older folder: %d)\n", n, how, roll_back);
     x = BIT(node[n].copy);
     if :: how == CLEAN -> flush(n); disk[n].complete = disk[n].complete | x :: else fi;
-    if :: roll_back -> COPY_FOLDER(disk[n], old); rolled_back = true :: else fi;
+    if :: roll_back -> COPY_FOLDER(disk[n], old[n]); rolled_back = true :: else fi;
+#ifdef MANY_OLD
+    if :: roll_back -> spoiled = spoiled | node[n].ever :: else fi;
+#endif
 #ifdef DRAFT_S14_RING_ONCE      /* what a ring proved is not written into the log */
     if :: how != CLEAN -> disk[n].complete = 0 :: else fi;
 #endif
@@ -276,6 +291,12 @@ inline restart(n, how, roll_back) {
   }
 }
 
+#ifdef MANY_OLD
+#define MAY_COPY(n) !IN(n, backed_up)
+#else
+#define MAY_COPY(n) (backed_up == 0)
+#endif
+
 #define FOLLOW(p)  follow(me, p)
 #define ADMIT(m)   admit(me, m)
 #define EVICT(c)   evict(me, c)
@@ -299,10 +320,13 @@ proctype Process(byte me) {
   EACH(4, RESTART)
 #endif
   :: d_step {
-       backed_up == NODES && IN(me, OLD_DISKS);
+       MAY_COPY(me) && IN(me, OLD_DISKS);
        printf("> node %d's folder is copied\n", me);
-       backed_up = me; COPY_FOLDER(old, disk[me])
+       backed_up = backed_up | BIT(me); COPY_FOLDER(old[me], disk[me])
      }
+#ifdef MANY_OLD
+  :: d_step { MAY_COPY(me); printf("> node %d's folder may be emptied\n", me); backed_up = backed_up | BIT(me) }
+#endif
 #ifdef MIXED                    /* a copy stops syncing, and its log says so first */
   :: d_step { IN(node[me].copy, disk[me].synced); disk[me].synced = disk[me].synced & ~BIT(node[me].copy) }
 #endif

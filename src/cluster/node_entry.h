@@ -60,6 +60,7 @@ struct NodeEntry {
   std::optional<Holding> holding;
 
   bool alive() const { return standing == Standing::kAlive; }
+  bool in_first_life() const { return life_of(version) == 1; }
   bool staying() const { return alive() && !leaving && !draining; }
   auto age() const {
     return std::tuple(life_of(version), run, standing, version);

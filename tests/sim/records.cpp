@@ -91,7 +91,7 @@ void Records::damaged(NodeNumber node) {
   for (auto& [id, copy] : copies_) copy.damaged = copy.damaged || copy.node == node;
 }
 
-bool Records::can_come_back(const Record& record, bool ack_after_disk) const {
+bool Records::can_come_back(const Record& record, bool by_synced_logs) const {
   unsigned logs = 0;
   for (const cluster::Member& member : record.in_sync) {
     const Copy& fate = copy(member.copy);
@@ -99,7 +99,7 @@ bool Records::can_come_back(const Record& record, bool ack_after_disk) const {
     if (fate.proved || !fate.lost_power || record.alone) return true;
     ++logs;
   }
-  return ack_after_disk && logs >= 2;
+  return by_synced_logs && logs >= 2;
 }
 
 bool Records::ever_dropped(const Record& since, CopyId copy) const {

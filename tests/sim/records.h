@@ -38,8 +38,9 @@ class Records {
   void lost_power(NodeNumber node);
   void damaged(NodeNumber node);
   const Copy& copy(CopyId id) const { return copies_.at(id); }
-  // Whether S14, or a live copy, obliges the shard to serve again with no operator.
-  bool can_come_back(const cluster::Record& record, bool ack_after_disk) const;
+  // Whether S14, or a live copy, obliges the shard to serve again with no operator. Synced logs count
+  // only `by_synced_logs`.
+  bool can_come_back(const cluster::Record& record, bool by_synced_logs) const;
 
   // Whether any record of that shard since this one has left the copy out.
   bool ever_dropped(const cluster::Record& since, CopyId copy) const;

@@ -89,10 +89,23 @@ class Trial {
     return faults_.table_lost() && !roll.has_majority() && roll.seats - 1 < roll.seats / 2 + 1 + roll.margin;
   }
 
+  // S14 waits for word of each in-sync copy. Of an emptied folder, the only word is a node in its first life
+  // at the old address.
+  bool is_never_heard_of(const cluster::Member& member) const {
+    const Machine& machine = world_.machine(world_.number_of(member.node));
+    if (machine.folder.id == member.node || machine.process == nullptr) return false;
+    const cluster::Map& map = machine.process->agent().map();
+    const cluster::NodeEntry* former = map.node(member.node);
+    return former != nullptr && (former->address != machine.address || !map.nodes().front().in_first_life());
+  }
+
   bool a_shard_is_past_proof() const {
     return std::ranges::any_of(world_.records.newest(), [&](const auto& shard) {
       const cluster::Record& record = shard.second;
-      return !world_.records.can_come_back(record, world_.plan.replication.ack_after_disk) &&
+      const bool by_synced_logs =
+          world_.plan.replication.ack_after_disk &&
+          std::ranges::none_of(record.in_sync, [&](const auto& member) { return is_never_heard_of(member); });
+      return !world_.records.can_come_back(record, by_synced_logs) &&
              world_.holder(record.primary()) == nullptr;
     });
   }

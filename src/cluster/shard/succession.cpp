@@ -15,14 +15,39 @@ const replication::Remnant* remnant_of(const NodeEntry* entry, const Record& rec
   return found == remnants.end() ? nullptr : &*found;
 }
 
-bool outlasts_another_synced_log(const Map& map, const Record& record, const NodeEntry& entry) {
-  if (QUORATE_BROKEN("S14_later_of_two")) return true;
-  return std::ranges::any_of(record.in_sync, [&](const Member& other) {
-    const NodeEntry* peer = map.node(other.node);
-    const replication::Remnant* remnant = remnant_of(peer, record, other);
-    return other.node != entry.id && remnant && remnant->synced &&
-           peer->holding->position <= entry.holding->position;
+// Whether the map shows all that is left of the member's copy: its node has restarted and read its disk, or
+// may never return, or a node was born at its address. One that only moved there says nothing of the folder.
+bool accounted_for(const Map& map, const Member& member) {
+  const NodeEntry* entry = map.node(member.node);
+  if (!entry) return false;
+  if (entry->standing == NodeEntry::Standing::kForgotten) return true;
+  const bool restarted = entry->version >= member.since && entry->copy != member.copy;
+  if (restarted && entry->activity != NodeEntry::Activity::kLoading) return true;
+  return !entry->alive() && std::ranges::any_of(map.nodes(), [&](const NodeEntry& other) {
+    return other.alive() && other.in_first_life() && other.address == entry->address;
   });
+}
+
+const Member* unaccounted_for(const Map& map, const Record& record) {
+  const auto found = std::ranges::find_if_not(
+      record.in_sync, [&](const Member& member) { return accounted_for(map, member); });
+  return found == record.in_sync.end() ? nullptr : &*found;
+}
+
+// Any number of folders may be older ones, so only the latest of all is sure to be intact if any is. A second
+// synced log keeps a lone older folder from passing for the latest.
+bool is_latest_synced_log(const Map& map, const Record& record, const NodeEntry& entry) {
+  if (QUORATE_BROKEN("S14_later_of_two")) return true;
+  if (unaccounted_for(map, record) && !QUORATE_BROKEN("S14_every_log")) return false;
+  unsigned synced = 0;
+  for (const Member& member : record.in_sync) {
+    const NodeEntry* peer = map.node(member.node);
+    const replication::Remnant* remnant = remnant_of(peer, record, member);
+    if (!remnant || !(remnant->synced || remnant->complete)) continue;
+    if (peer->holding->position > entry.holding->position) return false;
+    synced += remnant->synced;
+  }
+  return synced >= 2;
 }
 
 bool any_loading(const Map& map, const Record& record) {
@@ -55,8 +80,8 @@ std::string_view proof_of_log(const Map& map, const Record& record, const NodeEn
   const replication::Remnant* remnant = remnant_of(&entry, record, *member);
   if (!remnant) return {};
   if (remnant->complete || QUORATE_BROKEN("S14_complete")) return "its log is complete";
-  if (remnant->synced && outlasts_another_synced_log(map, record, entry))
-    return "its log is the later of two synced logs";
+  if (remnant->synced && is_latest_synced_log(map, record, entry))
+    return "its log was synced, and is the latest of the in-sync copies' logs";
   const bool marked = std::ranges::find(remnant->alone, record.alone) != remnant->alone.end();
   if (record.in_sync.size() == 1 && record.alone && (marked || QUORATE_BROKEN("S14_mark"))) {
     return "its log reaches the mark from when it was left alone";
@@ -99,15 +124,17 @@ Condition condition_of(const Map& map, const Record& record) {
     const NodeEntry* entry = map.node(member.node);
     return entry && entry->alive();
   });
-  return {State::kDown,
-          restarted
-              ? fmt::format(
-                    "shard {} is down: no restarted copy can prove that its disk holds every acknowledged "
-                    "write; start its other copies, or see quorate recover",
-                    shard)
-              : fmt::format(
-                    "shard {} is down: every in-sync copy has failed; restart one, or see quorate recover",
+  if (!restarted) {
+    return {
+        State::kDown,
+        fmt::format("shard {} is down: every in-sync copy has failed; restart one, or see quorate recover",
                     shard)};
+  }
+  const Member* missing = unaccounted_for(map, record);
+  return {State::kDown,
+          fmt::format("shard {} is down: no restarted copy can prove that its disk holds every acknowledged "
+                      "write; {}see quorate recover",
+                      shard, missing ? fmt::format("start {}, or ", map.name(missing->node)) : "")};
 }
 
 }  // namespace quorate::cluster

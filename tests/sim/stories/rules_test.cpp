@@ -234,6 +234,20 @@ void one_older_log_comes_back_first() {
   story.heal();
 }
 
+void two_older_logs_come_back_first() {
+  Story story(syncing_plan());
+  const Nodes copies = story.copies(0);
+  for (const NodeNumber node : {copies[1], copies[2]}) story.back_up(node);
+  story.run_for(1s);
+  for (const NodeNumber node : copies) story.cut_power(node);
+  for (const NodeNumber node : {copies[1], copies[2]}) {
+    story.damage(node, Damage::kOlder);
+    story.start(node);
+  }
+  story.run_for(8s);
+  story.heal();
+}
+
 void the_last_copy_loses_power_before_its_mark_is_synced() {
   Story story({.shards = 5});
   const Nodes copies = story.copies(0);
@@ -280,6 +294,7 @@ const std::map<std::string, void (*)()> kStories{
     {"S11_adopt", a_renewal_is_known_only_to_its_dead_driver},
     {"S14_complete", one_older_log_comes_back_first},
     {"S14_later_of_two", one_older_log_comes_back_first},
+    {"S14_every_log", two_older_logs_come_back_first},
     {"S15_drop_is_final", a_source_dies_just_after_its_drop},
     {"S2_newer", an_admission_outlasts_another_ballot},
     {"S9_drained", a_hand_over_under_load_drops_no_copy},
