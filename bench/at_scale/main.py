@@ -1,14 +1,13 @@
 """The command line. Run the same one on every machine: each does its own share, which may be nothing."""
 
 import argparse
-import json
 import os
 import socket
 import sys
 import time
 from pathlib import Path
 
-from . import nodes, report, traffic
+from . import nodes, report, series, traffic, usage
 from .plan import Plan
 
 TARGETS = (
@@ -21,7 +20,12 @@ def parser() -> argparse.ArgumentParser:
         description=__doc__, epilog="FLEET_HOSTS, FLEET_ME and so on set these options too."
     )
     for name, kind, default, text in (
-        ("hosts", Path, "hosts.txt", "lines of HOST RACK for servers, and HOST alone for load generators"),
+        (
+            "hosts",
+            Path,
+            "hosts.txt",
+            "lines of HOST RACK for servers, HOST for load generators, or HOST observer",
+        ),
         ("me", str, socket.gethostname(), "this machine's name in that file, or 'all' to play every part"),
         ("nodes", int, "540", "nodes in all, dealt out over the servers"),
         ("port", int, "7000", "of each machine's first node"),
@@ -55,9 +59,13 @@ def parser() -> argparse.ArgumentParser:
     load.add_argument("--rate", type=float, default=2_000_000, help="in all; 0 for flat out")
     load.add_argument("--connections", type=int, default=60_000, help="in all")
     load.add_argument("--keys", type=int, default=1_000_000, help="for each generator")
-    load.add_argument("--seconds", type=float, default=60, help="0 only preloads")
+    load.add_argument("--seconds", type=float, default=60, help="before any faults; 0 only preloads")
     load.add_argument("--seed", type=int, help="decides which slots are hot; by default it follows from --at")
     load.add_argument("--history", action="store_true", help="also record a history and check the promises")
+    load.add_argument(
+        "--faults", default="", metavar="NAME[*COUNT],...", help=f"in turn, from: {', '.join(series.FAULTS)}"
+    )
+    load.add_argument("--every", type=float, default=25, help="seconds between those faults")
     load.add_argument("options", nargs="*", help="after --, further options for quorate bench")
 
     fault = step("fault", "signal nodes; `mark` only notes a fault made by other means", timed=True)
@@ -65,8 +73,8 @@ def parser() -> argparse.ArgumentParser:
     fault.add_argument("target", help=TARGETS)
     fault.add_argument("--seconds", type=float, default=0, help="end a pause after so long")
 
-    usage = step("usage", "measure each node's CPU, memory and bus traffic", timed=True)
-    usage.add_argument("--seconds", type=float, default=10)
+    cost = step("usage", "measure CPU, memory, bus traffic, packets and round trips", timed=True)
+    cost.add_argument("--seconds", type=int, default=10)
     step("events", "save the nodes' recent events; do it after each fault, before they are overwritten")
 
     merged = step("report", "merge the measurements, once every machine's --out is copied here")
@@ -98,14 +106,15 @@ def main() -> None:
     elif given.step == "fault":
         nodes.fault(plan, given.action, given.target, given.at, given.seconds)
     elif given.step == "usage":
-        report.show_usage(nodes.usage(plan, given.at, given.seconds))
+        report.show_usage([usage.measure(plan, given.at, given.seconds)])
     elif given.step == "load":
         seed = int(given.at or time.time()) if given.seed is None else given.seed
         size = (given.rate, given.connections, given.keys, given.seconds)
-        sys.exit(traffic.run(plan, traffic.Load(*size, given.at, seed, given.history, given.options)))
+        load = traffic.Load(*size, given.at, seed, given.history, given.options)
+        sys.exit(series.run(plan, load, series.parse(given.faults), given.every))
     elif given.step == "create" and plan.leads:
         nodes.create(plan, given.spares)
     elif given.step == "wait" and plan.leads:
         wait_healthy(plan, given.timeout)
     elif given.step == "events" and plan.leads:
-        plan.record("events", [json.loads(line) for line in plan.ask("events", "--json").splitlines()])
+        plan.record_events()

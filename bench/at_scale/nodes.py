@@ -1,9 +1,8 @@
-"""Starting, breaking and measuring this machine's nodes."""
+"""Starting and breaking this machine's nodes."""
 
 import contextlib
 import os
 import random
-import re
 import select
 import shutil
 import signal
@@ -12,7 +11,6 @@ import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Any
 
 from .plan import QUORATE, Node, Plan, sleep_until
 
@@ -57,7 +55,7 @@ def start(plan: Plan, settings: list[str], at: float) -> None:
         command += [f"--{setting}" for setting in settings]
         # Not a session each: Linux shares the CPU by session, which would starve a generator beside them.
         with open(f"{folder_of(plan, node)}.log", "ab") as log:
-            subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, preexec_fn=os.setpgrp)
+            subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, process_group=0)
     time.sleep(0.5 if missing else 0)
     for node in set(missing) - set(running(plan)):
         raise SystemExit(f"{node.address} stopped at once; see {folder_of(plan, node)}.log")
@@ -110,7 +108,7 @@ def stop(plan: Plan, wipe: bool) -> None:
     print(f"stopped {len(handles)} nodes")
 
 
-def victims(plan: Plan, target: str) -> list[Node]:
+def victims(plan: Plan, target: str, seed: float) -> list[Node]:
     """Every machine makes the same choice, as long as the cluster does not change while they make it."""
     kind, _, value = target.partition("=")
     if kind == "all":
@@ -118,12 +116,15 @@ def victims(plan: Plan, target: str) -> list[Node]:
     if kind in ("rack", "host"):
         return [node for node in plan.nodes if getattr(node, kind) in value.split(",")]
     if kind == "machines":
-        hosts = random.Random(0).sample(list(plan.servers), int(value))
+        hosts = random.Random(seed).sample(list(plan.servers), int(value))
         return [node for node in plan.nodes if node.host in hosts]
     if kind not in ("primaries", "shard"):
         raise SystemExit(f"unknown target {target}; see --help")
+    if not plan.own_nodes and not plan.leads:
+        return []
     status = plan.status()
-    shards = status["shards"][: int(value)] if kind == "primaries" else [status["shards"][int(value)]]
+    shards = status["shards"]
+    shards = random.Random(seed).sample(shards, int(value)) if kind == "primaries" else [shards[int(value)]]
     primaries = {shard["primary"] for shard in shards}
     addresses = {node["address"] for node in status["nodes"] if node["id"] in primaries}
     return [node for node in plan.nodes if node.address in addresses]
@@ -131,68 +132,22 @@ def victims(plan: Plan, target: str) -> list[Node]:
 
 def fault(plan: Plan, action: str, target: str, at: float, seconds: float) -> None:
     """The action `mark` only notes the time, for a fault that is made by other means."""
-    chosen = [] if action == "mark" else victims(plan, target)
-    pids = [pid for node, pid in running(plan).items() if node in chosen]
+    chosen = victims(plan, target, at)
+    pids = [pid for node, pid in running(plan).items() if node in chosen and action != "mark"]
+    before = plan.status() if plan.leads and action in ("kill", "pause", "mark") else None
     sleep_until(at)
     began = at or time.time()
     for pid in pids:
         os.kill(pid, SIGNALS[action])
-    plan.record(
-        "fault", {"at": began, "what": f"{action} {target}", "nodes": [node.address for node in chosen]}
-    )
+    if plan.leads:
+        addresses = [node.address for node in chosen]
+        plan.record(
+            "fault", {"at": began, "what": f"{action} {target}", "nodes": addresses, "before": before}
+        )
     if action == "pause" and seconds:
         time.sleep(seconds)
         for pid in pids:
             os.kill(pid, signal.SIGCONT)
-        plan.record("fault", {"at": began + seconds, "what": "resume"})
+        if plan.leads:
+            plan.record("fault", {"at": began + seconds, "what": "resume"})
     print(f"{action}: {len(pids)} nodes here, of {len(chosen)}")
-
-
-def counters(node: Node, pid: int) -> dict[str, float]:
-    password = os.environ.get("QUORATE_PASSWORD", "")
-    login = f"*2\r\n$4\r\nAUTH\r\n${len(password.encode())}\r\n{password}\r\n" if password else ""
-    with socket.create_connection((node.host, node.port), timeout=1) as connection:
-        connection.sendall(f"{login}INFO stats clients\r\nQUIT\r\n".encode())
-        info = dict(re.findall(r"(\w+):(\d+)\r", connection.makefile(newline="").read()))
-    found = {"time": time.time(), "cpu": 0.0, "bus_cpu": 0.0, "clients": float(info["connected_clients"])}
-    found |= {"bus_out": float(info["bus_bytes_sent"]), "bus_in": float(info["bus_bytes_received"])}
-    for thread in Path(f"/proc/{pid}/task").iterdir():
-        seconds = int((thread / "schedstat").read_text().split()[0]) / 1e9
-        found["cpu"] += seconds
-        found["bus_cpu"] += seconds if (thread / "comm").read_text() == "bus\n" else 0
-    memory = dict(re.findall(r"(\w+):\s*(\d+) kB", Path(f"/proc/{pid}/status").read_text()))
-    return found | {"rss": int(memory["VmRSS"]) / 1024, "heap": int(memory["RssAnon"]) / 1024}
-
-
-def usage(plan: Plan, at: float, seconds: float) -> list[dict[str, Any]]:
-    def sample() -> dict[Node, dict[str, float]]:
-        found = {}
-        for node, pid in running(plan).items():
-            with contextlib.suppress(OSError, KeyError):
-                if ") T " not in Path(f"/proc/{pid}/stat").read_text():
-                    found[node] = counters(node, pid)
-        return found
-
-    sleep_until(at)
-    began, before = time.time(), sample()
-    time.sleep(seconds)
-    rows = []
-    for node, after in sample().items():
-        if node in before:
-            rate = {
-                name: (after[name] - old) / (after["time"] - before[node]["time"])
-                for name, old in before[node].items()
-            }
-            rows.append(
-                {
-                    "CPU %": 100 * rate["cpu"],
-                    "bus CPU %": 100 * rate["bus_cpu"],
-                    "bus KB/s out": rate["bus_out"] / 1000,
-                    "bus KB/s in": rate["bus_in"] / 1000,
-                    "resident MB": after["rss"],
-                    "heap MB": after["heap"],
-                    "clients": after["clients"],
-                }
-            )
-    plan.record("usage", {"at": at or began, "seconds": seconds, "nodes": rows})
-    return rows

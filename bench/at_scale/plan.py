@@ -1,7 +1,9 @@
 """The list of hosts, and what follows from it: every machine works out the same layout by itself."""
 
 import json
+import math
 import os
+import random
 import subprocess
 import time
 from dataclasses import dataclass
@@ -23,15 +25,17 @@ class Node:
 
 
 class Plan:
-    """Each line of the file is `HOST RACK` for a server, or `HOST` alone for a load generator."""
+    """Each line of the file is `HOST RACK` for a server, `HOST` for a load generator, or `HOST observer`."""
 
     def __init__(self, hosts: Path, me: str, nodes: int, port: int, data: Path, out: Path) -> None:
         lines = [line.partition("#")[0].split() for line in hosts.read_text("utf-8-sig").splitlines()]
         self.servers = {words[0]: words[1] for words in lines if len(words) == 2}
+        self.observers = [host for host, rack in self.servers.items() if rack == "observer"]
+        self.servers = {host: rack for host, rack in self.servers.items() if rack != "observer"}
         self.generators = [words[0] for words in lines if len(words) == 1]
         if not self.servers or any(len(words) > 2 for words in lines):
             raise SystemExit(f"{hosts} must list HOST RACK for each server, and HOST for each load generator")
-        if me != "all" and me not in self.servers and me not in self.generators:
+        if me not in ["all", *self.observers, *self.servers, *self.generators]:
             raise SystemExit(f"{me} is not in {hosts}; say which machine this is with --me")
         names = list(self.servers)
         places = (names[index % len(names)] for index in range(nodes))
@@ -49,8 +53,8 @@ class Plan:
 
     @property
     def leads(self) -> bool:
-        """Whether this machine does the steps that only one should: the first generator, or else the first server."""
-        return self.here([*self.generators, *self.servers][0])
+        """Whether this machine does the steps that only one should: an observer, a generator or a server."""
+        return self.here([*self.observers, *self.generators, *self.servers][0])
 
     @property
     def own_nodes(self) -> list[Node]:
@@ -63,7 +67,7 @@ class Plan:
 
     def ask(self, subcommand: str, *options: str) -> str:
         """Runs a subcommand against the first seed that answers."""
-        for seed in self.seeds:
+        for seed in random.sample(self.seeds, len(self.seeds)):
             try:
                 subprocess.run([QUORATE, "status", seed], capture_output=True, check=True, timeout=2)
                 return subprocess.check_output([QUORATE, subcommand, seed, *options], text=True)
@@ -73,6 +77,10 @@ class Plan:
 
     def status(self) -> Any:
         return json.loads(self.ask("status", "--json"))
+
+    def record_events(self, seconds: float = 0) -> None:
+        lines = self.ask("events", "--json", f"--last={math.ceil(seconds)}").splitlines()
+        self.record("events", [json.loads(line) for line in lines])
 
     def record(self, kind: str, content: object) -> None:
         (self.out / f"{kind}-{self.me}-{time.time_ns()}.json").write_text(json.dumps(content))

@@ -2,12 +2,11 @@
 
 import collections
 import json
-import math
 import statistics
 from pathlib import Path
 from typing import Any
 
-CLOCK_SLACK = 0.15
+from . import spans
 
 
 def gather(folders: list[Path], kind: str) -> list[Any]:
@@ -49,57 +48,22 @@ def show_load(reports: list[Any]) -> None:
         sum(report[name] for report in reports) for name in ("ops_per_second", "connections")
     )
     print(f"{len(reports)} generators, started within {max(starts) - min(starts):.1f} s of each other")
-    print(f"  {rate:.0f} ops/s over {connections} connections for {reports[0]['seconds']:.0f} s")
+    print(f"  {rate:.0f} ops/s over {connections} connections for {reports[0]['seconds']:.0f} s", end="")
+    alone, sent = (sum(report[name] for report in reports) for name in ("sent_alone", "sent"))
+    print(f", {alone / max(sent, 1):.1%} unpipelined")
     for kind in ("reads", "writes"):
         print(f"  {kind}, ms: {percentiles(reports, kind)}")
     for field in ("errors_by_cause", "retries_by_cause", "checks"):
         print(f"  {field}: {total([report[field] for report in reports])}")
 
 
-def show_span(title: str, start: float, end: float, reports: list[Any], events: list[Any]) -> None:
-    def inside(moment: float) -> bool:
-        return start - CLOCK_SLACK <= moment < end - CLOCK_SLACK
-
-    outages: dict[str, float] = {}
-    failing = set()
-    for report in reports:
-        for shard in report["shards"]:
-            for outage in shard["outages"]:
-                if inside(report["start_unix_s"] + outage["at_s"]):
-                    outages[shard["slots"]] = max(outages.get(shard["slots"], 0), outage["ms"])
-            if any(inside(report["start_unix_s"] + second) for second in shard["errors_at_s"]):
-                failing.add(shard["slots"])
-    print(title)
-    if outages:
-        worst, median = max(outages.values()), statistics.median(outages.values())
-        print(f"  write outage: worst {worst:.0f} ms, median {median:.0f} ms, in {len(outages)} shards")
-    print(f"  {len(failing)} shards gave errors")
-
-    steps = [event for event in events if inside(event["time_us"] / 1e6)]
-    if steps:
-        print(f"  events: {dict(collections.Counter(event['kind'] for event in steps))}")
-    for kind in ("fail", "take-over"):
-        first_for: dict[str, float] = {}
-        for event in steps:
-            if event["kind"] == kind:
-                first_for.setdefault(event["node"], event["time_us"] / 1e3 - start * 1e3)
-        if first_for:
-            print(
-                f"  {kind}: {len(first_for)} nodes, after {min(first_for.values()):.0f} to {max(first_for.values()):.0f} ms"
-            )
-    elections = [event for event in steps if event["kind"] == "take-over"]
-    if elections:
-        most = max(collections.Counter(event["shard"] for event in elections).values())
-        repeated = len(elections) - len({event["epoch"] for event in elections})
-        print(f"  at most {most} take-overs in one shard; {repeated} repeated epochs")
-
-
-def show_usage(rows: list[dict[str, float]]) -> None:
-    for name in rows[0] if rows else ():
-        values = [row[name] for row in rows]
-        print(
-            f"  {name:<14} median {statistics.median(values):9.2f}   max {max(values):9.2f}   ({len(rows)} nodes)"
-        )
+def show_usage(records: list[Any]) -> None:
+    for part in ("nodes", "servers", "generators"):
+        rows = [row for record in records for row in record[part]]
+        columns = {name: [row[name] for row in rows if name in row] for row in rows for name in row}
+        figures = (f"{name} {statistics.median(v):.4g}/{max(v):.4g}" for name, v in columns.items())
+        if rows:
+            print(f"  {len(rows)} {part}, median/most: {', '.join(figures)}")
 
 
 def plot(reports: list[Any], faults: list[Any], origin: float, path: Path) -> None:
@@ -145,16 +109,17 @@ def show(folders: list[Path], picture: Path | None) -> None:
 
     if reports:
         show_load(reports)
-    starts = [fault["at"] for fault in faults] + [math.inf]
-    show_span("Before any fault", origin, starts[0], reports, events)
-    for fault, end in zip(faults, starts[1:], strict=True):
-        size = f" ({len(fault['nodes'])} nodes)" if fault.get("nodes") else ""
-        show_span(
-            f"At {fault['at'] - origin:.1f} s: {fault['what']}{size}", fault["at"], end, reports, events
-        )
-    for group in together(gather(folders, "usage"), gap=2):
+    for name in ("stale", "heirs"):
+        for group in together([r | {"at": r["start_unix_s"]} for r in gather(folders, name)], gap=5):
+            longest = max(report["longest_write_outage_ms"] for report in group)
+            print(
+                f"The {name} clients from {group[0]['at'] - origin:.0f} s, out for {longest:.0f} ms:", end=" "
+            )
+            show_load(group)
+    spans.show(origin, faults, reports, events)
+    for group in together(gather(folders, "usage"), gap=0.5):
         print(f"Usage for {group[0]['seconds']:g} s from {group[0]['at'] - origin:.1f} s")
-        show_usage([row for record in group for row in record["nodes"]])
+        show_usage(group)
     for log in sorted(file for folder in folders for file in folder.rglob("history-*.log")):
         print("History check:", *log.read_text().splitlines()[-1:])
     if picture:

@@ -20,6 +20,7 @@ class Load:
     seed: int
     history: bool
     options: list[str]
+    name: str = "bench"
 
 
 def run(plan: Plan, load: Load) -> int:
@@ -33,7 +34,7 @@ def run(plan: Plan, load: Load) -> int:
         "bench",
         *plan.seeds,
         f"--rate={load.rate / share}",
-        f"--connections={load.connections // share}",
+        f"--connections={math.ceil(load.connections / share)}",
     ]
     command += [
         f"--keys={load.keys}",
@@ -44,7 +45,7 @@ def run(plan: Plan, load: Load) -> int:
 
     processes = {}
     for host in filter(plan.here, plan.generators * each):
-        name = plan.out / f"bench-{host}-{time.time_ns()}"
+        name = plan.out / f"{load.name}-{host}-{time.time_ns()}"
         with open(f"{name}.log", "w") as log:
             processes[name] = subprocess.Popen(
                 [*command, f"--report={name}.json", *load.options], stdout=log, stderr=log

@@ -9,8 +9,8 @@ namespace quorate::tools::bench {
 namespace {
 
 constexpr Duration kPause = 10ms;
-constexpr Duration kPatience = 100ms;    // For one node. It grows when several in a row are too slow.
-constexpr Duration kSameSource = 300ms;  // A node that answers may still be cut off, with an old map.
+constexpr Duration kPatience = 100ms;  // For one node. It grows when several in a row are too slow.
+constexpr Duration kSameSource = 1s;   // A node that answers may still be cut off, with an old map.
 constexpr Duration kShunFor = 10s;
 
 SlotMap first_map(const Options& options) {
@@ -50,6 +50,17 @@ void MapWatcher::refresh() {
   wake_.notify_one();
 }
 
+void MapWatcher::in_trouble(const Address& node) {
+  const std::lock_guard lock(mutex_);
+  troubled_at_[node] = os::now();
+}
+
+bool MapWatcher::shunned(const Address& node) const {
+  const std::lock_guard lock(mutex_);
+  const auto found = troubled_at_.find(node);
+  return found != troubled_at_.end() && os::now() < found->second + kShunFor;
+}
+
 std::shared_ptr<const SlotMap> MapWatcher::map() const {
   const std::lock_guard lock(mutex_);
   return map_;
@@ -66,7 +77,7 @@ void MapWatcher::run(const std::stop_token& stop) {
 }
 
 void MapWatcher::fetch() {
-  if (os::now() > source_since_ + kSameSource) source_.reset();
+  if (source_ && (os::now() > source_since_ + kSameSource || shunned(source_->address()))) source_.reset();
   const Address address = source_ ? source_->address() : choose_source();
   try {
     if (!source_) {
@@ -80,25 +91,27 @@ void MapWatcher::fetch() {
     ++fetches_;
   } catch (const std::runtime_error&) {
     source_.reset();
-    failed_at_[address] = os::now();
+    in_trouble(address);
     ++failures_;
     refresh();
   }
 }
 
-Address MapWatcher::choose_source() {
+// Primaries come first, because the traffic shows which of them are alive. Nothing shows that of a replica.
+Address MapWatcher::choose_source() const {
+  std::vector<Address> primaries;
   std::vector<Address> known = options_.seeds;
   const std::shared_ptr<const SlotMap> current = map();
   for (const SlotMap::Range& range : current->ranges) {
+    primaries.push_back(range.primary);
     known.push_back(range.primary);
     known.insert(known.end(), range.replicas.begin(), range.replicas.end());
   }
-  std::erase_if(failed_at_,
-                [now = os::now()](const auto& failure) { return now > failure.second + kShunFor; });
-  std::vector<Address> sound = known;
-  std::erase_if(sound, [&](const Address& address) { return failed_at_.contains(address); });
-  const std::vector<Address>& choices = sound.empty() ? known : sound;
-  return choices[os::entropy() % choices.size()];
+  for (std::vector<Address> choices : {primaries, known}) {
+    std::erase_if(choices, [&](const Address& node) { return shunned(node); });
+    if (!choices.empty()) return choices[os::entropy() % choices.size()];
+  }
+  return known[os::entropy() % known.size()];
 }
 
 }  // namespace quorate::tools::bench

@@ -28,26 +28,29 @@ class MapWatcher {
   // Fetches the first map from a seed, or throws std::runtime_error.
   explicit MapWatcher(const Options& options);
 
-  void refresh();  // Returns at once.
+  // Both return at once. A node that is in trouble is not asked for the map while others can be.
+  void refresh();
+  void in_trouble(const Address& node);
   std::uint64_t fetches() const { return fetches_; }
   std::shared_ptr<const SlotMap> map() const;  // The same pointer while the map is the same.
 
  private:
   void run(const std::stop_token& stop);
   void fetch();
-  Address choose_source();
+  bool shunned(const Address& node) const;
+  Address choose_source() const;
 
   const Options& options_;
   mutable std::mutex mutex_;
   std::condition_variable_any wake_;
   std::shared_ptr<const SlotMap> map_;
   bool wanted_ = false;
+  std::map<Address, Instant> troubled_at_;
   std::atomic<std::uint64_t> fetches_ = 0;
 
   // The fetching thread's own.
   std::optional<Client> source_;
   Instant source_since_;
-  std::map<Address, Instant> failed_at_;
   unsigned failures_ = 0;
 
   std::jthread thread_;

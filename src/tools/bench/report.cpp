@@ -94,6 +94,8 @@ Json make_report(const Options& options, const Result& result) {
           {"threads", options.threads},
           {"connections", result.connections},
           {"pipeline", options.pipeline},
+          {"sent", tally.sent},
+          {"sent_alone", tally.sent_alone},
           {"rate", options.rate},
           {"start_unix_s", result.start_unix},
           {"seconds", seconds},

@@ -87,7 +87,8 @@ void Router::send_batches(Pool& pool) {
     Link& link = *pool.idle.front();
     pool.idle.pop_front();
     if (policy_.due_when_sent) now_ = os::now();
-    for (unsigned size = 0; size < policy_.pipeline && !pool.queue.empty(); ++size) {
+    unsigned size = 0;
+    for (; size < policy_.pipeline && !pool.queue.empty(); ++size) {
       Operation& operation = pool.queue.front();
       if (policy_.due_when_sent && operation.refusals == 0) operation.due = now_;
       traffic_.send(operation, now_, link.output());
@@ -99,6 +100,7 @@ void Router::send_batches(Pool& pool) {
       pool.queue.pop_front();
       ++pool.in_flight;
     }
+    observer_.sent(size);
     try {
       link.flush();
     } catch (const ConnectionError& error) {

@@ -21,6 +21,7 @@ class Router : Connection::Listener {
                            Instant now) = 0;
     virtual void failed(const Operation& operation, std::string_view cause, Instant now) = 0;
     virtual void retrying(std::string_view cause) = 0;
+    virtual void sent(unsigned operations) = 0;  // In one pipeline.
 
    protected:
     ~Observer() = default;

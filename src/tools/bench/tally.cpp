@@ -85,6 +85,8 @@ Tally& Tally::operator+=(const Tally& other) {
     verdicts[verdict] += other.verdicts[verdict];
   examples.insert(examples.end(), other.examples.begin(), other.examples.end());
   examples.resize(std::min(examples.size(), kExamples));
+  sent += other.sent;
+  sent_alone += other.sent_alone;
   read_back += other.read_back;
   unreachable += other.unreachable;
   return *this;

@@ -99,6 +99,8 @@ struct Tally {
   std::map<std::string, std::uint64_t> retries;  // Attempts that were refused and made again, by cause.
   std::array<std::uint64_t, 4> verdicts{};
   std::vector<std::string> examples;  // Of wrong answers.
+  std::uint64_t sent = 0;             // Attempts, with those of the warm-up.
+  std::uint64_t sent_alone = 0;       // Those that shared no pipeline.
   std::uint64_t read_back = 0;
   std::uint64_t unreachable = 0;  // Keys that could not be read back.
 };

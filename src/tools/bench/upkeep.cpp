@@ -34,7 +34,10 @@ void Router::tick() {
     pool.stalled = (pool.load() != 0 || pool.stalled) && now_ > pool.progress_at + kStalledAfter;
     if (pool.stalled) stalled_load_ += static_cast<std::int64_t>(pool.load());
     if (pool.slots != 0) {
-      troubled |= !pool.reachable || (pool.stalled && !options_.lazy_map);
+      if (!pool.reachable || (pool.stalled && !options_.lazy_map)) {
+        troubled = true;
+        watcher_.in_trouble(pool.address);
+      }
       connect(pool);
     } else {
       reroute(pool);

@@ -162,6 +162,12 @@ void Worker::retrying(std::string_view cause) {
   if (phase_ == Phase::kRun) count_cause(tally_.retries, cause);
 }
 
+void Worker::sent(unsigned operations) {
+  if (phase_ != Phase::kRun) return;
+  tally_.sent += operations;
+  if (operations == 1) ++tally_.sent_alone;
+}
+
 void Worker::note_wrong(const Operation& operation, Verdict verdict, const Answer& answer) {
   if (phase_ == Phase::kReadBack && verdict == Verdict::kStale) verdict = Verdict::kLost;
   ++tally_.verdicts[static_cast<std::size_t>(verdict)];

@@ -29,6 +29,7 @@ class Worker final : Router::Observer {
   void succeeded(const Operation& operation, Verdict verdict, const Answer& answer, Instant now) override;
   void failed(const Operation& operation, std::string_view cause, Instant now) override;
   void retrying(std::string_view cause) override;
+  void sent(unsigned operations) override;
 
   void work_through(Phase phase, const Source& source, Duration patience);
   void fill(Instant now);
