@@ -156,7 +156,9 @@ void Router::handle_error(Pool& pool, Operation& operation, std::string_view err
   const std::optional<Address> owner =
       code == "MOVED" ? Address::parse(error.substr(error.rfind(' ') + 1)) : std::nullopt;
   if (owner) {
-    route(operation.slot, pool_for(pool.shard, *owner));
+    Pool& heir = pool_for(pool.shard, *owner);
+    route(operation.slot, heir);
+    if (heir.links.empty()) connect(heir, 1);
     map_.reset();
     redirected_ = true;
   }

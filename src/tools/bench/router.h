@@ -94,7 +94,7 @@ class Router : Connection::Listener {
   Pool& pool_for(unsigned shard, const Address& address);
   void reroute(Pool& pool);
   void expire(Pool& pool);
-  void connect(Pool& pool);
+  void connect(Pool& pool, unsigned most);
 
   const Options& options_;
   const Shards& shards_;

@@ -11,7 +11,7 @@ constexpr unsigned kTicksPerRetry = 2;
 constexpr unsigned kTicksPerSweep = 20;
 constexpr Duration kStalledAfter = 100ms;
 constexpr Duration kReconnectAfter = 20ms;
-constexpr unsigned kConnectsPerTick = 32;  // For each pool.
+constexpr unsigned kConnectsPerTick = 4;  // For each pool.
 
 }  // namespace
 
@@ -38,7 +38,7 @@ void Router::tick() {
         troubled = true;
         watcher_.in_trouble(pool.address);
       }
-      connect(pool);
+      connect(pool, kConnectsPerTick);
     } else {
       reroute(pool);
       for (Link* link : std::exchange(pool.idle, {})) pool.links.erase(link->place);
@@ -101,13 +101,13 @@ void Router::expire(Pool& pool) {
 }
 
 // A node that could not be reached is probed with one connection at a time.
-void Router::connect(Pool& pool) try {
+void Router::connect(Pool& pool, unsigned most) try {
   const std::size_t wanted = pool.reachable ? widths_[pool.shard] : 1;
   if (pool.links.size() >= wanted || now_ < pool.connect_at) return;
   if (!pool.reachable) pool.connect_at = now_ + kReconnectAfter;
   if (!pool.endpoint || !pool.reachable) pool.endpoint = os::Endpoint::resolve(pool.address);
 
-  for (unsigned opened = 0; opened < kConnectsPerTick && pool.links.size() < wanted; ++opened) {
+  for (unsigned opened = 0; opened < most && pool.links.size() < wanted; ++opened) {
     os::Fd socket = os::start_connect(*pool.endpoint);
     os::checked(socket.get(), "connecting");
     std::string greeting;
