@@ -65,20 +65,42 @@ std::optional<Violation> misrouting(const World& world, NodeNumber node) {
   return std::nullopt;
 }
 
+// S13, from what was done to each seat's folder: a majority and a margin must answer, and those whose folders
+// are sound must meet every majority. A node with an empty folder has a new id, and cannot answer.
+bool disks_can_renew(const World& world, const std::vector<cluster::Seat>& seats) {
+  std::size_t answering = 0;
+  std::size_t sound = 0;
+  for (const cluster::Seat& seat : seats) {
+    const Machine& machine = world.machine(world.number_of(seat.node));
+    if (machine.folder.id != seat.node) continue;
+    ++answering;
+    if (std::ranges::count(machine.past_runs | std::views::take(machine.spoiled_runs), seat.run) == 0)
+      ++sound;
+  }
+  const std::size_t majority = seats.size() / 2 + 1;
+  return answering >= std::min(seats.size(), majority + world.due_margin(seats)) &&
+         sound + majority > seats.size();
+}
+
 }  // namespace
 
 RollHealth roll_health(const World& world) {
-  std::uint64_t newest = 0;
+  const cluster::Roll* newest = nullptr;
   RollHealth health;
   for (NodeNumber node = 0; node < world.size(); ++node) {
     if (world.process(node) == nullptr) continue;
-    const cluster::Stats stats = world.process(node)->agent().stats();
-    if (stats.roll > newest)
-      health = {stats.seats, 0, node == 0, world.process(node)->agent().map().roll().margin};
-    if (stats.roll < newest) health.known_to_all = false;
-    newest = std::max(newest, stats.roll);
-    if (stats.roll == newest && stats.seated) ++health.live;
+    const cluster::Agent& agent = world.process(node)->agent();
+    const cluster::Roll& roll = agent.map().roll();
+    if (newest != nullptr && roll.number != newest->number) health.known_to_all = false;
+    if (newest == nullptr || roll.number > newest->number) {
+      newest = &roll;
+      health.live = 0;
+    }
+    if (roll.number == newest->number && agent.stats().seated) ++health.live;
   }
+  if (newest == nullptr || newest->seats.empty()) return health;
+  health.seats = static_cast<unsigned>(newest->seats.size());
+  health.past_proof = !health.has_majority() && !disks_can_renew(world, newest->seats);
   return health;
 }
 

@@ -16,7 +16,7 @@ struct RollHealth {
   unsigned seats = 0;  // Of the newest roll that a live node knows.
   unsigned live = 0;
   bool known_to_all = true;
-  unsigned margin = 0;
+  bool past_proof = false;  // S13 allows the cluster to wait for an operator.
 
   bool has_majority() const { return 2 * live > seats; }
 };

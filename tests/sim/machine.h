@@ -29,6 +29,10 @@ struct Machine {
 
   Folder folder;
   std::optional<Folder> backup;
+  unsigned starts = 0;  // Since its folder was empty.
+  bool seated_since_backup = false;
+  std::vector<RunId> past_runs;
+  std::size_t spoiled_runs = 0;  // So many of them had ended when its folder was last damaged.
   Rings rings;
   bool ever_corrupted = false;
   bool powered = true;

@@ -13,7 +13,8 @@ namespace quorate::sim {
 namespace {
 
 constexpr const char* kUsage = R"(usage: simulate [OPTION...]
-  --seed N       the first seed (default 1)
+  --seed N       the first seed (default 1). From 100000000 on, seeds favour restarts; from 200000000, older
+                 folders; from 300000000, congestion
   --seeds N      run N seeds and sum them up. Without it, one seed runs and prints its trace
   --nodes N      a cluster of N nodes (default: the seed picks 3 to 24)
   --jobs N       processes to run seeds in (default 1)

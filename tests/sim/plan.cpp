@@ -21,6 +21,10 @@ void vary(Random& random, T& setting, std::initializer_list<std::type_identity_t
 void draw_small_shape(Random& random, Plan& plan) {
   plan.shards = one_of(random, {1U, 1U, 2U, 2U, 3U, 3U, 3U, 3U, 4U, 5U});
   plan.replicas = one_of(random, {0U, 1U, 1U, 2U, 2U, 2U, 2U, 2U, 2U, 2U, 2U, 3U});
+  if (plan.mix == Mix::kOlderFolders) {
+    plan.shards = std::max(plan.shards, 3U);
+    plan.replicas = std::max(plan.replicas, 2U);
+  }
   plan.spares = one_of(random, {0U, 0U, 0U, 1U, 1U, 2U, plan.replicas + 1});
   while (plan.nodes() < 3) ++plan.spares;
   plan.racks = one_of(random, {1U, 3U, 3U, 3U, 4U, 5U});
@@ -82,13 +86,13 @@ std::string Plan::text() const {
 
 Plan draw_plan(std::uint64_t seed, unsigned nodes) {
   Random random(~seed);
-  Plan plan{.seed = seed};
+  Plan plan{.seed = seed, .mix = static_cast<Mix>(seed / kSeedsPerMix % kMixes)};
   if (nodes == 0) {
     draw_small_shape(random, plan);
   } else {
     draw_large_shape(random, plan, nodes);
   }
-  plan.replication.ack_after_disk = random.chance(0.3);
+  plan.replication.ack_after_disk = random.chance(plan.mix == Mix::kOlderFolders ? 0.7 : 0.3);
   if (random.chance(0.6)) draw_timers(random, plan);
   if (random.chance(0.8)) draw_buffers(random, plan);
   return plan;

@@ -10,9 +10,15 @@
 
 namespace quorate::sim {
 
+// The faults that a seed favours. Each hundred million seeds take the next mix.
+enum class Mix { kGeneral, kRestarts, kOlderFolders, kCongestion };
+inline constexpr std::size_t kMixes = 4;
+inline constexpr std::uint64_t kSeedsPerMix = 100'000'000;
+
 // Its defaults are the product's, with small buffers.
 struct Plan {
   std::uint64_t seed = 1;
+  Mix mix = Mix::kGeneral;
   unsigned shards = 3;
   unsigned replicas = 2;
   unsigned spares = 0;

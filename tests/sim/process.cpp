@@ -173,7 +173,7 @@ Instant Process::bus_turn() {
   if (output.save) save(std::move(*output.save));
   for (const cluster::Record& record : output.chosen) world_.chosen(number(), record);
   const cluster::Map& map = agent_->map();
-  if (std::exchange(roll_, map.roll().number) != map.roll().number) world_.records.check_roll(number(), map);
+  if (std::exchange(roll_, map.roll().number) != map.roll().number) world_.holds_roll(number(), map);
   for (const cluster::Event& event : output.events) world_.logged(number(), event);
   for (replication::Order& order : output.orders) {
     data_thread_.post([this, order = std::move(order)] { data_->order(order); });

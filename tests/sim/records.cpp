@@ -34,12 +34,14 @@ void Records::check_order(const Record& earlier, const Record& later) {
   }
 }
 
-void Records::check_roll(NodeNumber node, const cluster::Map& map) {
+bool Records::check_roll(NodeNumber node, const cluster::Map& map) {
   const std::string roll = encoded(map.roll());
-  if (rolls_.try_emplace({map.cluster, map.roll().number}, roll).first->second != roll) {
+  const auto [known, is_new] = rolls_.try_emplace({map.cluster, map.roll().number}, roll);
+  if (known->second != roll) {
     stage_.violate("two rolls of one number",
                    fmt::format("n{} holds another roll {}", node, map.roll().number));
   }
+  return is_new;
 }
 
 void Records::check_server(NodeNumber node, const replication::View& view, Slot slot) {
@@ -87,6 +89,10 @@ void Records::lost_power(NodeNumber node) {
   for (auto& [id, copy] : copies_) copy.lost_power = copy.lost_power || copy.node == node;
 }
 
+void Records::moved(NodeNumber node) {
+  for (auto& [id, copy] : copies_) copy.moved = copy.moved || copy.node == node;
+}
+
 void Records::damaged(NodeNumber node) {
   for (auto& [id, copy] : copies_) copy.damaged = copy.damaged || copy.node == node;
 }
@@ -100,6 +106,10 @@ bool Records::can_come_back(const Record& record, bool by_synced_logs) const {
     ++logs;
   }
   return by_synced_logs && logs >= 2;
+}
+
+bool Records::all_damaged(const Record& record) const {
+  return std::ranges::all_of(record.in_sync, [&](const auto& member) { return copy(member.copy).damaged; });
 }
 
 bool Records::ever_dropped(const Record& since, CopyId copy) const {

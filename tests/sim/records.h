@@ -17,6 +17,7 @@ class Records {
     NodeNumber node = 0;
     bool proved = false;  // A later run has found that its log is complete.
     bool lost_power = false;
+    bool moved = false;    // Its node has taken a new address since.
     bool damaged = false;  // Its folder was emptied, corrupted or rolled back.
   };
 
@@ -25,8 +26,8 @@ class Records {
   // ---- Checks ----
 
   void chosen(const cluster::Record& record);
-  // Whoever holds the roll of a number holds the same one (S11 to S13).
-  void check_roll(NodeNumber node, const cluster::Map& map);
+  // Whoever holds the roll of a number holds the same one (S11 to S13). Returns whether it is new.
+  bool check_roll(NodeNumber node, const cluster::Map& map);
   // A copy runs commands only under a chosen record that makes it the slot's primary (S8).
   void check_server(NodeNumber node, const replication::View& view, Slot slot);
   // A FAIL, a record and a roll each need a majority.
@@ -36,8 +37,10 @@ class Records {
 
   void saw(NodeNumber node, const replication::Status& status);
   void lost_power(NodeNumber node);
+  void moved(NodeNumber node);
   void damaged(NodeNumber node);
   const Copy& copy(CopyId id) const { return copies_.at(id); }
+  bool all_damaged(const cluster::Record& record) const;
   // Whether S14, or a live copy, obliges the shard to serve again with no operator. Synced logs count
   // only `by_synced_logs`.
   bool can_come_back(const cluster::Record& record, bool by_synced_logs) const;

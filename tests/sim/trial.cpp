@@ -2,7 +2,7 @@
 
 #include "base/testing.h"
 #include "sim/clients.h"
-#include "sim/faults.h"
+#include "sim/faults/faults.h"
 #include "sim/health.h"
 #include "sim/operator.h"
 #include "sim/words.h"
@@ -26,14 +26,19 @@ class Trial {
     create_cluster(world_);
     clients_.start();
     world_.run_for(world_.stage.any_scale(1ms, 1s));
-    if (world_.plan.replicas > 0 && world_.stage.random.chance(0.1)) {
+    if (world_.plan.mix == Mix::kGeneral && world_.plan.replicas > 0 && world_.stage.random.chance(0.1)) {
       for (const Instant end = now() + kFaultsLast; now() < end;) demand_promotion();
+      demand_recovery();
     } else {
-      faults_.start();
-      world_.run_for(kFaultsLast);
-      faults_.stop();
+      // Recovery is judged only when faults stop, so the mix that is about recovery stops them often.
+      const int spells = world_.plan.mix == Mix::kRestarts ? world_.stage.pick(std::array{1, 3, 6}) : 1;
+      for (int spell = 0; spell < spells; ++spell) {
+        faults_.start();
+        world_.run_for(kFaultsLast / spells);
+        faults_.stop();
+        demand_recovery();
+      }
     }
-    demand_recovery();
     demand_agreement();
   }
 
@@ -83,17 +88,12 @@ class Trial {
     return "";
   }
 
-  // S13 gives up when a lost table leaves too few seats to make a majority and a margin.
-  bool roll_is_past_proof() const {
-    const RollHealth roll = roll_health(world_);
-    return faults_.table_lost() && !roll.has_majority() && roll.seats - 1 < roll.seats / 2 + 1 + roll.margin;
-  }
-
   // S14 waits for word of each in-sync copy. Of an emptied folder, the only word is a node in its first life
   // at the old address.
   bool is_never_heard_of(const cluster::Member& member) const {
     const Machine& machine = world_.machine(world_.number_of(member.node));
     if (machine.folder.id == member.node || machine.process == nullptr) return false;
+    if (!world_.records.copy(member.copy).moved && machine.starts == 1) return false;
     const cluster::Map& map = machine.process->agent().map();
     const cluster::NodeEntry* former = map.node(member.node);
     return former != nullptr && (former->address != machine.address || !map.nodes().front().in_first_life());
@@ -111,8 +111,8 @@ class Trial {
   }
 
   bool call_operator_if_allowed() {
-    if (!roll_is_past_proof() && !(roll_health(world_).has_majority() && a_shard_is_past_proof()))
-      return false;
+    const RollHealth roll = roll_health(world_);
+    if (!roll.past_proof && !(roll.has_majority() && a_shard_is_past_proof())) return false;
     const Nodes staying = world_.nodes([&](NodeNumber node) {
       return world_.process(node) != nullptr && !world_.process(node)->stopping();
     });

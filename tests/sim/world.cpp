@@ -49,6 +49,7 @@ bool World::run_until(const std::function<bool()>& done, Duration limit, Duratio
 void World::new_folder(Machine& machine) {
   machine.folder = {};
   machine.backup.reset();
+  machine.starts = 0;
   auto& id = machine.folder.id.bytes;
   std::ranges::generate(id, [&] { return static_cast<std::uint8_t>(stage.random()); });
   // The second half of the id's short form, which the nodes' own messages show, reads as the node's number.
@@ -63,11 +64,14 @@ void World::start(NodeNumber node) {
   if (machine.process != nullptr) return;
   stage.trace(Detail::kSteps, node, "* starts as {}", machine.folder.id.brief());
   machine.powered = true;
+  ++machine.starts;
   machine.process = &processes_.emplace_back(*this, machine);
 }
 
 void World::end_process(Machine& machine) {
-  if (machine.process != nullptr) std::exchange(machine.process, nullptr)->end(machine.powered);
+  if (machine.process == nullptr) return;
+  machine.past_runs.push_back(machine.process->agent().map().node(machine.folder.id)->run);
+  std::exchange(machine.process, nullptr)->end(machine.powered);
 }
 
 void World::kill(NodeNumber node) {
@@ -111,13 +115,21 @@ void World::regain(const Nodes& nodes, Loss loss) {
 
 void World::back_up(NodeNumber node) {
   stage.trace(Detail::kSteps, node, "* has its folder copied");
-  machines_[node].backup = machines_[node].folder.copy();
+  Machine& machine = machines_[node];
+  machine.backup = machine.folder.copy();
+  machine.seated_since_backup =
+      machine.process == nullptr || machine.process->agent().map().roll().seat_of(machine.folder.id);
+}
+
+void World::discard_backups() {
+  for (Machine& machine : machines_) machine.backup.reset();
 }
 
 void World::damage(NodeNumber node, Damage damage) {
   Machine& machine = machines_[node];
   QUORATE_CHECK(machine.process == nullptr);
   records.damaged(node);
+  machine.spoiled_runs = machine.past_runs.size();
   machine.ever_corrupted = machine.ever_corrupted || damage == Damage::kCorrupt;
   std::string what = "an empty folder";
   if (damage == Damage::kOlder) {
@@ -143,6 +155,7 @@ void World::change_address(NodeNumber node) {
   if (machine.address.port != 0) by_port_[machine.address.port] = kNobody;
   machine.address = {fmt::format("n{}", node), static_cast<std::uint16_t>(by_port_.size())};
   by_port_.push_back(node);
+  records.moved(node);
   if (stage.now() != Instant()) stage.trace(Detail::kSteps, node, "* moves to {}", machine.address.text());
 }
 
@@ -168,6 +181,12 @@ Nodes World::all_but(const Nodes& some) const {
 
 Nodes World::rack(unsigned rack) const {
   return nodes([&](NodeNumber node) { return machines_[node].rack == rack; });
+}
+
+unsigned World::due_margin(const std::vector<cluster::Seat>& seats) const {
+  std::map<unsigned, unsigned> on_host;
+  for (const cluster::Seat& seat : seats) ++on_host[machines_[number_of(seat.node)].host];
+  return std::max(static_cast<unsigned>(seats.size() / 10), std::ranges::max(on_host | std::views::values));
 }
 
 Nodes World::members(ShardId shard) const {
@@ -274,7 +293,19 @@ void World::logged(NodeNumber node, const cluster::Event& event) {
 void World::chosen(NodeNumber node, const cluster::Record& record) {
   if (stage.tracing(Detail::kSteps)) stage.trace(Detail::kSteps, node, "CHOSEN {}", words(*this, record));
   records.chosen(record);
+  // A claim that was in flight can drop the one copy whose folder was spared. No promise covers that.
+  if (record.in_sync.size() > 1 && records.all_damaged(record)) history.accept_loss(record.slots, false);
   check_copies_hold(record.shard());
+}
+
+void World::holds_roll(NodeNumber node, const cluster::Map& map) {
+  const cluster::Roll& roll = map.roll();
+  Machine& machine = machines_[node];
+  machine.seated_since_backup = machine.seated_since_backup || roll.seat_of(machine.folder.id);
+  if (records.check_roll(node, map) && !roll.seats.empty() && roll.margin < due_margin(roll.seats)) {
+    stage.violate("a roll's margin is too small",
+                  fmt::format("roll {} has {}, not {}", roll.number, roll.margin, due_margin(roll.seats)));
+  }
 }
 
 void World::reported(NodeNumber node, const replication::Report& report) {

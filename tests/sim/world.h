@@ -39,6 +39,7 @@ class World {
   void lose(const Nodes& nodes, Loss loss);
   void regain(const Nodes& nodes, Loss loss);
   void back_up(NodeNumber node);
+  void discard_backups();
   // For a node that is down.
   void damage(NodeNumber node, Damage damage);
   void change_address(NodeNumber node);
@@ -52,6 +53,8 @@ class World {
   Nodes all() const;
   Nodes all_but(const Nodes& some) const;
   Nodes rack(unsigned rack) const;
+  // How many rolled-back disks S13 requires a cold start of these seats to outvote.
+  unsigned due_margin(const std::vector<cluster::Seat>& seats) const;
   // By the newest chosen record, the primary first.
   Nodes members(ShardId shard) const;
   // The copy's process, if the copy is still alive in it.
@@ -79,6 +82,7 @@ class World {
   void reach(std::string_view moment, NodeNumber node);
   void logged(NodeNumber node, const cluster::Event& event);
   void chosen(NodeNumber node, const cluster::Record& record);
+  void holds_roll(NodeNumber node, const cluster::Map& map);
   void reported(NodeNumber node, const replication::Report& report);
   // A primary has released the replies of commands that ran up to there.
   void answered(Tenure tenure, Offset end);

@@ -1,7 +1,9 @@
 // Random faults, within the bounds that the design states: until the cluster is back at full strength, at
-// most one folder is older, corrupt or empty, or else one of each shard on nodes that hold no seat.
+// most one folder is older, corrupt or empty, or else one of each shard on nodes that hold no seat, or
+// all but one of a single shard are older.
 #pragma once
 
+#include <array>
 #include <map>
 
 #include "sim/world.h"
@@ -16,13 +18,11 @@ class Faults {
   void start();
   // Undoes every fault, and makes no more.
   void stop();
-  // Whether a folder that may have held a seat's table has been emptied or corrupted.
-  bool table_lost() const { return table_lost_; }
 
  private:
   struct Kind {
     void (Faults::*strike)(const Nodes& victims, Duration lasting);
-    unsigned weight;
+    std::array<unsigned, kMixes> weights;
   };
 
   void strike_next();
@@ -35,9 +35,9 @@ class Faults {
   void start_once_stopped(NodeNumber node);
   void back_up(NodeNumber node);
   void spoil(NodeNumber node);
+  Nodes choose_older(ShardId shard, const Nodes& stopped);
   void note(const char* what, const Nodes& victims, Duration lasting);
-  template <typename Act>
-  void for_processes(const Nodes& victims, Act act);
+  void for_processes(const Nodes& victims, const std::function<void(Process&)>& act);
 
   void kill(const Nodes& victims, Duration lasting);
   void kill_during_disk_work(const Nodes& victims, Duration lasting);
@@ -45,11 +45,14 @@ class Faults {
   void cut_power(const Nodes& victims, Duration lasting);
   void spoil_folder(const Nodes& victims, Duration lasting);
   void cold_start(const Nodes& victims, Duration lasting);
+  void restart_all(const Nodes& victims, Duration lasting);
+  void roll_back_a_shard(const Nodes& victims, Duration lasting);
   void readdress(const Nodes& victims, Duration lasting);
   void pause(const Nodes& victims, Duration lasting);
   void starve(const Nodes& victims, Duration lasting);
   void partition(const Nodes& victims, Duration lasting);
   void degrade_network(const Nodes& victims, Duration lasting);
+  void congest(const Nodes& victims, Duration lasting);
   void censor(const Nodes& victims, Duration lasting);
   void reset_links(const Nodes& victims, Duration lasting);
   void trouble_disk(const Nodes& victims, Duration lasting);
@@ -66,11 +69,11 @@ class Faults {
   Duration longest_;
   bool aims_;
   bool running_ = false;
+  unsigned spell_ = 0;  // Counts the calls of start().
   std::string_view aimed_at_;
   std::map<unsigned, Task> undos_;
   unsigned last_undo_ = 0;
   bool folder_spoiled_ = false;
-  bool table_lost_ = false;
   std::vector<bool> backed_up_with_seat_;
 };
 

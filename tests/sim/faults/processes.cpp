@@ -1,0 +1,98 @@
+// Faults in processes, their power and their clocks.
+#include "sim/faults/faults.h"
+
+namespace quorate::sim {
+
+using Part = Process::Part;
+
+void Faults::restart_after(NodeNumber node, Duration delay) {
+  undo_after(stage_.random.between(delay * 3 / 4, delay), [this, node] { world_.start(node); });
+}
+
+void Faults::kill(const Nodes& victims, Duration lasting) {
+  for (const NodeNumber node : victims) {
+    world_.kill(node);
+    restart_after(node, lasting);
+  }
+}
+
+void Faults::kill_during_disk_work(const Nodes& victims, Duration lasting) {
+  const bool power = stage_.random.chance(0.3);
+  for_processes({stage_.pick(victims)}, [&](Process& process) {
+    const Nodes victim{process.number()};
+    process.interrupt_disk_work(static_cast<unsigned>(stage_.random.below(12)), [=, this] {
+      stage_.trace(Detail::kSteps, victim[0], "* is interrupted in its disk work");
+      if (power) world_.cut_power(victim[0]);
+      kill(victim, lasting);
+    });
+    undo_after(20s, [&process] { process.spare_disk_work(); });
+  });
+}
+
+void Faults::start_once_stopped(NodeNumber node) {
+  const Process* process = world_.process(node);
+  if (process != nullptr && process->stopping()) {
+    return stage_.after(20ms, [this, node] { start_once_stopped(node); });
+  }
+  world_.start(node);
+}
+
+void Faults::terminate(const Nodes& victims, Duration lasting) {
+  note("SIGTERM stops", victims, lasting);
+  const bool leave_first = stage_.random.chance(0.8);
+  for_processes(victims, [&](Process& process) {
+    if (process.stopping()) return;
+    process.stop(leave_first);
+    undo_after(lasting, [this, node = process.number()] { start_once_stopped(node); });
+  });
+}
+
+// Machines never die quite together.
+void Faults::cut_power(const Nodes& victims, Duration lasting) {
+  const bool rings_left = stage_.random.chance(0.3);
+  const Duration spread = stage_.any_scale(10us, 2s);
+  for (const NodeNumber node : victims) {
+    stage_.after(node == victims[0] ? 0us : stage_.random.between(0us, spread), [=, this] {
+      if (!running_) return;
+      world_.cut_power(node, rings_left);
+      restart_after(node, lasting);
+    });
+  }
+}
+
+void Faults::readdress(const Nodes& victims, Duration lasting) {
+  kill(victims, lasting);
+  for (const NodeNumber node : victims) world_.change_address(node);
+}
+
+void Faults::pause(const Nodes& victims, Duration lasting) {
+  constexpr std::array kNames{"pause the data thread of", "pause the bus thread of", "hang the disk of",
+                              "pause"};
+  const Part part =
+      stage_.pick(std::array{Part::kAll, Part::kAll, Part::kAll, Part::kData, Part::kBus, Part::kDisk});
+  note(kNames[static_cast<int>(part)], victims, lasting);
+  for_processes(victims, [&](Process& process) {
+    process.pause(part);
+    undo_after(lasting, [&process, part] { process.resume(part); });
+  });
+}
+
+void Faults::starve(const Nodes& victims, Duration lasting) {
+  note("starve the CPU of", victims, lasting);
+  const Duration lag = stage_.any_scale(2ms, 600ms);
+  for_processes(victims, [&](Process& process) {
+    process.set_lag(lag);
+    undo_after(lasting, [this, &process] { process.set_lag(world_.plan.thread_lag); });
+  });
+}
+
+void Faults::skew_clock(const Nodes& victims, Duration lasting) {
+  note("skew the clock of", victims, lasting);
+  for_processes(victims, [&](Process& process) {
+    if (stage_.random.chance(0.3)) return process.jump_clock(stage_.any_scale(10ms, 3600s));
+    process.set_clock_rate(stage_.pick(std::array{10, 50, 90, 110, 200, 500}));
+    undo_after(lasting, [&process] { process.set_clock_rate(100); });
+  });
+}
+
+}  // namespace quorate::sim

@@ -1,0 +1,140 @@
+#include "sim/faults/faults.h"
+
+#include <fmt/ranges.h>
+
+#include <array>
+
+#include "sim/health.h"
+
+namespace quorate::sim {
+namespace {
+
+constexpr std::array<std::string_view, 16> kMoments{
+    "suspect", "fail", "stand", "stand",      "take-over", "evict",     "admit",       "renewal",
+    "save",    "hold", "held",  "rebuilding", "remnants",  "caught-up", "transferred", "move"};
+
+}  // namespace
+
+Faults::Faults(World& world)
+    : world_(world),
+      stage_(world.stage),
+      gap_(stage_.any_scale(400ms, 8s)),
+      longest_(stage_.pick(std::array<Duration, 3>{1s, 6s, 20s})),
+      aims_(stage_.random.chance(0.6)),
+      backed_up_with_seat_(world.size()) {
+  // The weights are for each Mix in turn.
+  constexpr std::array<Kind, 22> kAll{{{&Faults::kill, {5, 5, 2, 5}},
+                                       {&Faults::kill_during_disk_work, {2, 1, 1, 0}},
+                                       {&Faults::terminate, {2, 2, 1, 2}},
+                                       {&Faults::cut_power, {2, 2, 2, 2}},
+                                       {&Faults::spoil_folder, {3, 6, 2, 1}},
+                                       {&Faults::cold_start, {1, 4, 1, 1}},
+                                       {&Faults::readdress, {1, 2, 1, 1}},
+                                       {&Faults::pause, {5, 2, 2, 5}},
+                                       {&Faults::starve, {1, 1, 0, 2}},
+                                       {&Faults::partition, {6, 3, 2, 6}},
+                                       {&Faults::degrade_network, {3, 1, 1, 3}},
+                                       {&Faults::censor, {5, 5, 2, 3}},
+                                       {&Faults::reset_links, {2, 0, 1, 2}},
+                                       {&Faults::trouble_disk, {3, 3, 2, 1}},
+                                       {&Faults::skew_clock, {1, 0, 0, 1}},
+                                       {&Faults::hand_over, {3, 2, 2, 2}},
+                                       {&Faults::drain, {1, 1, 1, 1}},
+                                       {&Faults::forget, {1, 3, 1, 1}},
+                                       {&Faults::reshard, {2, 3, 2, 1}},
+                                       {&Faults::restart_all, {0, 6, 0, 0}},
+                                       {&Faults::roll_back_a_shard, {0, 0, 10, 0}},
+                                       {&Faults::congest, {0, 0, 0, 6}}}};
+  const auto mix = static_cast<std::size_t>(world.plan.mix);
+  const double share = stage_.pick(std::array{0.15, 0.4, 0.4, 0.8});
+  while (kinds_.empty()) {
+    for (const Kind& kind : kAll) {
+      const unsigned weight = kind.weights[mix];
+      const bool defines_mix = kind.weights[0] == 0;
+      if (weight > 0 && (defines_mix || stage_.random.chance(share)))
+        kinds_.insert(kinds_.end(), weight, kind);
+    }
+  }
+}
+
+void Faults::start() {
+  running_ = true;
+  ++spell_;
+  world_.on_moment = [this](std::string_view moment, NodeNumber node) { aim(moment, node); };
+  for (const NodeNumber node : world_.all()) {
+    stage_.after(stage_.any_scale(50ms, 20s), [this, node] { back_up(node); });
+  }
+  strike_next();
+}
+
+void Faults::stop() {
+  stage_.trace(Detail::kSteps, kNobody, "* faults stop");
+  running_ = false;
+  world_.on_moment = nullptr;
+  while (!undos_.empty()) undos_.extract(undos_.begin()).mapped()();
+}
+
+void Faults::strike_next() {
+  if (!running_) return;
+  if (folder_spoiled_ && !weakness(world_)) folder_spoiled_ = false;
+  strike(draw_victims());
+  if (aims_) aimed_at_ = stage_.pick(kMoments);
+  const Duration gap =
+      stage_.random.chance(0.3) ? stage_.any_scale(100us, gap_) : stage_.random.between(0us, 2 * gap_);
+  stage_.after(gap, [this, spell = spell_] {
+    if (spell == spell_) strike_next();
+  });
+}
+
+void Faults::strike(const Nodes& victims) {
+  const Duration lasting = stage_.any_scale(stage_.random.chance(0.2) ? 1ms : 200ms, longest_);
+  if (running_ && !victims.empty()) (this->*stage_.pick(kinds_).strike)(victims, lasting);
+}
+
+void Faults::aim(std::string_view moment, NodeNumber node) {
+  if (moment != aimed_at_) return;
+  aimed_at_ = stage_.random.chance(0.4) ? stage_.pick(kMoments) : "";
+  const Duration delay = stage_.any_scale(1us, 4 * (world_.plan.latency + world_.plan.sync_time));
+  stage_.after(delay, [this, node] { strike(stage_.random.chance(0.7) ? Nodes{node} : draw_victims()); });
+}
+
+ShardId Faults::any_shard() {
+  const auto& shards = world_.records.newest();
+  return std::next(shards.begin(), static_cast<int>(stage_.random.below(shards.size())))->first;
+}
+
+Nodes Faults::draw_victims() {
+  const Machine& any = world_.machine(static_cast<NodeNumber>(stage_.random.below(world_.size())));
+  const Nodes members = world_.members(any_shard());
+  const std::uint64_t draw = stage_.random.below(100);
+  if (draw < 25) return {members.front()};
+  if (draw < 50) return {any.number};
+  if (draw < 58) return {members.back()};
+  if (draw < 64) return {members.begin() + 1, members.end()};
+  if (draw < 70) return {members.begin(), members.end() - 1};
+  if (draw < 76) return members;
+  if (draw < 80) return world_.nodes([&](NodeNumber node) { return world_.machine(node).host == any.host; });
+  if (draw < 90) return world_.rack(any.rack);
+  if (draw < 96) return world_.nodes([&](NodeNumber) { return stage_.random.chance(0.35); });
+  return world_.all();
+}
+
+void Faults::undo_after(Duration delay, Task undo) {
+  undos_[++last_undo_] = std::move(undo);
+  stage_.after(delay, [this, id = last_undo_] {
+    if (auto due = undos_.extract(id)) due.mapped()();
+  });
+}
+
+void Faults::note(const char* what, const Nodes& victims, Duration lasting) {
+  stage_.trace(Detail::kSteps, kNobody, "* {} n{} for {:.3f} s", what, fmt::join(victims, ",n"),
+               seconds(lasting));
+}
+
+void Faults::for_processes(const Nodes& victims, const std::function<void(Process&)>& act) {
+  for (const NodeNumber node : victims) {
+    if (Process* process = world_.process(node)) act(*process);
+  }
+}
+
+}  // namespace quorate::sim
