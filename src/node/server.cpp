@@ -45,6 +45,17 @@ storage::Options storage_options(const Settings& settings) {
   return options;
 }
 
+// The other in-sync nodes of this node's shard: its primary, and those that may succeed it.
+std::vector<Address> mates(const cluster::Routing& routing) {
+  std::vector<Address> addresses;
+  const cluster::Routing::Node& self = routing.nodes[routing.self];
+  for (const cluster::Routing::Node& node : routing.nodes) {
+    if (&node != &self && node.in_sync && !node.failed && node.shard == self.shard)
+      addresses.push_back(node.address);
+  }
+  return addresses;
+}
+
 os::LogLevel log_level(std::string_view name) {
   using enum os::LogLevel;
   return name == "debug" ? kDebug : name == "info" ? kInfo : name == "warning" ? kWarning : kError;
@@ -137,6 +148,7 @@ void Server::read_news(Instant now) {
                             topology.forget();
                             for (const auto& node : router.routing().nodes) resolver_.learn(node.address);
                             links.set_cluster(router.routing().cluster);
+                            links.stand_by(mates(router.routing()));
                             broadcaster.update(router.routing());
                           },
                           [&](replication::Order& order) { replica.order(std::move(order), now); },

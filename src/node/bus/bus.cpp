@@ -12,6 +12,9 @@ namespace {
 constexpr std::size_t kMostUnloggedTurns = 10'000;
 constexpr int kNiceness = -10;
 
+// Where allowed, probes and votes outrun a busy machine's work.
+void raise_priority() { ::setpriority(PRIO_PROCESS, ::gettid(), kNiceness); }
+
 cluster::Options options_for(const Settings& settings) {
   cluster::Options options;
   options.node_timeout = settings.node_timeout;
@@ -77,7 +80,8 @@ cluster::Stats Bus::agent_stats() const {
 
 void Bus::run() {
   ::pthread_setname_np(::pthread_self(), "bus");
-  ::setpriority(PRIO_PROCESS, ::gettid(), kNiceness);  // Where allowed, probes outrun a busy machine's work.
+  raise_priority();
+  saver_.post(raise_priority);
   while (!silenced_) {
     const Instant now = os::now();
     for (const Task& task : tasks_.collect()) task(now);

@@ -24,6 +24,7 @@ static_assert(sizeof(Hello) == 32);
 constexpr Duration kHandshakeTime = 3s;
 constexpr auto kKeepAlive = 15s;
 constexpr std::size_t kMostUnproven = 2048;
+constexpr Duration kRedialStandbyAfter = 300ms;
 constexpr Duration kLogRejectionsEvery = 10s;
 
 template <typename Plain>
@@ -138,7 +139,39 @@ void Links::accept(os::Fd socket) {
   add().open(std::move(socket), tls_ != nullptr ? tls_->accept(true) : nullptr);
 }
 
+LinkId Links::Standby::give_up() {
+  dial_at = os::now() + kRedialStandbyAfter;
+  return std::exchange(link, {});
+}
+
+void Links::stand_by(const std::vector<Address>& nodes) {
+  std::erase_if(standbys_, [&](const Standby& standby) {
+    const bool wanted = std::ranges::find(nodes, standby.node) != nodes.end();
+    if (!wanted) close(standby.link);
+    return !wanted;
+  });
+  for (const Address& node : nodes) {
+    if (std::ranges::find(standbys_, node, &Standby::node) == standbys_.end()) standbys_.push_back({node});
+  }
+}
+
+Instant Links::dial_standbys(Instant now) {
+  Instant due = kNever;
+  for (Standby& standby : standbys_) {
+    if (!standby.link && now >= standby.dial_at) standby.link = open(standby.node, Purpose::kReplication);
+    if (!standby.link) due = std::min(due, standby.dial_at);
+  }
+  return due;
+}
+
 LinkId Links::connect(const Address& node, Purpose purpose) {
+  const auto standby = std::ranges::find(standbys_, node, &Standby::node);
+  if (purpose != Purpose::kReplication || standby == standbys_.end() || !standby->link)
+    return open(node, purpose);
+  return standby->give_up();
+}
+
+LinkId Links::open(const Address& node, Purpose purpose) {
   Link& link = add();
   link.stage = Link::Stage::kUndialled;
   link.purpose = purpose;
@@ -183,6 +216,11 @@ void Links::close(LinkId id) {
 
 void Links::lose(Link& link) {
   close(link.id);
+  if (const auto standby = std::ranges::find(standbys_, link.id, &Standby::link);
+      standby != standbys_.end()) {
+    standby->give_up();
+    return;
+  }
   if (!link.known_to_user()) return;
   link.user().on_link_closed(link.id);
   loop_.wake();  // The user gets a turn to act on it.
@@ -199,7 +237,7 @@ void Links::reject(Link& link, std::string_view why) {
 
 Instant Links::tick(Instant now) {
   closed_.clear();
-  Instant due = listener_.tick(now);
+  Instant due = std::min(listener_.tick(now), dial_standbys(now));
   if (unproven_.empty()) return due;
   for (const LinkId id : std::exchange(unproven_, {})) {
     Link* const link = find(id);

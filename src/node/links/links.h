@@ -42,6 +42,8 @@ class Links {
 
   void set_user(Purpose purpose, LinkUser& user) { users_[static_cast<std::size_t>(purpose)] = &user; }
   void set_cluster(ClusterId cluster);
+  // Keeps an idle replication link to each of these nodes, so that connect() need not wait for a handshake.
+  void stand_by(const std::vector<Address>& nodes);
 
   // These follow replication::Host, and ignore a link that has closed.
   LinkId connect(const Address& node, Purpose purpose);
@@ -55,7 +57,16 @@ class Links {
 
  private:
   class Link;
+  struct Standby {
+    Address node;
+    LinkId link;
+    Instant dial_at{};
 
+    LinkId give_up();  // Another is dialled a little later.
+  };
+
+  LinkId open(const Address& node, Purpose purpose);
+  Instant dial_standbys(Instant now);
   Link& add();
   Link* find(LinkId id) const;
   void accept(os::Fd socket);
@@ -74,6 +85,7 @@ class Links {
   LinkId last_id_;
   absl::flat_hash_map<LinkId, std::unique_ptr<Link>> links_;
   std::vector<LinkId> unproven_;
+  std::vector<Standby> standbys_;
   std::vector<std::unique_ptr<Link>> closed_;
   Instant quiet_until_{};  // Limits the log of rejections.
 };
