@@ -31,16 +31,6 @@ void show_shard(const Json& shard) {
   fmt::print("  At risk: {}\n\n", shown(shard.at("risk")));
 }
 
-void show_lost_roll(const Json& report) {
-  fmt::print(
-      "The roll is lost: {}.\n"
-      "Recovery forms a new one from the nodes in reach, and gives the cluster a new id. The other nodes are "
-      "then\n"
-      "refused for good, and any write that only they hold is lost. If they may still be running, stop them "
-      "first.\n\n",
-      shown(report.at("roll")));
-}
-
 // Whether what `report` set out to recover has come back.
 bool recovered(const Json& report, const Json& status) {
   if (report.at("roll_lost")) return status.at("roll").at("live") >= status.at("roll").at("majority");
@@ -58,7 +48,7 @@ Json recover_step(tools::Client& client, const Options& options) {
   const Json& shards = report.at("shards");
   if (!report.at("roll_lost") && shards.empty()) return nullptr;
   if (report.at("roll_lost")) {
-    show_lost_roll(report);
+    fmt::print("The roll is lost: {}\n\n", shown(report.at("roll")));
   } else {
     std::ranges::for_each(shards, show_shard);
     if (std::ranges::all_of(shards, [](const Json& shard) { return shard.at("choice").is_null(); })) {

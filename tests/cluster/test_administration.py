@@ -46,6 +46,19 @@ def test_draining_a_rack_costs_no_errors(cluster, load):
     assert quorate("drain", cluster.address, "--rack", "no-such-rack", check=False).returncode == 1
 
 
+@pytest.mark.parametrize("scope", ["node", "host"])
+def test_a_spare_relieves_a_drained_primary(make_cluster, load, scope):
+    cluster = make_cluster(shards=1)
+    traffic = load(cluster, timeout=20)
+    old = cluster.primary()
+    spare = cluster.add_node(old.rack, host="another")
+    quorate("drain", cluster.address, f"--{scope}", old.address if scope == "node" else old.rack)
+    wait_until(lambda: spare in cluster.copies() and old not in cluster.copies(), "the spare's turn")
+    old.kill()
+    traffic.wait_served()
+    assert traffic.finish()["errors_by_cause"] == {}
+
+
 def test_a_dead_node_is_replaced_and_forgotten(make_cluster):
     cluster = make_cluster(shards=1)
     assert cluster.call("SET", "key", "kept") == "OK"

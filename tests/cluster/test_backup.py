@@ -1,9 +1,10 @@
 """quorate backup and quorate restore."""
 
+import subprocess
 import threading
 
 import pytest
-from harness import quorate
+from harness import QUORATE, quorate
 
 
 def fill(cluster):
@@ -67,6 +68,22 @@ def test_a_shard_is_saved_at_one_position_under_load(make_cluster, load, folder)
     target = make_cluster(shards=2, replicas=0)
     target.run("restore", target.address, folder / "backup")
     assert sum(map(int, target.call("MGET", *accounts))) == 100 * len(accounts)
+
+
+def test_a_backup_outlasts_a_failover_and_shows_its_progress(make_cluster, folder):
+    source = make_cluster(shards=1, node_timeout="10s", evict_after="10s")
+    _, reads = fill(source)
+    old = source.primary()
+    old.pause()
+    command = [QUORATE, "backup", source.awake()[0].address, folder / "backup"]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as backup:
+        assert "0 of 1 shards" in backup.stderr.readline()
+        old.kill()
+        assert backup.wait(120) == 0, backup.stderr.read()
+
+    target = make_cluster(shards=1, replicas=0)
+    target.run("restore", target.address, folder / "backup")
+    assert [target.call(*read) for read in reads] == [source.call(*read) for read in reads]
 
 
 def test_refuses_to_harm(make_cluster, folder):

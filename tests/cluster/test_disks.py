@@ -58,6 +58,18 @@ def test_rings_do_not_outlast_their_use(make_cluster, folder):
     assert not list(rings.iterdir())
 
 
+def test_the_ring_of_a_node_that_is_gone_for_good_is_removed_by_the_next(make_cluster, folder):
+    rings = folder / "rings"
+    rings.mkdir()
+    cluster = make_cluster(shards=1, ring_folder=rings)
+    gone, resting = cluster.replicas()
+    cluster.kill([gone, resting])
+    shutil.rmtree(gone.dir)
+    cluster.add_node()
+    owners = {ring.read_bytes()[:4096].rstrip(b"\0").decode() for ring in rings.iterdir()}
+    assert owners == {str(node.dir) for node in cluster.nodes if node is not gone}
+
+
 def test_a_write_that_waitaof_covers_survives_recovery(make_cluster):
     cluster = make_cluster(shards=1)
     with cluster.primary().connect() as connection:

@@ -22,6 +22,10 @@ def home(folder):
     return folder / "my cluster"
 
 
+def up_one_shard(home, port, *options, check=True):
+    return quorate("up", "--shards", 1, "--port", port, "--dir", home, "--detach", *options, check=check)
+
+
 def nodes(home):
     return json.loads((home / "nodes.json").read_text())
 
@@ -54,7 +58,7 @@ def test_up_serves_at_once_and_comes_back_after_down(home, port):
 
 
 def test_down_stops_paused_nodes_and_those_restarted_by_hand(home, port):
-    quorate("up", "--shards", 1, "--port", port, "--dir", home, "--detach")
+    up_one_shard(home, port)
     first, second, _ = nodes(home)
     os.kill(first["pid"], signal.SIGKILL)
     wait_until(lambda: not Path(f"/proc/{first['pid']}/fd/0").exists() and not answers(port))
@@ -83,7 +87,7 @@ def test_nodes_end_with_a_foreground_up(home, port, stop):
 
 
 def test_supervisor_restarts_crashed_and_frozen_nodes(home, port):
-    quorate("up", "--shards", 1, "--port", port, "--dir", home, "--detach", "--supervise")
+    up_one_shard(home, port, "--supervise")
     for index, fault in enumerate([signal.SIGKILL, signal.SIGSTOP]):
         old = nodes(home)[index]
         os.kill(old["pid"], fault)
@@ -94,28 +98,17 @@ def test_supervisor_restarts_crashed_and_frozen_nodes(home, port):
 
 def test_a_failed_start_says_why_and_leaves_nothing_running(home, port):
     with socket.create_server(("127.0.0.1", port + 1)):
-        failed = quorate("up", "--shards", 1, "--port", port, "--dir", home, "--detach", check=False)
+        failed = up_one_shard(home, port, check=False)
     assert failed.returncode == 1 and "in use" in failed.stderr
     assert not answers(port)
     typo = quorate("up", "--port", port, "--dir", home, "--set", "node-timeot=500", check=False)
     assert typo.returncode == 1 and "node-timeot" in typo.stderr
-    quorate("up", "--shards", 1, "--port", port, "--dir", home, "--detach")
+    up_one_shard(home, port)
 
 
 def test_tools_read_the_password_from_a_file_or_the_environment(folder, home, port):
     (folder / "password").write_bytes(b"\xef\xbb\xbfcorrect horse battery \r\n")
-    quorate(
-        "up",
-        "--shards",
-        1,
-        "--port",
-        port,
-        "--dir",
-        home,
-        "--detach",
-        "--set",
-        f"password-file={folder}/password",
-    )
+    up_one_shard(home, port, f"--set=password-file={folder}/password")
     address = f"127.0.0.1:{port}"
     assert "QUORATE_PASSWORD" in quorate("status", address, check=False).stderr
     assert "WRONGPASS" in quorate("status", address, check=False, env={"QUORATE_PASSWORD": "no"}).stderr
@@ -136,33 +129,10 @@ def test_tools_speak_tls(folder, home, port):
 
     ours, other = certificate("ours"), certificate("other")
     settings = ["tls=all", f"tls-cert-file={ours}", f"tls-key-file={folder}/ours.key", f"tls-ca-file={ours}"]
-    quorate(
-        "up",
-        "--shards",
-        1,
-        "--port",
-        port,
-        "--dir",
-        home,
-        "--detach",
-        *(f"--set={item}" for item in settings),
-    )
+    up_one_shard(home, port, *(f"--set={item}" for item in settings))
     address = f"127.0.0.1:{port}"
     assert "TLS" in quorate("status", address, "--tls-ca-file", other, check=False).stderr
-    load = [
-        "--keys",
-        100,
-        "--duration",
-        0.5,
-        "--value-size",
-        100_000,
-        "--pipeline",
-        4,
-        "--connections",
-        4,
-        "--timeout",
-        30,
-    ]
+    load = "--keys 100 --duration 0.5 --value-size 100000 --pipeline 4 --connections 4 --timeout 30".split()
     report = json.loads(quorate("bench", address, "--tls-ca-file", ours, "--json", *load).stdout)
     assert report["operations"] > 0 and report["errors"] == 0
 

@@ -38,6 +38,16 @@ def test_a_rolling_restart_costs_no_errors_and_primaries_spread_again(cluster, l
     write_everywhere(cluster)
 
 
+def test_sigterm_hands_over_and_leaves_the_in_sync_set_and_the_roll(cluster, load):
+    traffic = load(cluster, timeout=20)
+    old = cluster.primary(0)
+    assert old.terminate() == 0
+    wait_until(lambda: old not in cluster.copies(0) and old.id not in cluster.status()["roll"]["seats"])
+    told = " ".join(event["text"] for node in cluster.awake() for event in node.admin("EVENTS"))
+    assert f"({old.address}) handed over" in told and "in-sync set: it is stopping" in told
+    assert traffic.finish()["errors_by_cause"] == {}
+
+
 def test_a_hand_over_asked_for_twice_happens_once(make_cluster, load):
     cluster = make_cluster(shards=1)
     traffic = load(cluster, rate=0, connections=8, pipeline=4, timeout=20)
@@ -81,26 +91,3 @@ def test_status_says_when_copies_must_share_a_rack(make_cluster):
     cluster = make_cluster(shards=2, racks=2)
     assert "placement" in {problem["kind"] for problem in cluster.status()["problems"]}
     assert "rack" in quorate("status", cluster.address).stdout.partition("What is wrong")[2]
-
-
-def test_nodes_find_each_other_on_new_addresses(cluster):
-    write_everywhere(cluster)
-    ids = [node.id for node in cluster.nodes]
-
-    def move(nodes):
-        cluster.kill(nodes)
-        for node in nodes:
-            node.port = cluster.take_port()
-        cluster.start(nodes)
-        cluster.wait_healthy()
-        assert [node.id for node in cluster.nodes] == ids
-        addresses = {node.id: node.address for node in cluster.nodes}
-        for node in cluster.nodes:
-            wait_until(lambda: {n["id"]: n["address"] for n in node.admin("STATUS")["nodes"]} == addresses)  # noqa: B023
-        for shard in range(3):
-            redirect = cluster.replicas(shard)[0].call("GET", cluster.key(shard))
-            assert redirect.code == "MOVED" and redirect.split()[2] in addresses.values()
-            assert cluster.call("GET", cluster.key(shard)) == "written"
-
-    move([cluster.primary(0)])
-    move(cluster.nodes)

@@ -69,6 +69,39 @@ void blackout(Drill& drill) {
   drill.give_up({});
 }
 
+// They freeze first, so that none lives long enough to drop another from the record.
+void cut_power_at_once(Drill& drill, const Nodes& nodes) {
+  drill.fleet.pause(nodes);
+  drill.fleet.cut_power(nodes);
+}
+
+// Two older logs agree with each other, and only the copy that is still away shows that they are old.
+void older_folders(Drill& drill) {
+  for (const bool primary_intact : {true, false}) {
+    const View::Shard shard = drill.any_shard();
+    const Nodes rolled_back =
+        shard.members() - Nodes{primary_intact ? shard.primary() : drill.any_of(shard.replicas())};
+    drill.fleet.back_up(rolled_back);
+    drill.hold(300ms);
+    cut_power_at_once(drill, shard.members());
+    drill.fleet.start(rolled_back, Folder::kOlder);
+    drill.expect_refusal(shard.slots, 5s);
+    drill.heal();
+  }
+}
+
+// The load goes on, so the history shows whether the recovery lost anything.
+void machine_stays_dark(Drill& drill) {
+  const View::Shard shard = drill.any_shard();
+  cut_power_at_once(drill, shard.members());
+  drill.fleet.start(shard.replicas());
+  drill.expect_refusal(shard.slots, 5s);
+  recover(drill, drill.any_of(shard.replicas()));
+  drill.expect_writes();
+  drill.fleet.start({shard.primary()}, Folder::kEmpty);
+  drill.heal();
+}
+
 // Takes the nodes down one by one, each by a crash or a power cut, and brings them back in another order.
 void wreck(Drill& drill, const Nodes& victims) {
   Random& random = drill.random;
@@ -150,6 +183,20 @@ Scenarios disaster_scenarios() {
        3,
        0,
        {"ack-after=memory"}},
+      {"older-folders",
+       "cut a shard's power, with ack-after disk, and start all but one node from older folders",
+       older_folders,
+       Scenario::kMachines,
+       5,
+       0,
+       {"ack-after=disk"}},
+      {"stays-dark",
+       "cut a shard's power, with ack-after disk, and recover without its primary's machine",
+       machine_stays_dark,
+       Scenario::kMachines,
+       5,
+       0,
+       {"ack-after=disk"}},
       {"havoc", "wreck more than the cluster need survive, until it refuses or the duration ends", havoc,
        Scenario::kMachines},
       {"split-brain", "force the small side of a split to recover, then join the sides", split_brain,

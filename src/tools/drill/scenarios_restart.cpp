@@ -49,13 +49,13 @@ void cold_start(Drill& drill) {
   }
 }
 
-void cold_start_with_bad_folders(Drill& drill) {
+void cold_start_with_bad_folders(Drill& drill, int signal) {
   for (const Folder folder : {Folder::kOlder, Folder::kCorrupt, Folder::kEmpty}) {
     Nodes spoiled;
     for (const View::Shard& shard : drill.view().shards) {
       spoiled.insert(drill.any_of(shard.replicas() - drill.view().seats));
     }
-    drill.fleet.kill(drill.fleet.all());
+    drill.fleet.stop(drill.fleet.all(), signal);
     drill.fleet.start(spoiled, folder);
     drill.heal();
     drill.hold(500ms);
@@ -72,7 +72,9 @@ Scenarios restart_scenarios() {
        empty_replica, Scenario::kMachines},
       {"cold-start", "kill every node and start them again, then the same with a clean stop", cold_start},
       {"cold-start-damaged", "kill every node, and spoil the folder of one replica of each shard",
-       cold_start_with_bad_folders},
+       [](Drill& drill) { cold_start_with_bad_folders(drill, SIGKILL); }},
+      {"clean-stop-damaged", "the same after a clean stop of every node",
+       [](Drill& drill) { cold_start_with_bad_folders(drill, SIGINT); }},
   };
 }
 

@@ -1,0 +1,57 @@
+"""Nodes go by their ids, and clusters by theirs."""
+
+from harness import wait_until
+
+
+def test_nodes_find_each_other_on_new_addresses(cluster):
+    assert all(cluster.call("SET", cluster.key(shard), "written") == "OK" for shard in range(3))
+    ids = [node.id for node in cluster.nodes]
+
+    def move(nodes):
+        cluster.kill(nodes)
+        for node in nodes:
+            node.port = cluster.take_port()
+        cluster.start(nodes)
+        cluster.wait_healthy()
+        assert [node.id for node in cluster.nodes] == ids
+        addresses = {node.id: node.address for node in cluster.nodes}
+        for node in cluster.nodes:
+            wait_until(lambda: {n["id"]: n["address"] for n in node.admin("STATUS")["nodes"]} == addresses)  # noqa: B023
+        for shard in range(3):
+            redirect = cluster.replicas(shard)[0].call("GET", cluster.key(shard))
+            assert redirect.code == "MOVED" and redirect.split()[2] in addresses.values()
+            assert cluster.call("GET", cluster.key(shard)) == "written"
+
+    move([cluster.primary(0)])
+    move(cluster.nodes)
+
+
+def test_nodes_that_swap_addresses_keep_their_data(cluster):
+    keys = [cluster.key(shard) for shard in range(3)]
+    assert all(cluster.call("SET", key, key) == "OK" for key in keys)
+    cluster.kill()
+    ports = [node.port for node in cluster.nodes]
+    for node, port in zip(cluster.nodes, ports[4:] + ports[:4]):
+        node.port = port
+    cluster.start()
+    cluster.wait_healthy()
+    assert [cluster.call("GET", key) for key in keys] == keys
+    assert {node["id"] for node in cluster.status()["nodes"]} == {node.id for node in cluster.nodes}
+
+
+def test_a_node_of_another_cluster_is_refused(make_cluster):
+    ours, theirs = make_cluster(shards=1), make_cluster(shards=1)
+    assert ours.call("SET", "key", "ours") == theirs.call("SET", "key", "theirs") == "OK"
+    gone, stranger = ours.replicas()[0], theirs.replicas()[0]
+    gone.kill()
+    stranger.kill()
+    stranger.port = gone.port
+    stranger.settings["join"] = ours.primary().address
+    stranger.start()
+
+    theirs.wait_healthy()
+    refused = lambda node: any(event["kind"] == "refused" for event in node.admin("EVENTS"))  # noqa: E731
+    wait_until(lambda: any(map(refused, [stranger, *ours.awake()])), "a refusal")
+    assert stranger.id not in {node["id"] for node in ours.status()["nodes"]}
+    assert (ours.call("GET", "key"), theirs.call("GET", "key")) == ("ours", "theirs")
+    theirs.wait_identical()

@@ -1,0 +1,61 @@
+"""The cluster returns to full strength with no operator."""
+
+import collections
+
+import pytest
+from harness import wait_until
+
+
+def test_a_replica_is_borrowed_and_then_made_good(make_cluster, load):
+    cluster = make_cluster(shards=3)
+    traffic = load(cluster, timeout=30)
+    lenders = [*cluster.replicas(1), *cluster.replicas(2)]
+    dead = cluster.replicas(0)
+    cluster.kill(dead)
+    wait_until(lambda: set(cluster.replicas(0)) & set(lenders), "a borrowed replica")
+    assert cluster.call("SET", cluster.key(0), "written") == "OK"
+    assert sorted(len(cluster.copies(shard)) for shard in range(3)) == [2, 2, 3]
+
+    for node in dead:
+        cluster.add_node(node.rack)
+    cluster.wait_healthy()
+    traffic.finish()
+    cluster.wait_identical()
+
+
+def test_a_new_node_at_a_dead_ones_address_replaces_it(make_cluster):
+    cluster = make_cluster(shards=1)
+    assert cluster.call("SET", "key", "kept") == "OK"
+    node = cluster.primary()
+    old_id = node.id
+    node.restart(empty=True)
+    assert node.id != old_id
+    wait_until(lambda: all(old_id not in each.call("CLUSTER", "NODES") for each in cluster.nodes), "removal")
+    cluster.wait_healthy()
+    assert cluster.status()["problems"] == [] and node in cluster.copies()
+    assert cluster.call("GET", "key") == "kept"
+
+
+@pytest.mark.slow
+def test_a_host_that_returns_empty_takes_its_full_copies_in_turns(make_cluster, load):
+    cluster = make_cluster(shards=5)
+    traffic = load(cluster, workload="set", value_size=1000, keys=100_000, rate=500, timeout=30)
+    host = cluster.rack("rack-3")
+    cluster.kill(host)
+    traffic.wait_served()
+    for node in host:
+        node.wipe()
+    cluster.start(host)
+    seen = []
+
+    def caught_up():
+        nodes = cluster.status()["nodes"]
+        seen.append(collections.Counter(node["phase"] for node in nodes if not node["failed"]))
+        in_sync = {node["id"] for node in nodes if node["role"] in ("primary", "replica")}
+        return {node.id for node in host} <= in_sync
+
+    wait_until(caught_up, timeout=120)
+    assert any(phases["waiting"] and phases["rebuilding"] for phases in seen)
+    assert max(phases["rebuilding"] for phases in seen) < len(host)
+    cluster.wait_healthy()
+    traffic.finish()
