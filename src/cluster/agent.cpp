@@ -36,6 +36,7 @@ struct Agent::Parts {
 
   void receive(const Address& address, std::string_view bytes);
   bool accepts(const Sender& from, std::uint64_t addressee, const Message& message);
+  void take(const Sender& from, const Message& message);
   void dispatch(const Sender& from, const Message& message);
   void absorb(const News& news);
   void pass();
@@ -111,13 +112,20 @@ void Agent::Parts::receive(const Address& address, std::string_view bytes) {
     message = whole ? decoded<Message>(*whole) : std::nullopt;
     if (!message) return;
   }
-  dispatch(from, *message);
+  if (const auto* parcel = std::get_if<Parcel>(&*message); parcel && context.map.formed()) {
+    for (const auto& [writer, letter] : context.courier.open(from, *parcel)) take(writer, letter);
+  } else {
+    take(from, *message);
+  }
+}
+
+void Agent::Parts::take(const Sender& from, const Message& message) {
+  dispatch(from, message);
   if (from.cluster != context.map.cluster) return;
   context.last_heard = context.now;
   // These two are the questions and answers that on_header starts.
-  if (!std::holds_alternative<Who>(*message) && !std::holds_alternative<News>(*message))
-    gossip.on_header(from);
-  if (std::holds_alternative<Who>(*message) && from.roll > context.map.roll().number)
+  if (!std::holds_alternative<Who>(message) && !std::holds_alternative<News>(message)) gossip.on_header(from);
+  if (std::holds_alternative<Who>(message) && from.roll > context.map.roll().number)
     gossip.pull_records(from);
 }
 
@@ -270,6 +278,7 @@ Output Agent::turn(Instant now) {
       again = !context.loopback.empty() || revision != context.map.revision();
     }
     if (again) context.wake_by(now);
+    context.courier.turn();
     parts.flag_routing();
   }
   parts.wake_at = context.out.wake_at;

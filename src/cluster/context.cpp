@@ -41,7 +41,7 @@ Header Context::header() const {
       .cluster = map.cluster, .node = id, .run = run, .version = self().version, .roll = map.roll().number};
 }
 
-void Context::emit(const Address& to, std::uint64_t key, std::string_view head,
+void Context::emit(const Address& to, std::uint64_t key, RunId run, std::string_view head,
                    std::span<const std::string> bodies) {
   for (const std::string& body : bodies) {
     std::string bytes;
@@ -53,7 +53,7 @@ void Context::emit(const Address& to, std::uint64_t key, std::string_view head,
     QUORATE_CHECK(bytes.size() <= kMaxDatagram);
     ++stats.datagrams_sent;
     stats.bytes_sent += bytes.size();
-    out.datagrams.push_back({to, std::move(bytes)});
+    out.datagrams.push_back({to, std::move(bytes), run});
   }
 }
 
@@ -66,20 +66,24 @@ void Context::send(std::span<const NodeId> to, const Message& message) {
     if (node == id) {
       loopback.emplace_back(Sender{header(), self().address}, message);
     } else if (const NodeEntry* entry = map.node(node)) {
-      emit(entry->address, key_of(node), head, bodies);
+      emit(entry->address, key_of(node), entry->run, head, bodies);
     }
   }
 }
 
+void Context::ask(std::span<const NodeId> to, const Message& message, const Backoff& timer) {
+  timer.repeated() ? send(to, message) : courier.send(to, message);
+}
+
 void Context::send_to_address(const Address& to, const Message& message) {
-  emit(to, 0, encoded(header()), datagram_bodies(message));
+  emit(to, 0, {}, encoded(header()), datagram_bodies(message));
 }
 
 void Context::reply(const Sender& to, const Message& message, const Header& as) {
   if (to.node == id && to.run == run) {
     loopback.emplace_back(Sender{as, self().address}, message);
-  } else {
-    emit(to.address, key_of(to.node), encoded(as), datagram_bodies(message));
+  } else if (!to.courier || !courier.send_back(to, message, as)) {
+    emit(to.address, key_of(to.node), to.run, encoded(as), datagram_bodies(message));
   }
 }
 
@@ -97,13 +101,14 @@ void Context::broadcast(const Message& message, Reach reach) {
   constexpr std::size_t kLargeCluster = 128;
   const bool everyone = reach == Reach::kEveryone || map.nodes().size() < kLargeCluster;
   const std::vector<NodeId> first = mates();
-  std::vector<NodeId> nodes = first;
+  send(first, message);
+  std::vector<NodeId> nodes;
   for (const NodeEntry& entry : map.nodes()) {
     const bool wanted = everyone || entry.shard == home || map.roll().seat_of(entry.id);
     if (wanted && entry.alive() && entry.id != id && std::ranges::find(first, entry.id) == first.end())
       nodes.push_back(entry.id);
   }
-  send(nodes, message);
+  courier.send(nodes, message);
 }
 
 bool Context::learn(const NodeEntry& entry) {

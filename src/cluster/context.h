@@ -8,6 +8,7 @@
 
 #include "base/random.h"
 #include "cluster/agent.h"
+#include "cluster/bus/courier.h"
 #include "cluster/bus/messages.h"
 #include "cluster/map.h"
 
@@ -32,6 +33,8 @@ enum class Reach {
             // two.
 };
 
+class Backoff;
+
 class Context {
  public:
   static constexpr std::size_t kEventsKept = 512;
@@ -49,6 +52,7 @@ class Context {
   Output out;
   Stats stats;
   std::deque<std::pair<Sender, Message>> loopback;  // Sent to this node by itself.
+  Courier courier{*this};
 
   std::uint64_t top_round =
       0;                 // Used by this run's ballots or seen in a refusal, so that none is used twice (S8).
@@ -62,6 +66,7 @@ class Context {
   // was chosen before its roll, so it never plans from an old disk's map.
   const NodeEntry* steward() const;
   bool cluster_stopping() const;  // Most of the roll is leaving.
+  bool large_roll() const { return map.roll().seats.size() > options.large_roll; }
   bool isolated() const { return map.nodes().size() > 1 && now - last_heard > 4 * options.node_timeout; }
 
   // Whether the time has come. If not, the agent is woken when it does.
@@ -75,6 +80,8 @@ class Context {
   Header header() const;
   void send(const NodeId& to, const Message& message);  // Does nothing if the node is unknown.
   void send(std::span<const NodeId> to, const Message& message);
+  // Sends a request that `timer` repeats: by couriers at first, and then directly.
+  void ask(std::span<const NodeId> to, const Message& message, const Backoff& timer);
   void send_to_address(const Address& to, const Message& message);
   void reply(const Sender& to, const Message& message) { reply(to, message, header()); }
   void reply(const Sender& to, const Message& message, const Header& as);
@@ -91,7 +98,8 @@ class Context {
   const std::deque<Event>& events() const { return events_; }
 
  private:
-  void emit(const Address& to, std::uint64_t key, std::string_view head, std::span<const std::string> bodies);
+  void emit(const Address& to, std::uint64_t key, RunId run, std::string_view head,
+            std::span<const std::string> bodies);
 
   const std::int64_t unix_offset_us_;
   std::deque<Event> events_;

@@ -12,6 +12,7 @@ struct Options {
   Duration rebalance_after = 10s;  // Primaries and copies are spread again after so long with no failure.
   Duration leave_limit = 10s;      // The longest that a node spends on handing over before it stops.
   unsigned rebuilds_per_host = 2;  // Full catch-ups at once into one host, for shards that take writes.
+  unsigned large_roll = 24;  // With more seats, requests go by couriers and doubtful suspicions to a jury.
 
   Duration probe_every() const { return node_timeout / 8; }
   Duration probe_window() const { return node_timeout * 2 / 5; }

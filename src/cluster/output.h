@@ -21,6 +21,7 @@ inline constexpr std::size_t kMaxDatagram = 1500 - 48 - 64;
 struct Datagram {
   Address to;
   std::string bytes;
+  RunId run;  // The one that is thought to be there, if any.
 };
 
 // The agent keeps two files, and replaces each whole. After a crash each must read as its last synced

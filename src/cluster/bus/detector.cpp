@@ -13,7 +13,6 @@ constexpr unsigned kMatesProbesPerRandom = 5;
 constexpr std::size_t kMaxRandomWatches = 4;
 constexpr Duration kKnockAfter = 5ms;  // Time for an answer or an ICMP refusal to make a knock needless.
 
-constexpr std::size_t kSmallRoll = 24;
 constexpr std::size_t kJurySize = 8;
 constexpr std::size_t kJuryVerdict = 5;
 // A node is wary while it owes more than the allowance: after one false alarm of its own, or a few of
@@ -58,9 +57,11 @@ bool Detector::primary_watches(const NodeId& mate) const {
 
 void Detector::on(const Sender& from, const Probe& probe) {
   if (!probe.answer) context_.reply(from, make_probe(context_, true, true));
+  if (!probe.hears_you) return;
+  if (witness_.clear(from.node, from.run)) grow_wary(kWaryPerCheck);
   const auto found = watches_.find(key_of(from.node));
-  if (found == watches_.end() || found->second.run != from.run || !probe.hears_you) return;
-  count_false_alarm(found->second);
+  if (found == watches_.end() || found->second.run != from.run) return;
+  if (found->second.suspicion) grow_wary(kWaryPerOwnAlarm);
   if (!found->second.mate) {
     watches_.erase(found);
     return;
@@ -74,23 +75,27 @@ void Detector::on(const Sender& from, const Probe& probe) {
       .heard = context_.now,
       .next_probe = leading ? next_beat() : context_.now + context_.options.probe_every() * 3 / 2,
       .mate = true,
-      .own = true,
       .answered = true};
 }
 
-void Detector::count_false_alarm(const Watch& watch) {
-  if (!watch.suspicion && watch.askers.empty()) return;
-  const Duration more = watch.suspicion ? kWaryPerOwnAlarm : kWaryPerCheck;
+void Detector::on(const Sender&, const Finding& finding) {
+  if (finding.refused) return witness_.refused(finding.node, finding.run);
+  if (witness_.clear(finding.node, finding.run)) grow_wary(kWaryPerCheck);
+}
+
+void Detector::grow_wary(Duration more) {
   wary_until_ = std::min(std::max(wary_until_, context_.now) + more, context_.now + kLongestWary);
 }
 
 void Detector::on(const Sender&, const NotHere& not_here) {
+  witness_.refused(not_here.key);
   for (auto& [key, watch] : watches_) {
     if (key == not_here.key) watch.refused_at = std::min(watch.refused_at, context_.now);
   }
 }
 
 void Detector::refused(const Address& address) {
+  witness_.refused(address);
   for (auto& [key, watch] : watches_) {
     if (watch.entry->address.port == address.port && watch.entry->address == address)
       watch.refused_at = std::min(watch.refused_at, context_.now);
@@ -105,28 +110,6 @@ void Detector::probe_mates_now() {
   }
 }
 
-void Detector::on(const Sender& from, const Check& check) {
-  const NodeEntry* entry = context_.map.node(check.node);
-  if (!entry || check.node == context_.id) return;
-  if (!entry->alive() || entry->run != check.run) {
-    context_.reply(from, News{.nodes = {*entry}});
-    // With two runs in play, this node may be the one that is behind.
-    if (entry->run != check.run) context_.send(entry->id, make_probe(context_, false, false));
-    return;
-  }
-  Watch& checked = watch(*entry);
-  checked.until = std::max(checked.until, context_.now + 2 * context_.options.probe_window());
-  if (std::ranges::find(checked.askers, from.node) == checked.askers.end())
-    checked.askers.push_back(from.node);
-  // Every voter does this for every node of a dead machine, and askers repeat themselves. So send one knock,
-  // and hold back the probe, whose refusal Linux would rate-limit anyway.
-  if (check.refused && checked.refused_at == kNever && context_.now >= checked.knock_again_at) {
-    checked.knock_at = context_.now;
-    checked.knock_again_at = context_.now + context_.options.probe_window();
-    if (!checked.mate) checked.next_probe = context_.now + context_.options.probe_every();
-  }
-}
-
 void Detector::on(const Sender& from, const Unreachable& report) {
   const auto found = watches_.find(key_of(report.node));
   const Roll& roll = context_.map.roll();
@@ -137,8 +120,7 @@ void Detector::on(const Sender& from, const Unreachable& report) {
   suspicion->reports.count(*seat);
   if (suspicion->before_jury && !needs_jury(found->second)) {
     suspicion->before_jury = false;
-    suspicion->timer.start(context_.now, context_.options.node_timeout / 2,
-                           context_.options.node_timeout / 2);
+    start_checks(found->second);
   }
   const NodeEntry& entry = *found->second.entry;
   if (!suspicion->reports.majority() || !entry.alive() || entry.run != report.run) return;
@@ -177,7 +159,7 @@ void Detector::watch_mates_of(const NodeEntry& failed) {
     const NodeEntry* entry = context_.map.node(member.node);
     if (!entry || !entry->alive() || entry->id == context_.id) continue;
     Watch& mate = watch(*entry);
-    mate.own = mate.urgent = true;
+    mate.urgent = true;
     mate.until = context_.now + 3 * context_.options.node_timeout;
     mate.knock_at = std::min(mate.knock_at, context_.now + kKnockAfter);
   }
@@ -189,8 +171,8 @@ std::vector<NodeEntry> Detector::take_unannounced() {
 }
 
 bool Detector::busy() const {
-  return std::ranges::any_of(
-      watches_, [](const auto& pair) { return pair.second.suspicion || !pair.second.askers.empty(); });
+  return witness_.busy() ||
+         std::ranges::any_of(watches_, [](const auto& pair) { return pair.second.suspicion.has_value(); });
 }
 
 void Detector::follow_map() {
@@ -198,16 +180,12 @@ void Detector::follow_map() {
   std::erase_if(watches_, [&](const auto& pair) {
     const Watch& watch = pair.second;
     const NodeEntry& entry = *watch.entry;
-    if (entry.alive() && entry.run == watch.run)
-      return watch.mate && std::ranges::find(mates, entry.id) == mates.end();
-    if (entry.alive()) context_.send(watch.askers, News{.nodes = {entry}});
-    return true;
+    return !entry.alive() || entry.run != watch.run ||
+           (watch.mate && std::ranges::find(mates, entry.id) == mates.end());
   });
   for (const NodeId& node : mates) {
     const NodeEntry* entry = context_.map.node(node);
-    if (!entry || !entry->alive()) continue;
-    Watch& mate = watch(*entry);
-    mate.mate = mate.own = true;
+    if (entry && entry->alive()) watch(*entry).mate = true;
   }
 }
 
@@ -218,16 +196,13 @@ void Detector::probe_at_random() {
   if (nodes.size() < 2) return;
   const NodeEntry& entry = nodes[1 + context_.random.below(nodes.size() - 1)];
   if (entry.standing == NodeEntry::Standing::kForgotten) return;
-  const auto open =
-      std::ranges::count_if(watches_, [](const auto& pair) { return pair.second.own && !pair.second.mate; });
+  const auto open = std::ranges::count_if(watches_, [](const auto& pair) { return !pair.second.mate; });
   if (!entry.alive() || watches_.contains(key_of(entry.id)) ||
       static_cast<std::size_t>(open) >= kMaxRandomWatches) {
     context_.send(entry.id, make_probe(context_, false, false));
     return;
   }
-  Watch& chosen = watch(entry);
-  chosen.own = true;
-  chosen.until = context_.now + 3 * context_.options.node_timeout;
+  watch(entry).until = context_.now + 3 * context_.options.node_timeout;
 }
 
 // The mate that would act on a FAIL asks for it at once. Others give it time, to spare the voters.
@@ -250,7 +225,7 @@ void Detector::tend(Watch& watch) {
   const bool dormant = watch.mate && watch.until <= context_.now && primary_watches(entry.id);
   if (std::exchange(watch.dormant, dormant) && !dormant) watch.heard = watch.next_probe = context_.now;
   if (dormant) {
-    watch = {.entry = &entry, .run = watch.run, .mate = true, .own = true, .dormant = true};
+    watch = {.entry = &entry, .run = watch.run, .mate = true, .dormant = true};
     return;
   }
   const bool refused = watch.refused_at != kNever;
@@ -268,18 +243,24 @@ void Detector::tend(Watch& watch) {
 
   const Instant silent_at = std::max(watch.heard, punctual_since_) + options.probe_window();
   const Instant lost_at = std::min(silent_at, watch.refused_at);
-  if (!context_.due(lost_at)) return;
-  if (!watch.askers.empty()) context_.send(std::exchange(watch.askers, {}), Unreachable{entry.id, entry.run});
-  if (watch.own && context_.due(lost_at + patience(entry, watch))) ask_voters(entry, watch);
+  if (context_.due(lost_at) && context_.due(lost_at + patience(entry, watch))) ask_voters(entry, watch);
 }
 
 bool Detector::needs_jury(const Watch& watch) const {
   const Suspicion& suspicion = *watch.suspicion;
-  if (context_.map.roll().seats.size() <= kSmallRoll || suspicion.reports.total() >= kJuryVerdict)
-    return false;
+  if (!context_.large_roll() || suspicion.reports.total() >= kJuryVerdict) return false;
   if (!watch.mate) return true;
   if (watch.refused_at != kNever) return false;
   return suspicion.before_jury || suspicion.timer.repeated() || wary_until_ > context_.now + kWaryAllowance;
+}
+
+// A repeat goes to each voter directly, so on a large roll it must not come before the answers can.
+void Detector::start_checks(Watch& watch) {
+  const Options& options = context_.options;
+  const Duration expected =
+      watch.refused_at == kNever ? options.probe_window() * 5 / 4 : options.probe_every();
+  watch.suspicion->timer.start(context_.now, expected + 500us * context_.map.roll().seats.size(),
+                               options.node_timeout / 2);
 }
 
 void Detector::ask_voters(const NodeEntry& entry, Watch& watch) {
@@ -299,8 +280,7 @@ void Detector::ask_voters(const NodeEntry& entry, Watch& watch) {
   }
   if (!suspicion || suspicion->roll != roll.number) {
     suspicion = Suspicion{context_.now, roll.number, Tally(roll)};
-    suspicion->timer.start(context_.now, refused ? options.probe_every() : options.probe_window() * 5 / 4,
-                           options.node_timeout / 2);
+    start_checks(watch);
   }
   if (!suspicion->timer.fire(context_)) return;
   if (context_.now - suspicion->since > 2 * options.node_timeout) {
@@ -321,7 +301,7 @@ void Detector::ask_voters(const NodeEntry& entry, Watch& watch) {
       std::swap(voters[i], voters[i + context_.random.below(voters.size() - i)]);
     voters.resize(size);
   }
-  context_.send(voters, Check{entry.id, entry.run, refused});
+  context_.ask(voters, Check{entry.id, entry.run, refused}, suspicion->timer);
 }
 
 void Detector::turn() {
@@ -331,6 +311,7 @@ void Detector::turn() {
   std::erase_if(watches_,
                 [this](const auto& pair) { return !pair.second.mate && pair.second.until <= context_.now; });
   for (auto& [key, watch] : watches_) tend(watch);
+  witness_.turn(punctual_since_);
   if (context_.due(announce_at_)) {
     News news{.nodes = take_unannounced()};
     for (const NodeEntry& entry : news.nodes) context_.send(entry.id, News{.nodes = {entry}});

@@ -11,6 +11,7 @@
 #include <optional>
 #include <vector>
 
+#include "cluster/bus/witness.h"
 #include "cluster/context.h"
 
 namespace quorate::cluster {
@@ -22,7 +23,8 @@ class Detector {
 
   void on(const Sender& from, const Probe& probe);
   void on(const Sender& from, const NotHere& not_here);
-  void on(const Sender& from, const Check& check);
+  void on(const Sender& from, const Check& check) { witness_.on(from, check); }
+  void on(const Sender& from, const Finding& finding);
   void on(const Sender& from, const Unreachable& report);
   void refused(const Address& address);
   void probe_mates_now();
@@ -49,14 +51,11 @@ class Detector {
     Instant next_probe;
     Instant until;  // When a watch on any but a mate ends.
     bool mate = false;
-    bool own = false;     // This node may come to suspect it. Otherwise it only checks for others.
     bool urgent = false;  // Its shard-mates may all be dead, so no one else is watching it.
     bool answered = false;
     bool dormant = false;
     Instant knock_at = kNever;
-    Instant knock_again_at;  // For an asker, not before this.
     Instant refused_at = kNever;
-    std::vector<NodeId> askers;  // Waiting for this voter's report.
     std::optional<Suspicion> suspicion;
   };
 
@@ -69,12 +68,14 @@ class Detector {
   void watch_mates_of(const NodeEntry& failed);
   void tend(Watch& watch);
   Duration patience(const NodeEntry& entry, const Watch& watch) const;
+  void start_checks(Watch& watch);
   void ask_voters(const NodeEntry& entry, Watch& watch);
   bool needs_jury(const Watch& watch) const;
-  void count_false_alarm(const Watch& watch);
+  void grow_wary(Duration more);
   void declare(const NodeEntry& entry, const Tally& reports);
 
   Context& context_;
+  Witness witness_{context_};
   std::map<std::uint64_t, Watch> watches_;  // By key_of.
   Revision revision_;
   std::optional<ShardId> watched_home_;

@@ -24,10 +24,12 @@ struct Header {
 
   QUORATE_FIELDS(format, cluster, node, run, version, roll)
   bool valid() const { return format == kFormat; }
+  friend bool operator==(const Header&, const Header&) = default;
 };
 
 struct Sender : Header {
   Address address;
+  std::optional<NodeId> courier;  // The node of this host, perhaps this one, by which answers go back.
 };
 
 // ---- Probes and gossip ----
@@ -87,6 +89,19 @@ struct Fragment {
   bool valid() const { return index < count && !bytes.empty(); }
 };
 
+// A message on its way through a courier.
+struct Letter {
+  std::optional<Header> from;  // Left out if it is that of the letter before, or of the datagram.
+  std::vector<NodeId> to;      // Empty if it is for the datagram's addressee alone.
+  std::string body;            // An encoded Message.
+  QUORATE_FIELDS(from, to, body)
+};
+
+struct Parcel {
+  std::vector<Letter> letters;
+  QUORATE_FIELDS(letters)
+};
+
 // ---- Failure detection ----
 
 struct Check {
@@ -100,6 +115,14 @@ struct Unreachable {
   NodeId node;
   RunId run;
   QUORATE_FIELDS(node, run)
+};
+
+// What a courier found when it checked a run, so that its neighbours need not cross the network too.
+struct Finding {
+  NodeId node;
+  RunId run;
+  bool refused = false;  // Otherwise it answered.
+  QUORATE_FIELDS(node, run, refused)
 };
 
 // ---- A shard's ballot ----
@@ -289,10 +312,10 @@ struct Retire {
 };
 
 // The order is the wire format: add at the end. A Roll or Renewal by itself is news of a chosen one.
-using Message =
-    std::variant<Probe, NotHere, Who, News, Pull, PullAgain, Roll, Renewal, Goal, Reborn, Fragment, Check,
-                 Unreachable, VoteRequest, Vote, Claim, Accepted, Refusal, PreVote, Present, SealRequest,
-                 Sealed, RenewalClaim, RenewalAccepted, Outbid, Succeed, YieldRequest, Yielded, Assign,
-                 MayRebuild, Drain, Revive, BeginMove, Retire, Standing, RenewalChosen, Quit, Released>;
+using Message = std::variant<Probe, NotHere, Who, News, Pull, PullAgain, Roll, Renewal, Goal, Reborn,
+                             Fragment, Check, Unreachable, VoteRequest, Vote, Claim, Accepted, Refusal,
+                             PreVote, Present, SealRequest, Sealed, RenewalClaim, RenewalAccepted, Outbid,
+                             Succeed, YieldRequest, Yielded, Assign, MayRebuild, Drain, Revive, BeginMove,
+                             Retire, Standing, RenewalChosen, Quit, Released, Parcel, Finding>;
 
 }  // namespace quorate::cluster

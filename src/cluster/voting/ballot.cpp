@@ -117,9 +117,9 @@ void Ballot::repeat() {
   if ((step_ != Step::kVoting && step_ != Step::kClaiming) || !timer_.fire(context_)) return;
   const std::vector<NodeId> voters = silent_seats(context_.map, tally_, timer_.repeated());
   if (step_ == Step::kVoting) {
-    context_.send(voters, VoteRequest{epoch_, known_, evidence_});
+    context_.ask(voters, VoteRequest{epoch_, known_, evidence_}, timer_);
   } else {
-    context_.send(voters, Claim{claimed_});
+    context_.ask(voters, Claim{claimed_}, timer_);
   }
 }
 

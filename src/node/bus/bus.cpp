@@ -2,6 +2,7 @@
 
 #include <sys/resource.h>
 
+#include "cluster/map.h"
 #include "os/clock.h"
 #include "os/entropy.h"
 #include "os/log.h"
@@ -40,7 +41,8 @@ Bus::Bus(const Settings& settings, const Folder& folder, os::Fd socket, Resolver
               .seed = os::entropy(),
               .unix_us = os::unix_micros()},
              options_for(settings), os::now()),
-      port_(loop_, std::move(socket), settings.cluster_secret, resolver, stats,
+      port_(loop_, std::move(socket), settings.cluster_secret, agent_.map().nodes().front().run, resolver,
+            stats,
             {[this](const Address& from, std::string_view bytes) { agent_.receive(from, bytes, os::now()); },
              [this](const Address& to) { agent_.refused(to, os::now()); }}),
       knocker_(loop_, resolver, [this](const Address& to) { agent_.refused(to, os::now()); }) {
@@ -100,7 +102,7 @@ void Bus::carry_out(cluster::Output output, Instant now) {
   if (output.routing_changed) news_.post(agent_.routing());
   for (replication::Order& order : output.orders) news_.post(std::move(order));
   for (cluster::Answer& answer : output.answers) news_.post(std::move(answer));
-  for (const cluster::Datagram& datagram : output.datagrams) port_.send(datagram.to, datagram.bytes, now);
+  for (const cluster::Datagram& datagram : output.datagrams) port_.send(datagram, now);
   for (const Address& node : output.knocks) knocker_.knock(node, now);
   if (!output.events.empty() && logger_.waiting() < kMostUnloggedTurns) {
     logger_.post([events = std::move(output.events)] {

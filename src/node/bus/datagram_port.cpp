@@ -5,9 +5,7 @@
 
 #include <algorithm>
 
-#include "cluster/output.h"
 #include "os/clock.h"
-#include "os/entropy.h"
 
 namespace quorate::node {
 namespace {
@@ -21,14 +19,14 @@ constexpr std::size_t kLargestDatagram = cluster::kMaxDatagram + Seal::kOverhead
 
 }  // namespace
 
-DatagramPort::DatagramPort(Loop& loop, os::Fd socket, std::string_view secret, Resolver& resolver,
+DatagramPort::DatagramPort(Loop& loop, os::Fd socket, std::string_view secret, RunId run, Resolver& resolver,
                            BusStats& stats, Events events)
     : socket_(loop, std::move(socket),
               [this](std::uint32_t ready) {
                 if ((ready & EPOLLERR) != 0) read_refusals();
                 if ((ready & EPOLLIN) != 0) receive_some();
               }),
-      seal_(secret, os::entropy()),
+      seal_(secret, run.value),
       resolver_(resolver),
       stats_(stats),
       events_(std::move(events)) {
@@ -43,11 +41,13 @@ DatagramPort::Peer& DatagramPort::peer_at(const os::Endpoint& endpoint) {
   return peers_[absl::string_view(reinterpret_cast<const char*>(endpoint.get()), endpoint.size())];
 }
 
-void DatagramPort::send(const Address& to, std::string_view payload, Instant now) {
+void DatagramPort::send(const cluster::Datagram& datagram, Instant now) {
+  const auto& [to, payload, run] = datagram;
   const auto endpoint = resolver_.find(to.bus(), now);
   if (!endpoint) return;
   Peer& peer = peer_at(*endpoint);
   if (std::ranges::find(peer.spellings, to) == peer.spellings.end()) peer.spellings.push_back(to);
+  if (run && std::exchange(peer.run, run) != run) peer.name = run.value;
   transmit(*endpoint, seal_.close(peer.name, payload, now));
 }
 

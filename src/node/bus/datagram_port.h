@@ -6,6 +6,7 @@
 #include <functional>
 #include <vector>
 
+#include "cluster/output.h"
 #include "node/bus/seal.h"
 #include "node/net/loop.h"
 #include "node/net/resolver.h"
@@ -21,15 +22,16 @@ class DatagramPort {
     std::function<void(const Address& to)> refused;
   };
 
-  DatagramPort(Loop& loop, os::Fd socket, std::string_view secret, Resolver& resolver, BusStats& stats,
-               Events events);
+  DatagramPort(Loop& loop, os::Fd socket, std::string_view secret, RunId run, Resolver& resolver,
+               BusStats& stats, Events events);
 
   // The datagram is lost if the name is not resolved yet or the socket is full.
-  void send(const Address& to, std::string_view payload, Instant now);
+  void send(const cluster::Datagram& datagram, Instant now);
 
  private:
   struct Peer {
     Seal::Name name = 0;
+    RunId run;                       // As senders last had it.
     std::vector<Address> spellings;  // How senders have named it.
   };
 

@@ -13,8 +13,8 @@ constexpr std::size_t kMostWindows = 16384;
 
 }  // namespace
 
-Seal::Seal(std::string_view secret, std::uint64_t seed)
-    : signer_(secret, "quorate bus 1"), random_(seed), name_(random_.nonzero()) {}
+Seal::Seal(std::string_view secret, Name name)
+    : signer_(secret, "quorate bus 1"), random_(name), name_(name) {}
 
 std::string Seal::close(Name receiver, std::string_view payload, Instant now) {
   last_number_ = std::max<std::uint64_t>(last_number_ + 1, now.time_since_epoch().count());

@@ -1,8 +1,9 @@
 // Protects the bus's datagrams from forgery and replay, with no shared clock and no connection.
 //
-// Each run has a random name. A datagram carries its sender's name, its receiver's name, a number that only
-// grows, and a tag over all of it. A receiver takes each number once, and only under its own present name. It
-// bounces any other genuine datagram, which tells the sender the name and has it send the payload again.
+// Each run has a random name, at first its run id, which senders know from their maps. A datagram carries its
+// sender's name, its receiver's name, a number that only grows, and a tag over all of it. A receiver takes
+// each number once, and only under its own present name. It bounces any other genuine datagram, which tells
+// the sender the name and has it send the payload again.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -36,7 +37,7 @@ class Seal {
     std::string bounce;
   };
 
-  Seal(std::string_view secret, std::uint64_t seed);
+  Seal(std::string_view secret, Name name);
 
   // `receiver` is zero while its name is unknown.
   std::string close(Name receiver, std::string_view payload, Instant now);

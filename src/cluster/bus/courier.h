@@ -1,0 +1,64 @@
+// Carries a message for many nodes across the network once for each host. One node there, the host's courier,
+// passes it to its neighbours and returns their answers in one datagram.
+//
+// A rack's loss has dozens of nodes each addressing the whole roll, and a machine's network is limited in
+// packets. A courier decides nothing and keeps each sender's header, so one that fails only loses messages:
+// whoever repeats a request sends it directly.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/time.h"
+#include "cluster/bus/messages.h"
+
+namespace quorate::cluster {
+
+class Context;
+
+class Courier {
+ public:
+  struct Delivery {
+    Sender from;
+    Message message;
+  };
+
+  explicit Courier(Context& context) : context_(context) {}
+
+  // Goes by couriers where that saves packets, and otherwise directly.
+  void send(std::span<const NodeId> to, const Message& message);
+  // Returns the letters that are for this node, and passes on the others.
+  std::vector<Delivery> open(const Sender& from, const Parcel& parcel);
+  // Answers by way of `to.courier`. Returns false if the message is too large for that.
+  bool send_back(const Sender& to, const Message& message, const Header& as);
+  // Sends it with whatever else is being passed on to them.
+  void tell_seated_neighbours(const Message& message);
+  void turn();
+
+ private:
+  // The letters that are waiting to go to one node.
+  struct Bag {
+    std::vector<Letter> letters;
+    Instant leave_at = kNever;
+  };
+  // A request that has been passed to this host's nodes.
+  struct Errand {
+    Instant begun;
+    std::size_t unanswered = 0;
+  };
+
+  bool neighbour(const NodeEntry& entry) const;
+  const NodeEntry* choose(std::span<const NodeEntry* const> nodes) const;
+  void put(const NodeId& to, Letter letter, Instant leave_by);
+  void pass_on(const NodeEntry& to, Letter letter);
+  void dispatch(const NodeId& to, std::vector<Letter> letters);
+
+  Context& context_;
+  std::map<NodeId, Bag> bags_;
+  std::map<NodeId, Errand> errands_;  // The latest of each sender.
+  Instant next_round_{};              // Of the neighbours.
+};
+
+}  // namespace quorate::cluster
