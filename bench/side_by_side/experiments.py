@@ -44,6 +44,8 @@ def bytes_per_key(make: Callable[[int, int], Command], shard: Shard, setup: Setu
 
     def settled() -> float:
         time.sleep(setup.seconds)
+        wait_until(shard.at_rest, "compaction and defragmentation", 300)
+        time.sleep(2)
         return (shard.primary_memory() - empty) / setup.keys
 
     empty = shard.primary_memory()

@@ -2,14 +2,17 @@
 
 import argparse
 import contextlib
-import dataclasses
 import fnmatch
 import json
+import multiprocessing
+import os
 import shutil
 import signal
 import statistics
 import sys
 import tempfile
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
 from pathlib import Path
 
 from harness import QUORATE, Ports, wait_until
@@ -40,6 +43,12 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--repeats", type=int, default=3, help="runs of each server (default 3)")
     parser.add_argument("--keys", type=int, default=1000000, help="drivers and trips (default 1000000)")
     parser.add_argument("--threads", type=int, default=4, help="of the load generator (default 4)")
+    parser.add_argument(
+        "--lanes",
+        type=int,
+        default=1,
+        help="rows that run at once, each on its share of the cores (default 1)",
+    )
     parser.add_argument(
         "--profile", metavar="FOLDER", help="keep a perf profile of each row and server there"
     )
@@ -79,14 +88,14 @@ def number(value: float) -> str:
     return f"{value:.0f}" if value >= 100 else f"{value:.3g}"
 
 
-def show(row: Row, runs: dict[Server, list[Figures]]) -> None:
+def show(row: str, runs: dict[Server, list[Figures]]) -> None:
     """The first figure gets its range, and the first server's ratio to each of the others."""
     medians = {
         server: {name: statistics.median(run[name] for run in done) for name in done[0]}
         for server, done in runs.items()
         if done
     }
-    print(row.name)
+    print(row)
     for server, figures in medians.items():
         (headline, value), *rest = figures.items()
         values = [run[headline] for run in runs[server]]
@@ -100,33 +109,53 @@ def show(row: Row, runs: dict[Server, list[Figures]]) -> None:
         )
 
 
+def run_row(servers: list[Server], arguments: argparse.Namespace, name: str) -> dict[Server, list[Figures]]:
+    """A run that fails is reported, and left out."""
+    row = next(row for row in ROWS if row.name == name)
+    runs: dict[Server, list[Figures]] = {
+        server: [] for server in servers if row.floor or server.kind != "floor"
+    }
+    for server in list(runs) * arguments.repeats:
+        profile = arguments.profile and f"{arguments.profile}/{name}.{server.name}.perf"
+        setup = Setup(QUORATE, arguments.seconds, arguments.keys, arguments.threads, profile)
+        try:
+            runs[server].append(run_once(row, server, setup))
+        except (RuntimeError, AssertionError, OSError) as error:
+            print(f"{name} failed on {server.name}: {error}", file=sys.stderr)
+    return runs
+
+
+def open_lanes(count: int) -> ProcessPoolExecutor:
+    """Each worker keeps to cores of its own, as do the servers and the load that it starts."""
+    cores = sorted(os.sched_getaffinity(0))
+    if not 1 <= count <= len(cores):
+        sys.exit(f"--lanes must be from 1 to {len(cores)}, the number of cores")
+    context = multiprocessing.get_context("fork")
+    shares = context.SimpleQueue()
+    for lane in range(count):
+        shares.put(cores[lane * len(cores) // count : (lane + 1) * len(cores) // count])
+    return ProcessPoolExecutor(count, context, lambda: os.sched_setaffinity(0, shares.get()))
+
+
 def main() -> None:
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     arguments = parse_arguments()
     servers = (arguments.server or default_servers())[: 1 if arguments.alone else None]
+    names: list[str] = []
     for pattern in arguments.rows:
-        if not fnmatch.filter((row.name for row in ROWS), pattern):
+        if not (matches := fnmatch.filter((row.name for row in ROWS), pattern)):
             sys.exit(f"no row matches {pattern}; --help lists them")
-    setup = Setup(QUORATE, arguments.seconds, arguments.keys, arguments.threads)
+        names += [name for name in matches if name not in names]
+    if arguments.profile:
+        Path(arguments.profile).mkdir(parents=True, exist_ok=True)
 
     results, failed = {}, False
-    for row in (row for row in ROWS if any(fnmatch.fnmatch(row.name, pattern) for pattern in arguments.rows)):
-        runs: dict[Server, list[Figures]] = {
-            server: [] for server in servers if row.floor or server.kind != "floor"
-        }
-        for server in list(runs) * arguments.repeats:
-            if arguments.profile:
-                Path(arguments.profile).mkdir(parents=True, exist_ok=True)
-                setup = dataclasses.replace(
-                    setup, profile=f"{arguments.profile}/{row.name}.{server.name}.perf"
-                )
-            try:
-                runs[server].append(run_once(row, server, setup))
-            except (RuntimeError, AssertionError, OSError) as error:
-                print(f"{row.name} failed on {server.name}: {error}", file=sys.stderr)
-                failed = True
-        show(row, runs)
-        results[row.name] = {server.name: done for server, done in runs.items()}
-        if arguments.json:
-            Path(arguments.json).write_text(json.dumps(results, indent=1) + "\n")
+    with open_lanes(arguments.lanes) as lanes:
+        each = lanes.map if arguments.lanes > 1 else map
+        for name, runs in zip(names, each(partial(run_row, servers, arguments), names), strict=True):
+            show(name, runs)
+            failed |= any(len(done) < arguments.repeats for done in runs.values())
+            results[name] = {server.name: done for server, done in runs.items()}
+            if arguments.json:
+                Path(arguments.json).write_text(json.dumps(results, indent=1) + "\n")
     sys.exit(1 if failed else 0)
