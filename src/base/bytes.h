@@ -25,6 +25,25 @@ void store(void* to, const Plain& value) {
   std::memcpy(to, &value, sizeof value);
 }
 
+// The same as ==. The library's comparison reads 32 bytes at a time, which for a short string often fetches
+// another cache line.
+inline bool same_bytes(std::string_view left, std::string_view right) {
+  const std::size_t size = left.size();
+  if (size != right.size()) return false;
+  const auto differ = [&]<typename Word>(Word, std::size_t at) {
+    return load<Word>(left.data() + at) ^ load<Word>(right.data() + at);
+  };
+  if (size > 32) return left == right;
+  if (size >= 8) {
+    std::uint64_t difference = differ(std::uint64_t{}, size - 8);
+    for (std::size_t at = 0; at + 8 < size; at += 8) difference |= differ(std::uint64_t{}, at);
+    return difference == 0;
+  }
+  if (size >= 4) return (differ(std::uint32_t{}, 0) | differ(std::uint32_t{}, size - 4)) == 0;
+  return size == 0 ||
+         (left[0] == right[0] && left[size / 2] == right[size / 2] && left.back() == right.back());
+}
+
 // Appends to a string that the caller owns.
 class ByteWriter {
  public:

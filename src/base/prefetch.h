@@ -14,8 +14,9 @@ inline void prefetch(const void* address) {
 }
 
 inline void prefetch_bytes(const void* start, std::size_t size) {
-  for (std::size_t offset = 0; offset < size; offset += 64)
-    prefetch(std::bit_cast<const void*>(std::bit_cast<std::size_t>(start) + offset));
+  const auto first = std::bit_cast<std::size_t>(start);
+  for (std::size_t line = first & ~std::size_t{63}; line < first + size; line += 64)
+    prefetch(std::bit_cast<const void*>(line));
 }
 
 }  // namespace quorate

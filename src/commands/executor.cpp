@@ -2,12 +2,10 @@
 
 #include <fmt/core.h>
 
-#include "base/prefetch.h"
 #include "commands/families.h"
 #include "commands/library_slot.h"
 #include "commands/lua/engine.h"
 #include "commands/parts.h"
-#include "keyspace/warmer.h"
 
 namespace quorate::commands {
 namespace {
@@ -30,7 +28,7 @@ bool is_queued(const Session& session, const Command& command) {
   return session.in_multi && !command.has(kUnqueued);
 }
 
-// Calls visit(slot, key) for each key.
+// Calls visit(command, slot, key) for each key.
 template <typename Visit>
 Prepared resolve_with(const Table& table, Args args, Visit visit) {
   Prepared request{table.find(args), args};
@@ -45,24 +43,19 @@ Prepared resolve_with(const Table& table, Args args, Visit visit) {
       const Slot slot = key_slot(key);
       if (request.slot && *request.slot != slot) request.fault = Fault::kCrossSlot;
       request.slot = slot;
-      visit(slot, key);
+      visit(*request.command, slot, key);
     });
   }
   return request;
 }
 
-// A lookup reads a slot, a bucket, an item and its value in turn. Taking each step for all keys overlaps
-// their cache misses.
-void finish_prefetching(Parts& parts) {
-  const auto fetches = std::span(parts.fetches).first(std::exchange(parts.fetch_count, 0));
-  if (fetches.size() == 1) return;
-  for (const auto& fetch : fetches) parts.db.store().slot(fetch.slot).table.prefetch_bucket(fetch.hash);
-  for (const auto& fetch : fetches) parts.db.prefetch_item(fetch.slot, fetch.hash);
-  keyspace::Warmer warmer;
-  for (const auto& [hash, slot, member_hash] : fetches) {
-    if (const auto* object = parts.db.prefetch_value(slot, hash)) warmer.add(*object, member_hash);
-  }
-  warmer.run();
+// A guess that holds for the common commands: a hash's fields follow its key, with their values, and any
+// other member comes last.
+void add_members(keyspace::Prefetcher& prefetcher, Group group, Args args) {
+  if (group >= Group::kList && group <= Group::kStream) prefetcher.add_member(args.back());
+  if (group != Group::kHash) return;
+  const std::size_t end = std::min<std::size_t>(args.size(), 2 + 2 * keyspace::Prefetcher::kMostMembers);
+  for (std::size_t field = 2; field < end; field += 2) prefetcher.add_member(args[field]);
 }
 
 // Scripts can invent codes, so only so many are told apart.
@@ -111,7 +104,7 @@ std::optional<std::string> objection(Parts& parts, const Session& session, const
 }  // namespace
 
 Prepared Parts::resolve(Args args) const {
-  return resolve_with(table, args, [](Slot, std::string_view) {});
+  return resolve_with(table, args, [](const Command&, Slot, std::string_view) {});
 }
 
 void Parts::run(Call& call) {
@@ -171,18 +164,12 @@ void Executor::set_served(Tenure tenure, const SlotSet& slots) {
 }
 
 Prepared Executor::prepare(Args args) {
-  Parts& parts = *parts_;
-  const std::size_t first = parts.fetch_count;
-  const Prepared request = resolve_with(parts.table, args, [&](Slot slot, std::string_view key) {
-    if (parts.fetch_count == parts.fetches.size()) return;
-    prefetch(&parts.db.store().slot(slot));
-    parts.fetches[parts.fetch_count++] = {keyspace::hash_key(key), slot};
+  keyspace::Prefetcher& prefetcher = parts_->prefetcher;
+  return resolve_with(parts_->table, args, [&](const Command& command, Slot slot, std::string_view key) {
+    if (prefetcher.full()) return;
+    prefetcher.add(slot, key);
+    add_members(prefetcher, command.group, args);
   });
-  if (parts.fetch_count > first && request.command->group >= Group::kList &&
-      request.command->group <= Group::kStream) {
-    parts.fetches[first].member_hash = keyspace::hash_member(args.back());
-  }
-  return request;
 }
 
 Need Executor::need(const Session& session, const Prepared& request) {
@@ -199,7 +186,7 @@ Need Executor::need(const Session& session, const Prepared& request) {
 
 Outcome Executor::execute(Session& session, const Prepared& request, resp::Buffer& out) {
   Parts& parts = *parts_;
-  if (parts.fetch_count != 0) finish_prefetching(parts);
+  if (!parts.prefetcher.empty()) parts.prefetcher.run();
   const std::size_t start = out.size();
   resp::Writer reply(out, session.protocol, parts.options.max_reply_bytes);
 

@@ -10,6 +10,7 @@
 #include "commands/transaction.h"
 #include "commands/users.h"
 #include "commands/waiters.h"
+#include "keyspace/prefetcher.h"
 
 namespace quorate::commands {
 
@@ -75,13 +76,7 @@ struct Executor::Parts final : keyspace::Listener, Channels::Outlet {
   resp::Buffer own_pushes;  // For the current session. They follow its reply.
 
   // The keys of the requests that have been prepared since one last ran.
-  struct Fetch {
-    std::uint64_t hash;
-    Slot slot;
-    std::uint64_t member_hash = 0;  // Of the last argument, for a command on a collection.
-  };
-  std::size_t fetch_count = 0;
-  std::array<Fetch, 64> fetches;
+  keyspace::Prefetcher prefetcher{db.store()};
 
   Table table;
   std::vector<CommandStats> stats;

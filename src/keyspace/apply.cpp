@@ -5,8 +5,8 @@
 #include "base/check.h"
 #include "base/entry.h"
 #include "keyspace/hashes.h"
+#include "keyspace/prefetcher.h"
 #include "keyspace/strings.h"
-#include "keyspace/warmer.h"
 
 namespace quorate::keyspace {
 namespace {
@@ -98,10 +98,22 @@ bool apply_entry(Store& store, Opened& entry) {
   return false;
 }
 
+// An effect on a member starts with its name. One HSET makes a run of them.
+void add_members(Prefetcher& prefetcher, const Opened& entry) {
+  if (type_of(entry.code) < Type::kHash) return;
+  ByteReader in = entry.in;
+  if (entry.code != kSetField) return prefetcher.add_member(in.string());
+  for (unsigned i = 0; i < Prefetcher::kMostMembers; ++i) {
+    prefetcher.add_member(Field::read(kSetField, in).name);
+    if (in.left() == 0 || in.fixed<EffectCode>() != (kSetField | kSameKey)) return;
+  }
+}
+
 }  // namespace
 
 bool apply_entries(Store& store, std::string_view entries) {
   std::array<Opened, kGroup> group;
+  Prefetcher prefetcher(store);
   while (!entries.empty()) {
     std::size_t count = 0;
     while (count < kGroup && !entries.empty()) {
@@ -112,19 +124,11 @@ bool apply_entries(Store& store, std::string_view entries) {
       opened.in = ByteReader(entry->effects);
       opened.code = opened.in.fixed<EffectCode>();
       opened.key = opened.in.string();
-      opened.hash = hash_key(opened.key);
       opened.slot = entry->slot;
-      store.slot(opened.slot).table.prefetch_bucket(opened.hash);
+      opened.hash = prefetcher.add(opened.slot, opened.key);
+      add_members(prefetcher, opened);
     }
-    for (std::size_t i = 0; i < count; ++i) store.prefetch_item(group[i].slot, group[i].hash);
-    Warmer warmer;
-    for (std::size_t i = 0; i < count; ++i) {
-      // An effect on a member starts with its name.
-      if (const Object* object = store.prefetch_value(group[i].slot, group[i].hash)) {
-        warmer.add(*object, hash_member(ByteReader(group[i].in).string()));
-      }
-    }
-    warmer.run();
+    prefetcher.run();
     for (std::size_t i = 0; i < count; ++i) {
       if (!apply_entry(store, group[i])) return false;
     }

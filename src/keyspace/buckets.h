@@ -4,6 +4,7 @@
 
 #include <bit>
 #include <cstdint>
+#include <functional>
 #include <utility>
 
 #include "base/bytes.h"
@@ -16,6 +17,8 @@ namespace quorate::keyspace {
 struct alignas(64) Bucket {
   static constexpr unsigned kCapacity = 9;
   static constexpr unsigned kLink = kCapacity - 1;
+  // These bits of a word belong to Buckets, which keeps more of the hash there.
+  static constexpr std::uintptr_t kHashBits = 0b1110;
 
   static std::uint8_t tag_of(std::uint64_t hash) { return hash >> 56; }
 
@@ -43,6 +46,9 @@ static_assert(sizeof(Bucket) == 64);
 
 class Buckets {
  public:
+  // Buckets lie in segments of this many. Only the last segment is short, and moves as it grows.
+  static constexpr std::size_t kSegment = 128;
+
   // Writes the hashes of `count` words. It gets several at once so that their cache misses can overlap.
   using Rehash = void (*)(const std::uintptr_t* words, unsigned count, std::uint64_t* hashes);
 
@@ -71,6 +77,8 @@ class Buckets {
   void erase(std::uint64_t hash, Bucket& bucket, unsigned index);
   // Discards the last bucket with all that its chain holds. Only this and at() work afterwards.
   void drop_last();
+  // Moves those of the allocations that begin at this bucket for which `leaving` holds.
+  void relocate(std::size_t index, const std::function<bool(const void*)>& leaving);
 
   // A cursor is a hash; this is the next one that has another home, or zero after the last. It counts from
   // the high bit down, which keeps its meaning when buckets split or merge.
@@ -78,15 +86,14 @@ class Buckets {
   std::uintptr_t pick(Random& random) const;
 
  private:
-  // Buckets lie in segments of this many. Only the last segment is short, and moves as it grows.
-  static constexpr std::size_t kSegment = 128;
-
   void swap(Buckets& other) noexcept {
     std::swap(root_, other.root_);
     std::swap(size_, other.size_);
     std::swap(count_, other.count_);
     std::swap(mask_, other.mask_);
   }
+  // The bits of a hash that choose its home.
+  std::uint64_t mask_of(std::uint64_t hash) const;
   void set_count(std::size_t count);
   void split(Rehash rehash);
   void merge();

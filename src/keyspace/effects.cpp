@@ -10,7 +10,7 @@ ByteWriter EntryWriter::add(Slot slot, std::string_view key, EffectCode code) {
     close();
     start_ = begin_entry(out_, slot);
     slot_ = slot;
-  } else if (!key.empty() && key == std::string_view(out_.data() + key_start_, key_size_)) {
+  } else if (!key.empty() && same_bytes(key, {out_.data() + key_start_, key_size_})) {
     out_.push_back(static_cast<char>(code | kSameKey));
     return writer;
   }

@@ -2,10 +2,12 @@
 // whatever the size. The table does not own its nodes: free them with drain() before it is destroyed.
 //
 // Pass hash_key(key) wherever a hash is asked for. A node can carry a mark, which a sweep can read without
-// touching the node.
+// touching the node. Nodes must be aligned to 16 bytes.
 #pragma once
 
 #include <algorithm>
+#include <array>
+#include <span>
 #include <string_view>
 
 #include "base/prefetch.h"
@@ -25,7 +27,9 @@ class HashTable {
     Node* node() const { return node_of(bucket_->word(index_)); }
     bool marked() const { return (bucket_->word(index_) & 1) != 0; }
     // Puts a node with the same key here.
-    void replace(Node* node, bool mark = false) const { bucket_->set_word(index_, word_of(node, mark)); }
+    void replace(Node* node, bool mark = false) const {
+      bucket_->set_word(index_, word_of(node, mark) | (bucket_->word(index_) & Bucket::kHashBits));
+    }
 
    private:
     friend HashTable;
@@ -45,7 +49,7 @@ class HashTable {
     for (Bucket* bucket = &buckets_.home(hash); bucket != nullptr; bucket = bucket->next()) {
       for (unsigned matches = bucket->matches(Bucket::tag_of(hash)); matches != 0; matches &= matches - 1) {
         const Place place(bucket, std::countr_zero(matches));
-        if (place.node()->key() == key) return place;
+        if (same_bytes(place.node()->key(), key)) return place;
       }
     }
     return {};
@@ -75,14 +79,14 @@ class HashTable {
   void prefetch_bucket(std::uint64_t hash) const {
     if (!empty()) prefetch(&buckets_.home(hash));
   }
-  void prefetch_node(std::uint64_t hash, std::size_t bytes = 64) const {
+  void prefetch_node(std::uint64_t hash, std::size_t bytes = 32) const {
     if (empty()) return;
     const Bucket& bucket = buckets_.home(hash);
     if (!prefetch_match(bucket, hash, bytes) && bucket.chained) prefetch(bucket.next());
   }
   // Returns the node that the last stage fetched, which probably has the key. If it fetched none, this one
   // goes on to the chain's second bucket.
-  const Node* prefetch_further(std::uint64_t hash, std::size_t bytes = 64) const {
+  const Node* prefetch_further(std::uint64_t hash, std::size_t bytes = 32) const {
     if (empty()) return nullptr;
     const Bucket& bucket = buckets_.home(hash);
     const Node* const node = first_match(bucket, hash);
@@ -117,6 +121,28 @@ class HashTable {
     });
   }
 
+  // For the Defragmenter. In the buckets from `first` up to `end`, it moves the table's own memory and
+  // replaces each node with move(node), if leaving(address) holds.
+  std::size_t bucket_count() const { return buckets_.count(); }
+  template <typename Leaving, typename Move>
+  void relocate(std::size_t first, std::size_t end, Leaving leaving, Move move) {
+    std::array<Place, 128> places;
+    std::size_t count = 0;
+    for (std::size_t index = first; index < end; ++index) prefetch(buckets_.at(index).next());
+    for (std::size_t index = first; index < end; ++index) {
+      buckets_.relocate(index, leaving);
+      for (Bucket* bucket = &buckets_.at(index); bucket != nullptr; bucket = bucket->next()) {
+        for (unsigned i = 0; i < bucket->count && count < places.size(); ++i) {
+          if (!leaving(node_of(bucket->word(i)))) continue;
+          prefetch_bytes(node_of(bucket->word(i)), 128);
+          places[count++] = {bucket, i};
+        }
+      }
+    }
+    for (const Place& place : std::span(places).first(count))
+      place.replace(move(place.node()), place.marked());
+  }
+
   // Hands about `budget` nodes to dispose(Node*), and subtracts them from it. Returns true once the table is
   // empty. Until then it is fit for nothing else.
   template <typename Dispose>
@@ -136,7 +162,7 @@ class HashTable {
   }
 
  private:
-  static Node* node_of(std::uintptr_t word) { return std::bit_cast<Node*>(word & ~std::uintptr_t{1}); }
+  static Node* node_of(std::uintptr_t word) { return std::bit_cast<Node*>(word & ~(Bucket::kHashBits | 1)); }
   static std::uintptr_t word_of(Node* node, bool mark) { return std::bit_cast<std::uintptr_t>(node) | mark; }
 
   static const Node* first_match(const Bucket& bucket, std::uint64_t hash) {
@@ -144,8 +170,8 @@ class HashTable {
     return matches == 0 ? nullptr : node_of(bucket.word(std::countr_zero(matches)));
   }
   static bool prefetch_match(const Bucket& bucket, std::uint64_t hash, std::size_t bytes) {
-    const auto* const node = reinterpret_cast<const char*>(first_match(bucket, hash));
-    for (std::size_t offset = 0; node != nullptr && offset < bytes; offset += 64) prefetch(node + offset);
+    const Node* const node = first_match(bucket, hash);
+    if (node != nullptr) prefetch_bytes(node, bytes);
     return node != nullptr;
   }
 

@@ -78,16 +78,6 @@ class Keyspace final : public replication::Dataset {
 
   // A lookup that changes nothing, and so may return an expired item. It needs no begin().
   const Item* peek(Slot slot, std::string_view key) const { return store_.locate(slot, key).item; }
-  // Warms the cache for a batch of commands: call the first for each key, then the second, then the third.
-  std::uint64_t prefetch_bucket(Slot slot, std::string_view key) const {
-    const std::uint64_t hash = hash_key(key);
-    store_.slot(slot).table.prefetch_bucket(hash);
-    return hash;
-  }
-  void prefetch_item(Slot slot, std::uint64_t hash) const { store_.prefetch_item(slot, hash); }
-  const Object* prefetch_value(Slot slot, std::uint64_t hash) const {
-    return store_.prefetch_value(slot, hash);
-  }
 
   // The served slots: at first, all but the library's. Other slots may hold keys that clients must not see.
 

@@ -17,6 +17,11 @@ std::optional<Field> LargeHash::find(std::string_view name) const {
 bool LargeHash::set(const Field& field) {
   const std::uint64_t hash = hash_key(field.name);
   const auto place = fields_.locate(field.name, hash);
+  if (Item* const old = place ? place.node() : nullptr;
+      old != nullptr && old->payload().size() == field.value.size() && old->deadline() == field.deadline) {
+    if (field.value.data() != old->payload_data()) field.value.copy(old->payload_data(), field.value.size());
+    return false;
+  }
   Item* const item = Item::create({Type::kString, false, field.deadline, field.name, field.value.size()});
   field.value.copy(item->payload_data(), field.value.size());
   field_bytes_ += size_class(item->size());

@@ -35,6 +35,7 @@ class LargeHash final : public Object {
   std::string_view encoding() const override { return "hashtable"; }
   std::size_t bytes() const override;
   bool apply(EffectCode code, ByteReader& operands) override;
+  bool warm(unsigned step, std::uint64_t name_hash) const override { return fields_.warm(step, name_hash); }
   std::unique_ptr<Walk> walk() const override;
   void digest(Digest& digest) const override;
   bool free_step(std::size_t& budget) override;

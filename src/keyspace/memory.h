@@ -2,31 +2,46 @@
 // number to judge by. The count belongs to the thread: a keyspace lives and dies on one.
 #pragma once
 
+#include <algorithm>
 #include <bit>
 #include <cstddef>
+#include <cstring>
 #include <new>
 #include <string>
 #include <vector>
+
+#include "keyspace/heap/heap.h"
 
 namespace quorate::keyspace {
 
 inline constinit thread_local std::size_t allocated_bytes = 0;
 
-// What jemalloc hands out for `size` bytes: steps of 16, then four classes to each doubling.
+// What is handed out for `size` bytes: one of the heap's blocks, or else one of jemalloc's, which has four
+// sizes to each doubling.
 constexpr std::size_t size_class(std::size_t size) {
-  const std::size_t step = size <= 128 ? 16 : std::bit_floor(size - 1) / 4;
+  if (size <= Heap::kLargestBlock) return Heap::block_size(size);
+  const std::size_t step = std::bit_floor(size - 1) / 4;
   return (size + step - 1) & ~(step - 1);
 }
 
 // All size_class(size) bytes are usable. Free them with any size of the same class.
 inline void* allocate(std::size_t size) {
-  allocated_bytes += size_class(size);
-  return ::operator new(size_class(size));
+  size = size_class(std::max<std::size_t>(size, 1));
+  allocated_bytes += size;
+  return size <= Heap::kLargestBlock ? heap.allocate(size) : ::operator new(size);
 }
 
 inline void deallocate(void* memory, std::size_t size) {
-  allocated_bytes -= size_class(size);
-  ::operator delete(memory, size_class(size));
+  size = size_class(std::max<std::size_t>(size, 1));
+  allocated_bytes -= size;
+  size <= Heap::kLargestBlock ? heap.deallocate(memory, size) : ::operator delete(memory, size);
+}
+
+// Moves the bytes to a new allocation.
+inline void* reallocate(void* memory, std::size_t size) {
+  void* const moved = std::memcpy(allocate(size), memory, size);
+  deallocate(memory, size);
+  return moved;
 }
 
 // A base class that makes `new` and `delete` count.

@@ -53,7 +53,7 @@ class Object : public Counted {
   virtual bool free_step(std::size_t& budget) = 0;
 
   // Prefetches the next link on the way to the member whose name has this hash_key, and returns whether
-  // another follows. Steps count from zero. See warmer.h.
+  // another follows. Steps count from zero. See prefetcher.h.
   virtual bool warm(unsigned /*step*/, std::uint64_t /*name_hash*/) const { return false; }
 
   // For values whose parts expire: the earliest deadline of a part.

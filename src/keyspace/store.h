@@ -55,21 +55,6 @@ class Store {
   }
   Handle locate(Slot slot, std::string_view key) const { return locate(slot, key, hash_key(key)); }
 
-  // The second and third stages of warming the cache, after HashTable::prefetch_bucket.
-  void prefetch_item(Slot slot, std::uint64_t hash) const {
-    slots_[slot].table.prefetch_node(hash, kItemStart);
-  }
-  // Returns the key's probable object, if it has one.
-  const Object* prefetch_value(Slot slot, std::uint64_t hash) const {
-    const Item* const item = slots_[slot].table.prefetch_further(hash, kItemStart);
-    if (item == nullptr) return nullptr;
-    if (item->boxed()) return prefetch(&item->object()), &item->object();
-    const std::size_t end = std::min(item->size(), kItemPrefetched) + 32;
-    for (std::size_t at = kItemStart; at < end && item->size() > kItemStart; at += 64)
-      prefetch(reinterpret_cast<const char*>(item) + at);
-    return nullptr;
-  }
-
   // These create the key or replace its value. The payload must not lie in the item that it replaces.
   void put(Handle& handle, Type type, UnixMillis deadline, std::string_view payload);
   Object& put(Handle& handle, UnixMillis deadline, std::unique_ptr<Object> object);
@@ -92,9 +77,6 @@ class Store {
   void remove_observer(Observer* observer) { std::erase(observers_, observer); }
 
  private:
-  static constexpr std::size_t kItemStart = 128;
-  static constexpr std::size_t kItemPrefetched = 512;
-
   void put(Handle& handle, const Item::Shape& shape, const void* payload);
   void install(Handle& handle, Item* item);
   ItemTable::Place place_of(Handle& handle) const;

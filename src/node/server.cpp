@@ -192,7 +192,7 @@ Instant Server::tend_keyspace(Instant now) {
     if (const std::string_view entries = data.end(); !entries.empty()) replica.executed(entries);
   }
   if (data.free_step()) return now;
-  return replica.leading() ? next_expiry_ : kNever;
+  return std::min(defragmenter.step(now), replica.leading() ? next_expiry_ : kNever);
 }
 
 Instant Server::housekeep(Instant now) {

@@ -5,6 +5,7 @@
 #include <map>
 #include <optional>
 
+#include "keyspace/heap/defragmenter.h"
 #include "keyspace/keyspace.h"
 #include "node/bus/bus.h"
 #include "node/clients/dispatcher.h"
@@ -71,6 +72,7 @@ class Server final : public commands::Host, replication::Host, LinkUser {
  public:
   const Folder folder;
   keyspace::Keyspace data;
+  keyspace::Defragmenter defragmenter{data.store()};
   std::optional<storage::FolderStore> store;
   replication::Replica replica;
   commands::Executor executor;

@@ -1,6 +1,7 @@
 // Times the keyspace with no server around it: keyspace_speed KEYS SLOTS
 #include "base/check.h"
 #include "keyspace/hashes.h"
+#include "keyspace/prefetcher.h"
 #include "keyspace/strings.h"
 #include "measure.h"
 
@@ -98,7 +99,6 @@ class Benchmark {
       const std::function<void()>& after = [] {}) {
     Key keys[kBatch];
     Slot slots[kBatch];
-    std::uint64_t hashes[kBatch];
     for (std::size_t done = 0; done < keys_; done += kBatch) {
       for (std::size_t i = 0; i < kBatch; ++i) {
         keys[i] = Key(next());
@@ -106,10 +106,9 @@ class Benchmark {
       }
       stream_.clear();
       steps_.time([&] {
-        for (std::size_t i = 0; prefetch && i < kBatch; ++i)
-          hashes[i] = db_.prefetch_bucket(slots[i], keys[i].text());
-        for (std::size_t i = 0; prefetch && i < kBatch; ++i) db_.prefetch_item(slots[i], hashes[i]);
-        for (std::size_t i = 0; prefetch && i < kBatch; ++i) db_.prefetch_value(slots[i], hashes[i]);
+        Prefetcher prefetcher(db_.store());
+        for (std::size_t i = 0; prefetch && i < kBatch; ++i) prefetcher.add(slots[i], keys[i].text());
+        prefetcher.run();
         for (std::size_t i = 0; i < kBatch; ++i) {
           db_.begin(slots[i], kNow);
           command(keys[i].text());

@@ -37,7 +37,7 @@ class PackedScores {
   std::string_view name(unsigned rank) const { return name_in(record(rank)); }
 
   // Starts to load the arrays, and the names if they are short.
-  void warm() const { prefetch_bytes(scores_, std::min<std::size_t>(bytes() + 63, count_ * 24)); }
+  void warm() const { prefetch_bytes(scores_, std::min<std::size_t>(bytes(), count_ * 24)); }
 
   std::optional<unsigned> rank_of(std::string_view name) const;
   unsigned count_below(double score) const;

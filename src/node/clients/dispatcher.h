@@ -61,7 +61,7 @@ class Dispatcher {
  private:
   using State = Connection::State;
   // How many requests of a pipeline are parsed, and their keys prefetched, before the first one runs.
-  static constexpr std::size_t kBatch = 16;
+  static constexpr std::size_t kBatch = 32;
   // A client with this much output unsent runs nothing more until some has left.
   static constexpr std::size_t kMostUnsent = 1 << 20;
   // A client that has closed its end may still be reading, but more likely it has given up.
