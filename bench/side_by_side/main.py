@@ -151,8 +151,9 @@ def main() -> None:
 
     results, failed = {}, False
     with open_lanes(arguments.lanes) as lanes:
-        each = lanes.map if arguments.lanes > 1 else map
-        for name, runs in zip(names, each(partial(run_row, servers, arguments), names), strict=True):
+        run = partial(run_row, servers, arguments)
+        finished = lanes.map(run, names) if arguments.lanes > 1 else map(run, names)
+        for name, runs in zip(names, finished, strict=True):
             show(name, runs)
             failed |= any(len(done) < arguments.repeats for done in runs.values())
             results[name] = {server.name: done for server, done in runs.items()}
