@@ -9,6 +9,7 @@
 #include "cluster/bus/fragments.h"
 #include "cluster/bus/gossip.h"
 #include "cluster/bus/publisher.h"
+#include "cluster/healing/forgetting.h"
 #include "cluster/healing/steward.h"
 #include "cluster/shard/keeper.h"
 #include "cluster/voting/renewer.h"
@@ -54,7 +55,8 @@ struct Agent::Parts {
   Home home{context, ballot};
   Keeper keeper{context, ballot, home, detector};
   Steward steward{context};
-  Desk desk{context, ledger, gossip};
+  Occupant occupant{context};
+  Desk desk{context, ledger, gossip, detector};
   Reassembler reassembler;
 
   bool stuck = false;
@@ -161,7 +163,6 @@ void Agent::Parts::dispatch(const Sender& from, const Message& message) {
                    offer(ballot, from, other);
                    offer(keeper.requests, from, other);
                    offer(desk, from, other);
-                   offer(desk.recovery, from, other);
                  },
              },
              message);
@@ -182,6 +183,7 @@ void Agent::Parts::pass() {
     detector.turn();
     renewer.turn();
     settler.turn();
+    occupant.turn();
     steward.turn();
   } else {
     publisher.refresh();

@@ -115,8 +115,7 @@ bool Context::learn(const NodeEntry& entry) {
   const NodeEntry* known = map.node(entry.id);
   if (known && entry.age() <= known->age()) return false;
   if (!known || known->run != entry.run || known->alive() != entry.alive()) last_trouble = now;
-  if (!known || known->address != entry.address || entry.standing == NodeEntry::Standing::kForgotten)
-    map_unsaved = true;
+  if (!known || known->address != entry.address || entry.forgotten()) map_unsaved = true;
   if (known && known->alive() != entry.alive()) {
     log({.kind = entry.alive() ? "node-back" : "node-failed",
          .text = fmt::format("{} is {}", entry.name(), entry.alive() ? "back" : "FAIL"),

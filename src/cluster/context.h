@@ -60,7 +60,7 @@ class Context {
   Instant last_trouble;  // A node failed, came back or restarted.
   bool map_unsaved = false;  // It has changed in a way that is worth having after a restart.
 
-  const NodeEntry& self() const { return map.nodes().front(); }
+  const NodeEntry& self() const { return map.self(); }
   const Record* home_record() const { return home ? map.record(*home) : nullptr; }
   // The node that plans healing: the first seated run that is staying. To be seated it has learned all that
   // was chosen before its roll, so it never plans from an old disk's map.
@@ -68,6 +68,9 @@ class Context {
   bool cluster_stopping() const;  // Most of the roll is leaving.
   bool large_roll() const { return map.roll().seats.size() > options.large_roll; }
   bool isolated() const { return map.nodes().size() > 1 && now - last_heard > 4 * options.node_timeout; }
+
+  // The least time between two passes over a changing map by one part.
+  Duration survey_pace() const { return 10ms + 100us * map.nodes().size(); }
 
   // Whether the time has come. If not, the agent is woken when it does.
   bool due(Instant time) {
@@ -112,6 +115,23 @@ class Revision {
 
  private:
   std::uint64_t seen_ = 0;
+};
+
+// The same for work that reads the whole map, which a rack's loss changes a hundred times in a moment.
+class PacedRevision {
+ public:
+  bool due(Context& context) {
+    owed_ |= revision_.changed(context.map);
+    if (!owed_ || !context.due(next_)) return false;
+    owed_ = false;
+    next_ = context.now + context.survey_pace();
+    return true;
+  }
+
+ private:
+  Revision revision_;
+  bool owed_ = false;
+  Instant next_{};
 };
 
 // Paces the repeats of a request: each wait is twice the last, up to a limit.

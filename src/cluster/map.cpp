@@ -9,6 +9,11 @@ namespace {
 
 std::uint64_t mixed(std::uint64_t number) { return number == 0 ? 0 : Random(number)(); }
 
+// A tombstone outranks every version of its life, so its own version is free to count the cluster's burials.
+std::pair<std::uint64_t, NodeId> burial_of(const NodeEntry& tombstone) {
+  return {tombstone.version % kVersionsPerLife, tombstone.id};
+}
+
 void set_member(std::set<ShardId>& shards, ShardId shard, bool member) {
   if (member) {
     shards.insert(shard);
@@ -28,11 +33,7 @@ std::uint64_t fingerprint(const NodeEntry& entry) {
 
 const NodeEntry* Map::node(const NodeId& id) const {
   const auto found = index_.find(id);
-  return found == index_.end() ? nullptr : &nodes_[found->second];
-}
-
-std::size_t Map::population() const {
-  return nodes_.size() - std::ranges::count(nodes_, NodeEntry::Standing::kForgotten, &NodeEntry::standing);
+  return found == index_.end() ? nullptr : &store_[found->second];
 }
 
 std::string Map::name(const NodeId& id) const {
@@ -82,15 +83,54 @@ bool Map::merge(const NodeEntry& entry) {
 }
 
 void Map::overwrite(const NodeEntry& entry) {
-  const auto [place, fresh] = index_.try_emplace(entry.id, nodes_.size());
-  if (fresh) {
-    nodes_.push_back(entry);
+  const auto [indexed, fresh] =
+      index_.try_emplace(entry.id, vacant_.empty() ? store_.size() : vacant_.back());
+  const std::uint32_t place = indexed->second;
+  if (!fresh) {
+    digest_ -= fingerprint(store_[place]);
+  } else if (vacant_.empty()) {
+    store_.emplace_back();
   } else {
-    digest_ -= fingerprint(nodes_[place->second]);
-    nodes_[place->second] = entry;
+    vacant_.pop_back();
   }
+  if (fresh || store_[place].forgotten() != entry.forgotten()) relist(place, place != 0 && entry.forgotten());
+  store_[place] = entry;
   digest_ += fingerprint(entry);
   ++revision_;
+  purge_tombstones();
+}
+
+void Map::relist(std::uint32_t place, bool buried) {
+  if (const auto old = std::ranges::find(listed_, place); old != listed_.end()) {
+    if (place == 0) return;
+    population_ -= std::cmp_less(old - listed_.begin(), population_);
+    listed_.erase(old);
+  }
+  listed_.insert(buried ? listed_.end() : listed_.begin() + static_cast<std::ptrdiff_t>(population_++),
+                 place);
+}
+
+NodeEntry Map::tombstone_for(const NodeEntry& entry) const {
+  std::uint64_t last = 0;
+  for (const NodeEntry& other : tombstones()) last = std::max(last, burial_of(other).first);
+  NodeEntry tombstone = entry.with(NodeEntry::Standing::kForgotten);
+  tombstone.version = life_of(entry.version) * kVersionsPerLife + std::min(last + 2, kVersionsPerLife - 2);
+  tombstone.holding.reset();
+  return tombstone;
+}
+
+// One that a record names stays, since it is what shows that copy to be gone.
+void Map::purge_tombstones() {
+  while (tombstones().size() > kTombstonesKept) {
+    const NodeEntry* oldest = nullptr;
+    for (const NodeEntry& entry : tombstones()) {
+      if ((!oldest || burial_of(entry) < burial_of(*oldest)) && !recorded(entry.id)) oldest = &entry;
+    }
+    if (!oldest) return;
+    vacant_.push_back(index_.extract(oldest->id).mapped());
+    std::erase(listed_, vacant_.back());
+    digest_ -= fingerprint(*oldest);
+  }
 }
 
 bool Map::merge(const Record& record) {
@@ -100,9 +140,10 @@ bool Map::merge(const Record& record) {
   digest_ += mixed(record.epoch.value) - mixed(epoch(shard).value);
   records_[shard.value] = record;
   set_member(sources_, shard, record.outgoing.has_value());
-  set_member(own_shards_, shard, record.find(nodes_.front().id) != nullptr);
+  set_member(own_shards_, shard, record.find(self().id) != nullptr);
   top_epoch_ = std::max(top_epoch_, record.epoch);
   ++revision_;
+  purge_tombstones();
   return true;
 }
 

@@ -8,6 +8,7 @@
 #include <optional>
 #include <ranges>
 #include <set>
+#include <span>
 #include <vector>
 
 #include "cluster/node_entry.h"
@@ -36,9 +37,19 @@ struct Goal {
 std::uint64_t key_of(const NodeId& id);             // A short name for a node. Never zero.
 std::uint64_t fingerprint(const NodeEntry& entry);  // Of its id and age.
 
-// Pointers to entries and records stay valid for the map's life, though what they point to changes.
+// Pointers to entries and records stay valid for the map's life, though what they point to changes. The place
+// of a purged tombstone goes to another node.
 class Map {
+  struct Lookup {
+    const std::deque<NodeEntry>* store;
+    const NodeEntry& operator()(std::uint32_t place) const { return (*store)[place]; }
+  };
+  using Entries = std::ranges::transform_view<std::span<const std::uint32_t>, Lookup>;
+
  public:
+  // The entry of a forgotten node keeps old news from bringing it back. Every map keeps the same latest few.
+  static constexpr std::size_t kTombstonesKept = 256;
+
   ClusterId cluster;
 
   bool formed() const { return roll_.number != 0; }
@@ -47,12 +58,15 @@ class Map {
   unsigned copies() const { return roll_.replicas + 1; }
   unsigned min_copies() const { return min_copies_for(roll_.replicas); }
 
-  const std::deque<NodeEntry>& nodes() const {
-    return nodes_;
-  }                                // This node, then the others in the order learned, the forgotten too.
-  std::size_t population() const;  // Without the forgotten.
+  const NodeEntry& self() const { return store_.front(); }
+  // This node, then the others that are not forgotten.
+  auto nodes() const { return Entries(std::span(listed_).first(population_), Lookup{&store_}); }
+  auto tombstones() const { return Entries(std::span(listed_).subspan(population_), Lookup{&store_}); }
+  auto entries() const { return Entries(listed_, Lookup{&store_}); }  // Both.
+  std::size_t population() const { return population_; }
   const NodeEntry* node(const NodeId& id) const;
   std::string name(const NodeId& id) const;
+  NodeEntry tombstone_for(const NodeEntry& entry) const;
 
   // Chosen records only.
   const Record* record(ShardId shard) const;
@@ -90,8 +104,14 @@ class Map {
   void drop_roll();
 
  private:
-  std::deque<NodeEntry> nodes_;
+  void relist(std::uint32_t place, bool buried);
+  void purge_tombstones();
+
+  std::deque<NodeEntry> store_;
+  std::vector<std::uint32_t> listed_;  // Places in `store_`, as are the next two.
+  std::vector<std::uint32_t> vacant_;
   absl::flat_hash_map<NodeId, std::uint32_t> index_;
+  std::size_t population_ = 0;  // The rest of `listed_` are tombstones.
   std::deque<Record> records_;  // By shard. A zero epoch marks a gap.
   std::set<ShardId> own_shards_;
   std::set<ShardId> sources_;

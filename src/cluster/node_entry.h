@@ -44,7 +44,7 @@ struct NodeEntry {
   NodeId id;
   Standing standing = Standing::kAlive;
   Activity activity = Activity::kRunning;
-  bool can_vote = true;          // Its table reaches the disk.
+  bool can_vote = true;          // Its table, and with it this run's id, reaches the disk.
   bool disk_failing = false;     // Its log does not.
   bool leaving = false;          // It is about to stop.
   bool draining = false;         // It wants to hold no seat and no copy.
@@ -61,6 +61,7 @@ struct NodeEntry {
 
   bool alive() const { return standing == Standing::kAlive; }
   bool in_first_life() const { return life_of(version) == 1; }
+  bool forgotten() const { return standing == Standing::kForgotten; }
   bool staying() const { return alive() && !leaving && !draining; }
   auto age() const {
     return std::tuple(life_of(version), run, standing, version);

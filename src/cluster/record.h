@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -75,5 +76,10 @@ struct Record {
   bool valid() const { return round_of(epoch) > 0 && tenure.value <= epoch.value; }
   friend bool operator==(const Record&, const Record&) = default;
 };
+
+inline void keep_latest(std::map<ShardId, Record>& records, const Record& record) {
+  Record& latest = records[record.shard()];
+  if (record.epoch > latest.epoch) latest = record;
+}
 
 }  // namespace quorate::cluster

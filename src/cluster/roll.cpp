@@ -65,14 +65,13 @@ bool Tally::majority() const {
   return at_least(Voice::kSeated) > voices_.size() / 2;
 }
 
-std::size_t Tally::cold_quorum() const { return std::min(voices_.size(), voices_.size() / 2 + 1 + margin_); }
-
 bool Tally::renewal_quorum() const {
   if (majority()) return true;
   if (QUORATE_BROKEN("S13_margin")) return total() > voices_.size() / 2;
   // The margin is for disks that are old unawares. Those known to be old must not be needed to meet every
   // majority.
-  return total() >= cold_quorum() && at_least(Voice::kRestarted) >= (voices_.size() + 1) / 2;
+  return total() >= cold_quorum(voices_.size(), margin_) &&
+         at_least(Voice::kRestarted) >= (voices_.size() + 1) / 2;
 }
 
 std::vector<NodeId> Tally::voters(const Roll& roll) const {

@@ -1,6 +1,7 @@
 // The voters, and the table from which they start.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <vector>
@@ -54,6 +55,11 @@ struct Roll {
   bool valid() const;
 };
 
+// The answers that a renewal needs when the seated runs are no majority (S13).
+constexpr std::size_t cold_quorum(std::size_t seats, unsigned margin) {
+  return std::min(seats, seats / 2 + 1 + margin);
+}
+
 // The answers to one step of a ballot, counted once for each seat.
 class Tally {
  public:
@@ -71,9 +77,9 @@ class Tally {
   void count(std::size_t seat, Voice voice = Voice::kSeated);
   bool has(std::size_t seat) const { return voices_[seat] != Voice::kNone; }
   std::size_t total() const { return at_least(Voice::kDoubtful); }
+  std::size_t seated() const { return at_least(Voice::kSeated); }
   bool majority() const;        // Of seated runs.
   bool renewal_quorum() const;  // S13.
-  std::size_t cold_quorum() const;
   std::vector<NodeId> voters(const Roll& roll) const;
 
  private:

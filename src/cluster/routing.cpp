@@ -16,13 +16,11 @@ class Builder {
     routing_.cluster = map_.formed() ? map_.cluster : ClusterId();
     routing_.current_epoch = map_.top_epoch();
     routing_.owners.fill(Routing::kNoShard);
-    index_of(map_.nodes().front().id);
+    index_of(map_.self().id);
     if (!map_.formed()) return;
     routing_.nodes.reserve(map_.nodes().size());
     indices_.reserve(map_.nodes().size());
-    for (const NodeEntry& entry : map_.nodes()) {
-      if (entry.standing != NodeEntry::Standing::kForgotten) index_of(entry.id);
-    }
+    for (const NodeEntry& entry : map_.nodes()) index_of(entry.id);
     places_.resize(map_.shard_limit(), Routing::kNoShard);
     for (const Record& record : map_.active_records()) add_shard(record);
     for (const NodeEntry& entry : map_.nodes()) place_joiner(entry);
@@ -66,9 +64,7 @@ class Builder {
   }
 
   void place_joiner(const NodeEntry& entry) {
-    if (!entry.shard || entry.shard->value >= places_.size() ||
-        entry.standing == NodeEntry::Standing::kForgotten)
-      return;
+    if (!entry.shard || entry.shard->value >= places_.size()) return;
     std::optional<std::uint16_t>& shard = routing_.nodes[index_of(entry.id)].shard;
     if (!shard && places_[entry.shard->value] != Routing::kNoShard) shard = places_[entry.shard->value];
   }

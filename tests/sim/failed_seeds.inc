@@ -31,5 +31,11 @@
 4400775,
 // RECOVER chose a node that was waiting to rebuild.
 2782,
+// A run that its folder did not name was given a seat.
+3211863, 4533842,
+// A crash loop pushed out the remnant that a take-over named.
+3928099, 4219367,
+// A node that only an old map took for alive was given a seat.
+899,
 // The simulator's own mistakes.
 1275, 214372,

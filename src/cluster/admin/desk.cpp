@@ -13,6 +13,7 @@ constexpr std::size_t kMaxOpen = 1024;
 constexpr std::size_t kMaxRequestBytes = 4 << 20;
 constexpr int kMaxDepth = 8;
 constexpr Duration kFailoverLimit = 5s;
+constexpr int kTimeoutsOfDoubt = 10;
 
 Json parse_request(const std::string& text) {
   if (text.empty()) return Json::object();
@@ -52,6 +53,24 @@ void Desk::on(const Sender&, const Drain& drain) {
                 .node = context_.id});
 }
 
+void Desk::on(const Sender& from, const Present& present) {
+  recovery_.call.on(from, present);
+  voters_.on(from, present);
+}
+
+// A map that shows no trouble may be that of a side which cannot reach the voters. So a node that has reason
+// to doubt calls them first, and one that has none adds nothing to the bus however often it is asked.
+Desk::Work Desk::start_status() {
+  if (!context_.map.formed() || context_.isolated() || context_.now >= doubtful_until_)
+    return answer(describe_cluster(context_));
+  if (context_.now >= voters_.ended() + context_.options.node_timeout) voters_.begin();
+  return [this]() -> std::optional<std::string> {
+    if (voters_.calling()) return std::nullopt;
+    const bool failed = !voters_.overtaken() && !voters_.tally().majority();
+    return text_of(describe_cluster(context_, failed ? &voters_ : nullptr));
+  };
+}
+
 Desk::Work Desk::start_failover() {
   const Record* record = context_.home_record();
   const NodeEntry& self = context_.self();
@@ -74,7 +93,7 @@ Desk::Work Desk::start_failover() {
 Desk::Work Desk::start(const std::string& verb, const std::string& json) {
   const Json request = parse_request(json);
   if (verb == "NODE") return answer(describe_node(context_, ledger_.knows_cluster()));
-  if (verb == "STATUS") return answer(describe_cluster(context_));
+  if (verb == "STATUS") return start_status();
   if (verb == "EVENTS") return answer(describe_events(context_, request));
   if (verb == "CREATE") {
     const auto created = answer(create_cluster(context_, request));
@@ -103,9 +122,10 @@ Desk::Work Desk::start(const std::string& verb, const std::string& json) {
     return answer(plan);
   }
   const std::string token = request.value("confirm", "");
-  recovery.call_roll();
-  return
-      [this, token] { return recovery.calling() ? std::nullopt : std::optional(recovery.conclude(token)); };
+  recovery_.call.begin();
+  return [this, token] {
+    return recovery_.call.calling() ? std::nullopt : std::optional(recovery_.conclude(token));
+  };
 }
 
 bool Desk::finish(Open& open) {
@@ -123,14 +143,14 @@ bool Desk::finish(Open& open) {
 }
 
 void Desk::turn() {
-  const bool was_calling = recovery.calling();
-  recovery.turn();
+  if (detector_.busy()) doubtful_until_ = context_.now + kTimeoutsOfDoubt * context_.options.node_timeout;
+  recovery_.turn();
+  voters_.turn();
   std::vector<Open> still_open;
   for (Open& open : open_) {
     if (!finish(open)) still_open.push_back(std::move(open));
   }
   open_ = std::move(still_open);
-  if (was_calling != recovery.calling()) recovery.turn();
 }
 
 }  // namespace quorate::cluster

@@ -9,6 +9,7 @@
 
 #include "cluster/admin/departure.h"
 #include "cluster/admin/recovery.h"
+#include "cluster/bus/detector.h"
 #include "cluster/bus/gossip.h"
 #include "cluster/context.h"
 
@@ -16,13 +17,12 @@ namespace quorate::cluster {
 
 class Desk {
  public:
-  Desk(Context& context, Ledger& ledger, Gossip& gossip)
-      : recovery(context), context_(context), ledger_(ledger), gossip_(gossip), departure_(context, ledger) {}
-
-  Recovery recovery;
+  Desk(Context& context, Ledger& ledger, Gossip& gossip, const Detector& detector)
+      : context_(context), ledger_(ledger), gossip_(gossip), detector_(detector) {}
 
   void request(RequestId id, std::string_view verb, std::string_view json);
   void on(const Sender& from, const Drain& drain);
+  void on(const Sender& from, const Present& present);
   void turn();
 
  private:
@@ -36,13 +36,18 @@ class Desk {
   };
 
   Work start(const std::string& verb, const std::string& json);
+  Work start_status();
   Work start_failover();
   bool finish(Open& open);
 
   Context& context_;
   Ledger& ledger_;
   Gossip& gossip_;
-  Departure departure_;
+  const Detector& detector_;
+  Departure departure_{context_, ledger_};
+  Recovery recovery_{context_};
+  RollCall voters_{context_, RollCall::Scope::kMajority};
+  Instant doubtful_until_{};  // This node has lately failed to reach another.
   std::vector<Open> open_;
 };
 

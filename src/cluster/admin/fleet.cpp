@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "cluster/admin/json.h"
+#include "cluster/healing/forgetting.h"
 #include "cluster/healing/resharding.h"
 
 namespace quorate::cluster {
@@ -17,8 +18,7 @@ Group drained_nodes(const Map& map, const Json& request) {
   const std::string label = request[by_host ? "host" : "rack"];
   Group nodes;
   for (const NodeEntry& entry : map.nodes()) {
-    if (entry.standing != NodeEntry::Standing::kForgotten && (by_host ? entry.host : entry.rack) == label)
-      nodes.push_back(&entry);
+    if ((by_host ? entry.host : entry.rack) == label) nodes.push_back(&entry);
   }
   if (nodes.empty())
     throw Refused(fmt::format("no node is on {} '{:.300}'", by_host ? "host" : "rack", label));
@@ -75,12 +75,8 @@ Json forget_node(Context& context, const Json& request) {
         fmt::format("{} is still in sync in shard {}, and may hold its only data; see quorate recover",
                     node.name(), record->shard().value));
   }
-  const NodeEntry forgotten = node.with(NodeEntry::Standing::kForgotten);
-  context.log(
-      {.kind = "heal", .text = fmt::format("forgot {}, as an operator asked", node.name()), .node = node.id});
-  context.learn(forgotten);
-  context.broadcast(News{.nodes = {forgotten}});
-  return {{"forgotten", forgotten.id.hex()}};
+  forget(context, node, ", as an operator asked");
+  return {{"forgotten", node.id.hex()}};
 }
 
 Json reshard(Context& context, const Json& request) {

@@ -40,7 +40,6 @@ std::uint64_t whole_number(const Json& object, const char* field, std::uint64_t 
 const NodeEntry& named_node(const Map& map, const std::string& name) {
   std::vector<const NodeEntry*> matches;
   for (const NodeEntry& entry : map.nodes()) {
-    if (entry.standing == NodeEntry::Standing::kForgotten) continue;
     if (entry.address.text() == name || (name.size() >= 8 && entry.id.hex().starts_with(name)))
       matches.push_back(&entry);
   }

@@ -5,6 +5,7 @@
 #include <stdexcept>
 #include <string>
 
+#include "cluster/admin/roll_call.h"
 #include "cluster/context.h"
 
 namespace quorate::cluster {
@@ -24,7 +25,7 @@ std::uint64_t whole_number(const Json& object, const char* field, std::uint64_t 
 const NodeEntry& named_node(const Map& map, const std::string& name);  // By id, its start, or address.
 
 Json describe_node(const Context& context, bool saved);
-Json describe_cluster(const Context& context);
+Json describe_cluster(const Context& context, const RollCall* failed_call = nullptr);
 Json describe_events(const Context& context, const Json& request);
 Json create_cluster(Context& context, const Json& request);
 Json drain_nodes(Context& context, const Json& request);

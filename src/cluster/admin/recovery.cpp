@@ -31,32 +31,11 @@ std::string risk_of(const Record& record, const NodeEntry* choice) {
 
 }  // namespace
 
-void Recovery::call_roll() {
-  if (calling()) return;
-  nonce_ = context_.random.nonzero();
-  roll_ = context_.map.roll().number;
-  tally_ = Tally(context_.map.roll());
-  present_.clear();
-  accepted_.clear();
-  call_until_ = context_.now + context_.options.node_timeout;
-  call_timer_.start(context_.now, context_.options.probe_every(), context_.options.probe_every());
-}
-
-void Recovery::on(const Sender& from, const Present& present) {
-  const Roll& roll = context_.map.roll();
-  if (!calling() || present.nonce != nonce_ || roll.number != roll_) return;
-  present_.insert(from.node);
-  if (const auto seat = roll.seat_of(from.node)) tally_.count(*seat, present.voice);
-  for (const Record& record : present.accepted) {
-    if (record.epoch > accepted_[record.shard()].epoch) accepted_[record.shard()] = record;
-  }
-}
-
 // The furthest first.
 std::vector<const NodeEntry*> Recovery::survivors_of(const Record& record) const {
   Group survivors;
   for (const NodeEntry& entry : context_.map.nodes()) {
-    if (present_.contains(entry.id) && holds_data(entry, record)) survivors.push_back(&entry);
+    if (call.present().contains(entry.id) && holds_data(entry, record)) survivors.push_back(&entry);
   }
   std::ranges::sort(survivors, std::greater{},
                     [](const NodeEntry* entry) { return std::pair(entry->holding->position, entry->id); });
@@ -70,7 +49,7 @@ std::vector<Recovery::Revival> Recovery::dead_shards() const {
   std::set<const NodeEntry*> taken;
   const auto first_free = [&](const Group& nodes, auto suitable) -> const NodeEntry* {
     const auto found = std::ranges::find_if(nodes, [&](const NodeEntry* node) {
-      return present_.contains(node->id) && node->staying() && !node->disk_failing && suitable(node) &&
+      return call.present().contains(node->id) && node->staying() && !node->disk_failing && suitable(node) &&
              taken.insert(node).second;
     });
     return found == nodes.end() ? nullptr : *found;
@@ -105,20 +84,20 @@ std::vector<Recovery::Revival> Recovery::dead_shards() const {
 std::string Recovery::conclude(const std::string& token) {
   const Map& map = context_.map;
   const Roll& roll = map.roll();
-  if (roll.number != roll_) throw Refused("the roll has just been renewed; ask again");
-  const bool lost = !tally_.renewal_quorum();
+  if (call.overtaken()) throw Refused("the roll has just been renewed; ask again");
+  const bool lost = !call.tally().renewal_quorum();
   const std::vector<Revival> dead = lost ? std::vector<Revival>() : dead_shards();
 
   Json report = {{"roll_lost", lost}, {"shards", Json::array()}, {"started", !token.empty()}};
   report["roll"] = fmt::format(
-      "{} of {} seats answer{}", tally_.total(), roll.seats.size(),
+      "{} of {} seats answer{}", call.tally().total(), roll.seats.size(),
       !lost ? ""
             : fmt::format(
                   ", too few to renew the roll. Recovery makes a new cluster of the {} nodes that answer, "
                   "and bars the other {}. Writes that only those others hold are lost, and if they are "
                   "running they must be stopped",
-                  present_.size(), std::ranges::count_if(map.nodes(), [this](const NodeEntry& entry) {
-                    return entry.standing != NodeEntry::Standing::kForgotten && !present_.contains(entry.id);
+                  call.present().size(), std::ranges::count_if(map.nodes(), [this](const NodeEntry& entry) {
+                    return !call.present().contains(entry.id);
                   })));
   for (const auto& [record, tenure, choice] : dead) {
     Json survivors = Json::array();
@@ -137,8 +116,9 @@ std::string Recovery::conclude(const std::string& token) {
                                 {"risk", risk_of(*record, choice)},
                                 {"survivors", std::move(survivors)}});
   }
-  const std::string picture = encoded(report["shards"].dump(-1, ' ', false, Json::error_handler_t::replace)) +
-                              (lost ? encoded(std::vector(present_.begin(), present_.end())) : "");
+  const std::string picture =
+      encoded(report["shards"].dump(-1, ' ', false, Json::error_handler_t::replace)) +
+      (lost ? encoded(std::vector(call.present().begin(), call.present().end())) : "");
   report["token"] = hex_id(XXH3_64bits_withSeed(picture.data(), picture.size(), map.cluster.value));
 
   if (!token.empty()) {
@@ -156,6 +136,7 @@ std::string Recovery::conclude(const std::string& token) {
     }
     orders_until_ = context_.now + kOrdersLast;
     order_timer_.start(context_.now, 50ms, 200ms);
+    turn();
   }
   return report.dump(-1, ' ', false, Json::error_handler_t::replace);
 }
@@ -164,30 +145,27 @@ std::string Recovery::conclude(const std::string& token) {
 void Recovery::replace_roll() {
   Map& map = context_.map;
   const Roll old = map.roll();
-  for (const Record& record : old.pending) {
-    if (record.epoch > accepted_[record.shard()].epoch) accepted_[record.shard()] = record;
-  }
-  for (const Record& record : map.records()) {
-    if (record.epoch >= accepted_[record.shard()].epoch) accepted_[record.shard()] = record;
-  }
+  std::map<ShardId, Record> latest = call.accepted();
+  for (const Record& record : old.pending) keep_latest(latest, record);
+  for (const Record& record : map.records()) keep_latest(latest, record);
   const std::uint64_t round = map.top_round() + kRoundsSkipped;
-  for (auto& [shard, record] : accepted_) {
+  for (auto& [shard, record] : latest) {
     record.epoch = make_epoch(round, shard);
     context_.learn(record);
     context_.out.chosen.push_back(record);
   }
   for (const NodeEntry& entry : map.nodes()) {
-    if (entry.alive() && !present_.contains(entry.id))
+    if (entry.alive() && !call.present().contains(entry.id))
       context_.learn(entry.with(NodeEntry::Standing::kFailed));
   }
   former_ = std::exchange(map.cluster, ClusterId(context_.random.nonzero()));
-  reborn_.assign(present_.begin(), present_.end());
+  reborn_.assign(call.present().begin(), call.present().end());
   std::erase(reborn_, context_.id);
   map.drop_roll();
   map.merge(founding_roll(map, old.number + kRoundsSkipped, old.replicas));
   context_.log({.kind = "recover",
                 .text = fmt::format("an operator replaced the lost roll: {} nodes go on as cluster {}",
-                                    present_.size(), hex_id(map.cluster.value)),
+                                    call.present().size(), hex_id(map.cluster.value)),
                 .node = context_.id});
 }
 
@@ -208,18 +186,8 @@ void Recovery::repeat_orders() {
 }
 
 void Recovery::turn() {
+  call.turn();
   if (context_.now < orders_until_ && order_timer_.fire(context_)) repeat_orders();
-  if (!calling()) return;
-  std::vector<NodeId> absent;
-  for (const NodeEntry& entry : context_.map.nodes()) {
-    if (entry.standing != NodeEntry::Standing::kForgotten && !present_.contains(entry.id))
-      absent.push_back(entry.id);
-  }
-  if (absent.empty() || context_.due(call_until_)) {
-    call_until_ = kNever;
-  } else if (call_timer_.fire(context_)) {
-    context_.send(absent, PreVote{nonce_, true});
-  }
 }
 
 }  // namespace quorate::cluster

@@ -1,24 +1,19 @@
 // RECOVER: the one way past what the protocol can prove, for a dead shard or a lost roll.
 #pragma once
 
-#include <map>
-#include <set>
 #include <string>
 #include <vector>
 
+#include "cluster/admin/roll_call.h"
 #include "cluster/context.h"
 
 namespace quorate::cluster {
 
 class Recovery {
  public:
-  explicit Recovery(Context& context) : context_(context) {}
+  explicit Recovery(Context& context) : call(context, RollCall::Scope::kEveryone), context_(context) {}
 
-  // With the roll lost no node can be declared FAIL, so the map does not say who is alive. This asks them
-  // all.
-  void call_roll();
-  void on(const Sender& from, const Present& present);
-  bool calling() const { return call_until_ != kNever; }
+  RollCall call;
 
   // The JSON answer, once the call is over. It acts if `token` is that of the report, and throws if it is
   // another.
@@ -38,14 +33,6 @@ class Recovery {
   void repeat_orders();
 
   Context& context_;
-  std::uint64_t nonce_ = 0;
-  std::uint64_t roll_ = 0;
-  Instant call_until_ = kNever;
-  Backoff call_timer_;
-  Tally tally_;
-  std::set<NodeId> present_;
-  std::map<ShardId, Record> accepted_;
-
   std::vector<Revival> revivals_;
   ClusterId former_;
   std::vector<NodeId> reborn_;

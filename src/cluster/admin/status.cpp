@@ -18,11 +18,11 @@ Json json_of(std::optional<NodeId> node) { return node ? Json(node->hex()) : Jso
 
 class Report {
  public:
-  explicit Report(const Context& context) : context_(context), map_(context.map), census_(map_) {}
+  Report(const Context& context, const RollCall* failed_call)
+      : context_(context), map_(context.map), failed_call_(failed_call), census_(map_) {}
 
   Json build() {
-    if (context_.isolated())
-      problem("isolated", "this node hears from no other, so what it reports may be old");
+    check_reach();
     Json report = {{"cluster", hex_id(map_.cluster.value)},
                    {"self", context_.id.hex()},
                    {"replicas", map_.roll().replicas},
@@ -31,9 +31,7 @@ class Report {
                    {"roll", roll()},
                    {"reshard", resharding()}};
     for (const Record& record : map_.active_records()) report["shards"].push_back(shard(record));
-    for (const NodeEntry& entry : map_.nodes()) {
-      if (entry.standing != NodeEntry::Standing::kForgotten) report["nodes"].push_back(node(entry));
-    }
+    for (const NodeEntry& entry : map_.nodes()) report["nodes"].push_back(node(entry));
     check_racks();
     report["slots_served"] = slots_served_;
     report["state"] = down_ ? "down" : degraded_ ? "degraded" : "ok";
@@ -48,6 +46,21 @@ class Report {
         {{"kind", kind}, {"text", std::move(text)}, {"shard", json_of(shard)}, {"node", json_of(node)}});
   }
 
+  void check_reach() {
+    const Roll& roll = map_.roll();
+    if (context_.isolated()) {
+      problem("isolated", "this node hears from no other, so what it reports may be old");
+    } else if (failed_call_ && failed_call_->seats_present() < roll.majority()) {
+      problem("isolated",
+              fmt::format("this node reaches {} of {} voters, and a failover needs {}. It is cut off "
+                          "or they are down, so what it reports may be old",
+                          failed_call_->seats_present(), roll.seats.size(), roll.majority()));
+    } else {
+      return;
+    }
+    down_ = true;
+  }
+
   Json roll() {
     const Roll& roll = map_.roll();
     std::vector<NodeId> seats;
@@ -57,13 +70,14 @@ class Report {
       const NodeEntry* entry = map_.node(seat.node);
       live += entry && entry->alive() && entry->run == seat.run && entry->can_vote;
     }
+    if (failed_call_) live = std::min(live, failed_call_->tally().seated());
     if (live < roll.majority()) {
       problem(
           "roll",
           fmt::format(
               "{} of {} voters are seated and live, and a ballot needs {}. After a restart the roll renews "
               "itself once {} of them are back with their folders; if they are lost, see quorate recover",
-              live, seats.size(), roll.majority(), Tally(roll).cold_quorum()));
+              live, seats.size(), roll.majority(), cold_quorum(seats.size(), roll.margin)));
     }
     return {{"number", roll.number},
             {"seats", cluster::json_of(seats)},
@@ -166,6 +180,7 @@ class Report {
 
   const Context& context_;
   const Map& map_;
+  const RollCall* failed_call_;
   const Census census_;
   std::map<NodeId, const Record*> records_;
   Json problems_ = Json::array();
@@ -195,8 +210,8 @@ Json describe_node(const Context& context, bool saved) {
           {"ready", context.map.formed() && saved && (in_sync || !context.home)}};
 }
 
-Json describe_cluster(const Context& context) {
-  if (context.map.formed()) return Report(context).build();
+Json describe_cluster(const Context& context, const RollCall* failed_call) {
+  if (context.map.formed()) return Report(context, failed_call).build();
   return {{"cluster", nullptr},
           {"self", context.id.hex()},
           {"state", "unformed"},

@@ -28,7 +28,8 @@ std::optional<std::string> Reassembler::add(const NodeId& from, Fragment fragmen
     return known.hash == fragment.hash && known.from == from && known.pieces.size() == fragment.count;
   });
   if (partial == partials_.end()) {
-    if (partials_.size() == kMaxPartials) partials_.pop_front();
+    for (pieces_ += fragment.count; pieces_ > kMaxPiecesAwaited; partials_.pop_front())
+      pieces_ -= partials_.front().pieces.size();
     partials_.push_back({from, fragment.hash, std::vector<std::string>(fragment.count), fragment.count});
     partial = std::prev(partials_.end());
   }
@@ -40,6 +41,7 @@ std::optional<std::string> Reassembler::add(const NodeId& from, Fragment fragmen
   QUORATE_PROBE("bus_reassembled");
   std::string whole;
   for (const std::string& bytes : partial->pieces) whole += bytes;
+  pieces_ -= partial->pieces.size();
   partials_.erase(partial);
   if (XXH3_64bits(whole.data(), whole.size()) != fragment.hash) return std::nullopt;
   return whole;

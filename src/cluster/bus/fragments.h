@@ -29,9 +29,11 @@ class Reassembler {
     std::vector<std::string> pieces;
     std::size_t missing;
   };
-  static constexpr std::size_t kMaxPartials = 32;
+  // Every voter of a large roll may answer a renewal at once, in several pieces each.
+  static constexpr std::size_t kMaxPiecesAwaited = 4 * kMaxFragments;
 
   std::deque<Partial> partials_;
+  std::size_t pieces_ = 0;  // Of all the partials, whether or not they have come.
 };
 
 }  // namespace quorate::cluster

@@ -19,7 +19,7 @@ std::size_t bucket_of(const NodeId& id, std::size_t buckets) { return (key_of(id
 
 std::string bucket_sums(const Map& map, std::size_t buckets, unsigned shift) {
   std::string sums(2 * buckets, '\0');
-  for (const NodeEntry& entry : map.nodes()) {
+  for (const NodeEntry& entry : map.entries()) {
     char* sum = &sums[2 * bucket_of(entry.id, buckets)];
     store(sum, static_cast<std::uint16_t>(load<std::uint16_t>(sum) + (fingerprint(entry) >> shift)));
   }
@@ -102,7 +102,7 @@ void Gossip::pull(const Sender& from, bool entries) {
   Pull pull{.goal = map.goal().version, .shift = static_cast<std::uint8_t>(context_.random.below(49))};
   for (std::uint16_t shard = 0; shard < map.shard_limit(); ++shard)
     pull.rounds.push_back(round_of(map.epoch(ShardId(shard))));
-  if (entries) pull.buckets = bucket_sums(map, std::min(map.nodes().size(), kMaxBuckets), pull.shift);
+  if (entries) pull.buckets = bucket_sums(map, std::min(map.entries().size(), kMaxBuckets), pull.shift);
   context_.reply(from, pull);
 }
 
@@ -121,7 +121,7 @@ void Gossip::on(const Sender& from, const Pull& pull) {
     const std::string sums = bucket_sums(map, buckets, pull.shift);
     const std::size_t first = context_.random.below(buckets);
     std::vector<std::pair<std::size_t, const NodeEntry*>> differing;
-    for (const NodeEntry& entry : map.nodes()) {
+    for (const NodeEntry& entry : map.entries()) {
       const std::size_t bucket = bucket_of(entry.id, buckets);
       if (sums.compare(2 * bucket, 2, pull.buckets, 2 * bucket, 2) != 0)
         differing.emplace_back((bucket + first) % buckets, &entry);

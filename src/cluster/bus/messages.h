@@ -233,6 +233,12 @@ struct RenewalChosen {
   QUORATE_FIELDS(ballot)
 };
 
+// The driver has gained answers since it last repeated itself.
+struct Driving {
+  RenewalBallot ballot;
+  QUORATE_FIELDS(ballot)
+};
+
 struct Outbid {
   RenewalBallot seal;
   QUORATE_FIELDS(seal)
@@ -316,6 +322,6 @@ using Message = std::variant<Probe, NotHere, Who, News, Pull, PullAgain, Roll, R
                              Fragment, Check, Unreachable, VoteRequest, Vote, Claim, Accepted, Refusal,
                              PreVote, Present, SealRequest, Sealed, RenewalClaim, RenewalAccepted, Outbid,
                              Succeed, YieldRequest, Yielded, Assign, MayRebuild, Drain, Revive, BeginMove,
-                             Retire, Standing, RenewalChosen, Quit, Released, Parcel, Finding>;
+                             Retire, Standing, RenewalChosen, Quit, Released, Parcel, Finding, Driving>;
 
 }  // namespace quorate::cluster

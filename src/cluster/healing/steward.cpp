@@ -19,16 +19,22 @@ std::set<ShardId> Steward::overdue_shards(const Census& census) {
   const Map& map = context_.map;
   std::map<ShardId, Instant> short_since;
   std::set<ShardId> overdue;
-  std::set<ShardId> drained;  // Their nodes are not coming back soon.
+  std::set<ShardId> awaiting;  // A node that may soon be back.
+  std::set<ShardId> drained;
   for (const NodeEntry& node : map.nodes()) {
-    if (node.alive() && node.draining && !node.leaving && node.shard) drained.insert(*node.shard);
+    if (!node.shard) continue;
+    if (!node.alive() || node.leaving || node.disk_failing) {
+      awaiting.insert(*node.shard);
+    } else if (node.draining) {
+      drained.insert(*node.shard);
+    }
   }
   for (const auto& [id, shard] : census.shards) {
     if (!shard.led || shard.holders.size() >= map.copies()) continue;
     const auto known = short_since_.find(id);
     const Instant due = (short_since[id] = known == short_since_.end() ? context_.now : known->second) +
                         context_.options.replace_after;
-    if (due <= context_.now || drained.contains(id) || shard.record->bare()) {
+    if (due <= context_.now || !awaiting.contains(id) || drained.contains(id) || shard.record->bare()) {
       overdue.insert(id);
     } else {
       plan_at_ = std::min(plan_at_, due);
@@ -95,29 +101,8 @@ void Steward::spread_primaries(const Census& census, std::vector<Directive>& dir
   }
 }
 
-void Steward::forget_replaced_nodes() {
-  const Map& map = context_.map;
-  std::map<Address, const NodeEntry*> failed;
-  for (const NodeEntry& node : map.nodes()) {
-    if (node.standing == NodeEntry::Standing::kFailed) failed[node.address] = &node;
-  }
-  if (failed.empty()) return;
-  for (const NodeEntry& node : map.nodes()) {
-    const auto replaced = node.alive() ? failed.find(node.address) : failed.end();
-    if (replaced == failed.end() || map.recorded(replaced->second->id)) continue;
-    const NodeEntry forgotten = replaced->second->with(NodeEntry::Standing::kForgotten);
-    failed.erase(replaced);
-    context_.log({.kind = "heal",
-                  .text = fmt::format("forgot {}: {} has its address", forgotten.name(), node.id.brief()),
-                  .node = forgotten.id});
-    context_.learn(forgotten);
-    context_.broadcast(News{.nodes = {forgotten}});
-  }
-}
-
 void Steward::plan() {
   const Map& map = context_.map;
-  forget_replaced_nodes();
   Census census(map);
   std::vector<Directive> directives;
   CopyPlanner copies(map, census, directives);
@@ -139,12 +124,8 @@ void Steward::plan() {
 }
 
 void Steward::turn() {
-  const Duration pace = 10ms + 100us * context_.map.nodes().size();
-  if (revision_.changed(context_.map))
-    plan_at_ = std::min(plan_at_, std::max(context_.now, planned_at_ + pace));
-  if (!context_.due(plan_at_)) return;
+  if (!revision_.due(context_) && !context_.due(plan_at_)) return;
   plan_at_ = kNever;
-  planned_at_ = context_.now;
   if (context_.steward() != &context_.self() || context_.cluster_stopping()) return short_since_.clear();
   plan();
   context_.wake_by(plan_at_);

@@ -23,12 +23,10 @@ class Steward {
   std::set<ShardId> overdue_shards(const Census& census);
   void grant_rebuilds(std::vector<Directive>& directives) const;
   void spread_primaries(const Census& census, std::vector<Directive>& directives) const;
-  void forget_replaced_nodes();
 
   Context& context_;
-  Revision revision_;
+  PacedRevision revision_;
   Instant plan_at_ = kNever;
-  Instant planned_at_{};
   Instant next_spread_{};
   std::map<ShardId, Instant> short_since_;
 };

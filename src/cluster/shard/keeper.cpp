@@ -121,16 +121,21 @@ bool Keeper::prepared_to_claim(Change& change, const Record* base) {
     return false;
   }
   Record& record = change.record;
-  wants_mark_ =
-      record.in_sync.size() == 1 && context_.map.min_copies() > 1 && !record.alone && !record.bare();
+  const bool alone = record.in_sync.size() == 1 && context_.map.min_copies() > 1 && !record.alone;
+  // A copy that puts itself into a record marks its log too. Of the many copies that a crash loop leaves, the
+  // node then remembers the one that a record may name.
+  const bool entering = base && !base->find(context_.self().copy);
+  wants_mark_ = (alone || entering) && !record.bare();
+  if (!wants_mark_) return true;
   // When a whole cluster goes down, some copy is the last. If it wrote the others out at once, the restart
   // would rest on its disk alone. Such a record takes no writes, so little is lost by making sure.
-  if (wants_mark_ && base && base->in_sync.size() > 1 && base->find(context_.self().copy)) {
+  if (base && base->in_sync.size() > 1 && !entering) {
     if (std::exchange(lonely_in_, base->epoch) != base->epoch) lonely_since_ = context_.now;
     if (!context_.due(lonely_since_ + context_.options.probe_window())) return false;
   }
-  if (wants_mark_) record.alone = holds.mark_alone();
-  return !wants_mark_ || record.alone;
+  const replication::HoldId mark = holds.mark_alone();
+  if (alone) record.alone = mark;
+  return bool(mark);
 }
 
 void Keeper::decide() {

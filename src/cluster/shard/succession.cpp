@@ -20,7 +20,7 @@ const replication::Remnant* remnant_of(const NodeEntry* entry, const Record& rec
 bool accounted_for(const Map& map, const Member& member) {
   const NodeEntry* entry = map.node(member.node);
   if (!entry) return false;
-  if (entry->standing == NodeEntry::Standing::kForgotten) return true;
+  if (entry->forgotten()) return true;
   const bool restarted = entry->version >= member.since && entry->copy != member.copy;
   if (restarted && entry->activity != NodeEntry::Activity::kLoading) return true;
   return !entry->alive() && std::ranges::any_of(map.nodes(), [&](const NodeEntry& other) {

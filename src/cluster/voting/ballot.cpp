@@ -15,9 +15,10 @@ std::vector<NodeId> silent_seats(const Map& map, const Tally& tally, bool failed
   return nodes;
 }
 
+Duration longest_repeat(const Map& map) { return 200ms + 2ms * map.roll().seats.size(); }
+
 void start_repeats(Backoff& timer, const Context& context) {
-  timer.start(context.now, 30ms + 1ms * context.map.roll().seats.size(),
-              200ms + 2ms * context.map.roll().seats.size());
+  timer.start(context.now, 30ms + 1ms * context.map.roll().seats.size(), longest_repeat(context.map));
 }
 
 void Ballot::begin(ShardId shard, std::optional<Evidence> evidence) {

@@ -11,6 +11,7 @@ namespace quorate::cluster {
 std::vector<NodeId> silent_seats(const Map& map, const Tally& tally, bool failed_too);
 // Repeats a request to voters, allowing more time on a larger roll.
 void start_repeats(Backoff& timer, const Context& context);
+Duration longest_repeat(const Map& map);
 
 class Ballot {
  public:

@@ -23,8 +23,8 @@ std::uint64_t Ledger::load(const Files& files) {
   generation_ = saved->generation;
   if (saved->roll.number != 0) {
     map.cluster = saved_cluster_ = written_cluster_ = saved->cluster;
-    for (const NodeEntry& entry : saved->nodes | std::views::drop(1)) map.merge(entry);
     for (const Record& record : saved->records) map.merge(record);
+    for (const NodeEntry& entry : saved->nodes | std::views::drop(1)) map.merge(entry);
     map.merge(saved->goal);
     map.merge(saved->roll);
     context_.local.wish = saved->nodes.front().shard;
@@ -75,9 +75,9 @@ std::string Ledger::encode_map() {
   MapFile file{.generation = ++generation_,
                .runs = runs_,
                .cluster = map.cluster,
-               .nodes = {map.nodes().begin(), map.nodes().end()},
                .roll = map.roll(),
                .goal = map.goal()};
+  std::ranges::copy(map.entries(), std::back_inserter(file.nodes));
   std::ranges::copy(map.records(), std::back_inserter(file.records));
   if (map.formed()) written_cluster_ = map.cluster;
   context_.map_unsaved = false;

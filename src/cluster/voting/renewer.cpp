@@ -36,9 +36,7 @@ std::size_t Renewer::rank() const {
   return rank;
 }
 
-Duration Renewer::pace() const {
-  return rank() == kStaggeredRanks ? 1s : Duration(10ms + 100us * context_.map.nodes().size());
-}
+Duration Renewer::pace() const { return rank() == kStaggeredRanks ? 1s : context_.survey_pace(); }
 
 Duration Renewer::stagger() const {
   const Roll& roll = context_.map.roll();
@@ -62,7 +60,7 @@ void Renewer::consider() {
     look_at_ = now + pace();
     return;
   }
-  ripe_since_ = std::min(ripe_since_, now);
+  if (ripe_since_ == kNever) ripe_since_ = now;
   const Instant my_turn = ripe_since_ + stagger() + (sealed ? kStagger + 4 * ledger_.latency() : 0ms);
   if (now < my_turn) {
     look_at_ = my_turn;
@@ -76,6 +74,7 @@ void Renewer::consider() {
 void Renewer::enter(Step step) {
   step_ = step;
   step_began_ = context_.now;
+  reported_ = 0;
   tally_ = Tally(context_.map.roll());
   start_repeats(timer_, context_);
   if (step == Step::kIdle) look_at_ = context_.now;
@@ -89,13 +88,23 @@ bool Renewer::count(const Sender& from, Tally::Voice voice) {
   return seat && voice != Tally::Voice::kNone;
 }
 
+// The new roll must be able to act, or sealing the old one would only do harm. Nor may its cold start depend
+// on a newcomer that has not answered, which only this node's map may take for alive.
+bool Renewer::wanted_roll_is_viable() const {
+  const Map& map = context_.map;
+  if (present_.size() <= wanted_.size() / 2) return false;
+  const std::size_t unheard = std::ranges::count_if(wanted_, [&](const Seat& seat) {
+    return !present_.contains(seat.node) && !map.roll().seat_of(seat.node);
+  });
+  return unheard + cold_quorum(wanted_.size(), cold_margin(map, wanted_)) <= wanted_.size();
+}
+
 void Renewer::on(const Sender& from, const Present& present) {
   if (step_ != Step::kPreVote || present.nonce != nonce_) return;
   count(from, present.voice);
   if (std::ranges::binary_search(wanted_, Seat{from.node, from.run})) present_.insert(from.node);
   ballot_.round = std::max(ballot_.round, present.seal.round);
-  // The new roll must be able to act too, or sealing the old one would only do harm.
-  if (!tally_.renewal_quorum() || present_.size() <= wanted_.size() / 2) return;
+  if (!tally_.renewal_quorum() || !wanted_roll_is_viable()) return;
   ballot_ = {ballot_.round + 1, context_.run};
   top_round_ = 0;
   accepted_.clear();
@@ -107,10 +116,7 @@ void Renewer::on(const Sender& from, const Sealed& sealed) {
   if (step_ != Step::kSealing || sealed.ballot != ballot_ || !count(from, sealed.voice)) return;
   for (const Record& record : sealed.chosen) context_.learn(record);
   if (!QUORATE_BROKEN("S11_merge_vote")) top_round_ = std::max(top_round_, sealed.round);
-  for (const Record& record : sealed.accepted) {
-    Record& highest = accepted_[record.shard()];
-    if (record.epoch > highest.epoch) highest = record;
-  }
+  for (const Record& record : sealed.accepted) keep_latest(accepted_, record);
   if (sealed.claim && (!claim_ || sealed.claim->ballot > claim_->ballot) && !QUORATE_BROKEN("S11_adopt"))
     claim_ = sealed.claim;
   if (!tally_.renewal_quorum()) return;
@@ -136,9 +142,7 @@ Renewal Renewer::merged_renewal() const {
     if (record.epoch > roll.floor(record.shard())) renewal.floors.push_back(record.epoch);
   }
   std::map<ShardId, Record> highest = accepted_;
-  for (const Record& record : roll.pending) {
-    if (record.epoch > highest[record.shard()].epoch) highest[record.shard()] = record;
-  }
+  for (const Record& record : roll.pending) keep_latest(highest, record);
   for (const auto& [shard, record] : highest) {
     if (record.epoch <= map.epoch(shard) || QUORATE_BROKEN("S11_merge_record")) continue;
     QUORATE_PROBE("renewal_carries_pending");
@@ -182,12 +186,33 @@ void Renewer::on(const Sender& from, const Outbid& outbid) {
   if (step_ < Step::kSealing || from.roll != roll_ || outbid.seal <= ballot_) return;
   QUORATE_PROBE("renewal_outbid");
   enter(Step::kIdle);
-  ripe_since_ = context_.now + context_.jittered(kStagger);
+  give_way(context_.jittered(kStagger));
+}
+
+// A slow step is no reason for the next rank to break in, while it gains answers. A driver that can send but
+// not hear gains none, and so holds up no one.
+void Renewer::report_progress() {
+  if (step_ < Step::kSealing || std::exchange(reported_, tally_.total()) >= tally_.total()) return;
+  QUORATE_PROBE("renewal_slow");
+  context_.send(silent_seats(context_.map, Tally(context_.map.roll()), false), Driving{ballot_});
+}
+
+void Renewer::on(const Sender& from, const Driving& driving) {
+  if (from.roll == roll_ && driving.ballot.driver != context_.run && driving.ballot >= ledger_.table().seal)
+    give_way(longest_repeat(context_.map));
+}
+
+// Another driver is at work: give it `time`, and then a full turn.
+void Renewer::give_way(Duration time) {
+  if (step_ == Step::kPreVote) step_ = Step::kIdle;
+  ripe_since_ = context_.now + time;
+  look_at_ = std::min<Instant>(look_at_, context_.now + kStagger);
 }
 
 void Renewer::repeat() {
   const Map& map = context_.map;
   if (!timer_.fire(context_)) return;
+  report_progress();
   std::vector<NodeId> nodes = silent_seats(map, tally_, step_ == Step::kPreVote || timer_.repeated());
   if (step_ == Step::kPreVote) {
     for (const Seat& seat : wanted_) {
@@ -213,12 +238,7 @@ void Renewer::turn() {
     needed_since_ = ripe_since_ = kNever;
   }
   const RenewalBallot seal = ledger_.table().seal;
-  if (std::exchange(seal_seen_, seal) != seal && seal.driver != context_.run) {
-    // Another driver is at work: give it a full turn.
-    if (step_ == Step::kPreVote) step_ = Step::kIdle;
-    ripe_since_ = kNever;
-    look_at_ = std::min<Instant>(look_at_, now + kStagger);
-  }
+  if (std::exchange(seal_seen_, seal) != seal && seal.driver != context_.run) give_way(kStagger);
   if (revision_.changed(map)) look_at_ = std::min(look_at_, now + pace());
 
   if (step_ == Step::kPreVote && context_.due(step_began_ + kPreVoteFor)) {

@@ -22,6 +22,7 @@ class Renewer {
   void on(const Sender& from, const Sealed& sealed);
   void on(const Sender& from, const RenewalAccepted& accepted);
   void on(const Sender& from, const Outbid& outbid);
+  void on(const Sender& from, const Driving& driving);
   void turn();
 
  private:
@@ -34,7 +35,10 @@ class Renewer {
   Duration stagger() const;
   void enter(Step step);
   bool count(const Sender& from, Tally::Voice voice);
+  bool wanted_roll_is_viable() const;
   Renewal merged_renewal() const;
+  void report_progress();
+  void give_way(Duration time);
   void repeat();
   void finish();
 
@@ -55,6 +59,7 @@ class Renewer {
   std::uint64_t nonce_ = 0;
   RenewalBallot ballot_;
   Tally tally_;
+  std::size_t reported_ = 0;  // The tally at the last repeat.
   Backoff timer_;
   Instant step_began_{};
   std::set<NodeId> present_;  // Of the wanted seats.

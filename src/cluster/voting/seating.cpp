@@ -55,12 +55,14 @@ class Seating {
   }
 
   // A seat that cannot answer now may yet help a cold start, and a roll of two is no easier to satisfy than
-  // one of three.
+  // one of three. It passes only to a run that its folder names: after any other, the folder would look
+  // rolled back (S13).
   void keep_old_seats() {
     for (const bool alive : {true, false}) {
       for (const Seat& seat : map_.roll().seats) {
         const NodeEntry* entry = map_.node(seat.node);
-        if (size() < kLeastSeats && entry && entry->alive() == alive) seats_.emplace(seat.node, entry->run);
+        if (size() >= kLeastSeats || !entry || entry->alive() != alive) continue;
+        seats_.emplace(seat.node, entry->can_vote ? entry->run : seat.run);
       }
     }
   }

@@ -1,0 +1,51 @@
+// Asks nodes whether they are there. Without a majority no node can be declared FAIL, so the map of a side
+// that is cut off, or of a cluster that has lost its roll, does not say who is alive.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "cluster/context.h"
+
+namespace quorate::cluster {
+
+class RollCall {
+ public:
+  enum class Scope {
+    kMajority,  // Of the seated runs.
+    kEveryone,  // With the records that each has accepted.
+  };
+
+  RollCall(Context& context, Scope scope) : context_(context), scope_(scope) {}
+
+  void begin();  // Joins a call that is under way. One lasts a node timeout at most.
+  void on(const Sender& from, const Present& present);
+  void turn();
+  bool calling() const { return until_ != kNever; }
+
+  // Of the last call.
+  Instant ended() const { return ended_; }
+  bool overtaken() const {
+    return roll_ != context_.map.roll().number;
+  }  // By a renewal, so it shows nothing.
+  const Tally& tally() const { return tally_; }
+  const std::set<NodeId>& present() const { return present_; }
+  std::size_t seats_present() const;  // Whether or not they can vote.
+  const std::map<ShardId, Record>& accepted() const { return accepted_; }
+
+ private:
+  std::vector<NodeId> awaited() const;
+
+  Context& context_;
+  const Scope scope_;
+  std::uint64_t nonce_ = 0;
+  std::uint64_t roll_ = 0;
+  Instant until_ = kNever;
+  Instant ended_{};
+  Backoff timer_;
+  Tally tally_;
+  std::set<NodeId> present_;
+  std::map<ShardId, Record> accepted_;
+};
+
+}  // namespace quorate::cluster

@@ -1,0 +1,142 @@
+// Tangles from which a cluster once failed to recover by itself.
+#include "sim/stories/story.h"
+
+namespace quorate::sim {
+namespace {
+
+using Damage = World::Damage;
+
+STORY(Recovery, ARunThatItsFolderDoesNotNameGetsNoSeat) {
+  Story story({.shards = 1});
+  story.back_up(2);
+  story.kill(2);
+  story.start(2);
+  story.heal();
+
+  story.kill(1);
+  story.set_disk(1, DiskTrouble::kFull, story.plan.sync_time);
+  story.start(1);
+  story.run_for(300ms);
+  for (const NodeNumber node : story.all()) story.kill(node);
+  story.set_disk(1, DiskTrouble::kNone, story.plan.sync_time);
+  story.damage(2, Damage::kOlder);
+  story.heal();
+}
+
+STORY(Recovery, ATakeOverThatNoOneLearnedOfOutlastsACrashLoop) {
+  Story story({.replicas = 0});
+  const NodeNumber node = story.primary(0);
+  story.drop<cluster::Accepted>([](NodeNumber, NodeNumber, const auto&) { return true; });
+  story.kill(node);
+  story.start(node);
+  story.run_for(3s);
+
+  story.network.impair({node}, story.all_but({node}), {});
+  for (int restart = 0; restart < 40; ++restart) {
+    story.kill(node);
+    story.start(node);
+    story.run_for(100ms);
+  }
+  story.heal();
+}
+
+// Each voter's answer then holds the accepted roll, and takes several datagrams.
+STORY(Recovery, ALargeRollFinishesARenewalThatACrashCutShort) {
+  Story story(
+      {.shards = 150, .replicas = 0, .racks = 7, .keys_per_shard = 1, .command_gap = 1s, .latency = 2ms});
+  const auto restart_all = [&] {
+    for (const NodeNumber node : story.all()) story.kill(node);
+    for (const NodeNumber node : story.all()) story.start(node);
+  };
+  story.drop<cluster::RenewalAccepted>([](NodeNumber, NodeNumber, const auto&) { return true; });
+  restart_all();
+  story.run_for(3s);
+  story.filter = nullptr;
+  restart_all();
+  EXPECT_LT(story.outage(), 5);
+}
+
+STORY(Recovery, RivalsLetASlowRenewalFinish) {
+  Story story({.shards = 30, .replicas = 0, .racks = 7, .keys_per_shard = 1, .command_gap = 1s});
+  std::map<NodeNumber, Instant> next_answer;
+  story.drop<cluster::Sealed>([&](NodeNumber, NodeNumber to, const auto&) {
+    if (story.now() < next_answer[to]) return true;
+    next_answer[to] = story.now() + 100ms;
+    return false;
+  });
+  story.kill(0);
+  story.start(0);
+  EXPECT_TRUE(story.run_until([&] { return story.events("renewal") > 0; }, 10s));
+}
+
+// The old id is still alive in the maps of nodes that were away, and the new one is FAIL for a moment.
+STORY(Recovery, OldNewsNeitherForgetsANewNodeNorSeatsTheDeadOne) {
+  Story story({.shards = 1, .spares = 1, .racks = 4});
+  const NodeNumber spare = story.all_but(story.copies(0)).front();
+  const NodeId dead = story.machine(spare).folder.id;
+  story.filter = [&](NodeNumber, NodeNumber, std::string_view bytes) {
+    const cluster::Message message = message_in(bytes);
+    const auto* report = std::get_if<cluster::Unreachable>(&message);
+    return report == nullptr || report->node != dead;
+  };
+  story.kill(spare);
+  story.damage(spare, Damage::kEmpty);
+  story.start(spare);
+  story.run_for(3s);
+  story.kill(spare);
+  story.kill(story.heir(0));
+  story.run_for(10s);
+
+  const cluster::Map& map = story.process(story.primary(0))->agent().map();
+  EXPECT_TRUE(map.node(dead)->alive());
+  EXPECT_FALSE(map.roll().seat_of(dead));
+  EXPECT_EQ(map.node(story.machine(spare).folder.id)->standing, cluster::NodeEntry::Standing::kFailed);
+  story.heal();
+}
+
+STORY(Recovery, AnEmptyNodeAtALostOnesAddressIsPutToWorkAtOnce) {
+  Story story({});
+  const NodeNumber node = story.heir(0);
+  story.kill(node);
+  story.damage(node, Damage::kEmpty);
+  story.run_for(200ms);
+  story.start(node);
+  EXPECT_TRUE(story.run_until([&] { return !weakness(story); }, 1500ms));
+}
+
+STORY(Recovery, EveryMapKeepsTheSameFewForgottenNodes) {
+  Story story({.shards = 1, .spares = 1, .command_gap = 1s});
+  const NodeNumber spare = story.all_but(story.copies(0)).front();
+  const auto map_of = [&](NodeNumber node) -> auto& { return story.process(node)->agent().map(); };
+  for (std::size_t lost = 0; lost < cluster::Map::kTombstonesKept + 40; ++lost) {
+    story.kill(spare);
+    story.damage(spare, Damage::kEmpty);
+    story.start(spare);
+    ASSERT_TRUE(
+        story.run_until([&] { return map_of(spare).formed() && map_of(spare).population() == 4; }, 20s));
+  }
+  story.run_for(5s);
+  for (const NodeNumber node : story.all()) {
+    EXPECT_EQ(map_of(node).tombstones().size(), cluster::Map::kTombstonesKept);
+    EXPECT_EQ(map_of(node).population(), 4);
+    EXPECT_EQ(map_of(node).digest(), map_of(0).digest());
+  }
+}
+
+STORY(Status, ASideWithoutAMajoritySaysSo) {
+  Story story({.shards = 5, .racks = 5});
+  const Nodes side = story.copies(0);
+  const auto status = [&](NodeNumber node) { return ask(story, node, "STATUS").text; };
+  story.network.impair(side, story.all_but(side), {});
+  story.run_for(4s);
+  for (const NodeNumber node : side) {
+    EXPECT_THAT(status(node), testing::HasSubstr("this node reaches 1 of 5 voters"));
+    EXPECT_THAT(status(node), testing::EndsWith(R"("state":"down"})"));
+  }
+  EXPECT_THAT(status(story.primary(1)), testing::Not(testing::HasSubstr("isolated")));
+  story.heal();
+  for (const NodeNumber node : side) EXPECT_THAT(status(node), testing::EndsWith(R"("state":"ok"})"));
+}
+
+}  // namespace
+}  // namespace quorate::sim
