@@ -59,3 +59,22 @@ def test_a_host_that_returns_empty_takes_its_full_copies_in_turns(make_cluster, 
     assert max(phases["rebuilding"] for phases in seen) < len(host)
     cluster.wait_healthy()
     traffic.finish()
+
+
+def test_a_lost_roll_refuses_a_cold_start_and_points_to_recover(make_cluster):
+    cluster = make_cluster(shards=3)
+    keys = [cluster.key(shard) for shard in range(3)]
+    assert all(cluster.call("SET", key, "kept") == "OK" for key in keys)
+    seats = [cluster.node(id) for id in cluster.status()["roll"]["seats"]]
+    for node in cluster.nodes:
+        node.pause()
+    cluster.kill()
+    for node in seats[:2]:
+        node.wipe()
+    cluster.start()
+
+    wait_until(lambda: "quorate recover" in cluster.run("status", seats[2].address, check=False).stdout)
+    assert {node.call("GET", keys[0]).code for node in cluster.nodes} <= {"TRYAGAIN", "MOVED", "CLUSTERDOWN"}
+    wait_until(lambda: cluster.run("recover", seats[2].address, "--yes", check=False).returncode == 0)
+    assert [cluster.call("GET", key) for key in keys] == ["kept"] * 3
+    cluster.wait_healthy()
