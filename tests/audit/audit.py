@@ -1,112 +1,129 @@
 #!/usr/bin/python3
 """A second opinion on the promises, written from the manual alone. It shares no code with the drills.
 
-audit.py local --dir D --port 7000 --duration 600     random faults on a cluster of its own
+audit.py local --dir D --duration 600                 random faults on a cluster of its own
+audit.py machines --dir D --duration 600              as root: also partitions, bad disks and power cuts
 audit.py observe HOST:PORT --dir D --duration 120     you cause the faults, and end them in time
 """
 
 import argparse
 import contextlib
+import json
 import random
 import sys
 import time
 from collections import Counter
 from pathlib import Path
 
-from audit_faults import EPISODES, Faults, Nodes, copies_agree, say, tool, wait_for
-from audit_judge import judge, longest_outages
-from audit_load import Load
+from audit_faults import Faults
+from audit_judge import outages
+from audit_machine_faults import MachineFaults
+from audit_machines import Machines, enter_private_namespaces
+from audit_nodes import Nodes, say
+from audit_rounds import Cost, Rounds, await_operator_or
 from audit_wire import admin
 
-
-def conclude(load, folder, **options):
-    """Stops the load, and returns the final contents and all findings."""
-    load.stop()
-    with open(folder / "history.txt", "w") as history:
-        history.writelines(f"{op}\n" for op in load.ops)
-    final = load.read_back()
-    findings = load.complaints + judge(load.ops, final, **options)
-    say(f"{len(load.ops)} requests: {dict(Counter(op.outcome for op in load.ops))}")
-    say(f"longest outage {max(longest_outages(load.ops).values())[0]:.2f} s")
-    wait_for(lambda: copies_agree(load.addresses), "equal copies", 60)
-    return final, findings
+ROUND_SECONDS = 45
+OUTAGE_LIMIT = 10
 
 
-def check_backup(load, backup, since, first_port):
-    """Restored into a cluster of another size, a backup is a prefix that reaches its start."""
-    with Nodes(backup.parent / "restored", first_port, 1, 0) as other:
-        tool("restore", other.addresses[0], backup)
-        final = load.read_back(other.addresses)
-    return [f"backup {finding}" for finding in judge(load.ops, final, cut=lambda op: op.end < since)]
+def shuffled_for_ever(names, rng):
+    while True:
+        yield from rng.sample(names, len(names))
 
 
-def run_local(options):
+def save_views(nodes):
+    for node in nodes.addresses:
+        with contextlib.suppress(OSError):
+            views = [admin(node, verb) for verb in ("NODE", "STATUS", "EVENTS")]
+            (nodes.folder / f"{nodes.name(node)}.json").write_text(json.dumps(views, indent=1))
+
+
+def play_round(rounds, faults, episodes, deadline):
+    cost = None
+    try:
+        while not cost and time.monotonic() < deadline:
+            name = next(episodes)
+            rounds.totals[name] += 1
+            if not (cost := faults.play(name)):
+                rounds.count_votes()
+        if not cost:
+            rounds.take_backup()
+    except AssertionError as error:
+        say(error)
+        rounds.findings.append(f"stuck: {error}")
+        save_views(faults.nodes)
+        # The run has failed. Get the data back if possible, to see whether any was lost too.
+        faults.nodes.revive()
+    rounds.end(cost)
+
+
+def cause_faults(options, kind_of_nodes, kind_of_faults):
     rng = random.Random(options.seed)
     say(f"seed {options.seed}")
-    with Nodes(options.dir, options.port, options.shards, 3, options.set) as nodes:
-        load = Load(nodes.addresses)
-        load.start()
-        faults, deadline = Faults(nodes, load, rng), time.monotonic() + options.duration
-        while time.monotonic() < deadline:
-            try:
-                faults.play(rng.choice(options.fault or EPISODES))
-            except AssertionError as error:
-                load.complaints.append(f"stuck: {error}")
-                say(error)
-                # The run has failed. Get the data back if possible, to see whether any was lost too.
-                nodes.revive()
-                with contextlib.suppress(AssertionError):
-                    tool("recover", nodes.addresses[0], "--yes")
-                break
-        since = time.monotonic()
-        tool("backup", nodes.addresses[0], options.dir / "backup")
-        _, findings = conclude(load, options.dir)
-    load.complaints = []
-    findings += check_backup(load, options.dir / "backup", since, options.port + len(nodes.addresses))
-    return findings + load.complaints
+    names = [name for name in options.fault or kind_of_faults.episodes() if name not in options.skip]
+    episodes = shuffled_for_ever(names, rng)
+    with kind_of_nodes(options.dir, options.port + 4, options.shards, 3, options.set) as nodes:
+        rounds = Rounds(
+            nodes.addresses, options.dir, options.port, pause=options.pause, ballast=options.ballast
+        )
+        deadline = time.monotonic() + options.duration
+        while time.monotonic() < deadline and not rounds.findings:
+            faults = kind_of_faults(nodes, rounds.begin(), rng)
+            play_round(rounds, faults, episodes, min(deadline, time.monotonic() + ROUND_SECONDS))
+        if rounds.findings and not any(options.dir.glob("node-*.json")):
+            save_views(nodes)
+    return rounds
 
 
-def run_observer(options):
+def observe(options):
     options.dir.mkdir(parents=True)
-    load = Load([node["address"] for node in admin(options.address, "STATUS")["nodes"]])
-    load.start()
-    say("running")
-    time.sleep(options.duration)
-    cut = None
-    if options.recovered:
-        load.stop()
-        say("stopped; waiting for the recovery")
-        wait_for(lambda: admin(options.address, "STATUS")["state"] == "ok", "recovery", 300)
-        cut = lambda op: op.synced  # noqa: E731
-    final, findings = conclude(load, options.dir, cut=cut, clock_error=0.2)
-    kept = {token for (_, kind), tokens in final.items() if kind != "state" for token in tokens}
-    writes = [op for op in load.ops if op.token and op.outcome == "ok" and op.kind != "lease"]
-    lost, synced = sum(op.token not in kept for op in writes), sum(op.synced for op in writes)
-    say(f"{len(writes)} acknowledged writes, {synced} covered by WAITAOF, {lost} missing")
-    return findings
+    addresses = [node["address"] for node in admin(options.address, "STATUS")["nodes"]]
+    rounds = Rounds(addresses, options.dir, options.port, clock_error=0.2, pause=options.pause)
+    deadline = time.monotonic() + options.duration
+    while time.monotonic() < deadline:
+        load = rounds.begin()
+        say("running")
+        stopped = await_operator_or(lambda: time.monotonic() > deadline, addresses, options.duration + 60)
+        for start, length, tag in sorted(outages(load.ops, None if stopped else time.monotonic())):
+            say(f"  {tag} took no write for {length:.2f} s from {start + time.time() - time.monotonic():.1f}")
+            rounds.findings += [f"outage: {length:.1f} s on {tag}"] * (length > OUTAGE_LIMIT)
+        rounds.end(Cost.UNSYNCED_WRITES if options.recovered else None)
+    return rounds
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("mode", choices=["local", "observe"])
+    parser.add_argument("mode", choices=["local", "machines", "observe"])
     parser.add_argument("address", nargs="?")
     parser.add_argument("--dir", type=Path, required=True, help="a new folder for the evidence")
     parser.add_argument("--duration", type=float, default=60)
-    parser.add_argument("--port", type=int, default=7000)
+    parser.add_argument("--port", type=int, default=7000, help="the first of the local ports to use")
     parser.add_argument("--shards", type=int, default=3)
+    parser.add_argument("--pause", type=float, default=0.01, help="each client's mean rest, in seconds")
+    parser.add_argument("--ballast", type=int, default=2000, help="idle keys in each tested slot")
     parser.add_argument("--seed", type=int, default=random.getrandbits(32))
-    parser.add_argument("--fault", action="append", choices=EPISODES)
+    parser.add_argument("--fault", action="append", choices=MachineFaults.episodes(), metavar="EPISODE")
+    parser.add_argument("--skip", action="append", default=[], metavar="EPISODE")
     parser.add_argument("--set", action="append", default=[], metavar="NAME=VALUE")
     parser.add_argument(
         "--recovered",
         action="store_true",
-        help="cut the power during the load and recover after it; only writes covered by WAITAOF must survive",
+        help="observe: a power cut may need `quorate recover`, which keeps only the writes that WAITAOF covered",
     )
     options = parser.parse_args()
-    findings = run_local(options) if options.mode == "local" else run_observer(options)
-    print(*findings[:20], sep="\n")
-    say(f"FAILED: {dict(Counter(f.split(':')[0] for f in findings))}" if findings else "every claim held")
-    return bool(findings)
+    if options.mode == "observe":
+        rounds = observe(options)
+    elif options.mode == "local":
+        rounds = cause_faults(options, Nodes, Faults)
+    else:
+        enter_private_namespaces()
+        rounds = cause_faults(options, Machines, MachineFaults)
+    print(*(finding[:900] for finding in rounds.findings[:20]), sep="\n")
+    say(json.dumps(rounds.totals, sort_keys=True))
+    kinds = dict(Counter(finding.split(":")[0] for finding in rounds.findings))
+    say(f"FAILED: {kinds}" if kinds else "every claim held")
+    return bool(kinds)
 
 
 if __name__ == "__main__":

@@ -1,119 +1,19 @@
-"""A local cluster, driven only as the manual describes, and the faults that it must survive."""
+"""The faults that any user can cause to a local cluster."""
 
 import contextlib
-import os
-import shutil
 import signal
-import subprocess
 import time
-from collections import defaultdict
-from pathlib import Path
 
-from audit_wire import admin, ask
-
-QUORATE = os.environ.get("QUORATE", str(Path(__file__).parents[2] / "build" / "quorate"))
-
-
-def say(text):
-    print(time.strftime("%H:%M:%S", time.gmtime()), f"{time.monotonic():.2f}", text, flush=True)
-
-
-def tool(*words):
-    done = subprocess.run([QUORATE, *map(str, words)], capture_output=True, text=True, timeout=300)
-    assert done.returncode == 0, f"quorate {words} failed: {done.stdout[-1500:]}{done.stderr}"
-
-
-def wait_for(condition, what, seconds):
-    deadline = time.monotonic() + seconds
-    while True:
-        with contextlib.suppress(OSError):
-            if result := condition():
-                return result
-        assert time.monotonic() < deadline, f"no {what} within {seconds} s"
-        time.sleep(0.05)
-
-
-def at_full_strength(addresses):
-    """The cluster's status, if every node is ready and sees every shard whole."""
-    views = [admin(address, "STATUS") for address in addresses]
-    whole = all(view["state"] == "ok" and not view["reshard"] for view in views)
-    if not whole or not all(admin(address, "NODE")["ready"] for address in addresses):
-        return None
-    seated = all(view["roll"]["live"] == len(view["roll"]["seats"]) for view in views)
-    failed = any(node["failed"] for view in views for node in view["nodes"])
-    return views[0] if seated and not failed else None
-
-
-def copies_agree(addresses):
-    if not (status := at_full_strength(addresses)):
-        return False
-    digests = defaultdict(set)
-    for node in status["nodes"]:
-        if node["role"] in ("primary", "replica"):
-            digests[node["shard"]].add(tuple(ask(node["address"], "QUORATE", "DIGEST")))
-    return all(len(found) == 1 for found in digests.values())
-
-
-class Nodes:
-    """Nodes go by their addresses."""
-
-    def __init__(self, folder, first_port, shards, spares, settings=()):
-        self.folder, self.shards, self.settings, self.processes = folder, shards, settings, {}
-        self.addresses = [f"127.0.0.1:{first_port + i}" for i in range(3 * shards + spares)]
-        folder.mkdir(parents=True)
-
-    def __enter__(self):
-        with contextlib.ExitStack() as undo:
-            undo.push(self)
-            self.start(*self.addresses)
-            wait_for(lambda: all(admin(a, "NODE") for a in self.addresses), "start", 60)
-            tool("create", "--replicas", 2, "--shards", self.shards, *self.addresses)
-            self.settle()
-            undo.pop_all()
-        return self
-
-    def __exit__(self, *_):
-        self.signal(signal.SIGCONT, *self.processes)
-        self.stop(signal.SIGINT, *self.processes)
-
-    def home(self, node):
-        return self.folder / f"node-{node.split(':')[1]}"
-
-    def rack(self, node):
-        return f"r{self.addresses.index(node) % 3}"
-
-    def start(self, *nodes):
-        for node in nodes:
-            command = [QUORATE, "node", "--dir", self.home(node), "--port", node.split(":")[1]]
-            command += ["--rack", self.rack(node), "--host", self.rack(node)]
-            command += ["--join", ",".join(self.addresses[:3]), *(f"--{s}" for s in self.settings)]
-            with open(f"{self.home(node)}.log", "a") as log:
-                self.processes[node] = subprocess.Popen(command, stderr=log)
-
-    def signal(self, number, *nodes):
-        for node in nodes:
-            self.processes[node].send_signal(number)
-
-    def stop(self, number, *nodes):
-        self.signal(number, *nodes)
-        for node in nodes:
-            self.processes.pop(node).wait(60)
-
-    def revive(self):
-        self.signal(signal.SIGCONT, *self.processes)
-        self.start(*(node for node in self.addresses if node not in self.processes))
-
-    def settle(self):
-        def ready():
-            ended = [node for node, process in self.processes.items() if process.poll() is not None]
-            assert not ended, f"{ended} ended by itself"
-            return at_full_strength(self.addresses)
-
-        return wait_for(ready, "full strength", 60)
+from audit_nodes import say, tool, wait_for
+from audit_rounds import Cost
+from audit_wire import ask, serves
 
 
 class Faults:
-    """Each public method is one episode. It begins at full strength, and restarts all that it stopped."""
+    """Each public method is one episode. It begins at full strength, and restarts all that it stopped.
+
+    One that may leave the cluster in need of `quorate recover` returns what that may cost.
+    """
 
     def __init__(self, nodes, load, rng):
         self.nodes, self.load, self.rng, self.status = nodes, load, rng, None
@@ -121,13 +21,21 @@ class Faults:
     def play(self, name):
         say(name)
         self.status = self.nodes.settle()
-        getattr(self, name)()
+        if cost := getattr(self, name)():
+            return cost
         self.nodes.settle()
         self._expect_writes()
+        return None
 
-    def _expect_writes(self):
-        since, load = time.monotonic(), self.load
-        wait_for(lambda: all(load.last_write.get(t, 0) > since for t in load.tags), "write on each slot", 10)
+    @classmethod
+    def episodes(cls):
+        return [name for name in dir(cls) if not name.startswith("_") and name not in ("play", "episodes")]
+
+    def _expect_writes(self, tags=None, seconds=10):
+        since, last = time.monotonic(), self.load.last_write
+        wait_for(
+            lambda: all(last.get(t, 0) > since for t in tags or self.load.tags), "write on each slot", seconds
+        )
 
     def _pick(self, *roles):
         node = self.rng.choice([n for n in self.status["nodes"] if n["role"] in roles])
@@ -139,47 +47,41 @@ class Faults:
         self._expect_writes()
         self.nodes.start(*victims)
 
-    def _spoil(self, node, how):
-        home = self.nodes.home(node)
-        say(f"  {node} gets a folder that is {how}")
-        if how == "corrupt":
-            path = self.rng.choice([p for p in home.glob("[ls][on][ga]*") if p.stat().st_size] or [None])
-            if path:
-                content = bytearray(path.read_bytes())
-                content[self.rng.randrange(len(content))] ^= 4
-                path.write_bytes(content)
-            return
-        shutil.rmtree(home)
-        if how == "old":
-            shutil.move(f"{home}.old", home)
-
     def _save(self, node):
-        home = self.nodes.home(node)
-        shutil.rmtree(f"{home}.old", ignore_errors=True)
-        self.nodes.signal(signal.SIGSTOP, node)
-        with contextlib.suppress(shutil.Error):
-            shutil.copytree(home, f"{home}.old")
-        self.nodes.signal(signal.SIGCONT, node)
+        self.nodes.save(node)
         self._expect_writes()
         self.status = self.nodes.settle()
+
+    def _copies(self):
+        """The nodes of one shard, in a random order."""
+        shard = self.rng.choice([shard for shard in self.status["shards"] if shard["slot_count"]])
+        copies = [n["address"] for n in self.status["nodes"] if n["id"] in shard["in_sync"]]
+        say(f"  shard {shard['shard']} on {copies}")
+        return shard, self.rng.sample(copies, len(copies))
 
     def _restart_with(self, how):
         node = self._pick("primary")
         self._save(node)
         self.nodes.stop(signal.SIGKILL, node)
-        self._spoil(node, how)
+        self.nodes.spoil(node, how, self.rng)
         self.nodes.start(node)
 
     def kill(self):
         self._crash(self._pick("primary"))
 
     def kill_rack(self):
+        if victims := self._rack():
+            self._crash(*victims)
+
+    def _rack(self):
+        """A rack's nodes, unless the cluster is placed so that it need not survive their loss."""
         rack = self.nodes.rack(self._pick("primary"))
         victims = [n for n in self.status["nodes"] if n["rack"] == rack]
         survivors = len(self.status["roll"]["seats"]) - sum(n["seat"] for n in victims)
         shards = [n["shard"] for n in victims if n["role"] in ("primary", "replica")]
         if survivors >= self.status["roll"]["majority"] and len(shards) == len(set(shards)):
-            self._crash(*(n["address"] for n in victims))
+            return [n["address"] for n in victims]
+        return []
 
     def pause(self):
         node = self._pick("primary")
@@ -204,6 +106,91 @@ class Faults:
     def corrupt_folder(self):
         self._restart_with("corrupt")
 
+    def cut_folder(self):
+        self._restart_with("cut")
+
+    def last_copy(self):
+        """Two copies lose everything. The third is enough, if the roll keeps its majority."""
+        seated = {node["address"] for node in self.status["nodes"] if node["seat"]}
+        victims = self._copies()[1][:2]
+        if len(seated - set(victims)) >= self.status["roll"]["majority"]:
+            self.nodes.stop(signal.SIGKILL, *victims)
+            time.sleep(self.rng.choice([0, 0.3, 2]))
+            for node in victims:
+                self.nodes.spoil(node, "empty", self.rng)
+            self.nodes.start(*victims)
+
+    def dead_shard(self):
+        """It fails only its own slots."""
+        shard, victims = self._copies()
+        self.nodes.stop(signal.SIGKILL, *victims)
+        for _ in range(3):
+            self._expect_writes([tag for tag in self.load.tags if not serves(shard["slots"], tag)], 3)
+            time.sleep(0.5)
+        self.nodes.start(*victims)
+
+    def kill_in_catch_up(self):
+        first, second = self._copies()[1][:2]
+        self.nodes.stop(signal.SIGKILL, first)
+        self._expect_writes()
+        self.nodes.spoil(first, "empty", self.rng)
+        self.nodes.start(first)
+        time.sleep(self.rng.uniform(0, 0.5))
+        victim = self.rng.choice([first, second])
+        self.nodes.stop(signal.SIGKILL, victim)
+        self.nodes.start(victim)
+
+    def two_old_folders(self):
+        """Beyond what the cluster must mend by itself. But it may not serve old data, and the third copy is whole."""
+        *victims, whole = self._copies()[1]
+        for node in victims:
+            self.nodes.save(node)
+        time.sleep(1)
+        self._expect_writes()
+        if not any(
+            n["address"] == whole and n["role"] in ("primary", "replica")
+            for n in self.nodes.settle()["nodes"]
+        ):
+            return None
+        self._stop_all()
+        for node in victims:
+            self.nodes.spoil(node, "old", self.rng)
+        self.nodes.start(*(node for node in self.nodes.addresses if node != whole))
+        time.sleep(self.rng.choice([0, 4, 4]))
+        self.nodes.start(whole)
+        return Cost.NOTHING
+
+    def lost_racks(self):
+        """Two racks of three lose everything, and with them the roll. The third has a copy of each shard."""
+        rack = self.nodes.rack(self._pick("primary", "replica"))
+        left = {
+            n["shard"]
+            for n in self.status["nodes"]
+            if n["rack"] == rack and n["role"] in ("primary", "replica")
+        }
+        if any(shard["slot_count"] and shard["shard"] not in left for shard in self.status["shards"]):
+            return None
+        victims = [node for node in self.nodes.addresses if self.nodes.rack(node) != rack]
+        self.nodes.signal(signal.SIGSTOP, *victims)
+        self.nodes.stop(signal.SIGKILL, *victims)
+        for node in victims:
+            self.nodes.spoil(node, "empty", self.rng)
+        self.nodes.start(*victims)
+        return Cost.NOTHING
+
+    def _crash_all(self):
+        self.nodes.stop(signal.SIGKILL, *self.nodes.addresses)
+
+    def _stop_all(self):
+        if self.rng.random() < 0.4:
+            self.nodes.stop(signal.SIGINT, *self.nodes.addresses)
+        else:
+            self._crash_all()
+
+    def hand_over(self):
+        with self._planned():
+            ask(self._pick("replica"), "CLUSTER", "FAILOVER")
+
     def cold_start(self):
         self.nodes.stop(
             self.rng.choice([signal.SIGKILL, signal.SIGKILL, signal.SIGINT]), *self.nodes.addresses
@@ -220,9 +207,9 @@ class Faults:
         for node in chosen:
             self._save(node)
         victims = {n["shard"]: n["address"] for n in replicas() if n["address"] in chosen}.values()
-        self.nodes.stop(signal.SIGKILL, *self.nodes.addresses)
+        self._crash_all()
         for node in victims:
-            self._spoil(node, self.rng.choice(["old", "empty", "corrupt"]))
+            self.nodes.spoil(node, self.rng.choice(["old", "empty", "corrupt", "cut"]), self.rng)
         self.nodes.start(*self.nodes.addresses)
 
     def terminate(self):
@@ -258,6 +245,3 @@ class Faults:
         for op in list(self.load.ops):
             if op.start > since and str(op.reply).startswith("INDOUBT"):
                 self.load.complaints.append(f"planned: {op}")
-
-
-EPISODES = [name for name in vars(Faults) if not name.startswith("_") and name != "play"]

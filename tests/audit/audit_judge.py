@@ -2,12 +2,14 @@
 
 import bisect
 import math
+import operator
 from collections import Counter, defaultdict
 
-from audit_load import LEASE_MS
+from audit_load import LEASE_MS, Op
 from audit_model import READ_ALL, Mixed
 
 ORDERED = ("string", "list", "stream", "mixed")
+FIRST = operator.itemgetter(0)
 
 
 def judge(ops, final, cut=None, clock_error=0.05):
@@ -22,6 +24,9 @@ def judge(ops, final, cut=None, clock_error=0.05):
     for (tag, kind), history in objects.items():
         if kind == "lease":
             findings += check_leases(history, clock_error)
+            continue
+        if kind == "blob":
+            findings += check_register(history, final[tag, kind], cut)
             continue
         tokens = final[tag, kind]
         findings += check_contents(history, tokens, cut)
@@ -131,10 +136,47 @@ def check_leases(history, clock_error):
             yield f"expiry: {op} saw {holder} too late"
 
 
-def longest_outages(ops):
-    """For each tag, the longest time between two acknowledged writes, and when it began."""
+def check_register(history, last, cut):
+    """With unique values, a register is linearizable unless the times in which two must be current collide."""
+    never = Op("", "blob", None, -math.inf, -math.inf, "ok")
+    writes = {None: never} | {op.token: op for op in history if op.token and op.outcome != "refused"}
+    reads = [op for op in history if not op.token and op.outcome == "ok"]
+    if not cut:
+        reads.append(Op(history[0].tag, "blob", None, math.inf, math.inf, "ok", reply=last))
+    elif last not in writes:
+        yield f"invented: {last} in {history[0].tag}"
+    elif writes[last].outcome == "ok":
+        later = [op for op in writes.values() if op.outcome == "ok" and op.start > writes[last].end]
+        yield from (f"lost: {op}" for op in later if cut(op))
+    spans = {token: (op.end if op.outcome == "ok" else math.inf, op.start) for token, op in writes.items()}
+    for op in reads:
+        if op.reply not in writes or op.end < writes[op.reply].start:
+            yield f"dirty: {op}"
+        else:
+            spans[op.reply] = min(spans[op.reply][0], op.end), max(spans[op.reply][1], op.start)
+    held = sorted(
+        ((since, until, token) for token, (since, until) in spans.items() if since < until), key=FIRST
+    )
+    for a, b in zip(held, held[1:]):
+        if b[0] < a[1]:
+            yield f"stale: {writes[a[2]]} was read at {a[1]}, after {writes[b[2]]}"
+    for token, (latest, earliest) in spans.items():
+        place = bisect.bisect_left(held, earliest, key=FIRST) - 1
+        if earliest <= latest and place >= 0 and latest < held[place][1]:
+            yield f"stale: {writes[held[place][2]]} was read at {held[place][1]}, after {writes[token]}"
+
+
+def outages(ops, until=None, least=0.5):
+    """Yields the start, length and tag of each time in which a tag took no write."""
     ends = defaultdict(list)
     for op in ops:
         if op.token and op.outcome == "ok":
             ends[op.tag].append(op.end)
-    return {t: max((b - a, a) for a, b in zip(sorted(e), sorted(e)[1:])) for t, e in ends.items()}
+    for tag, times in ends.items():
+        times = sorted(times) + [until] * bool(until)
+        yield from ((a, b - a, tag) for a, b in zip(times, times[1:]) if b - a > least)
+
+
+def last_sync(ops, tag):
+    """When the last WAITAOF that succeeded was sent. It covers its pipeline, and all that was acknowledged by then."""
+    return max((op.start for op in ops if op.synced and op.tag == tag), default=-math.inf)

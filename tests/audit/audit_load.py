@@ -12,28 +12,32 @@ import time
 from dataclasses import dataclass, field
 
 from audit_model import (
+    FAR_FUTURE_MS,
     GROWING,
+    LIBRARY,
     READ_ALL,
     SCRIPT,
     TOKEN_WIDTH,
     as_script,
+    blob_of,
     draw_change,
     draw_read,
+    name_of_blob,
     tagged,
     tokens_in,
 )
+from audit_sequence import Sequence
 from audit_wire import Client, Failure, slot_of
 
 SHA = hashlib.sha1(SCRIPT.encode()).hexdigest()
-DAY_MS = 86_400_000
+ONCE_MS = 600_000
 LEASE_MS = 400
-FAR_FUTURE_MS = 4_000_000_000_000
 
 
 @dataclass(slots=True)
 class Op:
     tag: str
-    kind: str  # a key of GROWING, "mixed" or "lease"
+    kind: str  # a key of GROWING, "mixed", "lease" or "blob"
     token: str | None  # None for a read
     start: float
     end: float = 0
@@ -66,17 +70,21 @@ class Load:
         self.addresses, self.tags, self.pause, self.ballast = addresses, spread_tags(tags), pause, ballast
         self.ops, self.complaints, self.last_write = [], [], {}
         self.tokens, self.stopping, self.threads = itertools.count(), threading.Event(), []
+        self.sequences = {tag: Sequence(tag) for tag in self.tags}
 
-    def start(self):
+    def start(self, load_scripts=True):
         for tag in self.tags:
             client = Client(self.addresses, 30)
             client.insist([("GET", tag)])
-            client.insist([("SCRIPT", "LOAD", SCRIPT)])
+            if load_scripts:
+                client.insist([("SCRIPT", "LOAD", SCRIPT), ("FUNCTION", "LOAD", "REPLACE", LIBRARY)])
             client.insist([("SET", *pair, "PXAT", FAR_FUTURE_MS) for pair in self._ballast(tag)])
+            client.insist([("SET", f"{{{tag}}}begun", 1), ("WAITAOF", 1, 0, 0)])
             client.close()
             # The patient client is still waiting at a paused primary when it wakes.
             for timeout in (0.3, 1, 25):
                 self.threads.append(threading.Thread(target=self._work, args=(tag, timeout), daemon=True))
+            self.threads.append(threading.Thread(target=self._follow, args=(tag,), daemon=True))
         for thread in self.threads:
             thread.start()
 
@@ -84,6 +92,10 @@ class Load:
         self.stopping.set()
         for thread in self.threads:
             thread.join()
+
+    def save(self, path):
+        with open(path, "w") as history:
+            history.writelines(f"{op}\n" for op in self.ops)
 
     def read_back(self, addresses=None):
         """The final contents: {(tag, kind): tokens, (tag, "state"): the replies to READ_ALL}."""
@@ -96,6 +108,10 @@ class Load:
             for kind, reply in zip([*GROWING, "mixed"], replies):
                 final[tag, kind] = tokens_in(kind, reply)
             final[tag, "state"] = replies[-len(READ_ALL) :]
+            final[tag, "blob"] = name_of_blob(client.insist([("GET", f"{{{tag}}}blob")])[0])
+            final[tag, "sequence"] = self.sequences[tag].contents(
+                lambda commands, c=client: c.insist(commands)
+            )
             keys, values = zip(*self._ballast(tag))
             found, *times = client.insist([("MGET", *keys), *(("PEXPIRETIME", key) for key in keys)])
             if found != list(values) or set(times) != {FAR_FUTURE_MS}:
@@ -105,15 +121,29 @@ class Load:
             client.close()
         return final
 
+    def keys(self, tag):
+        names = [*GROWING, "mixed", "blob", "begun", *(key for _, key, *_ in READ_ALL)]
+        return (
+            [f"{{{tag}}}{n}" for n in names]
+            + [key for key, _ in self._ballast(tag)]
+            + self.sequences[tag].keys()
+        )
+
     def _ballast(self, tag):
         return [(f"{{{tag}}}ballast{i}", f"{i:0100}") for i in range(self.ballast)]
 
+    def _follow(self, tag):
+        client, rng = Client(self.addresses, 1), random.Random()
+        while not self.stopping.wait(rng.uniform(0, 4 * self.pause)):
+            self.sequences[tag].step(client, rng)
+        client.close()
+
     def _work(self, tag, timeout):
         client, rng = Client(self.addresses, timeout), random.Random()
-        actions = [self._grow, self._measure, self._once, self._change, self._look, self._lease]
+        actions = [self._grow, self._measure, self._once, self._change, self._look, self._lease, self._blob]
         try:
             while not self.stopping.wait(rng.uniform(0, 2 * self.pause)):
-                rng.choices(actions, [4, 4, 1, 4, 3, 1])[0](client, tag, rng)
+                rng.choices(actions, [4, 4, 1, 4, 3, 1, 2])[0](client, tag, rng)
         except Exception as error:
             self.complaints.append(f"odd: a client of {tag} stopped: {error!r}")
         client.close()
@@ -154,7 +184,7 @@ class Load:
         write = GROWING[op.kind][0](f"{{{tag}}}{op.kind}", op.token)
         answers = []
         while len(answers) < 2 and not self.stopping.is_set():
-            replies = client.send([("ONCE", f"{{{tag}}}once{op.token}", DAY_MS, *write)])
+            replies = client.send([("ONCE", f"{{{tag}}}once{op.token}", ONCE_MS, *write)])
             if replies and outcome_of(replies[0]) in ("ok", "odd"):
                 answers += replies
         self._finish(op, client.address, answers, 0)
@@ -170,7 +200,8 @@ class Load:
             seen = client.send(tagged(tag, [("WATCH", "mixed"), ("LLEN", "mixed")]))
             if not seen or any(isinstance(reply, Failure) for reply in seen):
                 return client.close()
-        body = [as_script(tag, SHA, steps)] if way == "script" else tagged(tag, steps)
+        call = rng.choice([("EVALSHA", SHA), ("FCALL", "audit")])
+        body = [as_script(tag, call, steps)] if way == "script" else tagged(tag, steps)
         if self._transact(client, op, body) and way == "watch" and op.size != seen[1]:
             self.complaints.append(f"watch: {op} ran though its key had changed from {seen[1]}")
 
@@ -180,7 +211,7 @@ class Load:
         self._transact(client, op, tagged(tag, [("LLEN", "mixed"), *op.steps]))
 
     def _transact(self, client, op, body):
-        script = body[0][0] == "EVALSHA"
+        script = body[0][0] in ("EVALSHA", "FCALL")
         commands = body if script else [("MULTI",), *body, ("FENCE", f"{{{op.tag}}}"), ("EXEC",)]
         if not self._finish(op, client.address, client.send(commands)):
             return False
@@ -196,3 +227,15 @@ class Load:
         op = self._begin(tag, "lease", True)
         command = ("SET", f"{{{tag}}}lease", op.token, "NX", "GET", "PX", LEASE_MS)
         self._finish(op, client.address, client.send([command]))
+
+    def _blob(self, client, tag, rng):
+        """A pipeline of bare SETs and GETs of one key, whose value may be large."""
+        ops, key = (
+            [self._begin(tag, "blob", rng.random() < 0.5) for _ in range(rng.choice([1, 3]))],
+            f"{{{tag}}}blob",
+        )
+        commands = [("SET", key, blob_of(op.token)) if op.token else ("GET", key) for op in ops]
+        node, replies = client.address, client.send(commands)
+        for index, op in enumerate(ops):
+            if self._finish(op, node, replies, index) and not op.token:
+                op.reply = name_of_blob(op.reply)

@@ -6,6 +6,8 @@ import json
 SCRIPT = """local replies = {}
 for i, command in ipairs(cjson.decode(ARGV[1])) do replies[i] = redis.call(unpack(command)) end
 return replies"""
+LIBRARY = f"#!lua name=audit\nredis.register_function('audit', function(KEYS, ARGV) {SCRIPT} end)"
+FAR_FUTURE_MS = 4_000_000_000_000
 
 # Objects that only grow, so that bare commands show their own order: add, size, read all.
 GROWING = {
@@ -23,7 +25,21 @@ TOKEN_WIDTH = 9
 def tokens_in(kind, reply):
     if kind == "string":
         return [reply[i : i + TOKEN_WIDTH] for i in range(0, len(reply or ""), TOKEN_WIDTH)]
-    return [entry[1][1] for entry in reply] if kind == "stream" else reply
+    if kind == "stream":
+        return [entry[1][1] for entry in reply]
+    return sorted(reply) if kind in ("hash", "set") else reply
+
+
+def blob_of(token):
+    """A value of 9 bytes to 72 KB that no other write shares."""
+    return token * (1, 3, 12, 120, 3700, 8000)[int(token) % 6]
+
+
+def name_of_blob(value):
+    if value is None:
+        return None
+    token = value[:TOKEN_WIDTH]
+    return token if token.isdigit() and value == blob_of(token) else f"garbled {value[:40]}"
 
 
 def draw_change(rng, token):
@@ -36,6 +52,7 @@ def draw_change(rng, token):
             ("INCRBY", "n", amount),
             ("HINCRBY", "h", member, amount),
             ("HDEL", "h", member),
+            ("HPEXPIREAT", "h", str(FAR_FUTURE_MS + int(amount)), "FIELDS", "1", member),
             ("SADD", "e", member),
             ("SREM", "e", member),
             ("ZINCRBY", "z", amount, member),
@@ -56,6 +73,7 @@ READ_ALL = [
     ("GET", "s"),
     ("GET", "n"),
     ("HMGET", "h", *(f"m{i}" for i in range(200))),
+    ("HPEXPIRETIME", "h", "FIELDS", 200, *(f"m{i}" for i in range(200))),
     ("SMISMEMBER", "e", *(f"m{i}" for i in range(200))),
     ("ZRANGE", "z", "0", "-1", "WITHSCORES"),
     ("LRANGE", "l", "0", "-1"),
@@ -66,8 +84,8 @@ def tagged(tag, commands):
     return [(name, f"{{{tag}}}{key}", *rest) for name, key, *rest in commands]
 
 
-def as_script(tag, sha, commands):
-    return ("EVALSHA", sha, 1, f"{{{tag}}}mixed", json.dumps(tagged(tag, commands)))
+def as_script(tag, call, commands):
+    return (*call, 1, f"{{{tag}}}mixed", json.dumps(tagged(tag, commands)))
 
 
 def text(value):
@@ -79,6 +97,7 @@ class Mixed:
 
     def __init__(self):
         self.strings, self.hash, self.set, self.scores, self.list = {}, {}, set(), {}, []
+        self.deadlines = {}
 
     def ranking(self):
         return [w for score, m in sorted((s, m) for m, s in self.scores.items()) for w in (m, str(score))]
@@ -98,7 +117,15 @@ class Mixed:
             case "HINCRBY":
                 self.hash[words[0]] = self.hash.get(words[0], 0) + int(words[1])
                 return self.hash[words[0]]
+            case "HPEXPIREAT":
+                if words[-1] not in self.hash:
+                    return [-2]
+                self.deadlines[words[-1]] = int(words[0])
+                return [1]
+            case "HPEXPIRETIME":
+                return [self.deadlines.get(word, -1) if word in self.hash else -2 for word in words[2:]]
             case "HDEL":
+                self.deadlines.pop(words[0], None)
                 return int(self.hash.pop(words[0], None) is not None)
             case "HGET":
                 return text(self.hash.get(words[0]))

@@ -22,6 +22,10 @@ def slot_of(tag):
     return binascii.crc_hqx(tag.encode(), 0) % 16384
 
 
+def serves(ranges, tag):
+    return any(low <= slot_of(tag) <= high for low, high in ranges)
+
+
 class Link:
     def __init__(self, address, timeout):
         host, port = address.rsplit(":", 1)
@@ -65,8 +69,8 @@ def ask(address, *command, timeout=10):
         link.close()
 
 
-def admin(address, verb):
-    return json.loads(ask(address, "QUORATE", verb))
+def admin(address, verb, **arguments):
+    return json.loads(ask(address, "QUORATE", verb, *[json.dumps(arguments)] * bool(arguments)))
 
 
 class Client:

@@ -1,0 +1,145 @@
+"""A local cluster, driven only as the manual describes."""
+
+import contextlib
+import os
+import shutil
+import signal
+import subprocess
+import time
+from collections import defaultdict
+from pathlib import Path
+
+from audit_wire import admin, ask
+
+QUORATE = os.environ.get("QUORATE", str(Path(__file__).parents[2] / "build" / "quorate"))
+
+
+def say(text):
+    print(time.strftime("%H:%M:%S", time.gmtime()), f"{time.monotonic():.2f}", text, flush=True)
+
+
+def tool(*words):
+    done = subprocess.run([QUORATE, *map(str, words)], capture_output=True, text=True, timeout=300)
+    assert done.returncode == 0, f"quorate {words} failed: {done.stdout[-1500:]}{done.stderr}"
+
+
+def wait_for(condition, what, seconds, pause=0.05):
+    deadline = time.monotonic() + seconds
+    while True:
+        with contextlib.suppress(OSError):
+            if result := condition():
+                return result
+        assert time.monotonic() < deadline, f"no {what} within {seconds} s"
+        time.sleep(pause)
+
+
+def at_full_strength(addresses):
+    """The cluster's status, if every node is ready and sees every shard whole."""
+    views = [admin(address, "STATUS") for address in addresses]
+    whole = all(view["state"] == "ok" and not view["reshard"] for view in views)
+    if not whole or not all(admin(address, "NODE")["ready"] for address in addresses):
+        return None
+    seated = all(view["roll"]["live"] == len(view["roll"]["seats"]) for view in views)
+    failed = any(node["failed"] for view in views for node in view["nodes"])
+    return views[0] if seated and not failed else None
+
+
+def copies_agree(addresses):
+    if not (status := at_full_strength(addresses)):
+        return False
+    digests = defaultdict(set)
+    for node in status["nodes"]:
+        if node["role"] in ("primary", "replica"):
+            digests[node["shard"]].add(tuple(ask(node["address"], "QUORATE", "DIGEST")))
+    return all(len(found) == 1 for found in digests.values())
+
+
+class Nodes:
+    """Nodes go by their addresses."""
+
+    def __init__(self, folder, first_port, shards, spares, settings=()):
+        self.folder, self.shards, self.settings, self.processes = folder, shards, settings, {}
+        self.addresses = [f"{self.host(i)}:{first_port + i}" for i in range(3 * shards + spares)]
+        folder.mkdir(parents=True)
+
+    def __enter__(self):
+        with contextlib.ExitStack() as undo:
+            undo.push(self)
+            self.start(*self.addresses)
+            wait_for(lambda: all(admin(a, "NODE") for a in self.addresses), "start", 60)
+            tool("create", "--replicas", 2, "--shards", self.shards, *self.addresses)
+            self.settle()
+            undo.pop_all()
+        return self
+
+    def __exit__(self, *_):
+        self.signal(signal.SIGCONT, *self.processes)
+        self.stop(signal.SIGINT, *self.processes)
+
+    def host(self, index):
+        return "127.0.0.1"
+
+    def name(self, node):
+        return f"node-{node.split(':')[1]}"
+
+    def home(self, node):
+        return self.folder / self.name(node)
+
+    def command(self, node):
+        host, port = node.split(":")
+        command = [QUORATE, "node", "--dir", self.home(node), "--bind", host, "--port", port]
+        command += ["--rack", self.rack(node), "--host", self.rack(node)]
+        return command + ["--join", ",".join(self.addresses[:3]), *(f"--{s}" for s in self.settings)]
+
+    def rack(self, node):
+        return f"r{self.addresses.index(node) % 3}"
+
+    def start(self, *nodes):
+        for node in nodes:
+            with open(self.folder / f"{self.name(node)}.log", "a") as log:
+                self.processes[node] = subprocess.Popen(self.command(node), stderr=log)
+
+    def save(self, node):
+        """Copies a running node's folder, for `spoil` to put back."""
+        old = self.folder / f"{self.name(node)}.old"
+        shutil.rmtree(old, ignore_errors=True)
+        self.signal(signal.SIGSTOP, node)
+        with contextlib.suppress(shutil.Error):
+            shutil.copytree(self.home(node), old)
+        self.signal(signal.SIGCONT, node)
+
+    def spoil(self, node, how, rng):
+        home = self.home(node)
+        say(f"  {node} gets a folder that is {how}")
+        if how in ("old", "empty"):
+            shutil.rmtree(home)
+            if how == "old":
+                shutil.move(self.folder / f"{self.name(node)}.old", home)
+        elif path := rng.choice(
+            [p for p in sorted(home.glob("[ls][on][ga]*")) if p.stat().st_size] or [None]
+        ):
+            content = bytearray(path.read_bytes())
+            place = rng.randrange(len(content))
+            content[place] ^= 4
+            path.write_bytes(content[:place] if how == "cut" else content)
+
+    def signal(self, number, *nodes):
+        for node in nodes:
+            self.processes[node].send_signal(number)
+
+    def stop(self, number, *nodes):
+        self.signal(number, *nodes)
+        for node in nodes:
+            self.processes.pop(node).wait(60)
+
+    def revive(self):
+        self.signal(signal.SIGCONT, *self.processes)
+        self.start(*(node for node in self.addresses if node not in self.processes))
+
+    def settle(self):
+        def ready():
+            ended = [node for node, process in self.processes.items() if process.poll() is not None]
+            assert not ended, f"{ended} ended by itself"
+            return at_full_strength(self.addresses)
+
+        return wait_for(ready, "full strength", 60)
