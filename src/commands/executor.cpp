@@ -175,12 +175,13 @@ Prepared Executor::prepare(Args args) {
 Need Executor::need(const Session& session, const Prepared& request) {
   if (request.fault != Fault::kNone || !session.authenticated) return {};
   const Command& command = *request.command;
-  Need need{access_for(command.flags), request.slot};
-  if (is_queued(session, command)) {
-    return {need.access != Access::kNone && need.slot ? Access::kRoute : Access::kNone, need.slot};
-  }
+  const Access access = access_for(command.flags);
+  if (is_queued(session, command))
+    return {access != Access::kNone && request.slot ? Access::kRoute : Access::kNone, request.slot};
   if (command.has(kOnReplicas) && !parts_->tenure) return {};
-  if (command.refine != nullptr) command.refine(*this, session, request.args, need);
+  if (command.refine == nullptr) return {access, request.slot};
+  Need need{access, request.slot};
+  command.refine(*this, session, request.args, need);
   return need;
 }
 

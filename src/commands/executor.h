@@ -61,7 +61,7 @@ enum class Access : std::uint8_t {
   kWrite,
 };
 
-struct Need {
+struct alignas(8) Need {
   Access access = Access::kNone;
   std::optional<Slot> slot;  // None for a command on the whole shard.
 

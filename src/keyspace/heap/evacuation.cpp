@@ -20,7 +20,7 @@ Evacuation::~Evacuation() {
 }
 
 void Evacuation::consider(std::size_t index) {
-  Heap::Chunk& chunk = (*heap.chunks_)[index];
+  Heap::Chunk& chunk = Heap::chunks_[index];
   if (chunk.header == nullptr || chunks_.contains(chunk.header)) return;
   const auto stuck = [&](const Heap::Slab& slab) { return slab.used != 0 && slab.stuck_in == campaign_; };
   const std::size_t resident_slabs = std::popcount(~chunk.unused | chunk.idle);
@@ -50,7 +50,7 @@ void Evacuation::choose(Heap::Slab& slab) {
 bool Evacuation::finish() {
   if (chunks_.empty()) return true;
   Heap::Header& header = *chunks_.extract(chunks_.begin()).value();
-  (*heap.chunks_)[header.chunk].leaving = false;
+  Heap::chunks_[header.chunk].leaving = false;
   for (Heap::Slab& slab : header.slabs) {
     if (!std::exchange(slab.leaving, false)) continue;
     slab.stuck_in = campaign_;

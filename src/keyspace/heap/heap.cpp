@@ -14,6 +14,8 @@ constexpr std::size_t kSlabsPerIdleSlab = 128;
 
 }  // namespace
 
+thread_local std::vector<Heap::Chunk> Heap::chunks_;
+
 Heap::Slab& Heap::open_slab(std::size_t size) {
   static_assert(class_of(kLargestBlock) == kClassCount - 1 && kSlabsPerChunk == 32);
   Chunk& chunk = chunk_with_room();
@@ -37,7 +39,7 @@ void Heap::close_slab(Slab& slab) {
   if (!std::exchange(slab.leaving, false)) unlink(slab);
   classes_[slab.size_class].vacant -= slab.capacity;
   const std::size_t index = Header::of(&slab).chunk;
-  Chunk& chunk = (*chunks_)[index];
+  Chunk& chunk = chunks_[index];
   chunk.unused |= 1U << slab.number();
   chunk.idle |= 1U << slab.number();
   --used_slabs_;
@@ -47,12 +49,10 @@ void Heap::close_slab(Slab& slab) {
 
 // The earliest, so that the last ones can empty.
 Heap::Chunk& Heap::chunk_with_room() {
-  if (chunks_ == nullptr) chunks_ = new std::vector<Chunk>;
-  std::vector<Chunk>& chunks = *chunks_;
-  while (first_with_room_ < chunks.size() && chunks[first_with_room_].unused == 0) ++first_with_room_;
+  while (first_with_room_ < chunks_.size() && chunks_[first_with_room_].unused == 0) ++first_with_room_;
   std::size_t index = first_with_room_;
-  while (index < chunks.size() && (chunks[index].unused == 0 || chunks[index].leaving)) ++index;
-  Chunk& chunk = index < chunks.size() ? chunks[index] : chunks.emplace_back();
+  while (index < chunks_.size() && (chunks_[index].unused == 0 || chunks_[index].leaving)) ++index;
+  Chunk& chunk = index < chunks_.size() ? chunks_[index] : chunks_.emplace_back();
   if (chunk.header != nullptr) return chunk;
 
   void* const huge = index >= kChunksOfSmallPages ? os::take_huge_page() : nullptr;
@@ -63,7 +63,7 @@ Heap::Chunk& Heap::chunk_with_room() {
 }
 
 bool Heap::release(std::size_t index) {
-  Chunk& chunk = (*chunks_)[index];
+  Chunk& chunk = chunks_[index];
   const bool empty = chunk.header != nullptr && chunk.unused == kAllSlabs;
   const bool many = idle_slabs_ > kSlabsPerChunk + used_slabs_ / kSlabsPerIdleSlab;
   if (!empty && !(many && chunk.idle != 0)) return false;

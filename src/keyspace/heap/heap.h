@@ -1,7 +1,7 @@
 // The allocator of the keyspace's small blocks. A chunk is one huge page and holds 32 slabs; a slab holds
 // blocks of one size. A block has no header: its address leads to its slab's record.
 //
-// It belongs to one thread. Freeing keeps the memory; the Defragmenter is what returns it to the kernel.
+// Each thread has one. Freeing keeps the memory; the Defragmenter is what returns it to the kernel.
 #pragma once
 
 #include <sanitizer/asan_interface.h>
@@ -55,7 +55,7 @@ class Heap {
   std::size_t resident_bytes() const { return (used_slabs_ + idle_slabs_) * kSlabBytes; }
 
   // For a Defragmenter, which goes through the chunks from the last to the first.
-  std::size_t chunk_count() const { return chunks_ != nullptr ? chunks_->size() : 0; }
+  static std::size_t chunk_count() { return chunks_.size(); }
   // Returns the chunk's idle slabs to the kernel, unless there are few in all. Returns whether it did.
   bool release(std::size_t chunk);
 
@@ -126,8 +126,8 @@ class Heap {
   std::size_t used_slabs_ = 0;
   std::size_t idle_slabs_ = 0;
   std::size_t first_with_room_ = 0;  // No chunk before this one has an unused slab.
-  // Never freed, so that a thread's heap needs no construction and outlasts whatever uses it.
-  std::vector<Chunk>* chunks_ = nullptr;
+  // Not a member, so that the heap has no destructor and reaching it needs no check.
+  static thread_local std::vector<Chunk> chunks_;
 };
 
 inline constinit thread_local Heap heap;

@@ -52,10 +52,10 @@ void Dispatcher::read_clocks() {
   executor_.set_time(now_, os::unix_micros());
 }
 
-Prepared Dispatcher::prepare(resp::Args args) {
-  const Prepared request = executor_.prepare(args);
+// It builds the result in its place: copying one that has just been written stalls the processor.
+void Dispatcher::prepare(resp::Args args, Prepared& request) {
+  new (&request) Prepared(executor_.prepare(args));
   prefetch(&stats_.slot_commands[request.slot.value_or(0)]);
-  return request;
 }
 
 // Lone requests from many clients get what a pipeline gets: their keys are fetched side by side.
@@ -64,7 +64,7 @@ void Dispatcher::on_preview(const Connection& client, std::string_view input) {
   resp::Request& request = requests_[0];
   const bool lone =
       resp::RequestParser().parse(input, {}, request) == Status::kComplete && request.size == input.size();
-  if (lone && !request.args.empty()) prepare(request.args);
+  if (lone && !request.args.empty()) prepare(request.args, prepared_[0]);
 }
 
 std::size_t Dispatcher::on_input(Connection& client, std::string_view input) {
@@ -103,7 +103,7 @@ std::size_t Dispatcher::run_requests(Connection& client, std::string_view input)
       status = client.parser.parse(input.substr(at), client.authenticated ? limits : resp::kStrangerLimits,
                                    request);
       if (status != Status::kComplete) break;
-      if (!request.args.empty()) prepared_[count] = prepare(request.args);
+      if (!request.args.empty()) prepare(request.args, prepared_[count]);
     }
     for (std::size_t i = 0; i < count; ++i) {
       if (now_ >= yield_at || consumed >= kInputPerTurn) [[unlikely]] {

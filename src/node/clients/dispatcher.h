@@ -69,7 +69,7 @@ class Dispatcher {
   static constexpr replication::Round kNoWriteYet{UINT64_MAX};
 
   void read_clocks();
-  commands::Prepared prepare(resp::Args args);
+  void prepare(resp::Args args, commands::Prepared& request);
   std::size_t run_requests(Connection& client, std::string_view input);
   // False if the request must be offered again.
   bool run(Connection& client, const commands::Prepared& request);

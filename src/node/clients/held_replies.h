@@ -20,13 +20,11 @@ class HeldReplies {
   void hold(Connection& client, std::size_t size, replication::Round round, std::optional<Slot> slot,
             bool wrote, Instant now) {
     if (round <= released_) return pass(client, size);
-    add({&client, round, now, static_cast<std::uint32_t>(size), slot.value_or(kNoSlot),
-         wrote ? Kind::kWrite : Kind::kRead});
+    add(client, size, round, slot.value_or(kNoSlot), wrote ? Kind::kWrite : Kind::kRead, now);
   }
   // For output that depends on no data.
   void pass(Connection& client, std::size_t size) {
-    if (client.held > 0)
-      return add({&client, {}, {}, static_cast<std::uint32_t>(size), kNoSlot, Kind::kFree});
+    if (client.held > 0) return add(client, size, {}, kNoSlot, Kind::kFree, {});
     stats_.client_bytes_out += size;
     client.release(size);
   }
@@ -50,9 +48,10 @@ class HeldReplies {
     Kind kind;
   };
 
-  void add(const Reply& reply) {
-    ++reply.client->held;
-    replies_.push_back(reply);
+  void add(Connection& client, std::size_t size, replication::Round round, Slot slot, Kind kind,
+           Instant now) {
+    ++client.held;
+    replies_.emplace_back() = {&client, round, now, static_cast<std::uint32_t>(size), slot, kind};
   }
   void doubt_reads_before_writes();
 
