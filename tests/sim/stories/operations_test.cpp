@@ -1,4 +1,5 @@
 // Planned work, restarts and the cost of a quiet cluster.
+#include "sim/bus_meter.h"
 #include "sim/stories/story.h"
 
 namespace quorate::sim {
@@ -16,19 +17,33 @@ double peak_bus_rate(Story& story) {
   return static_cast<double>(most) / 5;
 }
 
+// Runs until the steward has had its chance to spread the primaries, and has nothing more to do.
+void settle(Story& story) {
+  const Instant give_up = story.now() + 90s;
+  Instant changed_at = story.now();
+  story.on_moment = [&](std::string_view moment, NodeNumber) {
+    if (moment == "take-over" || moment == "admit" || moment == "evict" || moment == "renewal")
+      changed_at = story.now();
+  };
+  story.run_for(story.plan.cluster.rebalance_after + 2s);
+  EXPECT_TRUE(story.run_until([&] { return story.now() > changed_at + 3s; }, give_up - story.now()));
+  story.on_moment = nullptr;
+}
+
 STORY(Bus, ItsCostIsFlatAndItRaisesNoFalseFail) {
   for (const unsigned nodes : {60, 180, 540}) {
-    Plan plan{.shards = nodes / 3, .racks = 4, .keys_per_shard = 1, .command_gap = 500ms};
-    plan.cluster.rebalance_after = 1min;  // Hand-overs are no part of the quiet cost.
-    Story story(plan);
-    story.run_for(2s);
+    Story story({.shards = nodes / 3, .racks = 4, .keys_per_shard = 1, .command_gap = 500ms});
+    const BusMeter meter(story);
+    settle(story);
     EXPECT_LT(peak_bus_rate(story), 10'000) << nodes;
     EXPECT_EQ(story.events("fail"), 0);
 
     for (const NodeNumber node : story.rack(0)) story.kill(node);
-    story.run_for(10s);
+    story.run_for(5s);
     const unsigned fails = story.events("fail");
+    settle(story);
     EXPECT_LT(peak_bus_rate(story), 10'000) << nodes;
+    EXPECT_LT(meter.peak(), 1'000'000) << nodes;
     EXPECT_EQ(story.events("fail"), fails);
     EXPECT_EQ(story.events("node-back"), 0);
   }

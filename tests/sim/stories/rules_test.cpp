@@ -51,6 +51,33 @@ void a_hand_over_under_load_drops_no_copy() {
   if (story.events("evict") > 0) throw Violation{"a hand-over dropped a copy", ""};
 }
 
+void a_deposed_primary_hears_of_a_record_with_none_of_its_followers() {
+  Story story({.shards = 5, .replicas = 1});
+  const Nodes copies = story.copies(0);
+  story.network.impair({copies[0]}, story.all(), {});
+  story.process(copies[0])->submit({story.key_of(0), true});
+  story.await("take-over", copies[1]);
+  story.run_for(500ms);
+  story.kill(copies[1]);
+  story.start(copies[1]);
+  story.await("take-over", copies[1]);
+  story.run_for(500ms);
+  story.heal();
+}
+
+// The winner's own silence keeps the old primary from answering, so a copy is at stake, and no write.
+void a_follower_still_hears_its_deposed_primary() {
+  Story story({.shards = 5});
+  const Nodes copies = story.copies(0);
+  const Record before = story.record(0);
+  story.network.impair({copies[0]}, story.all(), {kDatagrams});
+  story.await("take-over", copies[1]);
+  story.run_for(3s);
+  if (story.records.ever_dropped(before, before.in_sync[2].copy))
+    throw Violation{"a take-over cost a healthy follower its place", ""};
+  story.heal();
+}
+
 void an_eviction_is_known_only_to_the_old_voters() {
   Story story({.shards = 5});
   const Nodes copies = story.copies(0);
@@ -248,6 +275,31 @@ void two_older_logs_come_back_first() {
   story.heal();
 }
 
+void an_older_log_ends_in_a_write_that_a_silent_tenure_cut() {
+  Story story(syncing_plan());
+  const Nodes copies = story.copies(0);
+  story.clients.stop();
+  story.run_for(200ms);
+  story.network.impair({copies[0]}, {copies[1]}, {kLinkPackets});
+  story.process(copies[0])->submit({story.key_of(0), true});
+  story.run_for(50ms);
+  story.back_up(copies[2]);
+  story.kill(copies[0]);
+  story.await("take-over", copies[1]);
+  story.run_for(1s);
+  story.read(copies[1], 0);
+  const std::size_t writes = story.history.length(story.key_of(0));
+
+  for (const NodeNumber node : {copies[1], copies[2]}) story.cut_power(node);
+  story.damage(copies[2], Damage::kOlder);
+  for (const NodeNumber node : {copies[1], copies[2]}) story.start(node);
+  const NodeNumber winner = story.await("take-over");
+  story.run_for(1s);
+  if (story.read(winner, 0) != Outcome::kDone) throw Violation{"a shard stays down", ""};
+  if (story.history.length(story.key_of(0)) != writes)
+    throw Violation{"an older folder beat an intact one, and brought back a dead write", ""};
+}
+
 void the_last_copy_loses_power_before_its_mark_is_synced() {
   Story story({.shards = 5});
   const Nodes copies = story.copies(0);
@@ -296,6 +348,9 @@ const std::map<std::string, void (*)()> kStories{
     {"S14_later_of_two", one_older_log_comes_back_first},
     {"S14_every_log", two_older_logs_come_back_first},
     {"S15_drop_is_final", a_source_dies_just_after_its_drop},
+    {"S14_opening_entry", an_older_log_ends_in_a_write_that_a_silent_tenure_cut},
+    {"S2_tenure", a_deposed_primary_hears_of_a_record_with_none_of_its_followers},
+    {"S4_highest", a_follower_still_hears_its_deposed_primary},
     {"S2_newer", an_admission_outlasts_another_ballot},
     {"S9_drained", a_hand_over_under_load_drops_no_copy},
     {"S11_seal", a_ballot_races_a_stalled_renewal},
