@@ -41,6 +41,7 @@ class Faults {
 
   void kill(const Nodes& victims, Duration lasting);
   void kill_during_disk_work(const Nodes& victims, Duration lasting);
+  void crash_loop(const Nodes& victims, Duration lasting);
   void terminate(const Nodes& victims, Duration lasting);
   void cut_power(const Nodes& victims, Duration lasting);
   void spoil_folder(const Nodes& victims, Duration lasting);

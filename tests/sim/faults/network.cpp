@@ -56,7 +56,11 @@ void Faults::censor(const Nodes& victims, Duration lasting) {
                                            RenewalChosen{},
                                            Outbid{},
                                            Yielded{},
-                                           Assign{}};
+                                           Assign{},
+                                           Driving{},
+                                           Parcel{},
+                                           Quit{},
+                                           Released{}};
   Impairment harm{.packets = 0,
                   .loss = stage_.pick(std::array{0.0, 0.5, 0.9, 1.0}),
                   .delay = stage_.any_scale(20ms, 3s),

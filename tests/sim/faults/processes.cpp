@@ -29,6 +29,18 @@ void Faults::kill_during_disk_work(const Nodes& victims, Duration lasting) {
   });
 }
 
+// Lives so short that some end before they have saved anything, and more of them than any list remembers.
+void Faults::crash_loop(const Nodes& victims, Duration /*lasting*/) {
+  const Duration longest = stage_.any_scale(20ms, 2s);
+  Duration delay{};
+  for (std::uint64_t lives = 2 + stage_.random.below(8); lives > 0; --lives) {
+    stage_.after(delay, [=, this] {
+      if (running_) kill(victims, 1ms);
+    });
+    delay += stage_.any_scale(2ms, longest);
+  }
+}
+
 void Faults::start_once_stopped(NodeNumber node) {
   const Process* process = world_.process(node);
   if (process != nullptr && process->stopping()) {
