@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/testing.h"
+#include "replication/trial.h"
 
 namespace quorate::replication {
 
@@ -12,6 +13,7 @@ Rounds::Rounds(Context& context, Instant now)
 Round Rounds::executed(std::string_view entries) {
   if (!entries.empty()) context_.copy.executed(entries);
   wanted_ = true;
+  crowd_ += in_flight_.empty() ? 0 : 1;
   return sealed().next();
 }
 
@@ -29,6 +31,7 @@ bool Rounds::seal(Instant now) {
       {sealed(), copy.end(), copy.flush(needs_sync), needs_sync, copy.end() == sealed_end_, now});
   ++context_.counters.rounds;
   wanted_ = false;
+  crowd_ = 0;
   sealed_end_ = copy.end();
   sealed_at_ = now;
   return true;
@@ -36,11 +39,11 @@ bool Rounds::seal(Instant now) {
 
 Instant Rounds::seal_at() const {
   const Options& options = context_.options;
-  if (in_flight_.empty()) return wanted_ ? sealed_at_ : sealed_at_ + options.fresh_for / 2;
+  if (in_flight_.empty() && crowd_ < kTrialCrowd) return wanted_ ? sealed_at_ : sealed_at_ + options.fresh_for / 2;
   if (!wanted_ || in_flight_.size() >= options.rounds_in_flight) return kNever;
   const std::uint64_t bytes = context_.copy.end() - sealed_end_;
   if (bytes == 0 && std::ranges::any_of(in_flight_, &Sealed::empty)) return kNever;
-  return bytes >= options.step_bytes() / 4 ? sealed_at_ : sealed_at_ + options.round_gap;
+  return bytes >= options.step_bytes() / 4 ? sealed_at_ : sealed_at_ + options.round_gap + Duration(kTrialGap);
 }
 
 Instant Rounds::due() const {

@@ -54,6 +54,7 @@ class Rounds {
   Context& context_;
   std::deque<Sealed> in_flight_;
   bool wanted_ = true;
+  unsigned crowd_ = 0;  // Commands that came while the last round was in flight.
   Offset sealed_end_;
   Instant sealed_at_;
   Round confirmed_;
