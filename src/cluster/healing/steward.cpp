@@ -1,17 +1,14 @@
 #include "cluster/healing/steward.h"
 
-#include <fmt/format.h>
-
 #include "cluster/healing/copies.h"
+#include "cluster/healing/primaries.h"
 #include "cluster/healing/resharding.h"
-#include "cluster/shard/succession.h"
 
 namespace quorate::cluster {
 namespace {
 
 constexpr Duration kRepeatAfter = 250ms;
 constexpr Duration kSpreadEvery = 1s;
-constexpr std::size_t kHandOversAtOnce = 16;
 
 }  // namespace
 
@@ -59,48 +56,6 @@ void Steward::grant_rebuilds(std::vector<Directive>& directives) const {
   }
 }
 
-// The hand-overs that help most go first, and slight unevenness is left alone, since each costs a short
-// pause.
-void Steward::spread_primaries(const Census& census, std::vector<Directive>& directives) const {
-  struct HandOver {
-    const NodeEntry* from;
-    const NodeEntry* to;
-    Tenure tenure;
-  };
-  const Map& map = context_.map;
-  std::map<std::string_view, int> in_rack;
-  std::map<std::string_view, int> on_host;
-  const auto count = [&](const NodeEntry* node, int change) {
-    in_rack[node->rack] += change;
-    on_host[node->host] += change;
-  };
-  const auto gain = [&](const HandOver& step) {
-    const int rack = in_rack[step.from->rack] - 1 - in_rack[step.to->rack];
-    const int host = on_host[step.from->host] - 1 - on_host[step.to->host];
-    if (rack > in_rack[step.from->rack] / 10) return std::pair(rack, host);
-    const bool racks_no_worse = rack >= 0 || step.from->rack == step.to->rack;
-    return std::pair(0, racks_no_worse && host > on_host[step.from->host] / 4 ? host : 0);
-  };
-
-  std::vector<HandOver> possible;
-  for (const auto& [id, shard] : census.shards) {
-    const NodeEntry* primary = shard.led ? map.node(shard.record->primary().node) : nullptr;
-    if (!primary) continue;
-    count(primary, 1);
-    for (const NodeEntry* heir : shard.at_rest() ? live_heirs(map, *shard.record) : Group()) {
-      if (heir->can_vote) possible.push_back({primary, heir, shard.record->tenure});
-    }
-  }
-  for (std::size_t made = 0; made < kHandOversAtOnce && !possible.empty(); ++made) {
-    const HandOver best = std::ranges::max(possible, {}, gain);
-    if (gain(best) == std::pair(0, 0)) return;
-    directives.push_back({best.to->id, Succeed{best.tenure}});
-    count(best.from, -1);
-    count(best.to, 1);
-    std::erase_if(possible, [&](const HandOver& step) { return step.from == best.from; });
-  }
-}
-
 void Steward::plan() {
   const Map& map = context_.map;
   Census census(map);
@@ -113,7 +68,7 @@ void Steward::plan() {
   if (context_.now < calm_at) {
     plan_at_ = std::min(plan_at_, calm_at);
   } else if (directives.empty() && !resharding) {
-    spread_primaries(census, directives);
+    directives = plan_hand_overs(map, census);
     if (directives.empty()) copies.untangle();
     if (!directives.empty()) next_spread_ = context_.now + kSpreadEvery;
   }

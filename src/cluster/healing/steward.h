@@ -22,7 +22,6 @@ class Steward {
   void plan();
   std::set<ShardId> overdue_shards(const Census& census);
   void grant_rebuilds(std::vector<Directive>& directives) const;
-  void spread_primaries(const Census& census, std::vector<Directive>& directives) const;
 
   Context& context_;
   PacedRevision revision_;

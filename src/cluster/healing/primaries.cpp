@@ -1,0 +1,118 @@
+#include "cluster/healing/primaries.h"
+
+#include <set>
+#include <string_view>
+
+#include "cluster/shard/succession.h"
+
+namespace quorate::cluster {
+namespace {
+
+constexpr std::size_t kHandOversAtOnce = 16;
+
+// How far two domains may differ, as a part of their shares, beyond the one primary that cannot be split.
+constexpr double kRackSlack = 0.05;
+constexpr double kHostSlack = 0.35;
+// While copies are away or catching up, a hand-over between the others would have to be undone.
+constexpr double kUnsettledSlack = 0.4;
+constexpr double kRounding = 1e-6;
+
+// A rack or a host.
+struct Domain {
+  double share = 0;  // Of primaries, if each shard's copies took turns.
+  double primaries = 0;
+
+  double excess() const { return primaries - share; }
+};
+
+// By how much a hand-over would still leave `from` the fuller, less the slack. It helps if that is positive.
+double gain(const Domain& from, const Domain& to, double slack) {
+  return from.excess() - to.excess() - 1 - slack * std::max(from.share, to.share) - kRounding;
+}
+
+struct HandOver {
+  const NodeEntry* from;
+  const NodeEntry* to;
+  Tenure tenure;
+};
+
+class Balance {
+ public:
+  void add_shard(const NodeEntry& primary, const Group& holders, bool settled) {
+    count(primary, 1);
+    settled_ &= settled;
+    for (const NodeEntry* node : holders) {
+      racks_[node->rack].share += 1.0 / static_cast<double>(holders.size());
+      hosts_[node->host].share += 1.0 / static_cast<double>(holders.size());
+    }
+  }
+
+  void carry_out(const HandOver& step) {
+    count(*step.from, -1);
+    count(*step.to, 1);
+  }
+
+  bool evens_racks(const HandOver& step) {
+    return gain(racks_[step.from->rack], racks_[step.to->rack], settled_ ? kRackSlack : kUnsettledSlack) > 0;
+  }
+
+  bool evens_hosts(const HandOver& step) {
+    const bool racks_no_worse = step.from->rack == step.to->rack ||
+                                gain(racks_[step.from->rack], racks_[step.to->rack], 0) > -2 * kRounding;
+    const double slack = kHostSlack + (settled_ ? 0 : kUnsettledSlack);
+    return racks_no_worse && gain(hosts_[step.from->host], hosts_[step.to->host], slack) > 0;
+  }
+
+  // Hosts count for more than racks, so that evening out the racks leaves no host to be mended afterwards.
+  double merit(const HandOver& step) {
+    return gain(hosts_[step.from->host], hosts_[step.to->host], 0) +
+           gain(racks_[step.from->rack], racks_[step.to->rack], 0) / 4;
+  }
+
+ private:
+  void count(const NodeEntry& node, int change) {
+    racks_[node.rack].primaries += change;
+    hosts_[node.host].primaries += change;
+  }
+
+  std::map<std::string_view, Domain> racks_;
+  std::map<std::string_view, Domain> hosts_;
+  bool settled_ = true;
+};
+
+}  // namespace
+
+std::vector<Directive> plan_hand_overs(const Map& map, const Census& census) {
+  Balance balance;
+  std::vector<HandOver> possible;
+  for (const auto& [id, shard] : census.shards) {
+    const NodeEntry* primary = shard.led ? map.node(shard.record->primary().node) : nullptr;
+    if (!primary) continue;
+    balance.add_shard(*primary, shard.holders, shard.in_sync >= map.copies());
+    for (const NodeEntry* heir : shard.at_rest() ? live_heirs(map, *shard.record) : Group()) {
+      if (heir->can_vote) possible.push_back({primary, heir, shard.record->tenure});
+    }
+  }
+
+  std::vector<Directive> batch;
+  std::set<std::string_view> busy_hosts;
+  for (std::size_t planned = 0; planned < kHandOversAtOnce; ++planned) {
+    const auto rank = [&](const HandOver& step) {
+      const bool racks = balance.evens_racks(step);
+      return std::tuple(racks || balance.evens_hosts(step), racks, balance.merit(step));
+    };
+    const auto found = std::ranges::max_element(possible, {}, rank);
+    if (found == possible.end() || !std::get<0>(rank(*found))) break;
+    const HandOver best = *found;
+    // One that must wait for its host still counts, or a worse one would be made in its place.
+    if (!busy_hosts.contains(best.from->host) && !busy_hosts.contains(best.to->host)) {
+      batch.push_back({best.to->id, Succeed{best.tenure}});
+      busy_hosts.insert({best.from->host, best.to->host});
+    }
+    balance.carry_out(best);
+    std::erase_if(possible, [&](const HandOver& step) { return step.from == best.from; });
+  }
+  return batch;
+}
+
+}  // namespace quorate::cluster

@@ -1,0 +1,65 @@
+// Spreading primaries again. Every hand-over costs clients a reconnect, so there should be few.
+#include "sim/stories/story.h"
+
+namespace quorate::sim {
+namespace {
+
+std::size_t primaries_on(const Story& story, const Nodes& nodes) {
+  return std::ranges::count_if(story.records.newest(), [&](const auto& shard) {
+    return std::ranges::count(nodes, story.primary(shard.first.value)) > 0;
+  });
+}
+
+// The rack stays away for long enough to tempt the steward, and its nodes then catch up one by one.
+void lose_and_regain_a_rack(unsigned shards, unsigned racks, unsigned nodes_per_host) {
+  Plan plan{.shards = shards, .racks = racks, .nodes_per_host = nodes_per_host, .keys_per_shard = 1};
+  plan.command_gap = 2s;
+  plan.cluster.rebalance_after = 1s;
+  Story story(plan);
+  story.run_for(2s);
+  EXPECT_EQ(story.events("take-over"), 0);
+
+  const Nodes rack = story.rack(0);
+  const std::size_t lost = primaries_on(story, rack);
+  for (const NodeNumber node : rack) story.kill(node);
+  story.run_for(5s);
+  const std::size_t away = story.events("take-over") - lost;
+
+  for (const NodeNumber node : rack) {
+    story.start(node);
+    story.process(node)->pause(Process::Part::kDisk);
+  }
+  for (const NodeNumber node : rack) {
+    story.run_for(Duration(4s) / rack.size());
+    story.process(node)->resume(Process::Part::kDisk);
+  }
+  story.run_for(12s);
+  const std::size_t back = story.events("take-over") - lost - away;
+  std::map<unsigned, Nodes> hosts;
+  for (const NodeNumber node : story.all()) hosts[story.machine(node).host].push_back(node);
+  std::size_t busiest = 0;
+  for (const auto& [host, nodes] : hosts) busiest = std::max(busiest, primaries_on(story, nodes));
+
+  fmt::print(
+      "{} shards, {} racks, {} to a host: {} primaries lost, {} hand-overs meanwhile and {} after; "
+      "{} are back, and the busiest host has {}\n",
+      shards, racks, nodes_per_host, lost, away, back, primaries_on(story, rack), busiest);
+  EXPECT_LE(away, racks > 3 ? 0 : lost / 2);
+  EXPECT_LE(back, lost);
+  EXPECT_GE(primaries_on(story, rack), lost - lost / 10 - 1);
+  EXPECT_LE(busiest, nodes_per_host / 2 + 1);
+}
+
+STORY(Balance, ARackThatReturnsGetsItsPrimariesBackAndNoOtherMoves) {
+  lose_and_regain_a_rack(9, 3, 1);
+  lose_and_regain_a_rack(30, 3, 10);
+  lose_and_regain_a_rack(60, 7, 1);
+  lose_and_regain_a_rack(60, 7, 9);
+}
+
+STORY(Balance, DISABLED_At540Nodes) {
+  for (const unsigned nodes_per_host : {16, 6}) lose_and_regain_a_rack(180, 7, nodes_per_host);
+}
+
+}  // namespace
+}  // namespace quorate::sim
