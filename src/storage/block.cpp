@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <system_error>
+#include <utility>
 
 #include "base/bytes.h"
 
@@ -36,6 +37,38 @@ std::string block_header(const Block& block, std::uint64_t salt) {
                 block.mark};
   header.checksum = checksum(header, block.payload, salt);
   return {reinterpret_cast<const char*>(&header), sizeof header};
+}
+
+void BlockBuffer::add(std::uint64_t position, std::uint64_t mark, std::span<const std::string_view> parts,
+                      std::uint64_t salt) {
+  std::size_t size = sizeof(Header);
+  for (const std::string_view part : parts) size += part.size();
+  char* const header = extend(size);
+  char* end = header + sizeof(Header);
+  for (const std::string_view part : parts) end += part.copy(end, part.size());
+  block_header({position, mark, {header + sizeof(Header), end}}, salt).copy(header, sizeof(Header));
+}
+
+char* BlockBuffer::extend(std::size_t bytes) {
+  if (const std::size_t needed = at_ % kPageBytes + size_ + bytes; needed > capacity_) {
+    const std::string_view held = this->bytes();
+    const auto old = std::move(memory_);
+    capacity_ = std::max({needed, 2 * capacity_, kPageBytes});
+    memory_.reset(static_cast<char*>(::operator new(capacity_, std::align_val_t(kPageBytes))));
+    held.copy(start(), size_);
+  }
+  return start() + std::exchange(size_, size_ + bytes);
+}
+
+void BlockBuffer::restart(std::uint64_t at) {
+  at_ = at;
+  size_ = 0;
+}
+
+void BlockBuffer::shrink() {
+  if (!empty()) return;
+  memory_.reset();
+  capacity_ = 0;
 }
 
 BlockReader::BlockReader(FileSystem& files, const std::string& name, std::uint64_t salt) : salt_(salt) {

@@ -20,6 +20,36 @@ struct Block {
 // The header that goes before the block's payload. `salt` ties the checksum to one run's files.
 std::string block_header(const Block& block, std::uint64_t salt);
 
+// Blocks on their way to a file, laid out in memory as File::write likes them.
+class BlockBuffer {
+ public:
+  // Adds a block whose payload is `parts` joined.
+  void add(std::uint64_t position, std::uint64_t mark, std::span<const std::string_view> parts,
+           std::uint64_t salt);
+  std::string_view bytes() const { return {start(), size_}; }
+  bool empty() const { return size_ == 0; }
+  // Where in the file the bytes begin and end.
+  std::uint64_t at() const { return at_; }
+  std::uint64_t end() const { return at_ + size_; }
+  // Forgets the blocks. The next one goes to `at`.
+  void restart(std::uint64_t at);
+  // Frees the memory, if it holds no block.
+  void shrink();
+
+ private:
+  struct FreePages {
+    void operator()(char* pages) const { ::operator delete(pages, std::align_val_t(kPageBytes)); }
+  };
+
+  char* start() const { return memory_ ? memory_.get() + at_ % kPageBytes : nullptr; }
+  char* extend(std::size_t bytes);
+
+  std::unique_ptr<char, FreePages> memory_;
+  std::size_t capacity_ = 0;
+  std::size_t size_ = 0;
+  std::uint64_t at_ = 0;
+};
+
 class BlockReader {
  public:
   // A file that cannot be opened or read has no further blocks. Throws std::runtime_error for a newer format.

@@ -23,7 +23,7 @@ void LogWriter::start(LogResumption resumption) {
   segment_.ring = ring_id_;
   end_ = drained_ = segment_.start + resumption_.carried.size();
   if (!resumption_.carried.empty()) {
-    unsynced_ = block_header({segment_.start, 0, resumption_.carried}, ring_id_.value) + resumption_.carried;
+    unsynced_.add(segment_.start, 0, {{resumption_.carried}}, ring_id_.value);
     std::string().swap(resumption_.carried);
   }
   ring_.start_at(end_);
@@ -93,12 +93,11 @@ Instant LogWriter::step(Instant now) {
     if (!unsynced_.empty()) {
       sync_at_ = std::min(sync_at_, now + options_.sync_every);
       write();
-      const bool large = unsynced_.size() >= options_.unsynced_bytes ||
-                         file_synced_ + unsynced_.size() >= options_.segment_bytes;
+      const bool large = unsynced_.bytes().size() >= options_.unsynced_bytes || unsynced_.end() >= options_.segment_bytes;
       if (wanted > synced_ || sync_due || large || failing()) sync();
     }
     if (failing()) set_failure({});
-    if ((sync_due || !busy) && unsynced_.empty()) std::string().swap(unsynced_);  // A burst has ended.
+    if (sync_due || !busy) unsynced_.shrink();  // A burst has ended.
   } catch (const std::system_error& error) {
     QUORATE_PROBE("log_write_failed");
     set_failure(error.what());
@@ -115,13 +114,8 @@ Instant LogWriter::step(Instant now) {
 
 bool LogWriter::drain() {
   const std::uint64_t head = ring_.head();
-  if (head == drained_ || written_ < unsynced_.size()) return false;
-  const std::size_t start = unsynced_.size();
-  const std::size_t header_size = block_header({}, 0).size();
-  unsynced_.append(header_size, '\0');
-  ring_.copy(drained_, head, unsynced_);
-  const Block block{drained_, synced_, std::string_view(unsynced_).substr(start + header_size)};
-  unsynced_.replace(start, header_size, block_header(block, ring_id_.value));
+  if (head == drained_ || written_ < unsynced_.bytes().size()) return false;
+  unsynced_.add(drained_, synced_, ring_.read(drained_, head), ring_id_.value);
   drained_ = head;
   return true;
 }
@@ -144,9 +138,10 @@ void LogWriter::write() {
     if (resumption_.tail) save_earlier_tail();
     file_ = files_.create(segment_.name());
   }
-  if (written_ == unsynced_.size()) return;
-  file_->write(file_synced_ + written_, std::string_view(unsynced_).substr(written_));
-  written_ = unsynced_.size();
+  const std::string_view unwritten = unsynced_.bytes().substr(written_);
+  if (unwritten.empty()) return;
+  file_->write(unsynced_.at() + written_, unwritten);
+  written_ += unwritten.size();
   ring_.free_to(drained_);
   if (room_wanted_.exchange(false)) signals_.wake_data();
 }
@@ -154,9 +149,8 @@ void LogWriter::write() {
 void LogWriter::sync() {
   written_ = 0;  // Stays so if the sync fails, and then all of it is written again.
   file_->sync();
-  if (file_synced_ == 0) files_.sync_names();
-  file_synced_ += unsynced_.size();
-  unsynced_.clear();
+  if (unsynced_.at() == 0) files_.sync_names();
+  unsynced_.restart(unsynced_.end());
   sync_at_ = kNever;
   ring_.set_synced(drained_);
   const std::uint64_t before = synced_.exchange(drained_);
@@ -164,9 +158,9 @@ void LogWriter::sync() {
   if (snapshot_waits_.exchange(false)) signals_.wake_snapshot();
   if (resumption_.old_ring) memory_.remove(std::exchange(resumption_.old_ring, {}));
 
-  if (file_synced_ >= options_.segment_bytes) {
+  if (unsynced_.at() >= options_.segment_bytes) {
     file_.reset();
-    file_synced_ = 0;
+    unsynced_.restart(0);
     segment_ = {segment_.number + 1, drained_, ring_id_};
   }
 }

@@ -74,8 +74,7 @@ class LogWriter {
   LogResumption resumption_;
   Segment segment_;
   std::unique_ptr<File> file_;
-  std::uint64_t file_synced_ = 0;  // Bytes of the segment's file.
-  std::string unsynced_;           // The blocks after those, kept because a failed sync may drop them.
+  BlockBuffer unsynced_;  // The end of the segment's file, kept because a failed sync may drop it.
   std::size_t written_ = 0;        // Of unsynced_.
   std::uint64_t drained_ = 0;      // The log's end in unsynced_.
   Instant sync_at_ = kNever;

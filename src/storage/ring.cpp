@@ -43,13 +43,10 @@ bool Ring::push(std::initializer_list<std::string_view> parts) {
   return true;
 }
 
-void Ring::copy(std::uint64_t from, std::uint64_t to, std::string& out) const {
-  while (from < to) {
-    const std::size_t within = from % capacity();
-    const std::size_t size = std::min(to - from, capacity() - within);
-    out.append(region_.data() + kHeaderBytes + within, size);
-    from += size;
-  }
+std::array<std::string_view, 2> Ring::read(std::uint64_t from, std::uint64_t to) const {
+  const std::string_view all(region_.data() + kHeaderBytes, capacity());
+  const std::string_view first = all.substr(from % capacity(), to - from);
+  return {first, all.substr(0, to - from - first.size())};
 }
 
 void Ring::free_to(std::uint64_t position) { counter(region_, kTailAt).store(position); }
@@ -66,9 +63,8 @@ std::optional<std::string> Ring::remainder(std::string region, std::uint64_t pos
   if (position < ring.tail() || position > ring.head() || ring.head() - ring.tail() > ring.capacity()) {
     return std::nullopt;
   }
-  std::string bytes;
-  ring.copy(position, ring.head(), bytes);
-  return bytes;
+  const auto [first, rest] = ring.read(position, ring.head());
+  return std::string(first).append(rest);
 }
 
 }  // namespace quorate::storage

@@ -2,6 +2,7 @@
 // The data thread moves the head and the log's thread the tail; both count bytes of the log.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <initializer_list>
 #include <optional>
@@ -24,8 +25,8 @@ class Ring {
   void start_at(std::uint64_t position);
   // Adds all of `parts` at one stroke, or nothing if there is no room.
   bool push(std::initializer_list<std::string_view> parts);
-  // Appends the bytes from `from` to `to` to `out`.
-  void copy(std::uint64_t from, std::uint64_t to, std::string& out) const;
+  // The bytes from `from` to `to`: those before the ring wraps around, and the rest.
+  std::array<std::string_view, 2> read(std::uint64_t from, std::uint64_t to) const;
   void free_to(std::uint64_t position);
   // How much of the log was ever synced. A folder with less has lost some of it.
   std::uint64_t synced() const;

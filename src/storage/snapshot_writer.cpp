@@ -24,15 +24,15 @@ void SnapshotWriter::cancel() {
 }
 
 void SnapshotWriter::add(std::string piece) {
-  bool was_empty = false;
+  bool fills_batch = false;
   {
     const std::lock_guard lock(mutex_);
     if (fate_ != Fate::kWriting) return;
-    was_empty = job_.pieces.empty();
-    queued_bytes_ += piece.size();
+    const std::size_t before = queued_bytes_.fetch_add(piece.size());
+    fills_batch = before < batch_bytes() && queued_bytes_ >= batch_bytes();
     job_.pieces.push_back(std::move(piece));
   }
-  if (was_empty) signals_.wake_snapshot();
+  if (fills_batch) signals_.wake_snapshot();
 }
 
 bool SnapshotWriter::has_room() const { return queued_bytes_ < options_.queued_piece_bytes; }
@@ -84,17 +84,18 @@ void SnapshotWriter::step() {
 
 void SnapshotWriter::write(std::string_view piece, std::uint64_t log_start) {
   if (!file_) {
-    blocks_ = size_ = synced_size_ = 0;
+    blocks_ = synced_size_ = 0;
+    unwritten_.restart(0);
     file_ = files_.create(kUnfinishedSnapshotName);
   }
-  const std::string header = block_header({blocks_++, log_start, piece}, 0);
-  file_->write(size_, header);
-  file_->write(size_ + header.size(), piece);
-  size_ += header.size() + piece.size();
+  unwritten_.add(blocks_++, log_start, {&piece, 1}, 0);
+  if (!piece.empty() && unwritten_.bytes().size() < batch_bytes()) return;
+  file_->write(unwritten_.at(), unwritten_.bytes());
+  unwritten_.restart(unwritten_.end());
   // One huge sync at the end would hold up the syncs of votes and of the log.
-  if (piece.empty() || size_ - synced_size_ >= options_.unsynced_bytes) {
+  if (piece.empty() || unwritten_.at() - synced_size_ >= options_.unsynced_bytes) {
     file_->sync();
-    synced_size_ = size_;
+    synced_size_ = unwritten_.at();
   }
 }
 
@@ -102,6 +103,7 @@ void SnapshotWriter::finish(std::uint64_t log_start) {
   files_.rename(kUnfinishedSnapshotName, kSnapshotName);
   files_.sync_names();
   file_.reset();
+  unwritten_ = {};
   published_start_ = log_start;
   conclude(Fate::kPublished);
 
@@ -124,6 +126,7 @@ void SnapshotWriter::conclude(Fate fate) {
 }
 
 void SnapshotWriter::abandon_file() {
+  unwritten_ = {};
   if (!std::exchange(file_, nullptr)) return;
   try {
     files_.remove(kUnfinishedSnapshotName);

@@ -42,6 +42,8 @@ class SnapshotWriter {
   };
 
   void replace_job(Fate fate);
+  // The snapshot's thread is woken for this much, and writes this much at a time.
+  std::size_t batch_bytes() const { return options_.queued_piece_bytes / 4 + 1; }
   void write(std::string_view piece, std::uint64_t log_start);
   void finish(std::uint64_t log_start);
   void conclude(Fate fate);
@@ -62,7 +64,7 @@ class SnapshotWriter {
   std::uint64_t number_ = 0;
   std::unique_ptr<File> file_;
   std::uint64_t blocks_ = 0;
-  std::uint64_t size_ = 0;
+  BlockBuffer unwritten_;
   std::uint64_t synced_size_ = 0;
 };
 
