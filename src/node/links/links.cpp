@@ -197,9 +197,7 @@ void Links::send(LinkId id, std::string_view head, std::string_view body) {
     link->early_output.append(head).append(body);
     return;
   }
-  link->out().append(head);
-  link->out().append(body);
-  link->release(head.size() + body.size());
+  link->send(head, body);
 }
 
 std::size_t Links::unsent(LinkId id) const {

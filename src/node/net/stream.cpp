@@ -4,6 +4,8 @@
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 
+#include <array>
+
 #include "node/net/tls.h"
 #include "node/net/uring.h"
 
@@ -131,9 +133,26 @@ void Stream::release(std::size_t bytes) {
   queue_output();
 }
 
-void Stream::send(std::string_view bytes) {
-  out().append(bytes);
-  release(bytes.size());
+void Stream::send(std::string_view head, std::string_view body) {
+  if (body.size() >= kLargeWrite && socket_ && !tls_ && !congested_ && unreleased() == 0) {
+    const auto part = [](std::string_view bytes) { return iovec{const_cast<char*>(bytes.data()), bytes.size()}; };
+    std::array parts{part(out_.view().substr(sent_)), part(head), part(body)};
+    const msghdr message{.msg_iov = parts.data(), .msg_iovlen = parts.size()};
+    // An error is met again by the write of what is left, where the owner may be told.
+    std::size_t written = std::max<ssize_t>(::sendmsg(socket_.get(), &message, MSG_NOSIGNAL), 0);
+    const auto taken = [&](std::size_t size) {
+      size = std::min(size, written);
+      written -= size;
+      return size;
+    };
+    discard_sent(taken(unsent()));
+    head.remove_prefix(taken(head.size()));
+    body.remove_prefix(taken(body.size()));
+    if (body.empty()) return;
+  }
+  out().append(head);
+  out().append(body);
+  release(head.size() + body.size());
 }
 
 void Stream::end_output() {

@@ -34,7 +34,8 @@ class Stream : Watcher {
     return out_;
   }
   void release(std::size_t bytes);
-  void send(std::string_view bytes);  // Appends and releases.
+  // Appends and releases both. A large `body` is offered to the socket at once, which spares copying it.
+  void send(std::string_view head, std::string_view body = {});
   // Tells the peer that no more will come. Call it once nothing is unsent.
   void end_output();
   std::size_t unreleased() const { return out_.size() - released_; }
