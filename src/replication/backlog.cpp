@@ -7,11 +7,24 @@
 
 namespace quorate::replication {
 
+namespace {
+
+constexpr std::size_t kMostSpareChunks = 8;
+
+}  // namespace
+
+Backlog::Chunk Backlog::new_chunk() {
+  if (spare_.empty()) return std::make_unique_for_overwrite<char[]>(chunk_bytes_);
+  Chunk chunk = std::move(spare_.back());
+  spare_.pop_back();
+  return chunk;
+}
+
 void Backlog::append(std::string_view bytes) {
   while (!bytes.empty()) {
     const std::size_t room = chunks_.size() * chunk_bytes_ - (end_ - start_);
     if (room == 0) {
-      chunks_.push_back(std::make_unique_for_overwrite<char[]>(chunk_bytes_));
+      chunks_.push_back(new_chunk());
       continue;
     }
     const std::size_t taken = bytes.copy(chunks_.back().get() + chunk_bytes_ - room, room);
@@ -60,6 +73,7 @@ void Backlog::cut(Offset end) {
 
 void Backlog::trim(Offset offset) {
   while (start_ + chunk_bytes_ <= std::min(offset, end_)) {
+    if (spare_.size() < kMostSpareChunks) spare_.push_back(std::move(chunks_.front()));
     chunks_.pop_front();
     start_ = start_ + chunk_bytes_;
   }

@@ -5,6 +5,7 @@
 #include <memory>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/ids.h"
 
@@ -32,8 +33,13 @@ class Backlog {
   void restart(Offset at);
 
  private:
+  using Chunk = std::unique_ptr<char[]>;
+
+  Chunk new_chunk();
+
   std::size_t chunk_bytes_;
-  std::deque<std::unique_ptr<char[]>> chunks_;  // The first begins at start_.
+  std::deque<Chunk> chunks_;  // The first begins at start_.
+  std::vector<Chunk> spare_;  // Trimmed lately, so their pages are mapped and may be cached.
   Offset start_;
   Offset end_;
 };

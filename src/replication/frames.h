@@ -102,6 +102,28 @@ void encode_head(std::string& out, const Message& message, std::size_t size) {
   writer.varint(size);
 }
 
+// Cuts one link's bytes into frames. A large Batch that has come in part is handed on as several, the last of
+// which has its round, so that nobody has to gather it first.
+class Reader {
+ public:
+  explicit Reader(std::size_t large_bytes) : large_bytes_(large_bytes) {}
+
+  // Removes the next frame from the front of `bytes`, into which it points. None if more must come first, or
+  // if they are malformed.
+  std::optional<Frame> next(std::string_view& bytes);
+  bool malformed() const { return malformed_; }
+  // Unless it is, a new Reader can take the link over.
+  bool inside_frame() const { return missing_ > 0; }
+
+ private:
+  Batch continue_batch(std::string_view& bytes);
+
+  std::size_t large_bytes_;
+  bool malformed_ = false;
+  Batch batch_;
+  std::size_t missing_ = 0;  // Of its bytes.
+};
+
 // `bytes` stands for the frame's own, empty, last field.
 void send(Host& host, LinkId link, const Frame& frame, std::string_view bytes = {});
 

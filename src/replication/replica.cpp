@@ -43,6 +43,21 @@ class Replica::Roles {
     if (primary() != nullptr && std::holds_alternative<View>(order)) primary()->view_changed(now);
   }
 
+  std::size_t received(LinkId link, std::string_view bytes, Instant now) {
+    wire::Reader reader(context.options.step_bytes() / 4);
+    if (half_read_ && half_read_->first == link) reader = std::exchange(half_read_, std::nullopt)->second;
+    std::string_view rest = bytes;
+    std::optional<wire::Frame> frame = reader.next(rest);
+    while (frame && receive(link, *frame, now)) frame = reader.next(rest);
+    if (frame || reader.malformed()) {
+      context.host.close(link);
+      link_closed(link, now);
+      return bytes.size();
+    }
+    if (reader.inside_frame()) half_read_.emplace(link, reader);
+    return bytes.size() - rest.size();
+  }
+
   bool receive(LinkId link, const wire::Frame& frame, Instant now) {
     const auto* hello = std::get_if<wire::Hello>(&frame);
     if (hello != nullptr && primary() != nullptr) {
@@ -231,6 +246,8 @@ class Replica::Roles {
   }
 
   std::variant<std::monostate, Follower, Primary> role_;
+  // One is enough, since a Batch on any link but a follower's to its primary closes that link.
+  std::optional<std::pair<LinkId, wire::Reader>> half_read_;
   std::optional<ShardId> shard_;
   Tenure highest_tenure_;
   std::size_t full_size_ = 0;
@@ -254,20 +271,7 @@ void Replica::order(Order order, Instant now) { roles_->order(std::move(order), 
 
 std::size_t Replica::received(LinkId link, std::string_view bytes, Instant now) {
   roles_->notice_time(now);
-  std::string_view rest = bytes;
-  while (rest.size() >= sizeof(std::uint32_t)) {
-    ByteReader reader(rest);
-    const std::size_t size = reader.fixed<std::uint32_t>();
-    if (size <= wire::kMostFrameBytes && size > reader.left()) break;
-    const auto frame = size <= wire::kMostFrameBytes ? decoded<wire::Frame>(reader.raw(size)) : std::nullopt;
-    if (!frame || !roles_->receive(link, *frame, now)) {
-      roles_->context.host.close(link);
-      roles_->link_closed(link, now);
-      return bytes.size();
-    }
-    rest = reader.rest();
-  }
-  return bytes.size() - rest.size();
+  return roles_->received(link, bytes, now);
 }
 
 void Replica::link_closed(LinkId link, Instant now) { roles_->link_closed(link, now); }

@@ -5,7 +5,7 @@
 namespace quorate::replication {
 
 Stream::Stream(const Options& options, Dataset& data)
-    : dataset(data), backlog(options.step_bytes()), spare_bytes_(options.idle_backlog_bytes) {}
+    : dataset(data), backlog(options.frame_bytes), spare_bytes_(options.idle_backlog_bytes) {}
 
 bool Stream::apply_through(Offset limit) {
   limit = std::min(limit, end());
