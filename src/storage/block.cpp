@@ -52,9 +52,8 @@ void BlockBuffer::add(std::uint64_t position, std::uint64_t mark, std::span<cons
 char* BlockBuffer::extend(std::size_t bytes) {
   if (const std::size_t needed = at_ % kPageBytes + size_ + bytes; needed > capacity_) {
     const std::string_view held = this->bytes();
-    const auto old = std::move(memory_);
     capacity_ = std::max({needed, 2 * capacity_, kPageBytes});
-    memory_.reset(static_cast<char*>(::operator new(capacity_, std::align_val_t(kPageBytes))));
+    const Pages old = std::exchange(memory_, allocate_pages(capacity_));
     held.copy(start(), size_);
   }
   return start() + std::exchange(size_, size_ + bytes);
@@ -80,13 +79,18 @@ BlockReader::BlockReader(FileSystem& files, const std::string& name, std::uint64
   }
 }
 
+void BlockReader::begin_scan() {
+  if (size_ > 0) file_->begin_scan();
+}
+
 std::string_view BlockReader::peek(std::size_t size) {
   if (size > size_ - at_) return {};
   if (at_ + size > buffer_at_ + buffer_.size()) {
+    const std::size_t held = buffer_.erase(0, at_ - buffer_at_).size();
     buffer_.resize(std::min(std::max(size, kReadAhead), size_ - at_));
     buffer_at_ = at_;
     try {
-      buffer_.resize(file_->read(at_, buffer_));
+      buffer_.resize(held + file_->read(at_ + held, std::span(buffer_).subspan(held)));
     } catch (const std::system_error&) {
       buffer_.clear();
       size_ = at_;

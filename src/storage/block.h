@@ -6,6 +6,7 @@
 #include <string>
 
 #include "storage/file_system.h"
+#include "storage/pages.h"
 
 namespace quorate::storage {
 
@@ -37,14 +38,10 @@ class BlockBuffer {
   void shrink();
 
  private:
-  struct FreePages {
-    void operator()(char* pages) const { ::operator delete(pages, std::align_val_t(kPageBytes)); }
-  };
-
   char* start() const { return memory_ ? memory_.get() + at_ % kPageBytes : nullptr; }
   char* extend(std::size_t bytes);
 
-  std::unique_ptr<char, FreePages> memory_;
+  Pages memory_;
   std::size_t capacity_ = 0;
   std::size_t size_ = 0;
   std::uint64_t at_ = 0;
@@ -55,6 +52,8 @@ class BlockReader {
   // A file that cannot be opened or read has no further blocks. Throws std::runtime_error for a newer format.
   BlockReader(FileSystem& files, const std::string& name, std::uint64_t salt);
 
+  // Speeds up reading a file that is known to be synced.
+  void begin_scan();
   // The next block, valid until the next call; none at the end of the file or at a damaged block.
   std::optional<Block> next();
   // Where in the file the next block begins.

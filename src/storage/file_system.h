@@ -13,8 +13,6 @@
 
 namespace quorate::storage {
 
-inline constexpr std::size_t kPageBytes = 4096;
-
 // Used by one thread at a time. It stays usable after its name is removed or replaced.
 class File {
  public:
@@ -23,6 +21,8 @@ class File {
   virtual std::uint64_t size() = 0;
   // Fills `into` and returns its size, or less at the end of the file.
   virtual std::size_t read(std::uint64_t at, std::span<char> into) = 0;
+  // A promise that all of the file is synced, and that it will only be read, with no step back.
+  virtual void begin_scan() {}
   // A large write is cheapest if each byte lies as far into a page of memory as into a page of the file.
   virtual void write(std::uint64_t at, std::string_view bytes) = 0;
   // Makes the file's bytes durable, though not its name. After a failure, unsynced bytes must be written

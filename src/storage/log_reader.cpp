@@ -24,6 +24,8 @@ LogReader::LogReader(FileSystem& files, SharedMemory& memory, std::uint64_t star
 void LogReader::open_segment(std::size_t index) {
   index_ = index;
   blocks_.emplace(files_, live_[index].name(), live_[index].ring.value);
+  // After a failed sync, the end of the last one may be in the page cache alone.
+  if (index + 1 < live_.size()) blocks_->begin_scan();
   files_end_ = live_[index].start;
 }
 

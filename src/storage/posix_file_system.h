@@ -4,7 +4,7 @@
 #include <filesystem>
 
 #include "os/fd.h"
-#include "storage/file_system.h"
+#include "storage/posix_file.h"
 
 namespace quorate::storage {
 
@@ -24,10 +24,6 @@ class PosixFileSystem final : public FileSystem {
   const os::Fd fd_;
 };
 
-// Throws std::system_error. `flags` are open(2)'s; a new file is for its owner alone.
-os::Fd open_file(const std::filesystem::path& path, int flags);
-// The open file as a File. `name` is for errors.
-std::unique_ptr<File> adopt_file(os::Fd fd, std::string name);
 // Makes a new folder's own name durable, and those of the folders above it, which may be new too. It skips
 // any that it cannot read or sync.
 void sync_names_above(const std::filesystem::path& folder);

@@ -9,7 +9,7 @@
 #include <array>
 
 #include "base/check.h"
-#include "storage/posix_file_system.h"
+#include "storage/posix_file.h"
 
 namespace quorate::storage {
 namespace {

@@ -9,7 +9,8 @@ namespace quorate::storage {
 
 SnapshotReader::SnapshotReader(FileSystem& files) {
   if (std::ranges::count(files.list(), kSnapshotName) == 0) return;
-  first_ = blocks_.emplace(files, kSnapshotName, 0).next();
+  blocks_.emplace(files, kSnapshotName, 0).begin_scan();
+  first_ = blocks_->next();
   damaged_ = !first_;
   if (first_) log_start_ = first_->mark;
 }

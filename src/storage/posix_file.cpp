@@ -1,0 +1,127 @@
+#include "storage/posix_file.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <bit>
+#include <deque>
+#include <future>
+#include <utility>
+
+#include "base/check.h"
+#include "storage/pages.h"
+
+namespace quorate::storage {
+namespace {
+
+constexpr std::size_t kLeastDirectWrite = 256 << 10;
+constexpr std::size_t kScanChunkBytes = 2 << 20;
+constexpr std::size_t kScanChunks = 4;
+
+class PosixFile final : public File {
+ public:
+  PosixFile(os::Fd fd, std::string name) : fd_(std::move(fd)), name_(std::move(name)) {}
+
+  std::uint64_t size() override {
+    struct stat status {};
+    os::checked(::fstat(fd_.get(), &status), name_);
+    return status.st_size;
+  }
+
+  std::size_t read(std::uint64_t at, std::span<char> into) override {
+    return scan_.empty() ? get(at, into) : take_scanned(at, into);
+  }
+
+  void begin_scan() override {
+    if (size() <= kScanChunkBytes) return;
+    set_direct(true);
+    for (std::size_t i = 0; i < kScanChunks; ++i) fetch(i * kScanChunkBytes, allocate_pages(kScanChunkBytes));
+  }
+
+  void write(std::uint64_t at, std::string_view bytes) override {
+    const bool aligned = (std::bit_cast<std::uintptr_t>(bytes.data()) - at) % kPageBytes == 0;
+    if (!aligned || bytes.size() < kLeastDirectWrite) return put(at, bytes, false);
+    const std::size_t from = -at % kPageBytes;
+    const std::size_t to = bytes.size() - (at + bytes.size()) % kPageBytes;
+    put(at, bytes.substr(0, from), false);
+    put(at + from, bytes.substr(from, to - from), true);
+    put(at + to, bytes.substr(to), false);
+  }
+
+  void sync() override { os::checked(::fdatasync(fd_.get()), name_); }
+
+ private:
+  struct Chunk {
+    std::uint64_t at;
+    Pages memory;
+    std::shared_future<std::size_t> size;  // Its destructor waits for the read.
+  };
+
+  void set_direct(bool direct) {
+    if (std::exchange(direct_, direct) != direct) ::fcntl(fd_.get(), F_SETFL, direct ? O_DIRECT : 0);
+  }
+
+  // Whatever a file system refuses to do directly goes through its cache.
+  template <typename Call>
+  std::size_t transfer(Call call) {
+    const ssize_t done = call();
+    if (done >= 0 || errno != EINVAL) return os::checked(done, name_);
+    ::fcntl(fd_.get(), F_SETFL, 0);
+    return os::checked(call(), name_);
+  }
+
+  std::size_t get(std::uint64_t at, std::span<char> into) {
+    std::size_t done = 0;
+    while (done < into.size()) {
+      const std::size_t got = transfer(
+          [&] { return ::pread(fd_.get(), &into[done], into.size() - done, static_cast<off_t>(at + done)); });
+      if (got == 0) break;
+      done += got;
+    }
+    return done;
+  }
+
+  void put(std::uint64_t at, std::string_view bytes, bool direct) {
+    set_direct(direct);
+    while (!bytes.empty()) {
+      const std::size_t done =
+          transfer([&] { return ::pwrite(fd_.get(), bytes.data(), bytes.size(), static_cast<off_t>(at)); });
+      bytes.remove_prefix(done);
+      at += done;
+    }
+  }
+
+  void fetch(std::uint64_t at, Pages memory) {
+    const std::span into(memory.get(), kScanChunkBytes);
+    scan_.push_back({at, std::move(memory), std::async([this, at, into] { return get(at, into); })});
+  }
+
+  std::size_t take_scanned(std::uint64_t at, std::span<char> into) {
+    for (std::size_t done = 0;;) {
+      Chunk& chunk = scan_.front();
+      const std::string_view bytes(chunk.memory.get(), chunk.size.get());
+      QUORATE_CHECK(at + done >= chunk.at);
+      done += bytes.copy(into.data() + done, into.size() - done, std::min(at + done - chunk.at, bytes.size()));
+      if (done == into.size() || bytes.size() < kScanChunkBytes) return done;
+      fetch(scan_.back().at + kScanChunkBytes, std::move(chunk.memory));
+      scan_.pop_front();
+    }
+  }
+
+  const os::Fd fd_;
+  const std::string name_;
+  bool direct_ = false;
+  std::deque<Chunk> scan_;  // Being read by threads of their own.
+};
+
+}  // namespace
+
+os::Fd open_file(const std::filesystem::path& path, int flags) {
+  return os::Fd(os::checked(::open(path.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR), path.string()));
+}
+
+std::unique_ptr<File> adopt_file(os::Fd fd, std::string name) {
+  return std::make_unique<PosixFile>(std::move(fd), std::move(name));
+}
+
+}  // namespace quorate::storage

@@ -1,0 +1,17 @@
+// A real file. Bulk transfers go past the page cache: nothing reads those bytes twice, and the cache would
+// allocate, clear, fill and free a page for each.
+#pragma once
+
+#include <filesystem>
+
+#include "os/fd.h"
+#include "storage/file_system.h"
+
+namespace quorate::storage {
+
+// Throws std::system_error. `flags` are open(2)'s; a new file is for its owner alone.
+os::Fd open_file(const std::filesystem::path& path, int flags);
+// The open file as a File. `name` is for errors.
+std::unique_ptr<File> adopt_file(os::Fd fd, std::string name);
+
+}  // namespace quorate::storage
