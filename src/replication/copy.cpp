@@ -28,7 +28,7 @@ Copy::Copy(const Options& options, Dataset& dataset, Disk& disk, Random& random,
 Instant Copy::turn(Instant now) {
   if (loader_) load();
   if (loader_) return now;
-  disk_.kept();  // Moves any records that wait for room in the ring, which no sync would reach.
+  disk_.refill_ring();
   if (began_ && disk_.synced() < began_) return kNever;
   began_ = {};
 

@@ -38,8 +38,10 @@ class Disk {
 
   // Adds one record, made of `head` and `body`, and returns the log's new end.
   virtual LogMark append(std::string_view head, std::string_view body) = 0;
-  // Records up to here outlive the process. It trails the end only while the ring is full.
-  virtual LogMark kept() = 0;
+  // Records up to here outlive the process. It trails the end only while some wait for room in the ring.
+  virtual LogMark kept() const = 0;
+  // Moves waiting records into the ring. Call it every turn: the disk asks for one when it has made room.
+  virtual void refill_ring() = 0;
   // Records up to here outlive the machine's power.
   virtual LogMark synced() const = 0;
   virtual void request_sync() = 0;

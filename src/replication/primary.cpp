@@ -38,7 +38,7 @@ void Primary::view_changed(Instant now) {
     QUORATE_PROBE("below_min_copies");
     context_.note("{} of the {} copies needed are in sync: refusing writes", view.in_sync.size(),
                   view.min_copies);
-    rounds_.abandon();
+    context_.host.abandon();
     close_inbound();
   }
   was_below_min_copies_ = below_min_copies();
@@ -48,15 +48,13 @@ void Primary::view_changed(Instant now) {
     outbound_.reset();
   }
   if (inbound_ && (!view.incoming || view.incoming->id != inbound_->id())) close_inbound();
-  if (view.slots != slots_) lose_exports();
-  slots_ = view.slots;
   const SlotSet kept = view.incoming ? view.slots | view.incoming->slots : view.slots;
   purge_due_ |= !(kept_slots_ - kept).empty();
   kept_slots_ = kept;
 }
 
 Gate Primary::gate(std::optional<Slot> slot, bool write, Instant now) const {
-  if (slot && *slot != kLibrarySlot && !slots_.contains(*slot)) return Gate::kNotMine;
+  if (slot && *slot != kLibrarySlot && !context_.view->slots.contains(*slot)) return Gate::kNotMine;
   if (outbound_ && outbound_->stops(slot)) return Gate::kWait;
   return admits(write, now);
 }
@@ -201,7 +199,7 @@ void Primary::stalled(Instant now, Duration length) {
 }
 
 void Primary::stop() {
-  rounds_.abandon();
+  context_.host.abandon();
   context_.last_round = context_.last_round.next();  // The open round is never released.
   followers_.close_links();
   lose_exports();

@@ -23,6 +23,7 @@ class Primary {
   Offset request_sync() { return followers_.request_sync(); }
   Offset synced() const { return followers_.synced(); }
   std::shared_ptr<Export> begin_export(const SlotSet& slots);
+  void lose_exports();
   std::vector<FollowerStats> stats() const { return followers_.stats(); }
 
   // False if the link must be closed.
@@ -42,7 +43,6 @@ class Primary {
   Instant move_slots(Instant now);
   Instant doubt_own_disk(Instant now);
   void trim(Instant now);
-  void lose_exports();
 
   Context& context_;
   const std::optional<Hold>& hold_;
@@ -55,7 +55,6 @@ class Primary {
   Instant keep_backlog_until_{};  // For a copy that left and may come back.
   std::size_t in_sync_size_;
 
-  SlotSet slots_;
   SlotSet kept_slots_;  // Served or incoming, as of the last purge.
   bool purge_due_ = true;
   std::vector<std::weak_ptr<Export>> exports_;

@@ -83,7 +83,7 @@ class Replica::Roles {
 
   Instant turn(Instant now) {
     if (stopping_) {
-      context.copy.disk().kept();  // Moves any records that wait for room in the ring.
+      context.copy.disk().refill_ring();
       return kNever;
     }
     notice_time(now);
@@ -153,6 +153,7 @@ class Replica::Roles {
     highest_tenure_ = std::max(highest_tenure_, view.tenure);
     full_size_ = std::max(full_size_, view.in_sync.size());
     discard_due_ = false;
+    if (primary() != nullptr && view.slots != context.view->slots) primary()->lose_exports();
     context.view = std::move(view);
   }
 

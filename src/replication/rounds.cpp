@@ -76,8 +76,6 @@ void Rounds::confirm(Round acknowledged, Instant now) {
   context_.host.release(confirmed_);
 }
 
-void Rounds::abandon() { context_.host.abandon(); }
-
 bool Rounds::drained() const { return !wanted_ && in_flight_.empty(); }
 
 Instant Rounds::waiting_for_log_since(Instant now) {

@@ -23,8 +23,6 @@ class Rounds {
   Instant due() const;
   // Confirms the rounds up to `acknowledged` that this copy's log has too, and releases their replies.
   void confirm(Round acknowledged, Instant now);
-  // Gives up every reply held now.
-  void abandon();
 
   Round sealed() const { return context_.last_round; }
   Offset sealed_end() const { return sealed_end_; }

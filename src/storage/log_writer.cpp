@@ -40,17 +40,16 @@ std::uint64_t LogWriter::append(std::string_view head, std::string_view body) {
   } else {
     QUORATE_PROBE("ring_full");
     overflow_.emplace_back(prefix).append(head).append(body);
-    kept();
+    refill_ring();
   }
   return end_;
 }
 
-std::uint64_t LogWriter::kept() {
-  if (overflow_.empty()) return end_;
+void LogWriter::refill_ring() {
+  if (overflow_.empty()) return;
   room_wanted_ = true;
   while (!overflow_.empty() && ring_.push({overflow_.front()})) overflow_.pop_front();
   announce();
-  return ring_.head();
 }
 
 void LogWriter::announce() {

@@ -21,7 +21,8 @@ class LogWriter {
   void start(LogResumption resumption);
   std::uint64_t append(std::string_view head, std::string_view body);
   std::uint64_t end() const { return end_; }
-  std::uint64_t kept();
+  std::uint64_t kept() const { return overflow_.empty() ? end_ : ring_.head(); }
+  void refill_ring();
   void request_sync();
   void forget_earlier_rings();
 

@@ -33,7 +33,8 @@ class Store::Parts final : public replication::Disk {
   LogMark append(std::string_view head, std::string_view body) override {
     return LogMark(log.append(head, body));
   }
-  LogMark kept() override { return LogMark(log.kept()); }
+  LogMark kept() const override { return LogMark(log.kept()); }
+  void refill_ring() override { log.refill_ring(); }
   LogMark synced() const override { return LogMark(log.synced()); }
   void request_sync() override { log.request_sync(); }
   std::string failure() const override { return log.failure(); }

@@ -57,7 +57,7 @@ class StoreTest : public testing::Test {
     const replication::LogMark end = disk().append(record, {});
     disk().request_sync();
     while (disk().synced() < end) {
-      disk().kept();
+      disk().refill_ring();
       store_->write_log({});
     }
   }
