@@ -9,6 +9,9 @@ namespace {
 
 constexpr std::uint64_t kPieceFramesInFlight = 64;
 constexpr std::size_t kUnsentFrames = 4;
+// Writes go as fast as the wait set's window lets them. With no more than that, a copy that is behind would
+// stay behind.
+constexpr std::size_t kCatchUpWindows = 4;
 
 }  // namespace
 
@@ -32,8 +35,9 @@ bool Downstream::has_room() const {
   return context_->host.unsent(link_) < kUnsentFrames * context_->options.frame_bytes;
 }
 
-Instant Downstream::send(const Rounds& rounds, Offset sync_to, Instant now) {
-  if (!pinned_) send_stream(rounds, sync_to, now);
+Instant Downstream::send(const Rounds& rounds, Offset sync_to, bool waited_for, Instant now) {
+  const std::size_t window = context_->options.unconfirmed_bytes * (waited_for ? 1 : kCatchUpWindows);
+  if (!pinned_) send_stream(rounds, sync_to, window, now);
   const bool more_pieces = cursor_ && send_piece(now);
   const Duration keep_alive = context_->options.fresh_for;
   if (now >= sent_at_ + keep_alive) {
@@ -43,12 +47,12 @@ Instant Downstream::send(const Rounds& rounds, Offset sync_to, Instant now) {
   return more_pieces ? now : sent_at_ + keep_alive;
 }
 
-void Downstream::send_stream(const Rounds& rounds, Offset sync_to, Instant now) {
+void Downstream::send_stream(const Rounds& rounds, Offset sync_to, std::size_t window, Instant now) {
   const Stream& stream = context_->copy.stream();
   // A piece is stamped with the stream's very end, so a follower that takes pieces gets unsealed bytes too.
   const Offset goal = cursor_ ? stream.end() : std::max(sent_, rounds.sealed_end());
   while (sent_ < goal || sent_round_ < rounds.sealed() || (sync_asked_ < sync_to && sync_to <= sent_)) {
-    if (!has_room() || sent_ - acked_.end > context_->options.unconfirmed_bytes) return;
+    if (!has_room() || sent_ - acked_.end > window) return;
     const std::string_view bytes = stream.backlog.read(sent_, goal);
     sent_ = sent_ + bytes.size();
     wire::Batch batch{.commit = stream.commit, .sync = sync_asked_ < sync_to && sync_to <= sent_};

@@ -21,11 +21,11 @@ class Downstream {
   // False if it acknowledges what was never sent.
   bool receive(const wire::Ack& ack, Instant now);
   // Sends what the link has room for, asking for a sync through `sync_to`. Returns when to call again.
-  Instant send(const Rounds& rounds, Offset sync_to, Instant now);
+  Instant send(const Rounds& rounds, Offset sync_to, bool waited_for, Instant now);
 
  private:
   bool has_room() const;
-  void send_stream(const Rounds& rounds, Offset sync_to, Instant now);
+  void send_stream(const Rounds& rounds, Offset sync_to, std::size_t window, Instant now);
   bool send_piece(Instant now);
 
   Context* context_;

@@ -224,7 +224,7 @@ Instant Followers::turn(Instant now) {
       continue;
     }
     if (!peer.in_record) admit(peer, now);
-    next = std::min(next, peer.downstream->send(rounds_, sync_to_, now));
+    next = std::min(next, peer.downstream->send(rounds_, sync_to_, peer.waited_for(), now));
   }
   if (now >= judge_at_) evict(now);
   return std::min(next, judge_at_);
