@@ -11,6 +11,12 @@ namespace quorate::replication {
 namespace {
 
 constexpr Duration kRetrySnapshotAfter = 2s;
+// A short log makes for a quick restart, and a long one for cheap writes. It is kept to this fraction of the
+// data while snapshots then average no more than this rate. Under faster writes it grows to the data's size
+// or, where that is little disk, to this multiple.
+constexpr std::uint64_t kShortLog = 4;
+constexpr std::uint64_t kCompactedBytesPerMicrosecond = 8;
+constexpr std::uint64_t kLongLog = 8;
 
 }  // namespace
 
@@ -26,7 +32,7 @@ Copy::Copy(const Options& options, Dataset& dataset, Disk& disk, Random& random,
       compact_slack_(1 + random.fraction() / 2) {}
 
 Instant Copy::turn(Instant now) {
-  if (loader_) load();
+  if (loader_) load(now);
   if (loader_) return now;
   disk_.refill_ring();
   if (began_ && disk_.synced() < began_) return kNever;
@@ -36,6 +42,7 @@ Instant Copy::turn(Instant now) {
     case Snapshotter::Outcome::kPublished:
       ++counters_.snapshots;
       whole_ = true;
+      compacted_at_ = now;
       compact_slack_ = 1 + random_.fraction() / 2;
       break;
     case Snapshotter::Outcome::kFailed:
@@ -55,10 +62,11 @@ Instant Copy::turn(Instant now) {
   return now < snapshot_after_ ? std::min(next, snapshot_after_) : next;
 }
 
-void Copy::load() {
+void Copy::load(Instant now) {
   std::optional<Loader::Result> loaded = loader_->step();
   if (!loaded) return;
   loader_.reset();
+  compacted_at_ = now;
   identity_.remnants = std::move(loaded->remnants);
   found_damage_ = loaded->damaged;
   logged_ = end();
@@ -74,9 +82,11 @@ bool Copy::snapshot_due(Instant now) const {
   if (!snapshotter_.idle() || partial_ || now < snapshot_after_) return false;
   if (!whole_) return stream_.shard || free_disk_;
   if (compaction_asked_) return true;
-  const auto log_bytes = static_cast<double>(disk_.log_bytes()) / compact_slack_;
-  return log_bytes > static_cast<double>(options_.compact_after_bytes) &&
-         log_bytes > static_cast<double>(stream_.dataset.snapshot_bytes());
+  const auto log = static_cast<std::uint64_t>(static_cast<double>(disk_.log_bytes()) / compact_slack_);
+  if (log <= options_.compact_after_bytes) return false;
+  const std::uint64_t data = stream_.dataset.snapshot_bytes();
+  if (now >= compacted_at_ + Duration(data / kCompactedBytesPerMicrosecond)) return log > data / kShortLog;
+  return log > std::max(data, kLongLog * std::min(data, options_.compact_after_bytes));
 }
 
 void Copy::begin_snapshot(bool walk) {

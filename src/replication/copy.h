@@ -71,7 +71,7 @@ class Copy {
   LogMark mark_stopped();
 
  private:
-  void load();
+  void load(Instant now);
   void write(const log::Record& record, std::string_view bytes = {});
   void begin_snapshot(bool walk);
   bool snapshot_due(Instant now) const;
@@ -98,7 +98,8 @@ class Copy {
   Offset synced_;
 
   bool compaction_asked_ = false;
-  double compact_slack_;  // Random, so that a shard's copies do not compact together.
+  double compact_slack_;    // Random, so that a shard's copies do not compact together.
+  Instant compacted_at_{};  // Or loaded.
   Instant snapshot_after_{};
 };
 

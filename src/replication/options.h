@@ -18,7 +18,7 @@ struct Options {
   std::size_t unconfirmed_bytes = 32 << 20;  // Past this, writes wait.
   std::size_t backlog_bytes = 256 << 20;     // The most stream kept for a copy that is away or catching up.
   std::size_t idle_backlog_bytes = 1 << 20;  // The stream kept when every copy is in sync.
-  std::size_t compact_after_bytes = 128 << 20;  // A log is compacted once it outgrows this and its snapshot.
+  std::size_t compact_after_bytes = 128 << 20;  // A shorter log is never compacted.
 
   // The stream or snapshot handled in one step, so that commands between steps wait little.
   std::size_t step_bytes() const { return frame_bytes / 4 + 1; }

@@ -27,8 +27,8 @@ class Replica {
   // ---- Events ----
 
   void order(Order order, Instant now);
-  // Bytes from any link, accepted or connected. Returns how many it consumed: all but less than a frame, which is
-  // 1 MiB at most. The caller passes the rest again when more has come.
+  // Bytes from any link, accepted or connected. Returns how many it consumed: all but less than a frame,
+  // which is 1 MiB at most. The caller passes the rest again when more has come.
   std::size_t received(LinkId link, std::string_view bytes, Instant now);
   void link_closed(LinkId link, Instant now);
   // Called at the end of every turn of the loop, before sockets are flushed, and when the disk signals.

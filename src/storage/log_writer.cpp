@@ -92,7 +92,8 @@ Instant LogWriter::step(Instant now) {
     if (!unsynced_.empty()) {
       sync_at_ = std::min(sync_at_, now + options_.sync_every);
       write();
-      const bool large = unsynced_.bytes().size() >= options_.unsynced_bytes || unsynced_.end() >= options_.segment_bytes;
+      const bool large =
+          unsynced_.bytes().size() >= options_.unsynced_bytes || unsynced_.end() >= options_.segment_bytes;
       if (wanted > synced_ || sync_due || large || failing()) sync();
     }
     if (failing()) set_failure({});

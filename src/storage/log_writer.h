@@ -75,9 +75,9 @@ class LogWriter {
   LogResumption resumption_;
   Segment segment_;
   std::unique_ptr<File> file_;
-  BlockBuffer unsynced_;  // The end of the segment's file, kept because a failed sync may drop it.
-  std::size_t written_ = 0;        // Of unsynced_.
-  std::uint64_t drained_ = 0;      // The log's end in unsynced_.
+  BlockBuffer unsynced_;       // The end of the segment's file, kept because a failed sync may drop it.
+  std::size_t written_ = 0;    // Of unsynced_.
+  std::uint64_t drained_ = 0;  // The log's end in unsynced_.
   Instant sync_at_ = kNever;
   Instant retry_at_{};
 };

@@ -101,7 +101,8 @@ class PosixFile final : public File {
       Chunk& chunk = scan_.front();
       const std::string_view bytes(chunk.memory.get(), chunk.size.get());
       QUORATE_CHECK(at + done >= chunk.at);
-      done += bytes.copy(into.data() + done, into.size() - done, std::min(at + done - chunk.at, bytes.size()));
+      done +=
+          bytes.copy(into.data() + done, into.size() - done, std::min(at + done - chunk.at, bytes.size()));
       if (done == into.size() || bytes.size() < kScanChunkBytes) return done;
       fetch(scan_.back().at + kScanChunkBytes, std::move(chunk.memory));
       scan_.pop_front();

@@ -16,7 +16,7 @@ namespace {
 
 constexpr int kEventsPerTurn = 256;
 constexpr std::size_t kFreshBufferBytes = 512;
-constexpr std::size_t kLargestSpareBuffer = 512 << 10;
+constexpr std::size_t kLargestSpareBuffer = 16 << 10;
 constexpr std::size_t kMostSpareBuffers = 256;
 
 void control(const os::Fd& epoll, int operation, int fd, std::uint32_t events) {

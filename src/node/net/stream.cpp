@@ -135,7 +135,9 @@ void Stream::release(std::size_t bytes) {
 
 void Stream::send(std::string_view head, std::string_view body) {
   if (body.size() >= kLargeWrite && socket_ && !tls_ && !congested_ && unreleased() == 0) {
-    const auto part = [](std::string_view bytes) { return iovec{const_cast<char*>(bytes.data()), bytes.size()}; };
+    const auto part = [](std::string_view bytes) {
+      return iovec{const_cast<char*>(bytes.data()), bytes.size()};
+    };
     std::array parts{part(out_.view().substr(sent_)), part(head), part(body)};
     const msghdr message{.msg_iov = parts.data(), .msg_iovlen = parts.size()};
     // An error is met again by the write of what is left, where the owner may be told.

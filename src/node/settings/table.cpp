@@ -48,7 +48,7 @@ constexpr Setting kSettings[] = {
      "`disk`."},
     {"ring-folder", Text{&S::ring_folder}, "/dev/shm", "The tmpfs folder for the log's shared-memory ring."},
     {"compact-after", Bytes{&S::compact_after, 64 << 10}, "128mb",
-     "The log is compacted once it outgrows both this and its snapshot."},
+     "A shorter log is never compacted. Heavy writes may grow it to 12 times this, or 1.5 times the data."},
     {"backlog-memory", Bytes{&S::backlog_memory, 1 << 20}, "256mb",
      "The most stream kept for a replica that is away or catching up. An eighth of the memory allowed bounds "
      "it too."},

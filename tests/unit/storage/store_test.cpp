@@ -6,6 +6,7 @@
 
 #include <fstream>
 
+#include "base/random.h"
 #include "storage/block.h"
 #include "storage/posix_file_system.h"
 #include "storage/posix_shared_memory.h"
@@ -195,6 +196,34 @@ TEST_F(StoreTest, ASnapshotReplacesTheLogBeforeIt) {
   fs::remove(folder() / kSnapshotName);
   restart();
   EXPECT_TRUE(damaged_);
+}
+
+TEST_F(StoreTest, FilesLargeEnoughToPassTheCacheReadBack) {
+  options_ = {.segment_bytes = 3 << 20};
+  Random random(1);
+  const auto noise = [&] {
+    std::string bytes(1 + random.below(random.chance(0.5) ? 100 : 900'000), '\0');
+    std::ranges::generate(bytes, [&] { return static_cast<char>(random.below(256)); });
+    return bytes;
+  };
+  std::vector<std::string> pieces(50);
+  std::vector<std::string> records(50);
+  std::ranges::generate(pieces, noise);
+  std::ranges::generate(records, noise);
+  restart();
+  disk().begin_snapshot();
+  for (const std::string& piece : pieces) disk().add_piece(piece);
+  disk().publish_snapshot();
+  for (const std::string& record : records) append_synced(record);
+  store_->write_snapshot();
+  restart();
+  EXPECT_TRUE(pieces_ == pieces && records_ == records);
+  EXPECT_TRUE(loaded_.complete && loaded_.gapless && !damaged_);
+
+  fs::resize_file(folder() / kSnapshotName, 4 << 20);
+  flip(folder() / list_segments(*files_).front().name(), 5 << 19);
+  restart();
+  EXPECT_TRUE(damaged_ && !loaded_.gapless);
 }
 
 TEST_F(StoreTest, RingsDoNotPileUp) {
