@@ -128,7 +128,7 @@ bool Copy::lead(ShardId shard, Tenure tenure) {
   // older than one that holds an unconfirmed write of the tenure before (S14).
   std::string opening;
   end_entry(opening, begin_entry(opening, kLibrarySlot));
-  buffer(opening);
+  if (!QUORATE_BROKEN("S14_opening_entry")) buffer(opening);
   return true;
 }
 

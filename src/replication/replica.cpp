@@ -180,6 +180,9 @@ class Replica::Roles {
     bool current = false;
     with_role([&](auto& role) { current = role.current() && !outdated && !held_follower; });
     if (current) return;
+    if (QUORATE_BROKEN("S2_tenure") && primary() != nullptr && view.primary != copy.id()) return;
+    if (QUORATE_BROKEN("S4_highest") && std::holds_alternative<Follower>(role_) && view.primary != copy.id())
+      return;
     if (QUORATE_BROKEN("S4_stop") && view.primary == copy.id()) role_.emplace<std::monostate>();
     if (primary() != nullptr)
       context.note("no longer the primary: tenure {} has begun", highest_tenure_.value);
