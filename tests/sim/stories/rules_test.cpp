@@ -46,6 +46,9 @@ void an_admission_outlasts_another_ballot() {
 void a_hand_over_under_load_drops_no_copy() {
   Story story({.command_gap = 1ms});
   story.network.impair(story.all(), story.all(), {kLinkPackets, 0, 0, 10ms});
+  const NodeNumber primary = story.primary(0);
+  for (Duration at{}; at < 20ms; at += 500us)
+    story.stage.after(at, [&] { story.process(primary)->submit({story.key_of(0), true}); });
   ask(story, story.heir(0), "FAILOVER");
   story.run_for(100ms);
   if (story.events("evict") > 0) throw Violation{"a hand-over dropped a copy", ""};
