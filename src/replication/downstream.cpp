@@ -68,7 +68,7 @@ bool Downstream::send_piece(Instant now) {
   if (piece_frames_ - acked_.piece_frames >= kPieceFramesInFlight || !has_room()) return false;
 
   piece_.clear();
-  const SnapshotCursor::Step step = cursor_->next(piece_, context_->options.step_bytes());
+  const SnapshotCursor::Step step = cursor_->next(piece_, 2 * context_->options.step_bytes());
   pinned_ = step == SnapshotCursor::Step::kPinned;
   const bool done = step == SnapshotCursor::Step::kDone;
   using Ends = wire::Piece::Ends;
