@@ -53,7 +53,7 @@ class Bus {
   TwinFile map_file_;
   TwinFile table_file_;
   std::string save_problem_;  // The saver's.
-  Loop loop_;
+  Loop loop_{Loop::Timer::kExact};
   Mailbox<Task> tasks_{loop_};
   cluster::Agent agent_;
   DatagramPort port_;

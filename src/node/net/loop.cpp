@@ -26,10 +26,11 @@ void control(const os::Fd& epoll, int operation, int fd, std::uint32_t events) {
 
 }  // namespace
 
-Loop::Loop()
+Loop::Loop(Timer timer)
     : epoll_(os::checked(::epoll_create1(EPOLL_CLOEXEC), "creating an event loop")),
       wakeups_(os::checked(::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "creating an event loop")),
       timer_(os::checked(::timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK | TFD_CLOEXEC), "creating a timer")),
+      exact_timer_(timer == Timer::kExact),
       read_buffer_(new char[Stream::kBulkReadBytes]) {
   // Each write and each expiry is an edge, so neither descriptor ever has to be read.
   control(epoll_, EPOLL_CTL_ADD, wakeups_.get(), EPOLLIN | EPOLLET);
@@ -71,10 +72,9 @@ void Loop::flush() {
 
 void Loop::wake() const { ::eventfd_write(wakeups_.get(), 1); }
 
-// Setting a timer for every sleep is dear, above all in a virtual machine. A timer that is due too soon is
-// left alone, and costs one idle turn.
+// Setting a timer for every sleep is dear, above all in a virtual machine, but waking is dearer.
 void Loop::arm_timer(Instant deadline) {
-  if (deadline >= timer_due_) return;
+  if (deadline == timer_due_ || (deadline > timer_due_ && !exact_timer_)) return;
   timer_due_ = deadline;
   const auto micros = deadline.time_since_epoch().count();
   const itimerspec setting{{}, {micros / 1'000'000, micros % 1'000'000 * 1000}};

@@ -29,7 +29,11 @@ class Watcher {
 // Only wake() may be called from another thread.
 class Loop {
  public:
-  Loop();
+  // When a deadline moves later: a busy loop leaves the timer alone, at the price of an idle turn, and one
+  // that mostly sleeps sets it again.
+  enum class Timer { kLazy, kExact };
+
+  explicit Loop(Timer timer = Timer::kLazy);
   ~Loop();
 
   // Moves streams' bytes with io_uring in place of epoll. Call it on the loop's thread before any stream
@@ -67,6 +71,7 @@ class Loop {
   std::unique_ptr<Uring> uring_;
   os::Fd wakeups_;
   os::Fd timer_;
+  const bool exact_timer_;
   Instant timer_due_ = kNever;
   std::vector<Watcher*> watchers_;  // By descriptor.
   // Links go before clients: their peers' answers are what the next replies wait for.
