@@ -109,11 +109,6 @@ void Agent::Parts::receive(const Address& address, std::string_view bytes) {
   std::optional<Message> message = in.ok() ? decoded<Message>(in.rest()) : std::nullopt;
   if (!message) ++context.stats.datagrams_refused;
   if (!message || !accepts(from, addressee, *message)) return;
-  if (auto* fragment = std::get_if<Fragment>(&*message)) {
-    const std::optional<std::string> whole = reassembler.add(from.node, std::move(*fragment));
-    message = whole ? decoded<Message>(*whole) : std::nullopt;
-    if (!message) return;
-  }
   if (const auto* parcel = std::get_if<Parcel>(&*message); parcel && context.map.formed()) {
     for (const auto& [writer, letter] : context.courier.open(from, *parcel)) take(writer, letter);
   } else {
@@ -122,6 +117,12 @@ void Agent::Parts::receive(const Address& address, std::string_view bytes) {
 }
 
 void Agent::Parts::take(const Sender& from, const Message& message) {
+  if (const auto* fragment = std::get_if<Fragment>(&message)) {
+    const std::optional<std::string> bytes = reassembler.add(from.node, *fragment);
+    const std::optional<Message> whole = bytes ? decoded<Message>(*bytes) : std::nullopt;
+    if (whole && !std::holds_alternative<Fragment>(*whole)) take(from, *whole);
+    return;
+  }
   dispatch(from, message);
   if (from.cluster != context.map.cluster) return;
   context.last_heard = context.now;
@@ -179,8 +180,8 @@ void Agent::Parts::pass() {
     keeper.finish_ballot();
     home.turn();
     publisher.refresh();
-    keeper.turn();
     detector.turn();
+    keeper.turn();
     renewer.turn();
     settler.turn();
     occupant.turn();

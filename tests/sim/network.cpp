@@ -34,7 +34,7 @@ std::optional<Duration> Network::join(std::chrono::nanoseconds& empty_at) {
 
 // A packet takes its place in both queues when it is sent, which keeps each of them first in, first out.
 std::optional<Duration> Network::queue_up(NodeNumber from, NodeNumber to) {
-  if (capacity_.packets_per_second == 0 || plan_.host_of(from) == plan_.host_of(to)) return 0us;
+  if (capacity_.packets_per_second == 0) return 0us;
   const std::optional<Duration> out = join(hosts_[plan_.host_of(from)].out);
   const std::optional<Duration> in = out ? join(hosts_[plan_.host_of(to)].in) : std::nullopt;
   if (!in) {
@@ -59,6 +59,7 @@ std::optional<Network::Passage> Network::pass(NodeNumber from, NodeNumber to, Pa
   Random& random = stage_.random;
   Passage passage{random.between(plan_.latency / 2, plan_.latency)};
   if (from == to) return passage;
+  if (capacity_.packets_per_second > 0 && plan_.host_of(from) == plan_.host_of(to)) return Passage{50us};
   ++(kind == kLinkPackets ? totals_.link_packets : totals_.datagrams);
   const std::optional<Duration> wait = queue_up(from, to);
   if (!wait) return std::nullopt;

@@ -8,15 +8,14 @@ namespace quorate::cluster {
 namespace {
 
 constexpr std::size_t kParcelRoom = kMaxBody - 4;
-constexpr std::size_t kMostAddressees = 32;  // Of one letter.
+constexpr std::size_t kMostAddressees = 24;  // Of one letter.
+constexpr std::size_t kLetterRoom = kParcelRoom - 8 - kMostAddressees * sizeof(NodeId);
 // More couriers spread a host's bytes, and fewer put more letters in a datagram.
-constexpr std::size_t kSeatsPerCourier = 6;
+constexpr std::size_t kSeatsPerCourier = 4;
 constexpr Duration kRoundEvery = 2ms;
 // The first answer waits for the others half as long as it took itself, within these limits.
 constexpr Duration kShortestWait = 2ms;
 constexpr Duration kLongestWait = 10ms;
-
-bool fits(const Letter& letter) { return encoded(letter).size() <= kParcelRoom; }
 
 }  // namespace
 
@@ -40,19 +39,16 @@ void Courier::send(std::span<const NodeId> to, const Message& message) {
     if (const NodeEntry* entry = context_.map.node(node)) hosts[entry->host].push_back(entry);
   }
   std::vector<NodeId> direct;
-  Letter letter{.from = context_.header(), .body = encoded(message)};
+  const std::vector<std::string> bodies = datagram_bodies(message, kLetterRoom);
   for (const auto& [host, all] : hosts) {
     for (std::span nodes(all); !nodes.empty();) {
       const auto group = nodes.first(std::min(nodes.size(), kMostAddressees));
       nodes = nodes.subspan(group.size());
-      letter.to.clear();
-      for (const NodeEntry* entry : group) letter.to.push_back(entry->id);
       const NodeEntry* courier = group.size() > 1 && !neighbour(*group.front()) ? choose(group) : nullptr;
-      if (courier && fits(letter)) {
-        dispatch(courier->id, {letter});
-      } else {
-        for (const NodeEntry* entry : group) direct.push_back(entry->id);
-      }
+      std::vector<NodeId> ids;
+      for (const NodeEntry* entry : group) (courier ? ids : direct).push_back(entry->id);
+      if (!courier) continue;
+      for (const std::string& body : bodies) context_.send(courier->id, Parcel{{{.to = ids, .body = body}}});
     }
   }
   context_.send(direct, message);
@@ -92,7 +88,7 @@ std::vector<Courier::Delivery> Courier::open(const Sender& from, const Parcel& p
 bool Courier::send_back(const Sender& to, const Message& message, const Header& as) {
   const NodeEntry* asker = context_.map.node(to.node);
   Letter letter{.from = as, .to = {to.node}, .body = encoded(message)};
-  if (!asker || !fits(letter)) return false;
+  if (!asker || encoded(letter).size() > kParcelRoom) return false;
   if (to.courier == context_.id) {
     letter.to.clear();
     pass_on(*asker, std::move(letter));

@@ -47,6 +47,11 @@ bool Detector::troubled(const Watch& watch) const {
          context_.now >= watch.heard + context_.options.probe_every() * 3 / 2;
 }
 
+bool Detector::leading() const {
+  const Record* record = context_.home_record();
+  return record && record->led_by(context_.self().copy);
+}
+
 // Replicas need not watch each other while their primary is well.
 bool Detector::primary_watches(const NodeId& mate) const {
   const Member& primary = context_.home_record()->primary();
@@ -62,18 +67,16 @@ void Detector::on(const Sender& from, const Probe& probe) {
   const auto found = watches_.find(key_of(from.node));
   if (found == watches_.end() || found->second.run != from.run) return;
   if (found->second.suspicion) grow_wary(kWaryPerOwnAlarm);
-  if (!found->second.mate) {
+  if (!found->second.mate || found->second.evicted) {
     watches_.erase(found);
     return;
   }
   // One exchange serves both mates: the primary asks, and a replica does so only when that is late.
-  const Record* record = context_.home_record();
-  const bool leading = record && record->led_by(context_.self().copy);
   found->second = {
       .entry = found->second.entry,
       .run = from.run,
       .heard = context_.now,
-      .next_probe = leading ? next_beat() : context_.now + context_.options.probe_every() * 3 / 2,
+      .next_probe = leading() ? next_beat() : context_.now + context_.options.probe_every() * 3 / 2,
       .mate = true,
       .answered = true};
 }
@@ -175,13 +178,26 @@ bool Detector::busy() const {
          std::ranges::any_of(watches_, [](const auto& pair) { return pair.second.suspicion.has_value(); });
 }
 
+bool Detector::expects_fail(const NodeId& mate) {
+  const auto found = watches_.find(key_of(mate));
+  if (found == watches_.end() || !found->second.suspicion) return false;
+  const Suspicion& suspicion = *found->second.suspicion;
+  if (suspicion.before_jury || suspicion.timer.repeated()) return false;
+  return found->second.refused_at != kNever ||
+         context_.due(suspicion.since + context_.options.probe_window() / 2);
+}
+
 void Detector::follow_map() {
   const std::vector<NodeId> mates = context_.mates();
+  for (auto& [key, watch] : watches_) {
+    const bool former = watch.mate && std::ranges::find(mates, watch.entry->id) == mates.end();
+    if (former && !watch.evicted) watch.until = context_.now + 3 * context_.options.node_timeout;
+    watch.evicted = former;
+  }
   std::erase_if(watches_, [&](const auto& pair) {
     const Watch& watch = pair.second;
-    const NodeEntry& entry = *watch.entry;
-    return !entry.alive() || entry.run != watch.run ||
-           (watch.mate && std::ranges::find(mates, entry.id) == mates.end());
+    return !watch.entry->alive() || watch.entry->run != watch.run ||
+           (watch.evicted && !(leading() && troubled(watch)));
   });
   for (const NodeId& node : mates) {
     const NodeEntry* entry = context_.map.node(node);
@@ -209,20 +225,21 @@ void Detector::probe_at_random() {
 Duration Detector::patience(const NodeEntry& entry, const Watch& watch) const {
   if (watch.urgent) return {};
   if (!watch.mate) return context_.options.node_timeout * (watch.refused_at == kNever ? 2 : 1) / 4;
+  // A crashed replica is evicted for its closed link, so its FAIL can wait until the ballots are over.
+  if (context_.large_roll() && leading() && watch.refused_at != kNever) return time_to_check(watch);
   for (const Member& member : context_.home_record()->in_sync) {
     if (member.node == context_.id) return {};
     if (member.node == entry.id || context_.map.gone(member)) continue;
     const auto other = watches_.find(key_of(member.node));
     if (other == watches_.end() || !troubled(other->second)) break;
   }
-  return context_.options.probe_every() +
-         (watch.refused_at == kNever ? context_.options.probe_window() : 0ms);
+  return time_to_check(watch);
 }
 
 void Detector::tend(Watch& watch) {
   const NodeEntry& entry = *watch.entry;
   const Options& options = context_.options;
-  const bool dormant = watch.mate && watch.until <= context_.now && primary_watches(entry.id);
+  const bool dormant = watch.mate && !watch.evicted && primary_watches(entry.id);
   if (std::exchange(watch.dormant, dormant) && !dormant) watch.heard = watch.next_probe = context_.now;
   if (dormant) {
     watch = {.entry = &entry, .run = watch.run, .mate = true, .dormant = true};
@@ -254,13 +271,15 @@ bool Detector::needs_jury(const Watch& watch) const {
   return suspicion.before_jury || suspicion.timer.repeated() || wary_until_ > context_.now + kWaryAllowance;
 }
 
-// A repeat goes to each voter directly, so on a large roll it must not come before the answers can.
-void Detector::start_checks(Watch& watch) {
+// How long the voters may take to report, with a margin.
+Duration Detector::time_to_check(const Watch& watch) const {
   const Options& options = context_.options;
-  const Duration expected =
-      watch.refused_at == kNever ? options.probe_window() * 5 / 4 : options.probe_every();
-  watch.suspicion->timer.start(context_.now, expected + 500us * context_.map.roll().seats.size(),
-                               options.node_timeout / 2);
+  return (watch.refused_at == kNever ? options.probe_window() : 0ms) + options.probe_every() +
+         500us * context_.map.roll().seats.size();
+}
+
+void Detector::start_checks(Watch& watch) {
+  watch.suspicion->timer.start(context_.now, time_to_check(watch), context_.options.node_timeout / 2);
 }
 
 void Detector::ask_voters(const NodeEntry& entry, Watch& watch) {
@@ -308,8 +327,9 @@ void Detector::turn() {
   const bool moved = std::exchange(watched_home_, context_.home) != context_.home;
   if (revision_.changed(context_.map) || moved) follow_map();
   if (context_.due(next_random_)) probe_at_random();
-  std::erase_if(watches_,
-                [this](const auto& pair) { return !pair.second.mate && pair.second.until <= context_.now; });
+  std::erase_if(watches_, [this](const auto& pair) {
+    return (!pair.second.mate || pair.second.evicted) && pair.second.until <= context_.now;
+  });
   for (auto& [key, watch] : watches_) tend(watch);
   witness_.turn(punctual_since_);
   if (context_.due(announce_at_)) {

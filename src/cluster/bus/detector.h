@@ -32,6 +32,8 @@ class Detector {
   void turn();
 
   bool busy() const;  // Some node is under suspicion here, so more FAILs may be on their way.
+  // This node has asked the whole roll about that mate, for the first time, and a FAIL is now likely.
+  bool expects_fail(const NodeId& mate);
   // The FAILs declared here and not yet broadcast. The caller takes on that duty.
   std::vector<NodeEntry> take_unannounced();
 
@@ -51,7 +53,8 @@ class Detector {
     Instant next_probe;
     Instant until;  // When a watch on any but a mate ends.
     bool mate = false;
-    bool urgent = false;  // Its shard-mates may all be dead, so no one else is watching it.
+    bool evicted = false;  // A mate until lately, whose case this node still has to finish.
+    bool urgent = false;   // Its shard-mates may all be dead, so no one else is watching it.
     bool answered = false;
     bool dormant = false;
     Instant knock_at = kNever;
@@ -60,6 +63,7 @@ class Detector {
   };
 
   Watch& watch(const NodeEntry& entry);
+  bool leading() const;
   void follow_map();
   Instant next_beat() const;
   bool troubled(const Watch& watch) const;
@@ -68,6 +72,7 @@ class Detector {
   void watch_mates_of(const NodeEntry& failed);
   void tend(Watch& watch);
   Duration patience(const NodeEntry& entry, const Watch& watch) const;
+  Duration time_to_check(const Watch& watch) const;
   void start_checks(Watch& watch);
   void ask_voters(const NodeEntry& entry, Watch& watch);
   bool needs_jury(const Watch& watch) const;

@@ -6,18 +6,18 @@
 
 namespace quorate::cluster {
 
-std::vector<std::string> datagram_bodies(const Message& message) {
-  constexpr std::size_t kPiece = kMaxBody - 24;
+std::vector<std::string> datagram_bodies(const Message& message, std::size_t room) {
+  const std::size_t piece = room - 24;
   std::string whole = encoded(message);
   std::vector<std::string> bodies;
-  if (whole.size() <= kMaxBody) {
+  if (whole.size() <= room) {
     bodies.push_back(std::move(whole));
     return bodies;
   }
   const std::uint64_t hash = XXH3_64bits(whole.data(), whole.size());
-  const auto count = static_cast<std::uint16_t>((whole.size() + kPiece - 1) / kPiece);
+  const auto count = static_cast<std::uint16_t>((whole.size() + piece - 1) / piece);
   for (std::uint16_t index = 0; index < count; ++index) {
-    bodies.push_back(encoded(Message(Fragment{hash, index, count, whole.substr(index * kPiece, kPiece)})));
+    bodies.push_back(encoded(Message(Fragment{hash, index, count, whole.substr(index * piece, piece)})));
   }
   return bodies;
 }

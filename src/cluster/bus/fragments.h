@@ -14,8 +14,8 @@ namespace quorate::cluster {
 inline constexpr std::size_t kMaxBody = 1280;       // Of an encoded Message in one datagram.
 inline constexpr std::size_t kMaxFragments = 1024;  // Of one message.
 
-// The encoded message itself if it fits in a datagram, or else its encoded Fragments.
-std::vector<std::string> datagram_bodies(const Message& message);
+// The encoded message itself if it fits in `room`, or else its encoded Fragments.
+std::vector<std::string> datagram_bodies(const Message& message, std::size_t room = kMaxBody);
 
 class Reassembler {
  public:

@@ -62,11 +62,12 @@ Gossip::Gossip(Context& context, std::vector<Address> seeds)
 
 void Gossip::on_header(const Sender& from) {
   const NodeEntry* entry = context_.map.node(from.node);
-  if (entry && from.version < entry->version && from.run == entry->run && entry->alive())
-    return;  // Merely late.
-  if (!entry || entry->version != from.version || entry->run != from.run || !entry->alive()) {
-    if (context_.map.formed()) context_.reply(from, Who{entry ? std::optional(*entry) : std::nullopt});
-  }
+  const bool known = entry && entry->run == from.run && entry->alive();
+  if (known && from.version < entry->version) return;  // Merely late.
+  // A sender that is addressing the whole roll has no time to tell each voter of a small change.
+  const bool current = known && (entry->version == from.version || from.courier);
+  if (!current && context_.map.formed())
+    context_.reply(from, Who{entry ? std::optional(*entry) : std::nullopt});
   if (from.roll > context_.map.roll().number) pull_records(from);
 }
 

@@ -66,10 +66,6 @@ void Witness::refused(std::uint64_t key) {
   if (const auto found = inquiries_.find(key); found != inquiries_.end()) found->second.refused = true;
 }
 
-bool Witness::busy() const {
-  return std::ranges::any_of(inquiries_, [](const auto& pair) { return !pair.second.askers.empty(); });
-}
-
 // Returns whether the inquiry is still open.
 bool Witness::tend(Inquiry& inquiry, Instant punctual_since) {
   const NodeEntry& entry = *inquiry.entry;

@@ -25,7 +25,7 @@ class Witness {
   // Silence before `punctual_since` does not count.
   void turn(Instant punctual_since);
 
-  bool busy() const;
+  bool busy() const { return !inquiries_.empty(); }
 
  private:
   struct Inquiry {

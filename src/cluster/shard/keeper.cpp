@@ -85,6 +85,29 @@ bool Keeper::should_settle() {
   return vacant_ && context_.due(rival_seen_ + kStandStagger) && settle_timer_.fire(context_);
 }
 
+// The node that would act on a FAIL collects its votes while the voters are still checking. It claims nothing
+// until the FAIL has come.
+bool Keeper::expects_change() {
+  const Record* record = context_.home_record();
+  if (!record || record->retired() || context_.self().leaving) return false;
+  if (record->led_by(context_.self().copy)) {
+    return std::ranges::any_of(record->in_sync,
+                               [this](const Member& member) { return detector_.expects_fail(member.node); });
+  }
+  if (!detector_.expects_fail(record->primary().node)) return false;
+  const std::vector<const NodeEntry*> heirs = live_heirs(context_.map, *record);
+  return !heirs.empty() && heirs.front() == &context_.self();
+}
+
+void Keeper::announce_standing(const Record& record) {
+  context_.log({.kind = "stand",
+                .text = fmt::format("shard {}: standing in epoch {}, to succeed {}", context_.home->value,
+                                    ballot_.epoch().value, context_.map.name(record.primary().node)),
+                .shard = context_.home,
+                .node = context_.id,
+                .epoch = ballot_.epoch()});
+}
+
 void Keeper::consider_ballot() {
   const Map& map = context_.map;
   const Record* record = context_.home_record();
@@ -95,21 +118,17 @@ void Keeper::consider_ballot() {
       holds.yielding() && !holds.yield_overdue() && map.live_copies(*record) == record->in_sync.size();
   const bool wanted = change && !blocked && (!deposing || my_turn_to_stand(*record));
   const bool settling = !wanted && !standing && should_settle();
+  const bool early = !change && !settling && expects_change();
 
-  if (ballot_.step() == Step::kVoting && !wanted && !settling && !only_settling_) ballot_.end();
-  if (!(wanted || settling) || !ballot_.may_begin()) return;
+  if (ballot_.step() == Step::kVoting && !wanted && !settling && !early && !only_settling_) ballot_.end();
+  if (!(wanted || settling || early) || !ballot_.may_begin()) return;
+  if (early) QUORATE_PROBE("early_ballot");
+  early_ = early;
   only_settling_ = settling;
   std::optional<Evidence> evidence;
   if (wanted && deposing) evidence = Evidence{record->primary(), *map.node(record->primary().node)};
   ballot_.begin(*context_.home, std::move(evidence));
-  if (!wanted || !standing) return;
-  context_.log(
-      {.kind = "stand",
-       .text = fmt::format("shard {}: asking for votes in epoch {}, to succeed {}", context_.home->value,
-                           ballot_.epoch().value, map.name(record->primary().node)),
-       .shard = context_.home,
-       .node = context_.id,
-       .epoch = ballot_.epoch()});
+  if (wanted && standing) announce_standing(*record);
 }
 
 bool Keeper::prepared_to_claim(Change& change, const Record* base) {
@@ -148,7 +167,8 @@ void Keeper::decide() {
     QUORATE_PROBE("ballot_settles");
     change = confirm(context_.map, *base, context_.self());
   } else if (!change) {
-    return ballot_.end();
+    if (!early_ || !expects_change()) ballot_.end();
+    return;
   } else if (!prepared_to_claim(*change, base)) {
     return;
   }
@@ -197,10 +217,13 @@ void Keeper::turn() {
                         8s);
   }
 
+  if (vacant_ && ballot_.step() != Step::kIdle && std::exchange(early_, false)) announce_standing(*record);
+
   wants_mark_ = false;
   if (ballot_.step() == Step::kDeciding) decide();
   const bool news = revision_.changed(context_.map);
-  if (context_.home && (ballot_.step() == Step::kIdle || (ballot_.step() == Step::kVoting && news)))
+  if (context_.home &&
+      (ballot_.step() == Step::kIdle || (ballot_.step() == Step::kVoting && (news || early_))))
     consider_ballot();
   holds.review(record, wants_mark_ || ballot_.unsettled());
   if (record) offer_hand_over(*record);

@@ -50,6 +50,8 @@ class Keeper {
   std::optional<Change> change_to(const Record* base, Epoch epoch);
   bool my_turn_to_stand(const Record& record);
   bool should_settle();
+  bool expects_change();
+  void announce_standing(const Record& record);
   void consider_ballot();
   void decide();
   bool prepared_to_claim(Change& change, const Record* base);
@@ -72,6 +74,7 @@ class Keeper {
   Backoff settle_timer_;
 
   bool only_settling_ = false;
+  bool early_ = false;  // The ballot began before its cause was certain.
 
   Invitation succeed_;
   Invitation revive_;

@@ -224,9 +224,9 @@ void Renewer::repeat() {
     for (const Record& record : map.records()) {
       if (record.epoch > map.roll().floor(record.shard())) request.known.push_back(record.epoch);
     }
-    context_.send(nodes, request);
+    context_.ask(nodes, request, timer_);
   } else {
-    context_.send(nodes, *claim_);
+    context_.ask(nodes, *claim_, timer_);
   }
 }
 
