@@ -3,7 +3,8 @@
  * Each shard is one reliable store (shard.pml) with an atomic register (roll.pml). A primary judges a
  * ballot by its own newest record and by any record that the other shard has ever had, because a new
  * primary's map may be older than its predecessor's. A proposed drop takes effect late or never, and so
- * does a transfer's data.
+ * does a transfer's data. With THIRD defined, a shard may also add a range of some third shard's between
+ * moves, which raises the `added` of its record.
  *
  * BREAK_* breaks a rule. DRAFT_* is a looser reading that fails; FIX marks what the code does. */
 #include "common.h"
@@ -21,17 +22,20 @@ typedef Record {
   bool owns;
   byte leaving; bool dropped;   /* its outgoing move */
   byte staged;                  /* its incoming move */
-  byte added                    /* the epoch in which it last added a range */
+  byte added                    /* the epoch in which it last added any range */
 }
 typedef Shard {
   Record rec[RECORDS];
   byte newest;
   bool stopped;                 /* its primary has stopped executing for the range */
   bool dropping;                /* it has proposed the drop */
+  byte since;                   /* the epoch in which it last added this range */
   byte data                     /* the last write that it holds, 0 for no data */
 }
 Shard shard[2];
 byte  moves, latest = 1, begun[MOVES], final[MOVES];
+byte  taken;                    /* the moves that have been added */
+bool  third;                    /* the third shard's range has come */
 byte  committed;                /* the moves whose last change the target has committed */
 hidden byte x, one_owner, no_lost_write, one_order;
 
@@ -52,6 +56,8 @@ inline end_move() { OWN.leaving = 0; OWN.dropped = false; S.dropping = false; S.
 
 #ifdef DRAFT_S15_REPLAY         /* it stages any move that it sees, even one that it has added before */
 #define NEW_MOVE(m) true
+#elif defined(DRAFT_S15_BY_ID)  /* any move that it has not added before */
+#define NEW_MOVE(m) !IN(m, taken)
 #else                           /* FIX: only one that began after its last add */
 #define NEW_MOVE(m) (begun[m] > OWN.added)
 #endif
@@ -87,8 +93,16 @@ inline ballot(k) {
   :: d_step {
        MAY_VOTE(k) && OWN.staged != 0 && GIVEN_UP(k);
        printf("> shard %d adds the range, for move %d\n", me, OWN.staged);
-       next_record(k); OWN.owns = true; OWN.added = OWN.epoch; OWN.staged = 0
+       next_record(k); OWN.owns = true; OWN.added = OWN.epoch; S.since = OWN.epoch;
+       taken = taken | BIT(OWN.staged); OWN.staged = 0
      }
+#ifdef THIRD
+  :: d_step {
+       MAY_VOTE(k) && !third && OWN.leaving == 0 && OWN.staged == 0;
+       printf("> shard %d adds a range of a third shard\n", me);
+       next_record(k); OWN.added = OWN.epoch; third = true
+     }
+#endif
   :: d_step {
        MAY_VOTE(k) && OWN.staged != 0 && ABANDONED(k);
        printf("> shard %d discards the data of move %d\n", me, OWN.staged);
@@ -123,7 +137,7 @@ proctype Primary(byte me) {
        printf("> shard %d serves a write\n", me);
        CHECK(one_owner, !OTHER.owns);
        CHECK(no_lost_write, S.data == latest);
-       CHECK(one_order, OWN.added == 0 || OWN.added > OTHER.added);
+       CHECK(one_order, S.since == 0 || S.since > shard[1 - me].since);
        latest++; S.data = latest
      }
   :: d_step {                   /* stop, drain and send the last changes */
