@@ -38,4 +38,4 @@
 // A node that only an old map took for alive was given a seat.
 899,
 // The simulator's own mistakes.
-1275, 214372,
+1275, 214372, 101000650,

@@ -41,10 +41,7 @@ bool recover(World& world, NodeNumber node) {
   const bool roll_lost = report["roll_lost"];
   if (!roll_lost && report["shards"].empty()) return false;
   if (!ask(world, node, "RECOVER", json{{"confirm", report["token"]}}.dump()).ok) return false;
-  if (roll_lost) {
-    world.discard_backups();  // They are of the abandoned cluster, which is barred for good.
-    return true;
-  }
+  if (roll_lost) return true;
   for (const json& shard : report["shards"]) {
     const auto found = world.records.newest().find(ShardId(shard["shard"].get<std::uint16_t>()));
     if (found == world.records.newest().end()) continue;  // It has retired, unbeknown to that node.

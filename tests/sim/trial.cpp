@@ -33,10 +33,15 @@ class Trial {
       // Recovery is judged only when faults stop, so the mix that is about recovery stops them often.
       const int spells = world_.plan.mix == Mix::kRestarts ? world_.stage.pick(std::array{1, 3, 6}) : 1;
       for (int spell = 0; spell < spells; ++spell) {
+        const ClusterId cluster = world_.process(0)->agent().map().cluster;
         faults_.start();
         world_.run_for(kFaultsLast / spells);
         faults_.stop();
         demand_recovery();
+        if (world_.process(0)->agent().map().cluster == cluster) continue;
+        // Folders of the abandoned cluster are barred for good, so each node saves its new one first.
+        world_.run_for(500ms);
+        world_.discard_backups();
       }
     }
     demand_agreement();

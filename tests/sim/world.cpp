@@ -137,9 +137,9 @@ void World::damage(NodeNumber node, Damage damage) {
     what = "its older folder";
   } else if (damage == Damage::kEmpty) {
     new_folder(machine);
-  } else if (stage.random.chance(0.8)) {
+  } else if (damage == Damage::kCorrupt && stage.random.chance(0.8)) {
     what = "a corrupt folder: " + machine.folder.volume.corrupt(stage.random);
-  } else if (stage.random.chance(0.5)) {
+  } else if (damage == Damage::kCorrupt && stage.random.chance(0.5)) {
     machine.folder.agent_files.map.reset();
     what = "a corrupt map";
   } else {

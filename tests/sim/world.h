@@ -19,7 +19,7 @@ enum class Loss { kKill, kPowerCut, kPause, kPartition };
 
 class World {
  public:
-  enum class Damage { kOlder, kCorrupt, kEmpty };
+  enum class Damage { kOlder, kCorrupt, kEmpty, kNoTable };
 
   // Starts every node, in no cluster yet.
   World(const Plan& plan, Detail detail);

@@ -243,6 +243,24 @@ void an_older_folder_meets_a_voter_that_missed_a_renewal() {
   story.heal();
 }
 
+void both_voters_of_an_eviction_lose_their_tables() {
+  Story story({});
+  const Nodes copies = story.copies(0);
+  const Nodes voters{copies[0], story.primary(1)};
+  keep_records_secret(story);
+  story.network.impair(story.all(), story.all(), {Story::kinds<PreVote, Unreachable>()});
+  story.network.impair({story.primary(2), copies[1]}, story.all(), {});
+  story.await("evict", copies[0]);
+  story.write(copies[0], 0);
+
+  for (const NodeNumber node : story.all()) story.kill(node);
+  for (const NodeNumber node : voters) story.damage(node, Damage::kNoTable);
+  story.network.mend_all();
+  story.network.impair({copies[0]}, story.all(), {Story::kinds<VoteRequest>()}, true);
+  for (const NodeNumber node : story.all_but({copies[2]})) story.start(node);
+  story.run_for(10s);
+}
+
 void power_fails_while_every_disk_hangs() {
   Story story(syncing_plan());
   const Nodes copies = story.copies(0);
@@ -359,6 +377,7 @@ const std::map<std::string, void (*)()> kStories{
     {"S11_seal", a_ballot_races_a_stalled_renewal},
     {"S12_one_roll", two_sides_hold_different_rolls},
     {"S13_margin", an_older_folder_meets_a_voter_that_missed_a_renewal},
+    {"S13_doubtful", both_voters_of_an_eviction_lose_their_tables},
     {"S13_by_seat", an_older_folder_meets_a_voter_that_missed_a_renewal},
     {"S14_ack_before_log", power_fails_while_every_disk_hangs},
     {"S14_hold", the_last_copy_loses_power_before_its_mark_is_synced},

@@ -1,6 +1,7 @@
 // Random faults: a fixed set of seeds, and every seed that has ever failed.
 #include <gtest/gtest.h>
 
+#include "sim/plan.h"
 #include "sim/trial.h"
 
 namespace quorate::sim {
@@ -16,6 +17,12 @@ void expect_pass(std::uint64_t seed, unsigned nodes = 0) {
 
 TEST(Seeds, SmallClusters) {
   for (std::uint64_t seed = 1; seed <= 200; ++seed) expect_pass(seed);
+}
+
+TEST(Seeds, TheOtherMixes) {
+  for (std::uint64_t mix = 1; mix < kMixes; ++mix) {
+    for (std::uint64_t seed = 1; seed <= 40; ++seed) expect_pass(mix * kSeedsPerMix + seed);
+  }
 }
 
 TEST(Seeds, LargerClusters) {
