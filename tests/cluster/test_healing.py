@@ -1,6 +1,6 @@
 """The cluster returns to full strength with no operator."""
 
-import collections
+import time
 
 import pytest
 from harness import wait_until
@@ -39,24 +39,29 @@ def test_a_new_node_at_a_dead_ones_address_replaces_it(make_cluster):
 @pytest.mark.slow
 def test_a_host_that_returns_empty_takes_its_full_copies_in_turns(make_cluster, load):
     cluster = make_cluster(shards=5)
-    traffic = load(cluster, workload="set", value_size=1000, keys=100_000, rate=500, timeout=30)
+    traffic = load(cluster, workload="set", value_size=1000, keys=200_000, rate=500, timeout=30)
     host = cluster.rack("rack-3")
     cluster.kill(host)
     traffic.wait_served()
     for node in host:
         node.wipe()
     cluster.start(host)
-    seen = []
+    at_once = []
 
     def caught_up():
-        nodes = cluster.status()["nodes"]
-        seen.append(collections.Counter(node["phase"] for node in nodes if not node["failed"]))
-        in_sync = {node["id"] for node in nodes if node["role"] in ("primary", "replica")}
-        return {node.id for node in host} <= in_sync
+        """The host gets little time, so that copies which were let in together would overlap."""
+        for node in host:
+            node.pause()
+        time.sleep(0.08)
+        for node in host:
+            node.resume()
+        at_once.append(sum(node.info("replication").get("master_sync_in_progress") == "1" for node in host))
+        in_sync = {id for shard in cluster.status()["shards"] for id in shard["in_sync"]}
+        return all(node.id in in_sync for node in host)
 
     wait_until(caught_up, timeout=120)
-    assert any(phases["waiting"] and phases["rebuilding"] for phases in seen)
-    assert max(phases["rebuilding"] for phases in seen) < len(host)
+    # The limit is two, but one copy may end and the next begin while the nodes are being asked.
+    assert 0 < max(at_once) <= 3
     cluster.wait_healthy()
     traffic.finish()
 

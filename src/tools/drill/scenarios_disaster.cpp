@@ -158,6 +158,9 @@ void split_brain(Drill& drill) {
     const std::optional<tools::Json> report = drill.inspector.ask(*site.begin(), "RECOVER");
     return report && report->at("roll_lost") == true ? Obstacle() : "RECOVER does not call it lost";
   });
+  drill.expect("recovery", "the small site to report trouble", kPromotionLimit, [&]() -> Obstacle {
+    return drill.inspector.status(*site.begin(), "problems").empty() ? "STATUS lists no problem" : Obstacle();
+  });
   recover(drill, *site.begin());
   for (const auto& [node, name] : sides) {
     drill.expect("recovery", fmt::format("the {} site to take a write", name), kHealingLimit,
