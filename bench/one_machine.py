@@ -25,6 +25,7 @@ def parser(description: str, repeats: int) -> argparse.ArgumentParser:
         "repeats": repeats,
     }.items():
         made.add_argument(f"--{name}", type=int, default=default, help=f"default {default}")
+    made.add_argument("--connections", type=int, default=0, help="by default, one for every 50 ops/s")
     made.add_argument("--dir", help="a new folder in which to leave the nodes' logs")
     return made
 
@@ -43,8 +44,8 @@ def loaded_cluster(arguments: argparse.Namespace) -> Iterator[tuple[Any, Any]]:
         cluster.start()
         cluster.create(arguments.shards, replicas=2)
 
-        options = {"rate": arguments.rate, "keys": arguments.keys, "threads": 4, "connections": 0}
-        traffic = Bench([cluster.address], folder, duration=86400, **options)
+        options = {name: getattr(arguments, name) for name in ("rate", "keys", "connections")}
+        traffic = Bench([cluster.address], folder, threads=4, duration=86400, **options)
         cleanup.callback(traffic.close)
         traffic.wait_running()
         yield cluster, traffic

@@ -3,6 +3,7 @@
 
 #include <fstream>
 
+#include "cli/descriptors.h"
 #include "cli/target.h"
 #include "os/entropy.h"
 #include "os/socket.h"
@@ -30,8 +31,6 @@ struct BenchArguments {
   bool no_read_back = false;
 };
 
-Duration from_seconds(double seconds) { return Duration(static_cast<std::int64_t>(seconds * 1e6)); }
-
 const bench::Options& complete(const Arguments& arguments, BenchArguments& given) {
   bench::Options& options = given.options;
   for (const std::string& address : given.addresses) options.seeds.push_back(tools::parse_address(address));
@@ -58,6 +57,7 @@ const bench::Options& complete(const Arguments& arguments, BenchArguments& given
 
 int run_bench(const Arguments& arguments, BenchArguments& given) {
   const bench::Options& options = complete(arguments, given);
+  reserve_descriptors();
   std::ofstream file;
   if (!given.report.empty()) file.open(given.report);
   if (!file) throw std::system_error(errno, std::generic_category(), "writing " + given.report);

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <memory>
 
+#include "cli/descriptors.h"
 #include "cli/target.h"
 #include "os/entropy.h"
 #include "tools/drill/run.h"
@@ -27,8 +28,6 @@ struct Options {
   double clock_error = 0.1;
 };
 
-Duration from_seconds(double seconds) { return Duration(static_cast<std::int64_t>(seconds * 1e6)); }
-
 drill::Scenarios all_scenarios(const std::vector<std::string>& faults) {
   drill::Scenarios all;
   for (const drill::Scenarios& family : {drill::crash_scenarios(),
@@ -50,6 +49,7 @@ bool run(const Arguments& arguments, Options& options) {
     throw std::runtime_error("--duration times --rate may be 20 million at most; run several shorter drills");
   }
   drill.duration = from_seconds(options.duration);
+  reserve_descriptors();
   const drill::Evidence evidence{options.dir, options.keep};
   if ((options.scenario == "observe") == options.target.address.empty()) {
     throw std::runtime_error("give HOST:PORT with observe, and with no other scenario");

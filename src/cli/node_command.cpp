@@ -5,6 +5,7 @@
 #include <cstdlib>
 #include <memory>
 
+#include "cli/descriptors.h"
 #include "cli/subcommand.h"
 #include "node/run.h"
 #include "node/settings/load.h"
@@ -41,7 +42,9 @@ Action define(Arguments& arguments) {
       throw std::runtime_error(
           fmt::format("write '{}' as '--{}'", extra.substr(0, extra.find('=')), meant.name));
     }
-    node::run_node(node::load_settings(*file, *flags), QUORATE_VERSION);
+    const node::Settings settings = node::load_settings(*file, *flags);
+    reserve_descriptors();
+    node::run_node(settings, QUORATE_VERSION);
   };
 }
 

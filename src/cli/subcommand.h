@@ -14,6 +14,8 @@
 #include <variant>
 #include <vector>
 
+#include "base/time.h"
+
 namespace CLI {
 class App;
 }
@@ -70,5 +72,7 @@ struct Subcommand {
 
 // Parses the command line and runs the subcommand that it names.
 int run(int argc, char** argv);
+
+inline Duration from_seconds(double seconds) { return Duration(static_cast<std::int64_t>(seconds * 1e6)); }
 
 }  // namespace quorate::cli
