@@ -1,6 +1,7 @@
 """Fixtures for tests of real processes. Whatever a test starts is killed and removed when it ends."""
 
 import contextlib
+import os
 import shutil
 import tempfile
 from pathlib import Path
@@ -8,6 +9,9 @@ from pathlib import Path
 import pytest
 from harness import Bench, Cluster, Ports
 from harness.cluster import kill_strays, remove_rings
+
+# The servers that scripts/install-packages unpacks.
+os.environ["PATH"] += f":{Path(__file__).parents[1]}/build-servers/usr/bin"
 
 
 @pytest.hookimpl(hookwrapper=True)
