@@ -8,7 +8,9 @@
 namespace quorate::fuzz {
 namespace {
 
-const sim::Plan kPlan{.shards = 1, .spares = 1};
+// Two nodes share each host, and the roll counts as large, so that couriers and juries are at work too.
+const sim::Plan kPlan{
+    .shards = 1, .spares = 1, .racks = 2, .nodes_per_host = 2, .cluster = {.large_roll = 0}};
 
 void receive(std::string_view input) {
   sim::World world(kPlan, sim::Detail::kSilent);
@@ -44,6 +46,12 @@ std::vector<std::string> seeds() {
   world.run_for(3s);
   sim::ask(world, primary, "DRAIN", R"({"rack": "r1"})");
   world.run_for(3s);
+  // The rest, with empty fields behind a sound header.
+  const auto add_empty = [&, sample = by_kind.begin()->second](const cluster::Message& message) {
+    const std::string header = sample.substr(0, sample.size() - encoded(sim::message_in(sample)).size());
+    by_kind.try_emplace(message.index(), header + encoded(message));
+  };
+  [&]<typename... Kinds>(const std::variant<Kinds...>&) { (add_empty(Kinds{}), ...); }(cluster::Message{});
   std::vector<std::string> found;
   for (const auto& [kind, datagram] : by_kind) found.push_back(datagram);
   return found;

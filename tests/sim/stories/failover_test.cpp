@@ -183,6 +183,22 @@ STORY(Failover, APausedPrimaryWakesIntoStaleClients) {
   EXPECT_THAT(story.copies(0), Contains(sleeper));
 }
 
+STORY(Failover, ABusyDataThreadKeepsItsShardAndAHungOneLosesIt) {
+  Story story({});
+  const NodeNumber primary = story.primary(0);
+  story.process(primary)->pause(Process::Part::kData);
+  story.run_for(story.plan.stall_timeout - 200ms);
+  story.process(primary)->resume(Process::Part::kData);
+  story.run_for(5s);
+  EXPECT_EQ(story.events("fail") + story.events("take-over") + story.events("evict"), 0);
+
+  story.process(primary)->pause(Process::Part::kData);
+  EXPECT_LT(story.outage(), 10);
+  EXPECT_NE(story.primary(0), primary);
+  story.process(primary)->resume(Process::Part::kData);
+  story.heal();
+}
+
 STORY(Failover, TheMinoritySideCannotPromote) {
   Story story({.shards = 5});
   const Nodes copies = story.copies(0);
