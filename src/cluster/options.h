@@ -14,7 +14,7 @@ struct Options {
   unsigned rebuilds_per_host = 2;  // Full catch-ups at once into one host, for shards that take writes.
   unsigned large_roll = 24;  // With more seats, requests go by couriers and doubtful suspicions to a jury.
 
-  Duration probe_every() const { return node_timeout / 8; }
+  Duration probe_every() const { return node_timeout / 6; }
   Duration probe_window() const { return node_timeout * 2 / 5; }
 };
 

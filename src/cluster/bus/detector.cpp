@@ -15,11 +15,11 @@ constexpr Duration kKnockAfter = 5ms;  // Time for an answer or an ICMP refusal 
 
 constexpr std::size_t kJurySize = 8;
 constexpr std::size_t kJuryVerdict = 5;
-// A node is wary while it owes more than the allowance: after one false alarm of its own, or a few of
+// A node is wary while it owes more than the allowance: after two false alarms of its own, or a storm of
 // others'.
 constexpr Duration kWaryAllowance = 5s;
-constexpr Duration kWaryPerOwnAlarm = 15s;
-constexpr Duration kWaryPerCheck = 2s;
+constexpr Duration kWaryPerOwnAlarm = 4s;
+constexpr Duration kWaryPerCheck = 100ms;
 constexpr Duration kLongestWary = 20s;
 
 }  // namespace
@@ -250,7 +250,7 @@ void Detector::tend(Watch& watch) {
     const bool hears = watch.answered && context_.now - watch.heard < 2 * options.probe_every();
     context_.send(entry.id, make_probe(context_, false, hears));
     watch.next_probe =
-        context_.now + (refused ? options.probe_window() : options.probe_every() * (watch.mate ? 3 : 4) / 4);
+        context_.now + (refused ? options.probe_window() : options.probe_every() / (watch.mate ? 2 : 1));
     context_.wake_by(watch.next_probe);
   }
   if (context_.due(watch.knock_at)) {
