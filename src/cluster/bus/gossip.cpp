@@ -157,13 +157,26 @@ void Gossip::on(const Sender& from, const Renewal& renewal) {
   if (context_.map.formed() && renewal.number == roll.number + 1) adopt(from, roll.after(renewal), renewal);
 }
 
+std::optional<Sender> Gossip::any_voter() {
+  const std::vector<Seat>& seats = context_.map.roll().seats;
+  const std::size_t first = context_.random.below(seats.size());
+  for (std::size_t i = 0; i < seats.size(); ++i) {
+    const NodeEntry* entry = context_.map.node(seats[(first + i) % seats.size()].node);
+    if (entry && entry->alive() && entry->id != context_.id)
+      return Sender{{.node = entry->id, .run = entry->run}, entry->address};
+  }
+  return std::nullopt;
+}
+
 void Gossip::adopt(const Sender& from, Roll roll, std::optional<Renewal> renewal) {
   Map& map = context_.map;
   const bool joining = !map.formed();
   if (roll.number <= map.roll().number) return;
   if (!map.merge(std::move(roll))) {
     QUORATE_PROBE("roll_ahead_of_records");
-    pull_records(from);
+    // Every new voter is told by the driver at once, and lacks the same records. The old voters have them
+    // too.
+    pull_records(renewal && context_.large_roll() ? any_voter().value_or(from) : from);
     return;
   }
   last_renewal_ = std::move(renewal);

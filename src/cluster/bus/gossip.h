@@ -30,6 +30,7 @@ class Gossip {
 
  private:
   void pull(const Sender& from, bool entries);
+  std::optional<Sender> any_voter();  // A live one, at random.
   void adopt(const Sender& from, Roll roll, std::optional<Renewal> renewal);
 
   Context& context_;
