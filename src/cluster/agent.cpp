@@ -126,6 +126,7 @@ void Agent::Parts::take(const Sender& from, const Message& message) {
   dispatch(from, message);
   if (from.cluster != context.map.cluster) return;
   context.last_heard = context.now;
+  context.courier.heard_from(from.node);
   // These two are the questions and answers that on_header starts.
   if (!std::holds_alternative<Who>(message) && !std::holds_alternative<News>(message)) gossip.on_header(from);
   if (std::holds_alternative<Who>(message) && from.roll > context.map.roll().number)

@@ -72,7 +72,9 @@ void Context::send(std::span<const NodeId> to, const Message& message) {
 }
 
 void Context::ask(std::span<const NodeId> to, const Message& message, const Backoff& timer) {
-  timer.repeated() ? send(to, message) : courier.send(to, message);
+  if (!timer.repeated()) return courier.send(to, message);
+  courier.doubt(to);
+  send(to, message);
 }
 
 void Context::send_to_address(const Address& to, const Message& message) {

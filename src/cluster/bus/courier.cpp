@@ -25,8 +25,11 @@ bool Courier::neighbour(const NodeEntry& entry) const { return entry.host == con
 const NodeEntry* Courier::choose(std::span<const NodeEntry* const> nodes) const {
   std::vector<const NodeEntry*> able;
   std::ranges::copy_if(nodes, std::back_inserter(able), &NodeEntry::staying);
-  const auto unseated = [this](const NodeEntry* entry) { return !context_.map.roll().seat_of(entry->id); };
-  if (!std::ranges::all_of(able, unseated)) std::erase_if(able, unseated);
+  const auto avoid = [&](const auto& unwanted) {
+    if (!std::ranges::all_of(able, unwanted)) std::erase_if(able, unwanted);
+  };
+  avoid([this](const NodeEntry* entry) { return doubted_.contains(entry->id); });
+  avoid([this](const NodeEntry* entry) { return !context_.map.roll().seat_of(entry->id); });
   if (able.empty()) return nullptr;
   std::ranges::sort(able, {}, &NodeEntry::id);
   return able[(key_of(context_.id) >> 1) % ((able.size() - 1) / kSeatsPerCourier + 1)];
@@ -139,6 +142,8 @@ void Courier::dispatch(const NodeId& to, std::vector<Letter> letters) {
 }
 
 void Courier::turn() {
+  if (errands_.size() > kMaxNodes) errands_.clear();
+  if (doubted_.size() > kMaxNodes) doubted_.clear();
   const bool round = context_.now >= next_round_;
   for (auto bag = bags_.begin(); bag != bags_.end();) {
     if (!context_.due(bag->second.leave_at)) {

@@ -8,6 +8,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -29,6 +30,9 @@ class Courier {
 
   // Goes by couriers where that saves packets, and otherwise directly.
   void send(std::span<const NodeId> to, const Message& message);
+  // These have not answered a request. Until one is heard from, it is a courier only if there is no other.
+  void doubt(std::span<const NodeId> nodes) { doubted_.insert(nodes.begin(), nodes.end()); }
+  void heard_from(const NodeId& node) { doubted_.erase(node); }
   // Returns the letters that are for this node, and passes on the others.
   std::vector<Delivery> open(const Sender& from, const Parcel& parcel);
   // Answers by way of `to.courier`. Returns false if the message is too large for that.
@@ -58,7 +62,8 @@ class Courier {
   Context& context_;
   std::map<NodeId, Bag> bags_;
   std::map<NodeId, Errand> errands_;  // The latest of each sender.
-  Instant next_round_{};              // Of the neighbours.
+  std::set<NodeId> doubted_;
+  Instant next_round_{};  // Of the neighbours.
 };
 
 }  // namespace quorate::cluster

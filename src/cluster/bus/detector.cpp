@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "base/testing.h"
 #include "cluster/bus/gossip.h"
 #include "cluster/shard/changes.h"
 
@@ -13,8 +12,6 @@ constexpr unsigned kMatesProbesPerRandom = 5;
 constexpr std::size_t kMaxRandomWatches = 4;
 constexpr Duration kKnockAfter = 5ms;  // Time for an answer or an ICMP refusal to make a knock needless.
 
-constexpr std::size_t kJurySize = 8;
-constexpr std::size_t kJuryVerdict = 5;
 // A node is wary while it owes more than the allowance: after two false alarms of its own, or a storm of
 // others'.
 constexpr Duration kWaryAllowance = 5s;
@@ -115,19 +112,10 @@ void Detector::probe_mates_now() {
 
 void Detector::on(const Sender& from, const Unreachable& report) {
   const auto found = watches_.find(key_of(report.node));
-  const Roll& roll = context_.map.roll();
-  const auto seat = roll.seat_of(from.node);
-  if (found == watches_.end() || found->second.run != report.run || !seat) return;
-  std::optional<Suspicion>& suspicion = found->second.suspicion;
-  if (!suspicion || suspicion->roll != roll.number) return;
-  suspicion->reports.count(*seat);
-  if (suspicion->before_jury && !needs_jury(found->second)) {
-    suspicion->before_jury = false;
-    start_checks(found->second);
-  }
+  if (found == watches_.end() || found->second.run != report.run || !found->second.suspicion) return;
+  const Tally* reports = found->second.suspicion->count(from.node);
   const NodeEntry& entry = *found->second.entry;
-  if (!suspicion->reports.majority() || !entry.alive() || entry.run != report.run) return;
-  declare(entry, suspicion->reports);
+  if (reports && entry.alive() && entry.run == report.run) declare(entry, *reports);
 }
 
 void Detector::declare(const NodeEntry& entry, const Tally& reports) {
@@ -180,11 +168,7 @@ bool Detector::busy() const {
 
 bool Detector::expects_fail(const NodeId& mate) {
   const auto found = watches_.find(key_of(mate));
-  if (found == watches_.end() || !found->second.suspicion) return false;
-  const Suspicion& suspicion = *found->second.suspicion;
-  if (suspicion.before_jury || suspicion.timer.repeated()) return false;
-  return found->second.refused_at != kNever ||
-         context_.due(suspicion.since + context_.options.probe_window() / 2);
+  return found != watches_.end() && found->second.suspicion && found->second.suspicion->likely_true();
 }
 
 void Detector::follow_map() {
@@ -211,7 +195,6 @@ void Detector::probe_at_random() {
   const auto& nodes = context_.map.nodes();
   if (nodes.size() < 2) return;
   const NodeEntry& entry = nodes[1 + context_.random.below(nodes.size() - 1)];
-  if (entry.standing == NodeEntry::Standing::kForgotten) return;
   const auto open = std::ranges::count_if(watches_, [](const auto& pair) { return !pair.second.mate; });
   if (!entry.alive() || watches_.contains(key_of(entry.id)) ||
       static_cast<std::size_t>(open) >= kMaxRandomWatches) {
@@ -222,18 +205,19 @@ void Detector::probe_at_random() {
 }
 
 // The mate that would act on a FAIL asks for it at once. Others give it time, to spare the voters.
-Duration Detector::patience(const NodeEntry& entry, const Watch& watch) const {
+Duration Detector::patience(const Watch& watch) const {
   if (watch.urgent) return {};
-  if (!watch.mate) return context_.options.node_timeout * (watch.refused_at == kNever ? 2 : 1) / 4;
+  if (!watch.mate) return context_.options.node_timeout / 2;
+  const bool refused = watch.refused_at != kNever;
   // A crashed replica is evicted for its closed link, so its FAIL can wait until the ballots are over.
-  if (context_.large_roll() && leading() && watch.refused_at != kNever) return time_to_check(watch);
+  if (context_.large_roll() && leading() && refused) return time_to_check(context_, refused);
   for (const Member& member : context_.home_record()->in_sync) {
     if (member.node == context_.id) return {};
-    if (member.node == entry.id || context_.map.gone(member)) continue;
+    if (member.node == watch.entry->id || context_.map.gone(member)) continue;
     const auto other = watches_.find(key_of(member.node));
     if (other == watches_.end() || !troubled(other->second)) break;
   }
-  return time_to_check(watch);
+  return time_to_check(context_, refused);
 }
 
 void Detector::tend(Watch& watch) {
@@ -260,67 +244,24 @@ void Detector::tend(Watch& watch) {
 
   const Instant silent_at = std::max(watch.heard, punctual_since_) + options.probe_window();
   const Instant lost_at = std::min(silent_at, watch.refused_at);
-  if (context_.due(lost_at) && context_.due(lost_at + patience(entry, watch))) ask_voters(entry, watch);
+  if (context_.due(lost_at) && context_.due(lost_at + patience(watch))) suspect(watch);
 }
 
-bool Detector::needs_jury(const Watch& watch) const {
-  const Suspicion& suspicion = *watch.suspicion;
-  if (!context_.large_roll() || suspicion.reports.total() >= kJuryVerdict) return false;
-  if (!watch.mate) return true;
-  if (watch.refused_at != kNever) return false;
-  return suspicion.before_jury || suspicion.timer.repeated() || wary_until_ > context_.now + kWaryAllowance;
-}
-
-// How long the voters may take to report, with a margin.
-Duration Detector::time_to_check(const Watch& watch) const {
-  const Options& options = context_.options;
-  return (watch.refused_at == kNever ? options.probe_window() : 0ms) + options.probe_every() +
-         500us * context_.map.roll().seats.size();
-}
-
-void Detector::start_checks(Watch& watch) {
-  watch.suspicion->timer.start(context_.now, time_to_check(watch), context_.options.node_timeout / 2);
-}
-
-void Detector::ask_voters(const NodeEntry& entry, Watch& watch) {
-  const Options& options = context_.options;
-  const Roll& roll = context_.map.roll();
+void Detector::suspect(Watch& watch) {
+  const NodeEntry& entry = *watch.entry;
   const bool refused = watch.refused_at != kNever;
-  std::optional<Suspicion>& suspicion = watch.suspicion;
-  if (!suspicion) {
+  if (!watch.suspicion) {
+    watch.suspicion.emplace(context_, entry);
     ++context_.stats.suspicions;
+    const std::string sign =
+        refused ? "refuses connections"
+                : fmt::format("has been silent for {} ms", to_millis(context_.now - watch.heard));
     context_.log({.kind = "suspect",
-                  .text = fmt::format("{} {}; asking the voters to check it", entry.name(),
-                                      refused ? "refuses connections"
-                                              : fmt::format("has been silent for {} ms",
-                                                            to_millis(context_.now - watch.heard))),
+                  .text = fmt::format("{} {}; asking the voters to check it", entry.name(), sign),
                   .shard = entry.shard,
                   .node = entry.id});
   }
-  if (!suspicion || suspicion->roll != roll.number) {
-    suspicion = Suspicion{context_.now, roll.number, Tally(roll)};
-    start_checks(watch);
-  }
-  if (!suspicion->timer.fire(context_)) return;
-  if (context_.now - suspicion->since > 2 * options.node_timeout) {
-    QUORATE_PROBE("reports_expired");
-    suspicion->since = context_.now;
-    suspicion->reports = Tally(roll);
-  }
-  std::vector<NodeId> voters;
-  for (std::size_t seat = 0; seat < roll.seats.size(); ++seat) {
-    if (!suspicion->reports.has(seat) && roll.seats[seat].node != entry.id)
-      voters.push_back(roll.seats[seat].node);
-  }
-  suspicion->before_jury = needs_jury(watch);
-  if (suspicion->before_jury) {
-    QUORATE_PROBE("jury_asked");
-    const std::size_t size = std::min(kJurySize, voters.size());
-    for (std::size_t i = 0; i < size; ++i)
-      std::swap(voters[i], voters[i + context_.random.below(voters.size() - i)]);
-    voters.resize(size);
-  }
-  context_.ask(voters, Check{entry.id, entry.run, refused}, suspicion->timer);
+  watch.suspicion->turn({watch.mate, refused, wary_until_ > context_.now + kWaryAllowance});
 }
 
 void Detector::turn() {

@@ -1,16 +1,13 @@
 // Failure detection. A primary and its replicas watch each other, and every node a few random others. When
-// one is silent or refuses, it asks the voters to check; each probes for itself, and reports from a majority
-// make it FAIL.
-//
-// A check costs packets in proportion to the roll, and lost packets cause checks. So in a large cluster only
-// a mate with no recent false alarm asks the whole roll at once. Anyone else must first convince a small
-// jury.
+// one is silent or refuses, its watcher opens a Suspicion. Each voter's Witness checks, and reports from a
+// majority make it FAIL.
 #pragma once
 
 #include <map>
 #include <optional>
 #include <vector>
 
+#include "cluster/bus/suspicion.h"
 #include "cluster/bus/witness.h"
 #include "cluster/context.h"
 
@@ -38,14 +35,6 @@ class Detector {
   std::vector<NodeEntry> take_unannounced();
 
  private:
-  struct Suspicion {
-    Instant since;
-    std::uint64_t roll;
-    Tally reports;
-    Backoff timer;
-    bool before_jury = false;
-  };
-
   struct Watch {
     const NodeEntry* entry = nullptr;
     RunId run;
@@ -71,11 +60,8 @@ class Detector {
   void probe_at_random();
   void watch_mates_of(const NodeEntry& failed);
   void tend(Watch& watch);
-  Duration patience(const NodeEntry& entry, const Watch& watch) const;
-  Duration time_to_check(const Watch& watch) const;
-  void start_checks(Watch& watch);
-  void ask_voters(const NodeEntry& entry, Watch& watch);
-  bool needs_jury(const Watch& watch) const;
+  Duration patience(const Watch& watch) const;
+  void suspect(Watch& watch);
   void grow_wary(Duration more);
   void declare(const NodeEntry& entry, const Tally& reports);
 

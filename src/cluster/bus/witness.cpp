@@ -69,8 +69,8 @@ void Witness::refused(std::uint64_t key) {
 // Returns whether the inquiry is still open.
 bool Witness::tend(Inquiry& inquiry, Instant punctual_since) {
   const NodeEntry& entry = *inquiry.entry;
-  if (!entry.alive() || inquiry.until <= context_.now) return false;
-  if (entry.run != inquiry.run) {
+  if (inquiry.until <= context_.now) return false;
+  if (!entry.alive() || entry.run != inquiry.run) {
     for (const Sender& asker : inquiry.askers) context_.reply(asker, News{.nodes = {entry}});
     return false;
   }
