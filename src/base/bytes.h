@@ -44,6 +44,27 @@ inline bool same_bytes(std::string_view left, std::string_view right) {
          (left[0] == right[0] && left[size / 2] == right[size / 2] && left.back() == right.back());
 }
 
+// The same as memcpy, and returns the end of the copy. Where it knows that a string is short, GCC copies it
+// with an instruction that takes dozens of cycles to start.
+inline char* copy_bytes(char* to, std::string_view bytes) {
+  const std::size_t size = bytes.size();
+  const auto copy = [&]<typename Word>(Word, std::size_t at) {
+    store(to + at, load<Word>(bytes.data() + at));
+  };
+  if (size >= 8) {
+    for (std::size_t at = 0; at + 8 < size; at += 8) copy(std::uint64_t{}, at);
+    copy(std::uint64_t{}, size - 8);
+  } else if (size >= 4) {
+    copy(std::uint32_t{}, 0);
+    copy(std::uint32_t{}, size - 4);
+  } else if (size > 0) {
+    to[0] = bytes[0];
+    to[size / 2] = bytes[size / 2];
+    to[size - 1] = bytes.back();
+  }
+  return to + size;
+}
+
 // Appends to a string that the caller owns.
 class ByteWriter {
  public:

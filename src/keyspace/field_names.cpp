@@ -4,12 +4,12 @@
 
 namespace quorate::keyspace {
 
-std::optional<unsigned> FieldNames::code_for(std::string_view name) {
+std::optional<unsigned> FieldNames::look_up(std::string_view name) {
   if (name.size() > sizeof Name::text) return std::nullopt;
   const std::uint64_t hash = hash_key(name);
   std::size_t cell = hash % kCells;
   for (; index_[cell] != 0; cell = (cell + 1) % kCells) {
-    if (this->name(index_[cell] - 1) == name) return index_[cell] - 1;
+    if (same_bytes(this->name(index_[cell] - 1), name)) return index_[cell] - 1;
   }
   if (count_ == kCodes) return std::nullopt;
 

@@ -8,6 +8,8 @@
 #include <optional>
 #include <string_view>
 
+#include "base/bytes.h"
+
 namespace quorate::keyspace {
 
 class FieldNames {
@@ -16,7 +18,16 @@ class FieldNames {
 
   std::string_view name(unsigned code) const { return {names_[code].text, names_[code].size}; }
   // Call it once each time that the name is to be stored.
-  std::optional<unsigned> code_for(std::string_view name);
+  std::optional<unsigned> code_for(std::string_view name) {
+    // Hashes of one kind name their fields in the same order.
+    std::uint8_t& guess = next_[last_];
+    if (guess >= count_ || !same_bytes(this->name(guess), name)) {
+      const std::optional<unsigned> code = look_up(name);
+      if (!code) return std::nullopt;
+      guess = *code;
+    }
+    return last_ = guess;
+  }
 
  private:
   static constexpr std::size_t kCells = 1024;
@@ -32,7 +43,11 @@ class FieldNames {
     std::uint8_t lead;
   };
 
+  std::optional<unsigned> look_up(std::string_view name);
+
   std::array<Name, kCodes> names_{};
+  std::array<std::uint8_t, kCodes> next_{};  // The code that followed each, last time.
+  unsigned last_ = 0;
   std::array<std::uint8_t, kCells> index_{};  // Codes plus one, with linear probing.
   std::array<Candidate, kCells> candidates_{};
   unsigned count_ = 0;

@@ -40,7 +40,7 @@ class PackedHash {
   // These return the end of what they wrote.
   static char* write(char* at, std::string_view text) {
     *at++ = static_cast<char>(text.size());
-    return at + text.copy(at, text.size());
+    return copy_bytes(at, text);
   }
   static char* write(char* at, const Field& field) {
     const std::optional<unsigned> code = field_names.code_for(field.name);

@@ -9,8 +9,10 @@
 namespace quorate::keyspace {
 namespace {
 
-// Items gathered before any is read, so that their cache misses overlap.
-constexpr std::size_t kGroup = 32;
+// Items found but not yet read, so that their cache misses overlap.
+constexpr std::size_t kAhead = 24;
+constexpr std::size_t kUsualItem = 256;
+constexpr std::size_t kMostPrefetched = 512;
 
 class Cursor final : public replication::SnapshotCursor, Store::Observer {
  public:
@@ -72,23 +74,28 @@ class Cursor final : public replication::SnapshotCursor, Store::Observer {
     if (walking_.walk->next({out, walking_.slot, walking_.key}, end - out.size())) walking_ = {};
   }
 
+  // Items are found well before they are read, but all are read before this returns.
   void scan(EntryWriter& out, std::size_t end) {
-    const Slot slot = remaining_.front();
-    group_.clear();
-    do {
+    found_.clear();
+    std::size_t taken = 0;
+    const auto take_all_but = [&](std::size_t left) {
+      for (; taken + left < found_.size(); ++taken) {
+        const Item* const soon = found_[taken + left / 2].second;
+        prefetch_bytes(soon, std::min(soon->size(), kMostPrefetched));
+        const auto [slot, item] = found_[taken];
+        item->boxed() || out.size() >= end ? void(owed_.emplace(slot, item->key())) : start(out, slot, *item);
+      }
+    };
+    while (!remaining_.empty() && owed_.empty() && out.size() + (found_.size() - taken) * kUsualItem < end) {
+      const Slot slot = remaining_.front();
       cursor_ = store_.slot(slot).table.scan(cursor_, [&](const Item* item) {
         prefetch(reinterpret_cast<const char*>(item) + 64);
-        group_.push_back(item);
+        found_.emplace_back(slot, item);
       });
-    } while (cursor_ != 0 && group_.size() < std::min(kGroup, (end - out.size()) / 256));
-    if (cursor_ == 0) remaining_.pop_front();
-    for (const Item* item : group_) {
-      if (item->boxed() || out.size() >= end) {
-        owed_.emplace(slot, item->key());
-      } else {
-        start(out, slot, *item);
-      }
+      if (cursor_ == 0) remaining_.pop_front();
+      take_all_but(kAhead);
     }
+    take_all_but(0);
   }
 
   // The stream tells what became of a value that leaves, so its walk can stop.
@@ -108,7 +115,7 @@ class Cursor final : public replication::SnapshotCursor, Store::Observer {
   std::uint64_t cursor_ = 0;                     // In the first remaining slot.
   std::set<std::pair<Slot, std::string>> owed_;  // Keys that the scan will not bring, or not again.
   Walking walking_;
-  std::vector<const Item*> group_;
+  std::vector<std::pair<Slot, const Item*>> found_;
 };
 
 }  // namespace
