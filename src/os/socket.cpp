@@ -51,18 +51,18 @@ std::optional<Endpoint> Endpoint::numeric(const Address& address) {
   return endpoint;
 }
 
-Endpoint Endpoint::resolve(const Address& address) {
-  if (const auto endpoint = numeric(address)) return *endpoint;
+std::vector<Endpoint> Endpoint::resolve_all(const Address& address) {
+  if (const auto endpoint = numeric(address)) return {*endpoint};
   addrinfo hints{};
   hints.ai_socktype = SOCK_STREAM;
   addrinfo* found = nullptr;
   const int error = ::getaddrinfo(address.host.c_str(), std::to_string(address.port).c_str(), &hints, &found);
   if (error != 0) throw std::runtime_error("cannot resolve " + address.host + ": " + ::gai_strerror(error));
   const std::unique_ptr<addrinfo, decltype(&::freeaddrinfo)> owner(found, ::freeaddrinfo);
-  const addrinfo* best = found;
-  while (best != nullptr && best->ai_family != AF_INET) best = best->ai_next;
-  if (best == nullptr) best = found;
-  return {best->ai_addr, best->ai_addrlen};
+  std::vector<Endpoint> all;
+  for (; found != nullptr; found = found->ai_next) all.emplace_back(found->ai_addr, found->ai_addrlen);
+  std::ranges::stable_partition(all, [](const Endpoint& endpoint) { return endpoint.family() == AF_INET; });
+  return all;
 }
 
 Endpoint Endpoint::local_of(int socket) { return endpoint_from(::getsockname, socket); }

@@ -6,6 +6,7 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/address.h"
 #include "base/time.h"
@@ -22,7 +23,8 @@ class Endpoint {
   // Never blocks. Empty unless the host is a numeric address.
   static std::optional<Endpoint> numeric(const Address& address);
   // May block on the name service. Prefers IPv4. Throws std::runtime_error if the name is unknown.
-  static Endpoint resolve(const Address& address);
+  static Endpoint resolve(const Address& address) { return resolve_all(address).front(); }
+  static std::vector<Endpoint> resolve_all(const Address& address);
   static Endpoint local_of(int socket);
   static Endpoint peer_of(int socket);
 

@@ -49,6 +49,10 @@ void DatagramPort::send(const cluster::Datagram& datagram, Instant now) {
   if (std::ranges::find(peer.spellings, to) == peer.spellings.end()) peer.spellings.push_back(to);
   if (run && std::exchange(peer.run, run) != run) peer.name = run.value;
   transmit(*endpoint, seal_.close(peer.name, payload, now));
+  if (run) return;
+  // A seed's name may stand for many nodes, and its first address be a dead one's or this node's own.
+  for (const os::Endpoint& other : resolver_.others(to.bus()))
+    transmit(other, seal_.close(peer_at(other).name, payload, now));
 }
 
 // The kernel reports an earlier datagram's refusal by failing the next call, whoever that is for.

@@ -1,11 +1,14 @@
 #include "node/net/resolver.h"
 
+#include <algorithm>
 #include <deque>
 #include <map>
 #include <mutex>
 #include <thread>
 
+#include "base/random.h"
 #include "os/clock.h"
+#include "os/entropy.h"
 #include "os/log.h"
 
 namespace quorate::node {
@@ -13,12 +16,14 @@ namespace {
 
 constexpr Duration kAnswerLife = 1s;
 constexpr unsigned kMostThreads = 8;
+constexpr std::size_t kMostOthers = 4;
 
 }  // namespace
 
 struct Resolver::Shared : std::enable_shared_from_this<Shared> {
   struct Name {
     std::string number;  // Empty until the first answer.
+    std::vector<std::string> others;
     Instant renew_at{};
     bool failing = false;
   };
@@ -45,19 +50,26 @@ struct Resolver::Shared : std::enable_shared_from_this<Shared> {
       Name& name = names[host];
       const bool failed_before = name.failing;
       lock.unlock();
-      const std::string number = look_up(host, failed_before);
+      const std::vector<std::string> numbers = look_up(host, failed_before);
       lock.lock();
       name.renew_at = os::now() + kAnswerLife;
-      name.failing = number.empty();
+      name.failing = numbers.empty();
       // An outage of the name service must not look like the death of every peer, so an old answer stays.
-      if (!name.failing && std::exchange(name.number, number).empty() && on_answer) on_answer();
+      if (name.failing) continue;
+      name.others.clear();
+      std::sample(numbers.begin() + 1, numbers.end(), std::back_inserter(name.others), kMostOthers,
+                  Random(os::entropy()));
+      if (std::exchange(name.number, numbers.front()).empty() && on_answer) on_answer();
     }
     --threads;
   }
 
-  static std::string look_up(const std::string& host, bool quietly) {
+  static std::vector<std::string> look_up(const std::string& host, bool quietly) {
     try {
-      return os::Endpoint::resolve({host}).address().host;
+      std::vector<std::string> numbers;
+      for (const os::Endpoint& found : os::Endpoint::resolve_all({host}))
+        numbers.push_back(found.address().host);
+      return numbers;
     } catch (const std::runtime_error& error) {
       if (!quietly) os::log_warning("{}", error.what());
       return {};
@@ -86,6 +98,16 @@ std::optional<os::Endpoint> Resolver::find(const Address& address, Instant now) 
   const Shared::Name& name = shared_->names[address.host];
   if (now >= name.renew_at) shared_->ask(address.host);
   return os::Endpoint::numeric({name.number, address.port});
+}
+
+std::vector<os::Endpoint> Resolver::others(const Address& address) {
+  std::vector<os::Endpoint> endpoints;
+  const std::lock_guard lock(shared_->mutex);
+  if (const auto name = shared_->names.find(address.host); name != shared_->names.end()) {
+    for (const std::string& number : name->second.others)
+      endpoints.push_back(os::Endpoint::resolve({number, address.port}));
+  }
+  return endpoints;
 }
 
 void Resolver::learn(const Address& address) {

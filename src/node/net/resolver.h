@@ -18,6 +18,8 @@ class Resolver {
 
   // A numeric address as it is, or the last answer for a name, which it renews in the background.
   std::optional<os::Endpoint> find(const Address& address, Instant now);
+  // A few of the name's further addresses, drawn afresh with each answer.
+  std::vector<os::Endpoint> others(const Address& address);
   // Looks a new name up ahead of need, so that an election does not start with a wait for its voters' names.
   void learn(const Address& address);
 

@@ -18,7 +18,7 @@ RETRY_CODES = {"MOVED", "TRYAGAIN", "CLUSTERDOWN", "LOADING", "NOREPLICAS"}
 
 
 class Node:
-    """One `quorate node`. Change host, port, settings, env or wrapper before a start to have them used."""
+    """One `quorate node`. Its host, port, settings, env, seeds and wrapper may be changed before a start."""
 
     def __init__(self, cluster, port, rack, settings):
         self.cluster = cluster
@@ -27,6 +27,7 @@ class Node:
         self.rack = rack
         self.settings = settings
         self.env = {}
+        self.seeds = None  # By default, three of the other nodes.
         self.wrapper = []  # A command that execs the node, such as prlimit.
         self.dir = cluster.dir / f"node-{port}"
         self.log_path = cluster.dir / f"node-{port}.log"
@@ -55,8 +56,8 @@ class Node:
         command = [*self.wrapper, QUORATE, "node"]
         for name, value in settings.items():
             command += ["--" + name.replace("_", "-"), str(value)]
-        for seed in [node for node in self.cluster.nodes if node is not self][:3]:
-            command += ["--join", seed.address]
+        for seed in self.seeds or [node.address for node in self.cluster.nodes if node is not self][:3]:
+            command += ["--join", seed]
         with self.log_path.open("ab") as log:
             environment = os.environ | self.cluster.env | self.env
             self._process = subprocess.Popen(
