@@ -13,8 +13,10 @@ in `redis/redis-specifications` that defines the simple types, arrays, maps and 
 | Loading a key checks it against the certificate | SSL_CTX_use_certificate(3) says so, but also that a context holds a pair for each algorithm | A node started with an Ed25519 key and a P-256 certificate | It refuses, naming both files |
 | Syncing a new folder and its parent is enough | fsync(2): each name needs a sync of the folder that holds it | By reading only. `--dir` may make several levels, and a backup never synced its folder's own name | Both sync the whole path |
 | A vote file that reads back whole is on the disk | fsync(2) | By reading only. A run killed before its sync leaves the newest save in the page cache, and the next run overwrote the only synced one | The first save writes and syncs the loaded one again, as the log already did with its tail |
-| The bus thread gets its priority | setpriority(2): without privileges that needs `RLIMIT_NICE` | By reading only. Tests run as root, and the unit has no capabilities | The unit sets `LimitNICE` (systemd.exec(5)); not yet tried under systemd |
+| The bus thread gets its priority | setpriority(2): without privileges that needs `RLIMIT_NICE` | By reading only. Tests run as root, and the unit has no capabilities | The unit sets `LimitNICE` (systemd.exec(5)). Under systemd 252 the thread has it |
 | The bus gets its 4 MB buffer | socket(7): `rmem_max` bounds it | The development machine's limit is 4 MB, which hid this | The manual says to raise it |
+| A name has one address | getaddrinfo(3): it returns a sorted list, to be tried in turn | With one seed name for four machines, the first of them gone, three nodes on new addresses never found each other | Probes of a seed also go to four of its other addresses, drawn afresh each second |
+| `accept` and `socket` do not block | `expand_fdtable` in Linux's `fs/file.c` waits for an RCU grace period if the process has threads. No manual page says so | 29 to 35 ms at each doubling of the table. See [the planned pause](planned-pause.md) | The table is grown once, at start |
 | `/dev/shm` lasts until power is lost | logind.conf(5): by default a login user's shared memory is removed at logout | Safe, since a missing ring proves nothing, but a cold start would need an operator | The manual says so |
 
 ### The overflow
@@ -38,6 +40,11 @@ with 6.8 MB delivered. With the fix the same build sent all of it. One run each;
 | `signalfd` needs the signals blocked. Every thread had them so, jemalloc's too, by `/proc` | signalfd(2) |
 | A multishot receive has ended when `IORING_CQE_F_MORE` is absent; deferred work needs one thread and `GETEVENTS` | io_uring_prep_recv_multishot(3), io_uring_setup(2) |
 | `SSL_get_error` needs an empty error queue, and `SSL_shutdown` must not follow a fatal error | SSL_get_error(3), SSL_shutdown(3) |
+| `accept` may fail with the new connection's own error, which is to be taken as `EAGAIN` | accept(2) |
+| `MADV_DONTNEED` rounds its length up to a page. The heap's ranges end on 64 KB, so a larger page size zeroes no neighbour | madvise(2) |
+| Direct I/O is unsafe beside `fork`, which copies on write. The keeper shares the memory instead | open(2), clone(2) |
+| The monotonic clock stops while a machine is suspended. Nothing safe rests on it | clock_gettime(2) |
+| The listen backlog is silently cut to `somaxconn`, as the manual's limits say | listen(2) |
 | An `oversize_threshold` of 0 turns that arena off | jemalloc(3) |
 | Lua's allocator must not refuse to shrink; count hooks do not fire inside C functions; `lua_tolstring` must not touch a key during `lua_next`; deep conversions need `lua_checkstack` | Lua 5.1 manual |
 | Statuses and errors hold no CR or LF; doubles are `inf`, `-inf`, `nan` or start with a digit; a verbatim string has a three-byte format | RESP3 |
@@ -50,4 +57,7 @@ with 6.8 MB delivered. With the fix the same build sent all of it. One run each;
 | `SSL_set1_host` takes an IP address too | The tools refuse such a node |
 | jemalloc knows `slab_sizes` | A warning at start, and about 3% more memory |
 | A short io_uring send with `MSG_WAITALL` counts as failed, and posts its count | The test of a value larger than every buffer fails |
+| Direct and cached writes to one file stay coherent. open(2) advises against mixing them, above all where they overlap; here they share no 4 KB page unless a failed write is repeated | A block's checksum fails, and the copy is rebuilt |
+| Each write to an eventfd, and each expiry of a timerfd, is an edge for epoll, though neither is read | Every test hangs |
+| A socket bound to `::` also takes IPv4. ipv6(7): only while `bindv6only` is 0, its default | Such a node must bind an address of the family in use |
 | A buffer ring aligned to 4,096 bytes is page-aligned | With larger pages `io auto` may fall back to epoll |
