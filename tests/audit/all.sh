@@ -3,6 +3,7 @@
 #   all.sh [SECONDS] [options of audit.py]
 set -u
 seconds=${1:-270} folder=$(mktemp -d -t quorate-audit-XXXXXX) failed=0
+PATH=$PATH:$(realpath "$(dirname "$0")/../..")/build-servers/usr/bin # where `make test` puts redis-server
 for setting in memory disk; do
   "$(dirname "$0")/audit.py" machines --dir "$folder/$setting" --duration "$seconds" \
     --set ack-after=$setting --set compact-after=1mb "${@:2}" >"$folder/$setting.log" 2>&1 &
