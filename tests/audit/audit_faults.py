@@ -230,9 +230,18 @@ class Faults:
 
     def reshard_crash(self):
         node = self._pick("primary")
-        ask(node, "QUORATE", "RESHARD", f'{{"shards": {self._other_size()}, "confirm": true}}')
+        self._begin_resharding(node)
         time.sleep(self.rng.uniform(0, 0.5))
         self.rng.choice([self.kill, self.pause, self.cold_start])()
+
+    def _begin_resharding(self, node, timeout=10):
+        ask(
+            node,
+            "QUORATE",
+            "RESHARD",
+            f'{{"shards": {self._other_size()}, "confirm": true}}',
+            timeout=timeout,
+        )
 
     def _other_size(self):
         serving = sum(shard["slot_count"] > 0 for shard in self.status["shards"])

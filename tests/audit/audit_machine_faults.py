@@ -1,5 +1,6 @@
 """The faults of networks, disks and power, which need a machine for each node."""
 
+import contextlib
 import signal
 import time
 
@@ -7,6 +8,8 @@ from audit_faults import Faults
 from audit_nodes import say, tool
 from audit_rounds import Cost
 from audit_wire import ask
+
+TRANSIENT = ["kill", "restart", "pause", "isolate", "deafen", "mute", "revive"]
 
 
 class MachineFaults(Faults):
@@ -94,7 +97,7 @@ class MachineFaults(Faults):
         """The power goes during a resharding or a catch-up, and again during the start that follows."""
         node = self._pick("primary", "replica")
         if self.rng.random() < 0.5:
-            ask(node, "QUORATE", "RESHARD", f'{{"shards": {self._other_size()}, "confirm": true}}')
+            self._begin_resharding(node)
         else:
             self.nodes.stop(signal.SIGKILL, node)
             self._expect_writes()
@@ -140,24 +143,53 @@ class MachineFaults(Faults):
 
     def mayhem(self):
         """Overlapping faults, mostly on one shard, none of which harms a folder or a ring."""
+        self._overlap(TRANSIENT)
+
+    def havoc(self):
+        """The same amid planned work, with power cuts and full disks too."""
+        self._overlap([*TRANSIENT, "power", "power", "fill", "terminate", "hand over", "reshard", "reshard"])
+        return Cost.NOTHING if "ack-after=disk" in self.nodes.settings else Cost.UNSYNCED_WRITES
+
+    def _overlap(self, faults):
         copies = self._copies()[1]
-        for _ in range(self.rng.randrange(3, 9)):
-            node = self.rng.choice(self.rng.choice([copies, copies, self.nodes.addresses]))
-            fault = self.rng.choice(["kill", "restart", "pause", "isolate", "deafen", "mute", "revive"])
-            say(f"  {fault} {node}")
-            some = self.rng.sample(self._others([node]), self.rng.randrange(3, len(self.nodes.addresses)))
-            if fault in ("kill", "restart", "pause") and node not in self.nodes.processes:
+        with contextlib.ExitStack() as repairs:
+            for _ in range(self.rng.randrange(3, 2 + len(faults))):
+                node = self.rng.choice(self.rng.choice([copies, copies, self.nodes.addresses]))
+                fault = self.rng.choice(faults) if node in self.nodes.processes else "start"
+                say(f"  {fault} {node}")
+                self._strike(fault, node, repairs)
+                time.sleep(self.rng.choice([0, 0.05, 0.3, 0.7, 1, 2]))
+        self.nodes.revive()
+
+    def _strike(self, fault, node, repairs):
+        some = self.rng.sample(self._others([node]), self.rng.randrange(3, len(self.nodes.addresses)))
+        match fault:
+            case "start":
                 self.nodes.start(node)
-            elif fault in ("kill", "restart"):
+            case "kill" | "restart":
                 self.nodes.stop(signal.SIGKILL, node)
                 self.nodes.start(*[node] * (fault == "restart"))
-            elif fault == "pause":
+            case "pause":
                 self.nodes.signal(signal.SIGSTOP, node)
-            elif fault == "isolate":
+            case "isolate":
                 self._separate([node], self._others([node]))
-            elif fault == "revive":
+            case "deafen":
+                self.nodes.cut(some, [node])
+            case "mute":
+                self.nodes.cut([node], some)
+            case "revive":
                 self.nodes.revive()
-            else:
-                self.nodes.cut(*([node], some) if fault == "mute" else (some, [node]))
-            time.sleep(self.rng.choice([0, 0.05, 0.3, 0.7, 1, 2]))
-        self.nodes.revive()
+            case "power":
+                self._cut_power([node])
+                self.nodes.heal()
+            case "fill":
+                repairs.callback(self.nodes.fill_disk(node).unlink, missing_ok=True)
+            case "terminate":
+                self.nodes.signal(signal.SIGCONT, node)
+                self.nodes.stop(signal.SIGTERM, node)
+            case "hand over":
+                with contextlib.suppress(OSError):
+                    ask(node, "CLUSTER", "FAILOVER", timeout=0.05)
+            case "reshard":
+                with contextlib.suppress(OSError):
+                    self._begin_resharding(node, timeout=0.5)
