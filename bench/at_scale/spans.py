@@ -36,14 +36,17 @@ def outages_in(span: Span, reports: list[Any]) -> tuple[dict[int, float], set[in
     return longest, failing
 
 
-def ids_hit(fault: Any) -> set[str]:
-    return {node["id"] for node in fault["before"]["nodes"] if node["address"] in fault["nodes"]}
+def ids_hit(fault: Any) -> dict[str, str]:
+    """With their addresses."""
+    return {
+        node["id"]: node["address"] for node in fault["before"]["nodes"] if node["address"] in fault["nodes"]
+    }
 
 
 def damage(fault: Any) -> dict[int, str]:
     hit, found = ids_hit(fault), {}
     for shard in fault["before"]["shards"]:
-        lost = hit.intersection(shard["in_sync"])
+        lost = hit.keys() & shard["in_sync"]
         if len(shard["in_sync"]) - len(lost) < 2:
             kind = "kept no copy" if len(lost) == len(shard["in_sync"]) else "kept one copy"
         else:
@@ -71,8 +74,10 @@ def show_shards(span: Span, reports: list[Any], kinds: dict[int, str]) -> float:
     )
 
 
-def show_events(span: Span, events: list[Any], hit: set[str]) -> None:
+def show_events(span: Span, events: list[Any], hit: dict[str, str]) -> None:
     steps = [event for event in events if event["time_us"] / 1e6 in span]
+    # A node that is cut off is right to suspect the rest.
+    steps = [event for event in steps if event["kind"] != "suspect" or event["from"] not in hit.values()]
     parts = []
     for kind in ("suspect", "fail", "evict", "take-over", "admit"):
         first_for: dict[str, float] = {}
@@ -80,7 +85,7 @@ def show_events(span: Span, events: list[Any], hit: set[str]) -> None:
             if event["kind"] == kind:
                 first_for.setdefault(event["node"], event["time_us"] / 1e3 - span.start * 1e3)
         if first_for:
-            wrong = len(first_for.keys() - hit) if kind in ("suspect", "fail", "evict") else 0
+            wrong = len(first_for.keys() - hit.keys()) if kind in ("suspect", "fail", "evict") else 0
             parts.append(
                 f"{kind} {len(first_for)}{f' ({wrong} HEALTHY)' if wrong else ''}"
                 f" at {min(first_for.values()):.0f}-{max(first_for.values()):.0f} ms"
@@ -97,9 +102,9 @@ def show(origin: float, faults: list[Any], reports: list[Any], events: list[Any]
     starts = [fault["at"] for fault in faults] + [math.inf]
     print("Before any fault")
     show_shards(Span(origin, starts[0]), reports, {})
-    show_events(Span(origin, starts[0]), events, set())
+    show_events(Span(origin, starts[0]), events, {})
     worst = collections.defaultdict(list)
-    hit: set[str] = set()
+    hit: dict[str, str] = {}
     for fault, end in zip(faults, starts[1:], strict=True):
         span, kinds, name = Span(fault["at"], end), {}, fault["what"].partition("=")[0]
         if fault.get("before"):
