@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "base/testing.h"
+
 namespace quorate::node {
 namespace {
 
@@ -53,7 +55,7 @@ void HeldReplies::abandon(const std::function<std::string(Connection&, std::opti
     old.used += reply.size;
     if (reply.kind == Kind::kFree || original.empty()) {
       out.append(original);
-    } else if (reply.kind == Kind::kWrite) {
+    } else if (reply.kind == Kind::kWrite && !QUORATE_BROKEN("S6_redirect")) {
       ++stats_.in_doubt;
       ++client.doubts;
       resp::Writer(out).error(kInDoubt);
