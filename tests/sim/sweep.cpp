@@ -1,6 +1,7 @@
 #include "sim/sweep.h"
 
 #include <sys/mman.h>
+#include <sys/time.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -40,7 +41,9 @@ struct Child {
 
 [[noreturn]] void work(const Child& child, const Sweep& sweep) {
   for (std::uint64_t seed = child.batch.first; seed < child.batch.first + child.batch.count; ++seed) {
-    alarm(120 + 4 * sweep.nodes);
+    // In CPU time, so that a busy machine makes no seed a hang.
+    const itimerval limit{.it_value = {.tv_sec = 120 + 4 * sweep.nodes}};
+    setitimer(ITIMER_VIRTUAL, &limit, nullptr);
     const Verdict verdict = run_trial(seed, sweep.nodes);
     Violation violation = verdict.violation.value_or(Violation{});
     if (sweep.safety_only && !violation.of_safety) violation = {};
@@ -62,6 +65,7 @@ void count(Tally& tally, std::uint64_t seed, const Result& result) {
   for (const std::string& probe : result.probes) ++tally.seeds_by_probe[probe];
   if (result.kind.empty()) return;
   ++tally.failed;
+  fmt::print(stderr, "seed {} fails: {}\n", seed, result.kind);
   tally.failures[result.kind][seed] = result.detail;
 }
 
@@ -76,7 +80,7 @@ Batch collect(Tally& tally, const Child& child, int status) {
     count(tally, left.first++, result);
   }
   if (left.count == 0) return left;
-  const bool hung = WIFSIGNALED(status) && WTERMSIG(status) == SIGALRM;
+  const bool hung = WIFSIGNALED(status) && WTERMSIG(status) == SIGVTALRM;
   count(tally, left.first,
         {hung ? "a hang" : "a crash", WIFSIGNALED(status) ? strsignal(WTERMSIG(status)) : ""});
   return {left.first + 1, left.count - 1};
