@@ -337,9 +337,11 @@ void the_last_copy_comes_back_from_before_its_mark() {
   const Nodes copies = story.copies(0);
   story.back_up(copies[0]);
   story.run_for(1s);
+  story.network.impair(story.all(), story.all(), {Story::kinds<Assign>()});  // So no replica is borrowed.
   story.kill(copies[1]);
   story.kill(copies[2]);
-  story.run_until([&] { return story.copies(0).size() == 1; }, 5s, 100us);
+  if (!story.run_until([&] { return story.copies(0).size() == 1; }, 5s, 100us))
+    throw Violation{"the last copy is never alone", ""};
   story.cut_power(copies[0]);
   story.damage(copies[0], Damage::kOlder);
   story.start(copies[0]);
