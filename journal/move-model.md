@@ -23,6 +23,11 @@ It passes with three guards, and fails without each.
 Keeping the histories costs states: 0.7 million for three moves, where the first model took 0.07 million for five. Four
 moves with ten records a shard did not finish in 100 s.
 
+With two shards, "a move that it has not added before" would do as well as the first guard. A third shard tells them apart,
+because the source reads the same `added` to learn that its range has arrived. If the target stages a move that began before
+it added a third shard's range, the source forgets the move too soon, and the target discards the data
+(`DRAFT_S15_BY_ID`, 116 states).
+
 ## What it does not show
 
 The model takes a commit as lasting. The simulator found that the target's commit was only in memory when the source

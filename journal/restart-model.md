@@ -22,7 +22,7 @@ The rule as written survived. Six natural readings of it did not, and each is no
 A seventh, `DRAFT_S14_NO_OPENING`, is Raft's figure 8. If a tenure writes nothing, a log that confirmed its reads can
 count as older than a rolled-back one with a dead write of the tenure before. So each tenure opens with an empty entry.
 The code turned out to be guarded twice: a new primary also runs no command until every follower has confirmed a round.
-With the opening entry left out, 1,500 seeds of the simulator found no harm, so it has no broken variant there.
+With the opening entry left out, 1,500 seeds of the simulator found no harm, but [a story](simulator.md) shows a lesser one.
 
 For the last row the model first had another cure: follow only a primary that has confirmed a round since the restart.
 It also passed, but it costs each rejoin a round and needs a new state in the primary. The code's guard needs neither,

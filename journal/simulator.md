@@ -26,16 +26,44 @@ was built, because any change to a timer makes it stale. Those rules got scripte
 go stale too if they name messages: one did within a quarter of an hour, when a renewal got a new announcement. So a story
 that no longer bites falls back on the search.
 
-Three variants could do no harm, because another guard covers each, and were removed: ignoring a later tenure in a
-follower's hello, a follower staying with a deposed primary, and leaving out a tenure's opening entry. S4 is now broken
-by a winner that goes on acknowledging.
+Three variants were first removed, as covered by another guard, and then restored with stories. A search that finds no
+harm shows only that the variant is hard to catch, or broken in the wrong place.
+
+| Switch | Why it had seemed harmless | What catches it now |
+| --- | --- | --- |
+| `S2_tenure` | It broke the news in a follower's hello, which is only a shortcut. The rule's real guard is the View | A deposed primary hears of a record with none of its followers, and releases a write that is lost |
+| `S4_highest` | A winner stops acknowledging (`S4_stop`), so its old primary confirms nothing. 5,000 seeds show no breach of safety | A follower stays with its deposed primary, and the shard stays short |
+| `S14_opening_entry` | The history check lets a write in doubt take effect at any time | An older folder beats an intact one, and brings back a write that reads had shown to be cut |
+
+S6 had no switch at all, because the server keeps it. A second executable, with one file recompiled, now calls held writes
+refused. The `one-way` drill caught that in six of seven runs. `retries`, `partial`, `empty-replica` and `winner-dies`
+missed it in one run each.
+
+**Mixes chosen by the seed.** One general mix failed to recover in 1 seed of 57,000, too seldom to work on, and never
+put older folders on two nodes. Adding faults to it would have changed what every recorded seed means, and an option
+would have to be recorded beside each seed. So the seed's range picks the mix. The older-folders mix lost writes in 188 of
+1,040 seeds under "the later of two logs". Under [the rule that replaced it](every-log-not-two.md) it found one more
+hole in 5,800 seeds. The restarts mix disappointed at first: it needs `RECOVER` in 63% of seeds, against one in six, yet
+8,600 seeds of it found none of the known failures to recover. Several turned out to need crash loops, which were then added.
+
+**The excuse for a lost roll is computed, not asked for.** It had used the roll's own margin, and any emptied or corrupt
+folder, with a seat or not. It now counts the seats whose folders were emptied or damaged since their runs, against a margin
+worked out from the hosts. Each new roll's margin is checked against that figure too.
+
+**Queues for each host.** The network had no capacity, so the simulator missed the storm that stopped 1,500 real nodes. Each
+host now has a queue each way. With the jury but no couriers, a rack kill at 1,500 nodes cost 2.3 million datagrams and 0.98 s
+at 100,000 packets a second. At 30,000 it became a storm: 6,673 suspicions, 6.2 million datagrams and 5.0 s.
+
+**Not made faster.** The profile is flat and is mostly the product's own code. Profile-guided and link-time optimisation
+gave 3 to 12% on a busy machine, for 15 CPU-minutes a build, and huge pages about 7%. Neither is in the build.
 
 ## Bugs that it found
 
-Only the first broke a rule of the ballots. The others lost a copy or synced data, or kept a shard from recovering.
+Only the first two broke a safety rule. The others lost a copy or synced data, or kept a shard from recovering.
 
 | Kind | Bug | First seen |
 | --- | --- | --- |
+| Writes lost | With two older folders, a tombstone from an earlier life of the intact copy's node counted as word of that copy | 1 in 5,800 of its mix |
 | Two records in one epoch | A vote did not name the run that had asked for it. A restarted node picked the same epoch as its earlier run, and counted that run's late votes | 1 seed in about 200,000 |
 | A copy lost | A node that was sent away discarded its data while its admission was being chosen | 1 in 6,500 |
 | Synced data lost | After a failed `fsync` the bytes stay readable but are never saved. A restarted node built on them, and a later power cut ended its log there | 1 seed in 3,000 |
@@ -53,5 +81,5 @@ Only the first broke a rule of the ballots. The others lost a copy or synced dat
 Every bug was in what the models leave out: disks, healing, resharding, and the difference between a proposer and its
 restarted self. `roll.pml` counts an answer as it is given, so it cannot deliver one to the wrong run.
 
-Three failures were the simulator's own: it undid a drain before the drain had been answered, guessed the roll's margin
+Four failures were the simulator's own: it restored a folder of an abandoned cluster, undid a drain before the drain had been answered, guessed the roll's margin
 too low, and looked up a shard that had retired.
