@@ -19,5 +19,17 @@ restart, a drain, a replaced machine, an emptied disk and resharding both ways g
 17 and 26 ms. The first run of the disaster step failed: its three seeds were a machine that had been replaced and two nodes
 of the destroyed shard, so the emptied nodes could not find the cluster. The manual now says to keep `join` current.
 
-The unit passes `systemd-analyze verify`, and a test plays systemd's part of the notify protocol. It has not yet run under
-a real systemd.
+## Under a real systemd
+
+A test plays systemd's part of the notify protocol. The package itself was tried once in an emulated machine (QEMU, Debian 12,
+Linux 6.1, systemd 252) with three nodes and `ack-after disk`, by the manual's own commands. Nothing needed a change.
+
+| Step | Outcome |
+| --- | --- |
+| Install, enable, create | The nodes run as `quorate` with io_uring, and the bus and votes threads at nice -10 |
+| `systemctl restart` of each, with `quorate wait` | No write lost. The emulator could not keep up with the load, so its timings mean nothing |
+| `kill -9`; `SIGSTOP` | Restarted at once; killed by the watchdog and restarted |
+| SIGINT to all, then a start | No restart in between, no ring left, and the data is back |
+| A bad setting | `systemctl start` fails, and the journal names the setting |
+| The emulator is killed just after a write, and booted again | The cluster comes back by itself, with that write |
+| Removing the package | The nodes stop, and their folders stay |

@@ -42,7 +42,7 @@ def test_a_client_may_write_a_whole_pipeline_before_it_reads(make_node):
 
 
 def test_a_value_larger_than_every_buffer_reaches_the_replicas(make_node):
-    node = make_node(evict_after="30s")
+    node = make_node(evict_after="30s", hold_time="30s")
     value = "".join(f"{n:08}" for n in range(100_000)) * 50
     assert node.call("SET", "k", value) == "OK"
     assert node.call("GET", "k") == value
