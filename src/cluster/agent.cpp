@@ -127,6 +127,7 @@ void Agent::Parts::take(const Sender& from, const Message& message) {
   if (from.cluster != context.map.cluster) return;
   context.last_heard = context.now;
   context.courier.heard_from(from.node);
+  context.map.witness(from.node, from.run);
   // These two are the questions and answers that on_header starts.
   if (!std::holds_alternative<Who>(message) && !std::holds_alternative<News>(message)) gossip.on_header(from);
   if (std::holds_alternative<Who>(message) && from.roll > context.map.roll().number)

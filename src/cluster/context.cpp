@@ -118,6 +118,9 @@ bool Context::learn(const NodeEntry& entry) {
   if (known && entry.age() <= known->age()) return false;
   if (!known || known->run != entry.run || known->alive() != entry.alive()) last_trouble = now;
   if (!known || known->address != entry.address || entry.forgotten()) map_unsaved = true;
+  if (home && entry.shard == home &&
+      (!known || known->shard != home || life_of(known->version) != life_of(entry.version)))
+    mate_unsaved = true;
   if (known && known->alive() != entry.alive()) {
     log({.kind = entry.alive() ? "node-back" : "node-failed",
          .text = fmt::format("{} is {}", entry.name(), entry.alive() ? "back" : "FAIL"),

@@ -58,7 +58,8 @@ class Context {
       0;                 // Used by this run's ballots or seen in a refusal, so that none is used twice (S8).
   Instant last_heard;    // From any other node of the cluster.
   Instant last_trouble;  // A node failed, came back or restarted.
-  bool map_unsaved = false;  // It has changed in a way that is worth having after a restart.
+  bool map_unsaved = false;   // It has changed in a way that is worth having after a restart.
+  bool mate_unsaved = false;  // It has news of a shard-mate's new life, which S14 may need after a power cut.
 
   const NodeEntry& self() const { return map.self(); }
   const Record* home_record() const { return home ? map.record(*home) : nullptr; }

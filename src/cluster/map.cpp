@@ -56,7 +56,15 @@ const Record* Map::in_doubt(ShardId shard) const {
 
 bool Map::gone(const Member& member) const {
   const NodeEntry* entry = node(member.node);
-  return entry && (!entry->alive() || (entry->version >= member.since && entry->copy != member.copy));
+  return entry && (!entry->alive() || entry->supersedes(member));
+}
+
+void Map::witness(const NodeId& id, RunId run) {
+  if (const auto found = index_.find(id); found != index_.end()) witnessed_[found->second] = run;
+}
+
+bool Map::witnessed(const NodeEntry& entry) const {
+  return &entry == &self() || witnessed_[index_.at(entry.id)] == entry.run;
 }
 
 const Record* Map::recorded(const NodeId& node) const {
@@ -90,6 +98,7 @@ void Map::overwrite(const NodeEntry& entry) {
     digest_ -= fingerprint(store_[place]);
   } else if (vacant_.empty()) {
     store_.emplace_back();
+    witnessed_.emplace_back();
   } else {
     vacant_.pop_back();
   }

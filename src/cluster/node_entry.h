@@ -66,6 +66,7 @@ struct NodeEntry {
   auto age() const {
     return std::tuple(life_of(version), run, standing, version);
   }  // The greater replaces the lesser.
+  bool supersedes(const Member& held) const { return version >= held.since && copy != held.copy; }
   Member member() const { return {id, copy, version}; }
   std::string name() const { return id.brief() + " (" + address.text() + ")"; }
   NodeEntry with(Standing verdict) const {

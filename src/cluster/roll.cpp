@@ -68,6 +68,7 @@ bool Tally::majority() const {
 bool Tally::renewal_quorum() const {
   if (majority()) return true;
   if (QUORATE_BROKEN("S13_margin")) return total() > voices_.size() / 2;
+  if (QUORATE_BROKEN("S13_doubtful")) return total() >= cold_quorum(voices_.size(), margin_);
   // The margin is for disks that are old unawares. Those known to be old must not be needed to meet every
   // majority.
   return total() >= cold_quorum(voices_.size(), margin_) &&

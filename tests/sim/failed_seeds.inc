@@ -37,5 +37,7 @@
 3928099, 4219367,
 // A node that only an old map took for alive was given a seat.
 899,
+// An old tombstone passed for word of a third copy.
+200006009,
 // The simulator's own mistakes.
 1275, 214372, 101000650,

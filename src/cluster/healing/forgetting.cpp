@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "cluster/bus/gossip.h"
+
 namespace quorate::cluster {
 
 void forget(Context& context, const NodeEntry& node, std::string_view why) {
@@ -12,15 +14,20 @@ void forget(Context& context, const NodeEntry& node, std::string_view why) {
 }
 
 void Occupant::turn() {
-  if (!revision_.due(context_)) return;
+  if (!revision_.due(context_) && !context_.due(look_at_)) return;
+  look_at_ = kNever;
   const Map& map = context_.map;
-  const auto nodes = map.nodes();
-  const auto former = std::ranges::find_if(nodes, [&](const NodeEntry& node) {
-    return !node.alive() && node.address == context_.self().address && node.id != context_.id &&
-           !map.recorded(node.id);
-  });
-  if (former != nodes.end())
-    forget(context_, *former, fmt::format(": {} has its address", context_.id.brief()));
+  for (const NodeEntry& former : map.entries()) {
+    if (former.alive() || former.address != context_.self().address || former.id == context_.id) continue;
+    if (const Record* record = map.recorded(former.id)) {
+      for (const Member& member : record->in_sync) {
+        if (member.node != former.id) context_.send(member.node, make_probe(context_, true, false));
+      }
+      context_.wake_by(look_at_ = context_.now + context_.options.node_timeout);
+    } else if (!former.forgotten()) {
+      return forget(context_, former, fmt::format(": {} has its address", context_.id.brief()));
+    }
+  }
 }
 
 }  // namespace quorate::cluster

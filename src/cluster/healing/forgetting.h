@@ -11,7 +11,8 @@ namespace quorate::cluster {
 void forget(Context& context, const NodeEntry& node, std::string_view why);
 
 // Forgets the failed nodes whose address this one has. Only the owner knows that at first hand: to any other
-// node, with old news of the two, either may look like the live one.
+// node, with old news of the two, either may look like the live one. While a record still names such a node,
+// this one shows itself to the other copies, which may be waiting to hear what became of it (S14).
 class Occupant {
  public:
   explicit Occupant(Context& context) : context_(context) {}
@@ -21,6 +22,7 @@ class Occupant {
  private:
   Context& context_;
   PacedRevision revision_;
+  Instant look_at_ = kNever;
 };
 
 }  // namespace quorate::cluster

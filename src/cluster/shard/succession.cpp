@@ -15,16 +15,17 @@ const replication::Remnant* remnant_of(const NodeEntry* entry, const Record& rec
   return found == remnants.end() ? nullptr : &*found;
 }
 
-// Whether the map shows all that is left of the member's copy: its node has restarted and read its disk, or
-// may never return, or a node was born at its address. One that only moved there says nothing of the folder.
+// Whether the map shows all that is left of the member's copy: its node has restarted and read its disk, or a
+// node was born at its address. One that only moved there says nothing of the folder. Saved maps are rolled
+// back with the logs beside them, and gossip spreads them, so only a run that has spoken to this one is
+// believed.
 bool accounted_for(const Map& map, const Member& member) {
   const NodeEntry* entry = map.node(member.node);
-  if (!entry) return false;
-  if (entry->forgotten()) return true;
-  const bool restarted = entry->version >= member.since && entry->copy != member.copy;
-  if (restarted && entry->activity != NodeEntry::Activity::kLoading) return true;
+  if (!entry || life_of(entry->version) < life_of(member.since)) return false;
+  if (entry->supersedes(member) && entry->activity != NodeEntry::Activity::kLoading && map.witnessed(*entry))
+    return true;
   return !entry->alive() && std::ranges::any_of(map.nodes(), [&](const NodeEntry& other) {
-    return other.alive() && other.in_first_life() && other.address == entry->address;
+    return other.alive() && other.in_first_life() && other.address == entry->address && map.witnessed(other);
   });
 }
 

@@ -80,7 +80,7 @@ std::string Ledger::encode_map() {
   std::ranges::copy(map.entries(), std::back_inserter(file.nodes));
   std::ranges::copy(map.records(), std::back_inserter(file.records));
   if (map.formed()) written_cluster_ = map.cluster;
-  context_.map_unsaved = false;
+  context_.map_unsaved = context_.mate_unsaved = false;
   lazy_save_at_ = kNever;
   return encoded(file);
 }
@@ -124,7 +124,7 @@ void Ledger::turn() {
   if (map.formed() && written_cluster_ != map.cluster) map_owed_ = true;
   if (context_.map_unsaved && map.formed() && lazy_save_at_ == kNever)
     lazy_save_at_ = context_.now + context_.jittered(kLazySaveAfter);
-  if (context_.due(lazy_save_at_)) map_owed_ = true;
+  if (context_.mate_unsaved || context_.due(lazy_save_at_)) map_owed_ = true;
   if (!flight_ && (map_owed_ || table_owed_) && context_.due(retry_at_)) begin_save();
   if (flight_ && !failing_ && context_.due(flight_->began + kHungAfter)) set_failing(true);
 }

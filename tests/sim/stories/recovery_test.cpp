@@ -94,6 +94,20 @@ STORY(Recovery, OldNewsNeitherForgetsANewNodeNorSeatsTheDeadOne) {
   story.heal();
 }
 
+STORY(Recovery, SyncedCopiesSoonHearOfTheEmptyNodeThatReplacedTheThird) {
+  Plan plan{.shards = 30, .racks = 7, .keys_per_shard = 1, .command_gap = 400ms};
+  plan.replication.ack_after_disk = true;
+  Story story(plan);
+  const Nodes copies = story.copies(0);
+  story.kill(copies[2]);
+  story.start(copies[2]);
+  story.run_until([&] { return !weakness(story); }, 5s);
+  for (const NodeNumber node : copies) story.cut_power(node);
+  story.damage(copies[2], Damage::kEmpty);
+  for (const NodeNumber node : copies) story.start(node);
+  EXPECT_LT(story.outage(), 4);
+}
+
 STORY(Recovery, AnEmptyNodeAtALostOnesAddressIsPutToWorkAtOnce) {
   Story story({});
   const NodeNumber node = story.heir(0);

@@ -62,6 +62,22 @@ TEST_F(Changes, OrTheLaterOfTwoSyncedLogs) {
   EXPECT_TRUE(stand(1));
 }
 
+TEST_F(Changes, ButOldNewsAccountsForNoCopy) {
+  restart(0, {.synced = true}, 50);
+  restart(1, {.synced = true}, 60);
+  NodeEntry third = node(2);
+  map.merge(map.tombstone_for(third));
+  EXPECT_FALSE(stand(1));
+
+  third.version = next_life(third.version);
+  third.run = RunId(1);
+  third.copy = CopyId(1);
+  map.merge(third);
+  EXPECT_FALSE(stand(1));
+  map.witness(third.id, third.run);
+  EXPECT_TRUE(stand(1));
+}
+
 TEST_F(Changes, OrTheMarkThatItsLoneRecordNames) {
   Record lone = record(0);
   lone.in_sync.resize(1);

@@ -58,6 +58,7 @@ class Fleet {
     change(entry);
     entry.version += 2;
     map.merge(entry);
+    map.witness(entry.id, entry.run);
   }
   void fail(unsigned number) { map.merge(node(number).with(NodeEntry::Standing::kFailed)); }
   void choose(Record record) {
