@@ -1,5 +1,6 @@
 // quorate drill.
 #include <fmt/core.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <memory>
@@ -68,6 +69,11 @@ bool run(const Arguments& arguments, Options& options) {
   std::vector<std::string>& settings = drill.fleet.plan.settings;
   settings.insert(settings.begin(), scenario.settings.begin(), scenario.settings.end());
   drill.fleet.network = (scenario.needs & Scenario::kNetwork) != 0;
+  if (drill.fleet.network && ::geteuid() != 0) {
+    throw std::runtime_error(fmt::format(
+        "{} needs root, for its network faults{}", scenario.name,
+        options.scenario == "random" ? "; or choose others, as in --fault kill --fault pause" : ""));
+  }
   drill.fleet.machines = (scenario.needs & Scenario::kMachines) != 0;
   return drill::run_scenario(scenario, drill, evidence);
 }

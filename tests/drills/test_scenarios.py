@@ -5,7 +5,7 @@ import re
 import subprocess
 
 import pytest
-from harness import quorate
+from harness import QUORATE, quorate
 
 HELP = quorate("drill", "--help").stdout
 SCENARIOS = dict(re.findall(r"^  ([a-z-]+) +?([* ]) [a-z]", HELP.partition("Scenarios")[2], re.MULTILINE))
@@ -19,7 +19,7 @@ OPTIONS = {
 
 
 def has_test_hosts():
-    if not os.access("/dev/net/tun", os.R_OK | os.W_OK):
+    if os.geteuid() != 0 or not os.access("/dev/net/tun", os.R_OK | os.W_OK):
         return False
     return subprocess.run(["unshare", "--net", "true"], capture_output=True, check=False).returncode == 0
 
@@ -52,6 +52,14 @@ def test_a_slow_promotion_fails_the_drill_and_leaves_evidence(tmp_path):
     assert result.returncode == 1
     assert "BROKEN (promotion)" in result.stdout
     assert {"timeline.txt", "history.txt", "events.jsonl"} <= {path.name for path in tmp_path.iterdir()}
+
+
+def test_network_faults_ask_for_root():
+    as_user = ["unshare", "--user"] if os.geteuid() == 0 else []
+    result = subprocess.run([*as_user, QUORATE, "drill", "random"], capture_output=True, text=True)
+    if result.stderr.startswith("unshare:"):
+        pytest.skip("needs an ordinary user, or a user namespace")
+    assert result.returncode == 1 and "needs root" in result.stderr and "--fault kill" in result.stderr
 
 
 def test_a_folder_in_use_is_left_alone(tmp_path):
