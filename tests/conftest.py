@@ -3,6 +3,7 @@
 import contextlib
 import os
 import shutil
+import subprocess
 import tempfile
 from pathlib import Path
 
@@ -39,6 +40,15 @@ def ports():
     """ports.take(count) gives the first of some free ports."""
     with contextlib.closing(Ports()) as ports:
         yield ports
+
+
+@pytest.fixture
+def with_mount():
+    """with_mount("ARGUMENTS") gives a Node.wrapper under which that node alone sees the mount."""
+    private = ["unshare", "--map-root-user", "--mount"]
+    if subprocess.run([*private, "true"], capture_output=True).returncode != 0:
+        pytest.skip("needs user and mount namespaces")
+    return lambda arguments: [*private, "sh", "-c", f'mount {arguments} && exec "$@"', "sh"]
 
 
 @pytest.fixture

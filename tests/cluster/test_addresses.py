@@ -1,8 +1,5 @@
 """Nodes go by their ids, and clusters by theirs."""
 
-import subprocess
-
-import pytest
 from harness import wait_until
 
 
@@ -60,12 +57,9 @@ def test_a_node_of_another_cluster_is_refused(make_cluster):
     theirs.wait_identical()
 
 
-def test_one_seed_name_may_stand_for_many_machines(make_cluster, folder):
+def test_one_seed_name_may_stand_for_many_machines(make_cluster, folder, with_mount):
     """As a service's name does under an orchestrator. The first of its addresses has no node."""
-    if subprocess.run(["unshare", "--map-root-user", "--mount", "true"], capture_output=True).returncode != 0:
-        pytest.skip("needs a mount namespace, for a hosts file of its own")
     (folder / "hosts").write_text("".join(f"127.0.0.{number} seeds\n" for number in range(8, 12)))
-    script = f'mount --bind {folder}/hosts /etc/hosts && exec "$@"'
     cluster = make_cluster(shards=1, start=False, env={"RESOLV_MULTI": "on"})
     cluster.start()
     cluster.create(1, 2)
@@ -76,7 +70,7 @@ def test_one_seed_name_may_stand_for_many_machines(make_cluster, folder):
     for number, node in enumerate(cluster.nodes, start=9):
         node.host, node.port, node.seeds = f"127.0.0.{number}", port, [f"seeds:{port}"]
         node.settings["bind"] = node.host
-        node.wrapper = ["unshare", "--map-root-user", "--mount", "sh", "-c", script, "sh"]
+        node.wrapper = with_mount(f"--bind {folder}/hosts /etc/hosts")
     cluster.start()
     cluster.wait_healthy(timeout=30)
     assert cluster.call("GET", "key") == "kept"

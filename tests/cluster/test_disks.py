@@ -3,6 +3,7 @@
 import shutil
 from pathlib import Path
 
+import pytest
 from harness import wait_until
 
 RELEASED = Path(__file__).parents[1] / "fixtures"
@@ -44,6 +45,35 @@ def test_compaction_bounds_the_folder_and_loses_nothing(make_cluster):
     cluster.wait_healthy()
     assert cluster.primary().call("QUORATE", "DIGEST")[1] == digest
     cluster.wait_identical()
+
+
+@pytest.mark.parametrize("role", ["primary", "replica"])
+def test_a_node_whose_disk_fills_steps_aside_and_returns(make_cluster, with_mount, role):
+    cluster = make_cluster(shards=1, start=False)
+    for node in cluster.nodes:
+        node.dir.mkdir()
+        node.wrapper = with_mount(f"-t tmpfs -o size=32m disk {node.dir}")
+    cluster.start()
+    cluster.create(1, 2)
+    node = cluster.copies()[role == "replica"]
+    filler = Path(f"/proc/{node.pid}/root{node.dir}/filler")
+    with pytest.raises(OSError, match="No space"):
+        filler.write_bytes(bytes(32 << 20))
+
+    written = []
+
+    def write_one():
+        name = f"key{len(written)}"
+        if len(written) < 200 and cluster.call("SET", name, name.ljust(100_000)) == "OK":
+            written.append(name)
+
+    wait_until(lambda: write_one() or node not in cluster.copies(), "the node to be left out")
+    assert "disk" in {problem["kind"] for problem in node.admin("STATUS")["problems"]}
+    assert cluster.call("SET", "meanwhile", 1) == "OK"
+    filler.unlink()
+    cluster.wait_healthy()
+    cluster.wait_identical()
+    assert written and all(cluster.call("GET", name) == name.ljust(100_000) for name in written)
 
 
 def test_rings_do_not_outlast_their_use(make_cluster, folder):
