@@ -46,14 +46,15 @@ struct Agent::Parts {
   Context context;
   Publisher publisher{context};
   Gossip gossip;
-  Detector detector{context};
+  Herald herald{context};
+  Detector detector{context, herald};
   Ledger ledger{context};
   Voter voter{context, ledger, gossip};
   Renewer renewer{context, ledger, gossip, detector};
   Settler settler{context};
   Ballot ballot{context};  // On this node's own shard.
   Home home{context, ballot};
-  Keeper keeper{context, ballot, home, detector};
+  Keeper keeper{context, ballot, home, detector, herald};
   Steward steward{context};
   Occupant occupant{context};
   Desk desk{context, ledger, gossip, detector};
@@ -183,6 +184,7 @@ void Agent::Parts::pass() {
     home.turn();
     publisher.refresh();
     detector.turn();
+    herald.turn();
     keeper.turn();
     renewer.turn();
     settler.turn();
@@ -198,10 +200,12 @@ void Agent::Parts::pass() {
   ledger.turn();
 }
 
-// A rack's loss changes the map a hundred times in a moment. Other shards' changes are passed on in batches.
+// A rack's loss changes the map a hundred times in a moment. Other shards' changes are passed on in batches,
+// and in larger ones while no slot has a new owner.
 void Agent::Parts::flag_routing() {
+  const Duration pace = std::exchange(context.rerouted, false) ? 30us : 300us;
   if (routed.changed(context.map))
-    route_at = std::min<Instant>(route_at, routed_at + 30us * context.map.nodes().size());
+    route_at = std::min<Instant>(route_at, routed_at + pace * context.map.nodes().size());
   if (!context.out.routing_changed && !context.due(route_at)) return;
   context.out.routing_changed = true;
   route_at = kNever;

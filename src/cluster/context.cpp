@@ -141,6 +141,7 @@ bool Context::learn(const Record& record) {
          .node = record.primary().node,
          .epoch = record.epoch});
   }
+  rerouted |= !known || known->tenure != record.tenure || known->slots != record.slots;
   map_unsaved = true;
   return map.merge(record);
 }

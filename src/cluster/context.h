@@ -55,9 +55,10 @@ class Context {
   Courier courier{*this};
 
   std::uint64_t top_round =
-      0;                 // Used by this run's ballots or seen in a refusal, so that none is used twice (S8).
-  Instant last_heard;    // From any other node of the cluster.
-  Instant last_trouble;  // A node failed, came back or restarted.
+      0;                  // Used by this run's ballots or seen in a refusal, so that none is used twice (S8).
+  Instant last_heard;     // From any other node of the cluster.
+  Instant last_trouble;   // A node failed, came back or restarted.
+  bool rerouted = false;  // A record that was just learned changes who serves some slot.
   bool map_unsaved = false;   // It has changed in a way that is worth having after a restart.
   bool mate_unsaved = false;  // It has news of a shard-mate's new life, which S14 may need after a power cut.
 

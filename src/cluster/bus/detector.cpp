@@ -130,22 +130,14 @@ void Detector::declare(const NodeEntry& entry, const Tally& reports) {
                 .seats = static_cast<unsigned>(roll.seats.size())});
   const NodeEntry failed = entry.with(NodeEntry::Standing::kFailed);
   context_.learn(failed);
-  const std::vector<NodeId> concerned = context_.mates();
-  if (std::ranges::find(concerned, failed.id) == concerned.end()) {
-    announce_at_ = context_.now;
-    watch_mates_of(failed);
-  } else {
-    context_.send(concerned, News{.nodes = {failed}});
-  }
-  unannounced_.push_back(failed);
-  // A record usually follows at once, and one broadcast then carries both.
-  announce_at_ = std::min<Instant>(announce_at_, context_.now + 50ms + 2ms * roll.seats.size());
+  herald_.failed(failed);
+  watch_mates_of(failed);
 }
 
-// A stranger found it first, which suggests that its whole shard has died.
+// If a stranger found it first, its whole shard may have died.
 void Detector::watch_mates_of(const NodeEntry& failed) {
   const Record* record = context_.map.recorded(failed.id);
-  if (!record) return;
+  if (!record || record == context_.home_record()) return;
   for (const Member& member : record->in_sync) {
     const NodeEntry* entry = context_.map.node(member.node);
     if (!entry || !entry->alive() || entry->id == context_.id) continue;
@@ -154,11 +146,6 @@ void Detector::watch_mates_of(const NodeEntry& failed) {
     mate.until = context_.now + 3 * context_.options.node_timeout;
     mate.knock_at = std::min(mate.knock_at, context_.now + kKnockAfter);
   }
-}
-
-std::vector<NodeEntry> Detector::take_unannounced() {
-  announce_at_ = kNever;
-  return std::exchange(unannounced_, {});
 }
 
 bool Detector::busy() const {
@@ -273,11 +260,6 @@ void Detector::turn() {
   });
   for (auto& [key, watch] : watches_) tend(watch);
   witness_.turn(punctual_since_);
-  if (context_.due(announce_at_)) {
-    News news{.nodes = take_unannounced()};
-    for (const NodeEntry& entry : news.nodes) context_.send(entry.id, News{.nodes = {entry}});
-    context_.broadcast(news, Reach::kVoters);
-  }
 }
 
 }  // namespace quorate::cluster

@@ -7,6 +7,7 @@
 #include <optional>
 #include <vector>
 
+#include "cluster/bus/herald.h"
 #include "cluster/bus/suspicion.h"
 #include "cluster/bus/witness.h"
 #include "cluster/context.h"
@@ -15,8 +16,8 @@ namespace quorate::cluster {
 
 class Detector {
  public:
-  explicit Detector(Context& context)
-      : context_(context), next_random_(context.now), punctual_since_(context.now) {}
+  Detector(Context& context, Herald& herald)
+      : context_(context), herald_(herald), next_random_(context.now), punctual_since_(context.now) {}
 
   void on(const Sender& from, const Probe& probe);
   void on(const Sender& from, const NotHere& not_here);
@@ -31,8 +32,6 @@ class Detector {
   bool busy() const;  // Some node is under suspicion here, so more FAILs may be on their way.
   // This node has asked the whole roll about that mate, for the first time, and a FAIL is now likely.
   bool expects_fail(const NodeId& mate);
-  // The FAILs declared here and not yet broadcast. The caller takes on that duty.
-  std::vector<NodeEntry> take_unannounced();
 
  private:
   struct Watch {
@@ -66,6 +65,7 @@ class Detector {
   void declare(const NodeEntry& entry, const Tally& reports);
 
   Context& context_;
+  Herald& herald_;
   Witness witness_{context_};
   std::map<std::uint64_t, Watch> watches_;  // By key_of.
   Revision revision_;
@@ -73,8 +73,6 @@ class Detector {
   Instant next_random_;
   Instant punctual_since_;
   Instant wary_until_{};  // Each false alarm moves it on.
-  std::vector<NodeEntry> unannounced_;
-  Instant announce_at_ = kNever;
 };
 
 }  // namespace quorate::cluster

@@ -181,15 +181,7 @@ void Keeper::finish_ballot() {
   if (ballot_.step() != Step::kChosen) return;
   const Record& record = ballot_.claimed();
   ballot_.publish(std::exchange(events_, {}));
-  // Before learning it, so that a copy that it drops is among the first to hear.
-  const News news{detector_.take_unannounced(), {record}};
-  const Record* last = context_.home_record();
-  const bool reroutes = !last || last->tenure != record.tenure || last->slots != record.slots;
-  context_.broadcast(news, reroutes ? Reach::kEveryone : Reach::kVoters);
-  for (const Member& member : record.in_sync) {
-    if (!reroutes && !last->find(member.node)) context_.send(member.node, news);
-  }
-  for (const NodeEntry& failed : news.nodes) context_.send(failed.id, news);
+  herald_.chosen(record);
   context_.learn(record);
 }
 

@@ -18,13 +18,14 @@ namespace quorate::cluster {
 
 class Keeper {
  public:
-  Keeper(Context& context, Ballot& ballot, Home& home, Detector& detector)
+  Keeper(Context& context, Ballot& ballot, Home& home, Detector& detector, Herald& herald)
       : holds(context),
         requests(context),
         context_(context),
         ballot_(ballot),
         home_(home),
-        detector_(detector) {}
+        detector_(detector),
+        herald_(herald) {}
 
   Holds holds;
   Requests requests;
@@ -61,6 +62,7 @@ class Keeper {
   Ballot& ballot_;
   Home& home_;
   Detector& detector_;
+  Herald& herald_;
   std::vector<Event> events_;  // Of the claim that is out.
   bool wants_mark_ = false;
   Epoch lonely_in_;
