@@ -37,4 +37,6 @@ is the 32 highest numbers seen. A datagram that 32 later ones overtake is droppe
 
 ## Cost
 
-The first datagram between two runs takes one more round trip, and is sent three times in all.
+At first, the first datagram between two runs took one more round trip, and was sent three times in all. In a rack loss that is most datagrams,
+since an heir has never spoken to most voters. A run's name is now its run id, which every map already holds, so only a seed or a
+node that has just restarted still bounces.

@@ -33,3 +33,12 @@ sixtieth of it at 500 seats. Voters learn from other nodes' false alarms, so pri
 
 Three cores are about what 540 idle nodes need for their routine probes, so that row shows the limit, not the fix.
 The 1,500-node run on separate machines has not been repeated.
+
+## The jury alone was not enough, and it had a price
+
+Once the simulator's hosts had a limit of packets, a rack kill at 1,500 nodes with the jury took 5.0 s and raised 6,673 suspicions:
+the storm ended, but slowly. [Couriers](couriers.md) keep it from starting, and cut a false check of the whole roll to about three packets a host.
+
+Nodes also turned wary far too soon. With 1% loss and a few false alarms a minute, true suspicions went to the jury, and a paused rack's
+last ballot came after 0.99 s. It comes after 0.74 s now that wariness takes two alarms of a node's own, or ten a second of others'.
+`Jury.*` in tests/sim/stories counts the checks with a jury and without.

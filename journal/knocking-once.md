@@ -34,4 +34,4 @@ the shard's first write.
 ## At 1,500 nodes
 
 The same test did not recover. Live nodes were suspected 170 times in the first second, and then 800 to 1,000 times a second
-for as long as it ran. Each suspicion asks the whole roll, so lost packets cause more packets. [The jury](jury-before-the-roll.md) is the answer to that; it has not been tried at this size.
+for as long as it ran. Each suspicion asks the whole roll, so lost packets cause more packets. [The jury](jury-before-the-roll.md) and [couriers](couriers.md) are the answer to that.
