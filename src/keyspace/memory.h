@@ -8,7 +8,6 @@
 #include <cstring>
 #include <new>
 #include <string>
-#include <vector>
 
 #include "keyspace/heap/heap.h"
 
@@ -64,7 +63,5 @@ struct Allocator {
 };
 
 using Bytes = std::basic_string<char, std::char_traits<char>, Allocator<char>>;
-template <typename T>
-using Vector = std::vector<T, Allocator<T>>;
 
 }  // namespace quorate::keyspace

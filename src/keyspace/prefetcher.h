@@ -22,13 +22,7 @@ class Prefetcher {
   bool full() const { return count_ == lookups_.size(); }
 
   // It must not be full. Returns the key's hash.
-  std::uint64_t add(Slot slot, std::string_view key) {
-    prefetch(&store_.slot(slot));
-    Lookup& lookup = lookups_[count_++];
-    lookup.slot = slot;
-    lookup.member_count = 0;
-    return lookup.hash = hash_key(key);
-  }
+  std::uint64_t add(Slot slot, std::string_view key);
   // A member that will be looked for in the value of the last key added, kMostMembers at most.
   void add_member(std::string_view name) {
     Lookup& lookup = lookups_[count_ - 1];
@@ -48,6 +42,10 @@ class Prefetcher {
     std::uint8_t member_count;
     std::array<std::uint64_t, kMostMembers> members;
   };
+
+  const ItemTable& table(const Lookup& lookup) const { return store_.slot(lookup.slot).table; }
+  void fetch_bucket(std::size_t index) const;
+  void fetch_item(std::size_t index) const;
 
   const Store& store_;
   std::size_t count_ = 0;

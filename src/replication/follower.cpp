@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/testing.h"
-#include "replication/trial.h"
 
 namespace quorate::replication {
 namespace {
@@ -175,7 +174,7 @@ Instant Follower::apply(Instant now, bool ack_is_queued) {
   if (stream.applied >= stream.commit) return kNever;
   const std::uint64_t waiting = stream.commit - stream.applied;
   const std::size_t step = context_.options.step_bytes();
-  if (waiting < step / kTrialApply && now < applied_at_ + kApplyEvery) return kNever;
+  if (waiting < step / 4 && now < applied_at_ + kApplyEvery) return kNever;
   if (ack_is_queued && waiting < 4 * step) return now;  // The acknowledgement leaves first.
 
   applied_at_ = now;

@@ -13,6 +13,7 @@ struct Options {
   Duration abdicate_after = 3s;  // When all followers are this late, the primary asks one to take over.
   Duration fresh_for = 500ms;  // With no confirmed round for this long, a primary confirms before executing.
   Duration round_gap = 250us;  // While a round is in flight, commands gather this long for the next.
+  unsigned round_crowd = 8;    // If this many have gathered, they do so even after that round has ended.
   unsigned rounds_in_flight = 8;             // Further commands share the next batch.
   std::size_t frame_bytes = 256 << 10;       // The most stream or snapshot in one frame; 512 KiB at most.
   std::size_t unconfirmed_bytes = 32 << 20;  // Past this, writes wait.

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/testing.h"
-#include "replication/trial.h"
 
 namespace quorate::replication {
 
@@ -39,11 +38,13 @@ bool Rounds::seal(Instant now) {
 
 Instant Rounds::seal_at() const {
   const Options& options = context_.options;
-  if (in_flight_.empty() && crowd_ < kTrialCrowd) return wanted_ ? sealed_at_ : sealed_at_ + options.fresh_for / 2;
+  // A crowd shows that more commands are on their way. A client that waits for each reply never makes one.
+  if (in_flight_.empty() && crowd_ < options.round_crowd)
+    return wanted_ ? sealed_at_ : sealed_at_ + options.fresh_for / 2;
   if (!wanted_ || in_flight_.size() >= options.rounds_in_flight) return kNever;
   const std::uint64_t bytes = context_.copy.end() - sealed_end_;
   if (bytes == 0 && std::ranges::any_of(in_flight_, &Sealed::empty)) return kNever;
-  return bytes >= options.step_bytes() / 4 ? sealed_at_ : sealed_at_ + options.round_gap + Duration(kTrialGap);
+  return bytes >= options.step_bytes() / 4 ? sealed_at_ : sealed_at_ + options.round_gap;
 }
 
 Instant Rounds::due() const {
