@@ -15,7 +15,7 @@ constexpr std::size_t kStepParts = 128;
 constexpr Duration kIdleWait = 100ms;
 constexpr Duration kLongestBusyWait = 20ms;
 // The wait halves for each 1/32 of the keys seen that were due, this many times at most.
-constexpr std::size_t kMaxHalvings = 8;
+constexpr std::size_t kMaxHalvings = 6;
 
 }  // namespace
 

@@ -16,6 +16,10 @@ namespace {
 using replication::Gate;
 
 constexpr Duration kHousekeepEvery = 1s;
+// A thread that never sleeps delays those that it wakes, which the kernel likes to put on the same core.
+constexpr Duration kPauseInFreeing = 250us;
+// Expiry makes up for this much of a long turn, so that it keeps pace with a node that is never idle.
+constexpr Duration kMostExpiryArrears = 1ms;
 constexpr Duration kWaitForHubs = 250ms;
 // The kernel takes about ten milliseconds to free this much.
 constexpr std::size_t kHeapWorthKeeping = 32 << 20;
@@ -183,15 +187,15 @@ void Server::follow_view() {
 }
 
 Instant Server::tend_keyspace(Instant now) {
-  if (now >= next_expiry_ && replica.leading()) {
+  while (now >= next_expiry_ && replica.leading()) {
     follow_view();
     data.begin(0, os::unix_micros() / 1000);
-    next_expiry_ = now + data.expire_step([&](Slot slot) {
+    next_expiry_ = std::max(next_expiry_, now - kMostExpiryArrears) + data.expire_step([&](Slot slot) {
       return importers.use_count() == 1 && replica.gate(slot, true, now) == Gate::kOpen;
     });
     if (const std::string_view entries = data.end(); !entries.empty()) replica.executed(entries);
   }
-  if (data.free_step()) return now;
+  if (data.free_step()) return now + kPauseInFreeing;
   return std::min(defragmenter.step(now), replica.leading() ? next_expiry_ : kNever);
 }
 

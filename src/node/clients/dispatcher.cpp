@@ -76,7 +76,9 @@ std::size_t Dispatcher::on_input(Connection& client, std::string_view input) {
     read_end_ = client.position + input.size();
     unread_counted_ = false;
     const bool browses = client.position == 0 && http::is_request(input);
+    held_.begin_pipeline(client);
     consumed = browses ? serve_http(client, input) : run_requests(client, input);
+    held_.end_pipeline();
     reading_ = nullptr;
     stats_.client_bytes_in += consumed;
   }

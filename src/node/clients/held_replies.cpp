@@ -17,9 +17,8 @@ void HeldReplies::release(replication::Round round, Instant now) {
   for (; !replies_.empty() && replies_.front().round <= released_; replies_.pop_front()) {
     const Reply& reply = replies_.front();
     --reply.client->held;
-    if (reply.client->is_open()) reply.client->release(reply.size);
+    let_go(*reply.client, reply.size);
     if (reply.kind != Kind::kFree) stats_.confirmation_wait.add(now - reply.since);
-    stats_.client_bytes_out += reply.size;
   }
 }
 

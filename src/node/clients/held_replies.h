@@ -5,6 +5,7 @@
 #include <functional>
 #include <optional>
 #include <string>
+#include <utility>
 
 #include "node/clients/connection.h"
 #include "node/stats.h"
@@ -20,13 +21,21 @@ class HeldReplies {
   void hold(Connection& client, std::size_t size, replication::Round round, std::optional<Slot> slot,
             bool wrote, Instant now) {
     if (round <= released_) return pass(client, size);
+    if (&client == gathering_ && gathered_ != 0)
+      add(client, std::exchange(gathered_, 0), round, kNoSlot, Kind::kFree, {});
     add(client, size, round, slot.value_or(kNoSlot), wrote ? Kind::kWrite : Kind::kRead, now);
   }
   // For output that depends on no data.
   void pass(Connection& client, std::size_t size) {
     if (client.held > 0) return add(client, size, {}, kNoSlot, Kind::kFree, {});
-    stats_.client_bytes_out += size;
-    client.release(size);
+    &client == gathering_ ? void(gathered_ += size) : let_go(client, size);
+  }
+  // Between these two calls, free replies wait for a held one that follows them. So a pipeline that begins
+  // with MULTI or WATCH is answered in one packet.
+  void begin_pipeline(Connection& client) { gathering_ = &client; }
+  void end_pipeline() {
+    Connection& client = *std::exchange(gathering_, nullptr);
+    if (gathered_ != 0) let_go(client, std::exchange(gathered_, 0));
   }
 
   void release(replication::Round round, Instant now);
@@ -53,11 +62,17 @@ class HeldReplies {
     ++client.held;
     replies_.emplace_back() = {&client, round, now, static_cast<std::uint32_t>(size), slot, kind};
   }
+  void let_go(Connection& client, std::size_t size) {
+    stats_.client_bytes_out += size;
+    if (client.is_open()) client.release(size);
+  }
   void doubt_reads_before_writes();
 
   Stats& stats_;
   std::deque<Reply> replies_;  // Rounds never decrease along it, free replies aside.
   replication::Round released_;
+  Connection* gathering_ = nullptr;
+  std::size_t gathered_ = 0;
 };
 
 }  // namespace quorate::node
