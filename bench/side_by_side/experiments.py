@@ -1,6 +1,10 @@
 """The rows that measure something other than throughput: memory, catch-up, and latency under disturbance."""
 
+import contextlib
+import functools
+import itertools
 import random
+import resource
 import time
 from collections.abc import Callable, Iterable
 
@@ -9,58 +13,87 @@ from harness import Connection, wait_until
 from .load import Figures, Load, Setup
 from .servers import Shard
 
-Command = tuple[object, ...]
 CUSTOMER_RATE = "--rate 11000"
+IDLE_CONNECTIONS = 5000
 
 
-def key(number: int) -> str:
-    return f"key:{number:016}"
+def words(*arguments: object) -> str:
+    return "".join([f"${len(text)}\r\n{text}\r\n" for text in map(str, arguments)])
 
 
-def string(number: int, size: int = 100) -> Command:
-    return ("SET", key(number), "v" * size)
+def command(*arguments: object) -> str:
+    return f"*{len(arguments)}\r\n{words(*arguments)}"
 
 
-def string_with_ttl(number: int, size: int = 100) -> Command:
-    return (*string(number, size), "EX", 86400)
+def on_key(name: str, *arguments: object) -> str:
+    """A command in which % puts the number of a 20-byte key."""
+    return f"*{2 + len(arguments)}\r\n{words(name)}$20\r\nkey:%016d\r\n{words(*arguments)}"
 
 
-def small_hash(number: int, size: int = 100) -> Command:
-    return (
-        "HSET",
-        key(number),
-        *(word for field in range(10) for word in (f"field{field}", "v" * (size // 10))),
-    )
+@functools.cache
+def string(size: int) -> str:
+    return on_key("SET", "v" * size)
 
 
-def write(connection: Connection, commands: Iterable[Command]) -> None:
-    errors = [reply for reply in connection.pipeline(commands) if isinstance(reply, str) and not reply]
-    if errors:
-        raise RuntimeError(errors[0])
+@functools.cache
+def string_with_ttl(size: int) -> str:
+    return on_key("SET", "v" * size, "EX", 86400)
 
 
-def bytes_per_key(make: Callable[[int, int], Command], shard: Shard, setup: Setup) -> Figures:
-    """Churn gives half of the keys other sizes, then deletes those and adds as many new ones."""
+@functools.cache
+def small_hash(size: int) -> str:
+    return on_key("HSET", *(word for field in range(10) for word in (f"field{field}", "v" * (size // 10))))
+
+
+def write(connection: Connection, commands: Iterable[str]) -> None:
+    """Each reply must be one line."""
+    commands = iter(commands)
+    while batch := list(itertools.islice(commands, 2000)):
+        connection.socket.sendall("".join(batch).encode())
+        replies = b"\n"
+        while replies.count(b"\n") <= len(batch) and b"\n-" not in replies:
+            replies += connection.socket.recv(1 << 16) or b"\n-closed"
+        if b"\n-" in replies:
+            raise RuntimeError(replies.partition(b"\n-")[2][:300].decode())
+
+
+def bytes_per_key(make: Callable[[int], str], times: int, shard: Shard, setup: Setup) -> Figures:
+    """Of `times` the usual keys. Churn gives half of them other sizes, then replaces those with new keys."""
+    keys = times * setup.keys
 
     def settled() -> float:
-        time.sleep(setup.seconds)
-        wait_until(shard.at_rest, "compaction and defragmentation", 300)
         time.sleep(2)
-        return (shard.primary_memory() - empty) / setup.keys
+        wait_until(shard.at_rest, "compaction", 300)
+        wait_until(
+            lambda: "defrag_running:1" not in shard.call(shard.primary, "INFO"), "defragmentation", 300
+        )
+        time.sleep(2)
+        return (shard.primary_memory() - empty) / keys
 
     empty = shard.primary_memory()
+    usual, delete = make(100), on_key("DEL")
     with shard.connect() as connection:
-        write(connection, (make(number, 100) for number in range(setup.keys)))
+        write(connection, (usual % number for number in range(keys)))
         fresh = settled()
-        victims = random.sample(range(setup.keys), setup.keys // 2)
-        write(connection, (make(number, random.randint(20, 200)) for number in victims))
+        victims = random.sample(range(keys), keys // 2)
+        write(connection, (make(random.randint(20, 200)) % number for number in victims))
         random.shuffle(victims)
-        write(
-            connection,
-            (step for number in victims for step in (("DEL", key(number)), make(setup.keys + number, 100))),
-        )
-        assert connection.call("DBSIZE") == setup.keys
+        write(connection, (step for number in victims for step in (delete % number, usual % (keys + number))))
+        assert connection.call("DBSIZE") == keys
     return {"bytes/key": fresh, "after churn": settled()}
+
+
+def bytes_per_connection(shard: Shard, setup: Setup) -> Figures:
+    """Each has run a command and then stays idle. The kernel's own memory for a socket is not counted."""
+    most = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
+    empty = shard.primary_memory()
+    with contextlib.ExitStack() as stack:
+        for _ in range(IDLE_CONNECTIONS):
+            assert stack.enter_context(shard.connect()).call("GET", "absent") is None
+        time.sleep(setup.seconds)
+        grown = shard.primary_memory() - empty
+    return {"bytes/connection": grown / IDLE_CONNECTIONS}
 
 
 def catch_up(shard: Shard, setup: Setup) -> Figures:
@@ -102,7 +135,7 @@ def quiet(connection: Connection, setup: Setup) -> Callable[[], object]:
 
 
 def snapshot(connection: Connection, setup: Setup) -> Callable[[], object]:
-    return lambda: write(connection, [("BGSAVE",)])
+    return lambda: write(connection, [command("BGSAVE")])
 
 
 def growth(connection: Connection, setup: Setup) -> Callable[[], object]:
@@ -111,7 +144,7 @@ def growth(connection: Connection, setup: Setup) -> Callable[[], object]:
     def insert() -> None:
         end, number = time.time() + setup.seconds - 1, 0
         while time.time() < end:
-            write(connection, (("SET", f"{{grow}}{number + step}", "v") for step in range(32)))
+            write(connection, (command("SET", f"{{grow}}{number + step}", "v") for step in range(32)))
             number += 32
 
     return insert
@@ -119,19 +152,20 @@ def growth(connection: Connection, setup: Setup) -> Callable[[], object]:
 
 def mass_expiry(connection: Connection, setup: Setup) -> Callable[[], object]:
     """All the keys share a deadline, which leaves time to write them and falls within the measured span."""
-    deadline = time.time() + 2 + setup.keys / 50000
-    write(connection, ((*string(number), "PXAT", int(deadline * 1000)) for number in range(setup.keys)))
+    deadline = time.time() + 2 + setup.keys / 150000
+    expiring = on_key("SET", "v" * 100, "PXAT", int(deadline * 1000))
+    write(connection, (expiring % number for number in range(setup.keys)))
     time.sleep(max(0.0, deadline - 1.5 - time.time()))
     return lambda: None
 
 
 def huge_delete(connection: Connection, setup: Setup) -> Callable[[], object]:
     fields = (
-        ("HSET", "huge", *(f"f{number}" for number in range(first, first + 200)))
+        command("HSET", "huge", *(f"f{number}" for number in range(first, first + 200)))
         for first in range(0, 4 * setup.keys, 200)
     )
     write(connection, fields)
-    return lambda: write(connection, [("DEL", "huge")])
+    return lambda: write(connection, [command("DEL", "huge")])
 
 
 def tail(disturbance: Disturbance, shard: Shard, setup: Setup) -> Figures:

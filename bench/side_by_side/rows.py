@@ -62,9 +62,10 @@ ROWS = [
         for workload in families.WORKLOADS
         for name, size in families.SIZES.items()
     ),
-    Row("bytes-string", partial(experiments.bytes_per_key, experiments.string)),
-    Row("bytes-ttl", partial(experiments.bytes_per_key, experiments.string_with_ttl)),
-    Row("bytes-hash", partial(experiments.bytes_per_key, experiments.small_hash)),
+    Row("bytes-string", partial(experiments.bytes_per_key, experiments.string, 3)),
+    Row("bytes-ttl", partial(experiments.bytes_per_key, experiments.string_with_ttl, 3)),
+    Row("bytes-hash", partial(experiments.bytes_per_key, experiments.small_hash, 1)),
+    Row("bytes-connection", experiments.bytes_per_connection),
     Row("catch-up", experiments.catch_up),
     Row("tail-quiet", partial(experiments.tail, experiments.quiet)),
     Row("tail-snapshot", partial(experiments.tail, experiments.snapshot)),

@@ -55,8 +55,7 @@ class Shard:
         return True
 
     def at_rest(self) -> bool:
-        pages = [self.call(port, "INFO") for port in self.processes]
-        return not any("aof_rewrite_in_progress:1" in page or "defrag_running:1" in page for page in pages)
+        return not any("aof_rewrite_in_progress:1" in self.call(port, "INFO") for port in self.processes)
 
     def start(self, port: int) -> None:
         (self.folder / str(port)).mkdir(exist_ok=True)
