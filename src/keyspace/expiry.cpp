@@ -35,7 +35,7 @@ Duration Keyspace::expire_step(const std::function<bool(Slot)>& writable) {
   std::size_t seen = 0, due = 0, buckets = 0, slots = 0;
   while (seen < kStepKeys && buckets < kStepBuckets && slots <= kSlotCount) {
     SlotItems& items = store_.slot(sweep_slot_);
-    const bool wanted = sweep_cursor_ != 0 || items.earliest < now_;
+    const bool wanted = sweep_cursor_ != 0 || (items.marked != 0 && items.earliest < now_);
     if (wanted && served_.contains(sweep_slot_) && writable(sweep_slot_)) {
       // The keys that this pass spares, and those written meanwhile, set the bound anew.
       if (sweep_cursor_ == 0) items.earliest = INT64_MAX;

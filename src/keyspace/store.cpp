@@ -1,5 +1,7 @@
 #include "keyspace/store.h"
 
+#include <cstdlib>
+
 #include "base/check.h"
 #include "keyspace/apply.h"
 
@@ -11,13 +13,16 @@ constexpr std::size_t kFreeAtOnce = 32;
 
 }  // namespace
 
-Store::Store() : slots_(kLibrarySlot + 1) {}
+Store::Store() : slots_(static_cast<SlotItems*>(std::calloc(kLibrarySlot + 1, sizeof(SlotItems)))) {
+  QUORATE_CHECK(slots_ != nullptr);
+}
 
 Store::~Store() {
   QUORATE_CHECK(observers_.empty());
   for (Slot slot = 0; slot <= kLibrarySlot; ++slot) drop(slot);
   while (free_step(SIZE_MAX)) {
   }
+  std::free(slots_);
 }
 
 void Store::put(Handle& handle, Type type, UnixMillis deadline, std::string_view payload) {
@@ -77,10 +82,7 @@ void Store::install(Handle& handle, Item* item) {
   SlotItems& items = slots_[handle.slot];
   const UnixMillis deadline = item->next_deadline();
   const bool mark = deadline != kNoDeadline;
-  if (mark) {
-    ++items.marked;
-    items.earliest = std::min(items.earliest, deadline);
-  }
+  if (mark) items.earliest = items.marked++ == 0 ? deadline : std::min(items.earliest, deadline);
   if (handle.item == nullptr) {
     items.table.insert(item, handle.hash, mark);
   } else {

@@ -13,11 +13,12 @@ namespace quorate::keyspace {
 
 using ItemTable = HashTable<Item>;
 
-// One slot's items. Those that may expire, whole or in part, are marked in the table.
+// One slot's items. Those that may expire, whole or in part, are marked in the table. Bytes
+// that are all zero make an empty one.
 struct SlotItems {
   ItemTable table;
   std::size_t marked = 0;
-  UnixMillis earliest = INT64_MAX;  // No marked item has a deadline before this.
+  UnixMillis earliest = 0;  // No marked item has a deadline before this.
 };
 
 // The result of looking a key up, whether or not it was found. Changes made through it keep it valid; any
@@ -84,7 +85,8 @@ class Store {
   void announce_leaving(const Item& item);
   void discard(Object& object);
 
-  std::vector<SlotItems> slots_;
+  // Fresh zeroed memory, so that only the slots that a node uses become resident.
+  SlotItems* const slots_;
   std::deque<std::unique_ptr<Object>> dead_objects_;
   std::deque<ItemTable> dead_tables_;
   std::vector<Observer*> observers_;

@@ -31,6 +31,13 @@ def test_replies_keep_their_order_however_requests_are_cut_up(make_node):
         assert [client.read(), client.read()] == ["OK", "hi"]
 
 
+def test_a_pipeline_that_begins_with_unheld_replies_is_answered_in_one_piece(make_node):
+    with make_node().connect() as client:
+        for n in range(1, 50):
+            client.send(("WATCH", "n"), ("MULTI",), ("INCR", "n"), ("EXEC",), ("PING",))
+            assert client.socket.recv(1000) == b"+OK\r\n+OK\r\n+QUEUED\r\n*1\r\n:%d\r\n+PONG\r\n" % n
+
+
 def test_a_client_may_write_a_whole_pipeline_before_it_reads(make_node):
     node = make_node()
     value = "".join(f"{n:08}" for n in range(2500))
