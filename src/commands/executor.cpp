@@ -3,9 +3,9 @@
 #include <fmt/core.h>
 
 #include "commands/families.h"
-#include "commands/library_slot.h"
 #include "commands/lua/engine.h"
 #include "commands/parts.h"
+#include "commands/scripts/library_slot.h"
 
 namespace quorate::commands {
 namespace {

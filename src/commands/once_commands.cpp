@@ -3,8 +3,8 @@
 // encoded reply.
 #include <xxhash.h>
 
-#include "commands/digest.h"
 #include "commands/families.h"
+#include "commands/keys/digest.h"
 #include "commands/parts.h"
 #include "keyspace/strings.h"
 #include "resp/reply.h"

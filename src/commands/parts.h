@@ -3,12 +3,12 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "commands/access/users.h"
 #include "commands/call.h"
 #include "commands/channels.h"
 #include "commands/executor.h"
 #include "commands/table.h"
 #include "commands/transaction.h"
-#include "commands/users.h"
 #include "commands/waiters.h"
 #include "keyspace/prefetcher.h"
 

@@ -4,7 +4,7 @@
 
 #include "base/check.h"
 #include "base/entry.h"
-#include "keyspace/hashes.h"
+#include "keyspace/hash/hashes.h"
 #include "keyspace/prefetcher.h"
 #include "keyspace/strings.h"
 

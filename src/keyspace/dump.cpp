@@ -1,7 +1,7 @@
 #include "keyspace/dump.h"
 
 #include "keyspace/apply.h"
-#include "keyspace/hashes.h"
+#include "keyspace/hash/hashes.h"
 #include "keyspace/strings.h"
 
 namespace quorate::keyspace {

@@ -2,7 +2,7 @@
 
 #include "base/check.h"
 #include "keyspace/apply.h"
-#include "keyspace/hashes.h"
+#include "keyspace/hash/hashes.h"
 #include "keyspace/snapshot.h"
 #include "keyspace/strings.h"
 

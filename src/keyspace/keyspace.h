@@ -5,7 +5,7 @@
 //   ... a command, a transaction or a script ...
 //   replica.executed(keyspace.end());
 //
-// strings.h, hashes.h and the other types' headers add the operations on values.
+// strings.h, hash/hashes.h and the other types' headers add the operations on values.
 #pragma once
 
 #include <functional>

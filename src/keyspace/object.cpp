@@ -1,6 +1,6 @@
 #include "keyspace/object.h"
 
-#include "keyspace/large_hash.h"
+#include "keyspace/hash/large_hash.h"
 #include "keyspace/list/list.h"
 #include "keyspace/set/set.h"
 #include "keyspace/sorted_set/sorted_set.h"

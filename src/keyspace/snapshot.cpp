@@ -4,7 +4,7 @@
 #include <string>
 #include <utility>
 
-#include "keyspace/packed_hash.h"
+#include "keyspace/hash/packed_hash.h"
 
 namespace quorate::keyspace {
 namespace {

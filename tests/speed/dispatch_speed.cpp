@@ -6,8 +6,8 @@
 #include <functional>
 
 #include "base/check.h"
-#include "commands/digest.h"
 #include "commands/executor.h"
+#include "commands/keys/digest.h"
 #include "keyspace/keyspace.h"
 #include "os/clock.h"
 #include "quiet_host.h"

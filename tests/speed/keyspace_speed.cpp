@@ -1,6 +1,6 @@
 // Times the keyspace with no server around it: keyspace_speed KEYS SLOTS
 #include "base/check.h"
-#include "keyspace/hashes.h"
+#include "keyspace/hash/hashes.h"
 #include "keyspace/prefetcher.h"
 #include "keyspace/strings.h"
 #include "measure.h"
@@ -106,7 +106,7 @@ class Benchmark {
       }
       stream_.clear();
       steps_.time([&] {
-        Prefetcher prefetcher(db_.store());
+        keyspace::Prefetcher prefetcher(db_.store());
         for (std::size_t i = 0; prefetch && i < kBatch; ++i) prefetcher.add(slots[i], keys[i].text());
         prefetcher.run();
         for (std::size_t i = 0; i < kBatch; ++i) {

@@ -4,7 +4,7 @@
 
 #include <cmath>
 
-#include "commands/digest.h"
+#include "commands/keys/digest.h"
 #include "commands/lua/conversion.h"
 #include "commands/parts.h"
 

@@ -1,5 +1,5 @@
 #include "base/entry.h"
-#include "commands/digest.h"
+#include "commands/keys/digest.h"
 #include "unit/commands/fixture.h"
 
 namespace quorate::commands {

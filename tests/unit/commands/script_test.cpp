@@ -1,7 +1,7 @@
 #include <fmt/core.h>
 
 #include "base/entry.h"
-#include "commands/digest.h"
+#include "commands/keys/digest.h"
 #include "unit/commands/fixture.h"
 
 namespace quorate::commands {

@@ -3,7 +3,7 @@
 #include <map>
 #include <thread>
 
-#include "keyspace/hashes.h"
+#include "keyspace/hash/hashes.h"
 #include "keyspace/heap/defragmenter.h"
 #include "keyspace/strings.h"
 

@@ -8,7 +8,7 @@
 
 #include "base/entry.h"
 #include "keyspace/dump.h"
-#include "keyspace/hashes.h"
+#include "keyspace/hash/hashes.h"
 #include "keyspace/strings.h"
 
 namespace quorate::keyspace {

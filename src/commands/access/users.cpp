@@ -1,4 +1,4 @@
-#include "commands/users.h"
+#include "commands/access/users.h"
 
 #include <fmt/format.h>
 
@@ -7,7 +7,7 @@
 #include <stdexcept>
 
 #include "commands/arguments.h"
-#include "commands/digest.h"
+#include "commands/keys/digest.h"
 
 namespace quorate::commands {
 namespace {

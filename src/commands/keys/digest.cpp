@@ -1,4 +1,4 @@
-#include "commands/digest.h"
+#include "commands/keys/digest.h"
 
 // The direct functions of this version need no provider, which costs a lookup on each call and much memory.
 #define OPENSSL_API_COMPAT 10101

@@ -1,4 +1,4 @@
-#include "keyspace/field_names.h"
+#include "keyspace/hash/field_names.h"
 
 #include "keyspace/hashing.h"
 

@@ -1,4 +1,4 @@
-#include "keyspace/hashes.h"
+#include "keyspace/hash/hashes.h"
 
 #include <array>
 

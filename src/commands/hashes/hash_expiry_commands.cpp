@@ -1,7 +1,7 @@
 // The hash commands that end in "FIELDS numfields ...", most of which deal with the deadlines of fields.
 #include "commands/deadlines.h"
 #include "commands/families.h"
-#include "commands/hash_key.h"
+#include "commands/hashes/hash_key.h"
 
 namespace quorate::commands {
 namespace {

@@ -4,7 +4,7 @@
 #include <optional>
 #include <set>
 
-#include "keyspace/field.h"
+#include "keyspace/hash/field.h"
 #include "keyspace/hash_table.h"
 #include "keyspace/item.h"
 

@@ -1,12 +1,12 @@
-#include "commands/function_libraries.h"
+#include "commands/scripts/function_libraries.h"
 
 #include <fmt/core.h>
 
 #include <map>
 
-#include "commands/digest.h"
-#include "commands/library_slot.h"
+#include "commands/keys/digest.h"
 #include "commands/lua/engine.h"
+#include "commands/scripts/library_slot.h"
 
 namespace quorate::commands::functions {
 namespace {

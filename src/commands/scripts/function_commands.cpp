@@ -2,12 +2,12 @@
 #include <fmt/core.h>
 
 #include "base/codec.h"
-#include "commands/digest.h"
 #include "commands/families.h"
-#include "commands/function_libraries.h"
-#include "commands/library_slot.h"
+#include "commands/keys/digest.h"
 #include "commands/lua/engine.h"
 #include "commands/parts.h"
+#include "commands/scripts/function_libraries.h"
+#include "commands/scripts/library_slot.h"
 
 namespace quorate::commands {
 namespace {

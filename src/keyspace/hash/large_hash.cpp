@@ -1,4 +1,4 @@
-#include "keyspace/large_hash.h"
+#include "keyspace/hash/large_hash.h"
 
 #include "keyspace/scan_walk.h"
 

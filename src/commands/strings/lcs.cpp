@@ -1,4 +1,4 @@
-#include "commands/lcs.h"
+#include "commands/strings/lcs.h"
 
 #include <algorithm>
 #include <vector>

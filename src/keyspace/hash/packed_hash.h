@@ -9,8 +9,8 @@
 #include <string>
 #include <string_view>
 
-#include "keyspace/field.h"
-#include "keyspace/field_names.h"
+#include "keyspace/hash/field.h"
+#include "keyspace/hash/field_names.h"
 
 namespace quorate::keyspace {
 

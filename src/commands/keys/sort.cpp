@@ -1,11 +1,11 @@
-#include "commands/sort.h"
+#include "commands/keys/sort.h"
 
 #include <algorithm>
 
+#include "commands/access/users.h"
 #include "commands/scan.h"
 #include "commands/session.h"
-#include "commands/users.h"
-#include "keyspace/hashes.h"
+#include "keyspace/hash/hashes.h"
 #include "keyspace/list/list.h"
 #include "keyspace/set/set.h"
 #include "keyspace/sorted_set/sorted_set.h"

@@ -1,8 +1,8 @@
 #include "commands/counters.h"
 #include "commands/deadlines.h"
 #include "commands/families.h"
-#include "commands/lcs.h"
-#include "commands/string_key.h"
+#include "commands/strings/lcs.h"
+#include "commands/strings/string_key.h"
 
 namespace quorate::commands {
 namespace {

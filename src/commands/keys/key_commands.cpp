@@ -2,8 +2,8 @@
 
 #include "commands/deadlines.h"
 #include "commands/families.h"
+#include "commands/keys/sort.h"
 #include "commands/scan.h"
-#include "commands/sort.h"
 #include "keyspace/dump.h"
 
 namespace quorate::commands {

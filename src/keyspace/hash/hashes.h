@@ -4,9 +4,9 @@
 #include <optional>
 #include <span>
 
+#include "keyspace/hash/large_hash.h"
+#include "keyspace/hash/packed_hash.h"
 #include "keyspace/keyspace.h"
-#include "keyspace/large_hash.h"
-#include "keyspace/packed_hash.h"
 
 namespace quorate::keyspace {
 

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "commands/families.h"
-#include "commands/string_key.h"
+#include "commands/strings/string_key.h"
 
 namespace quorate::commands {
 namespace {

@@ -1,6 +1,6 @@
 #include "commands/counters.h"
 #include "commands/families.h"
-#include "commands/hash_key.h"
+#include "commands/hashes/hash_key.h"
 #include "commands/sampling.h"
 #include "commands/scan.h"
 

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "commands/call.h"
-#include "keyspace/hashes.h"
+#include "keyspace/hash/hashes.h"
 
 namespace quorate::commands {
 

@@ -2,11 +2,11 @@
 #include <absl/strings/ascii.h>
 #include <fmt/core.h>
 
-#include "commands/digest.h"
 #include "commands/families.h"
-#include "commands/library_slot.h"
+#include "commands/keys/digest.h"
 #include "commands/lua/engine.h"
 #include "commands/parts.h"
+#include "commands/scripts/library_slot.h"
 #include "keyspace/strings.h"
 
 namespace quorate::commands {

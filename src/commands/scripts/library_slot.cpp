@@ -1,4 +1,4 @@
-#include "commands/library_slot.h"
+#include "commands/scripts/library_slot.h"
 
 #include <fmt/format.h>
 
