@@ -1,6 +1,7 @@
 // quorate reshard.
 #include <fmt/core.h>
 
+#include <numeric>
 #include <thread>
 
 #include "cli/target.h"
@@ -31,7 +32,10 @@ tools::Weights weigh(const Options& options, const tools::Access& access) {
   fmt::print("Measuring each slot's {}\n", options.by);
   tools::Weights weights =
       options.by == "data" ? tools::weigh_data(map, access) : tools::weigh_load(map, access, kLoadWindow);
-  for (std::uint64_t& weight : weights) ++weight;  // So that unused slots are spread too.
+  // Unused slots get a weight too, so that they are spread, but together a hundredth of the whole at most.
+  const std::uint64_t total = std::reduce(weights.begin(), weights.end());
+  const std::uint64_t scale = 100 * kSlotCount / (total + 1) + 1;
+  for (std::uint64_t& weight : weights) weight = weight * scale + 1;
   return weights;
 }
 

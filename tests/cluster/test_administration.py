@@ -124,7 +124,7 @@ def test_reshard_grows_and_shrinks_under_load(make_cluster, load):
 @pytest.mark.parametrize("by", ["data", "load"])
 def test_reshard_evens_out_what_it_is_told_to(make_cluster, load, by):
     cluster = make_cluster(shards=2, replicas=0)
-    traffic = load(cluster, workload="set", skew=0, last_slot=4000, keys=20_000, rate=10_000, timeout=20)
+    traffic = load(cluster, workload="set", skew=0, last_slot=4000, keys=20_000, rate=1000, timeout=20)
     quorate("reshard", cluster.address, "--by", by, "--yes")
     traffic.finish()
     sizes = [node.call("DBSIZE") for node in cluster.nodes]

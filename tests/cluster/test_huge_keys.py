@@ -7,7 +7,8 @@ import pytest
 
 @pytest.mark.slow
 def test_a_slow_command_causes_no_failover_or_eviction(make_cluster):
-    cluster = make_cluster(shards=1, evict_after=500)
+    # Each command waits while the replicas repeat the one before it, however long that takes here.
+    cluster = make_cluster(shards=1, evict_after=500, hold_time="5min")
     with cluster.primary().connect(timeout=300) as connection:
         for batch in range(1500):
             members = [word for n in range(1000) for word in (random.random(), f"{batch * 1000 + n:040}")]
