@@ -23,8 +23,8 @@ struct Local {
   bool draining = false;
   bool reassigned = false;
   Tenure abdicated;
-  std::uint64_t least_version =
-      0;  // Records name this node at it, perhaps by a run that an old folder has forgotten.
+  // Records name this node at it, perhaps by a run that an old folder has forgotten.
+  std::uint64_t least_version = 0;
 };
 
 enum class Reach {
@@ -54,11 +54,11 @@ class Context {
   std::deque<std::pair<Sender, Message>> loopback;  // Sent to this node by itself.
   Courier courier{*this};
 
-  std::uint64_t top_round =
-      0;                  // Used by this run's ballots or seen in a refusal, so that none is used twice (S8).
-  Instant last_heard;     // From any other node of the cluster.
-  Instant last_trouble;   // A node failed, came back or restarted.
-  bool rerouted = false;  // A record that was just learned changes who serves some slot.
+  // Used by this run's ballots or seen in a refusal, so that none is used twice (S8).
+  std::uint64_t top_round = 0;
+  Instant last_heard;         // From any other node of the cluster.
+  Instant last_trouble;       // A node failed, came back or restarted.
+  bool rerouted = false;      // A record that was just learned changes who serves some slot.
   bool map_unsaved = false;   // It has changed in a way that is worth having after a restart.
   bool mate_unsaved = false;  // It has news of a shard-mate's new life, which S14 may need after a power cut.
 
@@ -90,9 +90,9 @@ class Context {
   void send_to_address(const Address& to, const Message& message);
   void reply(const Sender& to, const Message& message) { reply(to, message, header()); }
   void reply(const Sender& to, const Message& message, const Header& as);
-  void broadcast(const Message& message,
-                 Reach reach = Reach::kEveryone);  // To every other live node, this one's shard-mates first.
-  std::vector<NodeId> mates() const;               // The other nodes in this one's record.
+  // To every other live node, this one's shard-mates first.
+  void broadcast(const Message& message, Reach reach = Reach::kEveryone);
+  std::vector<NodeId> mates() const;  // The other nodes in this one's record.
 
   // Merge into the map, and log what an operator would want to know. Each returns whether it was news.
   bool learn(const NodeEntry& entry);

@@ -71,8 +71,8 @@ class Map {
   // Chosen records only.
   const Record* record(ShardId shard) const;
   Epoch epoch(ShardId shard) const;
-  const Record* in_doubt(
-      ShardId shard) const;  // A later record that the roll began with, and that may be chosen.
+  // A later record that the roll began with, and that may be chosen.
+  const Record* in_doubt(ShardId shard) const;
   auto records() const {
     return records_ | std::views::filter([](const Record& record) { return bool(record.epoch); });
   }

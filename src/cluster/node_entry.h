@@ -63,9 +63,8 @@ struct NodeEntry {
   bool in_first_life() const { return life_of(version) == 1; }
   bool forgotten() const { return standing == Standing::kForgotten; }
   bool staying() const { return alive() && !leaving && !draining; }
-  auto age() const {
-    return std::tuple(life_of(version), run, standing, version);
-  }  // The greater replaces the lesser.
+  // The greater replaces the lesser.
+  auto age() const { return std::tuple(life_of(version), run, standing, version); }
   bool supersedes(const Member& held) const { return version >= held.since && copy != held.copy; }
   Member member() const { return {id, copy, version}; }
   std::string name() const { return id.brief() + " (" + address.text() + ")"; }

@@ -3,7 +3,7 @@
 
 #include <set>
 
-#include "cluster/admin/json.h"
+#include "cluster/admin/verbs.h"
 #include "cluster/healing/placement.h"
 #include "cluster/voting/seating.h"
 

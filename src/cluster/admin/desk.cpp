@@ -4,7 +4,7 @@
 
 #include <cctype>
 
-#include "cluster/admin/json.h"
+#include "cluster/admin/verbs.h"
 
 namespace quorate::cluster {
 namespace {
@@ -24,8 +24,6 @@ Json parse_request(const std::string& text) {
   if (!request.is_object()) throw Refused("the argument must be a JSON object");
   return request;
 }
-
-std::string text_of(const Json& json) { return json.dump(-1, ' ', false, Json::error_handler_t::replace); }
 
 auto answer(const Json& json) {
   return [text = text_of(json)] { return std::optional(text); };

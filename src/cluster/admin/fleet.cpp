@@ -3,7 +3,7 @@
 
 #include <numeric>
 
-#include "cluster/admin/json.h"
+#include "cluster/admin/verbs.h"
 #include "cluster/healing/forgetting.h"
 #include "cluster/healing/resharding.h"
 

@@ -6,6 +6,8 @@
 
 namespace quorate::cluster {
 
+std::string text_of(const Json& json) { return json.dump(-1, ' ', false, Json::error_handler_t::replace); }
+
 std::string hex_id(std::uint64_t id) { return fmt::format("{:016x}", id); }
 
 std::uint64_t parse_hex_id(const Json& text) {

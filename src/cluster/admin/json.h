@@ -5,8 +5,7 @@
 #include <stdexcept>
 #include <string>
 
-#include "cluster/admin/roll_call.h"
-#include "cluster/context.h"
+#include "cluster/map.h"
 
 namespace quorate::cluster {
 
@@ -17,19 +16,12 @@ struct Refused : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+std::string text_of(const Json& json);  // Bytes that are no UTF-8, as labels may hold, are replaced.
 std::string hex_id(std::uint64_t id);
 std::uint64_t parse_hex_id(const Json& text);
 Json json_of(const SlotSet& slots);
 Json json_of(const std::vector<NodeId>& nodes);
 std::uint64_t whole_number(const Json& object, const char* field, std::uint64_t least, std::uint64_t most);
 const NodeEntry& named_node(const Map& map, const std::string& name);  // By id, its start, or address.
-
-Json describe_node(const Context& context, bool saved);
-Json describe_cluster(const Context& context, const RollCall* failed_call = nullptr);
-Json describe_events(const Context& context, const Json& request);
-Json create_cluster(Context& context, const Json& request);
-Json drain_nodes(Context& context, const Json& request);
-Json forget_node(Context& context, const Json& request);
-Json reshard(Context& context, const Json& request);
 
 }  // namespace quorate::cluster

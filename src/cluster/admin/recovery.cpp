@@ -117,7 +117,7 @@ std::string Recovery::conclude(const std::string& token) {
                                 {"survivors", std::move(survivors)}});
   }
   const std::string picture =
-      encoded(report["shards"].dump(-1, ' ', false, Json::error_handler_t::replace)) +
+      encoded(text_of(report["shards"])) +
       (lost ? encoded(std::vector(call.present().begin(), call.present().end())) : "");
   report["token"] = hex_id(XXH3_64bits_withSeed(picture.data(), picture.size(), map.cluster.value));
 
@@ -138,7 +138,7 @@ std::string Recovery::conclude(const std::string& token) {
     order_timer_.start(context_.now, 50ms, 200ms);
     turn();
   }
-  return report.dump(-1, ' ', false, Json::error_handler_t::replace);
+  return text_of(report);
 }
 
 // The survivors become a cluster with a new id, so no message of the abandoned side can ever count here.

@@ -3,7 +3,7 @@
 
 #include <set>
 
-#include "cluster/admin/json.h"
+#include "cluster/admin/verbs.h"
 #include "cluster/healing/census.h"
 #include "cluster/healing/resharding.h"
 #include "cluster/shard/succession.h"

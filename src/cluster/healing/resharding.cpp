@@ -6,8 +6,8 @@
 namespace quorate::cluster {
 namespace {
 
-constexpr std::size_t kSlotsPerMove =
-    512;  // Bounds the work that a failure throws away, and the memory held twice.
+// Bounds the work that a failure throws away, and the memory held twice.
+constexpr std::size_t kSlotsPerMove = 512;
 constexpr std::size_t kMovesAtOnce = 16;
 
 SlotSet first_slots(const SlotSet& slots, std::size_t count) {

@@ -36,8 +36,8 @@ class Keeper {
   void on(const Sender& from, const Revive& revive);
   void on(const Sender& from, const Standing& standing);
 
-  void
-  finish_ballot();  // Call before Home::turn, so that the View of a chosen record leaves in the same turn.
+  // Call before Home::turn, so that the View of a chosen record leaves in the same turn.
+  void finish_ballot();
   void turn();
 
  private:

@@ -12,8 +12,7 @@ namespace quorate::cluster {
 // The live in-sync replicas that could lead, in the order in which they stand.
 std::vector<const NodeEntry*> live_heirs(const Map& map, const Record& record);
 
-// Why this restarted node's disk holds every write that its copy in the record acknowledged (S14), or else
-// "".
+// Why this restarted node's disk holds every write that its copy in the record acknowledged (S14), or "".
 std::string_view proof_of_log(const Map& map, const Record& record, const NodeEntry& entry);
 
 // The nodes that have such a proof, the furthest log first.

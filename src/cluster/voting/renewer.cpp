@@ -9,67 +9,11 @@
 namespace quorate::cluster {
 namespace {
 
-constexpr Duration kWaitForElections = 1500ms;  // A renewal stalls ballots, so it lets them finish first.
-constexpr Duration kStagger = 250ms;
-constexpr std::size_t kStaggeredRanks = 4;
 constexpr Duration kPreVoteFor = 1s;
 
+std::vector<NodeId> live_seats(const Map& map) { return silent_seats(map, Tally(map.roll()), false); }
+
 }  // namespace
-
-bool Renewer::elections_pending() const {
-  const Map& map = context_.map;
-  return detector_.busy() || std::ranges::any_of(map.active_records(), [&](const Record& record) {
-           const std::size_t live = map.live_copies(record);
-           return (live > 0 && live < record.in_sync.size()) ||
-                  (live > 1 && map.node(record.primary().node) && map.node(record.primary().node)->draining);
-         });
-}
-
-// The first few live seats go one by one, and the rest far behind them.
-std::size_t Renewer::rank() const {
-  std::size_t rank = 0;
-  for (const Seat& seat : context_.map.roll().seats) {
-    if (seat.node == context_.id || rank == kStaggeredRanks) break;
-    const NodeEntry* entry = context_.map.node(seat.node);
-    if (entry && entry->alive()) ++rank;
-  }
-  return rank;
-}
-
-Duration Renewer::pace() const { return rank() == kStaggeredRanks ? 1s : context_.survey_pace(); }
-
-Duration Renewer::stagger() const {
-  const Roll& roll = context_.map.roll();
-  const Duration step = kStagger + 1ms * roll.seats.size() + 4 * ledger_.latency();
-  return step * rank() + 20ms * (rank() == kStaggeredRanks ? *roll.seat_of(context_.id) : 0);
-}
-
-void Renewer::consider() {
-  const Map& map = context_.map;
-  const Instant now = context_.now;
-  look_at_ = kNever;
-  if (!map.roll().seat_of(context_.id)) return;
-  wanted_ = wanted_seats(map);
-  const bool sealed = ledger_.table().sealed();
-  if (!sealed && (wanted_ == map.roll().seats || context_.cluster_stopping())) {
-    needed_since_ = ripe_since_ = kNever;
-    return;
-  }
-  needed_since_ = std::min(needed_since_, now);
-  if (!sealed && now < needed_since_ + kWaitForElections && elections_pending()) {
-    look_at_ = now + pace();
-    return;
-  }
-  if (ripe_since_ == kNever) ripe_since_ = now;
-  const Instant my_turn = ripe_since_ + stagger() + (sealed ? kStagger + 4 * ledger_.latency() : 0ms);
-  if (now < my_turn) {
-    look_at_ = my_turn;
-    return;
-  }
-  nonce_ = context_.random.nonzero();
-  present_.clear();
-  enter(Step::kPreVote);
-}
 
 void Renewer::enter(Step step) {
   step_ = step;
@@ -77,7 +21,6 @@ void Renewer::enter(Step step) {
   reported_ = 0;
   tally_ = Tally(context_.map.roll());
   start_repeats(timer_, context_);
-  if (step == Step::kIdle) look_at_ = context_.now;
 }
 
 bool Renewer::count(const Sender& from, Tally::Voice voice) {
@@ -170,7 +113,7 @@ void Renewer::finish() {
        .voters = tally_.voters(roll),
        .seats = static_cast<unsigned>(roll.seats.size())});
   // Other nodes learn of it from the header of their next probe.
-  const std::vector<NodeId> old_seats = silent_seats(context_.map, Tally(roll), false);
+  const std::vector<NodeId> old_seats = live_seats(context_.map);
   std::vector<NodeId> new_seats;
   for (const Seat& seat : renewal.seated) {
     if (!roll.seat_of(seat.node)) new_seats.push_back(seat.node);
@@ -179,14 +122,14 @@ void Renewer::finish() {
   context_.send(new_seats, renewal);
   context_.send(old_seats, RenewalChosen{ballot_});
   step_ = Step::kIdle;
-  look_at_ = context_.now + kStagger;
+  rota_.give_way(Rota::kStagger);
 }
 
 void Renewer::on(const Sender& from, const Outbid& outbid) {
   if (step_ < Step::kSealing || from.roll != roll_ || outbid.seal <= ballot_) return;
   QUORATE_PROBE("renewal_outbid");
-  enter(Step::kIdle);
-  give_way(context_.jittered(kStagger));
+  step_ = Step::kIdle;
+  rota_.give_way(context_.jittered(Rota::kStagger));
 }
 
 // A slow step is no reason for the next rank to break in, while it gains answers. A driver that can send but
@@ -194,7 +137,7 @@ void Renewer::on(const Sender& from, const Outbid& outbid) {
 void Renewer::report_progress() {
   if (step_ < Step::kSealing || std::exchange(reported_, tally_.total()) >= tally_.total()) return;
   QUORATE_PROBE("renewal_slow");
-  context_.send(silent_seats(context_.map, Tally(context_.map.roll()), false), Driving{ballot_});
+  context_.send(live_seats(context_.map), Driving{ballot_});
 }
 
 void Renewer::on(const Sender& from, const Driving& driving) {
@@ -202,11 +145,9 @@ void Renewer::on(const Sender& from, const Driving& driving) {
     give_way(longest_repeat(context_.map));
 }
 
-// Another driver is at work: give it `time`, and then a full turn.
 void Renewer::give_way(Duration time) {
   if (step_ == Step::kPreVote) step_ = Step::kIdle;
-  ripe_since_ = context_.now + time;
-  look_at_ = std::min<Instant>(look_at_, context_.now + kStagger);
+  rota_.give_way(time);
 }
 
 void Renewer::repeat() {
@@ -231,24 +172,21 @@ void Renewer::repeat() {
 }
 
 void Renewer::turn() {
-  const Map& map = context_.map;
-  const Instant now = context_.now;
-  if (std::exchange(roll_, map.roll().number) != map.roll().number) {
+  const std::uint64_t roll = context_.map.roll().number;
+  if (std::exchange(roll_, roll) != roll) {
     step_ = Step::kIdle;
-    needed_since_ = ripe_since_ = kNever;
+    rota_.roll_renewed();
   }
   const RenewalBallot seal = ledger_.table().seal;
-  if (std::exchange(seal_seen_, seal) != seal && seal.driver != context_.run) give_way(kStagger);
-  if (revision_.changed(map)) look_at_ = std::min(look_at_, now + pace());
+  if (std::exchange(seal_seen_, seal) != seal && seal.driver != context_.run) give_way(Rota::kStagger);
+  // No quorum is in reach. The first ranks go on trying; the rest would only add noise.
+  if (step_ == Step::kPreVote && context_.due(step_began_ + kPreVoteFor)) give_way({});
 
-  if (step_ == Step::kPreVote && context_.due(step_began_ + kPreVoteFor)) {
-    // No quorum is in reach. The first ranks go on trying; the rest would only add noise.
-    enter(Step::kIdle);
-    ripe_since_ = now;
-  }
-  if (step_ == Step::kIdle && context_.due(look_at_)) {
-    consider();
-    context_.wake_by(look_at_);
+  if (auto wanted = step_ == Step::kIdle ? rota_.due() : std::nullopt) {
+    wanted_ = std::move(*wanted);
+    nonce_ = context_.random.nonzero();
+    present_.clear();
+    enter(Step::kPreVote);
   }
   if (step_ != Step::kIdle) repeat();
 }

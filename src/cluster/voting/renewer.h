@@ -1,22 +1,21 @@
-// Drives a renewal of the roll when its seats are not the wanted ones, or when another driver has left this
-// voter sealed (S11-S13). Every node with a seat runs one; they take turns by rank.
+// Drives a renewal of the roll (S11-S13). Every node with a seat runs one, when its Rota says so.
 #pragma once
 
 #include <map>
 #include <optional>
 #include <set>
 
-#include "cluster/bus/detector.h"
 #include "cluster/bus/gossip.h"
 #include "cluster/context.h"
 #include "cluster/voting/ledger.h"
+#include "cluster/voting/rota.h"
 
 namespace quorate::cluster {
 
 class Renewer {
  public:
   Renewer(Context& context, Ledger& ledger, Gossip& gossip, const Detector& detector)
-      : context_(context), ledger_(ledger), gossip_(gossip), detector_(detector) {}
+      : context_(context), ledger_(ledger), gossip_(gossip), rota_(context, ledger, detector) {}
 
   void on(const Sender& from, const Present& present);
   void on(const Sender& from, const Sealed& sealed);
@@ -28,11 +27,6 @@ class Renewer {
  private:
   enum class Step { kIdle, kPreVote, kSealing, kClaiming };
 
-  void consider();
-  bool elections_pending() const;
-  std::size_t rank() const;
-  Duration pace() const;  // Between looks at a changing map.
-  Duration stagger() const;
   void enter(Step step);
   bool count(const Sender& from, Tally::Voice voice);
   bool wanted_roll_is_viable() const;
@@ -45,15 +39,10 @@ class Renewer {
   Context& context_;
   Ledger& ledger_;
   Gossip& gossip_;
-  const Detector& detector_;
-
-  Revision revision_;
+  Rota rota_;
   RenewalBallot seal_seen_;
-  Instant look_at_ = kNever;
-  Instant needed_since_ = kNever;
-  Instant ripe_since_ = kNever;  // Needed, and with no election left to wait for.
-  std::vector<Seat> wanted_;
 
+  std::vector<Seat> wanted_;
   Step step_ = Step::kIdle;
   std::uint64_t roll_ = 0;
   std::uint64_t nonce_ = 0;
