@@ -39,5 +39,7 @@
 899,
 // An old tombstone passed for word of a third copy.
 200006009,
+// Synced copies waited for a later log whose folder had since been emptied.
+105013556, 140002134,
 // The simulator's own mistakes.
 1275, 214372, 101000650,

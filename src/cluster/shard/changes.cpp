@@ -38,7 +38,7 @@ void admit(const Map& map, Change& change, const Member& member) {
   note(change, "admit", member.node, fmt::format("admitted {} to the in-sync set", map.name(member.node)));
 }
 
-// A replica that asks to go is let go only if the shard can spare it.
+// A replica that asks to go, or that would soon hold up writes, is let go only if the shard can spare it.
 void release_replicas(const Map& map, Change& change) {
   for (const Member& member : std::vector(change.record.in_sync.begin() + 1, change.record.in_sync.end())) {
     const NodeEntry* entry = map.node(member.node);
@@ -46,6 +46,8 @@ void release_replicas(const Map& map, Change& change) {
     if (!entry || copies <= map.min_copies()) continue;
     if (entry->draining) {
       drop(map, change, member, entry->leaving ? "it is stopping" : "it is being drained");
+    } else if (entry->disk_failing) {
+      drop(map, change, member, "its disk is failing");
     } else if (entry->reassigned && copies >= map.copies()) {
       drop(map, change, member,
            entry->shard ? fmt::format("shard {} needs it", entry->shard->value) : "it becomes a spare");

@@ -84,7 +84,8 @@ std::optional<Member> Requests::admissible(const replication::Member& member) co
   const NodeEntry* entry = context_.map.node(member.node);
   const bool evicted = std::ranges::any_of(
       pending_.evictions, [&](const Eviction& eviction) { return eviction.wish.copy == member.copy; });
-  if (!entry || evicted || entry->copy != member.copy || !entry->staying() || entry->shard != context_.home)
+  if (!entry || evicted || entry->copy != member.copy || !entry->staying() || entry->disk_failing ||
+      entry->shard != context_.home)
     return std::nullopt;
   return entry->member();
 }

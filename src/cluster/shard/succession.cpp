@@ -15,18 +15,24 @@ const replication::Remnant* remnant_of(const NodeEntry* entry, const Record& rec
   return found == remnants.end() ? nullptr : &*found;
 }
 
-// Whether the map shows all that is left of the member's copy: its node has restarted and read its disk, or a
-// node was born at its address. One that only moved there says nothing of the folder. Saved maps are rolled
-// back with the logs beside them, and gossip spreads them, so only a run that has spoken to this one is
-// believed.
-bool accounted_for(const Map& map, const Member& member) {
+// Saved maps are rolled back with the logs beside them, and gossip spreads them. So the next two believe only
+// a run that has spoken to this one.
+
+// A node was born at the member's address. One that only moved there says nothing of the folder.
+bool replaced(const Map& map, const Member& member) {
   const NodeEntry* entry = map.node(member.node);
-  if (!entry || life_of(entry->version) < life_of(member.since)) return false;
-  if (entry->supersedes(member) && entry->activity != NodeEntry::Activity::kLoading && map.witnessed(*entry))
-    return true;
-  return !entry->alive() && std::ranges::any_of(map.nodes(), [&](const NodeEntry& other) {
+  if (!entry || entry->alive() || life_of(entry->version) < life_of(member.since)) return false;
+  return std::ranges::any_of(map.nodes(), [&](const NodeEntry& other) {
     return other.alive() && other.in_first_life() && other.address == entry->address && map.witnessed(other);
   });
+}
+
+// The map shows all that is left of the member's copy.
+bool accounted_for(const Map& map, const Member& member) {
+  const NodeEntry* entry = map.node(member.node);
+  const bool has_read_its_disk = entry && !entry->forgotten() && entry->supersedes(member) &&
+                                 entry->activity != NodeEntry::Activity::kLoading && map.witnessed(*entry);
+  return has_read_its_disk || replaced(map, member);
 }
 
 const Member* unaccounted_for(const Map& map, const Record& record) {
@@ -44,7 +50,7 @@ bool is_latest_synced_log(const Map& map, const Record& record, const NodeEntry&
   for (const Member& member : record.in_sync) {
     const NodeEntry* peer = map.node(member.node);
     const replication::Remnant* remnant = remnant_of(peer, record, member);
-    if (!remnant || !(remnant->synced || remnant->complete)) continue;
+    if (!remnant || !(remnant->synced || remnant->complete) || replaced(map, member)) continue;
     if (peer->holding->position > entry.holding->position) return false;
     synced += remnant->synced;
   }

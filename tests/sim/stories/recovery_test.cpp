@@ -108,6 +108,32 @@ STORY(Recovery, SyncedCopiesSoonHearOfTheEmptyNodeThatReplacedTheThird) {
   EXPECT_LT(story.outage(), 4);
 }
 
+STORY(Recovery, SyncedCopiesStopWaitingForALaterLogThatIsLost) {
+  Plan plan{.command_gap = 5ms};
+  plan.replication.ack_after_disk = true;
+  Story story(plan);
+  const Nodes copies = story.copies(0);
+  story.network.impair({copies[0]}, {copies[1], copies[2]}, {kLinkPackets});
+  story.run_for(100ms);
+  for (const NodeNumber node : copies) story.cut_power(node);
+  story.start(copies[0]);
+  story.run_for(2s);
+  story.kill(copies[0]);
+  story.damage(copies[0], Damage::kEmpty);
+  story.heal();
+}
+
+STORY(Recovery, AReplicaWhoseDiskFailsIsDroppedBeforeItHoldsUpWrites) {
+  Story story({.command_gap = 5ms});
+  story.set_disk(story.heir(0), DiskTrouble::kFull, story.plan.sync_time);
+  EXPECT_TRUE(story.run_until([&] { return story.copies(0).size() == 2; }, 200ms));
+  story.run_for(10s);
+  EXPECT_EQ(story.copies(0).size(), 2);
+  EXPECT_EQ(story.events("evict"), 1);
+  for (const NodeNumber node : story.all()) story.set_disk(node, DiskTrouble::kNone, story.plan.sync_time);
+  story.heal();
+}
+
 STORY(Recovery, AnEmptyNodeAtALostOnesAddressIsPutToWorkAtOnce) {
   Story story({});
   const NodeNumber node = story.heir(0);
