@@ -1,0 +1,66 @@
+# Why simulated clusters stayed down
+
+## Problem
+
+A sweep of 1,194,400 small seeds and 460 at 540 nodes lost no write, but in 26 of them the cluster did not recover where
+the design says that it can. Seven of those seeds had been written down. They, and three found since, came to seven
+causes. Each has a story in `tests/sim/stories/recovery_test.cpp` that fails without its fix, except the last, whose fix is in
+replication. The other 19 seeds were not kept, so it is not known that they had the same causes.
+
+| Seeds | Cause | Fix |
+| --- | --- | --- |
+| 3211863, 4533842 | A roll of three kept a node's seat and moved it to the node's newest run, though that run had not saved its id (a full disk, or a kill within a millisecond). The folder then looked rolled back. One really older folder made two, and S13 refused | The seat stays with the old run until the new one can vote |
+| 3928099, 4219367 | A restarted node's take-over was accepted, but no one learned of it. Sixteen more restarts pushed that copy out of the node's list of earlier copies, and a later ballot then confirmed a record that no disk could answer for | A copy marks its log before any claim that puts it into a record, and marked copies are dropped last |
+| 18005, and probably 19008 | After a renewal was cut short, each of 180 voters returned the accepted roll, in about five datagrams. The driver reassembled 32 messages at a time, so each round of asking completed about a dozen | The reassembler is bounded by pieces (4,096) and not by messages |
+| 18005 | Meanwhile the next rank grew impatient every 0.7 s and sealed the roll afresh: 41 rounds in all | A driver that is still gaining answers says so, and the others wait |
+| 899, with an experimental patch | A steward with old news took a dead id for alive. It forgot the new node at that address, and gave the dead id one of five seats that a cold start needs all of | See below |
+| 105013556, 140002134 | Two synced logs deferred to a later third, whose folder was then emptied | A replaced node's log no longer counts |
+| 4813769 | A joining copy had the same window as the primary, so once behind it never caught up | A joiner can outrun the stream |
+
+Seeds 18005 and 19008 pass now, but any change sends a seed down another path, so that shows little. The stories do: one
+of them restarts 150 voters in the middle of a renewal.
+
+## Choices
+
+**Earlier copies.** A longer list only needs a longer crash loop. Ids that follow from one another would fit any number of
+restarts in one entry, but a rolled-back folder would then make an id that had been used, and pass for that copy. The mark
+costs one more sync in a take-over from disk. The list is still bounded: it now takes 15 restarts in a row that each win a
+majority's votes and die before their claim is seen.
+
+**Slow renewals.** Waiting twice as long after each failed round would also end the duel. But rounds pile up during an outage, so the wait
+would be longest just when the cluster can recover. Progress is the better signal, and a driver that cannot hear makes none.
+
+**Dead ids.** Two things were wrong. The steward judged from gossip which of two ids at one address was the live one; the
+node that owns the address knows, so it does the forgetting now. And a renewal seated whoever the driver's map called alive. Requiring every
+newcomer to answer the pre-vote would stall a large roll under packet loss, so only as many must answer as the new roll's cold start needs:
+all of them for a small roll, and none beyond a majority when 25 of 180 seats change.
+
+With that mended, a shard whose missing node is forgotten no longer waits 5 s for it.
+
+## Old news as evidence
+
+Seed 200006009 was a stale read. Synced logs may take over only when every in-sync copy is accounted for, and a tombstone
+counted. Two rolled-back folders held the third node's tombstone from before it came back.
+
+Comparing versions would have stopped that seed, but not its kind: maps are rolled back together with the logs, and gossip
+spreads them to nodes that were not. So a copy is accounted for only by a run that has itself spoken to the node that stands. An empty node
+at a member's address would meet that node only by chance in a large cluster, so it probes the record's other members.
+
+## A side that cannot reach the voters
+
+No FAIL can be declared without a majority, so a cut-off minority's map showed nothing wrong and STATUS said `ok`. So did
+a cluster that had lost its roll.
+
+| Option | Verdict |
+| --- | --- |
+| Note when each voter was last heard | A node hears from two random others a second, so at 180 seats this takes minutes |
+| Report a suspicion that gets no verdict | Voters that can reach the suspect say nothing, so one bad link looks the same |
+| Call the voters at every STATUS | 360 datagrams for each scrape of each node |
+| Call them only if this node has had a suspicion in the last ten timeouts | Chosen. A healthy cluster pays nothing |
+
+## Tombstones
+
+Forgotten nodes stayed in every map for ever, and random probes were spent on them: with 35 tombstones, a cluster of four
+took over 20 s to notice a dead spare. Purging by age needs a clock, and maps that purge at different moments never agree on a
+digest. So tombstones are numbered as they are made, in version bits that they do not need, and every map keeps the
+highest 256. That converges in any order, and changes no file format.
