@@ -126,10 +126,27 @@ class MachineFaults(Faults):
         self.nodes.start(copies[0])
 
     def full_disk(self):
-        filler = self.nodes.fill_disk(self._pick("primary", "replica"))
-        time.sleep(2)
-        self._expect_writes()
-        filler.unlink()
+        with self._disk_full(self._pick("primary", "replica")):
+            time.sleep(2)
+            self._expect_writes()
+
+    def hand_over_past_a_full_disk(self):
+        """One replica asks for the shard while the other holds up its writes."""
+        shard, copies = self._copies()
+        primary = next(node["address"] for node in self.status["nodes"] if node["id"] == shard["primary"])
+        stuck, heir, *_ = (node for node in copies if node != primary)
+        with self._disk_full(stuck):
+            time.sleep(self.rng.uniform(0, 2))
+            self._strike("hand over", heir, None)
+            self._expect_writes()
+
+    @contextlib.contextmanager
+    def _disk_full(self, node):
+        filler = self.nodes.fill_disk(node)
+        try:
+            yield
+        finally:
+            filler.unlink(missing_ok=True)
 
     def broken_disk(self):
         node = self._pick("primary", "replica")
@@ -183,7 +200,7 @@ class MachineFaults(Faults):
                 self._cut_power([node])
                 self.nodes.heal()
             case "fill":
-                repairs.callback(self.nodes.fill_disk(node).unlink, missing_ok=True)
+                repairs.enter_context(self._disk_full(node))
             case "terminate":
                 self.nodes.signal(signal.SIGCONT, node)
                 self.nodes.stop(signal.SIGTERM, node)
