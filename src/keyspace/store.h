@@ -45,6 +45,7 @@ class Store {
 
   Store();
   Store(const Store&) = delete;
+  Store& operator=(const Store&) = delete;
   ~Store();
 
   SlotItems& slot(Slot slot) { return slots_[slot]; }

@@ -9,6 +9,8 @@
 #include <array>
 #include <bit>
 #include <cstdint>
+#include <iterator>
+#include <utility>
 #include <vector>
 
 #include "base/bytes.h"
@@ -72,7 +74,7 @@ class Heap {
     static Slab& of(const void* block) {
       return Header::of(block).slabs[std::bit_cast<std::uintptr_t>(block) / kSlabBytes % kSlabsPerChunk];
     }
-    std::size_t number() const { return this - Header::of(this).slabs.data(); }
+    std::size_t number() const { return std::distance(std::as_const(Header::of(this).slabs).data(), this); }
     char* start() const {
       return reinterpret_cast<char*>(&Header::of(this)) + std::max(number() * kSlabBytes, sizeof(Header));
     }
