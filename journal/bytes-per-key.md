@@ -17,7 +17,8 @@ half of the keys other sizes, then deletes those and adds as many new ones.
 | With a deadline | 146 / 169 | 217 / 264 | 216 / 269 | 140 / 140 |
 | Hash | 183 / 200 | 296 / 364 | 288 / 350 | 172 |
 
-Strings miss the goal after churn, and by a byte when a million keys share the node's buffers.
+Strings missed the goal after churn, and by a byte when a million keys share the node's buffers. Those figures and the
+section on the allocator are from before small blocks left jemalloc for [a heap that moves keys](heap-that-moves-keys.md).
 
 ## Decisions
 
@@ -26,7 +27,7 @@ years. So the typical key fills the 128-byte class exactly with one.
 
 **Expiry has no index.** By arithmetic, a heap or tree costs 12 bytes a key or more, and a write for each `SET EX`. Instead a bit in
 the table marks the items that can expire, and each slot keeps a lower bound of its deadlines. A sweep skips slots whose bound is
-ahead, and waits from 20 ms down to 78 µs between steps of 128 keys, according to how many were due. It removes a key in 195 ns.
+ahead, and waits from 20 ms down to 312 µs between steps of 128 keys, according to how many were due. It removes a key in 195 ns.
 The price is that where few keys are due, they linger: the slowest pace looks at 6,400 keys a second. No command shows them, but
 `DBSIZE` counts them.
 
@@ -51,8 +52,6 @@ Tried and rejected:
 - **A smaller thread cache.** Much of the loss after churn is slabs pinned by blocks in that cache. With 20 blocks a class in place of
   200, churn left 158 bytes a key, and with no cache 152. But mass deletion was about a third slower, on a busy machine, to save about
   11 MB a node.
-
-Nothing moves items out of sparse slabs. A shard that loses most of its keys at random keeps that memory until new keys fill it.
 
 ## Pauses
 

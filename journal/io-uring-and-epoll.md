@@ -70,7 +70,8 @@ regions use them. With a million keys, on the same machine:
 | `tail-growth`, worst latency | 1.9 ms (1.9-2.3) | 2.8 ms (2.4-7.8) |
 
 No gain beyond the noise, and a worse tail, so it was removed. It was not tried on bare metal or with a 17 GB heap,
-where the answer may differ.
+where the answer may differ. They came back later for small blocks, with the first touch on another thread
+([the heap](heap-that-moves-keys.md)).
 
 ## Timers
 

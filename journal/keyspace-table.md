@@ -48,3 +48,14 @@ A replica applies such a write in 278 ns. A snapshot costs 120 ns a key to make 
   against 232 ns. On the quiet one it was 215 against 189 ns, within the range of the runs. It stays for values of several lines.
 - Copying a table in cursor order into one with the same hash secret makes long chains at first: a 5 ms step at 2 million
   fields. Each process has its own secret, so only `COPY` and the like meet it, and they take longer than that anyway.
+
+## Later changes
+
+- **Large hashes had no prefetch for their fields**, though sets and sorted sets did, and nobody had profiled that row. One
+  lookup was 52% of all time in `hset-large`. Commands and replicas now share one `Prefetcher`, which follows up to three fields of
+  a command. With an overwrite in place, the row went from 265,000 (248-276) to 389,000 (385-476) operations per CPU-second.
+- With the field's line prefetched, `memcmp` was still 11%: it reads 32 bytes at once, and so touches the next line. Short keys
+  are now compared a word at a time.
+- Splitting was a third of the time of replaying new keys, since it read every key of the bucket to hash it again. Pointers are
+  aligned to 16 bytes, so three of their bits now hold the next bits of the hash, and only every third split reads keys. A merge
+  finds the earlier bits in the buckets' indexes. Its gain was not timed apart.
