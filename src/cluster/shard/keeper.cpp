@@ -15,6 +15,10 @@ constexpr Duration kAskAgain = 50ms;
 
 using Step = Ballot::Step;
 
+bool keeps_every_copy(const Record& before, const Record& after) {
+  return std::ranges::all_of(before.in_sync, [&](const Member& member) { return after.find(member.copy); });
+}
+
 }  // namespace
 
 void Keeper::on(const Sender&, const Succeed& succeed) {
@@ -114,8 +118,9 @@ void Keeper::consider_ballot() {
   const std::optional<Change> change = change_to(record, make_epoch(map.top_round() + 1, *context_.home));
   const bool standing = change && record && change->record.tenure != record->tenure;
   const bool deposing = standing && vacant_ && !home_.founding();
+  // A drain waits for every copy, so dropping one cannot wait for the drain.
   const bool blocked =
-      holds.yielding() && !holds.yield_overdue() && map.live_copies(*record) == record->in_sync.size();
+      change && holds.yielding() && !holds.yield_overdue() && keeps_every_copy(*record, change->record);
   const bool wanted = change && !blocked && (!deposing || my_turn_to_stand(*record));
   const bool settling = !wanted && !standing && should_settle();
   const bool early = !change && !settling && expects_change();

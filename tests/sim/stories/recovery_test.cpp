@@ -134,6 +134,21 @@ STORY(Recovery, AReplicaWhoseDiskFailsIsDroppedBeforeItHoldsUpWrites) {
   story.heal();
 }
 
+// The primary cannot drain until the stuck replica is dropped.
+STORY(Recovery, AHandOverDoesNotHoldBackAnEviction) {
+  Story story({});
+  const Nodes copies = story.copies(0);
+  story.network.impair({copies[0]}, {copies[2]}, {kLinkPackets});
+  story.run_for(1500ms);
+  for (int asked = 0; asked < 4 && story.primary(0) != copies[1]; ++asked) {
+    story.process(copies[1])->request("FAILOVER", "", nullptr);
+    story.run_for(250ms);
+  }
+  EXPECT_EQ(story.events("evict"), 1);
+  EXPECT_EQ(story.primary(0), copies[1]);
+  story.heal();
+}
+
 STORY(Recovery, AnEmptyNodeAtALostOnesAddressIsPutToWorkAtOnce) {
   Story story({});
   const NodeNumber node = story.heir(0);
