@@ -116,7 +116,10 @@ def show(folders: list[Path], picture: Path | None) -> None:
                 f"The {name} clients from {group[0]['at'] - origin:.0f} s, out for {longest:.0f} ms:", end=" "
             )
             show_load(group)
-    spans.show(origin, faults, reports, events)
+    if gather(folders, "events"):
+        spans.show(origin, faults, reports, events)
+    else:
+        print("No events were recorded, so faults are not judged")
     for group in together(gather(folders, "usage"), gap=0.5):
         print(f"Usage for {group[0]['seconds']:g} s from {group[0]['at'] - origin:.1f} s")
         show_usage(group)
