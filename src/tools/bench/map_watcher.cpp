@@ -9,9 +9,9 @@ namespace quorate::tools::bench {
 namespace {
 
 constexpr Duration kPause = 10ms;
-constexpr Duration kPatience = 100ms;  // For one node. It grows when several in a row are too slow.
+constexpr Duration kPatience = 200ms;  // For one node. It grows when several in a row are too slow.
 constexpr Duration kSameSource = 1s;   // A node that answers may still be cut off, with an old map.
-constexpr Duration kShunFor = 10s;
+constexpr Duration kShunFor = 250ms;   // Workers name a node again at each tick while its trouble lasts.
 
 SlotMap first_map(const Options& options) {
   for (const Address& seed : options.seeds) try {
