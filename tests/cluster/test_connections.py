@@ -112,7 +112,7 @@ def test_limits_give_errors_and_lose_nothing(make_node):
 
 
 def test_clients_that_never_read_are_closed_and_others_are_not(make_node):
-    node = make_node(client_memory="16mb", subscriber_backlog="1mb")
+    node = make_node(client_memory="16mb", subscriber_backlog="1mb", hold_time="30s")
     with node.connect() as healthy, node.connect() as subscriber:
         healthy.call("SET", "k", "x" * 8_000_000)
         hogs = [node.connect() for _ in range(12)]

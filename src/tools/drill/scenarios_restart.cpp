@@ -49,12 +49,30 @@ void cold_start(Drill& drill) {
   }
 }
 
+// A small roll needs every seat's folder for a cold start. While the primaries crowd into one rack, both
+// replicas of a shard may have seats.
+Nodes unseated_replica_of_each(Drill& drill) {
+  Nodes chosen;
+  drill.expect("recovery", "the primaries to spread over the racks", kHealingLimit,
+               [&]() -> std::optional<std::string> {
+                 drill.heal();
+                 chosen.clear();
+                 for (const View::Shard& shard : drill.view().shards) {
+                   const Nodes unseated = shard.replicas() - drill.view().seats;
+                   if (unseated.empty()) {
+                     drill.hold(1s);
+                     return fmt::format("every replica of shard {} has a seat", shard.number);
+                   }
+                   chosen.insert(drill.any_of(unseated));
+                 }
+                 return std::nullopt;
+               });
+  return chosen;
+}
+
 void cold_start_with_bad_folders(Drill& drill, int signal) {
   for (const Folder folder : {Folder::kOlder, Folder::kCorrupt, Folder::kEmpty}) {
-    Nodes spoiled;
-    for (const View::Shard& shard : drill.view().shards) {
-      spoiled.insert(drill.any_of(shard.replicas() - drill.view().seats));
-    }
+    const Nodes spoiled = unseated_replica_of_each(drill);
     drill.fleet.stop(drill.fleet.all(), signal);
     drill.fleet.start(spoiled, folder);
     drill.heal();
