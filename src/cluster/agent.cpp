@@ -272,7 +272,7 @@ Output Agent::turn(Instant now) {
   Parts& parts = *parts_;
   Context& context = parts.context;
   context.now = now;
-  if (parts.wake_at != kNever && now - parts.wake_at > context.options.probe_window() / 2) {
+  if (parts.wake_at != kNever && now - parts.wake_at > context.options.suspect_after() / 2) {
     QUORATE_PROBE("timers_ran_late");
     parts.detector.ran_late();
     context.last_heard = now;

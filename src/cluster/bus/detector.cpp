@@ -34,14 +34,24 @@ Detector::Watch& Detector::watch(const NodeEntry& entry) {
 
 // Routine probes leave together, on a beat of this run's own, so that the thread wakes once for them all.
 Instant Detector::next_beat() const {
-  const Duration interval = context_.options.probe_every();
+  const Duration interval = context_.options.probe_beat();
   const Duration phase(context_.run.value % interval.count());
   return context_.now + interval - (context_.now.time_since_epoch() + phase) % interval;
 }
 
+Instant Detector::overdue_at(Instant heard) const {
+  return heard + context_.options.probe_beat() + context_.options.probe_every() / 2;
+}
+
 bool Detector::troubled(const Watch& watch) const {
-  return watch.refused_at != kNever || watch.knock_at != kNever ||
-         context_.now >= watch.heard + context_.options.probe_every() * 3 / 2;
+  return watch.refused_at != kNever || watch.knock_at != kNever || context_.now >= overdue_at(watch.heard);
+}
+
+// More than troubled, which a replica that is well also is between a probe and its answer.
+bool Detector::absent(const Watch& watch) const {
+  return watch.refused_at != kNever ||
+         context_.now >=
+             (watch.answered ? watch.heard + context_.options.suspect_after() : overdue_at(watch.heard));
 }
 
 bool Detector::leading() const {
@@ -69,13 +79,12 @@ void Detector::on(const Sender& from, const Probe& probe) {
     return;
   }
   // One exchange serves both mates: the primary asks, and a replica does so only when that is late.
-  found->second = {
-      .entry = found->second.entry,
-      .run = from.run,
-      .heard = context_.now,
-      .next_probe = leading() ? next_beat() : context_.now + context_.options.probe_every() * 3 / 2,
-      .mate = true,
-      .answered = true};
+  found->second = {.entry = found->second.entry,
+                   .run = from.run,
+                   .heard = context_.now,
+                   .next_probe = leading() ? next_beat() : overdue_at(context_.now),
+                   .mate = true,
+                   .answered = true};
 }
 
 void Detector::on(const Sender&, const Finding& finding) {
@@ -177,7 +186,7 @@ void Detector::follow_map() {
 }
 
 void Detector::probe_at_random() {
-  next_random_ = next_beat() + (kMatesProbesPerRandom - 1) * context_.options.probe_every();
+  next_random_ = next_beat() + (kMatesProbesPerRandom - 1) * context_.options.probe_beat();
   context_.wake_by(next_random_);
   const auto& nodes = context_.map.nodes();
   if (nodes.size() < 2) return;
@@ -202,7 +211,7 @@ Duration Detector::patience(const Watch& watch) const {
     if (member.node == context_.id) return {};
     if (member.node == watch.entry->id || context_.map.gone(member)) continue;
     const auto other = watches_.find(key_of(member.node));
-    if (other == watches_.end() || !troubled(other->second)) break;
+    if (other == watches_.end() || !absent(other->second)) break;
   }
   return time_to_check(context_, refused);
 }
@@ -218,7 +227,7 @@ void Detector::tend(Watch& watch) {
   }
   const bool refused = watch.refused_at != kNever;
   if (context_.due(watch.next_probe)) {
-    const bool hears = watch.answered && context_.now - watch.heard < 2 * options.probe_every();
+    const bool hears = watch.answered && context_.now - watch.heard < options.suspect_after();
     context_.send(entry.id, make_probe(context_, false, hears));
     watch.next_probe =
         context_.now + (refused ? options.probe_window() : options.probe_every() / (watch.mate ? 2 : 1));
@@ -229,7 +238,7 @@ void Detector::tend(Watch& watch) {
     watch.knock_at = kNever;
   }
 
-  const Instant silent_at = std::max(watch.heard, punctual_since_) + options.probe_window();
+  const Instant silent_at = std::max(watch.heard, punctual_since_) + options.suspect_after();
   const Instant lost_at = std::min(silent_at, watch.refused_at);
   if (context_.due(lost_at) && context_.due(lost_at + patience(watch))) suspect(watch);
 }

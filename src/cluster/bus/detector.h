@@ -54,7 +54,9 @@ class Detector {
   bool leading() const;
   void follow_map();
   Instant next_beat() const;
+  Instant overdue_at(Instant heard) const;
   bool troubled(const Watch& watch) const;
+  bool absent(const Watch& watch) const;
   bool primary_watches(const NodeId& mate) const;
   void probe_at_random();
   void watch_mates_of(const NodeEntry& failed);

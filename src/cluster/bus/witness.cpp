@@ -24,7 +24,7 @@ void Witness::on(const Sender& from, const Check& check) {
   Inquiry& inquiry = inquiries_[key_of(check.node)];
   if (inquiry.run != check.run || inquiry.until <= now)
     inquiry = {.entry = entry, .run = check.run, .since = now, .next_probe = now + window / 2};
-  inquiry.until = now + 2 * window;
+  inquiry.until = now + context_.options.node_timeout;
   std::erase_if(inquiry.askers, [&](const Sender& asker) { return asker.node == from.node; });
   inquiry.askers.push_back(from);
   if (from.courier && from.courier != context_.id) return;

@@ -155,7 +155,7 @@ bool Keeper::prepared_to_claim(Change& change, const Record* base) {
   // would rest on its disk alone. Such a record takes no writes, so little is lost by making sure.
   if (base && base->in_sync.size() > 1 && !entering) {
     if (std::exchange(lonely_in_, base->epoch) != base->epoch) lonely_since_ = context_.now;
-    if (!context_.due(lonely_since_ + context_.options.probe_window())) return false;
+    if (!context_.due(lonely_since_ + context_.options.suspect_after())) return false;
   }
   const replication::HoldId mark = holds.mark_alone();
   if (alone) record.alone = mark;

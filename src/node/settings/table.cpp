@@ -32,7 +32,7 @@ constexpr Setting kSettings[] = {
     {"host", Text{&S::host}, "", "The machine's label for placement. If empty, the machine's name."},
     {"join", Addresses{&S::join}, "", "Nodes to find the cluster through, as host:port. May be repeated."},
 
-    {"node-timeout", Time{&S::node_timeout, 50ms}, "800ms",
+    {"node-timeout", Time{&S::node_timeout, 50ms}, "600ms",
      "How long a silent node lasts before it is failed."},
     {"stall-timeout", Time{&S::stall_timeout, 100ms}, "5s",
      "A node whose data thread is stuck for this long stops answering probes. One that is computing a long "

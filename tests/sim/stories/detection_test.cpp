@@ -11,7 +11,7 @@ STORY(Couriers, KeepARackLossWithinASlowNetwork) {
   for (const Loss loss : {Loss::kKill, Loss::kPause}) {
     const Aftermath aftermath = lose_a_rack({.loss = loss, .capacity = {20'000}, .latency = 5ms});
     SCOPED_TRACE(aftermath.summary());
-    EXPECT_LT(aftermath.outage, loss == Loss::kKill ? 250ms : 800ms);
+    EXPECT_LT(aftermath.outage, loss == Loss::kKill ? 250ms : 650ms);
     EXPECT_LT(aftermath.packets.datagrams, 100'000);
     EXPECT_LT(aftermath.peak_bus_bytes, 1'000'000);
     EXPECT_EQ(aftermath.take_overs, aftermath.primaries_lost);
@@ -46,8 +46,8 @@ unsigned checks_during_false_alarm(const Plan& plan) {
 
 STORY(Jury, SparesTheRollASuspicionThatKeepsProvingFalse) {
   Plan plan{.shards = 60, .keys_per_shard = 1};
-  // Each end asks the whole roll once, and then eight voters every 400 ms or so.
-  EXPECT_LT(checks_during_false_alarm(plan), 2 * (60 + 6 * 8));
+  // Each end asks the whole roll once, and then eight voters every 300 ms or so.
+  EXPECT_LT(checks_during_false_alarm(plan), 2 * (60 + 9 * 8));
   plan.cluster.large_roll = 60;
   EXPECT_GT(checks_during_false_alarm(plan), 2 * 5 * 59);
 }
