@@ -4,6 +4,11 @@
 #include "cluster/bus/gossip.h"
 
 namespace quorate::cluster {
+namespace {
+
+constexpr Duration kSlackLasts = 3s;
+
+}  // namespace
 
 Witness::Inquiry* Witness::find(const NodeId& node, RunId run) {
   const auto found = inquiries_.find(key_of(node));
@@ -45,10 +50,21 @@ void Witness::share_finding(Inquiry& inquiry, bool refused) {
   context_.courier.tell_seated_neighbours(Finding{inquiry.entry->id, inquiry.run, refused});
 }
 
+Duration Witness::slack() const {
+  if (context_.now - slowest_at_ > kSlackLasts) return {};
+  return std::min(2 * slowest_answer_, context_.options.node_timeout);
+}
+
 bool Witness::clear(const NodeId& node, RunId run) {
   Inquiry* inquiry = find(node, run);
   if (!inquiry) return false;
   const bool awaited = !inquiry->askers.empty();
+  // A run that answers long after the report was away, which says nothing of the network.
+  const Duration took = context_.now - inquiry->since;
+  if (2 * took >= slack() && took < context_.options.node_timeout) {
+    slowest_answer_ = took;
+    slowest_at_ = context_.now;
+  }
   share_finding(*inquiry, false);
   inquiries_.erase(key_of(node));
   return awaited;
@@ -76,7 +92,8 @@ bool Witness::tend(Inquiry& inquiry, Instant punctual_since) {
   }
   const Duration window = context_.options.probe_window();
   if (inquiry.refused) share_finding(inquiry, true);
-  const bool lost = inquiry.refused || context_.due(std::max(inquiry.since, punctual_since) + window);
+  const bool lost =
+      inquiry.refused || context_.due(std::max(inquiry.since, punctual_since) + window + slack());
   if (lost) {
     for (const Sender& asker : std::exchange(inquiry.askers, {}))
       context_.reply(asker, Unreachable{entry.id, entry.run});

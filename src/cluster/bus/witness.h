@@ -1,5 +1,5 @@
 // A voter's part in failure detection: asked to check a run, it reports once the run's port has refused or it
-// has been silent for a probe window.
+// has been silent for a probe window. That is longer while other suspects have been slow to answer.
 //
 // A check that comes by a courier is made by that courier for its whole host. The other voters there take its
 // finding, and probe for themselves if it has none halfway through the window.
@@ -42,11 +42,14 @@ class Witness {
   };
 
   Inquiry* find(const NodeId& node, RunId run);
+  Duration slack() const;
   void share_finding(Inquiry& inquiry, bool refused);
   bool tend(Inquiry& inquiry, Instant punctual_since);
 
   Context& context_;
   std::map<std::uint64_t, Inquiry> inquiries_;  // By key_of.
+  Duration slowest_answer_{};                   // Of a suspect, lately.
+  Instant slowest_at_{};
 };
 
 }  // namespace quorate::cluster

@@ -64,6 +64,25 @@ STORY(Jury, PassesOnAStrangersTrueSuspicion) {
   EXPECT_TRUE(story.run_until([&] { return story.events("fail") > 0; }, 5s));
 }
 
+STORY(Witnesses, WaitLongerWhileSuspectsAreSlowToAnswer) {
+  Story story({.shards = 5});
+  const auto stall_past_suspicion = [&](unsigned shard, Duration length) {
+    Process* primary = story.process(story.primary(shard));
+    primary->pause(Process::Part::kBus);
+    story.await("suspect");
+    story.run_for(length);
+    primary->resume(Process::Part::kBus);
+    story.run_for(200ms);
+  };
+  story.run_for(2s);
+  stall_past_suspicion(0, 150ms);
+  stall_past_suspicion(1, 350ms);
+  EXPECT_EQ(story.events("fail"), 0);
+  story.run_for(4s);
+  stall_past_suspicion(2, 350ms);
+  EXPECT_GT(story.events("fail"), 0);
+}
+
 STORY(EarlyBallot, ClaimsNothingWithoutAFail) {
   Story story({.shards = 5});
   story.run_for(2s);
