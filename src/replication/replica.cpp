@@ -111,14 +111,11 @@ class Replica::Roles {
 
   Status status() const {
     const Copy& copy = context.copy;
-    Status status{.copy = copy.id(), .shard = copy.stream().shard, .disk_failing = copy.disk().failing()};
+    Status status{.copy = copy.id(),
+                  .phase = phase(),
+                  .shard = copy.stream().shard,
+                  .disk_failing = copy.disk().failing()};
     if (copy.loading()) return status;
-    status.phase = std::visit(Overloaded{
-                                  [](const std::monostate&) { return Status::Phase::kIdle; },
-                                  [](const Follower& follower) { return follower.phase(); },
-                                  [](const Primary&) { return Status::Phase::kLeading; },
-                              },
-                              role_);
     status.position = copy.stream().history.position(copy.end());
     status.remnants = copy.remnants();
     return status;
@@ -141,6 +138,12 @@ class Replica::Roles {
   template <typename Visit>
   void with_role(Visit visit) {
     std::visit(Overloaded{[](std::monostate&) {}, [&](auto& role) { visit(role); }}, role_);
+  }
+
+  Status::Phase phase() const {
+    if (context.copy.loading()) return Status::Phase::kLoading;
+    if (const auto* follower = std::get_if<Follower>(&role_)) return follower->phase();
+    return std::holds_alternative<Primary>(role_) ? Status::Phase::kLeading : Status::Phase::kIdle;
   }
 
   void adopt(View view) {
@@ -234,10 +237,17 @@ class Replica::Roles {
     }
   }
 
+  // But for its position. Once loaded, remnants are only ever cleared.
+  bool still_holds(const Status& status) const {
+    const Copy& copy = context.copy;
+    return status.phase == phase() && status.copy == copy.id() && status.shard == copy.stream().shard &&
+           status.disk_failing == copy.disk().failing() &&
+           (copy.loading() || status.remnants.size() == copy.remnants().size());
+  }
+
   void report_status() {
+    if (reported_ && still_holds(*reported_)) return;
     Status now = status();
-    if (reported_) reported_->position = now.position;
-    if (reported_ == now) return;
     if (now.disk_failing != (reported_ && reported_->disk_failing)) {
       if (now.disk_failing) {
         context.note("cannot write the log, and will keep trying: {}", context.copy.disk().failure());
