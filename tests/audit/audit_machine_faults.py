@@ -63,6 +63,11 @@ class MachineFaults(Faults):
         self._separate([node], mates[: self.rng.choice([1, 2])])
         self._ride_out()
 
+    def partial_racks(self):
+        """Two racks lose each other, and both still reach the third."""
+        self._separate(*(self.nodes.addresses[rack::3] for rack in self.rng.sample(range(3), 2)))
+        self._ride_out()
+
     def shatter(self):
         """No side has a majority."""
         for rack in range(3):

@@ -25,11 +25,11 @@ class Cost(enum.Enum):
 
 
 def wants_operator(addresses):
-    """The status, if every node runs and the cluster points to `quorate recover`."""
+    """The status, if every node points to `quorate recover`. One that is merely cut off does so alone."""
     with contextlib.suppress(OSError):
-        status, *_ = [admin(address, "STATUS") for address in addresses]
-        if any("quorate recover" in problem["text"] for problem in status["problems"]):
-            return status
+        views = [admin(address, "STATUS") for address in addresses]
+        if all(any("quorate recover" in problem["text"] for problem in view["problems"]) for view in views):
+            return views[0]
     return None
 
 
