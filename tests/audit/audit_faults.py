@@ -36,6 +36,8 @@ class Faults:
         wait_for(
             lambda: all(last.get(t, 0) > since for t in tags or self.load.tags), "write on each slot", seconds
         )
+        if (waited := time.monotonic() - since) > 3:
+            say(f"  writes resumed only after {waited:.1f} s")
 
     def _pick(self, *roles):
         node = self.rng.choice([n for n in self.status["nodes"] if n["role"] in roles])
