@@ -12,6 +12,7 @@ namespace {
 constexpr std::string_view kRefusals[] = {"MOVED",   "ASK",        "TRYAGAIN", "CLUSTERDOWN",
                                           "LOADING", "NOREPLICAS", "READONLY", "MASTERDOWN"};
 constexpr unsigned kQuickRedirects = 3;
+constexpr Duration kFullFor = 1s;
 
 std::string_view first_word(std::string_view text) { return text.substr(0, text.find(' ')); }
 
@@ -125,7 +126,12 @@ void Router::handle_event(Link& link, std::uint32_t events) try {
 void Router::drop(Link& link, std::string_view cause) {
   Pool& pool = link.pool;
   pool.trouble = cause;
-  if (!link.greeted()) pool.reachable = false;
+  if (!link.greeted()) {
+    // A node that serves some connections and turns others away is full, and dialling again only burdens it.
+    const bool full = std::ranges::any_of(pool.links, &Link::greeted);
+    if (full) pool.connect_at = now_ + kFullFor;
+    pool.reachable = full;
+  }
   for (const Operation& operation : link.unanswered()) {
     --pool.in_flight;
     lose(pool, operation, cause);
