@@ -1,0 +1,61 @@
+# Large reads and writes skip the page cache, and the files stay as they were
+
+## The problem
+
+With 32 KB values a shard did about a third of Valkey's operations per CPU-second. A profile of the three nodes put 35% of
+the time in the log's thread and 15% in the snapshot's. The largest single item in the kernel, at 13%, was clearing fresh
+pages for the page cache. The data threads spent another 15% in `memcpy`.
+
+Counting the copies of one value showed why.
+
+| Step | Primary, before | After | Each replica, before | After |
+| --- | --- | --- | --- | --- |
+| From the socket, and gathering a whole request or frame | 2 | 2 | 2 | 1 |
+| Into the item, the entry and the backlog | 3 | 3 | 2.5 | 2.1 |
+| To two links, and their sockets | 4 | 2 | | |
+| Into the ring | 1 | 1 | 1 | 1 |
+| Into a block, and the page cache | 2 | 1 | 2 | 1 |
+| Into a snapshot, for each byte of log | about 1.6 | 0.2 | about 1.6 | 0.2 |
+
+## What was built
+
+1. **Direct writes** (c3154d6). Blocks are laid out in memory at the same place in a page as they will have in the file. The
+   whole pages of a write of 256 KiB or more go out with `O_DIRECT`, and its two ragged ends through the cache. Small writes,
+   which are all that the customer's rate and `ack-after disk` make, are as before. The snapshot's thread also wakes for
+   2 MiB, not for each 64 KiB. This step alone gave 4,640 to 8,720 operations per CPU-second, in one pair of runs on a busy machine.
+2. **No gathering on links** (51bee00, 904836a). A large frame goes to the socket from the backlog. A batch that has arrived
+   in part is appended at once, and only its last part carries the round. The backlog's chunks are 256 KiB and are reused.
+   The copies left the profile, but one pair of runs on a busy machine showed no gain: the next copy inherits the cache misses.
+3. **The checksum's loop is unrolled** (1a6e824). XXH3 did 11 GB/s as GCC compiles it at `-O2`, and does 21 with `-funroll-loops`.
+4. **[Compaction by a budget](when-to-compact.md).**
+
+All four together, c2dad88 against 0d6ed07, with `bench/compare ROW --keys 300000 --seconds 6` on an otherwise idle 32-core AMD EPYC
+virtual machine. Medians of three alternating runs, with the range, in thousands of operations per CPU-second. Valkey 9.1 ran
+for 2 s each time.
+
+| Row | Before | After | Valkey | After, times Valkey | p99 before, after (ms) |
+| --- | --- | --- | --- | --- | --- |
+| `values-32k-p8` | 7.6 (6.5-8.8) | 13.7 (12.3-13.7) | 16.9 (16.3-22.6) | 0.81 | 58 (35-236), 35 (26-90) |
+| `values-1k-p8` | 158 (131-166) | 230 (185-231) | 133 (116-139) | 1.73 | 2.3, 1.7 |
+| `set-p32` | 481 (457-501) | 523 (475-576) | not run | | 2.8, 2.6 |
+
+The gain on `set-p32` is within the noise. The costs are 2 MiB of spare chunks and 2 MiB for a snapshot being written, and that
+a restart reads from the disk what the cache might still have held.
+
+## What was not built, or not kept
+
+| Option | Why not |
+| --- | --- |
+| Padding every write to a page, so that all are direct | It changes the format, and costs 4 KiB for each batch with `ack-after disk` |
+| Writing straight from the ring | It would save the copy into a block, 8% of the time. But headers would need a new format, and after a failed sync the bytes must be written again, so the ring could free nothing unsynced |
+| One buffer as ring and backlog | It would save 6%. The ring holds records and is 4 MiB of tmpfs; the backlog holds the bare stream, is cut, and grows to 256 MiB |
+| One checksum, on the primary | Each copy cuts its own blocks and salts them with its own run. What is left to save is under 2% |
+| XXH3 with AVX2, at 38 GB/s | About 1%, for a second build of the function and a choice at run time |
+| A pool of large client buffers | Tried in 904836a. The allocator was under 1% of the profile, and the pool could hold 128 MiB. Removed in 50c79e5 |
+
+## Why twice the peer is out of reach for large values
+
+Both systems move each value through six socket buffers and into three items. In a profile of ours without compaction,
+the kernel's socket copies and the copies into items and replies were 23% of the time, before counting any of TCP's own work. The ring and
+the log, which the peer does not have, were 34%. Removing those altogether would give about 1.2 times the peer. With 1 KB values, what is left
+is mostly the cost of each command: wake-ups, and cache misses on keys.
