@@ -15,7 +15,7 @@ class Knocker {
   Knocker(Loop& loop, Resolver& resolver, std::function<void(const Address&)> on_refused);
   ~Knocker();
 
-  // Tries the bus port of the node with this client address. It replaces an earlier try.
+  // Tries the bus port of the node with this client address. It does nothing while an earlier try is out.
   void knock(const Address& node, Instant now);
   // Call it between turns. It reports refusals and gives up on old knocks.
   void collect(Instant now);

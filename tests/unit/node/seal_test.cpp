@@ -24,6 +24,12 @@ class SealTest : public testing::Test {
   Seal receiver{"secret", 2};
 };
 
+TEST_F(SealTest, NeedsNoBounceForARunWhoseIdIsKnown) {
+  const std::string datagram = sender.close(2, "first", now);
+  EXPECT_EQ(receiver.open(datagram, now).verdict, kFresh);
+  EXPECT_EQ(Seal("secret", 3).open(datagram, now).verdict, kMisnamed);
+}
+
 TEST_F(SealTest, DeliversEachDatagramOnceInAnyOrder) {
   const Seal::Name name = introduce(sender, receiver);
   const std::string first = sender.close(name, "first", now);
