@@ -184,10 +184,16 @@ class Load:
         write = GROWING[op.kind][0](f"{{{tag}}}{op.kind}", op.token)
         answers = []
         while len(answers) < 2 and not self.stopping.is_set():
-            replies = client.send([("ONCE", f"{{{tag}}}once{op.token}", ONCE_MS, *write)])
+            node, replies = (
+                client.address,
+                client.send([("ONCE", f"{{{tag}}}once{op.token}", ONCE_MS, *write)]),
+            )
             if replies and outcome_of(replies[0]) in ("ok", "odd"):
                 answers += replies
-        self._finish(op, client.address, answers, 0)
+                if len(answers) == 1:
+                    self._finish(op, node, replies)
+        if not answers:
+            self._finish(op, client.address, None)
         if len(set(answers)) > 1:
             self.complaints.append(f"once: {op} was answered {answers}")
 
