@@ -13,6 +13,7 @@ import random
 import sys
 import time
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from audit_faults import Faults
@@ -39,6 +40,15 @@ def save_views(nodes):
             (nodes.folder / f"{nodes.name(node)}.json").write_text(json.dumps(views, indent=1))
 
 
+def back_up_amid_a_fault(rounds, faults):
+    guide = next(node["address"] for node in faults.nodes.settle()["nodes"] if node["role"] != "primary")
+    with ThreadPoolExecutor() as pool:
+        fault = pool.submit(faults.play, faults.rng.choice(["kill", "pause", "hand_over"]))
+        time.sleep(faults.rng.uniform(0, 0.1))
+        rounds.take_backup(guide)
+        fault.result()
+
+
 def play_round(rounds, faults, episodes, deadline):
     cost = None
     try:
@@ -48,7 +58,7 @@ def play_round(rounds, faults, episodes, deadline):
             if not (cost := faults.play(name)):
                 rounds.count_votes()
         if not cost:
-            rounds.take_backup()
+            back_up_amid_a_fault(rounds, faults)
     except AssertionError as error:
         say(error)
         rounds.findings.append(f"stuck: {error}")
@@ -63,7 +73,9 @@ def cause_faults(options, kind_of_nodes, kind_of_faults):
     say(f"seed {options.seed}")
     names = [name for name in options.fault or kind_of_faults.episodes() if name not in options.skip]
     episodes = shuffled_for_ever(names, rng)
-    with kind_of_nodes(options.dir, options.port + 4, options.shards, 3, options.set) as nodes:
+    with kind_of_nodes(
+        options.dir, options.port + 4, options.shards, 3, options.set, options.upgrade_from
+    ) as nodes:
         rounds = Rounds(
             nodes.addresses, options.dir, options.port, pause=options.pause, ballast=options.ballast
         )
@@ -106,6 +118,7 @@ def main():
     parser.add_argument("--fault", action="append", choices=MachineFaults.episodes(), metavar="EPISODE")
     parser.add_argument("--skip", action="append", default=[], metavar="EPISODE")
     parser.add_argument("--set", action="append", default=[], metavar="NAME=VALUE")
+    parser.add_argument("--upgrade-from", metavar="EXECUTABLE", help="what each node runs until it restarts")
     parser.add_argument(
         "--recovered",
         action="store_true",

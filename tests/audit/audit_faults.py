@@ -6,7 +6,7 @@ import time
 
 from audit_nodes import say, tool, wait_for
 from audit_rounds import Cost
-from audit_wire import ask, serves
+from audit_wire import Failure, ask, serves
 
 
 class Faults:
@@ -219,6 +219,26 @@ class Faults:
         with self._planned():
             self.nodes.stop(signal.SIGTERM, node)
             self.nodes.start(node)
+
+    def rolling_restart(self):
+        """One rack, as the manual upgrades it."""
+        rack = self.nodes.rack(self._pick("primary", "replica"))
+        with self._planned():
+            for node in (node for node in self.nodes.addresses if self.nodes.rack(node) == rack):
+                self.nodes.stop(signal.SIGTERM, node)
+                self.nodes.start(node)
+                tool("wait", node)
+
+    def forget(self):
+        """A dead primary is forgotten, and comes back after all with its folder."""
+        node = self._pick("primary")
+        guide = next(other for other in self.nodes.addresses if other != node)
+        self.nodes.stop(signal.SIGKILL, node)
+        self._expect_writes()
+        request = ("QUORATE", "FORGET", f'{{"node": "{node}"}}')
+        wait_for(lambda: not isinstance(ask(guide, *request), Failure), "forgetting", 10)
+        time.sleep(self.rng.choice([0, 1]))
+        self.nodes.start(node)
 
     def drain(self):
         node = self._pick("primary")

@@ -56,6 +56,10 @@ def outcome_of(reply):
     return "refused" if reply.refused else "unknown" if reply.startswith("INDOUBT") else "odd"
 
 
+def under_once(op, command):
+    return ("ONCE", f"{{{op.tag}}}once{op.token}", ONCE_MS, *command)
+
+
 def spread_tags(count):
     """Fresh hash tags, one in each of `count` equal ranges of slots."""
     tags = {}
@@ -71,6 +75,7 @@ class Load:
         self.ops, self.complaints, self.last_write = [], [], {}
         self.tokens, self.stopping, self.threads = itertools.count(), threading.Event(), []
         self.sequences = {tag: Sequence(tag) for tag in self.tags}
+        self.onces = []  # (op, request, first reply or None)
 
     def start(self, load_scripts=True):
         for tag in self.tags:
@@ -120,6 +125,21 @@ class Load:
                 self.complaints.append(f"lost: the script is missing at {client.address}")
             client.close()
         return final
+
+    def check_onces(self, final, addresses=None):
+        """A token and its command's effect are both there or both gone, and a late repeat gets the first reply."""
+        since = time.monotonic() - ONCE_MS / 1000 + 60
+        for tag in self.tags:
+            client = Client(addresses or self.addresses, 30)
+            applied = {token for kind in (*GROWING, "mixed") for token in final[tag, kind]}
+            for op, request, first in self.onces:
+                if op.tag != tag or op.start < since:
+                    continue
+                if client.insist([("EXISTS", request[1])]) != [op.token in applied]:
+                    yield f"once: the token and the effect are parted: {op}"
+                elif op.token in applied and first and (again := client.insist([request])[0]) != first:
+                    yield f"once: a late repeat got {again}, and the first {first}: {op}"
+            client.close()
 
     def keys(self, tag):
         names = [*GROWING, "mixed", "blob", "begun", *(key for _, key, *_ in READ_ALL)]
@@ -181,25 +201,23 @@ class Load:
     def _once(self, client, tag, rng):
         """Sends one write until it has been answered twice, perhaps by different primaries."""
         op = self._begin(tag, rng.choice(["string", "list", "stream"]), True)
-        write = GROWING[op.kind][0](f"{{{tag}}}{op.kind}", op.token)
+        request = under_once(op, GROWING[op.kind][0](f"{{{tag}}}{op.kind}", op.token))
         answers = []
         while len(answers) < 2 and not self.stopping.is_set():
-            node, replies = (
-                client.address,
-                client.send([("ONCE", f"{{{tag}}}once{op.token}", ONCE_MS, *write)]),
-            )
+            node, replies = client.address, client.send([request])
             if replies and outcome_of(replies[0]) in ("ok", "odd"):
                 answers += replies
                 if len(answers) == 1:
                     self._finish(op, node, replies)
         if not answers:
             self._finish(op, client.address, None)
+        self.onces.append((op, request, op.reply))
         if len(set(answers)) > 1:
             self.complaints.append(f"once: {op} was answered {answers}")
 
     def _change(self, client, tag, rng):
-        """Changes several types in one step, by a transaction, a watched one or a script."""
-        op, way = self._begin(tag, "mixed", True), rng.choice(["multi", "watch", "script"])
+        """Changes several types in one step, by a transaction, a watched one or a script, perhaps under ONCE."""
+        op, way = self._begin(tag, "mixed", True), rng.choice(["multi", "watch", "script", "once"])
         op.steps = [draw_change(rng, op.token) for _ in range(3)]
         steps = [("RPUSH", "mixed", op.token), *op.steps]
         if way == "watch":
@@ -207,8 +225,12 @@ class Load:
             if not seen or any(isinstance(reply, Failure) for reply in seen):
                 return client.close()
         call = rng.choice([("EVALSHA", SHA), ("FCALL", "audit")])
-        body = [as_script(tag, call, steps)] if way == "script" else tagged(tag, steps)
-        if self._transact(client, op, body) and way == "watch" and op.size != seen[1]:
+        script = as_script(tag, call, steps)
+        body = {"script": [script], "once": [under_once(op, script)]}.get(way, tagged(tag, steps))
+        done = self._transact(client, op, body)
+        if way == "once":
+            self.onces.append((op, body[0], [op.size + 1, *op.reply] if done else None))
+        if done and way == "watch" and op.size != seen[1]:
             self.complaints.append(f"watch: {op} ran though its key had changed from {seen[1]}")
 
     def _look(self, client, tag, rng):
@@ -217,7 +239,7 @@ class Load:
         self._transact(client, op, tagged(tag, [("LLEN", "mixed"), *op.steps]))
 
     def _transact(self, client, op, body):
-        script = body[0][0] in ("EVALSHA", "FCALL")
+        script = body[0][0] in ("EVALSHA", "FCALL", "ONCE")
         commands = body if script else [("MULTI",), *body, ("FENCE", f"{{{op.tag}}}"), ("EXEC",)]
         if not self._finish(op, client.address, client.send(commands)):
             return False

@@ -57,7 +57,8 @@ def copies_agree(addresses):
 class Nodes:
     """Nodes go by their addresses."""
 
-    def __init__(self, folder, first_port, shards, spares, settings=()):
+    def __init__(self, folder, first_port, shards, spares, settings=(), first_executable=None):
+        self.executable = first_executable or QUORATE
         self.folder, self.shards, self.settings, self.processes = folder, shards, settings, {}
         self.addresses = [f"{self.host(i)}:{first_port + i}" for i in range(3 * shards + spares)]
         folder.mkdir(parents=True)
@@ -70,6 +71,7 @@ class Nodes:
             tool("create", "--replicas", 2, "--shards", self.shards, *self.addresses)
             self.settle()
             undo.pop_all()
+        self.executable = QUORATE
         return self
 
     def __exit__(self, *_):
@@ -87,7 +89,7 @@ class Nodes:
 
     def command(self, node):
         host, port = node.split(":")
-        command = [QUORATE, "node", "--dir", self.home(node), "--bind", host, "--port", port]
+        command = [self.executable, "node", "--dir", self.home(node), "--bind", host, "--port", port]
         command += ["--rack", self.rack(node), "--host", self.rack(node)]
         return command + ["--join", ",".join(self.addresses[:3]), *(f"--{s}" for s in self.settings)]
 

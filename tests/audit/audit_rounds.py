@@ -88,9 +88,9 @@ class Rounds:
         self.load.start(load_scripts=not self.kept)
         return self.load
 
-    def take_backup(self):
+    def take_backup(self, address):
         self.backup_start = time.monotonic()
-        tool("backup", self.addresses[0], self.folder / f"backup-{self.totals['rounds']}")
+        tool("backup", address, self.folder / f"backup-{self.totals['rounds']}")
 
     def count_votes(self):
         """Each decision that a node logs lists a majority of the seats."""
@@ -117,6 +117,7 @@ class Rounds:
             final = load.read_back()
             lossy = [tag for tag in load.tags if cost == Cost.UNSYNCED_WRITES and serves(revived, tag)]
             found += self.judge(final, {tag: last_sync(load.ops, tag) for tag in lossy}, synced=True)
+            found += load.check_onces(final)
             found += self._check_backup() + self._check_earlier_rounds(final)
             self._count(final)
             wait_for(lambda: copies_agree(self.addresses), "equal copies", 60)
@@ -158,14 +159,15 @@ class Rounds:
         with Nodes(backup / "restored", self.port + 1, 1, 0) as other:
             tool("restore", other.addresses[0], backup)
             final = self.load.read_back(other.addresses)
+            found = list(self.load.check_onces(final, other.addresses))
         self.totals["backups"] += 1
-        found = self.judge(final, dict.fromkeys(self.load.tags, self.backup_start))
+        found += self.judge(final, dict.fromkeys(self.load.tags, self.backup_start))
         if not found:
             shutil.rmtree(backup)
         return [f"backup {finding}" for finding in found]
 
     def _check_earlier_rounds(self, final):
-        """The last two rounds' keys stay as they were. Older ones are deleted, and stay so."""
+        """The last two rounds' keys stay as they were. Older ones are deleted, now and then by FLUSHALL, and stay so."""
         found = []
         for load, contents in self.kept:
             changed = [name for name, now in load.read_back().items() if now != contents[name]]
@@ -174,18 +176,22 @@ class Rounds:
         found += [
             f"revived: deleted keys are back: {keys[0]}"
             for keys in self.deleted
-            if self._send("EXISTS", keys)
+            if self._send(("EXISTS", *keys))
         ]
-        if len(self.kept) > 2:
+        if self.totals["rounds"] % 5 == 4:
+            self.deleted, self.kept = [load.keys(tag) for load, _ in self.kept for tag in load.tags], []
+            for keys in self.deleted:
+                self._send(("EXISTS", keys[0]), ("FLUSHALL",))
+        elif len(self.kept) > 2:
             load, _ = self.kept.pop(0)
             self.deleted = [load.keys(tag) for tag in load.tags]
             for keys in self.deleted:
-                self._send("UNLINK", keys)
+                self._send(("UNLINK", *keys))
         return found
 
-    def _send(self, name, keys):
+    def _send(self, *commands):
         with contextlib.closing(Client(self.addresses, 30)) as client:
-            return client.insist([(name, *keys), ("WAITAOF", 1, 0, 0)])[0]
+            return client.insist([*commands, ("WAITAOF", 1, 0, 0)])[0]
 
     def _count(self, final):
         kept = {token for (_, kind), tokens in final.items() if kind in TOKEN_KINDS for token in tokens}
@@ -194,4 +200,5 @@ class Rounds:
             say(f"  {len(gone)} acknowledged writes are gone, from a span of {max(gone) - min(gone):.2f} s")
         self.totals.update(op.outcome for op in self.load.ops)
         self.totals.update(writes=len(writes), synced=sum(op.synced for op in writes), gone=len(gone))
+        self.totals.update(onces=len(self.load.onces))
         self.totals.update(replayed=sum(len(sequence.replies) for sequence in self.load.sequences.values()))

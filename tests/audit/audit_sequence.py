@@ -28,7 +28,12 @@ ZINCRBY {Z} {n} {m}; ZPOPMAX {Z} 3; ZREMRANGEBYSCORE {Z} {n} {n}; ZRANK {Z} {m};
 ZUNIONSTORE {Z} 2 {Z} {Z} AGGREGATE MAX; XADD {X} {id} f {v}; XADD {X} MAXLEN 150 {id} {m} {m}; XLEN {X}
 XGROUP CREATE {X} g 0 MKSTREAM; XREADGROUP GROUP g c COUNT 2 STREAMS {X} >; XPENDING {X} g
 DEL {K}; UNLINK {K}; PEXPIREAT {K} {t}; PEXPIREAT {K} {t}; PERSIST {K}; PEXPIRETIME {K}; PEXPIREAT {K} 1; TYPE {K}
-RENAME {S} {S}; RENAME {H} {H}; RENAME {Z} {Z}; COPY {H} {H} REPLACE; COPY {L} {L} REPLACE; COPY {X} {X} REPLACE"""
+RENAME {S} {S}; RENAME {H} {H}; RENAME {Z} {Z}; COPY {H} {H} REPLACE; COPY {L} {L} REPLACE; COPY {X} {X} REPLACE
+SETBIT {S} {n} 1; BITFIELD {S} INCRBY u8 {n} {n}; BITOP XOR {S} {S} {S}; BITCOUNT {S}; MSETNX {S} {v} {S} {v}
+HINCRBYFLOAT {H} {m} {n}; LMPOP 2 {L} {L} RIGHT COUNT 3; BLMOVE {L} {L} RIGHT LEFT 1; SORT {E} ALPHA STORE {L}
+SINTERSTORE {E} {E} {E}; ZRANGESTORE {Z} {Z} 1 200; ZDIFFSTORE {Z} 2 {Z} {Z}; ZREMRANGEBYRANK {Z} 2 5; BZPOPMIN {Z} 1
+XACK {X} g {ids}; XDEL {X} {ids}; XTRIM {X} MAXLEN {n}; XAUTOCLAIM {X} g d 0 0 COUNT 2 JUSTID
+XGROUP DELCONSUMER {X} g d; COPY {E} {E} REPLACE; COPY {Z} {Z} REPLACE; RENAMENX {L} {L}"""
 TEMPLATES = [command.split() for command in COMMANDS.replace("\n", ";").split(";")]
 READS = {
     "S": ("GET",),
@@ -132,6 +137,8 @@ class Sequence:
                     return [FAR_FUTURE_MS + number]
                 case "id":
                     return [f"{number + 1}-{place}"]
+                case "ids":
+                    return [f"{rng.randrange(number + 1)}-{rng.randrange(4)}" for _ in range(200)]
                 case "members":
                     return [member() for _ in range(rng.randrange(1, 80))]
                 case "pairs":

@@ -58,7 +58,7 @@ class Link:
         body = self.input.read(int(rest) + 2)
         if len(body) < int(rest) + 2:
             raise ConnectionError("closed")
-        return body[:-2].decode()
+        return body[:-2].decode("latin-1")
 
 
 def ask(address, *command, timeout=10):
