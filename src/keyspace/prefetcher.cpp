@@ -9,24 +9,11 @@ namespace {
 
 constexpr std::size_t kItemStart = 128;
 constexpr std::size_t kMostOfItem = 512;
-// A lookup takes its next link once this many more have been added, so that it loads while they are parsed.
-constexpr std::size_t kBucketAfter = 1;
-constexpr std::size_t kItemAfter = 6;
 
 }  // namespace
 
-void Prefetcher::fetch_bucket(std::size_t index) const {
-  table(lookups_[index]).prefetch_bucket(lookups_[index].hash);
-}
-
-void Prefetcher::fetch_item(std::size_t index) const {
-  table(lookups_[index]).prefetch_node(lookups_[index].hash, kItemStart);
-}
-
 std::uint64_t Prefetcher::add(Slot slot, std::string_view key) {
-  prefetch(&store_.slot(slot));
-  if (count_ >= kBucketAfter) fetch_bucket(count_ - kBucketAfter);
-  if (count_ >= kItemAfter) fetch_item(count_ - kItemAfter);
+  prefetch_bytes(&store_.slot(slot), sizeof(SlotItems));
   Lookup& lookup = lookups_[count_++];
   lookup.slot = slot;
   lookup.member_count = 0;
@@ -35,10 +22,9 @@ std::uint64_t Prefetcher::add(Slot slot, std::string_view key) {
 
 void Prefetcher::run() {
   const auto lookups = std::span(lookups_).first(std::exchange(count_, 0));
-  const std::size_t size = lookups.size();
-  if (size == 1) return;
-  for (std::size_t i = size - std::min(size, kBucketAfter); i < size; ++i) fetch_bucket(i);
-  for (std::size_t i = size - std::min(size, kItemAfter); i < size; ++i) fetch_item(i);
+  if (lookups.size() == 1) return;
+  for (const Lookup& lookup : lookups) table(lookup).prefetch_bucket(lookup.hash);
+  for (const Lookup& lookup : lookups) table(lookup).prefetch_node(lookup.hash, kItemStart);
 
   struct Search {
     const Object* object;

@@ -44,8 +44,6 @@ class Prefetcher {
   };
 
   const ItemTable& table(const Lookup& lookup) const { return store_.slot(lookup.slot).table; }
-  void fetch_bucket(std::size_t index) const;
-  void fetch_item(std::size_t index) const;
 
   const Store& store_;
   std::size_t count_ = 0;

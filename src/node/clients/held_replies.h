@@ -60,7 +60,7 @@ class HeldReplies {
   void add(Connection& client, std::size_t size, replication::Round round, Slot slot, Kind kind,
            Instant now) {
     ++client.held;
-    replies_.emplace_back() = {&client, round, now, static_cast<std::uint32_t>(size), slot, kind};
+    replies_.emplace_back(&client, round, now, static_cast<std::uint32_t>(size), slot, kind);
   }
   void let_go(Connection& client, std::size_t size) {
     stats_.client_bytes_out += size;
