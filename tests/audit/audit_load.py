@@ -132,12 +132,15 @@ class Load:
         for tag in self.tags:
             client = Client(addresses or self.addresses, 30)
             applied = {token for kind in (*GROWING, "mixed") for token in final[tag, kind]}
-            for op, request, first in self.onces:
-                if op.tag != tag or op.start < since:
-                    continue
-                if client.insist([("EXISTS", request[1])]) != [op.token in applied]:
+            onces = [once for once in self.onces if once[0].tag == tag and once[0].start > since]
+            repeats = [(op, request, first) for op, request, first in onces if first and op.token in applied]
+            commands = [("EXISTS", request[1]) for _, request, _ in onces] + [once[1] for once in repeats]
+            replies = client.insist(commands) if commands else []
+            for (op, _, _), stored in zip(onces, replies):
+                if stored != (op.token in applied):
                     yield f"once: the token and the effect are parted: {op}"
-                elif op.token in applied and first and (again := client.insist([request])[0]) != first:
+            for (op, _, first), again in zip(repeats, replies[len(onces) :]):
+                if again != first:
                     yield f"once: a late repeat got {again}, and the first {first}: {op}"
             client.close()
 

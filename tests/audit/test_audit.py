@@ -55,7 +55,7 @@ def test_promises_hold_and_broken_ones_are_noticed(folder, ports):
             assert any(finding.startswith(due) for finding in found), due
         op, request, _ = next(once for once in load.onces if once[2])
         load.onces = [(op, request, "forged"), (op, ("ONCE", request[1] + "absent"), None)]
-        assert [finding[:12] for finding in load.check_onces(final)] == ["once: a late", "once: the to"]
+        assert [finding[:12] for finding in load.check_onces(final)] == ["once: the to", "once: a late"]
         load.sequences[tag].replies[min(load.sequences[tag].replies)][0] = "forged"
         assert [finding[:5] for finding in rounds.judge(final, {})] == ["wrong"]
 
