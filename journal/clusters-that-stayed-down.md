@@ -20,6 +20,17 @@ replication. The other 19 seeds were not kept, so it is not known that they had 
 Seeds 18005 and 19008 pass now, but any change sends a seed down another path, so that shows little. The stories do: one
 of them restarts 150 voters in the middle of a renewal.
 
+The next sweep, of 586,360 small seeds in four mixes and 359 at 540 nodes, kept every failure. There were five.
+
+| Seeds | Cause | Fix |
+| --- | --- | --- |
+| 21206463, 21208206, 322304432 | An empty node at a lost copy's address stopped counting as word of that copy once it had answered a FAIL | [Its first run counts](every-log-not-two.md), whatever it has been through |
+| 222601787 | The steward sent a replica to another shard, to get one from a better rack back. A spare filled the gap first, so the other shard saw no one in need and freed the newcomer. That became the spare, and so on for ever, with two full copies each time | A shard with a copy too many frees one that would untangle another shard, and spares are tried before any swap |
+| 221402248 | A stale read, and [a mistake in the check](simulator.md) | |
+
+The loop showed in one seed only because the shard was at full strength for a moment in each turn, which satisfied the check.
+A new check, that healing comes to rest, found it in 3 seeds of 4,000.
+
 ## Choices
 
 **Earlier copies.** A longer list only needs a longer crash loop. Ids that follow from one another would fit any number of

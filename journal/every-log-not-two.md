@@ -27,7 +27,20 @@ Two synced logs are still required, so that one older folder beside two empty on
 
 A restarted node speaks for itself once it has read its disk. An emptied folder has a new id, so nobody can speak for the old
 one. The nearest thing is another node at its address, but addresses get shuffled in just such a restart, and a neighbour that
-moved there says nothing of the folder. So only a node in its first life counts.
+moved there says nothing of the folder. So only a node in its first run counts.
+
+At first that was read from the entry's version, as "its first life". But answering a FAIL begins another life, so one pause of
+the new node kept the shard down for good: 3 seeds in 586,360. It erred the other way too, since a node that has lost its map
+file counts its lives from one again.
+
+| How to show a first run | Verdict |
+| --- | --- |
+| A new field in the entry | Changes the map's file format and the bus |
+| A range of lives kept for first runs | A restarted node of an earlier release would pass for new |
+| A message from the new node | Works, but needs repeats, and memory in each receiver |
+| The run that makes the id takes its own id from a hash of it | Chosen. Only one run ever makes an id, and every entry names its run already |
+
+A node that made its id and died before it first saved a map used to count, and no longer does.
 
 ## Cost
 

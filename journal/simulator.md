@@ -83,3 +83,7 @@ restarted self. `roll.pml` counts an answer as it is given, so it cannot deliver
 
 Four failures were the simulator's own: it restored a folder of an abandoned cluster, undid a drain before the drain had been answered, guessed the roll's margin
 too low, and looked up a shard that had retired.
+
+A fifth looked like a lost write (seed 221402248). A primary had claimed a replica's eviction, and a majority had accepted it, when
+the shard stopped. Both copies still in sync then got older folders, which no promise covers. The simulator had not seen that record
+chosen, since no node had. It now follows each chosen record back through the claims that it builds on, and checks those too.

@@ -32,6 +32,7 @@ struct Boot {
   Files files;               // What the folder holds. Leave out one that is missing or fails its checksum.
   std::uint64_t seed = 0;    // Fresh for every run: the run's id comes from it.
   std::int64_t unix_us = 0;  // The wall clock at the start, to stamp events.
+  bool new_id = false;       // This run made the id, as the folder had none.
 };
 
 // Figures for metrics. Counts are since the start of the run.

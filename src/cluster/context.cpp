@@ -12,7 +12,7 @@ Context::Context(const Boot& boot, const Options& settings, Instant start)
       now(start),
       random(boot.seed),
       id(boot.id),
-      run(random.nonzero()),
+      run(boot.new_id ? first_run_of(id) : RunId(random.nonzero())),
       last_heard(start),
       last_trouble(start),
       unix_offset_us_(boot.unix_us - start.time_since_epoch().count()) {

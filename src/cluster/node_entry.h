@@ -1,6 +1,8 @@
 // What the cluster knows of one node.
 #pragma once
 
+#include <xxhash.h>
+
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -35,6 +37,9 @@ inline constexpr std::uint64_t kVersionsPerLife = 1 << 20;
 constexpr std::uint64_t life_of(std::uint64_t version) { return version / kVersionsPerLife; }
 constexpr std::uint64_t next_life(std::uint64_t version) { return (life_of(version) + 1) * kVersionsPerLife; }
 
+// The run that makes a node's id is named after it, so that every map can tell it from the later ones.
+inline RunId first_run_of(const NodeId& id) { return RunId(XXH3_64bits_withSeed(&id, sizeof id, 1) | 1); }
+
 // The node alone writes its entry, raising `version` each time. Others change only `standing`, and their
 // verdict holds for the whole life, so that late news of a dead node's last moments does not clear it.
 struct NodeEntry {
@@ -60,7 +65,7 @@ struct NodeEntry {
   std::optional<Holding> holding;
 
   bool alive() const { return standing == Standing::kAlive; }
-  bool in_first_life() const { return life_of(version) == 1; }
+  bool in_first_run() const { return run == first_run_of(id); }
   bool forgotten() const { return standing == Standing::kForgotten; }
   bool staying() const { return alive() && !leaving && !draining; }
   // The greater replaces the lesser.

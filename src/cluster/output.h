@@ -51,6 +51,11 @@ struct Answer {
   std::string text;  // JSON, or else an error's words with no prefix.
 };
 
+struct Proposal {
+  Record record;
+  Epoch base;  // Of the record that it builds on.
+};
+
 struct Output {
   std::vector<Datagram> datagrams;
   // Open a TCP connection to each one's bus port and close it again. If it is refused, call Agent::refused.
@@ -63,8 +68,10 @@ struct Output {
   std::vector<Event> events;
   std::vector<Answer> answers;
   bool routing_changed = false;  // Publish Agent::routing(), before passing on `orders`.
-  std::vector<Record> chosen;    // Records that this node's ballots chose, for the simulator's checks.
   Instant wake_at = kNever;      // Call Agent::turn again by then.
+  // For the simulator's checks: what this node's ballots claimed, and what they chose.
+  std::vector<Proposal> claimed;
+  std::vector<Record> chosen;
 };
 
 }  // namespace quorate::cluster

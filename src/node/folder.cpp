@@ -52,6 +52,7 @@ Folder::Folder(std::string path) : path_(std::move(path)) {
   const std::string text = contents(path_ + "/node-id");
   const auto known = NodeId::parse(text.substr(0, text.find_first_of("\r\n")));
   if (!known && !text.empty()) os::log_warning("{}/node-id is damaged, so this node takes a new id", path_);
+  new_id_ = !known;
   id_ = known ? *known : make_id();
 }
 

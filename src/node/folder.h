@@ -20,6 +20,7 @@ class Folder {
   const std::string& path() const { return path_; }
   int fd() const { return directory_.get(); }
   const NodeId& id() const { return id_; }
+  bool new_id() const { return new_id_; }  // This run made it.
 
  private:
   NodeId make_id() const;
@@ -27,6 +28,7 @@ class Folder {
   std::string path_;
   os::Fd directory_;
   NodeId id_;
+  bool new_id_ = false;
 };
 
 // A value that is replaced whole, with one sync and no new disk space. Saves alternate between NAME.0 and

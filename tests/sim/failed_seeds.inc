@@ -41,5 +41,9 @@
 200006009,
 // Synced copies waited for a later log whose folder had since been emptied.
 105013556, 140002134,
+// An empty node stopped standing for the lost one once it had answered a FAIL.
+21206463, 21208206, 322304432,
+// A swap of copies was undone by a spare, for ever.
+535, 200000594, 222601787, 300000852,
 // The simulator's own mistakes.
-1275, 214372, 101000650,
+1275, 214372, 101000650, 221402248,

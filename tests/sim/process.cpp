@@ -41,7 +41,8 @@ Process::Process(World& world, Machine& machine)
                      .seeds = world.seeds_of(machine.number),
                      .files = machine.folder.agent_files,
                      .seed = random(),
-                     .unix_us = world.stage.now().time_since_epoch().count()};
+                     .unix_us = world.stage.now().time_since_epoch().count(),
+                     .new_id = machine.starts == 1};
   agent_ = std::make_unique<cluster::Agent>(std::move(boot), world.plan.cluster, clock_.now());
   data_ = std::make_unique<DataSide>(world, *this, store_->disk());
   for (Thread* thread : threads(Part::kAll)) thread->wake();
@@ -171,6 +172,7 @@ Instant Process::bus_turn() {
   for (cluster::Datagram& datagram : output.datagrams) world_.send(*this, std::move(datagram));
   for (const Address& to : output.knocks) world_.knock(*this, to);
   if (output.save) save(std::move(*output.save));
+  for (const cluster::Proposal& claim : output.claimed) world_.records.claimed(claim);
   for (const cluster::Record& record : output.chosen) world_.chosen(number(), record);
   const cluster::Map& map = agent_->map();
   if (std::exchange(roll_, map.roll().number) != map.roll().number) world_.holds_roll(number(), map);

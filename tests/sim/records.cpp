@@ -6,12 +6,18 @@ namespace quorate::sim {
 
 using cluster::Record;
 
+void Records::claimed(const cluster::Proposal& claim) {
+  chosen_.try_emplace(claim.record.shard());
+  claims_[claim.record.epoch] = claim;
+}
+
 void Records::chosen(const Record& record) {
   auto& chain = chosen_[record.shard()];
   const auto [place, is_new] = chain.try_emplace(record.epoch, record);
   if (place->second != record)
     stage_.violate("two records in one epoch", fmt::format("{}", record.epoch.value));
   if (!is_new) return;
+  last_change_ = stage_.now();
   if (place != chain.begin()) check_order(std::prev(place)->second, record);
   if (std::next(place) != chain.end()) return check_order(record, std::next(place)->second);
   if (record.retired()) {
@@ -21,7 +27,15 @@ void Records::chosen(const Record& record) {
   }
 }
 
-// Records that were chosen without their proposer's knowledge may lie between the two.
+const Record* Records::unnoticed_base(const Record& record) const {
+  const auto claim = claims_.find(record.epoch);
+  if (claim == claims_.end() || claim->second.base >= record.epoch) return nullptr;
+  const auto base = claims_.find(claim->second.base);
+  return base == claims_.end() || chosen_.at(record.shard()).contains(base->first) ? nullptr
+                                                                                   : &base->second.record;
+}
+
+// An operator's recovery may lie between the two.
 void Records::check_order(const Record& earlier, const Record& later) {
   if (later.retired()) return;
   const bool new_tenure = later.tenure != earlier.tenure;

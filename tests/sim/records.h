@@ -25,6 +25,7 @@ class Records {
 
   // ---- Checks ----
 
+  void claimed(const cluster::Proposal& claim);
   void chosen(const cluster::Record& record);
   // Whoever holds the roll of a number holds the same one (S11 to S13). Returns whether it is new.
   bool check_roll(NodeNumber node, const cluster::Map& map);
@@ -45,10 +46,13 @@ class Records {
   // only `by_synced_logs`.
   bool can_come_back(const cluster::Record& record, bool by_synced_logs) const;
 
+  // The claim that a chosen record builds on, if no node has seen that chosen. It holds all the same.
+  const cluster::Record* unnoticed_base(const cluster::Record& record) const;
   // Whether any record of that shard since this one has left the copy out.
   bool ever_dropped(const cluster::Record& since, CopyId copy) const;
   // The newest of each shard that has not retired.
   const std::map<ShardId, cluster::Record>& newest() const { return newest_; }
+  Instant last_change() const { return last_change_; }  // When the last of them was chosen.
   // Null while the slot is between owners.
   const cluster::Record* owner(Slot slot) const;
 
@@ -58,8 +62,10 @@ class Records {
 
   Stage& stage_;
   unsigned full_size_;
+  std::map<Epoch, cluster::Proposal> claims_;
   std::map<ShardId, std::map<Epoch, cluster::Record>> chosen_;
   std::map<ShardId, cluster::Record> newest_;
+  Instant last_change_;
   std::map<std::pair<ClusterId, std::uint64_t>, std::string> rolls_;  // Encoded.
   std::map<CopyId, Copy> copies_;
   std::map<NodeNumber, CopyId> live_copies_;

@@ -15,6 +15,8 @@ constexpr Duration kPromotionLimit = 10s;
 // From the end of the faults, or from the operator's last command.
 constexpr Duration kWritesLimit = 20s;
 constexpr Duration kStrengthLimit = 90s;
+constexpr Duration kRestLasts = 3s;
+constexpr Duration kRestLimit = 300s;
 constexpr Duration kOperatorWaits = 8s;
 constexpr unsigned kOperatorTries = 4;
 
@@ -44,7 +46,9 @@ class Trial {
         world_.discard_backups();
       }
     }
+    faults_ended_ = now();
     demand_agreement();
+    demand_rest();
   }
 
   Verdict verdict(std::optional<Violation> violation) {
@@ -93,15 +97,14 @@ class Trial {
     return "";
   }
 
-  // S14 waits for word of each in-sync copy. Of an emptied folder, the only word is a node in its first life
+  // S14 waits for word of each in-sync copy. Of an emptied folder, the only word is a node in its first run
   // at the old address.
   bool is_never_heard_of(const cluster::Member& member) const {
     const Machine& machine = world_.machine(world_.number_of(member.node));
     if (machine.folder.id == member.node || machine.process == nullptr) return false;
     if (!world_.records.copy(member.copy).moved && machine.starts == 1) return false;
-    const cluster::Map& map = machine.process->agent().map();
-    const cluster::NodeEntry* former = map.node(member.node);
-    return former != nullptr && (former->address != machine.address || !map.nodes().front().in_first_life());
+    const cluster::NodeEntry* former = machine.process->agent().map().node(member.node);
+    return former != nullptr && (former->address != machine.address || machine.starts > 1);
   }
 
   bool a_shard_is_past_proof() const {
@@ -157,6 +160,14 @@ class Trial {
     if (world_.events("fail") > fails) QUORATE_PROBE("sim: a FAIL after recovery");
   }
 
+  // Healing comes to an end. Each of its steps costs a real cluster a full copy, or its clients a reconnect.
+  void demand_rest() {
+    const Duration calm = world_.plan.cluster.rebalance_after + kRestLasts;
+    const auto at_rest = [&] { return now() > std::max(faults_ended_, world_.records.last_change()) + calm; };
+    if (!world_.run_until(at_rest, kRestLimit, 500ms)) throw Violation{"healing never ends", ""};
+  }
+
+  Instant faults_ended_;
   World world_;
   Clients clients_;
   Faults faults_;

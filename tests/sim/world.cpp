@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/testing.h"
 #include "sim/words.h"
 
 namespace quorate::sim {
@@ -291,6 +292,10 @@ void World::logged(NodeNumber node, const cluster::Event& event) {
 }
 
 void World::chosen(NodeNumber node, const cluster::Record& record) {
+  if (const cluster::Record* base = records.unnoticed_base(record)) {
+    QUORATE_PROBE("sim: a record was chosen unnoticed");
+    chosen(node, *base);
+  }
   if (stage.tracing(Detail::kSteps)) stage.trace(Detail::kSteps, node, "CHOSEN {}", words(*this, record));
   records.chosen(record);
   // A claim that was in flight can drop the one copy whose folder was spared. No promise covers that.

@@ -53,18 +53,26 @@ CopyPlanner::Offer CopyPlanner::best_loan(const Group& group, bool for_new_shard
   return best;
 }
 
-// The holder to do without: one that shares a rack, then one that would suit a short shard, then one not yet
+// The shard is short and has none on the node's rack, or would do better with it than with one of its
+// replicas.
+bool CopyPlanner::would_suit(const NodeEntry& node, const Census::Shard& shard) const {
+  if (!shard.led) return false;
+  if (shard.holders.size() < map_.copies()) return clash(node, shard.holders) == 0;
+  return std::ranges::any_of(shard.holders, [&](const NodeEntry* replica) {
+    return !shard.leads(replica) && clash(*replica, shard.holders) > 0 &&
+           clash(node, without(shard.holders, replica)) == 0;
+  });
+}
+
+// The holder to do without: one that shares a rack, then one that would suit another shard, then one not yet
 // in sync.
 const NodeEntry* CopyPlanner::surplus_of(const Census::Shard& shard) const {
-  const auto suits_short_shard = [this](const NodeEntry* node) {
-    return std::ranges::any_of(census_.shards, [&](const auto& pair) {
-      return pair.second.led && pair.second.holders.size() < map_.copies() &&
-             clash(*node, pair.second.holders) == 0;
-    });
-  };
   return std::ranges::max(shard.holders, {}, [&](const NodeEntry* node) {
-    return std::tuple(!shard.leads(node), node->disk_failing, clash(*node, shard.holders),
-                      suits_short_shard(node), !shard.synced(node));
+    const bool wanted = std::ranges::any_of(
+        census_.shards | std::views::values,
+        [&](const Census::Shard& other) { return &other != &shard && would_suit(*node, other); });
+    return std::tuple(!shard.leads(node), node->disk_failing, clash(*node, shard.holders), wanted,
+                      !shard.synced(node));
   });
 }
 
@@ -120,6 +128,23 @@ void CopyPlanner::form(ShardId shard) {
   }
 }
 
+// The replica that clashes most with the rest of a full shard at rest, if any does.
+const NodeEntry* CopyPlanner::misplaced(const Census::Shard& shard) const {
+  if (!shard.at_rest() || shard.holders.size() != map_.copies() || clash_within(shard.holders) == 0)
+    return nullptr;
+  return std::ranges::max(shard.holders, {}, [&](const NodeEntry* node) {
+    return std::pair(!shard.leads(node), clash(*node, shard.holders));
+  });
+}
+
+bool CopyPlanner::replace_by_spare(ShardId shard, const NodeEntry* node) {
+  const Group rest = without(census_.shards[shard].holders, node);
+  const Offer spare = best_spare(rest);
+  if (!spare.node || clash(*spare.node, rest) >= clash(*node, rest)) return false;
+  assign(spare, shard);
+  return true;
+}
+
 // Sends the node to a shard that can give one back. That shard's surplus then finds its own way here.
 bool CopyPlanner::swap_away(Census::Shard& shard, const NodeEntry* node) {
   const Group rest = without(shard.holders, node);
@@ -143,18 +168,13 @@ void CopyPlanner::untangle() {
   });
   if (!all_at_rest) return;
   unsigned steps = 0;
-  for (auto& [id, shard] : census_.shards) {
-    if (steps == kUntanglesAtOnce) return;
-    if (!shard.at_rest() || shard.holders.size() != map_.copies() || clash_within(shard.holders) == 0)
-      continue;
-    const NodeEntry* node = surplus_of(shard);
-    const Group rest = without(shard.holders, node);
-    const Offer spare = best_spare(rest);
-    if (spare.node && clash(*spare.node, rest) < clash(*node, rest)) {
-      assign(spare, id);
-      ++steps;
-    } else if (map_.copies() > 2 && swap_away(shard, node)) {
-      ++steps;
+  // Spares come first, since a swap may have freed one for just this.
+  for (const bool by_swap : {false, true}) {
+    if (by_swap && (steps > 0 || map_.copies() <= 2)) return;
+    for (auto& [id, shard] : census_.shards) {
+      if (steps == kUntanglesAtOnce) return;
+      if (const NodeEntry* node = misplaced(shard))
+        steps += by_swap ? swap_away(shard, node) : replace_by_spare(id, node);
     }
   }
 }

@@ -28,9 +28,12 @@ class CopyPlanner {
   void assign(Offer offer, std::optional<ShardId> shard, bool found = false);
   Offer best_spare(const Group& group);
   Offer best_loan(const Group& group, bool for_new_shard);
+  bool would_suit(const NodeEntry& node, const Census::Shard& shard) const;
   const NodeEntry* surplus_of(const Census::Shard& shard) const;
   void recall_departing(ShardId id, Census::Shard& shard);
   void shed_surplus(Census::Shard& shard);
+  const NodeEntry* misplaced(const Census::Shard& shard) const;
+  bool replace_by_spare(ShardId shard, const NodeEntry* node);
   bool swap_away(Census::Shard& shard, const NodeEntry* node);
 
   const Map& map_;

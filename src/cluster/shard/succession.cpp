@@ -23,7 +23,7 @@ bool replaced(const Map& map, const Member& member) {
   const NodeEntry* entry = map.node(member.node);
   if (!entry || entry->alive() || life_of(entry->version) < life_of(member.since)) return false;
   return std::ranges::any_of(map.nodes(), [&](const NodeEntry& other) {
-    return other.alive() && other.in_first_life() && other.address == entry->address && map.witnessed(other);
+    return other.alive() && other.address == entry->address && other.in_first_run() && map.witnessed(other);
   });
 }
 

@@ -44,6 +44,7 @@ void Ballot::claim(Record record) {
   QUORATE_CHECK(step_ == Step::kDeciding);
   claimed_ = std::move(record);
   claimed_.epoch = epoch_;
+  context_.out.claimed.push_back({claimed_, base() ? base()->epoch : Epoch()});
   tally_ = Tally(context_.map.roll());
   step_ = Step::kClaiming;
   start_repeats(timer_, context_);

@@ -57,6 +57,25 @@ STORY(Balance, ARackThatReturnsGetsItsPrimariesBackAndNoOtherMoves) {
   lose_and_regain_a_rack(60, 7, 9);
 }
 
+// Two of a shard's copies and the only spare end up on one rack. The spare must not undo the swap that parts
+// them.
+STORY(Balance, CopiesComeToRestOnDistinctRacksBesideASpare) {
+  Plan plan{.shards = 5, .spares = 1, .racks = 4, .keys_per_shard = 1, .command_gap = 2s};
+  plan.cluster.replace_after = 100ms;
+  Story story(plan);
+  for (const NodeNumber node : {6, 9}) {
+    story.kill(node);
+    story.run_for(2s);
+    story.damage(node, World::Damage::kEmpty);
+    story.start(node);
+    story.run_for(1s);
+  }
+  EXPECT_THAT(ask(story, 0, "STATUS").text, testing::HasSubstr("share a rack"));
+
+  EXPECT_TRUE(story.run_until([&] { return story.now() > story.records.last_change() + 20s; }, 90s, 1s));
+  EXPECT_THAT(ask(story, 0, "STATUS").text, testing::Not(testing::HasSubstr("share a rack")));
+}
+
 STORY(Balance, DISABLED_At540Nodes) {
   for (const unsigned nodes_per_host : {16, 6}) lose_and_regain_a_rack(180, 7, nodes_per_host);
 }

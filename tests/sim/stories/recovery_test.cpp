@@ -108,6 +108,29 @@ STORY(Recovery, SyncedCopiesSoonHearOfTheEmptyNodeThatReplacedTheThird) {
   EXPECT_LT(story.outage(), 4);
 }
 
+STORY(Recovery, AnEmptyNodeThatWasOnceFailStillStandsForTheLostOne) {
+  Plan plan{.shards = 5, .racks = 5};
+  plan.replication.ack_after_disk = true;
+  Story story(plan);
+  const Nodes copies = story.copies(0);
+  for (const NodeNumber node : copies) story.cut_power(node);
+  story.damage(copies[2], Damage::kEmpty);
+  story.start(copies[2]);
+  story.run_for(3s);
+  story.lose({copies[2]}, Loss::kPause);
+  ASSERT_TRUE(story.run_until(
+      [&] {
+        return !story.process(story.primary(1))
+                    ->agent()
+                    .map()
+                    .node(story.machine(copies[2]).folder.id)
+                    ->alive();
+      },
+      30s));
+  story.regain({copies[2]}, Loss::kPause);
+  story.heal();
+}
+
 STORY(Recovery, SyncedCopiesStopWaitingForALaterLogThatIsLost) {
   Plan plan{.command_gap = 5ms};
   plan.replication.ack_after_disk = true;
