@@ -6,7 +6,7 @@ import shutil
 import signal
 import subprocess
 import time
-from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from audit_wire import admin, ask
@@ -44,14 +44,24 @@ def at_full_strength(addresses):
     return views[0] if seated and not failed else None
 
 
-def copies_agree(addresses):
-    if not (status := at_full_strength(addresses)):
-        return False
-    digests = defaultdict(set)
-    for node in status["nodes"]:
-        if node["role"] in ("primary", "replica"):
-            digests[node["shard"]].add(tuple(ask(node["address"], "QUORATE", "DIGEST")))
-    return all(len(found) == 1 for found in digests.values())
+def await_equal_copies(addresses):
+    """Each shard's copies are seen at one offset, with one digest. Keys may expire meanwhile, which moves them on."""
+    agreed = set()
+
+    def look():
+        if not (status := at_full_strength(addresses)):
+            return False
+        shards = {shard["shard"]: shard["in_sync"] for shard in status["shards"] if shard["slot_count"]}
+        for shard in shards.keys() - agreed:
+            copies = [node["address"] for node in status["nodes"] if node["id"] in shards[shard]]
+            with ThreadPoolExecutor() as pool:
+                seen = set(pool.map(lambda copy: tuple(ask(copy, "QUORATE", "DIGEST")), copies))
+            assert len(dict(seen)) == len(seen), f"{copies} differ at one offset: {seen}"
+            if len(seen) == 1:
+                agreed.add(shard)
+        return agreed >= shards.keys()
+
+    wait_for(look, "equal copies", 60)
 
 
 class Nodes:

@@ -10,7 +10,7 @@ from collections import Counter
 from audit_judge import judge, last_sync
 from audit_load import Load
 from audit_model import GROWING
-from audit_nodes import Nodes, at_full_strength, copies_agree, say, tool, wait_for
+from audit_nodes import Nodes, at_full_strength, await_equal_copies, say, tool, wait_for
 from audit_sequence import reference
 from audit_wire import Client, admin, ask, serves
 
@@ -120,7 +120,7 @@ class Rounds:
             found += load.check_onces(final)
             found += self._check_backup() + self._check_earlier_rounds(final)
             self._count(final)
-            wait_for(lambda: copies_agree(self.addresses), "equal copies", 60)
+            await_equal_copies(self.addresses)
             self.count_votes()
         except AssertionError as error:
             load.stop()
