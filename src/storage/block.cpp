@@ -76,6 +76,7 @@ BlockReader::BlockReader(FileSystem& files, const std::string& name, std::uint64
     if (file_) size_ = file_->size();
   } catch (const std::system_error& error) {
     if (error.code() != std::errc::no_such_file_or_directory && error.code() != std::errc::io_error) throw;
+    unreadable_ = true;
   }
 }
 
@@ -94,6 +95,7 @@ std::string_view BlockReader::peek(std::size_t size) {
     } catch (const std::system_error&) {
       buffer_.clear();
       size_ = at_;
+      unreadable_ = true;
     }
   }
   const std::string_view bytes = std::string_view(buffer_).substr(at_ - buffer_at_, size);

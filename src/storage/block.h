@@ -60,6 +60,8 @@ class BlockReader {
   std::uint64_t at() const { return at_; }
   // Skips damage to the next sound block, if there is one.
   std::optional<Block> next_after_damage();
+  // Whether the file ended only because the rest could not be read.
+  bool unreadable() const { return unreadable_; }
 
  private:
   std::string_view peek(std::size_t size);
@@ -68,6 +70,7 @@ class BlockReader {
   std::uint64_t salt_;
   std::uint64_t size_ = 0;
   std::uint64_t at_ = 0;
+  bool unreadable_ = false;
   std::string buffer_;
   std::uint64_t buffer_at_ = 0;
 };

@@ -72,6 +72,7 @@ void LogReader::reach_end_of_files() {
     if (!later) break;
     gapless_ = later->mark <= files_end_;
   }
+  if (blocks_->unreadable()) gapless_ = false;  // The rest may have held such a block.
   // So does a surviving ring, which also exposes a folder that was put back from an older copy.
   for (const RingId ring : memory_.list()) {
     std::string region = memory_.read(ring);

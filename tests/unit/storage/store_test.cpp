@@ -168,6 +168,18 @@ TEST_F(StoreTest, AnyFlippedBitBeforeTheTailIsAGap) {
   }
 }
 
+TEST_F(StoreTest, ASegmentThatCannotBeReadIsAGap) {
+  restart();
+  append_synced("a");
+  const fs::path segment = last_segment();
+  lose_rings();
+  fs::remove(segment);
+  fs::create_symlink("elsewhere", segment);
+  restart();
+  EXPECT_THAT(records_, IsEmpty());
+  EXPECT_FALSE(loaded_.gapless);
+}
+
 TEST_F(StoreTest, RecordsWaitForRoomInTheRing) {
   restart();
   replication::LogMark end;
