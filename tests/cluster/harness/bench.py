@@ -24,10 +24,9 @@ class Bench:
         with self._log.open("w") as log:
             self._process = subprocess.Popen(command, stdout=log, stderr=log, env=os.environ | (env or {}))
 
-    def wait_running(self):
-        wait_until(
-            lambda: self._process.poll() is not None or "Running" in self._log.read_text(), "the preload", 300
-        )
+    def wait_running(self, timeout=300):
+        over = lambda: self._process.poll() is not None or "Running" in self._log.read_text()  # noqa: E731
+        wait_until(over, "the preload", timeout)
         assert "Running" in self._log.read_text(), self._log.read_text()
 
     def wait_served(self):
