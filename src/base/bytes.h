@@ -51,8 +51,12 @@ inline char* copy_bytes(char* to, std::string_view bytes) {
   const auto copy = [&]<typename Word>(Word, std::size_t at) {
     store(to + at, load<Word>(bytes.data() + at));
   };
-  if (size >= 8) {
-    for (std::size_t at = 0; at + 8 < size; at += 8) copy(std::uint64_t{}, at);
+  if (size > 16) {
+    std::size_t unknown = size;
+    asm("" : "+r"(unknown));
+    std::memcpy(to, bytes.data(), unknown);
+  } else if (size >= 8) {
+    copy(std::uint64_t{}, 0);
     copy(std::uint64_t{}, size - 8);
   } else if (size >= 4) {
     copy(std::uint32_t{}, 0);

@@ -5,24 +5,30 @@
 namespace quorate::keyspace {
 namespace {
 
-// Makes a packed hash from fields with distinct names.
+// Makes a packed hash from fields with distinct names. Its room lies outside it, so that the compiler knows
+// that writing there changes none of its members.
 class Packer {
  public:
-  Packer() { bytes_[0] = 0; }
-  Packer(const Packer&) = delete;
+  using Room = std::array<char, PackedHash::kMaxBytes>;
 
-  std::string_view bytes() const { return {bytes_.data(), end_}; }
+  explicit Packer(Room& room) : start_(room.data()) {}
+
+  std::string_view bytes() const {
+    *start_ = static_cast<char>(fields_);
+    return {start_, end_};
+  }
   // Returns false if the field does not fit.
   bool add(const Field& field) {
-    if (!PackedHash::can_hold(field) || !PackedHash(bytes()).has_room()) return false;
+    if (!PackedHash::can_hold(field) || !PackedHash::has_room(fields_, end_ - start_)) return false;
     end_ = PackedHash::write(end_, field);
-    ++bytes_[0];
+    ++fields_;
     return true;
   }
 
  private:
-  std::array<char, PackedHash::kMaxBytes> bytes_;
-  char* end_ = bytes_.data() + 1;
+  char* const start_;
+  char* end_ = start_ + 1;
+  std::size_t fields_ = 0;
 };
 
 LargeHash& unpack(Store& store, Handle& handle) {
@@ -89,7 +95,8 @@ std::size_t Hash::set_all(std::span<const std::string_view> pairs) {
 
 // Makes a new hash with one allocation and one effect, here and on the followers.
 bool Hash::create_packed(std::span<const std::string_view> pairs) {
-  Packer packer;
+  Packer::Room room;
+  Packer packer(room);
   SpelledHash spelled;
   for (std::size_t i = 0; i < pairs.size(); i += 2) {
     for (std::size_t earlier = 0; earlier < i; earlier += 2) {
@@ -121,8 +128,9 @@ void Hash::set_deadline(std::string_view name, UnixMillis deadline) {
   set_field_deadline(keyspace_.store(), handle_, field);
 }
 
-bool put_hash(Store& store, Handle& handle, std::string_view spelled, UnixMillis deadline) {
-  Packer packer;
+[[gnu::flatten]] bool put_hash(Store& store, Handle& handle, std::string_view spelled, UnixMillis deadline) {
+  Packer::Room room;
+  Packer packer(room);
   bool fits = true;
   if (!SpelledHash::read(spelled, [&](const Field& field) { fits = fits && packer.add(field); }))
     return false;

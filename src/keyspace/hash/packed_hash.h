@@ -33,16 +33,19 @@ class PackedHash {
     return field.name.size() <= kLongestName && field.value.size() <= UINT8_MAX &&
            field.deadline == kNoDeadline;
   }
+  static bool has_room(std::size_t fields, std::size_t bytes) {
+    return fields < kMaxFields && bytes + kMaxFieldBytes <= kMaxBytes;
+  }
   // Names tend to share their beginnings, so the last byte settles most comparisons.
   static bool same_name(std::string_view left, std::string_view right) {
     return left.size() == right.size() && (left.empty() || left.back() == right.back()) && left == right;
   }
   // These return the end of what they wrote.
-  static char* write(char* at, std::string_view text) {
+  [[gnu::always_inline]] static char* write(char* at, std::string_view text) {
     *at++ = static_cast<char>(text.size());
     return copy_bytes(at, text);
   }
-  static char* write(char* at, const Field& field) {
+  [[gnu::always_inline]] static char* write(char* at, const Field& field) {
     const std::optional<unsigned> code = field_names.code_for(field.name);
     if (!code) return write(write(at, field.name), field.value);
     *at = static_cast<char>(kFirstCode + *code);
@@ -52,7 +55,7 @@ class PackedHash {
   explicit PackedHash(std::string_view bytes) : bytes_(bytes) {}
 
   std::size_t size() const { return static_cast<std::uint8_t>(bytes_[0]); }
-  bool has_room() const { return size() < kMaxFields && bytes_.size() + kMaxFieldBytes <= kMaxBytes; }
+  bool has_room() const { return has_room(size(), bytes_.size()); }
 
   std::optional<Found> locate(std::string_view name) const {
     for (const char* at = bytes_.data() + 1; at != bytes_.end();) {
@@ -99,14 +102,17 @@ class PackedHash {
 class SpelledHash {
  public:
   SpelledHash() { bytes_[0] = 0; }
-  explicit SpelledHash(PackedHash hash) : SpelledHash() {
-    hash.for_each([&](const Field& field) { add(field); });
+  explicit SpelledHash(PackedHash hash) {
+    char* end = end_;
+    hash.for_each([&](const Field& field) { end = spell(end, field); });
+    end_ = end;
+    bytes_[0] = static_cast<char>(hash.size());
   }
   SpelledHash(const SpelledHash&) = delete;
 
   // The fields must be those of a packed hash.
   void add(const Field& field) {
-    end_ = PackedHash::write(PackedHash::write(end_, field.name), field.value);
+    end_ = spell(end_, field);
     ++bytes_[0];
   }
   std::string_view bytes() const { return {bytes_.data(), end_}; }
@@ -123,6 +129,10 @@ class SpelledHash {
   }
 
  private:
+  static char* spell(char* at, const Field& field) {
+    return PackedHash::write(PackedHash::write(at, field.name), field.value);
+  }
+
   std::array<char, PackedHash::kMaxBytes + PackedHash::kMaxFields * PackedHash::kLongestName> bytes_;
   char* end_ = bytes_.data() + 1;
 };

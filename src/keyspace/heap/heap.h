@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/prefetch.h"
 #include "os/pages.h"
 
 namespace quorate::keyspace {
@@ -35,7 +36,11 @@ class Heap {
     Slab& slab = sized.open != nullptr ? *sized.open : open_slab(size);
     void* const block = slab.free != nullptr ? slab.free : slab.start() + slab.used * size;
     ASAN_UNPOISON_MEMORY_REGION(block, size);
-    if (slab.free != nullptr) slab.free = load<void*>(block);
+    if (slab.free != nullptr) {
+      slab.free = load<void*>(block);
+    } else if (size <= kLargestPrefetched) {
+      prefetch_bytes(static_cast<char*>(block) + 2 * size, size);
+    }
     --sized.vacant;
     used_bytes_ += size;
     if (++slab.used == slab.capacity) unlink(slab);
@@ -65,6 +70,7 @@ class Heap {
   friend class Evacuation;
 
   static constexpr std::size_t kSlabsPerChunk = os::kHugePageBytes / kSlabBytes;
+  static constexpr std::size_t kLargestPrefetched = 512;
   static constexpr std::size_t kClassCount = 56;
   static constexpr std::uint32_t kAllSlabs = UINT32_MAX;
 
