@@ -14,7 +14,7 @@ constexpr Duration kRetrySnapshotAfter = 2s;
 // A short log makes for a quick restart, and a long one for cheap writes. It is kept to this fraction of the
 // data while snapshots then average no more than this rate. Under faster writes it grows to the data's size
 // or, where that is little disk, to this multiple.
-constexpr std::uint64_t kShortLog = 4;
+constexpr std::uint64_t kShortLog = 8;
 constexpr std::uint64_t kCompactedBytesPerMicrosecond = 8;
 constexpr std::uint64_t kLongLog = 8;
 
