@@ -2,19 +2,19 @@
 #pragma once
 
 #include <memory>
-#include <new>
 
 namespace quorate::storage {
 
 inline constexpr std::size_t kPageBytes = 4096;
 
 struct FreePages {
-  void operator()(char* pages) const { ::operator delete(pages, std::align_val_t(kPageBytes)); }
+  std::size_t bytes = 0;
+  void operator()(char* pages) const;
 };
 using Pages = std::unique_ptr<char, FreePages>;
 
-inline Pages allocate_pages(std::size_t bytes) {
-  return Pages(static_cast<char*>(::operator new(bytes, std::align_val_t(kPageBytes))));
-}
+// Throws std::bad_alloc. Megabytes come on huge pages, because the kernel pins each page of a direct
+// transfer. Their first touch is slow, so they are not for a data thread that serves clients.
+Pages allocate_pages(std::size_t bytes);
 
 }  // namespace quorate::storage
