@@ -4,12 +4,14 @@
 
 #include "base/check.h"
 #include "base/entry.h"
+#include "base/prefetch.h"
 
 namespace quorate::replication {
 
 namespace {
 
 constexpr std::size_t kMostSpareChunks = 8;
+constexpr std::size_t kWalkAhead = 2048;
 
 }  // namespace
 
@@ -51,8 +53,8 @@ void Backlog::copy(Offset from, Offset to, std::string& out) const {
 std::string_view Backlog::entries(Offset from, Offset to, std::string& scratch) const {
   const std::string_view together = read(from, to);
   std::string_view rest = together;
-  while (take_entry(rest)) {
-  }
+  // Each header is found through the one before, so unaided the walk would take its cache misses one by one.
+  while (take_entry(rest)) prefetch_bytes(rest.data() + std::min(rest.size(), kWalkAhead), 128);
   if (rest.size() < together.size()) return together.substr(0, together.size() - rest.size());
 
   if (to - from < kEntryHeaderSize) return {};
