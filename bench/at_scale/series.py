@@ -13,6 +13,7 @@ NOTICE = 3  # Seconds before a step in which to choose its victims.
 OUTAGE = 4  # Seconds until they come back.
 LONG_PAUSE = 20
 CROWD = 15000  # Connections to a paused primary, and as many to its heir.
+CROWD_KEYS = 20000  # Few, since one shard must preload them all within seconds.
 EVENTS_EVERY = 30
 
 Step = Callable[[], object]
@@ -55,9 +56,9 @@ def crowd(plan: Plan, shard: int, start: float, end: float, name: str, options: 
         return 0
     first, last = plan.status()["shards"][shard]["slots"][0]
     options = [*options, "--threads=1", f"--first-slot={first}", f"--last-slot={last}"]
-    return traffic.run(
-        plan, traffic.Load(CROWD / 5, CROWD, 50_000, end - start, start, 1, False, options, name)
-    )
+    keys = CROWD_KEYS // len(plan.generators)
+    load = traffic.Load(CROWD / 5, CROWD, keys, end - start, start, 1, False, options, name)
+    return traffic.run(plan, load)
 
 
 def steps_of(plan: Plan, name: str, turn: int, at: float) -> list[tuple[float, Step]]:
