@@ -79,8 +79,9 @@ def show_events(span: Span, events: list[Any], hit: dict[str, str]) -> None:
     # A node that is cut off is right to suspect the rest.
     steps = [event for event in steps if event["kind"] != "suspect" or event["from"] not in hit.values()]
     parts = []
+    firsts: dict[str, dict[str, float]] = collections.defaultdict(dict)
     for kind in ("suspect", "fail", "evict", "take-over", "admit"):
-        first_for: dict[str, float] = {}
+        first_for = firsts[kind]
         for event in steps:
             if event["kind"] == kind:
                 first_for.setdefault(event["node"], event["time_us"] / 1e3 - span.start * 1e3)
@@ -90,6 +91,8 @@ def show_events(span: Span, events: list[Any], hit: dict[str, str]) -> None:
                 f"{kind} {len(first_for)}{f' ({wrong} HEALTHY)' if wrong else ''}"
                 f" at {min(first_for.values()):.0f}-{max(first_for.values()):.0f} ms"
             )
+    if checks := [ms - firsts["suspect"].get(node, ms) for node, ms in firsts["fail"].items()]:
+        parts.append(f"from suspicion to FAIL at most {max(checks):.0f} ms")
     elections = [event for event in steps if event["kind"] == "take-over"]
     if elections:
         most = max(collections.Counter(event["shard"] for event in elections).values())
