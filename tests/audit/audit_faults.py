@@ -220,6 +220,21 @@ class Faults:
             self.nodes.stop(signal.SIGTERM, node)
             self.nodes.start(node)
 
+    def terminate_many(self):
+        """A shard's copies or every node get SIGTERM at about the same time, as from a careless script."""
+        victims = self.rng.choice([self._copies()[1], self.nodes.addresses])
+        for node in victims:
+            self.nodes.signal(signal.SIGTERM, node)
+            time.sleep(self.rng.choice([0, 0, 0.05, 0.3]))
+        self.nodes.stop(0, *victims)
+        self.nodes.start(*self.rng.sample(victims, len(victims)))
+
+    def drain_rack(self):
+        node = self._pick("primary")
+        with self._planned():
+            tool("drain", node, "--rack", self.nodes.rack(node))
+            tool("drain", node, "--rack", self.nodes.rack(node), "--undo")
+
     def rolling_restart(self):
         """One rack, as the manual upgrades it."""
         rack = self.nodes.rack(self._pick("primary", "replica"))

@@ -18,6 +18,7 @@ from audit_model import (
     READ_ALL,
     SCRIPT,
     TOKEN_WIDTH,
+    UNFORESEEABLE,
     as_script,
     blob_of,
     draw_change,
@@ -159,6 +160,8 @@ class Load:
         client, rng = Client(self.addresses, 1), random.Random()
         while not self.stopping.wait(rng.uniform(0, 4 * self.pause)):
             self.sequences[tag].step(client, rng)
+            words = {"key": f"{{{tag}}}chance", "n": rng.randrange(1, 60), "m": rng.randrange(1, 200)}
+            client.send([command.format(**words).split() for command in rng.sample(UNFORESEEABLE, 3)])
         client.close()
 
     def _work(self, tag, timeout):

@@ -21,6 +21,15 @@ GROWING = {
 }
 TOKEN_WIDTH = 9
 
+# Writes whose effects depend on chance or the time. No model fits them, but every copy must end the same.
+UNFORESEEABLE = """SADD {key}e {n} {m} {n}x; SPOP {key}e 2; HSET {key}h {n} 1; HPEXPIRE {key}h {m}0 FIELDS 1 {n}
+HINCRBYFLOAT {key}h {n} 0.1; SET {key}s {n} PX {m}; INCRBYFLOAT {key}s 0.1; PEXPIRE {key}z {m}00; GEOADD {key}z {n} 5 {m}
+GEOSEARCHSTORE {key}y {key}z FROMLONLAT 20 5 BYRADIUS 3000 km COUNT 9 ANY; XADD {key}x MAXLEN ~ 120 * f {n}
+XGROUP CREATE {key}x g 0 MKSTREAM; XREADGROUP GROUP g c{n} COUNT 2 STREAMS {key}x >; XAUTOCLAIM {key}x g d {m}0 0 COUNT 3
+EVAL return(redis.call('SET',KEYS[1],redis.call('TIME')[2]..math.random(99))) 1 {key}s""".replace(
+    "\n", ";"
+).split(";")
+
 
 def tokens_in(kind, reply):
     if kind == "string":
