@@ -1,6 +1,6 @@
 # The independent check
 
-A tester who had not seen `src/` or the simulator listed what the manual promises, and checked it from outside. The
+Testers who had not seen `src/` or the simulator listed what the manual promises, and checked it from outside. The
 drills came from the same project as the server, so a second recorder and judge were written too: `tests/audit`.
 
 ## How the second checker works
@@ -9,80 +9,86 @@ The drills search for an order that explains the replies. The audit avoids the s
 a mistake. Each write leaves a unique token in its object, and the final contents then say which writes happened and in
 what order. The judge holds every reply against that order, against real time, and against a small model of the commands.
 Sets, hashes and sorted sets that are written by bare commands show no order, so their sizes get upper and lower bounds.
+One more client a slot sends numbered transactions over a wide choice of commands, which are then replayed on Redis.
 
 ```sh
-make cluster-test TESTS=tests/audit                                   # seven faults, about 15 s
-tests/audit/audit.py local --dir D --duration 600 --set compact-after=1mb
-tests/audit/audit.py observe HOST:PORT --dir D --duration 120         # faults caused from outside
+make cluster-test TESTS=tests/audit                                   # seven faults, about 10 s
+sudo tests/audit/all.sh 3600                                          # all 40 kinds, with each setting of ack-after
+tests/audit/audit.py observe HOST:PORT --dir D --duration 120         # faults caused from outside; see boot.sh
 ```
 
-It can fail. The short test forges eleven errors into a real record, and each must be reported as its own kind. It then
-rolls the real cluster back to a backup, and the judge must report lost writes.
+`all.sh` gives each node a network namespace and an ext4 file system in an image. A power cut shuts that file system
+down without flushing its journal, so unsynced data, names and renames are really lost.
+
+The audit can fail. The short test forges sixteen errors into a real record, and each must be reported as its own kind. It
+then rolls the real cluster back to a backup, and the judge must report lost writes. It also found findings 1, 2 and 4.
 
 ## The claims, and what checked them
 
-"Audit" is `tests/audit`, "drill" is `quorate drill random`, and "probe" is a script that was run once and not kept.
+"Audit" is `tests/audit`, with the names of its episodes, and "drill" is `quorate drill random`. "Apart" means also on
+separate machines.
 
 | Claim | Page | Checked by |
 | --- | --- | --- |
-| No acknowledged write is lost | promises | Audit, on strings, lists, streams, hashes, sets, sorted sets and geo; drill |
-| A refused write never happens; any other happens once at most | promises, errors | Audit; drill |
-| Each key is linearizable; a transaction or script is one step; `WATCH` holds | promises, scripting | Audit; drill |
-| A key expires neither early nor late | promises | Audit; drill, also with clock steps |
-| One node for a slot and epoch, and the epoch never falls | promises | Audit, by `FENCE`; drill |
-| A woken or cut-off primary acknowledges nothing and serves no stale read | promises | Audit's patient clients; drill |
-| A dead shard fails only its own slots | promises | Drill's `dead-shard`. Not by the audit |
-| A shard never comes back old or empty by itself | promises, durability | Probes: 42 cases with no or one replica, 32 with two. **Finding 1** |
-| Promotion within 10 s, and full strength within 60 s | promises | Audit, after each fault; drill |
-| Every decision has a majority | promises | Drill; a separate count over its `events.jsonl`. Both rest on the nodes' own reports. **Finding 3** |
-| A node with an old, damaged or empty folder catches up first | promises | Audit; drill |
-| A pipeline is refused in order | promises, limits | Audit; drill |
-| Copies are equal | promises | Audit and drill, by `QUORATE DIGEST` |
-| `ONCE` applies once and repeats its first reply | once | Audit, which sends each until it has two answers; drill |
-| The cluster returns by itself after `kill -9` or a clean stop of all nodes, also with one spoiled replica a shard | promises | Audit; drill. **Finding 2** |
-| With `ack-after disk`, a power loss loses nothing and needs no operator | durability | Drill's imitation of a power cut. **No real one** |
-| With `memory`, a power loss is refused with a reason, and `WAITAOF` survives `recover` | durability | Drill's `blackout`; audit with the rings deleted. **No real power cut** |
-| SIGTERM, a drain and a resharding leave no `INDOUBT` | operations, cli | Audit |
-| A resharding is carried out by the servers, through crashes | cli | Audit; drill |
-| Scripts and functions survive failover, restart and slot moves | scripting | Audit, by `EVALSHA` alone; probe for functions |
-| Stream groups, field expiry, large keys and `FLUSHALL` survive the same | collections | Probe |
-| A backup is one confirmed position of each shard, with expiry times and scripts, and fits any size of cluster | backups | Audit: a backup under load ends each long run; probe |
-| A slow or full disk and a clock step give no wrong answer or crash | promises | Drill only |
-| `recover` asks first; `forget`, `wait`, the package and the unit | cli, operations | `tests/cluster` only |
-| Limits, ACLs, TLS, monitoring, Redis's exact replies, speed | their pages | `tests/cluster`, `tests/compat` and `bench/` only |
+| No acknowledged write is lost | promises | Audit, on strings, lists, streams, hashes, sets, sorted sets and geo; drill; apart |
+| A refused write never happens; any other happens once at most | promises, errors | Audit; drill; apart |
+| Each key is linearizable; a transaction, script or function is one step; `WATCH` holds | promises, scripting | Audit; drill; apart |
+| Bitmaps, stream groups, field expiry, renames, copies and stores keep Redis's results through faults | collections | Audit, against Redis or its own model; apart |
+| A key expires neither early nor late | promises | Audit; drill, also with clock steps; apart |
+| One node for a slot and epoch, and the epoch never falls | promises | Audit and drill, by `FENCE`; apart |
+| A woken or cut-off primary acknowledges nothing and serves no stale read | promises | Audit's patient clients in `pause`, `stutter`, `partition`, `one_way`, `partial`; drill; apart |
+| A dead shard fails only its own slots | promises | `dead_shard` |
+| A shard never comes back old or empty by itself | promises, durability | `two_old_folders`, `last_copy`, `lost_racks`, `shard_blackout`; apart. **Finding 1** |
+| Promotion within 10 s, and full strength within 60 s | promises | Audit, after each fault; drill; apart. **Finding 4** |
+| Every decision has a majority | promises | Audit; drill. Both rest on the nodes' own reports. **Finding 3** |
+| A node with an old, damaged or empty folder catches up first | promises | `old_folder`, `empty_folder`, `corrupt_folder`, `cut_folder`, `kill_in_catch_up`, `forget`; drill |
+| A pipeline is refused in order | promises, limits | Audit; drill; apart |
+| Copies are equal, also after writes that depend on chance or the time | promises, scripting | Audit, by `QUORATE DIGEST`; drill; apart |
+| `ONCE` applies once, repeats its first reply, and travels with its effect | once | Audit: at once, at the round's end, after `recover` and in a restored backup, also around scripts; drill; apart |
+| The cluster returns by itself after `kill -9` or a stop of all nodes, also with one spoiled replica a shard | promises | `cold_start`, `cold_start_damaged`, `terminate_many`; drill. **Finding 2** |
+| With `ack-after disk`, a power loss loses nothing and needs no operator | durability | `power_cut`, `shard_blackout`, `blackout`, `blackout_amid_change`, with rings gone and left; apart |
+| With `memory`, a power loss is refused with a reason, and `WAITAOF` survives `recover` | durability | The same |
+| With `disk`, `recover` loses nothing when a machine stays dark | durability | `dead_machine` |
+| SIGTERM, a hand-over, a drain and a resharding leave no `INDOUBT` | operations, cli | `terminate`, `rolling_restart`, `hand_over`, `drain`, `drain_rack`, `reshard` |
+| A resharding is carried out by the servers, through crashes | cli | `reshard_crash`, `havoc`; drill |
+| Scripts and functions survive failover, restart and slot moves; deleted keys stay so, also after `FLUSHALL` | scripting | Audit, in every round |
+| A backup is one confirmed position of each shard, with expiry times and scripts, and fits another size of cluster | backups | Audit: rounds end with a backup during a crash, pause or hand-over, which is restored and judged |
+| A full or failing disk gives no wrong answer or crash | promises | `full_disk`, `broken_disk`, `hand_over_past_a_full_disk`; drill |
+| Nor does a slow disk or a clock step | promises | Drill only |
+| A release runs beside the last one, and opens its files | operations | Audit with `--upgrade-from` a build of `ae0df52` |
+| `recover` asks first; new addresses; a huge command; the package and the unit | cli, operations | `tests/cluster` only |
+| Limits, ACLs, monitoring, pub/sub, speed | their pages | `tests/cluster`, `tests/compat` and `bench/` only |
 
 ## What was run
 
-All on one shared 32-core machine, whose load average ran from 20 to 400. The executable was rebuilt from the newest
-commit about every six minutes. The long runs used both settings of `ack-after`, with `compact-after=1mb`.
+### On separate machines
 
-| Run | Commits | Amount | Result |
-| --- | --- | --- | --- |
-| `quorate drill random --duration 180 --spares 3`, with new seeds | Ten, from `d5016d8` to `74d373e` | 34 runs, 107 minutes in two streams over 54; 18.8 million answered requests | The first four failed (finding 3), and the other 30 passed |
-| `audit.py local` | From `d5016d8` to `74d373e` | 15 runs of about 200 s; 4.7 million requests judged | One failed (finding 2), and 14 passed |
-| The drills `dead-shard`, `power-cut`, `blackout`, `partition`, `split-brain`, `havoc` | `54878b8` | Once each | Passed |
-| `audit.py observe --recovered`: kill every node, delete the rings, recover | `44e1b42` | Once | Refused with the reason. After `recover`, 8 of 6,635 acknowledged writes were gone, and none of the 193 that `WAITAOF` covered |
+Nine one-core virtual machines in three racks each ran one node of two clusters, one for each setting of `ack-after`. A
+tenth recorded, with `audit.py observe` and, for the first two rows, `quorate drill observe`. A power loss there kills the
+processes and drops unsynced writes. It keeps `/dev/shm`, so the rings were deleted or left on purpose.
 
-After the last fix the check was repeated on `553ebdd`: a random drill of 140 s and an audit of 130 s with each setting
-of `ack-after`, the short audit, and the probe of finding 1 with its rings left. All passed.
+| On `f16cd75` | `memory` | `disk` |
+| --- | --- | --- |
+| Full, one-way and partial partitions; 5% loss with delay and reordering; a pause; four power losses of one machine | Held: 242,000 requests. Longest outage 2.1 s, or 4.4 s in a three-way split of 4 s | Held: 233,000 requests. The same outages |
+| Five power losses of every machine, and two of three machines | The first refused and lost 96 writes of the last 0.23 s, none covered by `WAITAOF`. The rest: see below | Back by itself within 2.2 s, and 0 of 233,000 writes lost. See below for the digests |
+| Power losses of a shard's three machines, and of all during a partition | The first refused and lost 7 writes of the last 0.04 s, none covered by `WAITAOF`. The rest: see below | Held: back within 1.9 s, and 0 of 102,000 writes lost |
 
-The random drills had 1 to 7 shards, 1 to 3 replicas, up to 6 faults at once, up to 300,000 keys, and both kinds of I/O.
-The audit's longest write outage in a passing run was 2.2 s, cold starts included. No failure came from a stalled machine.
+Three of those six audits ended as failed, through the check's own faults. Twice the next scheduled power loss came while the
+judge was still reading, and the `memory` cluster rightly refused the reads. Once the digests were never seen equal, because
+`ONCE` tokens were expiring and the copies were asked in turn; they were equal later. Digests are now compared at equal offsets.
 
-**Not run: separate machines.** None could be had in time. So this check saw no real power loss and no partition between
-real machines. Its power cuts were the drill's imitation, which does not undo changes to directories, and its partitions
-were between network namespaces. `audit.py observe` is ready for that run, with `--recovered` for the default setting.
+### Earlier
+
+Up to `553ebdd`, on one machine: 34 random drills (107 minutes, 18.8 million answered requests) and 15 audits (4.7 million)
+with no real power cut. They gave findings 2 and 3.
 
 ## What was found
 
-**1. With `ack-after disk`, a shard came back old and said nothing** (`44e1b42`, by a probe). Kill a shard's three
-copies, put older folders back on two, and start those two. The shard served the old value, and overwrote the intact third
-copy when it returned. Two logs cut at a block's edge did the same. The default setting refused in each case, so the
-stricter setting was the weaker. The random drills could not see it, because an episode spoils one folder at most.
-
-Since `08eca53` a surviving ring disproves a log that is too short. The probe then got a refusal, also after three more
-restarts, and the new value once the third copy was back. **The case remains where no ring survives**, after a power loss
-or a clean stop: the probe still gets the old value. `docs/durability.md` now states that exception.
+**1. With `ack-after disk`, a shard came back old and said nothing** (`44e1b42`). Kill a shard's three copies, put older
+folders back on two, and start those two. The shard served the old value, and overwrote the intact third copy when it
+returned. The default setting refused, so the stricter setting was the weaker. The random drills could not see it, because
+an episode spoils one folder at most. `08eca53` fixed it where a ring survived, and it still showed on `ae0df52` where none
+did. Since `72c1918` a synced log takes over only when every in-sync copy has been heard of, and `two_old_folders` then passed 16 of 16.
 
 **2. A cold start with one old folder needed an operator** (`27c0ad7`, by the audit). Eighteen nodes were killed in a
 loop. In those milliseconds one replica saw its two peers die, took over, and was recorded as the only in-sync copy.
@@ -93,9 +99,13 @@ copies in sync. The audit's faults were left as they were, and a run with 21 dam
 **3. The first four random drills failed on "majorities"** (`d5016d8`). The note that a resharding has begun has the kind
 `move` and lists no voters, and the drill took it for a ballot. No decision lacked a majority.
 
+**4. A hand-over stalled a shard for 33 s** (by the audit). It was asked for while the other replica's disk was full. The
+primary could not drain, and put off the eviction for as long as the heir kept asking. Fixed in `affc522`;
+`hand_over_past_a_full_disk` aims at it.
+
 ## Changes to fault tests
 
-Each change to an existing file in `tests/cluster` and `tests/drills` was read, up to `74d373e`.
+Each change to an existing test in `tests/cluster` and `tests/drills` was read.
 
 | Change | Verdict |
 | --- | --- |
@@ -103,5 +113,9 @@ Each change to an existing file in `tests/cluster` and `tests/drills` was read, 
 | `8e8a720`: three tests wait for a state before they check it | As strict about what they name |
 | `2511595`: the test against Redis moves to the shared fixtures | As strict |
 | The drill skips `move` events with no shard and epoch 0 | As strict, judged by its effect. Of 2,142 events it skips the 16 notes, and all 542 real moves list a majority |
+| `130321a`: the test of new addresses moves to its own file; five tests share a helper | As strict: the same steps and assertions |
+| `7a1f2a4`: network drills are skipped unless run as root | As strict for root. An ordinary user who may open `/dev/net/tun` now skips them |
+| `ead8f49`: the reshard by weight runs at 1,000 requests a second, not 10,000 | Stricter: the old code failed at the lower rate |
+| `ead8f49`, `ffce907`, `f5da11d`: three tests of huge values and commands raise `hold-time` | As strict about what they name. They no longer show that a client gets no `TRYAGAIN` meanwhile, which nothing promises |
 
 The scenarios' own limits live in `src/tools/drill`, which was not read.
