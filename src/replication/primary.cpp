@@ -156,9 +156,13 @@ Instant Primary::move_slots(Instant now) {
 Instant Primary::doubt_own_disk(Instant now) {
   if (now < abdicate_at_) return abdicate_at_;
   const Duration patience = context_.options.abdicate_after;
-  const bool stuck =
-      std::max(rounds_.waiting_for_log_since(now), followers_.excused_until()) <= now - patience;
-  if ((stuck || context_.copy.disk().failing()) && context_.view->in_sync.size() > 1) {
+  const Copy& copy = context_.copy;
+  const Instant waiting_since = rounds_.waiting_for_log_since(now);
+  const bool stuck = std::max(waiting_since, followers_.excused_until()) <= now - patience;
+  // A failing disk bars new writes. Those that wait only for the followers are answered first, since a
+  // take-over would leave them in doubt.
+  const bool confirming = copy.stream().commit < copy.end() && waiting_since == kNever;
+  if ((stuck || (copy.disk().failing() && !confirming)) && context_.view->in_sync.size() > 1) {
     QUORATE_PROBE("own_disk_doubted");
     context_.host.report(Abdicate{tenure_});
     abdicate_at_ = now + patience / 4;
