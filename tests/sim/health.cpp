@@ -1,5 +1,6 @@
 #include "sim/health.h"
 
+#include "cluster/healing/resharding.h"
 #include "sim/words.h"
 
 namespace quorate::sim {
@@ -136,6 +137,24 @@ std::optional<Violation> disagreement(const World& world) {
   }
   for (NodeNumber node = 0; node < world.size(); ++node) {
     if (auto amiss = misrouting(world, node)) return amiss;
+  }
+  return std::nullopt;
+}
+
+std::optional<Violation> loose_end(const World& world) {
+  const cluster::Map& map = world.process(0)->agent().map();
+  if (!cluster::goal_reached(map)) return Violation{"a resharding does not end", ""};
+  for (const cluster::NodeEntry& entry : map.nodes()) {
+    const NodeNumber node = world.number_of(entry.id);
+    if (entry.alive() && world.machine(node).folder.id != entry.id)
+      return Violation{"a lost node is never declared FAIL", entry.name()};
+  }
+  for (const NodeNumber node : world.all()) {
+    if (world.process(node)->agent().map().digest() != map.digest())
+      return Violation{"maps differ", fmt::format("n0 and n{}", node)};
+    const replication::Status status = world.process(node)->data().replica().stats().status;
+    if (status.phase != Phase::kIdle && !map.recorded(world.machine(node).folder.id))
+      return Violation{"a spare is not idle", fmt::format("n{}", node)};
   }
   return std::nullopt;
 }

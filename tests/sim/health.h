@@ -22,4 +22,7 @@ struct RollHealth {
 };
 RollHealth roll_health(const World& world);
 
+// What a cluster that has come to rest has left undone.
+std::optional<Violation> loose_end(const World& world);
+
 }  // namespace quorate::sim

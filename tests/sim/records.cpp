@@ -17,7 +17,6 @@ void Records::chosen(const Record& record) {
   if (place->second != record)
     stage_.violate("two records in one epoch", fmt::format("{}", record.epoch.value));
   if (!is_new) return;
-  last_change_ = stage_.now();
   if (place != chain.begin()) check_order(std::prev(place)->second, record);
   if (std::next(place) != chain.end()) return check_order(record, std::next(place)->second);
   if (record.retired()) {

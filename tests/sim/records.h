@@ -52,7 +52,6 @@ class Records {
   bool ever_dropped(const cluster::Record& since, CopyId copy) const;
   // The newest of each shard that has not retired.
   const std::map<ShardId, cluster::Record>& newest() const { return newest_; }
-  Instant last_change() const { return last_change_; }  // When the last of them was chosen.
   // Null while the slot is between owners.
   const cluster::Record* owner(Slot slot) const;
 
@@ -65,7 +64,6 @@ class Records {
   std::map<Epoch, cluster::Proposal> claims_;
   std::map<ShardId, std::map<Epoch, cluster::Record>> chosen_;
   std::map<ShardId, cluster::Record> newest_;
-  Instant last_change_;
   std::map<std::pair<ClusterId, std::uint64_t>, std::string> rolls_;  // Encoded.
   std::map<CopyId, Copy> copies_;
   std::map<NodeNumber, CopyId> live_copies_;

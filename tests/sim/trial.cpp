@@ -163,8 +163,11 @@ class Trial {
   // Healing comes to an end. Each of its steps costs a real cluster a full copy, or its clients a reconnect.
   void demand_rest() {
     const Duration calm = world_.plan.cluster.rebalance_after + kRestLasts;
-    const auto at_rest = [&] { return now() > std::max(faults_ended_, world_.records.last_change()) + calm; };
-    if (!world_.run_until(at_rest, kRestLimit, 500ms)) throw Violation{"healing never ends", ""};
+    const auto at_rest = [&] { return now() > std::max(faults_ended_, world_.last_event().first) + calm; };
+    if (!world_.run_until(at_rest, kRestLimit, 500ms))
+      throw Violation{"the cluster never comes to rest", world_.last_event().second};
+    if (!world_.run_until([&] { return !loose_end(world_); }, kStrengthLimit, 500ms))
+      throw loose_end(world_).value();
   }
 
   Instant faults_ended_;

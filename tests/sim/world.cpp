@@ -287,6 +287,7 @@ void World::logged(NodeNumber node, const cluster::Event& event) {
     stage.trace(hearsay ? Detail::kCommands : Detail::kSteps, node, "{}: {}", event.kind, event.text);
   }
   ++events_[event.kind];
+  last_event_ = {stage.now(), event.kind};
   records.check_majority(node, event);
   reach(event.kind, node);
 }

@@ -69,6 +69,8 @@ class World {
   std::function<bool(NodeNumber from, NodeNumber to, std::string_view bytes)> filter;
   // How often any node has logged an event of that kind.
   unsigned events(const std::string& kind) { return events_[kind]; }
+  // The last that any node logged, with the stage's time.
+  const std::pair<Instant, std::string>& last_event() const { return last_event_; }
   std::uint64_t bus_bytes_sent(NodeNumber node) const { return bus_bytes_[node]; }
 
   // ---- For processes ----
@@ -105,6 +107,7 @@ class World {
   std::vector<NodeNumber> by_port_;
   std::map<NodeId, NodeNumber> numbers_;
   std::map<std::string, unsigned> events_;
+  std::pair<Instant, std::string> last_event_;
   std::map<Tenure, Offset> answered_;
   std::vector<std::uint64_t> bus_bytes_;
   std::deque<Socket> sockets_;

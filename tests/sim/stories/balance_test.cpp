@@ -72,7 +72,7 @@ STORY(Balance, CopiesComeToRestOnDistinctRacksBesideASpare) {
   }
   EXPECT_THAT(ask(story, 0, "STATUS").text, testing::HasSubstr("share a rack"));
 
-  EXPECT_TRUE(story.run_until([&] { return story.now() > story.records.last_change() + 20s; }, 90s, 1s));
+  EXPECT_TRUE(story.run_until([&] { return story.now() > story.last_event().first + 20s; }, 90s, 1s));
   EXPECT_THAT(ask(story, 0, "STATUS").text, testing::Not(testing::HasSubstr("share a rack")));
 }
 
