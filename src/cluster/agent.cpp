@@ -94,7 +94,7 @@ bool Agent::Parts::accepts(const Sender& from, std::uint64_t addressee, const Me
   }
   if (!probe || probe->answer) return false;
   if (!from.cluster && map.formed()) {
-    if (map.population() < kMaxNodes)
+    if (map.nodes().size() < kMaxNodes)
       context.reply(from, make_probe(context, true, true));  // Its header invites the newcomer.
   } else if (foreign || (addressee != 0 && !for_me)) {
     context.reply(from, NotHere{addressee});

@@ -20,6 +20,11 @@ Context::Context(const Boot& boot, const Options& settings, Instant start)
   QUORATE_CHECK(self().valid());
 }
 
+const Record* Context::led_record() const {
+  const Record* record = home_record();
+  return record && record->led_by(self().copy) ? record : nullptr;
+}
+
 const NodeEntry* Context::steward() const {
   for (const Seat& seat : map.roll().seats) {
     const NodeEntry* entry = map.node(seat.node);

@@ -29,8 +29,7 @@ struct Local {
 
 enum class Reach {
   kEveryone,
-  kVoters,  // In a large cluster: the voters and this node's shard-mates. The rest pull it within a second or
-            // two.
+  kVoters,  // In a large cluster, only they and this node's shard-mates. The rest soon pull it.
 };
 
 class Backoff;
@@ -64,6 +63,7 @@ class Context {
 
   const NodeEntry& self() const { return map.self(); }
   const Record* home_record() const { return home ? map.record(*home) : nullptr; }
+  const Record* led_record() const;  // The same, if it makes this node's copy the primary.
   // The node that plans healing: the first seated run that is staying. To be seated it has learned all that
   // was chosen before its roll, so it never plans from an old disk's map.
   const NodeEntry* steward() const;

@@ -63,7 +63,6 @@ class Map {
   auto nodes() const { return Entries(std::span(listed_).first(population_), Lookup{&store_}); }
   auto tombstones() const { return Entries(std::span(listed_).subspan(population_), Lookup{&store_}); }
   auto entries() const { return Entries(listed_, Lookup{&store_}); }  // Both.
-  std::size_t population() const { return population_; }
   const NodeEntry* node(const NodeId& id) const;
   std::string name(const NodeId& id) const;
   NodeEntry tombstone_for(const NodeEntry& entry) const;

@@ -3,8 +3,6 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "base/testing.h"
-#include "sim/words.h"
 
 namespace quorate::sim {
 namespace {
@@ -44,8 +42,6 @@ bool World::run_until(const std::function<bool()>& done, Duration limit, Duratio
   }
   return true;
 }
-
-// ---- Machines ----
 
 void World::new_folder(Machine& machine) {
   machine.folder = {};
@@ -203,154 +199,12 @@ Process* World::holder(const cluster::Member& member) const {
   return found != nullptr && found->data().replica().stats().status.copy == member.copy ? found : nullptr;
 }
 
-// ---- Packets ----
-
 std::vector<Address> World::seeds_of(NodeNumber node) const {
   std::vector<Address> seeds;
   for (NodeNumber seed = 0; seed < std::min(kSeeds, size()); ++seed) {
     if (seed != node) seeds.push_back({"seed", static_cast<std::uint16_t>(seed + 1)});
   }
   return seeds;
-}
-
-Machine* World::at(const Address& address) {
-  return address.port >= by_port_.size() || by_port_[address.port] == kNobody
-             ? nullptr
-             : &machines_[by_port_[address.port]];
-}
-
-void World::send(Process& from, cluster::Datagram datagram) {
-  QUORATE_CHECK(datagram.bytes.size() <= cluster::kMaxDatagram);
-  bus_bytes_[from.number()] += datagram.bytes.size();
-  const Machine* target = at(datagram.to);
-  if (target == nullptr || (filter && !filter(from.number(), target->number, datagram.bytes))) return;
-  const auto passage = network.pass(from.number(), target->number, 1ULL << kind_of(datagram.bytes));
-  if (stage.tracing(Detail::kPackets)) {
-    stage.trace(Detail::kPackets, from.number(), "      to n{}{}: {}", target->number,
-                passage ? "" : " (lost)", words(message_in(datagram.bytes)));
-  }
-  if (!passage) return;
-  const Address& source = machines_[from.number()].address;
-  if (passage->twice) {
-    stage.after(passage->delay + stage.any_scale(10us, 2s),
-                [=, this, &from] { deliver(from, source, datagram); });
-  }
-  stage.after(passage->delay, [this, &from, source, datagram = std::move(datagram)]() mutable {
-    deliver(from, source, std::move(datagram));
-  });
-}
-
-void World::deliver(Process& from, const Address& source, cluster::Datagram datagram) {
-  const Machine* target = at(datagram.to);
-  if (target == nullptr || !target->powered) return;
-  if (target->process != nullptr) return target->process->receive(source, std::move(datagram.bytes));
-  // Linux limits the rate of these refusals.
-  const auto back = network.pass(target->number, from.number(), kDatagrams);
-  if (back && stage.random.chance(0.5))
-    stage.after(back->delay, [&from, to = datagram.to] { from.refused(to); });
-}
-
-void World::knock(Process& from, const Address& to) {
-  const Machine* target = at(to);
-  if (target == nullptr) return;
-  const auto out = network.pass(from.number(), target->number, kLinkPackets);
-  const auto back = network.pass(target->number, from.number(), kLinkPackets);
-  if (!out || !back) return;
-  stage.after(out->delay, [this, &from, to, target, delay = back->delay] {
-    if (target->powered && target->process == nullptr) stage.after(delay, [&from, to] { from.refused(to); });
-  });
-}
-
-Socket& World::new_socket(NodeNumber node) {
-  return sockets_.emplace_back(stage, network, node, plan.link_window);
-}
-
-void World::dial(Socket& socket, const Address& to) {
-  const Machine* first_target = at(to);
-  socket.connect(first_target == nullptr ? 0 : first_target->number, [this, to]() -> Socket::Greeting {
-    const Machine* target = at(to);
-    if (target == nullptr || !target->powered) return {};
-    return {true, target->process == nullptr ? nullptr : &target->process->data().accept()};
-  });
-}
-
-// ---- Watching ----
-
-void World::reach(std::string_view moment, NodeNumber node) {
-  if (on_moment) on_moment(moment, node);
-}
-
-void World::logged(NodeNumber node, const cluster::Event& event) {
-  const bool hearsay =
-      event.kind == "node-failed" || event.kind == "node-back" || event.kind == "new-primary";
-  if (event.kind != "note") {
-    stage.trace(hearsay ? Detail::kCommands : Detail::kSteps, node, "{}: {}", event.kind, event.text);
-  }
-  ++events_[event.kind];
-  last_event_ = {stage.now(), event.kind};
-  records.check_majority(node, event);
-  reach(event.kind, node);
-}
-
-void World::chosen(NodeNumber node, const cluster::Record& record) {
-  if (const cluster::Record* base = records.unnoticed_base(record)) {
-    QUORATE_PROBE("sim: a record was chosen unnoticed");
-    chosen(node, *base);
-  }
-  if (stage.tracing(Detail::kSteps)) stage.trace(Detail::kSteps, node, "CHOSEN {}", words(*this, record));
-  records.chosen(record);
-  // A claim that was in flight can drop the one copy whose folder was spared. No promise covers that.
-  if (record.in_sync.size() > 1 && records.all_damaged(record)) history.accept_loss(record.slots, false);
-  check_copies_hold(record.shard());
-}
-
-void World::holds_roll(NodeNumber node, const cluster::Map& map) {
-  const cluster::Roll& roll = map.roll();
-  Machine& machine = machines_[node];
-  machine.seated_since_backup = machine.seated_since_backup || roll.seat_of(machine.folder.id);
-  if (records.check_roll(node, map) && !roll.seats.empty() && roll.margin < due_margin(roll.seats)) {
-    stage.violate("a roll's margin is too small",
-                  fmt::format("roll {} has {}, not {}", roll.number, roll.margin, due_margin(roll.seats)));
-  }
-}
-
-void World::reported(NodeNumber node, const replication::Report& report) {
-  if (stage.tracing(Detail::kSteps)) stage.trace(Detail::kSteps, node, "  report: {}", words(*this, report));
-  if (const auto* status = std::get_if<replication::Status>(&report)) {
-    records.saw(node, *status);
-    if (status->phase == replication::Status::Phase::kRebuilding) reach("rebuilding", node);
-    if (!status->remnants.empty()) reach("remnants", node);
-  }
-  const auto* note = std::get_if<replication::Note>(&report);
-  if (note != nullptr && note->text.find("is damaged") != std::string::npos &&
-      !machines_[node].ever_corrupted) {
-    stage.violate("a sound folder does not load", fmt::format("n{}", node));
-  }
-  if (std::holds_alternative<replication::Admit>(report)) reach("caught-up", node);
-  if (std::holds_alternative<replication::Held>(report)) reach("held", node);
-  if (std::holds_alternative<replication::TransferEnded>(report)) reach("transferred", node);
-}
-
-void World::answered(Tenure tenure, Offset end) {
-  answered_[tenure] = end;
-  check_copies_hold(cluster::shard_of(Epoch(tenure.value)));
-}
-
-// S1 to S3: each copy in the newest record holds the stream as far as that tenure's replies have shown it.
-void World::check_copies_hold(ShardId shard) {
-  const auto found = records.newest().find(shard);
-  if (found == records.newest().end()) return;
-  const Offset end = answered_[found->second.tenure];
-  for (const cluster::Member& member : found->second.in_sync | std::views::drop(1)) {
-    Process* follower = process(number_of(member.node));
-    if (follower == nullptr) continue;
-    const replication::Status status = follower->data().replica().stats().status;
-    if (status.copy == member.copy && status.position.offset < end) {
-      stage.violate(
-          "an in-sync copy lacks an answered command",
-          fmt::format("replies reach offset {}, but n{}'s {}", end.value, follower->number(), words(status)));
-    }
-  }
 }
 
 }  // namespace quorate::sim

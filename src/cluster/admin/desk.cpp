@@ -72,8 +72,7 @@ Desk::Work Desk::start_status() {
 Desk::Work Desk::start_failover() {
   const Record* record = context_.home_record();
   const NodeEntry& self = context_.self();
-  if (record && record->led_by(self.copy))
-    throw Refused("this node is the primary already; send it to a replica");
+  if (context_.led_record()) throw Refused("this node is the primary already; send it to a replica");
   if (!record || !record->find(self.copy)) throw Refused("this node is not an in-sync replica");
   if (!self.staying() || self.disk_failing)
     throw Refused("this node is draining or its disk is failing, so it cannot lead");

@@ -117,7 +117,6 @@ Json reshard(Context& context, const Json& request) {
        .text = fmt::format("resharding from {} to {} shards, which moves {} slots", present, shards, moved),
        .node = context.id});
   map.merge(goal);
-
   context.broadcast(goal);
   return plan;
 }

@@ -25,9 +25,8 @@ class RollCall {
 
   // Of the last call.
   Instant ended() const { return ended_; }
-  bool overtaken() const {
-    return roll_ != context_.map.roll().number;
-  }  // By a renewal, so it shows nothing.
+  // By a renewal, so it shows nothing.
+  bool overtaken() const { return roll_ != context_.map.roll().number; }
   const Tally& tally() const { return tally_; }
   const std::set<NodeId>& present() const { return present_; }
   std::size_t seats_present() const;  // Whether or not they can vote.

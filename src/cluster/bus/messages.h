@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "cluster/map.h"
+#include "cluster/voting/tally.h"
 
 namespace quorate::cluster {
 

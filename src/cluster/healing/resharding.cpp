@@ -108,7 +108,6 @@ std::vector<Transfer> transfers_to(const Map& map, const std::vector<Goal::Share
 
 bool goal_reached(const Map& map) {
   const Goal& goal = map.goal();
-
   const auto settled = [&](const Record& record) {
     return !record.incoming && !record.outgoing && !(record.bare() && !goal.has(record.shard()));
   };

@@ -103,7 +103,6 @@ bool Home::still_bound() {
 
 void Home::ask_to_quit() {
   const Record* record = context_.home_record();
-
   if (record && !record->retired() && context_.self().shard == context_.local.wish &&
       quit_timer_.fire(context_)) {
     context_.send(record->primary().node, Quit{quit_nonce_, context_.self()});

@@ -30,10 +30,8 @@ void Keeper::on(const Sender&, const Revive& revive) {
 }
 
 void Keeper::on(const Sender& from, const YieldRequest& request) {
-  const Record* record = context_.home_record();
-  if (!record || record->epoch != request.epoch || !record->led_by(context_.self().copy) ||
-      !record->find(from.node))
-    return;
+  const Record* record = context_.led_record();
+  if (!record || record->epoch != request.epoch || !record->find(from.node)) return;
   if (!ballot_.unsettled()) holds.yield_to(from.node, *record);
 }
 
@@ -54,12 +52,10 @@ std::optional<Change> Keeper::change_to(const Record* base, Epoch epoch) {
     return found(map, base, self, epoch);
   if (!base || base->retired()) return std::nullopt;
 
-  const Record* chosen = context_.home_record();
-  const bool acting =
-      chosen && chosen->led_by(self.copy) && base->led_by(self.copy) && base->tenure == chosen->tenure;
+  const Record* chosen = context_.led_record();
+  const bool acting = chosen && base->led_by(self.copy) && base->tenure == chosen->tenure;
   if (acting) return change_as_primary(map, *base, requests.wishes(), epoch);
-  if (QUORATE_BROKEN("S9_tenure") && chosen && chosen->led_by(self.copy))
-    return change_as_primary(map, *chosen, requests.wishes(), epoch);
+  if (QUORATE_BROKEN("S9_tenure") && chosen) return change_as_primary(map, *chosen, requests.wishes(), epoch);
   if (self.leaving) return std::nullopt;
   if (auto change = take_over(map, *base, self, epoch)) return change;
   if (invited(succeed_, *base)) return succeed(map, *base, self, epoch);
@@ -94,7 +90,7 @@ bool Keeper::should_settle() {
 bool Keeper::expects_change() {
   const Record* record = context_.home_record();
   if (!record || record->retired() || context_.self().leaving) return false;
-  if (record->led_by(context_.self().copy)) {
+  if (context_.led_record()) {
     return std::ranges::any_of(record->in_sync,
                                [this](const Member& member) { return detector_.expects_fail(member.node); });
   }
@@ -192,7 +188,7 @@ void Keeper::finish_ballot() {
 
 // A primary that is being drained asks its first heir to stand.
 void Keeper::offer_hand_over(const Record& record) {
-  if (!context_.local.draining || !record.led_by(context_.self().copy) || !context_.due(next_offer_)) return;
+  if (!context_.local.draining || !context_.due(next_offer_)) return;
   const std::vector<const NodeEntry*> heirs = live_heirs(context_.map, record);
   if (heirs.empty() || !heirs.front()->staying()) return;
   context_.send(heirs.front()->id, Succeed{record.tenure});
@@ -205,9 +201,8 @@ void Keeper::turn() {
   if (ballot_.step() != Step::kIdle && context_.home != shard_of(ballot_.epoch())) ballot_.end();
   requests.review(ballot_.unsettled());
 
-  const Tenure vacant = record && deposable(context_.map, *record) && !record->led_by(context_.self().copy)
-                            ? record->tenure
-                            : Tenure();
+  const Tenure vacant =
+      record && deposable(context_.map, *record) && !context_.led_record() ? record->tenure : Tenure();
   if (std::exchange(vacant_, vacant) != vacant) {
     vacant_since_ = context_.now;
     settle_timer_.start(context_.now + context_.options.node_timeout + context_.jittered(kStandStagger), 2s,
@@ -223,7 +218,7 @@ void Keeper::turn() {
       (ballot_.step() == Step::kIdle || (ballot_.step() == Step::kVoting && (news || early_))))
     consider_ballot();
   holds.review(record, wants_mark_ || ballot_.unsettled());
-  if (record) offer_hand_over(*record);
+  if (context_.led_record()) offer_hand_over(*record);
   if (vacant_ && ballot_.step() != Step::kIdle && !only_settling_ && context_.due(next_standing_)) {
     context_.send(context_.mates(), Standing{vacant_});
     context_.wake_by(next_standing_ = context_.now + kAskAgain);

@@ -12,13 +12,8 @@ constexpr Duration kStagePatience = 5s;
 
 }  // namespace
 
-const Record* Requests::led_record() const {
-  const Record* record = context_.home_record();
-  return record && record->led_by(context_.self().copy) ? record : nullptr;
-}
-
 bool Requests::leads(Tenure tenure) {
-  const Record* record = led_record();
+  const Record* record = context_.led_record();
   const Tenure led = record ? record->tenure : Tenure();
   if (pending_.tenure != led) {
     pending_ = {.tenure = led};
@@ -56,14 +51,14 @@ void Requests::on(const replication::TransferEnded& ended) {
 }
 
 void Requests::on(const Sender&, const BeginMove& begin) {
-  const Record* record = led_record();
+  const Record* record = context_.led_record();
   if (!record || !leads(record->tenure) || record->epoch != begin.epoch) return;
   pending_.directed = begin.epoch;
   pending_.begin_move = Move{MoveId(context_.random.nonzero()), begin.slots, begin.target};
 }
 
 void Requests::on(const Sender&, const Retire& retire) {
-  const Record* record = led_record();
+  const Record* record = context_.led_record();
   if (!record || !leads(record->tenure) || record->epoch != retire.epoch) return;
   pending_.directed = retire.epoch;
   pending_.retire = true;
@@ -71,7 +66,7 @@ void Requests::on(const Sender&, const Retire& retire) {
 
 void Requests::on(const Sender& from, const Quit& quit) {
   context_.learn(quit.entry);
-  const Record* record = led_record();
+  const Record* record = context_.led_record();
   if (!record || !leads(record->tenure) || context_.map.node(quit.entry.id)->shard == context_.home) return;
   const bool claimed = std::ranges::any_of(pending_.admissions, [&](const Admission& admission) {
     return admission.claimed && admission.member.node == quit.entry.id;
@@ -122,7 +117,7 @@ void Requests::review_move(const Record& record) {
 }
 
 void Requests::review(bool unsettled) {
-  const Record* record = led_record();
+  const Record* record = context_.led_record();
   if (!leads(record ? record->tenure : Tenure())) return;
   std::erase_if(pending_.admissions, [&](const Admission& admission) {
     const bool open = admission.claimed

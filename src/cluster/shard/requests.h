@@ -52,7 +52,6 @@ class Requests {
     MoveId abandon_move;
   };
 
-  const Record* led_record() const;
   bool leads(Tenure tenure);
   std::optional<Member> admissible(const replication::Member& member) const;
   void review_move(const Record& record);

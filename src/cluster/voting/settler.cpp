@@ -8,8 +8,8 @@ namespace quorate::cluster {
 void Settler::begin_next() {
   const Map& map = context_.map;
   const auto& pending = map.roll().pending;
-  const auto doubted = std::ranges::find_if(
-      pending, [&](const Record& record) { return record.epoch > map.epoch(record.shard()); });
+  const auto doubted =
+      std::ranges::find_if(pending, [&](const Record& record) { return map.in_doubt(record.shard()); });
   if (doubted == pending.end()) {
     begin_at_ = kNever;
   } else if (context_.steward() == &context_.self() && !context_.local.leaving) {

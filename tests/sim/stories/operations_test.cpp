@@ -148,5 +148,20 @@ STORY(Moves, AFailureAtAnyStepLeavesOneOwnerWithAllTheData) {
   }
 }
 
+STORY(Status, ASideWithoutAMajoritySaysSo) {
+  Story story({.shards = 5, .racks = 5});
+  const Nodes side = story.copies(0);
+  const auto status = [&](NodeNumber node) { return ask(story, node, "STATUS").text; };
+  story.network.impair(side, story.all_but(side), {});
+  story.run_for(4s);
+  for (const NodeNumber node : side) {
+    EXPECT_THAT(status(node), testing::HasSubstr("this node reaches 1 of 5 voters"));
+    EXPECT_THAT(status(node), testing::EndsWith(R"("state":"down"})"));
+  }
+  EXPECT_THAT(status(story.primary(1)), testing::Not(testing::HasSubstr("isolated")));
+  story.heal();
+  for (const NodeNumber node : side) EXPECT_THAT(status(node), testing::EndsWith(R"("state":"ok"})"));
+}
+
 }  // namespace
 }  // namespace quorate::sim

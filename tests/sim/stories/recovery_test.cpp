@@ -203,29 +203,14 @@ STORY(Recovery, EveryMapKeepsTheSameFewForgottenNodes) {
     story.damage(spare, Damage::kEmpty);
     story.start(spare);
     ASSERT_TRUE(
-        story.run_until([&] { return map_of(spare).formed() && map_of(spare).population() == 4; }, 20s));
+        story.run_until([&] { return map_of(spare).formed() && map_of(spare).nodes().size() == 4; }, 20s));
   }
   story.run_for(5s);
   for (const NodeNumber node : story.all()) {
     EXPECT_EQ(map_of(node).tombstones().size(), cluster::Map::kTombstonesKept);
-    EXPECT_EQ(map_of(node).population(), 4);
+    EXPECT_EQ(map_of(node).nodes().size(), 4);
     EXPECT_EQ(map_of(node).digest(), map_of(0).digest());
   }
-}
-
-STORY(Status, ASideWithoutAMajoritySaysSo) {
-  Story story({.shards = 5, .racks = 5});
-  const Nodes side = story.copies(0);
-  const auto status = [&](NodeNumber node) { return ask(story, node, "STATUS").text; };
-  story.network.impair(side, story.all_but(side), {});
-  story.run_for(4s);
-  for (const NodeNumber node : side) {
-    EXPECT_THAT(status(node), testing::HasSubstr("this node reaches 1 of 5 voters"));
-    EXPECT_THAT(status(node), testing::EndsWith(R"("state":"down"})"));
-  }
-  EXPECT_THAT(status(story.primary(1)), testing::Not(testing::HasSubstr("isolated")));
-  story.heal();
-  for (const NodeNumber node : side) EXPECT_THAT(status(node), testing::EndsWith(R"("state":"ok"})"));
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "cluster/roll.h"
 
+#include "cluster/voting/tally.h"
 #include "unit/cluster/fleet.h"
 
 namespace quorate::cluster {

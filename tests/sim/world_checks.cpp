@@ -1,0 +1,85 @@
+// What the world does with each step that a process tells it of.
+#include "base/testing.h"
+#include "sim/words.h"
+#include "sim/world.h"
+
+namespace quorate::sim {
+
+void World::reach(std::string_view moment, NodeNumber node) {
+  if (on_moment) on_moment(moment, node);
+}
+
+void World::logged(NodeNumber node, const cluster::Event& event) {
+  const bool hearsay =
+      event.kind == "node-failed" || event.kind == "node-back" || event.kind == "new-primary";
+  if (event.kind != "note") {
+    stage.trace(hearsay ? Detail::kCommands : Detail::kSteps, node, "{}: {}", event.kind, event.text);
+  }
+  ++events_[event.kind];
+  last_event_ = {stage.now(), event.kind};
+  records.check_majority(node, event);
+  reach(event.kind, node);
+}
+
+void World::chosen(NodeNumber node, const cluster::Record& record) {
+  if (const cluster::Record* base = records.unnoticed_base(record)) {
+    QUORATE_PROBE("sim: a record was chosen unnoticed");
+    chosen(node, *base);
+  }
+  if (stage.tracing(Detail::kSteps)) stage.trace(Detail::kSteps, node, "CHOSEN {}", words(*this, record));
+  records.chosen(record);
+  // A claim that was in flight can drop the one copy whose folder was spared. No promise covers that.
+  if (record.in_sync.size() > 1 && records.all_damaged(record)) history.accept_loss(record.slots, false);
+  check_copies_hold(record.shard());
+}
+
+void World::holds_roll(NodeNumber node, const cluster::Map& map) {
+  const cluster::Roll& roll = map.roll();
+  Machine& machine = machines_[node];
+  machine.seated_since_backup = machine.seated_since_backup || roll.seat_of(machine.folder.id);
+  if (records.check_roll(node, map) && !roll.seats.empty() && roll.margin < due_margin(roll.seats)) {
+    stage.violate("a roll's margin is too small",
+                  fmt::format("roll {} has {}, not {}", roll.number, roll.margin, due_margin(roll.seats)));
+  }
+}
+
+void World::reported(NodeNumber node, const replication::Report& report) {
+  if (stage.tracing(Detail::kSteps)) stage.trace(Detail::kSteps, node, "  report: {}", words(*this, report));
+  if (const auto* status = std::get_if<replication::Status>(&report)) {
+    records.saw(node, *status);
+    if (status->phase == replication::Status::Phase::kRebuilding) reach("rebuilding", node);
+    if (!status->remnants.empty()) reach("remnants", node);
+  }
+  const auto* note = std::get_if<replication::Note>(&report);
+  if (note != nullptr && note->text.find("is damaged") != std::string::npos &&
+      !machines_[node].ever_corrupted) {
+    stage.violate("a sound folder does not load", fmt::format("n{}", node));
+  }
+  if (std::holds_alternative<replication::Admit>(report)) reach("caught-up", node);
+  if (std::holds_alternative<replication::Held>(report)) reach("held", node);
+  if (std::holds_alternative<replication::TransferEnded>(report)) reach("transferred", node);
+}
+
+void World::answered(Tenure tenure, Offset end) {
+  answered_[tenure] = end;
+  check_copies_hold(cluster::shard_of(Epoch(tenure.value)));
+}
+
+// S1 to S3: each copy in the newest record holds the stream as far as that tenure's replies have shown it.
+void World::check_copies_hold(ShardId shard) {
+  const auto found = records.newest().find(shard);
+  if (found == records.newest().end()) return;
+  const Offset end = answered_[found->second.tenure];
+  for (const cluster::Member& member : found->second.in_sync | std::views::drop(1)) {
+    Process* follower = process(number_of(member.node));
+    if (follower == nullptr) continue;
+    const replication::Status status = follower->data().replica().stats().status;
+    if (status.copy == member.copy && status.position.offset < end) {
+      stage.violate(
+          "an in-sync copy lacks an answered command",
+          fmt::format("replies reach offset {}, but n{}'s {}", end.value, follower->number(), words(status)));
+    }
+  }
+}
+
+}  // namespace quorate::sim
