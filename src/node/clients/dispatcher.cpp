@@ -15,6 +15,8 @@ using Status = resp::RequestParser::Status;
 
 constexpr std::size_t kInputPerTurn = 128 << 10;
 constexpr std::size_t kLargestPreview = 512;
+constexpr std::size_t kLargestBrief = 512;
+constexpr std::size_t kMostTimedTogether = 8;
 constexpr Duration kTimePerClient = 1ms;
 // Past this, other clients wait for the next turn, so that slow commands cannot add up to a stall.
 constexpr Duration kTimePerTurn = 10ms;
@@ -108,6 +110,8 @@ std::size_t Dispatcher::run_requests(Connection& client, std::string_view input)
       if (!request.args.empty()) prepare(request.args, prepared_[count]);
     }
     for (std::size_t i = 0; i < count; ++i) {
+      timed_with_next_ = i + 1 < count && prepared_[i + 1].command == prepared_[i].command &&
+                         (i + 1) % kMostTimedTogether != 0 && requests_[i].size <= kLargestBrief;
       if (now_ >= yield_at || consumed >= kInputPerTurn) [[unlikely]] {
         wait(client, State::kYielded);
       } else if (requests_[i].args.empty() || run(client, prepared_[i])) {
@@ -165,9 +169,9 @@ void Dispatcher::execute(Connection& client, const Prepared& request, const comm
   if (need.slot && need.confirmed()) ++stats_.slot_commands[*need.slot];
   const auto round = need.confirmed() ? replica_.executed(outcome.entries) : replication::Round();
   if (first_write_ == kNoWriteYet && outcome.wrote) first_write_ = round;
-  if (!woken) record_time(client, request);
 
   const std::string_view reply = out.view().substr(mark);
+  if (!woken) record_time(client, request, outcome.entries.empty() && reply.size() <= kLargestBrief);
   if (need.slot && reply.starts_with("-OOM")) [[unlikely]] {
     remember_refusal(client, *need.slot, reply.substr(1, reply.find('\r') - 1));
   }
@@ -184,8 +188,12 @@ void Dispatcher::execute(Connection& client, const Prepared& request, const comm
     finish(client);
 }
 
-void Dispatcher::record_time(const Connection& client, const Prepared& request) {
-  const Instant started = std::exchange(now_, os::now());
+// Reading the clock costs a sixth of a GET. So in a run of one command that cannot have been slow, the last
+// is charged for all.
+void Dispatcher::record_time(const Connection& client, const Prepared& request, bool did_little) {
+  const bool brief = did_little && request.command != nullptr && request.command->has(commands::kFast);
+  const Instant started = now_;
+  if (!std::exchange(timed_with_next_, false) || !brief) now_ = os::now();
   const Duration took = now_ - started;
   ++stats_.commands;
   if (request.command == nullptr) return;

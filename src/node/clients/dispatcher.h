@@ -76,7 +76,7 @@ class Dispatcher {
   void execute(Connection& client, const commands::Prepared& request, const commands::Need& need);
   void run_woken();
   replication::Gate ask_gate(const commands::Need& need);
-  void record_time(const Connection& client, const commands::Prepared& request);
+  void record_time(const Connection& client, const commands::Prepared& request, bool did_little);
   void apply_reply_mode(Connection& client, std::size_t mark);
   void withhold_reply(Connection& client, std::size_t size, LateAnswer ready);
   void fail(Connection& client, std::string_view error);
@@ -111,6 +111,7 @@ class Dispatcher {
   Instant turn_ends_at_ = kNever;
   std::array<resp::Request, kBatch> requests_;
   std::array<commands::Prepared, kBatch> prepared_;
+  bool timed_with_next_ = false;  // The running request may share a reading of the clock with the next.
   const Connection* executing_ = nullptr;
   const Connection* reading_ = nullptr;  // Whose input is being run,
   std::uint64_t read_end_ = 0;           // where that input ends,
