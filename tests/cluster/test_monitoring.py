@@ -218,3 +218,12 @@ def test_each_alert_fires_when_it_should_and_is_explained(tmp_path):
     (tmp_path / "tests.yml").write_text(json.dumps({"rule_files": [str(ALERTS)], "tests": tests}))
     promtool("check", "rules", ALERTS)
     promtool("test", "rules", tmp_path / "tests.yml")
+
+
+def test_a_slow_command_in_a_run_of_brief_ones_takes_the_blame(make_cluster):
+    node = make_cluster(shards=1, replicas=0, slowlog_log_slower_than=200).primary()
+    with node.connect() as client:
+        client.call("SETRANGE", "{k}large", 32 << 20, "x")
+        client.pipeline([("GET", "{k}large" if n == 3 else "{k}absent") for n in range(20)])
+    assert ["GET", "{k}large"] in [entry[3] for entry in node.call("SLOWLOG", "GET", 100)]
+    assert node.call("LATENCY", "HISTOGRAM", "get")[1][:2] == ["calls", 20]
