@@ -18,8 +18,8 @@ struct Options {
 };
 
 void show_shard(const Json& shard) {
-  fmt::print("Shard {} (slots {}) is down: {}\n", shown(shard.at("shard")),
-             tools::shown_slots(shard.at("slots")), shown(shard.at("why")));
+  fmt::print("Shard {} (slots {})\n  {}\n", shown(shard.at("shard")), tools::shown_slots(shard.at("slots")),
+             shown(shard.at("why")));
   std::vector<tools::Row> rows{{"", "SURVIVOR", "WAS IN SYNC", "TENURE", "OFFSET"}};
   for (const Json& survivor : shard.at("survivors")) {
     rows.push_back({"", shown(survivor.at("address")), survivor.at("was_in_sync") ? "yes" : "no",

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <map>
 #include <set>
 
@@ -34,11 +35,15 @@ class Nodes {
 Row shard_row(const Json& shard, const Nodes& nodes) {
   std::string rest;
   const auto add = [&](const std::string& item) { rest += (rest.empty() ? "" : ", ") + item; };
+  const auto is = [&](const char* list, const Json& id) {
+    return std::count(shard.at(list).begin(), shard.at(list).end(), id) > 0;
+  };
   for (const Json& id : shard.at("in_sync")) {
-    if (id != shard.at("primary")) add(nodes.name(id));
+    if (id != shard.at("primary") && !is("joining", id)) add(nodes.name(id));
   }
   if (rest.empty()) rest = "none";
-  for (const Json& id : shard.at("joining")) add("catching up: " + nodes.name(id));
+  for (const Json& id : shard.at("joining"))
+    add((is("in_sync", id) ? "restarted: " : "catching up: ") + nodes.name(id));
   if (const Json& move = shard.at("move"); !move.is_null()) {
     add(fmt::format("moving {} to shard {}", shown_slots(move.at("slots")), shown(move.at("to"))));
   }
