@@ -21,7 +21,7 @@ tests/audit/audit.py observe HOST:PORT --dir D --duration 120         # faults c
 down without flushing its journal, so unsynced data, names and renames are really lost.
 
 The audit can fail. The short test forges sixteen errors into a real record, and each must be reported as its own kind. It
-then rolls the real cluster back to a backup, and the judge must report lost writes. It also found findings 1, 2 and 4.
+then rolls the real cluster back to a backup, and the judge must report lost writes. It also found findings 2 and 4, and reproduced 1.
 
 ## The claims, and what checked them
 
@@ -118,4 +118,5 @@ Each change to an existing test in `tests/cluster` and `tests/drills` was read.
 | `ead8f49`: the reshard by weight runs at 1,000 requests a second, not 10,000 | Stricter: the old code failed at the lower rate |
 | `ead8f49`, `ffce907`, `f5da11d`: three tests of huge values and commands raise `hold-time` | As strict about what they name. They no longer show that a client gets no `TRYAGAIN` meanwhile, which nothing promises |
 
+The five files of `tests/cluster` with such changes also pass as they stood at `ae0df52`: 45 of 45 on `2bb7ab6`.
 The scenarios' own limits live in `src/tools/drill`, which was not read.
