@@ -31,6 +31,17 @@ The next sweep, of 586,360 small seeds in four mixes and 359 at 540 nodes, kept 
 The loop showed in one seed only because the shard was at full strength for a moment in each turn, which satisfied the check.
 A new check, that healing comes to rest, found it in 3 seeds of 4,000.
 
+The first fix made another loop, in about one seed of 10,000: the newcomer suited a third shard, was freed for it, and was taken back by its
+own. Whole clusters find such layouts too slowly, so `Healing.ComesToRestFromAnyLayout` drives the planner alone, from random layouts of 2 to
+4 copies with spares and gaps.
+
+| Planner | Layouts that never came to rest |
+| --- | --- |
+| At first (f16cd75) | 985 of 20,000 |
+| Frees a copy that would untangle another shard (3fc8cee) | 786 of 20,000 |
+| A gap comes before a tangle, and nothing is swapped while any shard is short | 10 of 300,000 |
+| Nor if the spare that would fill the gap is worse than the replica that leaves | 0 of 1,000,000 |
+
 ## Choices
 
 **Earlier copies.** A longer list only needs a longer crash loop. Ids that follow from one another would fit any number of

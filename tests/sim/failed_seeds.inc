@@ -45,5 +45,7 @@
 21206463, 21208206, 322304432,
 // A swap of copies was undone by a spare, for ever.
 535, 200000594, 222601787, 300000852,
+// A swapped replica was freed for a third shard, and came straight back.
+31007462, 131005516, 231000023, 331005745,
 // The simulator's own mistakes.
 1275, 214372, 101000650, 221402248,

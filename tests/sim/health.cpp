@@ -142,6 +142,7 @@ std::optional<Violation> disagreement(const World& world) {
 }
 
 std::optional<Violation> loose_end(const World& world) {
+  if (auto amiss = weakness(world)) return amiss;
   const cluster::Map& map = world.process(0)->agent().map();
   if (!cluster::goal_reached(map)) return Violation{"a resharding does not end", ""};
   for (const cluster::NodeEntry& entry : map.nodes()) {

@@ -163,11 +163,12 @@ class Trial {
   // Healing comes to an end. Each of its steps costs a real cluster a full copy, or its clients a reconnect.
   void demand_rest() {
     const Duration calm = world_.plan.cluster.rebalance_after + kRestLasts;
-    const auto at_rest = [&] { return now() > std::max(faults_ended_, world_.last_event().first) + calm; };
-    if (!world_.run_until(at_rest, kRestLimit, 500ms))
-      throw Violation{"the cluster never comes to rest", world_.last_event().second};
-    if (!world_.run_until([&] { return !loose_end(world_); }, kStrengthLimit, 500ms))
-      throw loose_end(world_).value();
+    const auto unrest = [&]() -> std::optional<Violation> {
+      const auto& [time, kind] = world_.last_event();
+      if (now() > std::max(faults_ended_, time) + calm) return loose_end(world_);
+      return Violation{"the cluster never comes to rest", kind};
+    };
+    if (!world_.run_until([&] { return !unrest(); }, kRestLimit, 500ms)) throw unrest().value();
   }
 
   Instant faults_ended_;

@@ -53,25 +53,28 @@ CopyPlanner::Offer CopyPlanner::best_loan(const Group& group, bool for_new_shard
   return best;
 }
 
-// The shard is short and has none on the node's rack, or would do better with it than with one of its
-// replicas.
-bool CopyPlanner::would_suit(const NodeEntry& node, const Census::Shard& shard) const {
-  if (!shard.led) return false;
-  if (shard.holders.size() < map_.copies()) return clash(node, shard.holders) == 0;
-  return std::ranges::any_of(shard.holders, [&](const NodeEntry* replica) {
-    return !shard.leads(replica) && clash(*replica, shard.holders) > 0 &&
-           clash(node, without(shard.holders, replica)) == 0;
-  });
+bool CopyPlanner::is_short(const Census::Shard& shard) const {
+  return shard.led && shard.holders.size() < map_.copies();
 }
 
-// The holder to do without: one that shares a rack, then one that would suit another shard, then one not yet
-// in sync.
+// How much the shard wants the node: most to fill a gap, and less to replace a replica that shares a rack.
+int CopyPlanner::need_for(const NodeEntry& node, const Census::Shard& shard) const {
+  if (is_short(shard)) return clash(node, shard.holders) == 0 ? 2 : 0;
+  return shard.led && std::ranges::any_of(shard.holders, [&](const NodeEntry* replica) {
+           return !shard.leads(replica) && clash(*replica, shard.holders) > 0 &&
+                  clash(node, without(shard.holders, replica)) == 0;
+         });
+}
+
+// The holder to do without: one that shares a rack, then one that another shard needs, then one not yet in
+// sync.
 const NodeEntry* CopyPlanner::surplus_of(const Census::Shard& shard) const {
   return std::ranges::max(shard.holders, {}, [&](const NodeEntry* node) {
-    const bool wanted = std::ranges::any_of(
-        census_.shards | std::views::values,
-        [&](const Census::Shard& other) { return &other != &shard && would_suit(*node, other); });
-    return std::tuple(!shard.leads(node), node->disk_failing, clash(*node, shard.holders), wanted,
+    int need = 0;
+    for (const auto& [id, other] : census_.shards) {
+      if (&other != &shard) need = std::max(need, need_for(*node, other));
+    }
+    return std::tuple(!shard.leads(node), node->disk_failing, clash(*node, shard.holders), need,
                       !shard.synced(node));
   });
 }
@@ -148,6 +151,9 @@ bool CopyPlanner::replace_by_spare(ShardId shard, const NodeEntry* node) {
 // Sends the node to a shard that can give one back. That shard's surplus then finds its own way here.
 bool CopyPlanner::swap_away(Census::Shard& shard, const NodeEntry* node) {
   const Group rest = without(shard.holders, node);
+  // A spare fills the gap meanwhile, and must not make things worse.
+  if (const Offer spare = best_spare(rest); spare.node && clash(*spare.node, rest) > clash(*node, rest))
+    return false;
   for (auto& [id, other] : census_.shards) {
     if (&other == &shard || !other.at_rest() || other.holders.size() != map_.copies()) continue;
     if (clash(*node, other.holders) > 0) continue;
@@ -168,9 +174,13 @@ void CopyPlanner::untangle() {
   });
   if (!all_at_rest) return;
   unsigned steps = 0;
-  // Spares come first, since a swap may have freed one for just this.
+  // Spares come first, since a swap may have freed one for just this. A shard that is short could take the
+  // replica that a swap is to bring back.
+  const bool may_swap = map_.copies() > 2 && std::ranges::none_of(census_.shards, [this](const auto& pair) {
+                          return is_short(pair.second);
+                        });
   for (const bool by_swap : {false, true}) {
-    if (by_swap && (steps > 0 || map_.copies() <= 2)) return;
+    if (by_swap && (steps > 0 || !may_swap)) return;
     for (auto& [id, shard] : census_.shards) {
       if (steps == kUntanglesAtOnce) return;
       if (const NodeEntry* node = misplaced(shard))

@@ -28,7 +28,8 @@ class CopyPlanner {
   void assign(Offer offer, std::optional<ShardId> shard, bool found = false);
   Offer best_spare(const Group& group);
   Offer best_loan(const Group& group, bool for_new_shard);
-  bool would_suit(const NodeEntry& node, const Census::Shard& shard) const;
+  bool is_short(const Census::Shard& shard) const;
+  int need_for(const NodeEntry& node, const Census::Shard& shard) const;
   const NodeEntry* surplus_of(const Census::Shard& shard) const;
   void recall_departing(ShardId id, Census::Shard& shard);
   void shed_surplus(Census::Shard& shard);

@@ -1,5 +1,6 @@
 #include <numeric>
 
+#include "base/random.h"
 #include "cluster/healing/copies.h"
 #include "cluster/healing/resharding.h"
 #include "unit/cluster/fleet.h"
@@ -99,6 +100,69 @@ std::size_t slots_moved(const Map& map, const std::vector<Goal::Share>& shares) 
   std::size_t moved = 0;
   for (const Transfer& transfer : transfers_to(map, shares)) moved += transfer.slots.size();
   return moved;
+}
+
+// Lets each node go from its old record and into its new one, at a random pace. Returns whether any has to.
+bool follow_assignments(Fleet& fleet, Random& random) {
+  bool busy = false;
+  for (const NodeEntry& node : fleet.map.nodes()) {
+    const Record* present = fleet.map.recorded(node.id);
+    if (present ? !node.reassigned : !node.shard) continue;
+    busy = true;
+    if (random.chance(0.5) || (present && present->in_sync.size() < fleet.map.copies())) continue;
+    Record record = present ? *present : fleet.record(node.shard->value);
+    if (!present) record.in_sync.push_back(node.member());
+    if (present) std::erase(record.in_sync, *present->find(node.id));
+    fleet.choose(record);
+    fleet.edit(number_of(node.id), [](NodeEntry& entry) { entry.reassigned = false; });
+  }
+  return busy;
+}
+
+// One pass of a calm steward, with every wait over. Returns whether it moved a node.
+bool heal(Fleet& fleet) {
+  std::set<ShardId> all;
+  for (const Record& record : fleet.map.records()) all.insert(record.shard());
+  auto moves = restored(fleet, all);
+  if (moves.empty()) moves = assignments(fleet, [](CopyPlanner& planner) { planner.untangle(); });
+  for (const auto& [number, shard] : moves) {
+    const Record* present = fleet.map.recorded(id_of(number));
+    fleet.edit(number, [&, shard = shard](NodeEntry& entry) {
+      entry.shard = shard == kSpare ? std::nullopt : std::optional(ShardId(shard));
+      entry.reassigned = present && entry.shard != present->shard();
+    });
+  }
+  return !moves.empty();
+}
+
+TEST(Healing, ComesToRestFromAnyLayout) {
+  for (std::uint64_t seed = 1; seed <= 20000; ++seed) {
+    Random random(seed);
+    const unsigned copies = 2 + random.below(3);
+    std::vector<std::vector<unsigned>> shards(2 + random.below(random.chance(0.1) ? 30 : 6));
+    std::vector<unsigned> nodes(shards.size() * copies + random.below(3));
+    std::iota(nodes.begin(), nodes.end(), 0);
+    std::ranges::shuffle(nodes, random);
+    for (std::size_t i = 0; i < shards.size() * copies; ++i) shards[i / copies].push_back(nodes[i]);
+    const unsigned racks = 2 + random.below(6);
+    const unsigned hosts = racks * (1 + random.below(3));
+    Fleet fleet(nodes.size(), racks, shards, copies - 1);
+    for (const unsigned node : nodes)
+      fleet.edit(node, [&](NodeEntry& entry) { entry.host = std::to_string(node % hosts); });
+    for (std::uint16_t shard = random.below(3); shard-- > 0;) {
+      Record record = fleet.record(shard);
+      fleet.edit(number_of(record.in_sync.back().node), [](NodeEntry& entry) { entry.shard.reset(); });
+      fleet.fail(number_of(record.in_sync.back().node));
+      record.in_sync.pop_back();
+      fleet.choose(record);
+    }
+    int passes = 0;
+    for (bool busy = true; busy && ++passes < 1000;) {
+      busy = heal(fleet);
+      busy |= follow_assignments(fleet, random);
+    }
+    EXPECT_LT(passes, 1000) << "seed " << seed;
+  }
 }
 
 TEST(Resharding, SharesAreEvenAndCoverEverySlotOnce) {
