@@ -87,3 +87,6 @@ too low, and looked up a shard that had retired.
 A fifth looked like a lost write (seed 221402248). A primary had claimed a replica's eviction, and a majority had accepted it, when
 the shard stopped. Both copies still in sync then got older folders, which no promise covers. The simulator had not seen that record
 chosen, since no node had. It now follows each chosen record back through the claims that it builds on, and checks those too.
+
+A sixth (seed 13299) took a shard of two copies for whole while its primary was asking to be replaced, and then demanded that it
+outlive the loss of the heir that had just taken over alone. Such a shard no longer counts as at full strength.

@@ -48,4 +48,4 @@
 // A swapped replica was freed for a third shard, and came straight back.
 31007462, 131005516, 231000023, 331005745,
 // The simulator's own mistakes.
-1275, 214372, 101000650, 221402248,
+1275, 214372, 13299, 101000650, 221402248,

@@ -21,6 +21,8 @@ std::optional<Violation> shard_weakness(const World& world, const Record& record
     const replication::Status status = replica.stats().status;
     const Phase due = record.led_by(member.copy) ? Phase::kLeading : Phase::kFollowing;
     if (status.phase != due || status.disk_failing) return amiss("an in-sync copy does not play its part");
+    if (holder->agent().map().self().abdicated == record.tenure)
+      return amiss("a primary asks to be replaced");
   }
   if (record.in_sync.size() <= world.plan.replicas) return amiss("a shard stays short of copies");
   if (record.in_sync.size() > world.plan.replicas + 1) return amiss("a shard keeps too many copies");
