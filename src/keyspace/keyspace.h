@@ -107,8 +107,11 @@ class Keyspace final : public replication::Dataset {
   // On a primary, between begin() and end(): deletes expired keys in the served slots that `writable` allows.
   // Returns how long to wait before the next step.
   Duration expire_step(const std::function<bool(Slot)>& writable);
-  // On every node: frees deleted data. Returns true if there is more to free. Costs nothing if there is none.
+  // Frees some deleted data. Returns true if there is more to free. Costs nothing if there is none.
   bool free_step() { return store_.has_garbage() && store_.free_step(kFreeStep); }
+  // On every node, each turn: takes that step, and more until it has freed as much as the heap has grown
+  // since the last call. So values that are replaced over and over cannot pile up.
+  bool free_in_pace();
 
   // One listener at most; null for none, which is fastest.
   void set_listener(Listener* listener);
@@ -151,6 +154,7 @@ class Keyspace final : public replication::Dataset {
   Slot sweep_slot_ = 0;  // Where active expiry has got to.
   std::uint64_t sweep_cursor_ = 0;
   std::uint64_t expired_keys_ = 0;
+  std::size_t heap_when_freed_ = heap.used_bytes();
 };
 
 }  // namespace quorate::keyspace

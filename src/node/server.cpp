@@ -197,7 +197,7 @@ Instant Server::tend_keyspace(Instant now) {
     });
     if (const std::string_view entries = data.end(); !entries.empty()) replica.executed(entries);
   }
-  if (data.free_step()) return now + kPauseInFreeing;
+  if (data.free_in_pace()) return now + kPauseInFreeing;
   return std::min(defragmenter.step(now), replica.leading() ? next_expiry_ : kNever);
 }
 

@@ -239,6 +239,23 @@ TEST_F(KeyspaceTest, LargeValuesAreFreedInStepsAndEntirely) {
   EXPECT_EQ(Keyspace::used_bytes(), before);
 }
 
+TEST_F(KeyspaceTest, FreeingKeepsPaceWithValuesThatAreReplaced) {
+  const auto replace = [&] {
+    entry(0, [&] { db.erase("hash"); });
+    fill_hash("hash", 5000, kStart + 10);
+    while (follower.free_step()) continue;
+    db.free_in_pace();
+  };
+  const std::size_t empty = Keyspace::used_bytes();
+  replace();
+  const std::size_t once = Keyspace::used_bytes() - empty;
+  for (int turn = 0; turn < 20; ++turn) replace();
+  EXPECT_LT(Keyspace::used_bytes() - empty, 2 * once);
+
+  entry(0, [&] { db.erase("hash"); });
+  EXPECT_TRUE(db.free_in_pace()) << "with nothing allocated, it takes one small step";
+}
+
 TEST_F(KeyspaceTest, DamagedEntriesAreRefusedOrLeaveUsableData) {
   const std::string valid(entry(0, [&] {
     set_string(db, "s", "value", kStart + 5);
