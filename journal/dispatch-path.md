@@ -52,3 +52,20 @@ A wrong turn: a WATCH that was redirected used to fail the connection's next tra
 behind it. The drills showed the cost. On a pooled connection the next transaction is someone else's, and it was dropped
 with a silent nil, in 7 of 32 runs. The node already refuses what is queued behind a refusal for the same slot, with a
 proper error, so the rule was removed.
+
+## The last few percent of a pipelined GET
+
+With sockets, 59% of `get-p32` is the kernel, 13% of it in waking the client. Runs of a few seconds differ by a tenth, which hides
+any small gain. So several clusters stayed up at once, and their loads took turns of 0.1 s under SIGSTOP and SIGCONT. That resolves
+about 3% on a busy machine.
+
+| Change | Pipelined GET | Kept |
+| --- | --- | --- |
+| Follow each link of the lookups only once the batch is parsed (7b91419). One request's lead was too short for the slot's line | +8%; Tollgate's traffic +3% | yes, and it is less code |
+| One reading of the clock for up to eight brief reads of one command (b46f90f). The clock was 4% of the profile | +3% | yes |
+| Link-time optimisation | no gain | no |
+| 1 ms between rounds | no gain: a round already carried 40 pipelines | no |
+
+On an idle machine, in six alternating runs of 4 s, the first two together gave 1,356,000 (1,132-1,408) GETs per CPU-second against
+1,286,000 (1,195-1,481), and 264,000 (254-333) against 278,000 (240-291) on `tollgate-p8`. Neither is outside the noise, so no gain is claimed.
+What is left of our own time is spread thin, apart from 8% in prefetch instructions that wait, presumably for page walks.

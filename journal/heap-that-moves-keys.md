@@ -62,6 +62,13 @@ Through sockets that gain is hard to see. The first side-by-side run gave 1,367,
   time, to win 2 MB. A bitmap now answers first, and steps are 8 ms apart unless an eighth of the heap is waste.
 - Releasing idle slabs from a huge page is undone by the kernel, which fills the gap to make the page whole again. Such
   a chunk is marked as small pages for good. This was read in the kernel's documentation, not seen.
+- **Freeing did not keep pace.** A turn freed 512 blocks of deleted values, however many it had discarded. A profile of `sets-whole-large`,
+  which had fallen to the peer's rate, showed clearing fresh pages at the top. A client that kept replacing one set of 5,000 members left
+  800 MB on each copy in 4 s. A turn now frees as much as the heap grew by (e357666), and the same run leaves 0.3 MB.
+- With three million keys, churn left 144.2 bytes a key in most runs and up to 149 in a few. The guess was a campaign that ended early, and
+  halving the tolerated waste was tried. It gave 143.5, and the outliers stayed. Watching for longer showed memory rise again after the
+  heap had settled, probably from the buffers of a compaction that its budget had delayed. The tolerance is as it was.
+- Popping a cold free list is a sixth of rebuilding a large sorted set. Prefetching the next block changed nothing, and was removed.
 
 ## The price
 
