@@ -15,6 +15,8 @@ namespace quorate::node {
 namespace {
 
 constexpr Duration kAnswerLife = 1s;
+// In a failover a node speaks to every host, and would otherwise renew all their names at that moment.
+constexpr Duration kRenewalsApart = 100ms;
 constexpr unsigned kMostThreads = 8;
 constexpr std::size_t kMostOthers = 4;
 
@@ -80,6 +82,7 @@ struct Resolver::Shared : std::enable_shared_from_this<Shared> {
   std::map<std::string, Name> names;
   std::deque<std::string> queue;
   unsigned threads = 0;
+  Instant next_renewal{};
   std::function<void()> on_answer;  // Empty once the resolver is gone.
 };
 
@@ -96,7 +99,11 @@ std::optional<os::Endpoint> Resolver::find(const Address& address, Instant now) 
   if (const auto endpoint = os::Endpoint::numeric(address)) return endpoint;
   const std::lock_guard lock(shared_->mutex);
   const Shared::Name& name = shared_->names[address.host];
-  if (now >= name.renew_at) shared_->ask(address.host);
+  const bool known = !name.number.empty();
+  if (now >= name.renew_at && (!known || now >= shared_->next_renewal)) {
+    if (known) shared_->next_renewal = now + kRenewalsApart;
+    shared_->ask(address.host);
+  }
   return os::Endpoint::numeric({name.number, address.port});
 }
 
@@ -111,7 +118,7 @@ std::vector<os::Endpoint> Resolver::others(const Address& address) {
 }
 
 void Resolver::learn(const Address& address) {
-  if (os::Endpoint::numeric(address)) return;
+  if (address.host.empty() || os::Endpoint::numeric(address)) return;
   const std::lock_guard lock(shared_->mutex);
   if (!shared_->names.contains(address.host)) shared_->ask(address.host);
 }
