@@ -201,9 +201,10 @@ void Agent::Parts::pass() {
 }
 
 // A rack's loss changes the map a hundred times in a moment. Other shards' changes are passed on in batches,
-// and in larger ones while no slot has a new owner.
+// and in larger ones while no slot has a new owner, or in a node that clients do not use.
 void Agent::Parts::flag_routing() {
-  const Duration pace = std::exchange(context.rerouted, false) ? 30us : 300us;
+  const bool rerouted = std::exchange(context.rerouted, false);
+  const Duration pace = rerouted && context.leading() ? 30us : 300us;
   if (routed.changed(context.map))
     route_at = std::min<Instant>(route_at, routed_at + pace * context.map.nodes().size());
   if (!context.out.routing_changed && !context.due(route_at)) return;

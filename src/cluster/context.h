@@ -67,6 +67,7 @@ class Context {
   // The node that plans healing: the first seated run that is staying. To be seated it has learned all that
   // was chosen before its roll, so it never plans from an old disk's map.
   const NodeEntry* steward() const;
+  bool leading() const;           // Its shard's record names this copy as the primary.
   bool cluster_stopping() const;  // Most of the roll is leaving.
   bool large_roll() const { return map.roll().seats.size() > options.large_roll; }
   bool isolated() const { return map.nodes().size() > 1 && now - last_heard > 4 * options.node_timeout; }

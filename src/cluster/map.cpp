@@ -56,7 +56,7 @@ const Record* Map::in_doubt(ShardId shard) const {
 
 bool Map::gone(const Member& member) const {
   const NodeEntry* entry = node(member.node);
-  return entry && (!entry->alive() || entry->supersedes(member));
+  return entry && entry->has_lost(member);
 }
 
 void Map::witness(const NodeId& id, RunId run) {

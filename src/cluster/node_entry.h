@@ -71,6 +71,7 @@ struct NodeEntry {
   // The greater replaces the lesser.
   auto age() const { return std::tuple(life_of(version), run, standing, version); }
   bool supersedes(const Member& held) const { return version >= held.since && copy != held.copy; }
+  bool has_lost(const Member& held) const { return !alive() || supersedes(held); }
   Member member() const { return {id, copy, version}; }
   std::string name() const { return id.brief() + " (" + address.text() + ")"; }
   NodeEntry with(Standing verdict) const {

@@ -16,28 +16,31 @@ class Builder {
     routing_.cluster = map_.formed() ? map_.cluster : ClusterId();
     routing_.current_epoch = map_.top_epoch();
     routing_.owners.fill(Routing::kNoShard);
-    index_of(map_.self().id);
-    if (!map_.formed()) return;
+    if (!map_.formed()) return add_node(map_.self().id, &map_.self());
     routing_.nodes.reserve(map_.nodes().size());
+    routing_.shards.reserve(map_.shard_limit());
     indices_.reserve(map_.nodes().size());
-    for (const NodeEntry& entry : map_.nodes()) index_of(entry.id);
+    for (const NodeEntry& entry : map_.nodes()) add_node(entry.id, &entry);
     places_.resize(map_.shard_limit(), Routing::kNoShard);
     for (const Record& record : map_.active_records()) add_shard(record);
-    for (const NodeEntry& entry : map_.nodes()) place_joiner(entry);
+    for (Routing::NodeIndex index = 0; index < map_.nodes().size(); ++index) place_joiner(index);
     assign_slots();
     choose_stand_ins();
   }
 
  private:
+  void add_node(const NodeId& id, const NodeEntry* entry) {
+    indices_.emplace(id, routing_.nodes.size());
+    entries_.push_back(entry);
+    routing_.nodes.push_back(
+        entry ? Routing::Node{id, entry->address, entry->host, entry->rack, !entry->alive()}
+              : Routing::Node{.id = id, .failed = true});
+  }
+
   Routing::NodeIndex index_of(const NodeId& id) {
-    const auto [place, fresh] = indices_.try_emplace(id, routing_.nodes.size());
-    if (fresh) {
-      const NodeEntry* entry = map_.node(id);
-      routing_.nodes.push_back(
-          entry ? Routing::Node{id, entry->address, entry->host, entry->rack, !entry->alive()}
-                : Routing::Node{.id = id, .failed = true});
-    }
-    return place->second;
+    if (const auto found = indices_.find(id); found != indices_.end()) return found->second;
+    add_node(id, map_.node(id));
+    return routing_.nodes.size() - 1;
   }
 
   void add_shard(const Record& record) {
@@ -47,25 +50,27 @@ class Builder {
     shard.primary = shard.contact = index_of(record.primary().node);
     for (const Member& member : record.in_sync) {
       const Routing::NodeIndex index = index_of(member.node);
+      const bool gone = entries_[index] && entries_[index]->has_lost(member);
       routing_.nodes[index].shard = place;
-      routing_.nodes[index].in_sync = index == shard.primary || !map_.gone(member);
-      if (index != shard.primary && !map_.gone(member) && map_.node(member.node))
-        shard.replicas.push_back(index);
+      routing_.nodes[index].in_sync = index == shard.primary || !gone;
+      if (index != shard.primary && !gone && entries_[index]) shard.replicas.push_back(index);
     }
-    if (map_.gone(record.primary())) {
+    const NodeEntry* primary = entries_[shard.primary];
+    if (primary && primary->has_lost(record.primary())) {
       Condition condition = condition_of(map_, record);
       shard.state = condition.state == Condition::State::kElecting ? State::kElecting : State::kDown;
       shard.why = std::move(condition.why);
-    } else if (!map_.node(record.primary().node)) {
+    } else if (!primary) {
       shard.state = State::kElecting;
       shard.why = "this node has not yet learned the primary's address";
     }
     routing_.shards.push_back(std::move(shard));
   }
 
-  void place_joiner(const NodeEntry& entry) {
+  void place_joiner(Routing::NodeIndex index) {
+    const NodeEntry& entry = *entries_[index];
     if (!entry.shard || entry.shard->value >= places_.size()) return;
-    std::optional<std::uint16_t>& shard = routing_.nodes[index_of(entry.id)].shard;
+    std::optional<std::uint16_t>& shard = routing_.nodes[index].shard;
     if (!shard && places_[entry.shard->value] != Routing::kNoShard) shard = places_[entry.shard->value];
   }
 
@@ -119,7 +124,8 @@ class Builder {
   const Map& map_;
   Routing& routing_;
   absl::flat_hash_map<NodeId, Routing::NodeIndex> indices_;
-  std::vector<std::uint16_t> places_;  // In `routing_.shards`, by shard number.
+  std::vector<const NodeEntry*> entries_;  // Beside `routing_.nodes`. Null where only a record names it.
+  std::vector<std::uint16_t> places_;      // In `routing_.shards`, by shard number.
 };
 
 }  // namespace

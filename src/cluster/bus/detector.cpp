@@ -54,11 +54,6 @@ bool Detector::absent(const Watch& watch) const {
              (watch.answered ? watch.heard + context_.options.suspect_after() : overdue_at(watch.heard));
 }
 
-bool Detector::leading() const {
-  const Record* record = context_.home_record();
-  return record && record->led_by(context_.self().copy);
-}
-
 // Replicas need not watch each other while their primary is well.
 bool Detector::primary_watches(const NodeId& mate) const {
   const Member& primary = context_.home_record()->primary();
@@ -82,7 +77,7 @@ void Detector::on(const Sender& from, const Probe& probe) {
   found->second = {.entry = found->second.entry,
                    .run = from.run,
                    .heard = context_.now,
-                   .next_probe = leading() ? next_beat() : overdue_at(context_.now),
+                   .next_probe = context_.leading() ? next_beat() : overdue_at(context_.now),
                    .mate = true,
                    .answered = true};
 }
@@ -177,7 +172,7 @@ void Detector::follow_map() {
   std::erase_if(watches_, [&](const auto& pair) {
     const Watch& watch = pair.second;
     return !watch.entry->alive() || watch.entry->run != watch.run ||
-           (watch.evicted && !(leading() && troubled(watch)));
+           (watch.evicted && !(context_.leading() && troubled(watch)));
   });
   for (const NodeId& node : mates) {
     const NodeEntry* entry = context_.map.node(node);
@@ -206,7 +201,7 @@ Duration Detector::patience(const Watch& watch) const {
   if (!watch.mate) return context_.options.node_timeout / 2;
   const bool refused = watch.refused_at != kNever;
   // A crashed replica is evicted for its closed link, so its FAIL can wait until the ballots are over.
-  if (context_.large_roll() && leading() && refused) return time_to_check(context_, refused);
+  if (context_.large_roll() && context_.leading() && refused) return time_to_check(context_, refused);
   for (const Member& member : context_.home_record()->in_sync) {
     if (member.node == context_.id) return {};
     if (member.node == watch.entry->id || context_.map.gone(member)) continue;

@@ -51,7 +51,6 @@ class Detector {
   };
 
   Watch& watch(const NodeEntry& entry);
-  bool leading() const;
   void follow_map();
   Instant next_beat() const;
   Instant overdue_at(Instant heard) const;
