@@ -22,7 +22,7 @@ LaneClient::LaneClient(Role role, Lane& lane, ClientContext& context, std::uint6
       lane_(lane),
       context_(context),
       random_(seed),
-      session_(context.access, kTimeouts[static_cast<int>(role)]) {}
+      session_(context.access, kTimeouts[static_cast<int>(role)], context.connections_each) {}
 
 // Clients wake on the same ticks, so that their requests overlap even at a low rate.
 void LaneClient::run(const std::stop_token& stop, Duration interval) {

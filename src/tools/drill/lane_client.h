@@ -13,7 +13,8 @@ namespace quorate::drill {
 struct ClientContext {
   tools::Access access;
   std::vector<Address> nodes;
-  bool fences = false;  // The cluster has FENCE.
+  bool fences = false;               // The cluster has FENCE.
+  std::size_t connections_each = 0;  // The most that one client keeps open.
   std::atomic<std::uint64_t> charges = 0;
   std::atomic<std::uint64_t> resent_charges = 0;
 };

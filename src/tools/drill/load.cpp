@@ -6,6 +6,7 @@
 #include <future>
 
 #include "os/entropy.h"
+#include "os/socket.h"
 #include "tools/check/model.h"
 
 namespace quorate::drill {
@@ -14,6 +15,8 @@ namespace {
 using Role = LaneClient::Role;
 
 constexpr Duration kClosingPatience = 15s;
+constexpr std::size_t kMostConnections = 12;  // Of one client.
+constexpr std::size_t kSpareDescriptors = 200;
 
 // A slot near each end of what each primary serves, so that a resharding moves some lanes and not others.
 std::map<Slot, Address> lane_slots(const tools::SlotMap& map) {
@@ -45,6 +48,12 @@ Load::Load(const tools::SlotMap& map, std::vector<Address> nodes, const tools::A
 
   const std::vector<const Workload*> workloads = choose_workloads(map.ranges.at(0), options);
   for (const auto& [slot, primary] : lane_slots(map)) lanes_.emplace_back(slot, primary, run_, workloads);
+
+  // A client that ran out of descriptors would report an outage that the cluster never had.
+  const std::size_t limit = os::raise_descriptor_limit();
+  const std::size_t free = limit - std::min(limit, context_.nodes.size() + kSpareDescriptors);
+  context_.connections_each =
+      std::clamp<std::size_t>(free / (lanes_.size() * (2 + 2 * options.clients)), 2, kMostConnections);
 
   const Duration interval =
       std::max<Duration>(Duration(1s) * lanes_.size() * options.clients / options.rate, 1us);

@@ -13,8 +13,6 @@ using check::Operation;
 using check::Outcome;
 using resp::Reply;
 
-constexpr std::size_t kMostConnections = 12;
-
 std::string code_of(const Reply& reply) {
   return reply.is_error() ? reply.text.substr(0, reply.text.find(' ')) : "";
 }
@@ -91,7 +89,7 @@ void interpret(Operation& operation, std::vector<Reply> replies, bool fenced) {
 }  // namespace
 
 tools::Client& Session::client(const Address& node) {
-  if (clients_.size() == kMostConnections && !clients_.contains(node)) clients_.clear();
+  if (clients_.size() == most_connections_ && !clients_.contains(node)) clients_.clear();
   return clients_.try_emplace(node, node, access_, timeout_).first->second;
 }
 

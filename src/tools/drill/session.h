@@ -13,7 +13,8 @@ namespace quorate::drill {
 
 class Session {
  public:
-  Session(tools::Access access, Duration timeout) : access_(std::move(access)), timeout_(timeout) {}
+  Session(tools::Access access, Duration timeout, std::size_t most_connections)
+      : access_(std::move(access)), timeout_(timeout), most_connections_(most_connections) {}
 
   // Fills in the operation's times, outcome, replies, server and, if `fenced`, its fence. A connection that
   // cannot be made is a refusal.
@@ -35,6 +36,7 @@ class Session {
 
   tools::Access access_;
   Duration timeout_;
+  std::size_t most_connections_;
   std::map<Address, tools::Client> clients_;
 };
 
