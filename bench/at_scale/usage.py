@@ -41,7 +41,7 @@ def node_counters(node: Node, pid: int) -> Counters:
 def machine_counters() -> Counters:
     ticks = [int(word) for word in Path("/proc/stat").read_text().split()[1:9]]
     devices = [line.split() for line in Path("/proc/net/dev").read_text().splitlines()[2:]]
-    busiest = max(devices, key=lambda words: int(words[2]))
+    busiest = max(devices, key=lambda words: (words[0] != "lo:", int(words[2])))
     return {
         "time": time.time(),
         "CPU %": (sum(ticks) - ticks[3] - ticks[4]) / (os.cpu_count() or 1),
