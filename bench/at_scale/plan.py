@@ -57,6 +57,11 @@ class Plan:
         return self.here([*self.observers, *self.generators, *self.servers][0])
 
     @property
+    def keeps_history(self) -> bool:
+        """The check can fill a machine, so a second observer takes it off the one that times the faults."""
+        return self.here(self.observers[-1]) if self.observers else self.leads
+
+    @property
     def own_nodes(self) -> list[Node]:
         return [node for node in self.nodes if self.here(node.host)]
 

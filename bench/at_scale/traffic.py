@@ -50,7 +50,7 @@ def run(plan: Plan, load: Load) -> int:
             processes[name] = subprocess.Popen(
                 [*command, f"--report={name}.json", *load.options], stdout=log, stderr=log
             )
-    if load.history and plan.leads:
+    if load.history and plan.keeps_history:
         name = plan.out / f"history-{time.time_ns()}"
         sleep_until(load.at)
         observe = [
