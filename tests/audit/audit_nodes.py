@@ -55,7 +55,11 @@ def await_equal_copies(addresses):
         for shard in shards.keys() - agreed:
             copies = [node["address"] for node in status["nodes"] if node["id"] in shards[shard]]
             with ThreadPoolExecutor() as pool:
-                seen = set(pool.map(lambda copy: tuple(ask(copy, "QUORATE", "DIGEST")), copies))
+                replies = list(pool.map(lambda copy: ask(copy, "QUORATE", "DIGEST"), copies))
+            if any(str(reply).startswith("ERR The data changed") for reply in replies):
+                continue
+            assert all(isinstance(reply, list) for reply in replies), f"{copies} answer DIGEST with {replies}"
+            seen = set(map(tuple, replies))
             assert len(dict(seen)) == len(seen), f"{copies} differ at one offset: {seen}"
             if len(seen) == 1:
                 agreed.add(shard)
