@@ -4,11 +4,9 @@
 #include <sys/mman.h>
 
 #include <algorithm>
-#include <atomic>
 #include <bit>
 #include <condition_variable>
 #include <cstdint>
-#include <future>
 #include <mutex>
 #include <new>
 #include <thread>
@@ -20,8 +18,6 @@ namespace quorate::os {
 namespace {
 
 constexpr std::size_t kMostAhead = 32;
-// In a virtual machine one thread may touch pages more slowly than a load fills them.
-constexpr std::size_t kPagesPerHelper = 8;
 constexpr Duration kKeepAheadFor = 500ms;
 
 // Null if the kernel refuses.
@@ -68,27 +64,6 @@ class Supplier {
     return last;
   }
 
-  // All are mapped before any is touched, because a change to a mapping waits for the faults in it.
-  bool prepare(std::size_t count) {
-    std::vector<char*> runs(count);
-    std::ranges::generate(runs, [] { return map_run(MADV_HUGEPAGE); });
-    std::erase(runs, nullptr);
-    std::atomic<std::size_t> next = 0;
-    const auto touch = [&] {
-      for (std::size_t index = next++; index < runs.size(); index = next++) {
-        for (std::size_t at = 0; at < kHugePageBytes; at += kSmallPageBytes)
-          *static_cast<volatile char*>(runs[index] + at) = 0;
-        const std::lock_guard lock(mutex_);
-        ready_.push_back(runs[index]);
-      }
-    };
-    std::vector<std::future<void>> helpers(runs.size() / kPagesPerHelper);
-    std::ranges::generate(helpers, [&] { return std::async(touch); });
-    touch();
-    helpers.clear();
-    return runs.size() == count;
-  }
-
   [[noreturn]] void run() {
     ::pthread_setname_np(::pthread_self(), "pages");
     for (std::unique_lock lock(mutex_);;) {
@@ -98,11 +73,12 @@ class Supplier {
         ::munmap(run, kHugePageBytes);
         lock.lock();
       } else if (ready_.size() < ahead_) {
-        const std::size_t missing = ahead_ - ready_.size();
         lock.unlock();
-        const bool granted = prepare(missing);
+        char* const run = map_run(MADV_HUGEPAGE);
+        for (std::size_t at = 0; run != nullptr && at < kHugePageBytes; at += kSmallPageBytes)
+          *static_cast<volatile char*>(run + at) = 0;
         lock.lock();
-        if (!granted) ahead_ = ready_.size();
+        run != nullptr ? ready_.push_back(run) : void(ahead_ = ready_.size());
       } else if (ahead_ <= 1) {
         changed_.wait(lock);
       } else if (changed_.wait_for(lock, kKeepAheadFor) == std::cv_status::timeout) {
