@@ -42,6 +42,25 @@ for 2 s each time.
 The gain on `set-p32` is within the noise. The costs are 2 MiB of spare chunks and 2 MiB for a snapshot being written, and that
 a restart reads from the disk what the cache might still have held.
 
+## A second pass
+
+Pinning small pages for direct writes was 2 to 4% of all time, so buffers above 2 MiB are now on huge pages (6f6c23c). A replica's walk over
+the headers of its entries was 3.4% of `set-p32`, and is 0.8% now that it fetches ahead (3283e38). Measured as above, 2c21f90 against 3283e38:
+
+| Row | Before | After |
+| --- | --- | --- |
+| `values-32k-p8` | 12.4 (12.1-13.0) | 14.0 (12.2-14.2) |
+| `values-1k-p8` | 240 (207-247) | 240 (236-252) |
+| `set-p32` | 569 (531-571) | 590 (535-612) |
+
+The ranges overlap in every row. The log's threads are now about 8% of `set-p32`, 14% of `values-1k-p8` and 21% of `values-32k-p8`.
+
+## What a second reading found
+
+A read error in the log's last segment passed for a torn tail, so a log that had lost synced blocks could claim to have no gap (2682ac1).
+Nothing else was wrong. Writes that begin and end anywhere in a page, short writes, and scans that are dropped with reads in flight now have
+tests, which also pass on ramfs, where `O_DIRECT` is refused. `tests/cluster/test_upgrade.py` ran ae0df52 and this code in one cluster.
+
 ## What was not built, or not kept
 
 | Option | Why not |
@@ -51,11 +70,16 @@ a restart reads from the disk what the cache might still have held.
 | One buffer as ring and backlog | It would save 6%. The ring holds records and is 4 MiB of tmpfs; the backlog holds the bare stream, is cut, and grows to 256 MiB |
 | One checksum, on the primary | Each copy cuts its own blocks and salts them with its own run. What is left to save is under 2% |
 | XXH3 with AVX2, at 38 GB/s | About 1%, for a second build of the function and a choice at run time |
+| A ring of 16 MiB, so that bursts do not overflow it; or of 1 MiB, to stay in the cache | With 32 KB values, 11.1 and 9.4 against 11.3, in three alternating runs on a busy machine |
+| A sync for each 4 MiB, so that the unsynced blocks stay in the cache | 9.9 against 11.3, in the same runs |
+| Rounds of 64 KiB, not 16 | With 1 KB values, 170 against 178, and the same share of wake-ups |
 | A pool of large client buffers | Tried in 904836a. The allocator was under 1% of the profile, and the pool could hold 128 MiB. Removed in 50c79e5 |
 
 ## Why twice the peer is out of reach for large values
 
 Both systems move each value through six socket buffers and into three items. In a profile of ours without compaction,
 the kernel's socket copies and the copies into items and replies were 23% of the time, before counting any of TCP's own work. The ring and
-the log, which the peer does not have, were 34%. Removing those altogether would give about 1.2 times the peer. With 1 KB values, what is left
-is mostly the cost of each command: wake-ups, and cache misses on keys.
+the log, which the peer does not have, were 34%. Removing those altogether would give about 1.2 times the peer.
+
+With 1 KB values, the primary spends as much time in the kernel for each operation as Redis's does, most of it on the clients' sockets. That is 29% of all that
+Redis spends. Twice its rate would leave 21% for running the commands, two replicas and three logs, and they take about 46%.

@@ -36,8 +36,13 @@ in the prefetch instruction itself, which waits for address translation. It was 
   stall of 284 ms. Half of the replica's time went to clearing huge pages on the data thread.
 - **Sizing tables ahead** needs a new effect, which an older node would refuse during a rolling upgrade. Splitting is about 5% of a
   load from a snapshot.
-- **Loading slots on several threads** is the next large step. The heap and the codes of field names belong to one thread, and
-  would have to be merged or shared.
+- **Loading slots on several threads** was not built. The heap and the codes of field names belong to one thread, and would have to
+  be merged or shared. It would not help a node that comes back empty, since its primary's one thread was 97% busy too. Nor would it
+  help a rack's return, when every core of a machine already has a node that is loading.
+- **Touching huge pages on five threads** (80b82d5, removed in e1231bd). On a busy virtual machine a gigabyte's first touch took
+  3.7 to 4.6 s on one thread and 2.0 to 2.5 on four, and the helpers kept a loaded heap almost wholly on huge pages, where 65 to 95% had been. But on an idle machine
+  five alternating runs of `catch-up` showed no gain: 3.6 s (2.7-4.2) with them and 3.5 (3.3-3.9) without. With three nodes on five cores, the longest request
+  rose from about 9 ms to 15.
 
 ## Result
 
@@ -49,9 +54,24 @@ alternating runs, with the range. The first row already has the new heap and no 
 | c2dad88 | 4.3 (3.7-5.1) | 6.3 (4.9-7.9) | 0.6% |
 | 0d6ed07 | 3.2 (2.8-3.4) | 4.9 (4.9-5.8) | 0.5% |
 
-A 16.5 GB shard of Tollgate's data, with both of its copies and the load on four cores of an overloaded machine, was in sync 43 to 101 s
-after a restart and 148 to 158 s from empty. The loading thread used 33 to 74 s of CPU in the first case and 55 s in the second, and
-spent most of the rest waiting for a core. That thread is the bound. [Scale](../docs/scale.md) has the current figures.
+Five later runs at e1231bd gave 3.5 s (3.3-3.9), 5.2 ms (4.1-7.6) and 0.7%, so the aim of 5 ms is not reliably met. The slow requests are spread
+over the whole catch-up, not gathered at its start or at the admission. The primary's thread never sleeps then, and a request needs two or three of its turns, each
+with a piece of 128 KiB.
+
+## At 17 GB
+
+`bench/large-shard` at f16cd75, with three nodes and the load on five cores of a busy machine, took 42 s to load a snapshot, 54 and 81 s
+from empty, and 94 and 102 s to replay the same data from a log. The loading thread was never idle, and its profile was flat but for three things.
+
+| Cost | Share | Remedy |
+| --- | --- | --- |
+| Packing hashes | a quarter of a snapshot's load | The packer's state stays in registers (c5c93ac). The first try was a third slower, because GCC made the inlined copy a `rep movsq` again |
+| Writing an item to a fresh block, and reading its header back | a tenth | The heap fetches fresh blocks two ahead (c5c93ac) |
+| Finding the segment of a large table, one miss at a time | a sixth of a log's replay | The prefetcher takes each link for a whole batch (7b91419) |
+
+On the busy machine the first two took the thread's time for 0.8 GB from 1.7 s (1.2-2.0) to 1.1 (1.0-1.4), in six alternating runs. On an idle machine, three
+alternating runs of 2c21f90 and 3283e38 with 1.5 GB were less clear: 4.2 s (3.4-4.4) against 3.6 (3.0-4.4) from empty, and 4.6 (4.2-4.6) against 4.2 (3.9-4.8) from a log.
+Those ranges overlap, so the gain is likely and not proven. [Scale](../docs/scale.md#one-large-shard) has the current figures.
 
 ## A copy that never caught up
 

@@ -23,7 +23,11 @@ These were judged by arithmetic from the figures above. Only the last was built.
 ## The choice
 
 The budget (50c79e5); [file formats](../docs/file-formats.md#disk-use) has the rule. While the budget allows, the log is
-compacted at a quarter of the data. Otherwise it grows to the old limit or, for little data, to eight times that at most.
+compacted at an eighth of the data. Otherwise it grows to the old limit or, for little data, to eight times that at most.
 
-The price for a large shard is more writing: at 1 MB of log a second, snapshots average about 3 MB/s, where they averaged 0.8.
+It was a quarter until a 17 GB shard was timed. Its 20 GB snapshot loaded in 42 s and its log at 4.7 s a gigabyte, so the longest log, 7.5 GB, would have made a
+restart 77 s against an aim of 60. An eighth (c6ff092) allows 3.8 GB. Tollgate's own writes replayed at 1.2 and 3.8 s a gigabyte in two
+later runs on a 4 GB shard, which adds 15 s at most.
+
+The price for a large shard is more writing: at 1 MB of log a second, snapshots average about 6 MB/s, where they averaged 0.8.
 A benchmark of a few seconds may now see no compaction at all, so it must run long enough to write several times the limit.
