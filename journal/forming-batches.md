@@ -38,8 +38,24 @@ flight, a command waits up to two round trips, and with the gap one round trip a
 two were not timed against each other on a slow network.
 
 Linger saves a fifth of the CPU here, and was still turned down. It caps a client that sends one command at a
-time at 4,000 a second, and it buys nothing once a round trip is longer than the gap. A rule that lingers only
-while commands keep arriving was sketched: a few slow clients in a closed loop look just like that.
+time at 4,000 a second, and it buys nothing once a round trip is longer than the gap.
 
 The gap needs a timer only when rounds are slow. Setting one is dear in a virtual machine, so the primary keeps an
 average of its round time and sets none while an acknowledgement will come first.
+
+## The adaptive rule
+
+Between the customer's rate and flat out, a round ends quickly and the next one leaves with few commands. So a round now lingers
+out the gap if eight commands came while the last was in flight (6a12681). One client that waits for each reply never makes such a crowd.
+
+Tollgate's traffic on 200 connections at e357666, against the same with `round_crowd` out of reach. Medians of six alternating
+runs of 3 s, with the range, on a virtual machine whose host was busy.
+
+| Offered, a second | Gap: thousands per CPU-second | Adaptive | Gap: p99, ms | Adaptive |
+| --- | --- | --- | --- | --- |
+| 30,000 | 22.1 (21.6-23.7) | 22.9 (22.3-24.6) | 2.5 (1.5-7.1) | 1.7 (1.0-4.7) |
+| 45,000 | 34.8 (33.8-36.3) | 37.3 (36.3-38.4) | 2.9 (2.4-12) | 3.9 (2.2-5.5) |
+| 60,000 | 50.0 (47.2-52.2) | 51.8 (51.1-53.7) | 13 (5.8-94) | 13 (5.9-59) |
+
+It saves 4 to 7% there, and nothing flat out, where a turn is longer than the gap. These runs show no cost in the tail. Three sets on an
+overloaded machine, at 50,000 a second, did: they saved 8 to 16%, with a median p99 of 11 to 32 ms against 3 to 9. That was not explained.
