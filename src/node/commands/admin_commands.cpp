@@ -66,7 +66,7 @@ constexpr Command kCommands[] = {
     {"quorate|reshard", -2, kChanges, kGroup, kNoKeys, verb, "json",
      "Changes the number of shards, or evens out their slots."},
     {"quorate|digest", 2, kChanges, kGroup, kNoKeys, digest, "",
-     "Returns this copy's stream offset and a digest of its data."},
+     "Returns this copy's stream offset and a digest of its data. It fails if the data changes meanwhile."},
 };
 
 }  // namespace
