@@ -60,6 +60,7 @@ The ranges overlap in every row. The log's threads are now about 8% of `set-p32`
 A read error in the log's last segment passed for a torn tail, so a log that had lost synced blocks could claim to have no gap (2682ac1).
 Nothing else was wrong. Writes that begin and end anywhere in a page, short writes, and scans that are dropped with reads in flight now have
 tests, which also pass on ramfs, where `O_DIRECT` is refused. `tests/cluster/test_upgrade.py` ran ae0df52 and this code in one cluster.
+Under 32 KB writes, a node's ext4 volume was filled and freed three times, with blocks of 4 and of 1 KiB, and then every node was killed. Nothing was lost.
 
 ## What was not built, or not kept
 
