@@ -77,6 +77,17 @@ Three of those six audits ended as failed, through the check's own faults. Twice
 judge was still reading, and the `memory` cluster rightly refused the reads. Once the digests were never seen equal, because
 `ONCE` tokens were expiring and the copies were asked in turn; they were equal later. Digests are now compared at equal offsets.
 
+### While the code was still changing
+
+On one shared 32-core machine, whose load average ran from 30 to 500, following the newest commit from `f16cd75` to `acc4ee6`.
+
+| Run | Amount | Result |
+| --- | --- | --- |
+| `audit.py machines`, both settings, both kinds of I/O | 28 runs of 300 s; 7.5 million answered requests | All held |
+| `quorate drill random`, 1 to 5 shards, 1 to 3 replicas, new seeds | 23 runs of 180 s; 15.2 million | All passed |
+| Upgrades from `ae0df52`: rolling, by `kill -9` of all, and by a power cut | 4 runs, on `6f8c4b4` and `e357666` | All held |
+| `audit.py local --ballast 80000`, up to 1.9 million keys | 2 runs, one seed | The first crashed the audit, which did not expect `DIGEST` to refuse while keys expire. The manual now says so. The second held |
+
 ### Earlier
 
 Up to `553ebdd`, on one machine: 34 random drills (107 minutes, 18.8 million answered requests) and 15 audits (4.7 million)
