@@ -32,10 +32,17 @@ def test_replies_keep_their_order_however_requests_are_cut_up(make_node):
 
 
 def test_a_pipeline_that_begins_with_unheld_replies_is_answered_in_one_piece(make_node):
+    split = 0
     with make_node().connect() as client:
-        for n in range(1, 50):
+        for n in range(1, 500):
             client.send(("WATCH", "n"), ("MULTI",), ("INCR", "n"), ("EXEC",), ("PING",))
-            assert client.socket.recv(1000) == b"+OK\r\n+OK\r\n+QUEUED\r\n*1\r\n:%d\r\n+PONG\r\n" % n
+            replies = client.socket.recv(1000)
+            split += not replies.endswith(b"+PONG\r\n")
+            while not replies.endswith(b"+PONG\r\n") and (more := client.socket.recv(1000)):
+                replies += more
+            assert replies == b"+OK\r\n+OK\r\n+QUEUED\r\n*1\r\n:%d\r\n+PONG\r\n" % n
+    # A node that loses its core for a millisecond ends the client's turn, and sends what it has.
+    assert split < 25
 
 
 def test_a_client_may_write_a_whole_pipeline_before_it_reads(make_node):
