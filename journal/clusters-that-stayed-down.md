@@ -42,6 +42,11 @@ own. Whole clusters find such layouts too slowly, so `Healing.ComesToRestFromAny
 | A gap comes before a tangle, and nothing is swapped while any shard is short | 10 of 300,000 |
 | Nor if the spare that would fill the gap is worse than the replica that leaves | 0 of 1,000,000 |
 
+One more turned up in the next 226,000 seeds (33046137). A node's discard met a full disk, so its empty snapshot was to be tried again in 2 s.
+Meanwhile it formed a new shard and staged a move. It ran no command, since its copy was not on disk, but it lost power. A shard with a staged move
+is not formed again, and no disk could answer for this one. A primary now stages nothing until its copy is on disk. Forming such a shard again once its source
+has given up was the other way, but that changes what "has nothing to lose" means in five places.
+
 ## Choices
 
 **Earlier copies.** A longer list only needs a longer crash loop. Ids that follow from one another would fit any number of

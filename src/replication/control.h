@@ -118,8 +118,9 @@ struct Status {
   std::vector<Remnant>
       remnants;               // Emptied once it follows or leads. Its new id is synced before it reports any.
   bool disk_failing = false;  // It cannot write its log, so as a primary it refuses writes.
+  bool on_disk = true;        // A restart would find this copy. After a discard, that takes a snapshot.
 
-  QUORATE_FIELDS(copy, phase, shard, position, remnants, disk_failing)
+  QUORATE_FIELDS(copy, phase, shard, position, remnants, disk_failing, on_disk)
   friend bool operator==(const Status&, const Status&) = default;
 };
 

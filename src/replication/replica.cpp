@@ -114,7 +114,8 @@ class Replica::Roles {
     Status status{.copy = copy.id(),
                   .phase = phase(),
                   .shard = copy.stream().shard,
-                  .disk_failing = copy.disk().failing()};
+                  .disk_failing = copy.disk().failing(),
+                  .on_disk = copy.whole()};
     if (copy.loading()) return status;
     status.position = copy.stream().history.position(copy.end());
     status.remnants = copy.remnants();
@@ -241,7 +242,7 @@ class Replica::Roles {
   bool still_holds(const Status& status) const {
     const Copy& copy = context.copy;
     return status.phase == phase() && status.copy == copy.id() && status.shard == copy.stream().shard &&
-           status.disk_failing == copy.disk().failing() &&
+           status.disk_failing == copy.disk().failing() && status.on_disk == copy.whole() &&
            (copy.loading() || status.remnants.size() == copy.remnants().size());
   }
 

@@ -47,5 +47,7 @@
 535, 200000594, 222601787, 300000852,
 // A swapped replica was freed for a third shard, and came straight back.
 31007462, 131005516, 231000023, 331005745,
+// A new shard staged slots before its primary's copy was on disk.
+33046137,
 // The simulator's own mistakes.
 1275, 214372, 13299, 101000650, 221402248,

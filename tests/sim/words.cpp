@@ -96,7 +96,7 @@ std::string words(const Status& status) {
     text += fmt::format(", remnant {}{}{}", words(remnant.copy), remnant.complete ? " complete" : "",
                         remnant.synced ? " synced" : "");
   }
-  return text + (status.disk_failing ? ", disk failing" : "");
+  return text + (status.on_disk ? "" : ", not on disk") + (status.disk_failing ? ", disk failing" : "");
 }
 
 std::string words(const World& world, const cluster::Record& record) {

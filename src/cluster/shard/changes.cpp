@@ -160,7 +160,7 @@ std::optional<Change> change_as_primary(const Map& map, const Record& base, cons
   for (const Member& member : wishes.admit) admit(map, change, member);
   release_replicas(map, change);
   step_as_source(map, change, wishes, epoch);
-  step_as_target(map, change, epoch);
+  if (wishes.may_stage || base.incoming) step_as_target(map, change, epoch);
   if (change.record.in_sync != base.in_sync) change.record.alone = {};
   return change.events.empty() ? std::nullopt : std::optional(std::move(change));
 }

@@ -29,6 +29,9 @@ struct Wishes {
   MoveId drop_move;
   MoveId abandon_move;
   bool retire = false;
+  // A new shard stays bare, so that any node may form it again, until a restart would find its primary's
+  // copy.
+  bool may_stage = true;
 };
 
 // `epoch` is the ballot's. The caller is the primary of `base`, in the tenure in which it is acting.

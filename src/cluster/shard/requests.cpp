@@ -89,7 +89,8 @@ Wishes Requests::wishes() const {
   Wishes wishes{.begin_move = pending_.begin_move,
                 .drop_move = pending_.drop_move,
                 .abandon_move = pending_.abandon_move,
-                .retire = pending_.retire};
+                .retire = pending_.retire,
+                .may_stage = context_.local.status->on_disk};
   for (const Eviction& eviction : pending_.evictions) wishes.evict.push_back(eviction.wish);
   for (const Admission& admission : pending_.admissions) {
     if (const auto member = admissible(admission.member)) wishes.admit.push_back(*member);

@@ -146,6 +146,27 @@ STORY(Recovery, SyncedCopiesStopWaitingForALaterLogThatIsLost) {
   story.heal();
 }
 
+// The node's discard meets a full disk, so for a while a restart may find its old shard's data.
+void kill_a_founder(std::uint64_t seed) {
+  Story story({.seed = seed, .shards = 4, .replicas = 0});
+  const NodeNumber founder = story.primary(3);
+  const auto retired = [&] { return story.records.newest().size() == 3; };
+  ask(story, 0, "RESHARD", R"({"shards": 3, "confirm": true})");
+  ASSERT_TRUE(story.run_until(retired, 20s, 10us));
+  story.set_disk(founder, DiskTrouble::kFull, story.plan.sync_time);
+  story.run_for(50ms);
+  story.set_disk(founder, DiskTrouble::kNone, story.plan.sync_time);
+  ask(story, 0, "RESHARD", R"({"shards": 4, "confirm": true})");
+  ASSERT_TRUE(story.run_until([&] { return !retired(); }, 1500ms));
+  story.run_for(200ms);
+  story.kill(founder);
+  story.heal();
+}
+
+STORY(Recovery, ANewShardOutlivesAFounderThatIsNotYetOnDisk) {
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) kill_a_founder(seed);
+}
+
 STORY(Recovery, AReplicaWhoseDiskFailsIsDroppedBeforeItHoldsUpWrites) {
   Story story({.command_gap = 5ms});
   story.set_disk(story.heir(0), DiskTrouble::kFull, story.plan.sync_time);
