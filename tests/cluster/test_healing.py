@@ -36,6 +36,30 @@ def test_a_new_node_at_a_dead_ones_address_replaces_it(make_cluster):
     assert cluster.call("GET", "key") == "kept"
 
 
+def test_synced_copies_go_on_once_a_new_node_has_the_thirds_address(make_cluster):
+    cluster = make_cluster(shards=3, ack_after="disk")
+    assert cluster.call("SET", cluster.key(0), "kept") == "OK"
+    copies, other = cluster.copies(0), cluster.primary(1)
+    for node in copies:
+        node.pause()
+    cluster.kill(copies)
+    for node in copies:
+        node.drop_shared_memory()
+    new = copies[2]
+    new.restart(empty=True)
+
+    def is_failed():
+        return {node["id"]: node["failed"] for node in other.admin("STATUS")["nodes"]}.get(new.id)
+
+    wait_until(lambda: is_failed() is False, "the new node to join")
+    new.pause()
+    wait_until(is_failed, "the new node to be FAIL", timeout=60)
+    new.resume()
+    cluster.start(copies[:2])
+    cluster.wait_healthy()
+    assert cluster.call("GET", cluster.key(0)) == "kept"
+
+
 @pytest.mark.slow
 def test_a_host_that_returns_empty_takes_its_full_copies_in_turns(make_cluster, load):
     cluster = make_cluster(shards=5)
