@@ -17,7 +17,8 @@ At 540 nodes on the same machines a kill cost 0.57 to 0.78 s, of which 0.25 s or
 
 ## What the profiles showed
 
-`perf` on one server, for the 0.6 s after a kill. The figures are shares of the whole machine.
+`perf` on one server, for the 0.6 s after a kill. The figures are shares of the whole machine. Its hosts file had 1,000 lines, and the second column
+was taken after names were paced.
 
 | | 540 nodes, 26 on it | 1,500 nodes, 60 on it, with no clients |
 | --- | --- | --- |
