@@ -1,6 +1,7 @@
 """The command line. Run the same one on every machine: each does its own share, which may be nothing."""
 
 import argparse
+import math
 import os
 import socket
 import sys
@@ -82,6 +83,9 @@ def parser() -> argparse.ArgumentParser:
     merged.add_argument(
         "--plot", type=Path, help="draw throughput and latency into this file; needs matplotlib"
     )
+    merged.add_argument(
+        "--between", nargs=2, type=float, default=[0, math.inf], help="the first and last second to draw"
+    )
     return top
 
 
@@ -97,7 +101,7 @@ def wait_healthy(plan: Plan, timeout: float) -> None:
 def main() -> None:
     given = parser().parse_args()
     if given.step == "report":
-        return report.show(given.folders, given.plot)
+        return report.show(given.folders, given.plot, given.between)
     plan = Plan(given.hosts, given.me, given.nodes, given.port, given.data, given.out)
     if given.step == "start":
         nodes.start(plan, given.set, given.at)

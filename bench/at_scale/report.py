@@ -66,7 +66,7 @@ def show_usage(records: list[Any]) -> None:
             print(f"  {len(rows)} {part}, median/most: {', '.join(figures)}")
 
 
-def plot(reports: list[Any], faults: list[Any], origin: float, path: Path) -> None:
+def plot(reports: list[Any], faults: list[Any], origin: float, path: Path, between: list[float]) -> None:
     from matplotlib.figure import Figure
 
     rate: dict[float, float] = collections.defaultdict(float)
@@ -75,6 +75,8 @@ def plot(reports: list[Any], faults: list[Any], origin: float, path: Path) -> No
         series = report["series"]
         for index, operations in enumerate(series.get("operations", [])[: int(report["seconds"] * 10)]):
             moment = (round((report["start_unix_s"] - origin) * 10) + index) / 10
+            if not between[0] <= moment <= between[1]:
+                continue
             rate[moment] += operations / 100
             for kind, worst in latency.items():
                 worst[moment] = max(worst.get(moment, 0), series[f"{kind}_p99_ms"][index])
@@ -88,15 +90,16 @@ def plot(reports: list[Any], faults: list[Any], origin: float, path: Path) -> No
     bottom.set(ylabel="worst p99, ms", xlabel="seconds")
     bottom.legend()
     for fault in faults:
+        if not between[0] <= fault["at"] - origin <= between[1]:
+            continue
         for axes in (top, bottom):
             axes.axvline(fault["at"] - origin, color="grey", linestyle=":")
-        top.annotate(
-            fault["what"], (fault["at"] - origin, 0.03), xycoords=("data", "axes fraction"), rotation=90
-        )
+        label = " " + fault["what"].partition("=")[0]
+        top.annotate(label, (fault["at"] - origin, 0.05), xycoords=("data", "axes fraction"))
     figure.savefig(path, dpi=110)
 
 
-def show(folders: list[Path], picture: Path | None) -> None:
+def show(folders: list[Path], picture: Path | None, between: list[float]) -> None:
     reports = [report for report in gather(folders, "bench") if report["operations"]]
     distinct = {
         (event["time_us"], event["from"], event["text"]): event
@@ -126,4 +129,4 @@ def show(folders: list[Path], picture: Path | None) -> None:
     for log in sorted(file for folder in folders for file in folder.rglob("history-*.log")):
         print("History check:", *log.read_text().splitlines()[-1:])
     if picture:
-        plot(reports, faults, origin, picture)
+        plot(reports, faults, origin, picture, between)
