@@ -152,6 +152,7 @@ class MachineFaults(Faults):
             yield
         finally:
             filler.unlink(missing_ok=True)
+            self.nodes.sync_folder(filler.parent)
 
     def broken_disk(self):
         node = self._pick("primary", "replica")

@@ -100,6 +100,10 @@ class Machines(Nodes):
         subprocess.run(["fallocate", "-l", str(DISK_BYTES), filler], stderr=subprocess.DEVNULL)
         return filler
 
+    def sync_folder(self, path):
+        """Or a power cut would bring back a file that was deleted."""
+        run(f"sync {path}")
+
     def remount(self, node):
         unmount = ["umount", "--quiet", self.home(node).parent]
         wait_for(lambda: subprocess.run(unmount, stderr=subprocess.DEVNULL).returncode == 0, "unmount", 30)
