@@ -37,6 +37,9 @@ Syncing is not the default. It costs a third of the operations per CPU-second an
 that syncs in well under a millisecond, and it ties every reply to the slowest of three disks. `WAITAOF` buys
 the same for the writes that need it.
 
+[Measured again](../docs/durability.md#the-cost-of-syncing-all-writes) at 17db333, on a disk that other work was using, syncing cost 24 to 30% of the operations per
+CPU-second at the customer's rate, and p99 was over 5 ms. So the default stays.
+
 ## A bug that the ring brought
 
 A dead run's ring is told from a live one's by its lock. The lock was taken on the description that was mapped,
