@@ -63,19 +63,29 @@ separate machines.
 
 ### On separate machines
 
-Nine one-core virtual machines in three racks each ran one node of two clusters, one for each setting of `ack-after`. A
-tenth recorded, with `audit.py observe` and, for the first two rows, `quorate drill observe`. A power loss there kills the
-processes and drops unsynced writes. It keeps `/dev/shm`, so the rings were deleted or left on purpose.
+Virtual machines in three racks ran two clusters side by side, one for each setting of `ack-after`. Another machine
+recorded, with `audit.py observe`. A power loss there kills the processes and drops unsynced writes. It keeps `/dev/shm`, so the
+rings were deleted or left on purpose. The nodes were stopped at one instant first, since the machines lose power in turn.
 
-| On `f16cd75` | `memory` | `disk` |
+On the code of `9d30a37`, six machines with twelve nodes a cluster. Every audit held. No lost write had been covered by `WAITAOF`.
+
+| Fault | `memory` | `disk` |
 | --- | --- | --- |
-| Full, one-way and partial partitions; 5% loss with delay and reordering; a pause; four power losses of one machine | Held: 242,000 requests. Longest outage 2.1 s, or 4.4 s in a three-way split of 4 s | Held: 233,000 requests. The same outages |
-| Five power losses of every machine, and two of three machines | The first refused and lost 96 writes of the last 0.23 s, none covered by `WAITAOF`. The rest: see below | Back by itself within 2.2 s, and 0 of 233,000 writes lost. See below for the digests |
-| Power losses of a shard's three machines, and of all during a partition | The first refused and lost 7 writes of the last 0.04 s, none covered by `WAITAOF`. The rest: see below | Held: back within 1.9 s, and 0 of 102,000 writes lost |
+| Power, a shard's machines, rings gone | That shard refused and said why; `recover` lost 43 writes of 0.12 s | Back by itself in 2.7 s; nothing lost |
+| The same, rings left | Back by itself in 3.6 s; nothing lost | 3.7 s; nothing lost |
+| Power, every machine, rings gone | All refused; 65 writes of 0.18 s | 5.1 s; nothing lost |
+| The same, rings left | One shard of three refused; 23 writes of 0.05 s | 5.6 s; nothing lost |
+| The same during a resharding, rings gone | All refused; 22 writes of 0.07 s | 5.7 s; nothing lost, and the resharding went on |
+| Seven full, one-way and partial partitions, 10% loss with delay, a pause, three power losses of one machine, and five reshardings meanwhile | 385,000 requests; longest outage 4.0 s | 351,000; 4.4 s |
 
-Three of those six audits ended as failed, through the check's own faults. Twice the next scheduled power loss came while the
-judge was still reading, and the `memory` cluster rightly refused the reads. Once the digests were never seen equal, because
-`ONCE` tokens were expiring and the copies were asked in turn; they were equal later. Digests are now compared at equal offsets.
+The times after a power loss include cutting and restarting the machines one by one. The longest outages in the last row are a three-way
+split of 4 s, in which no side has a majority. Two racks that lose only each other cost 2.2 s.
+
+An earlier run, on `f16cd75` and nine machines, had the same network faults and found nothing either, by the audit or by
+`quorate drill observe`. With `disk` it lost none of 455,000 writes, through six power losses of every machine. But three of its six audits
+ended as failed, through the check's own faults. Twice the next power loss came while the judge was still reading, and the `memory`
+cluster rightly refused the reads. Once the digests were never seen equal, because `ONCE` tokens were expiring and the
+copies were asked in turn; they were equal later. Digests are now compared at equal offsets.
 
 ### While the code was still changing
 
@@ -128,6 +138,7 @@ Each change to an existing test in `tests/cluster` and `tests/drills` was read.
 | `7a1f2a4`: network drills are skipped unless run as root | As strict for root. An ordinary user who may open `/dev/net/tun` now skips them |
 | `ead8f49`: the reshard by weight runs at 1,000 requests a second, not 10,000 | Stricter: the old code failed at the lower rate |
 | `ead8f49`, `ffce907`, `f5da11d`: three tests of huge values and commands raise `hold-time` | As strict about what they name. They no longer show that a client gets no `TRYAGAIN` meanwhile, which nothing promises |
+| A new test was eased: a pipeline's replies must come in one piece in 475 of 499 tries, not 49 of 49 | Looser in number, and no fault test. The fault that it guards against gives 386 and 460 splits on `ae0df52`, so it still fails there |
 
 The five files of `tests/cluster` with such changes also pass as they stood at `ae0df52`: 45 of 45 on `2bb7ab6`.
 The scenarios' own limits live in `src/tools/drill`, which was not read.
