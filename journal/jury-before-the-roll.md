@@ -32,7 +32,7 @@ sixtieth of it at 500 seats. Voters learn from other nodes' false alarms, so pri
 | 3 cores | no take-over in 15 s | no take-over in 15 s |
 
 Three cores are about what 540 idle nodes need for their routine probes, so that row shows the limit, not the fix.
-The 1,500-node run on separate machines has not been repeated.
+On separate machines, 1,500 nodes [now recover](processor-time-in-a-rack-loss.md).
 
 ## The jury alone was not enough, and it had a price
 

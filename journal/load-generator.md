@@ -41,6 +41,13 @@ all of them, and every shard would show its outage.
   1.1 ms. It now always waits with `ppoll`.
 - **Sharing one machine.** Linux divides the CPU between sessions first. With 540 nodes in a session each, the
   generators starved, and reported outages of 4 s before any fault. `bench/fleet` now keeps them in one session.
+- **A closed loop under skew.** With 30 connections to a shard and pipelines of 16, 18 to 180 shards gave 0.7 to 1.5 million ops/s. The likely cause is that
+  what was in flight gathered in the hottest shard's queue. With 60 and 64 they gave 1.9 to 8.1 million.
+- **Too many connections on one machine.** At 6,000 or more, each is idle for long enough that every reply costs a bare ACK. Such a generator's tunnel dropped up to a
+  million packets a run, and healthy shards timed out.
+- **Series too close together.** A read-back at 2,000,000 ops/s takes over 30 s. Three ran into the next series' fault or shutdown, and left 11, 254 and 471,000 of
+  about 30 million keys unread.
+- **One observer for everything.** The history check filled its machine, which then missed the times of two faults. A second observer can now take it.
 
 ## The size of a map cell
 

@@ -34,6 +34,18 @@ All with the middle column's schedule, every core busy and 1% loss, for 60 s eac
 A busy processor hardly matters, since the scheduler favours a thread that mostly sleeps. The network's queues set the limit. 500 ms is the lowest that
 was tried on a real network, so the default is 600.
 
+Later runs, with the chosen schedule, did not argue for less:
+
+| Where | Timeout | Length | False suspicions | False FAILs |
+| --- | --- | --- | --- | --- |
+| 84 nodes on four saturated cores, 1,500-byte MTU, 1% loss | 600 ms | 30 minutes | 5 | 0 |
+| The same | 400, 250 and 150 ms | 3 minutes each | 0, 2 and 0 | 0 |
+| 540 nodes on 42 machines, at 2,000,000 ops/s | 600 ms | 10 minutes | 9 | 0 |
+
+The busy loops ended part-way through the run at 150 ms. In the last row, pairs of machines lost touch for about 0.5 s several times. Only the voters' second opinion kept that
+from being a FAIL. A paused rack there cost 0.86 s, with the last take-over at 0.52 to 0.62 s. Reaching 0.75 s would take a timeout of about 450 ms, which was not
+tried on those machines. The lowest safe timeout on a real network is therefore not known.
+
 ## No fixed timeout suits a flooded network
 
 At 1,500 nodes on a network that clients had already saturated, a rack loss pushed round trips to 780 ms, and two to four live nodes were declared FAIL even at

@@ -41,7 +41,7 @@ name at that moment, on new threads with the bus's raised priority. With DNS, th
 | Replicas rebuild at the slow pace, unless their own shard changed | Chosen. A client that asks a replica for the map may get one that is 160 ms old at 540 nodes, where it was 16 |
 | Rebuild only when a client asks | Cheapest, but the first answer from any node is then stale, and a client that changes its source is sent back to the dead primary. Not built |
 | Patch the last snapshot | A second way to derive the same thing. Not built |
-| Name the heir in the map as soon as the primary's port refuses | Would overlap the clients' reconnection with the election. Not needed once the target was met. Not built |
+| Name the heir in the map as soon as the primary's port refuses | Would overlap the clients' reconnection with the election. It is the next thing to try for the 0.3 s that still follows a take-over. Not built |
 
 ## Measured
 
@@ -52,8 +52,11 @@ More machines arrived between these runs, so the rows do not isolate the changes
 | 5b874be | 21 | 100,000 ops/s | 13.4 and 11.7 s |
 | Names paced | 25 | 30,000 | 3.2 and 3.2 s |
 | Routing too | 49 | 200,000 | 0.55, 0.65 and 0.77 s |
+| The same (6abb166), and a history check that worked | 42 | 200,000 | 1.08 to 1.58 s, in five |
 
-[docs/scale.md](../docs/scale.md) has the later runs.
+The last two rows differ by twice. The second had a sixth more nodes on each machine, and 10 generators in place of 14. That is how near these machines are to saturation.
+
+At 540 nodes on 42 servers and 2,000,000 ops/s, a first kill cost 0.39 s, and [the series of five](../docs/scale.md) 0.47 to 0.55 s.
 
 ## The history check failed, and was wrong
 

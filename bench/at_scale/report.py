@@ -94,7 +94,7 @@ def plot(reports: list[Any], faults: list[Any], origin: float, path: Path, betwe
             continue
         for axes in (top, bottom):
             axes.axvline(fault["at"] - origin, color="grey", linestyle=":")
-        label = " " + fault["what"].partition("=")[0]
+        label = " " + fault["what"].split()[0]
         top.annotate(label, (fault["at"] - origin, 0.05), xycoords=("data", "axes fraction"))
     figure.savefig(path, dpi=110)
 
