@@ -29,5 +29,8 @@ It was a quarter until a 17 GB shard was timed. Its 20 GB snapshot loaded in 42 
 restart 77 s against an aim of 60. An eighth (c6ff092) allows 3.8 GB. Tollgate's own writes replayed at 1.2 and 3.8 s a gigabyte in two
 later runs on a 4 GB shard, which adds 15 s at most.
 
+The budget counts from a node's start, so after a fast bulk load a 17 GB shard may have only a log for about 40 minutes. That was left, since
+counting from earlier would set a returning rack compacting all at once. `BGSAVE` ends it sooner.
+
 The price for a large shard is more writing: at 1 MB of log a second, snapshots average about 6 MB/s, where they averaged 0.8.
 A benchmark of a few seconds may now see no compaction at all, so it must run long enough to write several times the limit.
