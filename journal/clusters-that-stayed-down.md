@@ -47,6 +47,10 @@ Meanwhile it formed a new shard and staged a move. It ran no command, since its 
 is not formed again, and no disk could answer for this one. A primary now stages nothing until its copy is on disk. Forming such a shard again once its source
 has given up was the other way, but that changes what "has nothing to lose" means in five places.
 
+In seed 174204134 a renewal was accepted, and then two of three voters restarted over 64 times before it was chosen. Their folders no longer
+listed the runs that it seated, so they looked rolled back. A folder now lists 1,024 runs. That only moves the limit, but keeping the runs of an
+accepted renewal would not help a seat that never saw the claim.
+
 ## Choices
 
 **Earlier copies.** A longer list only needs a longer crash loop. Ids that follow from one another would fit any number of

@@ -49,5 +49,7 @@
 31007462, 131005516, 231000023, 331005745,
 // A new shard staged slots before its primary's copy was on disk.
 33046137,
+// A crash loop pushed out the runs that an unfinished renewal seated.
+174204134,
 // The simulator's own mistakes.
 1275, 214372, 13299, 101000650, 221402248,

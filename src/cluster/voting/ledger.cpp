@@ -6,7 +6,9 @@
 namespace quorate::cluster {
 namespace {
 
-constexpr std::size_t kRunsKept = 64;
+// A renewal that was cut short may seat any run since the last roll, and one that is not listed looks rolled
+// back.
+constexpr std::size_t kRunsKept = 1024;
 constexpr std::size_t kMaxWaiting = 4096;  // Further answers are dropped, and asked for again.
 constexpr Duration kLazySaveAfter = 4s;
 constexpr Duration kRetryAfter = 500ms;

@@ -40,6 +40,20 @@ STORY(Recovery, ATakeOverThatNoOneLearnedOfOutlastsACrashLoop) {
   story.heal();
 }
 
+// The roll that is at last chosen seats runs that ended long before.
+STORY(Recovery, ARenewalThatNoOneLearnedOfOutlastsACrashLoop) {
+  Story story({.shards = 1});
+  const auto restart_all = [&](Duration life) {
+    for (const NodeNumber node : story.all()) story.kill(node);
+    for (const NodeNumber node : story.all()) story.start(node);
+    story.run_for(life);
+  };
+  story.drop<cluster::RenewalAccepted>([](NodeNumber, NodeNumber, const auto&) { return true; });
+  restart_all(2s);
+  for (int restart = 0; restart < 200; ++restart) restart_all(20ms);
+  story.heal();
+}
+
 // Each voter's answer then holds the accepted roll, and takes several datagrams.
 STORY(Recovery, ALargeRollFinishesARenewalThatACrashCutShort) {
   Story story(
