@@ -68,6 +68,7 @@ struct NodeEntry {
   bool in_first_run() const { return run == first_run_of(id); }
   bool forgotten() const { return standing == Standing::kForgotten; }
   bool staying() const { return alive() && !leaving && !draining; }
+  bool holds_data_of(ShardId of) const { return holding && holding->shard == of && holding->position.tenure; }
   // The greater replaces the lesser.
   auto age() const { return std::tuple(life_of(version), run, standing, version); }
   bool supersedes(const Member& held) const { return version >= held.since && copy != held.copy; }

@@ -51,5 +51,7 @@
 33046137,
 // A crash loop pushed out the runs that an unfinished renewal seated.
 174204134,
+// RECOVER chose a survivor that was on its way to another shard, and it came back empty.
+92301499,
 // The simulator's own mistakes.
 1275, 214372, 13299, 101000650, 221402248,

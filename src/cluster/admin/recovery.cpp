@@ -16,13 +16,9 @@ constexpr Duration kOrdersLast = 10s;
 // own.
 constexpr std::uint64_t kRoundsSkipped = 1'000'000;
 
-bool holds_data(const NodeEntry& entry, const Record& record) {
-  return entry.holding && entry.holding->shard == record.shard() && entry.holding->position.tenure;
-}
-
 std::string risk_of(const Record& record, const NodeEntry* choice) {
   if (!choice) return "no node is free to take the shard; join a spare";
-  if (!holds_data(*choice, record)) return "no survivor holds its data: its slots come back empty";
+  if (!choice->holds_data_of(record.shard())) return "no survivor holds its data: its slots come back empty";
   if (!record.find(choice->id))
     return "the best survivor had fallen out of sync: every write since then is lost";
   return "writes acknowledged after the end of this node's log are lost; those followed by WAITAOF are kept, "
@@ -31,14 +27,15 @@ std::string risk_of(const Record& record, const NodeEntry* choice) {
 
 }  // namespace
 
-// The furthest first.
+// The furthest first, and of equals, those that were in sync.
 std::vector<const NodeEntry*> Recovery::survivors_of(const Record& record) const {
   Group survivors;
   for (const NodeEntry& entry : context_.map.nodes()) {
-    if (call.present().contains(entry.id) && holds_data(entry, record)) survivors.push_back(&entry);
+    if (call.present().contains(entry.id) && entry.holds_data_of(record.shard())) survivors.push_back(&entry);
   }
-  std::ranges::sort(survivors, std::greater{},
-                    [](const NodeEntry* entry) { return std::pair(entry->holding->position, entry->id); });
+  std::ranges::sort(survivors, std::greater{}, [&](const NodeEntry* entry) {
+    return std::tuple(entry->holding->position, record.find(entry->id) != nullptr, entry->id);
+  });
   return survivors;
 }
 

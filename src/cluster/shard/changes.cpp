@@ -189,6 +189,11 @@ std::optional<Change> succeed(const Map& map, const Record& base, const NodeEntr
 
 std::optional<Change> revive(const Map& map, const Record& base, const NodeEntry& self, Epoch epoch) {
   if (base.retired() || map.live_copies(base) > 0) return std::nullopt;
+  // The operator's choice may have lost its data since. It must not then wipe out another survivor's.
+  const auto survives = [&](const NodeEntry& node) {
+    return node.staying() && !node.disk_failing && node.holds_data_of(base.shard());
+  };
+  if (!self.holds_data_of(base.shard()) && std::ranges::any_of(map.nodes(), survives)) return std::nullopt;
   QUORATE_PROBE("shard_revived");
   return new_tenure(map, base, self, epoch, "an operator accepted the possible loss of writes");
 }

@@ -97,6 +97,11 @@ bool Home::still_bound() {
   }
   founding_ = false;
   if (!context_.map.gone(record->primary())) return true;
+  // It has nothing of that shard's yet, and its own needs it back, as for a recovery.
+  if (local.wish && local.wish == local.status->shard) {
+    bound_.reset();
+    return false;
+  }
   local.wish = bound_;  // The shard is in trouble, and may need this copy after all.
   return false;
 }
