@@ -59,11 +59,12 @@ gave 3 to 12% on a busy machine, for 15 CPU-minutes a build, and huge pages abou
 
 ## Bugs that it found
 
-Only the first two broke a safety rule. The others lost a copy or synced data, or kept a shard from recovering.
+Only the first three broke a safety rule or a promise of `RECOVER`. The others lost a copy or synced data, or kept a shard from recovering.
 
 | Kind | Bug | First seen |
 | --- | --- | --- |
 | Writes lost | With two older folders, a tombstone from an earlier life of the intact copy's node counted as word of that copy | 1 in 5,800 of its mix |
+| Writes lost | `RECOVER` chose a survivor that had been lent to another dead shard. That shard's revival rebuilt it first, so it revived its own empty, over two survivors as good as it had been. Now in-sync copies win ties, a lent node that holds nothing of the borrower's goes back, and no node revives a shard empty beside one that has its data | 1 in 2.7 million |
 | Two records in one epoch | A vote did not name the run that had asked for it. A restarted node picked the same epoch as its earlier run, and counted that run's late votes | 1 seed in about 200,000 |
 | A copy lost | A node that was sent away discarded its data while its admission was being chosen | 1 in 6,500 |
 | Synced data lost | After a failed `fsync` the bytes stay readable but are never saved. A restarted node built on them, and a later power cut ended its log there | 1 seed in 3,000 |

@@ -136,5 +136,21 @@ TEST_F(Changes, ADeadShardIsRoutedToALiveStandIn) {
   EXPECT_EQ(routing->nodes[routing->owner(0)->contact].id, id_of(4));
 }
 
+TEST(Revive, NeverComesBackEmptyBesideASurvivorWithData) {
+  Fleet fleet(3, 3, {{0, 1}}, 1);
+  fleet.fail(0);
+  fleet.edit(1, [&](NodeEntry& entry) {
+    entry.copy = CopyId(1);
+    entry.holding = Holding{ShardId(0), {fleet.record(0).tenure, {100}}};
+  });
+  const auto may_revive = [&](unsigned node) {
+    return revive(fleet.map, fleet.record(0), fleet.node(node), fleet.next_epoch(0)).has_value();
+  };
+  EXPECT_TRUE(may_revive(1));
+  EXPECT_FALSE(may_revive(2));
+  fleet.fail(1);
+  EXPECT_TRUE(may_revive(2));
+}
+
 }  // namespace
 }  // namespace quorate::cluster
