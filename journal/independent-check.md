@@ -61,6 +61,25 @@ separate machines.
 
 ## What was run
 
+### An hour on one machine, and the fixes after it
+
+All on nine cores of a shared 32-core machine, with a load average of 30 to 220 and `compact-after=1mb`. Three fixes that the simulator
+called for came after the hour had begun, so the last commit had only the short runs.
+
+| Code | Run | Result |
+| --- | --- | --- |
+| `c9e8737` | `all.sh 3600`, `memory` | Held for the hour: about 750 episodes, 3.0 million answered requests, 14 backups. Its 71 recoveries lost 0.61 s of writes at most, and none that `WAITAOF` covered |
+| `c9e8737` | `all.sh 3600`, `disk` | **Failed after 5 minutes, by the audit's own fault**; see below |
+| `c9e8737` | `quorate drill random`, six runs of 570 s with each setting; 1 to 5 shards, 1 to 3 replicas | All passed: 18.2 million answered requests |
+| `9d30a37` | `audit.py machines`, `disk`: two runs of 34 minutes side by side, one with the failed run's seed | Held: about 980 episodes, 3.2 million requests, and 0 of 1.65 million writes lost |
+| `9d30a37` | Two audits of 200 s and two drills of 180 s, aimed at resharding; audits of 330 s with TLS between nodes and with `backlog-memory=1mb` | Held |
+| `7dce1f4` | An audit of 420 s with each setting; 240 s of cold starts, the first an upgrade from `ae0df52`; a random drill of 150 s | Held |
+| `9e18054` | Three audits of 250 s, two of them aimed at `recover`; the drills `blackout`, `stays-dark`, `older-folders`, `dead-shard` | Held |
+
+In the failed run a shard stayed short of a copy, and its only spare said that it could not write its log. That was true. The audit
+had deleted its disk filler without a sync, and the next power cut brought the 258 MB file back, as the disk's image showed. Every
+slot was served, but that round's history was not judged. `0ae1472` syncs the deletion. So `disk` has had 68 minutes of audit, but no unbroken hour.
+
 ### On separate machines
 
 Virtual machines in three racks ran two clusters side by side, one for each setting of `ack-after`. Another machine
@@ -124,9 +143,11 @@ copies in sync. The audit's faults were left as they were, and a run with 21 dam
 primary could not drain, and put off the eviction for as long as the heir kept asking. Fixed in `affc522`;
 `hand_over_past_a_full_disk` aims at it.
 
+**Missed.** The loss in `recover` that `9e18054` fixed was found by the simulator. Some 100 recoveries here did not meet it.
+
 ## Changes to fault tests
 
-Each change to an existing test in `tests/cluster` and `tests/drills` was read.
+Each change to an existing test in `tests/cluster` and `tests/drills` was read, up to `2dd2965`.
 
 | Change | Verdict |
 | --- | --- |
