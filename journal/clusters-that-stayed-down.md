@@ -51,6 +51,17 @@ In seed 174204134 a renewal was accepted, and then two of three voters restarted
 listed the runs that it seated, so they looked rolled back. A folder now lists 1,024 runs. That only moves the limit, but keeping the runs of an
 accepted renewal would not help a seat that never saw the claim.
 
+Each sweep after that tested the fix of the one before.
+
+| Commit | Small seeds | At 540 nodes | Failed |
+| --- | --- | --- | --- |
+| 9d30a37 | 1,546,560 | 1,329 | 174204134 |
+| 7dce1f4 | 1,135,760 | | 92301499, in which `RECOVER` lost writes made with `WAITAOF`; and 192201658 and 390600371, which are [open](../docs/simulator.md#latest-sweep) |
+| 9e18054 | 1,121,780 | 1,077 | None |
+
+The loss showed once in some four million seeds, and about 100 recoveries of real processes never met it. So a clean million does not show that
+such faults are gone.
+
 ## Choices
 
 **Earlier copies.** A longer list only needs a longer crash loop. Ids that follow from one another would fit any number of
