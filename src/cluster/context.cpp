@@ -33,10 +33,7 @@ const NodeEntry* Context::steward() const {
   return nullptr;
 }
 
-bool Context::leading() const {
-  const Record* record = home_record();
-  return record && record->led_by(self().copy);
-}
+bool Context::leading() const { return led_record() != nullptr; }
 
 bool Context::cluster_stopping() const {
   const auto leaving = std::ranges::count_if(map.roll().seats, [this](const Seat& seat) {

@@ -4,8 +4,6 @@
 
 #include <new>
 
-#include "os/pages.h"
-
 namespace quorate::storage {
 namespace {
 
@@ -17,8 +15,8 @@ std::size_t mapped_bytes(std::size_t bytes) { return bytes + -bytes % os::kHugeP
 }  // namespace
 
 void FreePages::operator()(char* pages) const {
-  is_huge(bytes) ? void(::munmap(pages, mapped_bytes(bytes)))
-                 : ::operator delete(pages, std::align_val_t(kPageBytes));
+  if (!is_huge(bytes)) return ::operator delete(pages, std::align_val_t(kPageBytes));
+  ::munmap(pages, mapped_bytes(bytes));
 }
 
 Pages allocate_pages(std::size_t bytes) {

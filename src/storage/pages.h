@@ -3,9 +3,11 @@
 
 #include <memory>
 
+#include "os/pages.h"
+
 namespace quorate::storage {
 
-inline constexpr std::size_t kPageBytes = 4096;
+inline constexpr std::size_t kPageBytes = os::kSmallPageBytes;
 
 struct FreePages {
   std::size_t bytes = 0;

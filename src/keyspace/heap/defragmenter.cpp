@@ -12,11 +12,10 @@ constexpr std::size_t kBucketsAtOnce = 8;
 constexpr unsigned kMostPasses = 4;
 constexpr std::size_t kLeastWaste = 1 << 20;
 
-std::size_t waste() { return heap.resident_bytes() - heap.used_bytes(); }
 std::size_t tolerated_waste() { return std::max(kLeastWaste, heap.used_bytes() / 128); }
 
 // A walk costs the same whatever it gains, so it takes a tenth of the time only when much is wasted.
-Duration pause() { return waste() > heap.used_bytes() / 8 ? 1ms : 8ms; }
+Duration pause() { return heap.wasted_bytes() > heap.used_bytes() / 8 ? 1ms : 8ms; }
 
 }  // namespace
 
@@ -46,9 +45,10 @@ Instant Defragmenter::step(Instant now) {
 }
 
 bool Defragmenter::worth_starting() {
-  least_waste_ = std::min(least_waste_, waste());
+  least_waste_ = std::min(least_waste_, heap.wasted_bytes());
   // The newest chunk is idle for a while, and that is no reason to start.
-  return waste() > least_waste_ + tolerated_waste() && waste() > os::kHugePageBytes && !store_.has_garbage();
+  return heap.wasted_bytes() > least_waste_ + tolerated_waste() && heap.wasted_bytes() > os::kHugePageBytes &&
+         !store_.has_garbage();
 }
 
 void Defragmenter::start_pass() {
@@ -100,7 +100,7 @@ void Defragmenter::release() {
   while (chunks_left_ != 0) {
     if (heap.release(--chunks_left_)) return;
   }
-  least_waste_ = waste();
+  least_waste_ = heap.wasted_bytes();
   phase_ = Phase::kResting;
 }
 

@@ -60,6 +60,7 @@ class Heap {
   std::size_t used_bytes() const { return used_bytes_; }
   // Counts each slab that is in use as wholly resident.
   std::size_t resident_bytes() const { return (used_slabs_ + idle_slabs_) * kSlabBytes; }
+  std::size_t wasted_bytes() const { return resident_bytes() - used_bytes(); }
 
   // For a Defragmenter, which goes through the chunks from the last to the first.
   static std::size_t chunk_count() { return chunks_.size(); }

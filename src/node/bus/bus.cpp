@@ -42,8 +42,7 @@ Bus::Bus(const Settings& settings, const Folder& folder, os::Fd socket, Resolver
               .unix_us = os::unix_micros(),
               .new_id = folder.new_id()},
              options_for(settings), os::now()),
-      port_(loop_, std::move(socket), settings.cluster_secret, agent_.map().nodes().front().run, resolver,
-            stats,
+      port_(loop_, std::move(socket), settings.cluster_secret, agent_.map().self().run, resolver, stats,
             {[this](const Address& from, std::string_view bytes) { agent_.receive(from, bytes, os::now()); },
              [this](const Address& to) { agent_.refused(to, os::now()); }}),
       knocker_(loop_, resolver, [this](const Address& to) { agent_.refused(to, os::now()); }) {

@@ -28,7 +28,8 @@ class HeldReplies {
   // For output that depends on no data.
   void pass(Connection& client, std::size_t size) {
     if (client.held > 0) return add(client, size, {}, kNoSlot, Kind::kFree, {});
-    &client == gathering_ ? void(gathered_ += size) : let_go(client, size);
+    if (&client != gathering_) return let_go(client, size);
+    gathered_ += size;
   }
   // Between these two calls, free replies wait for a held one that follows them. So a pipeline that begins
   // with MULTI or WATCH is answered in one packet.

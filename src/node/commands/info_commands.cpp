@@ -62,7 +62,7 @@ void memory_section(Server& server, Page& page) {
   page.add_size("used_memory", used);
   page.add_size("used_memory_rss", resident_memory());
   page.add_size("used_memory_peak", std::max(used, server.peak_memory));
-  page.add("allocator_frag_bytes", keyspace::heap.resident_bytes() - keyspace::heap.used_bytes());
+  page.add("allocator_frag_bytes", keyspace::heap.wasted_bytes());
   page.add("active_defrag_running", server.defragmenter.running());
   page.add("active_defrag_hits", server.defragmenter.moved_items());
   const commands::Executor::Counts counts = server.executor.counts();
