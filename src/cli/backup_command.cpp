@@ -18,7 +18,7 @@ struct Settings {
   }
 
   tools::BackupJob job() const {
-    return {tools::parse_address(target.address), tools::Access::load(target.access), folder, parallel};
+    return {client::parse_address(target.address), client::Access::load(target.access), folder, parallel};
   }
 
   Target target;

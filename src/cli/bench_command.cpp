@@ -20,7 +20,7 @@ constexpr double kBytesPerPair = 365;
 struct BenchArguments {
   bench::Options options;
   std::vector<std::string> addresses;
-  tools::AccessSettings access;
+  client::AccessSettings access;
   std::string workload = "tollgate";
   std::string report;
   double gigabytes = 0;
@@ -33,8 +33,8 @@ struct BenchArguments {
 
 const bench::Options& complete(const Arguments& arguments, BenchArguments& given) {
   bench::Options& options = given.options;
-  for (const std::string& address : given.addresses) options.seeds.push_back(tools::parse_address(address));
-  options.access = tools::Access::load(given.access);
+  for (const std::string& address : given.addresses) options.seeds.push_back(client::parse_address(address));
+  options.access = client::Access::load(given.access);
   options.mix = bench::Mix::parse(given.workload);
   if (!arguments.given("--seed")) options.seed = os::entropy<std::uint32_t>();
   if (arguments.given("--gigabytes"))

@@ -14,14 +14,14 @@ struct CreateOptions {
   unsigned shards = 0;
   unsigned replicas = 2;
   unsigned timeout_seconds = 60;
-  tools::AccessSettings access;
+  client::AccessSettings access;
 };
 
 int create(const CreateOptions& options) {
-  const tools::Access access = tools::Access::load(options.access);
+  const client::Access access = client::Access::load(options.access);
   const std::chrono::seconds timeout(options.timeout_seconds);
   std::vector<Address> nodes;
-  for (const std::string& node : options.nodes) nodes.push_back(tools::parse_address(node));
+  for (const std::string& node : options.nodes) nodes.push_back(client::parse_address(node));
 
   for (const std::string& warning :
        tools::create_cluster(nodes, options.shards, options.replicas, access, timeout)) {

@@ -57,7 +57,7 @@ bool run(const Arguments& arguments, Options& options) {
   }
   if (options.scenario == "observe") {
     return drill::observe(
-        {tools::parse_address(options.target.address), tools::Access::load(options.target.access),
+        {client::parse_address(options.target.address), client::Access::load(options.target.access),
          from_seconds(options.outage_limit), from_seconds(options.clock_error)},
         drill, evidence);
   }

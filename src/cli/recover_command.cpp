@@ -2,8 +2,8 @@
 #include <fmt/core.h>
 
 #include "cli/target.h"
+#include "client/retry.h"
 #include "tools/admin/table.h"
-#include "tools/client/retry.h"
 
 namespace quorate::cli {
 namespace {
@@ -43,7 +43,7 @@ bool recovered(const Json& report, const Json& status) {
 }
 
 // Shows one step, and takes it once it is confirmed. Returns what was recovered.
-Json recover_step(tools::Client& client, const Options& options) {
+Json recover_step(client::Client& client, const Options& options) {
   const Json report = tools::administer(client, "RECOVER");
   const Json& shards = report.at("shards");
   if (!report.at("roll_lost") && shards.empty()) return nullptr;
@@ -60,18 +60,18 @@ Json recover_step(tools::Client& client, const Options& options) {
   // The question may have waited longer than a connection lasts.
   client = options.target.connect();
   tools::administer(client, "RECOVER", {{"confirm", report.at("token")}});
-  tools::retry_until(
+  client::retry_until(
       os::now() + std::chrono::seconds(options.timeout_seconds),
       [&] {
         if (recovered(report, tools::administer(client, "STATUS"))) return;
-        throw tools::RefusedError("recovery has started but not finished; see quorate status");
+        throw client::RefusedError("recovery has started but not finished; see quorate status");
       },
       100ms);
   return report;
 }
 
 int recover(const Options& options) {
-  tools::Client client = options.target.connect();
+  client::Client client = options.target.connect();
   Json done = recover_step(client, options);
   if (done.is_null()) {
     fmt::print("Nothing needs recovery.\n");
@@ -81,11 +81,11 @@ int recover(const Options& options) {
     fmt::print("The roll is recovered.\n");
     // Shards that kept an in-sync copy now elect a primary by themselves, and lose nothing.
     const auto electing = [](const Json& shard) { return shard.at("state") == "electing"; };
-    tools::retry_until(
+    client::retry_until(
         os::now() + std::chrono::seconds(options.timeout_seconds),
         [&] {
           if (std::ranges::none_of(tools::administer(client, "STATUS").at("shards"), electing)) return;
-          throw tools::RefusedError("some shards are still electing; see quorate status");
+          throw client::RefusedError("some shards are still electing; see quorate status");
         },
         100ms);
     done = recover_step(client, options);

@@ -26,9 +26,9 @@ struct Options {
   bool plan_only = false;
 };
 
-tools::Weights weigh(const Options& options, const tools::Access& access) {
-  tools::Client client = options.target.connect();
-  const tools::SlotMap map = tools::SlotMap::fetch(client);
+tools::Weights weigh(const Options& options, const client::Access& access) {
+  client::Client client = options.target.connect();
+  const client::SlotMap map = client::SlotMap::fetch(client);
   fmt::print("Measuring each slot's {}\n", options.by);
   tools::Weights weights =
       options.by == "data" ? tools::weigh_data(map, access) : tools::weigh_load(map, access, kLoadWindow);

@@ -6,7 +6,7 @@
 
 namespace quorate::cli {
 
-void declare_access(Arguments& arguments, tools::AccessSettings& settings) {
+void declare_access(Arguments& arguments, client::AccessSettings& settings) {
   arguments.optional("--user", settings.user, "The ACL user to log in as");
   arguments.optional("--password-file", settings.password_file,
                      "A file with the password; or set QUORATE_PASSWORD");
@@ -21,11 +21,11 @@ void Target::declare(Arguments& arguments) {
   declare_access(arguments, access);
 }
 
-tools::Client Target::connect(Duration timeout) const {
-  return {tools::parse_address(address), tools::Access::load(access), timeout};
+client::Client Target::connect(Duration timeout) const {
+  return {client::parse_address(address), client::Access::load(access), timeout};
 }
 
-tools::Session Target::open() const { return {tools::parse_address(address), tools::Access::load(access)}; }
+tools::Session Target::open() const { return {client::parse_address(address), client::Access::load(access)}; }
 
 void confirm(const std::string& question, bool assumed) {
   if (assumed) return;

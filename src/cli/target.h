@@ -6,15 +6,15 @@
 
 namespace quorate::cli {
 
-void declare_access(Arguments& arguments, tools::AccessSettings& settings);
+void declare_access(Arguments& arguments, client::AccessSettings& settings);
 
 struct Target {
   void declare(Arguments& arguments);  // The first positional argument, and the access options.
-  tools::Client connect(Duration timeout = 15s) const;
+  client::Client connect(Duration timeout = 15s) const;
   tools::Session open() const;
 
   std::string address;
-  tools::AccessSettings access;
+  client::AccessSettings access;
 };
 
 // Returns if `assumed` or if the user types yes. Otherwise it throws.

@@ -19,7 +19,7 @@ struct Options {
 
 // Empty if there is nothing more to wait for. Only the node itself knows for sure that it has caught up.
 std::string obstacle(const Target& target) {
-  tools::Client client = target.connect(2s);
+  client::Client client = target.connect(2s);
   const bool ready = Json::parse(client.demand({"QUORATE", "NODE"}).text).at("ready");
   const Json status = Json::parse(client.demand({"QUORATE", "STATUS"}).text);
   if (status.at("state") == "unformed") return "the node is in no cluster yet";
@@ -40,7 +40,7 @@ int wait(const Options& options) {
   for (std::string reason;; std::this_thread::sleep_for(50ms)) {
     try {
       reason = obstacle(options.target);
-    } catch (const tools::ConnectionError& error) {
+    } catch (const client::ConnectionError& error) {
       reason = error.what();
     }
     if (reason.empty()) break;

@@ -7,12 +7,12 @@
 
 #include "keyspace/heap/defragmenter.h"
 #include "keyspace/keyspace.h"
+#include "net/tls.h"
 #include "node/bus/bus.h"
 #include "node/clients/dispatcher.h"
 #include "node/commands/topology.h"
 #include "node/http/site.h"
 #include "node/links/broadcaster.h"
-#include "node/net/tls.h"
 #include "node/service_manager.h"
 #include "node/shutdown.h"
 #include "storage/folder_store.h"
@@ -63,11 +63,11 @@ class Server final : public commands::Host, replication::Host, LinkUser {
 
  private:
   // These come first: signals must be blocked before any thread starts, and every stream needs the loop.
-  Loop loop_;
+  net::Loop loop_;
   Shutdown shutdown_;
-  std::optional<TlsContext> tls_;
-  Mailbox<BusNews> news_;
-  Resolver resolver_;
+  std::optional<net::TlsContext> tls_;
+  net::Mailbox<BusNews> news_;
+  net::Resolver resolver_;
 
  public:
   const Folder folder;
@@ -85,7 +85,7 @@ class Server final : public commands::Host, replication::Host, LinkUser {
   Broadcaster broadcaster;
   Bus bus;
   ServiceManager service_manager;
-  std::optional<Listener> listener;
+  std::optional<net::Listener> listener;
 
  private:
   void choose_io();

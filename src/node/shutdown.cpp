@@ -33,7 +33,7 @@ os::Fd take_signals() {
 
 }  // namespace
 
-Shutdown::Shutdown(Server& server, Loop& loop)
+Shutdown::Shutdown(Server& server, net::Loop& loop)
     : server_(server), signals_(loop, take_signals(), [this](std::uint32_t) { on_signal(); }) {}
 
 void Shutdown::on_signal() {

@@ -5,7 +5,7 @@
 #pragma once
 
 #include "base/time.h"
-#include "node/net/loop.h"
+#include "net/loop.h"
 
 namespace quorate::node {
 
@@ -14,7 +14,7 @@ class Server;
 class Shutdown {
  public:
   // Blocks both signals in this thread, and so in every thread that it starts.
-  Shutdown(Server& server, Loop& loop);
+  Shutdown(Server& server, net::Loop& loop);
 
   // Call it every turn. Returns when it is next due.
   Instant tick(Instant now);
@@ -32,7 +32,7 @@ class Shutdown {
   bool stage_complete(Instant now) const;
 
   Server& server_;
-  ReadWatch signals_;
+  net::ReadWatch signals_;
   Stage stage_ = Stage::kServing;
   Instant entered_at_;
   Instant deadline_;

@@ -25,8 +25,8 @@ cluster::Options options_for(const Settings& settings) {
 
 }  // namespace
 
-Bus::Bus(const Settings& settings, const Folder& folder, os::Fd socket, Resolver& resolver, BusStats& stats,
-         Mailbox<BusNews>& news)
+Bus::Bus(const Settings& settings, const Folder& folder, os::Fd socket, net::Resolver& resolver,
+         BusStats& stats, net::Mailbox<BusNews>& news)
     : pulse_(settings.stall_timeout),
       stats_(stats),
       news_(news),

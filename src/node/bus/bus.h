@@ -9,11 +9,11 @@
 #include <variant>
 
 #include "cluster/agent.h"
+#include "net/mailbox.h"
 #include "node/bus/datagram_port.h"
 #include "node/bus/knocker.h"
 #include "node/bus/pulse.h"
 #include "node/folder.h"
-#include "node/net/mailbox.h"
 #include "node/settings/settings.h"
 #include "node/worker.h"
 
@@ -25,8 +25,8 @@ using BusNews = std::variant<std::shared_ptr<const cluster::Routing>, replicatio
 // The public methods are for the data thread.
 class Bus {
  public:
-  Bus(const Settings& settings, const Folder& folder, os::Fd socket, Resolver& resolver, BusStats& stats,
-      Mailbox<BusNews>& news);
+  Bus(const Settings& settings, const Folder& folder, os::Fd socket, net::Resolver& resolver, BusStats& stats,
+      net::Mailbox<BusNews>& news);
   ~Bus();
 
   void report(replication::Report report);
@@ -49,12 +49,12 @@ class Bus {
 
   Pulse pulse_;
   BusStats& stats_;
-  Mailbox<BusNews>& news_;
+  net::Mailbox<BusNews>& news_;
   TwinFile map_file_;
   TwinFile table_file_;
   std::string save_problem_;  // The saver's.
-  Loop loop_{Loop::Timer::kExact};
-  Mailbox<Task> tasks_{loop_};
+  net::Loop loop_{net::Loop::Timer::kExact};
+  net::Mailbox<Task> tasks_{loop_};
   cluster::Agent agent_;
   DatagramPort port_;
   Knocker knocker_;

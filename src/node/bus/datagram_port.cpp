@@ -19,8 +19,8 @@ constexpr std::size_t kLargestDatagram = cluster::kMaxDatagram + Seal::kOverhead
 
 }  // namespace
 
-DatagramPort::DatagramPort(Loop& loop, os::Fd socket, std::string_view secret, RunId run, Resolver& resolver,
-                           BusStats& stats, Events events)
+DatagramPort::DatagramPort(net::Loop& loop, os::Fd socket, std::string_view secret, RunId run,
+                           net::Resolver& resolver, BusStats& stats, Events events)
     : socket_(loop, std::move(socket),
               [this](std::uint32_t ready) {
                 if ((ready & EPOLLERR) != 0) read_refusals();

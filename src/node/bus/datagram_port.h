@@ -7,9 +7,9 @@
 #include <vector>
 
 #include "cluster/output.h"
+#include "net/loop.h"
+#include "net/resolver.h"
 #include "node/bus/seal.h"
-#include "node/net/loop.h"
-#include "node/net/resolver.h"
 #include "node/stats.h"
 
 namespace quorate::node {
@@ -22,7 +22,7 @@ class DatagramPort {
     std::function<void(const Address& to)> refused;
   };
 
-  DatagramPort(Loop& loop, os::Fd socket, std::string_view secret, RunId run, Resolver& resolver,
+  DatagramPort(net::Loop& loop, os::Fd socket, std::string_view secret, RunId run, net::Resolver& resolver,
                BusStats& stats, Events events);
 
   // The datagram is lost if the name is not resolved yet or the socket is full.
@@ -41,9 +41,9 @@ class DatagramPort {
   void handle(const os::Endpoint& from, std::string_view datagram);
   void read_refusals();
 
-  ReadWatch socket_;
+  net::ReadWatch socket_;
   Seal seal_;
-  Resolver& resolver_;
+  net::Resolver& resolver_;
   BusStats& stats_;
   Events events_;
   absl::flat_hash_map<std::string, Peer> peers_;  // By the endpoint's bytes.

@@ -9,8 +9,8 @@ constexpr Duration kPatience = 1s;
 
 }  // namespace
 
-struct Knocker::Knock final : Watcher {
-  Knock(Loop& loop, os::Fd socket, Instant deadline)
+struct Knocker::Knock final : net::Watcher {
+  Knock(net::Loop& loop, os::Fd socket, Instant deadline)
       : loop(loop), socket(std::move(socket)), deadline(deadline) {
     loop.watch(this->socket.get(), EPOLLOUT, *this);
   }
@@ -18,13 +18,13 @@ struct Knocker::Knock final : Watcher {
 
   void on_ready(std::uint32_t /*events*/) override { outcome = os::socket_error(socket.get()); }
 
-  Loop& loop;
+  net::Loop& loop;
   os::Fd socket;
   Instant deadline;
   std::optional<int> outcome;
 };
 
-Knocker::Knocker(Loop& loop, Resolver& resolver, std::function<void(const Address&)> on_refused)
+Knocker::Knocker(net::Loop& loop, net::Resolver& resolver, std::function<void(const Address&)> on_refused)
     : loop_(loop), resolver_(resolver), on_refused_(std::move(on_refused)) {}
 
 Knocker::~Knocker() = default;

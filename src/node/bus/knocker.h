@@ -5,14 +5,14 @@
 #include <map>
 #include <memory>
 
-#include "node/net/loop.h"
-#include "node/net/resolver.h"
+#include "net/loop.h"
+#include "net/resolver.h"
 
 namespace quorate::node {
 
 class Knocker {
  public:
-  Knocker(Loop& loop, Resolver& resolver, std::function<void(const Address&)> on_refused);
+  Knocker(net::Loop& loop, net::Resolver& resolver, std::function<void(const Address&)> on_refused);
   ~Knocker();
 
   // Tries the bus port of the node with this client address. It does nothing while an earlier try is out.
@@ -23,8 +23,8 @@ class Knocker {
  private:
   struct Knock;
 
-  Loop& loop_;
-  Resolver& resolver_;
+  net::Loop& loop_;
+  net::Resolver& resolver_;
   std::function<void(const Address&)> on_refused_;
   std::map<Address, std::unique_ptr<Knock>> knocks_;
 };

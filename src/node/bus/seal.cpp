@@ -36,7 +36,7 @@ std::string Seal::wrap(Name receiver, std::uint64_t number, std::string_view pay
 Seal::Opened Seal::open(std::string_view datagram, Instant now) {
   using enum Opened::Verdict;
   if (datagram.size() < kOverhead) return {};
-  const std::string_view message = datagram.substr(0, datagram.size() - Signer::kTagBytes);
+  const std::string_view message = datagram.substr(0, datagram.size() - net::Signer::kTagBytes);
   if (!signer_.verify(message, datagram.substr(message.size()))) return {};
   ByteReader in(message);
   const auto sender = in.fixed<Name>();

@@ -15,14 +15,14 @@
 
 #include "base/random.h"
 #include "base/time.h"
-#include "node/net/signer.h"
+#include "net/signer.h"
 
 namespace quorate::node {
 
 class Seal {
  public:
   using Name = std::uint64_t;
-  static constexpr std::size_t kOverhead = 24 + Signer::kTagBytes;
+  static constexpr std::size_t kOverhead = 24 + net::Signer::kTagBytes;
 
   struct Opened {
     enum class Verdict {
@@ -51,7 +51,7 @@ class Seal {
   bool take_number(Name sender, std::uint64_t number);
   bool take_bounce(std::uint64_t number, Instant now);
 
-  Signer signer_;
+  net::Signer signer_;
   Random random_;
   Name name_;
   std::uint64_t last_number_ = 0;  // Microseconds of this machine's monotonic clock.

@@ -10,7 +10,7 @@
 
 #include "commands/executor.h"
 #include "commands/session.h"
-#include "node/net/stream.h"
+#include "net/stream.h"
 #include "replication/export.h"
 #include "resp/request_parser.h"
 
@@ -22,7 +22,7 @@ class Dispatcher;
 // returns when to ask again at the latest; it is also asked after other events.
 using LateAnswer = std::function<std::optional<Instant>(resp::Writer& reply, Instant now)>;
 
-struct Connection final : Stream, commands::Session {
+struct Connection final : net::Stream, commands::Session {
   enum class State : std::uint8_t {
     kRunning,
     kYielded,    // It has had its share of this turn.
@@ -53,7 +53,7 @@ struct Connection final : Stream, commands::Session {
     std::string library_version;
   };
 
-  Connection(Loop& loop, Dispatcher& dispatcher) : Stream(loop, false), dispatcher(dispatcher) {}
+  Connection(net::Loop& loop, Dispatcher& dispatcher) : net::Stream(loop, false), dispatcher(dispatcher) {}
 
   bool ending() const { return state >= State::kClosing; }
   Extras& extras() {

@@ -1,7 +1,7 @@
 #include "node/links/links.h"
 
-#include "node/net/stream.h"
-#include "node/net/tls.h"
+#include "net/stream.h"
+#include "net/tls.h"
 #include "os/clock.h"
 #include "os/entropy.h"
 #include "os/log.h"
@@ -34,11 +34,11 @@ std::string_view bytes_of(const Plain& value) {
 
 }  // namespace
 
-class Links::Link final : public Stream {
+class Links::Link final : public net::Stream {
  public:
   enum class Stage { kUndialled, kAwaitingAnswer, kAwaitingHello, kAwaitingProof, kProven };
 
-  Link(Links& links, LinkId id) : Stream(links.loop_, true), id(id), links_(links) {}
+  Link(Links& links, LinkId id) : net::Stream(links.loop_, true), id(id), links_(links) {}
 
   void greet() {
     transcript_ =
@@ -69,15 +69,15 @@ class Links::Link final : public Stream {
     if (stage == Stage::kAwaitingHello) return take_hello(bytes);
     const bool dialled = stage == Stage::kAwaitingAnswer;
     const std::size_t nonce_size = dialled ? sizeof(Nonce) : 0;
-    if (bytes.size() < nonce_size + Signer::kTagBytes) return 0;
+    if (bytes.size() < nonce_size + net::Signer::kTagBytes) return 0;
     transcript_ += bytes.substr(0, nonce_size);
     if (!links_.signer_.verify(transcript_ + (dialled ? "answer" : "proof"),
-                               bytes.substr(nonce_size, Signer::kTagBytes))) {
+                               bytes.substr(nonce_size, net::Signer::kTagBytes))) {
       return refuse("it has another cluster secret");
     }
     if (dialled) send(links_.signer_.tag(transcript_ + "proof") + std::exchange(early_output, {}));
     stage = Stage::kProven;
-    return nonce_size + Signer::kTagBytes;
+    return nonce_size + net::Signer::kTagBytes;
   }
 
   std::size_t take_hello(std::string_view bytes) {
@@ -104,8 +104,8 @@ class Links::Link final : public Stream {
   std::string transcript_;
 };
 
-Links::Links(Loop& loop, os::Fd listener, std::string_view secret, const TlsContext* tls, Resolver& resolver,
-             Stats& stats)
+Links::Links(net::Loop& loop, os::Fd listener, std::string_view secret, const net::TlsContext* tls,
+             net::Resolver& resolver, Stats& stats)
     : loop_(loop),
       listener_(loop, std::move(listener), [this](os::Fd socket) { accept(std::move(socket)); }),
       signer_(secret, "quorate link 1"),

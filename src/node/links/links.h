@@ -8,15 +8,15 @@
 #include <memory>
 #include <vector>
 
-#include "node/net/listener.h"
-#include "node/net/resolver.h"
-#include "node/net/signer.h"
+#include "net/listener.h"
+#include "net/resolver.h"
+#include "net/signer.h"
+#include "net/tls.h"
 #include "node/stats.h"
 #include "replication/host.h"
 
 namespace quorate::node {
 
-class TlsContext;
 using replication::LinkId;
 
 enum class Purpose : std::uint8_t { kReplication, kBroadcast, kEvents };
@@ -36,8 +36,8 @@ class LinkUser {
 class Links {
  public:
   // `tls` is null for plain TCP.
-  Links(Loop& loop, os::Fd listener, std::string_view secret, const TlsContext* tls, Resolver& resolver,
-        Stats& stats);
+  Links(net::Loop& loop, os::Fd listener, std::string_view secret, const net::TlsContext* tls,
+        net::Resolver& resolver, Stats& stats);
   ~Links();
 
   void set_user(Purpose purpose, LinkUser& user) { users_[static_cast<std::size_t>(purpose)] = &user; }
@@ -74,11 +74,11 @@ class Links {
   void lose(Link& link);
   void reject(Link& link, std::string_view why);
 
-  Loop& loop_;
-  Listener listener_;
-  Signer signer_;
-  const TlsContext* tls_;
-  Resolver& resolver_;
+  net::Loop& loop_;
+  net::Listener listener_;
+  net::Signer signer_;
+  const net::TlsContext* tls_;
+  net::Resolver& resolver_;
   Stats& stats_;
   ClusterId cluster_;
   std::array<LinkUser*, 3> users_{};

@@ -3,13 +3,13 @@
 
 #include <nlohmann/json.hpp>
 
-#include "tools/client/client.h"
+#include "client/client.h"
 
 namespace quorate::tools {
 
 using Json = nlohmann::ordered_json;
 
 // Sends `QUORATE verb arguments`. Throws RefusedError or ConnectionError.
-Json administer(Client& client, const std::string& verb, const Json& arguments = nullptr);
+Json administer(client::Client& client, const std::string& verb, const Json& arguments = nullptr);
 
 }  // namespace quorate::tools

@@ -2,10 +2,10 @@
 
 #include <map>
 
+#include "client/fan_out.h"
+#include "client/retry.h"
+#include "client/slot_map.h"
 #include "tools/admin/admin.h"
-#include "tools/client/fan_out.h"
-#include "tools/client/retry.h"
-#include "tools/client/slot_map.h"
 
 namespace quorate::tools {
 namespace {
@@ -20,62 +20,64 @@ std::string key_in(SlotRange slots) {
   }
 }
 
-SlotMap complete_map(const Address& node, const Access& access) {
-  Client client(node, access, kCallTimeout);
-  SlotMap map = SlotMap::fetch(client);
-  if (!map.complete()) throw RefusedError(node.text() + " does not know who serves every slot");
+client::SlotMap complete_map(const Address& node, const client::Access& access) {
+  client::Client client(node, access, kCallTimeout);
+  client::SlotMap map = client::SlotMap::fetch(client);
+  if (!map.complete()) throw client::RefusedError(node.text() + " does not know who serves every slot");
   return map;
 }
 
 }  // namespace
 
 std::vector<std::string> create_cluster(const std::vector<Address>& nodes, unsigned shards, unsigned replicas,
-                                        const Access& access, Duration timeout) {
+                                        const client::Access& access, Duration timeout) {
   const auto describe = [&](const Address& address) {
-    Client client(address, access, kCallTimeout);
+    client::Client client(address, access, kCallTimeout);
     return administer(client, "NODE");
   };
   Json request{{"replicas", replicas}};
   if (shards != 0) request["shards"] = shards;
   std::map<std::string, Address> seen;
   std::vector<Json> descriptions(nodes.size());
-  fan_out(nodes.size(), [&](std::size_t index) { descriptions[index] = describe(nodes[index]); });
+  client::fan_out(nodes.size(), [&](std::size_t index) { descriptions[index] = describe(nodes[index]); });
   for (std::size_t index = 0; index < nodes.size(); ++index) {
     const Address& address = nodes[index];
     const Json& node = request["nodes"].emplace_back(descriptions[index]);
-    if (!node.at("cluster").is_null()) throw RefusedError(address.text() + " is already in a cluster");
+    if (!node.at("cluster").is_null())
+      throw client::RefusedError(address.text() + " is already in a cluster");
     if (const auto [earlier, fresh] = seen.emplace(node.at("id"), address); !fresh) {
-      throw RefusedError(earlier->second.text() + " and " + address.text() + " are the same node");
+      throw client::RefusedError(earlier->second.text() + " and " + address.text() + " are the same node");
     }
   }
-  Client first(nodes.front(), access, kCallTimeout);
+  client::Client first(nodes.front(), access, kCallTimeout);
   const Json created = administer(first, "CREATE", request);
 
   const Instant deadline = os::now() + timeout;
-  fan_out(nodes.size(), [&](std::size_t index) {
+  client::fan_out(nodes.size(), [&](std::size_t index) {
     const Address& address = nodes[index];
-    retry_until(deadline, [&] {
+    client::retry_until(deadline, [&] {
       if (describe(address).at("ready")) return;
-      throw RefusedError(address.text() +
-                         " has not taken up its part. Do all nodes have the same cluster secret, "
-                         "and can they reach each other's bus ports by TCP and UDP?");
+      throw client::RefusedError(address.text() +
+                                 " has not taken up its part. Do all nodes have the same cluster secret, "
+                                 "and can they reach each other's bus ports by TCP and UDP?");
     });
   });
   return created.at("warnings");
 }
 
-void wait_until_serving(const std::vector<Address>& nodes, const Access& access, Duration timeout) {
+void wait_until_serving(const std::vector<Address>& nodes, const client::Access& access, Duration timeout) {
   const Instant deadline = os::now() + timeout;
-  retry_until(deadline, [&] {
-    const SlotMap map = complete_map(nodes.front(), access);
-    fan_out(map.ranges.size(), [&](std::size_t index) {
-      const SlotMap::Range& range = map.ranges[index];
+  client::retry_until(deadline, [&] {
+    const client::SlotMap map = complete_map(nodes.front(), access);
+    client::fan_out(map.ranges.size(), [&](std::size_t index) {
+      const client::SlotMap::Range& range = map.ranges[index];
       // It passes a write's checks and changes nothing.
-      Client(range.primary, access, kCallTimeout).demand({"PERSIST", key_in(range.slots)});
+      client::Client(range.primary, access, kCallTimeout).demand({"PERSIST", key_in(range.slots)});
     });
   });
-  fan_out(nodes.size(),
-          [&](std::size_t index) { retry_until(deadline, [&] { complete_map(nodes[index], access); }); });
+  client::fan_out(nodes.size(), [&](std::size_t index) {
+    client::retry_until(deadline, [&] { complete_map(nodes[index], access); });
+  });
 }
 
 }  // namespace quorate::tools

@@ -3,17 +3,17 @@
 
 #include <vector>
 
-#include "tools/client/client.h"
+#include "client/client.h"
 
 namespace quorate::tools {
 
 // Nodes beyond shards * (replicas + 1) become spares; zero shards means as many as the nodes can fill.
 // Returns the cluster's warnings about its placement, once every node has taken up its part.
 std::vector<std::string> create_cluster(const std::vector<Address>& nodes, unsigned shards, unsigned replicas,
-                                        const Access& access, Duration timeout);
+                                        const client::Access& access, Duration timeout);
 
 // Returns once each of `nodes` knows a primary for every slot, and each of those primaries takes writes.
 // Throws std::runtime_error, with what is still missing, if that takes too long.
-void wait_until_serving(const std::vector<Address>& nodes, const Access& access, Duration timeout);
+void wait_until_serving(const std::vector<Address>& nodes, const client::Access& access, Duration timeout);
 
 }  // namespace quorate::tools

@@ -4,16 +4,16 @@
 
 #include <algorithm>
 
+#include "client/fan_out.h"
 #include "tools/admin/table.h"
-#include "tools/client/fan_out.h"
 
 namespace quorate::tools {
 namespace {
 
 constexpr std::string_view kEchoes[] = {"node-failed", "node-back", "new-primary", "join"};
 
-Json fetch(const Address& address, const Access& access, std::int64_t since_us) try {
-  Client client(address, access, 1s);
+Json fetch(const Address& address, const client::Access& access, std::int64_t since_us) try {
+  client::Client client(address, access, 1s);
   return administer(client, "EVENTS", {{"since_us", since_us}});
 } catch (const std::runtime_error&) {
   return nullptr;
@@ -32,13 +32,13 @@ Json EventReader::read() {
     if (node.at("failed")) {
       ++silent_;
     } else {
-      nodes.push_back(parse_address(node.at("address")));
+      nodes.push_back(client::parse_address(node.at("address")));
     }
   }
 
   for (const Address& node : nodes) read_to_.try_emplace(node, since_us_);
   std::vector<Json> answers(nodes.size());
-  fan_out(nodes.size(), [&](std::size_t index) {
+  client::fan_out(nodes.size(), [&](std::size_t index) {
     answers[index] = fetch(nodes[index], session_.access(), read_to_.at(nodes[index]));
   });
 

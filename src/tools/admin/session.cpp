@@ -7,12 +7,12 @@ constexpr Duration kTimeout = 10s;
 
 }  // namespace
 
-Session::Session(const Address& address, Access access)
+Session::Session(const Address& address, client::Access access)
     : access_(std::move(access)),
       client_(std::in_place, address, access_, kTimeout),
       status_(administer(*client_, "STATUS")) {
   for (const Json& node : status_.value("nodes", Json::array())) {
-    if (!node.at("failed")) nodes_.push_back(parse_address(node.at("address")));
+    if (!node.at("failed")) nodes_.push_back(client::parse_address(node.at("address")));
   }
   if (nodes_.empty()) nodes_.push_back(address);
 }
@@ -21,7 +21,7 @@ Json Session::ask(const std::string& verb, const Json& arguments) {
   for (std::size_t failures = 0;; ++failures) try {
       if (!client_) client_.emplace(nodes_[next_++ % nodes_.size()], access_, kTimeout);
       return administer(*client_, verb, arguments);
-    } catch (const ConnectionError&) {
+    } catch (const client::ConnectionError&) {
       client_.reset();
       if (failures == nodes_.size()) throw;
     }

@@ -10,7 +10,7 @@ namespace quorate::tools {
 class Session {
  public:
   // Throws RefusedError or ConnectionError if that first node does not give its STATUS.
-  Session(const Address& address, Access access);
+  Session(const Address& address, client::Access access);
 
   // The request must be safe to repeat. Throws RefusedError, or ConnectionError once every node has failed.
   Json ask(const std::string& verb, const Json& arguments = nullptr);
@@ -18,11 +18,11 @@ class Session {
   // The STATUS from when the session began, and the nodes that had not failed then.
   const Json& status() const { return status_; }
   const std::vector<Address>& nodes() const { return nodes_; }
-  const Access& access() const { return access_; }
+  const client::Access& access() const { return access_; }
 
  private:
-  Access access_;
-  std::optional<Client> client_;
+  client::Access access_;
+  std::optional<client::Client> client_;
   Json status_;
   std::vector<Address> nodes_;
   std::size_t next_ = 0;

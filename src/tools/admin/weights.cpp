@@ -8,11 +8,11 @@ namespace {
 constexpr Duration kTimeout = 10s;
 constexpr const char* kKeysSampled = "16";
 
-Weights slot_statistic(const SlotMap& map, const Access& access, std::string_view name) {
+Weights slot_statistic(const client::SlotMap& map, const client::Access& access, std::string_view name) {
   Weights values(kSlotCount);
-  for (const SlotMap::Range& range : map.ranges) {
+  for (const client::SlotMap::Range& range : map.ranges) {
     const resp::Reply reply =
-        Client(range.primary, access, kTimeout)
+        client::Client(range.primary, access, kTimeout)
             .demand({"CLUSTER", "SLOT-STATS", "SLOTSRANGE", std::to_string(range.slots.first),
                      std::to_string(range.slots.last)});
     for (const resp::Reply& slot : reply.elements) {
@@ -25,7 +25,7 @@ Weights slot_statistic(const SlotMap& map, const Access& access, std::string_vie
   return values;
 }
 
-std::uint64_t mean_key_size(Client& client, Slot slot) {
+std::uint64_t mean_key_size(client::Client& client, Slot slot) {
   const resp::Reply keys = client.demand({"CLUSTER", "GETKEYSINSLOT", std::to_string(slot), kKeysSampled});
   for (const resp::Reply& key : keys.elements) client.queue({"MEMORY", "USAGE", key.text});
   std::uint64_t bytes = 0;
@@ -35,10 +35,10 @@ std::uint64_t mean_key_size(Client& client, Slot slot) {
 
 }  // namespace
 
-Weights weigh_data(const SlotMap& map, const Access& access) {
+Weights weigh_data(const client::SlotMap& map, const client::Access& access) {
   Weights weights = slot_statistic(map, access, "key-count");
-  for (const SlotMap::Range& range : map.ranges) {
-    Client client(range.primary, access, kTimeout);
+  for (const client::SlotMap::Range& range : map.ranges) {
+    client::Client client(range.primary, access, kTimeout);
     for (Slot slot = range.slots.first; slot <= range.slots.last; ++slot) {
       if (weights[slot] != 0) weights[slot] *= mean_key_size(client, slot);
     }
@@ -46,7 +46,7 @@ Weights weigh_data(const SlotMap& map, const Access& access) {
   return weights;
 }
 
-Weights weigh_load(const SlotMap& map, const Access& access, Duration window) {
+Weights weigh_load(const client::SlotMap& map, const client::Access& access, Duration window) {
   const Weights before = slot_statistic(map, access, "commands");
   std::this_thread::sleep_for(window);
   Weights weights = slot_statistic(map, access, "commands");

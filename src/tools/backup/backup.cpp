@@ -4,9 +4,9 @@
 
 #include <algorithm>
 
+#include "client/retry.h"
 #include "tools/backup/archive.h"
 #include "tools/backup/shards.h"
-#include "tools/client/retry.h"
 
 namespace quorate::tools {
 namespace {
@@ -16,13 +16,14 @@ constexpr int kRequestsInFlight = 4;
 constexpr int kMostTries = 4;
 constexpr Duration kFailoverPatience = 15s;
 
-const Command kExport{"QUORATE", "EXPORT"};
+const client::Command kExport{"QUORATE", "EXPORT"};
 
 // Saves the reply's entries, and returns whether they were the last.
 bool save(const resp::Reply& reply, const ShardSlots& shard, PartWriter& writer, BackupProgress& progress) {
   if (reply.elements.size() != 3 || reply.elements[1].text != shard.slots.text()) {
-    throw RefusedError(fmt::format("{} does not serve exactly slots {}: a shard is down, or slots are moving",
-                                   shard.primary.text(), shard.slots.text()));
+    throw client::RefusedError(
+        fmt::format("{} does not serve exactly slots {}: a shard is down, or slots are moving",
+                    shard.primary.text(), shard.slots.text()));
   }
   writer.add(reply.elements[2].text);
   progress.bytes += reply.elements[2].text.size();
@@ -32,7 +33,7 @@ bool save(const resp::Reply& reply, const ShardSlots& shard, PartWriter& writer,
 ArchivePart save_shard(const BackupJob& job, std::vector<Address> nodes, ShardSlots shard,
                        const std::string& name, BackupProgress& progress) {
   PartWriter writer(job.folder, name);
-  std::optional<Client> client;
+  std::optional<client::Client> client;
   const auto begin = [&] {
     for (const ShardSlots& now : fetch_shards(nodes, job.access)) {
       if (now.slots.contains(shard.slots.ranges().front().first)) shard.primary = now.primary;
@@ -40,7 +41,7 @@ ArchivePart save_shard(const BackupJob& job, std::vector<Address> nodes, ShardSl
     return save(client.emplace(shard.primary, job.access, kBackupTimeout).demand(kExport), shard, writer,
                 progress);
   };
-  bool done = retry_until(os::now() + kFailoverPatience, begin, 200ms);
+  bool done = client::retry_until(os::now() + kFailoverPatience, begin, 200ms);
   for (int i = 1; i < kRequestsInFlight; ++i) client->queue(kExport);
   while (!done) done = save(client->demand(kExport), shard, writer, progress);
   return writer.finish(shard.slots.text());

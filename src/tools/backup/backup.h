@@ -4,7 +4,7 @@
 #include <atomic>
 #include <filesystem>
 
-#include "tools/client/client.h"
+#include "client/client.h"
 
 namespace quorate::tools {
 
@@ -17,7 +17,7 @@ struct BackupProgress {
 
 struct BackupJob {
   Address seed;
-  Access access;
+  client::Access access;
   std::filesystem::path folder;
   unsigned parallel = 8;  // Shards at a time.
 };

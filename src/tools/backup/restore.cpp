@@ -1,9 +1,9 @@
 #include <fmt/core.h>
 
 #include "base/entry.h"
+#include "client/retry.h"
 #include "tools/backup/archive.h"
 #include "tools/backup/shards.h"
-#include "tools/client/retry.h"
 
 namespace quorate::tools {
 namespace {
@@ -15,7 +15,7 @@ constexpr std::size_t kImportBytes = 128 << 10;
 // half-restored keys.
 class Importer {
  public:
-  Importer(const std::vector<ShardSlots>& shards, const Access& access)
+  Importer(const std::vector<ShardSlots>& shards, const client::Access& access)
       : shards_(shards), access_(access), targets_(shards.size()), owner_(kSlotCount) {
     for (std::size_t index = 0; index < shards.size(); ++index) {
       shards[index].slots.for_each([&](Slot slot) { owner_[slot] = index; });
@@ -33,7 +33,7 @@ class Importer {
 
  private:
   struct Target {
-    std::optional<Client> client;
+    std::optional<client::Client> client;
     std::string entries;
   };
 
@@ -45,25 +45,25 @@ class Importer {
     Target& target = targets_[index];
     if (target.entries.empty()) return;
     if (!target.client) target.client.emplace(shards_[index].primary, access_, kBackupTimeout);
-    const Command request{"QUORATE", "IMPORT", std::exchange(target.entries, {})};
+    const client::Command request{"QUORATE", "IMPORT", std::exchange(target.entries, {})};
     for (const Instant deadline = os::now() + kBackupTimeout;; std::this_thread::sleep_for(100ms)) {
       const resp::Reply reply = target.client->call(request);
       if (!reply.is_error()) return;
       const bool passing = reply.text.starts_with("TRYAGAIN") || reply.text.starts_with("NOREPLICAS");
       if (!passing || os::now() > deadline)
-        throw RefusedError(shards_[index].primary.text() + ": " + reply.text);
+        throw client::RefusedError(shards_[index].primary.text() + ": " + reply.text);
     }
   }
 
   const std::vector<ShardSlots>& shards_;
-  const Access& access_;
+  const client::Access& access_;
   std::vector<Target> targets_;
   std::vector<std::size_t> owner_;
 };
 
-void make_empty(const std::vector<ShardSlots>& shards, const Access& access, bool replace) {
+void make_empty(const std::vector<ShardSlots>& shards, const client::Access& access, bool replace) {
   for (const ShardSlots& shard : shards) {
-    Client client(shard.primary, access, kBackupTimeout);
+    client::Client client(shard.primary, access, kBackupTimeout);
     if (replace) {
       client.demand({"FLUSHALL"});
     } else if (const std::int64_t keys = client.demand({"DBSIZE"}).integer; keys != 0) {

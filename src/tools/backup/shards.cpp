@@ -3,17 +3,17 @@
 #include <algorithm>
 #include <future>
 
-#include "tools/client/slot_map.h"
+#include "client/slot_map.h"
 
 namespace quorate::tools {
 namespace {
 
-SlotMap fetch_map(const std::vector<Address>& nodes, const Access& access) {
+client::SlotMap fetch_map(const std::vector<Address>& nodes, const client::Access& access) {
   for (auto node = nodes.begin();; ++node) {
     try {
-      Client client(*node, access, 3s);
-      return SlotMap::fetch(client);
-    } catch (const ConnectionError&) {
+      client::Client client(*node, access, 3s);
+      return client::SlotMap::fetch(client);
+    } catch (const client::ConnectionError&) {
       if (node + 1 == nodes.end()) throw;
     }
   }
@@ -21,12 +21,12 @@ SlotMap fetch_map(const std::vector<Address>& nodes, const Access& access) {
 
 }  // namespace
 
-std::vector<ShardSlots> fetch_shards(std::vector<Address>& nodes, const Access& access) {
-  const SlotMap map = fetch_map(nodes, access);
-  if (!map.complete()) throw RefusedError("some slots have no owner");
+std::vector<ShardSlots> fetch_shards(std::vector<Address>& nodes, const client::Access& access) {
+  const client::SlotMap map = fetch_map(nodes, access);
+  if (!map.complete()) throw client::RefusedError("some slots have no owner");
   std::vector<ShardSlots> shards;
   nodes.clear();
-  for (const SlotMap::Range& range : map.ranges) {
+  for (const client::SlotMap::Range& range : map.ranges) {
     auto shard = std::ranges::find(shards, range.primary, &ShardSlots::primary);
     if (shard == shards.end()) {
       shard = shards.insert(shard, {range.primary});

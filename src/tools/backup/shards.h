@@ -16,7 +16,7 @@ struct ShardSlots {
 };
 
 // Asks the first of `nodes` that answers, and then sets `nodes` to all that it lists.
-std::vector<ShardSlots> fetch_shards(std::vector<Address>& nodes, const Access& access);
+std::vector<ShardSlots> fetch_shards(std::vector<Address>& nodes, const client::Access& access);
 
 // Runs work(0) to work(count - 1) on `threads` threads. After an exception no more is begun, and it is
 // rethrown.

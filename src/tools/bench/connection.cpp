@@ -10,7 +10,7 @@ bool read_flat(std::string_view& input, std::vector<resp::Token>& tokens) {
   for (std::int64_t left = 1; left > 0; --left) {
     resp::Token& token = tokens.emplace_back();
     const resp::ReadStatus status = resp::read_token(input, token);
-    if (status == resp::ReadStatus::kMalformed) throw ConnectionError("the answer is not RESP");
+    if (status == resp::ReadStatus::kMalformed) throw client::ConnectionError("the answer is not RESP");
     if (status == resp::ReadStatus::kIncomplete) return false;
     if (token.aggregate()) left += token.integer;
   }
@@ -36,7 +36,7 @@ bool read_answer(std::string_view& input, unsigned replies, bool waits, std::vec
 
 }  // namespace
 
-Connection::Connection(Stream stream, std::string greeting, unsigned greeting_replies, Instant now)
+Connection::Connection(client::Stream stream, std::string greeting, unsigned greeting_replies, Instant now)
     : stream_(std::move(stream)),
       output_(std::move(greeting)),
       greeting_replies_(greeting_replies),
@@ -72,7 +72,7 @@ void Connection::receive(Scratch& scratch, Listener& listener) {
       partial_.assign(input);
     }
     if (partial_.size() > (idle() ? 0 : kLongestAnswer))
-      throw ConnectionError("an answer that was not asked for");
+      throw client::ConnectionError("an answer that was not asked for");
   } while (!idle());
 }
 
@@ -80,7 +80,7 @@ void Connection::consume(std::string_view& input, Scratch& scratch, Listener& li
   Answer answer;
   for (; greeting_replies_ > 0; --greeting_replies_) {
     if (!read_answer(input, 1, false, scratch.tokens, answer)) return;
-    if (!answer.error.empty()) throw ConnectionError(std::string(answer.error));
+    if (!answer.error.empty()) throw client::ConnectionError(std::string(answer.error));
   }
   while (answered_ < batch_.size()) {
     Operation& operation = batch_[answered_];

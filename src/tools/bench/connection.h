@@ -5,9 +5,9 @@
 #include <span>
 #include <vector>
 
+#include "client/stream.h"
 #include "resp/reply.h"
 #include "tools/bench/operation.h"
-#include "tools/client/stream.h"
 
 namespace quorate::tools::bench {
 
@@ -34,7 +34,7 @@ class Connection {
   };
 
   // The first thing sent is `greeting`, which must earn that many replies and no error.
-  Connection(Stream stream, std::string greeting, unsigned greeting_replies, Instant now);
+  Connection(client::Stream stream, std::string greeting, unsigned greeting_replies, Instant now);
 
   // For a new batch: append each operation's commands to output(), add() it, and then flush().
   std::string& output() { return output_; }
@@ -53,7 +53,7 @@ class Connection {
  private:
   void consume(std::string_view& input, Scratch& scratch, Listener& listener);
 
-  Stream stream_;
+  client::Stream stream_;
   std::string output_;
   std::size_t written_ = 0;
   std::string partial_;  // Input that is not yet a whole answer.

@@ -13,12 +13,13 @@ constexpr Duration kPatience = 200ms;  // For one node. It grows when several in
 constexpr Duration kSameSource = 1s;   // A node that answers may still be cut off, with an old map.
 constexpr Duration kShunFor = 250ms;   // Workers name a node again at each tick while its trouble lasts.
 
-SlotMap first_map(const Options& options) {
+client::SlotMap first_map(const Options& options) {
   for (const Address& seed : options.seeds) try {
-      Client client(seed, options.access, 10s);
-      SlotMap map = SlotMap::fetch(client);
+      client::Client client(seed, options.access, 10s);
+      client::SlotMap map = client::SlotMap::fetch(client);
       if (map.complete()) return map;
-      throw RefusedError(seed.text() + " does not know who serves every slot. Has the cluster been created?");
+      throw client::RefusedError(seed.text() +
+                                 " does not know who serves every slot. Has the cluster been created?");
     } catch (const std::runtime_error&) {
       if (&seed == &options.seeds.back()) throw;
     }
@@ -27,8 +28,8 @@ SlotMap first_map(const Options& options) {
 
 }  // namespace
 
-Shards::Shards(const SlotMap& map) : of_slot(kSlotCount) {
-  for (const SlotMap::Range& range : map.ranges) {
+Shards::Shards(const client::SlotMap& map) : of_slot(kSlotCount) {
+  for (const client::SlotMap::Range& range : map.ranges) {
     const std::size_t shard = std::ranges::find(primaries, range.primary) - primaries.begin();
     if (shard == primaries.size()) {
       primaries.push_back(range.primary);
@@ -41,7 +42,7 @@ Shards::Shards(const SlotMap& map) : of_slot(kSlotCount) {
 
 MapWatcher::MapWatcher(const Options& options)
     : options_(options),
-      map_(std::make_shared<SlotMap>(first_map(options))),
+      map_(std::make_shared<client::SlotMap>(first_map(options))),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
 void MapWatcher::refresh() {
@@ -61,7 +62,7 @@ bool MapWatcher::shunned(const Address& node) const {
   return found != troubled_at_.end() && os::now() < found->second + kShunFor;
 }
 
-std::shared_ptr<const SlotMap> MapWatcher::map() const {
+std::shared_ptr<const client::SlotMap> MapWatcher::map() const {
   const std::lock_guard lock(mutex_);
   return map_;
 }
@@ -84,7 +85,7 @@ void MapWatcher::fetch() {
       source_since_ = os::now();
       source_.emplace(address, options_.access, kPatience * (1 << std::min(failures_ / 4, 5U)));
     }
-    auto fetched = std::make_shared<SlotMap>(SlotMap::fetch(*source_));
+    auto fetched = std::make_shared<client::SlotMap>(client::SlotMap::fetch(*source_));
     failures_ = 0;
     const std::lock_guard lock(mutex_);
     if (!fetched->ranges.empty() && *fetched != *map_) map_ = std::move(fetched);
@@ -101,8 +102,8 @@ void MapWatcher::fetch() {
 Address MapWatcher::choose_source() const {
   std::vector<Address> primaries;
   std::vector<Address> known = options_.seeds;
-  const std::shared_ptr<const SlotMap> current = map();
-  for (const SlotMap::Range& range : current->ranges) {
+  const std::shared_ptr<const client::SlotMap> current = map();
+  for (const client::SlotMap::Range& range : current->ranges) {
     primaries.push_back(range.primary);
     known.push_back(range.primary);
     known.insert(known.end(), range.replicas.begin(), range.replicas.end());

@@ -8,14 +8,14 @@
 #include <mutex>
 #include <thread>
 
+#include "client/slot_map.h"
 #include "tools/bench/options.h"
-#include "tools/client/slot_map.h"
 
 namespace quorate::tools::bench {
 
 // The slots that each primary served at the start. Reports are by these shards, whoever serves them later.
 struct Shards {
-  explicit Shards(const SlotMap& map);
+  explicit Shards(const client::SlotMap& map);
 
   std::vector<std::uint16_t> of_slot;
   std::vector<SlotSet> slots;
@@ -32,7 +32,7 @@ class MapWatcher {
   void refresh();
   void in_trouble(const Address& node);
   std::uint64_t fetches() const { return fetches_; }
-  std::shared_ptr<const SlotMap> map() const;  // The same pointer while the map is the same.
+  std::shared_ptr<const client::SlotMap> map() const;  // The same pointer while the map is the same.
 
  private:
   void run(const std::stop_token& stop);
@@ -43,13 +43,13 @@ class MapWatcher {
   const Options& options_;
   mutable std::mutex mutex_;
   std::condition_variable_any wake_;
-  std::shared_ptr<const SlotMap> map_;
+  std::shared_ptr<const client::SlotMap> map_;
   bool wanted_ = false;
   std::map<Address, Instant> troubled_at_;
   std::atomic<std::uint64_t> fetches_ = 0;
 
   // The fetching thread's own.
-  std::optional<Client> source_;
+  std::optional<client::Client> source_;
   Instant source_since_;
   unsigned failures_ = 0;
 

@@ -7,14 +7,14 @@
 #include "base/address.h"
 #include "base/slots.h"
 #include "base/time.h"
+#include "client/access.h"
 #include "tools/bench/operation.h"
-#include "tools/client/access.h"
 
 namespace quorate::tools::bench {
 
 struct Options {
   std::vector<Address> seeds;
-  Access access;
+  client::Access access;
 
   Mix mix;
   std::uint64_t seed = 0;        // Decides which slots are hot.

@@ -104,7 +104,7 @@ void Router::send_batches(Pool& pool) {
     observer_.sent(size);
     try {
       link.flush();
-    } catch (const ConnectionError& error) {
+    } catch (const client::ConnectionError& error) {
       drop(link, error.what());
     }
   }
@@ -114,12 +114,12 @@ void Router::handle_event(Link& link, std::uint32_t events) try {
   const bool was_idle = link.idle();
   link.flush();
   if (events != EPOLLOUT) link.receive(scratch_, *this);
-  if ((events & EPOLLRDHUP) != 0) throw ConnectionError("the connection was closed");
+  if ((events & EPOLLRDHUP) != 0) throw client::ConnectionError("the connection was closed");
   if (was_idle || !link.idle()) return;
   link.pool.reachable = true;
   link.pool.idle.push_back(&link);
   list_sendable(link.pool);
-} catch (const ConnectionError& error) {
+} catch (const client::ConnectionError& error) {
   drop(link, error.what());
 }
 

@@ -109,7 +109,7 @@ class Router : Connection::Listener {
   std::list<Pool> pools_;
   std::vector<Pool*> routes_;  // By slot.
   std::vector<Pool*> sendable_;
-  std::shared_ptr<const SlotMap> map_;  // Null when a redirect has changed routes_ since.
+  std::shared_ptr<const client::SlotMap> map_;  // Null when a redirect has changed routes_ since.
   std::uint64_t fetches_seen_ = 0;
   bool redirected_ = false;
   std::int64_t outstanding_ = 0;

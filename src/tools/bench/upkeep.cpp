@@ -52,9 +52,9 @@ void Router::tick() {
 
 void Router::follow_map() {
   fetches_seen_ = watcher_.fetches();
-  const std::shared_ptr<const SlotMap> latest = watcher_.map();
+  const std::shared_ptr<const client::SlotMap> latest = watcher_.map();
   if (std::exchange(map_, latest) == latest) return;
-  for (const SlotMap::Range& range : map_->ranges) {
+  for (const client::SlotMap::Range& range : map_->ranges) {
     Pool* pool = nullptr;
     const unsigned last = std::min(range.slots.last, options_.slots.last);
     for (unsigned slot = std::max(range.slots.first, options_.slots.first); slot <= last; ++slot) {
@@ -111,9 +111,9 @@ void Router::connect(Pool& pool, unsigned most) try {
     os::Fd socket = os::start_connect(*pool.endpoint);
     os::checked(socket.get(), "connecting");
     std::string greeting;
-    unsigned replies = append_login(greeting, options_.access);
+    unsigned replies = client::append_login(greeting, options_.access);
     replies += traffic_.greet(greeting);
-    Stream stream(std::move(socket), pool.address.host, options_.access);
+    client::Stream stream(std::move(socket), pool.address.host, options_.access);
     Link& link =
         pool.links.emplace_back(pool, Connection(std::move(stream), std::move(greeting), replies, now_));
     link.place = std::prev(pool.links.end());

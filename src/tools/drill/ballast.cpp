@@ -16,38 +16,38 @@ std::string value_of(const std::string& key) { return fmt::format("{:.<100}", ke
 
 }  // namespace
 
-std::vector<std::pair<const tools::Command*, resp::Reply>> pipeline(
-    const tools::SlotMap& map, const tools::Access& access, const std::vector<tools::Command>& commands) {
-  if (!map.complete()) throw tools::RefusedError("some slots have no primary");
-  std::map<Address, std::vector<const tools::Command*>> by_node;
-  for (const tools::Command& command : commands) {
+std::vector<std::pair<const client::Command*, resp::Reply>> pipeline(
+    const client::SlotMap& map, const client::Access& access, const std::vector<client::Command>& commands) {
+  if (!map.complete()) throw client::RefusedError("some slots have no primary");
+  std::map<Address, std::vector<const client::Command*>> by_node;
+  for (const client::Command& command : commands) {
     const auto range = std::ranges::lower_bound(map.ranges, key_slot(command.at(1)), {},
                                                 [](const auto& each) { return each.slots.last; });
     by_node[range->primary].push_back(&command);
   }
-  std::vector<std::pair<const tools::Command*, resp::Reply>> replies;
+  std::vector<std::pair<const client::Command*, resp::Reply>> replies;
   for (const auto& [node, queue] : by_node) {
-    tools::Client client(node, access, 30s);
+    client::Client client(node, access, 30s);
     for (std::size_t sent = 0, received = 0; received < queue.size();) {
       while (sent < std::min(queue.size(), received + kPipelineDepth)) client.queue(*queue[sent++]);
       while (received < sent) {
         const resp::Reply& reply = replies.emplace_back(queue[received++], client.receive()).second;
-        if (reply.is_error()) throw tools::RefusedError(node.text() + ": " + reply.text);
+        if (reply.is_error()) throw client::RefusedError(node.text() + ": " + reply.text);
       }
     }
   }
   return replies;
 }
 
-void write_ballast(const tools::SlotMap& map, const tools::Access& access, unsigned keys) {
-  std::vector<tools::Command> commands;
+void write_ballast(const client::SlotMap& map, const client::Access& access, unsigned keys) {
+  std::vector<client::Command> commands;
   for (unsigned i = 0; i < keys; ++i) commands.push_back({"SET", key_name(i), value_of(key_name(i))});
   pipeline(map, access, commands);
 }
 
-std::optional<std::string> check_ballast(const tools::SlotMap& map, const tools::Access& access,
+std::optional<std::string> check_ballast(const client::SlotMap& map, const client::Access& access,
                                          unsigned keys, const SlotSet& lost) {
-  std::vector<tools::Command> commands;
+  std::vector<client::Command> commands;
   for (unsigned i = 0; i < keys; ++i) {
     if (!lost.contains(key_slot(key_name(i)))) commands.push_back({"GET", key_name(i)});
   }

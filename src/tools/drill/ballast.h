@@ -4,19 +4,19 @@
 
 #include <optional>
 
-#include "tools/client/slot_map.h"
+#include "client/slot_map.h"
 
 namespace quorate::drill {
 
 // Both may be repeated. They throw ConnectionError or RefusedError if the map is out of date.
-void write_ballast(const tools::SlotMap& map, const tools::Access& access, unsigned keys);
+void write_ballast(const client::SlotMap& map, const client::Access& access, unsigned keys);
 // Says what is wrong with the keys outside the `lost` slots, if anything is.
-std::optional<std::string> check_ballast(const tools::SlotMap& map, const tools::Access& access,
+std::optional<std::string> check_ballast(const client::SlotMap& map, const client::Access& access,
                                          unsigned keys, const SlotSet& lost);
 
 // Sends each command to the primary of its first key, in pipelines, and returns the replies in no order.
 // An error reply is thrown.
-std::vector<std::pair<const tools::Command*, resp::Reply>> pipeline(
-    const tools::SlotMap& map, const tools::Access& access, const std::vector<tools::Command>& commands);
+std::vector<std::pair<const client::Command*, resp::Reply>> pipeline(
+    const client::SlotMap& map, const client::Access& access, const std::vector<client::Command>& commands);
 
 }  // namespace quorate::drill

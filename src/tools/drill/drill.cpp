@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "tools/client/retry.h"
+#include "client/retry.h"
 #include "tools/drill/ballast.h"
 
 namespace quorate::drill {
@@ -22,8 +22,8 @@ Drill::Drill(const DrillOptions& options, Timeline& timeline)
       random(options.seed),
       fleet(options.fleet, random(), timeline),
       inspector(fleet.addresses(), fleet.access(), timeline, options.fleet.plan.dir) {
-  tools::retry_until(os::now() + kSettlingLimit,
-                     [&] { write_ballast(slot_map(), fleet.access(), options.ballast); });
+  client::retry_until(os::now() + kSettlingLimit,
+                      [&] { write_ballast(slot_map(), fleet.access(), options.ballast); });
   load_.emplace(slot_map(), fleet.addresses(), fleet.access(), options.load, random(), timeline);
 }
 
@@ -41,9 +41,9 @@ std::size_t Drill::serving(const View::Shard& shard) {
   return shard.primary();
 }
 
-tools::SlotMap Drill::slot_map() {
-  tools::Client client(fleet.addresses().at(*fleet.awake().begin()), fleet.access(), 5s);
-  return tools::SlotMap::fetch(client);
+client::SlotMap Drill::slot_map() {
+  client::Client client(fleet.addresses().at(*fleet.awake().begin()), fleet.access(), 5s);
+  return client::SlotMap::fetch(client);
 }
 
 void Drill::hold(Duration duration) {
@@ -199,7 +199,7 @@ check::History Drill::finish() {
   fleet.repair();
   stop_load();
   try {
-    const Obstacle wrong = tools::retry_until(os::now() + kSettlingLimit, [&] {
+    const Obstacle wrong = client::retry_until(os::now() + kSettlingLimit, [&] {
       return check_ballast(slot_map(), fleet.access(), options.ballast, lost_);
     });
     if (wrong) timeline.add({"acknowledged writes", *wrong});

@@ -41,7 +41,7 @@ class Drill {
   std::size_t any_of(const Nodes& nodes);
   // The node that last answered a client for this shard.
   std::size_t serving(const View::Shard& shard);
-  tools::SlotMap slot_map();
+  client::SlotMap slot_map();
   const ClientContext& clients() const { return load_->context(); }
 
   void hold(Duration duration);

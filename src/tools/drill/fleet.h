@@ -27,7 +27,7 @@ class Fleet {
   Fleet(FleetOptions options, std::uint64_t seed, Timeline& timeline);
   ~Fleet();
 
-  const tools::Access& access() const { return cluster_->access(); }
+  const client::Access& access() const { return cluster_->access(); }
   const tools::LocalPlan& plan() const { return cluster_->plan(); }
   std::vector<Address> addresses() const;
   std::string names(const Nodes& nodes) const;

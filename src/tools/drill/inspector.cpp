@@ -26,7 +26,7 @@ bool View::survives(const Nodes& nodes) const {
          std::ranges::all_of(shards, [&](const Shard& shard) { return left(shard.in_sync) >= min_copies; });
 }
 
-Inspector::Inspector(std::vector<Address> nodes, tools::Access access, Timeline& timeline,
+Inspector::Inspector(std::vector<Address> nodes, client::Access access, Timeline& timeline,
                      std::filesystem::path dir)
     : nodes_(std::move(nodes)),
       access_(std::move(access)),
@@ -39,10 +39,10 @@ std::optional<Json> Inspector::ask(std::size_t node, const std::string& verb, co
   try {
     return tools::administer(clients_.try_emplace(node, nodes_[node], access_, kTimeout).first->second, verb,
                              arguments);
-  } catch (const tools::ConnectionError&) {
+  } catch (const client::ConnectionError&) {
     clients_.erase(node);
     return reused ? ask(node, verb, arguments) : std::nullopt;  // The node may have restarted since.
-  } catch (const tools::RefusedError& error) {
+  } catch (const client::RefusedError& error) {
     if (!one_of(verb, {"STATUS", "NODE", "EVENTS"}))
       timeline_.note("{} is refused by {}", verb, error.what());
     return std::nullopt;
@@ -105,7 +105,7 @@ std::optional<std::string> Inspector::difference(const View::Shard& shard) try {
   std::vector<std::string> answers;
   for (const std::size_t node : shard.in_sync) {
     const std::string digest =
-        tools::Client(nodes_[node], access_, 10s).demand({"QUORATE", "DIGEST"}).describe();
+        client::Client(nodes_[node], access_, 10s).demand({"QUORATE", "DIGEST"}).describe();
     digests.insert(digest);
     answers.push_back(fmt::format("{} has {}", nodes_[node].port, digest));
   }

@@ -34,7 +34,7 @@ struct View {
 
 class Inspector {
  public:
-  Inspector(std::vector<Address> nodes, tools::Access access, Timeline& timeline, std::filesystem::path dir);
+  Inspector(std::vector<Address> nodes, client::Access access, Timeline& timeline, std::filesystem::path dir);
 
   // Empty if the node does not answer, or answers with an error.
   std::optional<tools::Json> ask(std::size_t node, const std::string& verb,
@@ -58,10 +58,10 @@ class Inspector {
   void judge(const tools::Json& event, std::size_t witness);
 
   std::vector<Address> nodes_;
-  tools::Access access_;
+  client::Access access_;
   Timeline& timeline_;
   std::filesystem::path dir_;
-  std::map<std::size_t, tools::Client> clients_;
+  std::map<std::size_t, client::Client> clients_;
   std::ofstream event_log_;
   std::set<std::pair<std::size_t, std::size_t>> seen_;  // A node, and the hash of an event from it.
   std::map<std::string, std::size_t> counts_;

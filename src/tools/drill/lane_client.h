@@ -11,7 +11,7 @@ namespace quorate::drill {
 
 // What all clients of a drill share.
 struct ClientContext {
-  tools::Access access;
+  client::Access access;
   std::vector<Address> nodes;
   bool fences = false;               // The cluster has FENCE.
   std::size_t connections_each = 0;  // The most that one client keeps open.

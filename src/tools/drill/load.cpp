@@ -19,7 +19,7 @@ constexpr std::size_t kMostConnections = 12;  // Of one client.
 constexpr std::size_t kSpareDescriptors = 200;
 
 // A slot near each end of what each primary serves, so that a resharding moves some lanes and not others.
-std::map<Slot, Address> lane_slots(const tools::SlotMap& map) {
+std::map<Slot, Address> lane_slots(const client::SlotMap& map) {
   std::map<Address, std::vector<Slot>> served;
   for (const auto& range : map.ranges) {
     SlotSet(range.slots.first, range.slots.last).for_each([&](Slot slot) {
@@ -36,7 +36,7 @@ std::map<Slot, Address> lane_slots(const tools::SlotMap& map) {
 
 }  // namespace
 
-Load::Load(const tools::SlotMap& map, std::vector<Address> nodes, const tools::Access& access,
+Load::Load(const client::SlotMap& map, std::vector<Address> nodes, const client::Access& access,
            const LoadOptions& options, std::uint64_t seed, Timeline& timeline)
     : timeline_(timeline), run_(fmt::format("{:08x}", os::entropy<std::uint32_t>())), context_{access} {
   for (const auto& range : map.ranges) {
@@ -74,15 +74,15 @@ Load::Load(const tools::SlotMap& map, std::vector<Address> nodes, const tools::A
 }
 
 // Tries each request on keys of its own, to learn which ones this server has.
-std::vector<const Workload*> Load::choose_workloads(const tools::SlotMap::Range& range,
+std::vector<const Workload*> Load::choose_workloads(const client::SlotMap::Range& range,
                                                     const LoadOptions& options) {
   const std::string prefix = Lane(range.slots.first, range.primary, run_, {}).prefix();
-  tools::Client client(range.primary, context_.access, 10s);
+  client::Client client(range.primary, context_.access, 10s);
   const auto understood = [&](const check::Command& command) {
     if (command[0] == check::kWatched) return true;
     const resp::Reply reply = client.call(command);
     if (reply.text.starts_with("NOAUTH") || reply.text.starts_with("NOPERM"))
-      throw tools::RefusedError(reply.text);
+      throw client::RefusedError(reply.text);
     return !reply.is_error() || !reply.text.starts_with("ERR");
   };
   context_.fences = understood({"FENCE", prefix});

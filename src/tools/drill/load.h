@@ -4,7 +4,7 @@
 #include <deque>
 #include <thread>
 
-#include "tools/client/slot_map.h"
+#include "client/slot_map.h"
 #include "tools/drill/lane_client.h"
 #include "tools/drill/timeline.h"
 
@@ -19,7 +19,7 @@ struct LoadOptions {
 class Load {
  public:
   // Starts the clients. `nodes` may add to those in the map.
-  Load(const tools::SlotMap& map, std::vector<Address> nodes, const tools::Access& access,
+  Load(const client::SlotMap& map, std::vector<Address> nodes, const client::Access& access,
        const LoadOptions& options, std::uint64_t seed, Timeline& timeline);
 
   std::deque<Lane>& lanes() { return lanes_; }
@@ -29,7 +29,7 @@ class Load {
   check::History finish(const SlotSet& lost);
 
  private:
-  std::vector<const Workload*> choose_workloads(const tools::SlotMap::Range& range,
+  std::vector<const Workload*> choose_workloads(const client::SlotMap::Range& range,
                                                 const LoadOptions& options);
 
   Timeline& timeline_;

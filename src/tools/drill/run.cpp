@@ -127,8 +127,8 @@ bool run_scenario(const Scenario& scenario, DrillOptions options, const Evidence
 }
 
 bool observe(const ObserveOptions& target, const DrillOptions& options, const Evidence& evidence) {
-  tools::Client client(target.node, target.access, 10s);
-  const tools::SlotMap map = tools::SlotMap::fetch(client);
+  client::Client client(target.node, target.access, 10s);
+  const client::SlotMap map = client::SlotMap::fetch(client);
   if (!map.complete()) throw std::runtime_error("the cluster does not serve every slot");
   const fs::path dir = make_folder(evidence);
   Timeline timeline(dir / "timeline.txt");

@@ -15,7 +15,7 @@ bool run_scenario(const Scenario& scenario, DrillOptions options, const Evidence
 
 struct ObserveOptions {
   Address node;
-  tools::Access access;
+  client::Access access;
   Duration outage_limit = kPromotionLimit;
   Duration clock_error = 0ms;
 };

@@ -79,10 +79,10 @@ void destroy_shard(Drill& drill) {
   drill.expect_refusal(shard.slots, kHealthyStallLimit + 1s);
   // A client can start only from a map with no holes and no dead nodes.
   drill.expect("healthy shards", "a map that new clients can use", 1s, [&]() -> std::optional<std::string> {
-    const tools::SlotMap map = drill.slot_map();
+    const client::SlotMap map = drill.slot_map();
     if (!map.complete()) return "CLUSTER SLOTS has holes";
     for (const std::size_t dead : shard.members()) {
-      if (std::ranges::count(map.ranges, drill.fleet.addresses()[dead], &tools::SlotMap::Range::primary) >
+      if (std::ranges::count(map.ranges, drill.fleet.addresses()[dead], &client::SlotMap::Range::primary) >
           0) {
         return "CLUSTER SLOTS lists a dead node";
       }

@@ -8,14 +8,14 @@ namespace {
 
 using Obstacle = std::optional<std::string>;
 
-tools::Client connect(Drill& drill, std::size_t node) {
+client::Client connect(Drill& drill, std::size_t node) {
   return {drill.fleet.addresses()[node], drill.fleet.access(), 5s};
 }
 
 // Sends a command to the cluster that `node` belongs to.
-std::string call(Drill& drill, std::size_t node, const tools::Command& command) try {
-  tools::Client client = connect(drill, node);
-  return pipeline(tools::SlotMap::fetch(client), drill.fleet.access(), {command}).at(0).second.describe();
+std::string call(Drill& drill, std::size_t node, const client::Command& command) try {
+  client::Client client = connect(drill, node);
+  return pipeline(client::SlotMap::fetch(client), drill.fleet.access(), {command}).at(0).second.describe();
 } catch (const std::runtime_error& error) {
   return error.what();
 }
@@ -49,11 +49,11 @@ void expect_value(Drill& drill, std::size_t node, const std::string& key, const 
 // With ack-after memory the last writes are gone, so the shards must wait for an operator.
 void blackout(Drill& drill) {
   std::vector<std::string> holds;
-  for (const tools::SlotMap::Range& range : drill.slot_map().ranges) {
+  for (const client::SlotMap::Range& range : drill.slot_map().ranges) {
     unsigned number = 0;
     const SlotSet slots(range.slots.first, range.slots.last);
     while (!slots.contains(key_slot(fmt::format("hold:{}", number)))) ++number;
-    tools::Client client(range.primary, drill.fleet.access(), kPromotionLimit);
+    client::Client client(range.primary, drill.fleet.access(), kPromotionLimit);
     client.demand({"SET", holds.emplace_back(fmt::format("hold:{}", number)), "held"});
     client.demand({"WAITAOF", "1", std::to_string(drill.fleet.plan().replicas), "0"});
   }

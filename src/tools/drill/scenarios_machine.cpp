@@ -49,11 +49,11 @@ void clock_steps(Drill& drill) {
 void slow_commands(Drill& drill) {
   constexpr unsigned kItems = 1'000'000;
   constexpr unsigned kBatch = 1000;
-  const auto run = [&](const std::vector<tools::Command>& commands) {
+  const auto run = [&](const std::vector<client::Command>& commands) {
     pipeline(drill.slot_map(), drill.fleet.access(), commands);
   };
   const auto write_keys = [&](std::int64_t deadline_micros) {
-    std::vector<tools::Command> keys;
+    std::vector<client::Command> keys;
     const std::string deadline = std::to_string(deadline_micros / 1000);
     for (unsigned i = 0; i < kItems; ++i)
       keys.push_back({"SET", fmt::format("{{big}}{}", i), "value", "PXAT", deadline});
@@ -65,7 +65,7 @@ void slow_commands(Drill& drill) {
   drill.timeline.note("write a million keys that expire together, and a hash of a million fields");
   const std::int64_t deadline = os::unix_micros() + Duration(8s).count();
   write_keys(deadline);
-  std::vector<tools::Command> fields;
+  std::vector<client::Command> fields;
   for (unsigned i = 0; i < kItems; ++i) {
     if (i % kBatch == 0) fields.push_back({"HSET", "{big}hash"});
     fields.back().insert(fields.back().end(), {std::to_string(i), "value"});
@@ -81,8 +81,8 @@ void slow_commands(Drill& drill) {
   drill.stop_load();
   drill.timeline.note("write a million keys again, and flush every shard");
   write_keys(deadline + Duration(1h).count());
-  for (const tools::SlotMap::Range& range : drill.slot_map().ranges) {
-    tools::Client(range.primary, drill.fleet.access(), kHealingLimit).demand({"FLUSHALL", "SYNC"});
+  for (const client::SlotMap::Range& range : drill.slot_map().ranges) {
+    client::Client(range.primary, drill.fleet.access(), kHealingLimit).demand({"FLUSHALL", "SYNC"});
   }
   write_ballast(drill.slot_map(), drill.fleet.access(), drill.options.ballast);
   drill.hold(1s);

@@ -38,7 +38,7 @@ std::string canonical(const check::Command& command, Reply reply) {
 }
 
 // Returns how many replies are due.
-std::size_t queue(tools::Client& connection, const Operation& operation, bool fenced) {
+std::size_t queue(client::Client& connection, const Operation& operation, bool fenced) {
   std::vector<check::Command> wire = operation.commands;
   if (fenced || wire.size() > 1) {
     std::erase_if(wire, [](const check::Command& command) { return command[0] == check::kWatched; });
@@ -88,7 +88,7 @@ void interpret(Operation& operation, std::vector<Reply> replies, bool fenced) {
 
 }  // namespace
 
-tools::Client& Session::client(const Address& node) {
+client::Client& Session::client(const Address& node) {
   if (clients_.size() == most_connections_ && !clients_.contains(node)) clients_.clear();
   return clients_.try_emplace(node, node, access_, timeout_).first->second;
 }
@@ -104,7 +104,7 @@ void Session::perform(const Address& node, std::span<Operation> pipeline, bool f
   start();
   Outcome on_failure = Outcome::kRefused;
   try {
-    tools::Client& connection = client(node);
+    client::Client& connection = client(node);
     on_failure = Outcome::kUnknown;
     start();
     std::vector<std::size_t> lengths;

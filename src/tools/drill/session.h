@@ -6,14 +6,14 @@
 #include <optional>
 #include <span>
 
+#include "client/client.h"
 #include "tools/check/history.h"
-#include "tools/client/client.h"
 
 namespace quorate::drill {
 
 class Session {
  public:
-  Session(tools::Access access, Duration timeout, std::size_t most_connections)
+  Session(client::Access access, Duration timeout, std::size_t most_connections)
       : access_(std::move(access)), timeout_(timeout), most_connections_(most_connections) {}
 
   // Fills in the operation's times, outcome, replies, server and, if `fenced`, its fence. A connection that
@@ -32,12 +32,12 @@ class Session {
   void disconnect(const Address& node) { clients_.erase(node); }
 
  private:
-  tools::Client& client(const Address& node);
+  client::Client& client(const Address& node);
 
-  tools::Access access_;
+  client::Access access_;
   Duration timeout_;
   std::size_t most_connections_;
-  std::map<Address, tools::Client> clients_;
+  std::map<Address, client::Client> clients_;
 };
 
 // Where a MOVED refusal points.

@@ -6,9 +6,9 @@
 #include <fstream>
 #include <map>
 
+#include "client/retry.h"
 #include "tools/admin/admin.h"
 #include "tools/admin/create.h"
-#include "tools/client/retry.h"
 #include "tools/local/process.h"
 
 namespace quorate::tools {
@@ -31,12 +31,12 @@ Settings merge(const std::vector<std::string>& assignments, Settings settings = 
   return settings;
 }
 
-Access access_for(const LocalPlan& plan) {
+client::Access access_for(const LocalPlan& plan) {
   Settings settings = merge(plan.settings);
-  return Access::load({.password_file = settings["password-file"],
-                       .tls_ca_file = settings["tls-ca-file"],
-                       .tls_cert_file = settings["tls-cert-file"],
-                       .tls_key_file = settings["tls-key-file"]});
+  return client::Access::load({.password_file = settings["password-file"],
+                               .tls_ca_file = settings["tls-ca-file"],
+                               .tls_cert_file = settings["tls-cert-file"],
+                               .tls_key_file = settings["tls-key-file"]});
 }
 
 std::vector<LocalNode> lay_out(const LocalPlan& plan) {
@@ -173,16 +173,16 @@ void LocalCluster::start(LocalNode& node) {
 }
 
 void LocalCluster::await(LocalNode& node, Duration timeout) {
-  retry_until(os::now() + timeout, [&] {
+  client::retry_until(os::now() + timeout, [&] {
     if (!running(node)) {
       throw std::runtime_error(fmt::format("the node on port {} stopped: {}\nIts log is {}",
                                            node.address.port, last_line(node.log()), node.log().string()));
     }
-    Client client(node.address, access_, 2s);
+    client::Client client(node.address, access_, 2s);
     // Another server may hold the port, in which case our node is about to give up.
     if (client.demand({"INFO", "server"}).text.find(fmt::format("process_id:{}\r", node.pid)) ==
         std::string::npos) {
-      throw RefusedError(fmt::format("another server listens on port {}", node.address.port));
+      throw client::RefusedError(fmt::format("another server listens on port {}", node.address.port));
     }
     const Json description = administer(client, "NODE");
     node.id = description.at("id");

@@ -14,7 +14,7 @@
 
 #include "base/address.h"
 #include "base/time.h"
-#include "tools/client/access.h"
+#include "client/access.h"
 
 namespace quorate::tools {
 
@@ -69,14 +69,14 @@ class LocalCluster {
   bool formed() const { return formed_; }
   LocalPlan& plan() { return plan_; }
   std::vector<LocalNode>& nodes() { return nodes_; }
-  const Access& access() const { return access_; }  // From the plan's settings, else the environment.
+  const client::Access& access() const { return access_; }  // From the plan's settings, else the environment.
 
  private:
   LocalCluster(LocalPlan plan, std::vector<LocalNode> nodes, bool formed);
 
   LocalPlan plan_;
   std::vector<LocalNode> nodes_;
-  Access access_;
+  client::Access access_;
   bool formed_;
   bool tied_ = true;
 };

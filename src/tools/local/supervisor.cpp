@@ -5,10 +5,10 @@
 #include <optional>
 #include <thread>
 
+#include "client/client.h"
 #include "os/clock.h"
 #include "os/interrupt.h"
 #include "os/log.h"
-#include "tools/client/client.h"
 #include "tools/local/process.h"
 
 namespace quorate::tools {
@@ -28,7 +28,7 @@ os::Fd open_lock(const std::filesystem::path& dir) {
 // Notices a node that stops answering, without ever waiting for it.
 class Pulse {
  public:
-  bool frozen(const LocalNode& node, const Access& access, Instant now) {
+  bool frozen(const LocalNode& node, const client::Access& access, Instant now) {
     if (now < next_) return false;
     next_ = now + kPingEvery;
     try {
@@ -50,7 +50,7 @@ class Pulse {
   }
 
  private:
-  std::optional<Client> client_;
+  std::optional<client::Client> client_;
   Instant next_;
   bool heard_ = false;  // A node that is still starting is not frozen.
   int misses_ = 0;

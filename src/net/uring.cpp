@@ -1,4 +1,4 @@
-#include "node/net/uring.h"
+#include "net/uring.h"
 
 #include <liburing.h>
 #include <poll.h>
@@ -7,9 +7,9 @@
 #include <array>
 
 #include "base/check.h"
-#include "node/net/stream.h"
+#include "net/stream.h"
 
-namespace quorate::node {
+namespace quorate::net {
 namespace {
 
 constexpr unsigned kEntries = 512;
@@ -230,4 +230,4 @@ void Uring::deliver(const Arrival& arrival) {
   if ((arrival.flags & IORING_CQE_F_BUFFER) != 0) offer_buffer(arrival.flags >> IORING_CQE_BUFFER_SHIFT);
 }
 
-}  // namespace quorate::node
+}  // namespace quorate::net

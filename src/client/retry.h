@@ -3,11 +3,11 @@
 
 #include <thread>
 
+#include "client/client.h"
 #include "os/clock.h"
 #include "os/interrupt.h"
-#include "tools/client/client.h"
 
-namespace quorate::tools {
+namespace quorate::client {
 
 // Repeats `attempt` while it throws ConnectionError or RefusedError. After the deadline, or Ctrl-C,
 // the error escapes.
@@ -24,4 +24,4 @@ auto retry_until(Instant deadline, Attempt attempt, Duration pause = 20ms) {
   }
 }
 
-}  // namespace quorate::tools
+}  // namespace quorate::client

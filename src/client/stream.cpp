@@ -1,4 +1,4 @@
-#include "tools/client/stream.h"
+#include "client/stream.h"
 
 #include <openssl/err.h>
 #include <openssl/ssl.h>
@@ -7,7 +7,7 @@
 
 #include <algorithm>
 
-namespace quorate::tools {
+namespace quorate::client {
 
 Stream::Stream(os::Fd socket, const std::string& host, const Access& access)
     : socket_(std::move(socket)), tls_(access.tls ? SSL_new(access.tls.get()) : nullptr, SSL_free) {
@@ -50,4 +50,4 @@ std::size_t Stream::tls_outcome(int result) {
   throw ConnectionError(reason != nullptr ? std::string("TLS: ") + reason : "the connection was closed");
 }
 
-}  // namespace quorate::tools
+}  // namespace quorate::client

@@ -1,8 +1,8 @@
-#include "tools/client/slot_map.h"
+#include "client/slot_map.h"
 
 #include <algorithm>
 
-namespace quorate::tools {
+namespace quorate::client {
 
 SlotMap SlotMap::fetch(Client& client) {
   const auto require = [&](bool condition) {
@@ -39,4 +39,4 @@ bool SlotMap::complete() const {
   return next == kSlotCount;
 }
 
-}  // namespace quorate::tools
+}  // namespace quorate::client

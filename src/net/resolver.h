@@ -7,7 +7,7 @@
 
 #include "os/socket.h"
 
-namespace quorate::node {
+namespace quorate::net {
 
 // Safe from any thread. A few look-ups run side by side, on threads that last only while there are some.
 class Resolver {
@@ -28,4 +28,4 @@ class Resolver {
   std::shared_ptr<Shared> shared_;
 };
 
-}  // namespace quorate::node
+}  // namespace quorate::net

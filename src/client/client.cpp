@@ -1,11 +1,11 @@
-#include "tools/client/client.h"
+#include "client/client.h"
 
 #include <fmt/core.h>
 
 #include "os/clock.h"
 #include "os/socket.h"
 
-namespace quorate::tools {
+namespace quorate::client {
 namespace {
 
 os::Fd connect(const Address& address, Duration timeout) {
@@ -95,4 +95,4 @@ Address parse_address(const std::string& text) {
   throw std::invalid_argument("expected HOST:PORT, not '" + text + "'");
 }
 
-}  // namespace quorate::tools
+}  // namespace quorate::client

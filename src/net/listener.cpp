@@ -1,4 +1,4 @@
-#include "node/net/listener.h"
+#include "net/listener.h"
 
 #include <cstring>
 
@@ -6,7 +6,7 @@
 #include "os/log.h"
 #include "os/socket.h"
 
-namespace quorate::node {
+namespace quorate::net {
 namespace {
 
 constexpr int kAcceptsPerTurn = 16;
@@ -42,4 +42,4 @@ void Listener::accept_some() {
   }
 }
 
-}  // namespace quorate::node
+}  // namespace quorate::net

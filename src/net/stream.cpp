@@ -1,4 +1,4 @@
-#include "node/net/stream.h"
+#include "net/stream.h"
 
 #include <sys/epoll.h>
 #include <sys/ioctl.h>
@@ -6,10 +6,10 @@
 
 #include <array>
 
-#include "node/net/tls.h"
-#include "node/net/uring.h"
+#include "net/tls.h"
+#include "net/uring.h"
 
-namespace quorate::node {
+namespace quorate::net {
 namespace {
 
 // After a write this large the loop does not sleep, since a sender may be pacing itself by unsent().
@@ -214,4 +214,4 @@ void Stream::discard_sent(std::size_t bytes) {
   if (out_.empty() && (!bulk_ || out_.capacity() > kLargestBulkBuffer)) loop_.take_back(out_);
 }
 
-}  // namespace quorate::node
+}  // namespace quorate::net

@@ -9,7 +9,7 @@
 
 #include "resp/buffer.h"
 
-namespace quorate::node {
+namespace quorate::net {
 
 class TlsSession {
  public:
@@ -50,4 +50,4 @@ class TlsContext {
   std::shared_ptr<SSL_CTX> context_;
 };
 
-}  // namespace quorate::node
+}  // namespace quorate::net

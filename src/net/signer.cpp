@@ -1,4 +1,4 @@
-#include "node/net/signer.h"
+#include "net/signer.h"
 
 #include <openssl/core_names.h>
 #include <openssl/crypto.h>
@@ -8,7 +8,7 @@
 
 #include "base/check.h"
 
-namespace quorate::node {
+namespace quorate::net {
 namespace {
 
 const unsigned char* bytes_of(std::string_view text) {
@@ -42,4 +42,4 @@ bool Signer::verify(std::string_view message, std::string_view claimed) {
   return claimed.size() == kTagBytes && CRYPTO_memcmp(tag(message).data(), claimed.data(), kTagBytes) == 0;
 }
 
-}  // namespace quorate::node
+}  // namespace quorate::net

@@ -16,7 +16,7 @@ struct io_uring;
 struct io_uring_buf_ring;
 struct io_uring_sqe;
 
-namespace quorate::node {
+namespace quorate::net {
 
 class Stream;
 
@@ -86,4 +86,4 @@ class Uring {
   std::vector<Arrival> arrivals_;
 };
 
-}  // namespace quorate::node
+}  // namespace quorate::net

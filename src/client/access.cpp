@@ -1,11 +1,11 @@
-#include "tools/client/access.h"
+#include "client/access.h"
 
 #include <openssl/ssl.h>
 
 #include <stdexcept>
 #include "os/text_file.h"
 
-namespace quorate::tools {
+namespace quorate::client {
 namespace {
 
 std::string or_environment(const std::string& given, const char* variable) {
@@ -42,4 +42,4 @@ Access Access::load(const AccessSettings& settings) {
   return access;
 }
 
-}  // namespace quorate::tools
+}  // namespace quorate::client

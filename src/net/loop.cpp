@@ -1,4 +1,4 @@
-#include "node/net/loop.h"
+#include "net/loop.h"
 
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
@@ -7,11 +7,11 @@
 #include <algorithm>
 #include <array>
 
-#include "node/net/stream.h"
-#include "node/net/uring.h"
+#include "net/stream.h"
+#include "net/uring.h"
 #include "os/clock.h"
 
-namespace quorate::node {
+namespace quorate::net {
 namespace {
 
 constexpr int kEventsPerTurn = 256;
@@ -134,4 +134,4 @@ ReadWatch::ReadWatch(Loop& loop, os::Fd fd, std::function<void(std::uint32_t)> o
 
 void ReadWatch::pause(bool paused) { loop_.watch(fd_.get(), paused ? 0U : EPOLLIN, *this); }
 
-}  // namespace quorate::node
+}  // namespace quorate::net

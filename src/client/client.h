@@ -6,10 +6,10 @@
 
 #include "base/address.h"
 #include "base/time.h"
+#include "client/stream.h"
 #include "resp/reply.h"
-#include "tools/client/stream.h"
 
-namespace quorate::tools {
+namespace quorate::client {
 
 using Command = std::vector<std::string>;
 
@@ -55,4 +55,4 @@ class Client {
 // Parses HOST:PORT as typed by a user, or throws std::invalid_argument.
 Address parse_address(const std::string& text);
 
-}  // namespace quorate::tools
+}  // namespace quorate::client

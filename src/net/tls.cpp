@@ -1,4 +1,4 @@
-#include "node/net/tls.h"
+#include "net/tls.h"
 
 #include <openssl/err.h>
 #include <openssl/ssl.h>
@@ -6,7 +6,7 @@
 #include <array>
 #include <stdexcept>
 
-namespace quorate::node {
+namespace quorate::net {
 namespace {
 
 void require(int result, const std::string& doing) {
@@ -97,4 +97,4 @@ std::unique_ptr<TlsSession> TlsContext::connect() const {
   return std::make_unique<TlsSession>(ssl);
 }
 
-}  // namespace quorate::node
+}  // namespace quorate::net

@@ -7,7 +7,7 @@
 #include <string>
 #include <string_view>
 
-namespace quorate::node {
+namespace quorate::net {
 
 // For one thread. Signers for different purposes never agree on a tag.
 class Signer {
@@ -23,4 +23,4 @@ class Signer {
   std::shared_ptr<EVP_MAC_CTX> context_;
 };
 
-}  // namespace quorate::node
+}  // namespace quorate::net

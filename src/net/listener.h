@@ -3,9 +3,9 @@
 
 #include <functional>
 
-#include "node/net/loop.h"
+#include "net/loop.h"
 
-namespace quorate::node {
+namespace quorate::net {
 
 class Listener {
  public:
@@ -22,4 +22,4 @@ class Listener {
   Instant resume_at_ = kNever;
 };
 
-}  // namespace quorate::node
+}  // namespace quorate::net

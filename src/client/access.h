@@ -6,7 +6,7 @@
 
 struct ssl_ctx_st;
 
-namespace quorate::tools {
+namespace quorate::client {
 
 // Each empty field is taken from the environment: QUORATE_USER, QUORATE_PASSWORD_FILE (else the password
 // itself from QUORATE_PASSWORD), QUORATE_TLS_CA_FILE, QUORATE_TLS_CERT_FILE and QUORATE_TLS_KEY_FILE.
@@ -28,4 +28,4 @@ struct Access {
   std::shared_ptr<ssl_ctx_st> tls;
 };
 
-}  // namespace quorate::tools
+}  // namespace quorate::client

@@ -12,7 +12,7 @@
 #include "os/fd.h"
 #include "resp/buffer.h"
 
-namespace quorate::node {
+namespace quorate::net {
 
 class Stream;
 class Uring;
@@ -100,4 +100,4 @@ class ReadWatch final : Watcher {
   std::function<void(std::uint32_t)> on_readable_;
 };
 
-}  // namespace quorate::node
+}  // namespace quorate::net

@@ -7,7 +7,7 @@
 #include <future>
 #include <vector>
 
-namespace quorate::tools {
+namespace quorate::client {
 
 // Calls `task` with each index below `count`, on up to 64 threads. Once one throws, no more are begun, and
 // that exception escapes when the others have ended.
@@ -26,4 +26,4 @@ inline void fan_out(std::size_t count, const std::function<void(std::size_t)>& t
   for (std::future<void>& thread : threads) thread.get();
 }
 
-}  // namespace quorate::tools
+}  // namespace quorate::client

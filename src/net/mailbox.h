@@ -5,9 +5,9 @@
 #include <mutex>
 #include <vector>
 
-#include "node/net/loop.h"
+#include "net/loop.h"
 
-namespace quorate::node {
+namespace quorate::net {
 
 template <typename Letter>
 class Mailbox {
@@ -35,4 +35,4 @@ class Mailbox {
   std::atomic<bool> has_letters_ = false;
 };
 
-}  // namespace quorate::node
+}  // namespace quorate::net

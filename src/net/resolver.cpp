@@ -1,4 +1,4 @@
-#include "node/net/resolver.h"
+#include "net/resolver.h"
 
 #include <algorithm>
 #include <deque>
@@ -11,7 +11,7 @@
 #include "os/entropy.h"
 #include "os/log.h"
 
-namespace quorate::node {
+namespace quorate::net {
 namespace {
 
 constexpr Duration kAnswerLife = 1s;
@@ -123,4 +123,4 @@ void Resolver::learn(const Address& address) {
   if (!shared_->names.contains(address.host)) shared_->ask(address.host);
 }
 
-}  // namespace quorate::node
+}  // namespace quorate::net

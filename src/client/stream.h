@@ -6,12 +6,12 @@
 #include <string>
 #include <string_view>
 
+#include "client/access.h"
 #include "os/fd.h"
-#include "tools/client/access.h"
 
 struct ssl_st;
 
-namespace quorate::tools {
+namespace quorate::client {
 
 // The connection failed, closed, timed out or did not speak RESP. It cannot be used again.
 struct ConnectionError : std::runtime_error {
@@ -40,4 +40,4 @@ class Stream {
   short awaited_ = 0;
 };
 
-}  // namespace quorate::tools
+}  // namespace quorate::client

@@ -5,9 +5,9 @@
 
 #include "base/address.h"
 #include "base/slots.h"
-#include "tools/client/client.h"
+#include "client/client.h"
 
-namespace quorate::tools {
+namespace quorate::client {
 
 struct SlotMap {
   struct Range {
@@ -26,4 +26,4 @@ struct SlotMap {
   std::vector<Range> ranges;  // In the order of their slots.
 };
 
-}  // namespace quorate::tools
+}  // namespace quorate::client

@@ -4,9 +4,9 @@
 #include <memory>
 #include <string_view>
 
-#include "node/net/loop.h"
+#include "net/loop.h"
 
-namespace quorate::node {
+namespace quorate::net {
 
 class TlsSession;
 
@@ -101,4 +101,4 @@ class Stream : Watcher {
   std::size_t released_ = 0;
 };
 
-}  // namespace quorate::node
+}  // namespace quorate::net

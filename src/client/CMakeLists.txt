@@ -1,0 +1,1 @@
+quorate_layer(client quorate_net)
