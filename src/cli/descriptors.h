@@ -12,8 +12,8 @@ namespace quorate::cli {
 
 // Grows the table now, once. It takes eight bytes of the kernel's memory for each descriptor.
 inline void reserve_descriptors() {
-  constexpr std::size_t kMost = 128 << 10;
-  const int highest = static_cast<int>(std::min(os::raise_descriptor_limit(), kMost)) - 1;
+  constexpr std::size_t kMax = 128 << 10;
+  const int highest = static_cast<int>(std::min(os::raise_descriptor_limit(), kMax)) - 1;
   const os::Fd any(::open("/", O_PATH | O_CLOEXEC));
   const os::Fd last(::fcntl(any.get(), F_DUPFD_CLOEXEC, highest));
 }

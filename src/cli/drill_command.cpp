@@ -16,7 +16,7 @@ namespace {
 using drill::Scenario;
 
 // The history is held in memory, at about half a kilobyte a request.
-constexpr double kMostRequests = 20e6;
+constexpr double kMaxRequests = 20e6;
 
 struct Options {
   std::string scenario;
@@ -46,7 +46,7 @@ drill::Scenarios all_scenarios(const std::vector<std::string>& faults) {
 bool run(const Arguments& arguments, Options& options) {
   drill::DrillOptions& drill = options.drill;
   if (!arguments.given("--seed")) drill.seed = os::entropy<std::uint32_t>();
-  if (options.duration * drill.load.rate > kMostRequests) {
+  if (options.duration * drill.load.rate > kMaxRequests) {
     throw std::runtime_error("--duration times --rate may be 20 million at most; run several shorter drills");
   }
   drill.duration = from_seconds(options.duration);

@@ -4,17 +4,17 @@
 
 #include "base/overloaded.h"
 #include "base/testing.h"
-#include "cluster/admin/desk.h"
-#include "cluster/bus/detector.h"
-#include "cluster/bus/fragments.h"
-#include "cluster/bus/gossip.h"
-#include "cluster/bus/publisher.h"
+#include "cluster/admin/admin_api.h"
+#include "cluster/detection/detector.h"
+#include "cluster/gossip/gossip.h"
+#include "cluster/gossip/own_entry.h"
 #include "cluster/healing/forgetting.h"
-#include "cluster/healing/steward.h"
-#include "cluster/shard/keeper.h"
-#include "cluster/voting/renewer.h"
-#include "cluster/voting/settler.h"
-#include "cluster/voting/voter.h"
+#include "cluster/healing/rebalancer.h"
+#include "cluster/paxos/acceptor.h"
+#include "cluster/paxos/in_doubt_resolver.h"
+#include "cluster/paxos/renewer.h"
+#include "cluster/shard/shard_controller.h"
+#include "cluster/wire/fragments.h"
 
 namespace quorate::cluster {
 namespace {
@@ -32,7 +32,7 @@ void offer(Part& part, const Sender& from, const Kind& message) {
 struct Agent::Parts {
   Parts(Boot boot, const Options& options, Instant now)
       : context(boot, options, now), gossip(context, std::move(boot.seeds)) {
-    publisher.begin(ledger.load(boot.files));
+    own_entry.begin(store.load(boot.files));
   }
 
   void receive(const Address& address, std::string_view bytes);
@@ -44,20 +44,20 @@ struct Agent::Parts {
   void flag_routing();
 
   Context context;
-  Publisher publisher{context};
+  OwnEntry own_entry{context};
   Gossip gossip;
-  Herald herald{context};
-  Detector detector{context, herald};
-  Ledger ledger{context};
-  Voter voter{context, ledger, gossip};
-  Renewer renewer{context, ledger, gossip, detector};
-  Settler settler{context};
-  Ballot ballot{context};  // On this node's own shard.
-  Home home{context, ballot};
-  Keeper keeper{context, ballot, home, detector, herald};
-  Steward steward{context};
-  Occupant occupant{context};
-  Desk desk{context, ledger, gossip, detector};
+  Announcer announcer{context};
+  Detector detector{context, announcer};
+  AcceptorStore store{context};
+  Acceptor acceptor{context, store, gossip};
+  Renewer renewer{context, store, gossip, detector};
+  InDoubtResolver resolver{context};
+  Proposer proposer{context};  // On this node's own shard.
+  Assignment home{context, proposer};
+  ShardController controller{context, proposer, home, detector, announcer};
+  Rebalancer rebalancer{context};
+  AddressReclaimer reclaimer{context};
+  AdminApi admin{context, store, gossip, detector};
   Reassembler reassembler;
 
   bool stuck = false;
@@ -110,8 +110,8 @@ void Agent::Parts::receive(const Address& address, std::string_view bytes) {
   std::optional<Message> message = in.ok() ? decoded<Message>(in.rest()) : std::nullopt;
   if (!message) ++context.stats.datagrams_refused;
   if (!message || !accepts(from, addressee, *message)) return;
-  if (const auto* parcel = std::get_if<Parcel>(&*message); parcel && context.map.formed()) {
-    for (const auto& [writer, letter] : context.courier.open(from, *parcel)) take(writer, letter);
+  if (const auto* batch = std::get_if<RelayBatch>(&*message); batch && context.map.formed()) {
+    for (const auto& [writer, relayed] : context.relay.open(from, *batch)) take(writer, relayed);
   } else {
     take(from, *message);
   }
@@ -127,7 +127,7 @@ void Agent::Parts::take(const Sender& from, const Message& message) {
   dispatch(from, message);
   if (from.cluster != context.map.cluster) return;
   context.last_heard = context.now;
-  context.courier.heard_from(from.node);
+  context.relay.heard_from(from.node);
   context.map.witness(from.node, from.run);
   // These two are the questions and answers that on_header starts.
   if (!std::holds_alternative<Who>(message) && !std::holds_alternative<News>(message)) gossip.on_header(from);
@@ -136,20 +136,20 @@ void Agent::Parts::take(const Sender& from, const Message& message) {
 }
 
 void Agent::Parts::absorb(const News& news) {
-  const auto age = context.self().age();
+  const auto precedence = context.self().precedence();
   context.learn(news);
   const NodeEntry& self = context.self();
-  if (self.age() == age) return;
-  if (self.run == context.run && self.version % 2 == 1 && !context.local.wish)
-    context.local.wish = self.shard;
-  publisher.refresh();
+  if (self.precedence() == precedence) return;
+  if (self.run == context.run && self.version % 2 == 1 && !context.local.wanted_shard)
+    context.local.wanted_shard = self.shard;
+  own_entry.refresh();
 }
 
 void Agent::Parts::dispatch(const Sender& from, const Message& message) {
   std::visit(Overloaded{
                  [&](const News& news) { absorb(news); },
                  [&](const Goal& goal) {
-                   if (context.map.merge(goal)) ledger.save_map();
+                   if (context.map.merge(goal)) store.save_map();
                  },
                  [&](const Who& who) {
                    if (who.known) absorb({.nodes = {*who.known}});
@@ -159,18 +159,18 @@ void Agent::Parts::dispatch(const Sender& from, const Message& message) {
                    offer(gossip, from, other);
                    offer(detector, from, other);
                    if (!context.map.formed()) return;
-                   offer(voter, from, other);
+                   offer(acceptor, from, other);
                    offer(renewer, from, other);
-                   offer(settler.ballot, from, other);
+                   offer(resolver.proposer, from, other);
                    offer(home, from, other);
-                   offer(keeper, from, other);
-                   offer(ballot, from, other);
-                   offer(keeper.requests, from, other);
-                   offer(desk, from, other);
+                   offer(controller, from, other);
+                   offer(proposer, from, other);
+                   offer(controller.pending, from, other);
+                   offer(admin, from, other);
                  },
              },
              message);
-  if (!context.self().alive() || context.self().run != context.run) publisher.refresh();
+  if (!context.self().alive() || context.self().run != context.run) own_entry.refresh();
 }
 
 void Agent::Parts::pass() {
@@ -180,24 +180,24 @@ void Agent::Parts::pass() {
     dispatch(from, message);
   }
   if (context.map.formed()) {
-    keeper.finish_ballot();
+    controller.finish_ballot();
     home.turn();
-    publisher.refresh();
+    own_entry.refresh();
     detector.turn();
-    herald.turn();
-    keeper.turn();
+    announcer.turn();
+    controller.turn();
     renewer.turn();
-    settler.turn();
-    occupant.turn();
-    steward.turn();
+    resolver.turn();
+    reclaimer.turn();
+    rebalancer.turn();
   } else {
-    publisher.refresh();
+    own_entry.refresh();
   }
-  desk.turn();
+  admin.turn();
   gossip.turn();
-  publisher.refresh();
-  publisher.turn();
-  ledger.turn();
+  own_entry.refresh();
+  own_entry.turn();
+  store.turn();
 }
 
 // A rack's loss changes the map a hundred times in a moment. Other shards' changes are passed on in batches,
@@ -233,7 +233,7 @@ void Agent::refused(const Address& to, Instant now) {
 
 void Agent::link_broke(Instant now) {
   parts_->context.now = now;
-  parts_->detector.probe_mates_now();
+  parts_->detector.probe_shard_peers_now();
 }
 
 void Agent::report(replication::Report report, Instant now) {
@@ -243,20 +243,20 @@ void Agent::report(replication::Report report, Instant now) {
       Overloaded{
           [&](const replication::Status& status) {
             parts_->home.on_status(status);
-            parts_->publisher.refresh();
+            parts_->own_entry.refresh();
           },
-          [&](const replication::Held& held) { parts_->keeper.holds.on(held); },
+          [&](const replication::Paused& held) { parts_->controller.pauses.on(held); },
           [&](const replication::Note& note) {
             context.log({.kind = note.kind, .text = note.text, .shard = context.home, .node = context.id});
           },
-          [&](const auto& request) { parts_->keeper.requests.on(request); },
+          [&](const auto& request) { parts_->controller.pending.on(request); },
       },
       report);
 }
 
 void Agent::saved(bool ok, Instant now) {
   parts_->context.now = now;
-  parts_->ledger.saved(ok);
+  parts_->store.saved(ok);
 }
 
 void Agent::set_stuck(bool stuck, Instant now) {
@@ -266,7 +266,7 @@ void Agent::set_stuck(bool stuck, Instant now) {
 
 void Agent::request(RequestId id, std::string_view verb, std::string_view json, Instant now) {
   parts_->context.now = now;
-  parts_->desk.request(id, verb, json);
+  parts_->admin.request(id, verb, json);
 }
 
 Output Agent::turn(Instant now) {
@@ -288,7 +288,7 @@ Output Agent::turn(Instant now) {
       again = !context.loopback.empty() || revision != context.map.revision();
     }
     if (again) context.wake_by(now);
-    context.courier.turn();
+    context.relay.turn();
     parts.flag_routing();
   }
   parts.wake_at = context.out.wake_at;

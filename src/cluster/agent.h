@@ -13,10 +13,10 @@
 #include "base/address.h"
 #include "base/ids.h"
 #include "base/time.h"
-#include "cluster/node_entry.h"
 #include "cluster/options.h"
 #include "cluster/output.h"
 #include "cluster/routing.h"
+#include "cluster/state/node_entry.h"
 #include "replication/control.h"
 
 namespace quorate::cluster {

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/check.h"
-#include "cluster/bus/fragments.h"
+#include "cluster/wire/fragments.h"
 
 namespace quorate::cluster {
 
@@ -25,7 +25,7 @@ const Record* Context::led_record() const {
   return record && record->led_by(self().copy) ? record : nullptr;
 }
 
-const NodeEntry* Context::steward() const {
+const NodeEntry* Context::rebalancer() const {
   for (const Seat& seat : map.roll().seats) {
     const NodeEntry* entry = map.node(seat.node);
     if (entry && entry->alive() && entry->run == seat.run && !entry->leaving) return entry;
@@ -79,8 +79,8 @@ void Context::send(std::span<const NodeId> to, const Message& message) {
 }
 
 void Context::ask(std::span<const NodeId> to, const Message& message, const Backoff& timer) {
-  if (!timer.repeated()) return courier.send(to, message);
-  courier.doubt(to);
+  if (!timer.repeated()) return relay.send(to, message);
+  relay.doubt(to);
   send(to, message);
 }
 
@@ -91,12 +91,12 @@ void Context::send_to_address(const Address& to, const Message& message) {
 void Context::reply(const Sender& to, const Message& message, const Header& as) {
   if (to.node == id && to.run == run) {
     loopback.emplace_back(Sender{as, self().address}, message);
-  } else if (!to.courier || !courier.send_back(to, message, as)) {
+  } else if (!to.relay || !relay.send_back(to, message, as)) {
     emit(to.address, key_of(to.node), to.run, encoded(as), datagram_bodies(message));
   }
 }
 
-std::vector<NodeId> Context::mates() const {
+std::vector<NodeId> Context::shard_peers() const {
   std::vector<NodeId> nodes;
   if (const Record* record = home_record()) {
     for (const Member& member : record->in_sync) {
@@ -109,7 +109,7 @@ std::vector<NodeId> Context::mates() const {
 void Context::broadcast(const Message& message, Reach reach) {
   constexpr std::size_t kLargeCluster = 128;
   const bool everyone = reach == Reach::kEveryone || map.nodes().size() < kLargeCluster;
-  const std::vector<NodeId> first = mates();
+  const std::vector<NodeId> first = shard_peers();
   send(first, message);
   std::vector<NodeId> nodes;
   for (const NodeEntry& entry : map.nodes()) {
@@ -117,17 +117,17 @@ void Context::broadcast(const Message& message, Reach reach) {
     if (wanted && entry.alive() && entry.id != id && std::ranges::find(first, entry.id) == first.end())
       nodes.push_back(entry.id);
   }
-  courier.send(nodes, message);
+  relay.send(nodes, message);
 }
 
 bool Context::learn(const NodeEntry& entry) {
   const NodeEntry* known = map.node(entry.id);
-  if (known && entry.age() <= known->age()) return false;
+  if (known && entry.precedence() <= known->precedence()) return false;
   if (!known || known->run != entry.run || known->alive() != entry.alive()) last_trouble = now;
   if (!known || known->address != entry.address || entry.forgotten()) map_unsaved = true;
   if (home && entry.shard == home &&
-      (!known || known->shard != home || life_of(known->version) != life_of(entry.version)))
-    mate_unsaved = true;
+      (!known || known->shard != home || incarnation_of(known->version) != incarnation_of(entry.version)))
+    shard_peer_unsaved = true;
   if (known && known->alive() != entry.alive()) {
     log({.kind = entry.alive() ? "node-back" : "node-failed",
          .text = fmt::format("{} is {}", entry.name(), entry.alive() ? "back" : "FAIL"),

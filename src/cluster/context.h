@@ -8,16 +8,16 @@
 
 #include "base/random.h"
 #include "cluster/agent.h"
-#include "cluster/bus/courier.h"
-#include "cluster/bus/messages.h"
-#include "cluster/map.h"
+#include "cluster/state/map.h"
+#include "cluster/transport/relay.h"
+#include "cluster/wire/messages.h"
 
 namespace quorate::cluster {
 
 // The facts from which this node's entry is made.
 struct Local {
   std::optional<replication::Status> status;
-  std::optional<ShardId> wish;  // NodeEntry::shard.
+  std::optional<ShardId> wanted_shard;  // NodeEntry::shard.
   bool can_vote = false;
   bool leaving = false;
   bool draining = false;
@@ -51,22 +51,23 @@ class Context {
   Output out;
   Stats stats;
   std::deque<std::pair<Sender, Message>> loopback;  // Sent to this node by itself.
-  Courier courier{*this};
+  Relay relay{*this};
 
   // Used by this run's ballots or seen in a refusal, so that none is used twice (S8).
-  std::uint64_t top_round = 0;
-  Instant last_heard;         // From any other node of the cluster.
-  Instant last_trouble;       // A node failed, came back or restarted.
-  bool rerouted = false;      // A record that was just learned changes who serves some slot.
-  bool map_unsaved = false;   // It has changed in a way that is worth having after a restart.
-  bool mate_unsaved = false;  // It has news of a shard-mate's new life, which S14 may need after a power cut.
+  std::uint64_t top_ballot_number = 0;
+  Instant last_heard;        // From any other node of the cluster.
+  Instant last_trouble;      // A node failed, came back or restarted.
+  bool rerouted = false;     // A record that was just learned changes who serves some slot.
+  bool map_unsaved = false;  // It has changed in a way that is worth having after a restart.
+  bool shard_peer_unsaved =
+      false;  // It has news of a shard-mate's new life, which S14 may need after a power cut.
 
   const NodeEntry& self() const { return map.self(); }
   const Record* home_record() const { return home ? map.record(*home) : nullptr; }
   const Record* led_record() const;  // The same, if it makes this node's copy the primary.
   // The node that plans healing: the first seated run that is staying. To be seated it has learned all that
   // was chosen before its roll, so it never plans from an old disk's map.
-  const NodeEntry* steward() const;
+  const NodeEntry* rebalancer() const;
   bool leading() const;           // Its shard's record names this copy as the primary.
   bool cluster_stopping() const;  // Most of the roll is leaving.
   bool large_roll() const { return map.roll().seats.size() > options.large_roll; }
@@ -93,7 +94,7 @@ class Context {
   void reply(const Sender& to, const Message& message, const Header& as);
   // To every other live node, this one's shard-mates first.
   void broadcast(const Message& message, Reach reach = Reach::kEveryone);
-  std::vector<NodeId> mates() const;  // The other nodes in this one's record.
+  std::vector<NodeId> shard_peers() const;  // The other nodes in this one's record.
 
   // Merge into the map, and log what an operator would want to know. Each returns whether it was news.
   bool learn(const NodeEntry& entry);

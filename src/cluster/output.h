@@ -9,7 +9,7 @@
 #include "base/address.h"
 #include "base/ids.h"
 #include "base/time.h"
-#include "cluster/record.h"
+#include "cluster/state/record.h"
 #include "replication/control.h"
 
 namespace quorate::cluster {

@@ -2,8 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "cluster/map.h"
-#include "cluster/shard/succession.h"
+#include "cluster/state/map.h"
+#include "cluster/state/succession.h"
 
 namespace quorate::cluster {
 namespace {

@@ -54,7 +54,7 @@ Prepared resolve_with(const Table& table, Args args, Visit visit) {
 void add_members(keyspace::Prefetcher& prefetcher, Group group, Args args) {
   if (group >= Group::kList && group <= Group::kStream) prefetcher.add_member(args.back());
   if (group != Group::kHash) return;
-  const std::size_t end = std::min<std::size_t>(args.size(), 2 + 2 * keyspace::Prefetcher::kMostMembers);
+  const std::size_t end = std::min<std::size_t>(args.size(), 2 + 2 * keyspace::Prefetcher::kMaxMembers);
   for (std::size_t field = 2; field < end; field += 2) prefetcher.add_member(args[field]);
 }
 

@@ -103,7 +103,7 @@ void add_members(Prefetcher& prefetcher, const Opened& entry) {
   if (type_of(entry.code) < Type::kHash) return;
   ByteReader in = entry.in;
   if (entry.code != kSetField) return prefetcher.add_member(in.string());
-  for (unsigned i = 0; i < Prefetcher::kMostMembers; ++i) {
+  for (unsigned i = 0; i < Prefetcher::kMaxMembers; ++i) {
     prefetcher.add_member(Field::read(kSetField, in).name);
     if (in.left() == 0 || in.fixed<EffectCode>() != (kSetField | kSameKey)) return;
   }

@@ -8,7 +8,7 @@ namespace quorate::keyspace {
 namespace {
 
 constexpr std::size_t kItemStart = 128;
-constexpr std::size_t kMostOfItem = 512;
+constexpr std::size_t kMaxOfItem = 512;
 
 }  // namespace
 
@@ -30,7 +30,7 @@ void Prefetcher::run() {
     const Object* object;
     std::uint64_t member;
   };
-  std::array<Search, kMostLookups * kMostMembers> searches;
+  std::array<Search, kMaxLookups * kMaxMembers> searches;
   std::size_t count = 0;
   for (const Lookup& lookup : lookups) {
     const Item* const item = table(lookup).prefetch_further(lookup.hash, kItemStart);
@@ -41,7 +41,7 @@ void Prefetcher::run() {
         searches[count++] = {&item->object(), lookup.members[i]};
     } else if (item->size() > kItemStart) {
       prefetch_bytes(reinterpret_cast<const char*>(item) + kItemStart,
-                     std::min(item->size(), kMostOfItem) - kItemStart);
+                     std::min(item->size(), kMaxOfItem) - kItemStart);
     }
   }
   for (unsigned step = 0; count > 0; ++step) {

@@ -14,7 +14,7 @@ namespace quorate::keyspace {
 // It keeps only hashes, so the store may change between calls. A wrong key or name only wastes a little time.
 class Prefetcher {
  public:
-  static constexpr unsigned kMostMembers = 3;
+  static constexpr unsigned kMaxMembers = 3;
 
   explicit Prefetcher(const Store& store) : store_(store) {}
 
@@ -34,20 +34,20 @@ class Prefetcher {
   void run();
 
  private:
-  static constexpr std::size_t kMostLookups = 64;
+  static constexpr std::size_t kMaxLookups = 64;
 
   struct Lookup {
     std::uint64_t hash;
     Slot slot;
     std::uint8_t member_count;
-    std::array<std::uint64_t, kMostMembers> members;
+    std::array<std::uint64_t, kMaxMembers> members;
   };
 
   const ItemTable& table(const Lookup& lookup) const { return store_.slot(lookup.slot).table; }
 
   const Store& store_;
   std::size_t count_ = 0;
-  std::array<Lookup, kMostLookups> lookups_;
+  std::array<Lookup, kMaxLookups> lookups_;
 };
 
 }  // namespace quorate::keyspace

@@ -12,7 +12,7 @@ namespace {
 // Items found but not yet read, so that their cache misses overlap.
 constexpr std::size_t kAhead = 24;
 constexpr std::size_t kUsualItem = 256;
-constexpr std::size_t kMostPrefetched = 512;
+constexpr std::size_t kMaxPrefetched = 512;
 
 class Cursor final : public replication::SnapshotCursor, Store::Observer {
  public:
@@ -81,7 +81,7 @@ class Cursor final : public replication::SnapshotCursor, Store::Observer {
     const auto take_all_but = [&](std::size_t left) {
       for (; taken + left < found_.size(); ++taken) {
         const Item* const soon = found_[taken + left / 2].second;
-        prefetch_bytes(soon, std::min(soon->size(), kMostPrefetched));
+        prefetch_bytes(soon, std::min(soon->size(), kMaxPrefetched));
         const auto [slot, item] = found_[taken];
         item->boxed() || out.size() >= end ? void(owed_.emplace(slot, item->key())) : start(out, slot, *item);
       }

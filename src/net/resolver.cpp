@@ -17,8 +17,8 @@ namespace {
 constexpr Duration kAnswerLife = 1s;
 // In a failover a node speaks to every host, and would otherwise renew all their names at that moment.
 constexpr Duration kRenewalsApart = 100ms;
-constexpr unsigned kMostThreads = 8;
-constexpr std::size_t kMostOthers = 4;
+constexpr unsigned kMaxThreads = 8;
+constexpr std::size_t kMaxOthers = 4;
 
 }  // namespace
 
@@ -34,7 +34,7 @@ struct Resolver::Shared : std::enable_shared_from_this<Shared> {
   void ask(const std::string& host) {
     names[host].renew_at = kNever;
     queue.push_back(host);
-    if (threads == kMostThreads) return;
+    if (threads == kMaxThreads) return;
     try {
       std::thread([self = shared_from_this()] { self->work(); }).detach();
       ++threads;
@@ -59,7 +59,7 @@ struct Resolver::Shared : std::enable_shared_from_this<Shared> {
       // An outage of the name service must not look like the death of every peer, so an old answer stays.
       if (name.failing) continue;
       name.others.clear();
-      std::sample(numbers.begin() + 1, numbers.end(), std::back_inserter(name.others), kMostOthers,
+      std::sample(numbers.begin() + 1, numbers.end(), std::back_inserter(name.others), kMaxOthers,
                   Random(os::entropy()));
       if (std::exchange(name.number, numbers.front()).empty() && on_answer) on_answer();
     }

@@ -16,7 +16,7 @@ constexpr unsigned kEntries = 512;
 constexpr unsigned kCompletions = 2048;
 constexpr unsigned kBufferCount = 128;
 constexpr unsigned kBufferBytes = 32 << 10;
-constexpr std::size_t kMostRequests = 100;  // Of each kind but writes, in one submission.
+constexpr std::size_t kMaxRequests = 100;  // Of each kind but writes, in one submission.
 constexpr std::size_t kLargestWrite = 1 << 30;
 constexpr std::size_t kArrivalsPerTurn = 256;
 constexpr std::size_t kKernelsBatch = 20;
@@ -118,12 +118,12 @@ void Uring::write(Stream& stream) {
 }
 
 void Uring::queue_requests() {
-  for (std::size_t i = 0; i < kMostRequests && !to_cancel_.empty(); ++i, to_cancel_.pop_back()) {
+  for (std::size_t i = 0; i < kMaxRequests && !to_cancel_.empty(); ++i, to_cancel_.pop_back()) {
     io_uring_sqe* const entry = next_entry();
     io_uring_prep_cancel64(entry, to_cancel_.back(), 0);
     entry->user_data = make_tag(kCancel, 0);
   }
-  for (std::size_t i = 0; i < kMostRequests && !to_arm_.empty(); ++i, to_arm_.pop_front()) {
+  for (std::size_t i = 0; i < kMaxRequests && !to_arm_.empty(); ++i, to_arm_.pop_front()) {
     const int fd = to_arm_.front();
     Reader& reader = readers_[fd];
     if (!reader.wanted || std::exchange(reader.armed, true)) continue;

@@ -36,7 +36,7 @@ class Uring {
 
   // Queues the stream's output. It must not change until exchange(), which must come next once full().
   void write(Stream& stream);
-  bool full() const { return writes_.size() >= kMostWrites; }
+  bool full() const { return writes_.size() >= kMaxWrites; }
   // Submits what is queued, sleeps until something arrives if asked to, and tells streams what was written.
   void exchange(bool sleep);
   // Hands streams what has arrived. Returns whether the epoll descriptor is ready.
@@ -44,7 +44,7 @@ class Uring {
   bool has_arrivals() const { return !arrivals_.empty() || !to_arm_.empty(); }
 
  private:
-  static constexpr std::size_t kMostWrites = 256;
+  static constexpr std::size_t kMaxWrites = 256;
 
   struct Reader {
     Stream* stream = nullptr;

@@ -13,10 +13,10 @@ namespace {
 constexpr Duration kWaitForPredecessor = 1s;
 constexpr auto kClientKeepAlive = 120s;
 
-Premises claim(const Settings& settings) {
+NodeResources claim(const Settings& settings) {
   for (const Instant deadline = os::now() + kWaitForPredecessor;; std::this_thread::sleep_for(5ms)) {
     try {
-      return Premises(settings);
+      return NodeResources(settings);
     } catch (const std::system_error& error) {
       const bool taken =
           error.code() == std::errc::address_in_use || error.code() == std::errc::operation_would_block;
@@ -27,7 +27,7 @@ Premises claim(const Settings& settings) {
 
 }  // namespace
 
-Premises::Premises(const Settings& settings) : folder(settings.dir) {
+NodeResources::NodeResources(const Settings& settings) : folder(settings.dir) {
   const Address address{settings.bind, static_cast<std::uint16_t>(settings.port)};
   client_listener = os::listen_tcp(os::Endpoint::resolve(address));
   os::keep_alive(client_listener.get(), kClientKeepAlive);

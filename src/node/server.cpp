@@ -19,7 +19,7 @@ constexpr Duration kHousekeepEvery = 1s;
 // A thread that never sleeps delays those that it wakes, which the kernel likes to put on the same core.
 constexpr Duration kPauseInFreeing = 250us;
 // Expiry makes up for this much of a long turn, so that it keeps pace with a node that is never idle.
-constexpr Duration kMostExpiryArrears = 1ms;
+constexpr Duration kMaxExpiryArrears = 1ms;
 constexpr Duration kWaitForHubs = 250ms;
 // The kernel takes about ten milliseconds to free this much.
 constexpr std::size_t kHeapWorthKeeping = 32 << 20;
@@ -69,7 +69,7 @@ os::LogLevel log_level(std::string_view name) {
 
 }  // namespace
 
-Server::Server(Settings initial, std::string version, Premises premises)
+Server::Server(Settings initial, std::string version, NodeResources resources)
     : settings(std::move(initial)),
       version(std::move(version)),
       started_at(os::now()),
@@ -78,7 +78,7 @@ Server::Server(Settings initial, std::string version, Premises premises)
       tls_(tls_context(settings)),
       news_(loop_),
       resolver_([this] { loop_.wake(); }),
-      folder(std::move(premises.folder)),
+      folder(std::move(resources.folder)),
       data(os::entropy()),
       store(std::in_place, folder.path(), storage_options(settings), [this] { loop_.wake(); }),
       replica(folder.id(), replication_options(settings), data, store->disk(), *this, os::entropy()),
@@ -87,13 +87,13 @@ Server::Server(Settings initial, std::string version, Premises premises)
       clients(executor, settings, stats),
       slow_log(settings),
       dispatcher(settings, executor, replica, router, clients, slow_log, stats),
-      links(loop_, std::move(premises.link_listener), settings.cluster_secret,
+      links(loop_, std::move(resources.link_listener), settings.cluster_secret,
             uses_tls(settings, "replication") ? &*tls_ : nullptr, resolver_, stats),
       broadcaster(
           links, stats,
           [this](std::string_view channel, std::string_view message) { executor.deliver(channel, message); }),
-      bus(settings, folder, std::move(premises.bus_socket), resolver_, stats.bus, news_),
-      listener(std::in_place, loop_, std::move(premises.client_listener),
+      bus(settings, folder, std::move(resources.bus_socket), resolver_, stats.bus, news_),
+      listener(std::in_place, loop_, std::move(resources.client_listener),
                [this](os::Fd socket) { accept(std::move(socket)); }),
       last_rate_sample_(started_at, 0) {
   apply_settings();
@@ -192,7 +192,7 @@ Instant Server::tend_keyspace(Instant now) {
   while (now >= next_expiry_ && replica.leading()) {
     follow_view();
     data.begin(0, os::unix_micros() / 1000);
-    next_expiry_ = std::max(next_expiry_, now - kMostExpiryArrears) + data.expire_step([&](Slot slot) {
+    next_expiry_ = std::max(next_expiry_, now - kMaxExpiryArrears) + data.expire_step([&](Slot slot) {
       return importers.use_count() == 1 && replica.gate(slot, true, now) == Gate::kOpen;
     });
     if (const std::string_view entries = data.end(); !entries.empty()) replica.executed(entries);

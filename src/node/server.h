@@ -20,8 +20,8 @@
 namespace quorate::node {
 
 // What a node must hold alone. A process that has just been killed may keep these for a moment.
-struct Premises {
-  explicit Premises(const Settings& settings);
+struct NodeResources {
+  explicit NodeResources(const Settings& settings);
 
   Folder folder;
   os::Fd client_listener;
@@ -33,7 +33,7 @@ struct Premises {
 class Server final : public commands::Host, replication::Host, LinkUser {
  public:
   // The calling thread becomes the data thread, and must be the only one so far. Throws std::runtime_error.
-  Server(Settings initial, std::string version, Premises premises);
+  Server(Settings initial, std::string version, NodeResources resources);
 
   // Returns once a signal has asked the node to stop, and all is on disk. The server is not usable after it.
   void run();
@@ -74,7 +74,7 @@ class Server final : public commands::Host, replication::Host, LinkUser {
   keyspace::Keyspace data;
   keyspace::Defragmenter defragmenter{data.store()};
   std::optional<storage::FolderStore> store;
-  replication::Replica replica;
+  replication::ShardCopy replica;
   commands::Executor executor;
   Router router;
   Topology topology;

@@ -14,13 +14,13 @@ namespace {
 constexpr Duration kCheckEvery = 2ms;
 constexpr Duration kLeaveSlack = 1s;
 constexpr Duration kClientsMovedAfter = 200ms;
-constexpr Duration kMostRedirecting = 2s;
+constexpr Duration kMaxRedirecting = 2s;
 // When a whole cluster stops, replicas acknowledge for this long, so that primaries can answer what they
 // hold.
 constexpr Duration kLeastConfirming = 50ms;
-constexpr Duration kMostConfirming = 500ms;
-constexpr Duration kMostWaitForClients = 250ms;
-constexpr Duration kMostClosing = 30s;
+constexpr Duration kMaxConfirming = 500ms;
+constexpr Duration kMaxWaitForClients = 250ms;
+constexpr Duration kMaxClosing = 30s;
 
 os::Fd take_signals() {
   sigset_t signals;
@@ -55,7 +55,7 @@ void Shutdown::leave() {
   os::log_info("Handing over before stopping");
   enter(Stage::kLeaving, server_.settings.leave_timeout + kLeaveSlack);
   server_.ask_agent("LEAVE", "", [this](const cluster::Answer&) {
-    if (stage_ == Stage::kLeaving) enter(Stage::kRedirecting, kMostRedirecting);
+    if (stage_ == Stage::kLeaving) enter(Stage::kRedirecting, kMaxRedirecting);
   });
 }
 
@@ -63,13 +63,13 @@ void Shutdown::stop_serving() {
   server_.bus.silence();
   server_.dispatcher.stop_serving();
   server_.executor.set_served({}, {});  // Wakes blocked clients, so that they get an answer too.
-  enter(Stage::kConfirming, kMostConfirming);
+  enter(Stage::kConfirming, kMaxConfirming);
 }
 
 void Shutdown::close() {
   server_.replica.shut_down();
   server_.listener.reset();
-  enter(Stage::kClosing, kMostClosing);
+  enter(Stage::kClosing, kMaxClosing);
   for (const auto& [id, client] : server_.clients.all()) server_.dispatcher.finish(*client);
 }
 
@@ -81,7 +81,7 @@ bool Shutdown::stage_complete(Instant now) const {
     case Stage::kConfirming:
       return spent >= kLeastConfirming && !server_.dispatcher.replies_held();
     case Stage::kClosing:
-      return server_.replica.stopped() && (server_.clients.all().empty() || spent >= kMostWaitForClients);
+      return server_.replica.stopped() && (server_.clients.all().empty() || spent >= kMaxWaitForClients);
     default:
       return false;
   }

@@ -17,7 +17,7 @@
 namespace quorate::os {
 namespace {
 
-constexpr std::size_t kMostAhead = 32;
+constexpr std::size_t kMaxAhead = 32;
 constexpr Duration kKeepAheadFor = 500ms;
 
 // Null if the kernel refuses.
@@ -44,7 +44,7 @@ class Supplier {
 
   void* take() {
     const std::lock_guard lock(mutex_);
-    ahead_ = std::clamp<std::size_t>(ready_.empty() ? 2 * ahead_ : ahead_, 1, kMostAhead);
+    ahead_ = std::clamp<std::size_t>(ready_.empty() ? 2 * ahead_ : ahead_, 1, kMaxAhead);
     changed_.notify_one();
     return ready_.empty() ? nullptr : pop(ready_);
   }

@@ -10,7 +10,7 @@ namespace quorate::replication {
 
 namespace {
 
-constexpr std::size_t kMostSpareChunks = 8;
+constexpr std::size_t kMaxSpareChunks = 8;
 constexpr std::size_t kWalkAhead = 2048;
 
 }  // namespace
@@ -75,7 +75,7 @@ void Backlog::cut(Offset end) {
 
 void Backlog::trim(Offset offset) {
   while (start_ + chunk_bytes_ <= std::min(offset, end_)) {
-    if (spare_.size() < kMostSpareChunks) spare_.push_back(std::move(chunks_.front()));
+    if (spare_.size() < kMaxSpareChunks) spare_.push_back(std::move(chunks_.front()));
     chunks_.pop_front();
     start_ = start_ + chunk_bytes_;
   }

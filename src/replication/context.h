@@ -1,4 +1,4 @@
-// What every role works with. It belongs to the Replica and outlives them.
+// What every role works with. It belongs to the ShardCopy and outlives them.
 #pragma once
 
 #include <fmt/core.h>

@@ -18,8 +18,8 @@
 
 namespace quorate::replication {
 
-// Names one Hold. Random, never zero.
-using HoldId = Strong<struct HoldTag>;
+// Names one Pause. Random, never zero.
+using PauseId = Strong<struct PauseTag>;
 
 struct Member {
   CopyId copy;
@@ -71,34 +71,34 @@ struct Settled {
   CopyId copy;
 };
 
-// Stop acknowledging, reach the state that `kind` names, and answer with Held. A later Hold replaces this
+// Stop acknowledging, reach the state that `kind` names, and answer with Paused. A later Pause replaces this
 // one. It lasts until Resume, or until a View of a later tenure.
-struct Hold {
+struct Pause {
   enum class Kind {
     kAlone,     // The log, with a mark that names `id`, is synced (S14). The record then carries `id`.
     kHandOver,  // A primary has stopped executing, and every in-sync copy has all of its stream.
   };
   Kind kind;
-  HoldId id;
+  PauseId id;
 };
 
-// Ends a Hold. After kAlone, it is sent only once the claim's outcome is settled, behind the View that shows
+// Ends a Pause. After kAlone, it is sent only once the claim's outcome is settled, behind the View that shows
 // it.
 struct Resume {};
 
-using Order = std::variant<View, Unassign, Settled, Hold, Resume>;
+using Order = std::variant<View, Unassign, Settled, Pause, Resume>;
 
 // ---- Reports: from the copy to the agent ----
 
 // What a restarted node's disk proves about one of its earlier copies (S14).
-struct Remnant {
+struct LogProof {
   CopyId copy;
   bool complete = false;  // The log holds all that the copy had: it shut down cleanly, or its ring survived.
   bool synced = false;    // The log has no gap, and the copy synced every batch before acknowledging it.
-  std::vector<HoldId> alone;  // The copy's last few kAlone marks in the log.
+  std::vector<PauseId> alone;  // The copy's last few kAlone marks in the log.
 
   QUORATE_FIELDS(copy, complete, synced, alone)
-  friend bool operator==(const Remnant&, const Remnant&) = default;
+  friend bool operator==(const LogProof&, const LogProof&) = default;
 };
 
 // Sent at start and whenever a field other than `position` changes.
@@ -115,12 +115,12 @@ struct Status {
   Phase phase = Phase::kLoading;
   std::optional<ShardId> shard;  // Whose data it holds.
   Position position;             // The end of its stream. Exact while kIdle.
-  std::vector<Remnant>
-      remnants;               // Emptied once it follows or leads. Its new id is synced before it reports any.
+  std::vector<LogProof>
+      log_proofs;             // Emptied once it follows or leads. Its new id is synced before it reports any.
   bool disk_failing = false;  // It cannot write its log, so as a primary it refuses writes.
   bool on_disk = true;        // A restart would find this copy. After a discard, that takes a snapshot.
 
-  QUORATE_FIELDS(copy, phase, shard, position, remnants, disk_failing, on_disk)
+  QUORATE_FIELDS(copy, phase, shard, position, log_proofs, disk_failing, on_disk)
   friend bool operator==(const Status&, const Status&) = default;
 };
 
@@ -143,8 +143,8 @@ struct Abdicate {
   Tenure tenure;
 };
 
-struct Held {
-  HoldId id;
+struct Paused {
+  PauseId id;
 };
 
 // The target has committed the last change and the slots are stopped here: drop them (S15). With `copied`
@@ -161,6 +161,6 @@ struct Note {
   std::string kind = "note";
 };
 
-using Report = std::variant<Status, Admit, Evict, Abdicate, Held, TransferEnded, Note>;
+using Report = std::variant<Status, Admit, Evict, Abdicate, Paused, TransferEnded, Note>;
 
 }  // namespace quorate::replication

@@ -67,7 +67,7 @@ void Copy::load(Instant now) {
   if (!loaded) return;
   loader_.reset();
   compacted_at_ = now;
-  identity_.remnants = std::move(loaded->remnants);
+  identity_.log_proofs = std::move(loaded->log_proofs);
   found_damage_ = loaded->damaged;
   logged_ = end();
   if (found_damage_) {
@@ -114,7 +114,7 @@ void Copy::follow(ShardId shard, const History& history, Offset end) {
   logged_ = end;
   synced_ = std::min(synced_, end);
   for (auto& [mark, offset] : syncing_) offset = std::min(offset, end);
-  identity_.remnants.clear();
+  identity_.log_proofs.clear();
   write(log::Adopted{shard, history, end});
   disk_.forget_earlier_rings();
 }
@@ -200,7 +200,7 @@ Offset Copy::synced() {
   return synced_;
 }
 
-LogMark Copy::mark_alone(HoldId id) {
+LogMark Copy::mark_alone(PauseId id) {
   flush(false);
   identity_.mark_alone(id);
   write(log::Alone{id});

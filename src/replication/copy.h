@@ -20,7 +20,7 @@ class Copy {
   Offset end() const { return stream_.end(); }
   Disk& disk() const { return disk_; }
   const Options& options() const { return options_; }
-  const std::vector<Remnant>& remnants() const { return identity_.remnants; }
+  const std::vector<LogProof>& log_proofs() const { return identity_.log_proofs; }
 
   // Reading its disk, or syncing its new id. Until this ends, only turn() may change it.
   bool loading() const { return loader_ || began_; }
@@ -67,7 +67,7 @@ class Copy {
   // How much of the stream a finished flush has synced.
   Offset synced();
   // Each flushes, adds its mark and starts a sync.
-  LogMark mark_alone(HoldId id);
+  LogMark mark_alone(PauseId id);
   LogMark mark_stopped();
 
  private:

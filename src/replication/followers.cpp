@@ -7,7 +7,7 @@
 namespace quorate::replication {
 namespace {
 
-constexpr std::size_t kMostPeers = 16;
+constexpr std::size_t kMaxPeers = 16;
 // A copy that left the wait set stays out for a time that doubles, and is forgiven after a quiet spell.
 constexpr Duration kFirstPenalty = 500ms;
 constexpr Duration kLongestPenalty = 8s;
@@ -106,7 +106,7 @@ bool Followers::greet(LinkId link, const wire::Hello& hello, Instant now) {
   }
   if (rebuild || peer == nullptr) {
     const CopyId copy = rebuild ? hello.next_copy : hello.copy;
-    if (peers_.size() >= kMostPeers || find(copy) != nullptr) return false;
+    if (peers_.size() >= kMaxPeers || find(copy) != nullptr) return false;
     peer = &peers_.emplace_back(Peer{.member = {copy, hello.node}});
   }
   if (diverged) QUORATE_PROBE("follower_diverged");

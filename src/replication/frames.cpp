@@ -10,7 +10,7 @@ std::optional<Frame> Reader::next(std::string_view& bytes) {
   if (missing_ > 0) return continue_batch(bytes);
   ByteReader in(bytes);
   const std::size_t size = in.fixed<std::uint32_t>();
-  malformed_ = size > kMostFrameBytes;
+  malformed_ = size > kMaxFrameBytes;
   if (!in.ok() || malformed_) return std::nullopt;
   if (size <= in.left()) {
     std::optional<Frame> frame = decoded<Frame>(in.raw(size));
@@ -45,7 +45,7 @@ void send(Host& host, LinkId link, const Frame& frame, std::string_view bytes) {
   head.assign(sizeof(std::uint32_t), '\0');
   encode_head(head, frame, bytes.size());
   const std::size_t size = head.size() - sizeof(std::uint32_t) + bytes.size();
-  QUORATE_CHECK(size <= kMostFrameBytes);
+  QUORATE_CHECK(size <= kMaxFrameBytes);
   store(head.data(), static_cast<std::uint32_t>(size));
   host.send(link, head, bytes);
 }

@@ -8,7 +8,7 @@
 
 namespace quorate::replication::wire {
 
-inline constexpr std::size_t kMostFrameBytes = 1 << 20;
+inline constexpr std::size_t kMaxFrameBytes = 1 << 20;
 
 // ---- Following: the follower connects and says Hello ----
 
@@ -75,21 +75,22 @@ struct Offer {
 };
 
 // The next bytes of an Export.
-struct Cargo {
+struct MoveChunk {
   bool last = false;
   std::string_view bytes;
 
   QUORATE_FIELDS(last, bytes)
 };
 
-// How many Cargo frames the target's in-sync copies have confirmed. The first, for none, accepts the Offer.
+// How many MoveChunk frames the target's in-sync copies have confirmed. The first, for none, accepts the
+// Offer.
 struct Receipt {
   std::uint64_t frames = 0;
 
   QUORATE_FIELDS(frames)
 };
 
-using Frame = std::variant<Hello, Welcome, NeedsRebuild, Batch, Piece, Ack, Offer, Cargo, Receipt>;
+using Frame = std::variant<Hello, Welcome, NeedsRebuild, Batch, Piece, Ack, Offer, MoveChunk, Receipt>;
 
 // Appends the encoding of `message`, whose last field is an empty string, as if that field held `size` bytes.
 // The bytes themselves can then follow with no copy.

@@ -6,7 +6,7 @@ namespace quorate::replication {
 
 void History::begin(Tenure tenure, CopyId primary, Offset start) {
   std::erase_if(eras_, [&](const Era& era) { return era.start >= start; });
-  if (eras_.size() == kMostEras) eras_.erase(eras_.begin());
+  if (eras_.size() == kMaxEras) eras_.erase(eras_.begin());
   eras_.push_back({tenure, primary, start});
 }
 
@@ -35,7 +35,7 @@ Offset History::shared(Offset end, const History& other, Offset other_end) const
 
 bool History::valid() const {
   const auto disordered = [](const Era& first, const Era& second) { return first.start >= second.start; };
-  return eras_.size() <= kMostEras && std::ranges::adjacent_find(eras_, disordered) == eras_.end();
+  return eras_.size() <= kMaxEras && std::ranges::adjacent_find(eras_, disordered) == eras_.end();
 }
 
 }  // namespace quorate::replication

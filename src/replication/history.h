@@ -12,7 +12,7 @@ namespace quorate::replication {
 class History {
  public:
   // Older tenures are forgotten, so a copy that missed this many needs a full catch-up.
-  static constexpr std::size_t kMostEras = 48;
+  static constexpr std::size_t kMaxEras = 48;
 
   // Opens a tenure at `start`, dropping any that begin there or later.
   void begin(Tenure tenure, CopyId primary, Offset start);

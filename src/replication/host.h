@@ -1,4 +1,4 @@
-// What a Replica needs from whoever drives it. No call here may call back into the Replica.
+// What a ShardCopy needs from whoever drives it. No call here may call back into the ShardCopy.
 #pragma once
 
 #include <string_view>
@@ -19,9 +19,9 @@ class Host {
   virtual ~Host() = default;
 
   // Opens a link to the bus port of the node with this client address. Sends may follow at once.
-  // Failure arrives later, as Replica::link_closed.
+  // Failure arrives later, as ShardCopy::link_closed.
   virtual LinkId connect(const Address& node) = 0;
-  // Queues `head` then `body`, to be written when Replica::turn returns.
+  // Queues `head` then `body`, to be written when ShardCopy::turn returns.
   virtual void send(LinkId link, std::string_view head, std::string_view body) = 0;
   // Bytes queued on the link that the kernel has not taken yet.
   virtual std::size_t unsent(LinkId link) const = 0;

@@ -13,10 +13,10 @@ InboundMove::InboundMove(Context& context, Rounds& rounds, Followers& followers,
   wire::send(context_.host, link_, wire::Receipt{});
 }
 
-bool InboundMove::receive(const wire::Cargo& cargo) {
+bool InboundMove::receive(const wire::MoveChunk& chunk) {
   if (complete_) return false;
-  waiting_.append(cargo.bytes);
-  complete_ = cargo.last;
+  waiting_.append(chunk.bytes);
+  complete_ = chunk.last;
   ++frames_received_;
   return true;
 }

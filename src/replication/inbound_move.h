@@ -17,7 +17,7 @@ class InboundMove {
   bool started() const { return frames_received_ > 0; }
 
   // Each is false if the link must be closed.
-  bool receive(const wire::Cargo& cargo);
+  bool receive(const wire::MoveChunk& chunk);
   // Executes what has come, if `may_write`, and confirms what its rounds have.
   bool turn(bool may_write);
 

@@ -10,7 +10,7 @@ namespace {
 
 // Each restart that neither follows nor leads adds a remnant. A record most likely names the oldest, or one
 // that marked its log for a claim, so the others are forgotten first.
-constexpr std::size_t kMostRemnants = 16;
+constexpr std::size_t kMaxLogProofs = 16;
 
 }  // namespace
 
@@ -82,7 +82,7 @@ Loader::Progress Loader::replay(const log::Record& record) {
                    stream_.commit = std::min(stream_.commit, adopted.end);
                    stream_.shard = adopted.shard;
                    stream_.history = adopted.history;
-                   identity_.remnants.clear();
+                   identity_.log_proofs.clear();
                  },
                  [&](const log::Appended& appended) {
                    stream_.backlog.append(appended.bytes);
@@ -108,18 +108,18 @@ Loader::Result Loader::finish(Progress progress) {
     QUORATE_PROBE("load_before_unfinished_rebuild");
     return {};
   }
-  std::vector<Remnant> remnants = std::move(identity_.remnants);
-  const Remnant last{.copy = identity_.copy,
-                     .complete = stopped_ || loaded.complete || QUORATE_BROKEN("S14_any_log"),
-                     .synced = identity_.syncs && loaded.gapless,
-                     .alone = identity_.alone};
-  if (last.copy && (last.complete || last.synced || !last.alone.empty())) remnants.push_back(last);
-  if (remnants.size() > kMostRemnants) {
-    const auto unmarked = std::find_if(remnants.begin() + 1, remnants.end() - 1,
-                                       [](const Remnant& remnant) { return remnant.alone.empty(); });
-    remnants.erase(unmarked != remnants.end() - 1 ? unmarked : remnants.begin() + 1);
+  std::vector<LogProof> log_proofs = std::move(identity_.log_proofs);
+  const LogProof last{.copy = identity_.copy,
+                      .complete = stopped_ || loaded.complete || QUORATE_BROKEN("S14_any_log"),
+                      .synced = identity_.syncs && loaded.gapless,
+                      .alone = identity_.alone};
+  if (last.copy && (last.complete || last.synced || !last.alone.empty())) log_proofs.push_back(last);
+  if (log_proofs.size() > kMaxLogProofs) {
+    const auto unmarked = std::find_if(log_proofs.begin() + 1, log_proofs.end() - 1,
+                                       [](const LogProof& log_proof) { return log_proof.alone.empty(); });
+    log_proofs.erase(unmarked != log_proofs.end() - 1 ? unmarked : log_proofs.begin() + 1);
   }
-  return {.remnants = std::move(remnants)};
+  return {.log_proofs = std::move(log_proofs)};
 }
 
 }  // namespace quorate::replication

@@ -10,7 +10,7 @@ namespace quorate::replication {
 class Loader {
  public:
   struct Result {
-    std::vector<Remnant> remnants;
+    std::vector<LogProof> log_proofs;
     bool damaged = false;  // Nothing could be loaded, and the disk needs a new snapshot.
   };
 

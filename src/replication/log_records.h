@@ -12,18 +12,18 @@ namespace quorate::replication::log {
 struct Identity {
   CopyId copy;
   bool syncs = false;  // It syncs every batch before acknowledging it.
-  std::vector<HoldId> alone;
-  std::vector<Remnant> remnants;  // Earlier copies that this log still stands for.
+  std::vector<PauseId> alone;
+  std::vector<LogProof> log_proofs;  // Earlier copies that this log still stands for.
 
   // A claim may be lost after its mark is made, which leaves a record that names an earlier mark.
-  void mark_alone(HoldId id) {
-    constexpr std::size_t kMostMarks = 4;
+  void mark_alone(PauseId id) {
+    constexpr std::size_t kMaxMarks = 4;
     std::erase(alone, id);
-    if (alone.size() >= kMostMarks) alone.erase(alone.begin());
+    if (alone.size() >= kMaxMarks) alone.erase(alone.begin());
     alone.push_back(id);
   }
 
-  QUORATE_FIELDS(copy, syncs, alone, remnants)
+  QUORATE_FIELDS(copy, syncs, alone, log_proofs)
 };
 
 // A run has loaded the log and continues it as a new copy.
@@ -52,7 +52,7 @@ struct Appended {
 
 // The copy has stopped acknowledging, to claim a record that leaves it alone.
 struct Alone {
-  HoldId id;
+  PauseId id;
 
   QUORATE_FIELDS(id)
 };

@@ -75,39 +75,39 @@ Instant OutboundMove::turn(Instant now) {
     wire::send(context_.host, link_, wire::Offer{transfer_.id});
     return give_up;
   }
-  if (stage_ != Stage::kConfirming) return std::min(give_up, send_cargo(now));
+  if (stage_ != Stage::kConfirming) return std::min(give_up, send_chunks(now));
   const bool target_has_all = frames_confirmed_ == frames_sent_ || QUORATE_BROKEN("S15_committed");
   if (target_has_all && rounds_.confirmed() >= last_round_) end(Stage::kCopied, "the target has them all");
   return give_up;
 }
 
-Instant OutboundMove::send_cargo(Instant now) {
+Instant OutboundMove::send_chunks(Instant now) {
   if (frames_sent_ - frames_confirmed_ >= kFramesInFlight) return kNever;
   bool last = false;
-  if (cargo_sent_ == cargo_.size()) {
-    cargo_.clear();
-    cargo_sent_ = 0;
-    const Export::Step step = source_->next(cargo_);
+  if (chunks_sent_ == chunk_.size()) {
+    chunk_.clear();
+    chunks_sent_ = 0;
+    const Export::Step step = source_->next(chunk_);
     if (step == Export::Step::kLost) {
       end(Stage::kFailed, "the copy fell too far behind");
       return now;
     }
-    if (step == Export::Step::kDone && cargo_.size() <= context_.options.frame_bytes) {
+    if (step == Export::Step::kDone && chunk_.size() <= context_.options.frame_bytes) {
       last = stage_ == Stage::kDraining;
       // Whatever is in flight at the stop lengthens it, so a large backlog goes first.
       if (frames_sent_ - frames_confirmed_ <= 2) stage_ = Stage::kDraining;
-      if (cargo_.empty() && !last) return stage_ == Stage::kDraining ? now : kNever;
+      if (chunk_.empty() && !last) return stage_ == Stage::kDraining ? now : kNever;
     }
-    if (cargo_.empty() && !last) {
+    if (chunk_.empty() && !last) {
       progress_at_ = frames_sent_ == frames_confirmed_ ? now : progress_at_;
       return now;
     }
   }
-  const std::string_view part = std::string_view(cargo_).substr(cargo_sent_, context_.options.frame_bytes);
-  cargo_sent_ += part.size();
+  const std::string_view part = std::string_view(chunk_).substr(chunks_sent_, context_.options.frame_bytes);
+  chunks_sent_ += part.size();
   bytes_sent_ += part.size();
   ++frames_sent_;
-  wire::send(context_.host, link_, wire::Cargo{last}, part);
+  wire::send(context_.host, link_, wire::MoveChunk{last}, part);
   if (last) {
     stage_ = Stage::kConfirming;
     last_round_ = rounds_.executed({});

@@ -34,7 +34,7 @@ class OutboundMove {
     kFailed,
   };
 
-  Instant send_cargo(Instant now);
+  Instant send_chunks(Instant now);
   void end(Stage stage, std::string_view why);
 
   Context& context_;
@@ -45,8 +45,8 @@ class OutboundMove {
   LinkId link_;
   Instant retry_at_{};
   Instant progress_at_;
-  std::string cargo_;
-  std::size_t cargo_sent_ = 0;
+  std::string chunk_;
+  std::size_t chunks_sent_ = 0;
   std::uint64_t frames_sent_ = 0;
   std::uint64_t frames_confirmed_ = 0;
   std::uint64_t bytes_sent_ = 0;

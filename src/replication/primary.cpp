@@ -14,9 +14,10 @@ constexpr std::uint64_t kSlowestBytesPerMicrosecond = 5;
 
 }  // namespace
 
-Primary::Primary(Context& context, const std::optional<Hold>& hold, const std::size_t& full_size, Instant now)
+Primary::Primary(Context& context, const std::optional<Pause>& pause, const std::size_t& full_size,
+                 Instant now)
     : context_(context),
-      hold_(hold),
+      pause_(pause),
       full_size_(full_size),
       tenure_(context.view->tenure),
       rounds_(context, now),
@@ -61,7 +62,7 @@ Gate Primary::gate(std::optional<Slot> slot, bool write, Instant now) const {
 
 Gate Primary::admits(bool write, Instant now) const {
   const Copy& copy = context_.copy;
-  if (hold_) return Gate::kWait;
+  if (pause_) return Gate::kWait;
   if (write && below_min_copies()) return Gate::kTooFewCopies;
   if (write && copy.disk().failing()) return Gate::kDiskFailing;
   if (!rounds_.fresh(now) || !copy.whole()) return Gate::kWait;
@@ -82,8 +83,8 @@ bool Primary::receive(LinkId link, const wire::Frame& frame, Instant now) {
                           return hello.tenure == tenure_ && followers_.greet(link, hello, now);
                         },
                         [&](const wire::Offer& offer) { return accept(link, offer); },
-                        [&](const wire::Cargo& cargo) {
-                          return inbound_ && inbound_->link() == link && inbound_->receive(cargo);
+                        [&](const wire::MoveChunk& chunk) {
+                          return inbound_ && inbound_->link() == link && inbound_->receive(chunk);
                         },
                         [&](const wire::Receipt& receipt) {
                           return outbound_ && outbound_->link() == link && outbound_->receive(receipt, now);
@@ -120,7 +121,7 @@ void Primary::link_closed(LinkId link, Instant now) {
 }
 
 Instant Primary::turn(Instant now) {
-  const bool releasing = !hold_ || hold_->kind != Hold::Kind::kAlone;
+  const bool releasing = !pause_ || pause_->kind != Pause::Kind::kAlone;
   if (releasing) rounds_.confirm(followers_.acknowledged(), now);
   followers_.count_syncs();
   Instant next = move_slots(now);

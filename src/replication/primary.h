@@ -11,7 +11,7 @@ namespace quorate::replication {
 class Primary {
  public:
   // The copy has opened the tenure already. `full_size` is the most copies that the shard has had in sync.
-  Primary(Context& context, const std::optional<Hold>& hold, const std::size_t& full_size, Instant now);
+  Primary(Context& context, const std::optional<Pause>& pause, const std::size_t& full_size, Instant now);
 
   bool current() const { return context_.view->tenure == tenure_; }
   void view_changed(Instant now);
@@ -45,7 +45,7 @@ class Primary {
   void trim(Instant now);
 
   Context& context_;
-  const std::optional<Hold>& hold_;
+  const std::optional<Pause>& pause_;
   const std::size_t& full_size_;
   const Tenure tenure_;
   Rounds rounds_;

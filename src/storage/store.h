@@ -13,7 +13,7 @@ namespace quorate::storage {
 
 // Each asks for a call soon, and may itself be called from any of the three threads.
 struct Signals {
-  std::function<void()> wake_data;      // Replica::turn
+  std::function<void()> wake_data;      // ShardCopy::turn
   std::function<void()> wake_log;       // Store::write_log
   std::function<void()> wake_snapshot;  // Store::write_snapshot
 };

@@ -1,5 +1,5 @@
 // What a copy reads: frames from its links, and its snapshot and log.
-#include "replication/replica.h"
+#include "replication/shard_copy.h"
 
 #include "base/entry.h"
 #include "fuzz/target.h"
@@ -75,7 +75,7 @@ class Rig final : public Host {
   std::optional<storage::Store> store_;
 
  public:
-  std::optional<Replica> replica;
+  std::optional<ShardCopy> replica;
   Instant now;
   std::string sent;
 };
@@ -127,7 +127,7 @@ std::vector<std::string> frame_seeds() {
           script("", {wire::NeedsRebuild{}}),
           script("1", {hello, wire::Ack{Round(1), {6}, {6}, 0, true}}),
           script("1", {diverged, wire::Ack{Round(1), {6}, {6}, 1, true}}),
-          script("1", {wire::Offer{kMove}, wire::Cargo{false, entry}, wire::Cargo{true, entry},
+          script("1", {wire::Offer{kMove}, wire::MoveChunk{false, entry}, wire::MoveChunk{true, entry},
                        wire::Receipt{1}})};
 }
 
@@ -151,11 +151,11 @@ void load_files(std::string_view input) {
 
 std::vector<std::string> file_seeds() {
   const std::string entry = empty_entry();
-  const log::Identity identity{kPeer, true, {HoldId(4)}, {{CopyId(6), true}}};
+  const log::Identity identity{kPeer, true, {PauseId(4)}, {{CopyId(6), true}}};
   std::string records;
   for (const log::Record& record :
        std::vector<log::Record>{log::Began{identity}, log::Adopted{{}, one_tenure(), {}},
-                                log::Appended{{6}, entry}, log::Alone{HoldId(9)}, log::Stopped{}}) {
+                                log::Appended{{6}, entry}, log::Alone{PauseId(9)}, log::Stopped{}}) {
     const std::string bytes = encoded(record);
     ByteWriter(records).fixed(static_cast<std::uint32_t>(bytes.size()));
     records += bytes;

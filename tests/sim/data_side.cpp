@@ -32,7 +32,7 @@ void DataSide::order(replication::Order order) {
   if (world_.stage.tracing(Detail::kSteps)) {
     world_.stage.trace(Detail::kSteps, process_.number(), "  order: {}", words(world_, order));
   }
-  if (std::holds_alternative<replication::Hold>(order)) world_.reach("hold", process_.number());
+  if (std::holds_alternative<replication::Pause>(order)) world_.reach("hold", process_.number());
   replica_.order(std::move(order), process_.clock_.now());
 }
 

@@ -14,7 +14,7 @@ std::optional<Violation> shard_weakness(const World& world, const Record& record
   for (const cluster::Member& member : record.in_sync) {
     Process* holder = world.holder(member);
     if (holder == nullptr) return amiss("a dead copy stays in sync");
-    const replication::Replica& replica = holder->data().replica();
+    const replication::ShardCopy& replica = holder->data().replica();
     if (replica.view() == nullptr || replica.view()->epoch != record.epoch) {
       return amiss("a copy does not learn its record");
     }

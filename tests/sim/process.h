@@ -1,4 +1,5 @@
-// One run of a node: the real Agent, Replica and Store on simulated threads, wired as the server wires them.
+// One run of a node: the real Agent, ShardCopy and Store on simulated threads, wired as the server wires
+// them.
 #pragma once
 
 #include <deque>
@@ -7,7 +8,7 @@
 #include <memory>
 
 #include "cluster/agent.h"
-#include "replication/replica.h"
+#include "replication/shard_copy.h"
 #include "sim/history.h"
 #include "sim/lists.h"
 #include "sim/machine.h"
@@ -42,7 +43,7 @@ class DataSide final : private replication::Host {
   void shut_down() { replica_.shut_down(); }
   Instant turn();
 
-  const replication::Replica& replica() const { return replica_; }
+  const replication::ShardCopy& replica() const { return replica_; }
   const Lists& lists() const { return lists_; }
   std::vector<Socket*> sockets() const;
 
@@ -86,7 +87,7 @@ class DataSide final : private replication::Host {
   std::vector<Waiting> waiting_;
   std::deque<Held> held_;
   std::deque<Held> awaiting_disk_;
-  replication::Replica replica_;
+  replication::ShardCopy replica_;
   std::shared_ptr<replication::Export> export_;
   Lists exported_;
 };

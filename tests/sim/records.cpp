@@ -93,8 +93,8 @@ void Records::saw(NodeNumber node, const replication::Status& status) {
     check_discard(node);
   copies_[status.copy].node = node;
   live_copies_[node] = status.copy;
-  for (const replication::Remnant& remnant : status.remnants) {
-    if (remnant.complete) copies_[remnant.copy].proved = true;
+  for (const replication::LogProof& log_proof : status.log_proofs) {
+    if (log_proof.complete) copies_[log_proof.copy].proved = true;
   }
 }
 

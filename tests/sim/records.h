@@ -4,9 +4,9 @@
 #include <map>
 #include <vector>
 
-#include "cluster/map.h"
 #include "cluster/output.h"
-#include "cluster/record.h"
+#include "cluster/state/map.h"
+#include "cluster/state/record.h"
 #include "sim/stage.h"
 
 namespace quorate::sim {

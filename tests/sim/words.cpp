@@ -92,9 +92,9 @@ std::string words(const Status& status) {
       fmt::format("copy {} is {}", words(status.copy), kPhases.at(static_cast<int>(status.phase)));
   if (status.shard) text += fmt::format(", shard {}", status.shard->value);
   text += fmt::format(" at ({}, {})", status.position.tenure.value, status.position.offset.value);
-  for (const Remnant& remnant : status.remnants) {
-    text += fmt::format(", remnant {}{}{}", words(remnant.copy), remnant.complete ? " complete" : "",
-                        remnant.synced ? " synced" : "");
+  for (const LogProof& log_proof : status.log_proofs) {
+    text += fmt::format(", remnant {}{}{}", words(log_proof.copy), log_proof.complete ? " complete" : "",
+                        log_proof.synced ? " synced" : "");
   }
   return text + (status.on_disk ? "" : ", not on disk") + (status.disk_failing ? ", disk failing" : "");
 }
@@ -113,8 +113,8 @@ std::string words(const World& world, const Order& order) {
           [&](const View& view) { return view_words(world, view); },
           [](const Unassign& unassign) { return std::string(unassign.discard ? "discard" : "unassign"); },
           [](const Settled& settled) { return "settled " + words(settled.copy); },
-          [](const Hold& hold) {
-            return (hold.kind == Hold::Kind::kAlone ? "hold alone " : "hold to hand over ") + brief(hold.id);
+          [](const Pause& hold) {
+            return (hold.kind == Pause::Kind::kAlone ? "hold alone " : "hold to hand over ") + brief(hold.id);
           },
           [](const Resume&) { return std::string("resume"); },
           [](const auto&) { return std::string("another order"); }},
@@ -127,7 +127,7 @@ std::string words(const World& world, const Report& report) {
                  [&](const Admit& admit) { return "admit " + member_words(world, std::array{admit.member}); },
                  [](const Evict& evict) { return "evict " + words(evict.copy) + ": " + evict.reason; },
                  [](const Abdicate&) { return std::string("abdicate"); },
-                 [](const Held& held) { return "held " + brief(held.id); },
+                 [](const Paused& held) { return "held " + brief(held.id); },
                  [](const TransferEnded& ended) {
                    return fmt::format("transfer {:x} {}", ended.id.value, ended.copied ? "copied" : "failed");
                  },

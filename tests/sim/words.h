@@ -3,7 +3,7 @@
 
 #include <string>
 
-#include "cluster/bus/messages.h"
+#include "cluster/wire/messages.h"
 #include "replication/control.h"
 #include "replication/gate.h"
 #include "sim/history.h"

@@ -48,7 +48,7 @@ void World::reported(NodeNumber node, const replication::Report& report) {
   if (const auto* status = std::get_if<replication::Status>(&report)) {
     records.saw(node, *status);
     if (status->phase == replication::Status::Phase::kRebuilding) reach("rebuilding", node);
-    if (!status->remnants.empty()) reach("remnants", node);
+    if (!status->log_proofs.empty()) reach("remnants", node);
   }
   const auto* note = std::get_if<replication::Note>(&report);
   if (note != nullptr && note->text.find("is damaged") != std::string::npos &&
@@ -56,7 +56,7 @@ void World::reported(NodeNumber node, const replication::Report& report) {
     stage.violate("a sound folder does not load", fmt::format("n{}", node));
   }
   if (std::holds_alternative<replication::Admit>(report)) reach("caught-up", node);
-  if (std::holds_alternative<replication::Held>(report)) reach("held", node);
+  if (std::holds_alternative<replication::Paused>(report)) reach("held", node);
   if (std::holds_alternative<replication::TransferEnded>(report)) reach("transferred", node);
 }
 

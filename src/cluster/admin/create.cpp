@@ -5,7 +5,7 @@
 
 #include "cluster/admin/verbs.h"
 #include "cluster/healing/placement.h"
-#include "cluster/voting/seating.h"
+#include "cluster/state/seating.h"
 
 namespace quorate::cluster {
 namespace {

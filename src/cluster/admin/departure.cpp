@@ -1,6 +1,6 @@
 #include "cluster/admin/departure.h"
 
-#include "cluster/voting/seating.h"
+#include "cluster/state/seating.h"
 
 namespace quorate::cluster {
 namespace {
@@ -60,9 +60,9 @@ std::optional<bool> Departure::turn() {
     clean_ = progress();
     if (!clean_) return std::nullopt;
     ended_ = context_.now;
-    if (context_.map_unsaved) ledger_.save_map();
+    if (context_.map_unsaved) store_.save_map();
   }
-  return ledger_.idle() || ledger_.failing() || context_.due(ended_ + kSaveWithin) ? clean_ : std::nullopt;
+  return store_.idle() || store_.failing() || context_.due(ended_ + kSaveWithin) ? clean_ : std::nullopt;
 }
 
 }  // namespace quorate::cluster

@@ -4,13 +4,13 @@
 #include <optional>
 
 #include "cluster/context.h"
-#include "cluster/voting/ledger.h"
+#include "cluster/paxos/acceptor_store.h"
 
 namespace quorate::cluster {
 
 class Departure {
  public:
-  Departure(Context& context, Ledger& ledger) : context_(context), ledger_(ledger) {}
+  Departure(Context& context, AcceptorStore& store) : context_(context), store_(store) {}
 
   void begin();
   // Once the node may stop: whether it handed over all that it could have.
@@ -22,7 +22,7 @@ class Departure {
   bool relief_coming(const Record& record) const;
 
   Context& context_;
-  Ledger& ledger_;
+  AcceptorStore& store_;
   Instant began_ = kNever;
   Instant ended_ = kNever;
   std::optional<bool> clean_;

@@ -5,7 +5,7 @@
 #include <stdexcept>
 #include <string>
 
-#include "cluster/map.h"
+#include "cluster/state/map.h"
 
 namespace quorate::cluster {
 

@@ -5,8 +5,8 @@
 
 #include "cluster/admin/json.h"
 #include "cluster/healing/census.h"
-#include "cluster/shard/succession.h"
-#include "cluster/voting/seating.h"
+#include "cluster/state/seating.h"
+#include "cluster/state/succession.h"
 
 namespace quorate::cluster {
 namespace {
@@ -14,7 +14,7 @@ namespace {
 constexpr Duration kOrdersLast = 10s;
 // Far above any round that the abandoned side may have reached, since a copy follows no lower tenure than its
 // own.
-constexpr std::uint64_t kRoundsSkipped = 1'000'000;
+constexpr std::uint64_t kBallotNumbersSkipped = 1'000'000;
 
 std::string risk_of(const Record& record, const NodeEntry* choice) {
   if (!choice) return "no node is free to take the shard; join a spare";
@@ -34,7 +34,7 @@ std::vector<const NodeEntry*> Recovery::survivors_of(const Record& record) const
     if (call.present().contains(entry.id) && entry.holds_data_of(record.shard())) survivors.push_back(&entry);
   }
   std::ranges::sort(survivors, std::greater{}, [&](const NodeEntry* entry) {
-    return std::tuple(entry->holding->position, record.find(entry->id) != nullptr, entry->id);
+    return std::tuple(entry->idle_data->position, record.find(entry->id) != nullptr, entry->id);
   });
   return survivors;
 }
@@ -56,7 +56,7 @@ std::vector<Recovery::Revival> Recovery::dead_shards() const {
     const Group& holders = census.shards.at(record.shard()).holders;
     const bool loading = std::ranges::any_of(
         holders, [](const NodeEntry* node) { return node->activity == NodeEntry::Activity::kLoading; });
-    if (record.bare()) continue;  // It has nothing to lose, so the steward sees to it.
+    if (record.has_no_slots()) continue;  // It has nothing to lose, so the steward sees to it.
     if (map.live_copies(record) > 0 || loading || condition_of(map, record).state != Condition::State::kDown)
       continue;
     dead.push_back({&record, record.tenure, first_free(survivors_of(record), any)});
@@ -102,8 +102,8 @@ std::string Recovery::conclude(const std::string& token) {
       survivors.push_back({{"node", node->id.hex()},
                            {"address", node->address.text()},
                            {"was_in_sync", record->find(node->id) != nullptr},
-                           {"tenure", node->holding->position.tenure.value},
-                           {"offset", node->holding->position.offset.value}});
+                           {"tenure", node->idle_data->position.tenure.value},
+                           {"offset", node->idle_data->position.offset.value}});
     }
     report["shards"].push_back({{"shard", record->shard().value},
                                 {"tenure", tenure.value},
@@ -145,21 +145,21 @@ void Recovery::replace_roll() {
   std::map<ShardId, Record> latest = call.accepted();
   for (const Record& record : old.pending) keep_latest(latest, record);
   for (const Record& record : map.records()) keep_latest(latest, record);
-  const std::uint64_t round = map.top_round() + kRoundsSkipped;
+  const std::uint64_t ballot_number = map.top_ballot_number() + kBallotNumbersSkipped;
   for (auto& [shard, record] : latest) {
-    record.epoch = make_epoch(round, shard);
+    record.epoch = make_epoch(ballot_number, shard);
     context_.learn(record);
     context_.out.chosen.push_back(record);
   }
   for (const NodeEntry& entry : map.nodes()) {
     if (entry.alive() && !call.present().contains(entry.id))
-      context_.learn(entry.with(NodeEntry::Standing::kFailed));
+      context_.learn(entry.with(NodeEntry::Liveness::kFailed));
   }
   former_ = std::exchange(map.cluster, ClusterId(context_.random.nonzero()));
   reborn_.assign(call.present().begin(), call.present().end());
   std::erase(reborn_, context_.id);
   map.drop_roll();
-  map.merge(founding_roll(map, old.number + kRoundsSkipped, old.replicas));
+  map.merge(founding_roll(map, old.number + kBallotNumbersSkipped, old.replicas));
   context_.log({.kind = "recover",
                 .text = fmt::format("an operator replaced the lost roll: {} nodes go on as cluster {}",
                                     call.present().size(), hex_id(map.cluster.value)),

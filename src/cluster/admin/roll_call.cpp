@@ -14,7 +14,7 @@ void RollCall::begin() {
   turn();
 }
 
-void RollCall::on(const Sender& from, const Present& present) {
+void RollCall::on(const Sender& from, const PreVoteReply& present) {
   if (!calling() || present.nonce != nonce_ || overtaken()) return;
   present_.insert(from.node);
   if (const auto seat = context_.map.roll().seat_of(from.node)) tally_.count(*seat, present.voice);

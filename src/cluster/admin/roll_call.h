@@ -19,7 +19,7 @@ class RollCall {
   RollCall(Context& context, Scope scope) : context_(context), scope_(scope) {}
 
   void begin();  // Joins a call that is under way. One lasts a node timeout at most.
-  void on(const Sender& from, const Present& present);
+  void on(const Sender& from, const PreVoteReply& present);
   void turn();
   bool calling() const { return until_ != kNever; }
 

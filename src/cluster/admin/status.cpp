@@ -6,7 +6,7 @@
 #include "cluster/admin/verbs.h"
 #include "cluster/healing/census.h"
 #include "cluster/healing/resharding.h"
-#include "cluster/shard/succession.h"
+#include "cluster/state/succession.h"
 
 namespace quorate::cluster {
 namespace {
@@ -138,9 +138,9 @@ class Report {
                        : joining        ? "joining"
                                         : "spare";
     const std::optional<ShardId> shard = record ? record->shard() : joining ? entry.shard : std::nullopt;
-    const char* running = !entry.alive() || entry.holding || !shard ? "idle"
-                          : leads                                   ? "leading"
-                                                                    : "following";
+    const char* running = !entry.alive() || entry.idle_data || !shard ? "idle"
+                          : leads                                     ? "leading"
+                                                                      : "following";
     const std::array phases = {running, "loading", "waiting", "rebuilding"};
 
     if (!entry.alive()) {

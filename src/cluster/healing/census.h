@@ -4,9 +4,9 @@
 #include <map>
 #include <vector>
 
-#include "cluster/bus/messages.h"
 #include "cluster/healing/placement.h"
-#include "cluster/map.h"
+#include "cluster/state/map.h"
+#include "cluster/wire/messages.h"
 
 namespace quorate::cluster {
 

@@ -14,11 +14,11 @@ Group without(Group group, const NodeEntry* node) {
 
 }  // namespace
 
-void CopyPlanner::assign(Offer offer, std::optional<ShardId> shard, bool found) {
+void CopyPlanner::assign(Offer offer, std::optional<ShardId> shard, bool create) {
   if (offer.from) std::erase(*offer.from, offer.node);
   if (shard) census_.shards[*shard].holders.push_back(offer.node);
   moved_.insert(offer.node->id);
-  directives_.push_back({offer.node->id, Assign{offer.node->version, shard, found}});
+  directives_.push_back({offer.node->id, Assign{offer.node->version, shard, create}});
 }
 
 // Among equals, one from the rack with most spares, which keeps a choice of racks for the next shard.
@@ -105,8 +105,9 @@ void CopyPlanner::restore(const std::set<ShardId>& overdue) {
   for (auto& [id, shard] : census_.shards) {
     while (shard.led && shard.holders.size() < map_.min_copies()) {
       Offer offer = best_spare(shard.holders);
-      const bool bare = shard.record->bare();
-      if (!offer.node && (!bare || map_.goal().has(id))) offer = best_loan(shard.holders, bare);
+      const bool has_no_slots = shard.record->has_no_slots();
+      if (!offer.node && (!has_no_slots || map_.goal().has(id)))
+        offer = best_loan(shard.holders, has_no_slots);
       if (!offer.node) break;
       if (offer.from != &census_.spares) QUORATE_PROBE("replica_borrowed");
       assign(offer, id);

@@ -25,7 +25,7 @@ class CopyPlanner {
     Group* from = nullptr;
   };
 
-  void assign(Offer offer, std::optional<ShardId> shard, bool found = false);
+  void assign(Offer offer, std::optional<ShardId> shard, bool create = false);
   Offer best_spare(const Group& group);
   Offer best_loan(const Group& group, bool for_new_shard);
   bool is_short(const Census::Shard& shard) const;

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "cluster/bus/gossip.h"
+#include "cluster/gossip/gossip.h"
 
 namespace quorate::cluster {
 
@@ -13,7 +13,7 @@ void forget(Context& context, const NodeEntry& node, std::string_view why) {
   context.broadcast(News{.nodes = {tombstone}});
 }
 
-void Occupant::turn() {
+void AddressReclaimer::turn() {
   if (!revision_.due(context_) && !context_.due(look_at_)) return;
   look_at_ = kNever;
   const Map& map = context_.map;

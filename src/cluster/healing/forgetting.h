@@ -13,9 +13,9 @@ void forget(Context& context, const NodeEntry& node, std::string_view why);
 // Forgets the failed nodes whose address this one has. Only the owner knows that at first hand: to any other
 // node, with old news of the two, either may look like the live one. While a record still names such a node,
 // this one shows itself to the other copies, which may be waiting to hear what became of it (S14).
-class Occupant {
+class AddressReclaimer {
  public:
-  explicit Occupant(Context& context) : context_(context) {}
+  explicit AddressReclaimer(Context& context) : context_(context) {}
 
   void turn();
 

@@ -4,7 +4,7 @@
 #include <span>
 #include <vector>
 
-#include "cluster/node_entry.h"
+#include "cluster/state/node_entry.h"
 
 namespace quorate::cluster {
 

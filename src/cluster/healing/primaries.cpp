@@ -3,7 +3,7 @@
 #include <set>
 #include <string_view>
 
-#include "cluster/shard/succession.h"
+#include "cluster/state/succession.h"
 
 namespace quorate::cluster {
 namespace {
@@ -89,8 +89,8 @@ std::vector<Directive> plan_hand_overs(const Map& map, const Census& census) {
     const NodeEntry* primary = shard.led ? map.node(shard.record->primary().node) : nullptr;
     if (!primary) continue;
     balance.add_shard(*primary, shard.holders, shard.in_sync >= map.copies());
-    for (const NodeEntry* heir : shard.at_rest() ? live_heirs(map, *shard.record) : Group()) {
-      if (heir->can_vote) possible.push_back({primary, heir, shard.record->tenure});
+    for (const NodeEntry* candidate : shard.at_rest() ? live_candidates(map, *shard.record) : Group()) {
+      if (candidate->can_vote) possible.push_back({primary, candidate, shard.record->tenure});
     }
   }
 

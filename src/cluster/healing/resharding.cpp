@@ -109,7 +109,7 @@ std::vector<Transfer> transfers_to(const Map& map, const std::vector<Goal::Share
 bool goal_reached(const Map& map) {
   const Goal& goal = map.goal();
   const auto settled = [&](const Record& record) {
-    return !record.incoming && !record.outgoing && !(record.bare() && !goal.has(record.shard()));
+    return !record.incoming && !record.outgoing && !(record.has_no_slots() && !goal.has(record.shard()));
   };
   return std::ranges::all_of(map.active_records(), settled) && transfers_to(map, goal.shares).empty() &&
          std::ranges::all_of(goal.shares,
@@ -128,12 +128,12 @@ bool plan_resharding(const Map& map, const Census& census, CopyPlanner& copies,
 
   // A shard that is down may need the spares more.
   const bool all_led = std::ranges::all_of(map.active_records(), [&](const Record& record) {
-    return record.bare() || !map.gone(record.primary());
+    return record.has_no_slots() || !map.gone(record.primary());
   });
   for (const Goal::Share& share : goal.shares) {
     if (!all_led) break;
     const Record* record = map.record(share.shard);
-    if (!record || (!record->retired() && record->bare() && map.live_copies(*record) == 0))
+    if (!record || (!record->retired() && record->has_no_slots() && map.live_copies(*record) == 0))
       copies.form(share.shard);
   }
 
@@ -146,8 +146,9 @@ bool plan_resharding(const Map& map, const Census& census, CopyPlanner& copies,
         shard->second.record->incoming)
       return false;
     // A new shard gets all the copies that it can before its first slots, while they cost nothing.
-    const std::size_t needed =
-        shard->second.record->bare() ? std::min<std::size_t>(shard->second.holders.size(), map.copies()) : 0;
+    const std::size_t needed = shard->second.record->has_no_slots()
+                                   ? std::min<std::size_t>(shard->second.holders.size(), map.copies())
+                                   : 0;
     return shard->second.in_sync >= std::max<std::size_t>(needed, map.min_copies());
   };
   for (const Transfer& transfer : transfers_to(map, goal.shares)) {
@@ -159,7 +160,7 @@ bool plan_resharding(const Map& map, const Census& census, CopyPlanner& copies,
   }
 
   for (const Record& record : map.active_records()) {
-    if (!record.bare() || goal.has(record.shard()) || busy.contains(record.shard())) continue;
+    if (!record.has_no_slots() || goal.has(record.shard()) || busy.contains(record.shard())) continue;
     if (map.live_copies(record) == 0) copies.form(record.shard());  // Only a primary can retire it.
     directives.push_back({record.primary().node, Retire{record.epoch}});
   }

@@ -9,7 +9,7 @@ constexpr std::size_t kChunksPerStep = 32;
 constexpr std::size_t kWorkPerStep = 512;
 constexpr std::size_t kBucketsAtOnce = 8;
 
-constexpr unsigned kMostPasses = 4;
+constexpr unsigned kMaxPasses = 4;
 constexpr std::size_t kLeastWaste = 1 << 20;
 
 std::size_t tolerated_waste() { return std::max(kLeastWaste, heap.used_bytes() / 128); }
@@ -88,7 +88,7 @@ void Defragmenter::finish() {
     if (!evacuation_->finish()) continue;
     // The slabs that a pass has emptied are what lets the next one empty whole chunks.
     const bool fruitful = evacuation_->stuck_slabs() < evacuation_->chosen_slabs() * 7 / 8;
-    if (fruitful && passes_ < kMostPasses) return start_pass();
+    if (fruitful && passes_ < kMaxPasses) return start_pass();
     evacuation_.reset();
     chunks_left_ = heap.chunk_count();
     phase_ = Phase::kReleasing;

@@ -2,7 +2,7 @@
 
 #include <sys/resource.h>
 
-#include "cluster/map.h"
+#include "cluster/state/map.h"
 #include "os/clock.h"
 #include "os/entropy.h"
 #include "os/log.h"
@@ -10,7 +10,7 @@
 namespace quorate::node {
 namespace {
 
-constexpr std::size_t kMostUnloggedTurns = 10'000;
+constexpr std::size_t kMaxUnloggedTurns = 10'000;
 constexpr int kNiceness = -10;
 
 // Where allowed, probes and votes outrun a busy machine's work.
@@ -27,7 +27,7 @@ cluster::Options options_for(const Settings& settings) {
 
 Bus::Bus(const Settings& settings, const Folder& folder, os::Fd socket, net::Resolver& resolver,
          BusStats& stats, net::Mailbox<BusNews>& news)
-    : pulse_(settings.stall_timeout),
+    : watchdog_(settings.stall_timeout),
       stats_(stats),
       news_(news),
       map_file_(folder, "map"),
@@ -45,7 +45,7 @@ Bus::Bus(const Settings& settings, const Folder& folder, os::Fd socket, net::Res
       port_(loop_, std::move(socket), settings.cluster_secret, agent_.map().self().run, resolver, stats,
             {[this](const Address& from, std::string_view bytes) { agent_.receive(from, bytes, os::now()); },
              [this](const Address& to) { agent_.refused(to, os::now()); }}),
-      knocker_(loop_, resolver, [this](const Address& to) { agent_.refused(to, os::now()); }) {
+      port_prober_(loop_, resolver, [this](const Address& to) { agent_.refused(to, os::now()); }) {
   news_.post(agent_.routing());
   thread_ = std::thread([this] { run(); });
 }
@@ -87,11 +87,11 @@ void Bus::run() {
   while (!silenced_) {
     const Instant now = os::now();
     for (const Task& task : tasks_.collect()) task(now);
-    knocker_.collect(now);
-    const Pulse::Reading pulse = pulse_.check(now);
-    if (std::exchange(stuck_, pulse.stuck) != pulse.stuck) agent_.set_stuck(stuck_, now);
+    port_prober_.collect(now);
+    const Watchdog::Reading watchdog = watchdog_.check(now);
+    if (std::exchange(stuck_, watchdog.stuck) != watchdog.stuck) agent_.set_stuck(stuck_, now);
     cluster::Output output = agent_.turn(now);
-    const Instant wake_at = std::min(output.wake_at, pulse.check_again_at);
+    const Instant wake_at = std::min(output.wake_at, watchdog.check_again_at);
     carry_out(std::move(output), now);
     loop_.turn(wake_at);
   }
@@ -103,8 +103,8 @@ void Bus::carry_out(cluster::Output output, Instant now) {
   for (replication::Order& order : output.orders) news_.post(std::move(order));
   for (cluster::Answer& answer : output.answers) news_.post(std::move(answer));
   for (const cluster::Datagram& datagram : output.datagrams) port_.send(datagram, now);
-  for (const Address& node : output.knocks) knocker_.knock(node, now);
-  if (!output.events.empty() && logger_.waiting() < kMostUnloggedTurns) {
+  for (const Address& node : output.knocks) port_prober_.knock(node, now);
+  if (!output.events.empty() && logger_.waiting() < kMaxUnloggedTurns) {
     logger_.post([events = std::move(output.events)] {
       for (const cluster::Event& event : events) os::log_line(os::LogLevel::kInfo, event.text);
     });

@@ -11,8 +11,8 @@
 #include "cluster/agent.h"
 #include "net/mailbox.h"
 #include "node/bus/datagram_port.h"
-#include "node/bus/knocker.h"
-#include "node/bus/pulse.h"
+#include "node/bus/port_prober.h"
+#include "node/bus/watchdog.h"
 #include "node/folder.h"
 #include "node/settings/settings.h"
 #include "node/worker.h"
@@ -34,7 +34,7 @@ class Bus {
   // The answer comes as news.
   void request(cluster::RequestId id, std::string verb, std::string json);
   // Shows that the data loop is turning. Call it several times in each stall timeout.
-  void beat(Instant now) { pulse_.beat(now); }
+  void beat(Instant now) { watchdog_.beat(now); }
   // Ends this node's part in the cluster. The port stays open, so that peers see silence and not a crash.
   void silence();
 
@@ -47,7 +47,7 @@ class Bus {
   void carry_out(cluster::Output output, Instant now);
   void save(const cluster::Files& files);
 
-  Pulse pulse_;
+  Watchdog watchdog_;
   BusStats& stats_;
   net::Mailbox<BusNews>& news_;
   TwinFile map_file_;
@@ -57,7 +57,7 @@ class Bus {
   net::Mailbox<Task> tasks_{loop_};
   cluster::Agent agent_;
   DatagramPort port_;
-  Knocker knocker_;
+  PortProber port_prober_;
   bool stuck_ = false;
   std::atomic<bool> silenced_ = false;
   mutable std::mutex agent_stats_mutex_;

@@ -14,8 +14,8 @@ constexpr int kSocketBufferBytes = 4 << 20;
 constexpr unsigned kBatch = 16;
 constexpr unsigned kBatchesPerTurn = 32;
 constexpr int kSendAttempts = 4;
-constexpr std::size_t kMostPeers = 16384;
-constexpr std::size_t kLargestDatagram = cluster::kMaxDatagram + Seal::kOverhead;
+constexpr std::size_t kMaxPeers = 16384;
+constexpr std::size_t kLargestDatagram = cluster::kMaxDatagram + DatagramAuth::kOverhead;
 
 }  // namespace
 
@@ -26,7 +26,7 @@ DatagramPort::DatagramPort(net::Loop& loop, os::Fd socket, std::string_view secr
                 if ((ready & EPOLLERR) != 0) read_refusals();
                 if ((ready & EPOLLIN) != 0) receive_some();
               }),
-      seal_(secret, run.value),
+      auth_(secret, run.value),
       resolver_(resolver),
       stats_(stats),
       events_(std::move(events)) {
@@ -37,7 +37,7 @@ DatagramPort::DatagramPort(net::Loop& loop, os::Fd socket, std::string_view secr
 }
 
 DatagramPort::Peer& DatagramPort::peer_at(const os::Endpoint& endpoint) {
-  if (peers_.size() >= kMostPeers) peers_.clear();
+  if (peers_.size() >= kMaxPeers) peers_.clear();
   return peers_[absl::string_view(reinterpret_cast<const char*>(endpoint.get()), endpoint.size())];
 }
 
@@ -48,11 +48,11 @@ void DatagramPort::send(const cluster::Datagram& datagram, Instant now) {
   Peer& peer = peer_at(*endpoint);
   if (std::ranges::find(peer.spellings, to) == peer.spellings.end()) peer.spellings.push_back(to);
   if (run && std::exchange(peer.run, run) != run) peer.name = run.value;
-  transmit(*endpoint, seal_.close(peer.name, payload, now));
+  transmit(*endpoint, auth_.close(peer.name, payload, now));
   if (run) return;
   // A seed's name may stand for many nodes, and its first address be a dead one's or this node's own.
   for (const os::Endpoint& other : resolver_.others(to.bus()))
-    transmit(other, seal_.close(peer_at(other).name, payload, now));
+    transmit(other, auth_.close(peer_at(other).name, payload, now));
 }
 
 // The kernel reports an earlier datagram's refusal by failing the next call, whoever that is for.
@@ -93,9 +93,10 @@ void DatagramPort::handle(const os::Endpoint& from, std::string_view datagram) {
   stats_.bytes_received += datagram.size();
   const Instant now = os::now();
   Address sender = from.address();
-  const Seal::Opened opened = sender.port > kBusPortOffset ? seal_.open(datagram, now) : Seal::Opened{};
+  const DatagramAuth::Opened opened =
+      sender.port > kBusPortOffset ? auth_.open(datagram, now) : DatagramAuth::Opened{};
   switch (opened.verdict) {
-    using enum Seal::Opened::Verdict;
+    using enum DatagramAuth::Opened::Verdict;
     case kRejected:
       stats_.datagrams_rejected += 1;
       return;
@@ -103,7 +104,7 @@ void DatagramPort::handle(const os::Endpoint& from, std::string_view datagram) {
       return transmit(from, opened.bounce);
     case kReturned:
       peer_at(from).name = opened.sender;
-      return transmit(from, seal_.close(opened.sender, opened.payload, now));
+      return transmit(from, auth_.close(opened.sender, opened.payload, now));
     case kFresh:
       peer_at(from).name = opened.sender;
       sender.port -= kBusPortOffset;

@@ -9,7 +9,7 @@
 #include "cluster/output.h"
 #include "net/loop.h"
 #include "net/resolver.h"
-#include "node/bus/seal.h"
+#include "node/bus/datagram_auth.h"
 #include "node/stats.h"
 
 namespace quorate::node {
@@ -30,7 +30,7 @@ class DatagramPort {
 
  private:
   struct Peer {
-    Seal::Name name = 0;
+    DatagramAuth::Name name = 0;
     RunId run;                       // As senders last had it.
     std::vector<Address> spellings;  // How senders have named it.
   };
@@ -42,7 +42,7 @@ class DatagramPort {
   void read_refusals();
 
   net::ReadWatch socket_;
-  Seal seal_;
+  DatagramAuth auth_;
   net::Resolver& resolver_;
   BusStats& stats_;
   Events events_;

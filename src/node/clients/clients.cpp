@@ -9,7 +9,7 @@
 namespace quorate::node {
 namespace {
 
-constexpr std::size_t kMostReservedDescriptors = 1024;  // For links, knocks and files.
+constexpr std::size_t kMaxReservedDescriptors = 1024;  // For links, knocks and files.
 constexpr Duration kTimeToAuthenticate = 60s;
 
 }  // namespace
@@ -18,7 +18,7 @@ Clients::Clients(commands::Executor& executor, const Settings& settings, Stats& 
     : executor_(executor), settings_(settings), stats_(stats), descriptors_(os::raise_descriptor_limit()) {}
 
 std::size_t Clients::limit() const {
-  return std::min(settings_.maxclients, descriptors_ - std::min(descriptors_ / 4, kMostReservedDescriptors));
+  return std::min(settings_.maxclients, descriptors_ - std::min(descriptors_ / 4, kMaxReservedDescriptors));
 }
 
 void Clients::add(std::unique_ptr<Connection> client, Instant now) {

@@ -16,7 +16,7 @@ using Status = resp::RequestParser::Status;
 constexpr std::size_t kInputPerTurn = 128 << 10;
 constexpr std::size_t kLargestPreview = 512;
 constexpr std::size_t kLargestBrief = 512;
-constexpr std::size_t kMostTimedTogether = 8;
+constexpr std::size_t kMaxTimedTogether = 8;
 constexpr Duration kTimePerClient = 1ms;
 // Past this, other clients wait for the next turn, so that slow commands cannot add up to a stall.
 constexpr Duration kTimePerTurn = 10ms;
@@ -35,8 +35,9 @@ void Connection::on_preview(std::string_view bytes) { dispatcher.on_preview(*thi
 void Connection::on_end_of_input() { dispatcher.on_end_of_input(*this); }
 void Connection::on_broken() { dispatcher.on_broken(*this); }
 
-Dispatcher::Dispatcher(const Settings& settings, commands::Executor& executor, replication::Replica& replica,
-                       Router& router, Clients& clients, SlowLog& slow_log, Stats& stats)
+Dispatcher::Dispatcher(const Settings& settings, commands::Executor& executor,
+                       replication::ShardCopy& replica, Router& router, Clients& clients, SlowLog& slow_log,
+                       Stats& stats)
     : settings_(settings),
       executor_(executor),
       replica_(replica),
@@ -111,7 +112,7 @@ std::size_t Dispatcher::run_requests(Connection& client, std::string_view input)
     }
     for (std::size_t i = 0; i < count; ++i) {
       timed_with_next_ = i + 1 < count && prepared_[i + 1].command == prepared_[i].command &&
-                         (i + 1) % kMostTimedTogether != 0 && requests_[i].size <= kLargestBrief;
+                         (i + 1) % kMaxTimedTogether != 0 && requests_[i].size <= kLargestBrief;
       if (now_ >= yield_at || consumed >= kInputPerTurn) [[unlikely]] {
         wait(client, State::kYielded);
       } else if (requests_[i].args.empty() || run(client, prepared_[i])) {
@@ -139,7 +140,7 @@ Gate Dispatcher::ask_gate(const commands::Need& need) {
 }
 
 bool Dispatcher::run(Connection& client, const Prepared& request) {
-  if (client.unsent() > kMostUnsent && client.state == State::kRunning && !client.blocked) [[unlikely]] {
+  if (client.unsent() > kMaxUnsent && client.state == State::kRunning && !client.blocked) [[unlikely]] {
     wait(client, State::kCongested);
     return false;
   }

@@ -10,13 +10,13 @@
 #include "node/clients/held_replies.h"
 #include "node/clients/router.h"
 #include "node/clients/slow_log.h"
-#include "replication/replica.h"
+#include "replication/shard_copy.h"
 
 namespace quorate::node {
 
 class Dispatcher {
  public:
-  Dispatcher(const Settings& settings, commands::Executor& executor, replication::Replica& replica,
+  Dispatcher(const Settings& settings, commands::Executor& executor, replication::ShardCopy& replica,
              Router& router, Clients& clients, SlowLog& slow_log, Stats& stats);
 
   // From connections.
@@ -63,7 +63,7 @@ class Dispatcher {
   // How many requests of a pipeline are parsed, and their keys prefetched, before the first one runs.
   static constexpr std::size_t kBatch = 32;
   // A client with this much output unsent runs nothing more until some has left.
-  static constexpr std::size_t kMostUnsent = 1 << 20;
+  static constexpr std::size_t kMaxUnsent = 1 << 20;
   // A client that has closed its end may still be reading, but more likely it has given up.
   static constexpr Duration kHoldAfterEndOfInput = 100ms;
   static constexpr replication::Round kNoWriteYet{UINT64_MAX};
@@ -100,7 +100,7 @@ class Dispatcher {
 
   const Settings& settings_;
   commands::Executor& executor_;
-  replication::Replica& replica_;
+  replication::ShardCopy& replica_;
   Router& router_;
   Clients& clients_;
   SlowLog& slow_log_;

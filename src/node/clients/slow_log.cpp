@@ -8,9 +8,9 @@
 namespace quorate::node {
 namespace {
 
-constexpr std::size_t kMostArguments = 32;
+constexpr std::size_t kMaxArguments = 32;
 constexpr std::size_t kLongestArgument = 128;
-constexpr std::size_t kMostSpikes = 160;
+constexpr std::size_t kMaxSpikes = 160;
 
 std::string shortened(std::string_view argument) {
   if (argument.size() <= kLongestArgument) return std::string(argument);
@@ -28,7 +28,7 @@ void SlowLog::add(const Connection& client, const commands::Prepared& request, D
               os::Endpoint::peer_of(client.fd()).address().text(),
               client.name};
   const std::size_t count = request.args.size();
-  const std::size_t shown = count > kMostArguments ? kMostArguments - 1 : count;
+  const std::size_t shown = count > kMaxArguments ? kMaxArguments - 1 : count;
   const std::size_t name_words = request.command->name.find('|') == std::string_view::npos ? 1 : 2;
   for (std::size_t i = 0; i < shown; ++i) {
     const bool secret = i >= name_words && request.command->has(commands::kSecret);
@@ -36,7 +36,7 @@ void SlowLog::add(const Connection& client, const commands::Prepared& request, D
   }
   if (shown < count) entry.arguments.push_back(fmt::format("... ({} more arguments)", count - shown));
   spikes[entry.unix_seconds] = std::max(spikes[entry.unix_seconds], took);
-  if (spikes.size() > kMostSpikes) spikes.erase(spikes.begin());
+  if (spikes.size() > kMaxSpikes) spikes.erase(spikes.begin());
   entries.push_front(std::move(entry));
   while (entries.size() > settings_.slowlog_max_len) entries.pop_back();
 }

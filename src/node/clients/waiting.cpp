@@ -95,7 +95,7 @@ Instant Dispatcher::pass_over_waiting() {
 std::optional<Instant> Dispatcher::poll(Connection& client) {
   switch (client.state) {
     case State::kCongested:
-      return client.unsent() > kMostUnsent ? std::optional(kNever) : std::nullopt;
+      return client.unsent() > kMaxUnsent ? std::optional(kNever) : std::nullopt;
     case State::kParked: {
       const Gate gate = ask_gate(client.need);
       const Instant deadline = gate == Gate::kOpen ? now_ : hold_deadline(client, gate, client.need);

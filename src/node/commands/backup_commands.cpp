@@ -19,7 +19,7 @@ void needs(Executor&, const Session&, Args, Need& need) {
 
 // The reply waits for its round like any read, so what it carries is confirmed.
 void export_entries(Call& call) {
-  replication::Replica& replica = server_of(call).replica;
+  replication::ShardCopy& replica = server_of(call).replica;
   std::shared_ptr<replication::Export>& source = client_of(call).extras().export_source;
   if (!source) source = replica.begin_export();
   std::string entries;

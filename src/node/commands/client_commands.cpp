@@ -77,13 +77,13 @@ Filter read_filter(const Call& call, std::size_t& index) {
 
 // The clients that pass the filters from argument 2 on, oldest first.
 std::optional<std::vector<Connection*>> select(const Call& call, bool skip_caller) {
-  constexpr std::size_t kMostFilters = 16;
+  constexpr std::size_t kMaxFilters = 16;
   std::vector<Filter> filters;
   for (std::size_t i = 2; i < call.size();) {
     if (call.is(i, "skipme") && i + 1 < call.size() && (call.is(i + 1, "yes") || call.is(i + 1, "no"))) {
       skip_caller = call.is(i + 1, "yes");
       i += 2;
-    } else if (filters.size() == kMostFilters) {
+    } else if (filters.size() == kMaxFilters) {
       return call.fail(kSyntaxError), std::nullopt;
     } else if (!filters.emplace_back(read_filter(call, i))) {
       return std::nullopt;

@@ -15,7 +15,7 @@ std::optional<Instant> deadline_at(const Call& call, std::size_t index) {
   return *millis == 0 || *millis > kForever ? kNever : os::now() + std::chrono::milliseconds(*millis);
 }
 
-std::int64_t replicas_in_sync(const replication::Replica& replica) {
+std::int64_t replicas_in_sync(const replication::ShardCopy& replica) {
   return replica.leading() ? static_cast<std::int64_t>(replica.view()->in_sync.size()) - 1 : 0;
 }
 
@@ -25,7 +25,7 @@ void wait(Call& call) {
   const auto wanted = call.integer(1);
   const auto deadline = wanted ? deadline_at(call, 2) : std::nullopt;
   if (!deadline) return;
-  const replication::Replica& replica = server_of(call).replica;
+  const replication::ShardCopy& replica = server_of(call).replica;
   if (!replica.leading()) return call.fail("ERR WAIT cannot be used with replica instances.");
   answer_when(call,
               [&replica, &client = client_of(call), wanted = *wanted, deadline = *deadline,
@@ -44,7 +44,7 @@ void waitaof(Call& call) {
   const auto wanted = local ? call.non_negative(2) : std::nullopt;
   const auto deadline = wanted ? deadline_at(call, 3) : std::nullopt;
   if (!deadline) return;
-  replication::Replica& replica = server_of(call).replica;
+  replication::ShardCopy& replica = server_of(call).replica;
   if (!replica.leading()) return call.fail("ERR WAITAOF cannot be used with replica instances.");
   // Inside a transaction, what it has written is not in the stream yet, so nothing can be promised.
   const Offset target = call.may_block ? replica.request_sync() : Offset{UINT64_MAX};

@@ -14,7 +14,7 @@ void PeerEvents::ask_own(std::int64_t since_us, OnAnswer on_answer) {
 }
 
 void PeerEvents::ask(const Address& peer, std::int64_t since_us, OnAnswer on_answer) {
-  if (questions_.size() == kMostQuestions) on_link_closed(questions_.begin()->first);
+  if (questions_.size() == kMaxQuestions) on_link_closed(questions_.begin()->first);
   const LinkId link = server_.links.connect(peer, Purpose::kEvents);
   std::string question;
   ByteWriter(question).fixed(since_us);

@@ -23,7 +23,7 @@ class PeerEvents final : LinkUser {
   void ask(const Address& peer, std::int64_t since_us, OnAnswer on_answer);
 
  private:
-  static constexpr std::size_t kMostQuestions = 64;
+  static constexpr std::size_t kMaxQuestions = 64;
 
   std::size_t on_link_input(LinkId link, std::string_view bytes) override;
   void on_link_closed(LinkId link) override { conclude(link, {.text = "that node does not answer"}); }

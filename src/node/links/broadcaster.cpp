@@ -9,7 +9,7 @@
 namespace quorate::node {
 namespace {
 
-constexpr std::size_t kMostUnsent = 32 << 20;
+constexpr std::size_t kMaxUnsent = 32 << 20;
 constexpr Duration kRedialAfter = 100ms;
 
 struct Want {
@@ -81,7 +81,7 @@ void Broadcaster::send(LinkId link, std::string_view frame) {
 void Broadcaster::publish(std::string_view channel, std::string_view message) {
   const Uplink* const uplink = uplink_to(hub_of(channel));
   if (uplink == nullptr) return;
-  if (links_.unsent(uplink->link) < kMostUnsent)
+  if (links_.unsent(uplink->link) < kMaxUnsent)
     return send(uplink->link, encoded(Frame(Message{channel, message})));
   ++stats_.broadcasts_dropped;
 }
@@ -146,7 +146,7 @@ void Broadcaster::forward(LinkId from, std::string_view channel, std::string_vie
   }
   receivers.erase(from);  // It has served its own subscribers.
   for (const LinkId receiver : receivers) {
-    if (links_.unsent(receiver) < kMostUnsent) {
+    if (links_.unsent(receiver) < kMaxUnsent) {
       send(receiver, frame);
     } else {
       ++stats_.broadcasts_dropped;

@@ -23,7 +23,7 @@ static_assert(sizeof(Hello) == 32);
 
 constexpr Duration kHandshakeTime = 3s;
 constexpr auto kKeepAlive = 15s;
-constexpr std::size_t kMostUnproven = 2048;
+constexpr std::size_t kMaxUnproven = 2048;
 constexpr Duration kRedialStandbyAfter = 300ms;
 constexpr Duration kLogRejectionsEvery = 10s;
 
@@ -134,7 +134,7 @@ Links::Link* Links::find(LinkId id) const {
 }
 
 void Links::accept(os::Fd socket) {
-  if (unproven_.size() >= kMostUnproven) return;
+  if (unproven_.size() >= kMaxUnproven) return;
   os::keep_alive(socket.get(), kKeepAlive);
   add().open(std::move(socket), tls_ != nullptr ? tls_->accept(true) : nullptr);
 }

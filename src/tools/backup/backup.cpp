@@ -13,7 +13,7 @@ namespace {
 
 constexpr int kRequestsInFlight = 4;
 // A shard that fails over is saved again from its start, a few times at most.
-constexpr int kMostTries = 4;
+constexpr int kMaxTries = 4;
 constexpr Duration kFailoverPatience = 15s;
 
 const client::Command kExport{"QUORATE", "EXPORT"};
@@ -66,7 +66,7 @@ void back_up(const BackupJob& job, BackupProgress& progress) {
       } catch (const std::system_error&) {
         throw;
       } catch (const std::runtime_error&) {
-        if (tries == kMostTries) throw;
+        if (tries == kMaxTries) throw;
       }
     }
     ++progress.shards_done;

@@ -10,7 +10,7 @@ namespace {
 using tools::Json;
 
 constexpr Duration kTimeout = 2s;
-constexpr std::size_t kMostNotes = 12;  // From one round of collecting.
+constexpr std::size_t kMaxNotes = 12;  // From one round of collecting.
 
 bool one_of(const Json& text, std::initializer_list<const char*> choices) {
   return std::ranges::any_of(choices, [&](const char* choice) { return text == choice; });
@@ -131,8 +131,8 @@ void Inspector::collect_events(const Nodes& nodes) {
   std::size_t shown = 0;
   for (const auto& [micros, text] : notes) {
     const Instant time = timeline_.from_unix_micros(micros);
-    if (shown++ == kMostNotes)
-      return timeline_.note_at(time, fmt::format("  and {} more", notes.size() - kMostNotes));
+    if (shown++ == kMaxNotes)
+      return timeline_.note_at(time, fmt::format("  and {} more", notes.size() - kMaxNotes));
     timeline_.note_at(time, text);
   }
 }

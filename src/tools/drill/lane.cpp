@@ -12,9 +12,9 @@ using check::Outcome;
 
 // The search for an order grows factorially with an object's open writes, so these bound it. An object that
 // reaches a limit is replaced, and from then on only read.
-constexpr unsigned kMostOpenWrites = 5;
-constexpr unsigned kMostUnknownWrites = 3;
-constexpr unsigned kMostAnswers = 150;
+constexpr unsigned kMaxOpenWrites = 5;
+constexpr unsigned kMaxUnknownWrites = 3;
+constexpr unsigned kMaxAnswers = 150;
 constexpr std::size_t kLedgerSize = 500;
 
 std::string tag_for(Slot slot) {
@@ -56,11 +56,11 @@ Operation Lane::next_operation(std::uint64_t turn, Random& random) {
     return instantiate(old, objects_[old].workload->reads[0], false, random);
   }
   std::size_t& active = active_[turn % active_.size()];
-  if (objects_[active].unknown >= kMostUnknownWrites || objects_[active].answered >= kMostAnswers) {
+  if (objects_[active].unknown >= kMaxUnknownWrites || objects_[active].answered >= kMaxAnswers) {
     active = add_object(objects_[active].workload);
   }
   const Object& object = objects_[active];
-  const bool writes = object.writing + object.unknown < kMostOpenWrites && random.chance(0.6);
+  const bool writes = object.writing + object.unknown < kMaxOpenWrites && random.chance(0.6);
   const auto& patterns = writes ? object.workload->writes : object.workload->reads;
   return instantiate(active, patterns[random.below(patterns.size())], writes, random);
 }

@@ -15,7 +15,7 @@ namespace {
 using Role = LaneClient::Role;
 
 constexpr Duration kClosingPatience = 15s;
-constexpr std::size_t kMostConnections = 12;  // Of one client.
+constexpr std::size_t kMaxConnections = 12;  // Of one client.
 constexpr std::size_t kSpareDescriptors = 200;
 
 // A slot near each end of what each primary serves, so that a resharding moves some lanes and not others.
@@ -53,7 +53,7 @@ Load::Load(const client::SlotMap& map, std::vector<Address> nodes, const client:
   const std::size_t limit = os::raise_descriptor_limit();
   const std::size_t free = limit - std::min(limit, context_.nodes.size() + kSpareDescriptors);
   context_.connections_each =
-      std::clamp<std::size_t>(free / (lanes_.size() * (2 + 2 * options.clients)), 2, kMostConnections);
+      std::clamp<std::size_t>(free / (lanes_.size() * (2 + 2 * options.clients)), 2, kMaxConnections);
 
   const Duration interval =
       std::max<Duration>(Duration(1s) * lanes_.size() * options.clients / options.rate, 1us);

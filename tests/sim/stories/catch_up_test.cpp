@@ -11,7 +11,7 @@ STORY(CatchUp, ACopyGainsOnWritersThatSaturateTheShard) {
   plan.replication.frame_bytes = 64;
   Story story(plan);
   const NodeNumber primary = story.primary(0);
-  const NodeNumber away = story.heir(0);
+  const NodeNumber away = story.candidate(0);
   const auto write_until = [&](const std::function<bool()>& done, Duration limit) {
     const auto write = [&] {
       story.process(primary)->submit({story.key_of(0), true});

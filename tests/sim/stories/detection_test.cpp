@@ -7,7 +7,7 @@ namespace {
 
 // The packets that cross the network in the three seconds after the loss, routine probes included. Addressing
 // each voter directly takes two to four times as many, and misses both times.
-STORY(Couriers, KeepARackLossWithinASlowNetwork) {
+STORY(Relays, KeepARackLossWithinASlowNetwork) {
   for (const Loss loss : {Loss::kKill, Loss::kPause}) {
     const Aftermath aftermath = lose_a_rack({.loss = loss, .capacity = {20'000}, .latency = 5ms});
     SCOPED_TRACE(aftermath.summary());
@@ -19,7 +19,7 @@ STORY(Couriers, KeepARackLossWithinASlowNetwork) {
   }
 }
 
-STORY(Couriers, ThatDieOnlyDelayAnElection) {
+STORY(Relays, ThatDieOnlyDelayAnElection) {
   Story story({.shards = 31, .racks = 3, .nodes_per_host = 11, .keys_per_shard = 1});
   story.run_for(2s);
   for (unsigned shard = 0; shard < 15; ++shard) story.kill(story.primary(shard));
@@ -32,7 +32,7 @@ unsigned checks_during_false_alarm(const Plan& plan) {
   Story story(plan);
   story.run_for(2s);
   const NodeNumber suspect = story.primary(0);
-  story.network.impair({suspect}, {story.heir(0)}, {.packets = kDatagrams});
+  story.network.impair({suspect}, {story.candidate(0)}, {.packets = kDatagrams});
   unsigned count = 0;
   story.drop<cluster::Check>([&](NodeNumber, NodeNumber, const auto&) {
     ++count;
@@ -44,7 +44,7 @@ unsigned checks_during_false_alarm(const Plan& plan) {
   return count;
 }
 
-STORY(Jury, SparesTheRollASuspicionThatKeepsProvingFalse) {
+STORY(Sample, SparesTheRollASuspicionThatKeepsProvingFalse) {
   Plan plan{.shards = 60, .keys_per_shard = 1};
   // Each end asks the whole roll once, and then eight voters every 300 ms or so.
   EXPECT_LT(checks_during_false_alarm(plan), 2 * (60 + 9 * 8));
@@ -52,7 +52,7 @@ STORY(Jury, SparesTheRollASuspicionThatKeepsProvingFalse) {
   EXPECT_GT(checks_during_false_alarm(plan), 2 * 5 * 59);
 }
 
-STORY(Jury, PassesOnAStrangersTrueSuspicion) {
+STORY(Sample, PassesOnAStrangersTrueSuspicion) {
   Story story({.shards = 30, .spares = 1, .keys_per_shard = 1});
   story.run_for(2s);
   const Nodes spares = story.nodes([&](NodeNumber node) {
@@ -64,7 +64,7 @@ STORY(Jury, PassesOnAStrangersTrueSuspicion) {
   EXPECT_TRUE(story.run_until([&] { return story.events("fail") > 0; }, 5s));
 }
 
-STORY(Witnesses, WaitLongerWhileSuspectsAreSlowToAnswer) {
+STORY(IndirectProbers, WaitLongerWhileSuspectsAreSlowToAnswer) {
   Story story({.shards = 5});
   const auto stall_past_suspicion = [&](unsigned shard, Duration length) {
     Process* primary = story.process(story.primary(shard));
@@ -87,9 +87,9 @@ STORY(EarlyBallot, ClaimsNothingWithoutAFail) {
   Story story({.shards = 5});
   story.run_for(2s);
   const Epoch epoch = story.record(0).epoch;
-  story.network.impair({story.primary(0)}, {story.heir(0)}, {.packets = kDatagrams});
+  story.network.impair({story.primary(0)}, {story.candidate(0)}, {.packets = kDatagrams});
   unsigned requests = 0;
-  story.drop<cluster::VoteRequest>([&](NodeNumber, NodeNumber, const auto&) { return ++requests == 0; });
+  story.drop<cluster::Prepare>([&](NodeNumber, NodeNumber, const auto&) { return ++requests == 0; });
   story.run_for(3s);
   EXPECT_GT(requests, 0);
   EXPECT_EQ(story.record(0).epoch, epoch);

@@ -51,14 +51,14 @@ STORY(Bus, ItsCostIsFlatAndItRaisesNoFalseFail) {
 
 STORY(HandOver, AskedTwiceUnderLoadItHappensOnceInMilliseconds) {
   Story story({.command_gap = 1ms});
-  const NodeNumber heir = story.heir(0);
-  story.process(heir)->request("FAILOVER", "", nullptr);
+  const NodeNumber candidate = story.candidate(0);
+  story.process(candidate)->request("FAILOVER", "", nullptr);
   const Instant asked = story.now();
 
-  EXPECT_TRUE(ask(story, heir, "FAILOVER").ok);
+  EXPECT_TRUE(ask(story, candidate, "FAILOVER").ok);
   story.outage();
   EXPECT_LT(story.now() - asked, 50ms);
-  EXPECT_EQ(story.primary(0), heir);
+  EXPECT_EQ(story.primary(0), candidate);
   EXPECT_EQ(story.copies(0).size(), 3);
   EXPECT_EQ(story.events("take-over"), 1);
   EXPECT_EQ(story.history.writes_in_doubt(), 0);
@@ -95,9 +95,9 @@ STORY(ColdStart, OneReplicaOfEachShardMayHaveABadFolder) {
   for (const NodeNumber node : story.all()) story.back_up(node);
   story.run_for(3s);
   for (const NodeNumber node : story.all()) story.kill(node);
-  story.damage(story.heir(0), Damage::kOlder);
-  story.damage(story.heir(1), Damage::kCorrupt);
-  story.damage(story.heir(2), Damage::kEmpty);
+  story.damage(story.candidate(0), Damage::kOlder);
+  story.damage(story.candidate(1), Damage::kCorrupt);
+  story.damage(story.candidate(2), Damage::kEmpty);
   story.heal();
 }
 
@@ -131,7 +131,7 @@ STORY(Moves, AFailureAtAnyStepLeavesOneOwnerWithAllTheData) {
     for (const int victim : {kSource, kTarget, kAsked}) {
       for (const bool killed : {true, false}) {
         Story story({.spares = 3, .command_gap = 10ms});
-        const NodeNumber asked = story.heir(2);
+        const NodeNumber asked = story.candidate(2);
         ASSERT_TRUE(ask(story, asked, "RESHARD", R"({"shards": 4, "confirm": true})").ok);
         for (int step = 0; step < steps; ++step) story.await("move");
 

@@ -73,7 +73,7 @@ STORY(Recovery, ALargeRollFinishesARenewalThatACrashCutShort) {
 STORY(Recovery, RivalsLetASlowRenewalFinish) {
   Story story({.shards = 30, .replicas = 0, .racks = 7, .keys_per_shard = 1, .command_gap = 1s});
   std::map<NodeNumber, Instant> next_answer;
-  story.drop<cluster::Sealed>([&](NodeNumber, NodeNumber to, const auto&) {
+  story.drop<cluster::RenewalPromise>([&](NodeNumber, NodeNumber to, const auto&) {
     if (story.now() < next_answer[to]) return true;
     next_answer[to] = story.now() + 100ms;
     return false;
@@ -98,13 +98,13 @@ STORY(Recovery, OldNewsNeitherForgetsANewNodeNorSeatsTheDeadOne) {
   story.start(spare);
   story.run_for(3s);
   story.kill(spare);
-  story.kill(story.heir(0));
+  story.kill(story.candidate(0));
   story.run_for(10s);
 
   const cluster::Map& map = story.process(story.primary(0))->agent().map();
   EXPECT_TRUE(map.node(dead)->alive());
   EXPECT_FALSE(map.roll().seat_of(dead));
-  EXPECT_EQ(map.node(story.machine(spare).folder.id)->standing, cluster::NodeEntry::Standing::kFailed);
+  EXPECT_EQ(map.node(story.machine(spare).folder.id)->liveness, cluster::NodeEntry::Liveness::kFailed);
   story.heal();
 }
 
@@ -183,7 +183,7 @@ STORY(Recovery, ANewShardOutlivesAFounderThatIsNotYetOnDisk) {
 
 STORY(Recovery, AReplicaWhoseDiskFailsIsDroppedBeforeItHoldsUpWrites) {
   Story story({.command_gap = 5ms});
-  story.set_disk(story.heir(0), DiskTrouble::kFull, story.plan.sync_time);
+  story.set_disk(story.candidate(0), DiskTrouble::kFull, story.plan.sync_time);
   EXPECT_TRUE(story.run_until([&] { return story.copies(0).size() == 2; }, 200ms));
   story.run_for(10s);
   EXPECT_EQ(story.copies(0).size(), 2);
@@ -221,7 +221,7 @@ STORY(Recovery, AHandOverDoesNotHoldBackAnEviction) {
 
 STORY(Recovery, AnEmptyNodeAtALostOnesAddressIsPutToWorkAtOnce) {
   Story story({});
-  const NodeNumber node = story.heir(0);
+  const NodeNumber node = story.candidate(0);
   story.kill(node);
   story.damage(node, Damage::kEmpty);
   story.run_for(200ms);

@@ -36,7 +36,7 @@ void an_admission_outlasts_another_ballot() {
 
   story.network.impair({copies[0]}, {joiner}, {kLinkPackets});
   for (Socket* socket : story.process(joiner)->data().sockets()) socket->reset(false);
-  story.network.impair({copies[0]}, story.all(), {Story::kinds<Vote>(), 0, 0, 300ms});
+  story.network.impair({copies[0]}, story.all(), {Story::kinds<Promise>(), 0, 0, 300ms});
   story.network.mend(no_claims);
   story.await("evict");
   story.write(copies[0], 0);
@@ -49,7 +49,7 @@ void a_hand_over_under_load_drops_no_copy() {
   const NodeNumber primary = story.primary(0);
   for (Duration at{}; at < 20ms; at += 500us)
     story.stage.after(at, [&] { story.process(primary)->submit({story.key_of(0), true}); });
-  ask(story, story.heir(0), "FAILOVER");
+  ask(story, story.candidate(0), "FAILOVER");
   story.run_for(100ms);
   if (story.events("evict") > 0) throw Violation{"a hand-over dropped a copy", ""};
 }
@@ -89,10 +89,10 @@ void an_eviction_is_known_only_to_the_old_voters() {
   story.await("evict");
   story.run_for(500ms);
 
-  const auto no_votes = story.network.impair(story.all(), story.all(), {Story::kinds<VoteRequest>()});
+  const auto no_votes = story.network.impair(story.all(), story.all(), {Story::kinds<Prepare>()});
   story.kill(copies[0]);
   story.await("renewal");
-  story.network.impair({copies[2]}, story.all(), {Story::kinds<VoteRequest>()});
+  story.network.impair({copies[2]}, story.all(), {Story::kinds<Prepare>()});
   story.network.mend(no_votes);
   story.run_for(3s);
   story.heal();
@@ -104,12 +104,12 @@ void a_primary_claims_after_its_heir_has_won() {
   keep_records_secret(story);
   story.network.impair(story.all(), story.all(), {Story::kinds<PreVote, Assign>()});
   story.network.impair({copies[0]}, {copies[1]}, {kLinkPackets});
-  const auto no_claims = story.network.impair({copies[0]}, story.all(), {Story::kinds<Claim>()});
-  const auto no_heir = story.network.impair({copies[1]}, story.all(), {Story::kinds<VoteRequest>()});
+  const auto no_claims = story.network.impair({copies[0]}, story.all(), {Story::kinds<Accept>()});
+  const auto no_candidate = story.network.impair({copies[1]}, story.all(), {Story::kinds<Prepare>()});
   story.run_for(6s);
 
   const auto away = story.network.impair({copies[0]}, story.all(), {});
-  story.network.mend(no_heir);
+  story.network.mend(no_candidate);
   story.await("take-over");
   story.run_for(500ms);
   story.network.mend(away);
@@ -124,10 +124,10 @@ void votes_for_an_earlier_run_arrive_late() {
   std::vector<std::pair<NodeNumber, std::string>> votes;
   story.filter = [&](NodeNumber from, NodeNumber, std::string_view bytes) {
     const Message message = message_in(bytes);
-    if (std::holds_alternative<Vote>(message)) votes.emplace_back(from, bytes);
+    if (std::holds_alternative<Promise>(message)) votes.emplace_back(from, bytes);
     return !std::holds_alternative<News>(message) || std::get<News>(message).records.empty();
   };
-  story.network.impair(story.all(), story.all(), {Story::kinds<PreVote, Refusal, Assign>()});
+  story.network.impair(story.all(), story.all(), {Story::kinds<PreVote, Reject, Assign>()});
   story.kill(copies[1]);
   story.await("evict");
   story.kill(copies[0]);
@@ -189,16 +189,16 @@ void a_renewal_is_known_only_to_its_dead_driver() {
 void a_ballot_races_a_stalled_renewal() {
   Story story({.shards = 5});
   NodeNumber driver = kNobody;
-  story.drop<RenewalClaim>([&](NodeNumber from, NodeNumber, const RenewalClaim&) {
+  story.drop<RenewalAccept>([&](NodeNumber from, NodeNumber, const RenewalAccept&) {
     driver = from;
     return true;
   });
   story.kill(story.primary(4));
   story.run_until([&] { return driver != kNobody; }, 5s, 1ms);
   const auto stall =
-      story.network.impair(story.all(), story.all(), {Story::kinds<SealRequest, RenewalClaim>()});
+      story.network.impair(story.all(), story.all(), {Story::kinds<RenewalPrepare, RenewalAccept>()});
   keep_records_secret(story);
-  story.network.impair(story.all(), story.all(), {Story::kinds<Refusal>()});
+  story.network.impair(story.all(), story.all(), {Story::kinds<Reject>()});
 
   const Nodes copies = story.copies(driver == story.primary(0) ? 1 : 0);
   story.network.impair({copies[0]}, {copies[1]}, {kLinkPackets});
@@ -212,7 +212,7 @@ void a_ballot_races_a_stalled_renewal() {
 void two_sides_hold_different_rolls() {
   Story story({});
   const NodeNumber unseated = story.primary(2);
-  const Nodes behind{unseated, story.heir(1)};
+  const Nodes behind{unseated, story.candidate(1)};
   story.network.impair(behind, story.all(), {Story::kinds<Roll, Renewal>()});
   const auto away = story.network.impair({unseated}, story.all(), {});
   story.await("renewal");
@@ -256,7 +256,7 @@ void both_voters_of_an_eviction_lose_their_tables() {
   for (const NodeNumber node : story.all()) story.kill(node);
   for (const NodeNumber node : voters) story.damage(node, Damage::kNoTable);
   story.network.mend_all();
-  story.network.impair({copies[0]}, story.all(), {Story::kinds<VoteRequest>()}, true);
+  story.network.impair({copies[0]}, story.all(), {Story::kinds<Prepare>()}, true);
   for (const NodeNumber node : story.all_but({copies[2]})) story.start(node);
   story.run_for(10s);
 }

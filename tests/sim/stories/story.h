@@ -4,7 +4,7 @@
 
 #include <gmock/gmock.h>
 
-#include "cluster/bus/messages.h"
+#include "cluster/wire/messages.h"
 #include "sim/clients.h"
 #include "sim/health.h"
 #include "sim/operator.h"
@@ -20,7 +20,7 @@ class Story : public World {
   const cluster::Record& record(unsigned shard) const;
   Nodes copies(unsigned shard) const;
   NodeNumber primary(unsigned shard) const { return copies(shard).front(); }
-  NodeNumber heir(unsigned shard) const { return copies(shard).at(1); }
+  NodeNumber candidate(unsigned shard) const { return copies(shard).at(1); }
   Slot key_of(unsigned shard) const;
 
   Outcome write(NodeNumber node, unsigned shard) { return clients.call(node, {key_of(shard), true}); }

@@ -3,7 +3,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "cluster/bus/fragments.h"
+#include "cluster/wire/fragments.h"
 #include "unit/cluster/fleet.h"
 
 namespace quorate::cluster {
@@ -105,12 +105,14 @@ class AgentTest : public testing::Test {
     return found == sent_.end() ? nullptr : &std::get<Kind>(*found);
   }
 
-  Record record_in(std::uint64_t round) const {
+  Record record_in(std::uint64_t ballot_number) const {
     Record record = *agent_->map().record(ShardId(1));
-    record.epoch = make_epoch(round, ShardId(1));
+    record.epoch = make_epoch(ballot_number, ShardId(1));
     return record;
   }
-  VoteRequest request_in(std::uint64_t round) const { return {record_in(round).epoch, record_in(1).epoch}; }
+  Prepare request_in(std::uint64_t ballot_number) const {
+    return {record_in(ballot_number).epoch, record_in(1).epoch};
+  }
 
   const NodeEntry peer_ = entry_of(1, 3);
   const Instant now_{1s};
@@ -126,53 +128,53 @@ class AgentTest : public testing::Test {
 TEST_F(AgentTest, AVoteAndItsRepeatWaitForTheSync) {
   create();
   hear(request_in(5));
-  EXPECT_FALSE(sent<Vote>());
+  EXPECT_FALSE(sent<Promise>());
   hear(request_in(5));
-  EXPECT_FALSE(sent<Vote>());
+  EXPECT_FALSE(sent<Promise>());
   sync();
-  EXPECT_TRUE(sent<Vote>());
+  EXPECT_TRUE(sent<Promise>());
 }
 
 TEST_F(AgentTest, AVoteThatCannotBeSavedIsNeverSent) {
   create();
   hear(request_in(5));
   sync(false);
-  EXPECT_FALSE(sent<Vote>());
+  EXPECT_FALSE(sent<Promise>());
   hear(request_in(5));
-  EXPECT_FALSE(sent<Vote>());
+  EXPECT_FALSE(sent<Promise>());
   EXPECT_FALSE(agent_->map().node(id_of(0))->can_vote);
 }
 
 TEST_F(AgentTest, AVoterReturnsWhatItAcceptedAndRefusesLowerEpochs) {
   create();
-  hear(Claim{record_in(5)});
+  hear(Accept{record_in(5)});
   sync();
   EXPECT_TRUE(sent<Accepted>());
   hear(request_in(4));
-  EXPECT_EQ(sent<Refusal>()->voted, record_in(5).epoch);
+  EXPECT_EQ(sent<Reject>()->voted, record_in(5).epoch);
   hear(request_in(6));
   sync();
-  EXPECT_EQ(sent<Vote>()->accepted, record_in(5));
+  EXPECT_EQ(sent<Promise>()->accepted, record_in(5));
 }
 
 TEST_F(AgentTest, ARestartedVoterAnswersOnlyForARenewal) {
   create();
-  hear(Claim{record_in(5)});
+  hear(Accept{record_in(5)});
   sync();
   start();
   hear(request_in(6));
   sync();
-  EXPECT_FALSE(sent<Vote>());
-  hear(SealRequest{{1, RunId(1)}});
+  EXPECT_FALSE(sent<Promise>());
+  hear(RenewalPrepare{{1, RunId(1)}});
   sync();
-  EXPECT_EQ(sent<Sealed>()->voice, Tally::Voice::kRestarted);
-  EXPECT_EQ(sent<Sealed>()->accepted, std::vector{record_in(5)});
+  EXPECT_EQ(sent<RenewalPromise>()->voice, Tally::Voice::kRestarted);
+  EXPECT_EQ(sent<RenewalPromise>()->accepted, std::vector{record_in(5)});
 
   files_.table.reset();
   start();
-  hear(SealRequest{{2, RunId(1)}});
+  hear(RenewalPrepare{{2, RunId(1)}});
   sync();
-  EXPECT_EQ(sent<Sealed>()->voice, Tally::Voice::kDoubtful);
+  EXPECT_EQ(sent<RenewalPromise>()->voice, Tally::Voice::kDoubtful);
 }
 
 TEST_F(AgentTest, DataOnDiskOutranksASavedMapThatCallsTheNodeASpare) {
@@ -193,9 +195,9 @@ TEST_F(AgentTest, ANodeStaysOnAShardWhileItsClaimIsUnsettled) {
     return agent_->map().node(id_of(0))->shard;
   };
   ASSERT_EQ(form(7), ShardId(7));
-  hear(Vote{sent<VoteRequest>()->epoch, std::nullopt, agent_->map().node(id_of(0))->run});
+  hear(Promise{sent<Prepare>()->epoch, std::nullopt, agent_->map().node(id_of(0))->run});
   sync();
-  const Epoch claimed = sent<Claim>()->record.epoch;
+  const Epoch claimed = sent<Accept>()->record.epoch;
   EXPECT_EQ(form(8), ShardId(7));
   hear(Accepted{claimed});
   EXPECT_EQ(agent_->map().epoch(ShardId(7)), claimed);

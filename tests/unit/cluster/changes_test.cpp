@@ -1,4 +1,4 @@
-#include "cluster/shard/changes.h"
+#include "cluster/state/changes.h"
 
 #include "cluster/routing.h"
 #include "unit/cluster/fleet.h"
@@ -6,8 +6,8 @@
 namespace quorate::cluster {
 namespace {
 
-using replication::HoldId;
-using replication::Remnant;
+using replication::LogProof;
+using replication::PauseId;
 using testing::ElementsAre;
 
 class Changes : public testing::Test, public Fleet {
@@ -18,23 +18,23 @@ class Changes : public testing::Test, public Fleet {
     return take_over(map, record(0), node(number), next_epoch(0));
   }
 
-  void restart(unsigned number, Remnant remnant, std::uint64_t offset) {
+  void restart(unsigned number, LogProof log_proof, std::uint64_t offset) {
     edit(number, [&](NodeEntry& entry) {
-      remnant.copy = std::exchange(entry.copy, CopyId(9000 + number));
-      entry.holding = Holding{ShardId(0), {record(0).tenure, {offset}}, {remnant}};
+      log_proof.copy = std::exchange(entry.copy, CopyId(9000 + number));
+      entry.idle_data = IdleData{ShardId(0), {record(0).tenure, {offset}}, {log_proof}};
     });
   }
 
   // Whether the shard's primary had anything to choose.
-  bool step(std::uint16_t shard, const Wishes& wishes = {}) {
-    const auto change = change_as_primary(map, record(shard), wishes, next_epoch(shard));
+  bool step(std::uint16_t shard, const WantedChanges& wanted_changes = {}) {
+    const auto change = change_as_primary(map, record(shard), wanted_changes, next_epoch(shard));
     if (change) choose(change->record);
     return change.has_value();
   }
 
   unsigned routed_to(Slot slot) const { return make_routing(map)->owner(slot)->id.value; }
 
-  const Wishes kBegin{.begin_move = Move{MoveId(7), {0, 99}, ShardId(1)}};
+  const WantedChanges kBegin{.begin_move = Move{MoveId(7), {0, 99}, ShardId(1)}};
 };
 
 TEST_F(Changes, OnlyAnInSyncCopyTakesOverAndOnlyFromAPrimaryThatIsGone) {
@@ -69,7 +69,7 @@ TEST_F(Changes, ButOldNewsAccountsForNoCopy) {
   map.merge(map.tombstone_for(third));
   EXPECT_FALSE(stand(1));
 
-  third.version = next_life(third.version);
+  third.version = next_incarnation(third.version);
   third.run = RunId(1);
   third.copy = CopyId(1);
   map.merge(third);
@@ -81,11 +81,11 @@ TEST_F(Changes, ButOldNewsAccountsForNoCopy) {
 TEST_F(Changes, OrTheMarkThatItsLoneRecordNames) {
   Record lone = record(0);
   lone.in_sync.resize(1);
-  lone.alone = HoldId(2);
+  lone.alone = PauseId(2);
   choose(lone);
-  restart(0, {.alone = {HoldId(1)}}, 50);
+  restart(0, {.alone = {PauseId(1)}}, 50);
   EXPECT_FALSE(stand(0));
-  edit(0, [](NodeEntry& entry) { entry.holding->remnants[0].alone = {HoldId(2), HoldId(3)}; });
+  edit(0, [](NodeEntry& entry) { entry.idle_data->log_proofs[0].alone = {PauseId(2), PauseId(3)}; });
   EXPECT_TRUE(stand(0));
 }
 
@@ -141,7 +141,7 @@ TEST(Revive, NeverComesBackEmptyBesideASurvivorWithData) {
   fleet.fail(0);
   fleet.edit(1, [&](NodeEntry& entry) {
     entry.copy = CopyId(1);
-    entry.holding = Holding{ShardId(0), {fleet.record(0).tenure, {100}}};
+    entry.idle_data = IdleData{ShardId(0), {fleet.record(0).tenure, {100}}};
   });
   const auto may_revive = [&](unsigned node) {
     return revive(fleet.map, fleet.record(0), fleet.node(node), fleet.next_epoch(0)).has_value();

@@ -4,8 +4,8 @@
 #include <gmock/gmock.h>
 
 #include "cluster/healing/placement.h"
-#include "cluster/map.h"
-#include "cluster/voting/seating.h"
+#include "cluster/state/map.h"
+#include "cluster/state/seating.h"
 
 namespace quorate::cluster {
 
@@ -50,7 +50,9 @@ class Fleet {
 
   const NodeEntry& node(unsigned number) const { return *map.node(id_of(number)); }
   const Record& record(std::uint16_t shard) const { return *map.record(ShardId(shard)); }
-  Epoch next_epoch(std::uint16_t shard) const { return make_epoch(map.top_round() + 1, ShardId(shard)); }
+  Epoch next_epoch(std::uint16_t shard) const {
+    return make_epoch(map.top_ballot_number() + 1, ShardId(shard));
+  }
 
   template <typename Edit>
   void edit(unsigned number, Edit change) {
@@ -60,7 +62,7 @@ class Fleet {
     map.merge(entry);
     map.witness(entry.id, entry.run);
   }
-  void fail(unsigned number) { map.merge(node(number).with(NodeEntry::Standing::kFailed)); }
+  void fail(unsigned number) { map.merge(node(number).with(NodeEntry::Liveness::kFailed)); }
   void choose(Record record) {
     record.epoch = next_epoch(record.shard().value);
     map.merge(record);

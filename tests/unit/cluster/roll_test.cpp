@@ -1,6 +1,6 @@
-#include "cluster/roll.h"
+#include "cluster/state/roll.h"
 
-#include "cluster/voting/tally.h"
+#include "cluster/state/tally.h"
 #include "unit/cluster/fleet.h"
 
 namespace quorate::cluster {

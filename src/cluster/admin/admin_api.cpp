@@ -1,0 +1,153 @@
+#include "cluster/admin/admin_api.h"
+
+#include <fmt/format.h>
+
+#include <cctype>
+
+#include "cluster/admin/verbs.h"
+
+namespace quorate::cluster {
+namespace {
+
+constexpr std::size_t kMaxOpen = 1024;
+constexpr std::size_t kMaxRequestBytes = 4 << 20;
+constexpr int kMaxDepth = 8;
+constexpr Duration kFailoverLimit = 5s;
+constexpr int kTimeoutsOfDoubt = 10;
+
+Json parse_request(const std::string& text) {
+  if (text.empty()) return Json::object();
+  Json request = Json::parse(text, [](int depth, Json::parse_event_t, const Json&) {
+    if (depth > kMaxDepth) throw Refused("the argument is nested too deeply");
+    return true;
+  });
+  if (!request.is_object()) throw Refused("the argument must be a JSON object");
+  return request;
+}
+
+auto answer(const Json& json) {
+  return [text = text_of(json)] { return std::optional(text); };
+}
+
+}  // namespace
+
+void AdminApi::request(RequestId id, std::string_view verb, std::string_view json) {
+  if (open_.size() >= kMaxOpen)
+    return context_.out.answers.push_back({id, false, "too many requests are waiting"});
+  if (json.size() > kMaxRequestBytes)
+    return context_.out.answers.push_back({id, false, "the argument is larger than 4 MB"});
+  std::string name(verb.substr(0, 32));
+  for (char& relayed : name)
+    relayed =
+        std::isalnum(static_cast<unsigned char>(relayed)) ? static_cast<char>(std::toupper(relayed)) : '?';
+  open_.push_back({id, std::move(name), std::string(json)});
+}
+
+void AdminApi::on(const Sender&, const Drain& drain) {
+  Local& local = context_.local;
+  if (drain.run != context_.run || local.leaving || local.draining != drain.undo) return;
+  local.draining = !drain.undo;
+  context_.log({.kind = "leave",
+                .text = drain.undo ? "this node is back in service" : "this node is being drained",
+                .node = context_.id});
+}
+
+void AdminApi::on(const Sender& from, const PreVoteReply& present) {
+  recovery_.call.on(from, present);
+  voters_.on(from, present);
+}
+
+// A map that shows no trouble may be that of a side which cannot reach the voters. So a node that has reason
+// to doubt calls them first, and one that has none adds nothing to the bus however often it is asked.
+AdminApi::Work AdminApi::start_status() {
+  if (!context_.map.formed() || context_.isolated() || context_.now >= doubtful_until_)
+    return answer(describe_cluster(context_));
+  if (context_.now >= voters_.ended() + context_.options.node_timeout) voters_.begin();
+  return [this]() -> std::optional<std::string> {
+    if (voters_.calling()) return std::nullopt;
+    const bool failed = !voters_.overtaken() && !voters_.tally().majority();
+    return text_of(describe_cluster(context_, failed ? &voters_ : nullptr));
+  };
+}
+
+AdminApi::Work AdminApi::start_failover() {
+  const Record* record = context_.home_record();
+  const NodeEntry& self = context_.self();
+  if (context_.led_record()) throw Refused("this node is the primary already; send it to a replica");
+  if (!record || !record->find(self.copy)) throw Refused("this node is not an in-sync replica");
+  if (!self.staying() || self.disk_failing)
+    throw Refused("this node is draining or its disk is failing, so it cannot lead");
+  context_.send(context_.id, Succeed{record->tenure});
+  return [this, record, tenure = record->tenure,
+          limit = context_.now + kFailoverLimit]() -> std::optional<std::string> {
+    if (record->led_by(context_.self().copy)) return text_of({{"epoch", record->epoch.value}});
+    if (record->tenure != tenure) throw Refused("another node took over first");
+    if (context_.due(limit))
+      throw Refused("no hand-over was chosen in time; it needs the primary and a majority of the voters");
+    return std::nullopt;
+  };
+}
+
+AdminApi::Work AdminApi::start(const std::string& verb, const std::string& json) {
+  const Json request = parse_request(json);
+  if (verb == "NODE") return answer(describe_node(context_, store_.knows_cluster()));
+  if (verb == "STATUS") return start_status();
+  if (verb == "EVENTS") return answer(describe_events(context_, request));
+  if (verb == "CREATE") {
+    const auto created = answer(create_cluster(context_, request));
+    gossip_.introduce();
+    return [this, created] { return store_.knows_cluster() || store_.failing() ? created() : std::nullopt; };
+  }
+  if (verb == "LEAVE") {
+    departure_.begin();
+    return [this]() -> std::optional<std::string> {
+      const std::optional<bool> clean = departure_.turn();
+      return clean ? std::optional(text_of({{"clean", *clean}})) : std::nullopt;
+    };
+  }
+
+  constexpr std::array kClusterVerbs = {"FAILOVER", "DRAIN", "FORGET", "RESHARD", "RECOVER"};
+  if (std::ranges::find(kClusterVerbs, verb) == kClusterVerbs.end())
+    throw Refused(fmt::format("unknown verb '{}'", verb));
+  if (!context_.map.formed()) throw Refused("this node is in no cluster yet");
+  if (verb == "FAILOVER") return start_failover();
+  if (verb == "DRAIN") return answer(drain_nodes(context_, request));
+  if (verb == "FORGET") return answer(forget_node(context_, request));
+  if (verb == "RESHARD") {
+    const Json plan = reshard(context_, request);
+    if (plan["started"]) store_.save_map();
+    return answer(plan);
+  }
+  const std::string token = request.value("confirm", "");
+  recovery_.call.begin();
+  return [this, token] {
+    return recovery_.call.calling() ? std::nullopt : std::optional(recovery_.conclude(token));
+  };
+}
+
+bool AdminApi::finish(Open& open) {
+  try {
+    if (!open.work) open.work = start(open.verb, open.json);
+    std::optional<std::string> text = open.work();
+    if (text) context_.out.answers.push_back({open.id, true, std::move(*text)});
+    return text.has_value();
+  } catch (const Refused& refused) {
+    context_.out.answers.push_back({open.id, false, refused.what()});
+  } catch (const Json::exception& error) {
+    context_.out.answers.push_back({open.id, false, fmt::format("bad argument: {:.300}", error.what())});
+  }
+  return true;
+}
+
+void AdminApi::turn() {
+  if (detector_.busy()) doubtful_until_ = context_.now + kTimeoutsOfDoubt * context_.options.node_timeout;
+  recovery_.turn();
+  voters_.turn();
+  std::vector<Open> still_open;
+  for (Open& open : open_) {
+    if (!finish(open)) still_open.push_back(std::move(open));
+  }
+  open_ = std::move(still_open);
+}
+
+}  // namespace quorate::cluster

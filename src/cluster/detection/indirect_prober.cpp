@@ -1,0 +1,117 @@
+#include "cluster/detection/indirect_prober.h"
+
+#include "base/testing.h"
+#include "cluster/gossip/gossip.h"
+
+namespace quorate::cluster {
+namespace {
+
+constexpr Duration kSlackLasts = 3s;
+
+}  // namespace
+
+IndirectProber::Inquiry* IndirectProber::find(const NodeId& node, RunId run) {
+  const auto found = inquiries_.find(key_of(node));
+  return found != inquiries_.end() && found->second.run == run ? &found->second : nullptr;
+}
+
+void IndirectProber::on(const Sender& from, const Check& check) {
+  const NodeEntry* entry = context_.map.node(check.node);
+  if (!entry || check.node == context_.id) return;
+  if (!entry->alive() || entry->run != check.run) {
+    context_.reply(from, News{.nodes = {*entry}});
+    // With two runs in play, this node may be the one that is behind.
+    if (entry->run != check.run) context_.send(entry->id, make_probe(context_, false, false));
+    return;
+  }
+  const Instant now = context_.now;
+  const Duration window = context_.options.probe_window();
+  Inquiry& inquiry = inquiries_[key_of(check.node)];
+  if (inquiry.run != check.run || inquiry.until <= now)
+    inquiry = {.entry = entry, .run = check.run, .since = now, .next_probe = now + window / 2};
+  inquiry.until = now + context_.options.node_timeout;
+  std::erase_if(inquiry.askers, [&](const Sender& asker) { return asker.node == from.node; });
+  inquiry.askers.push_back(from);
+  if (from.relay && from.relay != context_.id) return;
+
+  inquiry.owes_finding |= from.relay.has_value();
+  // A knock holds back the probe, whose refusal Linux would rate-limit anyway.
+  if (!std::exchange(inquiry.first_hand, true))
+    inquiry.next_probe = check.refused ? now + context_.options.probe_every() : now;
+  if (check.refused && !inquiry.refused && now >= inquiry.next_knock) {
+    context_.out.knocks.push_back(entry->address);
+    inquiry.next_knock = now + window;
+  }
+}
+
+void IndirectProber::share_finding(Inquiry& inquiry, bool refused) {
+  if (!std::exchange(inquiry.owes_finding, false)) return;
+  QUORATE_PROBE("finding_shared");
+  context_.relay.tell_seated_neighbours(Finding{inquiry.entry->id, inquiry.run, refused});
+}
+
+Duration IndirectProber::slack() const {
+  if (context_.now - slowest_at_ > kSlackLasts) return {};
+  return std::min(2 * slowest_answer_, context_.options.node_timeout);
+}
+
+bool IndirectProber::clear(const NodeId& node, RunId run) {
+  Inquiry* inquiry = find(node, run);
+  if (!inquiry) return false;
+  const bool awaited = !inquiry->askers.empty();
+  // A run that answers long after the report was away, which says nothing of the network.
+  const Duration took = context_.now - inquiry->since;
+  if (2 * took >= slack() && took < context_.options.node_timeout) {
+    slowest_answer_ = took;
+    slowest_at_ = context_.now;
+  }
+  share_finding(*inquiry, false);
+  inquiries_.erase(key_of(node));
+  return awaited;
+}
+
+void IndirectProber::refused(const NodeId& node, RunId run) {
+  if (Inquiry* inquiry = find(node, run)) inquiry->refused = true;
+}
+
+void IndirectProber::refused(const Address& address) {
+  for (auto& [key, inquiry] : inquiries_) inquiry.refused |= inquiry.entry->address == address;
+}
+
+void IndirectProber::refused(std::uint64_t key) {
+  if (const auto found = inquiries_.find(key); found != inquiries_.end()) found->second.refused = true;
+}
+
+// Returns whether the inquiry is still open.
+bool IndirectProber::tend(Inquiry& inquiry, Instant punctual_since) {
+  const NodeEntry& entry = *inquiry.entry;
+  if (inquiry.until <= context_.now) return false;
+  if (!entry.alive() || entry.run != inquiry.run) {
+    for (const Sender& asker : inquiry.askers) context_.reply(asker, News{.nodes = {entry}});
+    return false;
+  }
+  const Duration window = context_.options.probe_window();
+  if (inquiry.refused) share_finding(inquiry, true);
+  const bool lost =
+      inquiry.refused || context_.due(std::max(inquiry.since, punctual_since) + window + slack());
+  if (lost) {
+    for (const Sender& asker : std::exchange(inquiry.askers, {}))
+      context_.reply(asker, Unreachable{entry.id, entry.run});
+  }
+  // Once it has reported, it probes just often enough not to repeat a report that is out of date.
+  if (inquiry.refused) inquiry.next_probe = std::max(inquiry.next_probe, inquiry.since + window);
+  if (context_.due(inquiry.next_probe)) {
+    context_.send(entry.id, make_probe(context_, false, false));
+    inquiry.next_probe =
+        context_.now + (lost || !inquiry.first_hand ? window : context_.options.probe_every());
+    context_.wake_by(inquiry.next_probe);
+  }
+  return true;
+}
+
+void IndirectProber::turn(Instant punctual_since) {
+  for (auto open = inquiries_.begin(); open != inquiries_.end();)
+    open = tend(open->second, punctual_since) ? std::next(open) : inquiries_.erase(open);
+}
+
+}  // namespace quorate::cluster

@@ -1,0 +1,55 @@
+// A voter's part in failure detection: asked to check a run, it reports once the run's port has refused or it
+// has been silent for a probe window. That is longer while other suspects have been slow to answer.
+//
+// A check that comes by a courier is made by that courier for its whole host. The other voters there take its
+// finding, and probe for themselves if it has none halfway through the window.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "cluster/context.h"
+
+namespace quorate::cluster {
+
+class IndirectProber {
+ public:
+  explicit IndirectProber(Context& context) : context_(context) {}
+
+  void on(const Sender& from, const Check& check);
+  // The run has answered. Returns whether someone was waiting for a report on it.
+  bool clear(const NodeId& node, RunId run);
+  void refused(const NodeId& node, RunId run);
+  void refused(const Address& address);
+  void refused(std::uint64_t key);
+  // Silence before `punctual_since` does not count.
+  void turn(Instant punctual_since);
+
+  bool busy() const { return !inquiries_.empty(); }
+
+ private:
+  struct Inquiry {
+    const NodeEntry* entry = nullptr;
+    RunId run;
+    Instant since;
+    Instant until;
+    Instant next_probe;
+    Instant next_knock;  // Not before this, and only when asked again.
+    bool refused = false;
+    bool first_hand = false;
+    bool owes_finding = false;
+    std::vector<Sender> askers;  // Waiting for the report.
+  };
+
+  Inquiry* find(const NodeId& node, RunId run);
+  Duration slack() const;
+  void share_finding(Inquiry& inquiry, bool refused);
+  bool tend(Inquiry& inquiry, Instant punctual_since);
+
+  Context& context_;
+  std::map<std::uint64_t, Inquiry> inquiries_;  // By key_of.
+  Duration slowest_answer_{};                   // Of a suspect, lately.
+  Instant slowest_at_{};
+};
+
+}  // namespace quorate::cluster

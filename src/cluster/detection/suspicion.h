@@ -1,0 +1,44 @@
+// One node's case against one run: it asks the voters to check, and counts their reports.
+//
+// A check costs packets in proportion to the roll, and lost packets cause checks. So on a large roll a
+// doubtful suspicion must first convince a small jury.
+#pragma once
+
+#include "cluster/context.h"
+
+namespace quorate::cluster {
+
+// How long the voters may take to report, with a margin.
+Duration time_to_check(const Context& context, bool refused);
+
+class Suspicion {
+ public:
+  struct Grounds {
+    bool shard_peer = false;
+    bool refused = false;  // Otherwise it is silent.
+    bool wary = false;     // Alarms have lately proved false.
+  };
+
+  Suspicion(Context& context, const NodeEntry& suspect) : context_(&context), suspect_(&suspect) {}
+
+  void turn(Grounds grounds);
+  // Returns the reports once they are a majority.
+  const Tally* count(const NodeId& reporter);
+  // The whole roll has been asked, only once so far, and the suspect has had time to answer.
+  bool likely_true();
+
+ private:
+  bool needs_sample() const;
+  void start_asking();
+
+  Context* context_;
+  const NodeEntry* suspect_;
+  Grounds grounds_;
+  std::uint64_t roll_ = 0;
+  Instant since_;
+  Tally reports_;
+  Backoff timer_;
+  bool sampling_ = false;
+};
+
+}  // namespace quorate::cluster

@@ -1,0 +1,189 @@
+#include "cluster/paxos/acceptor.h"
+
+#include "base/testing.h"
+
+namespace quorate::cluster {
+
+using Voice = Tally::Voice;
+
+Voice Acceptor::voice() const {
+  const Roll& roll = context_.map.roll();
+  const auto seat = roll.seat_of(context_.id);
+  if (!seat) return Voice::kNone;
+  if (roll.seats[*seat].run == context_.run || QUORATE_BROKEN("S12_restart")) return Voice::kSeated;
+  return store_.used_by(roll.seats[*seat].run) || QUORATE_BROKEN("S13_margin") ? Voice::kRestarted
+                                                                               : Voice::kDoubtful;
+}
+
+bool Acceptor::same_roll(const Sender& from) {
+  // Any message's header tells a sender that is behind of the later roll.
+  if (from.roll < context_.map.roll().number) context_.reply(from, make_probe(context_, true, true));
+  return from.roll == context_.map.roll().number;
+}
+
+bool Acceptor::answers_ballots(const Sender& from) {
+  return (same_roll(from) || QUORATE_BROKEN("S12_one_roll")) && voice() == Voice::kSeated &&
+         (!store_.table().sealed() || QUORATE_BROKEN("S11_seal"));
+}
+
+const AcceptorState::Row* Acceptor::row(ShardId shard) {
+  const auto& rows = store_.table().rows;
+  const auto found =
+      std::ranges::find(rows, shard, [](const AcceptorState::Row& row) { return shard_of(row.voted); });
+  return found == rows.end() ? nullptr : &*found;
+}
+
+AcceptorState::Row& Acceptor::edit_row(Epoch epoch) {
+  auto& rows = store_.edit().rows;
+  const AcceptorState::Row* known = row(shard_of(epoch));
+  AcceptorState::Row& edited = known ? rows[known - rows.data()] : rows.emplace_back();
+  edited.voted = epoch;
+  return edited;
+}
+
+Epoch Acceptor::voted(ShardId shard) {
+  const AcceptorState::Row* known = row(shard);
+  return std::max({known ? known->voted : Epoch(), context_.map.epoch(shard),
+                   make_epoch(context_.map.roll().ballot_number, shard)});
+}
+
+// The newest record that this seat has accepted, if that is above the chosen one that the map holds.
+const Record* Acceptor::accepted(ShardId shard) {
+  const AcceptorState::Row* known = row(shard);
+  const Record* record = known && known->accepted ? &*known->accepted : nullptr;
+  if (!record && !QUORATE_BROKEN("S12_empty_table")) record = context_.map.roll().pending_for(shard);
+  return record && record->epoch > context_.map.epoch(shard) ? record : nullptr;
+}
+
+// The last proposer gets time to finish, which depends on how long this disk takes.
+bool Acceptor::favoured(Instant granted) const {
+  return context_.now - granted < 120ms + 3 * store_.latency();
+}
+
+News Acceptor::missing_facts(const Sender& from, const Prepare& request) const {
+  const Map& map = context_.map;
+  News facts;
+  const ShardId shard = shard_of(request.epoch);
+  if (map.epoch(shard) > request.known) facts.records.push_back(*map.record(shard));
+  const NodeEntry* proposer = map.node(from.node);
+  if (proposer && !proposer->alive() && incarnation_of(proposer->version) >= incarnation_of(from.version))
+    facts.nodes.push_back(*proposer);
+  if (request.evidence && !map.gone(request.evidence->primary)) {
+    const NodeEntry* primary = map.node(request.evidence->primary.node);
+    if (primary && !primary->abdicated) facts.nodes.push_back(*primary);
+  }
+  return facts;
+}
+
+void Acceptor::on(const Sender& from, const Prepare& request) {
+  if (request.evidence) context_.learn(request.evidence->entry);
+  if (!answers_ballots(from)) return;
+  const ShardId shard = shard_of(request.epoch);
+  const AcceptorState::Row* known = row(shard);
+  const bool repeat = known && known->voted == request.epoch && known->proposer == from.run;
+  const bool higher = QUORATE_BROKEN("S7_higher") || request.epoch > voted(shard);
+  News facts = missing_facts(from, request);
+  if (!(repeat || higher) || !facts.nodes.empty() || !facts.records.empty()) {
+    QUORATE_PROBE("vote_refused");
+    return context_.reply(from, Reject{request.epoch, voted(shard), std::move(facts)});
+  }
+  if (!repeat) {
+    const auto granted = granted_.find(shard);
+    if (known && known->proposer != from.run && granted != granted_.end() && favoured(granted->second) &&
+        !QUORATE_BROKEN("S7_higher")) {
+      QUORATE_PROBE("vote_deferred");
+      return;
+    }
+    edit_row(request.epoch).proposer = from.run;
+    granted_[shard] = context_.now;
+  }
+  const Record* record = accepted(shard);
+  store_.answer_once_saved(from,
+                           Promise{request.epoch, record ? std::optional(*record) : std::nullopt, from.run});
+}
+
+void Acceptor::on(const Sender& from, const Accept& claim) {
+  if (!answers_ballots(from)) return;
+  const Epoch epoch = claim.record.epoch;
+  const ShardId shard = shard_of(epoch);
+  if (epoch < voted(shard) && !QUORATE_BROKEN("S8_refuse")) {
+    QUORATE_PROBE("claim_refused");
+    return context_.reply(from, Reject{epoch, voted(shard)});
+  }
+  const AcceptorState::Row* known = row(shard);
+  if (!known || !known->accepted || known->accepted->epoch != epoch) {
+    AcceptorState::Row& edited = edit_row(epoch);  // To accept is to vote (S8).
+    edited.proposer = from.run;
+    edited.accepted = claim.record;
+  }
+  granted_.erase(shard);
+  store_.answer_once_saved(from, Accepted{epoch});
+}
+
+void Acceptor::on(const Sender& from, const PreVote& request) {
+  if (!same_roll(from)) return;
+  PreVoteReply present{request.nonce, store_.failing() ? Voice::kNone : voice(), store_.table().seal};
+  if (request.with_table) {
+    for (const AcceptorState::Row& known : store_.table().rows) {
+      if (known.accepted) present.accepted.push_back(*known.accepted);
+    }
+  }
+  context_.reply(from, present);
+}
+
+void Acceptor::on(const Sender& from, const RenewalPrepare& request) {
+  if (!same_roll(from) || voice() == Voice::kNone || request.ballot.ballot_number == 0) return;
+  const AcceptorState& table = store_.table();
+  if (request.ballot < table.seal) return context_.reply(from, RenewalReject{table.seal});
+  if (request.ballot > table.seal) {
+    if (table.sealed() && table.seal.driver != request.ballot.driver && sealed_at_ != kNever &&
+        favoured(sealed_at_))
+      return;
+    store_.edit().seal = request.ballot;
+    sealed_at_ = context_.now;
+  }
+
+  const Map& map = context_.map;
+  std::map<ShardId, Epoch> driver_knows;
+  for (const Epoch epoch : request.known) driver_knows[shard_of(epoch)] = epoch;
+  const auto is_news = [&](const Record& record) {
+    const auto found = driver_knows.find(record.shard());
+    return record.epoch > (found == driver_knows.end() ? map.roll().floor(record.shard()) : found->second);
+  };
+  RenewalPromise sealed{.ballot = request.ballot, .voice = voice(), .claim = table.renewal};
+  std::ranges::copy_if(map.records(), std::back_inserter(sealed.chosen), is_news);
+  for (const AcceptorState::Row& known : table.rows) {
+    sealed.ballot_number = std::max(sealed.ballot_number, ballot_number_of(known.voted));
+    const Record* record = accepted(shard_of(known.voted));
+    if (record && is_news(*record)) sealed.accepted.push_back(*record);
+  }
+  store_.answer_once_saved(from, std::move(sealed));
+}
+
+void Acceptor::on(const Sender& from, const RenewalAccept& claim) {
+  if (!same_roll(from) || voice() == Voice::kNone || claim.renewal.number != from.roll + 1 ||
+      claim.ballot.ballot_number == 0)
+    return;
+  const AcceptorState& table = store_.table();
+  if (claim.ballot < table.seal) return context_.reply(from, RenewalReject{table.seal});
+  // The value names records by their epochs alone, so whoever accepts it keeps their bodies.
+  if (!context_.map.holds(context_.map.roll().after(claim.renewal))) {
+    QUORATE_PROBE("renewal_ahead_of_records");
+    return gossip_.pull_records(from);
+  }
+  if (!table.renewal || table.renewal->ballot != claim.ballot) {
+    store_.edit().seal = claim.ballot;
+    store_.edit().renewal = claim;
+    if (context_.map_unsaved) store_.save_map();
+    sealed_at_ = context_.now;
+  }
+  store_.answer_once_saved(from, RenewalAccepted{claim.ballot, voice()});
+}
+
+void Acceptor::on(const Sender& from, const RenewalChosen& chosen) {
+  const std::optional<RenewalAccept>& accepted = store_.table().renewal;
+  if (accepted && accepted->ballot == chosen.ballot && accepted->renewal.number == from.roll)
+    gossip_.on(from, accepted->renewal);
+}
+
+}  // namespace quorate::cluster

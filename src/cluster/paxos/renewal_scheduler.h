@@ -1,0 +1,43 @@
+// Decides when this node should drive a renewal: when the roll's seats are not the wanted ones, or another
+// driver has left this voter sealed, and the seats before it have had their turns.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "cluster/context.h"
+#include "cluster/detection/detector.h"
+#include "cluster/paxos/acceptor_store.h"
+
+namespace quorate::cluster {
+
+class RenewalScheduler {
+ public:
+  static constexpr Duration kStagger = 250ms;  // The least time between two ranks' turns.
+
+  RenewalScheduler(Context& context, AcceptorStore& store, const Detector& detector)
+      : context_(context), store_(store), detector_(detector) {}
+
+  // The wanted seats, once it is this node's turn. Call it while the node is not driving.
+  std::optional<std::vector<Seat>> due();
+  // Lets `time` pass, and then the turns of the earlier ranks.
+  void give_way(Duration time);
+  void roll_renewed() { needed_since_ = ripe_since_ = kNever; }
+
+ private:
+  bool elections_pending() const;
+  std::size_t rank() const;
+  Duration pace() const;  // Between looks at a changing map.
+  Duration stagger() const;
+  std::optional<std::vector<Seat>> look();
+
+  Context& context_;
+  AcceptorStore& store_;
+  const Detector& detector_;
+  Revision revision_;
+  Instant look_at_ = kNever;
+  Instant needed_since_ = kNever;
+  Instant ripe_since_ = kNever;  // Needed, and with no election left to wait for.
+};
+
+}  // namespace quorate::cluster

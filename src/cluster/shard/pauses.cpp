@@ -1,0 +1,45 @@
+#include "cluster/shard/pauses.h"
+
+#include "base/testing.h"
+
+namespace quorate::cluster {
+
+using Kind = replication::Pause::Kind;
+
+void Pauses::begin(Kind kind, const NodeId& candidate) {
+  const Record& record = *context_.home_record();
+  pause_ = Active{kind,      replication::PauseId(context_.random.nonzero()), record.epoch, record.tenure,
+                  candidate, context_.now + context_.options.node_timeout};
+  context_.out.orders.emplace_back(replication::Pause{kind, pause_->id});
+}
+
+replication::PauseId Pauses::mark_alone() {
+  if (!pause_ || pause_->kind != Kind::kAlone) begin(Kind::kAlone, {});
+  return pause_->paused || QUORATE_BROKEN("S14_hold") ? pause_->id : replication::PauseId();
+}
+
+void Pauses::yield_to(const NodeId& candidate, const Record& record) {
+  if (!pause_) begin(Kind::kHandOver, candidate);
+  if (yielding() && pause_->paused && pause_->candidate == candidate && pause_->epoch == record.epoch)
+    context_.send(candidate, Yielded{record.epoch});
+}
+
+void Pauses::on(const replication::Paused& paused) {
+  if (!pause_ || pause_->id != paused.id) return;
+  pause_->paused = true;
+  if (yielding()) context_.send(pause_->candidate, Yielded{pause_->epoch});
+}
+
+void Pauses::review(const Record* record, bool in_use) {
+  if (!pause_) return;
+  const bool same_tenure = record && record->tenure == pause_->tenure;
+  if (same_tenure && !yielding() && in_use) return;
+  if (same_tenure && yielding() && record->epoch == pause_->epoch &&
+      (pause_->paused || !context_.due(pause_->deadline)))
+    return;
+  if (same_tenure && yielding()) QUORATE_PROBE("hand_over_called_off");
+  pause_.reset();
+  context_.out.orders.emplace_back(replication::Resume{});
+}
+
+}  // namespace quorate::cluster

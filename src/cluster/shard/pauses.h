@@ -1,0 +1,44 @@
+// The one Pause that the agent may have on its copy: to mark the log before claiming to be alone (S14), or to
+// drain a primary for a planned hand-over.
+#pragma once
+
+#include <optional>
+
+#include "cluster/context.h"
+
+namespace quorate::cluster {
+
+class Pauses {
+ public:
+  explicit Pauses(Context& context) : context_(context) {}
+
+  // Asks for the mark if that has not been done. Returns its id once it is synced.
+  replication::PauseId mark_alone();
+  // Starts to drain for this heir, or tells it that the drain is done. Another heir is ignored meanwhile.
+  void yield_to(const NodeId& candidate, const Record& record);
+  void on(const replication::Paused& paused);
+
+  // `in_use`: a claim may still name the mark. Call it after Assignment has sent the newest View.
+  void review(const Record* record, bool in_use);
+  bool yielding() const { return pause_ && pause_->kind == replication::Pause::Kind::kHandOver; }
+  // The heir was told, and has not taken over. Only a later chosen record can end the hold now.
+  bool yield_overdue() { return yielding() && pause_->paused && context_.due(pause_->deadline); }
+
+ private:
+  struct Active {
+    replication::Pause::Kind kind;
+    replication::PauseId id;
+    Epoch epoch;
+    Tenure tenure;
+    NodeId candidate;
+    Instant deadline;
+    bool paused = false;
+  };
+
+  void begin(replication::Pause::Kind kind, const NodeId& candidate);
+
+  Context& context_;
+  std::optional<Active> pause_;
+};
+
+}  // namespace quorate::cluster

@@ -1,0 +1,227 @@
+#include "cluster/state/changes.h"
+
+#include <fmt/format.h>
+
+#include "base/testing.h"
+#include "cluster/state/succession.h"
+
+namespace quorate::cluster {
+namespace {
+
+void note(Change& change, std::string kind, const NodeId& node, std::string_view text) {
+  const ShardId shard = change.record.shard();
+  change.events.push_back({.kind = std::move(kind),
+                           .text = fmt::format("shard {}: {}", shard.value, text),
+                           .shard = shard,
+                           .node = node});
+}
+
+void drop(const Map& map, Change& change, Member member, std::string_view reason) {
+  std::erase(change.record.in_sync, member);
+  note(change, "evict", member.node,
+       fmt::format("dropped {} from the in-sync set: {}", map.name(member.node), reason));
+}
+
+std::string_view how_gone(const Map& map, const Member& member) {
+  return map.node(member.node)->alive() ? "it has restarted or rebuilt" : "it is FAIL";
+}
+
+void drop_gone_replicas(const Map& map, Change& change) {
+  for (const Member& member : std::vector(change.record.in_sync.begin() + 1, change.record.in_sync.end())) {
+    if (map.gone(member)) drop(map, change, member, how_gone(map, member));
+  }
+}
+
+void admit(const Map& map, Change& change, const Member& member) {
+  if (change.record.find(member.node)) return;
+  change.record.in_sync.push_back(member);
+  note(change, "admit", member.node, fmt::format("admitted {} to the in-sync set", map.name(member.node)));
+}
+
+// A replica that asks to go, or that would soon hold up writes, is let go only if the shard can spare it.
+void release_replicas(const Map& map, Change& change) {
+  for (const Member& member : std::vector(change.record.in_sync.begin() + 1, change.record.in_sync.end())) {
+    const NodeEntry* entry = map.node(member.node);
+    const std::size_t copies = change.record.in_sync.size();
+    if (!entry || copies <= map.min_copies()) continue;
+    if (entry->draining) {
+      drop(map, change, member, entry->leaving ? "it is stopping" : "it is being drained");
+    } else if (entry->disk_failing) {
+      drop(map, change, member, "its disk is failing");
+    } else if (entry->reassigned && copies >= map.copies()) {
+      drop(map, change, member,
+           entry->shard ? fmt::format("shard {} needs it", entry->shard->value) : "it becomes a spare");
+    }
+  }
+}
+
+void note_move(Change& change, const Move& move, std::string_view step) {
+  note(change, "move", change.record.primary().node,
+       fmt::format("slots {} {} shard {}", move.slots.text(), step, move.peer.value));
+}
+
+void abandon_move(Change& change) {
+  std::optional<Move>& move = change.record.outgoing;
+  if (!move || (move->dropped && !QUORATE_BROKEN("S15_drop_is_final"))) return;
+  QUORATE_PROBE("move_abandoned");
+  change.record.slots = change.record.slots | move->slots;
+  note_move(change, *move, "stay here, and do not go to");
+  move.reset();
+}
+
+void step_as_source(const Map& map, Change& change, const WantedChanges& wanted_changes, Epoch epoch) {
+  Record& record = change.record;
+  if (!record.outgoing) {
+    if (!wanted_changes.begin_move || record.incoming ||
+        !(wanted_changes.begin_move->slots - record.slots).empty())
+      return;
+    record.outgoing = wanted_changes.begin_move;
+    record.outgoing->begun = epoch;
+    return note_move(change, *record.outgoing, "begin to be copied to");
+  }
+  Move& move = *record.outgoing;
+  const Record* target = map.record(move.peer);
+  const bool target_has_added = target && target->added > move.begun;
+  if (move.dropped) {
+    if (!target_has_added) return;
+    note_move(change, move, "are served by");
+    record.outgoing.reset();
+  } else if (wanted_changes.drop_move == move.id) {
+    record.slots = record.slots - move.slots;
+    move.dropped = true;
+    note_move(change, move, "are given up to");
+  } else if (wanted_changes.abandon_move == move.id || target_has_added) {
+    abandon_move(change);
+  }
+}
+
+void step_as_target(const Map& map, Change& change, Epoch epoch) {
+  Record& record = change.record;
+  if (!record.incoming) {
+    for (const ShardId source : map.sources()) {
+      const Move& move = *map.record(source)->outgoing;
+      if (move.peer != record.shard() || move.dropped || record.outgoing) continue;
+      if (move.begun <= record.added || !(move.slots & record.slots).empty()) continue;
+      record.incoming = Move{move.id, move.slots, source, move.begun};
+      return note_move(change, *record.incoming, "are staged, from");
+    }
+    return;
+  }
+  const Move move = *record.incoming;
+  const Record* source = map.record(move.peer);
+  if (!source || source->epoch < move.begun) return;
+  if (!source->outgoing || source->outgoing->id != move.id) {
+    note_move(change, move, "are discarded; they stay with");
+    record.incoming.reset();
+  } else if ((source->outgoing->dropped || QUORATE_BROKEN("S15_drop_first")) && epoch > source->epoch) {
+    record.slots = record.slots | move.slots;
+    record.added = epoch;
+    note_move(change, move, "are taken over from");
+    record.incoming.reset();
+  }
+}
+
+// The proposer at the head of a new tenure. The old primary is left out.
+Change new_tenure(const Map& map, const Record& base, const NodeEntry& self, Epoch epoch,
+                  std::string_view why) {
+  Change change{base};
+  Record& record = change.record;
+  record.tenure = Tenure(epoch.value);
+  record.alone = {};
+  record.in_sync.erase(record.in_sync.begin());
+  std::erase_if(record.in_sync, [&](const Member& member) { return member.node == self.id; });
+  record.in_sync.insert(record.in_sync.begin(), self.member());
+  note(change, "take-over", self.id,
+       fmt::format("{} took over in epoch {}: {}", self.name(), epoch.value, why));
+  drop_gone_replicas(map, change);
+  abandon_move(change);
+  return change;
+}
+
+}  // namespace
+
+bool deposable(const Map& map, const Record& record) {
+  if (record.retired()) return false;
+  const NodeEntry* primary = map.node(record.primary().node);
+  return map.gone(record.primary()) || (primary && primary->abdicated == record.tenure);
+}
+
+std::optional<Change> change_as_primary(const Map& map, const Record& base,
+                                        const WantedChanges& wanted_changes, Epoch epoch) {
+  Change change{base};
+  if (wanted_changes.retire && base.has_no_slots()) {
+    note(change, "move", base.primary().node, "it has no slots left, and retires; its nodes become spares");
+    change.record.in_sync.clear();
+    return change;
+  }
+  drop_gone_replicas(map, change);
+  for (const WantedChanges::Eviction& eviction : wanted_changes.evict) {
+    const Member* member = change.record.find(eviction.copy);
+    if (member && !base.led_by(eviction.copy)) drop(map, change, *member, eviction.reason);
+  }
+  for (const Member& member : wanted_changes.admit) admit(map, change, member);
+  release_replicas(map, change);
+  step_as_source(map, change, wanted_changes, epoch);
+  if (wanted_changes.may_stage || base.incoming) step_as_target(map, change, epoch);
+  if (change.record.in_sync != base.in_sync) change.record.alone = {};
+  return change.events.empty() ? std::nullopt : std::optional(std::move(change));
+}
+
+std::optional<Change> take_over(const Map& map, const Record& base, const NodeEntry& self, Epoch epoch) {
+  if (!deposable(map, base) || base.led_by(self.copy) || self.disk_failing) return std::nullopt;
+  const Member& old = base.primary();
+  const std::string cause = fmt::format("the primary was {}, but {}", map.name(old.node),
+                                        map.gone(old) ? how_gone(map, old) : "it asked to be replaced");
+  if (base.find(self.copy) || (QUORATE_BROKEN("S9_in_sync") && !base.find(self.id)))
+    return new_tenure(map, base, self, epoch, cause);
+  const std::string_view proof = proof_of_log(map, base, self);
+  if (proof.empty()) return std::nullopt;
+  QUORATE_PROBE("take_over_from_disk");
+  return new_tenure(map, base, self, epoch, fmt::format("{}; this node has restarted, and {}", cause, proof));
+}
+
+std::optional<Change> succeed(const Map& map, const Record& base, const NodeEntry& self, Epoch epoch) {
+  if (!base.find(self.copy) || base.led_by(self.copy) || self.disk_failing) return std::nullopt;
+  Change change =
+      new_tenure(map, base, self, epoch, fmt::format("{} handed over", map.name(base.primary().node)));
+  change.record.in_sync.push_back(base.primary());
+  change.needs_yield = true;
+  return change;
+}
+
+std::optional<Change> revive(const Map& map, const Record& base, const NodeEntry& self, Epoch epoch) {
+  if (base.retired() || map.live_copies(base) > 0) return std::nullopt;
+  // The operator's choice may have lost its data since. It must not then wipe out another survivor's.
+  const auto survives = [&](const NodeEntry& node) {
+    return node.staying() && !node.disk_failing && node.holds_data_of(base.shard());
+  };
+  if (!self.holds_data_of(base.shard()) && std::ranges::any_of(map.nodes(), survives)) return std::nullopt;
+  QUORATE_PROBE("shard_revived");
+  return new_tenure(map, base, self, epoch, "an operator accepted the possible loss of writes");
+}
+
+Change confirm(const Map& map, const Record& base, const NodeEntry& self) {
+  Change change{base};
+  const Record* known = map.record(base.shard());
+  if (known && known->tenure != base.tenure && !base.retired()) {
+    const NodeId& primary = base.primary().node;
+    note(change, "take-over", primary,
+         fmt::format("{} took over in epoch {}, as a second ballot has confirmed", map.name(primary),
+                     base.tenure.value));
+  } else {
+    note(change, "settle", self.id, fmt::format("confirmed the record of epoch {}", base.epoch.value));
+  }
+  return change;
+}
+
+std::optional<Change> create_shard(const Map& map, const Record* base, const NodeEntry& self, Epoch epoch) {
+  if (base && (base->retired() || !base->has_no_slots() || map.live_copies(*base) > 0)) return std::nullopt;
+  Change change{{.epoch = epoch,
+                 .tenure = Tenure(epoch.value),
+                 .in_sync = {self.member()},
+                 .added = base ? base->added : Epoch()}};
+  note(change, "move", self.id, fmt::format("formed, with no slots yet, on {}", self.name()));
+  return change;
+}
+
+}  // namespace quorate::cluster

@@ -1,0 +1,58 @@
+// The changes that a ballot may make to a record (S9, S14, S15). Each is judged against the record that the
+// voters returned, and gives nothing if it is not allowed or not needed.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cluster/output.h"
+#include "cluster/state/map.h"
+
+namespace quorate::cluster {
+
+struct Change {
+  Record record;
+  std::vector<Event> events;  // To log once it is chosen.
+  bool needs_yield = false;   // Claim it only once the primary has drained.
+};
+
+// What a primary has been asked to put into its record.
+struct WantedChanges {
+  struct Eviction {
+    CopyId copy;
+    std::string reason;
+  };
+  std::vector<Member> admit;
+  std::vector<Eviction> evict;
+  std::optional<Move> begin_move;
+  MoveId drop_move;
+  MoveId abandon_move;
+  bool retire = false;
+  // A new shard stays bare, so that any node may form it again, until a restart would find its primary's
+  // copy.
+  bool may_stage = true;
+};
+
+// `epoch` is the ballot's. The caller is the primary of `base`, in the tenure in which it is acting.
+std::optional<Change> change_as_primary(const Map& map, const Record& base,
+                                        const WantedChanges& wanted_changes, Epoch epoch);
+
+// Takes over from a primary that is gone or has abdicated, with a live copy or a proven log.
+std::optional<Change> take_over(const Map& map, const Record& base, const NodeEntry& self, Epoch epoch);
+
+// Takes over from a live primary, which stays in sync.
+std::optional<Change> succeed(const Map& map, const Record& base, const NodeEntry& self, Epoch epoch);
+
+// Takes over a dead shard with no proof, on an operator's word.
+std::optional<Change> revive(const Map& map, const Record& base, const NodeEntry& self, Epoch epoch);
+
+// Starts a shard that has no slots. `base` is null if it has never had a record.
+std::optional<Change> create_shard(const Map& map, const Record* base, const NodeEntry& self, Epoch epoch);
+
+// Changes nothing, and so settles whether `base` is chosen.
+Change confirm(const Map& map, const Record& base, const NodeEntry& self);
+
+bool deposable(const Map& map, const Record& record);
+
+}  // namespace quorate::cluster

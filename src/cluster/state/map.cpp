@@ -1,0 +1,180 @@
+#include "cluster/state/map.h"
+
+#include <xxhash.h>
+
+#include "base/random.h"
+
+namespace quorate::cluster {
+namespace {
+
+std::uint64_t mixed(std::uint64_t number) { return number == 0 ? 0 : Random(number)(); }
+
+// A tombstone outranks every version of its life, so its own version is free to count the cluster's burials.
+std::pair<std::uint64_t, NodeId> burial_of(const NodeEntry& tombstone) {
+  return {tombstone.version % kVersionsPerIncarnation, tombstone.id};
+}
+
+void set_member(std::set<ShardId>& shards, ShardId shard, bool member) {
+  if (member) {
+    shards.insert(shard);
+  } else {
+    shards.erase(shard);
+  }
+}
+
+}  // namespace
+
+std::uint64_t key_of(const NodeId& id) { return XXH3_64bits(id.bytes.data(), id.bytes.size()) | 1; }
+
+std::uint64_t fingerprint(const NodeEntry& entry) {
+  return mixed(key_of(entry.id) ^ entry.run.value ^
+               mixed(entry.version * 4 + static_cast<unsigned>(entry.liveness)));
+}
+
+const NodeEntry* Map::node(const NodeId& id) const {
+  const auto found = index_.find(id);
+  return found == index_.end() ? nullptr : &store_[found->second];
+}
+
+std::string Map::name(const NodeId& id) const {
+  const NodeEntry* entry = node(id);
+  return entry ? entry->name() : id.brief();
+}
+
+const Record* Map::record(ShardId shard) const {
+  return shard.value < records_.size() && records_[shard.value].epoch ? &records_[shard.value] : nullptr;
+}
+
+Epoch Map::epoch(ShardId shard) const {
+  return shard.value < records_.size() ? records_[shard.value].epoch : Epoch();
+}
+
+const Record* Map::in_doubt(ShardId shard) const {
+  const Record* pending = roll_.pending_for(shard);
+  return pending && pending->epoch > epoch(shard) ? pending : nullptr;
+}
+
+bool Map::gone(const Member& member) const {
+  const NodeEntry* entry = node(member.node);
+  return entry && entry->has_lost(member);
+}
+
+void Map::witness(const NodeId& id, RunId run) {
+  if (const auto found = index_.find(id); found != index_.end()) witnessed_[found->second] = run;
+}
+
+bool Map::witnessed(const NodeEntry& entry) const {
+  return &entry == &self() || witnessed_[index_.at(entry.id)] == entry.run;
+}
+
+const Record* Map::recorded(const NodeId& node) const {
+  const auto found = std::ranges::find_if(records_, [&](const Record& record) { return record.find(node); });
+  return found == records_.end() ? nullptr : &*found;
+}
+
+std::size_t Map::live_copies(const Record& record) const {
+  return std::ranges::count_if(record.in_sync, [this](const Member& member) { return !gone(member); });
+}
+
+bool Map::holds(const Roll& roll) const {
+  for (std::uint16_t shard = 0; shard < roll.floors.size(); ++shard) {
+    if (epoch(ShardId(shard)) < roll.floor(ShardId(shard))) return false;
+  }
+  return true;
+}
+
+bool Map::merge(const NodeEntry& entry) {
+  const NodeEntry* known = node(entry.id);
+  if (known && entry.precedence() <= known->precedence()) return false;
+  overwrite(entry);
+  return true;
+}
+
+void Map::overwrite(const NodeEntry& entry) {
+  const auto [indexed, fresh] =
+      index_.try_emplace(entry.id, vacant_.empty() ? store_.size() : vacant_.back());
+  const std::uint32_t place = indexed->second;
+  if (!fresh) {
+    digest_ -= fingerprint(store_[place]);
+  } else if (vacant_.empty()) {
+    store_.emplace_back();
+    witnessed_.emplace_back();
+  } else {
+    vacant_.pop_back();
+  }
+  if (fresh || store_[place].forgotten() != entry.forgotten()) relist(place, place != 0 && entry.forgotten());
+  store_[place] = entry;
+  digest_ += fingerprint(entry);
+  ++revision_;
+  purge_tombstones();
+}
+
+void Map::relist(std::uint32_t place, bool buried) {
+  if (const auto old = std::ranges::find(listed_, place); old != listed_.end()) {
+    if (place == 0) return;
+    population_ -= std::cmp_less(old - listed_.begin(), population_);
+    listed_.erase(old);
+  }
+  listed_.insert(buried ? listed_.end() : listed_.begin() + static_cast<std::ptrdiff_t>(population_++),
+                 place);
+}
+
+NodeEntry Map::tombstone_for(const NodeEntry& entry) const {
+  std::uint64_t last = 0;
+  for (const NodeEntry& other : tombstones()) last = std::max(last, burial_of(other).first);
+  NodeEntry tombstone = entry.with(NodeEntry::Liveness::kForgotten);
+  tombstone.version = incarnation_of(entry.version) * kVersionsPerIncarnation +
+                      std::min(last + 2, kVersionsPerIncarnation - 2);
+  tombstone.idle_data.reset();
+  return tombstone;
+}
+
+// One that a record names stays, since it is what shows that copy to be gone.
+void Map::purge_tombstones() {
+  while (tombstones().size() > kTombstonesKept) {
+    const NodeEntry* oldest = nullptr;
+    for (const NodeEntry& entry : tombstones()) {
+      if ((!oldest || burial_of(entry) < burial_of(*oldest)) && !recorded(entry.id)) oldest = &entry;
+    }
+    if (!oldest) return;
+    vacant_.push_back(index_.extract(oldest->id).mapped());
+    std::erase(listed_, vacant_.back());
+    digest_ -= fingerprint(*oldest);
+  }
+}
+
+bool Map::merge(const Record& record) {
+  const ShardId shard = record.shard();
+  if (record.epoch <= epoch(shard)) return false;
+  if (records_.size() <= shard.value) records_.resize(shard.value + 1);
+  digest_ += mixed(record.epoch.value) - mixed(epoch(shard).value);
+  records_[shard.value] = record;
+  set_member(sources_, shard, record.outgoing.has_value());
+  set_member(own_shards_, shard, record.find(self().id) != nullptr);
+  top_epoch_ = std::max(top_epoch_, record.epoch);
+  ++revision_;
+  purge_tombstones();
+  return true;
+}
+
+bool Map::merge(const Goal& goal) {
+  if (goal.version <= goal_.version) return false;
+  digest_ += goal.version - goal_.version;
+  goal_ = goal;
+  ++revision_;
+  return true;
+}
+
+bool Map::merge(Roll roll) {
+  if (roll.number <= roll_.number || !roll.valid() || !holds(roll)) return false;
+  roll_ = std::move(roll);
+  ++revision_;
+  return true;
+}
+
+void Map::drop_roll() {
+  roll_ = {};
+  ++revision_;
+}
+
+}  // namespace quorate::cluster

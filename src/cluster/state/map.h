@@ -1,0 +1,131 @@
+// One node's knowledge of the cluster. Every part only moves forward, so maps converge in any order of news.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstdint>
+#include <deque>
+#include <optional>
+#include <ranges>
+#include <set>
+#include <span>
+#include <vector>
+
+#include "cluster/state/node_entry.h"
+#include "cluster/state/record.h"
+#include "cluster/state/roll.h"
+
+namespace quorate::cluster {
+
+// The layout that the last RESHARD asked for. A shard that it leaves out is to retire.
+struct Goal {
+  struct Share {
+    ShardId shard;
+    SlotSet slots;
+
+    QUORATE_FIELDS(shard, slots)
+    bool valid() const { return shard.value < kMaxShards; }
+  };
+  std::uint64_t version = 0;  // Zero if there has been none.
+  std::vector<Share> shares;
+
+  bool has(ShardId shard) const { return std::ranges::find(shares, shard, &Share::shard) != shares.end(); }
+
+  QUORATE_FIELDS(version, shares)
+};
+
+std::uint64_t key_of(const NodeId& id);             // A short name for a node. Never zero.
+std::uint64_t fingerprint(const NodeEntry& entry);  // Of its id and age.
+
+// Pointers to entries and records stay valid for the map's life, though what they point to changes. The place
+// of a purged tombstone goes to another node.
+class Map {
+  struct Lookup {
+    const std::deque<NodeEntry>* store;
+    const NodeEntry& operator()(std::uint32_t place) const { return (*store)[place]; }
+  };
+  using Entries = std::ranges::transform_view<std::span<const std::uint32_t>, Lookup>;
+
+ public:
+  // The entry of a forgotten node keeps old news from bringing it back. Every map keeps the same latest few.
+  static constexpr std::size_t kTombstonesKept = 256;
+
+  ClusterId cluster;
+
+  bool formed() const { return roll_.number != 0; }
+  const Roll& roll() const { return roll_; }
+  const Goal& goal() const { return goal_; }
+  unsigned copies() const { return roll_.replicas + 1; }
+  unsigned min_copies() const { return min_copies_for(roll_.replicas); }
+
+  const NodeEntry& self() const { return store_.front(); }
+  // This node, then the others that are not forgotten.
+  auto nodes() const { return Entries(std::span(listed_).first(population_), Lookup{&store_}); }
+  auto tombstones() const { return Entries(std::span(listed_).subspan(population_), Lookup{&store_}); }
+  auto entries() const { return Entries(listed_, Lookup{&store_}); }  // Both.
+  const NodeEntry* node(const NodeId& id) const;
+  std::string name(const NodeId& id) const;
+  NodeEntry tombstone_for(const NodeEntry& entry) const;
+
+  // Chosen records only.
+  const Record* record(ShardId shard) const;
+  Epoch epoch(ShardId shard) const;
+  // A later record that the roll began with, and that may be chosen.
+  const Record* in_doubt(ShardId shard) const;
+  auto records() const {
+    return records_ | std::views::filter([](const Record& record) { return bool(record.epoch); });
+  }
+  auto active_records() const {
+    return records_ | std::views::filter([](const Record& record) { return !record.retired(); });
+  }
+  std::size_t shard_limit() const { return records_.size(); }          // Above every shard number in use.
+  const std::set<ShardId>& own_shards() const { return own_shards_; }  // Those whose records name this node.
+  const std::set<ShardId>& sources() const { return sources_; }        // The shards with an outgoing move.
+  std::uint64_t top_ballot_number() const {
+    return std::max(ballot_number_of(top_epoch_), roll_.ballot_number);
+  }
+  Epoch top_epoch() const { return top_epoch_; }
+
+  // The copy's node is FAIL, or has since said that it holds another copy.
+  bool gone(const Member& member) const;
+  const Record* recorded(const NodeId& node) const;  // A record that names any copy of the node.
+  std::size_t live_copies(const Record& record) const;
+  bool holds(const Roll& roll) const;  // It has the records that the roll's floors stand for.
+
+  std::uint64_t digest() const { return digest_; }      // Of all but the roll.
+  std::uint64_t revision() const { return revision_; }  // Rises with every change.
+
+  // Each returns whether this was news.
+  bool merge(const NodeEntry& entry);
+  bool merge(const Record& record);
+  bool merge(const Goal& goal);
+  bool merge(Roll roll);  // Refused unless the map holds() it (S12).
+
+  // Notes that a message came from this run itself. That is neither saved nor passed on.
+  void witness(const NodeId& id, RunId run);
+  bool witnessed(const NodeEntry& entry) const;
+
+  void overwrite(const NodeEntry& entry);
+  void drop_roll();
+
+ private:
+  void relist(std::uint32_t place, bool buried);
+  void purge_tombstones();
+
+  std::deque<NodeEntry> store_;
+  std::vector<std::uint32_t> listed_;  // Places in `store_`, as are the next two.
+  std::vector<std::uint32_t> vacant_;
+  absl::flat_hash_map<NodeId, std::uint32_t> index_;
+  std::vector<RunId> witnessed_;  // By place.
+  std::size_t population_ = 0;    // The rest of `listed_` are tombstones.
+  std::deque<Record> records_;    // By shard. A zero epoch marks a gap.
+  std::set<ShardId> own_shards_;
+  std::set<ShardId> sources_;
+  Roll roll_;
+  Goal goal_;
+  Epoch top_epoch_;
+  std::uint64_t digest_ = 0;
+  std::uint64_t revision_ = 0;
+};
+
+}  // namespace quorate::cluster

@@ -1,0 +1,85 @@
+// A shard's configuration: the value that its ballots choose.
+#pragma once
+
+#include <algorithm>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "base/codec.h"
+#include "base/ids.h"
+#include "base/slots.h"
+#include "replication/control.h"
+
+namespace quorate::cluster {
+
+// An epoch is round * kMaxShards + shard, so no two shards ever hold the same one.
+inline constexpr unsigned kMaxShards = 10000;
+constexpr Epoch make_epoch(std::uint64_t ballot_number, ShardId shard) {
+  return Epoch(ballot_number * kMaxShards + shard.value);
+}
+constexpr std::uint64_t ballot_number_of(Epoch epoch) { return epoch.value / kMaxShards; }
+constexpr ShardId shard_of(Epoch epoch) {
+  return ShardId(static_cast<std::uint16_t>(epoch.value % kMaxShards));
+}
+
+inline constexpr unsigned kMaxReplicas = 8;
+constexpr unsigned min_copies_for(unsigned replicas) { return replicas >= 2 ? 2 : 1; }
+
+struct Member {
+  NodeId node;
+  CopyId copy;
+  std::uint64_t since = 0;  // A version of the node's entry that named this copy.
+
+  QUORATE_FIELDS(node, copy, since)
+  friend bool operator==(const Member&, const Member&) = default;
+};
+
+// Slots that are leaving or entering a shard (S15).
+struct Move {
+  MoveId id;
+  SlotSet slots;
+  ShardId peer;          // The target in a source's record, and the source in a target's.
+  Epoch begun;           // The source's record that first held the move.
+  bool dropped = false;  // In a source's record: the slots have left it for good.
+
+  QUORATE_FIELDS(id, slots, peer, begun, dropped)
+  bool valid() const { return peer.value < kMaxShards; }
+  friend bool operator==(const Move&, const Move&) = default;
+};
+
+struct Record {
+  Epoch epoch;
+  Tenure tenure;
+  std::vector<Member> in_sync;  // The primary, then its heirs in the order in which they stand.
+  SlotSet slots;
+  replication::PauseId alone;  // Set while one copy is alone below min-copies: the mark in its log (S14).
+  std::optional<Move> outgoing;
+  std::optional<Move> incoming;
+  Epoch added;  // When slots last came in. Only a move begun later may be staged, so none is added twice.
+
+  ShardId shard() const { return shard_of(epoch); }
+  bool retired() const { return in_sync.empty(); }  // Emptied by resharding. Its number is not used again.
+  bool has_no_slots() const { return slots.empty() && !outgoing && !incoming; }
+  const Member& primary() const { return in_sync.front(); }
+  bool led_by(CopyId copy) const { return !retired() && primary().copy == copy; }
+  const Member* find(CopyId copy) const {
+    const auto found = std::ranges::find(in_sync, copy, &Member::copy);
+    return found == in_sync.end() ? nullptr : &*found;
+  }
+  const Member* find(const NodeId& node) const {
+    const auto found = std::ranges::find(in_sync, node, &Member::node);
+    return found == in_sync.end() ? nullptr : &*found;
+  }
+
+  QUORATE_FIELDS(epoch, tenure, in_sync, slots, alone, outgoing, incoming, added)
+  bool valid() const { return ballot_number_of(epoch) > 0 && tenure.value <= epoch.value; }
+  friend bool operator==(const Record&, const Record&) = default;
+};
+
+inline void keep_latest(std::map<ShardId, Record>& records, const Record& record) {
+  Record& latest = records[record.shard()];
+  if (record.epoch > latest.epoch) latest = record;
+}
+
+}  // namespace quorate::cluster

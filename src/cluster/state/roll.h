@@ -1,0 +1,57 @@
+// The voters, and the table from which they start.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "base/codec.h"
+#include "base/ids.h"
+#include "cluster/state/record.h"
+
+namespace quorate::cluster {
+
+struct Seat {
+  NodeId node;
+  RunId run;
+
+  QUORATE_FIELDS(node, run)
+  friend auto operator<=>(const Seat&, const Seat&) = default;
+};
+
+// The value that a renewal chooses: the next roll, as its differences from this one.
+struct Renewal {
+  std::uint64_t number = 0;  // Of the next roll.
+  std::vector<std::uint16_t> unseated;
+  std::vector<Seat> seated;
+  unsigned margin = 0;
+  std::uint64_t ballot_number = 0;
+  std::vector<Epoch> floors;  // Those that rose.
+  std::vector<Record> pending;
+
+  QUORATE_FIELDS(number, unseated, seated, margin, ballot_number, floors, pending)
+};
+
+// The starting table is not spelled out. A chosen record may stand in for any earlier accepted one, and any
+// vote for a lower one, so three fields say all that the old voters' tables held.
+struct Roll {
+  std::uint64_t number = 0;           // Zero before the node has a cluster's map.
+  unsigned replicas = 0;              // Wanted for each shard.
+  std::vector<Seat> seats;            // By node id.
+  unsigned margin = 0;                // S13.
+  std::uint64_t ballot_number = 0;    // Every shard counts as having voted in this round.
+  std::vector<std::uint64_t> floors;  // By shard: whoever holds the roll knows a chosen record of this round.
+  std::vector<Record> pending;        // Accepted above a floor, and perhaps chosen.
+
+  std::size_t majority() const { return seats.size() / 2 + 1; }
+  std::optional<std::size_t> seat_of(const NodeId& node) const;
+  bool seats_run(const NodeId& node, RunId run) const;
+  Epoch floor(ShardId shard) const;
+  const Record* pending_for(ShardId shard) const;
+  Roll after(const Renewal& renewal) const;
+
+  QUORATE_FIELDS(number, replicas, seats, margin, ballot_number, floors, pending)
+  bool valid() const;
+};
+
+}  // namespace quorate::cluster

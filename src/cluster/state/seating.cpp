@@ -1,0 +1,142 @@
+#include "cluster/state/seating.h"
+
+#include <map>
+#include <set>
+#include <string_view>
+
+namespace quorate::cluster {
+namespace {
+
+constexpr std::size_t kLeastSeats = 3;
+
+bool may_sit(const NodeEntry& entry) { return entry.alive() && entry.can_vote && !entry.draining; }
+
+class Seating {
+ public:
+  explicit Seating(const Map& map) : map_(map) {
+    std::set<std::string_view> racks;
+    for (const NodeEntry& entry : map.nodes()) {
+      if (may_sit(entry) && racks.size() < 3) racks.insert(entry.rack);
+    }
+    by_rack_ = racks.size() > 1;
+  }
+
+  std::size_t size() const { return seats_.size(); }
+
+  void add(const NodeEntry& entry) {
+    if (!seats_.emplace(entry.id, entry.run).second) return;
+    largest_ = std::max(largest_, ++in_domain_[domain(entry)]);
+  }
+
+  // Seats a node of the domain with the fewest, unless that already has `limit`.
+  bool lend(std::size_t limit = kMaxNodes) {
+    if (!listed_) list_candidates();
+    std::vector<const NodeEntry*>* best = nullptr;
+    const auto rank = [this](const NodeEntry* entry) {
+      return std::pair(in_domain_[domain(*entry)], preference(entry));
+    };
+    for (auto& [name, candidates] : candidates_) {
+      if (!candidates.empty() && (!best || rank(candidates.back()) < rank(best->back()))) best = &candidates;
+    }
+    if (!best || rank(best->back()).first >= limit) return false;
+    add(*best->back());
+    best->pop_back();
+    return true;
+  }
+
+  // Adds seats if, and only if, that lets a majority outlive the largest domain.
+  void outweigh_largest() {
+    const auto before = seats_;
+    while (2 * largest_ >= size()) {
+      if (lend(largest_)) continue;
+      seats_ = before;
+      return;
+    }
+  }
+
+  // A seat that cannot answer now may yet help a cold start, and a roll of two is no easier to satisfy than
+  // one of three. It passes only to a run that its folder names: after any other, the folder would look
+  // rolled back (S13).
+  void keep_old_seats() {
+    for (const bool alive : {true, false}) {
+      for (const Seat& seat : map_.roll().seats) {
+        const NodeEntry* entry = map_.node(seat.node);
+        if (size() >= kLeastSeats || !entry || entry->alive() != alive) continue;
+        seats_.emplace(seat.node, entry->can_vote ? entry->run : seat.run);
+      }
+    }
+  }
+
+  std::vector<Seat> seats() const {
+    std::vector<Seat> sorted;
+    for (const auto& [node, run] : seats_) sorted.push_back({node, run});
+    return sorted;
+  }
+
+ private:
+  std::string_view domain(const NodeEntry& entry) const { return by_rack_ ? entry.rack : entry.host; }
+
+  std::tuple<bool, bool, NodeId> preference(const NodeEntry* entry) const {
+    return {!map_.roll().seat_of(entry->id), !entry->shard, entry->id};
+  }
+
+  void list_candidates() {
+    listed_ = true;
+    for (const NodeEntry& entry : map_.nodes()) {
+      if (may_sit(entry) && !seats_.contains(entry.id)) candidates_[domain(entry)].push_back(&entry);
+    }
+    for (auto& [name, candidates] : candidates_) {
+      std::ranges::sort(candidates, std::greater{},
+                        [this](const NodeEntry* entry) { return preference(entry); });
+    }
+  }
+
+  const Map& map_;
+  bool by_rack_ = false;  // Otherwise the domains of failure are hosts.
+  bool listed_ = false;
+  std::map<NodeId, RunId> seats_;
+  std::map<std::string_view, std::size_t> in_domain_;
+  std::size_t largest_ = 0;
+  std::map<std::string_view, std::vector<const NodeEntry*>> candidates_;  // The best last.
+};
+
+}  // namespace
+
+std::vector<Seat> wanted_seats(const Map& map) {
+  Seating seating(map);
+  std::size_t shards = 0;
+  for (const Record& record : map.active_records()) {
+    ++shards;
+    const NodeEntry* primary = map.node(record.primary().node);
+    if (!primary) return map.roll().seats;  // Too little is known to judge.
+    if (may_sit(*primary)) seating.add(*primary);
+  }
+  while (seating.size() < std::max(shards, kLeastSeats) && seating.lend()) {
+  }
+  seating.outweigh_largest();
+  seating.keep_old_seats();
+  return seating.size() == 0 ? map.roll().seats : seating.seats();
+}
+
+unsigned cold_margin(const Map& map, const std::vector<Seat>& seats) {
+  std::map<std::string_view, unsigned> on_host;
+  unsigned margin = std::max<unsigned>(1, seats.size() / 10);
+  for (const Seat& seat : seats) {
+    if (const NodeEntry* entry = map.node(seat.node)) margin = std::max(margin, ++on_host[entry->host]);
+  }
+  return margin;
+}
+
+Roll founding_roll(const Map& map, std::uint64_t number, unsigned replicas) {
+  Roll roll{.number = number,
+            .replicas = replicas,
+            .seats = wanted_seats(map),
+            .ballot_number = map.top_ballot_number()};
+  roll.margin = cold_margin(map, roll.seats);
+  roll.floors.resize(map.shard_limit());
+  for (const Record& record : map.records())
+    roll.floors[record.shard().value] = ballot_number_of(record.epoch);
+  return roll;
+}
+
+}  // namespace quorate::cluster

@@ -1,0 +1,21 @@
+// Who should be on the roll.
+#pragma once
+
+#include <vector>
+
+#include "cluster/state/map.h"
+
+namespace quorate::cluster {
+
+// Every shard's primary; a stand-in for each that cannot sit; at least three where there are nodes for them;
+// and as many more as it takes for a majority to outlive any one rack. Sorted, and stable: the roll's own
+// seats win ties.
+std::vector<Seat> wanted_seats(const Map& map);
+
+// A tenth of the seats, or the most on one host, and at least one (S13).
+unsigned cold_margin(const Map& map, const std::vector<Seat>& seats);
+
+// A roll whose starting table is the map's records.
+Roll founding_roll(const Map& map, std::uint64_t number, unsigned replicas);
+
+}  // namespace quorate::cluster

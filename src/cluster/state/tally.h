@@ -1,0 +1,45 @@
+// The answers to one step of a ballot, counted once for each seat.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <vector>
+
+#include "cluster/state/roll.h"
+
+namespace quorate::cluster {
+
+// The answers that a renewal needs when the seated runs are no majority (S13).
+constexpr std::size_t cold_quorum(std::size_t seats, unsigned margin) {
+  return std::min(seats, seats / 2 + 1 + margin);
+}
+
+class Tally {
+ public:
+  // In rising order of trust.
+  enum class Voice : std::uint8_t {
+    kNone,
+    kDoubtful,   // A later run, whose folder is known to be older than the seated run's, or damaged.
+    kRestarted,  // A later run.
+    kSeated,
+  };
+
+  Tally() = default;
+  explicit Tally(const Roll& roll) : voices_(roll.seats.size()), margin_(roll.margin) {}
+
+  void count(std::size_t seat, Voice voice = Voice::kSeated);
+  bool has(std::size_t seat) const { return voices_[seat] != Voice::kNone; }
+  std::size_t total() const { return at_least(Voice::kDoubtful); }
+  std::size_t seated() const { return at_least(Voice::kSeated); }
+  bool majority() const;        // Of seated runs.
+  bool renewal_quorum() const;  // S13.
+  std::vector<NodeId> voters(const Roll& roll) const;
+
+ private:
+  std::size_t at_least(Voice voice) const;
+
+  std::vector<Voice> voices_;
+  unsigned margin_ = 0;
+};
+
+}  // namespace quorate::cluster

@@ -1,0 +1,69 @@
+// Carries a message for many nodes across the network once for each host. One node there, the host's courier,
+// passes it to its neighbours and returns their answers in one datagram.
+//
+// A rack's loss has dozens of nodes each addressing the whole roll, and a machine's network is limited in
+// packets. A courier decides nothing and keeps each sender's header, so one that fails only loses messages:
+// whoever repeats a request sends it directly.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <span>
+#include <vector>
+
+#include "base/time.h"
+#include "cluster/wire/messages.h"
+
+namespace quorate::cluster {
+
+class Context;
+
+class Relay {
+ public:
+  struct Delivery {
+    Sender from;
+    Message message;
+  };
+
+  explicit Relay(Context& context) : context_(context) {}
+
+  // Goes by couriers where that saves packets, and otherwise directly.
+  void send(std::span<const NodeId> to, const Message& message);
+  // These have not answered a request. Until one is heard from, it is a courier only if there is no other.
+  void doubt(std::span<const NodeId> nodes) { doubted_.insert(nodes.begin(), nodes.end()); }
+  void heard_from(const NodeId& node) { doubted_.erase(node); }
+  // Returns the letters that are for this node, and passes on the others.
+  std::vector<Delivery> open(const Sender& from, const RelayBatch& batch);
+  // Answers by way of `to.courier`. Returns false if the message is too large for that.
+  bool send_back(const Sender& to, const Message& message, const Header& as);
+  // Sends it with whatever else is being passed on to them.
+  void tell_seated_neighbours(const Message& message);
+  void turn();
+
+ private:
+  // The letters that are waiting to go to one node.
+  struct Bag {
+    std::vector<RelayedMessage> messages;
+    Instant leave_at = kNever;
+  };
+  // A request that has been passed to this host's nodes.
+  struct Errand {
+    Instant begun;
+    std::size_t unanswered = 0;
+  };
+
+  bool neighbour(const NodeEntry& entry) const;
+  const NodeEntry* choose(std::span<const NodeEntry* const> nodes) const;
+  void put(const NodeId& to, RelayedMessage relayed, Instant leave_by);
+  void pass_on(const NodeEntry& to, RelayedMessage relayed);
+  void dispatch(const NodeId& to, std::vector<RelayedMessage> messages);
+
+  Context& context_;
+  std::map<NodeId, Bag> bags_;
+  std::map<NodeId, Errand> errands_;  // The latest of each sender.
+  std::set<NodeId> doubted_;
+  Instant next_round_{};  // Of the neighbours.
+};
+
+}  // namespace quorate::cluster

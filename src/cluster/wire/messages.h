@@ -1,0 +1,329 @@
+// What agents say to each other. Any message may be lost, repeated, delayed or reordered.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "cluster/state/map.h"
+#include "cluster/state/tally.h"
+
+namespace quorate::cluster {
+
+// A datagram is the key_of() its addressee (zero for a seed), this header, and one Message.
+struct Header {
+  static constexpr std::uint8_t kFormat = 1;
+
+  std::uint8_t format = kFormat;
+  ClusterId cluster;
+  NodeId node;
+  RunId run;
+  std::uint64_t version = 0;  // Of the sender's entry.
+  std::uint64_t roll = 0;  // The roll that the message is about, and the newest that the sender holds (S10).
+
+  QUORATE_FIELDS(format, cluster, node, run, version, roll)
+  bool valid() const { return format == kFormat; }
+  friend bool operator==(const Header&, const Header&) = default;
+};
+
+struct Sender : Header {
+  Address address;
+  std::optional<NodeId> relay;  // The node of this host, perhaps this one, by which answers go back.
+};
+
+// ---- Probes and gossip ----
+
+struct Probe {
+  bool answer = false;     // Otherwise it asks for one.
+  bool hears_you = false;  // Then it shows, as an answer does, that the link works both ways.
+  std::uint32_t digest = 0;
+  Epoch epoch;  // Of the sender's shard.
+  QUORATE_FIELDS(answer, hears_you, digest, epoch)
+};
+
+// The answer to a probe that was meant for another node or cluster.
+struct NotHere {
+  std::uint64_t key = 0;
+  QUORATE_FIELDS(key)
+};
+
+// The sender's entry for the addressee does not match what the addressee's header said.
+struct Who {
+  std::optional<NodeEntry> known;
+  QUORATE_FIELDS(known)
+};
+
+struct News {
+  std::vector<NodeEntry> nodes;
+  std::vector<Record> records;  // Chosen.
+  QUORATE_FIELDS(nodes, records)
+};
+
+// Asks for all that the sender lacks.
+struct Pull {
+  std::vector<std::uint64_t> ballot_numbers;  // Of its records, by shard.
+  std::uint64_t goal = 0;
+  std::uint8_t shift = 0;  // Which bits of the entries' fingerprints `buckets` sums.
+  std::string buckets;     // Two bytes each. Empty if it wants no entries.
+  QUORATE_FIELDS(ballot_numbers, goal, shift, buckets)
+  bool valid() const { return shift <= 48 && buckets.size() % 2 == 0; }
+};
+
+// The answer to a Pull was cut short.
+struct PullAgain {};
+
+// An operator has recovered a lost roll, and the addressee is among the survivors.
+struct Reborn {
+  ClusterId cluster;
+  QUORATE_FIELDS(cluster)
+};
+
+// A piece of an encoded Message that is too large for a datagram.
+struct Fragment {
+  std::uint64_t hash = 0;  // Of the whole, so that pieces of a repeat fill the gaps of the first try.
+  std::uint16_t index = 0;
+  std::uint16_t count = 0;
+  std::string bytes;
+  QUORATE_FIELDS(hash, index, count, bytes)
+  bool valid() const { return index < count && !bytes.empty(); }
+};
+
+// A message on its way through a courier.
+struct RelayedMessage {
+  std::optional<Header> from;  // Left out if it is that of the letter before, or of the datagram.
+  std::vector<NodeId> to;      // Empty if it is for the datagram's addressee alone.
+  std::string body;            // An encoded Message.
+  QUORATE_FIELDS(from, to, body)
+};
+
+struct RelayBatch {
+  std::vector<RelayedMessage> messages;
+  QUORATE_FIELDS(messages)
+};
+
+// ---- Failure detection ----
+
+struct Check {
+  NodeId node;
+  RunId run;
+  bool refused = false;
+  QUORATE_FIELDS(node, run, refused)
+};
+
+struct Unreachable {
+  NodeId node;
+  RunId run;
+  QUORATE_FIELDS(node, run)
+};
+
+// What a courier found when it checked a run, so that its neighbours need not cross the network too.
+struct Finding {
+  NodeId node;
+  RunId run;
+  bool refused = false;  // Otherwise it answered.
+  QUORATE_FIELDS(node, run, refused)
+};
+
+// ---- A shard's ballot ----
+
+// Why a primary may be replaced against its will.
+struct Evidence {
+  Member primary;
+  NodeEntry entry;
+  QUORATE_FIELDS(primary, entry)
+};
+
+struct Prepare {
+  Epoch epoch;
+  Epoch known;  // The proposer's newest chosen record.
+  std::optional<Evidence> evidence;
+  QUORATE_FIELDS(epoch, known, evidence)
+};
+
+struct Promise {
+  Epoch epoch;
+  std::optional<Record> accepted;  // Left out unless it is newer than the known one.
+  RunId proposer;  // A restarted node may pick its earlier run's epoch, and must not count that run's votes.
+  QUORATE_FIELDS(epoch, accepted, proposer)
+};
+
+struct Accept {
+  Record record;
+  QUORATE_FIELDS(record)
+};
+
+struct Accepted {
+  Epoch epoch;
+  QUORATE_FIELDS(epoch)
+};
+
+struct Reject {
+  Epoch epoch;
+  Epoch voted;
+  News facts;  // What the proposer lacked.
+  QUORATE_FIELDS(epoch, voted, facts)
+};
+
+// Tells the later heirs that an earlier one is at work on this tenure's succession.
+struct Candidacy {
+  Tenure tenure;
+  QUORATE_FIELDS(tenure)
+};
+
+// ---- A renewal ----
+
+struct RenewalBallot {
+  std::uint64_t ballot_number = 0;
+  RunId driver;
+  QUORATE_FIELDS(ballot_number, driver)
+  friend auto operator<=>(const RenewalBallot&, const RenewalBallot&) = default;
+};
+
+// Binds no one. Every node answers it.
+struct PreVote {
+  std::uint64_t nonce = 0;
+  bool with_table = false;
+  QUORATE_FIELDS(nonce, with_table)
+};
+
+struct PreVoteReply {
+  std::uint64_t nonce = 0;
+  Tally::Voice voice = Tally::Voice::kNone;
+  RenewalBallot seal;
+  std::vector<Record> accepted;
+  QUORATE_FIELDS(nonce, voice, seal, accepted)
+  bool valid() const { return voice <= Tally::Voice::kSeated; }
+};
+
+struct RenewalPrepare {
+  RenewalBallot ballot;
+  std::vector<Epoch> known;  // The driver's chosen records above the roll's floors.
+  QUORATE_FIELDS(ballot, known)
+};
+
+struct RenewalAccept {
+  RenewalBallot ballot;
+  Renewal renewal;
+  QUORATE_FIELDS(ballot, renewal)
+};
+
+// A voter's table, less what the driver knows.
+struct RenewalPromise {
+  RenewalBallot ballot;
+  Tally::Voice voice = Tally::Voice::kNone;
+  std::uint64_t ballot_number = 0;  // The highest that it has voted in, for any shard.
+  std::vector<Record> chosen;
+  std::vector<Record> accepted;
+  std::optional<RenewalAccept> claim;
+  QUORATE_FIELDS(ballot, voice, ballot_number, chosen, accepted, claim)
+  bool valid() const { return voice <= Tally::Voice::kSeated; }
+};
+
+struct RenewalAccepted {
+  RenewalBallot ballot;
+  Tally::Voice voice = Tally::Voice::kNone;
+  QUORATE_FIELDS(ballot, voice)
+  bool valid() const { return voice <= Tally::Voice::kSeated; }
+};
+
+// For those who have the value already, from the claim.
+struct RenewalChosen {
+  RenewalBallot ballot;
+  QUORATE_FIELDS(ballot)
+};
+
+// The driver has gained answers since it last repeated itself.
+struct RenewalHeartbeat {
+  RenewalBallot ballot;
+  QUORATE_FIELDS(ballot)
+};
+
+struct RenewalReject {
+  RenewalBallot seal;
+  QUORATE_FIELDS(seal)
+};
+
+// ---- A planned hand-over ----
+
+// Asks an in-sync replica to succeed the primary of this tenure.
+struct Succeed {
+  Tenure tenure;
+  QUORATE_FIELDS(tenure)
+};
+
+// The heir has its votes, and wants the primary of this record to stop and drain.
+struct YieldRequest {
+  Epoch epoch;
+  QUORATE_FIELDS(epoch)
+};
+
+// The primary executes nothing more until a later record than this is chosen.
+struct Yielded {
+  Epoch epoch;
+  QUORATE_FIELDS(epoch)
+};
+
+// ---- Leaving a shard ----
+
+// Asks the primary to say that it will not admit the sender, whose entry now names another shard or none.
+struct Quit {
+  std::uint64_t nonce = 0;
+  NodeEntry entry;
+  QUORATE_FIELDS(nonce, entry)
+};
+
+// This chosen record leaves the addressee out, and no claim of this tenure can still put it in.
+struct Released {
+  std::uint64_t nonce = 0;
+  Record record;
+  QUORATE_FIELDS(nonce, record)
+};
+
+// ---- Directives from the steward or an operator. The addressee checks each for itself. ----
+
+struct Assign {
+  std::uint64_t version = 0;  // Of the addressee's entry, as the sender saw it.
+  std::optional<ShardId> shard;
+  bool create = false;  // Start the shard, which has no data.
+  QUORATE_FIELDS(version, shard, create)
+  bool valid() const { return shard ? shard->value < kMaxShards : !create; }
+};
+
+struct MayRebuild {};
+
+struct Drain {
+  RunId run;
+  bool undo = false;
+  QUORATE_FIELDS(run, undo)
+};
+
+// Take over the dead shard of this tenure, with whatever data is at hand.
+struct Revive {
+  Tenure tenure;
+  QUORATE_FIELDS(tenure)
+};
+
+struct BeginMove {
+  Epoch epoch;  // Of the source's record.
+  ShardId target;
+  SlotSet slots;
+  QUORATE_FIELDS(epoch, target, slots)
+  bool valid() const { return target.value < kMaxShards && target != shard_of(epoch) && !slots.empty(); }
+};
+
+struct Retire {
+  Epoch epoch;
+  QUORATE_FIELDS(epoch)
+};
+
+// The order is the wire format: add at the end. A Roll or Renewal by itself is news of a chosen one.
+using Message =
+    std::variant<Probe, NotHere, Who, News, Pull, PullAgain, Roll, Renewal, Goal, Reborn, Fragment, Check,
+                 Unreachable, Prepare, Promise, Accept, Accepted, Reject, PreVote, PreVoteReply,
+                 RenewalPrepare, RenewalPromise, RenewalAccept, RenewalAccepted, RenewalReject, Succeed,
+                 YieldRequest, Yielded, Assign, MayRebuild, Drain, Revive, BeginMove, Retire, Candidacy,
+                 RenewalChosen, Quit, Released, RelayBatch, Finding, RenewalHeartbeat>;
+
+}  // namespace quorate::cluster

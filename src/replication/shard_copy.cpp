@@ -1,0 +1,337 @@
+#include "replication/shard_copy.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/overloaded.h"
+#include "base/testing.h"
+#include "replication/follower.h"
+#include "replication/primary.h"
+
+namespace quorate::replication {
+
+// Picks the role that the View gives the copy, and passes events to it.
+class ShardCopy::Roles {
+ public:
+  Roles(NodeId node, const Options& options, Dataset& dataset, Disk& disk, Host& host, std::uint64_t seed)
+      : context(node, options, dataset, disk, host, seed) {}
+
+  Primary* primary() { return std::get_if<Primary>(&role_); }
+
+  void order(Order order, Instant now) {
+    notice_time(now);
+    std::visit(Overloaded{
+                   [&](View& view) { adopt(std::move(view)); },
+                   [&](const Unassign& unassign) {
+                     leave_role();
+                     context.view.reset();
+                     pause_.reset();
+                     discard_due_ = unassign.discard;
+                   },
+                   [&](const Settled& settled) {
+                     if (primary() != nullptr) primary()->settled(settled.copy, now);
+                   },
+                   [&](const Pause& pause) {
+                     pause_ = pause;
+                     pause_mark_ = {};
+                     pause_answered_ = false;
+                   },
+                   [&](const Resume&) { pause_.reset(); },
+               },
+               order);
+    choose_role(now);
+    if (primary() != nullptr && std::holds_alternative<View>(order)) primary()->view_changed(now);
+  }
+
+  std::size_t received(LinkId link, std::string_view bytes, Instant now) {
+    wire::Reader reader(context.options.step_bytes() / 4);
+    if (half_read_ && half_read_->first == link) reader = std::exchange(half_read_, std::nullopt)->second;
+    std::string_view rest = bytes;
+    std::optional<wire::Frame> frame = reader.next(rest);
+    while (frame && receive(link, *frame, now)) frame = reader.next(rest);
+    if (frame || reader.malformed()) {
+      context.host.close(link);
+      link_closed(link, now);
+      return bytes.size();
+    }
+    if (reader.inside_frame()) half_read_.emplace(link, reader);
+    return bytes.size() - rest.size();
+  }
+
+  bool receive(LinkId link, const wire::Frame& frame, Instant now) {
+    const auto* hello = std::get_if<wire::Hello>(&frame);
+    if (hello != nullptr && primary() != nullptr) {
+      if (hello->shard != context.view->shard) return false;
+      if (hello->tenure > highest_tenure_) {
+        QUORATE_PROBE("deposed_by_hello");
+        highest_tenure_ = hello->tenure;
+        choose_role(now);
+      }
+    }
+    if (QUORATE_BROKEN("S4_stop") && primary() != nullptr && std::holds_alternative<wire::Batch>(frame)) {
+      wire::send(context.host, link, wire::Ack{.round = std::get<wire::Batch>(frame).round, .whole = true});
+      return true;
+    }
+    bool keep = false;
+    with_role([&](auto& role) { keep = role.receive(link, frame, now); });
+    return keep;
+  }
+
+  void link_closed(LinkId link, Instant now) {
+    with_role([&](auto& role) { role.link_closed(link, now); });
+  }
+
+  Instant turn(Instant now) {
+    if (stopping_) {
+      context.copy.disk().refill_ring();
+      return kNever;
+    }
+    notice_time(now);
+    const bool was_loading = context.copy.loading();
+    Instant next = context.copy.turn(now);
+    if (was_loading && !context.copy.loading()) {
+      note_loaded();
+      choose_role(now);
+    }
+    with_role([&](auto& role) { next = std::min(next, role.turn(now)); });
+    // A commit mark or a role may have just made a snapshot possible.
+    if (!context.copy.whole()) next = std::min(next, context.copy.turn(now));
+    report_status();
+    answer_pause();
+    expected_at_ = next;
+    return next;
+  }
+
+  // A loop that comes much later than it asked to was paused, or busy with one long command.
+  void notice_time(Instant now) {
+    if (now - context.options.fresh_for / 2 <= expected_at_) return;
+    const Duration length = now - std::exchange(expected_at_, now);
+    with_role([&](auto& role) { role.stalled(now, length); });
+  }
+
+  Status status() const {
+    const Copy& copy = context.copy;
+    Status status{.copy = copy.id(),
+                  .phase = phase(),
+                  .shard = copy.stream().shard,
+                  .disk_failing = copy.disk().failing(),
+                  .on_disk = copy.whole()};
+    if (copy.loading()) return status;
+    status.position = copy.stream().history.position(copy.end());
+    status.log_proofs = copy.log_proofs();
+    return status;
+  }
+
+  void shut_down() {
+    if (std::exchange(stopping_, true)) return;
+    leave_role();
+    if (!context.copy.loading()) stop_mark_ = context.copy.mark_stopped();
+  }
+
+  bool stopped() const {
+    const Disk& disk = context.copy.disk();
+    return stopping_ && (disk.synced() >= stop_mark_ || disk.failing());
+  }
+
+  Context context;
+
+ private:
+  template <typename Visit>
+  void with_role(Visit visit) {
+    std::visit(Overloaded{[](std::monostate&) {}, [&](auto& role) { visit(role); }}, role_);
+  }
+
+  Status::Phase phase() const {
+    if (context.copy.loading()) return Status::Phase::kLoading;
+    if (const auto* follower = std::get_if<Follower>(&role_)) return follower->phase();
+    return std::holds_alternative<Primary>(role_) ? Status::Phase::kLeading : Status::Phase::kIdle;
+  }
+
+  void adopt(View view) {
+    if (view.shard != shard_) {
+      shard_ = view.shard;
+      highest_tenure_ = {};
+      full_size_ = 0;
+    }
+    if (!context.view || view.tenure != context.view->tenure) pause_.reset();
+    highest_tenure_ = std::max(highest_tenure_, view.tenure);
+    full_size_ = std::max(full_size_, view.in_sync.size());
+    discard_due_ = false;
+    if (primary() != nullptr && view.slots != context.view->slots) primary()->lose_exports();
+    context.view = std::move(view);
+  }
+
+  void leave_role() {
+    with_role([](auto& role) { role.stop(); });
+    role_.emplace<std::monostate>();
+  }
+
+  void choose_role(Instant now) {
+    Copy& copy = context.copy;
+    if (stopping_ || copy.loading()) return;
+    if (std::exchange(discard_due_, false) && (copy.stream().shard || !copy.whole())) {
+      context.note("this node holds no shard now: discarding its data");
+      context.discard_copy(true);
+    }
+    if (!context.view) return;
+    const View& view = *context.view;
+    // A restarted node may be told of an older tenure than the one in its own log (S4).
+    if (copy.stream().shard == view.shard)
+      highest_tenure_ = std::max(highest_tenure_, copy.stream().history.latest());
+    const bool outdated = view.tenure < highest_tenure_;
+    const bool paused_follower = pause_ && pause_->kind == Pause::Kind::kAlone && primary() == nullptr;
+
+    bool current = false;
+    with_role([&](auto& role) { current = role.current() && !outdated && !paused_follower; });
+    if (current) return;
+    if (QUORATE_BROKEN("S2_tenure") && primary() != nullptr && view.primary != copy.id()) return;
+    if (QUORATE_BROKEN("S4_highest") && std::holds_alternative<Follower>(role_) && view.primary != copy.id())
+      return;
+    if (QUORATE_BROKEN("S4_stop") && view.primary == copy.id()) role_.emplace<std::monostate>();
+    if (primary() != nullptr)
+      context.note("no longer the primary: tenure {} has begun", highest_tenure_.value);
+    leave_role();
+    if (outdated) return;
+
+    const auto earlier_copy = [&](const Member& member) {
+      return member.node == context.node && member.copy != copy.id();
+    };
+    if (view.primary == copy.id()) {
+      lead(now);
+    } else if (!paused_follower && std::ranges::none_of(view.in_sync, earlier_copy)) {
+      role_.emplace<Follower>(context);
+    }
+  }
+
+  void lead(Instant now) {
+    Copy& copy = context.copy;
+    const View& view = *context.view;
+    if (copy.stream().shard.value_or(view.shard) != view.shard) copy.discard(copy.id(), true);
+    if (!copy.lead(view.shard, view.tenure)) {
+      context.note("the stream held a malformed entry; discarding this copy");
+      context.discard_copy(false);
+      return;
+    }
+    context.note("leading shard {} in tenure {} from offset {}", view.shard.value, view.tenure.value,
+                 copy.end().value);
+    role_.emplace<Primary>(context, pause_, full_size_, now);
+  }
+
+  void answer_pause() {
+    Copy& copy = context.copy;
+    if (!pause_ || pause_answered_ || copy.loading()) return;
+    if (pause_->kind == Pause::Kind::kAlone) {
+      if (!pause_mark_) pause_mark_ = copy.mark_alone(pause_->id);
+      pause_answered_ = copy.disk().kept() >= pause_mark_ && copy.disk().synced() >= pause_mark_;
+    } else {
+      pause_answered_ = primary() != nullptr && primary()->drained();
+    }
+    if (pause_answered_) context.host.report(Paused{pause_->id});
+  }
+
+  void note_loaded() {
+    const Stream& stream = context.copy.stream();
+    if (context.copy.found_damage()) {
+      context.note("the snapshot or the log is damaged: starting with no data");
+    } else if (stream.shard) {
+      context.note("loaded shard {} up to offset {}", stream.shard->value, stream.end().value);
+    }
+  }
+
+  // But for its position. Once loaded, remnants are only ever cleared.
+  bool still_holds(const Status& status) const {
+    const Copy& copy = context.copy;
+    return status.phase == phase() && status.copy == copy.id() && status.shard == copy.stream().shard &&
+           status.disk_failing == copy.disk().failing() && status.on_disk == copy.whole() &&
+           (copy.loading() || status.log_proofs.size() == copy.log_proofs().size());
+  }
+
+  void report_status() {
+    if (reported_ && still_holds(*reported_)) return;
+    Status now = status();
+    if (now.disk_failing != (reported_ && reported_->disk_failing)) {
+      if (now.disk_failing) {
+        context.note("cannot write the log, and will keep trying: {}", context.copy.disk().failure());
+      } else {
+        context.note("the log can be written again");
+      }
+    }
+    reported_ = now;
+    context.host.report(std::move(now));
+  }
+
+  std::variant<std::monostate, Follower, Primary> role_;
+  // One is enough, since a Batch on any link but a follower's to its primary closes that link.
+  std::optional<std::pair<LinkId, wire::Reader>> half_read_;
+  std::optional<ShardId> shard_;
+  Tenure highest_tenure_;
+  std::size_t full_size_ = 0;
+  bool discard_due_ = false;
+  std::optional<Pause> pause_;
+  LogMark pause_mark_;
+  bool pause_answered_ = false;
+  std::optional<Status> reported_;
+  Instant expected_at_ = kNever;
+  bool stopping_ = false;
+  LogMark stop_mark_;
+};
+
+ShardCopy::ShardCopy(NodeId node, const Options& options, Dataset& dataset, Disk& disk, Host& host,
+                     std::uint64_t seed)
+    : roles_(std::make_unique<Roles>(node, options, dataset, disk, host, seed)) {}
+
+ShardCopy::~ShardCopy() = default;
+
+void ShardCopy::order(Order order, Instant now) { roles_->order(std::move(order), now); }
+
+std::size_t ShardCopy::received(LinkId link, std::string_view bytes, Instant now) {
+  roles_->notice_time(now);
+  return roles_->received(link, bytes, now);
+}
+
+void ShardCopy::link_closed(LinkId link, Instant now) { roles_->link_closed(link, now); }
+
+Instant ShardCopy::turn(Instant now) { return roles_->turn(now); }
+
+Gate ShardCopy::gate(std::optional<Slot> slot, bool write, Instant now) {
+  return leading() ? roles_->primary()->gate(slot, write, now) : Gate::kNotMine;
+}
+
+Round ShardCopy::executed(std::string_view entries) {
+  QUORATE_CHECK(leading());
+  return roles_->primary()->executed(entries);
+}
+
+const View* ShardCopy::view() const { return roles_->context.view ? &*roles_->context.view : nullptr; }
+
+bool ShardCopy::leading() const { return roles_->primary() != nullptr; }
+
+Offset ShardCopy::request_sync() {
+  return leading() ? roles_->primary()->request_sync() : roles_->context.copy.end();
+}
+
+Offset ShardCopy::synced() const { return leading() ? roles_->primary()->synced() : Offset{}; }
+
+std::shared_ptr<Export> ShardCopy::begin_export() {
+  return leading() ? roles_->primary()->begin_export(view()->slots) : nullptr;
+}
+
+void ShardCopy::compact() { roles_->context.copy.compact(); }
+
+Stats ShardCopy::stats() const {
+  const Copy& copy = roles_->context.copy;
+  return {.status = roles_->status(),
+          .applied = copy.stream().applied,
+          .committed = copy.stream().commit,
+          .backlog_bytes = copy.end() - copy.stream().backlog.start(),
+          .log_bytes = copy.disk().log_bytes(),
+          .writing_snapshot = copy.writing_snapshot(),
+          .followers = leading() ? roles_->primary()->stats() : std::vector<FollowerStats>(),
+          .counters = roles_->context.counters};
+}
+
+void ShardCopy::shut_down() { roles_->shut_down(); }
+
+bool ShardCopy::stopped() const { return roles_->stopped(); }
+
+}  // namespace quorate::replication

@@ -1,0 +1,71 @@
+// A node's copy of a shard, in whichever role the chosen records give it. A plain state machine for the data
+// thread: it has no socket, clock or thread. The references that it is given must outlive it.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string_view>
+
+#include "replication/control.h"
+#include "replication/dataset.h"
+#include "replication/disk.h"
+#include "replication/export.h"
+#include "replication/gate.h"
+#include "replication/host.h"
+#include "replication/options.h"
+#include "replication/stats.h"
+
+namespace quorate::replication {
+
+class ShardCopy {
+ public:
+  using Gate = replication::Gate;
+
+  ShardCopy(NodeId node, const Options& options, Dataset& dataset, Disk& disk, Host& host,
+            std::uint64_t seed);
+  ~ShardCopy();
+
+  // ---- Events ----
+
+  void order(Order order, Instant now);
+  // Bytes from any link, accepted or connected. Returns how many it consumed: all but less than a frame,
+  // which is 1 MiB at most. The caller passes the rest again when more has come.
+  std::size_t received(LinkId link, std::string_view bytes, Instant now);
+  void link_closed(LinkId link, Instant now);
+  // Called at the end of every turn of the loop, before sockets are flushed, and when the disk signals.
+  // Returns when it wants the next turn.
+  Instant turn(Instant now);
+
+  // ---- Commands ----
+
+  // Asked before a command runs. `slot` is empty for one that has no key but touches data.
+  Gate gate(std::optional<Slot> slot, bool write, Instant now);
+  // Takes the entries of the commands that just ran, which are none for plain reads. It must come before any
+  // other call but gate(). Their replies wait for Host::release of the returned round.
+  Round executed(std::string_view entries);
+
+  // The newest View, or null. A primary serves its slots under its epoch.
+  const View* view() const;
+  bool leading() const;
+  // Asks every in-sync copy to sync all that has run. That is done when synced() reaches the result, if the
+  // tenure has not ended.
+  Offset request_sync();
+  Offset synced() const;
+  // The served slots, for a backup. Null unless leading.
+  std::shared_ptr<Export> begin_export();
+  // Starts a compaction of the log as soon as one can start.
+  void compact();
+  Stats stats() const;
+
+  // ---- Stopping ----
+
+  // Stops for good and marks the log as complete. Keep turning until stopped().
+  void shut_down();
+  bool stopped() const;
+
+ private:
+  class Roles;
+  std::unique_ptr<Roles> roles_;
+};
+
+}  // namespace quorate::replication
