@@ -1,0 +1,25 @@
+// Moves a state machine's timers away from what the settings give, so that nothing comes to rest on their
+// exact values or on two of them being equal.
+#pragma once
+
+#include <array>
+#include <bit>
+#include <ranges>
+
+#include "base/random.h"
+#include "base/timeouts.h"
+
+namespace quorate::sim {
+
+// A Timing is its Timeouts and then nothing but Durations, so a new timer is perturbed with no change here.
+// Half of them stay, and the others end between two thirds and three halves of what they were.
+template <typename Timing>
+void perturb(Random& random, Timing& timing) {
+  auto timers = std::bit_cast<std::array<Duration, sizeof(Timing) / sizeof(Duration)>>(timing);
+  for (Duration& timer : timers | std::views::drop(sizeof(Timeouts) / sizeof(Duration))) {
+    if (random.chance(0.5)) timer = random.between(timer * 2 / 3, timer * 3 / 2);
+  }
+  timing = std::bit_cast<Timing>(timers);
+}
+
+}  // namespace quorate::sim
