@@ -8,7 +8,7 @@
 namespace quorate::replication {
 
 struct Options {
-  bool ack_after_disk = false;   // Sync each batch before acknowledging it.
+  bool ack_after_disk = true;    // Sync each batch before acknowledging it.
   Duration evict_after = 2s;     // A follower that makes no progress for this long is proposed out.
   Duration abdicate_after = 3s;  // When all followers are this late, the primary asks one to take over.
   Duration fresh_for = 500ms;  // With no confirmed round for this long, a primary confirms before executing.

@@ -36,7 +36,7 @@ class MachineFaults(Faults):
         self.nodes.cut_power(nodes, keep_rings)
 
     def _crash_all(self):
-        if "ack-after=disk" in self.nodes.settings and self.rng.random() < 0.5:
+        if "ack-after=memory" not in self.nodes.settings and self.rng.random() < 0.5:
             self._cut_power(self.nodes.addresses)
             self.nodes.heal()
         else:
@@ -45,7 +45,7 @@ class MachineFaults(Faults):
     def _after_blackout(self, nodes):
         self.nodes.heal()
         self.nodes.start(*self.rng.sample(nodes, len(nodes)))
-        return None if "ack-after=disk" in self.nodes.settings else Cost.UNSYNCED_WRITES
+        return None if "ack-after=memory" not in self.nodes.settings else Cost.UNSYNCED_WRITES
 
     def partition(self):
         side = self._node_or_rack()
@@ -116,7 +116,7 @@ class MachineFaults(Faults):
 
     def dead_machine(self):
         """After a blackout one copy's machine stays dark, and `quorate recover` goes on without it."""
-        if "ack-after=disk" not in self.nodes.settings:
+        if "ack-after=memory" in self.nodes.settings:
             return
         seated = {node["address"] for node in self.status["nodes"] if node["seat"]}
         copies = self._copies()[1]
@@ -171,7 +171,7 @@ class MachineFaults(Faults):
     def havoc(self):
         """The same amid planned work, with power cuts and full disks too."""
         self._overlap([*TRANSIENT, "power", "power", "fill", "terminate", "hand over", "reshard", "reshard"])
-        return Cost.NOTHING if "ack-after=disk" in self.nodes.settings else Cost.UNSYNCED_WRITES
+        return Cost.NOTHING if "ack-after=memory" not in self.nodes.settings else Cost.UNSYNCED_WRITES
 
     def _overlap(self, faults):
         copies = self._copies()[1]

@@ -48,8 +48,9 @@ def test_compaction_bounds_the_folder_and_loses_nothing(make_cluster):
 
 
 @pytest.mark.parametrize("role", ["primary", "replica"])
-def test_a_node_whose_disk_fills_steps_aside_and_returns(make_cluster, with_mount, role):
-    cluster = make_cluster(shards=1, start=False)
+@pytest.mark.parametrize("ack_after", ["disk", "memory"])
+def test_a_node_whose_disk_fills_steps_aside_and_returns(make_cluster, with_mount, role, ack_after):
+    cluster = make_cluster(shards=1, start=False, ack_after=ack_after)
     for node in cluster.nodes:
         node.dir.mkdir()
         node.wrapper = with_mount(f"-t tmpfs -o size=32m disk {node.dir}")
@@ -57,9 +58,6 @@ def test_a_node_whose_disk_fills_steps_aside_and_returns(make_cluster, with_moun
     cluster.create(1, 2)
     node = cluster.copies()[role == "replica"]
     filler = Path(f"/proc/{node.pid}/root{node.dir}/filler")
-    with pytest.raises(OSError, match="No space"):
-        filler.write_bytes(bytes(32 << 20))
-
     written = []
 
     def write_one():
@@ -67,6 +65,10 @@ def test_a_node_whose_disk_fills_steps_aside_and_returns(make_cluster, with_moun
         if len(written) < 200 and cluster.call("SET", name, name.ljust(100_000)) == "OK":
             written.append(name)
 
+    if ack_after == "disk":
+        write_one()  # The write that finds the primary's disk full is left in doubt.
+    with pytest.raises(OSError, match="No space"):
+        filler.write_bytes(bytes(32 << 20))
     wait_until(lambda: write_one() or node not in cluster.copies(), "the node to be left out")
     assert "disk" in {problem["kind"] for problem in node.admin("STATUS")["problems"]}
     assert cluster.call("SET", "meanwhile", 1) == "OK"
@@ -100,8 +102,20 @@ def test_the_ring_of_a_node_that_is_gone_for_good_is_removed_by_the_next(make_cl
     assert owners == {str(node.dir) for node in cluster.nodes if node is not gone}
 
 
-def test_a_write_that_waitaof_covers_survives_recovery(make_cluster):
+def test_by_default_a_cluster_comes_back_from_a_power_cut_by_itself(make_cluster):
     cluster = make_cluster(shards=1)
+    assert cluster.call("SET", "hold", "12.50") == "OK"
+    for node in cluster.nodes:
+        node.pause()
+    cluster.kill()
+    for node in cluster.nodes:
+        node.drop_shared_memory()
+    cluster.start()
+    assert cluster.call("GET", "hold", timeout=30) == "12.50"
+
+
+def test_a_write_that_waitaof_covers_survives_recovery(make_cluster):
+    cluster = make_cluster(shards=1, ack_after="memory")
     with cluster.primary().connect() as connection:
         assert connection.pipeline([("SET", "hold", "12.50"), ("WAITAOF", 1, 2, 0)]) == ["OK", [1, 2]]
     cluster.kill()
@@ -142,7 +156,7 @@ def test_a_paused_replica_is_evicted_and_returns_with_no_snapshot(make_cluster):
 
 
 def test_two_older_synced_folders_do_not_bring_old_data_back(make_cluster, folder):
-    cluster = make_cluster(shards=5, ack_after="disk")
+    cluster = make_cluster(shards=5)
     key, (*rolled_back, intact) = cluster.key(0), cluster.copies(0)
     cluster.call("SET", key, "old")
     for node in rolled_back:

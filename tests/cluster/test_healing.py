@@ -37,7 +37,7 @@ def test_a_new_node_at_a_dead_ones_address_replaces_it(make_cluster):
 
 
 def test_synced_copies_go_on_once_a_new_node_has_the_thirds_address(make_cluster):
-    cluster = make_cluster(shards=3, ack_after="disk")
+    cluster = make_cluster(shards=3)
     assert cluster.call("SET", cluster.key(0), "kept") == "OK"
     copies, other = cluster.copies(0), cluster.primary(1)
     for node in copies:

@@ -43,9 +43,10 @@ constexpr Setting kSettings[] = {
      "How long a request waits, unexecuted, for its slot to be served.", kLive},
     {"leave-timeout", Time{&S::leave_timeout, 0ms}, "10s",
      "How long SIGTERM waits for a hand-over before the node stops anyway.", kLive},
-    {"ack-after", Text{&S::ack_after, "memory|disk"}, "memory",
-     "Where every in-sync copy has a write before it is acknowledged: `memory` that outlives the process, or "
-     "`disk`."},
+    {"ack-after", Text{&S::ack_after, "memory|disk"}, "disk",
+     "Where every in-sync copy has a write before it is acknowledged: on `disk`, or in `memory` that "
+     "outlives "
+     "the process but not a power cut."},
     {"ring-folder", Text{&S::ring_folder}, "/dev/shm", "The tmpfs folder for the log's shared-memory ring."},
     {"compact-after", Bytes{&S::compact_after, 64 << 10}, "128mb",
      "A shorter log is never compacted. Heavy writes may grow it to 12 times this, or 1.5 times the data."},

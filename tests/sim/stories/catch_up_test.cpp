@@ -6,7 +6,6 @@ namespace {
 
 STORY(CatchUp, ACopyGainsOnWritersThatSaturateTheShard) {
   Plan plan{.shards = 1, .sync_time = 20ms};
-  plan.replication.ack_after_disk = true;
   plan.replication.unconfirmed_bytes = 100;
   plan.replication.frame_bytes = 64;
   Story story(plan);

@@ -103,16 +103,14 @@ STORY(ColdStart, OneReplicaOfEachShardMayHaveABadFolder) {
 
 STORY(ColdStart, SyncedCopiesComeBackFromALossOfPower) {
   for (const bool rings_left : {false, true}) {
-    Plan plan;
-    plan.replication.ack_after_disk = true;
-    Story story(plan);
+    Story story({});
     for (const NodeNumber node : story.all()) story.cut_power(node, rings_left);
     story.heal();
   }
 }
 
 STORY(ColdStart, UnsyncedCopiesWaitForAnOperatorAndKeepWhatWasSynced) {
-  Story story({});
+  Story story(with_memory_acks({}));
   ASSERT_EQ(story.clients.call(story.primary(0), {story.key_of(0), true, true}), Outcome::kDone);
   story.run_for(20ms);
   for (const NodeNumber node : story.all()) story.cut_power(node);

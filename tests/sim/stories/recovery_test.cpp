@@ -109,9 +109,7 @@ STORY(Recovery, OldNewsNeitherForgetsANewNodeNorSeatsTheDeadOne) {
 }
 
 STORY(Recovery, SyncedCopiesSoonHearOfTheEmptyNodeThatReplacedTheThird) {
-  Plan plan{.shards = 30, .racks = 7, .keys_per_shard = 1, .command_gap = 400ms};
-  plan.replication.ack_after_disk = true;
-  Story story(plan);
+  Story story({.shards = 30, .racks = 7, .keys_per_shard = 1, .command_gap = 400ms});
   const Nodes copies = story.copies(0);
   story.kill(copies[2]);
   story.start(copies[2]);
@@ -123,9 +121,7 @@ STORY(Recovery, SyncedCopiesSoonHearOfTheEmptyNodeThatReplacedTheThird) {
 }
 
 STORY(Recovery, AnEmptyNodeThatWasOnceFailStillStandsForTheLostOne) {
-  Plan plan{.shards = 5, .racks = 5};
-  plan.replication.ack_after_disk = true;
-  Story story(plan);
+  Story story({.shards = 5, .racks = 5});
   const Nodes copies = story.copies(0);
   for (const NodeNumber node : copies) story.cut_power(node);
   story.damage(copies[2], Damage::kEmpty);
@@ -146,9 +142,7 @@ STORY(Recovery, AnEmptyNodeThatWasOnceFailStillStandsForTheLostOne) {
 }
 
 STORY(Recovery, SyncedCopiesStopWaitingForALaterLogThatIsLost) {
-  Plan plan{.command_gap = 5ms};
-  plan.replication.ack_after_disk = true;
-  Story story(plan);
+  Story story({.command_gap = 5ms});
   const Nodes copies = story.copies(0);
   story.network.impair({copies[0]}, {copies[1], copies[2]}, {kLinkPackets});
   story.run_for(100ms);
@@ -193,7 +187,7 @@ STORY(Recovery, AReplicaWhoseDiskFailsIsDroppedBeforeItHoldsUpWrites) {
 }
 
 STORY(Recovery, APrimaryWhoseDiskFailsAnswersItsWritesBeforeItIsReplaced) {
-  Story story({});
+  Story story(with_memory_acks({}));
   const Nodes copies = story.copies(0);
   const auto late = story.network.impair({copies[1], copies[2]}, {copies[0]}, {kLinkPackets});
   story.stage.after(200ms, [&] { story.network.mend(late); });

@@ -11,12 +11,6 @@ namespace {
 using namespace cluster;  // NOLINT(google-build-using-namespace)
 using Damage = World::Damage;
 
-Plan syncing_plan() {
-  Plan plan{.shards = 5};
-  plan.replication.ack_after_disk = true;
-  return plan;
-}
-
 // Only a ballot's proposer learns that it was chosen.
 void keep_records_secret(Story& story) {
   story.drop<News>([](NodeNumber, NodeNumber, const News& news) { return !news.records.empty(); });
@@ -262,7 +256,7 @@ void both_voters_of_an_eviction_lose_their_tables() {
 }
 
 void power_fails_while_every_disk_hangs() {
-  Story story(syncing_plan());
+  Story story({.shards = 5});
   const Nodes copies = story.copies(0);
   for (const NodeNumber node : copies) story.process(node)->pause(Process::Part::kDisk);
   story.run_for(300ms);
@@ -271,7 +265,7 @@ void power_fails_while_every_disk_hangs() {
 }
 
 void one_older_log_comes_back_first() {
-  Story story(syncing_plan());
+  Story story({.shards = 5});
   const Nodes copies = story.copies(0);
   story.back_up(copies[1]);
   story.run_for(1s);
@@ -283,7 +277,7 @@ void one_older_log_comes_back_first() {
 }
 
 void two_older_logs_come_back_first() {
-  Story story(syncing_plan());
+  Story story({.shards = 5});
   const Nodes copies = story.copies(0);
   for (const NodeNumber node : {copies[1], copies[2]}) story.back_up(node);
   story.run_for(1s);
@@ -297,7 +291,7 @@ void two_older_logs_come_back_first() {
 }
 
 void an_older_log_ends_in_a_write_that_a_silent_tenure_cut() {
-  Story story(syncing_plan());
+  Story story({.shards = 5});
   const Nodes copies = story.copies(0);
   story.clients.stop();
   story.run_for(200ms);
@@ -322,7 +316,7 @@ void an_older_log_ends_in_a_write_that_a_silent_tenure_cut() {
 }
 
 void the_last_copy_loses_power_before_its_mark_is_synced() {
-  Story story({.shards = 5});
+  Story story(with_memory_acks({.shards = 5}));
   const Nodes copies = story.copies(0);
   story.process(copies[0])->pause(Process::Part::kDisk);
   story.kill(copies[1]);
@@ -333,7 +327,7 @@ void the_last_copy_loses_power_before_its_mark_is_synced() {
 }
 
 void the_last_copy_comes_back_from_before_its_mark() {
-  Story story(syncing_plan());
+  Story story({.shards = 5});
   const Nodes copies = story.copies(0);
   story.back_up(copies[0]);
   story.run_for(1s);

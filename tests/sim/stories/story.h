@@ -12,6 +12,11 @@
 
 namespace quorate::sim {
 
+inline Plan with_memory_acks(Plan plan) {
+  plan.replication.ack_after_disk = false;
+  return plan;
+}
+
 class Story : public World {
  public:
   explicit Story(const Plan& plan);

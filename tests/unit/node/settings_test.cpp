@@ -27,12 +27,13 @@ std::string error_of(std::string_view text) {
 TEST(SettingsTest, TakesLinesAsPeopleWriteThem) {
   const Settings settings = parsed(
       "# A comment\r\n\r\n  PORT\t7001  \r\nNode_Timeout = 1.5s # slow link\rdir: \"/data/my #1 node\"\n"
-      "bind ::1\nACK-AFTER Disk\nmaxmemory 2 GB\njoin a:1, [::1]:2\njoin b:3\nrack r#1\ntls-auth-clients On");
+      "bind ::1\nACK-AFTER Memory\nmaxmemory 2 GB\njoin a:1, [::1]:2\njoin b:3\nrack r#1\ntls-auth-clients "
+      "On");
   EXPECT_EQ(settings.port, 7001U);
   EXPECT_EQ(settings.node_timeout, 1500ms);
   EXPECT_EQ(settings.dir, "/data/my #1 node");
   EXPECT_EQ(settings.bind, "::1");
-  EXPECT_EQ(settings.ack_after, "disk");
+  EXPECT_EQ(settings.ack_after, "memory");
   EXPECT_EQ(settings.maxmemory, 2ULL << 30);
   EXPECT_EQ(find_setting("join")->show(settings), "a:1 [::1]:2 b:3");
   EXPECT_EQ(settings.rack, "r#1");
