@@ -6,6 +6,7 @@
 #include "commands/lua/engine.h"
 #include "commands/parts.h"
 #include "commands/scripts/library_slot.h"
+#include "commands/tagged.h"
 
 namespace quorate::commands {
 namespace {
@@ -165,19 +166,35 @@ void Executor::set_served(Tenure tenure, const SlotSet& slots) {
 
 Prepared Executor::prepare(Args args) {
   keyspace::Prefetcher& prefetcher = parts_->prefetcher;
-  return resolve_with(parts_->table, args, [&](const Command& command, Slot slot, std::string_view key) {
-    if (prefetcher.full()) return;
-    prefetcher.add(slot, key);
-    add_members(prefetcher, command.group, args);
-  });
+  const char* tag = nullptr;
+  if (args.size() > kTaggedCommandAt && args[1].size() == sessions::Tag::kSize &&
+      is_word(args[0], "tagged")) {
+    tag = args[1].data();
+    args = args.subspan(kTaggedCommandAt);
+  }
+  Prepared request =
+      resolve_with(parts_->table, args, [&](const Command& command, Slot slot, std::string_view key) {
+        if (prefetcher.full()) return;
+        prefetcher.add(slot, key);
+        add_members(prefetcher, command.group, args);
+      });
+  request.tag = tag;
+  return request;
 }
 
 Need Executor::need(const Session& session, const Prepared& request) {
+  const Need need = untagged_need(session, request);
+  return request.tag == nullptr ? need : tagged_need(session, request, need);
+}
+
+Need Executor::untagged_need(const Session& session, const Prepared& request) {
   if (request.fault != Fault::kNone || !session.authenticated) return {};
   const Command& command = *request.command;
   const Access access = access_for(command.flags);
-  if (is_queued(session, command))
-    return {access != Access::kNone && request.slot ? Access::kRoute : Access::kNone, request.slot};
+  if (is_queued(session, command)) {
+    const bool routed = access != Access::kNone && request.slot && !session.gateway;
+    return {routed ? Access::kRoute : Access::kNone, request.slot};
+  }
   if (command.has(kOnReplicas) && !parts_->tenure) return {};
   if (command.refine == nullptr) return {access, request.slot};
   Need need{access, request.slot};
@@ -186,6 +203,12 @@ Need Executor::need(const Session& session, const Prepared& request) {
 }
 
 Outcome Executor::execute(Session& session, const Prepared& request, resp::Buffer& out) {
+  if (request.tag != nullptr) return execute_tagged(*this, session, request, out);
+  if (!answer(session, request, out)) return {};
+  return {parts_->db.end(), parts_->current.wrote, parts_->current.blocked};
+}
+
+bool Executor::answer(Session& session, const Prepared& request, resp::Buffer& out) {
   Parts& parts = *parts_;
   if (!parts.prefetcher.empty()) parts.prefetcher.run();
   const std::size_t start = out.size();
@@ -202,12 +225,12 @@ Outcome Executor::execute(Session& session, const Prepared& request, resp::Buffe
               : *error);
       count_error(parts, reply.since(start));
       refused(session, request);
-      return {};
+      return false;
     }
     if (is_queued(session, *request.command)) {
       if (!session.transaction->rejected) session.transaction->add(request);
       reply.raw("+QUEUED\r\n");
-      return {};
+      return false;
     }
   }
 
@@ -239,7 +262,7 @@ Outcome Executor::execute(Session& session, const Prepared& request, resp::Buffe
     out.append(parts.own_pushes.view());
     parts.own_pushes.release();
   }
-  return {parts.db.end(), parts.current.wrote, parts.current.blocked};
+  return true;
 }
 
 void Executor::refused(Session& session, const Prepared& request) {
@@ -254,7 +277,11 @@ void Executor::refused(Session& session, const Prepared& request) {
 
 Session* Executor::next_woken() { return parts_->waiters.next_woken(parts_->now); }
 
-Prepared Executor::blocked_request(const Session& session) { return parts_->resolve(session.blocked->args); }
+Prepared Executor::blocked_request(const Session& session) {
+  Prepared request = parts_->resolve(session.blocked->args);
+  if (!session.blocked->tag.empty()) request.tag = session.blocked->tag.data();
+  return request;
+}
 
 Instant Executor::next_timeout() const { return parts_->waiters.next_timeout(); }
 

@@ -52,6 +52,7 @@ struct Prepared {
   Args args;
   std::optional<Slot> slot;
   Fault fault = Fault::kNone;  // execute() replies with the error.
+  const char* tag = nullptr;   // An encoded sessions::Tag, if a gateway put one before `args`.
 };
 
 enum class Access : std::uint8_t {
@@ -106,6 +107,9 @@ class Executor {
   Prepared prepare(Args args);  // `args` is not empty.
   Need need(const Session& session, const Prepared& request);
   Outcome execute(Session& session, const Prepared& request, resp::Buffer& out);
+  // The part of execute() that writes the reply. It leaves the keyspace's entry open, and is false if the
+  // request was refused or queued.
+  bool answer(Session& session, const Prepared& request, resp::Buffer& out);
   // The server answered in its place: fails or ends the transaction, and ends the wait of a blocked command.
   void refused(Session& session, const Prepared& request);
 
@@ -139,6 +143,8 @@ class Executor {
   Parts& parts() { return *parts_; }
 
  private:
+  Need untagged_need(const Session& session, const Prepared& request);
+
   std::unique_ptr<Parts> parts_;
 };
 

@@ -31,6 +31,7 @@ Family introspection_commands();
 Family acl_commands();
 Family transaction_commands();
 Family once_commands();
+Family tagged_commands();
 Family pubsub_commands();
 Family script_commands();
 Family function_commands();
@@ -63,6 +64,7 @@ inline std::vector<Family> builtin_families() {
       acl_commands(),
       transaction_commands(),
       once_commands(),
+      tagged_commands(),
       pubsub_commands(),
       script_commands(),
       function_commands(),

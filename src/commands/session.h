@@ -37,6 +37,7 @@ struct Session {
   bool authenticated = false;
   bool readonly = false;  // It sent READONLY, which changes nothing: replicas redirect reads.
   bool in_multi = false;
+  bool gateway = false;  // It is a link of a gateway, which routes a transaction as a whole.
   bool closing = false;  // It sent QUIT: read no more, and close once its replies have left.
   std::shared_ptr<const User> user;
 

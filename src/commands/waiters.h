@@ -19,6 +19,7 @@ struct Blocked {
   std::vector<std::string> storage;
   std::vector<std::string_view> args;  // Into `storage`.
   std::vector<std::string> keys;
+  std::string tag;        // Empty unless a gateway tagged the request.
   std::size_t bytes = 0;  // Roughly, of all of this.
   Slot slot = 0;
   keyspace::Type type{};

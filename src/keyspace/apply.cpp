@@ -6,6 +6,7 @@
 #include "base/entry.h"
 #include "keyspace/hash/hashes.h"
 #include "keyspace/prefetcher.h"
+#include "keyspace/session_effects.h"
 #include "keyspace/strings.h"
 
 namespace quorate::keyspace {
@@ -69,6 +70,7 @@ bool apply_effect(Store& store, Handle& handle, EffectCode code, ByteReader& in)
     default:
       break;
   }
+  if (is_session_effect(code)) return apply_session_effect(store.sessions(), handle.slot, code, in);
   const Type type = type_of(code);
   if (handle.item != nullptr && !has_type(handle, type)) store.erase(handle);
   if (type == Type::kHash) return apply_hash_effect(store, handle, code, in);
@@ -100,7 +102,7 @@ bool apply_entry(Store& store, Opened& entry) {
 
 // An effect on a member starts with its name. One HSET makes a run of them.
 void add_members(Prefetcher& prefetcher, const Opened& entry) {
-  if (type_of(entry.code) < Type::kHash) return;
+  if (type_of(entry.code) < Type::kHash || is_session_effect(entry.code)) return;
   ByteReader in = entry.in;
   if (entry.code != kSetField) return prefetcher.add_member(in.string());
   for (unsigned i = 0; i < Prefetcher::kMaxMembers; ++i) {

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include "base/bytes.h"
 #include "base/slots.h"
@@ -57,6 +58,13 @@ class EntryWriter {
 
   // Starts an effect, in a new entry unless the open one is for `slot`. The caller writes the operands.
   ByteWriter add(Slot slot, std::string_view key, EffectCode code);
+  // The same for an effect that concerns no key, of which the listener does not hear.
+  ByteWriter add_keyless(Slot slot, EffectCode code) {
+    Listener* const listener = std::exchange(listener_, nullptr);
+    const ByteWriter operands = add(slot, {}, code);
+    listener_ = listener;
+    return operands;
+  }
   // Completes the open entry, if any.
   void close();
 

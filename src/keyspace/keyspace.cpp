@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "keyspace/apply.h"
 #include "keyspace/hash/hashes.h"
+#include "keyspace/session_effects.h"
 #include "keyspace/snapshot.h"
 #include "keyspace/strings.h"
 
@@ -180,6 +181,16 @@ void Keyspace::flush_slot(Slot slot) {
   store_.drop(slot);
 }
 
+void Keyspace::store_reply(const sessions::Tag& tag, Slot slot, std::string_view reply) {
+  keyspace::store_reply(store_.sessions(), writer_, tag, slot, reply);
+}
+
+void Keyspace::sweep_sessions() {
+  constexpr auto kPatience = static_cast<int>(300s / kSweepSessionsEvery);
+  for (const sessions::SessionId id : store_.sessions().sweep(kPatience))
+    forget_session(store_.sessions(), writer_, entry_slot_, id);
+}
+
 std::uint64_t Keyspace::digest(Slot slot) const {
   Digest digest;
   store_.slot(slot).table.for_each([&](const Item* item) { digest.include(digest_of(slot, *item)); });
@@ -201,6 +212,7 @@ bool Keyspace::apply(std::string_view entries) { return apply_entries(store_, en
 
 void Keyspace::clear() {
   for (Slot slot = 0; slot <= kLibrarySlot; ++slot) store_.drop(slot);
+  store_.sessions().clear();
 }
 
 std::unique_ptr<replication::SnapshotCursor> Keyspace::snapshot(const SlotSet& slots) {
@@ -212,6 +224,7 @@ void Keyspace::describe_drop(const SlotSet& slots, std::string& entries) const {
   slots.for_each([&](Slot slot) {
     if (count(slot) != 0) writer.add(slot, {}, kDropSlot);
   });
+  describe_dropped_replies(store_.sessions(), slots, writer);
   writer.close();
 }
 

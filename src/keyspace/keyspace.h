@@ -102,6 +102,16 @@ class Keyspace final : public replication::Dataset {
   std::uint64_t scan_slot(Slot slot, std::uint64_t cursor, const Visit& visit) const;
   void flush_slot(Slot slot);
 
+  // Gateways' sessions. They are not keys: FLUSHALL spares them, and digests leave them out.
+
+  const sessions::SessionTable& sessions() const { return store_.sessions(); }
+  // Between begin() and end(), as the last effect.
+  void store_reply(const sessions::Tag& tag, Slot slot, std::string_view reply);
+  // On a primary, every ten seconds, between begin() and end(): forgets the sessions that have been idle for
+  // five minutes. The entry's slot must be open for writes.
+  void sweep_sessions();
+  static constexpr Duration kSweepSessionsEvery = 10s;
+
   // Background work, in steps of well under a millisecond.
 
   // On a primary, between begin() and end(): deletes expired keys in the served slots that `writable` allows.

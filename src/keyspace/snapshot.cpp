@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "keyspace/hash/packed_hash.h"
+#include "keyspace/session_effects.h"
 
 namespace quorate::keyspace {
 namespace {
@@ -25,6 +26,8 @@ class Cursor final : public replication::SnapshotCursor, Store::Observer {
 
   Step next(std::string& piece, std::size_t budget) override {
     EntryWriter out(piece);
+    // All in one piece, so that a floor and the replies above it are of the same moment.
+    if (!std::exchange(sessions_described_, true)) describe_sessions(store_.sessions(), slots_, out);
     const Step step = fill(out, piece.size() + std::clamp<std::size_t>(budget, 1, SIZE_MAX / 2));
     out.close();
     return step;
@@ -115,6 +118,7 @@ class Cursor final : public replication::SnapshotCursor, Store::Observer {
   std::uint64_t cursor_ = 0;                     // In the first remaining slot.
   std::set<std::pair<Slot, std::string>> owed_;  // Keys that the scan will not bring, or not again.
   Walking walking_;
+  bool sessions_described_ = false;
   std::vector<std::pair<Slot, const Item*>> found_;
 };
 

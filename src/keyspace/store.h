@@ -8,6 +8,7 @@
 #include "base/slots.h"
 #include "keyspace/hash_table.h"
 #include "keyspace/item.h"
+#include "sessions/session_table.h"
 
 namespace quorate::keyspace {
 
@@ -51,6 +52,9 @@ class Store {
   SlotItems& slot(Slot slot) { return slots_[slot]; }
   const SlotItems& slot(Slot slot) const { return slots_[slot]; }
 
+  sessions::SessionTable& sessions() { return sessions_; }
+  const sessions::SessionTable& sessions() const { return sessions_; }
+
   Handle locate(Slot slot, std::string_view key, std::uint64_t hash) const {
     const ItemTable::Place place = slots_[slot].table.locate(key, hash);
     return {slot, key, hash, place ? place.node() : nullptr, place};
@@ -91,6 +95,7 @@ class Store {
   std::deque<std::unique_ptr<Object>> dead_objects_;
   std::deque<ItemTable> dead_tables_;
   std::vector<Observer*> observers_;
+  sessions::SessionTable sessions_;
 };
 
 }  // namespace quorate::keyspace

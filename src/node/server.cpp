@@ -156,6 +156,7 @@ void Server::read_news(Instant now) {
                             links.set_cluster(router.routing().cluster);
                             links.stand_by(mates(router.routing()));
                             broadcaster.update(router.routing());
+                            gateways.update(router.routing());
                           },
                           [&](replication::Order& order) { replica.order(std::move(order), now); },
                           [&](cluster::Answer& answer) {
@@ -188,7 +189,18 @@ void Server::follow_view() {
   if (view != nullptr) data.set_served(view->slots);  // So that a replica's DBSIZE counts its keys.
 }
 
+void Server::sweep_sessions(Instant now) {
+  next_session_sweep_ = now + keyspace::Keyspace::kSweepSessionsEvery;
+  if (!replica.leading() || data.served().empty() || data.sessions().sessions().empty()) return;
+  const Slot slot = data.served().ranges().front().first;
+  if (replica.gate(slot, true, now) != Gate::kOpen) return;
+  data.begin(slot, os::unix_micros() / 1000);
+  data.sweep_sessions();
+  if (const std::string_view entries = data.end(); !entries.empty()) replica.executed(entries);
+}
+
 Instant Server::tend_keyspace(Instant now) {
+  if (now >= next_session_sweep_) sweep_sessions(now);
   while (now >= next_expiry_ && replica.leading()) {
     follow_view();
     data.begin(0, os::unix_micros() / 1000);

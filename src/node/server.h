@@ -11,6 +11,7 @@
 #include "node/bus/bus.h"
 #include "node/clients/dispatcher.h"
 #include "node/commands/topology.h"
+#include "node/gateways.h"
 #include "node/http/site.h"
 #include "node/links/broadcaster.h"
 #include "node/service_manager.h"
@@ -81,6 +82,7 @@ class Server final : public commands::Host, replication::Host, LinkUser {
   Clients clients;
   SlowLog slow_log;
   Dispatcher dispatcher;
+  Gateways gateways{clients, dispatcher};
   Links links;
   Broadcaster broadcaster;
   Bus bus;
@@ -94,6 +96,7 @@ class Server final : public commands::Host, replication::Host, LinkUser {
   Instant turn_replica(Instant now);
   void follow_view();
   Instant tend_keyspace(Instant now);
+  void sweep_sessions(Instant now);
   Instant housekeep(Instant now);
   void accept(os::Fd socket);
 
@@ -123,6 +126,7 @@ class Server final : public commands::Host, replication::Host, LinkUser {
   http::Site site_{*this};
   std::pair<Epoch, bool> followed_view_;  // Its epoch, and whether this node leads.
   Instant next_expiry_{};
+  Instant next_session_sweep_{};
   Instant next_housekeeping_{};
   std::pair<Instant, std::uint64_t> last_rate_sample_;
   os::Fd heap_keeper_;

@@ -1,0 +1,110 @@
+#include "commands/tagged.h"
+
+#include <fmt/core.h>
+
+#include "commands/families.h"
+#include "commands/parts.h"
+
+namespace quorate::commands {
+namespace {
+
+using sessions::Tag;
+using Verdict = sessions::SessionTable::Verdict;
+
+// No stamp may be further ahead than this, so that no client can push the horizon out of others' reach.
+constexpr sessions::Stamp kCenturyMillis = 100ULL * 365 * 24 * 3600 * 1000;
+constexpr std::string_view kBadTag = "ERR The tag is not valid";
+
+std::optional<std::string> objection(const Executor::Parts& parts, const Session& session,
+                                     const Prepared& request, const Tag& tag) {
+  if (!session.authenticated) return "NOAUTH Authentication required.";
+  const auto latest = std::max<sessions::Stamp>(parts.now_ms, parts.db.sessions().horizon());
+  if (!tag.valid() || tag.stamp > latest + kCenturyMillis) return std::string(kBadTag);
+  if (session.in_multi && (request.command == nullptr || request.command->name != "exec"))
+    return "ERR Only EXEC may be tagged inside a transaction";
+  return std::nullopt;
+}
+
+std::string error_for(Verdict verdict, sessions::Stamp horizon) {
+  switch (verdict) {
+    case Verdict::kSettled:
+      return "SETTLED The sender has settled this request";
+    case Verdict::kForgotten:
+      return fmt::format("FORGOTTEN {}", horizon);
+    case Verdict::kOutOfOrder:
+      return "OUTOFORDER The write that this request follows has not run";
+    default:
+      return "TRYAGAIN This shard holds too many replies for gateways";
+  }
+}
+
+// A reply lies in the same entry as the request's effects, if it had any in one slot.
+Slot slot_for_reply(const Executor::Parts& parts, const Tag& tag) {
+  if (parts.current.slot) return *parts.current.slot;
+  const SlotSet& served = parts.db.served();
+  if (served.contains(tag.slot)) return tag.slot;
+  return served.empty() ? 0 : served.ranges().front().first;
+}
+
+// Reached only if the tag has the wrong size, or lies inside another.
+void reject(Call& call) { call.fail(kBadTag); }
+
+// Its reply is stored like any other, and so the request whose tag it bears can no longer run.
+void cancel(Call& call) { call.fail("CANCELLED The request had not run"); }
+
+constexpr std::uint32_t kFlags = kNoAuth | kNoScript | kNoMulti;
+constexpr Command kCommands[] = {
+    {"tagged", -3, kFlags, Group::kConnection, kNoKeys, reject, "tag command [argument ...]",
+     "For gateways: runs a command at most once, and gives every repeat the first reply."},
+    {"gateway|cancel", 2, kFlags, Group::kConnection, kNoKeys, cancel, "",
+     "For gateways: under a request's tag, gives that request's reply or else keeps it from running."},
+};
+
+}  // namespace
+
+Family tagged_commands() { return kCommands; }
+
+Need tagged_need(const Session& session, const Prepared& request, Need untagged) {
+  const Tag tag = Tag::decode(request.tag);
+  if (!session.authenticated || !tag.valid() || tag.sequence == 0) return untagged;
+  if (!untagged.slot && !untagged.confirmed() && tag.slot != Tag::kNoSlot) untagged.slot = tag.slot;
+  return {Access::kWrite, untagged.slot};
+}
+
+Outcome execute_tagged(Executor& executor, Session& session, const Prepared& request, resp::Buffer& out) {
+  Executor::Parts& parts = executor.parts();
+  const Tag tag = Tag::decode(request.tag);
+  const auto refuse = [&](std::string_view error) {
+    resp::Writer(out).error(error);
+    executor.refused(session, request);
+    return Outcome();
+  };
+  if (const auto error = objection(parts, session, request, tag)) return refuse(*error);
+  const auto [verdict, stored] = parts.db.sessions().judge(tag);
+  if (verdict != Verdict::kRun && verdict != Verdict::kRepeat)
+    return refuse(error_for(verdict, parts.db.sessions().horizon()));
+
+  const std::size_t start = out.size();
+  out.append(sessions::kFinalReply);
+  const bool was_blocked = session.blocked != nullptr;
+  parts.current = {nullptr, request.slot};
+  parts.db.begin(request.slot.value_or(0), parts.now_ms);
+  if (verdict == Verdict::kRepeat) {
+    // It is stored anew, so that it leaves only once it is as safe as a write.
+    out.append(stored->bytes);
+    executor.refused(session, request);
+  } else {
+    executor.answer(session, request, out);
+  }
+  if (parts.current.blocked) {
+    out.truncate(start);
+    if (!was_blocked) session.blocked->tag.assign(request.tag, Tag::kSize);
+    return {parts.db.end(), parts.current.wrote, true};
+  }
+  if (tag.sequence == 0) return {parts.db.end(), parts.current.wrote};
+  const std::string_view reply = out.view().substr(start + sessions::kFinalReply.size());
+  parts.db.store_reply(tag, slot_for_reply(parts, tag), reply);
+  return {parts.db.end(), true};
+}
+
+}  // namespace quorate::commands

@@ -1,0 +1,15 @@
+// TAGGED: a gateway's request, which runs at most once and only after the write that it names (N5 to N7).
+#pragma once
+
+#include "commands/executor.h"
+
+namespace quorate::commands {
+
+inline constexpr std::size_t kTaggedCommandAt = 2;
+
+// What the request needs from the gate, given what it would need without its tag.
+Need tagged_need(const Session& session, const Prepared& request, Need untagged);
+// Executor::execute, for a request with a tag.
+Outcome execute_tagged(Executor& executor, Session& session, const Prepared& request, resp::Buffer& out);
+
+}  // namespace quorate::commands

@@ -1,0 +1,80 @@
+#include "keyspace/session_effects.h"
+
+#include <set>
+
+namespace quorate::keyspace {
+namespace {
+
+using namespace sessions;  // NOLINT(google-build-using-namespace)
+
+void record_reply(EntryWriter& out, SessionId id, Sequence floor, Stamp stamp, const StoredReply& reply) {
+  ByteWriter operands = out.add_keyless(reply.slot, kStoreReply);
+  operands.fixed(id);
+  operands.varint(floor);
+  operands.fixed(stamp);
+  operands.varint(reply.sequence);
+  operands.varint(reply.stray);
+  operands.string(reply.bytes);
+}
+
+void record_forgetting(EntryWriter& out, Slot slot, SessionId id, Stamp stamp) {
+  ByteWriter operands = out.add_keyless(slot, kForgetSession);
+  operands.fixed(id);
+  operands.fixed(stamp);
+}
+
+}  // namespace
+
+bool apply_session_effect(SessionTable& table, Slot slot, EffectCode code, ByteReader& in) {
+  if (code == kDropReplies) {
+    table.drop_slot(slot);
+    return true;
+  }
+  const auto id = in.fixed<SessionId>();
+  const Sequence floor = code == kStoreReply ? in.varint() : 0;
+  const auto stamp = in.fixed<Stamp>();
+  if (code == kForgetSession) {
+    if (in.ok()) table.forget(id, stamp);
+    return in.ok();
+  }
+  StoredReply reply{in.varint(), slot, in.varint() != 0, std::string(in.string())};
+  if (in.ok()) table.store(id, floor, stamp, std::move(reply));
+  return in.ok();
+}
+
+void store_reply(SessionTable& table, EntryWriter& out, const Tag& tag, Slot slot, std::string_view reply) {
+  StoredReply stored{tag.sequence, slot, slot != tag.slot, std::string(reply)};
+  record_reply(out, tag.session, tag.floor, tag.stamp, stored);
+  table.store(tag.session, tag.floor, tag.stamp, std::move(stored));
+}
+
+void forget_session(SessionTable& table, EntryWriter& out, Slot slot, SessionId id) {
+  const Stamp stamp = table.sessions().at(id).stamp;
+  record_forgetting(out, slot, id, stamp);
+  table.forget(id, stamp);
+}
+
+void describe_sessions(const SessionTable& table, const SlotSet& slots, EntryWriter& out) {
+  if (slots.empty()) return;
+  const Slot first = slots.ranges().front().first;
+  if (table.horizon() != 0) record_forgetting(out, first, 0, table.horizon());
+  for (const auto& [id, session] : table.sessions()) {
+    out.close();
+    record_reply(out, id, session.floor, session.stamp, {.slot = first});
+    for (const StoredReply& reply : session.replies) {
+      if (slots.contains(reply.slot)) record_reply(out, id, session.floor, session.stamp, reply);
+    }
+  }
+}
+
+void describe_dropped_replies(const SessionTable& table, const SlotSet& slots, EntryWriter& out) {
+  std::set<Slot> dropped;
+  for (const auto& [id, session] : table.sessions()) {
+    for (const StoredReply& reply : session.replies) {
+      if (slots.contains(reply.slot)) dropped.insert(reply.slot);
+    }
+  }
+  for (const Slot slot : dropped) out.add_keyless(slot, kDropReplies);
+}
+
+}  // namespace quorate::keyspace

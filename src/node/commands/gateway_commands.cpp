@@ -1,0 +1,51 @@
+// GATEWAY HELLO and GATEWAY MAP. Every user who has logged in may run them, so a gateway needs no rights of
+// its own.
+#include <fmt/core.h>
+
+#include "node/commands/families.h"
+
+namespace quorate::node {
+namespace {
+
+using namespace commands;  // NOLINT(google-build-using-namespace)
+
+constexpr std::size_t kLongestId = 64;
+constexpr std::string_view kNotLoggedIn = "NOAUTH Authentication required.";
+
+void hello(Call& call) {
+  if (!call.session.authenticated) return call.fail(kNotLoggedIn);
+  if (call.size() > 4 || (call.size() == 4 && !call.is(3, "watch"))) return call.fail(kSyntaxError);
+  if (call[2].empty() || call[2].size() > kLongestId || !is_printable_word(call[2]))
+    return call.fail("ERR A gateway's id is 1 to 64 printable characters, with no spaces");
+  call.session.gateway = true;
+  server_of(call).gateways.add_link(call.session.id, std::string(call[2]), call.size() == 4);
+  call.reply.ok();
+}
+
+void map(Call& call) {
+  if (!call.session.authenticated) return call.fail(kNotLoggedIn);
+  const cluster::Routing& routing = server_of(call).router.routing();
+  call.reply.array(3);
+  call.reply.bulk(routing.cluster ? fmt::format("{:016x}", routing.cluster.value) : "");
+  call.reply.array(routing.shards.size());
+  for (const cluster::Routing::Shard& shard : routing.shards) write_shard(call.reply, routing, shard);
+  std::vector<std::string> others;
+  for (const cluster::Routing::Node& node : routing.nodes) {
+    if (!node.in_sync && !node.failed) others.push_back(node.address.text());
+  }
+  call.reply.bulks(others);
+}
+
+constexpr std::uint32_t kFlags = kNoAuth | kNoScript | kNoMulti;
+constexpr Command kCommands[] = {
+    {"gateway|hello", -3, kFlags, Group::kConnection, kNoKeys, hello, "id [WATCH]",
+     "For gateways: names the gateway, and with WATCH asks to hear when this node's shard changes."},
+    {"gateway|map", 2, kFlags, Group::kConnection, kNoKeys, map, "",
+     "For gateways: gives the cluster's id, every shard, and the live nodes that are in sync with none."},
+};
+
+}  // namespace
+
+Family gateway_commands() { return kCommands; }
+
+}  // namespace quorate::node

@@ -1,0 +1,43 @@
+// The gateways that have links to this node. It tells them when this node's own shard changes.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+
+#include "cluster/routing.h"
+#include "resp/writer.h"
+
+namespace quorate::node {
+
+class Clients;
+class Dispatcher;
+
+// Writes a shard as docs/gateway-protocol.md describes it.
+void write_shard(resp::Writer& out, const cluster::Routing& routing, const cluster::Routing::Shard& shard);
+
+class Gateways {
+ public:
+  Gateways(const Clients& clients, Dispatcher& dispatcher) : clients_(clients), dispatcher_(dispatcher) {}
+
+  void add_link(std::uint64_t client, std::string gateway, bool watches);
+  void update(const cluster::Routing& routing);
+  // Of gateways, not links.
+  std::size_t count() const;
+
+ private:
+  struct Link {
+    std::string gateway;
+    bool watches = false;
+  };
+
+  void forget_closed();
+
+  const Clients& clients_;
+  Dispatcher& dispatcher_;
+  std::map<std::uint64_t, Link> links_;  // By client id. Some may have closed.
+  std::size_t links_when_pruned_ = 0;
+  std::string last_push_;
+};
+
+}  // namespace quorate::node

@@ -1,0 +1,1 @@
+quorate_layer(sessions quorate_base)

@@ -1,0 +1,105 @@
+#include "sessions/session_table.h"
+
+#include <algorithm>
+
+#include "base/testing.h"
+
+namespace quorate::sessions {
+namespace {
+
+std::size_t size_of(const StoredReply& reply) { return sizeof reply + reply.bytes.size(); }
+
+template <typename Replies>
+auto place_of(Replies& replies, Sequence sequence) {
+  if (replies.empty() || replies.back().sequence < sequence) return replies.end();
+  return std::ranges::lower_bound(replies, sequence, {}, &StoredReply::sequence);
+}
+
+const StoredReply* find(const Session* session, Sequence sequence) {
+  if (session == nullptr) return nullptr;
+  const auto place = place_of(session->replies, sequence);
+  return place != session->replies.end() && place->sequence == sequence ? &*place : nullptr;
+}
+
+}  // namespace
+
+SessionTable::Judgement SessionTable::judge(const Tag& tag) const {
+  const auto found = sessions_.find(tag.session);
+  const Session* const session = found == sessions_.end() ? nullptr : &found->second;
+  const bool remembers_floor = session != nullptr && !QUORATE_BROKEN("N6_floor");
+  const Sequence floor = std::max(tag.floor, remembers_floor ? session->floor : 0);
+  if (tag.sequence != 0) {
+    if (tag.sequence < floor) return {Verdict::kSettled};
+    const StoredReply* const reply = find(session, tag.sequence);
+    if (reply != nullptr && !QUORATE_BROKEN("N5_repeat")) return {Verdict::kRepeat, reply};
+    if (tag.stamp <= horizon_ && !QUORATE_BROKEN("N6_horizon")) return {Verdict::kForgotten};
+    if (!has_room(tag, session != nullptr)) return {Verdict::kFull};
+  }
+  const bool in_order = tag.after == 0 || tag.after < floor || find(session, tag.after) != nullptr;
+  return {in_order || QUORATE_BROKEN("N7_after") ? Verdict::kRun : Verdict::kOutOfOrder};
+}
+
+bool SessionTable::has_room(const Tag& tag, bool known) const {
+  if (!known && sessions_.size() >= limits_.sessions) return false;
+  return bytes_ <= limits_.bytes ||
+         (bytes_ <= 2 * limits_.bytes && tag.sequence <= std::max<Sequence>(tag.floor, 1));
+}
+
+void SessionTable::release(Session& session, const StoredReply& reply) {
+  session.bytes -= size_of(reply);
+  bytes_ -= size_of(reply);
+}
+
+void SessionTable::store(SessionId id, Sequence floor, Stamp stamp, StoredReply reply) {
+  Session& session = sessions_[id];
+  session.floor = std::max(session.floor, floor);
+  session.stamp = std::max(session.stamp, stamp);
+  session.idle_sweeps = 0;
+  std::deque<StoredReply>& replies = session.replies;
+  for (; !replies.empty() && replies.front().sequence < session.floor; replies.pop_front())
+    release(session, replies.front());
+  if (reply.sequence == 0 || reply.sequence < session.floor) return;
+  const auto place = place_of(replies, reply.sequence);
+  if (place != replies.end() && place->sequence == reply.sequence) return;
+  session.bytes += size_of(reply);
+  bytes_ += size_of(reply);
+  // Inserting into an empty deque would allocate a block in front each time.
+  place == replies.end() ? replies.push_back(std::move(reply))
+                         : void(replies.insert(place, std::move(reply)));
+}
+
+void SessionTable::forget(SessionId id, Stamp stamp) {
+  horizon_ = std::max(horizon_, stamp);
+  const auto found = sessions_.find(id);
+  if (found == sessions_.end() || found->second.stamp > stamp) return;
+  bytes_ -= found->second.bytes;
+  sessions_.erase(found);
+}
+
+void SessionTable::drop_slot(Slot slot) {
+  for (auto& entry : sessions_) {
+    Session& session = entry.second;
+    std::erase_if(session.replies, [&](const StoredReply& reply) {
+      if (reply.slot != slot) return false;
+      if (reply.stray) horizon_ = std::max(horizon_, session.stamp);
+      release(session, reply);
+      return true;
+    });
+  }
+}
+
+void SessionTable::clear() { *this = SessionTable(limits_); }
+
+std::vector<SessionId> SessionTable::sweep(int patience) {
+  std::vector<SessionId> expired;
+  for (auto& [id, session] : sessions_) {
+    if (++session.idle_sweeps > patience) expired.push_back(id);
+  }
+  if (expired.empty() && bytes_ > 2 * limits_.bytes) {
+    const auto bytes_of = [](const auto& entry) { return entry.second.bytes; };
+    expired.push_back(std::ranges::max_element(sessions_, {}, bytes_of)->first);
+  }
+  return expired;
+}
+
+}  // namespace quorate::sessions

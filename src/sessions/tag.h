@@ -1,0 +1,60 @@
+// What a gateway puts before a request so that the request runs at most once, and in its client's order.
+// docs/gateway-protocol.md gives the rules for both sides.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "base/bytes.h"
+#include "base/slots.h"
+
+namespace quorate::sessions {
+
+using SessionId = std::uint64_t;
+using Sequence = std::uint64_t;
+// Milliseconds on the sender's clock. Only their order is used, so a wrong clock cannot repeat a write.
+using Stamp = std::uint64_t;
+
+// A request's sequence number is less than this far above its session's floor.
+inline constexpr Sequence kMaxUnsettled = 65536;
+// What a shard's answer begins with when it is the request's own reply, and so final.
+inline constexpr std::string_view kFinalReply = "*1\r\n";
+
+struct Tag {
+  static constexpr std::size_t kSize = 42;
+  static constexpr Slot kNoSlot = 0xffff;
+
+  SessionId session = 0;
+  Sequence sequence = 0;  // 0 for a read, which stores nothing.
+  Sequence floor = 0;     // The sender has settled every request of the session below this.
+  Sequence after = 0;     // A write of the session that must have run first, or 0.
+  Stamp stamp = 0;        // Of the first send.
+  Slot slot = kNoSlot;    // By which it was routed.
+
+  // Writes kSize bytes.
+  void encode(char* to) const {
+    for (const std::uint64_t field : {session, sequence, floor, after, stamp}) {
+      store(to, field);
+      to += sizeof field;
+    }
+    store(to, slot);
+  }
+  std::string encoded() const {
+    std::string bytes(kSize, '\0');
+    encode(bytes.data());
+    return bytes;
+  }
+  // Reads kSize bytes.
+  static Tag decode(const char* from) {
+    const auto field = [&](int index) { return load<std::uint64_t>(from + 8 * index); };
+    return {field(0), field(1), field(2), field(3), field(4), load<Slot>(from + 40)};
+  }
+
+  bool valid() const {
+    const bool in_window = sequence == 0 || sequence < floor || sequence - floor < kMaxUnsettled;
+    return session != 0 && in_window && (slot < kSlotCount || slot == kNoSlot);
+  }
+};
+
+}  // namespace quorate::sessions
