@@ -39,7 +39,9 @@ Action define(Arguments& arguments) {
   arguments
       .optional("--shards", options->shards, "Shards, or 0 for as many as fit. Nodes left over are spares")
       .within(0, 9999);
-  arguments.optional("--timeout", options->timeout_seconds, "Seconds to wait for the slots to be served")
+  arguments
+      .optional("--timeout", options->timeout_seconds,
+                "Seconds to wait for the nodes to start, and then for the slots to be served")
       .within(1, 86400);
   declare_access(arguments, options->access);
   return [options] { return create(*options); };

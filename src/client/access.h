@@ -2,9 +2,11 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 
-struct ssl_ctx_st;
+#include "base/address.h"
+#include "net/tls.h"
 
 namespace quorate::client {
 
@@ -23,9 +25,14 @@ struct Access {
   // Throws std::runtime_error if a file cannot be used.
   static Access load(const AccessSettings& settings = {});
 
+  // A session for a new connection, whose certificate must name the node's host. Null without TLS.
+  std::unique_ptr<net::TlsSession> secure(const Address& node) const {
+    return tls ? tls->connect(node.host) : nullptr;
+  }
+
   std::string user;
   std::string password;
-  std::shared_ptr<ssl_ctx_st> tls;
+  std::optional<net::TlsContext> tls;
 };
 
 }  // namespace quorate::client

@@ -1,22 +1,24 @@
 #include "client/client.h"
 
 #include <fmt/core.h>
+#include <poll.h>
 
 #include "os/clock.h"
 #include "os/socket.h"
+#include "resp/errors.h"
 
 namespace quorate::client {
 namespace {
 
-os::Fd connect(const Address& address, Duration timeout) {
-  try {
-    return os::connect_tcp(address, timeout);
-  } catch (const std::runtime_error& error) {
-    throw ConnectionError(error.what());
-  }
-}
+constexpr std::size_t kTlsBytesPerWrite = 256 << 10;
 
 }  // namespace
+
+os::Fd connect(const Address& address, Duration timeout) try {
+  return os::connect_tcp(address, timeout);
+} catch (const std::runtime_error& error) {
+  throw ConnectionError(error.what());
+}
 
 unsigned append_login(std::string& out, const Access& access) {
   if (access.password.empty()) return 0;
@@ -25,10 +27,9 @@ unsigned append_login(std::string& out, const Access& access) {
 }
 
 Client::Client(const Address& address, const Access& access, Duration timeout)
-    : address_(address), timeout_(timeout), stream_(connect(address, timeout), address.host, access) {
+    : address_(address), timeout_(timeout), socket_(connect(address, timeout)), tls_(access.secure(address)) {
   if (append_login(output_, access) == 0) return;
-  const resp::Reply reply = receive();
-  if (reply.is_error()) throw RefusedError(address_.text() + ": " + reply.text);
+  if (const resp::Reply reply = receive(); reply.is_error()) refuse(reply.text);
 }
 
 resp::Reply Client::call(const Command& command) {
@@ -38,56 +39,73 @@ resp::Reply Client::call(const Command& command) {
 
 resp::Reply Client::demand(const Command& command) {
   resp::Reply reply = call(command);
-  if (!reply.is_error()) return reply;
-  const char* hint =
-      reply.text.starts_with("NOAUTH") ? " (set QUORATE_PASSWORD or give --password-file)" : "";
-  throw RefusedError(address_.text() + ": " + reply.text + hint);
+  if (reply.is_error()) refuse(reply.text);
+  return reply;
 }
 
-void Client::flush() try {
+void Client::flush() {
   const Instant deadline = os::now() + timeout_;
-  for (std::string_view left = output_; !left.empty();) {
-    const std::size_t written = stream_.write(left);
-    left.remove_prefix(written);
-    if (written == 0) await(deadline);
+  if (!tls_) write(output_, deadline);
+  for (std::string_view left = output_; tls_ && !left.empty();) {
+    const std::size_t taken = tls_->encrypt(left.substr(0, kTlsBytesPerWrite));
+    left.remove_prefix(taken);
+    write(tls_->output(), deadline);
+    tls_->discard_output(tls_->output().size());
+    if (taken == 0) read_some(deadline);  // The handshake's next step.
   }
   output_.clear();
-} catch (const ConnectionError& error) {
-  fail(error);
 }
 
 resp::Reply Client::receive() {
   flush();
-  const Instant deadline = os::now() + timeout_;
-  try {
-    for (;;) {
-      std::string_view left = std::string_view(input_).substr(consumed_);
-      resp::Reply reply;
-      const resp::ReadStatus status = resp::read_reply(left, reply);
-      if (status == resp::ReadStatus::kMalformed) throw ConnectionError("the answer is not RESP");
-      if (status == resp::ReadStatus::kComplete) {
-        consumed_ = input_.size() - left.size();
-        return reply;
-      }
-      input_.erase(0, std::exchange(consumed_, 0));
-      char buffer[64 << 10];
-      std::size_t size = 0;
-      while ((size = stream_.read(buffer, sizeof buffer)) == 0) await(deadline);
-      input_.append(buffer, size);
+  for (const Instant deadline = os::now() + timeout_;; read_some(deadline)) {
+    std::string_view left = input_.view().substr(consumed_);
+    resp::Reply reply;
+    const resp::ReadStatus status = resp::read_reply(left, reply);
+    if (status == resp::ReadStatus::kMalformed) fail("the answer is not RESP");
+    if (status == resp::ReadStatus::kComplete) {
+      consumed_ = input_.size() - left.size();
+      return reply;
     }
-  } catch (const ConnectionError& error) {
-    fail(error);
+    if (consumed_ > 0) input_.erase_front(std::exchange(consumed_, 0));
   }
 }
 
-void Client::await(Instant deadline) {
-  if (!os::wait_for(stream_.fd(), stream_.awaited(), std::max(deadline - os::now(), Duration::zero()))) {
-    throw ConnectionError(fmt::format("no answer within {} ms", to_millis(timeout_)));
+// It reads meanwhile, because a node whose replies pile up stops reading.
+void Client::write(std::string_view bytes, Instant deadline) {
+  while (!bytes.empty()) {
+    const ssize_t size = ::send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
+    if (size < 0 && errno != EAGAIN) fail(std::generic_category().message(errno));
+    bytes.remove_prefix(std::max<ssize_t>(size, 0));
+    if (size > 0) continue;
+    await(POLLIN | POLLOUT, deadline);
+    if (os::wait_for(socket_.get(), POLLIN, 0s)) read_some(deadline);
   }
 }
 
-void Client::fail(const std::exception& cause) const {
-  throw ConnectionError(address_.text() + ": " + cause.what());
+void Client::read_some(Instant deadline) {
+  char buffer[64 << 10];
+  ssize_t size = 0;
+  while ((size = ::recv(socket_.get(), buffer, sizeof buffer, 0)) < 0 && errno == EAGAIN)
+    await(POLLIN, deadline);
+  if (size <= 0) fail(size == 0 ? "the connection was closed" : std::generic_category().message(errno));
+  const std::string_view bytes(buffer, size);
+  if (!tls_) return input_.append(bytes);
+  if (!tls_->decrypt(bytes, input_)) fail(fmt::format("TLS: {}", tls_->failure()), true);
+}
+
+void Client::await(short events, Instant deadline) const {
+  if (!os::wait_for(socket_.get(), events, deadline - os::now()))
+    fail(fmt::format("no answer within {} ms", to_millis(timeout_)));
+}
+
+void Client::fail(std::string_view cause, bool lasting) const {
+  throw ConnectionError(fmt::format("{}: {}", address_.text(), cause), lasting);
+}
+
+void Client::refuse(const std::string& error) const {
+  const char* hint = error.starts_with("NOAUTH") ? " (set QUORATE_PASSWORD or give --password-file)" : "";
+  throw RefusedError(address_.text() + ": " + error + hint, resp::access_denied(error));
 }
 
 Address parse_address(const std::string& text) {

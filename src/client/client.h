@@ -1,25 +1,41 @@
 // A blocking RESP client for one node. One thread at a time may use it.
 #pragma once
 
+#include <stdexcept>
 #include <string>
 #include <vector>
 
 #include "base/address.h"
 #include "base/time.h"
-#include "client/stream.h"
+#include "client/access.h"
+#include "os/fd.h"
 #include "resp/reply.h"
 
 namespace quorate::client {
 
 using Command = std::vector<std::string>;
 
+struct Error : std::runtime_error {
+  explicit Error(const std::string& what, bool lasting = false) : runtime_error(what), lasting(lasting) {}
+
+  bool lasting;  // A password, right or certificate is wrong, so trying again is of no use.
+};
+
+// The connection failed, closed, timed out or did not speak RESP. It cannot be used again.
+struct ConnectionError : Error {
+  using Error::Error;
+};
+
 // The node answered, but not with what was asked for.
-struct RefusedError : std::runtime_error {
-  using std::runtime_error::runtime_error;
+struct RefusedError : Error {
+  using Error::Error;
 };
 
 // Appends the request that logs in, if one is needed, and returns how many replies that earns.
 unsigned append_login(std::string& out, const Access& access);
+
+// Throws ConnectionError, naming the node.
+os::Fd connect(const Address& address, Duration timeout);
 
 // Every method throws ConnectionError, naming the node, when the connection fails or a step takes too long.
 class Client {
@@ -41,14 +57,18 @@ class Client {
   const Address& address() const { return address_; }
 
  private:
-  void await(Instant deadline);
-  [[noreturn]] void fail(const std::exception& cause) const;
+  void write(std::string_view bytes, Instant deadline);
+  void read_some(Instant deadline);
+  void await(short events, Instant deadline) const;
+  [[noreturn]] void fail(std::string_view cause, bool lasting = false) const;
+  [[noreturn]] void refuse(const std::string& error) const;
 
   Address address_;
   Duration timeout_;
-  Stream stream_;
+  os::Fd socket_;
+  std::unique_ptr<net::TlsSession> tls_;
   std::string output_;
-  std::string input_;
+  resp::Buffer input_;
   std::size_t consumed_ = 0;
 };
 

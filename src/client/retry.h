@@ -9,17 +9,15 @@
 
 namespace quorate::client {
 
-// Repeats `attempt` while it throws ConnectionError or RefusedError. After the deadline, or Ctrl-C,
-// the error escapes.
+// Repeats `attempt` while it throws ConnectionError or RefusedError. A lasting error escapes at once,
+// and any other after the deadline or Ctrl-C.
 template <typename Attempt>
 auto retry_until(Instant deadline, Attempt attempt, Duration pause = 20ms) {
   for (;; std::this_thread::sleep_for(pause)) {
     try {
       return attempt();
-    } catch (const ConnectionError&) {
-      if (os::now() >= deadline || os::interrupted()) throw;
-    } catch (const RefusedError&) {
-      if (os::now() >= deadline || os::interrupted()) throw;
+    } catch (const Error& error) {
+      if (error.lasting || os::now() >= deadline || os::interrupted()) throw;
     }
   }
 }

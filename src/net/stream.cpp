@@ -1,5 +1,6 @@
 #include "net/stream.h"
 
+#include <netinet/tcp.h>
 #include <sys/epoll.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
@@ -8,6 +9,7 @@
 
 #include "net/tls.h"
 #include "net/uring.h"
+#include "os/socket.h"
 
 namespace quorate::net {
 namespace {
@@ -43,8 +45,9 @@ void Stream::close() {
   consumed_ = sent_ = released_ = 0;
 }
 
-void Stream::fail() {
+void Stream::fail(int error) {
   if (!socket_) return;
+  error_ = static_cast<std::uint8_t>(error);
   close();
   loop_.turn_again_ = true;
   on_broken();
@@ -66,7 +69,7 @@ void Stream::on_ready(std::uint32_t events) {
   if ((events & EPOLLIN) != 0) {
     read_now();
   } else if ((events & (EPOLLERR | EPOLLHUP)) != 0) {
-    fail();
+    fail(os::socket_error(fd()));
   }
 }
 
@@ -85,7 +88,7 @@ void Stream::read_now() {
   char* const buffer = loop_.read_buffer_.get();
   const ssize_t size = ::recv(socket_.get(), buffer, bulk_ ? kBulkReadBytes : kReadBytes, 0);
   if (size >= 0) return received({buffer, static_cast<std::size_t>(size)});
-  if (!transient(errno)) fail();
+  if (!transient(errno)) fail(errno);
 }
 
 void Stream::received(std::string_view bytes) {
@@ -96,10 +99,15 @@ void Stream::received(std::string_view bytes) {
     return on_end_of_input();
   }
   if (!tls_) return deliver(bytes);
+  const bool shaking_hands = !tls_->established();
   if (!tls_->decrypt(bytes, in_)) {
-    end_output();  // Sends the alert that says why.
+    on_tls_failure(tls_->failure());
+    if (socket_) end_output();  // Sends the alert that says why.
     return fail();
   }
+  // Nothing answers the handshake's last message, and a client without TCP_NODELAY would hold its first
+  // request until the delayed acknowledgement, 40 ms later.
+  if (shaking_hands && tls_->established() && in_.empty()) os::set_option(fd(), IPPROTO_TCP, TCP_QUICKACK, 1);
   queue_output();
   offer_backlog();
   if (tls_ && tls_->input_ended()) received({});
@@ -195,7 +203,7 @@ void Stream::write_now() {
 }
 
 void Stream::end_write(std::size_t offered, ssize_t result) {
-  if (result < 0 && !transient(static_cast<int>(-result))) return fail();
+  if (result < 0 && !transient(static_cast<int>(-result))) return fail(static_cast<int>(-result));
   const std::size_t written = std::max<ssize_t>(result, 0);
   tls_ ? tls_->discard_output(written) : discard_sent(written);
   if (written < offered) {

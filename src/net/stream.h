@@ -63,8 +63,12 @@ class Stream : Watcher {
   virtual void on_end_of_input() { fail(); }
   // The connection broke, and is closed.
   virtual void on_broken() = 0;
+  // The peer does not speak TLS, or one side does not trust the other. It is still open; on_broken follows.
+  virtual void on_tls_failure(std::string_view /*reason*/) {}
 
-  void fail();
+  void fail(int error = 0);
+  // In on_broken: the errno that broke it, or zero if it ended in another way.
+  int error() const { return error_; }
 
  private:
   friend class Loop;
@@ -86,6 +90,7 @@ class Stream : Watcher {
 
   Loop& loop_;
   os::Fd socket_;
+  std::uint8_t error_ = 0;
   const bool bulk_;
   bool queued_ = false;     // On the loop's list of streams with output.
   bool congested_ = false;  // The kernel takes no more for now.

@@ -2,9 +2,13 @@
 
 #include <openssl/err.h>
 #include <openssl/ssl.h>
+#include <openssl/x509v3.h>
+#include <sys/stat.h>
 
+#include <algorithm>
 #include <array>
 #include <stdexcept>
+#include <utility>
 
 namespace quorate::net {
 namespace {
@@ -15,6 +19,43 @@ void require(int result, const std::string& doing) {
   const char* reason =
       ERR_SYSTEM_ERROR(error) ? strerror(ERR_GET_REASON(error)) : ERR_reason_error_string(error);
   throw std::runtime_error(doing + ": " + (reason != nullptr ? reason : "unknown error"));
+}
+
+// Changes when a file is written or replaced.
+std::string stamps_of(const TlsFiles& files) {
+  std::string stamps;
+  for (const std::string& path : {files.certificate, files.key, files.authority}) {
+    struct stat file = {};
+    ::stat(path.c_str(), &file);
+    for (const std::int64_t part :
+         {static_cast<std::int64_t>(file.st_ino), file.st_size, file.st_ctim.tv_sec, file.st_ctim.tv_nsec})
+      stamps += std::to_string(part) + ' ';
+  }
+  return stamps;
+}
+
+std::int64_t expiry_of(const X509* certificate) {
+  tm time{};
+  ASN1_TIME_to_tm(X509_get0_notAfter(certificate), &time);
+  return ::timegm(&time);
+}
+
+STACK_OF(X509) * chain_of(SSL_CTX* context) {
+  STACK_OF(X509)* chain = nullptr;
+  SSL_CTX_get0_chain_certs(context, &chain);
+  return chain;
+}
+
+using Verification = std::unique_ptr<X509_STORE_CTX, decltype(&X509_STORE_CTX_free)>;
+
+// Checks the context's own certificate as a peer would.
+Verification verify_own(SSL_CTX* context, int purpose) {
+  Verification check(X509_STORE_CTX_new(), X509_STORE_CTX_free);
+  X509_STORE_CTX_init(check.get(), SSL_CTX_get_cert_store(context), SSL_CTX_get0_certificate(context),
+                      chain_of(context));
+  X509_STORE_CTX_set_purpose(check.get(), purpose);
+  X509_verify_cert(check.get());
+  return check;
 }
 
 }  // namespace
@@ -36,12 +77,19 @@ bool TlsSession::decrypt(std::string_view bytes, resp::Buffer& plain) {
     plain.append(std::string_view(record.data(), size));
   const int error = SSL_get_error(ssl_, size);
   collect_output();
-  return error == SSL_ERROR_WANT_READ || error == SSL_ERROR_ZERO_RETURN;
+  if (error == SSL_ERROR_WANT_READ || error == SSL_ERROR_ZERO_RETURN) return true;
+  const long verdict = SSL_get_verify_result(ssl_);
+  failure_ = verdict != X509_V_OK ? X509_verify_cert_error_string(verdict)
+                                  : ERR_reason_error_string(ERR_peek_error());
+  if (failure_ == nullptr) failure_ = "unknown error";
+  return false;
 }
+
+bool TlsSession::established() const { return SSL_is_init_finished(ssl_) != 0; }
 
 std::size_t TlsSession::encrypt(std::string_view plain) {
   std::size_t taken = 0;
-  if (plain.empty() || SSL_is_init_finished(ssl_) == 0) return 0;
+  if (plain.empty() || !established()) return 0;
   SSL_write_ex(ssl_, plain.data(), plain.size(), &taken);
   collect_output();
   return taken;
@@ -50,7 +98,7 @@ std::size_t TlsSession::encrypt(std::string_view plain) {
 bool TlsSession::input_ended() const { return (SSL_get_shutdown(ssl_) & SSL_RECEIVED_SHUTDOWN) != 0; }
 
 void TlsSession::end_output() {
-  if (SSL_is_init_finished(ssl_) != 0) SSL_shutdown(ssl_);
+  if (established()) SSL_shutdown(ssl_);
   collect_output();
 }
 
@@ -67,18 +115,52 @@ void TlsSession::collect_output() {
   BIO_read(wire, output_.data() + output_.size() - size, static_cast<int>(size));
 }
 
-TlsContext::TlsContext(const std::string& certificate, const std::string& key, const std::string& authority)
-    : context_(SSL_CTX_new(TLS_method()), SSL_CTX_free) {
+TlsContext::TlsContext(TlsFiles files)
+    : files_(std::move(files)),
+      file_stamps_(stamps_of(files_)),
+      context_(SSL_CTX_new(TLS_method()), SSL_CTX_free) {
+  const auto& [certificate, key, authority] = files_;
+  ERR_clear_error();
   SSL_CTX* const context = context_.get();
   SSL_CTX_set_min_proto_version(context, TLS1_2_VERSION);
-  SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
+  SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
   SSL_CTX_set_options(context, SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_TICKET);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_num_tickets(context, 0);
+  X509_STORE_set_flags(SSL_CTX_get_cert_store(context), X509_V_FLAG_PARTIAL_CHAIN);
+  if (!authority.empty())
+    require(SSL_CTX_load_verify_file(context, authority.c_str()), "reading " + authority);
+  if (certificate.empty()) return;
   require(SSL_CTX_use_certificate_chain_file(context, certificate.c_str()), "reading " + certificate);
   require(SSL_CTX_use_PrivateKey_file(context, key.c_str(), SSL_FILETYPE_PEM), "reading " + key);
   require(SSL_CTX_check_private_key(context), "matching " + key + " with " + certificate);
-  require(SSL_CTX_load_verify_file(context, authority.c_str()), "reading " + authority);
+  // Left to itself, OpenSSL would complete and verify the chain in every handshake.
+  if (sk_X509_num(chain_of(context)) <= 0) {
+    SSL_CTX_build_cert_chain(context, SSL_BUILD_CHAIN_FLAG_NO_ROOT | SSL_BUILD_CHAIN_FLAG_IGNORE_ERROR |
+                                          SSL_BUILD_CHAIN_FLAG_CLEAR_ERROR);
+  }
+  expires_at_ = expiry_of(SSL_CTX_get0_certificate(context));
+  const Verification check = verify_own(context, X509_PURPOSE_SSL_SERVER);
+  for (const STACK_OF(X509) * chain : {chain_of(context), X509_STORE_CTX_get0_chain(check.get())}) {
+    for (int i = 0; i < sk_X509_num(chain); ++i)
+      expires_at_ = std::min(expires_at_, expiry_of(sk_X509_value(chain, i)));
+  }
+}
+
+bool TlsContext::reload() {
+  const std::string stamps = stamps_of(files_);
+  if (std::exchange(file_stamps_, stamps) == stamps) return false;
+  *this = TlsContext(files_);
+  return true;
+}
+
+std::string TlsContext::flaw_among_peers() const {
+  for (const int purpose : {X509_PURPOSE_SSL_SERVER, X509_PURPOSE_SSL_CLIENT}) {
+    const int verdict = X509_STORE_CTX_get_error(verify_own(context_.get(), purpose).get());
+    if (verdict == X509_V_ERR_INVALID_PURPOSE) return "it must allow both serverAuth and clientAuth";
+    if (verdict != X509_V_OK) return X509_verify_cert_error_string(verdict);
+  }
+  return "";
 }
 
 std::unique_ptr<TlsSession> TlsContext::accept(bool demand_certificate) const {
@@ -89,9 +171,9 @@ std::unique_ptr<TlsSession> TlsContext::accept(bool demand_certificate) const {
   return std::make_unique<TlsSession>(ssl);
 }
 
-// Nodes change address, so a peer is trusted for its certificate's issuer and not for the name in it.
-std::unique_ptr<TlsSession> TlsContext::connect() const {
+std::unique_ptr<TlsSession> TlsContext::connect(const std::string& host) const {
   SSL* const ssl = SSL_new(context_.get());
+  if (!host.empty()) SSL_set1_host(ssl, host.c_str());
   SSL_set_verify(ssl, SSL_VERIFY_PEER, nullptr);
   SSL_set_connect_state(ssl);
   return std::make_unique<TlsSession>(ssl);

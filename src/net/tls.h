@@ -3,6 +3,7 @@
 
 #include <openssl/types.h>
 
+#include <cstdint>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -19,6 +20,9 @@ class TlsSession {
 
   // Appends what `bytes` completes to `plain`. False if the peer does not speak TLS or is not trusted.
   bool decrypt(std::string_view bytes, resp::Buffer& plain);
+  // After decrypt has failed: why, in OpenSSL's words. The text is static.
+  const char* failure() const { return failure_; }
+  bool established() const;
   // Returns how much of `plain` it took: nothing until the handshake is over.
   std::size_t encrypt(std::string_view plain);
   // The peer has said that it will send no more, though its socket may stay open. Do not decrypt after that.
@@ -35,19 +39,39 @@ class TlsSession {
 
   SSL* ssl_;
   std::string output_;
+  const char* failure_ = "";
 };
 
-// A node's certificate and whom it trusts.
+// Paths of PEM files. A client may have no certificate and key, and a server no authority.
+struct TlsFiles {
+  std::string certificate;
+  std::string key;
+  std::string authority;  // Each certificate in it is trusted, a root or not.
+};
+
+// A certificate and whom it trusts. Copies share them, and its const methods are safe from any thread.
 class TlsContext {
  public:
-  // All three are paths of PEM files. Throws std::runtime_error, naming the file.
-  TlsContext(const std::string& certificate, const std::string& key, const std::string& authority);
+  // Throws std::runtime_error, naming the file.
+  explicit TlsContext(TlsFiles files);
 
   std::unique_ptr<TlsSession> accept(bool demand_certificate) const;
-  std::unique_ptr<TlsSession> connect() const;
+  // The peer's certificate must name `host`, unless that is empty.
+  std::unique_ptr<TlsSession> connect(const std::string& host = "") const;
+
+  // Loads the files again if any has changed, and returns whether it did. New sessions then use them.
+  // Throws like the constructor, and keeps what it had.
+  bool reload();
+  // Unix seconds at which the first certificate of its chain expires.
+  std::int64_t expires_at() const { return expires_at_; }
+  // Why a peer with the same authority would refuse the certificate, at either end of a link. Empty if none.
+  std::string flaw_among_peers() const;
 
  private:
+  TlsFiles files_;
+  std::string file_stamps_;
   std::shared_ptr<SSL_CTX> context_;
+  std::int64_t expires_at_ = INT64_MAX;
 };
 
 }  // namespace quorate::net

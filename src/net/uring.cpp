@@ -224,7 +224,7 @@ void Uring::deliver(const Arrival& arrival) {
     if (arrival.result >= 0) {
       reader.stream->received(bytes_of(arrival));
     } else if (arrival.result != -ENOBUFS && arrival.result != -ECANCELED && arrival.result != -EINTR) {
-      reader.stream->fail();
+      reader.stream->fail(-arrival.result);
     }
   }
   if ((arrival.flags & IORING_CQE_F_BUFFER) != 0) offer_buffer(arrival.flags >> IORING_CQE_BUFFER_SHIFT);

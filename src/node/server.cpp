@@ -26,7 +26,7 @@ constexpr std::size_t kHeapWorthKeeping = 32 << 20;
 
 std::optional<net::TlsContext> tls_context(const Settings& settings) {
   if (settings.tls == "off") return std::nullopt;
-  return net::TlsContext(settings.tls_cert_file, settings.tls_key_file, settings.tls_ca_file);
+  return net::TlsContext({settings.tls_cert_file, settings.tls_key_file, settings.tls_ca_file});
 }
 
 bool uses_tls(const Settings& settings, std::string_view kind) {

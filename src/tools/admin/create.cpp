@@ -1,5 +1,7 @@
 #include "tools/admin/create.h"
 
+#include <fmt/core.h>
+
 #include <map>
 
 #include "client/fan_out.h"
@@ -27,6 +29,16 @@ client::SlotMap complete_map(const Address& node, const client::Access& access) 
   return map;
 }
 
+void await_listening(const Address& node, Instant deadline) {
+  const auto knock = [&] { client::connect(node, kCallTimeout); };
+  try {
+    client::retry_until(std::min(deadline, os::now() + 1s), knock);
+  } catch (const client::ConnectionError& error) {
+    fmt::print(stderr, "Waiting for a node to start: {}\n", error.what());
+    client::retry_until(deadline, knock, 200ms);
+  }
+}
+
 }  // namespace
 
 std::vector<std::string> create_cluster(const std::vector<Address>& nodes, unsigned shards, unsigned replicas,
@@ -39,7 +51,11 @@ std::vector<std::string> create_cluster(const std::vector<Address>& nodes, unsig
   if (shards != 0) request["shards"] = shards;
   std::map<std::string, Address> seen;
   std::vector<Json> descriptions(nodes.size());
-  client::fan_out(nodes.size(), [&](std::size_t index) { descriptions[index] = describe(nodes[index]); });
+  const Instant listening_by = os::now() + timeout;
+  client::fan_out(nodes.size(), [&](std::size_t index) {
+    await_listening(nodes[index], listening_by);
+    descriptions[index] = describe(nodes[index]);
+  });
   for (std::size_t index = 0; index < nodes.size(); ++index) {
     const Address& address = nodes[index];
     const Json& node = request["nodes"].emplace_back(descriptions[index]);

@@ -61,7 +61,7 @@ void measure(const Options& options, const Workers& workers, Timeline& timeline,
 }  // namespace
 
 Result run(const Options& options) {
-  MapWatcher watcher(options);
+  client::MapWatcher watcher(options.seeds, options.access);
   const Population population(options);
   Result result{.shards = Shards(*watcher.map()), .elapsed = Duration(1)};
   Timeline timeline(options.threads);

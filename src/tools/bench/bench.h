@@ -1,8 +1,9 @@
 // The load generator: preloads keys, drives a workload, checks the answers and reports.
 #pragma once
 
-#include "tools/bench/map_watcher.h"
+#include "client/map_watcher.h"
 #include "tools/bench/options.h"
+#include "tools/bench/shards.h"
 #include "tools/bench/tally.h"
 
 namespace quorate::tools::bench {

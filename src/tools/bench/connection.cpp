@@ -1,5 +1,7 @@
 #include "tools/bench/connection.h"
 
+#include "client/client.h"
+
 namespace quorate::tools::bench {
 namespace {
 
@@ -36,11 +38,8 @@ bool read_answer(std::string_view& input, unsigned replies, bool waits, std::vec
 
 }  // namespace
 
-Connection::Connection(client::Stream stream, std::string greeting, unsigned greeting_replies, Instant now)
-    : stream_(std::move(stream)),
-      output_(std::move(greeting)),
-      greeting_replies_(greeting_replies),
-      busy_since_(now) {}
+Connection::Connection(net::Loop& loop, Listener& listener, unsigned greeting_replies, Instant now)
+    : Stream(loop, false), listener_(listener), greeting_replies_(greeting_replies), busy_since_(now) {}
 
 void Connection::add(const Operation& operation, bool waits, Instant now) {
   batch_.push_back(operation);
@@ -48,45 +47,40 @@ void Connection::add(const Operation& operation, bool waits, Instant now) {
   busy_since_ = now;
 }
 
-void Connection::flush() {
-  while (written_ < output_.size()) {
-    const std::size_t size = stream_.write(std::string_view(output_).substr(written_));
-    if (size == 0) return;
-    written_ += size;
-  }
-  output_.clear();
-  written_ = 0;
+std::size_t Connection::on_input(std::string_view bytes) try {
+  const bool was_idle = idle();
+  std::string_view left = bytes;
+  listener_.heard(*this);
+  consume(left);
+  if (left.size() > (idle() ? 0 : kLongestAnswer))
+    throw client::ConnectionError("an answer that was not asked for");
+  if (idle() && !was_idle) listener_.became_idle(*this);
+  return bytes.size() - left.size();
+} catch (const client::ConnectionError& error) {
+  give_up(error.what());
+  return 0;
 }
 
-void Connection::receive(Scratch& scratch, Listener& listener) {
-  do {
-    const std::size_t size = stream_.read(scratch.input.data(), scratch.input.size());
-    if (size == 0) return;
-    std::string_view input(scratch.input.data(), size);
-    const bool continued = !partial_.empty();
-    if (continued) input = partial_.append(input);
-    consume(input, scratch, listener);
-    if (continued) {
-      partial_.erase(0, partial_.size() - input.size());
-    } else {
-      partial_.assign(input);
-    }
-    if (partial_.size() > (idle() ? 0 : kLongestAnswer))
-      throw client::ConnectionError("an answer that was not asked for");
-  } while (!idle());
+void Connection::on_broken() {
+  give_up(error() == 0 ? "the connection was closed" : std::generic_category().message(error()));
 }
 
-void Connection::consume(std::string_view& input, Scratch& scratch, Listener& listener) {
+void Connection::give_up(std::string_view cause) {
+  close();
+  listener_.broke(*this, cause);
+}
+
+void Connection::consume(std::string_view& input) {
   Answer answer;
   for (; greeting_replies_ > 0; --greeting_replies_) {
-    if (!read_answer(input, 1, false, scratch.tokens, answer)) return;
+    if (!read_answer(input, 1, false, listener_.tokens, answer)) return;
     if (!answer.error.empty()) throw client::ConnectionError(std::string(answer.error));
   }
   while (answered_ < batch_.size()) {
     Operation& operation = batch_[answered_];
-    if (!read_answer(input, operation.replies, waits_ && operation.write(), scratch.tokens, answer)) return;
+    if (!read_answer(input, operation.replies, waits_ && operation.write(), listener_.tokens, answer)) return;
     ++answered_;
-    listener.answered(*this, operation, answer);
+    listener_.answered(*this, operation, answer);
   }
   batch_.clear();
   answered_ = 0;

@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "client/stream.h"
+#include "net/stream.h"
 #include "resp/reply.h"
 #include "tools/bench/operation.h"
 
@@ -18,45 +18,39 @@ struct Answer {
   std::int64_t confirmed = 0;          // WAIT's answer.
 };
 
-class Connection {
+class Connection : public net::Stream {
  public:
-  // Space that all of a thread's connections share.
-  struct Scratch {
-    std::vector<char> input = std::vector<char>(256 << 10);
-    std::vector<resp::Token> tokens;
-  };
-
   struct Listener {
+    virtual void heard(Connection& connection) = 0;  // Answers may follow.
     virtual void answered(Connection& connection, Operation& operation, const Answer& answer) = 0;
+    virtual void became_idle(Connection& connection) = 0;
+    virtual void broke(Connection& connection, std::string_view cause) = 0;  // It is closed.
+
+    std::vector<resp::Token> tokens;  // Space that all of its connections share.
 
    protected:
     ~Listener() = default;
   };
 
-  // The first thing sent is `greeting`, which must earn that many replies and no error.
-  Connection(client::Stream stream, std::string greeting, unsigned greeting_replies, Instant now);
+  // The first thing to send() must be a greeting that earns that many replies and no error.
+  Connection(net::Loop& loop, Listener& listener, unsigned greeting_replies, Instant now);
 
-  // For a new batch: append each operation's commands to output(), add() it, and then flush().
-  std::string& output() { return output_; }
+  // For a new batch: add() each operation, and send() their commands.
   void add(const Operation& operation, bool waits, Instant now);
-
-  // Both throw ConnectionError. Call them whenever the socket's readiness changes.
-  void flush();
-  void receive(Scratch& scratch, Listener& listener);
 
   bool greeted() const { return greeting_replies_ == 0; }
   bool idle() const { return greeted() && batch_.empty(); }
   Instant busy_since() const { return busy_since_; }
   std::span<Operation> unanswered() { return std::span(batch_).subspan(answered_); }
-  int fd() const { return stream_.fd(); }
 
  private:
-  void consume(std::string_view& input, Scratch& scratch, Listener& listener);
+  std::size_t on_input(std::string_view bytes) override;
+  void on_tls_failure(std::string_view reason) override { give_up("TLS: " + std::string(reason)); }
+  void on_broken() override;
+  void consume(std::string_view& input);
+  void give_up(std::string_view cause);
 
-  client::Stream stream_;
-  std::string output_;
-  std::size_t written_ = 0;
-  std::string partial_;  // Input that is not yet a whole answer.
+  Listener& listener_;
   unsigned greeting_replies_;
   std::vector<Operation> batch_;
   std::size_t answered_ = 0;

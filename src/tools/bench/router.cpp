@@ -1,32 +1,24 @@
 #include "tools/bench/router.h"
 
-#include <poll.h>
-#include <sys/epoll.h>
-
 #include "os/clock.h"
+#include "resp/errors.h"
 
 namespace quorate::tools::bench {
 namespace {
 
-// Errors that mean "this did not happen", and that may pass.
-constexpr std::string_view kRefusals[] = {"MOVED",   "ASK",        "TRYAGAIN", "CLUSTERDOWN",
-                                          "LOADING", "NOREPLICAS", "READONLY", "MASTERDOWN"};
 constexpr unsigned kQuickRedirects = 3;
 constexpr Duration kFullFor = 1s;
-
-std::string_view first_word(std::string_view text) { return text.substr(0, text.find(' ')); }
 
 }  // namespace
 
 Router::Router(const Options& options, const Shards& shards, std::vector<unsigned> widths,
-               MapWatcher& watcher, Traffic& traffic, Observer& observer)
+               client::MapWatcher& watcher, Traffic& traffic, Observer& observer)
     : options_(options),
       shards_(shards),
       widths_(std::move(widths)),
       watcher_(watcher),
       traffic_(traffic),
       observer_(observer),
-      epoll_(os::checked(::epoll_create1(EPOLL_CLOEXEC), "making an epoll set")),
       routes_(kSlotCount),
       now_(os::now()) {
   follow_map();
@@ -65,22 +57,8 @@ void Router::turn(Instant deadline) {
     pool.listed = false;
     send_batches(pool);
   }
-
-  // epoll_wait counts whole milliseconds, which is too coarse for a fixed rate.
-  const Duration pause = std::min(deadline, next_tick_) - os::now();
-  const bool precise = deadline != kNever;
-  if (precise && pause > 0s) {
-    pollfd set{.fd = epoll_.get(), .events = POLLIN};
-    const timespec limit{.tv_sec = 0, .tv_nsec = pause.count() * 1000};
-    if (::ppoll(&set, 1, &limit, nullptr) == 0) return;
-  }
-  epoll_event events[256];
-  const int count =
-      ::epoll_wait(epoll_.get(), events, std::size(events), precise || pause < 0s ? 0 : to_millis(pause) + 1);
-  for (int event = 0; event < count; ++event) {
-    now_ = os::now();
-    handle_event(*static_cast<Link*>(events[event].data.ptr), events[event].events);
-  }
+  loop_.turn(std::min(deadline, next_tick_));
+  dropped_.clear();
 }
 
 void Router::send_batches(Pool& pool) {
@@ -92,35 +70,33 @@ void Router::send_batches(Pool& pool) {
     for (; size < policy_.pipeline && !pool.queue.empty(); ++size) {
       Operation& operation = pool.queue.front();
       if (policy_.due_when_sent && operation.refusals == 0) operation.due = now_;
-      traffic_.send(operation, now_, link.output());
+      traffic_.send(operation, now_, output_);
       if (policy_.wait != 0 && operation.write()) {
-        resp::append_request(link.output(), {"WAIT", std::to_string(policy_.wait),
-                                             std::to_string(to_millis(policy_.timeout) / 2 + 1)});
+        resp::append_request(output_, {"WAIT", std::to_string(policy_.wait),
+                                       std::to_string(to_millis(policy_.timeout) / 2 + 1)});
       }
       link.add(operation, policy_.wait != 0, now_);
       pool.queue.pop_front();
       ++pool.in_flight;
     }
     observer_.sent(size);
-    try {
-      link.flush();
-    } catch (const client::ConnectionError& error) {
-      drop(link, error.what());
-    }
+    link.send(output_);
+    output_.clear();
   }
 }
 
-void Router::handle_event(Link& link, std::uint32_t events) try {
-  const bool was_idle = link.idle();
-  link.flush();
-  if (events != EPOLLOUT) link.receive(scratch_, *this);
-  if ((events & EPOLLRDHUP) != 0) throw client::ConnectionError("the connection was closed");
-  if (was_idle || !link.idle()) return;
+void Router::heard(Connection& /*connection*/) { now_ = os::now(); }
+
+void Router::became_idle(Connection& connection) {
+  Link& link = static_cast<Link&>(connection);
   link.pool.reachable = true;
   link.pool.idle.push_back(&link);
   list_sendable(link.pool);
-} catch (const client::ConnectionError& error) {
-  drop(link, error.what());
+}
+
+void Router::broke(Connection& connection, std::string_view cause) {
+  now_ = os::now();
+  drop(static_cast<Link&>(connection), cause);
 }
 
 void Router::drop(Link& link, std::string_view cause) {
@@ -137,7 +113,8 @@ void Router::drop(Link& link, std::string_view cause) {
     lose(pool, operation, cause);
   }
   std::erase(pool.idle, &link);
-  pool.links.erase(link.place);
+  link.close();
+  dropped_.splice(dropped_.end(), pool.links, link.place);
   if (pool.slots != 0) watcher_.refresh();
 }
 
@@ -152,23 +129,22 @@ void Router::answered(Connection& connection, Operation& operation, const Answer
 }
 
 void Router::handle_error(Pool& pool, Operation& operation, std::string_view error) {
-  const std::string_view code = first_word(error);
+  const std::string_view code = resp::error_code(error);
   if (code == "INDOUBT") return lose(pool, operation, code);
-  if (std::ranges::find(kRefusals, code) == std::end(kRefusals)) {
+  if (!resp::worth_retrying(error)) {
     traffic_.in_doubt(operation);
     return fail(operation, error);
   }
   traffic_.refused(operation);
-  const std::optional<Address> owner =
-      code == "MOVED" ? Address::parse(error.substr(error.rfind(' ') + 1)) : std::nullopt;
-  if (owner) {
-    Pool& heir = pool_for(pool.shard, *owner);
+  const std::optional<resp::Redirect> redirect = resp::parse_redirect(error);
+  if (redirect) {
+    Pool& heir = pool_for(pool.shard, redirect->owner);
     route(operation.slot, heir);
     if (heir.links.empty()) connect(heir, 1);
     map_.reset();
     redirected_ = true;
   }
-  if (!owner || operation.refusals >= kQuickRedirects) {
+  if (!redirect || operation.refusals >= kQuickRedirects) {
     pool.trouble = code;
     return retry(pool, operation, code);
   }

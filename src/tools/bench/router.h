@@ -6,9 +6,11 @@
 #include <list>
 #include <memory>
 
+#include "client/map_watcher.h"
 #include "os/socket.h"
 #include "tools/bench/connection.h"
-#include "tools/bench/map_watcher.h"
+#include "tools/bench/options.h"
+#include "tools/bench/shards.h"
 #include "tools/bench/traffic.h"
 
 namespace quorate::tools::bench {
@@ -36,8 +38,8 @@ class Router : Connection::Listener {
   };
 
   // `widths` holds the number of connections for each shard.
-  Router(const Options& options, const Shards& shards, std::vector<unsigned> widths, MapWatcher& watcher,
-         Traffic& traffic, Observer& observer);
+  Router(const Options& options, const Shards& shards, std::vector<unsigned> widths,
+         client::MapWatcher& watcher, Traffic& traffic, Observer& observer);
   ~Router();
 
   void set_policy(const Policy& policy) { policy_ = policy; }
@@ -76,7 +78,10 @@ class Router : Connection::Listener {
     std::string trouble;  // The last refusal or failure.
   };
 
+  void heard(Connection& connection) override;
   void answered(Connection& connection, Operation& operation, const Answer& answer) override;
+  void became_idle(Connection& connection) override;
+  void broke(Connection& connection, std::string_view cause) override;
   void handle_error(Pool& pool, Operation& operation, std::string_view error);
   void retry(Pool& pool, const Operation& operation, std::string_view cause);
   void lose(Pool& pool, const Operation& operation, std::string_view cause);
@@ -84,7 +89,6 @@ class Router : Connection::Listener {
   void enqueue(const Operation& operation);
   void list_sendable(Pool& pool);
   void send_batches(Pool& pool);
-  void handle_event(Link& link, std::uint32_t events);
   void drop(Link& link, std::string_view cause);
 
   // In upkeep.cpp.
@@ -99,13 +103,14 @@ class Router : Connection::Listener {
   const Options& options_;
   const Shards& shards_;
   const std::vector<unsigned> widths_;
-  MapWatcher& watcher_;
+  client::MapWatcher& watcher_;
   Traffic& traffic_;
   Observer& observer_;
   Policy policy_{};
 
-  os::Fd epoll_;
-  Connection::Scratch scratch_;
+  net::Loop loop_;
+  std::string output_;
+  std::list<Link> dropped_;  // Until their callbacks have returned.
   std::list<Pool> pools_;
   std::vector<Pool*> routes_;  // By slot.
   std::vector<Pool*> sendable_;
@@ -120,7 +125,8 @@ class Router : Connection::Listener {
 };
 
 struct Router::Link : Connection {
-  Link(Pool& pool, Connection connection) : Connection(std::move(connection)), pool(pool) {}
+  Link(Pool& pool, net::Loop& loop, Listener& listener, unsigned greeting_replies, Instant now)
+      : Connection(loop, listener, greeting_replies, now), pool(pool) {}
 
   Pool& pool;
   std::list<Link>::iterator place;

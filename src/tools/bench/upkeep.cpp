@@ -1,6 +1,4 @@
 // The router's periodic work: following the map, timeouts, and opening and closing connections.
-#include <sys/epoll.h>
-
 #include "tools/bench/router.h"
 
 namespace quorate::tools::bench {
@@ -113,12 +111,11 @@ void Router::connect(Pool& pool, unsigned most) try {
     std::string greeting;
     unsigned replies = client::append_login(greeting, options_.access);
     replies += traffic_.greet(greeting);
-    client::Stream stream(std::move(socket), pool.address.host, options_.access);
-    Link& link =
-        pool.links.emplace_back(pool, Connection(std::move(stream), std::move(greeting), replies, now_));
+    Connection::Listener& listener = *this;
+    Link& link = pool.links.emplace_back(pool, loop_, listener, replies, now_);
     link.place = std::prev(pool.links.end());
-    epoll_event event{.events = EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET, .data = {.ptr = &link}};
-    os::checked(::epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, link.fd(), &event), "watching a connection");
+    link.open(std::move(socket), options_.access.secure(pool.address));
+    link.send(greeting);
   }
 } catch (const std::runtime_error& error) {
   pool.trouble = error.what();

@@ -44,7 +44,7 @@ void count_cause(std::map<std::string, std::uint64_t>& counts, std::string_view 
 }  // namespace
 
 Worker::Worker(const Options& options, const Population& population, const Shards& shards,
-               MapWatcher& watcher, Timeline& timeline, unsigned thread)
+               client::MapWatcher& watcher, Timeline& timeline, unsigned thread)
     : options_(options),
       shards_(shards),
       timeline_(timeline),

@@ -9,8 +9,8 @@ namespace quorate::tools::bench {
 
 class Worker final : Router::Observer {
  public:
-  Worker(const Options& options, const Population& population, const Shards& shards, MapWatcher& watcher,
-         Timeline& timeline, unsigned thread);
+  Worker(const Options& options, const Population& population, const Shards& shards,
+         client::MapWatcher& watcher, Timeline& timeline, unsigned thread);
 
   void preload();  // Throws std::runtime_error if a key cannot be written.
   // Sends `rate` operations a second, or flat out if that is zero, and measures those due from `start` to

@@ -1,5 +1,6 @@
 #include "tools/local/local_cluster.h"
 
+#include <absl/strings/match.h>
 #include <fmt/core.h>
 
 #include <csignal>
@@ -33,10 +34,14 @@ Settings merge(const std::vector<std::string>& assignments, Settings settings = 
 
 client::Access access_for(const LocalPlan& plan) {
   Settings settings = merge(plan.settings);
-  return client::Access::load({.password_file = settings["password-file"],
-                               .tls_ca_file = settings["tls-ca-file"],
-                               .tls_cert_file = settings["tls-cert-file"],
-                               .tls_key_file = settings["tls-key-file"]});
+  const char* const inherited = std::getenv("QUORATE_TLS");
+  const std::string tls = settings.contains("tls") ? settings["tls"] : inherited != nullptr ? inherited : "";
+  client::Access access = client::Access::load({.password_file = settings["password-file"],
+                                                .tls_ca_file = settings["tls-ca-file"],
+                                                .tls_cert_file = settings["tls-cert-file"],
+                                                .tls_key_file = settings["tls-key-file"]});
+  if (!absl::EqualsIgnoreCase(tls, "all") && !absl::EqualsIgnoreCase(tls, "clients")) access.tls.reset();
+  return access;
 }
 
 std::vector<LocalNode> lay_out(const LocalPlan& plan) {

@@ -1,4 +1,4 @@
-// Fetches the slot map on a thread of its own, over and over for as long as some worker is in trouble.
+// Fetches the slot map on a thread of its own, over and over for as long as one of its users is in trouble.
 #pragma once
 
 #include <atomic>
@@ -9,30 +9,20 @@
 #include <thread>
 
 #include "client/slot_map.h"
-#include "tools/bench/options.h"
 
-namespace quorate::tools::bench {
-
-// The slots that each primary served at the start. Reports are by these shards, whoever serves them later.
-struct Shards {
-  explicit Shards(const client::SlotMap& map);
-
-  std::vector<std::uint16_t> of_slot;
-  std::vector<SlotSet> slots;
-  std::vector<Address> primaries;
-};
+namespace quorate::client {
 
 // Safe from any thread.
 class MapWatcher {
  public:
   // Fetches the first map from a seed, or throws std::runtime_error.
-  explicit MapWatcher(const Options& options);
+  MapWatcher(std::vector<Address> seeds, Access access);
 
   // Both return at once. A node that is in trouble is not asked for the map while others can be.
   void refresh();
   void in_trouble(const Address& node);
   std::uint64_t fetches() const { return fetches_; }
-  std::shared_ptr<const client::SlotMap> map() const;  // The same pointer while the map is the same.
+  std::shared_ptr<const SlotMap> map() const;  // The same pointer while the map is the same.
 
  private:
   void run(const std::stop_token& stop);
@@ -40,20 +30,21 @@ class MapWatcher {
   bool shunned(const Address& node) const;
   Address choose_source() const;
 
-  const Options& options_;
+  const std::vector<Address> seeds_;
+  const Access access_;
   mutable std::mutex mutex_;
   std::condition_variable_any wake_;
-  std::shared_ptr<const client::SlotMap> map_;
+  std::shared_ptr<const SlotMap> map_;
   bool wanted_ = false;
   std::map<Address, Instant> troubled_at_;
   std::atomic<std::uint64_t> fetches_ = 0;
 
   // The fetching thread's own.
-  std::optional<client::Client> source_;
+  std::optional<Client> source_;
   Instant source_since_;
   unsigned failures_ = 0;
 
   std::jthread thread_;
 };
 
-}  // namespace quorate::tools::bench
+}  // namespace quorate::client

@@ -1,48 +1,36 @@
-#include "tools/bench/map_watcher.h"
+#include "client/map_watcher.h"
 
 #include <algorithm>
 
 #include "os/clock.h"
 #include "os/entropy.h"
 
-namespace quorate::tools::bench {
+namespace quorate::client {
 namespace {
 
 constexpr Duration kPause = 10ms;
 constexpr Duration kPatience = 200ms;  // For one node. It grows when several in a row are too slow.
 constexpr Duration kSameSource = 1s;   // A node that answers may still be cut off, with an old map.
-constexpr Duration kShunFor = 250ms;   // Workers name a node again at each tick while its trouble lasts.
+constexpr Duration kShunFor = 250ms;   // Users name a node again at each tick while its trouble lasts.
 
-client::SlotMap first_map(const Options& options) {
-  for (const Address& seed : options.seeds) try {
-      client::Client client(seed, options.access, 10s);
-      client::SlotMap map = client::SlotMap::fetch(client);
+SlotMap first_map(const std::vector<Address>& seeds, const Access& access) {
+  for (const Address& seed : seeds) try {
+      Client client(seed, access, 10s);
+      SlotMap map = SlotMap::fetch(client);
       if (map.complete()) return map;
-      throw client::RefusedError(seed.text() +
-                                 " does not know who serves every slot. Has the cluster been created?");
+      throw RefusedError(seed.text() + " does not know who serves every slot. Has the cluster been created?");
     } catch (const std::runtime_error&) {
-      if (&seed == &options.seeds.back()) throw;
+      if (&seed == &seeds.back()) throw;
     }
   throw std::invalid_argument("no address was given");
 }
 
 }  // namespace
 
-Shards::Shards(const client::SlotMap& map) : of_slot(kSlotCount) {
-  for (const client::SlotMap::Range& range : map.ranges) {
-    const std::size_t shard = std::ranges::find(primaries, range.primary) - primaries.begin();
-    if (shard == primaries.size()) {
-      primaries.push_back(range.primary);
-      slots.emplace_back();
-    }
-    slots[shard] = slots[shard] | SlotSet(range.slots.first, range.slots.last);
-    std::fill(of_slot.begin() + range.slots.first, of_slot.begin() + range.slots.last + 1, shard);
-  }
-}
-
-MapWatcher::MapWatcher(const Options& options)
-    : options_(options),
-      map_(std::make_shared<client::SlotMap>(first_map(options))),
+MapWatcher::MapWatcher(std::vector<Address> seeds, Access access)
+    : seeds_(std::move(seeds)),
+      access_(std::move(access)),
+      map_(std::make_shared<SlotMap>(first_map(seeds_, access_))),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
 void MapWatcher::refresh() {
@@ -62,7 +50,7 @@ bool MapWatcher::shunned(const Address& node) const {
   return found != troubled_at_.end() && os::now() < found->second + kShunFor;
 }
 
-std::shared_ptr<const client::SlotMap> MapWatcher::map() const {
+std::shared_ptr<const SlotMap> MapWatcher::map() const {
   const std::lock_guard lock(mutex_);
   return map_;
 }
@@ -83,9 +71,9 @@ void MapWatcher::fetch() {
   try {
     if (!source_) {
       source_since_ = os::now();
-      source_.emplace(address, options_.access, kPatience * (1 << std::min(failures_ / 4, 5U)));
+      source_.emplace(address, access_, kPatience * (1 << std::min(failures_ / 4, 5U)));
     }
-    auto fetched = std::make_shared<client::SlotMap>(client::SlotMap::fetch(*source_));
+    auto fetched = std::make_shared<SlotMap>(SlotMap::fetch(*source_));
     failures_ = 0;
     const std::lock_guard lock(mutex_);
     if (!fetched->ranges.empty() && *fetched != *map_) map_ = std::move(fetched);
@@ -101,9 +89,9 @@ void MapWatcher::fetch() {
 // Primaries come first, because the traffic shows which of them are alive. Nothing shows that of a replica.
 Address MapWatcher::choose_source() const {
   std::vector<Address> primaries;
-  std::vector<Address> known = options_.seeds;
-  const std::shared_ptr<const client::SlotMap> current = map();
-  for (const client::SlotMap::Range& range : current->ranges) {
+  std::vector<Address> known = seeds_;
+  const std::shared_ptr<const SlotMap> current = map();
+  for (const SlotMap::Range& range : current->ranges) {
     primaries.push_back(range.primary);
     known.push_back(range.primary);
     known.insert(known.end(), range.replicas.begin(), range.replicas.end());
@@ -115,4 +103,4 @@ Address MapWatcher::choose_source() const {
   return known[os::entropy() % known.size()];
 }
 
-}  // namespace quorate::tools::bench
+}  // namespace quorate::client
