@@ -36,10 +36,7 @@ bool uses_tls(const Settings& settings, std::string_view kind) {
 replication::Options replication_options(const Settings& settings) {
   replication::Options options;
   options.ack_after_disk = settings.ack_after == "disk";
-  // A primary that was paused long enough to be replaced must confirm before it executes.
-  options.fresh_for = std::min(options.fresh_for, settings.node_timeout / 2);
-  options.evict_after = settings.evict_after;
-  options.abdicate_after = settings.evict_after * 3 / 2;
+  options.timing = {settings.timeouts()};
   options.compact_after_bytes = settings.compact_after;
   options.backlog_bytes = std::min(settings.backlog_memory, memory_allowed() / 8);
   return options;

@@ -25,11 +25,7 @@ struct Context {
   // Ends the copy, and starts an empty one under a new id.
   void discard_copy(bool free_disk) { copy.discard(CopyId(random.nonzero()), free_disk); }
 
-  // How long a link may be silent before it is given up. A rebuild starts over then, so it gets more
-  // patience.
-  Duration patience(bool rebuilding) const {
-    return std::max(options.evict_after, 3 * options.fresh_for) * (rebuilding ? 5 : 1);
-  }
+  const Timing& timing() const { return options.timing; }
 
   const NodeId node;
   const Options options;
@@ -38,7 +34,9 @@ struct Context {
   Counters counters;
   Copy copy;
   std::optional<View> view;  // Always set while there is a Follower or a Primary.
-  Round last_round;          // The last one sealed, in any tenure.
+  std::optional<Pause> pause;
+  std::size_t full_size = 0;  // The most copies that the shard has had in sync.
+  Round last_round;           // The last one sealed, in any tenure.
 };
 
 }  // namespace quorate::replication

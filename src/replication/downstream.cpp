@@ -39,7 +39,7 @@ Instant Downstream::send(const Rounds& rounds, Offset sync_to, bool waited_for, 
   const std::size_t window = context_->options.unconfirmed_bytes * (waited_for ? 1 : kCatchUpWindows);
   if (!pinned_) send_stream(rounds, sync_to, window, now);
   const bool more_pieces = cursor_ && send_piece(now);
-  const Duration keep_alive = context_->options.fresh_for;
+  const Duration keep_alive = context_->timing().keep_alive;
   if (now >= sent_at_ + keep_alive) {
     if (has_room()) wire::send(context_->host, link_, wire::Batch{.commit = context_->copy.stream().commit});
     sent_at_ = now;

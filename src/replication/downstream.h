@@ -15,7 +15,7 @@ class Downstream {
   const wire::Ack& acked() const { return acked_; }
   bool taking_snapshot() const { return cursor_ != nullptr; }
   Instant give_up_at(Instant excused_until) const {
-    return std::max(heard_at_, excused_until) + context_->patience(!acked_.whole);
+    return std::max(heard_at_, excused_until) + context_->timing().patience(!acked_.whole);
   }
 
   // False if it acknowledges what was never sent.

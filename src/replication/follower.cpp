@@ -5,22 +5,13 @@
 #include "base/testing.h"
 
 namespace quorate::replication {
-namespace {
-
-constexpr Duration kFirstRetry = 1ms;
-constexpr Duration kLongestRetry = 200ms;
-// Entries are applied in bulk, which lets the dataset prefetch: once a quarter of a step waits, or this
-// often.
-constexpr Duration kApplyEvery = 50ms;
-
-}  // namespace
 
 Follower::Follower(Context& context)
     : context_(context),
       copy_(context.copy),
       tenure_(context.view->tenure),
       primary_(context.view->primary_address),
-      retry_after_(kFirstRetry) {}
+      retry_after_(context.timing().first_redial) {}
 
 bool Follower::current() const {
   const bool same_tenure = context_.view->tenure == tenure_;
@@ -63,7 +54,7 @@ bool Follower::welcomed(const wire::Welcome& welcome) {
   }
   session_.welcomed = true;
   session_.acked.end = welcome.from;
-  retry_after_ = kFirstRetry;
+  retry_after_ = context_.timing().first_redial;
   return true;
 }
 
@@ -98,7 +89,7 @@ void Follower::link_closed(LinkId link, Instant now) {
     context_.discard_copy(false);
   }
   retry_at_ = now + retry_after_;
-  retry_after_ = std::min(2 * retry_after_, kLongestRetry);
+  retry_after_ = std::min(2 * retry_after_, context_.timing().longest_redial);
 }
 
 void Follower::stop() {
@@ -114,12 +105,12 @@ void Follower::spoiled() {
 }
 
 Instant Follower::turn(Instant now) {
-  if (session_.link && now >= heard_at_ + context_.patience(copy_.partial())) {
+  if (session_.link && now >= heard_at_ + context_.timing().patience(copy_.partial())) {
     QUORATE_PROBE("primary_silent");
     stop();
   }
   if (!session_.link) return connect(now);
-  const Instant give_up = heard_at_ + context_.patience(copy_.partial());
+  const Instant give_up = heard_at_ + context_.timing().patience(copy_.partial());
   return session_.welcomed ? std::min(give_up, apply(now, acknowledge())) : give_up;
 }
 
@@ -127,7 +118,8 @@ Instant Follower::connect(Instant now) {
   if (now < retry_at_) return retry_at_;
   if (needs_rebuild_ && !context_.view->may_rebuild) return kNever;
   // A log that is stuck would only pile up more batches in memory.
-  if (copy_.disk().failing() || copy_.disk().kept() < copy_.flush(false)) return now + kLongestRetry;
+  if (copy_.disk().failing() || copy_.disk().kept() < copy_.flush(false))
+    return now + context_.timing().longest_redial;
   // Loading applies all that the log calls committed, so none of that may be offered for cutting.
   if (!copy_.apply_committed()) spoiled();
 
@@ -139,7 +131,7 @@ Instant Follower::connect(Instant now) {
   wire::send(context_.host, session_.link,
              wire::Hello{view.shard, tenure_, context_.node, copy_.id(), session_.next_copy, stream.history,
                          stream.applied, stream.end()});
-  return now + context_.patience(false);
+  return now + context_.timing().link_patience;
 }
 
 bool Follower::acknowledge() {
@@ -174,7 +166,7 @@ Instant Follower::apply(Instant now, bool ack_is_queued) {
   if (stream.applied >= stream.commit) return kNever;
   const std::uint64_t waiting = stream.commit - stream.applied;
   const std::size_t step = context_.options.step_bytes();
-  if (waiting < step / 4 && now < applied_at_ + kApplyEvery) return kNever;
+  if (waiting < step / 4 && now < applied_at_ + context_.timing().apply_every) return kNever;
   if (ack_is_queued && waiting < 4 * step) return now;  // The acknowledgement leaves first.
 
   applied_at_ = now;

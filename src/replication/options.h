@@ -3,18 +3,16 @@
 
 #include <cstddef>
 
-#include "base/time.h"
+#include "replication/timing.h"
 
 namespace quorate::replication {
 
 struct Options {
-  bool ack_after_disk = true;    // Sync each batch before acknowledging it.
-  Duration evict_after = 2s;     // A follower that makes no progress for this long is proposed out.
-  Duration abdicate_after = 3s;  // When all followers are this late, the primary asks one to take over.
-  Duration fresh_for = 500ms;  // With no confirmed round for this long, a primary confirms before executing.
-  Duration round_gap = 250us;  // While a round is in flight, commands gather this long for the next.
-  unsigned round_crowd = 8;    // If this many have gathered, they do so even after that round has ended.
-  unsigned rounds_in_flight = 8;             // Further commands share the next batch.
+  bool ack_after_disk = true;  // Sync each batch before acknowledging it.
+  Timing timing;
+  Duration round_gap = 250us;     // While a round is in flight, commands gather this long for the next.
+  unsigned round_crowd = 8;       // If this many have gathered, they do so even after that round has ended.
+  unsigned rounds_in_flight = 8;  // Further commands share the next batch.
   std::size_t frame_bytes = 256 << 10;       // The most stream or snapshot in one frame; 512 KiB at most.
   std::size_t unconfirmed_bytes = 32 << 20;  // Past this, writes wait.
   std::size_t backlog_bytes = 256 << 20;     // The most stream kept for a copy that is away or catching up.

@@ -7,7 +7,6 @@ namespace {
 
 // The target's own rounds pace the move. Few frames in flight also keep the final stop short.
 constexpr std::uint64_t kFramesInFlight = 8;
-constexpr Duration kRetryAfter = 20ms;
 
 }  // namespace
 
@@ -39,7 +38,7 @@ bool OutboundMove::receive(const wire::Receipt& receipt, Instant now) {
 
 void OutboundMove::link_closed(Instant now) {
   link_ = {};
-  retry_at_ = now + kRetryAfter;
+  retry_at_ = now + context_.timing().offer_again;
   if (stage_ != Stage::kOffering) end(Stage::kFailed, "the link to the target broke");
 }
 
@@ -63,7 +62,7 @@ void OutboundMove::end(Stage stage, std::string_view why) {
 Instant OutboundMove::turn(Instant now) {
   if (stage_ == Stage::kCopied || stage_ == Stage::kFailed) return kNever;
   // Clients wait while the slots are stopped, so the target gets less time then.
-  const Instant give_up = progress_at_ + context_.patience(stage_ == Stage::kCopying);
+  const Instant give_up = progress_at_ + context_.timing().patience(stage_ == Stage::kCopying);
   if (now >= give_up) {
     end(Stage::kFailed, "the target is not confirming");
     return now;

@@ -9,21 +9,17 @@
 namespace quorate::replication {
 namespace {
 
-constexpr Duration kKeepBacklogFor = 10min;
 constexpr std::uint64_t kSlowestBytesPerMicrosecond = 5;
 
 }  // namespace
 
-Primary::Primary(Context& context, const std::optional<Pause>& pause, const std::size_t& full_size,
-                 Instant now)
+Primary::Primary(Context& context, Instant now)
     : context_(context),
-      pause_(pause),
-      full_size_(full_size),
       tenure_(context.view->tenure),
       rounds_(context, now),
       followers_(context, rounds_, now),
       was_below_min_copies_(below_min_copies()),
-      in_sync_size_(full_size) {
+      in_sync_size_(context.full_size) {
   view_changed(now);
 }
 
@@ -31,8 +27,8 @@ void Primary::view_changed(Instant now) {
   const View& view = *context_.view;
   followers_.view_changed(now);
 
-  if (view.in_sync.size() < in_sync_size_) keep_backlog_until_ = now + kKeepBacklogFor;
-  if (view.in_sync.size() >= full_size_) keep_backlog_until_ = {};
+  if (view.in_sync.size() < in_sync_size_) keep_backlog_until_ = now + context_.timing().keep_backlog_for;
+  if (view.in_sync.size() >= context_.full_size) keep_backlog_until_ = {};
   in_sync_size_ = view.in_sync.size();
 
   if (below_min_copies() && !was_below_min_copies_) {
@@ -62,7 +58,7 @@ Gate Primary::gate(std::optional<Slot> slot, bool write, Instant now) const {
 
 Gate Primary::admits(bool write, Instant now) const {
   const Copy& copy = context_.copy;
-  if (pause_) return Gate::kWait;
+  if (context_.pause) return Gate::kWait;
   if (write && below_min_copies()) return Gate::kTooFewCopies;
   if (write && copy.disk().failing()) return Gate::kDiskFailing;
   if (!rounds_.fresh(now) || !copy.whole()) return Gate::kWait;
@@ -121,7 +117,7 @@ void Primary::link_closed(LinkId link, Instant now) {
 }
 
 Instant Primary::turn(Instant now) {
-  const bool releasing = !pause_ || pause_->kind != Pause::Kind::kAlone;
+  const bool releasing = !context_.pause || context_.pause->kind != Pause::Kind::kAlone;
   if (releasing) rounds_.confirm(followers_.acknowledged(), now);
   followers_.count_syncs();
   Instant next = move_slots(now);
@@ -132,7 +128,7 @@ Instant Primary::turn(Instant now) {
   }
   // Regular turns are what tells a stall from a quiet spell.
   next = std::min(
-      {next, followers_.turn(now), rounds_.due(), doubt_own_disk(now), now + context_.options.fresh_for / 2});
+      {next, followers_.turn(now), rounds_.due(), doubt_own_disk(now), now + context_.timing().heartbeat});
   trim(now);
   return next;
 }
@@ -156,7 +152,7 @@ Instant Primary::move_slots(Instant now) {
 
 Instant Primary::doubt_own_disk(Instant now) {
   if (now < abdicate_at_) return abdicate_at_;
-  const Duration patience = context_.options.abdicate_after;
+  const Duration patience = context_.timing().abdicate_after;
   const Copy& copy = context_.copy;
   const Instant waiting_since = rounds_.waiting_for_log_since(now);
   const bool stuck = std::max(waiting_since, followers_.excused_until()) <= now - patience;
@@ -166,7 +162,7 @@ Instant Primary::doubt_own_disk(Instant now) {
   if ((stuck || (copy.disk().failing() && !confirming)) && context_.view->in_sync.size() > 1) {
     QUORATE_PROBE("own_disk_doubted");
     context_.host.report(Abdicate{tenure_});
-    abdicate_at_ = now + patience / 4;
+    abdicate_at_ = now + context_.timing().abdicate_again;
   }
   return kNever;
 }

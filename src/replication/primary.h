@@ -10,8 +10,8 @@ namespace quorate::replication {
 
 class Primary {
  public:
-  // The copy has opened the tenure already. `full_size` is the most copies that the shard has had in sync.
-  Primary(Context& context, const std::optional<Pause>& pause, const std::size_t& full_size, Instant now);
+  // The copy has opened the tenure already.
+  Primary(Context& context, Instant now);
 
   bool current() const { return context_.view->tenure == tenure_; }
   void view_changed(Instant now);
@@ -45,8 +45,6 @@ class Primary {
   void trim(Instant now);
 
   Context& context_;
-  const std::optional<Pause>& pause_;
-  const std::size_t& full_size_;
   const Tenure tenure_;
   Rounds rounds_;
   Followers followers_;

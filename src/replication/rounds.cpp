@@ -40,7 +40,7 @@ Instant Rounds::seal_at() const {
   const Options& options = context_.options;
   // A crowd shows that more commands are on their way. A client that waits for each reply never makes one.
   if (in_flight_.empty() && crowd_ < options.round_crowd)
-    return wanted_ ? sealed_at_ : sealed_at_ + options.fresh_for / 2;
+    return wanted_ ? sealed_at_ : sealed_at_ + options.timing.heartbeat;
   if (!wanted_ || in_flight_.size() >= options.rounds_in_flight) return kNever;
   const std::uint64_t bytes = context_.copy.end() - sealed_end_;
   if (bytes == 0 && std::ranges::any_of(in_flight_, &Sealed::empty)) return kNever;
@@ -70,7 +70,7 @@ void Rounds::confirm(Round acknowledged, Instant now) {
     confirmed_ = oldest.round;
     round_time_ += (now - oldest.at - round_time_) / 8;
     context_.copy.commit(oldest.end);
-    if (oldest.at >= stalled_at_) fresh_until_ = now + context_.options.fresh_for;
+    if (oldest.at >= stalled_at_) fresh_until_ = now + context_.timing().fresh_for;
   }
   if (confirmed_ == before) return;
   context_.copy.apply_committed();  // Only the tenure's opening entry can be waiting.

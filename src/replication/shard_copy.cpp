@@ -25,18 +25,18 @@ class ShardCopy::Roles {
                    [&](const Unassign& unassign) {
                      leave_role();
                      context.view.reset();
-                     pause_.reset();
+                     context.pause.reset();
                      discard_due_ = unassign.discard;
                    },
                    [&](const Settled& settled) {
                      if (primary() != nullptr) primary()->settled(settled.copy, now);
                    },
                    [&](const Pause& pause) {
-                     pause_ = pause;
+                     context.pause = pause;
                      pause_mark_ = {};
                      pause_answered_ = false;
                    },
-                   [&](const Resume&) { pause_.reset(); },
+                   [&](const Resume&) { context.pause.reset(); },
                },
                order);
     choose_role(now);
@@ -104,7 +104,7 @@ class ShardCopy::Roles {
 
   // A loop that comes much later than it asked to was paused, or busy with one long command.
   void notice_time(Instant now) {
-    if (now - context.options.fresh_for / 2 <= expected_at_) return;
+    if (now - context.timing().stall <= expected_at_) return;
     const Duration length = now - std::exchange(expected_at_, now);
     with_role([&](auto& role) { role.stalled(now, length); });
   }
@@ -151,11 +151,11 @@ class ShardCopy::Roles {
     if (view.shard != shard_) {
       shard_ = view.shard;
       highest_tenure_ = {};
-      full_size_ = 0;
+      context.full_size = 0;
     }
-    if (!context.view || view.tenure != context.view->tenure) pause_.reset();
+    if (!context.view || view.tenure != context.view->tenure) context.pause.reset();
     highest_tenure_ = std::max(highest_tenure_, view.tenure);
-    full_size_ = std::max(full_size_, view.in_sync.size());
+    context.full_size = std::max(context.full_size, view.in_sync.size());
     discard_due_ = false;
     if (primary() != nullptr && view.slots != context.view->slots) primary()->lose_exports();
     context.view = std::move(view);
@@ -179,7 +179,8 @@ class ShardCopy::Roles {
     if (copy.stream().shard == view.shard)
       highest_tenure_ = std::max(highest_tenure_, copy.stream().history.latest());
     const bool outdated = view.tenure < highest_tenure_;
-    const bool paused_follower = pause_ && pause_->kind == Pause::Kind::kAlone && primary() == nullptr;
+    const bool paused_follower =
+        context.pause && context.pause->kind == Pause::Kind::kAlone && primary() == nullptr;
 
     bool current = false;
     with_role([&](auto& role) { current = role.current() && !outdated && !paused_follower; });
@@ -214,19 +215,19 @@ class ShardCopy::Roles {
     }
     context.note("leading shard {} in tenure {} from offset {}", view.shard.value, view.tenure.value,
                  copy.end().value);
-    role_.emplace<Primary>(context, pause_, full_size_, now);
+    role_.emplace<Primary>(context, now);
   }
 
   void answer_pause() {
     Copy& copy = context.copy;
-    if (!pause_ || pause_answered_ || copy.loading()) return;
-    if (pause_->kind == Pause::Kind::kAlone) {
-      if (!pause_mark_) pause_mark_ = copy.mark_alone(pause_->id);
+    if (!context.pause || pause_answered_ || copy.loading()) return;
+    if (context.pause->kind == Pause::Kind::kAlone) {
+      if (!pause_mark_) pause_mark_ = copy.mark_alone(context.pause->id);
       pause_answered_ = copy.disk().kept() >= pause_mark_ && copy.disk().synced() >= pause_mark_;
     } else {
       pause_answered_ = primary() != nullptr && primary()->drained();
     }
-    if (pause_answered_) context.host.report(Paused{pause_->id});
+    if (pause_answered_) context.host.report(Paused{context.pause->id});
   }
 
   void note_loaded() {
@@ -265,9 +266,7 @@ class ShardCopy::Roles {
   std::optional<std::pair<LinkId, wire::Reader>> half_read_;
   std::optional<ShardId> shard_;
   Tenure highest_tenure_;
-  std::size_t full_size_ = 0;
   bool discard_due_ = false;
-  std::optional<Pause> pause_;
   LogMark pause_mark_;
   bool pause_answered_ = false;
   std::optional<Status> reported_;

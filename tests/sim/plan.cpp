@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sim/perturb.h"
 #include "sim/stage.h"
 
 namespace quorate::sim {
@@ -43,13 +44,18 @@ void draw_large_shape(Random& random, Plan& plan, unsigned nodes) {
 }
 
 void draw_timers(Random& random, Plan& plan) {
-  vary(random, plan.cluster.node_timeout, {400ms, 1s, 2s});
+  Timeouts timeouts;
+  vary(random, timeouts.node_timeout, {400ms, 1s, 2s});
+  plan.cluster.node_timeout = timeouts.node_timeout;
   vary(random, plan.cluster.replace_after, {100ms, 1s});
   vary(random, plan.cluster.rebalance_after, {1s, 3s});
   vary(random, plan.cluster.rebuilds_per_host, {1});
-  vary(random, plan.replication.evict_after, {300ms, 1s});
-  vary(random, plan.replication.abdicate_after, {500ms, 2s});
-  vary(random, plan.replication.fresh_for, {50ms, 5s});
+  vary(random, timeouts.evict_after, {Timeouts::kShortest, 120ms, 300ms, 1s, 4s});
+  plan.replication.timing = {timeouts};
+  vary(random, plan.replication.timing.fresh_for,
+       {25ms, 5s});             // With 5 s, deposed primaries go on executing.
+  Random perturbing(random());  // Its own, so that a seed keeps its other settings when a timer is added.
+  perturb(perturbing, plan.replication.timing);
   vary(random, plan.storage.drain_every, {5ms, 300ms});
   vary(random, plan.storage.sync_every, {50ms, 10s});
   vary(random, plan.thread_lag, {500us, 4ms});
@@ -80,7 +86,7 @@ std::string Plan::text() const {
       "compaction at {} B",
       seed, shards, replicas + 1, spares, racks, nodes_per_host,
       replication.ack_after_disk ? "disk" : "memory", to_millis(cluster.node_timeout),
-      to_millis(replication.evict_after), latency.count(), sync_time.count(), replication.frame_bytes,
+      to_millis(replication.timing.evict_after), latency.count(), sync_time.count(), replication.frame_bytes,
       link_window, replication.backlog_bytes, storage.ring_bytes, replication.compact_after_bytes);
 }
 

@@ -11,7 +11,7 @@
 #include <vector>
 
 #include "base/address.h"
-#include "base/time.h"
+#include "base/timeouts.h"
 
 namespace quorate::node {
 
@@ -65,6 +65,7 @@ struct Settings {
 
   // The address for clients and peers.
   Address announced() const;
+  Timeouts timeouts() const { return {node_timeout, evict_after, leave_timeout}; }
   // A buffer can grow to twice its contents, and must still fit in the clients' memory.
   std::uint64_t largest_request() const {
     return std::min({max_request_size, client_memory / 2, std::uint64_t{1} << 30});

@@ -32,12 +32,12 @@ constexpr Setting kSettings[] = {
     {"host", Text{&S::host}, "", "The machine's label for placement. If empty, the machine's name."},
     {"join", Addresses{&S::join}, "", "Nodes to find the cluster through, as host:port. May be repeated."},
 
-    {"node-timeout", Time{&S::node_timeout, 50ms}, "600ms",
+    {"node-timeout", Time{&S::node_timeout, Timeouts::kShortest}, "600ms",
      "How long a silent node lasts before it is failed."},
     {"stall-timeout", Time{&S::stall_timeout, 100ms}, "5s",
      "A node whose data thread is stuck for this long stops answering probes. One that is computing a long "
      "command gets 12 times as long."},
-    {"evict-after", Time{&S::evict_after, 50ms}, "2s",
+    {"evict-after", Time{&S::evict_after, Timeouts::kShortest}, "2s",
      "A replica that makes no progress for this long leaves the in-sync set."},
     {"hold-time", Time{&S::hold_time, 10ms}, "1500ms",
      "How long a request waits, unexecuted, for its slot to be served.", kLive},

@@ -1,0 +1,142 @@
+#include "replication/eviction_policy.h"
+
+#include <fmt/core.h>
+
+#include <optional>
+#include <utility>
+
+#include "base/testing.h"
+
+namespace quorate::replication {
+namespace {
+
+auto* find(auto& followers, CopyId copy) {
+  const auto found = std::ranges::find(followers, copy, [](const auto& each) { return each.member.copy; });
+  return found == followers.end() ? nullptr : &*found;
+}
+
+}  // namespace
+
+EvictionPolicy::Follower& EvictionPolicy::track(const Member& member, Instant now) {
+  Follower* known = find(followers_, member.copy);
+  return known ? *known : followers_.emplace_back(Follower{.member = member, .progress_at = now});
+}
+
+void EvictionPolicy::view_changed(const View& view, Instant now) {
+  min_copies_ = view.min_copies;
+  short_of_copies_ = view.in_sync.size() < view.min_copies;
+  for (Follower& follower : followers_) follower.in_record = false;
+  for (const Member& member : view.in_sync) {
+    if (member.copy != view.primary) track(member, now).in_record = true;
+  }
+}
+
+void EvictionPolicy::linked(const Member& member, Instant now) {
+  Follower& follower = track(member, now);
+  follower.linked = true;
+  follower.end = {};
+  follower.hung_up_at = kNever;
+  follower.unfit.clear();
+}
+
+void EvictionPolicy::unlinked(CopyId copy, bool hung_up, Instant now) {
+  Follower* follower = find(followers_, copy);
+  if (follower == nullptr) return;
+  follower->linked = false;
+  // A follower closes its link to a primary that has stalled, which says nothing about the follower.
+  if (!hung_up || now <= excused_until_ + timing_.hang_up_grace) return;
+  follower->hung_up_at = now;
+  judge_at_ = std::min(judge_at_, now + timing_.call_again);
+}
+
+void EvictionPolicy::sealed(Round round, Instant now) {
+  for (Follower& follower : followers_) {
+    if (follower.acknowledged >= sealed_) follower.progress_at = now;
+  }
+  sealed_ = round;
+}
+
+void EvictionPolicy::acknowledged(CopyId copy, Round round, Offset end, Instant now) {
+  Follower* follower = find(followers_, copy);
+  if (follower == nullptr) return;
+  if (round > follower->acknowledged || end > follower->end) follower->progress_at = now;
+  follower->acknowledged = std::max(follower->acknowledged, round);
+  follower->end = end;
+}
+
+void EvictionPolicy::unfit(CopyId copy, std::string reason, Instant now) {
+  if (Follower* follower = find(followers_, copy)) follower->unfit = std::move(reason);
+  judge_at_ = now;
+}
+
+void EvictionPolicy::began_admission(CopyId copy, Instant now) {
+  if (Follower* follower = find(followers_, copy)) follower->progress_at = now;
+}
+
+void EvictionPolicy::left(CopyId copy, Instant now) {
+  std::erase_if(probations_,
+                [&](const auto& entry) { return now > entry.second.until + timing_.forgive_after; });
+  const Follower* follower = find(followers_, copy);
+  // A copy that ended is no reason to keep its successor waiting.
+  if (follower == nullptr || !follower->linked) return;
+  Probation& probation = probations_[follower->member.node];
+  probation.length = std::clamp(2 * probation.length, timing_.first_probation, timing_.longest_probation);
+  probation.until = now + probation.length;
+}
+
+bool EvictionPolicy::may_admit(const NodeId& node, Instant now) const {
+  const auto probation = probations_.find(node);
+  return short_of_copies_ || probation == probations_.end() || now >= probation->second.until;
+}
+
+bool EvictionPolicy::stalls_admission(CopyId copy, Instant now) const {
+  const Follower* follower = find(followers_, copy);
+  return follower == nullptr || lateness(*follower, now) > timing_.admission_patience;
+}
+
+Duration EvictionPolicy::lateness(const Follower& follower, Instant now) const {
+  return follower.acknowledged < sealed_ ? now - std::max(follower.progress_at, excused_until_)
+                                         : Duration::zero();
+}
+
+// A closed link is almost always a crash. Evicting on it alone is safe, and spares the shard the wait for a
+// FAIL. It needs a timely follower to remain, since otherwise the trouble may be here.
+bool EvictionPolicy::has_hung_up(const Follower& follower, Instant now) const {
+  if (follower.hung_up_at > now - timing_.call_again) return false;
+  const auto timely = [&](const Follower& other) {
+    return other.in_record && other.linked && lateness(other, now) < timing_.timely;
+  };
+  return std::cmp_greater_equal(std::ranges::count_if(followers_, timely), std::max(min_copies_, 2U) - 1);
+}
+
+EvictionPolicy::Verdicts EvictionPolicy::judge(Instant now) {
+  judge_at_ = now + timing_.judge_every;
+  std::erase_if(followers_, [](const Follower& follower) { return !follower.linked && !follower.in_record; });
+
+  // When every follower is late, the fault is more likely here, and evicting them would leave no candidate.
+  std::optional<Duration> least_late;
+  for (const Follower& follower : followers_) {
+    if (!follower.in_record || !follower.unfit.empty()) continue;
+    least_late = std::min(least_late.value_or(Duration::max()), lateness(follower, now));
+  }
+  const bool spare_all = least_late >= timing_.timely && least_late < timing_.evict_all_after;
+  Verdicts verdicts{.abdicate = spare_all && least_late >= timing_.abdicate_after};
+  if (verdicts.abdicate) QUORATE_PROBE("all_followers_late");
+
+  for (const Follower& follower : followers_) {
+    if (!follower.in_record) continue;
+    const Duration late = lateness(follower, now);
+    if (!follower.unfit.empty()) {
+      verdicts.evictions.push_back({follower.member.copy, follower.unfit});
+    } else if (!spare_all && late >= timing_.evict_after) {
+      verdicts.evictions.push_back({follower.member.copy, fmt::format("it is {} ms late", to_millis(late))});
+    } else if (has_hung_up(follower, now)) {
+      verdicts.evictions.push_back({follower.member.copy, "it closed its link"});
+    } else if (follower.hung_up_at != kNever && now < follower.hung_up_at + timing_.call_again) {
+      judge_at_ = std::min(judge_at_, follower.hung_up_at + timing_.call_again);
+    }
+  }
+  return verdicts;
+}
+
+}  // namespace quorate::replication

@@ -1,0 +1,91 @@
+#include "replication/follower_links.h"
+
+#include <algorithm>
+
+#include "base/testing.h"
+
+namespace quorate::replication {
+namespace {
+
+constexpr std::size_t kMaxLinks = 16;
+
+}  // namespace
+
+FollowerLinks::Link* FollowerLinks::find(LinkId link) {
+  const auto found = std::ranges::find(links_, link, [](const Link& each) { return each.downstream.link(); });
+  return found == links_.end() ? nullptr : &*found;
+}
+
+const FollowerLinks::Link* FollowerLinks::find(CopyId copy) const {
+  const auto found = std::ranges::find(links_, copy, [](const Link& each) { return each.member.copy; });
+  return found == links_.end() ? nullptr : &*found;
+}
+
+bool FollowerLinks::past_backlog_limit(Offset offset) const {
+  return context_.copy.end() - offset > context_.options.backlog_bytes;
+}
+
+FollowerLinks::Greeting FollowerLinks::greet(LinkId link, const wire::Hello& hello, Instant now) {
+  const Stream& stream = context_.copy.stream();
+  const Offset shared = stream.history.shared(stream.end(), hello.history, hello.end);
+  const bool diverged = shared < hello.applied && !QUORATE_BROKEN("S5_diverged");
+  const WaitSet::Entry* waited_for = wait_set_.find(hello.copy);
+  // The backlog may reach further than its limit, but a copy that started there would be dropped.
+  const bool too_far_behind = !waited_for && past_backlog_limit(shared);
+  const bool rebuild = diverged || too_far_behind || shared < stream.backlog.start();
+  if (rebuild && waited_for) {
+    QUORATE_PROBE("member_cannot_follow");
+    return Greeting::kCannotFollow;
+  }
+  if (rebuild && !hello.next_copy) {
+    wire::send(context_.host, link, wire::NeedsRebuild{});
+    told_to_wait_.emplace_back(link, now + context_.timing().link_patience);
+    return Greeting::kToldToWait;
+  }
+  const CopyId copy = rebuild ? hello.next_copy : hello.copy;
+  if (!waited_for && (links_.size() >= kMaxLinks || find(copy) || wait_set_.find(copy)))
+    return Greeting::kRefused;
+
+  if (diverged) QUORATE_PROBE("follower_diverged");
+  if (rebuild) {
+    ++context_.counters.full_catch_ups;
+    context_.note("sending a full copy to node {}", hello.node.brief());
+  } else if (!waited_for || !waited_for->in_record) {
+    ++context_.counters.partial_catch_ups;
+    context_.note("node {} is catching up on the last {} bytes", hello.node.brief(), stream.end() - shared);
+  }
+  links_.push_back(
+      {{copy, hello.node}, Downstream(context_, link, rebuild ? stream.end() : shared, rebuild, now)});
+  return Greeting::kWelcomed;
+}
+
+void FollowerLinks::forget(LinkId link) {
+  std::erase_if(links_, [&](const Link& each) { return each.downstream.link() == link; });
+  std::erase_if(told_to_wait_, [&](const auto& told) { return told.first == link; });
+}
+
+void FollowerLinks::close_all() {
+  for (const Link& link : links_) context_.host.close(link.downstream.link());
+  close_lingering(kNever);
+}
+
+void FollowerLinks::close_lingering(Instant now) {
+  std::erase_if(told_to_wait_, [&](const auto& told) {
+    if (now >= told.second) context_.host.close(told.first);
+    return now >= told.second;
+  });
+}
+
+const char* FollowerLinks::fault_of(const Link& link, Instant excused_until, Instant now) const {
+  if (past_backlog_limit(link.downstream.acked().end) && !wait_set_.find(link.member.copy))
+    return "further behind than the backlog reaches";
+  return now >= link.downstream.give_up_at(excused_until) ? "silent" : nullptr;
+}
+
+Offset FollowerLinks::needs() const {
+  Offset oldest = context_.copy.end();
+  for (const Link& link : links_) oldest = std::min(oldest, link.downstream.acked().end);
+  return oldest;
+}
+
+}  // namespace quorate::replication
