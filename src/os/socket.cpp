@@ -155,6 +155,13 @@ void keep_alive(int socket, std::chrono::seconds after) {
   set_option(socket, IPPROTO_TCP, TCP_KEEPCNT, 3);
 }
 
+void give_up_after(int socket, std::chrono::seconds limit) {
+  set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(to_millis(limit)));
+  set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, static_cast<int>(limit.count() / 2));
+  set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, 1);
+}
+
 std::size_t raise_descriptor_limit() {
   rlimit limit{};
   checked(::getrlimit(RLIMIT_NOFILE, &limit), "reading the descriptor limit");

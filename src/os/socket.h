@@ -64,6 +64,9 @@ bool wait_for(int fd, short events, Duration timeout);
 void set_option(int socket, int level, int name, int value);
 // Breaks the connection once its peer has been gone for about twice `after`. Accepted sockets inherit it.
 void keep_alive(int socket, std::chrono::seconds after);
+// Breaks the connection once its peer has taken nothing for `limit`, of two seconds or more, whether or not
+// there was anything to send. Otherwise TCP tries ever more seldom, and is slow to see that a path is back.
+void give_up_after(int socket, std::chrono::seconds limit);
 
 // Raises this process's limit on descriptors as far as it may, and returns it.
 std::size_t raise_descriptor_limit();

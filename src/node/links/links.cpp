@@ -22,7 +22,7 @@ struct Hello {
 static_assert(sizeof(Hello) == 32);
 
 constexpr Duration kHandshakeTime = 3s;
-constexpr auto kKeepAlive = 15s;
+constexpr auto kSilenceLimit = 3s;
 constexpr std::size_t kMaxUnproven = 2048;
 constexpr Duration kRedialStandbyAfter = 300ms;
 constexpr Duration kLogRejectionsEvery = 10s;
@@ -77,7 +77,15 @@ class Links::Link final : public net::Stream {
     }
     if (dialled) send(links_.signer_.tag(transcript_ + "proof") + std::exchange(early_output, {}));
     stage = Stage::kProven;
+    limit_silence();
     return nonce_size + net::Signer::kTagBytes;
+  }
+
+  // Replication judges the links that it uses, and allows a peer that is busy with a long command more time.
+  // The kernel need only find a dead one that stands by.
+  void limit_silence() const {
+    purpose == Purpose::kReplication ? os::keep_alive(fd(), kSilenceLimit)
+                                     : os::give_up_after(fd(), kSilenceLimit);
   }
 
   std::size_t take_hello(std::string_view bytes) {
@@ -135,7 +143,6 @@ Links::Link* Links::find(LinkId id) const {
 
 void Links::accept(os::Fd socket) {
   if (unproven_.size() >= kMaxUnproven) return;
-  os::keep_alive(socket.get(), kKeepAlive);
   add().open(std::move(socket), tls_ != nullptr ? tls_->accept(true) : nullptr);
 }
 
@@ -184,7 +191,6 @@ void Links::dial(Link& link, Instant now) {
   if (!endpoint) return;
   os::Fd socket = os::start_connect(*endpoint);
   if (!socket) return lose(link);
-  os::keep_alive(socket.get(), kKeepAlive);
   link.open(std::move(socket), tls_ != nullptr ? tls_->connect() : nullptr);
   link.greet();
 }

@@ -1,0 +1,29 @@
+"""A network namespace of a test's own, in which it may drop packets. It needs root."""
+
+import contextlib
+import ctypes
+import os
+import subprocess
+
+CLONE_NEWNET = 0x40000000
+
+
+@contextlib.contextmanager
+def private_network():
+    """Sockets and processes that this thread makes meanwhile see only a loopback device of their own."""
+    libc = ctypes.CDLL(None, use_errno=True)
+    with open("/proc/thread-self/ns/net") as home:
+        assert libc.unshare(CLONE_NEWNET) == 0, f"no network namespace: {os.strerror(ctypes.get_errno())}"
+        try:
+            subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+            yield
+        finally:
+            assert libc.setns(home.fileno(), CLONE_NEWNET) == 0
+
+
+def drop_packets(*matches):
+    """Drops the arriving packets that fit any of these nftables expressions."""
+    assert os.readlink("/proc/thread-self/ns/net") != os.readlink(f"/proc/{os.getppid()}/ns/net")
+    rules = "".join(f"{match} drop;" for match in matches)
+    table = f"table ip test {{ chain input {{ type filter hook input priority 0; {rules} }}; }}"
+    subprocess.run(["nft", "-f", "-"], input=table, text=True, check=True)

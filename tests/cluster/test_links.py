@@ -1,0 +1,40 @@
+"""TCP links between nodes, on a network that loses packets."""
+
+import re
+import subprocess
+
+import pytest
+from harness import wait_until
+from harness.network import drop_packets, private_network
+
+
+@pytest.fixture(autouse=True)
+def network():
+    with private_network():
+        yield
+
+
+def dialled_ports(node):
+    """The local ports of the links that this node has opened."""
+    sockets = subprocess.run(["ss", "-Htnp", "state", "established"], capture_output=True, text=True).stdout
+    ports = re.findall(rf":(\d+) +\S+ +users:.*pid={node.pid},", sockets)
+    return {int(port) for port in ports} - {node.port, node.port + 10000}
+
+
+@pytest.mark.parametrize("cut", ["publisher", "subscriber"])
+def test_publish_resumes_on_a_new_link_when_the_old_one_goes_silent(make_cluster, cut):
+    cluster = make_cluster(shards=1, spares=2)
+    spares = [node for node in cluster.nodes if node not in cluster.copies()]
+    nodes = dict(zip(["publisher", "subscriber"], spares, strict=True))
+    with nodes["subscriber"].connect() as listener:
+        listener.call("SUBSCRIBE", "news")
+
+        def heard(text):
+            nodes["publisher"].call("PUBLISH", "news", text)
+            listener.send(("PING",))
+            return text in [message[2] for message in iter(listener.read, ["pong", ""])]
+
+        wait_until(lambda: heard("before"), "a first message")
+        (port,) = dialled_ports(nodes[cut])
+        drop_packets(f"tcp sport {port}", f"tcp dport {port}")
+        wait_until(lambda: heard("after"), "a message on a new link", timeout=20)
