@@ -87,6 +87,7 @@ class ByteWriter {
     varint(bytes.size());
     raw(bytes);
   }
+  std::string& bytes() const { return out_; }
 
  private:
   std::string& out_;

@@ -1,6 +1,10 @@
 // Encodes a message from one list of its fields, so that writing and reading cannot disagree:
 //   struct Ack { Round round; Offset end; QUORATE_FIELDS(round, end) };
 // Handles integers, enums, ids, strings, optionals, vectors, variants and structs that list their fields.
+//
+// A struct carries its length, so it may gain fields at the end of its list. A reader skips the fields that
+// it does not know, and gives those that are missing their defaults. Never reorder, retype or remove a field,
+// nor an alternative of a variant. docs/protocol.md says when a new field also needs a new protocol level.
 #pragma once
 
 #include <optional>
@@ -15,7 +19,17 @@
   auto fields() { return std::tie(__VA_ARGS__); } \
   auto fields() const { return std::tie(__VA_ARGS__); }
 
+// The same for a struct that will never gain a field. It carries no length.
+#define QUORATE_FIXED_FIELDS(...) \
+  using FixedFields = void;       \
+  QUORATE_FIELDS(__VA_ARGS__)
+
 namespace quorate {
+
+// In files of format 1 no struct has a length. One that was stored then says how many fields it had, as
+// `kFormat1Fields`, and may define `void complete_format_1()` to work out its newer fields from those.
+enum class Layout { kSized, kFormat1 };
+
 namespace codec_detail {
 
 template <typename T, template <typename...> class Template>
@@ -23,13 +37,27 @@ inline constexpr bool kIs = false;
 template <template <typename...> class Template, typename... Args>
 inline constexpr bool kIs<Template<Args...>, Template> = true;
 
+template <typename T>
+concept Fixed = requires {
+  typename T::FixedFields;
+};
+
+// A number written with a needless second byte. Every value of format 1 begins with a number, and none so.
+inline constexpr std::string_view kSizedMark{"\x80\x00", 2};
+
+// Fills in the byte at `start` with the length of what follows it, and makes room if that takes more.
+void close_struct(std::string& bytes, std::size_t start);
+
 }  // namespace codec_detail
 
 template <typename T>
 void encode(ByteWriter& out, const T& value) {
   using codec_detail::kIs;
   if constexpr (requires { value.fields(); }) {
+    const std::size_t start = out.bytes().size();
+    if constexpr (!codec_detail::Fixed<T>) out.varint(0);
     std::apply([&](const auto&... field) { (encode(out, field), ...); }, value.fields());
+    if constexpr (!codec_detail::Fixed<T>) codec_detail::close_struct(out.bytes(), start);
   } else if constexpr (std::is_integral_v<T> || std::is_enum_v<T>) {
     out.varint(static_cast<std::uint64_t>(value));
   } else if constexpr (std::is_convertible_v<T, std::string_view>) {
@@ -48,18 +76,48 @@ void encode(ByteWriter& out, const T& value) {
   } else if constexpr (kIs<T, std::variant>) {
     out.varint(value.index());
     std::visit([&](const auto& held) { encode(out, held); }, value);
-  } else if constexpr (!std::is_empty_v<T>) {
+  } else if constexpr (std::is_empty_v<T>) {
+    out.varint(0);  // The length of a struct with no fields yet.
+  } else {
     static_assert(std::has_unique_object_representations_v<T>, "list this type's fields");
     out.fixed(value);
   }
 }
 
-// A type may also define `bool valid() const`; decoding fails when that is false.
-template <typename T>
+template <Layout layout = Layout::kSized, typename T>
+void decode(ByteReader& in, T& value);
+
+namespace codec_detail {
+
+template <Layout layout, typename T>
+void decode_fields(ByteReader& in, T& value) {
+  if constexpr (Fixed<T>) {
+    std::apply([&](auto&... field) { (decode<layout>(in, field), ...); }, value.fields());
+  } else if constexpr (layout == Layout::kSized) {
+    ByteReader body(in.string());
+    std::apply([&](auto&... field) { ((body.left() > 0 ? decode(body, field) : void()), ...); },
+               value.fields());
+    if (!body.ok()) in.fail();
+  } else if constexpr (requires { T::kFormat1Fields; }) {
+    [&]<std::size_t... I>(std::index_sequence<I...>) {
+      (decode<layout>(in, std::get<I>(value.fields())), ...);
+    }
+    (std::make_index_sequence<T::kFormat1Fields>());
+    if constexpr (requires { value.complete_format_1(); }) value.complete_format_1();
+  } else {
+    in.fail();
+  }
+}
+
+}  // namespace codec_detail
+
+// `value` must hold its defaults. A type may also define `bool valid() const`; decoding fails when that is
+// false.
+template <Layout layout, typename T>
 void decode(ByteReader& in, T& value) {
   using codec_detail::kIs;
   if constexpr (requires { value.fields(); }) {
-    std::apply([&](auto&... field) { (decode(in, field), ...); }, value.fields());
+    codec_detail::decode_fields<layout>(in, value);
     if constexpr (requires { value.valid(); }) {
       if (!value.valid()) in.fail();
     }
@@ -76,21 +134,23 @@ void decode(ByteReader& in, T& value) {
     decode(in, value.offset);
   } else if constexpr (kIs<T, std::optional>) {
     value.reset();
-    if (in.varint() != 0) decode(in, value.emplace(typename T::value_type{}));
+    if (in.varint() != 0) decode<layout>(in, value.emplace(typename T::value_type{}));
   } else if constexpr (kIs<T, std::vector>) {
     value.clear();
     const std::uint64_t count = in.varint();
     if (count > in.left()) in.fail();
-    for (std::uint64_t i = 0; i < count && in.ok(); ++i) decode(in, value.emplace_back());
+    for (std::uint64_t i = 0; i < count && in.ok(); ++i) decode<layout>(in, value.emplace_back());
   } else if constexpr (kIs<T, std::variant>) {
     const std::uint64_t index = in.varint();
     const bool known = [&]<std::size_t... I>(std::index_sequence<I...>) {
-      return ((index == I && (decode(in, value.template emplace<I>()), true)) || ...);
+      return ((index == I && (decode<layout>(in, value.template emplace<I>()), true)) || ...);
     }
     (std::make_index_sequence<std::variant_size_v<T>>());
     if (!known) in.fail();
   } else if constexpr (!std::is_empty_v<T>) {
     value = in.fixed<T>();
+  } else if constexpr (layout == Layout::kSized) {
+    in.string();
   }
 }
 
@@ -103,12 +163,34 @@ std::string encoded(const T& value) {
 }
 
 // The value that `bytes` holds, with nothing left over. Its string_view fields point into `bytes`.
-template <typename T>
+template <typename T, Layout layout = Layout::kSized>
 std::optional<T> decoded(std::string_view bytes) {
   ByteReader in(bytes);
   T value{};
-  decode(in, value);
+  decode<layout>(in, value);
   return in.done() ? std::optional<T>(std::move(value)) : std::nullopt;
+}
+
+// Whether `bytes` begin with an alternative that only a later release's Variant has.
+template <typename Variant>
+bool is_later_kind(std::string_view bytes) {
+  return ByteReader(bytes).varint() >= std::variant_size_v<Variant>;
+}
+
+// The next two are for a value in a node's folder, where it may also be of format 1.
+template <typename T>
+std::string stored(const T& value) {
+  std::string bytes(codec_detail::kSizedMark);
+  ByteWriter out(bytes);
+  encode(out, value);
+  return bytes;
+}
+
+template <typename T>
+std::optional<T> from_stored(std::string_view bytes) {
+  using codec_detail::kSizedMark;
+  return bytes.starts_with(kSizedMark) ? decoded<T>(bytes.substr(kSizedMark.size()))
+                                       : decoded<T, Layout::kFormat1>(bytes);
 }
 
 }  // namespace quorate

@@ -22,7 +22,7 @@ struct SlotRange {
   Slot first = 0;
   Slot last = 0;  // Inclusive.
 
-  QUORATE_FIELDS(first, last)
+  QUORATE_FIXED_FIELDS(first, last)
   friend bool operator==(const SlotRange&, const SlotRange&) = default;
 };
 
@@ -51,7 +51,7 @@ class SlotSet {
   friend SlotSet operator&(const SlotSet& left, const SlotSet& right) { return left - (left - right); }
   friend bool operator==(const SlotSet&, const SlotSet&) = default;
 
-  QUORATE_FIELDS(ranges_)
+  QUORATE_FIXED_FIELDS(ranges_)
   bool valid() const;
 
  private:

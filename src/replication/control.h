@@ -98,6 +98,7 @@ struct LogProof {
   std::vector<PauseId> alone;  // The copy's last few kAlone marks in the log.
 
   QUORATE_FIELDS(copy, complete, synced, alone)
+  static constexpr std::size_t kFormat1Fields = 4;
   friend bool operator==(const LogProof&, const LogProof&) = default;
 };
 

@@ -5,7 +5,6 @@
 #include "base/check.h"
 #include "base/entry.h"
 #include "base/testing.h"
-#include "replication/frames.h"
 
 namespace quorate::replication {
 namespace {
@@ -96,7 +95,7 @@ void Copy::begin_snapshot(bool walk) {
   stream_.backlog.copy(stream_.applied, end(), buffered);
   const log::SnapshotStart start{identity_,       stream_.shard,  stream_.history,
                                  stream_.applied, stream_.commit, buffered};
-  snapshotter_.begin(encoded(start), walk);
+  snapshotter_.begin(stored(start), walk);
 }
 
 void Copy::follow(ShardId shard, const History& history, Offset end) {
@@ -173,8 +172,7 @@ void Copy::executed(std::string_view entries) {
 bool Copy::apply_committed() { return stream_.apply_through(stream_.commit); }
 
 void Copy::write(const log::Record& record, std::string_view bytes) {
-  head_.clear();
-  wire::encode_head(head_, record, bytes.size());
+  log::encode_head(head_, record, bytes.size());
   log_end_ = disk_.append(head_, bytes);
 }
 

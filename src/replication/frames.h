@@ -1,4 +1,5 @@
-// What travels on a link: frames, each a u32 size and then one of these messages.
+// What travels on a link: frames, each a u32 size and then one of these messages. A message's `bytes` are not
+// among its fields: they are the rest of the frame.
 #pragma once
 
 #include <variant>
@@ -44,7 +45,7 @@ struct Batch {
   bool sync = false;  // Sync everything so far, and say when that is done.
   std::string_view bytes;
 
-  QUORATE_FIELDS(round, commit, sync, bytes)
+  QUORATE_FIELDS(round, commit, sync)
 };
 
 // Part of a piece of a snapshot, stamped with the end of the stream sent so far.
@@ -53,7 +54,7 @@ struct Piece {
   Ends ends = Ends::kNothing;
   std::string_view bytes;
 
-  QUORATE_FIELDS(ends, bytes)
+  QUORATE_FIELDS(ends)
 };
 
 struct Ack {
@@ -79,7 +80,7 @@ struct MoveChunk {
   bool last = false;
   std::string_view bytes;
 
-  QUORATE_FIELDS(last, bytes)
+  QUORATE_FIELDS(last)
 };
 
 // How many MoveChunk frames the target's in-sync copies have confirmed. The first, for none, accepts the
@@ -90,18 +91,8 @@ struct Receipt {
   QUORATE_FIELDS(frames)
 };
 
+// The order is the wire format: add at the end. A reader skips the kinds that it does not know.
 using Frame = std::variant<Hello, Welcome, NeedsRebuild, Batch, Piece, Ack, Offer, MoveChunk, Receipt>;
-
-// Appends the encoding of `message`, whose last field is an empty string, as if that field held `size` bytes.
-// The bytes themselves can then follow with no copy.
-template <typename Message>
-void encode_head(std::string& out, const Message& message, std::size_t size) {
-  ByteWriter writer(out);
-  encode(writer, message);
-  if (size == 0) return;
-  out.pop_back();
-  writer.varint(size);
-}
 
 // Cuts one link's bytes into frames. A large Batch that has come in part is handed on as several, the last of
 // which has its round, so that nobody has to gather it first.
@@ -117,6 +108,7 @@ class Reader {
   bool inside_frame() const { return missing_ > 0; }
 
  private:
+  std::optional<Frame> begin_batch(std::string_view& bytes, std::size_t size);
   Batch continue_batch(std::string_view& bytes);
 
   std::size_t large_bytes_;
@@ -125,7 +117,7 @@ class Reader {
   std::size_t missing_ = 0;  // Of its bytes.
 };
 
-// `bytes` stands for the frame's own, empty, last field.
+// `bytes` stands for the frame's own, which are not read.
 void send(Host& host, LinkId link, const Frame& frame, std::string_view bytes = {});
 
 }  // namespace quorate::replication::wire

@@ -21,7 +21,7 @@ class History {
   // The length of the prefix that this stream, ending at `end`, shares with another.
   Offset shared(Offset end, const History& other, Offset other_end) const;
 
-  QUORATE_FIELDS(eras_)
+  QUORATE_FIXED_FIELDS(eras_)
   bool valid() const;
 
  private:
@@ -31,6 +31,7 @@ class History {
     Offset start;
 
     QUORATE_FIELDS(tenure, primary, start)
+    static constexpr std::size_t kFormat1Fields = 3;
   };
 
   Offset end_of(std::size_t era, Offset end) const;

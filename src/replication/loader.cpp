@@ -18,7 +18,7 @@ Loader::Loader(const Options& options, Stream& stream, Disk& disk)
     : stream_(stream), disk_(disk), step_bytes_(4 * options.frame_bytes) {
   const std::optional<std::string_view> first = disk_.load_piece();
   if (!first) return;
-  std::optional<log::SnapshotStart> start = decoded<log::SnapshotStart>(*first);
+  std::optional<log::SnapshotStart> start = from_stored<log::SnapshotStart>(*first);
   if (!start) {
     damaged_ = true;
     return;
@@ -52,7 +52,7 @@ Loader::Progress Loader::advance(std::size_t& bytes) {
   const std::optional<std::string_view> next = disk_.load_record();
   if (!next) return Progress::kEnded;
   bytes += next->size();
-  const std::optional<log::Record> record = decoded<log::Record>(*next);
+  const std::optional<log::Record> record = from_stored<log::Record>(*next);
   return record ? replay(*record) : Progress::kDamaged;
 }
 

@@ -24,6 +24,7 @@ struct Identity {
   }
 
   QUORATE_FIELDS(copy, syncs, alone, log_proofs)
+  static constexpr std::size_t kFormat1Fields = 4;
 };
 
 // A run has loaded the log and continues it as a new copy.
@@ -31,6 +32,7 @@ struct Began {
   Identity identity;
 
   QUORATE_FIELDS(identity)
+  static constexpr std::size_t kFormat1Fields = 1;
 };
 
 // The copy follows or leads a tenure: its stream is cut to `end` and has this history.
@@ -40,6 +42,7 @@ struct Adopted {
   Offset end;
 
   QUORATE_FIELDS(shard, history, end)
+  static constexpr std::size_t kFormat1Fields = 3;
 };
 
 // More of the stream, which may end inside an entry, and the commit mark.
@@ -47,7 +50,7 @@ struct Appended {
   Offset commit;
   std::string_view bytes;
 
-  QUORATE_FIELDS(commit, bytes)
+  QUORATE_FIXED_FIELDS(commit, bytes)
 };
 
 // The copy has stopped acknowledging, to claim a record that leaves it alone.
@@ -55,6 +58,7 @@ struct Alone {
   PauseId id;
 
   QUORATE_FIELDS(id)
+  static constexpr std::size_t kFormat1Fields = 1;
 };
 
 // The copy shut down cleanly.
@@ -64,6 +68,21 @@ struct Stopped {};
 struct Discarded {};
 
 using Record = std::variant<Began, Adopted, Appended, Alone, Stopped, Discarded>;
+
+// Sets `head` to the stored form of the record. An Appended is given with no bytes and the `size` that it
+// will have, so that they can follow with no copy. It has the same form in every format, and so needs no
+// mark.
+inline void encode_head(std::string& head, const Record& record, std::size_t size) {
+  if (!std::holds_alternative<Appended>(record)) {
+    head = stored(record);
+    return;
+  }
+  head.clear();
+  ByteWriter writer(head);
+  encode(writer, record);
+  head.pop_back();
+  writer.varint(size);
+}
 
 // A snapshot's first piece. Each later one is an eight-byte stamp and then entries.
 struct SnapshotStart {
@@ -75,6 +94,7 @@ struct SnapshotStart {
   std::string_view buffered;  // The stream after `applied`.
 
   QUORATE_FIELDS(identity, shard, history, applied, commit, buffered)
+  static constexpr std::size_t kFormat1Fields = 6;
 };
 
 }  // namespace quorate::replication::log

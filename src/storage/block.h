@@ -10,7 +10,7 @@
 
 namespace quorate::storage {
 
-inline constexpr std::uint32_t kFormatVersion = 1;
+inline constexpr std::uint32_t kFormatVersion = 2;
 
 struct Block {
   std::uint64_t position = 0;  // In a log, the payload's place in it. In a snapshot, the block's number.

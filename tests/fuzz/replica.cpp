@@ -156,13 +156,13 @@ std::vector<std::string> file_seeds() {
   for (const log::Record& record :
        std::vector<log::Record>{log::Began{identity}, log::Adopted{{}, one_tenure(), {}},
                                 log::Appended{{6}, entry}, log::Alone{PauseId(9)}, log::Stopped{}}) {
-    const std::string bytes = encoded(record);
+    const std::string bytes = stored(record);
     ByteWriter(records).fixed(static_cast<std::uint32_t>(bytes.size()));
     records += bytes;
   }
   const std::string gap(kSeparator);
   const std::string log = storage::block_header({records.size(), 0, ""}, 2) + gap + records;
-  const std::string start = encoded(log::SnapshotStart{identity, ShardId(), one_tenure()});
+  const std::string start = stored(log::SnapshotStart{identity, ShardId(), one_tenure()});
   return {log, log + gap + start + gap + std::string(8, '\0') + entry + gap};
 }
 

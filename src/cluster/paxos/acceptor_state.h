@@ -17,6 +17,7 @@ struct AcceptorState {
     std::optional<Record> accepted;
 
     QUORATE_FIELDS(voted, proposer, accepted)
+    static constexpr std::size_t kFormat1Fields = 3;
   };
 
   std::uint64_t roll = 0;
@@ -27,9 +28,10 @@ struct AcceptorState {
   bool sealed() const { return seal.ballot_number != 0; }
 
   QUORATE_FIELDS(roll, rows, seal, renewal)
+  static constexpr std::size_t kFormat1Fields = 4;
 };
 
-inline constexpr std::uint8_t kFileFormat = 1;
+inline constexpr std::uint8_t kFileFormat = 2;
 
 struct MapFile {
   std::uint8_t format = kFileFormat;
@@ -42,7 +44,8 @@ struct MapFile {
   Goal goal;
 
   QUORATE_FIELDS(format, generation, runs, cluster, nodes, records, roll, goal)
-  bool valid() const { return format == kFileFormat && !nodes.empty(); }
+  static constexpr std::size_t kFormat1Fields = 8;
+  bool valid() const { return format <= kFileFormat && !nodes.empty(); }
 };
 
 struct TableFile {
@@ -51,7 +54,8 @@ struct TableFile {
   AcceptorState table;
 
   QUORATE_FIELDS(format, generation, table)
-  bool valid() const { return format == kFileFormat; }
+  static constexpr std::size_t kFormat1Fields = 3;
+  bool valid() const { return format <= kFileFormat; }
 };
 
 }  // namespace quorate::cluster

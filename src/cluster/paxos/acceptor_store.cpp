@@ -18,7 +18,7 @@ constexpr Duration kHungAfter = 5s;
 
 std::uint64_t AcceptorStore::load(const Files& files) {
   runs_ = {context_.run};
-  const auto saved = files.map ? decoded<MapFile>(*files.map) : std::nullopt;
+  const auto saved = files.map ? from_stored<MapFile>(*files.map) : std::nullopt;
   if (!saved || saved->nodes.front().id != context_.id) return 0;
 
   Map& map = context_.map;
@@ -32,7 +32,7 @@ std::uint64_t AcceptorStore::load(const Files& files) {
     context_.local.wanted_shard = saved->nodes.front().shard;
   }
 
-  const auto votes = files.table ? decoded<TableFile>(*files.table) : std::nullopt;
+  const auto votes = files.table ? from_stored<TableFile>(*files.table) : std::nullopt;
   if (votes && votes->generation <= generation_) {
     table_ = votes->table;
     runs_.insert(runs_.end(), saved->runs.begin(), saved->runs.end());
@@ -84,13 +84,13 @@ std::string AcceptorStore::encode_map() {
   if (map.formed()) written_cluster_ = map.cluster;
   context_.map_unsaved = context_.shard_peer_unsaved = false;
   lazy_save_at_ = kNever;
-  return encoded(file);
+  return stored(file);
 }
 
 void AcceptorStore::begin_save() {
   Files files;
   if (map_owed_) files.map = encode_map();
-  files.table = encoded(TableFile{.generation = generation_, .table = table_});
+  files.table = stored(TableFile{.generation = generation_, .table = table_});
   context_.out.save = std::move(files);
   flight_ = Flight{context_.now, std::exchange(waiting_, {})};
   map_owed_ = table_owed_ = false;

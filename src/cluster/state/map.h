@@ -24,6 +24,7 @@ struct Goal {
     SlotSet slots;
 
     QUORATE_FIELDS(shard, slots)
+    static constexpr std::size_t kFormat1Fields = 2;
     bool valid() const { return shard.value < kMaxShards; }
   };
   std::uint64_t version = 0;  // Zero if there has been none.
@@ -32,6 +33,7 @@ struct Goal {
   bool has(ShardId shard) const { return std::ranges::find(shares, shard, &Share::shard) != shares.end(); }
 
   QUORATE_FIELDS(version, shares)
+  static constexpr std::size_t kFormat1Fields = 2;
 };
 
 std::uint64_t key_of(const NodeId& id);             // A short name for a node. Never zero.

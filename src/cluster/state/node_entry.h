@@ -28,6 +28,7 @@ struct IdleData {
   std::vector<replication::LogProof> log_proofs;
 
   QUORATE_FIELDS(shard, position, log_proofs)
+  static constexpr std::size_t kFormat1Fields = 3;
   bool valid() const { return shard.value < kMaxShards && log_proofs.size() <= kMaxLogProofs; }
   friend bool operator==(const IdleData&, const IdleData&) = default;
 };
@@ -87,6 +88,7 @@ struct NodeEntry {
 
   QUORATE_FIELDS(id, liveness, activity, can_vote, disk_failing, leaving, draining, reassigned, shard,
                  version, run, copy, abdicated, address, host, rack, idle_data)
+  static constexpr std::size_t kFormat1Fields = 17;
   bool valid() const {
     return liveness <= Liveness::kForgotten && activity <= Activity::kRebuilding &&
            (!shard || shard->value < kMaxShards) && version < (1ULL << 62) &&

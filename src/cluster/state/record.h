@@ -32,6 +32,7 @@ struct Member {
   std::uint64_t since = 0;  // A version of the node's entry that named this copy.
 
   QUORATE_FIELDS(node, copy, since)
+  static constexpr std::size_t kFormat1Fields = 3;
   friend bool operator==(const Member&, const Member&) = default;
 };
 
@@ -44,6 +45,7 @@ struct Move {
   bool dropped = false;  // In a source's record: the slots have left it for good.
 
   QUORATE_FIELDS(id, slots, peer, begun, dropped)
+  static constexpr std::size_t kFormat1Fields = 5;
   bool valid() const { return peer.value < kMaxShards; }
   friend bool operator==(const Move&, const Move&) = default;
 };
@@ -73,6 +75,7 @@ struct Record {
   }
 
   QUORATE_FIELDS(epoch, tenure, in_sync, slots, alone, outgoing, incoming, added)
+  static constexpr std::size_t kFormat1Fields = 8;
   bool valid() const { return ballot_number_of(epoch) > 0 && tenure.value <= epoch.value; }
   friend bool operator==(const Record&, const Record&) = default;
 };

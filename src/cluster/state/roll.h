@@ -15,7 +15,7 @@ struct Seat {
   NodeId node;
   RunId run;
 
-  QUORATE_FIELDS(node, run)
+  QUORATE_FIXED_FIELDS(node, run)
   friend auto operator<=>(const Seat&, const Seat&) = default;
 };
 
@@ -30,6 +30,7 @@ struct Renewal {
   std::vector<Record> pending;
 
   QUORATE_FIELDS(number, unseated, seated, margin, ballot_number, floors, pending)
+  static constexpr std::size_t kFormat1Fields = 7;
 };
 
 // The starting table is not spelled out. A chosen record may stand in for any earlier accepted one, and any
@@ -51,6 +52,7 @@ struct Roll {
   Roll after(const Renewal& renewal) const;
 
   QUORATE_FIELDS(number, replicas, seats, margin, ballot_number, floors, pending)
+  static constexpr std::size_t kFormat1Fields = 7;
   bool valid() const;
 };
 

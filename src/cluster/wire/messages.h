@@ -177,7 +177,7 @@ struct Candidacy {
 struct RenewalBallot {
   std::uint64_t ballot_number = 0;
   RunId driver;
-  QUORATE_FIELDS(ballot_number, driver)
+  QUORATE_FIXED_FIELDS(ballot_number, driver)
   friend auto operator<=>(const RenewalBallot&, const RenewalBallot&) = default;
 };
 
@@ -207,6 +207,7 @@ struct RenewalAccept {
   RenewalBallot ballot;
   Renewal renewal;
   QUORATE_FIELDS(ballot, renewal)
+  static constexpr std::size_t kFormat1Fields = 2;
 };
 
 // A voter's table, less what the driver knows.

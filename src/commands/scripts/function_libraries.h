@@ -19,7 +19,7 @@ struct Function {
   std::optional<std::string> description;
   std::uint32_t flags = 0;
 
-  QUORATE_FIELDS(name, description, flags)
+  QUORATE_FIXED_FIELDS(name, description, flags)
 };
 
 struct Library {
@@ -27,7 +27,7 @@ struct Library {
   std::string code;
   std::vector<Function> functions;
 
-  QUORATE_FIELDS(name, code, functions)
+  QUORATE_FIXED_FIELDS(name, code, functions)
 };
 
 // What becomes of the libraries that are stored already.

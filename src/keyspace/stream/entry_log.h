@@ -24,7 +24,7 @@ struct StreamEntry {
   std::string_view names;
   std::string_view values;
 
-  QUORATE_FIELDS(id, pairs, names, values)
+  QUORATE_FIXED_FIELDS(id, pairs, names, values)
   bool valid() const;
 };
 

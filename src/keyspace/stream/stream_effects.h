@@ -15,26 +15,26 @@ namespace quorate::keyspace::stream_effects {
 struct Append {
   static constexpr EffectCode kCode = 0x60;
   StreamEntry entry;
-  QUORATE_FIELDS(entry)
+  QUORATE_FIXED_FIELDS(entry)
 };
 
 // An old entry, from a snapshot.
 struct Restore {
   static constexpr EffectCode kCode = 0x61;
   StreamEntry entry;
-  QUORATE_FIELDS(entry)
+  QUORATE_FIXED_FIELDS(entry)
 };
 
 struct Erase {
   static constexpr EffectCode kCode = 0x62;
   StreamId id;
-  QUORATE_FIELDS(id)
+  QUORATE_FIXED_FIELDS(id)
 };
 
 struct EraseThrough {
   static constexpr EffectCode kCode = 0x63;
   StreamId id;
-  QUORATE_FIELDS(id)
+  QUORATE_FIXED_FIELDS(id)
 };
 
 struct SetHistory {
@@ -42,7 +42,7 @@ struct SetHistory {
   StreamId last_id;
   StreamId max_deleted_id;  // By XDEL; trimming does not count.
   std::uint64_t entries_added = 0;
-  QUORATE_FIELDS(last_id, max_deleted_id, entries_added)
+  QUORATE_FIXED_FIELDS(last_id, max_deleted_id, entries_added)
 };
 
 struct SetGroup {
@@ -50,13 +50,13 @@ struct SetGroup {
   std::string_view group;
   StreamId last_delivered;
   std::optional<std::uint64_t> entries_read;
-  QUORATE_FIELDS(group, last_delivered, entries_read)
+  QUORATE_FIXED_FIELDS(group, last_delivered, entries_read)
 };
 
 struct EraseGroup {
   static constexpr EffectCode kCode = 0x66;
   std::string_view group;
-  QUORATE_FIELDS(group)
+  QUORATE_FIXED_FIELDS(group)
 };
 
 struct SetConsumer {
@@ -65,7 +65,7 @@ struct SetConsumer {
   std::string_view consumer;
   UnixMillis seen = 0;
   std::optional<UnixMillis> active;
-  QUORATE_FIELDS(group, consumer, seen, active)
+  QUORATE_FIXED_FIELDS(group, consumer, seen, active)
 };
 
 // Its pending entries go with it.
@@ -73,7 +73,7 @@ struct EraseConsumer {
   static constexpr EffectCode kCode = 0x68;
   std::string_view group;
   std::string_view consumer;
-  QUORATE_FIELDS(group, consumer)
+  QUORATE_FIXED_FIELDS(group, consumer)
 };
 
 struct SetPending {
@@ -83,14 +83,14 @@ struct SetPending {
   StreamId id;
   UnixMillis delivered = 0;
   std::uint64_t deliveries = 0;
-  QUORATE_FIELDS(group, consumer, id, delivered, deliveries)
+  QUORATE_FIXED_FIELDS(group, consumer, id, delivered, deliveries)
 };
 
 struct ErasePending {
   static constexpr EffectCode kCode = 0x6a;
   std::string_view group;
   StreamId id;
-  QUORATE_FIELDS(group, id)
+  QUORATE_FIXED_FIELDS(group, id)
 };
 
 template <typename Effect>

@@ -25,7 +25,7 @@ struct StreamId {
     return StreamId{millis - (sequence == 0), sequence - 1};
   }
 
-  QUORATE_FIELDS(millis, sequence)
+  QUORATE_FIXED_FIELDS(millis, sequence)
   friend constexpr auto operator<=>(const StreamId&, const StreamId&) = default;
 };
 

@@ -5,8 +5,7 @@
 namespace quorate::replication::wire {
 namespace {
 
-std::string framed(const Frame& frame) {
-  const std::string body = encoded(frame);
+std::string framed(const std::string& body) {
   std::string bytes;
   ByteWriter(bytes).fixed(static_cast<std::uint32_t>(body.size()));
   return bytes + body;
@@ -15,7 +14,8 @@ std::string framed(const Frame& frame) {
 TEST(Reader, OnlyTheLastPartOfABatchHasItsRound) {
   std::string stream;
   for (int i = 0; i < 100; ++i) stream += std::to_string(i);
-  const std::string sent = framed(Batch{Round(7), Offset{300}, true, stream}) + framed(Receipt{5});
+  const std::string sent = framed(encoded(Frame(Batch{Round(7), Offset{300}, true})) + stream) +
+                           framed(encoded(Frame(Receipt{5})));
   for (std::size_t step = 1; step <= sent.size(); ++step) {
     Reader reader(16);
     std::string waiting;
@@ -43,9 +43,24 @@ TEST(Reader, OnlyTheLastPartOfABatchHasItsRound) {
   }
 }
 
+TEST(Reader, SkipsTheFramesAndFieldsOfALaterRelease) {
+  const std::string later_frame = framed(encoded(std::variant_size_v<Frame>) + "anything");
+  const std::string later_batch =
+      encoded(Frame(Batch{}).index()) + encoded(std::string("\7\1\1 a new field"));
+  const std::string sent = later_frame + later_frame + framed(later_batch + "stream") + later_frame;
+  Reader reader(16);
+  std::string_view rest = sent;
+  const auto batch = std::get<Batch>(reader.next(rest).value());
+  EXPECT_EQ(batch.round, Round(7));
+  EXPECT_EQ(batch.bytes, "stream");
+  EXPECT_FALSE(reader.next(rest));
+  EXPECT_FALSE(reader.malformed());
+  EXPECT_TRUE(rest.empty());
+}
+
 TEST(Reader, ABatchWhoseSizesDisagreeYieldsNothing) {
-  std::string sent = framed(Batch{.bytes = std::string(100, 'x')}) + "y";
-  ++sent[0];
+  std::string sent = framed(encoded(Frame(Batch{})) + std::string(100, 'x'));
+  sent[5] = 120;  // The length of its fields.
   Reader reader(16);
   std::string_view part = std::string_view(sent).substr(0, 50);
   EXPECT_FALSE(reader.next(part));
