@@ -14,9 +14,9 @@ replication, a slot move or a restore changed the library, and the engine can be
 one ability answers four problems: a script that was stopped, a changed `cjson` setting, too many compiled scripts, and
 memory that a library has hoarded. The alternative was a cache with invalidation hooks in `apply`, and it was not built.
 
-**A script is stopped, and its earlier writes stay.** Rolling back would need an undo log in every mutation, paid for by
-every command. A runtime error already leaves earlier writes in Redis, so scripts are written for that. What we must
-prevent is a client *retrying* such a script, so an error with a retryable code is reworded once the script has written.
+**A script that fails keeps its earlier writes, as in Redis.** At first so did one that the server stopped, which was a
+mistake: see [undo-log.md](undo-log.md). What we must
+prevent is a client *retrying* a failed script, so an error with a retryable code is reworded once the script has written.
 
 **Lua's C++ build.** Errors are then exceptions, and destructors run in our own library functions. With the C build each
 `std::string` alive across a `luaL_error` would leak.

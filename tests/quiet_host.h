@@ -8,7 +8,7 @@ namespace quorate::commands {
 class QuietHost : public Host {
   Instant clock() override { return {}; }
   bool out_of_memory() override { return false; }
-  bool is_open(Slot, bool) override { return true; }
+  bool is_open(std::optional<Slot>, bool) override { return true; }
   void push(Session&, std::string_view) override {}
   void broadcast(std::string_view, std::string_view) override {}
   void disconnect(Session&) override {}

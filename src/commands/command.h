@@ -44,6 +44,8 @@ enum Flag : std::uint32_t {
   kSubscribed = 1 << 14,  // Allowed on a RESP2 connection that has subscriptions.
   kRunsOthers = 1 << 15,  // Runs other commands, which decide its ACL category and whether it grows.
   kOnReplicas = 1 << 16,  // With kRead or kWrite: a node that leads no shard answers it too, ungated.
+  // It can be stopped half-way, or its effects can far outgrow its arguments. So it runs under an undo log.
+  kUndoable = 1 << 24,
 };
 
 // The family that documentation lists it under. Most are ACL categories too.

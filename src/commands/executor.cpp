@@ -110,7 +110,14 @@ Prepared Parts::resolve(Args args) const {
 
 void Parts::run(Call& call) {
   const std::size_t mark = call.reply.mark();
-  call.command.handler(call);
+  if (call.command.has(kUndoable) && !db.undoable()) db.begin_undo(options.max_effect_bytes);
+  try {
+    call.command.handler(call);
+  } catch (const keyspace::TooManyEffects&) {
+    stop(fmt::format("ERR One request may write {} bytes at most, so nothing was changed",
+                     options.max_effect_bytes));
+    call.fail(stop_error);
+  }
   CommandStats& counted = stats[call.command.id];
   counted.calls += current.blocked ? 0 : 1;
   counted.failed += call.reply.since(mark).starts_with('-') ? 1 : 0;
@@ -243,8 +250,15 @@ bool Executor::answer(Session& session, const Prepared& request, resp::Buffer& o
   Call call{*request.command, request.args, slot, parts.db, reply, parts.now_ms, session, *this, may_block};
   parts.run(call);
   parts.current.session = nullptr;
-  if (reply.since(start).starts_with('-')) [[unlikely]] {
-    count_error(parts, reply.since(start));
+  if (parts.db.undoable() || parts.current.stopped) {
+    parts.conclude(call, out, start);
+  } else if (reply.overflowed()) [[unlikely]] {
+    out.truncate(start);
+    resp::Writer(out).error(
+        fmt::format("ERR The command ran, but its reply exceeds {} bytes", parts.options.max_reply_bytes));
+  }
+  if (out.view().substr(start).starts_with('-')) [[unlikely]] {
+    count_error(parts, out.view().substr(start));
   }
 
   if (parts.current.blocked) {
@@ -252,11 +266,6 @@ bool Executor::answer(Session& session, const Prepared& request, resp::Buffer& o
     parts.listen();
   } else if (was_blocked) {
     parts.waiters.remove(session);
-  }
-  if (reply.overflowed()) [[unlikely]] {
-    out.truncate(start);
-    resp::Writer(out).error(
-        fmt::format("ERR The command ran, but its reply exceeds {} bytes", parts.options.max_reply_bytes));
   }
   if (!parts.own_pushes.empty()) [[unlikely]] {
     out.append(parts.own_pushes.view());

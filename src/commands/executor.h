@@ -39,7 +39,8 @@ struct Options {
   std::string version;                            // Quorate's own.
   std::size_t max_reply_bytes = 1 << 30;          // A longer reply is replaced by an error.
   std::size_t max_transaction_bytes = 512 << 20;  // Of the commands queued by one MULTI.
-  Duration script_time = 1s;                      // Keep it well under the stall timeout.
+  std::size_t max_effect_bytes = 1 << 30;         // Of one request. Past it, the request is rolled back.
+  Duration script_time = 1s;                      // Of processor time. Keep it well under the stall timeout.
   std::size_t script_memory = 128 << 20;          // Of the Lua interpreter.
   std::uint64_t seed = 1;
 };

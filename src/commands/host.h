@@ -3,6 +3,7 @@
 
 #include <string_view>
 
+#include <optional>
 #include "base/slots.h"
 #include "base/time.h"
 
@@ -14,12 +15,15 @@ class Host {
  public:
   virtual ~Host() = default;
 
-  // A fresh reading of the monotonic clock, which bounds scripts.
+  // A fresh reading of the monotonic clock.
   virtual Instant clock() = 0;
+  // How long this thread has run, which bounds scripts. Reading it may cost a system call.
+  virtual Duration processor_time() { return clock().time_since_epoch(); }
   // Whether commands that grow must be refused. Called for each of them, so it should be cheap.
   virtual bool out_of_memory() = 0;
-  // Whether the gate is open for this slot, which the running command did not declare.
-  virtual bool is_open(Slot slot, bool write) = 0;
+  // Whether the gate is open for this slot, or with none for the whole shard, which the running request did
+  // not declare.
+  virtual bool is_open(std::optional<Slot> slot, bool write) = 0;
 
   // Queues an encoded message behind the replies that the session already has. Never called for the session
   // whose command is running.

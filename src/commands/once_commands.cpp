@@ -95,6 +95,7 @@ void run_and_store(Call& call, const Command& inner, std::int64_t ttl_ms, std::s
   const bool wrote_before = std::exchange(parts.current.wrote, false);
   parts.current.refused = false;
   parts.run_inside(call, inner, call.args.subspan(kInnerAt), call.reply);
+  if (parts.current.stopped) return;
   const std::string_view reply = call.reply.since(mark);
   if (!parts.current.wrote && (parts.current.refused || is_refusal(reply))) {
     parts.current.wrote = wrote_before;

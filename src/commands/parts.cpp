@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "commands/lua/engine.h"
+#include "resp/errors.h"
 
 namespace quorate::commands {
 
@@ -28,10 +29,7 @@ std::string fault_error(const Prepared& request) {
 }
 
 bool is_refusal(std::string_view reply) {
-  constexpr std::string_view kCodes[] = {"MOVED", "ASK",      "TRYAGAIN", "CLUSTERDOWN", "NOREPLICAS",
-                                         "OOM",   "NOSCRIPT", "LOADING",  "READONLY",    "MASTERDOWN"};
-  if (!reply.starts_with('-')) return false;
-  return std::ranges::count(kCodes, reply.substr(1, reply.find_first_of(" \r") - 1)) != 0;
+  return reply.starts_with('-') && resp::did_not_happen(reply.substr(1, reply.find('\r') - 1));
 }
 
 Executor::Parts::Parts(keyspace::Keyspace& keyspace, Host& server, Options settings,
@@ -50,13 +48,32 @@ Executor::Parts::~Parts() {
 }
 
 void Executor::Parts::run_inside(const Call& outer, const Command& command, Args args, resp::Writer& reply) {
-  // An error that no client retries: earlier commands have taken effect.
-  constexpr std::size_t kMaxEffectBytes = 1 << 30;
-  if (command.has(kWrite) && db.recorded_bytes() > kMaxEffectBytes) {
-    return reply.error("ERR One transaction or script may write 1 GiB at most");
+  // The request's gate was that of one slot, and others may be stopped for a move.
+  const bool whole_shard = command.has(kRead | kWrite) && !command.has(kRunsOthers) &&
+                           command.keys.first == 0 && !command.keys.movable();
+  if (whole_shard && current.slot && !host.is_open(std::nullopt, command.has(kWrite))) {
+    stop("TRYAGAIN Some of this shard's slots cannot be served at the moment");
   }
+  if (current.stopped) return reply.error(stop_error);
   Call call{command, args, db.slot(), db, reply, outer.now_ms, outer.session, outer.executor, false};
   run(call);
+}
+
+void Executor::Parts::stop(std::string error) {
+  if (!std::exchange(current.stopped, true)) stop_error = std::move(error);
+}
+
+void Executor::Parts::conclude(const Call& call, resp::Buffer& out, std::size_t start) {
+  if (call.reply.overflowed()) {
+    stop(fmt::format("ERR The reply would exceed {} bytes, so nothing was changed", options.max_reply_bytes));
+  }
+  if (!current.stopped) return db.commit();
+  if (db.undoable()) db.roll_back();
+  current.wrote = false;
+  out.truncate(start);
+  const bool discarded = call.command.name == "exec" && stop_error.starts_with("ERR ");
+  resp::Writer(out).error(discarded ? fmt::format("{}{}", kDiscardedBecause, stop_error.substr(4))
+                                    : stop_error);
 }
 
 void Executor::Parts::listen() {

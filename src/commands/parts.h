@@ -7,6 +7,7 @@
 #include "commands/call.h"
 #include "commands/channels.h"
 #include "commands/executor.h"
+#include "commands/lua/time_budget.h"
 #include "commands/table.h"
 #include "commands/transaction.h"
 #include "commands/waiters.h"
@@ -45,6 +46,11 @@ struct Executor::Parts final : keyspace::Listener, Channels::Outlet {
   void run(Call& call);
   // Runs a command as part of `outer`. The caller has checked its arity, slot and permissions.
   void run_inside(const Call& outer, const Command& command, Args args, resp::Writer& reply);
+  // Gives the request up. It must run no further command. It is then rolled back, and gets this error.
+  void stop(std::string error);
+  // Commits the request or rolls it back, if it is undoable or stopped. Its reply begins at `start` of `out`.
+  void conclude(const Call& call, resp::Buffer& out, std::size_t start);
+
   // The keyspace reports changes only from this call until no one watches or waits any more.
   void listen();
 
@@ -61,12 +67,14 @@ struct Executor::Parts final : keyspace::Listener, Channels::Outlet {
     bool refused = false;  // A script did not start, for a reason that a retry may not meet.
     bool flushed = false;
     int logged_lines = 0;
-    Instant script_deadline = kNever;
+    bool stopped = false;
+    lua::TimeBudget script_budget;
   };
 
   keyspace::Keyspace& db;
   Host& host;
   Current current;
+  std::string stop_error;
   Instant now;
   std::int64_t now_us = 0;
   std::int64_t now_ms = 0;

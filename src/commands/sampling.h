@@ -9,6 +9,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <fmt/core.h>
 #include "commands/call.h"
 
 namespace quorate::commands {
@@ -37,6 +38,20 @@ struct Sample {
     return repeats && size > 0 ? count : std::min(count, size);
   }
 
+  // Replies with an error if repeats would make the reply too long, as far as a few draws can tell.
+  template <typename Source>
+  bool fits(const Call& call, const Source& source) const {
+    constexpr std::size_t kDraws = 4096;
+    if (!repeats || source.size() == 0 || count <= kDraws) return true;
+    std::size_t bytes = 0;
+    for (std::size_t i = 0; i < kDraws; ++i) bytes += reply_bytes(source.pick(call.random()));
+    if (static_cast<double>(bytes) / kDraws * static_cast<double>(count) <=
+        static_cast<double>(call.reply.limit()))
+      return true;
+    call.fail(fmt::format("ERR The reply would exceed {} bytes", call.reply.limit()));
+    return false;
+  }
+
   // Calls emit(member) taken_from(source.size()) times, unless the reply overflows. The source has
   // pick(random), which returns a name or a pair that starts with one, and for_each(visit), which passes the
   // same parts.
@@ -63,6 +78,15 @@ struct Sample {
   }
 
  private:
+  static std::size_t reply_bytes(std::string_view text) {
+    return fmt::formatted_size("${}\r\n\r\n", text.size()) + text.size();
+  }
+  static std::size_t reply_bytes(double score) { return resp::DoubleText(score).view().size() + 3; }
+  template <typename Value>
+  std::size_t reply_bytes(const std::pair<std::string_view, Value>& member) const {
+    return reply_bytes(member.first) + (with_values ? reply_bytes(member.second) : 0);
+  }
+
   static std::string_view name_of(std::string_view name) { return name; }
   template <typename Value>
   static std::string_view name_of(const std::pair<std::string_view, Value>& member) {

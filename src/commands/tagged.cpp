@@ -4,6 +4,7 @@
 
 #include "commands/families.h"
 #include "commands/parts.h"
+#include "resp/errors.h"
 
 namespace quorate::commands {
 namespace {
@@ -100,6 +101,10 @@ Outcome execute_tagged(Executor& executor, Session& session, const Prepared& req
     out.truncate(start);
     if (!was_blocked) session.blocked->tag.assign(request.tag, Tag::kSize);
     return {parts.db.end(), parts.current.wrote, true};
+  }
+  if (parts.current.stopped && resp::did_not_happen(parts.stop_error)) {
+    out.replace(start, sessions::kFinalReply.size(), {});
+    return {parts.db.end(), false};
   }
   if (tag.sequence == 0) return {parts.db.end(), parts.current.wrote};
   const std::string_view reply = out.view().substr(start + sessions::kFinalReply.size());

@@ -11,6 +11,9 @@
 
 namespace quorate::keyspace {
 
+class Object;
+class Undo;
+
 // Wall-clock time in milliseconds since 1970.
 using UnixMillis = std::int64_t;
 inline constexpr UnixMillis kNoDeadline = 0;
@@ -71,6 +74,12 @@ class EntryWriter {
   std::size_t size() const { return out_.size(); }
   void set_listener(Listener* listener) { listener_ = listener; }
 
+  // From the first call until one of the other two, add() throws TooManyEffects once size() is past `limit`.
+  void begin_undo(Undo& undo, std::size_t limit);
+  void commit() { undo_ = nullptr; }
+  void roll_back();
+  Undo* undo() const { return undo_; }
+
  private:
   static constexpr std::size_t kClosed = SIZE_MAX;
 
@@ -80,6 +89,12 @@ class EntryWriter {
   Slot slot_ = 0;
   std::size_t key_start_ = 0;  // Where the previous effect's key lies in `out_`.
   std::size_t key_size_ = 0;
+  Undo* undo_ = nullptr;
+  std::size_t limit_ = 0;
+  struct {
+    std::size_t size, start;
+    Slot slot;
+  } before_undo_{};
 };
 
 // Records the effects on one key. A run of them names the key once, so an effect per element is cheap.
@@ -91,6 +106,8 @@ class Recorder {
   ByteWriter add(EffectCode code) const { return writer_->add(slot_, key_, code); }
   // Grows by the size of each effect.
   std::size_t written() const { return writer_->size(); }
+  // The log that needs steps for changes to this object, if any. undo.h defines it.
+  inline Undo* undo_for(const Object& object) const;
 
  private:
   EntryWriter* writer_;

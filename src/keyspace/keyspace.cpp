@@ -68,6 +68,21 @@ void Keyspace::forget_recorded() {
   }
 }
 
+void Keyspace::begin_undo(std::size_t limit) {
+  undo_.open();
+  for (EntryWriter* writer : {&writer_, &side_writer_}) writer->begin_undo(undo_, limit);
+}
+
+void Keyspace::commit() {
+  for (EntryWriter* writer : {&writer_, &side_writer_}) writer->commit();
+  undo_.commit();
+}
+
+void Keyspace::roll_back() {
+  for (EntryWriter* writer : {&writer_, &side_writer_}) writer->roll_back();
+  undo_.roll_back();
+}
+
 void Keyspace::set_listener(Listener* listener) {
   listener_ = listener;
   writer_.set_listener(listener);

@@ -17,6 +17,7 @@
 #include "base/random.h"
 #include "base/time.h"
 #include "keyspace/store.h"
+#include "keyspace/undo.h"
 #include "replication/dataset.h"
 
 namespace quorate::keyspace {
@@ -38,6 +39,14 @@ class Keyspace final : public replication::Dataset {
   std::string_view end() { return recorded() ? close_entries() : std::string_view(); }
   bool recorded() const { return !entry_.empty() || !side_entries_.empty(); }
   std::size_t recorded_bytes() const { return entry_.size() + side_entries_.size(); }
+  // Between begin() and end(): logs changes until one of the next two calls. Meanwhile a change throws
+  // TooManyEffects once about `limit` bytes are recorded.
+  void begin_undo(std::size_t limit);
+  void commit();
+  // Leaves the data and the recorded effects as they were at begin_undo().
+  void roll_back();
+  bool undoable() const { return undo_.is_open(); }
+
   // Looks for keys in another slot, such as the library's, and returns the slot that was in use. Effects
   // there form entries of their own, ahead of the one that begin() started.
   Slot use_slot(Slot slot) { return std::exchange(slot_, slot); }
@@ -151,6 +160,7 @@ class Keyspace final : public replication::Dataset {
   void transfer(std::string_view from, std::string_view to, EffectCode code);
 
   Store store_;
+  Undo undo_{store_};
   SlotSet served_ = SlotSet::all();
   Slot slot_ = 0;
   Slot entry_slot_ = 0;

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "keyspace/apply.h"
+#include "keyspace/undo.h"
 
 namespace quorate::keyspace {
 namespace {
@@ -31,11 +32,13 @@ void Store::put(Handle& handle, Type type, UnixMillis deadline, std::string_view
 
 Object& Store::put(Handle& handle, UnixMillis deadline, std::unique_ptr<Object> object) {
   Object* const pointer = object.release();
+  if (undo_ != nullptr) undo_->note_arrival(*pointer);
   put(handle, {pointer->type(), true, deadline, handle.key, sizeof(void*)}, &pointer);
   return *pointer;
 }
 
 void Store::put(Handle& handle, const Item::Shape& shape, const void* payload) {
+  if (undo_ != nullptr) undo_->save(handle);
   Item* const old = handle.item;
   if (old != nullptr && old->boxed()) {
     announce_leaving(*old);
@@ -48,6 +51,7 @@ void Store::put(Handle& handle, const Item::Shape& shape, const void* payload) {
 }
 
 char* Store::splice(Handle& handle, std::size_t offset, std::size_t removed, std::size_t added) {
+  if (undo_ != nullptr) undo_->save(handle);
   Item* const old = handle.item;
   if (removed == added) return old->payload_data() + offset;
   const std::string_view payload = old->payload();
@@ -66,6 +70,7 @@ char* Store::splice(Handle& handle, std::size_t offset, std::size_t removed, std
 }
 
 void Store::set_deadline(Handle& handle, UnixMillis deadline) {
+  if (undo_ != nullptr) undo_->save(handle);
   Item* const old = handle.item;
   Item::Shape shape = old->shape();
   shape.deadline = deadline;
@@ -75,7 +80,10 @@ void Store::set_deadline(Handle& handle, UnixMillis deadline) {
   install(handle, item);
 }
 
-void Store::note_deadlines(Handle& handle) { install(handle, handle.item); }
+void Store::note_deadlines(Handle& handle) {
+  if (undo_ != nullptr) undo_->save(handle);
+  install(handle, handle.item);
+}
 
 // Makes `item` the key's, and frees the bytes of any other that was.
 void Store::install(Handle& handle, Item* item) {
@@ -102,6 +110,7 @@ ItemTable::Place Store::place_of(Handle& handle) const {
 
 // Removes the item, but not its object.
 void Store::unlink(Handle& handle) {
+  if (undo_ != nullptr) undo_->save(handle);
   SlotItems& items = slots_[handle.slot];
   const ItemTable::Place place = place_of(handle);
   announce_leaving(*handle.item);
@@ -151,7 +160,7 @@ void Store::drop(Slot slot) {
   SlotItems& items = slots_[slot];
   if (items.table.empty()) return;
   for (Observer* observer : observers_) observer->slot_leaving(slot);
-  dead_tables_.push_back(std::move(items.table));
+  if (undo_ == nullptr || !undo_->take(slot, items)) dead_tables_.push_back(std::move(items.table));
   items = {};
 }
 
@@ -160,7 +169,12 @@ void Store::announce_leaving(const Item& item) {
   for (Observer* observer : observers_) observer->object_leaving(item.object());
 }
 
+void Store::announce_restored(Slot slot, std::string_view key) {
+  for (Observer* observer : observers_) observer->value_arrived(slot, key);
+}
+
 void Store::discard(Object& object) {
+  if (undo_ != nullptr && undo_->take(object)) return;
   std::unique_ptr<Object> owned(&object);
   std::size_t budget = kFreeAtOnce;
   if (!owned->free_step(budget)) dead_objects_.push_back(std::move(owned));

@@ -12,6 +12,7 @@
 
 namespace quorate::keyspace {
 
+class Undo;
 using ItemTable = HashTable<Item>;
 
 // One slot's items. Those that may expire, whole or in part, are marked in the table. Bytes
@@ -75,6 +76,9 @@ class Store {
   void copy(Slot slot, std::string_view from, std::string_view to);
   void drop(Slot slot);
 
+  // Null unless changes are being logged. Call Undo::save before writing into an item's payload.
+  Undo* undo() const { return undo_; }
+
   // Large values and dropped slots are freed later, by this. Returns true if there is more to free.
   bool free_step(std::size_t budget);
   bool has_garbage() const { return !dead_objects_.empty() || !dead_tables_.empty(); }
@@ -83,11 +87,14 @@ class Store {
   void remove_observer(Observer* observer) { std::erase(observers_, observer); }
 
  private:
+  friend Undo;
+
   void put(Handle& handle, const Item::Shape& shape, const void* payload);
   void install(Handle& handle, Item* item);
   ItemTable::Place place_of(Handle& handle) const;
   void unlink(Handle& handle);
   void announce_leaving(const Item& item);
+  void announce_restored(Slot slot, std::string_view key);
   void discard(Object& object);
 
   // Fresh zeroed memory, so that only the slots that a node uses become resident.
@@ -95,6 +102,7 @@ class Store {
   std::deque<std::unique_ptr<Object>> dead_objects_;
   std::deque<ItemTable> dead_tables_;
   std::vector<Observer*> observers_;
+  Undo* undo_ = nullptr;
   sessions::SessionTable sessions_;
 };
 

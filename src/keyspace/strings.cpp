@@ -22,7 +22,14 @@ class LongString final : public Object {
   explicit LongString(std::string_view value) : value_(value) {}
 
   std::string_view value() const { return value_; }
-  void write(std::size_t offset, std::string_view bytes) {
+  void write(std::size_t offset, std::string_view bytes, Undo* undo = nullptr) {
+    if (undo != nullptr && undo->covers(*this)) {
+      const std::size_t start = std::min(offset, value_.size());
+      undo->add([this, start, size = value_.size(), old = undo->keep(value().substr(start, bytes.size()))] {
+        value_.resize(size);
+        old.copy(value_.data() + start, old.size());
+      });
+    }
     if (value_.size() < offset) value_.resize(offset);
     value_.replace(offset, bytes.size(), bytes);
   }
@@ -80,7 +87,9 @@ LongString& box(Store& store, Handle& handle) {
 void overwrite(Store& store, Handle& handle, std::size_t offset, std::string_view bytes) {
   if (handle.item == nullptr) store.put(handle, Type::kString, kNoDeadline, "");
   const std::size_t end = offset + bytes.size();
-  if (handle.item->boxed() || end > kMaxInlineString) return box(store, handle).write(offset, bytes);
+  if (handle.item->boxed() || end > kMaxInlineString)
+    return box(store, handle).write(offset, bytes, store.undo());
+  if (Undo* undo = store.undo()) undo->save(handle);
   if (const std::size_t size = handle.item->payload().size(); end > size) {
     std::memset(store.splice(handle, size, 0, end - size), 0, end - size);
   }

@@ -239,7 +239,11 @@ void Server::accept(os::Fd socket) {
 
 Instant Server::clock() { return os::now(); }
 
-bool Server::is_open(Slot slot, bool write) { return replica.gate(slot, write, os::now()) == Gate::kOpen; }
+Duration Server::processor_time() { return os::thread_processor_time(); }
+
+bool Server::is_open(std::optional<Slot> slot, bool write) {
+  return replica.gate(slot, write, os::now()) == Gate::kOpen;
+}
 
 void Server::push(commands::Session& session, std::string_view message) {
   dispatcher.push(static_cast<Connection&>(session), message);

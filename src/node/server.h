@@ -101,7 +101,8 @@ class Server final : public commands::Host, replication::Host, LinkUser {
   void accept(os::Fd socket);
 
   Instant clock() override;
-  bool is_open(Slot slot, bool write) override;
+  Duration processor_time() override;
+  bool is_open(std::optional<Slot> slot, bool write) override;
   void push(commands::Session& session, std::string_view message) override;
   void broadcast(std::string_view channel, std::string_view message) override;
   void interest(std::string_view name, bool pattern, bool wanted) override;

@@ -40,6 +40,8 @@ class Writer {
   void error(std::string_view text) { line('-', text); }
   void integer(std::int64_t value) { out_.commit(put_number(room(kNumberRoom), ':', value)); }
   void bulk(std::string_view bytes) {
+    if (overflowed_) [[unlikely]]
+      return;
     char* at = put_number(room(kNumberRoom + bytes.size() + 2), '$', static_cast<std::int64_t>(bytes.size()));
     if (!bytes.empty()) std::memcpy(at, bytes.data(), bytes.size());
     out_.commit(put_line_end(at + bytes.size()));
@@ -88,6 +90,7 @@ class Writer {
   // A loop whose length the client chooses must stop when this is true. What was written is then garbage,
   // which the writer's owner replaces with an error.
   bool overflowed() const { return overflowed_; }
+  std::size_t limit() const { return limit_; }
 
  private:
   static constexpr std::size_t kNumberRoom = 24;

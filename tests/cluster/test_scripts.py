@@ -1,5 +1,9 @@
 """Scripts outlive the node that they were sent to, and a runaway one does not take its node down."""
 
+import time
+
+from harness import wait_until
+
 LIBRARY = """#!lua name=fares
 redis.register_function('charge', function(keys) return redis.call('INCR', keys[1]) end)"""
 
@@ -29,3 +33,24 @@ def test_endless_scripts_are_stopped_and_cause_no_failover(make_cluster):
         assert all("was stopped at its limit" in reply for reply in replies), replies
         assert connection.call("EVAL", "return redis.call('INCR', KEYS[1])", 1, "count") == 1
     assert cluster.shard()["epoch"] == before["epoch"]
+
+
+TRANSFER = """local b = redis.call('GET', KEYS[2]) redis.call('DECRBY', KEYS[1], 1)
+for i = 1, ARGV[1] do end
+return redis.call('SET', KEYS[2], b + 1)"""
+
+
+def test_a_transfer_is_whole_or_absent_whether_its_node_stalls_or_stops_it(make_cluster):
+    cluster = make_cluster(shards=1, replicas=0, script_time="1s")
+    node = cluster.primary()
+    node.call("MSET", "{t}a", 0, "{t}b", 0)
+    with node.connect() as connection:
+        # Together these run for a fraction of the limit, and the stall falls inside one of them.
+        connection.send(*[["EVAL", TRANSFER, 2, "{t}a", "{t}b", 300_000]] * 100)
+        wait_until(lambda: node.call("GET", "{t}b") != "0", "the first transfer")
+        node.pause()
+        time.sleep(1.2)
+        node.resume()
+        assert [connection.read() for _ in range(100)] == ["OK"] * 100
+        assert "was stopped" in connection.call("EVAL", TRANSFER, 2, "{t}a", "{t}b", 10**12)
+    assert node.call("MGET", "{t}a", "{t}b") == ["-100", "100"]

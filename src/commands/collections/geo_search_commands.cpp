@@ -228,19 +228,20 @@ constexpr Command kCommands[] = {
      "BYPOLYGON count longitude latitude ... [ASC | DESC] [COUNT count [ANY]] [WITHCOORD] [WITHDIST] "
      "[WITHHASH]",
      "Returns the members in a circle, box or polygon."},
-    {"geosearchstore", -8, kWrite | kGrows, Group::kGeo, kTwoKeys, search<Form::kSearchStore>,
+    {"geosearchstore", -8, kWrite | kGrows | kUndoable, Group::kGeo, kTwoKeys, search<Form::kSearchStore>,
      "destination source [FROMMEMBER member | FROMLONLAT longitude latitude] BYRADIUS radius unit | BYBOX "
      "width "
      "height unit | BYPOLYGON count longitude latitude ... [ASC | DESC] [COUNT count [ANY]] [STOREDIST]",
      "Stores the members in a circle, box or polygon."},
-    {"georadius", -6, kWrite | kGrows, Group::kGeo, kKeyAndDestination, search<Form::kRadius>,
+    {"georadius", -6, kWrite | kGrows | kUndoable, Group::kGeo, kKeyAndDestination, search<Form::kRadius>,
      "key longitude latitude radius unit [WITHCOORD] [WITHDIST] [WITHHASH] [COUNT count [ANY]] [ASC | DESC] "
      "[STORE key | STOREDIST key]",
      "Returns or stores the members near a point."},
     {"georadius_ro", -6, kRead, Group::kGeo, kOneKey, search<Form::kRadius>,
      "key longitude latitude radius unit [WITHCOORD] [WITHDIST] [WITHHASH] [COUNT count [ANY]] [ASC | DESC]",
      "Returns the members near a point."},
-    {"georadiusbymember", -5, kWrite | kGrows, Group::kGeo, kKeyAndDestination, search<Form::kRadiusByMember>,
+    {"georadiusbymember", -5, kWrite | kGrows | kUndoable, Group::kGeo, kKeyAndDestination,
+     search<Form::kRadiusByMember>,
      "key member radius unit [WITHCOORD] [WITHDIST] [WITHHASH] [COUNT count [ANY]] [ASC | DESC] "
      "[STORE key | STOREDIST key]",
      "Returns or stores the members near another."},

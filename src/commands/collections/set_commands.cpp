@@ -82,6 +82,7 @@ void srandmember(Call& call) {
   const Collection<Set> set(call, call[1]);
   if (set.refused()) return;
   if (!sample) return set ? call.reply.bulk(set->pick(call.random())) : call.reply.null();
+  if (set && !sample->fits(call, *set)) return;
   call.reply.array(sample->taken_from(set.size()));
   if (set) sample->draw(call, *set, [&](std::string_view name) { call.reply.bulk(name); });
 }
@@ -178,7 +179,7 @@ constexpr Command kCommands[] = {
      "Returns the members a few at a time."},
     {"smove", 4, kWrite | kFast, kGroup, kTwoKeys, smove, "source destination member",
      "Moves a member from one set to another."},
-    {"spop", -2, kWrite | kFast, kGroup, kOneKey, spop, "key [count]", "Takes random members."},
+    {"spop", -2, kWrite | kFast | kUndoable, kGroup, kOneKey, spop, "key [count]", "Takes random members."},
     {"srandmember", -2, kRead, kGroup, kOneKey, srandmember, "key [count]", "Returns random members."},
     {"sunion", -2, kRead, kGroup, kAllKeys, reply_combined<kUnion>, kKeysUsage,
      "Returns the members of any set."},
@@ -186,12 +187,12 @@ constexpr Command kCommands[] = {
      "Returns the members of every set."},
     {"sdiff", -2, kRead, kGroup, kAllKeys, reply_combined<kDifference>, kKeysUsage,
      "Returns the members of only the first set."},
-    {"sunionstore", -3, kWrite | kGrows, kGroup, kAllKeys, store_combined<kUnion>, kStoreUsage,
+    {"sunionstore", -3, kWrite | kGrows | kUndoable, kGroup, kAllKeys, store_combined<kUnion>, kStoreUsage,
      "Stores the members of any set."},
-    {"sinterstore", -3, kWrite | kGrows, kGroup, kAllKeys, store_combined<kIntersection>, kStoreUsage,
-     "Stores the members of every set."},
-    {"sdiffstore", -3, kWrite | kGrows, kGroup, kAllKeys, store_combined<kDifference>, kStoreUsage,
-     "Stores the members of only the first set."},
+    {"sinterstore", -3, kWrite | kGrows | kUndoable, kGroup, kAllKeys, store_combined<kIntersection>,
+     kStoreUsage, "Stores the members of every set."},
+    {"sdiffstore", -3, kWrite | kGrows | kUndoable, kGroup, kAllKeys, store_combined<kDifference>,
+     kStoreUsage, "Stores the members of only the first set."},
     {"sintercard",
      -3,
      kRead,

@@ -82,6 +82,7 @@ void zrandmember(Call& call) {
   const Collection<SortedSet> set(call, call[1]);
   if (set.refused()) return;
   if (!sample) return set ? call.reply.bulk(set->pick(call.random()).first) : call.reply.null();
+  if (set && !sample->fits(call, *set)) return;
   const MemberReply reply(call.reply, sample->taken_from(set.size()), sample->with_values);
   if (set) sample->draw(call, *set, [&](const auto& member) { reply.add(member.first, member.second); });
 }
@@ -151,8 +152,10 @@ constexpr Command kCommands[] = {
      "Returns random members."},
     {"zscan", -3, kRead, kGroup, kOneKey, scan_members<SortedSet>,
      "key cursor [MATCH pattern] [COUNT count] [NOSCORES]", "Returns the members a few at a time."},
-    {"zpopmin", -2, kWrite | kFast, kGroup, kOneKey, zpop<false>, "key [count]", "Takes the lowest members."},
-    {"zpopmax", -2, kWrite | kFast, kGroup, kOneKey, zpop<true>, "key [count]", "Takes the highest members."},
+    {"zpopmin", -2, kWrite | kFast | kUndoable, kGroup, kOneKey, zpop<false>, "key [count]",
+     "Takes the lowest members."},
+    {"zpopmax", -2, kWrite | kFast | kUndoable, kGroup, kOneKey, zpop<true>, "key [count]",
+     "Takes the highest members."},
     {"bzpopmin",
      -3,
      kWrite | kFast | kBlocking,
@@ -171,7 +174,7 @@ constexpr Command kCommands[] = {
      "Takes the highest member, waiting for one if need be."},
     {"zmpop",
      -4,
-     kWrite,
+     kWrite | kUndoable,
      kGroup,
      {.count_at = 1},
      zmpop,
@@ -179,7 +182,7 @@ constexpr Command kCommands[] = {
      "Takes members from the first set that has any."},
     {"bzmpop",
      -5,
-     kWrite | kBlocking,
+     kWrite | kBlocking | kUndoable,
      kGroup,
      {.count_at = 2},
      zmpop,

@@ -182,7 +182,7 @@ constexpr Command kCommands[] = {
     {"zrange", -4, kRead, kGroup, kOneKey, zrange,
      "key start stop [BYSCORE | BYLEX] [REV] [LIMIT offset count] [WITHSCORES]",
      "Returns a range of members."},
-    {"zrangestore", -5, kWrite | kGrows, kGroup, kTwoKeys, zrangestore,
+    {"zrangestore", -5, kWrite | kGrows | kUndoable, kGroup, kTwoKeys, zrangestore,
      "destination source start stop [BYSCORE | BYLEX] [REV] [LIMIT offset count]",
      "Stores a range of members."},
     {"zrevrange", -4, kRead, kGroup, kOneKey, fixed_range<By::kRank, true>, "key start stop [WITHSCORES]",
@@ -199,11 +199,11 @@ constexpr Command kCommands[] = {
      "Counts members by score."},
     {"zlexcount", 4, kRead | kFast, kGroup, kOneKey, zcount<By::kName>, "key min max",
      "Counts members of equal score by name."},
-    {"zremrangebyrank", 4, kWrite, kGroup, kOneKey, zremrange<By::kRank>, "key start stop",
+    {"zremrangebyrank", 4, kWrite | kUndoable, kGroup, kOneKey, zremrange<By::kRank>, "key start stop",
      "Removes members by position."},
-    {"zremrangebyscore", 4, kWrite, kGroup, kOneKey, zremrange<By::kScore>, "key min max",
+    {"zremrangebyscore", 4, kWrite | kUndoable, kGroup, kOneKey, zremrange<By::kScore>, "key min max",
      "Removes members by score."},
-    {"zremrangebylex", 4, kWrite, kGroup, kOneKey, zremrange<By::kName>, "key min max",
+    {"zremrangebylex", 4, kWrite | kUndoable, kGroup, kOneKey, zremrange<By::kName>, "key min max",
      "Removes members of equal score by name."},
 };
 

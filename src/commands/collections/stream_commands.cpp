@@ -122,6 +122,7 @@ void xadd(Call& call) {
     return call.fail("ERR The ID specified in XADD is equal or smaller than the target stream top item");
 
   thread_local std::string fields;
+  fields.clear();
   ByteWriter out(fields);
   for (std::size_t i = first_field; i < call.size(); i += 2) out.string(call[i]);
   const std::size_t names_size = fields.size();
@@ -130,8 +131,7 @@ void xadd(Call& call) {
                              std::string_view(fields).substr(0, names_size),
                              std::string_view(fields).substr(names_size)};
   stream.or_create().change(effects::Append{entry}, stream.recorder());
-  fields.clear();
-  if (fields.capacity() > (64 << 10)) fields.shrink_to_fit();
+  if (fields.capacity() > (64 << 10)) std::string().swap(fields);
   options.trim(stream);
   write_id(call.reply, id);
 }

@@ -46,6 +46,7 @@ void set_group(Call& call) {
   if (kCreate && stream.or_create().group(call[3]) != nullptr) {
     return call.fail("BUSYGROUP Consumer Group name already exists");
   }
+  if (group.entries_read) group.entries_read = std::min(*group.entries_read, stream->history().entries_added);
   stream->change(group, stream.recorder());
   call.reply.ok();
 }

@@ -210,15 +210,15 @@ void xautoclaim(Call& call) {
 
 constexpr Group kGroup = Group::kStream;
 constexpr Command kCommands[] = {
-    {"xack", -4, kWrite | kFast, kGroup, kOneKey, xack, "key group id [id ...]",
+    {"xack", -4, kWrite | kFast | kUndoable, kGroup, kOneKey, xack, "key group id [id ...]",
      "Acknowledges pending entries."},
     {"xpending", -3, kRead, kGroup, kOneKey, xpending,
      "key group [[IDLE milliseconds] start end count [consumer]]", "Describes a group's pending entries."},
-    {"xclaim", -6, kWrite | kFast, kGroup, kOneKey, xclaim,
+    {"xclaim", -6, kWrite | kFast | kUndoable, kGroup, kOneKey, xclaim,
      "key group consumer min-idle-time id [id ...] [IDLE milliseconds] [TIME unix-milliseconds] "
      "[RETRYCOUNT count] [FORCE] [JUSTID] [LASTID id]",
      "Hands pending entries to another consumer."},
-    {"xautoclaim", -6, kWrite | kFast, kGroup, kOneKey, xautoclaim,
+    {"xautoclaim", -6, kWrite | kFast | kUndoable, kGroup, kOneKey, xautoclaim,
      "key group consumer min-idle-time start [COUNT count] [JUSTID]",
      "Finds and claims idle pending entries."},
 };

@@ -213,7 +213,7 @@ constexpr Command kCommands[] = {
      "Returns the entries after given ids, and can wait for some."},
     {"xreadgroup",
      -7,
-     kWrite | kBlocking,
+     kWrite | kBlocking | kUndoable,
      Group::kStream,
      {.find = find_streams},
      xread,

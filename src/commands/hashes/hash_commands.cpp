@@ -102,6 +102,7 @@ void hrandfield(Call& call) {
   const Hash hash(call.db, call[1]);
   if (refuse_other_type(call, hash)) return;
   const bool paired = sample->with_values && call.reply.resp3();
+  if (!sample->fits(call, FieldSource{hash})) return;
   call.reply.array(sample->taken_from(hash.size()) * (sample->with_values && !paired ? 2 : 1));
   sample->draw(call, FieldSource{hash}, [&](const auto& field) {
     if (paired) call.reply.array(2);

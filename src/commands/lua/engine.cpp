@@ -104,14 +104,11 @@ template <typename Body>
 std::optional<std::string> Engine::protect(Call& call, Body body) {
   // The scripts of one transaction share one limit.
   Executor::Parts& parts = call.executor.parts();
-  if (parts.current.script_deadline == kNever) {
-    parts.current.script_deadline = parts.host.clock() + parts.options.script_time;
-  }
   context_.call = &call;
   Erased erased{[](void* erased_body) { (*static_cast<Body*>(erased_body))(); }, &body};
   lua_pushvalue(lua_, kEntryPoint);
   lua_pushlightuserdata(lua_, &erased);
-  sandbox_.start(parts.current.script_deadline);
+  sandbox_.start(parts.current.script_budget, parts.options.script_time);
   const int status = lua_pcall(lua_, 1, 0, kErrorHandler);
   sandbox_.finish();
   if (status == 0 && sandbox_.stop() == Sandbox::Stop::kNone) return std::nullopt;
@@ -124,10 +121,11 @@ std::string Engine::describe_failure(const Call& call) {
   constexpr std::size_t kMaxErrorBytes = 64 << 10;
   const Options& options = call.executor.options();
   if (sandbox_.stop() != Sandbox::Stop::kNone) {
-    return fmt::format("ERR The script was stopped at its limit of {}; any writes that it made remain.",
-                       sandbox_.stop() == Sandbox::Stop::kTime
-                           ? fmt::format("{} ms", to_millis(options.script_time))
-                           : fmt::format("{} bytes of memory", options.script_memory));
+    call.executor.parts().stop(fmt::format(
+        "ERR The script was stopped at its limit of {}, so nothing was changed",
+        sandbox_.stop() == Sandbox::Stop::kTime ? fmt::format("{} ms", to_millis(options.script_time))
+                                                : fmt::format("{} bytes of memory", options.script_memory)));
+    return call.executor.parts().stop_error;
   }
   if (lua_istable(lua_, -1) && push_field(lua_, "err", LUA_TSTRING)) {
     return std::string(to_text(lua_, -1).substr(0, kMaxErrorBytes));

@@ -48,14 +48,16 @@ Sandbox::Sandbox(Host& host, std::size_t memory_limit)
 
 Sandbox::~Sandbox() { lua_close(lua_); }
 
-void Sandbox::start(Instant deadline) {
-  deadline_ = deadline;
+void Sandbox::start(TimeBudget& budget, Duration limit) {
+  budget.start(host_);
+  budget_ = &budget;
+  time_limit_ = limit;
   limited_ = true;
 }
 
 void Sandbox::note_time() {
   steps_ = 0;
-  if (stop_ == Stop::kNone && host_.clock() >= deadline_) stop_ = Stop::kTime;
+  if (stop_ == Stop::kNone && budget_->exceeds(time_limit_, host_)) stop_ = Stop::kTime;
 }
 
 void Sandbox::check_time(lua_State* lua) {

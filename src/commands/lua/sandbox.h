@@ -6,12 +6,13 @@
 #include <string_view>
 
 #include "commands/host.h"
+#include "commands/lua/time_budget.h"
 
 namespace quorate::commands::lua {
 
 class Sandbox {
  public:
-  enum class Stop { kNone, kTime, kMemory };
+  enum class Stop { kNone, kTime, kMemory, kByServer };
 
   Sandbox(Host& host, std::size_t memory_limit);
   Sandbox(const Sandbox&) = delete;
@@ -25,10 +26,11 @@ class Sandbox {
   lua_State* state() const { return lua_; }
 
   // The limits apply between these two calls, so Lua must then be entered only through lua_pcall.
-  void start(Instant deadline);
+  void start(TimeBudget& budget, Duration limit);
   void finish() { limited_ = false; }
   // Once stopped, a script cannot go on, whatever it catches, and the sandbox is of no further use.
   Stop stop() const { return stop_; }
+  void halt() { stop_ = stop_ == Stop::kNone ? Stop::kByServer : stop_; }
   // Marks it for replacement after this script, which has changed something that the next would see.
   void spoil() { spoiled_ = true; }
   bool reusable() const { return stop_ == Stop::kNone && !spoiled_ && used_ <= memory_limit_ / 2; }
@@ -64,7 +66,8 @@ class Sandbox {
   std::size_t memory_limit_;
   std::size_t used_ = 0;
   std::size_t steps_ = 0;
-  Instant deadline_;
+  TimeBudget* budget_ = nullptr;
+  Duration time_limit_{};
   Stop stop_ = Stop::kNone;
   bool limited_ = false;
   bool spoiled_ = false;

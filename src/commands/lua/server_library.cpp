@@ -41,8 +41,11 @@ std::string_view enter_slot(const Context& context, Slot slot) {
   if (parts.current.slot || parts.db.recorded()) {
     return "ERR Script attempted to access keys that do not hash to the same slot";
   }
-  if (!parts.host.is_open(slot, !context.read_only)) {
+  if (!parts.db.served().contains(slot))
     return "ERR Script attempted to access a non local key in a cluster node";
+  if (!parts.host.is_open(slot, !context.read_only)) {
+    parts.stop("TRYAGAIN The slot that the script needs cannot be served at the moment");
+    return parts.stop_error;
   }
   parts.current.slot = slot;
   parts.db.begin(slot, parts.now_ms);
@@ -95,6 +98,8 @@ int call_command(lua_State* lua) {
   resp::Writer reply(context.reply, context.protocol, context.call->executor.options().script_memory);
   const std::string_view error = collect_arguments(lua, context);
   error.empty() ? dispatch(lua, context, reply) : reply.error(error);
+  if (context.call->executor.parts().current.stopped) Sandbox::of(lua).halt();
+  Sandbox::of(lua).check_running(lua);
   if (reply.overflowed()) Sandbox::of(lua).check_room(lua, SIZE_MAX);
 
   std::string_view encoded = context.reply.view();

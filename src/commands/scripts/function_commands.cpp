@@ -160,7 +160,7 @@ constexpr Group kGroup = Group::kScripting;
 constexpr Command kCommands[] = {
     {"fcall",
      -3,
-     kWrite | kNoScript | kRunsOthers,
+     kWrite | kNoScript | kRunsOthers | kUndoable,
      kGroup,
      {.count_at = 2},
      fcall,

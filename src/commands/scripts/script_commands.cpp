@@ -117,12 +117,12 @@ constexpr std::uint32_t kManages = kNoScript | kOnReplicas;
 constexpr Keys kCountedKeys{.count_at = 2};
 constexpr Group kGroup = Group::kScripting;
 constexpr Command kCommands[] = {
-    {"eval", -3, kWrite | kRuns, kGroup, kCountedKeys, eval, "script numkeys [key ...] [argument ...]",
-     "Runs a Lua script, whose writes form one entry."},
+    {"eval", -3, kWrite | kRuns | kUndoable, kGroup, kCountedKeys, eval,
+     "script numkeys [key ...] [argument ...]", "Runs a Lua script, whose writes form one entry."},
     {"eval_ro", -3, kRead | kRuns, kGroup, kCountedKeys, eval, "script numkeys [key ...] [argument ...]",
      "Runs a Lua script that may not write."},
-    {"evalsha", -3, kWrite | kRuns, kGroup, kCountedKeys, evalsha, "sha1 numkeys [key ...] [argument ...]",
-     "Runs a stored script."},
+    {"evalsha", -3, kWrite | kRuns | kUndoable, kGroup, kCountedKeys, evalsha,
+     "sha1 numkeys [key ...] [argument ...]", "Runs a stored script."},
     {"evalsha_ro", -3, kRead | kRuns, kGroup, kCountedKeys, evalsha, "sha1 numkeys [key ...] [argument ...]",
      "Runs a stored script, which may not write."},
     {"script|load", 3, kWrite | kGrows | kManages, kGroup, kNoKeys, load, "script",

@@ -31,13 +31,16 @@ class Packer {
   std::size_t fields_ = 0;
 };
 
-LargeHash& unpack(Store& store, Handle& handle) {
+// Makes the hash large, and ready for a change to the named field.
+LargeHash& unpack(Store& store, Handle& handle, std::string_view name) {
   if (!handle.item->boxed()) {
     auto hash = std::make_unique<LargeHash>();
     PackedHash(handle.item->payload()).for_each([&](const Field& field) { hash->set(field); });
     store.put(handle, handle.item->deadline(), std::move(hash));
   }
-  return static_cast<LargeHash&>(handle.item->object());
+  auto& hash = static_cast<LargeHash&>(handle.item->object());
+  hash.save(name, store.undo());
+  return hash;
 }
 
 bool set_field(Store& store, Handle& handle, const Field& field) {
@@ -58,14 +61,14 @@ bool set_field(Store& store, Handle& handle, const Field& field) {
       return true;
     }
   }
-  const bool added = unpack(store, handle).set(field);
+  const bool added = unpack(store, handle, field.name).set(field);
   if (field.deadline != kNoDeadline) store.note_deadlines(handle);
   return added;
 }
 
 bool erase_field(Store& store, Handle& handle, std::string_view name) {
   if (handle.item == nullptr) return false;
-  if (handle.item->boxed()) return unpack(store, handle).erase(name);
+  if (handle.item->boxed()) return unpack(store, handle, name).erase(name);
   const auto old = PackedHash(handle.item->payload()).locate(name);
   if (!old) return false;
   store.splice(handle, old->begin, old->end - old->begin, 0);
@@ -75,7 +78,7 @@ bool erase_field(Store& store, Handle& handle, std::string_view name) {
 
 void set_field_deadline(Store& store, Handle& handle, const Field& field) {
   if (handle.item == nullptr) return;
-  unpack(store, handle).set_deadline(field.name, field.deadline);
+  unpack(store, handle, field.name).set_deadline(field.name, field.deadline);
   store.note_deadlines(handle);
 }
 

@@ -1,6 +1,7 @@
 #include "keyspace/hash/large_hash.h"
 
 #include "keyspace/scan_walk.h"
+#include "keyspace/undo.h"
 
 namespace quorate::keyspace {
 namespace {
@@ -45,6 +46,16 @@ void LargeHash::set_deadline(std::string_view name, UnixMillis deadline) {
   if (const std::optional<Field> field = find(name)) set({name, field->value, deadline});
 }
 
+void LargeHash::save(std::string_view name, Undo* undo) {
+  if (undo == nullptr || !undo->covers(*this)) return;
+  name = undo->keep(name);
+  if (const std::optional<Field> old = find(name)) {
+    undo->add([this, field = Field{name, undo->keep(old->value), old->deadline}] { set(field); });
+  } else {
+    undo->add([this, name] { erase(name); });
+  }
+}
+
 void LargeHash::release(Item* item) {
   if (item->deadline() != kNoDeadline) deadlines_.erase({item->deadline(), item});
   field_bytes_ -= size_class(item->size());
@@ -83,6 +94,7 @@ bool LargeHash::expire_parts(UnixMillis now, std::size_t limit, Recorder out) {
   for (; limit != 0 && !deadlines_.empty() && next_deadline() < now; --limit) {
     const Field field = field_of(deadlines_.begin()->second);
     field.record(kEraseField, out);
+    save(field.name, out.undo_for(*this));
     erase(field.name);
   }
   return fields_.empty();

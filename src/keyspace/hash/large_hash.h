@@ -30,6 +30,8 @@ class LargeHash final : public Object {
   bool set(const Field& field);
   bool erase(std::string_view name);
   void set_deadline(std::string_view name, UnixMillis deadline);
+  // Call it just before one of those. The log may be null.
+  void save(std::string_view name, Undo* undo);
 
   Type type() const override { return Type::kHash; }
   std::string_view encoding() const override { return "hashtable"; }

@@ -68,9 +68,20 @@ void ChunkList::replace(std::size_t index, std::string_view element) {
   split_if_large(slot);
 }
 
-std::size_t ChunkList::remove(std::string_view element, End from, std::size_t limit) {
+void ChunkList::erase(std::size_t index) {
+  const Iterator place = at(index);
+  const std::size_t slot = place.chunk_ - slots_.data();
+  --size_;
+  bytes_ -= Chunk::framed_size((*place).size());
+  slots_[slot].erase(place.offset_, slots_[slot].after(place.offset_), 1);
+  merge_small_chunks(slot, slot);
+}
+
+std::size_t ChunkList::remove(std::string_view element, End from, std::size_t limit,
+                              absl::FunctionRef<void(std::size_t)> removing) {
   const bool forward = from == End::kFront;
   std::size_t removed = 0;
+  std::size_t passed = 0;
   std::size_t first_changed = SIZE_MAX;
   std::size_t last_changed = 0;
   for (std::size_t visited = 0; visited < chunks().size() && removed < limit; ++visited) {
@@ -82,10 +93,12 @@ std::size_t ChunkList::remove(std::string_view element, End from, std::size_t li
       if (chunk.element_at(offset) == element) {
         chunk.erase(offset, chunk.after(offset), 1);
         ++removed;
+        removing(forward ? passed : size_ - removed - passed);
         first_changed = std::min(first_changed, slot);
         last_changed = std::max(last_changed, slot);
-      } else if (forward) {
-        offset = chunk.after(offset);
+      } else {
+        ++passed;
+        if (forward) offset = chunk.after(offset);
       }
     }
   }

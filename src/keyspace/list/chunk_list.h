@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
 
 #include "keyspace/list/chunk.h"
 #include "keyspace/memory.h"
@@ -63,8 +64,12 @@ class ChunkList {
   void pop(End end, std::size_t count);
   void insert(std::size_t index, std::string_view element);  // Before the element at `index`.
   void replace(std::size_t index, std::string_view element);
-  // Removes the `limit` matches nearest to `from`, or all there are, and returns how many.
-  std::size_t remove(std::string_view element, End from, std::size_t limit);
+  void erase(std::size_t index);
+  // Removes the `limit` matches nearest to `from`, or all there are, and returns how many. `removing` gets
+  // the index that each has as it goes.
+  std::size_t remove(
+      std::string_view element, End from, std::size_t limit,
+      absl::FunctionRef<void(std::size_t)> removing = [](std::size_t) {});
 
   // Frees chunks as Object::free_step does.
   bool dismantle(std::size_t& budget);

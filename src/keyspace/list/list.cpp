@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "keyspace/undo.h"
+
 namespace quorate::keyspace {
 namespace {
 
@@ -46,27 +48,42 @@ class FrozenWalk final : public Walk {
 
 void List::push(End end, std::string_view element, Recorder out) {
   out.add(for_end(kPush, end)).string(element);
+  if (Undo* undo = out.undo_for(*this)) undo->add([this, end] { elements_.pop(end, 1); });
   elements_.push(end, element);
 }
 
 void List::pop(End end, std::size_t count, Recorder out) {
   if (count == 0) return;
   out.add(for_end(kPop, end)).varint(count);
+  if (Undo* undo = out.undo_for(*this)) {
+    auto element = elements_.at(end);
+    for (std::size_t left = count; left > 0; --left) {
+      undo->add([this, end, old = undo->keep(*element)] { elements_.push(end, old); });
+      element.step_towards(end == End::kFront ? End::kBack : End::kFront);
+    }
+  }
   elements_.pop(end, count);
 }
 
 void List::insert(std::size_t index, std::string_view element, Recorder out) {
   record(out, kInsert, index, element);
+  if (Undo* undo = out.undo_for(*this)) undo->add([this, index] { elements_.erase(index); });
   elements_.insert(index, element);
 }
 
 void List::replace(std::size_t index, std::string_view element, Recorder out) {
   record(out, kReplace, index, element);
+  if (Undo* undo = out.undo_for(*this))
+    undo->add([this, index, old = undo->keep(*elements_.at(index))] { elements_.replace(index, old); });
   elements_.replace(index, element);
 }
 
 std::size_t List::remove(std::string_view element, End from, std::size_t limit, Recorder out) {
-  const std::size_t removed = elements_.remove(element, from, limit);
+  Undo* const undo = out.undo_for(*this);
+  if (undo != nullptr) element = undo->keep(element);
+  const std::size_t removed = elements_.remove(element, from, limit, [&](std::size_t index) {
+    if (undo != nullptr) undo->add([this, index, element] { elements_.insert(index, element); });
+  });
   if (removed > 0) record(out, for_end(kRemove, from), removed, element);
   return removed;
 }

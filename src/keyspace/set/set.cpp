@@ -1,6 +1,7 @@
 #include "keyspace/set/set.h"
 
 #include "keyspace/scan_walk.h"
+#include "keyspace/undo.h"
 
 namespace quorate::keyspace {
 namespace {
@@ -20,6 +21,7 @@ bool Set::contains(std::string_view name) const {
 
 bool Set::insert(std::string_view name, Recorder out) {
   if (!add(name)) return false;
+  if (Undo* undo = out.undo_for(*this)) undo->add([this, name = undo->keep(name)] { remove(name); });
   out.add(kAddMember).string(name);
   return true;
 }
@@ -27,6 +29,7 @@ bool Set::insert(std::string_view name, Recorder out) {
 bool Set::erase(std::string_view name, Recorder out) {
   if (!contains(name)) return false;
   out.add(kRemoveMember).string(name);
+  if (Undo* undo = out.undo_for(*this)) undo->add([this, name = undo->keep(name)] { add(name); });
   return remove(name);
 }
 

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "keyspace/scan_walk.h"
+#include "keyspace/undo.h"
 
 namespace quorate::keyspace {
 namespace {
@@ -40,10 +41,12 @@ SortedSet::Lookup SortedSet::look_up(std::string_view name) const {
 
 void SortedSet::put(const Lookup& lookup, double score, Recorder out) {
   record_score(out, lookup.name, score);
+  if (Undo* undo = out.undo_for(*this)) save(lookup.name, lookup.score, *undo);
   set(lookup, score);
 }
 
 bool SortedSet::erase(std::string_view name, Recorder out) {
+  if (Undo* undo = out.undo_for(*this)) save(name, score(name), *undo);
   if (!remove(name)) return false;
   out.add(kRemoveMember).string(name);
   return true;
@@ -51,10 +54,17 @@ bool SortedSet::erase(std::string_view name, Recorder out) {
 
 void SortedSet::erase_ranks(std::size_t first, std::size_t count, Recorder out) {
   for (; count > 0; --count) {
-    const std::string_view name = at(first).name();
+    const Iterator member = at(first);
+    const std::string_view name = member.name();
     out.add(kRemoveMember).string(name);
+    if (Undo* undo = out.undo_for(*this)) save(name, member.score(), *undo);
     large() ? static_cast<void>(remove(name)) : packed().erase(first);
   }
+}
+
+void SortedSet::save(std::string_view name, std::optional<double> score, Undo& undo) {
+  undo.add(
+      [this, name = undo.keep(name), score] { score ? set(look_up(name), *score) : void(remove(name)); });
 }
 
 std::pair<std::string_view, double> SortedSet::pick(Random& random) const {

@@ -148,6 +148,7 @@ class SortedSet final : public Object {
     if (!large()->order.built()) build_order();
     return large()->order;
   }
+  void save(std::string_view name, std::optional<double> score, Undo& undo);
   void build_order() const;
   ScoreTree* order_to_update();
   void set(const Lookup& lookup, double score);

@@ -1,5 +1,7 @@
 #include "keyspace/stream/stream.h"
 
+#include "base/check.h"
+
 namespace quorate::keyspace {
 namespace {
 
@@ -45,7 +47,9 @@ std::optional<std::int64_t> Stream::lag(const ConsumerGroup& group) const {
   if (history_.entries_added == 0) return 0;
   const bool counted = group.entries_read && countable_from(group.last_delivered);
   const auto read = counted ? group.entries_read : added_through(group.last_delivered);
-  return read ? std::optional<std::int64_t>(history_.entries_added - *read) : std::nullopt;
+  if (!read) return std::nullopt;
+  // XSETID can lower the count of entries below what a group has read.
+  return history_.entries_added - std::min(*read, history_.entries_added);
 }
 
 std::size_t Stream::bytes() const {
@@ -91,6 +95,12 @@ bool Stream::free_step(std::size_t& budget) {
     }
   }
   return groups_.empty() && entries_.dismantle(budget);
+}
+
+void Stream::save(std::string_view inverse, Undo& undo) {
+  undo.add([this, effects = undo.keep(inverse)] {
+    for (ByteReader in(effects); in.left() > 0;) QUORATE_CHECK(apply(in.fixed<EffectCode>(), in));
+  });
 }
 
 void Stream::perform(const Append& effect) {

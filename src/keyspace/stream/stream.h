@@ -10,6 +10,8 @@
 #include "keyspace/object.h"
 #include "keyspace/stream/entry_log.h"
 #include "keyspace/stream/stream_effects.h"
+#include "keyspace/stream/stream_inverse.h"
+#include "keyspace/undo.h"
 
 namespace quorate::keyspace {
 
@@ -55,6 +57,7 @@ class Stream final : public Object {
   template <typename Effect>
   void change(const Effect& effect, Recorder out) {
     stream_effects::record(out, effect);
+    if (Undo* undo = out.undo_for(*this)) save(inverse(*this, effect), *undo);
     perform(effect);
   }
 
@@ -76,6 +79,7 @@ class Stream final : public Object {
   bool free_step(std::size_t& budget) override;
 
  private:
+  void save(std::string_view inverse, Undo& undo);
   void perform(const stream_effects::Append& effect);
   void perform(const stream_effects::Restore& effect) { entries_.add(effect.entry); }
   void perform(const stream_effects::Erase& effect) { entries_.erase(effect.id); }

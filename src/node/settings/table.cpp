@@ -66,7 +66,8 @@ constexpr Setting kSettings[] = {
      "A subscriber with this much unread is closed.", kLive},
     {"idle-timeout", Time{&S::idle_timeout, 0ms}, "0",
      "Closes a client that is idle for this long and is neither blocked nor subscribed. 0 for never.", kLive},
-    {"script-time", Time{&S::script_time, 1ms}, "1s", "The longest that a script may run.", kLive},
+    {"script-time", Time{&S::script_time, 1ms}, "1s", "The most processor time that a script may use.",
+     kLive},
 
     {"cluster-secret-file", Text{&S::cluster_secret_file}, "",
      "A file with the secret that the cluster's nodes share. Or set `QUORATE_CLUSTER_SECRET`."},

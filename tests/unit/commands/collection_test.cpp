@@ -116,5 +116,27 @@ TEST_F(CollectionTest, AResultMayReplaceItsOwnInput) {
   EXPECT_EQ(run("smembers {k}s"), R"(["b", "c"])");
 }
 
+TEST_F(CommandTest, AGroupCannotHaveReadMoreEntriesThanWereAdded) {
+  for (int i = 1; i <= 8; ++i) run("xadd s " + std::to_string(i) + " f v");
+  run("xgroup create s g $ entriesread 100");
+  EXPECT_THAT(run("xinfo groups s"), ::testing::EndsWith(R"("entries-read", 8, "lag", 0]])"));
+  run("xgroup setid s g $ entriesread 100");
+  EXPECT_THAT(run("xinfo groups s"), ::testing::EndsWith(R"("entries-read", 8, "lag", 0]])"));
+  run("xtrim s maxlen 2");
+  run("xsetid s 8 entriesadded 2");
+  EXPECT_THAT(run("xinfo groups s"), ::testing::EndsWith(R"("lag", 0]])"));
+}
+
+TEST_F(CommandTest, ASampleThatCannotFitAReplyIsRefusedBeforeItIsDrawn) {
+  executor.options().max_reply_bytes = 1 << 20;
+  run("hset h f v");
+  run("sadd s m");
+  run("zadd z 1 m");
+  for (const char* line :
+       {"hrandfield h -2147483648", "srandmember s -160000", "zrandmember z -100000 withscores"})
+    EXPECT_THAT(run(line), ::testing::StartsWith("-ERR The reply would exceed")) << line;
+  EXPECT_EQ(reply_to({"srandmember", "s", "-140000"}).elements.size(), 140000);
+}
+
 }  // namespace
 }  // namespace quorate::commands

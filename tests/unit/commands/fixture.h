@@ -54,8 +54,8 @@ class CommandTest : public ::testing::Test, public Host {
 
   Instant clock() override { return Instant(1ms * elapsed_ms_) + (clock_drift_ += clock_step); }
   bool out_of_memory() override { return memory_full; }
-  bool is_open(Slot slot, bool /*write*/) override {
-    return db.served().contains(slot) && !stopped.contains(slot);
+  bool is_open(std::optional<Slot> slot, bool /*write*/) override {
+    return slot ? db.served().contains(*slot) && !stopped.contains(*slot) : stopped.empty();
   }
   void push(Session& session, std::string_view message) override;
   void broadcast(std::string_view channel, std::string_view message) override;

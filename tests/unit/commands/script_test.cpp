@@ -53,6 +53,8 @@ TEST_F(ScriptTest, WritesFormOneEntry) {
 TEST_F(ScriptTest, AScriptWithNoKeysMayUseOneOpenSlot) {
   EXPECT_EQ(run("eval \"return redis.call('incr', 'k')\" 0"), "1");
   stopped = SlotSet(key_slot("k"), key_slot("k"));
+  EXPECT_THAT(run("eval \"return redis.call('incr', 'k')\" 0"), StartsWith("-TRYAGAIN"));
+  serve(Tenure(1), SlotSet(0, 0));
   EXPECT_THAT(run("eval \"return redis.call('incr', 'k')\" 0"), HasSubstr("non local key"));
 }
 

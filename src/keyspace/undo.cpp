@@ -1,0 +1,85 @@
+#include "keyspace/undo.h"
+
+namespace quorate::keyspace {
+
+std::string_view Undo::keep(std::string_view bytes) {
+  char* const copy = static_cast<char*>(arena_.allocate(bytes.size() + 1, 1));
+  return {copy, copy_bytes(copy, bytes)};
+}
+
+void Undo::save(const Handle& handle) {
+  HashTable<Saved>& table = saved_[handle.slot == kLibrarySlot];
+  if (dropped_.contains(handle.slot) || table.locate(handle.key, handle.hash)) return;
+  Saved saved{.slot = handle.slot};
+  if (handle.item != nullptr) {
+    const std::string_view image = keep({reinterpret_cast<const char*>(handle.item), handle.item->size()});
+    saved.image = reinterpret_cast<const Item*>(image.data());
+  }
+  saved.name = saved.image != nullptr ? saved.image->key() : keep(handle.key);
+  table.insert(place(saved), handle.hash);
+}
+
+bool Undo::take(Object& object) {
+  if (arrived_.erase(&object) != 0) return false;
+  left_.push_back(&object);
+  return true;
+}
+
+bool Undo::take(Slot slot, SlotItems& items) {
+  if (dropped_.try_emplace(slot, std::move(items)).second) return true;
+  // Dropped again: all that it holds is new, and goes the usual way.
+  items.table.for_each([&](const Item* item) {
+    if (item->boxed()) arrived_.erase(&item->object());
+  });
+  return false;
+}
+
+void Undo::commit() {
+  store_.undo_ = nullptr;
+  for (Object* object : left_) store_.discard(*object);
+  for (auto& [slot, items] : dropped_) store_.dead_tables_.push_back(std::move(items.table));
+  close();
+}
+
+// Items go back after their objects, because a table's marks follow the deadlines inside those.
+void Undo::roll_back() {
+  for (std::size_t step = steps_.size(); step-- > 0;) steps_[step].run(steps_[step].self);
+  // With none known to be new, no object is freed until all the items are back.
+  const auto arrived = std::exchange(arrived_, {});
+  for (auto& [slot, items] : dropped_) restore(slot, items);
+  dropped_.clear();
+  for (const HashTable<Saved>& table : saved_) table.for_each([&](const Saved* saved) { restore(*saved); });
+  store_.undo_ = nullptr;
+  for (const Object* object : arrived) store_.discard(const_cast<Object&>(*object));
+  close();
+}
+
+// Open snapshots have been told that values left, and the stream will not say where they went.
+void Undo::restore(const Saved& saved) {
+  Handle handle = store_.locate(saved.slot, saved.key());
+  if (saved.image == nullptr) return store_.erase(handle);
+  store_.put(handle, saved.image->shape(), saved.image->payload().data());
+  store_.announce_restored(saved.slot, saved.key());
+}
+
+void Undo::restore(Slot slot, SlotItems& items) {
+  store_.slot(slot).table.drain(Item::destroy);
+  store_.slot(slot) = std::move(items);
+  if (store_.observers_.empty()) return;
+  store_.slot(slot).table.for_each([&](const Item* item) {
+    if (item->boxed()) store_.announce_restored(slot, item->key());
+  });
+}
+
+void Undo::close() {
+  constexpr std::size_t kMaxKeptSteps = 4096;
+  for (HashTable<Saved>& table : saved_) table.drain([](const Saved*) {});
+  steps_.clear();
+  if (steps_.capacity() > kMaxKeptSteps) steps_.shrink_to_fit();
+  if (!arrived_.empty()) arrived_.clear();
+  left_.clear();
+  dropped_.clear();
+  arena_.release();
+}
+
+}  // namespace quorate::keyspace

@@ -1,0 +1,83 @@
+// Takes back a request's changes, in the turn that made them. While the log is open it keeps an image of each
+// item as it was before its first change, the objects and tables that have left the store, and for each
+// change inside an object a step that reverses it. So its cost follows the changes, not the values' sizes.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <array>
+#include <map>
+#include <memory_resource>
+#include <vector>
+
+#include "keyspace/store.h"
+
+namespace quorate::keyspace {
+
+// Thrown by an attempt to record an effect past the open log's limit. The request must then be rolled back.
+struct TooManyEffects {};
+
+class Undo {
+ public:
+  explicit Undo(Store& store) : store_(store) {}
+
+  bool is_open() const { return store_.undo_ != nullptr; }
+  void open() { store_.undo_ = this; }
+  // Each of these two closes it.
+  void commit();
+  void roll_back();
+
+  // For values. Changes to an object that was made since open() need no steps.
+  bool covers(const Object& object) const { return !arrived_.contains(&object); }
+  // A copy that lasts until the log closes.
+  std::string_view keep(std::string_view bytes);
+  // Add a step right beside the change that it reverses, with no effect recorded between the two.
+  template <typename Reverse>
+  void add(Reverse reverse) {
+    static_assert(std::is_trivially_destructible_v<Reverse>);
+    steps_.push_back({[](void* self) { (*static_cast<Reverse*>(self))(); }, place(std::move(reverse))});
+  }
+
+  // For the store. Call the first before any change to a key's item.
+  void save(const Handle& handle);
+  void note_arrival(const Object& object) { arrived_.insert(&object); }
+  // Each returns whether the log has taken it, in which case it must not be freed.
+  bool take(Object& object);
+  bool take(Slot slot, SlotItems& items);
+
+ private:
+  struct Step {
+    void (*run)(void* self);
+    void* self;
+  };
+  struct alignas(16) Saved {
+    std::string_view key() const { return name; }
+    std::string_view name;
+    const Item* image;  // Null if the key was absent.
+    Slot slot;
+  };
+
+  template <typename T>
+  T* place(T value) {
+    return new (arena_.allocate(sizeof(T), alignof(T))) T(std::move(value));
+  }
+  void restore(const Saved& saved);
+  void restore(Slot slot, SlotItems& items);
+  void close();
+
+  Store& store_;
+  std::vector<char> first_block_ = std::vector<char>(16 << 10);
+  std::pmr::monotonic_buffer_resource arena_{first_block_.data(), first_block_.size()};
+  std::vector<Step> steps_;
+  std::array<HashTable<Saved>, 2> saved_;  // Only a key of the library slot can have another key's name.
+  absl::flat_hash_set<const Object*> arrived_;
+  std::vector<Object*> left_;
+  std::map<Slot, SlotItems> dropped_;
+};
+
+inline Undo* Recorder::undo_for(const Object& object) const {
+  Undo* const undo = writer_->undo();
+  return undo != nullptr && undo->covers(object) ? undo : nullptr;
+}
+
+}  // namespace quorate::keyspace
