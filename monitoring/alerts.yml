@@ -14,6 +14,14 @@ groups:
         annotations:
           summary: "{{ $value }} shards of {{ $labels.job }} take no writes"
 
+      # The other alerts of this group need a node that answers.
+      - alert: QuorateClusterDown
+        expr: max by (job) (up{job=~"quorate.*"}) == 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "No node of {{ $labels.job }} answers"
+
       - alert: QuorateVotersScarce
         expr: sum by (job) (quorate_roll_seated) <= max by (job) (quorate_roll_seats > 0) / 2
         for: 1m
@@ -48,6 +56,13 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} does not answer"
+
+      - alert: QuorateNodeProblem
+        expr: quorate_problem == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has a problem of the kind {{ $labels.kind }}"
 
       - alert: QuorateDiskFailing
         expr: |

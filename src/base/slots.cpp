@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <array>
 #include <iterator>
+#include <stdexcept>
+
+#include "base/numbers.h"
 
 namespace quorate {
 namespace {
@@ -108,6 +111,23 @@ SlotSet operator-(const SlotSet& left, const SlotSet& right) {
     if (first <= range.last) rest.ranges_.push_back({first, range.last});
   }
   return rest;
+}
+
+SlotSet parse_slots(std::string_view text) {
+  SlotSet slots;
+  for (std::string_view rest = text; !rest.empty();) {
+    const std::string_view range = rest.substr(0, rest.find(','));
+    rest.remove_prefix(std::min(rest.size(), range.size() + 1));
+    const std::size_t dash = range.find('-');
+    const auto first = parse_decimal<Slot>(range.substr(0, dash));
+    const auto last = dash == range.npos ? first : parse_decimal<Slot>(range.substr(dash + 1));
+    if (!first || !last || *first > *last || *last >= kSlotCount) {
+      throw std::invalid_argument("expected slots from 0 to 16383, as in 0-99,200, not '" +
+                                  std::string(text.substr(0, 60)) + "'");
+    }
+    slots = slots | SlotSet(*first, *last);
+  }
+  return slots;
 }
 
 }  // namespace quorate

@@ -58,4 +58,7 @@ class SlotSet {
   std::vector<SlotRange> ranges_;
 };
 
+// The reverse of SlotSet::text(). Throws std::invalid_argument.
+SlotSet parse_slots(std::string_view text);
+
 }  // namespace quorate

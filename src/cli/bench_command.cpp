@@ -58,14 +58,14 @@ const bench::Options& complete(const Arguments& arguments, BenchArguments& given
 int run_bench(const Arguments& arguments, BenchArguments& given) {
   const bench::Options& options = complete(arguments, given);
   reserve_descriptors();
-  std::ofstream file;
-  if (!given.report.empty()) file.open(given.report);
-  if (!file) throw std::system_error(errno, std::generic_category(), "writing " + given.report);
+  // An earlier report stays until there is a new one.
+  if (!given.report.empty() && !std::ofstream(given.report, std::ios::app))
+    throw std::system_error(errno, std::generic_category(), "writing " + given.report);
 
   const bench::Result result = bench::run(options);
   const tools::Json report = bench::make_report(options, result);
   fmt::print("{}", given.json ? report.dump() + '\n' : bench::summarize(report));
-  if (file.is_open() && !(file << report << std::endl))
+  if (!given.report.empty() && !(std::ofstream(given.report) << report << std::endl))
     throw std::runtime_error("cannot write " + given.report);
   if (result.wrong() != 0) throw std::runtime_error(fmt::format("{} answers were wrong", result.wrong()));
   return 0;

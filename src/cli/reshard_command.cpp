@@ -2,12 +2,13 @@
 #include <fmt/core.h>
 
 #include <numeric>
+#include <ranges>
 #include <thread>
 
 #include "cli/target.h"
 #include "os/clock.h"
+#include "tools/admin/reshard_sizes.h"
 #include "tools/admin/table.h"
-#include "tools/admin/weights.h"
 
 namespace quorate::cli {
 namespace {
@@ -26,12 +27,13 @@ struct Options {
   bool plan_only = false;
 };
 
-tools::Weights weigh(const Options& options, const client::Access& access) {
+tools::Weights weigh_load(const Options& options, const client::Access& access) {
   client::Client client = options.target.connect();
-  const client::SlotMap map = client::SlotMap::fetch(client);
-  fmt::print("Measuring each slot's {}\n", options.by);
-  tools::Weights weights =
-      options.by == "data" ? tools::weigh_data(map, access) : tools::weigh_load(map, access, kLoadWindow);
+  fmt::print("Measuring each slot's load\n");
+  return tools::weigh_load(client::SlotMap::fetch(client), access, kLoadWindow);
+}
+
+tools::Weights spread(tools::Weights weights) {
   // Unused slots get a weight too, so that they are spread, but together a hundredth of the whole at most.
   const std::uint64_t total = std::reduce(weights.begin(), weights.end());
   const std::uint64_t scale = 100 * kSlotCount / (total + 1) + 1;
@@ -39,20 +41,43 @@ tools::Weights weigh(const Options& options, const client::Access& access) {
   return weights;
 }
 
-void show_plan(const Json& plan, std::size_t shards_now) {
+void show_plan(const Json& plan, std::size_t shards_now, const tools::ReshardSizes& sizes) {
   fmt::print("From {} shards to {}: {} slots move.\n", shards_now, shown(plan.at("shards")),
              shown(plan.at("slots_moved")));
   if (!plan.at("form").empty()) fmt::print("Spares form the shards {}.\n", plan.at("form").dump());
   if (!plan.at("retire").empty())
     fmt::print("The shards {} are emptied, and their nodes become spares.\n", plan.at("retire").dump());
   const Json& moves = plan.at("moves");
-  std::vector<tools::Row> rows{{"", "FROM", "TO", "SLOTS"}};
+  std::vector<tools::Row> rows{{"", "FROM", "TO", "SLOTS", "DATA"}};
   for (std::size_t index = 0; index < std::min(moves.size(), kMovesShown); ++index) {
     const Json& move = moves[index];
-    rows.push_back({"", shown(move.at("from")), shown(move.at("to")), tools::shown_slots(move.at("slots"))});
+    rows.push_back({"", shown(move.at("from")), shown(move.at("to")), tools::shown_slots(move.at("slots")),
+                    tools::shown_bytes(sizes.bytes_of(move))});
   }
   fmt::print("{}", tools::table(rows));
   if (moves.size() > kMovesShown) fmt::print("  and {} more moves\n", moves.size() - kMovesShown);
+}
+
+// Lists the shards that will be fullest, and throws if one would be too full.
+void check_sizes(const Json& plan, const tools::ReshardSizes& sizes) {
+  const auto by_shard = sizes.outcomes(plan);
+  std::vector<std::pair<unsigned, tools::ReshardSizes::Outcome>> outcomes(by_shard.begin(), by_shard.end());
+  std::ranges::stable_sort(outcomes, {}, [](const auto& each) {
+    return std::pair(each.second.fits(), ~(each.second.now + each.second.gained - each.second.lost));
+  });
+  std::vector<tools::Row> rows{{"", "SHARD", "DATA NOW", "AFTER", "MAXMEMORY"}};
+  for (const auto& [shard, outcome] : outcomes | std::views::take(kMovesShown)) {
+    rows.push_back({"", std::to_string(shard), tools::shown_bytes(outcome.now),
+                    tools::shown_bytes(outcome.now + outcome.gained - outcome.lost),
+                    tools::shown_limit(outcome.maxmemory), outcome.fits() ? "" : "<- does not fit"});
+  }
+  fmt::print("{}", tools::table(rows));
+  if (outcomes.size() > kMovesShown) fmt::print("  and {} smaller shards\n", outcomes.size() - kMovesShown);
+  if (outcomes.empty() || outcomes.front().second.fits()) return;
+  throw std::runtime_error(fmt::format(
+      "the data does not fit: shard {} would pass {}% of its maxmemory. Nothing was changed. Raise "
+      "maxmemory, choose more shards, or try --by data",
+      outcomes.front().first, tools::kPlannedPercent));
 }
 
 // Another node may not have heard of the reshard yet, so its silence alone does not mean the end.
@@ -84,13 +109,17 @@ int reshard(const Options& options) {
   }
 
   Json request{{"shards", options.shards != 0 ? options.shards : shards_now}};
-  if (options.by != "count") request["weights"] = weigh(options, session.access());
+  const tools::ReshardSizes sizes(session);
+  if (options.by != "count")
+    request["weights"] =
+        spread(options.by == "data" ? sizes.weights() : weigh_load(options, session.access()));
   const Json plan = session.ask("RESHARD", request);
   if (plan.at("moves").empty() && plan.at("shards") == shards_now) {
     fmt::print("The {} shards are already even.\n", shards_now);
     return 0;
   }
-  show_plan(plan, shards_now);
+  show_plan(plan, shards_now, sizes);
+  check_sizes(plan, sizes);
   if (options.plan_only) return 0;
   confirm("The servers carry this out under load, even if this command is stopped.", options.yes);
   request["confirm"] = true;

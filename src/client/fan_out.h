@@ -9,9 +9,10 @@
 
 namespace quorate::client {
 
-// Calls `task` with each index below `count`, on up to 64 threads. Once one throws, no more are begun, and
+// Calls `task` with each index below `count`, on several threads. Once one throws, no more are begun, and
 // that exception escapes when the others have ended.
-inline void fan_out(std::size_t count, const std::function<void(std::size_t)>& task) {
+inline void fan_out(std::size_t count, const std::function<void(std::size_t)>& task,
+                    std::size_t max_threads = 64) {
   std::atomic<std::size_t> next = 0;
   const auto work = [&] {
     try {
@@ -21,7 +22,7 @@ inline void fan_out(std::size_t count, const std::function<void(std::size_t)>& t
       throw;
     }
   };
-  std::vector<std::future<void>> threads(std::min<std::size_t>(count, 64));
+  std::vector<std::future<void>> threads(std::min(count, max_threads));
   for (std::future<void>& thread : threads) thread = std::async(std::launch::async, work);
   for (std::future<void>& thread : threads) thread.get();
 }

@@ -216,6 +216,7 @@ Instant Server::housekeep(Instant now) {
   const auto [then, commands] = std::exchange(last_rate_sample_, {now, stats.commands});
   if (now > then && stats.commands >= commands)
     stats.commands_per_second = (stats.commands - commands) * 1'000'000 / (now - then).count();
+  checkup_.run(*this, now);
   peak_memory = std::max(peak_memory, keyspace::Keyspace::used_bytes());
   if (!heap_keeper_ && peak_memory > kHeapWorthKeeping)
     heap_keeper_ = start_heap_keeper(loop_.socket_holders());

@@ -9,9 +9,11 @@
 #include "keyspace/keyspace.h"
 #include "net/tls.h"
 #include "node/bus/bus.h"
+#include "node/checkup.h"
 #include "node/clients/dispatcher.h"
 #include "node/commands/topology.h"
 #include "node/gateways.h"
+#include "node/health.h"
 #include "node/http/site.h"
 #include "node/links/broadcaster.h"
 #include "node/service_manager.h"
@@ -57,6 +59,7 @@ class Server final : public commands::Host, replication::Host, LinkUser {
   const Instant started_at;
   const std::uint64_t run_id;
   Stats stats;
+  Health health;
   std::size_t peak_memory = 0;
   // Shared by connections that restore a backup. A later entry may lift a deadline, so no key expires
   // meanwhile.
@@ -125,6 +128,7 @@ class Server final : public commands::Host, replication::Host, LinkUser {
   std::map<cluster::RequestId, std::function<void(cluster::Answer)>> awaited_;
   cluster::RequestId last_request_ = 0;
   http::Site site_{*this};
+  Checkup checkup_;
   std::pair<Epoch, bool> followed_view_;  // Its epoch, and whether this node leads.
   Instant next_expiry_{};
   Instant next_session_sweep_{};

@@ -11,8 +11,8 @@ void sync_names_above(const std::filesystem::path& folder) {
   }
 }
 
-PosixFileSystem::PosixFileSystem(std::filesystem::path folder)
-    : folder_(std::move(folder)), fd_(open_file(folder_, O_RDONLY | O_DIRECTORY)) {}
+PosixFileSystem::PosixFileSystem(std::filesystem::path folder, Mode mode)
+    : folder_(std::move(folder)), mode_(mode), fd_(open_file(folder_, O_RDONLY | O_DIRECTORY)) {}
 
 std::vector<std::string> PosixFileSystem::list() {
   std::vector<std::string> names;
@@ -22,7 +22,7 @@ std::vector<std::string> PosixFileSystem::list() {
 }
 
 std::unique_ptr<File> PosixFileSystem::open(const std::string& name) {
-  return adopt_file(open_file(folder_ / name, O_RDWR), folder_ / name);
+  return adopt_file(open_file(folder_ / name, mode_ == Mode::kReadOnly ? O_RDONLY : O_RDWR), folder_ / name);
 }
 
 std::unique_ptr<File> PosixFileSystem::create(const std::string& name) {

@@ -10,7 +10,9 @@ namespace quorate::storage {
 
 class PosixFileSystem final : public FileSystem {
  public:
-  explicit PosixFileSystem(std::filesystem::path folder);
+  enum class Mode { kReadWrite, kReadOnly };  // For open().
+
+  explicit PosixFileSystem(std::filesystem::path folder, Mode mode = Mode::kReadWrite);
 
   std::vector<std::string> list() override;
   std::unique_ptr<File> open(const std::string& name) override;
@@ -21,6 +23,7 @@ class PosixFileSystem final : public FileSystem {
 
  private:
   const std::filesystem::path folder_;
+  const Mode mode_;
   const os::Fd fd_;
 };
 

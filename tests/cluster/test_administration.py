@@ -1,6 +1,7 @@
 """quorate status, events, drain, forget, recover and reshard."""
 
 import json
+import re
 
 import pytest
 from harness import Error, quorate, wait_until
@@ -119,6 +120,21 @@ def test_reshard_grows_and_shrinks_under_load(make_cluster, load):
     assert traffic.finish()["errors"] == 0
     cluster.wait_healthy()
     cluster.wait_identical()
+
+
+def test_reshard_shows_sizes_and_refuses_what_cannot_fit(make_cluster):
+    cluster = make_cluster(shards=2, replicas=0, maxmemory="10mb")
+    for shard in range(2):
+        for number in range(60):
+            assert cluster.call("SET", cluster.key(shard, number), "x" * 100_000) == "OK"
+    refused = quorate("reshard", cluster.address, "--shards", 1, "--yes", check=False)
+    assert refused.returncode == 1 and "does not fit" in refused.stderr
+    assert re.search(r"0 +[67]\.\d MB +1[234]\.\d MB +10\.5 MB", refused.stdout), refused.stdout
+    assert len(cluster.status()["shards"]) == 2 and cluster.status()["reshard"] is None
+
+    cluster.primary(0).call("CONFIG", "SET", "maxmemory", "16mb")
+    quorate("reshard", cluster.address, "--shards", 1, "--yes")
+    assert cluster.call("SET", "key", "fits") == "OK"
 
 
 @pytest.mark.parametrize("by", ["data", "load"])

@@ -4,7 +4,7 @@ import subprocess
 import threading
 
 import pytest
-from harness import QUORATE, quorate
+from harness import QUORATE, key_in, quorate
 
 
 def fill(cluster):
@@ -84,6 +84,90 @@ def test_a_backup_outlasts_a_failover_and_shows_its_progress(make_cluster, folde
     target = make_cluster(shards=1, replicas=0)
     target.run("restore", target.address, folder / "backup")
     assert [target.call(*read) for read in reads] == [source.call(*read) for read in reads]
+
+
+def library(name, *functions):
+    return f"#!lua name={name}\n" + "".join(
+        f"redis.register_function('{function}', function() return '{name}' end)\n" for function in functions
+    )
+
+
+def functions(node):
+    return {(entry[1], function[1]) for entry in node.call("FUNCTION", "LIST") for function in entry[5]}
+
+
+def test_restoring_one_shard_or_some_slots_touches_nothing_else(make_cluster, folder):
+    cluster, backup = make_cluster(shards=3, replicas=0), folder / "backup"
+    keys = [key_in([[slot, slot]]) for slot in (0, 100, 6000, 12000)]
+
+    def set_all(value):
+        for key in keys:
+            assert cluster.call("SET", key, value) == "OK"
+        for node in cluster.nodes:
+            assert node.call("FUNCTION", "LOAD", library(value, value))
+
+    set_all("old")
+    cluster.run("backup", cluster.address, backup)
+    set_all("new")
+    cluster.call("SET", keys[2] + "-later", 1)
+
+    cluster.run("restore", cluster.address, backup, "--shard", 1, "--replace", "--yes")
+    assert [cluster.call("GET", key) for key in keys] == ["new", "new", "old", "new"]
+    assert cluster.call("EXISTS", keys[2] + "-later") == 0
+    assert [len(functions(cluster.primary(shard))) for shard in range(3)] == [2, 1, 2]
+
+    cluster.run("restore", cluster.address, backup, "--slots", "50-150", "--replace", "--yes")
+    assert [cluster.call("GET", key) for key in keys] == ["new", "old", "old", "new"]
+    assert len(functions(cluster.primary(0))) == 2
+    for wrong in (["--shard", 9], ["--slots", "9-1"], ["--slots", "16384"], ["--slots", ""]):
+        assert cluster.run(
+            "restore", cluster.address, backup, *wrong, "--replace", "--yes", check=False
+        ).returncode
+    assert cluster.call("GET", keys[0]) == "new"
+
+
+def test_each_shard_gets_back_its_own_libraries_from_a_read_only_folder(make_cluster, folder, with_mount):
+    cluster, backup = make_cluster(shards=2, replicas=0), folder / "backup"
+    first, second = cluster.primary(0), cluster.primary(1)
+    first.call("FUNCTION", "LOAD", library("fares", "hold", "refund"))
+    second.call("FUNCTION", "LOAD", library("fares", "hold"))
+    saved = [functions(first), functions(second)]
+    cluster.run("backup", cluster.address, backup)
+    first.call("FUNCTION", "LOAD", library("later", "surge"))
+
+    assert "--replace" in cluster.run("restore", cluster.address, backup, check=False).stderr
+    read_only = with_mount(f"--bind -o ro {backup} {backup}")
+    subprocess.run(
+        [*read_only, QUORATE, "restore", cluster.address, backup, "--replace", "--yes"], check=True
+    )
+    assert [functions(first), functions(second)] == saved
+
+
+def test_a_restore_that_cannot_succeed_deletes_nothing(make_cluster, folder):
+    cluster, backup = make_cluster(shards=2, replicas=0), folder / "backup"
+    first, second = cluster.primary(0), cluster.primary(1)
+    with second.connect() as connection:
+        connection.pipeline(("SET", key, "x" * 100) for key in many(cluster.key(1), 50_000))
+    needed = int(second.info()["used_memory"])
+    cluster.run("backup", cluster.address, backup)
+    first.call("SET", cluster.key(0), "later")
+
+    second.call("CONFIG", "SET", "maxmemory", needed)
+    refused = cluster.run("restore", cluster.address, backup, "--replace", "--yes", check=False)
+    assert "does not fit" in refused.stderr and f"{needed / 1e6:.1f} MB" in refused.stdout
+    assert (first.call("DBSIZE"), second.call("DBSIZE")) == (1, 50_000)
+
+    # A cluster that is full of other keys has room once they are gone.
+    second.call("CONFIG", "SET", "maxmemory", int(needed * 1.2))
+    with second.connect() as connection:
+        replies = connection.pipeline(("SET", key, "y" * 100) for key in many(cluster.key(1, "more"), 20_000))
+    assert replies[-1].code == "OOM"
+    cluster.run("restore", cluster.address, backup, "--replace", "--yes")
+    assert (first.call("DBSIZE"), second.call("DBSIZE")) == (0, 50_000)
+
+
+def many(prefix, count):
+    return (f"{prefix}{number}" for number in range(count))
 
 
 def test_refuses_to_harm(make_cluster, folder):

@@ -165,6 +165,10 @@ CASES = {
         {f'shards{{state="down",instance="{n}"}}': f"{9 * (n == 0)}x60" for n in range(3)},
         {'shards{state="down",instance="1"}': "1x60"},
     ),
+    "ClusterDown": (
+        {'up{instance="0"}': "1x58 0 0", 'up{instance="1"}': "1x60"},
+        {'up{instance="1"}': "1x58 0 0"},
+    ),
     "VotersScarce": (
         {"roll_seats": "3x60", 'roll_seated{instance="0"}': "1x60", 'roll_seated{instance="1"}': "1x60"},
         {'roll_seated{instance="1"}': "0x60"},
@@ -172,7 +176,8 @@ CASES = {
     "ShardsShort": ({'shards{state="short"}': "0x55 9x5"}, {'shards{state="short"}': "1x60"}),
     "FailsRecurring": ({"fails_declared_total": "0x40 75x20"}, {"fails_declared_total": "0+1x60"}),
     "WritesInDoubt": ({"requests_in_doubt_total": "5x60"}, {"requests_in_doubt_total": "0x57 1x3"}),
-    "NodeDown": ({"up": "1x59 0"}, {"up": "0x60"}),
+    "NodeDown": ({"up": "1x59 0", 'up{instance="1"}': "1x60"}, {"up": "0x60"}),
+    "NodeProblem": ({'problem{kind="clients"}': "_x60 1"}, {'problem{kind="clients"}': "1x60"}),
     "DiskFailing": (
         {"disk_failing": "0x60", 'snapshots_total{outcome="failed"}': "1x60"},
         {'snapshots_total{outcome="failed"}': "0+1x60"},

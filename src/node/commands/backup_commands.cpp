@@ -11,6 +11,8 @@ using namespace commands;  // NOLINT(google-build-using-namespace)
 using Step = replication::Export::Step;
 
 constexpr std::size_t kLargestImport = 600 << 20;
+// A full node takes entries that hold only this, which empties a slot.
+constexpr std::string_view kDropEffect("\x01\0", 2);
 
 template <Access kAccess>
 void needs(Executor&, const Session&, Args, Need& need) {
@@ -37,13 +39,21 @@ void import_entries(Call& call) {
   Server& server = server_of(call);
   const std::string_view entries = call[2];
   if (entries.size() > kLargestImport) return call.fail("ERR Too many entries at once");
-  if (server.out_of_memory()) return call.fail("OOM command not allowed when used memory > 'maxmemory'.");
   std::string_view rest = entries;
+  std::vector<Slot> dropped;
+  bool only_drops = true;
   while (const std::optional<Entry> entry = take_entry(rest)) {
     if (entry->slot != kLibrarySlot && !server.replica.view()->slots.contains(entry->slot)) {
       return call.fail("ERR An entry is for a slot that this node does not serve");
     }
+    only_drops &= entry->effects == kDropEffect && entry->slot != kLibrarySlot;
+    if (only_drops) dropped.push_back(entry->slot);
   }
+  if (only_drops && rest.empty()) {
+    for (const Slot slot : dropped) call.db.flush_slot(slot);
+    return call.reply.ok();
+  }
+  if (server.out_of_memory()) return call.fail("OOM command not allowed when used memory > 'maxmemory'.");
   // A trial on an empty keyspace first, since entries cannot be taken back.
   if (!rest.empty() || !keyspace::Keyspace().apply(entries))
     return call.fail("ERR The entries are malformed");

@@ -74,6 +74,8 @@ void add_process(Exposition& out, const Server& server) {
                   label("cluster_id", fmt::format("{:016x}", routing.cluster.value)),
                   label("rack", self.rack), label("host", self.host), label("version", server.version)),
       1);
+  out.family("problem", "1 for each kind of problem that this node has. Its log says more.");
+  for (const auto& [kind, problem] : server.health.problems()) out.sample(label("kind", kind), 1);
   out.add("uptime_seconds", "Time since the process started.", seconds(os::now() - server.started_at));
   rusage usage{};
   ::getrusage(RUSAGE_SELF, &usage);

@@ -10,8 +10,6 @@ namespace quorate::tools {
 
 using Weights = std::vector<std::uint64_t>;  // By slot.
 
-// Bytes, estimated from each slot's count of keys and the size of a few of them.
-Weights weigh_data(const client::SlotMap& map, const client::Access& access);
 // The commands that each slot gets during `window`.
 Weights weigh_load(const client::SlotMap& map, const client::Access& access, Duration window);
 

@@ -4,12 +4,16 @@
 
 #include <algorithm>
 
+#include "client/fan_out.h"
 #include "client/retry.h"
-#include "tools/backup/archive.h"
+#include "storage/archive.h"
 #include "tools/backup/shards.h"
 
 namespace quorate::tools {
 namespace {
+
+using storage::ArchivePart;
+using storage::PartWriter;
 
 constexpr int kRequestsInFlight = 4;
 // A shard that fails over is saved again from its start, a few times at most.
@@ -44,7 +48,7 @@ ArchivePart save_shard(const BackupJob& job, std::vector<Address> nodes, ShardSl
   bool done = client::retry_until(os::now() + kFailoverPatience, begin, 200ms);
   for (int i = 1; i < kRequestsInFlight; ++i) client->queue(kExport);
   while (!done) done = save(client->demand(kExport), shard, writer, progress);
-  return writer.finish(shard.slots.text());
+  return writer.finish(shard.slots);
 }
 
 }  // namespace
@@ -58,7 +62,7 @@ void back_up(const BackupJob& job, BackupProgress& progress) {
   }
   progress.shards = shards.size();
   std::vector<ArchivePart> parts(shards.size());
-  run_in_parallel(shards.size(), job.parallel, [&](std::size_t index) {
+  const auto save_part = [&](std::size_t index) {
     for (int tries = 1; parts[index].file.empty(); ++tries) {
       try {
         parts[index] =
@@ -70,8 +74,9 @@ void back_up(const BackupJob& job, BackupProgress& progress) {
       }
     }
     ++progress.shards_done;
-  });
-  write_manifest(job.folder, parts);
+  };
+  client::fan_out(shards.size(), save_part, job.parallel);
+  storage::write_manifest(job.folder, parts);
 }
 
 }  // namespace quorate::tools

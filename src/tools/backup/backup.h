@@ -1,4 +1,4 @@
-// Copying a running cluster's data to a folder, and from there into a cluster of any size.
+// Copying a running cluster's data to a folder.
 #pragma once
 
 #include <atomic>
@@ -24,7 +24,5 @@ struct BackupJob {
 
 // Each shard is saved as of one confirmed position. The folder must be new or empty.
 void back_up(const BackupJob& job, BackupProgress& progress);
-// Checks every file first. The cluster must hold no keys, unless `replace` is set, which deletes them.
-void restore(const BackupJob& job, bool replace, BackupProgress& progress);
 
 }  // namespace quorate::tools

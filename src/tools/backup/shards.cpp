@@ -1,7 +1,6 @@
 #include "tools/backup/shards.h"
 
 #include <algorithm>
-#include <future>
 
 #include "client/slot_map.h"
 
@@ -36,22 +35,6 @@ std::vector<ShardSlots> fetch_shards(std::vector<Address>& nodes, const client::
     shard->slots = shard->slots | SlotSet(range.slots.first, range.slots.last);
   }
   return shards;
-}
-
-void run_in_parallel(std::size_t count, unsigned threads, const std::function<void(std::size_t)>& work) {
-  std::atomic<std::size_t> next = 0;
-  std::vector<std::future<void>> workers(std::min<std::size_t>(threads, count));
-  for (std::future<void>& worker : workers) {
-    worker = std::async(std::launch::async, [&] {
-      try {
-        for (std::size_t index = next++; index < count; index = next++) work(index);
-      } catch (...) {
-        next = count;
-        throw;
-      }
-    });
-  }
-  for (std::future<void>& worker : workers) worker.get();
 }
 
 }  // namespace quorate::tools

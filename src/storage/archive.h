@@ -4,15 +4,18 @@
 #include <filesystem>
 #include <functional>
 
+#include "base/slots.h"
 #include "storage/posix_file_system.h"
 
-namespace quorate::tools {
+namespace quorate::storage {
 
 struct ArchivePart {
   std::string file;
-  std::string slots;
+  SlotSet slots;
   std::uint64_t bytes = 0;  // Of entries.
 };
+
+inline const std::string kManifestName = "manifest.json";
 
 // Writes one shard's file. Each thread has its own.
 class PartWriter {
@@ -20,12 +23,12 @@ class PartWriter {
   PartWriter(const std::filesystem::path& folder, std::string name);
 
   void add(std::string_view entries);
-  ArchivePart finish(std::string slots);
+  ArchivePart finish(SlotSet slots);
 
  private:
   void write_block(std::string_view payload);
 
-  std::unique_ptr<storage::File> file_;
+  std::unique_ptr<File> file_;
   ArchivePart part_;
   std::uint64_t blocks_ = 0;
   std::uint64_t size_ = 0;
@@ -37,4 +40,4 @@ void read_part(const std::filesystem::path& folder, const ArchivePart& part,
 void write_manifest(const std::filesystem::path& folder, const std::vector<ArchivePart>& parts);
 std::vector<ArchivePart> read_manifest(const std::filesystem::path& folder);
 
-}  // namespace quorate::tools
+}  // namespace quorate::storage

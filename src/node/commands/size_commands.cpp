@@ -1,0 +1,68 @@
+// QUORATE SIZES, from which restore, reshard and migrate work out whether data will fit.
+#include <nlohmann/json.hpp>
+
+#include "keyspace/slot_size.h"
+#include "node/commands/families.h"
+
+namespace quorate::node {
+namespace {
+
+using namespace commands;  // NOLINT(google-build-using-namespace)
+
+constexpr Duration kStep = 500us;
+
+class Survey {
+ public:
+  explicit Survey(Server& server) : server_(&server) {}
+
+  std::optional<Instant> operator()(resp::Writer& reply, Instant) {
+    const keyspace::Keyspace& data = server_->data;
+    for (const Instant pause_at = os::now() + kStep; next_ < kSlotCount; ++next_) {
+      if (data.count(next_) == 0) continue;
+      if (os::now() > pause_at) return pause_at;
+      slots_.push_back({next_, data.count(next_), keyspace::estimate_slot_bytes(data, next_)});
+      estimated_ += slots_.back().bytes;
+    }
+    reply.bulk(answer().dump());
+    return std::nullopt;
+  }
+
+ private:
+  struct Size {
+    Slot slot;
+    std::uint64_t keys;
+    std::uint64_t bytes;
+  };
+
+  // The estimates are scaled to add up to the memory in use, unless some of that is about to be freed.
+  nlohmann::json answer() const {
+    const bool scaled = estimated_ != 0 && !server_->data.store().has_garbage();
+    const double scale =
+        scaled ? static_cast<double>(keyspace::Keyspace::used_bytes()) / static_cast<double>(estimated_) : 1;
+    nlohmann::json slots = nlohmann::json::array();
+    for (const auto [slot, keys, bytes] : slots_)
+      slots.push_back({slot, keys, static_cast<std::uint64_t>(static_cast<double>(bytes) * scale)});
+    return {{"maxmemory", server_->settings.maxmemory}, {"slots", std::move(slots)}};
+  }
+
+  Server* server_;
+  Slot next_ = 0;
+  std::vector<Size> slots_;
+  std::uint64_t estimated_ = 0;
+};
+
+void sizes(Call& call) {
+  if (!call.may_block) return call.fail("ERR This command must be sent by itself");
+  answer_when(call, Survey(server_of(call)));
+}
+
+constexpr Command kCommands[] = {
+    {"quorate|sizes", 2, kNoMulti | kNoScript | kDangerous, Group::kCluster, kNoKeys, sizes, "",
+     "Returns maxmemory, and the keys and memory of each slot on this node."},
+};
+
+}  // namespace
+
+Family size_commands() { return kCommands; }
+
+}  // namespace quorate::node

@@ -1,0 +1,59 @@
+#include "tools/admin/reshard_sizes.h"
+
+#include <mutex>
+
+#include "client/fan_out.h"
+
+namespace quorate::tools {
+
+ReshardSizes::ReshardSizes(const Session& session) {
+  const Json& nodes = session.status().at("nodes");
+  std::mutex mutex;
+  client::fan_out(nodes.size(), [&](std::size_t index) {
+    const Json& node = nodes[index];
+    const bool leads = node.at("role") == "primary";
+    if (!leads && node.at("role") != "spare") return;
+    Sizes sizes;
+    try {
+      sizes = Sizes::fetch(client::parse_address(node.at("address")), session.access());
+    } catch (const client::ConnectionError&) {
+      if (leads) throw;
+    }
+    const std::lock_guard lock(mutex);
+    if (leads) {
+      shards_[node.at("shard")] = std::move(sizes);
+    } else if (sizes.maxmemory != 0 && (spare_maxmemory_ == 0 || sizes.maxmemory < spare_maxmemory_)) {
+      spare_maxmemory_ = sizes.maxmemory;
+    }
+  });
+}
+
+Weights ReshardSizes::weights() const {
+  Weights weights(kSlotCount);
+  for (const auto& [shard, sizes] : shards_) {
+    for (const Sizes::OfSlot& slot : sizes.slots) weights.at(slot.slot) = slot.bytes;
+  }
+  return weights;
+}
+
+std::uint64_t ReshardSizes::bytes_of(const Json& move) const {
+  const auto source = shards_.find(move.at("from"));
+  if (source == shards_.end())
+    throw client::RefusedError("shard " + move.at("from").dump() + " has no primary; see quorate status");
+  return source->second.bytes_in(slots_of(move.at("slots")));
+}
+
+std::map<unsigned, ReshardSizes::Outcome> ReshardSizes::outcomes(const Json& plan) const {
+  std::map<unsigned, Outcome> outcomes;
+  for (const auto& [shard, sizes] : shards_)
+    outcomes[shard] = {.now = sizes.bytes(), .maxmemory = sizes.maxmemory};
+  for (const Json& shard : plan.at("form")) outcomes[shard].maxmemory = spare_maxmemory_;
+  for (const Json& move : plan.at("moves")) {
+    const std::uint64_t bytes = bytes_of(move);
+    outcomes[move.at("from")].lost += bytes;
+    outcomes[move.at("to")].gained += bytes;
+  }
+  return outcomes;
+}
+
+}  // namespace quorate::tools

@@ -1,0 +1,36 @@
+// What a reshard would do to each shard's memory.
+#pragma once
+
+#include <map>
+
+#include "tools/admin/session.h"
+#include "tools/admin/sizes.h"
+#include "tools/admin/weights.h"
+
+namespace quorate::tools {
+
+class ReshardSizes {
+ public:
+  struct Outcome {
+    std::uint64_t now = 0;
+    std::uint64_t gained = 0;
+    std::uint64_t lost = 0;
+    std::uint64_t maxmemory = 0;
+
+    // Moves run in no fixed order, so a shard may gain all before it loses any.
+    bool fits() const { return gained == 0 || tools::fits(now + gained, maxmemory); }
+  };
+
+  // Asks every primary and every spare.
+  explicit ReshardSizes(const Session& session);
+
+  Weights weights() const;
+  std::uint64_t bytes_of(const Json& move) const;
+  std::map<unsigned, Outcome> outcomes(const Json& plan) const;  // By shard.
+
+ private:
+  std::map<unsigned, Sizes> shards_;
+  std::uint64_t spare_maxmemory_ = 0;  // The least, since any spare may come to lead a new shard.
+};
+
+}  // namespace quorate::tools

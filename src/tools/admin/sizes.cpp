@@ -1,0 +1,43 @@
+#include "tools/admin/sizes.h"
+
+#include <fmt/core.h>
+
+#include <numeric>
+
+namespace quorate::tools {
+namespace {
+
+std::uint64_t sum(const Sizes& sizes, const SlotSet& wanted, std::uint64_t Sizes::OfSlot::*field) {
+  return std::transform_reduce(
+      sizes.slots.begin(), sizes.slots.end(), std::uint64_t{0}, std::plus(),
+      [&](const Sizes::OfSlot& slot) { return wanted.contains(slot.slot) ? slot.*field : 0; });
+}
+
+}  // namespace
+
+Sizes Sizes::fetch(const Address& node, const client::Access& access) {
+  client::Client client(node, access, 60s);
+  const Json answer = administer(client, "SIZES");
+  Sizes sizes{.maxmemory = answer.at("maxmemory")};
+  for (const Json& slot : answer.at("slots")) sizes.slots.push_back({slot.at(0), slot.at(1), slot.at(2)});
+  return sizes;
+}
+
+std::uint64_t Sizes::keys_in(const SlotSet& wanted) const { return sum(*this, wanted, &OfSlot::keys); }
+
+std::uint64_t Sizes::bytes_in(const SlotSet& wanted) const { return sum(*this, wanted, &OfSlot::bytes); }
+
+std::string shown_bytes(std::uint64_t bytes) {
+  const auto megabytes = static_cast<double>(bytes) / 1e6;
+  return megabytes < 1000 ? fmt::format("{:.1f} MB", megabytes) : fmt::format("{:.1f} GB", megabytes / 1000);
+}
+
+std::string shown_limit(std::uint64_t maxmemory) { return maxmemory == 0 ? "none" : shown_bytes(maxmemory); }
+
+SlotSet slots_of(const Json& ranges) {
+  SlotSet slots;
+  for (const Json& range : ranges) slots = slots | SlotSet(range.at(0), range.at(1));
+  return slots;
+}
+
+}  // namespace quorate::tools

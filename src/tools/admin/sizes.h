@@ -1,0 +1,42 @@
+// How much memory nodes and their slots hold, and whether more would fit.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/slots.h"
+#include "client/client.h"
+#include "tools/admin/admin.h"
+
+namespace quorate::tools {
+
+// A node's answer to QUORATE SIZES.
+struct Sizes {
+  struct OfSlot {
+    Slot slot;
+    std::uint64_t keys;
+    std::uint64_t bytes;
+  };
+
+  static Sizes fetch(const Address& node, const client::Access& access);
+
+  std::uint64_t keys_in(const SlotSet& wanted) const;
+  std::uint64_t bytes_in(const SlotSet& wanted) const;
+  std::uint64_t bytes() const { return bytes_in(SlotSet::all()); }
+
+  std::uint64_t maxmemory = 0;
+  std::vector<OfSlot> slots;  // Those that hold keys.
+};
+
+// Sizes are estimates and a shard needs room to work in, so a plan may fill only this much of maxmemory.
+inline constexpr unsigned kPlannedPercent = 95;
+inline bool fits(std::uint64_t bytes, std::uint64_t maxmemory) {
+  return maxmemory == 0 || bytes <= maxmemory / 100 * kPlannedPercent;
+}
+
+std::string shown_bytes(std::uint64_t bytes);      // "12.3 MB"
+std::string shown_limit(std::uint64_t maxmemory);  // The same, or "none".
+SlotSet slots_of(const Json& ranges);              // From [[0, 99], [200, 200]].
+
+}  // namespace quorate::tools

@@ -1,0 +1,42 @@
+// Loads a backup, or some of its slots, into a cluster of any size.
+#pragma once
+
+#include "tools/backup/contents.h"
+#include "tools/backup/shards.h"
+
+namespace quorate::tools {
+
+class Restore {
+ public:
+  // A shard that owns some of the slots.
+  struct Target {
+    ShardSlots shard;
+    SlotSet restored;
+    std::uint64_t keys_deleted = 0;
+    std::uint64_t bytes_now = 0;
+    std::uint64_t bytes_after = 0;
+    std::uint64_t maxmemory = 0;
+  };
+
+  // Checks the files and measures the cluster, and changes nothing. With no `slots`, it takes all of the
+  // backup's.
+  Restore(BackupJob job, const std::optional<SlotSet>& slots, bool replace);
+
+  const SlotSet& slots() const { return contents_.slots(); }
+  const std::vector<Target>& targets() const { return targets_; }
+  // Throws unless the data fits, every target takes writes, and no key is in the way without `replace`.
+  void check() const;
+  void run(BackupProgress& progress) const;
+
+ private:
+  void load(BackupProgress& progress) const;
+
+  const BackupJob job_;
+  const bool replace_;
+  std::vector<Address> nodes_{job_.seed};
+  const std::vector<ShardSlots> shards_ = fetch_shards(nodes_, job_.access);
+  const BackupContents contents_;
+  std::vector<Target> targets_;
+};
+
+}  // namespace quorate::tools
