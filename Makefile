@@ -36,7 +36,7 @@ build-tests:
 	cmake --build $(BUILD) -j $(JOBS)
 
 unit-test: build-tests
-	ctest --test-dir $(BUILD) -j $(JOBS) --output-on-failure
+	scripts/run-ctest $(BUILD) -j $(JOBS)
 
 cluster-test: build
 	@scripts/install-packages test

@@ -1,6 +1,6 @@
-# v0.1.0, the version that later ones are measured against
+# 8e8a720, the version that later ones are measured against
 
-The tag is on 8e8a720, the first commit at which the main job was measured end to end.
+It is the first commit at which the main job was measured end to end.
 
 `bench/failover` with default settings, under Tollgate's traffic at 50,000 operations a second over a million
 drivers and trips. One 32-core virtual machine, busy with other work (load 30 to 55). The figure is the longest

@@ -15,9 +15,21 @@ from harness.cluster import kill_strays, remove_rings
 os.environ["PATH"] += f":{Path(__file__).parents[1]}/build-servers/usr/bin"
 
 
+def forbid_skip(report):
+    if report.skipped and os.environ.get("QUORATE_NO_SKIPS"):
+        report.outcome = "failed"
+        report.longrepr = f"QUORATE_NO_SKIPS is set, and this was skipped: {report.longrepr}"
+    return report
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_make_collect_report():
+    forbid_skip((yield).get_result())
+
+
 @pytest.hookimpl(hookwrapper=True)
 def pytest_runtest_makereport(item):
-    report = (yield).get_result()
+    report = forbid_skip((yield).get_result())
     item.failed = getattr(item, "failed", False) or report.failed
     if report.failed and "folder" in getattr(item, "funcargs", {}):
         for log in sorted(item.funcargs["folder"].glob("*/node-*.log"))[:12]:

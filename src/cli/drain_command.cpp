@@ -51,7 +51,7 @@ int drain(const Options& options) {
     if (os::now() > deadline) {
       throw std::runtime_error(
           "the drain has not finished, and goes on until --undo. A copy stays while its shard "
-          "needs it for min-copies, so add a node or see quorate status");
+          "needs it to take writes, so add a node or see quorate status");
     }
   }
 }

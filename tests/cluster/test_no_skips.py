@@ -1,0 +1,46 @@
+"""A skipped test passes for a developer, and fails in CI."""
+
+import os
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+ROOT = Path(__file__).parents[2]
+
+
+def statuses(command, **options):
+    """The exit status for a developer, and in CI."""
+    environments = (os.environ | {"QUORATE_NO_SKIPS": value} for value in ("", "1"))
+    return [
+        subprocess.run(command, env=env, capture_output=True, **options).returncode for env in environments
+    ]
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        "def test_x(): pytest.skip()",
+        "@pytest.mark.skip\ndef test_x(): pass",
+        "pytest.importorskip('no_such_module')",
+    ],
+)
+def test_pytest(tmp_path, source):
+    shutil.copy(ROOT / "tests" / "conftest.py", tmp_path)
+    (tmp_path / "test_skipped.py").write_text(f"import pytest\n{source}\n")
+    (tmp_path / "test_other.py").write_text("def test_y(): pass\n")
+    developer, ci = statuses([sys.executable, "-m", "pytest", "-c", ROOT / "pyproject.toml", tmp_path])
+    assert developer == 0 and ci != 0
+
+
+@pytest.mark.parametrize(
+    ("script", "in_ci"),
+    [("true", 0), ("exit 77", 1), ("echo '[  SKIPPED ] A.B'", 1), ("echo YOU HAVE 1 DISABLED TEST", 1)],
+)
+def test_ctest(tmp_path, script, in_ci):
+    (tmp_path / "CTestTestfile.cmake").write_text(
+        f'add_test(x /bin/sh -c "{script}")\nset_tests_properties(x PROPERTIES SKIP_RETURN_CODE 77)\n'
+    )
+    assert statuses([ROOT / "scripts" / "run-ctest", tmp_path]) == [0, in_ci]
