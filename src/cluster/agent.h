@@ -85,6 +85,9 @@ class Agent {
 
  private:
   struct Parts;
+
+  Parts& at(Instant now);
+
   std::unique_ptr<Parts> parts_;
 };
 

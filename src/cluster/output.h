@@ -9,6 +9,7 @@
 #include "base/address.h"
 #include "base/ids.h"
 #include "base/time.h"
+#include "cluster/state/event.h"
 #include "cluster/state/record.h"
 #include "replication/control.h"
 
@@ -29,18 +30,6 @@ struct Datagram {
 struct Files {
   std::optional<std::string> map;    // About 200 bytes a node. Written seldom.
   std::optional<std::string> table;  // Votes since the map was saved: small, and on the path of a failover.
-};
-
-// A step worth a line in the operator's log. docs/admin-api.md lists the kinds.
-struct Event {
-  std::string kind;
-  std::string text;
-  std::optional<ShardId> shard;
-  std::optional<NodeId> node;
-  Epoch epoch;
-  std::vector<NodeId> voters;  // Those whose answers decided it, out of `seats`.
-  unsigned seats = 0;
-  std::int64_t time_us = 0;  // Unix time.
 };
 
 using RequestId = std::uint64_t;

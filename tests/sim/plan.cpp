@@ -46,9 +46,9 @@ void draw_large_shape(Random& random, Plan& plan, unsigned nodes) {
 void draw_timers(Random& random, Plan& plan) {
   Timeouts timeouts;
   vary(random, timeouts.node_timeout, {400ms, 1s, 2s});
-  plan.cluster.node_timeout = timeouts.node_timeout;
-  vary(random, plan.cluster.replace_after, {100ms, 1s});
-  vary(random, plan.cluster.rebalance_after, {1s, 3s});
+  plan.cluster.timing = {timeouts};
+  vary(random, plan.cluster.timing.replace_after, {100ms, 1s});
+  vary(random, plan.cluster.timing.rebalance_after, {1s, 3s});
   vary(random, plan.cluster.rebuilds_per_host, {1});
   vary(random, timeouts.evict_after, {Timeouts::kShortest, 120ms, 300ms, 1s, 4s});
   plan.replication.timing = {timeouts};
@@ -85,7 +85,7 @@ std::string Plan::text() const {
       "evict after {} ms; latency {} us, sync {} us; frames of {} B, window {} B, backlog {} B, ring {} B, "
       "compaction at {} B",
       seed, shards, replicas + 1, spares, racks, nodes_per_host,
-      replication.ack_after_disk ? "disk" : "memory", to_millis(cluster.node_timeout),
+      replication.ack_after_disk ? "disk" : "memory", to_millis(cluster.timing.given.node_timeout),
       to_millis(replication.timing.evict_after), latency.count(), sync_time.count(), replication.frame_bytes,
       link_window, replication.backlog_bytes, storage.ring_bytes, replication.compact_after_bytes);
 }

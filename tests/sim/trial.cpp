@@ -149,7 +149,7 @@ class Trial {
   // Clients see every key once more. Then all falls quiet. A FAIL is no error yet: stragglers from before
   // the faults stopped may be on their way for a few more seconds.
   void demand_agreement() {
-    world_.run_for(2 * world_.plan.cluster.node_timeout);
+    world_.run_for(2 * world_.plan.cluster.timing.given.node_timeout);
     clients_.stop();
     const unsigned fails = world_.events("fail");
     if (!clients_.await_writes(now(), kWritesLimit))
@@ -162,7 +162,7 @@ class Trial {
 
   // Healing comes to an end. Each of its steps costs a real cluster a full copy, or its clients a reconnect.
   void demand_rest() {
-    const Duration calm = world_.plan.cluster.rebalance_after + kRestLasts;
+    const Duration calm = world_.plan.cluster.timing.rebalance_after + kRestLasts;
     const auto unrest = [&]() -> std::optional<Violation> {
       const auto& [time, kind] = world_.last_event();
       if (now() > std::max(faults_ended_, time) + calm) return loose_end(world_);

@@ -4,7 +4,7 @@
 
 #include <cctype>
 
-#include "cluster/admin/verbs.h"
+#include "cluster/admin/status.h"
 
 namespace quorate::cluster {
 namespace {
@@ -12,8 +12,6 @@ namespace {
 constexpr std::size_t kMaxOpen = 1024;
 constexpr std::size_t kMaxRequestBytes = 4 << 20;
 constexpr int kMaxDepth = 8;
-constexpr Duration kFailoverLimit = 5s;
-constexpr int kTimeoutsOfDoubt = 10;
 
 Json parse_request(const std::string& text) {
   if (text.empty()) return Json::object();
@@ -32,57 +30,46 @@ auto answer(const Json& json) {
 }  // namespace
 
 void AdminApi::request(RequestId id, std::string_view verb, std::string_view json) {
-  if (open_.size() >= kMaxOpen)
-    return context_.out.answers.push_back({id, false, "too many requests are waiting"});
+  if (open_.size() >= kMaxOpen) return answers_.push_back({id, false, "too many requests are waiting"});
   if (json.size() > kMaxRequestBytes)
-    return context_.out.answers.push_back({id, false, "the argument is larger than 4 MB"});
+    return answers_.push_back({id, false, "the argument is larger than 4 MB"});
   std::string name(verb.substr(0, 32));
-  for (char& relayed : name)
-    relayed =
-        std::isalnum(static_cast<unsigned char>(relayed)) ? static_cast<char>(std::toupper(relayed)) : '?';
+  for (char& letter : name)
+    letter = std::isalnum(static_cast<unsigned char>(letter)) ? static_cast<char>(std::toupper(letter)) : '?';
   open_.push_back({id, std::move(name), std::string(json)});
 }
 
-void AdminApi::on(const Sender&, const Drain& drain) {
-  Local& local = context_.local;
-  if (drain.run != context_.run || local.leaving || local.draining != drain.undo) return;
-  local.draining = !drain.undo;
-  context_.log({.kind = "leave",
-                .text = drain.undo ? "this node is back in service" : "this node is being drained",
-                .node = context_.id});
-}
-
 void AdminApi::on(const Sender& from, const PreVoteReply& present) {
-  recovery_.call.on(from, present);
+  recovery_.on(from, present);
   voters_.on(from, present);
 }
 
 // A map that shows no trouble may be that of a side which cannot reach the voters. So a node that has reason
 // to doubt calls them first, and one that has none adds nothing to the bus however often it is asked.
 AdminApi::Work AdminApi::start_status() {
-  if (!context_.map.formed() || context_.isolated() || context_.now >= doubtful_until_)
-    return answer(describe_cluster(context_));
-  if (context_.now >= voters_.ended() + context_.options.node_timeout) voters_.begin();
+  if (!map_.formed() || gossip_.isolated() || timers_.now() >= doubtful_until_)
+    return answer(describe_cluster(map_, gossip_.isolated()));
+  if (timers_.now() >= voters_.ended() + timing_.roll_call_lasts) voters_.begin();
   return [this]() -> std::optional<std::string> {
     if (voters_.calling()) return std::nullopt;
     const bool failed = !voters_.overtaken() && !voters_.tally().majority();
-    return text_of(describe_cluster(context_, failed ? &voters_ : nullptr));
+    return text_of(describe_cluster(map_, gossip_.isolated(), failed ? &voters_ : nullptr));
   };
 }
 
 AdminApi::Work AdminApi::start_failover() {
-  const Record* record = context_.home_record();
-  const NodeEntry& self = context_.self();
-  if (context_.led_record()) throw Refused("this node is the primary already; send it to a replica");
+  const Record* record = map_.home_record();
+  const NodeEntry& self = map_.self();
+  if (map_.led_record()) throw Refused("this node is the primary already; send it to a replica");
   if (!record || !record->find(self.copy)) throw Refused("this node is not an in-sync replica");
   if (!self.staying() || self.disk_failing)
     throw Refused("this node is draining or its disk is failing, so it cannot lead");
-  context_.send(context_.id, Succeed{record->tenure});
+  outbox_.send(map_.id, Succeed{record->tenure});
   return [this, record, tenure = record->tenure,
-          limit = context_.now + kFailoverLimit]() -> std::optional<std::string> {
-    if (record->led_by(context_.self().copy)) return text_of({{"epoch", record->epoch.value}});
+          limit = timers_.now() + timing_.failover_limit]() -> std::optional<std::string> {
+    if (record->led_by(map_.self().copy)) return text_of({{"epoch", record->epoch.value}});
     if (record->tenure != tenure) throw Refused("another node took over first");
-    if (context_.due(limit))
+    if (timers_.reached_or_wake(limit))
       throw Refused("no hand-over was chosen in time; it needs the primary and a majority of the voters");
     return std::nullopt;
   };
@@ -90,11 +77,11 @@ AdminApi::Work AdminApi::start_failover() {
 
 AdminApi::Work AdminApi::start(const std::string& verb, const std::string& json) {
   const Json request = parse_request(json);
-  if (verb == "NODE") return answer(describe_node(context_, store_.knows_cluster()));
+  if (verb == "NODE") return answer(describe_node(map_, *assignment_.status(), store_.knows_cluster()));
   if (verb == "STATUS") return start_status();
-  if (verb == "EVENTS") return answer(describe_events(context_, request));
+  if (verb == "EVENTS") return answer(describe_events(log_, request));
   if (verb == "CREATE") {
-    const auto created = answer(create_cluster(context_, request));
+    const auto created = answer(fleet_.create(request));
     gossip_.introduce();
     return [this, created] { return store_.knows_cluster() || store_.failing() ? created() : std::nullopt; };
   }
@@ -109,38 +96,37 @@ AdminApi::Work AdminApi::start(const std::string& verb, const std::string& json)
   constexpr std::array kClusterVerbs = {"FAILOVER", "DRAIN", "FORGET", "RESHARD", "RECOVER"};
   if (std::ranges::find(kClusterVerbs, verb) == kClusterVerbs.end())
     throw Refused(fmt::format("unknown verb '{}'", verb));
-  if (!context_.map.formed()) throw Refused("this node is in no cluster yet");
+  if (!map_.formed()) throw Refused("this node is in no cluster yet");
   if (verb == "FAILOVER") return start_failover();
-  if (verb == "DRAIN") return answer(drain_nodes(context_, request));
-  if (verb == "FORGET") return answer(forget_node(context_, request));
+  if (verb == "DRAIN") return answer(fleet_.drain(request));
+  if (verb == "FORGET") return answer(fleet_.forget(request));
   if (verb == "RESHARD") {
-    const Json plan = reshard(context_, request);
+    const Json plan = fleet_.reshard(request);
     if (plan["started"]) store_.save_map();
     return answer(plan);
   }
   const std::string token = request.value("confirm", "");
-  recovery_.call.begin();
-  return [this, token] {
-    return recovery_.call.calling() ? std::nullopt : std::optional(recovery_.conclude(token));
-  };
+  recovery_.begin_call();
+  return
+      [this, token] { return recovery_.calling() ? std::nullopt : std::optional(recovery_.conclude(token)); };
 }
 
 bool AdminApi::finish(Open& open) {
   try {
     if (!open.work) open.work = start(open.verb, open.json);
     std::optional<std::string> text = open.work();
-    if (text) context_.out.answers.push_back({open.id, true, std::move(*text)});
+    if (text) answers_.push_back({open.id, true, std::move(*text)});
     return text.has_value();
   } catch (const Refused& refused) {
-    context_.out.answers.push_back({open.id, false, refused.what()});
+    answers_.push_back({open.id, false, refused.what()});
   } catch (const Json::exception& error) {
-    context_.out.answers.push_back({open.id, false, fmt::format("bad argument: {:.300}", error.what())});
+    answers_.push_back({open.id, false, fmt::format("bad argument: {:.300}", error.what())});
   }
   return true;
 }
 
 void AdminApi::turn() {
-  if (detector_.busy()) doubtful_until_ = context_.now + kTimeoutsOfDoubt * context_.options.node_timeout;
+  if (detector_.busy()) doubtful_until_ = timers_.now() + timing_.doubt_lasts;
   recovery_.turn();
   voters_.turn();
   std::vector<Open> still_open;

@@ -8,22 +8,43 @@
 #include <vector>
 
 #include "cluster/admin/departure.h"
+#include "cluster/admin/fleet.h"
 #include "cluster/admin/recovery.h"
-#include "cluster/context.h"
 #include "cluster/detection/detector.h"
 #include "cluster/gossip/gossip.h"
+#include "cluster/runtime/event_log.h"
+#include "cluster/runtime/timers.h"
+#include "cluster/shard/assignment.h"
+#include "cluster/state/local_map.h"
+#include "cluster/timing.h"
+#include "cluster/transport/outbox.h"
 
 namespace quorate::cluster {
 
 class AdminApi {
  public:
-  AdminApi(Context& context, AcceptorStore& store, Gossip& gossip, const Detector& detector)
-      : context_(context), store_(store), gossip_(gossip), detector_(detector) {}
+  AdminApi(const LocalMap& map, const Timing& timing, Timers& timers, Random& random, Outbox& outbox,
+           const EventLog& log, AcceptorStore& store, Gossip& gossip, const Detector& detector,
+           const Assignment& assignment, Departure& departure, Recovery& recovery, FleetVerbs& fleet)
+      : map_(map),
+        timing_(timing),
+        timers_(timers),
+        random_(random),
+        outbox_(outbox),
+        log_(log),
+        store_(store),
+        gossip_(gossip),
+        detector_(detector),
+        assignment_(assignment),
+        departure_(departure),
+        recovery_(recovery),
+        fleet_(fleet) {}
 
   void request(RequestId id, std::string_view verb, std::string_view json);
-  void on(const Sender& from, const Drain& drain);
+
   void on(const Sender& from, const PreVoteReply& present);
   void turn();
+  std::vector<Answer> take_answers() { return std::exchange(answers_, {}); }
 
  private:
   // Called each turn until it returns the answer, or throws.
@@ -40,15 +61,23 @@ class AdminApi {
   Work start_failover();
   bool finish(Open& open);
 
-  Context& context_;
+  const LocalMap& map_;
+  const Timing& timing_;
+  Timers& timers_;
+  Random& random_;
+  Outbox& outbox_;
+  const EventLog& log_;
   AcceptorStore& store_;
   Gossip& gossip_;
   const Detector& detector_;
-  Departure departure_{context_, store_};
-  Recovery recovery_{context_};
-  RollCall voters_{context_, RollCall::Scope::kMajority};
+  const Assignment& assignment_;
+  Departure& departure_;
+  Recovery& recovery_;
+  FleetVerbs& fleet_;
+  RollCall voters_{map_, timing_, timers_, random_, outbox_, RollCall::Scope::kMajority};
   Instant doubtful_until_{};  // This node has lately failed to reach another.
   std::vector<Open> open_;
+  std::vector<Answer> answers_;
 };
 
 }  // namespace quorate::cluster

@@ -3,7 +3,7 @@
 
 #include <set>
 
-#include "cluster/admin/verbs.h"
+#include "cluster/admin/fleet.h"
 #include "cluster/healing/placement.h"
 #include "cluster/state/seating.h"
 
@@ -29,7 +29,7 @@ NodeEntry parse_entry(const Json& node) {
   return entry;
 }
 
-std::vector<NodeEntry> parse_entries(const Context& context, const Json& nodes) {
+std::vector<NodeEntry> parse_entries(const LocalMap& map, const Json& nodes) {
   if (!nodes.is_array() || nodes.size() > kMaxNodes)
     throw Refused(fmt::format("\"nodes\" must list at most {} nodes", kMaxNodes));
   std::vector<NodeEntry> entries;
@@ -40,10 +40,10 @@ std::vector<NodeEntry> parse_entries(const Context& context, const Json& nodes) 
     if (!ids.insert(entry.id).second) throw Refused(fmt::format("{} is listed twice", entry.name()));
     if (!addresses.insert(entry.address).second)
       throw Refused(fmt::format("two nodes announce the address {}", entry.address.text()));
-    if (entry.id == context.id && entry.run != context.run)
+    if (entry.id == map.id && entry.run != map.run)
       throw Refused("this node has restarted since it answered NODE");
   }
-  if (!ids.contains(context.id)) throw Refused("send CREATE to one of the nodes that it lists");
+  if (!ids.contains(map.id)) throw Refused("send CREATE to one of the nodes that it lists");
   return entries;
 }
 
@@ -60,12 +60,11 @@ Json placement_warnings(const std::vector<Group>& groups, unsigned copies) {
 
 }  // namespace
 
-Json create_cluster(Context& context, const Json& request) {
-  Map& map = context.map;
-  if (map.cluster) throw Refused("this node is in a cluster already");
+Json FleetVerbs::create(const Json& request) {
+  if (map_.cluster) throw Refused("this node is in a cluster already");
   const auto replicas = static_cast<unsigned>(whole_number(request, "replicas", 0, kMaxReplicas));
   const unsigned copies = replicas + 1;
-  std::vector<NodeEntry> entries = parse_entries(context, request.at("nodes"));
+  std::vector<NodeEntry> entries = parse_entries(map_, request.at("nodes"));
   const std::size_t shards = request.value("shards", Json()).is_null()
                                  ? std::max<std::size_t>(entries.size() / copies, 1)
                                  : whole_number(request, "shards", 1, kMaxShards - 1);
@@ -84,17 +83,17 @@ Json create_cluster(Context& context, const Json& request) {
       entries[node - entries.data()].shard = record.shard();
       record.in_sync.push_back(node->member());
     }
-    context.learn(record);
-    context.out.chosen.push_back(record);
+    learner_.learn(record);
+    log_.chosen(record);
   }
-  for (const NodeEntry& entry : entries) context.learn(entry);
-  map.cluster = ClusterId(context.random.nonzero());
-  map.merge(founding_roll(map, 1, replicas));
-  context.log({.kind = "create",
-               .text = fmt::format("created cluster {} with {} shards of {} copies, on {} nodes",
-                                   hex_id(map.cluster.value), shards, copies, entries.size()),
-               .node = context.id});
-  return {{"cluster", hex_id(map.cluster.value)},
+  for (const NodeEntry& entry : entries) learner_.learn(entry);
+  learner_.join(ClusterId(random_.nonzero()));
+  learner_.learn(founding_roll(map_, 1, replicas));
+  log_.add({.kind = "create",
+            .text = fmt::format("created cluster {} with {} shards of {} copies, on {} nodes",
+                                hex_id(map_.cluster.value), shards, copies, entries.size()),
+            .node = map_.id});
+  return {{"cluster", hex_id(map_.cluster.value)},
           {"shards", shards},
           {"spares", entries.size() - shards * copies},
           {"warnings", placement_warnings(groups, copies)}};

@@ -3,54 +3,56 @@
 #include "cluster/state/seating.h"
 
 namespace quorate::cluster {
-namespace {
-
-constexpr Duration kGrace = 100ms;  // Time to hear whether the whole cluster is stopping.
-constexpr Duration kHopelessAfter = 2s;
-constexpr Duration kSaveWithin = 2s;
-
-}  // namespace
 
 void Departure::begin() {
   if (began_ != kNever) return;
-  began_ = context_.now;
-  context_.local.leaving = true;
-  context_.log({.kind = "leave", .text = "this node is stopping, and hands over first", .node = context_.id});
+  began_ = timers_.now();
+
+  log_.add({.kind = "leave", .text = "this node is stopping, and hands over first", .node = map_.id});
+}
+
+void Departure::on(const Sender&, const Drain& drain) {
+  if (drain.run != map_.run || leaving() || draining_ != drain.undo) return;
+  draining_ = !drain.undo;
+  log_.add({.kind = "leave",
+            .text = drain.undo ? "this node is back in service" : "this node is being drained",
+            .node = map_.id});
 }
 
 bool Departure::whole_shard_leaving() const {
-  const Record* record = context_.home_record();
-  return record && record->find(context_.id) &&
+  const Record* record = map_.home_record();
+  return record && record->find(map_.id) &&
          std::ranges::all_of(record->in_sync, [this](const Member& member) {
-           const NodeEntry* entry = context_.map.node(member.node);
+           const NodeEntry* entry = map_.node(member.node);
            return !entry || entry->leaving || !entry->alive();
          });
 }
 
 bool Departure::relief_coming(const Record& record) const {
-  return context_.map.live_copies(record) > context_.map.min_copies() ||
-         std::ranges::any_of(context_.map.nodes(), [&](const NodeEntry& entry) {
+  return map_.live_copies(record) > map_.min_copies() ||
+         std::ranges::any_of(map_.nodes(), [&](const NodeEntry& entry) {
            return entry.staying() && entry.shard == record.shard() && !record.find(entry.copy);
          });
 }
 
 std::optional<bool> Departure::progress() {
-  const Map& map = context_.map;
-  if (!map.formed() || context_.cluster_stopping()) return true;
-  if (context_.isolated() || context_.due(began_ + context_.options.leave_limit)) return false;
-  if (!context_.due(began_ + kGrace + 1ms * map.nodes().size())) return std::nullopt;
-  if (whole_shard_leaving() && !context_.local.draining) return true;
-  context_.local.draining = true;
+  if (!map_.formed() || map_.cluster_stopping()) return true;
+  if (gossip_.isolated() || timers_.reached_or_wake(began_ + timing_.leave_limit)) return false;
+  if (!timers_.reached_or_wake(began_ + timing_.leave_grace +
+                               timing_.leave_grace_per_node * map_.nodes().size()))
+    return std::nullopt;
+  if (whole_shard_leaving() && !draining_) return true;
+  draining_ = true;
 
-  const Record* record = context_.home_record();
-  if (record && record->find(context_.self().copy)) {
-    if (!relief_coming(*record) && context_.due(began_ + kHopelessAfter)) return false;
+  const Record* record = map_.home_record();
+  if (record && record->find(map_.self().copy)) {
+    if (!relief_coming(*record) && timers_.reached_or_wake(began_ + timing_.leave_hopeless_after))
+      return false;
     return std::nullopt;
   }
-  if (!map.roll().seat_of(context_.id)) return true;
-  const std::vector<Seat> wanted = wanted_seats(map);
-  if (context_.self().draining && std::ranges::find(wanted, context_.id, &Seat::node) != wanted.end())
-    return true;
+  if (!map_.roll().seat_of(map_.id)) return true;
+  const std::vector<Seat> wanted = wanted_seats(map_);
+  if (map_.self().draining && std::ranges::find(wanted, map_.id, &Seat::node) != wanted.end()) return true;
   return std::nullopt;
 }
 
@@ -59,10 +61,12 @@ std::optional<bool> Departure::turn() {
   if (!clean_) {
     clean_ = progress();
     if (!clean_) return std::nullopt;
-    ended_ = context_.now;
-    if (context_.map_unsaved) store_.save_map();
+    ended_ = timers_.now();
+    store_.save_map_if_changed();
   }
-  return store_.idle() || store_.failing() || context_.due(ended_ + kSaveWithin) ? clean_ : std::nullopt;
+  return store_.idle() || store_.failing() || timers_.reached_or_wake(ended_ + timing_.leave_save_within)
+             ? clean_
+             : std::nullopt;
 }
 
 }  // namespace quorate::cluster

@@ -11,7 +11,6 @@
 namespace quorate::cluster {
 namespace {
 
-constexpr Duration kOrdersLast = 10s;
 // Far above any round that the abandoned side may have reached, since a copy follows no lower tenure than its
 // own.
 constexpr std::uint64_t kBallotNumbersSkipped = 1'000'000;
@@ -30,8 +29,9 @@ std::string risk_of(const Record& record, const NodeEntry* choice) {
 // The furthest first, and of equals, those that were in sync.
 std::vector<const NodeEntry*> Recovery::survivors_of(const Record& record) const {
   Group survivors;
-  for (const NodeEntry& entry : context_.map.nodes()) {
-    if (call.present().contains(entry.id) && entry.holds_data_of(record.shard())) survivors.push_back(&entry);
+  for (const NodeEntry& entry : map_.nodes()) {
+    if (call_.present().contains(entry.id) && entry.holds_data_of(record.shard()))
+      survivors.push_back(&entry);
   }
   std::ranges::sort(survivors, std::greater{}, [&](const NodeEntry* entry) {
     return std::tuple(entry->idle_data->position, record.find(entry->id) != nullptr, entry->id);
@@ -40,24 +40,24 @@ std::vector<const NodeEntry*> Recovery::survivors_of(const Record& record) const
 }
 
 std::vector<Recovery::Revival> Recovery::dead_shards() const {
-  const Map& map = context_.map;
-  Census census(map);
+  Census census(map_);
   std::vector<Revival> dead;
   std::set<const NodeEntry*> taken;
   const auto first_free = [&](const Group& nodes, auto suitable) -> const NodeEntry* {
     const auto found = std::ranges::find_if(nodes, [&](const NodeEntry* node) {
-      return call.present().contains(node->id) && node->staying() && !node->disk_failing && suitable(node) &&
+      return call_.present().contains(node->id) && node->staying() && !node->disk_failing && suitable(node) &&
              taken.insert(node).second;
     });
     return found == nodes.end() ? nullptr : *found;
   };
   const auto any = [](const NodeEntry*) { return true; };
-  for (const Record& record : map.active_records()) {
+  for (const Record& record : map_.active_records()) {
     const Group& holders = census.shards.at(record.shard()).holders;
     const bool loading = std::ranges::any_of(
         holders, [](const NodeEntry* node) { return node->activity == NodeEntry::Activity::kLoading; });
     if (record.has_no_slots()) continue;  // It has nothing to lose, so the steward sees to it.
-    if (map.live_copies(record) > 0 || loading || condition_of(map, record).state != Condition::State::kDown)
+    if (map_.live_copies(record) > 0 || loading ||
+        condition_of(map_, record).state != Condition::State::kDown)
       continue;
     dead.push_back({&record, record.tenure, first_free(survivors_of(record), any)});
   }
@@ -67,8 +67,8 @@ std::vector<Recovery::Revival> Recovery::dead_shards() const {
     if (!revival.choice) revival.choice = first_free(census.shards.at(revival.record->shard()).holders, any);
     if (!revival.choice) revival.choice = first_free(census.spares, any);
     for (auto& [id, donor] : census.shards) {
-      if (revival.choice || !donor.at_rest() || donor.in_sync < map.copies() ||
-          donor.in_sync <= map.min_copies())
+      if (revival.choice || !donor.at_rest() || donor.in_sync < map_.copies() ||
+          donor.in_sync <= map_.min_copies())
         continue;
       revival.choice =
           first_free(donor.holders, [&donor](const NodeEntry* node) { return !donor.leads(node); });
@@ -79,22 +79,21 @@ std::vector<Recovery::Revival> Recovery::dead_shards() const {
 }
 
 std::string Recovery::conclude(const std::string& token) {
-  const Map& map = context_.map;
-  const Roll& roll = map.roll();
-  if (call.overtaken()) throw Refused("the roll has just been renewed; ask again");
-  const bool lost = !call.tally().renewal_quorum();
+  const Roll& roll = map_.roll();
+  if (call_.overtaken()) throw Refused("the roll has just been renewed; ask again");
+  const bool lost = !call_.tally().renewal_quorum();
   const std::vector<Revival> dead = lost ? std::vector<Revival>() : dead_shards();
 
   Json report = {{"roll_lost", lost}, {"shards", Json::array()}, {"started", !token.empty()}};
   report["roll"] = fmt::format(
-      "{} of {} seats answer{}", call.tally().total(), roll.seats.size(),
+      "{} of {} seats answer{}", call_.tally().total(), roll.seats.size(),
       !lost ? ""
             : fmt::format(
                   ", too few to renew the roll. Recovery makes a new cluster of the {} nodes that answer, "
                   "and bars the other {}. Writes that only those others hold are lost, and if they are "
                   "running they must be stopped",
-                  call.present().size(), std::ranges::count_if(map.nodes(), [this](const NodeEntry& entry) {
-                    return !call.present().contains(entry.id);
+                  call_.present().size(), std::ranges::count_if(map_.nodes(), [this](const NodeEntry& entry) {
+                    return !call_.present().contains(entry.id);
                   })));
   for (const auto& [record, tenure, choice] : dead) {
     Json survivors = Json::array();
@@ -108,15 +107,15 @@ std::string Recovery::conclude(const std::string& token) {
     report["shards"].push_back({{"shard", record->shard().value},
                                 {"tenure", tenure.value},
                                 {"slots", json_of(record->slots)},
-                                {"why", condition_of(map, *record).why},
+                                {"why", condition_of(map_, *record).why},
                                 {"choice", choice ? Json(choice->id.hex()) : Json()},
                                 {"risk", risk_of(*record, choice)},
                                 {"survivors", std::move(survivors)}});
   }
   const std::string picture =
       encoded(text_of(report["shards"])) +
-      (lost ? encoded(std::vector(call.present().begin(), call.present().end())) : "");
-  report["token"] = hex_id(XXH3_64bits_withSeed(picture.data(), picture.size(), map.cluster.value));
+      (lost ? encoded(std::vector(call_.present().begin(), call_.present().end())) : "");
+  report["token"] = hex_id(XXH3_64bits_withSeed(picture.data(), picture.size(), map_.cluster.value));
 
   if (!token.empty()) {
     if (report["token"] != token) throw Refused("the cluster has changed since that report; look again");
@@ -125,14 +124,14 @@ std::string Recovery::conclude(const std::string& token) {
     revivals_ = dead;
     for (const Revival& revival : revivals_) {
       if (!revival.choice) continue;
-      context_.log({.kind = "recover",
-                    .text = fmt::format("an operator gave shard {} to {}: {}", revival.record->shard().value,
-                                        revival.choice->name(), risk_of(*revival.record, revival.choice)),
-                    .shard = revival.record->shard(),
-                    .node = revival.choice->id});
+      log_.add({.kind = "recover",
+                .text = fmt::format("an operator gave shard {} to {}: {}", revival.record->shard().value,
+                                    revival.choice->name(), risk_of(*revival.record, revival.choice)),
+                .shard = revival.record->shard(),
+                .node = revival.choice->id});
     }
-    orders_until_ = context_.now + kOrdersLast;
-    order_timer_.start(context_.now, 50ms, 200ms);
+    orders_until_ = timers_.now() + timing_.recovery_lasts;
+    order_timer_.start(timers_.now(), timing_.recovery_repeat_first, timing_.recovery_repeat_longest);
     turn();
   }
   return text_of(report);
@@ -140,51 +139,50 @@ std::string Recovery::conclude(const std::string& token) {
 
 // The survivors become a cluster with a new id, so no message of the abandoned side can ever count here.
 void Recovery::replace_roll() {
-  Map& map = context_.map;
-  const Roll old = map.roll();
-  std::map<ShardId, Record> latest = call.accepted();
+  const Roll old = map_.roll();
+  std::map<ShardId, Record> latest = call_.accepted();
   for (const Record& record : old.pending) keep_latest(latest, record);
-  for (const Record& record : map.records()) keep_latest(latest, record);
-  const std::uint64_t ballot_number = map.top_ballot_number() + kBallotNumbersSkipped;
+  for (const Record& record : map_.records()) keep_latest(latest, record);
+  const std::uint64_t ballot_number = map_.top_ballot_number() + kBallotNumbersSkipped;
   for (auto& [shard, record] : latest) {
     record.epoch = make_epoch(ballot_number, shard);
-    context_.learn(record);
-    context_.out.chosen.push_back(record);
+    learner_.learn(record);
+    log_.chosen(record);
   }
-  for (const NodeEntry& entry : map.nodes()) {
-    if (entry.alive() && !call.present().contains(entry.id))
-      context_.learn(entry.with(NodeEntry::Liveness::kFailed));
+  for (const NodeEntry& entry : map_.nodes()) {
+    if (entry.alive() && !call_.present().contains(entry.id))
+      learner_.learn(entry.with(NodeEntry::Liveness::kFailed));
   }
-  former_ = std::exchange(map.cluster, ClusterId(context_.random.nonzero()));
-  reborn_.assign(call.present().begin(), call.present().end());
-  std::erase(reborn_, context_.id);
-  map.drop_roll();
-  map.merge(founding_roll(map, old.number + kBallotNumbersSkipped, old.replicas));
-  context_.log({.kind = "recover",
-                .text = fmt::format("an operator replaced the lost roll: {} nodes go on as cluster {}",
-                                    call.present().size(), hex_id(map.cluster.value)),
-                .node = context_.id});
+  former_ = map_.cluster;
+  learner_.join(ClusterId(random_.nonzero()));
+  reborn_.assign(call_.present().begin(), call_.present().end());
+  std::erase(reborn_, map_.id);
+  learner_.learn(founding_roll(map_, old.number + kBallotNumbersSkipped, old.replicas));
+  log_.add({.kind = "recover",
+            .text = fmt::format("an operator replaced the lost roll: {} nodes go on as cluster {}",
+                                call_.present().size(), hex_id(map_.cluster.value)),
+            .node = map_.id});
 }
 
 void Recovery::repeat_orders() {
-  Header former = context_.header();
+  Header former = outbox_.header();
   former.cluster = former_;
   for (const NodeId& id : reborn_) {
-    const NodeEntry* node = context_.map.node(id);
+    const NodeEntry* node = map_.node(id);
     if (!node) continue;
-    context_.reply(Sender{{.node = id}, node->address}, Reborn{context_.map.cluster}, former);
-    context_.send(id, Probe{});
+    outbox_.reply(Sender{{.node = id}, node->address}, Reborn{map_.cluster}, former);
+    outbox_.send(id, Probe{});
   }
   for (const auto& [record, tenure, choice] : revivals_) {
     if (!choice || record->tenure != tenure) continue;
-    if (choice->shard != record->shard()) context_.send(choice->id, Assign{choice->version, record->shard()});
-    context_.send(choice->id, Revive{tenure});
+    if (choice->shard != record->shard()) outbox_.send(choice->id, Assign{choice->version, record->shard()});
+    outbox_.send(choice->id, Revive{tenure});
   }
 }
 
 void Recovery::turn() {
-  call.turn();
-  if (context_.now < orders_until_ && order_timer_.fire(context_)) repeat_orders();
+  call_.turn();
+  if (timers_.now() < orders_until_ && order_timer_.fire(timers_)) repeat_orders();
 }
 
 }  // namespace quorate::cluster

@@ -5,15 +5,30 @@
 #include <vector>
 
 #include "cluster/admin/roll_call.h"
-#include "cluster/context.h"
+#include "cluster/gossip/learner.h"
+#include "cluster/runtime/event_log.h"
+#include "cluster/runtime/timers.h"
+#include "cluster/state/local_map.h"
+#include "cluster/timing.h"
+#include "cluster/transport/outbox.h"
 
 namespace quorate::cluster {
 
 class Recovery {
  public:
-  explicit Recovery(Context& context) : call(context, RollCall::Scope::kEveryone), context_(context) {}
+  Recovery(const LocalMap& map, const Timing& timing, Timers& timers, Random& random, Outbox& outbox,
+           Learner& learner, EventLog& log)
+      : map_(map),
+        timing_(timing),
+        timers_(timers),
+        random_(random),
+        outbox_(outbox),
+        learner_(learner),
+        log_(log) {}
 
-  RollCall call;
+  void begin_call() { call_.begin(); }
+  bool calling() const { return call_.calling(); }
+  void on(const Sender& from, const PreVoteReply& reply) { call_.on(from, reply); }
 
   // The JSON answer, once the call is over. It acts if `token` is that of the report, and throws if it is
   // another.
@@ -32,7 +47,14 @@ class Recovery {
   void replace_roll();
   void repeat_orders();
 
-  Context& context_;
+  const LocalMap& map_;
+  const Timing& timing_;
+  Timers& timers_;
+  Random& random_;
+  Outbox& outbox_;
+  Learner& learner_;
+  EventLog& log_;
+  RollCall call_{map_, timing_, timers_, random_, outbox_, RollCall::Scope::kEveryone};
   std::vector<Revival> revivals_;
   ClusterId former_;
   std::vector<NodeId> reborn_;

@@ -5,7 +5,10 @@
 #include <map>
 #include <set>
 
-#include "cluster/context.h"
+#include "cluster/runtime/timers.h"
+#include "cluster/state/local_map.h"
+#include "cluster/timing.h"
+#include "cluster/transport/outbox.h"
 
 namespace quorate::cluster {
 
@@ -16,7 +19,9 @@ class RollCall {
     kEveryone,  // With the records that each has accepted.
   };
 
-  RollCall(Context& context, Scope scope) : context_(context), scope_(scope) {}
+  RollCall(const LocalMap& map, const Timing& timing, Timers& timers, Random& random, Outbox& outbox,
+           Scope scope)
+      : map_(map), timing_(timing), timers_(timers), random_(random), outbox_(outbox), scope_(scope) {}
 
   void begin();  // Joins a call that is under way. One lasts a node timeout at most.
   void on(const Sender& from, const PreVoteReply& present);
@@ -26,7 +31,7 @@ class RollCall {
   // Of the last call.
   Instant ended() const { return ended_; }
   // By a renewal, so it shows nothing.
-  bool overtaken() const { return roll_ != context_.map.roll().number; }
+  bool overtaken() const { return roll_ != map_.roll().number; }
   const Tally& tally() const { return tally_; }
   const std::set<NodeId>& present() const { return present_; }
   std::size_t seats_present() const;  // Whether or not they can vote.
@@ -35,8 +40,13 @@ class RollCall {
  private:
   std::vector<NodeId> awaited() const;
 
-  Context& context_;
+  const LocalMap& map_;
+  const Timing& timing_;
+  Timers& timers_;
+  Random& random_;
+  Outbox& outbox_;
   const Scope scope_;
+
   std::uint64_t nonce_ = 0;
   std::uint64_t roll_ = 0;
   Instant until_ = kNever;

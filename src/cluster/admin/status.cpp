@@ -1,9 +1,9 @@
-// NODE, STATUS and EVENTS: what this node knows.
+#include "cluster/admin/status.h"
+
 #include <fmt/format.h>
 
 #include <set>
 
-#include "cluster/admin/verbs.h"
 #include "cluster/healing/census.h"
 #include "cluster/healing/resharding.h"
 #include "cluster/state/succession.h"
@@ -18,13 +18,13 @@ Json json_of(std::optional<NodeId> node) { return node ? Json(node->hex()) : Jso
 
 class Report {
  public:
-  Report(const Context& context, const RollCall* failed_call)
-      : context_(context), map_(context.map), failed_call_(failed_call), census_(map_) {}
+  Report(const LocalMap& map, bool isolated, const RollCall* failed_call)
+      : map_(map), isolated_(isolated), failed_call_(failed_call), census_(map_) {}
 
   Json build() {
     check_reach();
     Json report = {{"cluster", hex_id(map_.cluster.value)},
-                   {"self", context_.id.hex()},
+                   {"self", map_.id.hex()},
                    {"replicas", map_.roll().replicas},
                    {"min_copies", map_.min_copies()},
                    {"epoch", map_.top_epoch().value},
@@ -48,7 +48,7 @@ class Report {
 
   void check_reach() {
     const Roll& roll = map_.roll();
-    if (context_.isolated()) {
+    if (isolated_) {
       problem("isolated", "this node hears from no other, so what it reports may be old");
     } else if (failed_call_ && failed_call_->seats_present() < roll.majority()) {
       problem("isolated",
@@ -178,8 +178,8 @@ class Report {
     }
   }
 
-  const Context& context_;
-  const Map& map_;
+  const LocalMap& map_;
+  const bool isolated_;
   const RollCall* failed_call_;
   const Census census_;
   std::map<NodeId, const Record*> records_;
@@ -191,11 +191,11 @@ class Report {
 
 }  // namespace
 
-Json describe_node(const Context& context, bool saved) {
+Json describe_node(const LocalMap& map, const replication::Status& status, bool saved) {
   using Phase = replication::Status::Phase;
-  const NodeEntry& self = context.self();
-  const replication::Status& status = *context.local.status;
-  const Record* record = context.home_record();
+  const NodeEntry& self = map.self();
+
+  const Record* record = map.home_record();
   const bool in_sync = record && record->find(self.copy) &&
                        (status.phase == Phase::kLeading || status.phase == Phase::kFollowing);
   return {{"id", self.id.hex()},
@@ -206,14 +206,14 @@ Json describe_node(const Context& context, bool saved) {
           {"copy", hex_id(self.copy.value)},
           {"version", self.version},
           {"has_data", status.shard.has_value()},
-          {"cluster", context.map.cluster ? Json(hex_id(context.map.cluster.value)) : Json()},
-          {"ready", context.map.formed() && saved && (in_sync || !context.home)}};
+          {"cluster", map.cluster ? Json(hex_id(map.cluster.value)) : Json()},
+          {"ready", map.formed() && saved && (in_sync || !map.home)}};
 }
 
-Json describe_cluster(const Context& context, const RollCall* failed_call) {
-  if (context.map.formed()) return Report(context, failed_call).build();
+Json describe_cluster(const LocalMap& map, bool isolated, const RollCall* failed_call) {
+  if (map.formed()) return Report(map, isolated, failed_call).build();
   return {{"cluster", nullptr},
-          {"self", context.id.hex()},
+          {"self", map.id.hex()},
           {"state", "unformed"},
           {"replicas", 0},
           {"min_copies", 0},
@@ -226,10 +226,10 @@ Json describe_cluster(const Context& context, const RollCall* failed_call) {
           {"problems", Json::array()}};
 }
 
-Json describe_events(const Context& context, const Json& request) {
+Json describe_events(const EventLog& log, const Json& request) {
   const auto since = request.value<std::int64_t>("since_us", -1);
   Json events = Json::array();
-  for (const Event& event : context.events()) {
+  for (const Event& event : log.kept()) {
     if (event.time_us <= since) continue;
     Json described = {{"time_us", event.time_us},    {"kind", event.kind},
                       {"text", event.text},          {"shard", json_of(event.shard)},

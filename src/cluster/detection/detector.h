@@ -4,20 +4,34 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <optional>
 #include <vector>
 
-#include "cluster/context.h"
 #include "cluster/detection/indirect_prober.h"
 #include "cluster/detection/suspicion.h"
 #include "cluster/gossip/announcer.h"
+#include "cluster/gossip/learner.h"
+#include "cluster/runtime/event_log.h"
+#include "cluster/runtime/timers.h"
+#include "cluster/state/local_map.h"
+#include "cluster/timing.h"
+#include "cluster/transport/outbox.h"
 
 namespace quorate::cluster {
 
 class Detector {
  public:
-  Detector(Context& context, Announcer& announcer)
-      : context_(context), announcer_(announcer), next_random_(context.now), punctual_since_(context.now) {}
+  Detector(const LocalMap& map, const Timing& timing, Timers& timers, Random& random, Outbox& outbox,
+           Learner& learner, EventLog& log, Announcer& announcer)
+      : map_(map),
+        timing_(timing),
+        timers_(timers),
+        random_(random),
+        outbox_(outbox),
+        learner_(learner),
+        log_(log),
+        announcer_(announcer) {}
 
   void on(const Sender& from, const Probe& probe);
   void on(const Sender& from, const NotHere& not_here);
@@ -26,7 +40,7 @@ class Detector {
   void on(const Sender& from, const Unreachable& report);
   void refused(const Address& address);
   void probe_shard_peers_now();
-  void ran_late() { punctual_since_ = context_.now; }  // The silence so far may be this node's own fault.
+  void ran_late() { punctual_since_ = timers_.now(); }  // The silence so far may be this node's own fault.
   void turn();
 
   bool busy() const;  // Some node is under suspicion here, so more FAILs may be on their way.
@@ -47,7 +61,7 @@ class Detector {
     bool dormant = false;
     Instant knock_at = kNever;
     Instant refused_at = kNever;
-    std::optional<Suspicion> suspicion;
+    std::unique_ptr<Suspicion> suspicion;
   };
 
   Watch& watch(const NodeEntry& entry);
@@ -65,14 +79,20 @@ class Detector {
   void grow_wary(Duration more);
   void declare(const NodeEntry& entry, const Tally& reports);
 
-  Context& context_;
+  const LocalMap& map_;
+  const Timing& timing_;
+  Timers& timers_;
+  Random& random_;
+  Outbox& outbox_;
+  Learner& learner_;
+  EventLog& log_;
   Announcer& announcer_;
-  IndirectProber prober_{context_};
+  IndirectProber prober_{map_, timing_, timers_, outbox_};
   std::map<std::uint64_t, Watch> watches_;  // By key_of.
   Revision revision_;
   std::optional<ShardId> watched_home_;
-  Instant next_random_;
-  Instant punctual_since_;
+  Instant next_random_ = timers_.now();
+  Instant punctual_since_ = timers_.now();
   Instant wary_until_{};  // Each false alarm moves it on.
 };
 

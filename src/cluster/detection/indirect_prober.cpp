@@ -4,11 +4,6 @@
 #include "cluster/gossip/gossip.h"
 
 namespace quorate::cluster {
-namespace {
-
-constexpr Duration kSlackLasts = 3s;
-
-}  // namespace
 
 IndirectProber::Inquiry* IndirectProber::find(const NodeId& node, RunId run) {
   const auto found = inquiries_.find(key_of(node));
@@ -16,30 +11,30 @@ IndirectProber::Inquiry* IndirectProber::find(const NodeId& node, RunId run) {
 }
 
 void IndirectProber::on(const Sender& from, const Check& check) {
-  const NodeEntry* entry = context_.map.node(check.node);
-  if (!entry || check.node == context_.id) return;
+  const NodeEntry* entry = map_.node(check.node);
+  if (!entry || check.node == map_.id) return;
   if (!entry->alive() || entry->run != check.run) {
-    context_.reply(from, News{.nodes = {*entry}});
+    outbox_.reply(from, News{.nodes = {*entry}});
     // With two runs in play, this node may be the one that is behind.
-    if (entry->run != check.run) context_.send(entry->id, make_probe(context_, false, false));
+    if (entry->run != check.run) outbox_.send(entry->id, make_probe(map_, false, false));
     return;
   }
-  const Instant now = context_.now;
-  const Duration window = context_.options.probe_window();
+  const Instant now = timers_.now();
+  const Duration window = timing_.probe_window;
   Inquiry& inquiry = inquiries_[key_of(check.node)];
   if (inquiry.run != check.run || inquiry.until <= now)
     inquiry = {.entry = entry, .run = check.run, .since = now, .next_probe = now + window / 2};
-  inquiry.until = now + context_.options.node_timeout;
+  inquiry.until = now + timing_.inquiry_lasts;
   std::erase_if(inquiry.askers, [&](const Sender& asker) { return asker.node == from.node; });
   inquiry.askers.push_back(from);
-  if (from.relay && from.relay != context_.id) return;
+  if (from.relay && from.relay != map_.id) return;
 
   inquiry.owes_finding |= from.relay.has_value();
   // A knock holds back the probe, whose refusal Linux would rate-limit anyway.
   if (!std::exchange(inquiry.first_hand, true))
-    inquiry.next_probe = check.refused ? now + context_.options.probe_every() : now;
+    inquiry.next_probe = check.refused ? now + timing_.probe_every : now;
   if (check.refused && !inquiry.refused && now >= inquiry.next_knock) {
-    context_.out.knocks.push_back(entry->address);
+    outbox_.knock(entry->address);
     inquiry.next_knock = now + window;
   }
 }
@@ -47,12 +42,12 @@ void IndirectProber::on(const Sender& from, const Check& check) {
 void IndirectProber::share_finding(Inquiry& inquiry, bool refused) {
   if (!std::exchange(inquiry.owes_finding, false)) return;
   QUORATE_PROBE("finding_shared");
-  context_.relay.tell_seated_neighbours(Finding{inquiry.entry->id, inquiry.run, refused});
+  outbox_.tell_seated_neighbours(Finding{inquiry.entry->id, inquiry.run, refused});
 }
 
 Duration IndirectProber::slack() const {
-  if (context_.now - slowest_at_ > kSlackLasts) return {};
-  return std::min(2 * slowest_answer_, context_.options.node_timeout);
+  if (timers_.now() - slowest_at_ > timing_.slack_lasts) return {};
+  return std::min(2 * slowest_answer_, timing_.slack_longest);
 }
 
 bool IndirectProber::clear(const NodeId& node, RunId run) {
@@ -60,10 +55,10 @@ bool IndirectProber::clear(const NodeId& node, RunId run) {
   if (!inquiry) return false;
   const bool awaited = !inquiry->askers.empty();
   // A run that answers long after the report was away, which says nothing of the network.
-  const Duration took = context_.now - inquiry->since;
-  if (2 * took >= slack() && took < context_.options.node_timeout) {
+  const Duration took = timers_.now() - inquiry->since;
+  if (2 * took >= slack() && took < timing_.slack_longest) {
     slowest_answer_ = took;
-    slowest_at_ = context_.now;
+    slowest_at_ = timers_.now();
   }
   share_finding(*inquiry, false);
   inquiries_.erase(key_of(node));
@@ -85,26 +80,25 @@ void IndirectProber::refused(std::uint64_t key) {
 // Returns whether the inquiry is still open.
 bool IndirectProber::tend(Inquiry& inquiry, Instant punctual_since) {
   const NodeEntry& entry = *inquiry.entry;
-  if (inquiry.until <= context_.now) return false;
+  if (inquiry.until <= timers_.now()) return false;
   if (!entry.alive() || entry.run != inquiry.run) {
-    for (const Sender& asker : inquiry.askers) context_.reply(asker, News{.nodes = {entry}});
+    for (const Sender& asker : inquiry.askers) outbox_.reply(asker, News{.nodes = {entry}});
     return false;
   }
-  const Duration window = context_.options.probe_window();
+  const Duration window = timing_.probe_window;
   if (inquiry.refused) share_finding(inquiry, true);
   const bool lost =
-      inquiry.refused || context_.due(std::max(inquiry.since, punctual_since) + window + slack());
+      inquiry.refused || timers_.reached_or_wake(std::max(inquiry.since, punctual_since) + window + slack());
   if (lost) {
     for (const Sender& asker : std::exchange(inquiry.askers, {}))
-      context_.reply(asker, Unreachable{entry.id, entry.run});
+      outbox_.reply(asker, Unreachable{entry.id, entry.run});
   }
   // Once it has reported, it probes just often enough not to repeat a report that is out of date.
   if (inquiry.refused) inquiry.next_probe = std::max(inquiry.next_probe, inquiry.since + window);
-  if (context_.due(inquiry.next_probe)) {
-    context_.send(entry.id, make_probe(context_, false, false));
-    inquiry.next_probe =
-        context_.now + (lost || !inquiry.first_hand ? window : context_.options.probe_every());
-    context_.wake_by(inquiry.next_probe);
+  if (timers_.reached_or_wake(inquiry.next_probe)) {
+    outbox_.send(entry.id, make_probe(map_, false, false));
+    inquiry.next_probe = timers_.now() + (lost || !inquiry.first_hand ? window : timing_.probe_every);
+    timers_.wake_by(inquiry.next_probe);
   }
   return true;
 }

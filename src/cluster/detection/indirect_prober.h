@@ -8,13 +8,17 @@
 #include <map>
 #include <vector>
 
-#include "cluster/context.h"
+#include "cluster/runtime/timers.h"
+#include "cluster/state/local_map.h"
+#include "cluster/timing.h"
+#include "cluster/transport/outbox.h"
 
 namespace quorate::cluster {
 
 class IndirectProber {
  public:
-  explicit IndirectProber(Context& context) : context_(context) {}
+  IndirectProber(const LocalMap& map, const Timing& timing, Timers& timers, Outbox& outbox)
+      : map_(map), timing_(timing), timers_(timers), outbox_(outbox) {}
 
   void on(const Sender& from, const Check& check);
   // The run has answered. Returns whether someone was waiting for a report on it.
@@ -46,7 +50,10 @@ class IndirectProber {
   void share_finding(Inquiry& inquiry, bool refused);
   bool tend(Inquiry& inquiry, Instant punctual_since);
 
-  Context& context_;
+  const LocalMap& map_;
+  const Timing& timing_;
+  Timers& timers_;
+  Outbox& outbox_;
   std::map<std::uint64_t, Inquiry> inquiries_;  // By key_of.
   Duration slowest_answer_{};                   // Of a suspect, lately.
   Instant slowest_at_{};

@@ -4,12 +4,12 @@
 // doubtful suspicion must first convince a small jury.
 #pragma once
 
-#include "cluster/context.h"
+#include "cluster/runtime/timers.h"
+#include "cluster/state/local_map.h"
+#include "cluster/timing.h"
+#include "cluster/transport/outbox.h"
 
 namespace quorate::cluster {
-
-// How long the voters may take to report, with a margin.
-Duration time_to_check(const Context& context, bool refused);
 
 class Suspicion {
  public:
@@ -19,7 +19,9 @@ class Suspicion {
     bool wary = false;     // Alarms have lately proved false.
   };
 
-  Suspicion(Context& context, const NodeEntry& suspect) : context_(&context), suspect_(&suspect) {}
+  Suspicion(const LocalMap& map, const Timing& timing, Timers& timers, Random& random, Outbox& outbox,
+            const NodeEntry& suspect)
+      : map_(map), timing_(timing), timers_(timers), random_(random), outbox_(outbox), suspect_(suspect) {}
 
   void turn(Grounds grounds);
   // Returns the reports once they are a majority.
@@ -31,8 +33,12 @@ class Suspicion {
   bool needs_sample() const;
   void start_asking();
 
-  Context* context_;
-  const NodeEntry* suspect_;
+  const LocalMap& map_;
+  const Timing& timing_;
+  Timers& timers_;
+  Random& random_;
+  Outbox& outbox_;
+  const NodeEntry& suspect_;
   Grounds grounds_;
   std::uint64_t roll_ = 0;
   Instant since_;

@@ -2,13 +2,17 @@
 // as it can. Gossip repairs what they miss.
 #pragma once
 
-#include "cluster/context.h"
+#include "cluster/runtime/timers.h"
+#include "cluster/state/local_map.h"
+#include "cluster/timing.h"
+#include "cluster/transport/outbox.h"
 
 namespace quorate::cluster {
 
 class Announcer {
  public:
-  explicit Announcer(Context& context) : context_(context) {}
+  Announcer(const LocalMap& map, const Timing& timing, Timers& timers, Outbox& outbox)
+      : map_(map), timing_(timing), timers_(timers), outbox_(outbox) {}
 
   void failed(const NodeEntry& entry);
   // Of this node's shard. Call it before learning the record, so that a copy that it drops hears too.
@@ -18,7 +22,10 @@ class Announcer {
  private:
   void announce(Reach reach);
 
-  Context& context_;
+  const LocalMap& map_;
+  const Timing& timing_;
+  Timers& timers_;
+  Outbox& outbox_;
   News unannounced_;
   Instant announce_at_ = kNever;
 };

@@ -5,15 +5,31 @@
 #include <optional>
 #include <vector>
 
-#include "cluster/context.h"
+#include "cluster/gossip/learner.h"
+#include "cluster/runtime/event_log.h"
+#include "cluster/runtime/timers.h"
+#include "cluster/state/local_map.h"
+#include "cluster/timing.h"
+#include "cluster/transport/outbox.h"
 
 namespace quorate::cluster {
 
-Probe make_probe(const Context& context, bool answer, bool hears_you);
+Probe make_probe(const LocalMap& map, bool answer, bool hears_you);
 
 class Gossip {
  public:
-  Gossip(Context& context, std::vector<Address> seeds);
+  Gossip(const LocalMap& map, const Timing& timing, Timers& timers, Random& random, Outbox& outbox,
+         Learner& learner, EventLog& log, std::vector<Address> seeds)
+      : map_(map),
+        timing_(timing),
+        timers_(timers),
+        random_(random),
+        outbox_(outbox),
+        learner_(learner),
+        log_(log),
+        seeds_(std::move(seeds)) {
+    seed_timer_.start(timers.now(), timing.seed_repeat_first, timing.seed_repeat_longest);
+  }
 
   void on_header(const Sender& from);  // For every message from another node of this cluster.
   void on(const Sender& from, const Probe& probe);
@@ -25,6 +41,10 @@ class Gossip {
   void on(const Sender& from, const Reborn& reborn);
   void turn();
 
+  // This node knows of others, and has long heard none.
+  bool isolated() const;
+  void reset_silence() { last_heard_ = timers_.now(); }
+
   void pull_records(const Sender& from);  // It is known to hold records or a roll that this node needs now.
   void introduce();  // Probes a few nodes, so that news of a new cluster spreads quickly.
 
@@ -33,10 +53,17 @@ class Gossip {
   std::optional<Sender> any_voter();  // A live one, at random.
   void adopt(const Sender& from, Roll roll, std::optional<Renewal> renewal);
 
-  Context& context_;
+  const LocalMap& map_;
+  const Timing& timing_;
+  Timers& timers_;
+  Random& random_;
+  Outbox& outbox_;
+  Learner& learner_;
+  EventLog& log_;
   std::vector<Address> seeds_;
   Backoff seed_timer_;
-  Instant seek_until_;
+  Instant seek_until_ = timers_.now() + timing_.seek_seeds_for;
+  Instant last_heard_ = timers_.now();
   Instant next_pull_{};
   Instant next_urgent_pull_{};
   std::optional<Renewal> last_renewal_;  // The one that made the present roll.

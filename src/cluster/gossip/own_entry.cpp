@@ -27,27 +27,25 @@ NodeEntry::Activity activity_of(replication::Status::Phase phase) {
 
 void OwnEntry::begin(std::uint64_t saved_version) {
   published_.version = next_incarnation(saved_version);
-  context_.map.overwrite(published_);
+  learner_.publish(published_);
 }
 
-NodeEntry OwnEntry::describe() const {
-  const Local& local = context_.local;
-  const replication::Status& status = *local.status;
+NodeEntry OwnEntry::describe(const OwnFacts& facts) const {
+  const replication::Status& status = facts.status;
   NodeEntry entry = published_;
   entry.activity = activity_of(status.phase);
-  entry.can_vote = local.can_vote;
+  entry.can_vote = facts.can_vote;
   entry.disk_failing = status.disk_failing;
-  entry.leaving = local.leaving;
-  entry.draining = local.draining;
-  entry.reassigned = local.reassigned;
-  entry.shard = local.wanted_shard;
+  entry.leaving = facts.leaving;
+  entry.draining = facts.draining;
+  entry.reassigned = facts.reassigned;
+  entry.shard = facts.wanted_shard;
   entry.copy = status.copy;
-  entry.abdicated = local.abdicated;
+  entry.abdicated = facts.abdicated;
   entry.idle_data.reset();
   // A copy that stopped before its first batch has remnants and no shard. Its empty log is a log like any
   // other.
-  const std::optional<ShardId> shard =
-      status.shard || status.log_proofs.empty() ? status.shard : context_.home;
+  const std::optional<ShardId> shard = status.shard || status.log_proofs.empty() ? status.shard : map_.home;
   if (status.phase == replication::Status::Phase::kIdle && shard) {
     const std::size_t kept = std::min(status.log_proofs.size(), kMaxLogProofs);
     entry.idle_data =
@@ -56,46 +54,45 @@ NodeEntry OwnEntry::describe() const {
   return entry;
 }
 
-void OwnEntry::refresh() {
-  const NodeEntry& shown = context_.self();
-  NodeEntry entry = describe();
-  entry.version = std::max(shown.version, context_.local.least_version);
+void OwnEntry::refresh(const OwnFacts& facts) {
+  const NodeEntry& shown = map_.self();
+  NodeEntry entry = describe(facts);
+  entry.version = std::max(shown.version, facts.least_version);
   if (entry == shown) return;
 
   const bool refuting = !shown.alive() || shown.run != entry.run;
   if (refuting) QUORATE_PROBE("entry_refuted");
   // An earlier run's entry is met once or twice after a restart. One that keeps coming back is alive.
   if (shown.run != entry.run && ++rivals_met_ == kRivalsBeforeAlarm) {
-    context_.log(
+    log_.add(
         {.kind = "refused",
          .text = fmt::format("another process, at {}, is using this node's id; stop it and empty its folder",
                              shown.address.text()),
-         .node = context_.id});
+         .node = map_.id});
   }
   const bool urgent = refuting || entry.copy != shown.copy || entry.leaving != shown.leaving ||
                       entry.draining != shown.draining || entry.can_vote != shown.can_vote ||
                       entry.abdicated != shown.abdicated;
   owed_ = std::max(owed_, urgent ? Audience::kEveryone : Audience::kConcerned);
   // Odd versions are left for the entries that CREATE writes on a node's behalf.
-  if (context_.map.cluster)
-    entry.version = refuting ? next_incarnation(entry.version) : (entry.version + 2) & ~1ULL;
+  if (map_.cluster) entry.version = refuting ? next_incarnation(entry.version) : (entry.version + 2) & ~1ULL;
   published_ = entry;
-  context_.map.overwrite(entry);
+  learner_.publish(entry);
 }
 
 void OwnEntry::turn() {
-  if (owed_ == Audience::kNone || !context_.map.formed()) return;
-  const News news{.nodes = {context_.self()}};
-  if (context_.self().version % 2 == 1) {
+  if (owed_ == Audience::kNone || !map_.formed()) return;
+  const News news{.nodes = {map_.self()}};
+  if (map_.self().version % 2 == 1) {
     owed_ = Audience::kNone;  // It came with the cluster's first map.
   } else if (owed_ == Audience::kConcerned) {
-    std::vector<NodeId> nodes = context_.shard_peers();
-    if (const NodeEntry* rebalancer = context_.rebalancer()) nodes.push_back(rebalancer->id);
-    context_.send(nodes, news);
+    std::vector<NodeId> nodes = map_.shard_peers();
+    if (const NodeEntry* rebalancer = map_.rebalancer()) nodes.push_back(rebalancer->id);
+    outbox_.send(nodes, news);
     owed_ = Audience::kNone;
-  } else if (context_.due(next_broadcast_)) {
-    context_.broadcast(news);
-    next_broadcast_ = context_.now + 100us * context_.map.nodes().size();
+  } else if (timers_.reached_or_wake(next_broadcast_)) {
+    outbox_.broadcast(news);
+    next_broadcast_ = timers_.now() + timing_.own_news_gap_per_node * map_.nodes().size();
     owed_ = Audience::kNone;
   }
 }

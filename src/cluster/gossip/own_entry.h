@@ -1,27 +1,51 @@
 // Keeps this node's own entry true, and tells those who need to know when it changes.
 #pragma once
 
-#include "cluster/context.h"
+#include "cluster/gossip/learner.h"
+#include "cluster/runtime/event_log.h"
+#include "cluster/runtime/timers.h"
+#include "cluster/state/local_map.h"
+#include "cluster/timing.h"
+#include "cluster/transport/outbox.h"
 
 namespace quorate::cluster {
 
+// What the entry is made from. Each fact has an owner, from which the agent collects it.
+struct OwnFacts {
+  const replication::Status& status;
+  std::optional<ShardId> wanted_shard;
+  bool reassigned;
+  std::uint64_t least_version;  // The lowest that this node may publish: records already refer to it.
+  bool can_vote;
+  bool leaving;
+  bool draining;
+  Tenure abdicated;
+};
+
 class OwnEntry {
  public:
-  explicit OwnEntry(Context& context) : context_(context), published_(context.self()) {}
+  OwnEntry(const LocalMap& map, const Timing& timing, Timers& timers, Outbox& outbox, Learner& learner,
+           EventLog& log)
+      : map_(map), timing_(timing), timers_(timers), outbox_(outbox), learner_(learner), log_(log) {}
 
   // Starts above every version that the folder's earlier runs are likely to have used.
   void begin(std::uint64_t saved_version);
-  // Publishes again if Context::local has changed, or if news has put anything else in the entry's place.
-  void refresh();
+  // Publishes again if a fact has changed, or if news has put anything else in the entry's place.
+  void refresh(const OwnFacts& facts);
   void turn();
 
  private:
   enum class Audience { kNone, kConcerned, kEveryone };
 
-  NodeEntry describe() const;
+  NodeEntry describe(const OwnFacts& facts) const;
 
-  Context& context_;
-  NodeEntry published_;
+  const LocalMap& map_;
+  const Timing& timing_;
+  Timers& timers_;
+  Outbox& outbox_;
+  Learner& learner_;
+  EventLog& log_;
+  NodeEntry published_ = map_.self();
   Audience owed_ = Audience::kEveryone;
   Instant next_broadcast_{};
   unsigned rivals_met_ = 0;

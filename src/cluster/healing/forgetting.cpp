@@ -6,26 +6,27 @@
 
 namespace quorate::cluster {
 
-void forget(Context& context, const NodeEntry& node, std::string_view why) {
-  const NodeEntry tombstone = context.map.tombstone_for(node);
-  context.log({.kind = "heal", .text = fmt::format("forgot {}{}", node.name(), why), .node = node.id});
-  context.learn(tombstone);
-  context.broadcast(News{.nodes = {tombstone}});
+void Forgetter::forget(const NodeEntry& node, std::string_view why) {
+  const NodeEntry tombstone = map_.tombstone_for(node);
+  log_.add({.kind = "heal", .text = fmt::format("forgot {}{}", node.name(), why), .node = node.id});
+  learner_.learn(tombstone);
+  outbox_.broadcast(News{.nodes = {tombstone}});
 }
 
 void AddressReclaimer::turn() {
-  if (!revision_.due(context_) && !context_.due(look_at_)) return;
+  if (!revision_.advance(map_, timers_, timing_.survey_pace(map_.nodes().size())) &&
+      !timers_.reached_or_wake(look_at_))
+    return;
   look_at_ = kNever;
-  const Map& map = context_.map;
-  for (const NodeEntry& former : map.entries()) {
-    if (former.alive() || former.address != context_.self().address || former.id == context_.id) continue;
-    if (const Record* record = map.recorded(former.id)) {
+  for (const NodeEntry& former : map_.entries()) {
+    if (former.alive() || former.address != map_.self().address || former.id == map_.id) continue;
+    if (const Record* record = map_.recorded(former.id)) {
       for (const Member& member : record->in_sync) {
-        if (member.node != former.id) context_.send(member.node, make_probe(context_, true, false));
+        if (member.node != former.id) outbox_.send(member.node, make_probe(map_, true, false));
       }
-      context_.wake_by(look_at_ = context_.now + context_.options.node_timeout);
+      timers_.wake_by(look_at_ = timers_.now() + timing_.reclaim_every);
     } else if (!former.forgotten()) {
-      return forget(context_, former, fmt::format(": {} has its address", context_.id.brief()));
+      return forgetter_.forget(former, fmt::format(": {} has its address", map_.id.brief()));
     }
   }
 }

@@ -7,14 +7,25 @@
 #include <set>
 #include <vector>
 
-#include "cluster/context.h"
+#include "cluster/gossip/learner.h"
 #include "cluster/healing/census.h"
+#include "cluster/runtime/timers.h"
+#include "cluster/state/local_map.h"
+#include "cluster/timing.h"
+#include "cluster/transport/outbox.h"
 
 namespace quorate::cluster {
 
 class Rebalancer {
  public:
-  explicit Rebalancer(Context& context) : context_(context) {}
+  Rebalancer(const LocalMap& map, const Timing& timing, Timers& timers, Outbox& outbox,
+             const Learner& learner, unsigned rebuilds_per_host)
+      : map_(map),
+        timing_(timing),
+        timers_(timers),
+        outbox_(outbox),
+        learner_(learner),
+        rebuilds_per_host_(rebuilds_per_host) {}
 
   void turn();
 
@@ -23,7 +34,12 @@ class Rebalancer {
   std::set<ShardId> overdue_shards(const Census& census);
   void grant_rebuilds(std::vector<Directive>& directives) const;
 
-  Context& context_;
+  const LocalMap& map_;
+  const Timing& timing_;
+  Timers& timers_;
+  Outbox& outbox_;
+  const Learner& learner_;
+  const unsigned rebuilds_per_host_;
   PacedRevision revision_;
   Instant plan_at_ = kNever;
   Instant next_spread_{};

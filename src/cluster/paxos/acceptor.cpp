@@ -7,18 +7,18 @@ namespace quorate::cluster {
 using Voice = Tally::Voice;
 
 Voice Acceptor::voice() const {
-  const Roll& roll = context_.map.roll();
-  const auto seat = roll.seat_of(context_.id);
+  const Roll& roll = map_.roll();
+  const auto seat = roll.seat_of(map_.id);
   if (!seat) return Voice::kNone;
-  if (roll.seats[*seat].run == context_.run || QUORATE_BROKEN("S12_restart")) return Voice::kSeated;
+  if (roll.seats[*seat].run == map_.run || QUORATE_BROKEN("S12_restart")) return Voice::kSeated;
   return store_.used_by(roll.seats[*seat].run) || QUORATE_BROKEN("S13_margin") ? Voice::kRestarted
                                                                                : Voice::kDoubtful;
 }
 
 bool Acceptor::same_roll(const Sender& from) {
   // Any message's header tells a sender that is behind of the later roll.
-  if (from.roll < context_.map.roll().number) context_.reply(from, make_probe(context_, true, true));
-  return from.roll == context_.map.roll().number;
+  if (from.roll < map_.roll().number) outbox_.reply(from, make_probe(map_, true, true));
+  return from.roll == map_.roll().number;
 }
 
 bool Acceptor::answers_ballots(const Sender& from) {
@@ -43,40 +43,39 @@ AcceptorState::Row& Acceptor::edit_row(Epoch epoch) {
 
 Epoch Acceptor::voted(ShardId shard) {
   const AcceptorState::Row* known = row(shard);
-  return std::max({known ? known->voted : Epoch(), context_.map.epoch(shard),
-                   make_epoch(context_.map.roll().ballot_number, shard)});
+  return std::max(
+      {known ? known->voted : Epoch(), map_.epoch(shard), make_epoch(map_.roll().ballot_number, shard)});
 }
 
 // The newest record that this seat has accepted, if that is above the chosen one that the map holds.
 const Record* Acceptor::accepted(ShardId shard) {
   const AcceptorState::Row* known = row(shard);
   const Record* record = known && known->accepted ? &*known->accepted : nullptr;
-  if (!record && !QUORATE_BROKEN("S12_empty_table")) record = context_.map.roll().pending_for(shard);
-  return record && record->epoch > context_.map.epoch(shard) ? record : nullptr;
+  if (!record && !QUORATE_BROKEN("S12_empty_table")) record = map_.roll().pending_for(shard);
+  return record && record->epoch > map_.epoch(shard) ? record : nullptr;
 }
 
 // The last proposer gets time to finish, which depends on how long this disk takes.
 bool Acceptor::favoured(Instant granted) const {
-  return context_.now - granted < 120ms + 3 * store_.latency();
+  return timers_.now() - granted < timing_.favour_for + 3 * store_.latency();
 }
 
 News Acceptor::missing_facts(const Sender& from, const Prepare& request) const {
-  const Map& map = context_.map;
   News facts;
   const ShardId shard = shard_of(request.epoch);
-  if (map.epoch(shard) > request.known) facts.records.push_back(*map.record(shard));
-  const NodeEntry* proposer = map.node(from.node);
+  if (map_.epoch(shard) > request.known) facts.records.push_back(*map_.record(shard));
+  const NodeEntry* proposer = map_.node(from.node);
   if (proposer && !proposer->alive() && incarnation_of(proposer->version) >= incarnation_of(from.version))
     facts.nodes.push_back(*proposer);
-  if (request.evidence && !map.gone(request.evidence->primary)) {
-    const NodeEntry* primary = map.node(request.evidence->primary.node);
+  if (request.evidence && !map_.gone(request.evidence->primary)) {
+    const NodeEntry* primary = map_.node(request.evidence->primary.node);
     if (primary && !primary->abdicated) facts.nodes.push_back(*primary);
   }
   return facts;
 }
 
 void Acceptor::on(const Sender& from, const Prepare& request) {
-  if (request.evidence) context_.learn(request.evidence->entry);
+  if (request.evidence) learner_.learn(request.evidence->entry);
   if (!answers_ballots(from)) return;
   const ShardId shard = shard_of(request.epoch);
   const AcceptorState::Row* known = row(shard);
@@ -85,7 +84,7 @@ void Acceptor::on(const Sender& from, const Prepare& request) {
   News facts = missing_facts(from, request);
   if (!(repeat || higher) || !facts.nodes.empty() || !facts.records.empty()) {
     QUORATE_PROBE("vote_refused");
-    return context_.reply(from, Reject{request.epoch, voted(shard), std::move(facts)});
+    return outbox_.reply(from, Reject{request.epoch, voted(shard), std::move(facts)});
   }
   if (!repeat) {
     const auto granted = granted_.find(shard);
@@ -95,7 +94,7 @@ void Acceptor::on(const Sender& from, const Prepare& request) {
       return;
     }
     edit_row(request.epoch).proposer = from.run;
-    granted_[shard] = context_.now;
+    granted_[shard] = timers_.now();
   }
   const Record* record = accepted(shard);
   store_.answer_once_saved(from,
@@ -108,7 +107,7 @@ void Acceptor::on(const Sender& from, const Accept& claim) {
   const ShardId shard = shard_of(epoch);
   if (epoch < voted(shard) && !QUORATE_BROKEN("S8_refuse")) {
     QUORATE_PROBE("claim_refused");
-    return context_.reply(from, Reject{epoch, voted(shard)});
+    return outbox_.reply(from, Reject{epoch, voted(shard)});
   }
   const AcceptorState::Row* known = row(shard);
   if (!known || !known->accepted || known->accepted->epoch != epoch) {
@@ -128,30 +127,29 @@ void Acceptor::on(const Sender& from, const PreVote& request) {
       if (known.accepted) present.accepted.push_back(*known.accepted);
     }
   }
-  context_.reply(from, present);
+  outbox_.reply(from, present);
 }
 
 void Acceptor::on(const Sender& from, const RenewalPrepare& request) {
   if (!same_roll(from) || voice() == Voice::kNone || request.ballot.ballot_number == 0) return;
   const AcceptorState& table = store_.table();
-  if (request.ballot < table.seal) return context_.reply(from, RenewalReject{table.seal});
+  if (request.ballot < table.seal) return outbox_.reply(from, RenewalReject{table.seal});
   if (request.ballot > table.seal) {
     if (table.sealed() && table.seal.driver != request.ballot.driver && sealed_at_ != kNever &&
         favoured(sealed_at_))
       return;
     store_.edit().seal = request.ballot;
-    sealed_at_ = context_.now;
+    sealed_at_ = timers_.now();
   }
 
-  const Map& map = context_.map;
   std::map<ShardId, Epoch> driver_knows;
   for (const Epoch epoch : request.known) driver_knows[shard_of(epoch)] = epoch;
   const auto is_news = [&](const Record& record) {
     const auto found = driver_knows.find(record.shard());
-    return record.epoch > (found == driver_knows.end() ? map.roll().floor(record.shard()) : found->second);
+    return record.epoch > (found == driver_knows.end() ? map_.roll().floor(record.shard()) : found->second);
   };
   RenewalPromise sealed{.ballot = request.ballot, .voice = voice(), .claim = table.renewal};
-  std::ranges::copy_if(map.records(), std::back_inserter(sealed.chosen), is_news);
+  std::ranges::copy_if(map_.records(), std::back_inserter(sealed.chosen), is_news);
   for (const AcceptorState::Row& known : table.rows) {
     sealed.ballot_number = std::max(sealed.ballot_number, ballot_number_of(known.voted));
     const Record* record = accepted(shard_of(known.voted));
@@ -165,17 +163,17 @@ void Acceptor::on(const Sender& from, const RenewalAccept& claim) {
       claim.ballot.ballot_number == 0)
     return;
   const AcceptorState& table = store_.table();
-  if (claim.ballot < table.seal) return context_.reply(from, RenewalReject{table.seal});
+  if (claim.ballot < table.seal) return outbox_.reply(from, RenewalReject{table.seal});
   // The value names records by their epochs alone, so whoever accepts it keeps their bodies.
-  if (!context_.map.holds(context_.map.roll().after(claim.renewal))) {
+  if (!map_.holds(map_.roll().after(claim.renewal))) {
     QUORATE_PROBE("renewal_ahead_of_records");
     return gossip_.pull_records(from);
   }
   if (!table.renewal || table.renewal->ballot != claim.ballot) {
     store_.edit().seal = claim.ballot;
     store_.edit().renewal = claim;
-    if (context_.map_unsaved) store_.save_map();
-    sealed_at_ = context_.now;
+    store_.save_map_if_changed();
+    sealed_at_ = timers_.now();
   }
   store_.answer_once_saved(from, RenewalAccepted{claim.ballot, voice()});
 }

@@ -3,16 +3,27 @@
 
 #include <map>
 
-#include "cluster/context.h"
 #include "cluster/gossip/gossip.h"
+#include "cluster/gossip/learner.h"
 #include "cluster/paxos/acceptor_store.h"
+#include "cluster/runtime/timers.h"
+#include "cluster/state/local_map.h"
+#include "cluster/timing.h"
+#include "cluster/transport/outbox.h"
 
 namespace quorate::cluster {
 
 class Acceptor {
  public:
-  Acceptor(Context& context, AcceptorStore& store, Gossip& gossip)
-      : context_(context), store_(store), gossip_(gossip) {}
+  Acceptor(const LocalMap& map, const Timing& timing, Timers& timers, Outbox& outbox, Learner& learner,
+           AcceptorStore& store, Gossip& gossip)
+      : map_(map),
+        timing_(timing),
+        timers_(timers),
+        outbox_(outbox),
+        learner_(learner),
+        store_(store),
+        gossip_(gossip) {}
 
   void on(const Sender& from, const Prepare& request);
   void on(const Sender& from, const Accept& claim);
@@ -32,7 +43,11 @@ class Acceptor {
   News missing_facts(const Sender& from, const Prepare& request) const;
   bool favoured(Instant granted) const;
 
-  Context& context_;
+  const LocalMap& map_;
+  const Timing& timing_;
+  Timers& timers_;
+  Outbox& outbox_;
+  Learner& learner_;
   AcceptorStore& store_;
   Gossip& gossip_;
   std::map<ShardId, Instant> granted_;  // Votes whose claim has not come.

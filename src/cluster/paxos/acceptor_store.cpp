@@ -10,26 +10,22 @@ namespace {
 // back.
 constexpr std::size_t kRunsKept = 1024;
 constexpr std::size_t kMaxWaiting = 4096;  // Further answers are dropped, and asked for again.
-constexpr Duration kLazySaveAfter = 4s;
-constexpr Duration kRetryAfter = 500ms;
-constexpr Duration kHungAfter = 5s;
 
 }  // namespace
 
-std::uint64_t AcceptorStore::load(const Files& files) {
-  runs_ = {context_.run};
+std::optional<NodeEntry> AcceptorStore::load(const Files& files) {
+  runs_ = {map_.run};
   const auto saved = files.map ? from_stored<MapFile>(*files.map) : std::nullopt;
-  if (!saved || saved->nodes.front().id != context_.id) return 0;
+  if (!saved || saved->nodes.front().id != map_.id) return std::nullopt;
 
-  Map& map = context_.map;
+  NodeEntry own = saved->nodes.front();
   generation_ = saved->generation;
   if (saved->roll.number != 0) {
-    map.cluster = saved_cluster_ = written_cluster_ = saved->cluster;
-    for (const Record& record : saved->records) map.merge(record);
-    for (const NodeEntry& entry : saved->nodes | std::views::drop(1)) map.merge(entry);
-    map.merge(saved->goal);
-    map.merge(saved->roll);
-    context_.local.wanted_shard = saved->nodes.front().shard;
+    saved_cluster_ = written_cluster_ = saved->cluster;
+    learner_.restore(saved->cluster, saved->records, std::span(saved->nodes).subspan(1), saved->goal,
+                     saved->roll);
+  } else {
+    own.shard.reset();
   }
 
   const auto votes = files.table ? from_stored<TableFile>(*files.table) : std::nullopt;
@@ -38,18 +34,18 @@ std::uint64_t AcceptorStore::load(const Files& files) {
     runs_.insert(runs_.end(), saved->runs.begin(), saved->runs.end());
     // The oldest go, but never the one that holds the seat.
     while (runs_.size() > kRunsKept)
-      runs_.erase(runs_.end() - (map.roll().seats_run(context_.id, runs_.back()) ? 2 : 1));
+      runs_.erase(runs_.end() - (map_.roll().seats_run(map_.id, runs_.back()) ? 2 : 1));
   } else {
     QUORATE_PROBE("table_lost");  // With no earlier run in `runs_`, this folder vouches for no seat.
   }
-  return saved->nodes.front().version;
+  return own;
 }
 
 const AcceptorState& AcceptorStore::table() {
-  const Roll& roll = context_.map.roll();
+  const Roll& roll = map_.roll();
   if (table_.roll != roll.number) {
     table_ = {.roll = roll.number};
-    if (roll.seat_of(context_.id)) map_owed_ = true;
+    if (roll.seat_of(map_.id)) map_owed_ = true;
   }
   return table_;
 }
@@ -61,28 +57,27 @@ AcceptorState& AcceptorStore::edit() {
 }
 
 void AcceptorStore::answer_once_saved(const Sender& to, Message message) {
-  if (idle() || QUORATE_BROKEN("S10_sync")) return context_.reply(to, message);
+  if (idle() || QUORATE_BROKEN("S10_sync")) return outbox_.reply(to, message);
   std::vector<Held>& queue = map_owed_ || table_owed_ ? waiting_ : flight_->answers;
-  if (queue.size() < kMaxWaiting) queue.push_back({to, context_.header(), std::move(message)});
+  if (queue.size() < kMaxWaiting) queue.push_back({to, outbox_.header(), std::move(message)});
 }
 
 Duration AcceptorStore::latency() const {
-  return flight_ ? std::max(last_latency_, context_.now - flight_->began) : last_latency_;
+  return flight_ ? std::max(last_latency_, timers_.now() - flight_->began) : last_latency_;
 }
 
 std::string AcceptorStore::encode_map() {
-  const Map& map = context_.map;
   std::erase_if(table_.rows,
-                [&](const AcceptorState::Row& row) { return row.voted <= map.epoch(shard_of(row.voted)); });
+                [&](const AcceptorState::Row& row) { return row.voted <= map_.epoch(shard_of(row.voted)); });
   MapFile file{.generation = ++generation_,
                .runs = runs_,
-               .cluster = map.cluster,
-               .roll = map.roll(),
-               .goal = map.goal()};
-  std::ranges::copy(map.entries(), std::back_inserter(file.nodes));
-  std::ranges::copy(map.records(), std::back_inserter(file.records));
-  if (map.formed()) written_cluster_ = map.cluster;
-  context_.map_unsaved = context_.shard_peer_unsaved = false;
+               .cluster = map_.cluster,
+               .roll = map_.roll(),
+               .goal = map_.goal()};
+  std::ranges::copy(map_.entries(), std::back_inserter(file.nodes));
+  std::ranges::copy(map_.records(), std::back_inserter(file.records));
+  if (map_.formed()) written_cluster_ = map_.cluster;
+  learner_.mark_saved();
   lazy_save_at_ = kNever;
   return stored(file);
 }
@@ -91,44 +86,44 @@ void AcceptorStore::begin_save() {
   Files files;
   if (map_owed_) files.map = encode_map();
   files.table = stored(TableFile{.generation = generation_, .table = table_});
-  context_.out.save = std::move(files);
-  flight_ = Flight{context_.now, std::exchange(waiting_, {})};
+  save_ = std::move(files);
+  flight_ = Flight{timers_.now(), std::exchange(waiting_, {})};
   map_owed_ = table_owed_ = false;
 }
 
 void AcceptorStore::saved(bool ok) {
   QUORATE_CHECK(flight_.has_value());
   const Flight flight = *std::exchange(flight_, std::nullopt);
-  last_latency_ = std::min(context_.now - flight.began, kHungAfter);
+  last_latency_ = std::min(timers_.now() - flight.began, timing_.save_hung_after);
   set_failing(!ok);
   if (ok) {
     saved_cluster_ = written_cluster_;
-    for (const Held& held : flight.answers) context_.reply(held.to, held.message, held.header);
+    for (const Held& held : flight.answers) outbox_.reply(held.to, held.message, held.header);
   } else {
     QUORATE_PROBE("save_failed");
     map_owed_ = true;
-    retry_at_ = context_.now + kRetryAfter;
+    retry_at_ = timers_.now() + timing_.save_retry_after;
   }
 }
 
 void AcceptorStore::set_failing(bool failing) {
-  context_.local.can_vote = !failing;
+  can_vote_ = !failing;
   if (std::exchange(failing_, failing) == failing) return;
-  context_.log({.kind = "disk",
-                .text = failing ? "cannot save the vote table, so this node does not vote"
-                                : "the vote table is saved again",
-                .node = context_.id});
+  log_.add({.kind = "disk",
+            .text = failing ? "cannot save the vote table, so this node does not vote"
+                            : "the vote table is saved again",
+            .node = map_.id});
 }
 
 void AcceptorStore::turn() {
-  const Map& map = context_.map;
   table();
-  if (map.formed() && written_cluster_ != map.cluster) map_owed_ = true;
-  if (context_.map_unsaved && map.formed() && lazy_save_at_ == kNever)
-    lazy_save_at_ = context_.now + context_.jittered(kLazySaveAfter);
-  if (context_.shard_peer_unsaved || context_.due(lazy_save_at_)) map_owed_ = true;
-  if (!flight_ && (map_owed_ || table_owed_) && context_.due(retry_at_)) begin_save();
-  if (flight_ && !failing_ && context_.due(flight_->began + kHungAfter)) set_failing(true);
+  if (map_.formed() && written_cluster_ != map_.cluster) map_owed_ = true;
+  if (learner_.unsaved().useful && map_.formed() && lazy_save_at_ == kNever)
+    lazy_save_at_ = timers_.now() + jittered(random_, timing_.lazy_save_after);
+  if (learner_.unsaved().needed || timers_.reached_or_wake(lazy_save_at_)) map_owed_ = true;
+  if (!flight_ && (map_owed_ || table_owed_) && timers_.reached_or_wake(retry_at_)) begin_save();
+  if (flight_ && !failing_ && timers_.reached_or_wake(flight_->began + timing_.save_hung_after))
+    set_failing(true);
 }
 
 }  // namespace quorate::cluster

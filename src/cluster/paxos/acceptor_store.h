@@ -4,28 +4,44 @@
 
 #include <vector>
 
-#include "cluster/context.h"
+#include "cluster/gossip/learner.h"
 #include "cluster/paxos/acceptor_state.h"
+#include "cluster/runtime/event_log.h"
+#include "cluster/runtime/timers.h"
+#include "cluster/state/local_map.h"
+#include "cluster/timing.h"
+#include "cluster/transport/outbox.h"
 
 namespace quorate::cluster {
 
 class AcceptorStore {
  public:
-  explicit AcceptorStore(Context& context) : context_(context) {}
+  AcceptorStore(const LocalMap& map, const Timing& timing, Timers& timers, Random& random, Outbox& outbox,
+                Learner& learner, EventLog& log)
+      : map_(map),
+        timing_(timing),
+        timers_(timers),
+        random_(random),
+        outbox_(outbox),
+        learner_(learner),
+        log_(log) {}
 
-  // Fills the map from the folder. Returns the version of this node's saved entry.
-  std::uint64_t load(const Files& files);
+  // Fills the map from the folder. Returns this node's saved entry, with no shard unless it was in a cluster.
+  std::optional<NodeEntry> load(const Files& files);
 
   const AcceptorState& table();  // For the map's roll.
   AcceptorState& edit();
   void save_map() { map_owed_ = true; }
+  void save_map_if_changed() { map_owed_ |= learner_.unsaved().useful; }
   void answer_once_saved(const Sender& to, Message message);
   void saved(bool ok);
   void turn();
+  std::optional<Files> take_save() { return std::exchange(save_, std::nullopt); }
 
   bool used_by(RunId run) const { return std::ranges::find(runs_, run) != runs_.end(); }
-  bool knows_cluster() const { return context_.map.cluster && saved_cluster_ == context_.map.cluster; }
+  bool knows_cluster() const { return map_.cluster && saved_cluster_ == map_.cluster; }
   bool idle() const { return !flight_ && !map_owed_ && !table_owed_; }
+  bool can_vote() const { return can_vote_; }  // Some save has succeeded, and so has the latest.
   bool failing() const { return failing_; }
   Duration latency() const;  // Of a save, lately.
 
@@ -44,13 +60,21 @@ class AcceptorStore {
   std::string encode_map();
   void set_failing(bool failing);
 
-  Context& context_;
+  const LocalMap& map_;
+  const Timing& timing_;
+  Timers& timers_;
+  Random& random_;
+  Outbox& outbox_;
+  Learner& learner_;
+  EventLog& log_;
   AcceptorState table_;
   std::vector<RunId> runs_;
   std::uint64_t generation_ = 0;
   bool map_owed_ = true;
   bool table_owed_ = true;
   bool failing_ = false;
+  bool can_vote_ = false;
+  std::optional<Files> save_;
   std::vector<Held> waiting_;
   std::optional<Flight> flight_;
   ClusterId written_cluster_;

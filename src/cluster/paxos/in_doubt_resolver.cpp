@@ -6,39 +6,37 @@
 namespace quorate::cluster {
 
 void InDoubtResolver::begin_next() {
-  const Map& map = context_.map;
-  const auto& pending = map.roll().pending;
+  const auto& pending = map_.roll().pending;
   const auto doubted =
-      std::ranges::find_if(pending, [&](const Record& record) { return map.in_doubt(record.shard()); });
+      std::ranges::find_if(pending, [&](const Record& record) { return map_.in_doubt(record.shard()); });
   if (doubted == pending.end()) {
     begin_at_ = kNever;
-  } else if (context_.rebalancer() == &context_.self() && !context_.local.leaving) {
+  } else if (map_.rebalancer() == &map_.self() && !map_.self().leaving) {
     QUORATE_PROBE("steward_settles");
-    proposer.begin(doubted->shard(), std::nullopt);
+    proposer_.begin(doubted->shard(), std::nullopt);
   }
 }
 
 void InDoubtResolver::turn() {
-  const Map& map = context_.map;
-  if (std::exchange(roll_, map.roll().number) != map.roll().number) {
-    begin_at_ = map.roll().pending.empty() ? kNever : context_.now + context_.options.node_timeout / 2;
+  if (std::exchange(roll_, map_.roll().number) != map_.roll().number) {
+    begin_at_ = map_.roll().pending.empty() ? kNever : timers_.now() + timing_.resolve_after;
   }
-  proposer.check();
-  if (proposer.step() == Proposer::Step::kChosen) {
-    const Record& record = proposer.claimed();
-    proposer.publish(confirm(map, record, context_.self()).events);
-    context_.broadcast(News{.records = {record}});
-    context_.learn(record);
+  proposer_.check();
+  if (proposer_.step() == Proposer::Step::kChosen) {
+    const Record& record = proposer_.claimed();
+    proposer_.publish(confirm(map_, record, map_.self()).events);
+    outbox_.broadcast(News{.records = {record}});
+    learner_.learn(record);
   }
-  if (proposer.step() == Proposer::Step::kDeciding) {
-    if (const Record* base = proposer.base()) {
-      proposer.claim(*base);
+  if (proposer_.step() == Proposer::Step::kDeciding) {
+    if (const Record* base = proposer_.base()) {
+      proposer_.claim(*base);
     } else {
-      proposer.end();
+      proposer_.end();
     }
   }
-  if (context_.due(begin_at_) && proposer.may_begin()) begin_next();
-  proposer.repeat();
+  if (timers_.reached_or_wake(begin_at_) && proposer_.may_begin()) begin_next();
+  proposer_.repeat();
 }
 
 }  // namespace quorate::cluster

@@ -3,15 +3,35 @@
 
 #include <optional>
 
-#include "cluster/context.h"
+#include "cluster/gossip/learner.h"
+#include "cluster/runtime/event_log.h"
+#include "cluster/runtime/timers.h"
+#include "cluster/state/local_map.h"
+#include "cluster/timing.h"
+#include "cluster/transport/outbox.h"
 
 namespace quorate::cluster {
 
 // The seats that have not answered yet. A first request spares itself those that are FAIL.
 std::vector<NodeId> silent_seats(const Map& map, const Tally& tally, bool failed_too);
 // Repeats a request to voters, allowing more time on a larger roll.
-void start_repeats(Backoff& timer, const Context& context);
-Duration longest_repeat(const Map& map);
+void start_repeats(Backoff& timer, Instant now, const Timing& timing, std::size_t seats);
+
+// Shared by a run's proposers, so that it uses no epoch twice (S8).
+class BallotNumbers {
+ public:
+  Epoch next(const Map& map, ShardId shard) {
+    ++used_;
+    top_ = std::max(top_, map.top_ballot_number()) + 1;
+    return make_epoch(top_, shard);
+  }
+  void saw(Epoch epoch) { top_ = std::max(top_, ballot_number_of(epoch)); }
+  std::uint64_t used() const { return used_; }
+
+ private:
+  std::uint64_t top_ = 0;
+  std::uint64_t used_ = 0;
+};
 
 class Proposer {
  public:
@@ -23,9 +43,18 @@ class Proposer {
     kChosen,  // publish() it.
   };
 
-  explicit Proposer(Context& context) : context_(context) {}
+  Proposer(const LocalMap& map, const Timing& timing, Timers& timers, Random& random, Outbox& outbox,
+           Learner& learner, EventLog& log, BallotNumbers& numbers)
+      : map_(map),
+        timing_(timing),
+        timers_(timers),
+        random_(random),
+        outbox_(outbox),
+        learner_(learner),
+        log_(log),
+        numbers_(numbers) {}
 
-  bool may_begin() { return step_ == Step::kIdle && context_.due(not_before_); }
+  bool may_begin() { return step_ == Step::kIdle && timers_.reached_or_wake(not_before_); }
   void begin(ShardId shard, std::optional<Evidence> evidence);
   void claim(Record record);
   void publish(std::vector<Event> events);  // Logs them with the ballot's epoch and voters, and ends it.
@@ -43,13 +72,20 @@ class Proposer {
   const Record& claimed() const { return claimed_; }
   // The last claim on this node's shard may have been chosen, or may be yet.
   bool unsettled() const {
-    return claimed_.shard() == context_.home && claimed_.epoch > context_.map.epoch(claimed_.shard());
+    return claimed_.shard() == map_.home && claimed_.epoch > map_.epoch(claimed_.shard());
   }
 
  private:
   std::optional<std::size_t> seat_of(const Sender& from, Epoch epoch) const;
 
-  Context& context_;
+  const LocalMap& map_;
+  const Timing& timing_;
+  Timers& timers_;
+  Random& random_;
+  Outbox& outbox_;
+  Learner& learner_;
+  EventLog& log_;
+  BallotNumbers& numbers_;
   Step step_ = Step::kIdle;
   Epoch epoch_;
   Epoch known_;

@@ -5,18 +5,19 @@
 #include <optional>
 #include <vector>
 
-#include "cluster/context.h"
 #include "cluster/detection/detector.h"
 #include "cluster/paxos/acceptor_store.h"
+#include "cluster/runtime/timers.h"
+#include "cluster/state/local_map.h"
+#include "cluster/timing.h"
 
 namespace quorate::cluster {
 
 class RenewalScheduler {
  public:
-  static constexpr Duration kStagger = 250ms;  // The least time between two ranks' turns.
-
-  RenewalScheduler(Context& context, AcceptorStore& store, const Detector& detector)
-      : context_(context), store_(store), detector_(detector) {}
+  RenewalScheduler(const LocalMap& map, const Timing& timing, Timers& timers, AcceptorStore& store,
+                   const Detector& detector)
+      : map_(map), timing_(timing), timers_(timers), store_(store), detector_(detector) {}
 
   // The wanted seats, once it is this node's turn. Call it while the node is not driving.
   std::optional<std::vector<Seat>> due();
@@ -31,7 +32,9 @@ class RenewalScheduler {
   Duration stagger() const;
   std::optional<std::vector<Seat>> look();
 
-  Context& context_;
+  const LocalMap& map_;
+  const Timing& timing_;
+  Timers& timers_;
   AcceptorStore& store_;
   const Detector& detector_;
   Revision revision_;

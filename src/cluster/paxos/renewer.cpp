@@ -9,22 +9,20 @@
 namespace quorate::cluster {
 namespace {
 
-constexpr Duration kPreVoteFor = 1s;
-
 std::vector<NodeId> live_seats(const Map& map) { return silent_seats(map, Tally(map.roll()), false); }
 
 }  // namespace
 
 void Renewer::enter(Step step) {
   step_ = step;
-  step_began_ = context_.now;
+  step_began_ = timers_.now();
   reported_ = 0;
-  tally_ = Tally(context_.map.roll());
-  start_repeats(timer_, context_);
+  tally_ = Tally(map_.roll());
+  start_repeats(timer_, timers_.now(), timing_, map_.seats());
 }
 
 bool Renewer::count(const Sender& from, Tally::Voice voice) {
-  const Roll& roll = context_.map.roll();
+  const Roll& roll = map_.roll();
   if (roll.number != roll_ || from.roll != roll_) return false;
   const auto seat = roll.seat_of(from.node);
   if (seat) tally_.count(*seat, voice);
@@ -34,12 +32,11 @@ bool Renewer::count(const Sender& from, Tally::Voice voice) {
 // The new roll must be able to act, or sealing the old one would only do harm. Nor may its cold start depend
 // on a newcomer that has not answered, which only this node's map may take for alive.
 bool Renewer::wanted_roll_is_viable() const {
-  const Map& map = context_.map;
   if (present_.size() <= wanted_.size() / 2) return false;
   const std::size_t unheard = std::ranges::count_if(wanted_, [&](const Seat& seat) {
-    return !present_.contains(seat.node) && !map.roll().seat_of(seat.node);
+    return !present_.contains(seat.node) && !map_.roll().seat_of(seat.node);
   });
-  return unheard + cold_quorum(wanted_.size(), cold_margin(map, wanted_)) <= wanted_.size();
+  return unheard + cold_quorum(wanted_.size(), cold_margin(map_, wanted_)) <= wanted_.size();
 }
 
 void Renewer::on(const Sender& from, const PreVoteReply& present) {
@@ -48,7 +45,7 @@ void Renewer::on(const Sender& from, const PreVoteReply& present) {
   if (std::ranges::binary_search(wanted_, Seat{from.node, from.run})) present_.insert(from.node);
   ballot_.ballot_number = std::max(ballot_.ballot_number, present.seal.ballot_number);
   if (!tally_.renewal_quorum() || !wanted_roll_is_viable()) return;
-  ballot_ = {ballot_.ballot_number + 1, context_.run};
+  ballot_ = {ballot_.ballot_number + 1, map_.run};
   top_ballot_number_ = 0;
   accepted_.clear();
   claim_.reset();
@@ -57,7 +54,7 @@ void Renewer::on(const Sender& from, const PreVoteReply& present) {
 
 void Renewer::on(const Sender& from, const RenewalPromise& sealed) {
   if (step_ != Step::kSealing || sealed.ballot != ballot_ || !count(from, sealed.voice)) return;
-  for (const Record& record : sealed.chosen) context_.learn(record);
+  for (const Record& record : sealed.chosen) learner_.learn(record);
   if (!QUORATE_BROKEN("S11_merge_vote"))
     top_ballot_number_ = std::max(top_ballot_number_, sealed.ballot_number);
   for (const Record& record : sealed.accepted) keep_latest(accepted_, record);
@@ -73,22 +70,21 @@ void Renewer::on(const Sender& from, const RenewalPromise& sealed) {
 }
 
 Renewal Renewer::merged_renewal() const {
-  const Map& map = context_.map;
-  const Roll& roll = map.roll();
+  const Roll& roll = map_.roll();
   Renewal renewal{.number = roll.number + 1,
-                  .margin = cold_margin(map, wanted_),
-                  .ballot_number = std::max(top_ballot_number_, map.top_ballot_number())};
+                  .margin = cold_margin(map_, wanted_),
+                  .ballot_number = std::max(top_ballot_number_, map_.top_ballot_number())};
   for (std::uint16_t seat = 0; seat < roll.seats.size(); ++seat) {
     if (!std::ranges::binary_search(wanted_, roll.seats[seat])) renewal.unseated.push_back(seat);
   }
   std::ranges::set_difference(wanted_, roll.seats, std::back_inserter(renewal.seated));
-  for (const Record& record : map.records()) {
+  for (const Record& record : map_.records()) {
     if (record.epoch > roll.floor(record.shard())) renewal.floors.push_back(record.epoch);
   }
   std::map<ShardId, Record> highest = accepted_;
   for (const Record& record : roll.pending) keep_latest(highest, record);
   for (const auto& [shard, record] : highest) {
-    if (record.epoch <= map.epoch(shard) || QUORATE_BROKEN("S11_merge_record")) continue;
+    if (record.epoch <= map_.epoch(shard) || QUORATE_BROKEN("S11_merge_record")) continue;
     QUORATE_PROBE("renewal_carries_pending");
     renewal.pending.push_back(record);
   }
@@ -102,35 +98,34 @@ void Renewer::on(const Sender& from, const RenewalAccepted& accepted) {
 }
 
 void Renewer::finish() {
-  const Roll& roll = context_.map.roll();
+  const Roll& roll = map_.roll();
   const Renewal& renewal = claim_->renewal;
-  ++context_.stats.renewals;
-  context_.log(
+  log_.add(
       {.kind = "renewal",
        .text = fmt::format("chose roll {} with {} of {} voters{}: {} seats out, {} in", renewal.number,
                            tally_.total(), roll.seats.size(), tally_.majority() ? "" : ", from their disks",
                            renewal.unseated.size(), renewal.seated.size()),
-       .node = context_.id,
+       .node = map_.id,
        .voters = tally_.voters(roll),
        .seats = static_cast<unsigned>(roll.seats.size())});
   // Other nodes learn of it from the header of their next probe.
-  const std::vector<NodeId> old_seats = live_seats(context_.map);
+  const std::vector<NodeId> old_seats = live_seats(map_);
   std::vector<NodeId> new_seats;
   for (const Seat& seat : renewal.seated) {
     if (!roll.seat_of(seat.node)) new_seats.push_back(seat.node);
   }
-  gossip_.on(Sender{context_.header()}, renewal);
-  context_.send(new_seats, renewal);
-  context_.send(old_seats, RenewalChosen{ballot_});
+  gossip_.on(Sender{outbox_.header()}, renewal);
+  outbox_.send(new_seats, renewal);
+  outbox_.send(old_seats, RenewalChosen{ballot_});
   step_ = Step::kIdle;
-  scheduler_.give_way(RenewalScheduler::kStagger);
+  scheduler_.give_way(timing_.renewal_stagger);
 }
 
 void Renewer::on(const Sender& from, const RenewalReject& outbid) {
   if (step_ < Step::kSealing || from.roll != roll_ || outbid.seal <= ballot_) return;
   QUORATE_PROBE("renewal_outbid");
   step_ = Step::kIdle;
-  scheduler_.give_way(context_.jittered(RenewalScheduler::kStagger));
+  scheduler_.give_way(jittered(random_, timing_.renewal_stagger));
 }
 
 // A slow step is no reason for the next rank to break in, while it gains answers. A driver that can send but
@@ -138,12 +133,12 @@ void Renewer::on(const Sender& from, const RenewalReject& outbid) {
 void Renewer::report_progress() {
   if (step_ < Step::kSealing || std::exchange(reported_, tally_.total()) >= tally_.total()) return;
   QUORATE_PROBE("renewal_slow");
-  context_.send(live_seats(context_.map), RenewalHeartbeat{ballot_});
+  outbox_.send(live_seats(map_), RenewalHeartbeat{ballot_});
 }
 
 void Renewer::on(const Sender& from, const RenewalHeartbeat& driving) {
-  if (from.roll == roll_ && driving.ballot.driver != context_.run && driving.ballot >= store_.table().seal)
-    give_way(longest_repeat(context_.map));
+  if (from.roll == roll_ && driving.ballot.driver != map_.run && driving.ballot >= store_.table().seal)
+    give_way(timing_.longest_repeat(map_.seats()));
 }
 
 void Renewer::give_way(Duration time) {
@@ -152,41 +147,39 @@ void Renewer::give_way(Duration time) {
 }
 
 void Renewer::repeat() {
-  const Map& map = context_.map;
-  if (!timer_.fire(context_)) return;
+  if (!timer_.fire(timers_)) return;
   report_progress();
-  std::vector<NodeId> nodes = silent_seats(map, tally_, step_ == Step::kPreVote || timer_.repeated());
+  std::vector<NodeId> nodes = silent_seats(map_, tally_, step_ == Step::kPreVote || timer_.repeated());
   if (step_ == Step::kPreVote) {
     for (const Seat& seat : wanted_) {
-      if (!map.roll().seat_of(seat.node) && !present_.contains(seat.node)) nodes.push_back(seat.node);
+      if (!map_.roll().seat_of(seat.node) && !present_.contains(seat.node)) nodes.push_back(seat.node);
     }
-    context_.send(nodes, PreVote{nonce_});
+    outbox_.send(nodes, PreVote{nonce_});
   } else if (step_ == Step::kSealing) {
     RenewalPrepare request{ballot_};
-    for (const Record& record : map.records()) {
-      if (record.epoch > map.roll().floor(record.shard())) request.known.push_back(record.epoch);
+    for (const Record& record : map_.records()) {
+      if (record.epoch > map_.roll().floor(record.shard())) request.known.push_back(record.epoch);
     }
-    context_.ask(nodes, request, timer_);
+    outbox_.ask(nodes, request, timer_);
   } else {
-    context_.ask(nodes, *claim_, timer_);
+    outbox_.ask(nodes, *claim_, timer_);
   }
 }
 
 void Renewer::turn() {
-  const std::uint64_t roll = context_.map.roll().number;
+  const std::uint64_t roll = map_.roll().number;
   if (std::exchange(roll_, roll) != roll) {
     step_ = Step::kIdle;
     scheduler_.roll_renewed();
   }
   const RenewalBallot seal = store_.table().seal;
-  if (std::exchange(seal_seen_, seal) != seal && seal.driver != context_.run)
-    give_way(RenewalScheduler::kStagger);
+  if (std::exchange(seal_seen_, seal) != seal && seal.driver != map_.run) give_way(timing_.renewal_stagger);
   // No quorum is in reach. The first ranks go on trying; the rest would only add noise.
-  if (step_ == Step::kPreVote && context_.due(step_began_ + kPreVoteFor)) give_way({});
+  if (step_ == Step::kPreVote && timers_.reached_or_wake(step_began_ + timing_.pre_vote_for)) give_way({});
 
   if (auto wanted = step_ == Step::kIdle ? scheduler_.due() : std::nullopt) {
     wanted_ = std::move(*wanted);
-    nonce_ = context_.random.nonzero();
+    nonce_ = random_.nonzero();
     present_.clear();
     enter(Step::kPreVote);
   }

@@ -5,17 +5,32 @@
 #include <optional>
 #include <set>
 
-#include "cluster/context.h"
 #include "cluster/gossip/gossip.h"
+#include "cluster/gossip/learner.h"
 #include "cluster/paxos/acceptor_store.h"
 #include "cluster/paxos/renewal_scheduler.h"
+#include "cluster/runtime/event_log.h"
+#include "cluster/runtime/timers.h"
+#include "cluster/state/local_map.h"
+#include "cluster/timing.h"
+#include "cluster/transport/outbox.h"
 
 namespace quorate::cluster {
 
 class Renewer {
  public:
-  Renewer(Context& context, AcceptorStore& store, Gossip& gossip, const Detector& detector)
-      : context_(context), store_(store), gossip_(gossip), scheduler_(context, store, detector) {}
+  Renewer(const LocalMap& map, const Timing& timing, Timers& timers, Random& random, Outbox& outbox,
+          Learner& learner, EventLog& log, AcceptorStore& store, Gossip& gossip, const Detector& detector)
+      : map_(map),
+        timing_(timing),
+        timers_(timers),
+        random_(random),
+        outbox_(outbox),
+        learner_(learner),
+        log_(log),
+        store_(store),
+        gossip_(gossip),
+        detector_(detector) {}
 
   void on(const Sender& from, const PreVoteReply& present);
   void on(const Sender& from, const RenewalPromise& sealed);
@@ -36,10 +51,17 @@ class Renewer {
   void repeat();
   void finish();
 
-  Context& context_;
+  const LocalMap& map_;
+  const Timing& timing_;
+  Timers& timers_;
+  Random& random_;
+  Outbox& outbox_;
+  Learner& learner_;
+  EventLog& log_;
   AcceptorStore& store_;
   Gossip& gossip_;
-  RenewalScheduler scheduler_;
+  const Detector& detector_;
+  RenewalScheduler scheduler_{map_, timing_, timers_, store_, detector_};
   RenewalBallot seal_seen_;
 
   std::vector<Seat> wanted_;

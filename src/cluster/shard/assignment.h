@@ -6,15 +6,34 @@
 
 #include <optional>
 
-#include "cluster/context.h"
+#include "cluster/gossip/learner.h"
 #include "cluster/paxos/proposer.h"
+#include "cluster/runtime/event_log.h"
+#include "cluster/runtime/timers.h"
+#include "cluster/shard/orders.h"
+#include "cluster/state/local_map.h"
+#include "cluster/timing.h"
+#include "cluster/transport/outbox.h"
 
 namespace quorate::cluster {
 
 class Assignment {
  public:
-  Assignment(Context& context, const Proposer& proposer) : context_(context), proposer_(proposer) {}
+  Assignment(const LocalMap& map, const Timing& timing, Timers& timers, Random& random, Outbox& outbox,
+             Learner& learner, EventLog& log, Orders& orders, const Proposer& proposer)
+      : map_(map),
+        timing_(timing),
+        timers_(timers),
+        random_(random),
+        outbox_(outbox),
+        learner_(learner),
+        log_(log),
+        orders_(orders),
+        proposer_(proposer) {}
 
+  void restore(std::optional<ShardId> wanted) { wanted_shard_ = wanted; }
+  // CREATE has placed this node.
+  void placed(std::optional<ShardId> shard) { wanted_shard_ = wanted_shard_ ? wanted_shard_ : shard; }
   void on_status(const replication::Status& status);
   void on(const Sender& from, const Assign& assign);
   void on(const Sender& from, const MayRebuild&);
@@ -22,13 +41,15 @@ class Assignment {
   void on(const Sender& from, const Released& released);
   void turn();
 
+  const std::optional<replication::Status>& status() const { return status_; }  // The copy's latest.
+  std::optional<ShardId> wanted_shard() const { return wanted_shard_; }
+  bool reassigned() const { return reassigned_; }
+  std::uint64_t least_version() const { return least_version_; }
   // This node has been told to start its shard, and holds no data that would stand in the way.
-  bool founding() const { return founding_ && context_.home && !holds_other_data(); }
+  bool founding() const { return founding_ && map_.home && !holds_other_data(); }
 
  private:
-  bool holds_other_data() const {
-    return context_.local.status->shard && context_.local.status->shard != context_.home;
-  }
+  bool holds_other_data() const { return status_->shard && status_->shard != map_.home; }
   const Record* naming_record() const;
   bool must_empty() const;
   bool still_bound();
@@ -37,8 +58,19 @@ class Assignment {
   void order_view(const Record& record);
   void order_unassign();
 
-  Context& context_;
+  const LocalMap& map_;
+  const Timing& timing_;
+  Timers& timers_;
+  Random& random_;
+  Outbox& outbox_;
+  Learner& learner_;
+  EventLog& log_;
+  Orders& orders_;
   const Proposer& proposer_;
+  std::optional<replication::Status> status_;
+  std::optional<ShardId> wanted_shard_;
+  bool reassigned_ = false;
+  std::uint64_t least_version_ = 0;
   Tenure reviving_;
   // The shard whose primary may yet admit this node. It keeps that shard's data until the primary releases
   // it.

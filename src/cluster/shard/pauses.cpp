@@ -7,10 +7,10 @@ namespace quorate::cluster {
 using Kind = replication::Pause::Kind;
 
 void Pauses::begin(Kind kind, const NodeId& candidate) {
-  const Record& record = *context_.home_record();
-  pause_ = Active{kind,      replication::PauseId(context_.random.nonzero()), record.epoch, record.tenure,
-                  candidate, context_.now + context_.options.node_timeout};
-  context_.out.orders.emplace_back(replication::Pause{kind, pause_->id});
+  const Record& record = *map_.home_record();
+  pause_ = Active{kind,      replication::PauseId(random_.nonzero()), record.epoch, record.tenure,
+                  candidate, timers_.now() + timing_.pause_limit};
+  orders_.add(replication::Pause{kind, pause_->id});
 }
 
 replication::PauseId Pauses::mark_alone() {
@@ -21,13 +21,13 @@ replication::PauseId Pauses::mark_alone() {
 void Pauses::yield_to(const NodeId& candidate, const Record& record) {
   if (!pause_) begin(Kind::kHandOver, candidate);
   if (yielding() && pause_->paused && pause_->candidate == candidate && pause_->epoch == record.epoch)
-    context_.send(candidate, Yielded{record.epoch});
+    outbox_.send(candidate, Yielded{record.epoch});
 }
 
 void Pauses::on(const replication::Paused& paused) {
   if (!pause_ || pause_->id != paused.id) return;
   pause_->paused = true;
-  if (yielding()) context_.send(pause_->candidate, Yielded{pause_->epoch});
+  if (yielding()) outbox_.send(pause_->candidate, Yielded{pause_->epoch});
 }
 
 void Pauses::review(const Record* record, bool in_use) {
@@ -35,11 +35,11 @@ void Pauses::review(const Record* record, bool in_use) {
   const bool same_tenure = record && record->tenure == pause_->tenure;
   if (same_tenure && !yielding() && in_use) return;
   if (same_tenure && yielding() && record->epoch == pause_->epoch &&
-      (pause_->paused || !context_.due(pause_->deadline)))
+      (pause_->paused || !timers_.reached_or_wake(pause_->deadline)))
     return;
   if (same_tenure && yielding()) QUORATE_PROBE("hand_over_called_off");
   pause_.reset();
-  context_.out.orders.emplace_back(replication::Resume{});
+  orders_.add(replication::Resume{});
 }
 
 }  // namespace quorate::cluster

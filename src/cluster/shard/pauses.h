@@ -4,13 +4,19 @@
 
 #include <optional>
 
-#include "cluster/context.h"
+#include "cluster/runtime/timers.h"
+#include "cluster/shard/orders.h"
+#include "cluster/state/local_map.h"
+#include "cluster/timing.h"
+#include "cluster/transport/outbox.h"
 
 namespace quorate::cluster {
 
 class Pauses {
  public:
-  explicit Pauses(Context& context) : context_(context) {}
+  Pauses(const LocalMap& map, const Timing& timing, Timers& timers, Random& random, Outbox& outbox,
+         Orders& orders)
+      : map_(map), timing_(timing), timers_(timers), random_(random), outbox_(outbox), orders_(orders) {}
 
   // Asks for the mark if that has not been done. Returns its id once it is synced.
   replication::PauseId mark_alone();
@@ -22,7 +28,7 @@ class Pauses {
   void review(const Record* record, bool in_use);
   bool yielding() const { return pause_ && pause_->kind == replication::Pause::Kind::kHandOver; }
   // The heir was told, and has not taken over. Only a later chosen record can end the hold now.
-  bool yield_overdue() { return yielding() && pause_->paused && context_.due(pause_->deadline); }
+  bool yield_overdue() { return yielding() && pause_->paused && timers_.reached_or_wake(pause_->deadline); }
 
  private:
   struct Active {
@@ -37,7 +43,12 @@ class Pauses {
 
   void begin(replication::Pause::Kind kind, const NodeId& candidate);
 
-  Context& context_;
+  const LocalMap& map_;
+  const Timing& timing_;
+  Timers& timers_;
+  Random& random_;
+  Outbox& outbox_;
+  Orders& orders_;
   std::optional<Active> pause_;
 };
 

@@ -5,14 +5,29 @@
 #include <optional>
 #include <vector>
 
-#include "cluster/context.h"
+#include "cluster/gossip/learner.h"
+#include "cluster/runtime/timers.h"
+#include "cluster/shard/assignment.h"
+#include "cluster/shard/orders.h"
 #include "cluster/state/changes.h"
+#include "cluster/state/local_map.h"
+#include "cluster/timing.h"
+#include "cluster/transport/outbox.h"
 
 namespace quorate::cluster {
 
 class PendingChanges {
  public:
-  explicit PendingChanges(Context& context) : context_(context) {}
+  PendingChanges(const LocalMap& map, const Timing& timing, Timers& timers, Random& random, Outbox& outbox,
+                 Learner& learner, Orders& orders, const Assignment& assignment)
+      : map_(map),
+        timing_(timing),
+        timers_(timers),
+        random_(random),
+        outbox_(outbox),
+        learner_(learner),
+        orders_(orders),
+        assignment_(assignment) {}
 
   void on(const replication::Admit& admit);
   void on(const replication::Evict& evict);
@@ -26,6 +41,7 @@ class PendingChanges {
   // newest View.
   void review(bool unsettled);
   WantedChanges wanted_changes() const;
+  Tenure abdicated() const { return abdicated_; }
   void claimed(const Record& record);
 
  private:
@@ -56,8 +72,16 @@ class PendingChanges {
   std::optional<Member> admissible(const replication::Member& member) const;
   void review_move(const Record& record);
 
-  Context& context_;
+  const LocalMap& map_;
+  const Timing& timing_;
+  Timers& timers_;
+  Random& random_;
+  Outbox& outbox_;
+  Learner& learner_;
+  Orders& orders_;
+  const Assignment& assignment_;
   Pending pending_;
+  Tenure abdicated_;
 };
 
 }  // namespace quorate::cluster

@@ -6,30 +6,39 @@
 
 #include <optional>
 
-#include "cluster/context.h"
 #include "cluster/detection/detector.h"
+#include "cluster/gossip/learner.h"
 #include "cluster/paxos/proposer.h"
+#include "cluster/runtime/event_log.h"
+#include "cluster/runtime/timers.h"
 #include "cluster/shard/assignment.h"
 #include "cluster/shard/pauses.h"
 #include "cluster/shard/pending_changes.h"
 #include "cluster/state/changes.h"
+#include "cluster/state/local_map.h"
+#include "cluster/timing.h"
+#include "cluster/transport/outbox.h"
 
 namespace quorate::cluster {
 
 class ShardController {
  public:
-  ShardController(Context& context, Proposer& proposer, Assignment& home, Detector& detector,
-                  Announcer& announcer)
-      : pauses(context),
-        pending(context),
-        context_(context),
+  ShardController(const LocalMap& map, const Timing& timing, Timers& timers, Random& random, Outbox& outbox,
+                  Learner& learner, EventLog& log, Proposer& proposer, const Assignment& assignment,
+                  Pauses& pauses, PendingChanges& pending, Detector& detector, Announcer& announcer)
+      : map_(map),
+        timing_(timing),
+        timers_(timers),
+        random_(random),
+        outbox_(outbox),
+        learner_(learner),
+        log_(log),
         proposer_(proposer),
-        assignment_(home),
+        assignment_(assignment),
+        pauses_(pauses),
+        pending_(pending),
         detector_(detector),
         announcer_(announcer) {}
-
-  Pauses pauses;
-  PendingChanges pending;
 
   void on(const Sender& from, const Succeed& succeed);
   void on(const Sender& from, const YieldRequest& request);
@@ -59,9 +68,17 @@ class ShardController {
   bool prepared_to_claim(Change& change, const Record* base);
   void offer_hand_over(const Record& record);
 
-  Context& context_;
+  const LocalMap& map_;
+  const Timing& timing_;
+  Timers& timers_;
+  Random& random_;
+  Outbox& outbox_;
+  Learner& learner_;
+  EventLog& log_;
   Proposer& proposer_;
-  Assignment& assignment_;
+  const Assignment& assignment_;
+  Pauses& pauses_;
+  PendingChanges& pending_;
   Detector& detector_;
   Announcer& announcer_;
   std::vector<Event> events_;  // Of the claim that is out.

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "cluster/output.h"
+#include "cluster/state/event.h"
 #include "cluster/state/map.h"
 
 namespace quorate::cluster {

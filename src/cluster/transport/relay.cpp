@@ -1,7 +1,6 @@
 #include "cluster/transport/relay.h"
 
 #include "base/testing.h"
-#include "cluster/context.h"
 #include "cluster/wire/fragments.h"
 
 namespace quorate::cluster {
@@ -12,14 +11,10 @@ constexpr std::size_t kMaxAddressees = 24;  // Of one letter.
 constexpr std::size_t kRelayedRoom = kBatchRoom - 8 - kMaxAddressees * sizeof(NodeId);
 // More couriers spread a host's bytes, and fewer put more letters in a datagram.
 constexpr std::size_t kSeatsPerRelay = 4;
-constexpr Duration kRoundEvery = 2ms;
-// The first answer waits for the others half as long as it took itself, within these limits.
-constexpr Duration kShortestWait = 2ms;
-constexpr Duration kLongestWait = 10ms;
 
 }  // namespace
 
-bool Relay::neighbour(const NodeEntry& entry) const { return entry.host == context_.self().host; }
+bool Relay::neighbour(const NodeEntry& entry) const { return entry.host == map_.self().host; }
 
 // Senders agree on a host's first few live seats, so that their letters meet.
 const NodeEntry* Relay::choose(std::span<const NodeEntry* const> nodes) const {
@@ -29,17 +24,17 @@ const NodeEntry* Relay::choose(std::span<const NodeEntry* const> nodes) const {
     if (!std::ranges::all_of(able, unwanted)) std::erase_if(able, unwanted);
   };
   avoid([this](const NodeEntry* entry) { return doubted_.contains(entry->id); });
-  avoid([this](const NodeEntry* entry) { return !context_.map.roll().seat_of(entry->id); });
+  avoid([this](const NodeEntry* entry) { return !map_.roll().seat_of(entry->id); });
   if (able.empty()) return nullptr;
   std::ranges::sort(able, {}, &NodeEntry::id);
-  return able[(key_of(context_.id) >> 1) % ((able.size() - 1) / kSeatsPerRelay + 1)];
+  return able[(key_of(map_.id) >> 1) % ((able.size() - 1) / kSeatsPerRelay + 1)];
 }
 
 void Relay::send(std::span<const NodeId> to, const Message& message) {
-  if (!context_.large_roll()) return context_.send(to, message);
+  if (!in_use()) return direct_.send(to, message);
   std::map<std::string_view, std::vector<const NodeEntry*>> hosts;
   for (const NodeId& node : to) {
-    if (const NodeEntry* entry = context_.map.node(node)) hosts[entry->host].push_back(entry);
+    if (const NodeEntry* entry = map_.node(node)) hosts[entry->host].push_back(entry);
   }
   std::vector<NodeId> direct;
   const std::vector<std::string> bodies = datagram_bodies(message, kRelayedRoom);
@@ -51,31 +46,30 @@ void Relay::send(std::span<const NodeId> to, const Message& message) {
       std::vector<NodeId> ids;
       for (const NodeEntry* entry : group) (relay ? ids : direct).push_back(entry->id);
       if (!relay) continue;
-      for (const std::string& body : bodies)
-        context_.send(relay->id, RelayBatch{{{.to = ids, .body = body}}});
+      for (const std::string& body : bodies) direct_.send(relay->id, RelayBatch{{{.to = ids, .body = body}}});
     }
   }
-  context_.send(direct, message);
+  direct_.send(direct, message);
 }
 
-std::vector<Relay::Delivery> Relay::open(const Sender& from, const RelayBatch& batch) {
-  const NodeEntry* bearer = context_.map.node(from.node);
+std::vector<Delivery> Relay::open(const Sender& from, const RelayBatch& batch) {
+  const NodeEntry* bearer = map_.node(from.node);
   std::vector<Delivery> deliveries;
   Header writer = from;
   for (const RelayedMessage& relayed : batch.messages) {
     writer = relayed.from.value_or(writer);
-    const NodeEntry* known = context_.map.node(writer.node);
-    if (writer.cluster != from.cluster || writer.run == context_.run) continue;
+    const NodeEntry* known = map_.node(writer.node);
+    if (writer.cluster != from.cluster || writer.run == map_.run) continue;
     Sender sender{writer, known ? known->address : Address()};
     if (bearer && bearer != known && neighbour(*bearer)) sender.relay = from.node;
     bool mine = relayed.to.empty();
     if (relayed.to.size() > 1) {
-      errands_[writer.node] = {context_.now, relayed.to.size()};
-      sender.relay = context_.id;
+      errands_[writer.node] = {timers_.now(), relayed.to.size()};
+      sender.relay = map_.id;
     }
     for (const NodeId& node : relayed.to) {
-      const NodeEntry* addressee = context_.map.node(node);
-      if (addressee == &context_.self()) {
+      const NodeEntry* addressee = map_.node(node);
+      if (addressee == &map_.self()) {
         mine = true;
       } else if (addressee) {
         pass_on(*addressee, {.from = writer, .body = relayed.body});
@@ -90,23 +84,23 @@ std::vector<Relay::Delivery> Relay::open(const Sender& from, const RelayBatch& b
 }
 
 bool Relay::send_back(const Sender& to, const Message& message, const Header& as) {
-  const NodeEntry* asker = context_.map.node(to.node);
+  const NodeEntry* asker = map_.node(to.node);
   RelayedMessage relayed{.from = as, .to = {to.node}, .body = encoded(message)};
   if (!asker || encoded(relayed).size() > kBatchRoom) return false;
-  if (to.relay == context_.id) {
+  if (to.relay == map_.id) {
     relayed.to.clear();
     pass_on(*asker, std::move(relayed));
   } else {
-    put(*to.relay, std::move(relayed), context_.now);
+    put(*to.relay, std::move(relayed), timers_.now());
   }
   return true;
 }
 
 void Relay::tell_seated_neighbours(const Message& message) {
-  const RelayedMessage relayed{.from = context_.header(), .body = encoded(message)};
-  for (const Seat& seat : context_.map.roll().seats) {
-    const NodeEntry* entry = context_.map.node(seat.node);
-    if (entry && neighbour(*entry) && seat.node != context_.id) put(seat.node, relayed, next_round_);
+  const RelayedMessage relayed{.from = direct_.header(), .body = encoded(message)};
+  for (const Seat& seat : map_.roll().seats) {
+    const NodeEntry* entry = map_.node(seat.node);
+    if (entry && neighbour(*entry) && seat.node != map_.id) put(seat.node, relayed, next_round_);
   }
 }
 
@@ -115,8 +109,9 @@ void Relay::pass_on(const NodeEntry& to, RelayedMessage relayed) {
   if (neighbour(to)) return put(to.id, std::move(relayed), next_round_);
   Errand& errand = errands_[to.id];
   errand.unanswered -= std::min<std::size_t>(errand.unanswered, 1);
-  const Duration wait = std::clamp((context_.now - errand.begun) / 2, kShortestWait, kLongestWait);
-  put(to.id, std::move(relayed), errand.unanswered == 0 ? context_.now : context_.now + wait);
+  const Duration wait =
+      std::clamp((timers_.now() - errand.begun) / 2, timing_.relay_wait_shortest, timing_.relay_wait_longest);
+  put(to.id, std::move(relayed), errand.unanswered == 0 ? timers_.now() : timers_.now() + wait);
 }
 
 void Relay::put(const NodeId& to, RelayedMessage relayed, Instant leave_by) {
@@ -128,30 +123,30 @@ void Relay::put(const NodeId& to, RelayedMessage relayed, Instant leave_by) {
 void Relay::dispatch(const NodeId& to, std::vector<RelayedMessage> messages) {
   RelayBatch batch;
   std::size_t used = 0;
-  Header last = context_.header();
+  Header last = direct_.header();
   for (RelayedMessage& relayed : messages) {
     if (used > 0 && used + encoded(relayed).size() > kBatchRoom) {
-      context_.send(to, std::exchange(batch, {}));
+      direct_.send(to, std::exchange(batch, {}));
       used = 0;
-      last = context_.header();
+      last = direct_.header();
     }
     if (std::exchange(last, *relayed.from) == *relayed.from) relayed.from.reset();
     used += encoded(relayed).size();
     batch.messages.push_back(std::move(relayed));
   }
-  context_.send(to, std::move(batch));
+  direct_.send(to, std::move(batch));
 }
 
 void Relay::turn() {
   if (errands_.size() > kMaxNodes) errands_.clear();
   if (doubted_.size() > kMaxNodes) doubted_.clear();
-  const bool round = context_.now >= next_round_;
+  const bool round = timers_.now() >= next_round_;
   for (auto bag = bags_.begin(); bag != bags_.end();) {
-    if (!context_.due(bag->second.leave_at)) {
+    if (!timers_.reached_or_wake(bag->second.leave_at)) {
       ++bag;
       continue;
     }
-    if (round) next_round_ = context_.now + kRoundEvery;
+    if (round) next_round_ = timers_.now() + timing_.relay_round;
     dispatch(bag->first, std::move(bag->second.messages));
     bag = bags_.erase(bag);
   }

@@ -13,21 +13,19 @@
 #include <vector>
 
 #include "base/time.h"
-#include "cluster/wire/messages.h"
+#include "cluster/runtime/timers.h"
+#include "cluster/state/local_map.h"
+#include "cluster/timing.h"
+#include "cluster/transport/direct_sender.h"
 
 namespace quorate::cluster {
 
-class Context;
-
 class Relay {
  public:
-  struct Delivery {
-    Sender from;
-    Message message;
-  };
+  Relay(const LocalMap& map, const Timing& timing, Timers& timers, DirectSender& direct, unsigned large_roll)
+      : map_(map), timing_(timing), timers_(timers), direct_(direct), large_roll_(large_roll) {}
 
-  explicit Relay(Context& context) : context_(context) {}
-
+  bool in_use() const { return map_.seats() > large_roll_; }
   // Goes by couriers where that saves packets, and otherwise directly.
   void send(std::span<const NodeId> to, const Message& message);
   // These have not answered a request. Until one is heard from, it is a courier only if there is no other.
@@ -59,7 +57,11 @@ class Relay {
   void pass_on(const NodeEntry& to, RelayedMessage relayed);
   void dispatch(const NodeId& to, std::vector<RelayedMessage> messages);
 
-  Context& context_;
+  const LocalMap& map_;
+  const Timing& timing_;
+  Timers& timers_;
+  DirectSender& direct_;
+  const unsigned large_roll_;
   std::map<NodeId, Bag> bags_;
   std::map<NodeId, Errand> errands_;  // The latest of each sender.
   std::set<NodeId> doubted_;

@@ -16,13 +16,6 @@ constexpr int kNiceness = -10;
 // Where allowed, probes and votes outrun a busy machine's work.
 void raise_priority() { ::setpriority(PRIO_PROCESS, ::gettid(), kNiceness); }
 
-cluster::Options options_for(const Settings& settings) {
-  cluster::Options options;
-  options.node_timeout = settings.node_timeout;
-  options.leave_limit = settings.leave_timeout;
-  return options;
-}
-
 }  // namespace
 
 Bus::Bus(const Settings& settings, const Folder& folder, os::Fd socket, net::Resolver& resolver,
@@ -41,7 +34,7 @@ Bus::Bus(const Settings& settings, const Folder& folder, os::Fd socket, net::Res
               .seed = os::entropy(),
               .unix_us = os::unix_micros(),
               .new_id = folder.new_id()},
-             options_for(settings), os::now()),
+             {.timing = {settings.timeouts()}}, os::now()),
       port_(loop_, std::move(socket), settings.cluster_secret, agent_.map().self().run, resolver, stats,
             {[this](const Address& from, std::string_view bytes) { agent_.receive(from, bytes, os::now()); },
              [this](const Address& to) { agent_.refused(to, os::now()); }}),

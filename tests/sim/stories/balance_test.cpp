@@ -14,7 +14,7 @@ std::size_t primaries_on(const Story& story, const Nodes& nodes) {
 void lose_and_regain_a_rack(unsigned shards, unsigned racks, unsigned nodes_per_host) {
   Plan plan{.shards = shards, .racks = racks, .nodes_per_host = nodes_per_host, .keys_per_shard = 1};
   plan.command_gap = 2s;
-  plan.cluster.rebalance_after = 1s;
+  plan.cluster.timing.rebalance_after = 1s;
   Story story(plan);
   story.run_for(2s);
   EXPECT_EQ(story.events("take-over"), 0);
@@ -61,7 +61,7 @@ STORY(Balance, ARackThatReturnsGetsItsPrimariesBackAndNoOtherMoves) {
 // them.
 STORY(Balance, CopiesComeToRestOnDistinctRacksBesideASpare) {
   Plan plan{.shards = 5, .spares = 1, .racks = 4, .keys_per_shard = 1, .command_gap = 2s};
-  plan.cluster.replace_after = 100ms;
+  plan.cluster.timing.replace_after = 100ms;
   Story story(plan);
   for (const NodeNumber node : {6, 9}) {
     story.kill(node);

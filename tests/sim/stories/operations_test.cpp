@@ -25,7 +25,7 @@ void settle(Story& story) {
     if (moment == "take-over" || moment == "admit" || moment == "evict" || moment == "renewal")
       changed_at = story.now();
   };
-  story.run_for(story.plan.cluster.rebalance_after + 2s);
+  story.run_for(story.plan.cluster.timing.rebalance_after + 2s);
   EXPECT_TRUE(story.run_until([&] { return story.now() > changed_at + 3s; }, give_up - story.now()));
   story.on_moment = nullptr;
 }

@@ -1,0 +1,66 @@
+#include "cluster/gossip/learner.h"
+
+#include <fmt/format.h>
+
+namespace quorate::cluster {
+
+bool Learner::learn(const NodeEntry& entry) {
+  const NodeEntry* known = map_.node(entry.id);
+  if (known && entry.precedence() <= known->precedence()) return false;
+  if (!known || known->run != entry.run || known->alive() != entry.alive()) last_trouble_ = timers_.now();
+  if (!known || known->address != entry.address || entry.forgotten()) unsaved_.useful = true;
+  if (map_.home && entry.shard == map_.home &&
+      (!known || known->shard != map_.home ||
+       incarnation_of(known->version) != incarnation_of(entry.version)))
+    unsaved_.needed = true;
+  if (known && known->alive() != entry.alive()) {
+    log_.add({.kind = entry.alive() ? "node-back" : "node-failed",
+              .text = fmt::format("{} is {}", entry.name(), entry.alive() ? "back" : "FAIL"),
+              .shard = entry.shard,
+              .node = entry.id});
+  }
+  return map_.merge(entry);
+}
+
+bool Learner::learn(const Record& record) {
+  const Record* known = map_.record(record.shard());
+  if (known && record.epoch <= known->epoch) return false;
+  if (known && known->tenure != record.tenure && !record.retired()) {
+    log_.add({.kind = "new-primary",
+              .text = fmt::format("shard {} is led by {} from epoch {}", record.shard().value,
+                                  map_.name(record.primary().node), record.tenure.value),
+              .shard = record.shard(),
+              .node = record.primary().node,
+              .epoch = record.epoch});
+  }
+  rerouted_ |= !known || known->tenure != record.tenure || known->slots != record.slots;
+  unsaved_.useful = true;
+  return map_.merge(record);
+}
+
+bool Learner::learn(Roll roll) {
+  const bool news = map_.merge(std::move(roll));
+  if (news) unsaved_.useful = true;
+  return news;
+}
+
+void Learner::learn(const News& news) {
+  for (const NodeEntry& entry : news.nodes) learn(entry);
+  for (const Record& record : news.records) learn(record);
+}
+
+void Learner::join(ClusterId cluster) {
+  map_.cluster = cluster;
+  if (map_.formed()) map_.drop_roll();
+}
+
+void Learner::restore(ClusterId cluster, std::span<const Record> records, std::span<const NodeEntry> others,
+                      const Goal& goal, const Roll& roll) {
+  map_.cluster = cluster;
+  for (const Record& record : records) map_.merge(record);
+  for (const NodeEntry& entry : others) map_.merge(entry);
+  map_.merge(goal);
+  map_.merge(roll);
+}
+
+}  // namespace quorate::cluster

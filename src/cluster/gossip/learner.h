@@ -1,0 +1,54 @@
+// The map's only writer. It merges news, logs what an operator would want to know, and remembers what the
+// changes call for: a save, or new routes.
+#pragma once
+
+#include <span>
+
+#include "cluster/runtime/event_log.h"
+#include "cluster/state/local_map.h"
+#include "cluster/wire/messages.h"
+
+namespace quorate::cluster {
+
+class Learner {
+ public:
+  // What the map has gained since it was saved.
+  struct Unsaved {
+    bool useful = false;  // Worth having after a restart.
+    bool needed = false;  // A shard peer's new incarnation, which S14 may need after a power cut.
+  };
+
+  Learner(LocalMap& map, const Timers& timers, EventLog& log)
+      : map_(map), timers_(timers), log_(log), last_trouble_(timers.now()) {}
+
+  // Each returns whether it was news.
+  bool learn(const NodeEntry& entry);
+  bool learn(const Record& record);
+  bool learn(const Goal& goal) { return map_.merge(goal); }
+  bool learn(Roll roll);  // Refused unless the map holds() it (S12).
+  void learn(const News& news);
+  void heard_from(const Header& sender) { map_.witness(sender.node, sender.run); }
+
+  void publish(const NodeEntry& self) { map_.overwrite(self); }
+  void set_home(std::optional<ShardId> home) { map_.home = home; }
+  void join(ClusterId cluster);  // Any roll of a former cluster goes.
+  // From the folder, so none of it is news.
+  void restore(ClusterId cluster, std::span<const Record> records, std::span<const NodeEntry> others,
+               const Goal& goal, const Roll& roll);
+
+  Unsaved unsaved() const { return unsaved_; }
+  void mark_saved() { unsaved_ = {}; }
+  Instant last_trouble() const { return last_trouble_; }  // A node failed, came back or restarted.
+  // Whether a record since the last call has changed who serves some slot.
+  bool take_rerouted() { return std::exchange(rerouted_, false); }
+
+ private:
+  LocalMap& map_;
+  const Timers& timers_;
+  EventLog& log_;
+  Instant last_trouble_;
+  Unsaved unsaved_;
+  bool rerouted_ = false;
+};
+
+}  // namespace quorate::cluster

@@ -1,0 +1,104 @@
+#include "cluster/parts.h"
+
+#include "base/testing.h"
+
+namespace quorate::cluster {
+namespace {
+
+constexpr unsigned kMaxPasses = 16;  // Of one turn, while the agent keeps sending to itself.
+
+}  // namespace
+
+Agent::Parts::Parts(Boot start, const Options& settings, Instant now)
+    : options(settings),
+      boot(std::move(start)),
+      timers(now),
+      map({.id = boot.id,
+           .run = boot.new_id ? first_run_of(boot.id) : RunId(random.nonzero()),
+           .address = boot.address,
+           .host = boot.host,
+           .rack = boot.rack}) {
+  const std::optional<NodeEntry> saved = store.load(std::exchange(boot.files, {}));
+  own_entry.begin(saved ? saved->version : 0);
+  if (saved) assignment.restore(saved->shard);
+}
+
+void Agent::Parts::refresh_entry() {
+  own_entry.refresh({.status = *assignment.status(),
+                     .wanted_shard = assignment.wanted_shard(),
+                     .reassigned = assignment.reassigned(),
+                     .least_version = assignment.least_version(),
+                     .can_vote = store.can_vote(),
+                     .leaving = departure.leaving(),
+                     .draining = departure.draining(),
+                     .abdicated = pending.abdicated()});
+}
+
+// The order matters in the ways that the comments give, and in no other.
+void Agent::Parts::pass() {
+  while (direct.has_loopback()) {
+    const auto [from, message] = direct.take_loopback();
+    dispatch(from, message);
+  }
+  if (map.formed()) {
+    controller.finish_ballot();  // Before the assignment, so that a chosen record's View leaves in this pass.
+    assignment.turn();           // Before the controller, whose Settled and Resume follow that View (S2).
+  }
+  refresh_entry();  // The parts below read this node's state from its entry.
+  if (map.formed()) {
+    detector.turn();
+    announcer.turn();
+    controller.turn();
+    renewer.turn();
+    resolver.turn();
+    reclaimer.turn();
+    rebalancer.turn();
+  }
+  admin.turn();
+  gossip.turn();
+  refresh_entry();
+  own_entry.turn();
+  store.turn();  // Last, so that one save holds all that this pass has changed.
+}
+
+// One part's work may be another's input, so they go round until nothing more changes.
+void Agent::Parts::run_until_quiet() {
+  for (unsigned passes = 0; passes < kMaxPasses; ++passes) {
+    const std::uint64_t revision = map.revision();
+    timers.take_wake_time();
+    pass();
+    if (!direct.has_loopback() && revision == map.revision()) return;
+  }
+  timers.wake_by(timers.now());
+}
+
+// A rack's loss changes the map a hundred times in a moment. Other shards' changes are passed on in batches,
+// and in larger ones while no slot has a new owner, or in a node that clients do not use.
+bool Agent::Parts::publish_routing(bool view_changed) {
+  const bool urgent = learner.take_rerouted() && map.leading();
+  const Duration gap = urgent ? timing.urgent_routing_gap_per_node : timing.routing_gap_per_node;
+  if (routed.advance(map)) route_at = std::min<Instant>(route_at, routed_at + gap * map.nodes().size());
+  if (!view_changed && !timers.reached_or_wake(route_at)) return false;
+  route_at = kNever;
+  routed_at = timers.now();
+  return true;
+}
+
+Output Agent::Parts::take_output() {
+  Output output{.datagrams = direct.take_datagrams(),
+                .knocks = outbox.take_knocks(),
+                .save = store.take_save(),
+                .orders = orders.take(),
+                .answers = admin.take_answers()};
+  log.flush(output);
+  const bool view_changed = std::ranges::any_of(output.orders, [](const replication::Order& order) {
+    return std::holds_alternative<replication::View>(order);
+  });
+  output.routing_changed = active() && publish_routing(view_changed);
+  output.wake_at = wake_at = timers.take_wake_time();
+  traffic.datagrams_sent += output.datagrams.size();
+  for (const Datagram& datagram : output.datagrams) traffic.bytes_sent += datagram.bytes.size();
+  return output;
+}
+
+}  // namespace quorate::cluster

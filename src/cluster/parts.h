@@ -1,0 +1,91 @@
+// The inside of an Agent: its parts, and what each is handed. A part uses only those declared before it.
+#pragma once
+
+#include "cluster/admin/admin_api.h"
+#include "cluster/agent.h"
+#include "cluster/detection/detector.h"
+#include "cluster/gossip/gossip.h"
+#include "cluster/gossip/own_entry.h"
+#include "cluster/healing/forgetting.h"
+#include "cluster/healing/rebalancer.h"
+#include "cluster/paxos/acceptor.h"
+#include "cluster/paxos/in_doubt_resolver.h"
+#include "cluster/paxos/renewer.h"
+#include "cluster/shard/shard_controller.h"
+#include "cluster/wire/fragments.h"
+
+namespace quorate::cluster {
+
+struct Agent::Parts {
+  Parts(Boot start, const Options& settings, Instant now);
+
+  // In dispatch.cpp.
+  void receive(const Address& address, std::string_view bytes);
+  bool accepts(const Sender& from, std::uint64_t addressee, const Message& message);
+  void take(const Sender& from, const Message& message);
+  void dispatch(const Sender& from, const Message& message);
+  void absorb(const News& news);
+
+  bool active() const { return assignment.status() && !stuck; }
+  void refresh_entry();
+  void run_until_quiet();
+  void pass();
+  bool publish_routing(bool view_changed);
+  Output take_output();
+
+  const Options options;
+  const Timing& timing = options.timing;
+  Boot boot;
+  Timers timers;
+  Random random{boot.seed};
+  LocalMap map;  // Only the learner may change it.
+  EventLog log{timers, boot.unix_us};
+
+  Reassembler reassembler;
+  DirectSender direct{map};
+  Relay relay{map, timing, timers, direct, options.large_roll};
+  Outbox outbox{map, direct, relay};
+
+  Learner learner{map, timers, log};
+  OwnEntry own_entry{map, timing, timers, outbox, learner, log};
+  Gossip gossip{map, timing, timers, random, outbox, learner, log, boot.seeds};
+  Announcer announcer{map, timing, timers, outbox};
+
+  Detector detector{map, timing, timers, random, outbox, learner, log, announcer};
+
+  AcceptorStore store{map, timing, timers, random, outbox, learner, log};
+  Acceptor acceptor{map, timing, timers, outbox, learner, store, gossip};
+  Renewer renewer{map, timing, timers, random, outbox, learner, log, store, gossip, detector};
+  BallotNumbers ballot_numbers;
+  Proposer resolver_proposer{map, timing, timers, random, outbox, learner, log, ballot_numbers};
+  InDoubtResolver resolver{map, timing, timers, outbox, learner, resolver_proposer};
+
+  // This node's own shard.
+  Orders orders;
+  Proposer proposer{map, timing, timers, random, outbox, learner, log, ballot_numbers};
+  Assignment assignment{map, timing, timers, random, outbox, learner, log, orders, proposer};
+  Pauses pauses{map, timing, timers, random, outbox, orders};
+  PendingChanges pending{map, timing, timers, random, outbox, learner, orders, assignment};
+  ShardController controller{map,      timing,     timers, random,  outbox,   learner,  log,
+                             proposer, assignment, pauses, pending, detector, announcer};
+
+  Rebalancer rebalancer{map, timing, timers, outbox, learner, options.rebuilds_per_host};
+  Forgetter forgetter{map, outbox, learner, log};
+  AddressReclaimer reclaimer{map, timing, timers, outbox, forgetter};
+
+  Departure departure{map, timing, timers, log, store, gossip};
+  Recovery recovery{map, timing, timers, random, outbox, learner, log};
+  FleetVerbs fleet{map, random, outbox, learner, log, forgetter};
+  AdminApi admin{map,    timing,   timers,     random,    outbox,   log,  store,
+                 gossip, detector, assignment, departure, recovery, fleet};
+
+  Stats traffic;  // Its counts of datagrams alone.
+  bool stuck = false;
+  Instant wake_at = kNever;
+  Revision routed;
+  Instant route_at = kNever;
+  Instant routed_at{};
+  Instant next_refusal_log{};
+};
+
+}  // namespace quorate::cluster

@@ -1,0 +1,39 @@
+// What this node has seen and decided: events for the operator, and ballots' values for the simulator's
+// checks.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "cluster/output.h"
+#include "cluster/runtime/timers.h"
+
+namespace quorate::cluster {
+
+class EventLog {
+ public:
+  static constexpr std::size_t kEventsKept = 512;
+
+  // `unix_us` is the wall clock at this moment.
+  EventLog(const Timers& timers, std::int64_t unix_us)
+      : timers_(timers), unix_offset_us_(unix_us - timers.now().time_since_epoch().count()) {}
+
+  void add(Event event);
+  void claimed(Proposal proposal) { claimed_.push_back(std::move(proposal)); }
+  void chosen(const Record& record) { chosen_.push_back(record); }
+  void flush(Output& output);  // Hands over all that is new.
+
+  const std::deque<Event>& kept() const { return kept_; }
+  std::uint64_t count(const std::string& kind) const { return counts_.contains(kind) ? counts_.at(kind) : 0; }
+
+ private:
+  const Timers& timers_;
+  const std::int64_t unix_offset_us_;
+  std::deque<Event> kept_;
+  std::map<std::string, std::uint64_t> counts_;
+  std::vector<Event> fresh_;
+  std::vector<Proposal> claimed_;
+  std::vector<Record> chosen_;
+};
+
+}  // namespace quorate::cluster

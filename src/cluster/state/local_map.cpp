@@ -1,0 +1,43 @@
+#include "cluster/state/local_map.h"
+
+#include "base/check.h"
+
+namespace quorate::cluster {
+
+LocalMap::LocalMap(const NodeEntry& self) : id(self.id), run(self.run) {
+  QUORATE_CHECK(self.valid());
+  overwrite(self);
+}
+
+const Record* LocalMap::led_record() const {
+  const Record* record = home_record();
+  return record && record->led_by(self().copy) ? record : nullptr;
+}
+
+std::vector<NodeId> LocalMap::shard_peers() const {
+  std::vector<NodeId> peers;
+  if (const Record* record = home_record()) {
+    for (const Member& member : record->in_sync) {
+      if (member.node != id) peers.push_back(member.node);
+    }
+  }
+  return peers;
+}
+
+const NodeEntry* LocalMap::rebalancer() const {
+  for (const Seat& seat : roll().seats) {
+    const NodeEntry* entry = node(seat.node);
+    if (entry && entry->alive() && entry->run == seat.run && !entry->leaving) return entry;
+  }
+  return nullptr;
+}
+
+bool LocalMap::cluster_stopping() const {
+  const auto leaving = std::ranges::count_if(roll().seats, [this](const Seat& seat) {
+    const NodeEntry* entry = node(seat.node);
+    return entry && entry->leaving && entry->alive();
+  });
+  return static_cast<std::size_t>(leaving) >= roll().majority();
+}
+
+}  // namespace quorate::cluster

@@ -1,0 +1,30 @@
+// The map, with the questions that depend on which node is asking.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "cluster/state/map.h"
+
+namespace quorate::cluster {
+
+class LocalMap : public Map {
+ public:
+  explicit LocalMap(const NodeEntry& self);
+
+  const NodeId id;
+  const RunId run;              // For a moment, self() may show news of another run with this id.
+  std::optional<ShardId> home;  // The shard that this node holds or is joining.
+
+  const Record* home_record() const { return home ? record(*home) : nullptr; }
+  const Record* led_record() const;  // The same, if it makes this node's copy the primary.
+  bool leading() const { return led_record() != nullptr; }
+  std::vector<NodeId> shard_peers() const;  // The other nodes in this one's record.
+  // The node that plans healing: the first seated run that is staying. To be seated it has learned all that
+  // was chosen before its roll, so it never plans from an old disk's map.
+  const NodeEntry* rebalancer() const;
+  bool cluster_stopping() const;  // Most of the roll is leaving.
+  std::size_t seats() const { return roll().seats.size(); }
+};
+
+}  // namespace quorate::cluster

@@ -1,0 +1,131 @@
+// Every timer of the control plane, named by its purpose. None bears on safety, and the simulator varies
+// each. A field that ends in `_per_seat` or `_per_node` is added to the one before it for each seat or node.
+#pragma once
+
+#include "base/time.h"
+#include "base/timeouts.h"
+
+namespace quorate::cluster {
+
+struct Timing {
+  Timeouts given;
+
+  // Probes. A silent node is suspected after half of the node timeout, and is FAIL after another 30%.
+  Duration probe_beat = given.node_timeout / 4;   // Between probes that are answered.
+  Duration probe_every = given.node_timeout / 6;  // Between those that are not; half for a shard peer.
+  Duration suspect_after = given.node_timeout / 2;
+  Duration stranger_patience = given.node_timeout / 2;  // Further, for a node of another shard.
+  Duration watch_lasts = 3 * given.node_timeout;        // On any node but a shard peer.
+  Duration knock_after = 5ms;  // Time for an answer or an ICMP refusal to make a knock needless.
+  Duration late_turn = given.node_timeout / 4;  // A turn so late means that this process has stalled.
+  Duration isolated_after = 4 * given.node_timeout;
+
+  // The voters' check of a suspect.
+  Duration probe_window = given.node_timeout * 3 / 10;
+  Duration check_per_seat = 500us;
+  Duration check_repeat_longest = given.node_timeout / 2;
+  Duration reports_last = 2 * given.node_timeout;
+  Duration inquiry_lasts = given.node_timeout;
+  Duration slack_longest = given.node_timeout;  // Added to the window while other suspects answer slowly.
+  Duration slack_lasts = 3s;
+
+  // A node is wary while it owes more than the allowance: after two false alarms of its own, or a storm of
+  // others'.
+  Duration wary_allowance = 5s;
+  Duration wary_per_own_alarm = 4s;
+  Duration wary_per_check = 100ms;
+  Duration wary_longest = 20s;
+
+  // Relays. A host's first answer waits for the others half as long as it took itself, within two limits.
+  Duration relay_round = 2ms;  // Between datagrams to neighbours.
+  Duration relay_wait_shortest = 2ms;
+  Duration relay_wait_longest = 10ms;
+
+  // Gossip.
+  Duration pull_every = 700ms;
+  Duration urgent_pull_every = 50ms;
+  Duration joining_pull_every = 250ms;
+  Duration seek_seeds_for = 30s;  // After the start; and whenever the node hears no one.
+  Duration seed_repeat_first = 100ms;
+  Duration seed_repeat_longest = 1s;
+  Duration fail_news_wait = 50ms;  // For the record that usually follows a shard peer's FAIL.
+  Duration fail_news_wait_per_seat = 2ms;
+  Duration own_news_gap_per_node = 100us;  // Between broadcasts of this node's entry.
+  Duration log_refusals_every = 30s;
+
+  // Work that reads the whole map, which a rack's loss changes a hundred times in a moment.
+  Duration survey_gap = 10ms;
+  Duration survey_gap_per_node = 100us;
+  Duration routing_gap_per_node = 300us;
+  Duration urgent_routing_gap_per_node = 30us;  // In a primary, when some slot has a new owner.
+
+  // Ballots.
+  Duration repeat_first = 30ms;
+  Duration repeat_first_per_seat = 1ms;
+  Duration repeat_longest = 200ms;
+  Duration repeat_longest_per_seat = 2ms;
+  Duration reject_backoff = 10ms;  // Doubles with each rejection in a row.
+  Duration favour_for = 120ms;     // An acceptor gives its last proposer this long, and three saves.
+  Duration lazy_save_after = 4s;
+  Duration save_retry_after = 500ms;
+  Duration save_hung_after = 5s;
+  Duration resolve_after = given.node_timeout / 2;  // A record in doubt is first left to its own shard.
+
+  // Renewals.
+  Duration wait_for_elections = 1500ms;  // A renewal stalls ballots, so it lets them finish first.
+  Duration pre_vote_for = 1s;
+  Duration renewal_stagger = 250ms;  // Between two ranks' turns.
+  Duration renewal_stagger_per_seat = 1ms;
+  Duration late_rank_stagger = 20ms;  // Further, between the seats behind the first few.
+  Duration late_rank_survey_gap = 1s;
+
+  // A shard's own changes.
+  Duration stand_stagger = 200ms;       // Between two candidates.
+  Duration live_copies_first = 1500ms;  // A restarted node waits so long for copies that may be alive.
+  Duration invitation_lasts = 3s;
+  Duration ask_again = 50ms;
+  Duration offer_every = 200ms;
+  Duration settle_after = given.node_timeout;  // Of a vacancy that this node cannot fill.
+  Duration settle_repeat_first = 2s;
+  Duration settle_repeat_longest = 8s;
+  Duration alone_after = given.node_timeout / 2;  // Before a copy claims to be the only one.
+  Duration pause_limit = given.node_timeout;      // Of a hand-over.
+  Duration admit_patience = 500ms;
+  Duration eviction_lasts = 3s;  // The copy repeats its reports while their reasons last.
+  Duration abdication_lasts = 3s;
+  Duration stage_patience = 5s;
+  Duration quit_repeat_first = 20ms;
+  Duration quit_repeat_longest = 200ms;
+
+  // Healing.
+  Duration replace_after = 5s;  // A shard that is short of copies, but takes writes, waits so long for them.
+  Duration rebalance_after = 10s;  // Primaries and copies are spread again after so long with no failure.
+  Duration spread_every = 1s;
+  Duration directive_repeat = 250ms;
+  Duration reclaim_every = given.node_timeout;
+
+  // Administration.
+  Duration leave_limit = given.leave_timeout;  // The longest that a node spends on handing over.
+  Duration leave_grace = 100ms;                // Time to hear whether the whole cluster is stopping.
+  Duration leave_grace_per_node = 1ms;
+  Duration leave_hopeless_after = 2s;
+  Duration leave_save_within = 2s;
+  Duration failover_limit = 5s;
+  Duration roll_call_lasts = given.node_timeout;
+  Duration doubt_lasts = 10 * given.node_timeout;  // STATUS calls the roll so long after a suspicion.
+  Duration recovery_lasts = 10s;
+  Duration recovery_repeat_first = 50ms;
+  Duration recovery_repeat_longest = 200ms;
+
+  Duration survey_pace(std::size_t nodes) const { return survey_gap + survey_gap_per_node * nodes; }
+  Duration first_repeat(std::size_t seats) const { return repeat_first + repeat_first_per_seat * seats; }
+  Duration longest_repeat(std::size_t seats) const {
+    return repeat_longest + repeat_longest_per_seat * seats;
+  }
+  // How long the voters may take to report on a suspect, with a margin.
+  Duration time_to_check(std::size_t seats, bool refused) const {
+    return (refused ? 0ms : probe_window) + probe_every + check_per_seat * seats;
+  }
+};
+
+}  // namespace quorate::cluster

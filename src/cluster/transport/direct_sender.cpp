@@ -1,0 +1,60 @@
+#include "cluster/transport/direct_sender.h"
+
+#include "base/check.h"
+#include "cluster/wire/fragments.h"
+
+namespace quorate::cluster {
+
+Header DirectSender::header() const {
+  return {.cluster = map_.cluster,
+          .node = map_.id,
+          .run = map_.run,
+          .version = map_.self().version,
+          .roll = map_.roll().number};
+}
+
+void DirectSender::emit(const Address& to, std::uint64_t key, RunId run, std::string_view head,
+                        std::span<const std::string> bodies) {
+  for (const std::string& body : bodies) {
+    std::string bytes;
+    bytes.reserve(sizeof key + head.size() + body.size());
+    ByteWriter writer(bytes);
+    writer.fixed(key);
+    writer.raw(head);
+    writer.raw(body);
+    QUORATE_CHECK(bytes.size() <= kMaxDatagram);
+    datagrams_.push_back({to, std::move(bytes), run});
+  }
+}
+
+void DirectSender::send(std::span<const NodeId> to, const Message& message) {
+  const std::string head = encoded(header());
+  const std::vector<std::string> bodies = datagram_bodies(message);
+  for (const NodeId& node : to) {
+    if (node == map_.id) {
+      loopback_.push_back({Sender{header(), map_.self().address}, message});
+    } else if (const NodeEntry* entry = map_.node(node)) {
+      emit(entry->address, key_of(node), entry->run, head, bodies);
+    }
+  }
+}
+
+void DirectSender::send_to_address(const Address& to, const Message& message) {
+  emit(to, 0, {}, encoded(header()), datagram_bodies(message));
+}
+
+void DirectSender::reply(const Sender& to, const Message& message, const Header& as) {
+  if (to.node == map_.id && to.run == map_.run) {
+    loopback_.push_back({Sender{as, map_.self().address}, message});
+  } else {
+    emit(to.address, key_of(to.node), to.run, encoded(as), datagram_bodies(message));
+  }
+}
+
+Delivery DirectSender::take_loopback() {
+  Delivery delivery = std::move(loopback_.front());
+  loopback_.pop_front();
+  return delivery;
+}
+
+}  // namespace quorate::cluster

@@ -1,0 +1,49 @@
+// How the agent's parts reach other nodes. It chooses between sending directly and by relays.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "cluster/runtime/timers.h"
+#include "cluster/transport/direct_sender.h"
+#include "cluster/transport/relay.h"
+
+namespace quorate::cluster {
+
+enum class Reach {
+  kEveryone,
+  kVoters,  // In a large cluster, only they and this node's shard. The rest soon pull it.
+};
+
+class Outbox {
+ public:
+  Outbox(const LocalMap& map, DirectSender& direct, Relay& relay)
+      : map_(map), direct_(direct), relay_(relay) {}
+
+  Header header() const { return direct_.header(); }
+  bool large_roll() const { return relay_.in_use(); }
+
+  // Each skips nodes that the map lacks.
+  void send(const NodeId& to, const Message& message) { direct_.send(to, message); }
+  void send(std::span<const NodeId> to, const Message& message) { direct_.send(to, message); }
+  // Sends a request that `timer` repeats: by relays at first, and then directly.
+  void ask(std::span<const NodeId> to, const Message& message, const Backoff& timer);
+  // To every other live node, this one's shard peers first.
+  void broadcast(const Message& message, Reach reach = Reach::kEveryone);
+  void tell_seated_neighbours(const Message& message) { relay_.tell_seated_neighbours(message); }
+
+  void send_to_address(const Address& to, const Message& message) { direct_.send_to_address(to, message); }
+  void reply(const Sender& to, const Message& message) { reply(to, message, header()); }
+  void reply(const Sender& to, const Message& message, const Header& as);
+
+  void knock(const Address& to) { knocks_.push_back(to); }  // See Output::knocks.
+  std::vector<Address> take_knocks() { return std::exchange(knocks_, {}); }
+
+ private:
+  const LocalMap& map_;
+  DirectSender& direct_;
+  Relay& relay_;
+  std::vector<Address> knocks_;
+};
+
+}  // namespace quorate::cluster
