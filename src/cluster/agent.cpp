@@ -36,8 +36,10 @@ void Agent::report(replication::Report report, Instant now) {
                  },
                  [&](const replication::Paused& paused) { parts.pauses.on(paused); },
                  [&](const replication::Note& note) {
-                   parts.log.add(
-                       {.kind = note.kind, .text = note.text, .shard = parts.map.home, .node = parts.map.id});
+                   parts.log.add({.kind = note.first_write ? EventKind::kFirstWrite : EventKind::kNote,
+                                  .text = note.text,
+                                  .shard = parts.map.home,
+                                  .node = parts.map.id});
                  },
                  [&](const auto& request) { parts.pending.on(request); },
              },
@@ -75,12 +77,12 @@ Stats Agent::stats() const {
   const LocalMap& map = parts_->map;
   const EventLog& log = parts_->log;
   Stats stats = parts_->traffic;
-  stats.suspicions = log.count("suspect");
-  stats.fails_declared = log.count("fail");
+  stats.suspicions = log.count(EventKind::kSuspect);
+  stats.fails_declared = log.count(EventKind::kFail);
   stats.ballots = parts_->ballot_numbers.used();
-  stats.take_overs = log.count("take-over");
-  stats.evictions = log.count("evict");
-  stats.renewals = log.count("renewal");
+  stats.take_overs = log.count(EventKind::kTakeOver);
+  stats.evictions = log.count(EventKind::kEvict);
+  stats.renewals = log.count(EventKind::kRenewal);
   stats.roll = map.roll().number;
   stats.copies = map.copies();
   stats.min_copies = map.min_copies();

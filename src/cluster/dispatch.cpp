@@ -31,7 +31,7 @@ bool Agent::Parts::accepts(const Sender& from, std::uint64_t addressee, const Me
     QUORATE_PROBE("other_cluster_refused");
     next_refusal_log = timers.now() + timing.log_refusals_every;
     log.add(
-        {.kind = "refused",
+        {.kind = EventKind::kRefused,
          .text = fmt::format("refused {} at {}: it is in cluster {:016x}, and this is {:016x}",
                              from.node.brief(), from.address.text(), from.cluster.value, map.cluster.value),
          .node = from.node});

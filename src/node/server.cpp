@@ -272,7 +272,7 @@ void Server::log(std::string_view line) { os::log_info("A script says: {}", line
 void Server::release(replication::Round round) {
   dispatcher.release(round, os::now());
   if (dispatcher.is_first_write(round)) {
-    bus.report(replication::Note{"acknowledged its first write as primary", "first-write"});
+    bus.report(replication::Note{"acknowledged its first write as primary", true});
   }
 }
 

@@ -159,7 +159,7 @@ struct TransferEnded {
 // A step worth a line in the operator's log.
 struct Note {
   std::string text;
-  std::string kind = "note";
+  bool first_write = false;  // It says that this node has acknowledged its first write as primary.
 };
 
 using Report = std::variant<Status, Admit, Evict, Abdicate, Paused, TransferEnded, Note>;

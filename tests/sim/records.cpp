@@ -68,12 +68,14 @@ void Records::check_server(NodeNumber node, const replication::View& view, Slot 
 }
 
 void Records::check_majority(NodeNumber node, const cluster::Event& event) {
-  const bool counted = event.kind == "fail" || event.kind == "take-over" || event.kind == "evict" ||
-                       event.kind == "admit" || event.kind == "renewal" || event.seats != 0;
+  const bool counted = event.kind == cluster::EventKind::kFail ||
+                       event.kind == cluster::EventKind::kTakeOver ||
+                       event.kind == cluster::EventKind::kEvict || event.kind == cluster::EventKind::kAdmit ||
+                       event.kind == cluster::EventKind::kRenewal || event.seats != 0;
   const std::size_t voters = std::set(event.voters.begin(), event.voters.end()).size();
   if (counted && (event.seats == 0 || 2 * voters <= event.seats)) {
     stage_.violate("a decision without a majority",
-                   fmt::format("n{}: {} by {} of {} seats", node, event.kind, voters, event.seats));
+                   fmt::format("n{}: {} by {} of {} seats", node, name_of(event.kind), voters, event.seats));
   }
 }
 

@@ -10,15 +10,17 @@ void World::reach(std::string_view moment, NodeNumber node) {
 }
 
 void World::logged(NodeNumber node, const cluster::Event& event) {
-  const bool hearsay =
-      event.kind == "node-failed" || event.kind == "node-back" || event.kind == "new-primary";
-  if (event.kind != "note") {
-    stage.trace(hearsay ? Detail::kCommands : Detail::kSteps, node, "{}: {}", event.kind, event.text);
+  const std::string kind(name_of(event.kind));
+  const bool hearsay = event.kind == cluster::EventKind::kNodeFailed ||
+                       event.kind == cluster::EventKind::kNodeBack ||
+                       event.kind == cluster::EventKind::kNewPrimary;
+  if (event.kind != cluster::EventKind::kNote) {
+    stage.trace(hearsay ? Detail::kCommands : Detail::kSteps, node, "{}: {}", kind, event.text);
   }
-  ++events_[event.kind];
-  last_event_ = {stage.now(), event.kind};
+  ++events_[kind];
+  last_event_ = {stage.now(), kind};
   records.check_majority(node, event);
-  reach(event.kind, node);
+  reach(kind, node);
 }
 
 void World::chosen(NodeNumber node, const cluster::Record& record) {

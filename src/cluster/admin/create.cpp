@@ -89,7 +89,7 @@ Json FleetVerbs::create(const Json& request) {
   for (const NodeEntry& entry : entries) learner_.learn(entry);
   learner_.join(ClusterId(random_.nonzero()));
   learner_.learn(founding_roll(map_, 1, replicas));
-  log_.add({.kind = "create",
+  log_.add({.kind = EventKind::kCreate,
             .text = fmt::format("created cluster {} with {} shards of {} copies, on {} nodes",
                                 hex_id(map_.cluster.value), shards, copies, entries.size()),
             .node = map_.id});

@@ -8,13 +8,14 @@ void Departure::begin() {
   if (began_ != kNever) return;
   began_ = timers_.now();
 
-  log_.add({.kind = "leave", .text = "this node is stopping, and hands over first", .node = map_.id});
+  log_.add(
+      {.kind = EventKind::kLeave, .text = "this node is stopping, and hands over first", .node = map_.id});
 }
 
 void Departure::on(const Sender&, const Drain& drain) {
   if (drain.run != map_.run || leaving() || draining_ != drain.undo) return;
   draining_ = !drain.undo;
-  log_.add({.kind = "leave",
+  log_.add({.kind = EventKind::kLeave,
             .text = drain.undo ? "this node is back in service" : "this node is being drained",
             .node = map_.id});
 }

@@ -110,7 +110,7 @@ Json FleetVerbs::reshard(const Json& request) {
   // The random low bits order two requests that were made at once on different nodes.
   goal.version = (((map_.goal().version >> 24) + 1) << 24) + random_.below(1 << 24);
   log_.add(
-      {.kind = "move",
+      {.kind = EventKind::kMove,
        .text = fmt::format("resharding from {} to {} shards, which moves {} slots", present, shards, moved),
        .node = map_.id});
   learner_.learn(goal);

@@ -124,7 +124,7 @@ std::string Recovery::conclude(const std::string& token) {
     revivals_ = dead;
     for (const Revival& revival : revivals_) {
       if (!revival.choice) continue;
-      log_.add({.kind = "recover",
+      log_.add({.kind = EventKind::kRecover,
                 .text = fmt::format("an operator gave shard {} to {}: {}", revival.record->shard().value,
                                     revival.choice->name(), risk_of(*revival.record, revival.choice)),
                 .shard = revival.record->shard(),
@@ -158,7 +158,7 @@ void Recovery::replace_roll() {
   reborn_.assign(call_.present().begin(), call_.present().end());
   std::erase(reborn_, map_.id);
   learner_.learn(founding_roll(map_, old.number + kBallotNumbersSkipped, old.replicas));
-  log_.add({.kind = "recover",
+  log_.add({.kind = EventKind::kRecover,
             .text = fmt::format("an operator replaced the lost roll: {} nodes go on as cluster {}",
                                 call_.present().size(), hex_id(map_.cluster.value)),
             .node = map_.id});

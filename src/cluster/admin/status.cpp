@@ -231,7 +231,7 @@ Json describe_events(const EventLog& log, const Json& request) {
   Json events = Json::array();
   for (const Event& event : log.kept()) {
     if (event.time_us <= since) continue;
-    Json described = {{"time_us", event.time_us},    {"kind", event.kind},
+    Json described = {{"time_us", event.time_us},    {"kind", name_of(event.kind)},
                       {"text", event.text},          {"shard", json_of(event.shard)},
                       {"node", json_of(event.node)}, {"epoch", event.epoch.value}};
     if (event.seats > 0)

@@ -115,7 +115,7 @@ void Detector::on(const Sender& from, const Unreachable& report) {
 
 void Detector::declare(const NodeEntry& entry, const Tally& reports) {
   const Roll& roll = map_.roll();
-  log_.add({.kind = "fail",
+  log_.add({.kind = EventKind::kFail,
             .text = fmt::format("declared {} FAIL: {} of {} voters cannot reach it", entry.name(),
                                 reports.total(), roll.seats.size()),
             .shard = entry.shard,
@@ -236,7 +236,7 @@ void Detector::suspect(Watch& watch) {
     const std::string sign =
         refused ? "refuses connections"
                 : fmt::format("has been silent for {} ms", to_millis(timers_.now() - watch.heard));
-    log_.add({.kind = "suspect",
+    log_.add({.kind = EventKind::kSuspect,
               .text = fmt::format("{} {}; asking the voters to check it", entry.name(), sign),
               .shard = entry.shard,
               .node = entry.id});

@@ -173,7 +173,7 @@ void Gossip::adopt(const Sender& from, Roll roll, std::optional<Renewal> renewal
   last_renewal_ = std::move(renewal);
 
   if (!joining) return;
-  log_.add({.kind = "join",
+  log_.add({.kind = EventKind::kJoin,
             .text = fmt::format("joined cluster {:016x}, which has {} nodes", map_.cluster.value,
                                 map_.nodes().size()),
             .node = map_.id});
@@ -183,7 +183,7 @@ void Gossip::adopt(const Sender& from, Roll roll, std::optional<Renewal> renewal
 
 void Gossip::on(const Sender&, const Reborn& reborn) {
   if (!reborn.cluster || reborn.cluster == map_.cluster) return;
-  log_.add({.kind = "recover",
+  log_.add({.kind = EventKind::kRecover,
             .text = fmt::format("an operator has replaced the lost roll; the cluster is now {:016x}",
                                 reborn.cluster.value)});
   learner_.join(reborn.cluster);

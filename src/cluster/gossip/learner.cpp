@@ -14,7 +14,7 @@ bool Learner::learn(const NodeEntry& entry) {
        incarnation_of(known->version) != incarnation_of(entry.version)))
     unsaved_.needed = true;
   if (known && known->alive() != entry.alive()) {
-    log_.add({.kind = entry.alive() ? "node-back" : "node-failed",
+    log_.add({.kind = entry.alive() ? EventKind::kNodeBack : EventKind::kNodeFailed,
               .text = fmt::format("{} is {}", entry.name(), entry.alive() ? "back" : "FAIL"),
               .shard = entry.shard,
               .node = entry.id});
@@ -26,7 +26,7 @@ bool Learner::learn(const Record& record) {
   const Record* known = map_.record(record.shard());
   if (known && record.epoch <= known->epoch) return false;
   if (known && known->tenure != record.tenure && !record.retired()) {
-    log_.add({.kind = "new-primary",
+    log_.add({.kind = EventKind::kNewPrimary,
               .text = fmt::format("shard {} is led by {} from epoch {}", record.shard().value,
                                   map_.name(record.primary().node), record.tenure.value),
               .shard = record.shard(),

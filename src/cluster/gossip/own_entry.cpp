@@ -65,7 +65,7 @@ void OwnEntry::refresh(const OwnFacts& facts) {
   // An earlier run's entry is met once or twice after a restart. One that keeps coming back is alive.
   if (shown.run != entry.run && ++rivals_met_ == kRivalsBeforeAlarm) {
     log_.add(
-        {.kind = "refused",
+        {.kind = EventKind::kRefused,
          .text = fmt::format("another process, at {}, is using this node's id; stop it and empty its folder",
                              shown.address.text()),
          .node = map_.id});

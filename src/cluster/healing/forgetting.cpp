@@ -8,7 +8,7 @@ namespace quorate::cluster {
 
 void Forgetter::forget(const NodeEntry& node, std::string_view why) {
   const NodeEntry tombstone = map_.tombstone_for(node);
-  log_.add({.kind = "heal", .text = fmt::format("forgot {}{}", node.name(), why), .node = node.id});
+  log_.add({.kind = EventKind::kHeal, .text = fmt::format("forgot {}{}", node.name(), why), .node = node.id});
   learner_.learn(tombstone);
   outbox_.broadcast(News{.nodes = {tombstone}});
 }

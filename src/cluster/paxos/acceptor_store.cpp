@@ -109,7 +109,7 @@ void AcceptorStore::saved(bool ok) {
 void AcceptorStore::set_failing(bool failing) {
   can_vote_ = !failing;
   if (std::exchange(failing_, failing) == failing) return;
-  log_.add({.kind = "disk",
+  log_.add({.kind = EventKind::kDisk,
             .text = failing ? "cannot save the vote table, so this node does not vote"
                             : "the vote table is saved again",
             .node = map_.id});

@@ -101,7 +101,7 @@ void Renewer::finish() {
   const Roll& roll = map_.roll();
   const Renewal& renewal = claim_->renewal;
   log_.add(
-      {.kind = "renewal",
+      {.kind = EventKind::kRenewal,
        .text = fmt::format("chose roll {} with {} of {} voters{}: {} seats out, {} in", renewal.number,
                            tally_.total(), roll.seats.size(), tally_.majority() ? "" : ", from their disks",
                            renewal.unseated.size(), renewal.seated.size()),

@@ -24,13 +24,13 @@ class EventLog {
   void flush(Output& output);  // Hands over all that is new.
 
   const std::deque<Event>& kept() const { return kept_; }
-  std::uint64_t count(const std::string& kind) const { return counts_.contains(kind) ? counts_.at(kind) : 0; }
+  std::uint64_t count(EventKind kind) const { return counts_.contains(kind) ? counts_.at(kind) : 0; }
 
  private:
   const Timers& timers_;
   const std::int64_t unix_offset_us_;
   std::deque<Event> kept_;
-  std::map<std::string, std::uint64_t> counts_;
+  std::map<EventKind, std::uint64_t> counts_;
   std::vector<Event> fresh_;
   std::vector<Proposal> claimed_;
   std::vector<Record> chosen_;

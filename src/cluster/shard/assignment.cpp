@@ -25,7 +25,7 @@ void Assignment::on(const Sender& from, const Assign& assign) {
   if (loading || from.roll != map_.roll().number || map_.self().leaving || proposer_.unsettled()) return;
   if (wanted_shard_ != assign.shard) {
     quit_nonce_ = 0;
-    log_.add({.kind = "heal",
+    log_.add({.kind = EventKind::kHeal,
               .text = assign.shard ? fmt::format("this node is to {} shard {}",
                                                  assign.create ? "form" : "hold", assign.shard->value)
                                    : "this node is to be a spare",

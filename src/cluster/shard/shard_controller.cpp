@@ -100,7 +100,7 @@ bool ShardController::expects_change() {
 }
 
 void ShardController::announce_candidacy(const Record& record) {
-  log_.add({.kind = "stand",
+  log_.add({.kind = EventKind::kStand,
             .text = fmt::format("shard {}: standing in epoch {}, to succeed {}", map_.home->value,
                                 proposer_.epoch().value, map_.name(record.primary().node)),
             .shard = map_.home,

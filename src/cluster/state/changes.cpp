@@ -8,17 +8,15 @@
 namespace quorate::cluster {
 namespace {
 
-void note(Change& change, std::string kind, const NodeId& node, std::string_view text) {
+void note(Change& change, EventKind kind, const NodeId& node, std::string_view text) {
   const ShardId shard = change.record.shard();
-  change.events.push_back({.kind = std::move(kind),
-                           .text = fmt::format("shard {}: {}", shard.value, text),
-                           .shard = shard,
-                           .node = node});
+  change.events.push_back(
+      {.kind = kind, .text = fmt::format("shard {}: {}", shard.value, text), .shard = shard, .node = node});
 }
 
 void drop(const Map& map, Change& change, Member member, std::string_view reason) {
   std::erase(change.record.in_sync, member);
-  note(change, "evict", member.node,
+  note(change, EventKind::kEvict, member.node,
        fmt::format("dropped {} from the in-sync set: {}", map.name(member.node), reason));
 }
 
@@ -35,7 +33,8 @@ void drop_gone_replicas(const Map& map, Change& change) {
 void admit(const Map& map, Change& change, const Member& member) {
   if (change.record.find(member.node)) return;
   change.record.in_sync.push_back(member);
-  note(change, "admit", member.node, fmt::format("admitted {} to the in-sync set", map.name(member.node)));
+  note(change, EventKind::kAdmit, member.node,
+       fmt::format("admitted {} to the in-sync set", map.name(member.node)));
 }
 
 // A replica that asks to go, or that would soon hold up writes, is let go only if the shard can spare it.
@@ -56,7 +55,7 @@ void release_replicas(const Map& map, Change& change) {
 }
 
 void note_move(Change& change, const Move& move, std::string_view step) {
-  note(change, "move", change.record.primary().node,
+  note(change, EventKind::kMove, change.record.primary().node,
        fmt::format("slots {} {} shard {}", move.slots.text(), step, move.peer.value));
 }
 
@@ -131,7 +130,7 @@ Change new_tenure(const Map& map, const Record& base, const NodeEntry& self, Epo
   record.in_sync.erase(record.in_sync.begin());
   std::erase_if(record.in_sync, [&](const Member& member) { return member.node == self.id; });
   record.in_sync.insert(record.in_sync.begin(), self.member());
-  note(change, "take-over", self.id,
+  note(change, EventKind::kTakeOver, self.id,
        fmt::format("{} took over in epoch {}: {}", self.name(), epoch.value, why));
   drop_gone_replicas(map, change);
   abandon_move(change);
@@ -150,7 +149,8 @@ std::optional<Change> change_as_primary(const Map& map, const Record& base,
                                         const WantedChanges& wanted_changes, Epoch epoch) {
   Change change{base};
   if (wanted_changes.retire && base.has_no_slots()) {
-    note(change, "move", base.primary().node, "it has no slots left, and retires; its nodes become spares");
+    note(change, EventKind::kMove, base.primary().node,
+         "it has no slots left, and retires; its nodes become spares");
     change.record.in_sync.clear();
     return change;
   }
@@ -205,11 +205,12 @@ Change confirm(const Map& map, const Record& base, const NodeEntry& self) {
   const Record* known = map.record(base.shard());
   if (known && known->tenure != base.tenure && !base.retired()) {
     const NodeId& primary = base.primary().node;
-    note(change, "take-over", primary,
+    note(change, EventKind::kTakeOver, primary,
          fmt::format("{} took over in epoch {}, as a second ballot has confirmed", map.name(primary),
                      base.tenure.value));
   } else {
-    note(change, "settle", self.id, fmt::format("confirmed the record of epoch {}", base.epoch.value));
+    note(change, EventKind::kSettle, self.id,
+         fmt::format("confirmed the record of epoch {}", base.epoch.value));
   }
   return change;
 }
@@ -220,7 +221,7 @@ std::optional<Change> create_shard(const Map& map, const Record* base, const Nod
                  .tenure = Tenure(epoch.value),
                  .in_sync = {self.member()},
                  .added = base ? base->added : Epoch()}};
-  note(change, "move", self.id, fmt::format("formed, with no slots yet, on {}", self.name()));
+  note(change, EventKind::kMove, self.id, fmt::format("formed, with no slots yet, on {}", self.name()));
   return change;
 }
 

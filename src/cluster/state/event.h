@@ -4,14 +4,42 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/ids.h"
 
 namespace quorate::cluster {
 
+// docs/admin-api.md describes each.
+enum class EventKind : std::uint8_t {
+  kNote,
+  kCreate,
+  kJoin,
+  kSuspect,
+  kFail,
+  kStand,
+  kTakeOver,
+  kFirstWrite,
+  kEvict,
+  kAdmit,
+  kMove,
+  kSettle,
+  kRenewal,
+  kNodeFailed,
+  kNodeBack,
+  kNewPrimary,
+  kHeal,
+  kLeave,
+  kRecover,
+  kDisk,
+  kRefused,
+};
+
+std::string_view name_of(EventKind kind);
+
 struct Event {
-  std::string kind;  // docs/admin-api.md lists them.
+  EventKind kind = EventKind::kNote;
   std::string text;
   std::optional<ShardId> shard;
   std::optional<NodeId> node;

@@ -1,0 +1,54 @@
+#include "cluster/state/event.h"
+
+namespace quorate::cluster {
+
+std::string_view name_of(EventKind kind) {
+  switch (kind) {
+    using enum EventKind;
+    case kNote:
+      return "note";
+    case kCreate:
+      return "create";
+    case kJoin:
+      return "join";
+    case kSuspect:
+      return "suspect";
+    case kFail:
+      return "fail";
+    case kStand:
+      return "stand";
+    case kTakeOver:
+      return "take-over";
+    case kFirstWrite:
+      return "first-write";
+    case kEvict:
+      return "evict";
+    case kAdmit:
+      return "admit";
+    case kMove:
+      return "move";
+    case kSettle:
+      return "settle";
+    case kRenewal:
+      return "renewal";
+    case kNodeFailed:
+      return "node-failed";
+    case kNodeBack:
+      return "node-back";
+    case kNewPrimary:
+      return "new-primary";
+    case kHeal:
+      return "heal";
+    case kLeave:
+      return "leave";
+    case kRecover:
+      return "recover";
+    case kDisk:
+      return "disk";
+    case kRefused:
+      return "refused";
+  }
+  return "note";
+}
+
+}  // namespace quorate::cluster
