@@ -2,7 +2,7 @@
 set(src ${PROJECT_SOURCE_DIR}/src)
 file(GLOB_RECURSE machines CONFIGURE_DEPENDS ${src}/base/*.cpp ${src}/replication/*.cpp ${src}/cluster/*.cpp
      ${src}/storage/*.cpp)
-list(FILTER machines EXCLUDE REGEX "/(check|posix_[a-z_]+|folder_store)\\.cpp$")
+list(FILTER machines EXCLUDE REGEX "/(archive|check|posix_[a-z_]+|folder_store)\\.cpp$")
 file(GLOB harness CONFIGURE_DEPENDS *.cpp faults/*.cpp)
 list(FILTER harness EXCLUDE REGEX "/main\\.cpp$")
 
