@@ -134,6 +134,7 @@ bool apply_entries(Store& store, std::string_view entries) {
     for (std::size_t i = 0; i < count; ++i) {
       if (!apply_entry(store, group[i])) return false;
     }
+    store.free_in_pace();
   }
   return true;
 }

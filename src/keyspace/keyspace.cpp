@@ -44,10 +44,8 @@ Digest digest_of(Slot slot, const Item& item) {
 Keyspace::Keyspace(std::uint64_t seed) : random_(seed) {}
 
 bool Keyspace::free_in_pace() {
-  const std::size_t grown = heap.used_bytes() - std::min(heap_when_freed_, heap.used_bytes());
-  for (const std::size_t before = used_bytes(); free_step() && used_bytes() + grown > before;) continue;
-  heap_when_freed_ = heap.used_bytes();
-  return store_.has_garbage();
+  store_.free_in_pace();
+  return free_step();
 }
 
 std::string_view Keyspace::close_entries() {

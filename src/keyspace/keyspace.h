@@ -174,7 +174,6 @@ class Keyspace final : public replication::Dataset {
   Slot sweep_slot_ = 0;  // Where active expiry has got to.
   std::uint64_t sweep_cursor_ = 0;
   std::uint64_t expired_keys_ = 0;
-  std::size_t heap_when_freed_ = heap.used_bytes();
 };
 
 }  // namespace quorate::keyspace

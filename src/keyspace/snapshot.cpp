@@ -1,5 +1,6 @@
 #include "keyspace/snapshot.h"
 
+#include <array>
 #include <set>
 #include <string>
 #include <utility>
@@ -15,6 +16,10 @@ constexpr std::size_t kAhead = 24;
 constexpr std::size_t kUsualItem = 256;
 constexpr std::size_t kMaxPrefetched = 512;
 
+// RENAME and COPY pass a value to another key without spelling it out. If the reader has the whole value by
+// then, the effect is all that it needs. Otherwise the cursor owes it the new key. So that it ends under any
+// workload, a renamed key keeps its place, a copy ranks after its source, and the last rank is described in
+// one step.
 class Cursor final : public replication::SnapshotCursor, Store::Observer {
  public:
   Cursor(Store& store, SlotSet slots) : store_(store), slots_(std::move(slots)) {
@@ -25,80 +30,136 @@ class Cursor final : public replication::SnapshotCursor, Store::Observer {
   ~Cursor() override { store_.remove_observer(this); }
 
   Step next(std::string& piece, std::size_t budget) override {
-    EntryWriter out(piece);
-    // All in one piece, so that a floor and the replies above it are of the same moment.
-    if (!std::exchange(sessions_described_, true)) describe_sessions(store_.sessions(), slots_, out);
-    const Step step = fill(out, piece.size() + std::clamp<std::size_t>(budget, 1, SIZE_MAX / 2));
-    out.close();
-    return step;
+    budget = std::clamp<std::size_t>(budget, 1, SIZE_MAX / 2);
+    if (last_pieces_.empty()) {
+      EntryWriter out(piece);
+      // All in one piece, so that a floor and the replies above it are of the same moment.
+      if (!std::exchange(sessions_described_, true)) describe_sessions(store_.sessions(), slots_, out);
+      const bool more = fill(out, piece.size() + budget);
+      out.close();
+      if (more) return pinned() ? Step::kPinned : Step::kMore;
+      describe_rest(budget);
+    } else {
+      piece += last_pieces_.front();
+      last_pieces_.pop_front();
+    }
+    return last_pieces_.empty() ? Step::kDone : Step::kPinned;
   }
 
  private:
+  using Key = std::pair<Slot, std::string>;
+  enum Rank { kFound, kCopy, kLast, kRanks };
+
   struct Walking {
-    Slot slot = 0;
-    std::string key;
+    Key key;
+    Rank rank = kFound;
     const Object* object = nullptr;
     std::unique_ptr<Walk> walk;
   };
 
-  Step fill(EntryWriter& out, std::size_t end) {
+  // False if only the last rank is left.
+  bool fill(EntryWriter& out, std::size_t end) {
     // This piece has an old stamp, so nothing live may go into it.
     if (pinned()) {
       continue_walk(out, end);
-      return pinned() ? Step::kPinned : Step::kMore;
+      return true;
     }
     while (out.size() < end) {
       if (walking_.walk != nullptr) {
         continue_walk(out, end);
         if (walking_.walk != nullptr) break;
-      } else if (!owed_.empty()) {
-        const auto owed = owed_.extract(owed_.begin());
-        const auto& [slot, key] = owed.value();
-        if (const Item* item = store_.locate(slot, key).item) start(out, slot, *item);
+      } else if (!owed_[kFound].empty() || !owed_[kCopy].empty()) {
+        start_owed(out, owed_[kFound].empty() ? kCopy : kFound);
       } else if (!remaining_.empty()) {
         scan(out, end);
+      } else if (!std::exchange(retried_, true)) {
+        owed_[kFound].swap(owed_[kLast]);
       } else {
-        return Step::kDone;
+        return false;
       }
     }
-    return pinned() ? Step::kPinned : Step::kMore;
+    return true;
+  }
+
+  // This takes about as long as the commands that made those keys did, and as much memory.
+  void describe_rest(std::size_t budget) {
+    while (walking_.walk != nullptr || !owed_[kLast].empty()) {
+      EntryWriter out(last_pieces_.emplace_back());
+      while (walking_.walk == nullptr && !owed_[kLast].empty() && out.size() < budget) start_owed(out, kLast);
+      if (walking_.walk != nullptr) continue_walk(out, std::max(budget, out.size() + 1));
+      out.close();
+    }
   }
 
   bool pinned() const { return walking_.walk != nullptr && walking_.walk->frozen(); }
+  // A frozen walk's pieces are applied before any later effect, so to those its value is whole already.
+  bool is_walking(const Key& key) const {
+    return walking_.walk != nullptr && !pinned() && walking_.key == key;
+  }
+
+  void start_owed(EntryWriter& out, Rank rank) {
+    const auto owed = owed_[rank].extract(owed_[rank].begin());
+    const auto& [slot, key] = owed.value();
+    if (const Item* item = store_.locate(slot, key).item) start(out, slot, *item, rank);
+  }
 
   // Each key gets an entry of its own, because whoever applies them prefetches one key an entry.
-  void start(EntryWriter& out, Slot slot, const Item& item) {
+  void start(EntryWriter& out, Slot slot, const Item& item, Rank rank) {
     out.close();
     describe(item, {out, slot, item.key()});
-    if (item.boxed()) walking_ = {slot, std::string(item.key()), &item.object(), item.object().walk()};
+    if (item.boxed()) walking_ = {Key(slot, item.key()), rank, &item.object(), item.object().walk()};
   }
 
   void continue_walk(EntryWriter& out, std::size_t end) {
-    if (walking_.walk->next({out, walking_.slot, walking_.key}, end - out.size())) walking_ = {};
+    if (walking_.walk->next({out, walking_.key.first, walking_.key.second}, end - out.size())) walking_ = {};
   }
 
   // Items are found well before they are read, but all are read before this returns.
   void scan(EntryWriter& out, std::size_t end) {
     found_.clear();
+    std::set<Key>& owed = owed_[kFound];
     std::size_t taken = 0;
     const auto take_all_but = [&](std::size_t left) {
       for (; taken + left < found_.size(); ++taken) {
         const Item* const soon = found_[taken + left / 2].second;
         prefetch_bytes(soon, std::min(soon->size(), kMaxPrefetched));
         const auto [slot, item] = found_[taken];
-        item->boxed() || out.size() >= end ? void(owed_.emplace(slot, item->key())) : start(out, slot, *item);
+        item->boxed() || out.size() >= end ? void(owed.emplace(slot, item->key()))
+                                           : start(out, slot, *item, kFound);
       }
     };
-    while (!remaining_.empty() && owed_.empty() && out.size() + (found_.size() - taken) * kUsualItem < end) {
+    while (!remaining_.empty() && owed.empty() && out.size() + (found_.size() - taken) * kUsualItem < end) {
       const Slot slot = remaining_.front();
       cursor_ = store_.slot(slot).table.scan(cursor_, [&](const Item* item) {
         prefetch(reinterpret_cast<const char*>(item) + 64);
         found_.emplace_back(slot, item);
       });
-      if (cursor_ == 0) remaining_.pop_front();
+      if (cursor_ == 0) {
+        remaining_.pop_front();
+        owed.merge(after_scan_);
+      }
       take_all_but(kAhead);
     }
     take_all_but(0);
+  }
+
+  // Whether the scan has begun this slot. If not, it will find whatever is there by then.
+  bool reached(Slot slot) const {
+    if (slot != kLibrarySlot && !slots_.contains(slot)) return false;
+    if (remaining_.empty()) return true;
+    const Slot next = remaining_.front();
+    return slot == next ? cursor_ != 0 : next != kLibrarySlot && (slot == kLibrarySlot || slot < next);
+  }
+
+  std::optional<Rank> rank_of(const Key& key) const {
+    for (const Rank rank : {kLast, kCopy, kFound}) {
+      if (owed_[rank].contains(key) || (walking_.rank == rank && is_walking(key))) return rank;
+    }
+    return std::nullopt;
+  }
+
+  void forget(const Key& key) {
+    for (std::set<Key>& owed : owed_) owed.erase(key);
   }
 
   // The stream tells what became of a value that leaves, so its walk can stop.
@@ -106,19 +167,43 @@ class Cursor final : public replication::SnapshotCursor, Store::Observer {
     if (&object == walking_.object && !pinned()) walking_ = {};
   }
   void slot_leaving(Slot slot) override {
-    if (slot == walking_.slot && !pinned()) walking_ = {};
+    if (slot == walking_.key.first && !pinned()) walking_ = {};
   }
-  void value_arrived(Slot slot, std::string_view key) override {
-    if (slot == kLibrarySlot || slots_.contains(slot)) owed_.emplace(slot, key);
+
+  void value_arrived(Slot slot, std::string_view name) override {
+    if (!reached(slot)) return;
+    const Key key(slot, name);
+    if (is_walking(key)) walking_ = {};
+    forget(key);
+    owed_[kLast].insert(key);
+  }
+
+  void value_passed(Slot slot, std::string_view from_name, std::string_view to_name, bool moved) override {
+    if (!reached(slot)) return;
+    const Key from(slot, from_name);
+    const Key to(slot, to_name);
+    const std::optional<Rank> rank = rank_of(from);
+    forget(to);
+    if (moved) forget(from);
+    if (moved && is_walking(from)) {
+      walking_.key = to;
+    } else if (!remaining_.empty() && slot == remaining_.front()) {
+      after_scan_.insert(to);
+    } else if (rank) {
+      owed_[moved ? *rank : *rank == kFound ? kCopy : kLast].insert(to);
+    }
   }
 
   Store& store_;
   const SlotSet slots_;
   std::deque<Slot> remaining_;
-  std::uint64_t cursor_ = 0;                     // In the first remaining slot.
-  std::set<std::pair<Slot, std::string>> owed_;  // Keys that the scan will not bring, or not again.
+  std::uint64_t cursor_ = 0;                // In the first remaining slot.
+  std::array<std::set<Key>, kRanks> owed_;  // Keys that the scan will not bring, or not again.
+  std::set<Key> after_scan_;                // The same, in the slot that it is scanning.
+  bool retried_ = false;                    // The last rank has had one try in small steps.
   Walking walking_;
   bool sessions_described_ = false;
+  std::deque<std::string> last_pieces_;
   std::vector<std::pair<Slot, const Item*>> found_;
 };
 

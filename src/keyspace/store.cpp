@@ -113,7 +113,6 @@ void Store::unlink(Handle& handle) {
   if (undo_ != nullptr) undo_->save(handle);
   SlotItems& items = slots_[handle.slot];
   const ItemTable::Place place = place_of(handle);
-  announce_leaving(*handle.item);
   items.marked -= place.marked();
   items.table.erase(place, handle.hash);
   Item::destroy(handle.item);
@@ -124,6 +123,7 @@ void Store::unlink(Handle& handle) {
 void Store::erase(Handle& handle) {
   if (handle.item == nullptr) return;
   Object* const object = handle.item->boxed() ? &handle.item->object() : nullptr;
+  announce_leaving(*handle.item);
   unlink(handle);
   if (object != nullptr) discard(*object);
 }
@@ -140,7 +140,7 @@ void Store::rename(Slot slot, std::string_view from, std::string_view to) {
     Handle old = locate(slot, from);
     unlink(old);
   }
-  for (Observer* observer : observers_) observer->value_arrived(slot, to);
+  for (Observer* observer : observers_) observer->value_passed(slot, from, to, true);
 }
 
 void Store::copy(Slot slot, std::string_view from, std::string_view to) {
@@ -153,7 +153,8 @@ void Store::copy(Slot slot, std::string_view from, std::string_view to) {
   } else {
     put(target, source->type(), source->deadline(), source->payload());
   }
-  for (Observer* observer : observers_) observer->value_arrived(slot, to);
+  for (Observer* observer : observers_) observer->value_passed(slot, from, to, false);
+  free_in_pace();
 }
 
 void Store::drop(Slot slot) {
@@ -178,6 +179,13 @@ void Store::discard(Object& object) {
   std::unique_ptr<Object> owned(&object);
   std::size_t budget = kFreeAtOnce;
   if (!owned->free_step(budget)) dead_objects_.push_back(std::move(owned));
+}
+
+void Store::free_in_pace() {
+  const std::size_t grown = heap.used_bytes() - std::min(heap_when_freed_, heap.used_bytes());
+  const std::size_t before = allocated_bytes;
+  while (allocated_bytes + grown > before && free_step(kFreeAtOnce)) continue;
+  heap_when_freed_ = heap.used_bytes();
 }
 
 bool Store::free_step(std::size_t budget) {

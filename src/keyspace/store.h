@@ -41,8 +41,11 @@ class Store {
     virtual ~Observer() = default;
     virtual void object_leaving(const Object& object) = 0;
     virtual void slot_leaving(Slot slot) = 0;
-    // The key got its value from another key, by an effect that does not spell the value out.
+    // The key's value has changed in a way that no effect tells.
     virtual void value_arrived(Slot slot, std::string_view key) = 0;
+    // `to` got its value from `from`, by an effect that does not spell the value out. An object that has
+    // `moved` does not count as leaving.
+    virtual void value_passed(Slot slot, std::string_view from, std::string_view to, bool moved) = 0;
   };
 
   Store();
@@ -81,6 +84,9 @@ class Store {
 
   // Large values and dropped slots are freed later, by this. Returns true if there is more to free.
   bool free_step(std::size_t budget);
+  // Frees as much as the heap has grown since the last call, so that values that are replaced over and over
+  // cannot pile up.
+  void free_in_pace();
   bool has_garbage() const { return !dead_objects_.empty() || !dead_tables_.empty(); }
 
   void add_observer(Observer* observer) { observers_.push_back(observer); }
@@ -101,6 +107,7 @@ class Store {
   SlotItems* const slots_;
   std::deque<std::unique_ptr<Object>> dead_objects_;
   std::deque<ItemTable> dead_tables_;
+  std::size_t heap_when_freed_ = heap.used_bytes();
   std::vector<Observer*> observers_;
   Undo* undo_ = nullptr;
   sessions::SessionTable sessions_;

@@ -30,6 +30,9 @@ class LongString final : public Object {
         old.copy(value_.data() + start, old.size());
       });
     }
+    // One allocation: growing to the offset first would make the bytes after it double the string.
+    if (const std::size_t end = offset + bytes.size(); end > value_.capacity())
+      reserve(std::max(end, value_.size() + std::min(value_.size(), value_.size() / 8 + kSpareBytes)));
     if (value_.size() < offset) value_.resize(offset);
     value_.replace(offset, bytes.size(), bytes);
   }
@@ -54,6 +57,15 @@ class LongString final : public Object {
   bool free_step(std::size_t& /*budget*/) override { return true; }
 
  private:
+  static constexpr std::size_t kSpareBytes = 1 << 20;
+
+  // The library's own reserve() would double the capacity.
+  void reserve(std::size_t bytes) {
+    Bytes larger;
+    larger.reserve(size_class(std::min(bytes, kMaxStringSize) + 1) - 1);
+    value_ = std::move(larger.append(value_));
+  }
+
   // A string never shrinks, and the stream carries whatever is added after the walk begins.
   class Ranges final : public Walk {
    public:

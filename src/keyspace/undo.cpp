@@ -66,9 +66,7 @@ void Undo::restore(Slot slot, SlotItems& items) {
   store_.slot(slot).table.drain(Item::destroy);
   store_.slot(slot) = std::move(items);
   if (store_.observers_.empty()) return;
-  store_.slot(slot).table.for_each([&](const Item* item) {
-    if (item->boxed()) store_.announce_restored(slot, item->key());
-  });
+  store_.slot(slot).table.for_each([&](const Item* item) { store_.announce_restored(slot, item->key()); });
 }
 
 void Undo::close() {

@@ -5,12 +5,11 @@
 #include <xxhash.h>
 
 #include <filesystem>
-#include <fstream>
-#include <sstream>
 
 #include "base/bytes.h"
 #include "os/entropy.h"
 #include "os/log.h"
+#include "os/whole_file.h"
 #include "storage/posix_file_system.h"
 
 namespace quorate::node {
@@ -20,11 +19,7 @@ constexpr std::string_view kMagic = "QRTWIN01";
 constexpr off_t kReservedBytes = 256 << 10;
 constexpr mode_t kPrivate = 0600;
 
-std::string contents(const std::string& path) {
-  std::ostringstream bytes;
-  bytes << std::ifstream(path, std::ios::binary).rdbuf();
-  return bytes.str();
-}
+std::string contents(const std::string& path) { return os::read_file_if_present(path).value_or(""); }
 
 void write_and_sync(const os::Fd& file, std::string_view bytes, const std::string& path) {
   for (std::size_t done = 0; done < bytes.size();) {

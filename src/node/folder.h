@@ -37,7 +37,8 @@ class TwinFile {
  public:
   TwinFile(const Folder& folder, std::string name);
 
-  // The latest sound value that this node saved. Call it once, before any save.
+  // The latest sound value that this node saved. Call it once, before any save. Throws std::system_error
+  // if a file cannot be read, since it may hold the later value.
   std::optional<std::string> load();
   // Throws std::system_error, naming the file.
   void save(std::string_view value);

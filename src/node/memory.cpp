@@ -3,40 +3,16 @@
 #include <fcntl.h>
 #include <sched.h>
 #include <sys/prctl.h>
-#include <sys/resource.h>
 #include <sys/syscall.h>
 
-#include <algorithm>
 #include <array>
 #include <csignal>
-#include <filesystem>
 #include <fstream>
 
 namespace quorate::node {
 namespace {
 
 std::uint64_t page_size() { return ::sysconf(_SC_PAGESIZE); }
-
-// A file that is missing or says "max" sets no limit.
-std::uint64_t limit_in(const std::filesystem::path& file) {
-  std::uint64_t bytes = 0;
-  return std::ifstream(file) >> bytes ? bytes : UINT64_MAX;
-}
-
-std::uint64_t control_group_limit() {
-  std::uint64_t least = UINT64_MAX;
-  std::ifstream groups("/proc/self/cgroup");
-  for (std::string line; std::getline(groups, line);) {
-    const bool unified = line.starts_with("0::");
-    if (!unified && line.find(":memory:") == std::string::npos) continue;
-    const std::filesystem::path root = unified ? "/sys/fs/cgroup" : "/sys/fs/cgroup/memory";
-    for (std::filesystem::path group = line.substr(line.find(":/") + 2);; group = group.parent_path()) {
-      least = std::min(least, limit_in(root / group / (unified ? "memory.max" : "memory.limit_in_bytes")));
-      if (!group.has_relative_path()) break;
-    }
-  }
-  return least;
-}
 
 struct Keeper {
   struct Mapping {
@@ -65,16 +41,6 @@ struct Keeper {
 }
 
 }  // namespace
-
-std::uint64_t memory_allowed() {
-  std::uint64_t least = std::min(::sysconf(_SC_PHYS_PAGES) * page_size(), control_group_limit());
-  // These bound addresses, of which stacks and the allocator hold many that have no memory behind them.
-  for (const auto resource : {RLIMIT_AS, RLIMIT_DATA}) {
-    rlimit limit{};
-    if (::getrlimit(resource, &limit) == 0) least = std::min(least, limit.rlim_cur / 2);
-  }
-  return least;
-}
 
 std::uint64_t resident_memory() {
   std::uint64_t mapped = 0;

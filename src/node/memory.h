@@ -1,4 +1,4 @@
-// The process's memory: how much it may have, how much it has, and what becomes of it in a crash.
+// The process's memory: how much it has, and what becomes of it in a crash.
 #pragma once
 
 #include <array>
@@ -9,8 +9,6 @@
 
 namespace quorate::node {
 
-// The least of the machine's memory, the control groups' limits and the process's own.
-std::uint64_t memory_allowed();
 std::uint64_t resident_memory();
 
 // Linux frees a killed process's memory before it closes its sockets, so for a large node the refusals that

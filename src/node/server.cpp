@@ -5,6 +5,7 @@
 #include "base/overloaded.h"
 #include "node/commands/families.h"
 #include "node/memory.h"
+#include "node/memory_limits.h"
 #include "os/clock.h"
 #include "os/entropy.h"
 #include "os/log.h"
@@ -16,6 +17,7 @@ namespace {
 using replication::Gate;
 
 constexpr Duration kHousekeepEvery = 1s;
+constexpr Duration kShareMemoryEvery = 10s;
 // A thread that never sleeps delays those that it wakes, which the kernel likes to put on the same core.
 constexpr Duration kPauseInFreeing = 250us;
 // Expiry makes up for this much of a long turn, so that it keeps pace with a node that is never idle.
@@ -77,7 +79,7 @@ Server::Server(Settings initial, std::string version, NodeResources resources)
       resolver_([this] { loop_.wake(); }),
       folder(std::move(resources.folder)),
       data(os::entropy()),
-      store(std::in_place, folder.path(), storage_options(settings), [this] { loop_.wake(); }),
+      store(std::in_place, folder.path(), folder.id(), storage_options(settings), [this] { loop_.wake(); }),
       replica(folder.id(), replication_options(settings), data, store->disk(), *this, os::entropy()),
       executor(data, *this, {.version = this->version, .seed = os::entropy()}, server_families()),
       router(settings, started_at),
@@ -120,6 +122,15 @@ void Server::apply_settings() {
   options.script_time = std::min(settings.script_time, settings.stall_timeout / 2);
 }
 
+// Neighbours in a control group come and go without any news, so this is also looked at now and then.
+void Server::follow_memory_share(Instant now) {
+  const unsigned nodes = nodes_on_this_machine(router.routing());
+  if (nodes == memory_shared_.first && now < memory_shared_.second + kShareMemoryEvery) return;
+  memory_shared_ = {nodes, now};
+  share_memory(settings, memory_allowed(nodes));
+  apply_settings();
+}
+
 void Server::run() {
   service_manager.notify("READY=1");
   for (Instant due = turn(); !shutdown_.done(); due = turn()) loop_.turn(due);
@@ -149,6 +160,7 @@ void Server::read_news(Instant now) {
     std::visit(Overloaded{[&](std::shared_ptr<const cluster::Routing>& routing) {
                             router.update(std::move(routing), now);
                             topology.forget();
+                            follow_memory_share(now);
                             for (const auto& node : router.routing().nodes) resolver_.learn(node.address);
                             links.set_cluster(router.routing().cluster);
                             links.stand_by(mates(router.routing()));
@@ -217,6 +229,7 @@ Instant Server::housekeep(Instant now) {
   if (now > then && stats.commands >= commands)
     stats.commands_per_second = (stats.commands - commands) * 1'000'000 / (now - then).count();
   checkup_.run(*this, now);
+  follow_memory_share(now);
   peak_memory = std::max(peak_memory, keyspace::Keyspace::used_bytes());
   if (!heap_keeper_ && peak_memory > kHeapWorthKeeping)
     heap_keeper_ = start_heap_keeper(loop_.socket_holders());

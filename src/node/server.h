@@ -98,6 +98,7 @@ class Server final : public commands::Host, replication::Host, LinkUser {
   void read_news(Instant now);
   Instant turn_replica(Instant now);
   void follow_view();
+  void follow_memory_share(Instant now);
   Instant tend_keyspace(Instant now);
   void sweep_sessions(Instant now);
   Instant housekeep(Instant now);
@@ -134,6 +135,7 @@ class Server final : public commands::Host, replication::Host, LinkUser {
   Instant next_session_sweep_{};
   Instant next_housekeeping_{};
   std::pair<Instant, std::uint64_t> last_rate_sample_;
+  std::pair<unsigned, Instant> memory_shared_;  // Among how many nodes, and when.
   os::Fd heap_keeper_;
 };
 

@@ -75,8 +75,8 @@ BlockReader::BlockReader(FileSystem& files, const std::string& name, std::uint64
     file_ = files.open(name);
     if (file_) size_ = file_->size();
   } catch (const std::system_error& error) {
-    if (error.code() != std::errc::no_such_file_or_directory && error.code() != std::errc::io_error) throw;
-    unreadable_ = true;
+    if (error.code() != std::errc::no_such_file_or_directory) throw;
+    missing_ = true;
   }
 }
 
@@ -90,13 +90,7 @@ std::string_view BlockReader::peek(std::size_t size) {
     const std::size_t held = buffer_.erase(0, at_ - buffer_at_).size();
     buffer_.resize(std::min(std::max(size, kReadAhead), size_ - at_));
     buffer_at_ = at_;
-    try {
-      buffer_.resize(held + file_->read(at_ + held, std::span(buffer_).subspan(held)));
-    } catch (const std::system_error&) {
-      buffer_.clear();
-      size_ = at_;
-      unreadable_ = true;
-    }
+    buffer_.resize(held + file_->read(at_ + held, std::span(buffer_).subspan(held)));
   }
   const std::string_view bytes = std::string_view(buffer_).substr(at_ - buffer_at_, size);
   return bytes.size() == size ? bytes : std::string_view();

@@ -49,7 +49,8 @@ class BlockBuffer {
 
 class BlockReader {
  public:
-  // A file that cannot be opened or read has no further blocks. Throws std::runtime_error for a newer format.
+  // A missing file has no blocks. Any call throws std::runtime_error for a newer format or a failed read:
+  // what cannot be read now may be read later, so it must not pass for damage and be replaced.
   BlockReader(FileSystem& files, const std::string& name, std::uint64_t salt);
 
   // Speeds up reading a file that is known to be synced.
@@ -60,8 +61,7 @@ class BlockReader {
   std::uint64_t at() const { return at_; }
   // Skips damage to the next sound block, if there is one.
   std::optional<Block> next_after_damage();
-  // Whether the file ended only because the rest could not be read.
-  bool unreadable() const { return unreadable_; }
+  bool missing() const { return missing_; }
 
  private:
   std::string_view peek(std::size_t size);
@@ -70,7 +70,7 @@ class BlockReader {
   std::uint64_t salt_;
   std::uint64_t size_ = 0;
   std::uint64_t at_ = 0;
-  bool unreadable_ = false;
+  bool missing_ = false;
   std::string buffer_;
   std::uint64_t buffer_at_ = 0;
 };

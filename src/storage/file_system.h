@@ -58,12 +58,10 @@ class SharedMemory {
   virtual std::span<char> create(RingId ring, std::size_t size) = 0;
   // What a dead run left in its region, or nothing if there is no such region.
   virtual std::string read(RingId ring) = 0;
-  // The regions that runs on this folder's path have left.
+  // The regions that this node's dead runs have left.
   virtual std::vector<RingId> list() = 0;
-  // These two never throw, and may be called from any thread.
+  // Spares the region of a run that is alive. It never throws, and may be called from any thread.
   virtual void remove(RingId ring) = 0;
-  // Removes every region that earlier runs on this folder's path left.
-  virtual void remove_all_but(RingId ring) = 0;
 };
 
 }  // namespace quorate::storage

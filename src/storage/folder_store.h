@@ -14,7 +14,8 @@ class FolderStore {
  public:
   // The folder must exist, and the caller must hold its lock. Files of other names in it are left alone.
   // `wake_data` is called from the disk threads. Throws as Store does.
-  FolderStore(const std::filesystem::path& folder, const Options& options, std::function<void()> wake_data);
+  FolderStore(const std::filesystem::path& folder, const NodeId& node, const Options& options,
+              std::function<void()> wake_data);
   // Joins the threads, and removes the ring if all of it is synced.
   ~FolderStore();
 

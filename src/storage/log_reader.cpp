@@ -13,6 +13,9 @@ LogReader::LogReader(FileSystem& files, SharedMemory& memory, std::uint64_t star
   const std::vector<Segment> all = list_segments(files);
   live_ = live_segments(all, start);
   if (!all.empty()) last_number_ = all.back().number;
+  const std::vector<RingId> listed = memory.list();
+  earlier_rings_.insert(listed.begin(), listed.end());
+  for (const Segment& segment : all) earlier_rings_.insert(segment.ring);
   for (const Segment& segment : live_) BlockReader(files, segment.name(), segment.ring.value).next();
   if (live_.empty() || start_is_missing()) {
     stage_ = Stage::kEnded;
@@ -72,9 +75,9 @@ void LogReader::reach_end_of_files() {
     if (!later) break;
     gapless_ = later->mark <= files_end_;
   }
-  if (blocks_->unreadable()) gapless_ = false;  // The rest may have held such a block.
+  if (blocks_->missing()) gapless_ = false;
   // So does a surviving ring, which also exposes a folder that was put back from an older copy.
-  for (const RingId ring : memory_.list()) {
+  for (const RingId ring : earlier_rings_) {
     std::string region = memory_.read(ring);
     if (Ring(region).synced() > position_) gapless_ = false;
   }
@@ -97,7 +100,7 @@ void LogReader::reach_end_of_files() {
 LogResumption LogReader::resumption(bool drop_last) const {
   const std::uint64_t end = drop_last ? last_position_ : position_;
   const std::uint64_t start = from_ring_.empty() ? end : std::min(end, files_end_);
-  return {{last_number_ + 1, start}, from_ring_.substr(0, end - start), tail_, old_ring_};
+  return {{last_number_ + 1, start}, from_ring_.substr(0, end - start), tail_, old_ring_, earlier_rings_};
 }
 
 }  // namespace quorate::storage

@@ -1,6 +1,8 @@
 // Reads the log that earlier runs left: its segments, and then the rest from the last run's ring.
 #pragma once
 
+#include <set>
+
 #include "storage/block.h"
 #include "storage/segments.h"
 
@@ -18,7 +20,8 @@ struct LogResumption {
   Segment segment;      // Its first one, which names no ring yet.
   std::string carried;  // Records from the old ring, which begin that segment.
   std::optional<Tail> tail;
-  RingId old_ring;  // Set if it survived.
+  RingId old_ring;                 // Set if it survived.
+  std::set<RingId> earlier_rings;  // All that earlier runs may have left.
 };
 
 class LogReader {
@@ -49,6 +52,7 @@ class LogReader {
   const std::uint64_t start_;
   std::uint64_t last_number_ = 0;
   std::vector<Segment> live_;
+  std::set<RingId> earlier_rings_;
 
   Stage stage_ = Stage::kFiles;
   std::size_t index_ = 0;

@@ -103,7 +103,9 @@ Instant LogWriter::step(Instant now) {
     set_failure(error.what());
     return retry_at_ = now + options_.retry_after;
   }
-  if (forget_rings_.exchange(false)) memory_.remove_all_but(ring_id_);
+  if (forget_rings_.exchange(false)) {
+    for (const RingId ring : resumption_.earlier_rings) memory_.remove(ring);
+  }
 
   // While records flow they are drained on a timer, and the data thread makes no system call for them.
   const bool poll = busy && sync_wanted_ <= synced_;

@@ -2,11 +2,11 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <linux/magic.h>
 #include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
-
-#include <array>
+#include <sys/vfs.h>
 
 #include "base/check.h"
 #include "storage/posix_file.h"
@@ -15,27 +15,33 @@ namespace quorate::storage {
 namespace {
 
 constexpr std::string_view kPrefix = "quorate-ring-";
-constexpr std::size_t kPathBytes = 4096;
+constexpr std::size_t kOwnerBytes = 4096;
 
-// The ring's file, if it is this user's own: anyone may put files on tmpfs.
+// None if there is no such ring of this user's: anyone may put files on tmpfs.
 os::Fd open_own(const std::filesystem::path& path) {
-  os::Fd fd(::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK));
   struct stat status {};
   const bool own =
-      fd && ::fstat(fd.get(), &status) == 0 && S_ISREG(status.st_mode) && status.st_uid == ::geteuid();
-  return own ? std::move(fd) : os::Fd();
+      ::lstat(path.c_str(), &status) == 0 && S_ISREG(status.st_mode) && status.st_uid == ::geteuid();
+  if (!own) return {};
+  const int fd = ::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK);
+  return fd < 0 && errno == ENOENT ? os::Fd() : os::Fd(os::checked(fd, "reading " + path.string()));
 }
 
 bool run_is_dead(const os::Fd& fd) { return ::flock(fd.get(), LOCK_SH | LOCK_NB) == 0; }
 
 }  // namespace
 
-PosixSharedMemory::PosixSharedMemory(std::filesystem::path ring_folder, const std::filesystem::path& folder)
-    : ring_folder_(std::move(ring_folder)), folder_(std::filesystem::canonical(folder)) {
-  const auto gone = [](const std::string& owner) {
-    return ::access(owner.c_str(), F_OK) != 0 && errno == ENOENT;
-  };
-  for (const RingId ring : dead_rings(gone)) remove(ring);
+PosixSharedMemory::PosixSharedMemory(std::filesystem::path ring_folder, const std::filesystem::path& folder,
+                                     const NodeId& node)
+    : ring_folder_(std::move(ring_folder)),
+      owner_(std::filesystem::canonical(folder).string() + '\0' + node.hex()) {
+  struct statfs status {};
+  os::checked(::statfs(ring_folder_.c_str(), &status), "opening the ring-folder " + ring_folder_.string());
+  if (status.f_type != TMPFS_MAGIC && status.f_type != RAMFS_MAGIC) {
+    throw std::runtime_error(fmt::format(
+        "ring-folder must be on tmpfs, as /dev/shm is, and {} is not: a ring must not outlive a power cut",
+        ring_folder_.string()));
+  }
 }
 
 PosixSharedMemory::~PosixSharedMemory() {
@@ -47,60 +53,51 @@ std::filesystem::path PosixSharedMemory::path_of(RingId ring) const {
 }
 
 std::span<char> PosixSharedMemory::create(RingId ring, std::size_t size) {
-  QUORATE_CHECK(mapping_.empty() && folder_.size() < kPathBytes);
+  QUORATE_CHECK(mapping_.empty() && owner_.size() <= kOwnerBytes);
   const std::filesystem::path path = path_of(ring);
   const std::string doing = fmt::format("making a ring of {} bytes at {}", size, path.string());
   const os::Fd fd = open_file(path, O_RDWR | O_CREAT | O_EXCL);
+  ring_ = ring;
   try {
     // A lock on the mapped description would last until a dead run's whole memory had been freed.
     lock_ = open_file(path, O_RDONLY);
     os::checked(::flock(lock_.get(), LOCK_EX), doing);
     // With the pages reserved now, a full tmpfs cannot kill the process later with SIGBUS.
-    os::checked(::fallocate(fd.get(), 0, 0, static_cast<off_t>(kPathBytes + size)), doing);
-    os::checked(::pwrite(fd.get(), folder_.data(), folder_.size(), 0), doing);
-    void* start = ::mmap(nullptr, kPathBytes + size, PROT_READ | PROT_WRITE, MAP_SHARED, fd.get(), 0);
+    os::checked(::fallocate(fd.get(), 0, 0, static_cast<off_t>(kOwnerBytes + size)), doing);
+    os::checked(::pwrite(fd.get(), owner_.data(), owner_.size(), 0), doing);
+    void* start = ::mmap(nullptr, kOwnerBytes + size, PROT_READ | PROT_WRITE, MAP_SHARED, fd.get(), 0);
     os::checked(start == MAP_FAILED ? -1 : 0, doing);
-    mapping_ = {static_cast<char*>(start), kPathBytes + size};
+    mapping_ = {static_cast<char*>(start), kOwnerBytes + size};
   } catch (const std::system_error&) {
-    remove(ring);
+    ::unlink(path.c_str());
     throw;
   }
-  return mapping_.subspan(kPathBytes);
+  return mapping_.subspan(kOwnerBytes);
 }
 
 std::string PosixSharedMemory::read(RingId ring) {
   os::Fd fd = open_own(path_of(ring));
   if (!fd || !run_is_dead(fd)) return {};
   const std::unique_ptr<File> file = adopt_file(std::move(fd), path_of(ring));
-  std::string region(std::max(file->size(), kPathBytes) - kPathBytes, '\0');
-  region.resize(file->read(kPathBytes, region));
+  std::string region(std::max(file->size(), kOwnerBytes) - kOwnerBytes, '\0');
+  region.resize(file->read(kOwnerBytes, region));
   return region;
 }
 
-void PosixSharedMemory::remove(RingId ring) { ::unlink(path_of(ring).c_str()); }
+void PosixSharedMemory::remove(RingId ring) {
+  const os::Fd fd(::open(path_of(ring).c_str(), O_RDONLY | O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK));
+  if (ring == ring_ || (fd && run_is_dead(fd))) ::unlink(path_of(ring).c_str());
+}
 
 std::vector<RingId> PosixSharedMemory::list() {
-  return dead_rings([&](const std::string& owner) { return owner == folder_; });
-}
-
-void PosixSharedMemory::remove_all_but(RingId ring) {
-  for (const RingId other : list()) {
-    if (other != ring) remove(other);
-  }
-}
-
-std::vector<RingId> PosixSharedMemory::dead_rings(
-    const std::function<bool(const std::string& folder)>& wanted) const {
   std::vector<RingId> rings;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(ring_folder_, error), end; !error && entry != end;
-       entry.increment(error)) {
-    const std::string name = entry->path().filename();
-    if (!name.starts_with(kPrefix)) continue;
-    const os::Fd fd = open_own(entry->path());
-    std::array<char, kPathBytes + 1> owner{};
-    if (!fd || ::pread(fd.get(), owner.data(), kPathBytes, 0) <= 0 || owner[0] == '\0') continue;
-    if (wanted(owner.data()) && run_is_dead(fd))
+  for (const auto& entry : std::filesystem::directory_iterator(ring_folder_)) {
+    const std::string name = entry.path().filename();
+    const os::Fd fd = name.starts_with(kPrefix) ? open_own(entry.path()) : os::Fd();
+    if (!fd) continue;
+    std::string owner(owner_.size(), '\0');
+    os::checked(::pread(fd.get(), owner.data(), owner.size(), 0), "reading " + entry.path().string());
+    if (owner == owner_ && run_is_dead(fd))
       rings.emplace_back(std::strtoull(&name[kPrefix.size()], nullptr, 16));
   }
   return rings;

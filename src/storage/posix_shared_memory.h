@@ -1,9 +1,9 @@
-// Rings as files on tmpfs. Each is locked while its run lives, and begins with the path of the folder it
-// serves.
+// Rings as files on tmpfs. Each is locked while its run lives, and begins with its owner: the path of the
+// node's folder and the node's id. Nodes in different containers may share a ring folder and even a path, so
+// a node takes for its own only a ring that has both, or that its log names.
 #pragma once
 
 #include <filesystem>
-#include <functional>
 
 #include "os/fd.h"
 #include "storage/file_system.h"
@@ -12,23 +12,23 @@ namespace quorate::storage {
 
 class PosixSharedMemory final : public SharedMemory {
  public:
-  // Removes the rings of dead runs whose folders are gone.
-  PosixSharedMemory(std::filesystem::path ring_folder, const std::filesystem::path& folder);
+  // Throws std::runtime_error unless `ring_folder` is held in memory. A ring that could outlive its kernel
+  // might be an older state of itself, and would prove nothing.
+  PosixSharedMemory(std::filesystem::path ring_folder, const std::filesystem::path& folder,
+                    const NodeId& node);
   ~PosixSharedMemory() override;
 
   std::span<char> create(RingId ring, std::size_t size) override;
   std::string read(RingId ring) override;
   std::vector<RingId> list() override;
   void remove(RingId ring) override;
-  void remove_all_but(RingId ring) override;
 
  private:
   std::filesystem::path path_of(RingId ring) const;
-  // The rings of dead runs whose folder's path is `wanted`.
-  std::vector<RingId> dead_rings(const std::function<bool(const std::string& folder)>& wanted) const;
 
   const std::filesystem::path ring_folder_;
-  const std::string folder_;
+  const std::string owner_;
+  RingId ring_;  // This run's.
   os::Fd lock_;
   std::span<char> mapping_;
 };

@@ -1,6 +1,8 @@
 """What a node's folder gives it after a stop, a crash or a lost machine."""
 
+import os
 import shutil
+import tempfile
 from pathlib import Path
 
 import pytest
@@ -78,28 +80,58 @@ def test_a_node_whose_disk_fills_steps_aside_and_returns(make_cluster, with_moun
     assert written and all(cluster.call("GET", name) == name.ljust(100_000) for name in written)
 
 
-def test_rings_do_not_outlast_their_use(make_cluster, folder):
-    rings = folder / "rings"
-    rings.mkdir()
+@pytest.fixture
+def rings():
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as path:
+        yield Path(path)
+
+
+def test_rings_do_not_outlast_their_use(rings, make_cluster):
     cluster = make_cluster(shards=1, ring_folder=rings)
-    for empty in (False, True, False):
-        cluster.replicas()[0].restart(empty=empty)
+    for damaged in (False, True, False):
+        node = cluster.replicas()[0]
+        node.kill()
+        for segment in node.dir.glob("log-*") if damaged else ():
+            segment.unlink()
+        node.start()
         cluster.wait_healthy()
         wait_until(lambda: len(list(rings.iterdir())) == 3, "the old ring to go")
     cluster.stop()
     assert not list(rings.iterdir())
 
 
-def test_the_ring_of_a_node_that_is_gone_for_good_is_removed_by_the_next(make_cluster, folder):
-    rings = folder / "rings"
-    rings.mkdir()
-    cluster = make_cluster(shards=1, ring_folder=rings)
-    gone, resting = cluster.replicas()
-    cluster.kill([gone, resting])
-    shutil.rmtree(gone.dir)
+def test_nodes_that_cannot_see_each_others_folders_keep_their_rings(rings, make_cluster):
+    cluster = make_cluster(shards=1, ring_folder=rings, ack_after="memory")
+    assert cluster.call("SET", "hold", "12.50") == "OK"
+    first, *others = cluster.nodes
+    cluster.kill()
+    left = set(rings.iterdir())
+    for node in others:
+        node.dir.rename(f"{node.dir}.hidden")
+    first.start()
+    assert len(left & set(rings.iterdir())) >= 2
+    for node in others:
+        os.rename(f"{node.dir}.hidden", node.dir)
+    cluster.start(others)
+    assert cluster.call("GET", "hold") == "12.50"
+
+
+def test_a_ring_folder_that_would_outlive_a_power_cut_is_refused(make_cluster):
+    (node, *_) = make_cluster(shards=1, start=False, ring_folder=Path(__file__).parent).nodes
+    node.start(wait=False)
+    assert node.wait_down(timeout=20) != 0
+    assert "ring-folder must be on tmpfs" in node.log()
+
+
+def test_nodes_on_one_machine_divide_its_memory(make_cluster):
+    cluster = make_cluster(shards=1)
+    machine = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+    assert 0 < sum(int(node.info()["maxmemory"]) for node in cluster.nodes) <= machine / 2
+    assert cluster.nodes[0].call("CONFIG", "SET", "maxmemory", "1gb") == "OK"
     cluster.add_node()
-    owners = {ring.read_bytes()[:4096].rstrip(b"\0").decode() for ring in rings.iterdir()}
-    assert owners == {str(node.dir) for node in cluster.nodes if node is not gone}
+    cluster.wait_healthy()
+    wait_until(lambda: int(cluster.nodes[1].info()["maxmemory"]) <= machine / 8, "a fourth share")
+    assert int(cluster.nodes[0].info()["maxmemory"]) == 1 << 30
 
 
 def test_by_default_a_cluster_comes_back_from_a_power_cut_by_itself(make_cluster):

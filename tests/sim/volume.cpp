@@ -178,8 +178,4 @@ void Mount::Memory::remove(storage::RingId ring) {
   if (attached_) rings_.erase(ring);
 }
 
-void Mount::Memory::remove_all_but(storage::RingId ring) {
-  if (attached_) std::erase_if(rings_, [&](const auto& other) { return other.first != ring; });
-}
-
 }  // namespace quorate::sim

@@ -79,7 +79,6 @@ class Mount final : public storage::FileSystem {
     std::string read(storage::RingId ring) override;
     std::vector<storage::RingId> list() override;
     void remove(storage::RingId ring) override;
-    void remove_all_but(storage::RingId ring) override;
 
    private:
     Rings& rings_;

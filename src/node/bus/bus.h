@@ -15,7 +15,7 @@
 #include "node/bus/watchdog.h"
 #include "node/folder.h"
 #include "node/settings/settings.h"
-#include "node/worker.h"
+#include "os/worker.h"
 
 namespace quorate::node {
 
@@ -62,8 +62,8 @@ class Bus {
   std::atomic<bool> silenced_ = false;
   mutable std::mutex agent_stats_mutex_;
   cluster::Stats agent_stats_;
-  Worker logger_{"events"};
-  Worker saver_{"votes"};
+  os::TaskQueue logger_{"events"};
+  os::TaskQueue saver_{"votes"};
   std::thread thread_;
 };
 

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <map>
+#include <set>
 #include <span>
 #include <string>
 #include <string_view>
@@ -56,6 +57,10 @@ struct Settings {
   std::uint64_t slowlog_log_slower_than = 0;
   std::uint64_t slowlog_max_len = 0;
 
+  // The sizes that are set to "auto", and so follow this node's share of its machine's memory.
+  std::set<std::string_view> automatic;
+  std::uint64_t memory_share = 0;
+
   // Redis's tuning settings that CONFIG SET was given, by name. Only CONFIG GET reads them.
   std::map<std::string_view, std::string> ignored;
 
@@ -84,6 +89,7 @@ struct Setting {
   struct Bytes {  // "64mb", or "50%" of the memory that this process may use.
     std::uint64_t Settings::*member;
     std::uint64_t low;
+    unsigned auto_percent = 0;  // If set, it may be "auto": this much of the node's share.
   };
   struct Time {  // Milliseconds unless a unit follows.
     Duration Settings::*member;
@@ -115,5 +121,7 @@ const Setting* find_setting(std::string_view name);
 // The same, but it throws std::runtime_error, naming the nearest setting.
 const Setting& require_setting(std::string_view name);
 Settings default_settings();
+// Sets the node's share of the memory, and the sizes that follow it.
+void share_memory(Settings& settings, std::uint64_t share);
 
 }  // namespace quorate::node

@@ -5,6 +5,7 @@
 #include <numeric>
 #include <stdexcept>
 
+#include "node/memory_limits.h"
 #include "node/settings/settings.h"
 
 namespace quorate::node {
@@ -47,17 +48,22 @@ constexpr Setting kSettings[] = {
      "Where every in-sync copy has a write before it is acknowledged: on `disk`, or in `memory` that "
      "outlives "
      "the process but not a power cut."},
-    {"ring-folder", Text{&S::ring_folder}, "/dev/shm", "The tmpfs folder for the log's shared-memory ring."},
+    {"ring-folder", Text{&S::ring_folder}, "/dev/shm",
+     "The folder for the log's shared-memory ring. It must be on tmpfs."},
     {"compact-after", Bytes{&S::compact_after, 64 << 10}, "128mb",
      "A shorter log is never compacted. Heavy writes may grow it to 12 times this, or 1.5 times the data."},
     {"backlog-memory", Bytes{&S::backlog_memory, 1 << 20}, "256mb",
      "The most stream kept for a replica that is away or catching up. An eighth of the memory allowed bounds "
      "it too."},
 
-    {"maxmemory", Bytes{&S::maxmemory, 0}, "50%",
-     "With this much data, commands that add more get OOM. 0 for no limit.", kLive},
-    {"client-memory", Bytes{&S::client_memory, 1 << 20}, "15%",
-     "The most memory for all clients' buffers. Past it, the largest client is closed.", kLive},
+    {"maxmemory", Bytes{&S::maxmemory, 0, 50}, "auto",
+     "With this much data, commands that add more get OOM. `auto` is half of the node's share of the memory, "
+     "and 0 is no limit.",
+     kLive},
+    {"client-memory", Bytes{&S::client_memory, 1 << 20, 15}, "auto",
+     "The most memory for all clients' buffers. Past it, the largest client is closed. `auto` is 15% of the "
+     "node's share.",
+     kLive},
     {"maxclients", Count{&S::maxclients, 1, 10'000'000}, "100000",
      "The most client connections, if the descriptor limit allows.", kLive},
     {"max-request-size", Bytes{&S::max_request_size, 1 << 10}, "512mb",
@@ -135,6 +141,7 @@ std::string Setting::environment_name() const {
 
 Settings default_settings() {
   Settings settings;
+  settings.memory_share = memory_allowed();
   for (const Setting& setting : kSettings) setting.assign(settings, setting.initial);
   return settings;
 }

@@ -7,7 +7,7 @@
 
 #include "base/overloaded.h"
 #include "commands/arguments.h"
-#include "node/memory.h"
+#include "node/memory_limits.h"
 #include "node/settings/settings.h"
 #include "os/socket.h"
 
@@ -90,10 +90,15 @@ void Setting::assign(Settings& settings, std::string_view value) const {
                    settings.*count.member = number;
                  },
                  [&](const Bytes& bytes) {
+                   if (bytes.auto_percent != 0 && is_word(value, "auto")) {
+                     settings.automatic.insert(name);
+                     return share_memory(settings, settings.memory_share);
+                   }
                    const auto size = parse_bytes(value);
                    expect(size.has_value(), "a size such as 64mb, 2gb or 50%");
                    expect(*size >= bytes.low, fmt::format("at least {} bytes", bytes.low));
                    settings.*bytes.member = *size;
+                   settings.automatic.erase(name);
                  },
                  [&](const Time& time) {
                    const auto micros =
@@ -130,6 +135,14 @@ std::string Setting::show(const Settings& settings) const {
                  },
                  [&](const auto& number) { return std::to_string(settings.*number.member); }},
       kind);
+}
+
+void share_memory(Settings& settings, std::uint64_t share) {
+  settings.memory_share = share;
+  for (const std::string_view name : settings.automatic) {
+    const auto& bytes = std::get<Setting::Bytes>(find_setting(name)->kind);
+    settings.*bytes.member = std::max(bytes.low, share / 100 * bytes.auto_percent);
+  }
 }
 
 Address Settings::announced() const {

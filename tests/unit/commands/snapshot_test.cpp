@@ -169,6 +169,41 @@ TEST_P(SnapshotTest, CopiesLoadedUnderWritesEndUpIdentical) {
   }
 }
 
+TEST_P(SnapshotTest, EndsWhileLargeValuesAreRenamedAndCopiedAtEveryStep) {
+  const auto name = [&] { return "{a}" + std::to_string(random.below(2 + GetParam())); };
+  for (int i = 0; i < 300; ++i) run_args({"set", "{a}small" + std::to_string(i), "value"});
+  for (int i = 0; i < 2000; ++i)
+    run_args({GetParam() % 4 == 3 ? "rpush" : "sadd", "{a}0", std::to_string(i)});
+  for (const double copies : {0.0, 0.3, 1.0}) {
+    Loader loader(GetParam() % 2 == 0 ? db : follower);
+    for (int steps = 0; !loader.load(200); ++steps) {
+      ASSERT_LT(steps, 20000);
+      for (int i = 0; i < 3; ++i) {
+        random.chance(copies) ? run_args({"copy", name(), name(), "replace"})
+                              : run_args({"rename", name(), name()});
+        loader.follow(last_entries);
+      }
+    }
+    EXPECT_EQ(loader.copy.digest(), db.digest());
+  }
+}
+
+TEST_F(CommandTest, ApplyingCopiesNeedsNoMoreMemoryThanRunningThem) {
+  for (int i = 0; i < 2000; ++i) run_args({"hset", "{a}from", std::to_string(i), "value"});
+  run("copy {a}from {a}to");
+  std::string stream;
+  for (int i = 0; i < 100; ++i) stream += last_entries;
+  const std::size_t before = db.used_bytes();
+  ASSERT_TRUE(follower.apply(stream));
+  EXPECT_LT(db.used_bytes(), 2 * before);
+}
+
+TEST_F(CommandTest, AStringThatGrowsInOneLeapIsNotDoubled) {
+  const std::size_t before = db.used_bytes();
+  run("setbit bits 100000000 1");
+  EXPECT_LT(db.used_bytes() - before, 2 * 16'000'000U);  // The follower has one too.
+}
+
 TEST_P(SnapshotTest, DumpAndRestoreKeepEveryValue) {
   for (int i = 0; i < 2000; ++i) write_something();
   for (const resp::Reply& key : reply_to({"keys", "*"}).elements) {

@@ -56,6 +56,17 @@ TEST_F(FolderTest, ATornSaveLeavesTheOneBeforeAndTheNextSaveSparesThat) {
   EXPECT_EQ(load(), "first");
 }
 
+TEST_F(FolderTest, AFileThatCannotBeReadIsNotTakenForAnEmptyOne) {
+  save({"first", "second"});
+  for (const char* name : {"/node-id", "/votes.0"}) {
+    std::filesystem::rename(path + name, path + "/aside");
+    std::filesystem::create_symlink("/proc/self/mem", path + name);  // Reading its first page gives EIO.
+    EXPECT_THROW(load(), std::system_error) << name;
+    std::filesystem::rename(path + "/aside", path + name);
+  }
+  EXPECT_EQ(load(), "second");
+}
+
 TEST_F(FolderTest, ANodeThatLostItsIdInheritsNoVotes) {
   save({"vote"});
   overwrite("node-id", 3);

@@ -30,15 +30,18 @@ class StoreTest : public testing::Test {
     options_.ring_bytes = 4096;
     options_.segment_bytes = 1000;
   }
-  ~StoreTest() override { fs::remove_all(root_); }
+  ~StoreTest() override {
+    fs::remove_all(rings());
+    fs::remove_all(root_);
+  }
 
   fs::path folder() const { return root_ / "node"; }
-  fs::path rings() const { return root_ / "rings"; }
+  fs::path rings() const { return "/dev/shm" / root_.filename(); }
   Disk& disk() { return store_->disk(); }
 
   void open() {
     store_.reset();
-    memory_.emplace(rings(), folder());
+    memory_.emplace(rings(), folder(), node_);
     files_.emplace(folder());
     store_.emplace(*files_, *memory_, options_, Signals{[] {}, [] {}, [] {}}, RingId(++runs_));
   }
@@ -86,6 +89,7 @@ class StoreTest : public testing::Test {
   }
 
   fs::path root_;
+  NodeId node_;
   Options options_;
   std::uint64_t runs_ = 0;
   std::optional<PosixFileSystem> files_;
@@ -168,7 +172,7 @@ TEST_F(StoreTest, AnyFlippedBitBeforeTheTailIsAGap) {
   }
 }
 
-TEST_F(StoreTest, ASegmentThatCannotBeReadIsAGap) {
+TEST_F(StoreTest, ASegmentThatHasVanishedIsAGap) {
   restart();
   append_synced("a");
   const fs::path segment = last_segment();
@@ -245,11 +249,41 @@ TEST_F(StoreTest, RingsDoNotPileUp) {
     append_synced("a");
     EXPECT_EQ(count(), 1);
   }
-  store_.reset();
-  memory_.reset();
+}
+
+// As in containers that share a ring folder, and each have their folder at the same path.
+TEST_F(StoreTest, ANodeLeavesTheRingOfAnotherAlone) {
+  restart();
+  append_synced("a");
+  disk().append("b", {});
+  fs::rename(folder(), root_ / "first");
+  fs::create_directory(folder());
+  node_.bytes[0] = 1;
+  restart();
+  disk().forget_earlier_rings();
+  append_synced("other");
+
   fs::remove_all(folder());
-  const PosixSharedMemory other(rings(), root_);
-  EXPECT_EQ(count(), 0);
+  fs::rename(root_ / "first", folder());
+  node_ = {};
+  restart();
+  EXPECT_THAT(records_, ElementsAre("a", "b"));
+  EXPECT_TRUE(loaded_.complete && loaded_.gapless);
+}
+
+TEST_F(StoreTest, AFileThatCannotBeReadIsNotTakenForDamage) {
+  restart();
+  append_synced("a");
+  publish("piece");
+  append_synced("b");
+  for (const fs::path& file : {last_segment(), folder() / kSnapshotName}) {
+    fs::rename(file, root_ / "aside");
+    fs::create_symlink(file, file);
+    EXPECT_THROW(restart(), std::system_error);
+    fs::rename(root_ / "aside", file);
+  }
+  restart();
+  EXPECT_THAT(records_, ElementsAre("b"));
 }
 
 TEST_F(StoreTest, ACleanExitLeavesNoRing) {

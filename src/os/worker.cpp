@@ -1,0 +1,65 @@
+#include "os/worker.h"
+
+#include <pthread.h>
+
+#include <utility>
+
+#include "os/clock.h"
+
+namespace quorate::os {
+
+void Worker::start(const char* name, std::function<Instant()> step) {
+  thread_ = std::thread([this, step = std::move(step)] {
+    for (Instant next = step(); wait_until(next);) next = step();
+  });
+  ::pthread_setname_np(thread_.native_handle(), name);
+}
+
+void Worker::stop() {
+  raise(stopping_);
+  if (thread_.joinable()) thread_.join();
+}
+
+void Worker::raise(bool& flag) {
+  {
+    const std::lock_guard lock(mutex_);
+    flag = true;
+  }
+  changed_.notify_one();
+}
+
+bool Worker::wait_until(Instant deadline) {
+  std::unique_lock lock(mutex_);
+  changed_.wait_until(lock, std::min(deadline, now() + 1h), [&] { return woken_ || stopping_; });
+  return std::exchange(woken_, false) || !stopping_;
+}
+
+TaskQueue::TaskQueue(const char* name) {
+  worker_.start(name, [this] {
+    while (const std::function<void()> task = take()) task();
+    return kNever;
+  });
+}
+
+void TaskQueue::post(std::function<void()> task) {
+  {
+    const std::lock_guard lock(mutex_);
+    tasks_.push_back(std::move(task));
+  }
+  worker_.wake();
+}
+
+std::size_t TaskQueue::waiting() {
+  const std::lock_guard lock(mutex_);
+  return tasks_.size();
+}
+
+std::function<void()> TaskQueue::take() {
+  const std::lock_guard lock(mutex_);
+  if (tasks_.empty()) return nullptr;
+  std::function<void()> task = std::move(tasks_.front());
+  tasks_.pop_front();
+  return task;
+}
+
+}  // namespace quorate::os
