@@ -88,29 +88,37 @@ void Channels::end_shard_channels_outside(const SlotSet& slots) {
   }
 }
 
-std::size_t Channels::send(const Subscribers& subscribers, std::initializer_list<std::string_view> message) {
+void Channels::send(const Subscribers& subscribers, std::initializer_list<std::string_view> message) {
   resp::Buffer encoded;
   resp::Writer(encoded).bulks(message);
   for (Session* session : subscribers) {
     encoded.data()[0] = session->protocol == resp::Protocol::kResp3 ? '>' : '*';  // The only difference.
     outlet_.push(*session, encoded.view());
   }
-  return subscribers.size();
 }
 
-std::size_t Channels::publish(std::string_view channel, std::string_view message) {
+void Channels::publish(std::string_view channel, std::string_view message) {
   const auto found = subscribers_[kPlainChannel].find(channel);
-  std::size_t sent =
-      found == subscribers_[kPlainChannel].end() ? 0 : send(found->second, {"message", channel, message});
+  if (found != subscribers_[kPlainChannel].end()) send(found->second, {"message", channel, message});
   for (const auto& [pattern, subscribers] : subscribers_[kChannelPattern]) {
-    if (glob_match(pattern, channel)) sent += send(subscribers, {"pmessage", pattern, channel, message});
+    if (glob_match(pattern, channel)) send(subscribers, {"pmessage", pattern, channel, message});
   }
-  return sent;
 }
 
-std::size_t Channels::publish_to_shard(std::string_view channel, std::string_view message) {
+void Channels::publish_to_shard(std::string_view channel, std::string_view message) {
   const auto found = subscribers_[kShardChannel].find(channel);
-  return found == subscribers_[kShardChannel].end() ? 0 : send(found->second, {"smessage", channel, message});
+  if (found != subscribers_[kShardChannel].end()) send(found->second, {"smessage", channel, message});
+}
+
+std::size_t Channels::audience(std::string_view channel, bool shard) const {
+  const StringMap<Subscribers>& named = subscribers_[shard ? kShardChannel : kPlainChannel];
+  const auto found = named.find(channel);
+  std::size_t count = found == named.end() ? 0 : found->second.size();
+  if (shard) return count;
+  for (const auto& [pattern, subscribers] : subscribers_[kChannelPattern]) {
+    if (glob_match(pattern, channel)) count += subscribers.size();
+  }
+  return count;
 }
 
 }  // namespace quorate::commands

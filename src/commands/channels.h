@@ -39,16 +39,17 @@ class Channels {
   // Tells the subscribers of shard channels in other slots that they are unsubscribed.
   void end_shard_channels_outside(const SlotSet& slots);
 
-  // Each returns how many messages it sent.
-  std::size_t publish(std::string_view channel, std::string_view message);
-  std::size_t publish_to_shard(std::string_view channel, std::string_view message);
+  void publish(std::string_view channel, std::string_view message);
+  void publish_to_shard(std::string_view channel, std::string_view message);
+  // How many subscriptions such a message would reach.
+  std::size_t audience(std::string_view channel, bool shard) const;
 
   const StringMap<Subscribers>& all(ChannelKind kind) const { return subscribers_[kind]; }
 
  private:
   void announce(ChannelKind kind, std::string_view name, bool wanted);
   void remove(Session& session, ChannelKind kind, std::string_view name);
-  std::size_t send(const Subscribers& subscribers, std::initializer_list<std::string_view> message);
+  void send(const Subscribers& subscribers, std::initializer_list<std::string_view> message);
 
   Outlet& outlet_;
   Host& host_;

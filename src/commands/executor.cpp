@@ -126,7 +126,8 @@ void Parts::run(Call& call) {
 
 Executor::Executor(keyspace::Keyspace& db, Host& host, Options options, std::vector<Family> server_families)
     : parts_(
-          std::make_unique<Parts>(db, host, std::move(options), with_builtins(std::move(server_families)))) {}
+          std::make_unique<Parts>(db, host, std::move(options), with_builtins(std::move(server_families)))),
+      messages_(parts_->messages) {}
 
 Executor::~Executor() = default;
 
@@ -211,8 +212,11 @@ Need Executor::untagged_need(const Session& session, const Prepared& request) {
 
 Outcome Executor::execute(Session& session, const Prepared& request, resp::Buffer& out) {
   if (request.tag != nullptr) return execute_tagged(*this, session, request, out);
-  if (!answer(session, request, out)) return {};
-  return {parts_->db.end(), parts_->current.wrote, parts_->current.blocked};
+  const std::size_t start = out.size();
+  const bool ran = answer(session, request, out);
+  const bool out_of_memory = out.view().substr(start).starts_with("-OOM");
+  if (!ran) return {.out_of_memory = out_of_memory};
+  return {parts_->db.end(), parts_->current.wrote, parts_->current.blocked, out_of_memory};
 }
 
 bool Executor::answer(Session& session, const Prepared& request, resp::Buffer& out) {
@@ -299,6 +303,15 @@ bool Executor::unblock(Session& session, bool with_error) {
   session.blocked->end = with_error ? Blocked::End::kError : Blocked::End::kTimeout;
   parts_->waiters.wake(session);
   return true;
+}
+
+std::vector<Message> Executor::take_messages() { return std::exchange(messages_, {}); }
+
+void Executor::send(const Message& message) {
+  if (message.reach == Message::Reach::kShard)
+    return parts_->channels.publish_to_shard(message.channel, message.text);
+  if (message.reach == Message::Reach::kCluster) parts_->host.broadcast(message.channel, message.text);
+  deliver(message.channel, message.text);
 }
 
 void Executor::deliver(std::string_view channel, std::string_view message) {

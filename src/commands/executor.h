@@ -22,6 +22,7 @@
 #include "base/time.h"
 #include "commands/command.h"
 #include "commands/host.h"
+#include "commands/message.h"
 #include "commands/session.h"
 #include "resp/buffer.h"
 
@@ -76,6 +77,7 @@ struct Outcome {
   // No reply yet, though there may be entries. Run none of this session's later requests until next_woken()
   // has named it and its blocked_request() has been refused, or has run without blocking.
   bool blocked = false;
+  bool out_of_memory = false;  // That is why it was refused.
 };
 
 struct CommandStats {
@@ -122,6 +124,10 @@ class Executor {
   // CLIENT UNBLOCK: wakes it as if timed out, or with an error. False if it is not blocked.
   bool unblock(Session& session, bool with_error);
 
+  bool has_messages() const { return !messages_.empty(); }
+  // What commands and expiry have published since the last call. Pass each to send() when it may leave.
+  std::vector<Message> take_messages();
+  void send(const Message& message);
   // A PUBLISH that came from another node.
   void deliver(std::string_view channel, std::string_view message);
 
@@ -147,6 +153,7 @@ class Executor {
   Need untagged_need(const Session& session, const Prepared& request);
 
   std::unique_ptr<Parts> parts_;
+  std::vector<Message>& messages_;  // Those of the parts.
 };
 
 }  // namespace quorate::commands

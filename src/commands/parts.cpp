@@ -70,6 +70,7 @@ void Executor::Parts::conclude(const Call& call, resp::Buffer& out, std::size_t 
   if (!current.stopped) return db.commit();
   if (db.undoable()) db.roll_back();
   current.wrote = false;
+  messages.clear();
   out.truncate(start);
   const bool discarded = call.command.name == "exec" && stop_error.starts_with("ERR ");
   resp::Writer(out).error(discarded ? fmt::format("{}{}", kDiscardedBecause, stop_error.substr(4))

@@ -54,6 +54,11 @@ struct Executor::Parts final : keyspace::Listener, Channels::Outlet {
   // The keyspace reports changes only from this call until no one watches or waits any more.
   void listen();
 
+  void publish(Message::Reach reach, std::string_view channel, std::string_view text) {
+    messages.push_back({reach, std::string(channel), std::string(text)});
+    current.published_bytes += messages.back().bytes();
+  }
+
   void key_changed(Slot slot, std::string_view key) override;
   void slot_dropping(Slot slot) override;
   void push(Session& session, std::string_view message) override;
@@ -69,6 +74,7 @@ struct Executor::Parts final : keyspace::Listener, Channels::Outlet {
     int logged_lines = 0;
     bool stopped = false;
     lua::TimeBudget script_budget;
+    std::size_t published_bytes = 0;
   };
 
   keyspace::Keyspace& db;
@@ -95,6 +101,7 @@ struct Executor::Parts final : keyspace::Listener, Channels::Outlet {
   std::vector<std::string_view> queued_args;  // Of the command that EXEC is running.
   Waiters waiters;
   Channels channels;
+  std::vector<Message> messages;     // Published, and not yet taken by the server.
   std::unique_ptr<lua::Engine> lua;  // Null until a script needs it.
   std::uint64_t script_eviction_cursor = 0;
 };

@@ -1,4 +1,4 @@
-// Publishing and subscribing. Messages are not data: they are neither stored nor confirmed.
+// Publishing and subscribing. Messages are not data: they are neither stored nor replicated.
 #include "commands/families.h"
 #include "commands/parts.h"
 
@@ -6,6 +6,7 @@ namespace quorate::commands {
 namespace {
 
 constexpr std::size_t kMaxSubscriptionBytes = 64 << 20;
+constexpr std::size_t kMaxPublishedBytes = 64 << 20;
 
 Channels& channels_of(const Call& call) { return call.executor.parts().channels; }
 
@@ -27,18 +28,16 @@ void unsubscribe(Call& call) {
   }
 }
 
-// A transaction or script that has published cannot be said not to have happened.
-void published(Call& call, std::size_t receivers) {
-  call.executor.parts().current.wrote = true;
-  call.reply.integer(static_cast<std::int64_t>(receivers));
-}
-
+template <Message::Reach kReach>
 void publish(Call& call) {
-  call.executor.host().broadcast(call[1], call[2]);
-  published(call, channels_of(call).publish(call[1], call[2]));
+  Executor::Parts& parts = call.executor.parts();
+  if (parts.current.published_bytes > kMaxPublishedBytes)
+    return call.fail("ERR One transaction or script may publish 64 MiB at most");
+  parts.publish(kReach, call[1], call[2]);
+  parts.current.wrote = true;  // So that the client is told if the message is dropped.
+  call.reply.integer(
+      static_cast<std::int64_t>(parts.channels.audience(call[1], kReach == Message::Reach::kShard)));
 }
-
-void spublish(Call& call) { published(call, channels_of(call).publish_to_shard(call[1], call[2])); }
 
 template <ChannelKind kKind>
 void list_channels(Call& call) {
@@ -80,10 +79,10 @@ constexpr Command kCommands[] = {
      "Stops listening to patterns."},
     {"sunsubscribe", -1, kListening | kChannels, kGroup, kAllKeys, unsubscribe<kShardChannel>,
      "[channel ...]", "Stops listening to shard channels."},
-    {"publish", 3, kFast, kGroup, kNoKeys, publish, "channel message",
+    {"publish", 3, kFast, kGroup, kNoKeys, publish<Message::Reach::kCluster>, "channel message",
      "Sends a message to a channel's subscribers on every node, and counts those on this one."},
-    {"spublish", 3, kFast | kChannels | kRouted, kGroup, kOneKey, spublish, "channel message",
-     "Sends a message to a shard channel's subscribers."},
+    {"spublish", 3, kFast | kChannels | kRouted, kGroup, kOneKey, publish<Message::Reach::kShard>,
+     "channel message", "Sends a message to a shard channel's subscribers."},
     {"pubsub|channels", -2, 0, kGroup, kNoKeys, list_channels<kPlainChannel>, "[pattern]",
      "Lists the channels with subscribers on this node."},
     {"pubsub|shardchannels", -2, 0, kGroup, kNoKeys, list_channels<kShardChannel>, "[pattern]",

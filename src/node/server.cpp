@@ -1,7 +1,5 @@
 #include "node/server.h"
 
-#include <sys/socket.h>
-
 #include "base/overloaded.h"
 #include "node/commands/families.h"
 #include "node/memory.h"
@@ -82,10 +80,10 @@ Server::Server(Settings initial, std::string version, NodeResources resources)
       store(std::in_place, folder.path(), folder.id(), storage_options(settings), [this] { loop_.wake(); }),
       replica(folder.id(), replication_options(settings), data, store->disk(), *this, os::entropy()),
       executor(data, *this, {.version = this->version, .seed = os::entropy()}, server_families()),
-      router(settings, started_at),
+      service({.has_seeds = !settings.join.empty()}, replica, stats, started_at),
       clients(executor, settings, stats),
       slow_log(settings),
-      dispatcher(settings, executor, replica, router, clients, slow_log, stats),
+      dispatcher(settings, executor, replica, service, clients, slow_log, stats),
       links(loop_, std::move(resources.link_listener), settings.cluster_secret,
             uses_tls(settings, "replication") ? &*tls_ : nullptr, resolver_, stats),
       broadcaster(
@@ -116,6 +114,7 @@ void Server::choose_io() {
 
 void Server::apply_settings() {
   os::set_log_level(log_level(settings.log_level));
+  service.router.options().hold_time = settings.hold_time;
   commands::Options& options = executor.options();
   options.max_reply_bytes = settings.largest_request() + (1 << 10);
   options.max_transaction_bytes = settings.largest_request();
@@ -150,16 +149,14 @@ Instant Server::turn() {
     replica_due = turn_replica(os::now());
     if (dispatcher.has_waiting()) due = now;
   }
-  clients.tick(now);
-  return std::min({due, replica_due, housekeep(now), broadcaster.tick(now), links.tick(now),
-                   service_manager.tick(now), listener ? listener->tick(now) : kNever});
+  return std::min({due, clients.tick(now), replica_due, housekeep(now), broadcaster.tick(now),
+                   links.tick(now), service_manager.tick(now), listener ? listener->tick(now) : kNever});
 }
 
 void Server::read_news(Instant now) {
   for (BusNews& news : news_.collect()) {
     std::visit(Overloaded{[&](std::shared_ptr<const cluster::Routing>& routing) {
-                            router.update(std::move(routing), now);
-                            topology.forget();
+                            service.router.update(std::move(routing), now);
                             follow_memory_share(now);
                             for (const auto& node : router.routing().nodes) resolver_.learn(node.address);
                             links.set_cluster(router.routing().cluster);
@@ -184,6 +181,7 @@ void Server::ask_agent(std::string verb, std::string json, std::function<void(cl
 Instant Server::turn_replica(Instant now) {
   const Instant due = replica.turn(now);
   follow_view();
+  service.turn(now);
   return due;
 }
 
@@ -193,7 +191,8 @@ void Server::follow_view() {
   if (std::exchange(followed_view_, latest) == latest) return;
   loop_.wake();  // Blocked clients may have been woken.
   if (replica.leading()) return executor.set_served(view->tenure, view->slots);
-  dispatcher.await_first_write();
+  dispatcher.forget_first_write();
+  first_write_noted_ = false;
   executor.set_served({}, {});
   if (view != nullptr) data.set_served(view->slots);  // So that a replica's DBSIZE counts its keys.
 }
@@ -216,7 +215,8 @@ Instant Server::tend_keyspace(Instant now) {
     next_expiry_ = std::max(next_expiry_, now - kMaxExpiryArrears) + data.expire_step([&](Slot slot) {
       return importers.use_count() == 1 && replica.gate(slot, true, now) == Gate::kOpen;
     });
-    if (const std::string_view entries = data.end(); !entries.empty()) replica.executed(entries);
+    if (const std::string_view entries = data.end(); !entries.empty())
+      dispatcher.hold_messages({replica.executed(entries)});
   }
   if (data.free_in_pace()) return now + kPauseInFreeing;
   return std::min(defragmenter.step(now), replica.leading() ? next_expiry_ : kNever);
@@ -237,13 +237,8 @@ Instant Server::housekeep(Instant now) {
 }
 
 void Server::accept(os::Fd socket) {
-  const bool secure = uses_tls(settings, "clients");
-  if (clients.all().size() >= clients.limit()) {
-    ++stats.connections_rejected;
-    constexpr std::string_view kFull = "-ERR max number of clients reached\r\n";
-    if (!secure) ::send(socket.get(), kFull.data(), kFull.size(), MSG_NOSIGNAL);
-    return;
-  }
+  const bool secure = settings.tls_for_clients();
+  if (!clients.make_room()) return clients.turn_away(socket.get(), secure);
   auto client = std::make_unique<Connection>(loop_, dispatcher);
   client->open(std::move(socket), secure ? tls_->accept(settings.tls_auth_clients) : nullptr);
   clients.add(std::move(client), os::now());
@@ -283,8 +278,9 @@ void Server::log(std::string_view line) { os::log_info("A script says: {}", line
 // ---- For replication ----
 
 void Server::release(replication::Round round) {
-  dispatcher.release(round, os::now());
-  if (dispatcher.is_first_write(round)) {
+  service.replies.release({round}, os::now());
+  if (!first_write_noted_ && dispatcher.first_write() && dispatcher.first_write() <= round) {
+    first_write_noted_ = true;
     bus.report(replication::Note{"acknowledged its first write as primary", true});
   }
 }

@@ -80,7 +80,8 @@ class Server final : public commands::Host, replication::Host, LinkUser {
   std::optional<storage::FolderStore> store;
   replication::ShardCopy replica;
   commands::Executor executor;
-  Router router;
+  serving::Service service;
+  const serving::Router& router = service.router;
   Topology topology;
   Clients clients;
   SlowLog slow_log;
@@ -121,7 +122,7 @@ class Server final : public commands::Host, replication::Host, LinkUser {
   void close(LinkId link) override { links.close(link); }
   void report(replication::Report report) override { bus.report(std::move(report)); }
   void release(replication::Round round) override;
-  void abandon() override { dispatcher.abandon(); }
+  void abandon() override { service.abandon(); }
 
   std::size_t on_link_input(LinkId link, std::string_view bytes) override;
   void on_link_closed(LinkId link) override;
@@ -131,6 +132,7 @@ class Server final : public commands::Host, replication::Host, LinkUser {
   http::Site site_{*this};
   Checkup checkup_;
   std::pair<Epoch, bool> followed_view_;  // Its epoch, and whether this node leads.
+  bool first_write_noted_ = false;
   Instant next_expiry_{};
   Instant next_session_sweep_{};
   Instant next_housekeeping_{};

@@ -61,7 +61,7 @@ void Shutdown::leave() {
 
 void Shutdown::stop_serving() {
   server_.bus.silence();
-  server_.dispatcher.stop_serving();
+  server_.service.stop();
   server_.executor.set_served({}, {});  // Wakes blocked clients, so that they get an answer too.
   enter(Stage::kConfirming, kMaxConfirming);
 }
@@ -77,9 +77,9 @@ bool Shutdown::stage_complete(Instant now) const {
   const Duration spent = now - entered_at_;
   switch (stage_) {
     case Stage::kRedirecting:
-      return std::min(spent, now - server_.dispatcher.last_redirect()) >= kClientsMovedAfter;
+      return std::min(spent, now - server_.service.admission.last_redirect()) >= kClientsMovedAfter;
     case Stage::kConfirming:
-      return spent >= kLeastConfirming && !server_.dispatcher.replies_held();
+      return spent >= kLeastConfirming && server_.service.replies.empty();
     case Stage::kClosing:
       return server_.replica.stopped() && (server_.clients.all().empty() || spent >= kMaxWaitForClients);
     default:

@@ -94,6 +94,23 @@ bool EvictionPolicy::stalls_admission(CopyId copy, Instant now) const {
   return follower == nullptr || lateness(*follower, now) > timing_.admission_patience;
 }
 
+std::vector<NodeId> EvictionPolicy::out_of_reach(Instant now) const {
+  std::vector<NodeId> late;
+  bool some_answer = false;
+  Duration longest{};
+  for (const Follower& follower : followers_) {
+    if (!follower.in_record) continue;
+    longest = std::max(longest, lateness(follower, now));
+    if (lateness(follower, now) >= timing_.abdicate_after) {
+      late.push_back(follower.member.node);
+    } else {
+      some_answer = true;
+    }
+  }
+  if (some_answer && longest < timing_.cut_off_after) late.clear();
+  return late;
+}
+
 Duration EvictionPolicy::lateness(const Follower& follower, Instant now) const {
   return follower.acknowledged < sealed_ ? now - std::max(follower.progress_at, excused_until_)
                                          : Duration::zero();

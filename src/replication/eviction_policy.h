@@ -46,6 +46,8 @@ class EvictionPolicy {
   Verdicts judge(Instant now);
   bool may_admit(const NodeId& node, Instant now) const;
   bool stalls_admission(CopyId copy, Instant now) const;
+  // As ShardCopy::out_of_reach.
+  std::vector<NodeId> out_of_reach(Instant now) const;
   Instant excused_until() const { return excused_until_; }
 
  private:

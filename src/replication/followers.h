@@ -26,6 +26,7 @@ class Followers {
 
   // The latest round that the whole wait set has acknowledged.
   Round acknowledged() const { return wait_set_.acknowledged(rounds_.sealed()); }
+  std::vector<NodeId> out_of_reach(Instant now) const { return policy_.out_of_reach(now); }
   // Called just after a round is sealed.
   void round_sealed(Instant now) { policy_.sealed(rounds_.sealed(), now); }
   // Sends, admits and evicts. Returns when to call again.

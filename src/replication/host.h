@@ -6,13 +6,12 @@
 #include "base/address.h"
 #include "base/ids.h"
 #include "replication/control.h"
+#include "replication/progress.h"
 
 namespace quorate::replication {
 
 // An ordered, reliable, authenticated byte stream to another node of this cluster. Ids are never reused.
 using LinkId = Strong<struct LinkTag>;
-// Numbers a primary's batches. It only grows in a run, across tenures too.
-using Round = Strong<struct RoundTag>;
 
 class Host {
  public:

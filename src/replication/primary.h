@@ -20,6 +20,7 @@ class Primary {
   Gate gate(std::optional<Slot> slot, bool write, Instant now) const;
   Round executed(std::string_view entries) { return rounds_.executed(entries); }
   bool drained() const { return rounds_.drained(); }
+  std::vector<NodeId> out_of_reach(Instant now) const { return followers_.out_of_reach(now); }
   Offset request_sync() { return followers_.request_sync(); }
   Offset synced() const { return followers_.synced(); }
   std::shared_ptr<Export> begin_export(const SlotSet& slots);

@@ -305,6 +305,10 @@ const View* ShardCopy::view() const { return roles_->context.view ? &*roles_->co
 
 bool ShardCopy::leading() const { return roles_->primary() != nullptr; }
 
+std::vector<NodeId> ShardCopy::out_of_reach(Instant now) const {
+  return leading() ? roles_->primary()->out_of_reach(now) : std::vector<NodeId>();
+}
+
 Offset ShardCopy::request_sync() {
   return leading() ? roles_->primary()->request_sync() : roles_->context.copy.end();
 }

@@ -47,6 +47,9 @@ class ShardCopy {
   // The newest View, or null. A primary serves its slots under its epoch.
   const View* view() const;
   bool leading() const;
+  // The followers that have kept a primary from confirming for so long that a ballot should have ended it.
+  // Then it is probably cut off and deposed. Otherwise there are none.
+  std::vector<NodeId> out_of_reach(Instant now) const;
   // Asks every in-sync copy to sync all that has run. That is done when synced() reaches the result, if the
   // tenure has not ended.
   Offset request_sync();

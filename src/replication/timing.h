@@ -36,8 +36,9 @@ struct Timing {
   Duration abdicate_after = evict_after * 3 / 2;   // When all followers, or its own disk, are this late.
   Duration abdicate_again = abdicate_after / 4;    // Between repeats of that request.
   Duration evict_all_after = evict_after * 5 / 2;  // When all are late, and none has taken over.
-  Duration call_again = 15ms;                      // For a follower that closed its link to open another.
-  Duration hang_up_grace = fresh_for;              // After a stall here, a closed link proves nothing.
+  Duration cut_off_after = evict_after * 3;  // When one is this late, no ballot has been able to drop it.
+  Duration call_again = 15ms;                // For a follower that closed its link to open another.
+  Duration hang_up_grace = fresh_for;        // After a stall here, a closed link proves nothing.
 
   // ---- Joining it ----
 

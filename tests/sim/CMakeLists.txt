@@ -1,7 +1,7 @@
 # The state machines are compiled once more here, with their probes and their broken variants.
 set(src ${PROJECT_SOURCE_DIR}/src)
 file(GLOB_RECURSE machines CONFIGURE_DEPENDS ${src}/base/*.cpp ${src}/replication/*.cpp ${src}/cluster/*.cpp
-     ${src}/storage/*.cpp)
+     ${src}/serving/*.cpp ${src}/storage/*.cpp)
 list(FILTER machines EXCLUDE REGEX "/(archive|check|posix_[a-z_]+|folder_store)\\.cpp$")
 file(GLOB harness CONFIGURE_DEPENDS *.cpp faults/*.cpp)
 list(FILTER harness EXCLUDE REGEX "/main\\.cpp$")

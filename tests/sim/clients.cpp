@@ -50,10 +50,12 @@ void Clients::send_burst() {
   if (Process* process = world_.process(target(key))) {
     if (random.chance(0.01)) process->data().begin_export();
     const double write_share = random.chance(0.3) ? 0 : 0.8;
+    bool pipelined = false;
     do {
       const bool write = random.chance(write_share);
       const std::size_t padding = random.below(random.chance(0.01) ? 3000 : 20);
-      process->submit({slots_[key], write, write && random.chance(0.03), padding});
+      process->submit({slots_[key], write, write && random.chance(0.03), padding, nullptr,
+                       std::exchange(pipelined, true), random.chance(0.05)});
     } while (random.chance(0.4));
   }
   // Some bursts come so close together that their rounds overlap.

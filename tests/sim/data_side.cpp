@@ -5,27 +5,20 @@
 #include "sim/world.h"
 
 namespace quorate::sim {
-namespace {
 
-using replication::Gate;
 using replication::LinkId;
-
-constexpr Duration kClientPatience = 3s;
-
-void reply(const Command& command, Outcome outcome) {
-  if (command.reply) command.reply(outcome);
-}
-
-}  // namespace
 
 DataSide::DataSide(World& world, Process& process, replication::Disk& disk)
     : world_(world),
       process_(process),
-      replica_(process.machine_.folder.id, world.plan.replication, lists_, disk, *this,
-               world.stage.random()) {}
+      replica_(process.machine_.folder.id, world.plan.replication, lists_, disk, *this, world.stage.random()),
+      front_(world, process.number(), replica_, lists_, process.clock_.now()) {
+  read_routing();
+}
 
-void DataSide::submit(Command command) {
-  waiting_.push_back({std::move(command), world_.stage.now() + kClientPatience});
+void DataSide::read_routing() {
+  routing_stale_ = false;
+  front_.service().router.update(process_.agent_->routing(), process_.clock_.now());
 }
 
 void DataSide::order(replication::Order order) {
@@ -37,10 +30,14 @@ void DataSide::order(replication::Order order) {
 }
 
 Instant DataSide::turn() {
-  serve_waiting();
-  Instant next = replica_.turn(process_.clock_.now());
-  if (serve_waiting()) next = process_.clock_.now();
-  watch_syncs();
+  const Instant now = process_.clock_.now();
+  // Most nodes of a large cluster have no client, and building every map for them would take most of a run.
+  if (routing_stale_ && front_.has_clients()) read_routing();
+  front_.serve(now);
+  Instant next = replica_.turn(now);
+  front_.service().turn(now);
+  next = std::min(next, front_.serve(now));
+  front_.watch_syncs();
   if (export_) read_export();
   for (auto& [id, link] : links_) {
     const std::size_t unsent = link.socket->unsent();
@@ -57,79 +54,8 @@ Instant DataSide::turn() {
   return next;
 }
 
-// Returns whether any command ran.
-bool DataSide::serve_waiting() {
-  const std::size_t first_new = held_.size();
-  std::string entries;
-  for (Waiting& waiting : std::exchange(waiting_, {})) {
-    Command& command = waiting.command;
-    const Gate gate = replica_.gate(command.slot, command.write, process_.clock_.now());
-    if (gate == Gate::kOpen) {
-      execute(std::move(command), entries);
-    } else if (gate == Gate::kWait && world_.stage.now() < waiting.give_up_at) {
-      waiting_.push_back(std::move(waiting));
-    } else {
-      world_.stage.trace(Detail::kCommands, process_.number(), "    refuses a {} of slot {}: {}",
-                         command.write ? "write" : "read", command.slot, words(gate));
-      reply(command, Outcome::kRefused);
-    }
-  }
-  if (held_.size() == first_new) return false;
-  const replication::Round round = replica_.executed(entries);
-  const Offset end = replica_.stats().status.position.offset;
-  for (std::size_t i = first_new; i < held_.size(); ++i) {
-    held_[i].round = round;
-    held_[i].end = end;
-    if (held_[i].command.wait_for_disk) QUORATE_CHECK(replica_.request_sync() >= end);
-  }
-  return true;
-}
-
-void DataSide::execute(Command command, std::string& entries) {
-  const replication::View* view = replica_.view();
-  QUORATE_CHECK(view != nullptr && replica_.leading());
-  world_.records.check_server(process_.number(), *view, command.slot);
-  const Execution execution = world_.history.execute(process_.number(), view->epoch, command.slot,
-                                                     command.write, lists_.read(command.slot));
-  if (command.write) lists_.append(command.slot, execution.value.last, command.padding, entries);
-  world_.stage.trace(Detail::kCommands, process_.number(), "    runs {}", execution_words(execution));
-  held_.push_back({std::move(command), execution, {}, {}, view->tenure});
-}
-
 void DataSide::release(replication::Round round) {
-  while (!held_.empty() && held_.front().round <= round) {
-    Held held = std::move(held_.front());
-    held_.pop_front();
-    world_.stage.trace(Detail::kCommands, process_.number(), "    answers {}",
-                       execution_words(held.execution));
-    world_.history.answer(held.execution);
-    if (held_.empty() || held_.front().round > round) {
-      world_.answered(held.tenure, held.end);
-    }
-    reply(held.command, Outcome::kDone);
-    if (held.command.wait_for_disk) awaiting_disk_.push_back(std::move(held));
-  }
-}
-
-void DataSide::abandon() {
-  for (const Held& held : std::exchange(held_, {})) {
-    world_.stage.trace(Detail::kCommands, process_.number(), "    abandons {}",
-                       execution_words(held.execution));
-    world_.history.abandon(held.execution);
-    reply(held.command, held.command.write ? Outcome::kInDoubt : Outcome::kRefused);
-  }
-  awaiting_disk_.clear();
-}
-
-void DataSide::watch_syncs() {
-  for (; !awaiting_disk_.empty(); awaiting_disk_.pop_front()) {
-    const Held& held = awaiting_disk_.front();
-    if (!replica_.leading() || replica_.view()->tenure != held.tenure) continue;
-    if (replica_.synced() < held.end) return;
-    world_.stage.trace(Detail::kCommands, process_.number(), "    has synced {}",
-                       execution_words(held.execution));
-    world_.history.make_durable(held.execution);
-  }
+  front_.service().replies.release({round}, process_.clock_.now());
 }
 
 void DataSide::begin_export() {

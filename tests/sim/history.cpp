@@ -49,6 +49,8 @@ void History::extend_branch(Key& key, const Execution& command) {
   key.branch.resize(std::max<std::size_t>(key.branch.size(), command.value.length));
   WriteId write = command.value.last;
   for (std::size_t length = command.value.length; length > shared; --length) {
+    if (writes_[write].refused)
+      stage_.violate("a refused write took effect", fmt::format("w{} of slot {}", write, command.slot));
     key.branch[length - 1] = std::exchange(write, writes_[write].previous);
   }
   if (shared > 0 && key.branch[shared - 1] != write) {
@@ -56,6 +58,10 @@ void History::extend_branch(Key& key, const Execution& command) {
                    fmt::format("n{} answered with w{} as write {} of slot {}, where clients had seen w{}",
                                command.node, write, shared, command.slot, key.branch[shared - 1]));
   }
+}
+
+void History::refuse(const Execution& command) {
+  if (command.write) writes_[command.value.last].refused = true;
 }
 
 void History::make_durable(const Execution& command) {

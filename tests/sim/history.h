@@ -34,6 +34,8 @@ class History {
   Execution execute(NodeNumber node, Epoch epoch, Slot slot, bool write, Value found);
   void answer(const Execution& command);
   void abandon(const Execution& command) { writes_in_doubt_ += command.write ? 1 : 0; }
+  // The client was told that it did not happen, so no reply may ever show it.
+  void refuse(const Execution& command);
   // The value is on the disk of every in-sync copy, so that even an accepted loss must keep it.
   void make_durable(const Execution& command);
   // An operator has accepted that the slots may go back. The next reply of each says to where.
@@ -50,6 +52,7 @@ class History {
     Slot slot = 0;
     WriteId previous = 0;
     Value value;
+    bool refused = false;
   };
   struct Key {
     std::vector<WriteId> branch;  // The longest value in any reply.

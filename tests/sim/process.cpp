@@ -177,6 +177,7 @@ Instant Process::bus_turn() {
   const cluster::Map& map = agent_->map();
   if (std::exchange(roll_, map.roll().number) != map.roll().number) world_.holds_roll(number(), map);
   for (const cluster::Event& event : output.events) world_.logged(number(), event);
+  if (output.routing_changed) data_thread_.post([this] { data_->routing_changed(); });
   for (replication::Order& order : output.orders) {
     data_thread_.post([this, order = std::move(order)] { data_->order(order); });
   }

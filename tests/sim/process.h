@@ -2,14 +2,13 @@
 // them.
 #pragma once
 
-#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
 
 #include "cluster/agent.h"
 #include "replication/shard_copy.h"
-#include "sim/history.h"
+#include "sim/front.h"
 #include "sim/lists.h"
 #include "sim/machine.h"
 #include "sim/socket.h"
@@ -20,22 +19,13 @@ namespace quorate::sim {
 
 class World;
 
-enum class Outcome { kDone, kRefused, kInDoubt };
-
-struct Command {
-  Slot slot = 0;
-  bool write = false;
-  bool wait_for_disk = false;  // As if followed by WAITAOF.
-  std::size_t padding = 0;
-  std::function<void(Outcome)> reply;  // May be empty, and is never called if the process ends first.
-};
-
 // The data thread: clients, links and the copy.
 class DataSide final : private replication::Host {
  public:
   DataSide(World& world, Process& process, replication::Disk& disk);
 
-  void submit(Command command);
+  void submit(Command command) { front_.submit(std::move(command)); }
+  void routing_changed() { routing_stale_ = true; }
   void order(replication::Order order);
   // Reads an export as a backup does. It must end equal to the data.
   void begin_export();
@@ -52,17 +42,6 @@ class DataSide final : private replication::Host {
     Socket* socket = nullptr;
     std::string received;
   };
-  struct Waiting {
-    Command command;
-    Instant give_up_at;
-  };
-  struct Held {
-    Command command;
-    Execution execution;
-    replication::Round round;
-    Offset end;  // Of the stream, once it had run.
-    Tenure tenure;
-  };
 
   replication::LinkId connect(const Address& node) override;
   void send(replication::LinkId link, std::string_view head, std::string_view body) override;
@@ -70,13 +49,11 @@ class DataSide final : private replication::Host {
   void close(replication::LinkId link) override;
   void report(replication::Report report) override;
   void release(replication::Round round) override;
-  void abandon() override;
+  void abandon() override { front_.abandon(); }
 
   replication::LinkId add_link();
   void read_link(replication::LinkId id);
-  bool serve_waiting();
-  void execute(Command command, std::string& entries);
-  void watch_syncs();
+  void read_routing();
   void read_export();
 
   World& world_;
@@ -84,10 +61,9 @@ class DataSide final : private replication::Host {
   Lists lists_;
   std::map<replication::LinkId, Link> links_;
   replication::LinkId last_link_;
-  std::vector<Waiting> waiting_;
-  std::deque<Held> held_;
-  std::deque<Held> awaiting_disk_;
   replication::ShardCopy replica_;
+  Front front_;
+  bool routing_stale_ = false;
   std::shared_ptr<replication::Export> export_;
   Lists exported_;
 };

@@ -63,6 +63,7 @@ void World::reported(NodeNumber node, const replication::Report& report) {
 }
 
 void World::answered(Tenure tenure, Offset end) {
+  if (end <= answered_[tenure]) return;
   answered_[tenure] = end;
   check_copies_hold(cluster::shard_of(Epoch(tenure.value)));
 }

@@ -1,5 +1,7 @@
 #include "node/clients/clients.h"
 
+#include <sys/socket.h>
+
 #include <algorithm>
 
 #include "os/clock.h"
@@ -10,6 +12,8 @@ namespace quorate::node {
 namespace {
 
 constexpr std::size_t kMaxReservedDescriptors = 1024;  // For links, knocks and files.
+constexpr std::size_t kReservedSeats = 32;
+constexpr Duration kLongestTrial = 1s;
 constexpr Duration kTimeToAuthenticate = 60s;
 
 }  // namespace
@@ -21,7 +25,56 @@ std::size_t Clients::limit() const {
   return std::min(settings_.maxclients, descriptors_ - std::min(descriptors_ / 4, kMaxReservedDescriptors));
 }
 
+bool Clients::make_room() {
+  if (has_ordinary_seat() || past_limit_.size() < std::min(kReservedSeats, descriptors_ / 16)) return true;
+  Connection* const oldest = longest_on_trial();
+  if (oldest != nullptr) end_trial(*oldest);
+  return oldest != nullptr;
+}
+
+Connection* Clients::longest_on_trial() const {
+  const auto found = std::ranges::find(past_limit_, Connection::Seat::kOnTrial, &Connection::seat);
+  return found == past_limit_.end() ? nullptr : *found;
+}
+
+void Clients::turn_away(int socket, bool silently) {
+  ++stats_.connections_rejected;
+  const std::string error = fmt::format("-{}\r\n", kFull);
+  if (!silently) ::send(socket, error.data(), error.size(), MSG_NOSIGNAL);
+}
+
+void Clients::end_trial(Connection& client) {
+  if (!client.ending()) turn_away(client.fd(), settings_.tls_for_clients() || client.unsent() > 0);
+  drop(client);
+}
+
+Instant Clients::end_long_trials(Instant now) {
+  while (Connection* const client = longest_on_trial()) {
+    if (now < client->opened_at + kLongestTrial) return client->opened_at + kLongestTrial;
+    if (!may_run(*client, nullptr)) end_trial(*client);
+  }
+  return kNever;
+}
+
+bool Clients::may_run(Connection& client, const commands::Command* command) {
+  using enum commands::Group;
+  if (has_ordinary_seat()) {
+    client.seat = Connection::Seat::kOrdinary;
+    std::erase(past_limit_, &client);
+    return true;
+  }
+  if (command == nullptr) return false;
+  const bool operates = command->has(commands::kAdmin) || command->name.starts_with("quorate");
+  if (operates && client.authenticated) client.seat = Connection::Seat::kReserved;
+  return operates || command->has(commands::kNoAuth) || command->group == kCluster ||
+         command->group == kServer;
+}
+
 void Clients::add(std::unique_ptr<Connection> client, Instant now) {
+  if (!has_ordinary_seat()) {
+    client->seat = Connection::Seat::kOnTrial;
+    past_limit_.push_back(client.get());
+  }
   ++stats_.connections_accepted;
   client->id = ++last_id_;
   client->opened_at = client->active_at = now;
@@ -33,6 +86,7 @@ void Clients::add(std::unique_ptr<Connection> client, Instant now) {
 void Clients::drop(Connection& client) {
   if (std::exchange(client.state, Connection::State::kClosed) == Connection::State::kClosed) return;
   client.close();
+  if (client.seat != Connection::Seat::kOrdinary) std::erase(past_limit_, &client);
   counted_bytes_ -= std::exchange(client.counted_bytes, 0);
   dropped_.push_back(std::move(open_.extract(client.id).mapped()));
 }
@@ -67,13 +121,15 @@ void Clients::shed(const Connection* spared) {
   }
 }
 
-void Clients::tick(Instant now) {
+Instant Clients::tick(Instant now) {
   if (now >= next_idle_check_) close_idle(now);
-  if (dropped_.empty()) return;
+  const Instant due = end_long_trials(now);
+  if (dropped_.empty()) return due;
   for (std::unique_ptr<Connection>& client : std::exchange(dropped_, {})) {
     end_session(*client);
-    if (client->held > 0 || client->listed) dropped_.push_back(std::move(client));
+    if (client->has_held_replies() || client->listed) dropped_.push_back(std::move(client));
   }
+  return due;
 }
 
 void Clients::close_idle(Instant now) {

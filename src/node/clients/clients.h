@@ -14,12 +14,20 @@ namespace quorate::node {
 
 class Clients {
  public:
+  static constexpr std::string_view kFull = "ERR max number of clients reached";
+
   using ById = absl::flat_hash_map<std::uint64_t, std::unique_ptr<Connection>>;
 
   Clients(commands::Executor& executor, const Settings& settings, Stats& stats);
 
   std::size_t limit() const;
+  // Whether add() may follow. Past the limit, this closes the connection that has been on trial longest.
+  bool make_room();
   void add(std::unique_ptr<Connection> client, Instant now);
+  // For a client on trial. It gets a lasting seat if one is free or the command is an operator's.
+  bool may_run(Connection& client, const commands::Command* command);
+  // Counts a connection that is about to be closed because the node is full, and tells it so.
+  void turn_away(int socket, bool silently);
   const ById& all() const { return open_; }
 
   // Closes the socket at once. The connection lasts until a later tick, so this is safe inside the executor.
@@ -41,9 +49,14 @@ class Clients {
   }
 
   // Call it every turn. It frees the dropped connections that nothing refers to, and closes idle ones.
-  void tick(Instant now);
+  // Returns when it is next due.
+  Instant tick(Instant now);
 
  private:
+  bool has_ordinary_seat() const { return open_.size() - past_limit_.size() < limit(); }
+  Connection* longest_on_trial() const;
+  void end_trial(Connection& client);
+  Instant end_long_trials(Instant now);
   std::size_t recount();
   void shed(const Connection* spared);
   void close_idle(Instant now);
@@ -54,6 +67,7 @@ class Clients {
   std::size_t descriptors_;
   std::uint64_t last_id_ = 0;
   ById open_;
+  std::vector<Connection*> past_limit_;  // Those with no ordinary seat, oldest first.
   std::vector<std::unique_ptr<Connection>> dropped_;
   std::size_t counted_bytes_ = 0;  // Too high for clients whose output has left since they were counted.
   Instant next_idle_check_{};

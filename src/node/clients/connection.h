@@ -1,8 +1,6 @@
 // One client: its socket, its session, and what it is waiting for.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <functional>
 #include <memory>
 #include <optional>
@@ -13,6 +11,7 @@
 #include "net/stream.h"
 #include "replication/export.h"
 #include "resp/request_parser.h"
+#include "serving/client.h"
 
 namespace quorate::node {
 
@@ -22,7 +21,7 @@ class Dispatcher;
 // returns when to ask again at the latest; it is also asked after other events.
 using LateAnswer = std::function<std::optional<Instant>(resp::Writer& reply, Instant now)>;
 
-struct Connection final : net::Stream, commands::Session {
+struct Connection final : net::Stream, commands::Session, serving::Client {
   enum class State : std::uint8_t {
     kRunning,
     kYielded,    // It has had its share of this turn.
@@ -35,17 +34,11 @@ struct Connection final : net::Stream, commands::Session {
     kClosed,
   };
   enum class Replies : std::uint8_t { kOn, kOff, kSkipNext, kSkipThis };
+  // A few connections are let in past maxclients, for health checks and operators.
+  enum class Seat : std::uint8_t { kOrdinary, kOnTrial, kReserved };
 
   // What few connections need.
   struct Extras {
-    // Requests for the slot that start before `until` in the input were sent before the client saw `error`.
-    struct Refusal {
-      std::uint64_t until = 0;
-      std::string error;
-    };
-    absl::flat_hash_map<Slot, Refusal> refusals;
-    std::uint64_t refusals_until = 0;   // The latest of them.
-    std::uint64_t impatient_until = 0;  // Requests before this have already waited behind one that was held.
     LateAnswer late_answer;
     std::shared_ptr<replication::Export> export_source;
     std::shared_ptr<void> importing;  // A share in Server::importers.
@@ -63,15 +56,11 @@ struct Connection final : net::Stream, commands::Session {
   Dispatcher& dispatcher;
   State state = State::kRunning;
   Replies replies = Replies::kOn;
-  bool listed = false;        // On the dispatcher's list of those that wait.
-  bool has_refusals = false;  // In its extras.
-  bool has_session = false;   // The executor knows it.
-  std::uint32_t held = 0;     // Replies that HeldReplies has.
-  std::uint32_t doubts = 0;   // How many INDOUBT replies it has had.
-  commands::Need need;        // While parked.
+  bool listed = false;       // On the dispatcher's list of those that wait.
+  bool has_session = false;  // The executor knows it.
+  Seat seat = Seat::kOrdinary;
+  serving::Need need;  // While parked.
   resp::RequestParser parser;
-  std::uint64_t position = 0;  // Where its next request starts, in all its input.
-  Instant waiting_since = kNever;
   Instant opened_at;
   Instant active_at;
   const commands::Command* last_command = nullptr;
@@ -83,6 +72,11 @@ struct Connection final : net::Stream, commands::Session {
   void on_preview(std::string_view bytes) override;
   void on_end_of_input() override;
   void on_broken() override;
+
+  std::uint64_t input_end() override;
+  bool has_hung_up() const override { return input_ended(); }
+  void let_go(std::size_t size) override;
+  void take_back(std::span<const serving::Verdict> verdicts) override;
 };
 
 }  // namespace quorate::node

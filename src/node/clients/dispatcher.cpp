@@ -10,7 +10,6 @@ namespace {
 
 using commands::Access;
 using commands::Prepared;
-using replication::Gate;
 using Status = resp::RequestParser::Status;
 
 constexpr std::size_t kInputPerTurn = 128 << 10;
@@ -30,22 +29,16 @@ bool is_http(const Prepared& request) {
 
 }  // namespace
 
-std::size_t Connection::on_input(std::string_view bytes) { return dispatcher.on_input(*this, bytes); }
-void Connection::on_preview(std::string_view bytes) { dispatcher.on_preview(*this, bytes); }
-void Connection::on_end_of_input() { dispatcher.on_end_of_input(*this); }
-void Connection::on_broken() { dispatcher.on_broken(*this); }
-
 Dispatcher::Dispatcher(const Settings& settings, commands::Executor& executor,
-                       replication::ShardCopy& replica, Router& router, Clients& clients, SlowLog& slow_log,
-                       Stats& stats)
+                       replication::ShardCopy& replica, serving::Service& service, Clients& clients,
+                       SlowLog& slow_log, Stats& stats)
     : settings_(settings),
       executor_(executor),
       replica_(replica),
-      router_(router),
+      service_(service),
       clients_(clients),
       slow_log_(slow_log),
-      stats_(stats),
-      held_(stats) {
+      stats_(stats) {
   stats_.command_time.resize(executor_.commands().size());
 }
 
@@ -79,9 +72,11 @@ std::size_t Dispatcher::on_input(Connection& client, std::string_view input) {
     read_end_ = client.position + input.size();
     unread_counted_ = false;
     const bool browses = client.position == 0 && http::is_request(input);
-    held_.begin_pipeline(client);
+    replies_.begin_pipeline(client);
     consumed = browses ? serve_http(client, input) : run_requests(client, input);
-    held_.end_pipeline();
+    replies_.end_pipeline();
+    if (browses && consumed > 0 && client.seat == Connection::Seat::kOnTrial)
+      client.seat = Connection::Seat::kReserved;
     reading_ = nullptr;
     stats_.client_bytes_in += consumed;
   }
@@ -131,16 +126,8 @@ std::size_t Dispatcher::run_requests(Connection& client, std::string_view input)
   return consumed;
 }
 
-Gate Dispatcher::ask_gate(const commands::Need& need) {
-  if (stopped_) return Gate::kNotMine;
-  const bool write = need.access == Access::kWrite;
-  const Gate gate = replica_.gate(need.slot, write, now_);
-  if (gate == Gate::kOpen && write) router_.note_open_for_writes();
-  return gate;
-}
-
 bool Dispatcher::run(Connection& client, const Prepared& request) {
-  if (client.unsent() > kMaxUnsent && client.state == State::kRunning && !client.blocked) [[unlikely]] {
+  if (is_congested(client) && client.state == State::kRunning && !client.blocked) [[unlikely]] {
     wait(client, State::kCongested);
     return false;
   }
@@ -148,10 +135,23 @@ bool Dispatcher::run(Connection& client, const Prepared& request) {
     fail(client, "ERR This port speaks the Redis protocol, and not HTTP beyond GET and HEAD");
     return true;
   }
+  if (client.seat == Connection::Seat::kOnTrial && !clients_.may_run(client, request.command)) [[unlikely]] {
+    ++stats_.connections_rejected;
+    fail(client, Clients::kFull);
+    return true;
+  }
   const commands::Need need = executor_.need(client, request);
   if (need.access != Access::kNone) {
-    if (client.has_refusals && need.slot && follows_refusal(client, request, *need.slot)) return true;
-    if (const Gate gate = ask_gate(need); gate != Gate::kOpen) return turn_away(client, request, need, gate);
+    client.need = {need.slot, need.access == Access::kWrite};
+    const serving::Decision decision = service_.admit(client, client.need, now_);
+    if (std::holds_alternative<serving::Wait>(decision)) {
+      wait(client, State::kParked);
+      return false;
+    }
+    if (const auto* refusal = std::get_if<serving::Refusal>(&decision)) {
+      refuse(client, request, *refusal);
+      return true;
+    }
   }
   execute(client, request, need);
   return true;
@@ -168,25 +168,63 @@ void Dispatcher::execute(Connection& client, const Prepared& request, const comm
   executing_ = nullptr;
   ++work_done_;
   if (need.slot && need.confirmed()) ++stats_.slot_commands[*need.slot];
-  const auto round = need.confirmed() ? replica_.executed(outcome.entries) : replication::Round();
-  if (first_write_ == kNoWriteYet && outcome.wrote) first_write_ = round;
+  replication::Barrier barrier;
+  if (need.confirmed()) barrier = {replica_.executed(outcome.entries)};
+  if (!first_write_ && outcome.wrote) first_write_ = barrier.round;
+  if (executor_.has_messages()) [[unlikely]]
+    barrier = replies_.barrier_for_messages(client, barrier);
 
-  const std::string_view reply = out.view().substr(mark);
-  if (!woken) record_time(client, request, outcome.entries.empty() && reply.size() <= kLargestBrief);
-  if (need.slot && reply.starts_with("-OOM")) [[unlikely]] {
-    remember_refusal(client, *need.slot, reply.substr(1, reply.find('\r') - 1));
-  }
-  if (client.replies != Connection::Replies::kOn && !outcome.blocked) [[unlikely]]
+  if (!woken) record_time(client, request, outcome.entries.empty() && out.size() - mark <= kLargestBrief);
+  if (outcome.out_of_memory && need.slot) [[unlikely]]
+    serving::Admission::spread(client, {serving::Refusal::Reason::kOutOfMemory, need.slot});
+  if (client.replies != Connection::Replies::kOn && !outcome.blocked && client.state != State::kDeferred)
+      [[unlikely]] {
+    if (request.args.size() == 1 && commands::is_word(request.args[0], "reset"))
+      client.replies = Connection::Replies::kOn;
     apply_reply_mode(client, mark);
-  if (LateAnswer ready = reply_delay_ ? std::exchange(reply_delay_, {}) : nullptr;
-      ready && !need.confirmed()) {
+  }
+  if (LateAnswer ready = reply_delay_ ? std::exchange(reply_delay_, {}) : nullptr; ready && !barrier.round) {
     withhold_reply(client, out.size() - mark, std::move(ready));
-  } else if (out.size() > mark) {
-    held_.hold(client, out.size() - mark, round, need.slot, outcome.wrote, now_);
+  } else if (out.size() > mark || outcome.wrote) {
+    replies_.hold(client, out.size() - mark, barrier, {need.slot, outcome.wrote}, now_);
   }
   if (outcome.blocked && !client.ending()) client.state = State::kBlocked;
   if (client.closing) [[unlikely]]
     finish(client);
+  if (executor_.has_messages()) [[unlikely]]
+    hold_messages(barrier);
+}
+
+void Dispatcher::hold_messages(const replication::Barrier& barrier) {
+  std::vector<commands::Message> messages = executor_.take_messages();
+  if (messages.empty()) return;
+  std::size_t bytes = 0;
+  for (const commands::Message& message : messages) bytes += message.bytes();
+  replies_.hold_messages(barrier, bytes, [this, messages = std::move(messages)] {
+    for (const commands::Message& message : messages) executor_.send(message);
+  });
+}
+
+void Dispatcher::refuse(Connection& client, const Prepared& request, const serving::Refusal& refusal) {
+  const std::size_t mark = client.out().size();
+  write_refusal(client, refusal);
+  executor_.refused(client, request);
+  apply_reply_mode(client, mark);
+  // Only WAIT can tell a client that gets no replies.
+  client.doubted |= client.need.write && client.out().size() == mark;
+  replies_.pass(client, client.out().size() - mark);
+}
+
+void Dispatcher::write_refusal(Connection& client, const serving::Refusal& refusal) {
+  const std::string error = service_.router.error(refusal);
+  ++executor_.errors()[error.substr(0, error.find(' '))];
+  resp::Writer(client.out()).error(error);
+}
+
+std::uint64_t Dispatcher::input_end(const Connection& client) {
+  if (&client != reading_) return client.position + client.backlog() + client.unread();
+  if (!std::exchange(unread_counted_, true)) read_end_ += client.unread();
+  return read_end_;
 }
 
 // Reading the clock costs a sixth of a GET. So in a run of one command that cannot have been slow, the last
@@ -214,7 +252,7 @@ void Dispatcher::apply_reply_mode(Connection& client, std::size_t mark) {
 void Dispatcher::fail(Connection& client, std::string_view error) {
   const std::size_t mark = client.out().size();
   resp::Writer(client.out()).error(error);
-  held_.pass(client, client.out().size() - mark);
+  replies_.pass(client, client.out().size() - mark);
   finish(client);
 }
 
@@ -225,7 +263,7 @@ void Dispatcher::push(Connection& client, std::string_view message) {
     return clients_.drop(client);
   }
   client.out().append(message);
-  held_.pass(client, message.size());
+  replies_.pass(client, message.size());
   clients_.count(client, 0, executing_);
 }
 

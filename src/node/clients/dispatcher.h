@@ -1,40 +1,37 @@
-// Takes each client's requests through the gate and the executor, in order, and queues their replies.
-// dispatcher.cpp has the path of a request, refusals.cpp those that do not run, and waiting.cpp the clients
-// that cannot go on.
+// Takes each connection's requests through serving and the executor, in order. dispatcher.cpp has the path of
+// a request, and waiting.cpp the clients that cannot go on.
 #pragma once
 
 #include <array>
 #include <vector>
 
 #include "node/clients/clients.h"
-#include "node/clients/held_replies.h"
-#include "node/clients/router.h"
 #include "node/clients/slow_log.h"
-#include "replication/shard_copy.h"
+#include "serving/service.h"
 
 namespace quorate::node {
 
 class Dispatcher {
  public:
   Dispatcher(const Settings& settings, commands::Executor& executor, replication::ShardCopy& replica,
-             Router& router, Clients& clients, SlowLog& slow_log, Stats& stats);
+             serving::Service& service, Clients& clients, SlowLog& slow_log, Stats& stats);
 
   // From connections.
   std::size_t on_input(Connection& client, std::string_view input);
   void on_preview(const Connection& client, std::string_view input);
   void on_end_of_input(Connection& client);
   void on_broken(Connection& client);
+  std::uint64_t input_end(const Connection& client);
+  void write_refusal(Connection& client, const serving::Refusal& refusal);
+  void count_output(std::size_t bytes) { stats_.client_bytes_out += bytes; }
   // Takes the input of a connection that begins with an HTTP request, and returns how much it consumed.
   std::function<std::size_t(Connection&, std::string_view)> serve_http;
 
-  // From replication.
-  void release(replication::Round round, Instant now) { held_.release(round, now); }
-  void abandon();
-  // The second is true once after each call of the first: when a write is first among what is released.
-  void await_first_write() { first_write_ = kNoWriteYet; }
-  bool is_first_write(replication::Round released) {
-    return first_write_ && first_write_ <= released && std::exchange(first_write_, {});
-  }
+  // Sends what the executor has published once the barrier is passed.
+  void hold_messages(const replication::Barrier& barrier);
+  // The round of the first write since forget_first_write(), if there has been one.
+  replication::Round first_write() const { return first_write_; }
+  void forget_first_write() { first_write_ = {}; }
 
   // These four are safe inside the executor.
   // Queues a message behind the client's replies.
@@ -53,20 +50,14 @@ class Dispatcher {
   bool has_waiting() const { return !waiting_.empty(); }
   std::size_t deferred() const;
 
-  // From now on, refuses every request that touches data.
-  void stop_serving() { stopped_ = true; }
-  bool replies_held() const { return !held_.empty(); }
-  Instant last_redirect() const { return last_redirect_; }
-
  private:
   using State = Connection::State;
   // How many requests of a pipeline are parsed, and their keys prefetched, before the first one runs.
   static constexpr std::size_t kBatch = 32;
   // A client with this much output unsent runs nothing more until some has left.
   static constexpr std::size_t kMaxUnsent = 1 << 20;
-  // A client that has closed its end may still be reading, but more likely it has given up.
-  static constexpr Duration kHoldAfterEndOfInput = 100ms;
-  static constexpr replication::Round kNoWriteYet{UINT64_MAX};
+  // With this much of all clients' messages held, so does a client that has replies held.
+  static constexpr std::size_t kMaxHeldMessages = 32 << 20;
 
   void read_clocks();
   void prepare(resp::Args args, commands::Prepared& request);
@@ -75,24 +66,21 @@ class Dispatcher {
   bool run(Connection& client, const commands::Prepared& request);
   void execute(Connection& client, const commands::Prepared& request, const commands::Need& need);
   void run_woken();
-  replication::Gate ask_gate(const commands::Need& need);
+  bool is_congested(const Connection& client) const {
+    return client.unsent() > kMaxUnsent ||
+           (replies_.message_bytes() > kMaxHeldMessages && client.has_held_replies());
+  }
+  void refuse(Connection& client, const commands::Prepared& request, const serving::Refusal& refusal);
   void record_time(const Connection& client, const commands::Prepared& request, bool did_little);
   void apply_reply_mode(Connection& client, std::size_t mark);
   void withhold_reply(Connection& client, std::size_t size, LateAnswer ready);
   void fail(Connection& client, std::string_view error);
 
-  bool turn_away(Connection& client, const commands::Prepared& request, const commands::Need& need,
-                 replication::Gate gate);
-  bool follows_refusal(Connection& client, const commands::Prepared& request, Slot slot);
-  void refuse(Connection& client, const commands::Prepared& request, std::string_view error);
-  void remember_refusal(Connection& client, Slot slot, std::string_view error);
-  std::uint64_t input_end(const Connection& client);
-
   Instant pass_over_waiting();
   void wait(Connection& client, State state);
-  Instant hold_deadline(const Connection& client, replication::Gate gate, const commands::Need& need);
   // Returns when the client is next due, or nothing if it has stopped waiting for this reason.
   std::optional<Instant> poll(Connection& client);
+  std::optional<Instant> poll_parked(Connection& client);
   std::optional<Instant> poll_deferred(Connection& client);
   std::optional<Instant> poll_closing(Connection& client);
   void go_on(Connection& client);
@@ -101,11 +89,11 @@ class Dispatcher {
   const Settings& settings_;
   commands::Executor& executor_;
   replication::ShardCopy& replica_;
-  Router& router_;
+  serving::Service& service_;
+  serving::Replies& replies_ = service_.replies;
   Clients& clients_;
   SlowLog& slow_log_;
   Stats& stats_;
-  HeldReplies held_;
 
   Instant now_;
   Instant turn_ends_at_ = kNever;
@@ -120,11 +108,9 @@ class Dispatcher {
   std::vector<Connection*> waiting_;
   std::vector<Connection*> polled_;
   Instant next_pass_{};
-  Instant last_redirect_{};
   LateAnswer reply_delay_;
   std::uint64_t work_done_ = 0;
-  replication::Round first_write_ = kNoWriteYet;
-  bool stopped_ = false;
+  replication::Round first_write_;
 };
 
 }  // namespace quorate::node

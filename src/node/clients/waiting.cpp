@@ -6,8 +6,6 @@
 namespace quorate::node {
 namespace {
 
-using replication::Gate;
-
 constexpr Duration kLinger = 1s;
 // With many clients waiting, passes over them are spaced out to take a small share of the thread's time.
 constexpr std::size_t kClientsPerMicrosecond = 4;
@@ -31,7 +29,7 @@ void Dispatcher::delay_reply(LateAnswer ready) {
 }
 
 void Dispatcher::withhold_reply(Connection& client, std::size_t size, LateAnswer ready) {
-  if (client.held > 0 || client.state != State::kRunning) return held_.pass(client, size);
+  if (client.has_held_replies() || client.state != State::kRunning) return replies_.pass(client, size);
   defer(client, [&client, size, ready = std::move(ready)](resp::Writer& reply, Instant now) {
     const std::optional<Instant> next = ready(reply, now);
     if (!next) client.release(size);
@@ -95,17 +93,9 @@ Instant Dispatcher::pass_over_waiting() {
 std::optional<Instant> Dispatcher::poll(Connection& client) {
   switch (client.state) {
     case State::kCongested:
-      return client.unsent() > kMaxUnsent ? std::optional(kNever) : std::nullopt;
-    case State::kParked: {
-      const Gate gate = ask_gate(client.need);
-      const Instant deadline = gate == Gate::kOpen ? now_ : hold_deadline(client, gate, client.need);
-      // The client of a request that was held for long, and has since closed its end, has given up on it.
-      if (client.input_ended() && now_ - client.waiting_since > kHoldAfterEndOfInput && gate == Gate::kOpen) {
-        client.state = State::kClosing;
-        return poll_closing(client);
-      }
-      return now_ < deadline ? std::optional(deadline) : std::nullopt;
-    }
+      return is_congested(client) ? std::optional(kNever) : std::nullopt;
+    case State::kParked:
+      return poll_parked(client);
     case State::kDeferred:
       return poll_deferred(client);
     case State::kClosing:
@@ -116,6 +106,19 @@ std::optional<Instant> Dispatcher::poll(Connection& client) {
   }
 }
 
+std::optional<Instant> Dispatcher::poll_parked(Connection& client) {
+  const replication::Gate gate = service_.gate(client.need, now_);
+  // The client of a request that was held for long, and has since closed its end, has given up on it.
+  const bool given_up =
+      client.input_ended() && now_ - client.waiting_since > serving::Admission::kHoldAfterHangUp;
+  if (given_up && gate == replication::Gate::kOpen) {
+    client.state = State::kClosing;
+    return poll_closing(client);
+  }
+  const Instant until = service_.admission.hold_until(client, client.need, gate, now_);
+  return now_ < until ? std::optional(until) : std::nullopt;
+}
+
 std::optional<Instant> Dispatcher::poll_deferred(Connection& client) {
   const std::size_t mark = client.out().size();
   resp::Writer reply(client.out(), client.protocol);
@@ -123,7 +126,8 @@ std::optional<Instant> Dispatcher::poll_deferred(Connection& client) {
   if (!next) {
     ++work_done_;
     client.extras().late_answer = nullptr;
-    held_.pass(client, client.out().size() - mark);
+    apply_reply_mode(client, mark);
+    replies_.pass(client, client.out().size() - mark);
     return std::nullopt;
   }
   if (!client.input_ended()) return next;
@@ -136,7 +140,7 @@ std::optional<Instant> Dispatcher::poll_closing(Connection& client) {
   clients_.end_session(client);
   client.turn_after_writes();
   client.pause_reading(false);
-  if (client.held == 0 && client.unreleased() > 0) client.release(client.unreleased());
+  if (!client.has_held_replies() && client.unreleased() > 0) client.release(client.unreleased());
   if (client.unsent() > 0) return kNever;
   if (std::exchange(client.state, State::kLingering) == State::kClosing) {
     client.end_output();

@@ -19,6 +19,13 @@ std::int64_t replicas_in_sync(const replication::ShardCopy& replica) {
   return replica.leading() ? static_cast<std::int64_t>(replica.view()->in_sync.size()) - 1 : 0;
 }
 
+// Whether the client's writes since its last WAIT or WAITAOF may be lost, or nothing while some of them await
+// their round. A transaction or script cannot wait for that.
+std::optional<bool> has_doubts(Connection& client, bool may_block) {
+  if (client.has_held_replies()) return may_block ? std::nullopt : std::optional(true);
+  return std::exchange(client.doubted, false);
+}
+
 // Every in-sync replica has each write that was acknowledged, so it is enough to count them once the client's
 // earlier replies have left.
 void wait(Call& call) {
@@ -29,10 +36,10 @@ void wait(Call& call) {
   if (!replica.leading()) return call.fail("ERR WAIT cannot be used with replica instances.");
   answer_when(call,
               [&replica, &client = client_of(call), wanted = *wanted, deadline = *deadline,
-               in_doubt = client_of(call).doubts,
                may_block = call.may_block](resp::Writer& reply, Instant now) -> std::optional<Instant> {
-                if (client.held > 0 && may_block) return kNever;
-                const bool lost = client.doubts != in_doubt || !replica.leading();
+                const std::optional<bool> doubts = has_doubts(client, may_block);
+                if (!doubts) return kNever;
+                const bool lost = *doubts || !replica.leading();
                 if (!lost && replicas_in_sync(replica) < wanted && now < deadline) return deadline;
                 reply.integer(lost ? 0 : replicas_in_sync(replica));
                 return std::nullopt;
@@ -49,9 +56,10 @@ void waitaof(Call& call) {
   // Inside a transaction, what it has written is not in the stream yet, so nothing can be promised.
   const Offset target = call.may_block ? replica.request_sync() : Offset{UINT64_MAX};
   answer_when(call,
-              [&replica, target, tenure = replica.view()->tenure, wanted = *wanted, deadline = *deadline](
-                  resp::Writer& reply, Instant now) -> std::optional<Instant> {
-                const bool lost = !replica.leading() || replica.view()->tenure != tenure;
+              [&replica, &client = client_of(call), target, tenure = replica.view()->tenure, wanted = *wanted,
+               deadline = *deadline](resp::Writer& reply, Instant now) -> std::optional<Instant> {
+                const bool lost = has_doubts(client, true).value_or(false) || !replica.leading() ||
+                                  replica.view()->tenure != tenure;
                 const bool synced = !lost && replica.synced() >= target;
                 if (!lost && (!synced || replicas_in_sync(replica) < wanted) && now < deadline)
                   return deadline;

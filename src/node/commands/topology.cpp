@@ -102,11 +102,12 @@ std::string describe_node(const Routing& routing, Routing::NodeIndex index) {
   return line + ' ' + slots;
 }
 
-void Topology::write(Form form, const Routing& routing, resp::Writer& reply) {
+void Topology::write(Form form, const std::shared_ptr<const Routing>& routing, resp::Writer& reply) {
+  if (std::exchange(routing_, routing) != routing) replies_ = {};
   resp::Buffer& cached = replies_[form][reply.resp3() ? 1 : 0];
   if (cached.empty()) {
     resp::Writer fresh(cached, reply.protocol());
-    std::array{write_slots, write_shards, write_nodes}[form](routing, fresh);
+    std::array{write_slots, write_shards, write_nodes}[form](*routing, fresh);
   }
   reply.raw(cached.view());
 }

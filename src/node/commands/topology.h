@@ -15,10 +15,10 @@ class Topology {
  public:
   enum Form { kSlots, kShards, kNodes };
 
-  void write(Form form, const cluster::Routing& routing, resp::Writer& reply);
-  void forget() { replies_ = {}; }
+  void write(Form form, const std::shared_ptr<const cluster::Routing>& routing, resp::Writer& reply);
 
  private:
+  std::shared_ptr<const cluster::Routing> routing_;
   std::array<std::array<resp::Buffer, 2>, 3> replies_;  // By form, then RESP2 or RESP3.
 };
 

@@ -71,6 +71,7 @@ struct Settings {
   // The address for clients and peers.
   Address announced() const;
   Timeouts timeouts() const { return {node_timeout, evict_after, leave_timeout}; }
+  bool tls_for_clients() const { return tls == "clients" || tls == "all"; }
   // A buffer can grow to twice its contents, and must still fit in the clients' memory.
   std::uint64_t largest_request() const {
     return std::min({max_request_size, client_memory / 2, std::uint64_t{1} << 30});

@@ -89,6 +89,7 @@ void CommandTest::dispatch(Client& client, const Prepared& request) {
   last_wrote = outcome.wrote;
   EXPECT_TRUE(last_need.confirmed() || last_entries.empty()) << "effects that would never be replicated";
   EXPECT_TRUE(follower.apply(last_entries));
+  for (const Message& message : executor.take_messages()) executor.send(message);
 }
 
 void CommandTest::run_woken() {

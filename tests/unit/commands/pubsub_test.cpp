@@ -24,6 +24,16 @@ TEST_F(PubSubTest, AClientsOwnMessageFollowsItsReply) {
   EXPECT_EQ(run("exec"), R"([1, PONG] | ["message", "c", "m"])");
 }
 
+TEST_F(PubSubTest, AScriptThatIsUndoneHasPublishedNothing) {
+  Client& listener = client();
+  listener.run("subscribe news");
+  EXPECT_THAT(
+      run(R"(eval "redis.call('publish', 'news', 'x') local t = 'x' while true do t = t .. t end" 0)"),
+      ::testing::StartsWith("-ERR"));
+  EXPECT_EQ(listener.take_reply(), "");
+  EXPECT_THAT(broadcasts, ::testing::IsEmpty());
+}
+
 TEST_F(PubSubTest, ShardSubscriptionsEndWithTheirSlot) {
   Client& listener = client();
   listener.run("ssubscribe a");

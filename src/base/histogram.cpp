@@ -1,8 +1,8 @@
-#include "node/stats.h"
+#include "base/histogram.h"
 
 #include <numeric>
 
-namespace quorate::node {
+namespace quorate {
 
 std::uint64_t Histogram::count() const {
   return std::accumulate(buckets.begin(), buckets.end(), std::uint64_t{0});
@@ -18,4 +18,4 @@ Duration Histogram::quantile(double fraction) const {
   return bound(kBuckets - 1);
 }
 
-}  // namespace quorate::node
+}  // namespace quorate

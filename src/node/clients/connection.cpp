@@ -1,0 +1,32 @@
+#include "node/clients/connection.h"
+
+#include "node/clients/dispatcher.h"
+
+namespace quorate::node {
+
+std::size_t Connection::on_input(std::string_view bytes) { return dispatcher.on_input(*this, bytes); }
+void Connection::on_preview(std::string_view bytes) { dispatcher.on_preview(*this, bytes); }
+void Connection::on_end_of_input() { dispatcher.on_end_of_input(*this); }
+void Connection::on_broken() { dispatcher.on_broken(*this); }
+std::uint64_t Connection::input_end() { return dispatcher.input_end(*this); }
+
+void Connection::let_go(std::size_t size) {
+  if (size == 0 || !is_open()) return;
+  dispatcher.count_output(size);
+  release(size);
+}
+
+void Connection::take_back(std::span<const serving::Verdict> verdicts) {
+  if (!is_open()) return;
+  const std::string held(out().view().substr(out().size() - unreleased()));
+  out().truncate(out().size() - held.size());
+  std::string_view rest = held;
+  for (const auto& [size, instead] : verdicts) {
+    if (!instead) out().append(rest.substr(0, size));
+    if (instead && size != 0) dispatcher.write_refusal(*this, *instead);
+    rest.remove_prefix(size);
+  }
+  let_go(unreleased());
+}
+
+}  // namespace quorate::node

@@ -1,0 +1,1 @@
+quorate_layer(serving quorate_cluster)

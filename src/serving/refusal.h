@@ -1,0 +1,42 @@
+// Why a request gets no answer of its own. Router::error() puts it into words.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "base/slots.h"
+
+namespace quorate::serving {
+
+// What a request asks of the shard.
+struct Need {
+  std::optional<Slot> slot;  // None for a command on this node's whole shard.
+  bool write = false;
+};
+
+struct Refusal {
+  // All but the first promise that the request did not take effect, and never will (S6).
+  enum class Reason : std::uint8_t {
+    kInDoubt,
+    kMoved,
+    kBehindRedirect,  // An earlier request was redirected, and the slot has since come back or lost its
+                      // owner.
+    kTooFewCopies,
+    kDiskFailing,
+    kOutOfMemory,
+    kUnconfirmed,  // This node leads, but cannot prove it.
+    kNoCluster,
+    kReadOnly,    // A write with no key, at a node that leads nothing.
+    kNotPrimary,  // The same, for a read.
+    kNoShard,
+    kShardDown,
+    kElecting,
+  };
+
+  Reason reason = Reason::kInDoubt;
+  std::optional<Slot> slot;
+
+  friend bool operator==(const Refusal&, const Refusal&) = default;
+};
+
+}  // namespace quorate::serving

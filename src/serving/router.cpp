@@ -1,0 +1,135 @@
+#include "serving/router.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "base/testing.h"
+
+namespace quorate::serving {
+
+using cluster::Routing;
+using replication::Gate;
+using Reason = Refusal::Reason;
+using Shard = Routing::Shard;
+
+void Router::update(std::shared_ptr<const Routing> routing, Instant now) {
+  known_ = std::move(routing);
+  std::map<ShardId, Instant> electing;
+  for (const Shard& shard : known_->shards) {
+    if (shard.state != Shard::State::kElecting) continue;
+    electing[shard.id] = electing_since_.try_emplace(shard.id, now).first->second;
+  }
+  electing_since_ = std::move(electing);
+  show();
+}
+
+void Router::set_cut_off(std::span<const NodeId> followers) {
+  if (std::ranges::equal(followers, out_of_reach_)) return;
+  out_of_reach_.assign(followers.begin(), followers.end());
+  show();
+}
+
+// Only a redirect moves every kind of client, and some follow it only if the map agrees.
+void Router::show() {
+  shown_ = known_;
+  const auto own = known_->nodes[known_->self].shard;
+  if (!own || known_->shards[*own].contact != known_->self) return;
+  for (const Routing::NodeIndex replica : known_->shards[*own].replicas) {
+    if (std::ranges::count(out_of_reach_, known_->nodes[replica].id) == 0) continue;
+    QUORATE_PROBE("cut_off_primary_redirects");
+    auto changed = std::make_shared<Routing>(*known_);
+    changed->shards[*own].contact = replica;
+    shown_ = std::move(changed);
+    return;
+  }
+}
+
+Address Router::address_of(const NodeId& node) const {
+  const auto found = std::ranges::find(shown_->nodes, node, &Routing::Node::id);
+  return found == shown_->nodes.end() ? Address{"?"} : found->address;
+}
+
+// A command with no key is for this node's own shard.
+const Shard* Router::owner(std::optional<Slot> slot) const {
+  if (slot && *slot < kSlotCount) return shown_->owner(*slot);
+  const auto own = shown_->nodes[shown_->self].shard;
+  return own ? &shown_->shards[*own] : nullptr;
+}
+
+bool Router::served_elsewhere(const Shard* shard) const {
+  return shard != nullptr && shard->state == Shard::State::kServing && shard->contact != shown_->self;
+}
+
+bool Router::has_moved(Slot slot) const { return slot < kSlotCount && served_elsewhere(owner(slot)); }
+
+Instant Router::hold_until(Gate gate, const Need& need, Instant now) {
+  if (!holding_ || cut_off()) return now;
+  if (gate == Gate::kWait) return kNever;
+  if (gate != Gate::kNotMine) {
+    writes_barred_since_ = std::min(writes_barred_since_, now);
+    return writes_barred_since_ + options_.hold_time;
+  }
+  // A node that starts with an empty folder hears of its cluster within moments.
+  if (!shown_->cluster) return options_.has_seeds ? started_at_ + options_.hold_time : now;
+  const Shard* const shard = owner(need.slot);
+  if (shard == nullptr) return need.slot ? kNever : now;
+  if (shard->state == Shard::State::kElecting) return electing_since_.at(shard->id) + options_.hold_time;
+  return shard->state == Shard::State::kDown || served_elsewhere(shard) ? now : kNever;
+}
+
+Refusal Router::refusal(Gate gate, const Need& need) const { return {reason(gate, need), need.slot}; }
+
+Reason Router::reason(Gate gate, const Need& need) const {
+  if (need.slot && has_moved(*need.slot)) return Reason::kMoved;
+  if (gate == Gate::kTooFewCopies) return Reason::kTooFewCopies;
+  if (gate == Gate::kDiskFailing) return Reason::kDiskFailing;
+  if (gate == Gate::kWait) return Reason::kUnconfirmed;
+  if (!shown_->cluster) return Reason::kNoCluster;
+  const Shard* const shard = owner(need.slot);
+  if (!need.slot && (shard == nullptr || served_elsewhere(shard)))
+    return need.write ? Reason::kReadOnly : Reason::kNotPrimary;
+  if (shard == nullptr) return Reason::kNoShard;
+  return shard->state == Shard::State::kDown ? Reason::kShardDown : Reason::kElecting;
+}
+
+std::string Router::error(const Refusal& refusal) const {
+  const Shard* const shard = owner(refusal.slot);
+  switch (refusal.reason) {
+    case Reason::kInDoubt:
+      return "INDOUBT This node could not confirm the command with its replicas; it may or may not have "
+             "taken "
+             "effect";
+    case Reason::kMoved: {
+      // Clients split at the last colon, and expect no brackets around an IPv6 address.
+      const Address& address = shown_->nodes[shard->contact].address;
+      return fmt::format("MOVED {} {}:{}", *refusal.slot, address.host, address.port);
+    }
+    case Reason::kBehindRedirect:
+      return "TRYAGAIN An earlier command for this slot was redirected";
+    case Reason::kTooFewCopies:
+      return "NOREPLICAS Not enough good replicas to write.";
+    case Reason::kDiskFailing:
+      return "TRYAGAIN This node cannot write its log, so it refuses writes";
+    case Reason::kOutOfMemory:
+      return "OOM command not allowed when used memory > 'maxmemory'.";
+    case Reason::kUnconfirmed:
+      return "TRYAGAIN This node cannot confirm that it still leads the shard";
+    case Reason::kNoCluster:
+      return "CLUSTERDOWN This node is in no cluster yet; see quorate create";
+    case Reason::kReadOnly:
+      return "READONLY You can't write against a read only replica.";
+    case Reason::kNotPrimary:
+      return "TRYAGAIN This node is not a primary";
+    case Reason::kNoShard:
+    case Reason::kShardDown:
+    case Reason::kElecting:
+      break;
+  }
+  if (shard == nullptr || refusal.reason == Reason::kNoShard)
+    return "TRYAGAIN No shard serves this slot at present";
+  if (shard->state == Shard::State::kDown) return "TRYAGAIN " + shard->why;
+  return fmt::format("TRYAGAIN Shard {} is changing its primary", shard->id.value);
+}
+
+}  // namespace quorate::serving

@@ -1,0 +1,68 @@
+// Decides what becomes of a request that this node cannot run now: it waits, is redirected or is refused.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <span>
+#include <string>
+
+#include "base/time.h"
+#include "cluster/routing.h"
+#include "replication/gate.h"
+#include "serving/refusal.h"
+
+namespace quorate::serving {
+
+struct Options {
+  Duration hold_time = 1500ms;  // How long a request may wait for its slot.
+  bool has_seeds = false;       // The node expects to hear of a cluster.
+};
+
+class Router {
+ public:
+  Router(const Options& options, Instant now) : options_(options), started_at_(now) {}
+
+  Options& options() { return options_; }
+  // It must be called before anything below.
+  void update(std::shared_ptr<const cluster::Routing> routing, Instant now);
+  // The map that clients are given. It is another object after each change.
+  const std::shared_ptr<const cluster::Routing>& shown() const { return shown_; }
+  const cluster::Routing& routing() const { return *shown_; }
+  Address address_of(const NodeId& node) const;
+
+  // This node leads, but these followers have long been out of its reach, and no ballot has dropped them.
+  // Most likely one of them leads by now, so clients are sent there. With none, it is in touch again.
+  void set_cut_off(std::span<const NodeId> followers);
+  bool cut_off() const { return !out_of_reach_.empty(); }
+  // From now on, no request is worth holding.
+  void stop_holding() { holding_ = false; }
+
+  // Until when it is worth holding a request that met this gate, which is not open. A fault that has lasted
+  // for the hold time delays no further request, since others queue behind it on its connection.
+  Instant hold_until(replication::Gate gate, const Need& need, Instant now);
+  // The answer to that request once it has waited long enough.
+  Refusal refusal(replication::Gate gate, const Need& need) const;
+  // Whether another node is known to serve the slot.
+  bool has_moved(Slot slot) const;
+  // The error that a client gets, for a refusal that has just been decided.
+  std::string error(const Refusal& refusal) const;
+
+  void note_open_for_writes() { writes_barred_since_ = kNever; }
+
+ private:
+  void show();
+  const cluster::Routing::Shard* owner(std::optional<Slot> slot) const;
+  bool served_elsewhere(const cluster::Routing::Shard* shard) const;
+  Refusal::Reason reason(replication::Gate gate, const Need& need) const;
+
+  Options options_;
+  const Instant started_at_;
+  std::shared_ptr<const cluster::Routing> known_;
+  std::shared_ptr<const cluster::Routing> shown_;
+  std::vector<NodeId> out_of_reach_;
+  std::map<ShardId, Instant> electing_since_;
+  Instant writes_barred_since_ = kNever;
+  bool holding_ = true;
+};
+
+}  // namespace quorate::serving

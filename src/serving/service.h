@@ -1,0 +1,51 @@
+// The way of a request through a node, with no socket, clock or command in it. The node and the simulator
+// both drive it:
+//
+//   Decision decision = service.admit(client, need, now);
+//   on Wait, offer the request again later; on a Refusal, write it and call service.replies.pass();
+//   on Run, execute it, give its entries to the ShardCopy, and hold its reply for the barrier that comes
+//   back.
+//
+// Host::release goes to replies.release(), and Host::abandon to abandon().
+#pragma once
+
+#include "replication/shard_copy.h"
+#include "serving/admission.h"
+#include "serving/replies.h"
+
+namespace quorate::serving {
+
+class Service {
+ public:
+  Service(const Options& options, replication::ShardCopy& replica, Stats& stats, Instant now)
+      : router(options, now), admission(router, stats), replies(stats), replica_(replica) {}
+
+  replication::Gate gate(const Need& need, Instant now) const {
+    return stopped_ ? replication::Gate::kNotMine : replica_.gate(need.slot, need.write, now);
+  }
+  Decision admit(Client& client, const Need& need, Instant now) {
+    return admission.decide(client, need, gate(need, now), now);
+  }
+  void abandon() { replies.abandon(std::bind_front(&Admission::refuse_unconfirmed, &admission)); }
+
+  // Call it after each of the ShardCopy's turns. A primary that is cut off answers all that it holds.
+  void turn(Instant now) {
+    router.set_cut_off(replica_.out_of_reach(now));
+    if (router.cut_off() && !replies.empty()) abandon();
+  }
+  // From now on, refuses every request that touches data.
+  void stop() {
+    stopped_ = true;
+    router.stop_holding();
+  }
+
+  Router router;
+  Admission admission;
+  Replies replies;
+
+ private:
+  replication::ShardCopy& replica_;
+  bool stopped_ = false;
+};
+
+}  // namespace quorate::serving

@@ -1,0 +1,91 @@
+"""What must not leave a node before its writes are confirmed, and what a node that is cut off tells clients."""
+
+import select
+import urllib.error
+import urllib.request
+
+import pytest
+from harness import key_slot, wait_until
+
+PATIENT = {"shards": 1, "node_timeout": "60s", "evict_after": "60s", "hold_time": "60s"}
+CHARGE = "redis.call('PUBLISH', 'charges', redis.call('INCR', KEYS[1]))"
+
+
+def unanswered(client):
+    return not select.select([client.socket], [], [], 0.2)[0]
+
+
+def http_status(node, path):
+    try:
+        with urllib.request.urlopen(f"http://{node.address}{path}", timeout=30) as response:
+            return response.status
+    except urllib.error.HTTPError as error:
+        return error.code
+
+
+@pytest.mark.parametrize("silence", [[("CLIENT", "REPLY", "SKIP")], [("CLIENT", "REPLY", "OFF")]])
+def test_wait_covers_writes_that_got_no_reply(make_cluster, silence):
+    cluster = make_cluster(**PATIENT)
+    primary, replica = cluster.primary(), cluster.replicas()[0]
+    with primary.connect() as client:
+        replica.pause()
+        client.send(*silence, ("SET", "k", 1), ("CLIENT", "REPLY", "ON"), ("WAIT", 2, 0))
+        assert unanswered(client)
+        replica.resume()
+        assert [client.read(), client.read()] == ["OK", 2]
+
+
+def test_replies_that_are_off_stay_off_until_reset(make_cluster):
+    with make_cluster(shards=1).primary().connect() as client:
+        client.send(("CLIENT", "REPLY", "OFF"), ("SET", "k", 1), ("WAIT", 2, 0), ("RESET",), ("GET", "k"))
+        assert [client.read(), client.read()] == ["RESET", "1"]
+
+
+def test_messages_wait_for_the_writes_before_them(make_cluster):
+    cluster = make_cluster(**PATIENT)
+    primary, replica = cluster.primary(), cluster.replicas()[0]
+    with primary.connect() as subscriber, primary.connect() as script, primary.connect() as pipeline:
+        subscriber.call("SUBSCRIBE", "charges")
+        replica.pause()
+        script.send(("EVAL", CHARGE, 1, "balance"))
+        assert unanswered(subscriber)
+        pipeline.send(("SET", "k", 1), ("PUBLISH", "charges", "set"))
+        assert unanswered(subscriber)
+        assert primary.call("PUBLISH", "charges", "unrelated") == 1
+        assert subscriber.read()[2] == "unrelated"
+        replica.resume()
+        assert [subscriber.read()[2], subscriber.read()[2]] == ["1", "set"]
+        assert [script.read(), pipeline.read(), pipeline.read()] == [None, "OK", 1]
+
+
+def test_a_primary_that_is_cut_off_answers_all_that_it_holds_and_sends_clients_away(make_cluster):
+    cluster = make_cluster(shards=1, node_timeout="2s", evict_after="1s", hold_time="60s")
+
+    def attempt():
+        cluster.wait_healthy()
+        primary, *replicas = cluster.copies()
+        with primary.connect() as client, primary.connect() as silent, primary.connect() as subscriber:
+            subscriber.call("SUBSCRIBE", "charges")
+            for replica in replicas:
+                replica.pause()
+            silent.send(("CLIENT", "REPLY", "SKIP"), ("SET", "k", 1))
+            charged = client.call("EVAL", CHARGE, 1, "balance")
+            assert silent.call("WAIT", 2, 0) == 0
+
+            *_, stand_in = client.call("GET", "k").split()
+            assert stand_in in [replica.address for replica in replicas]
+            assert client.call("GET", "k") == f"MOVED {key_slot('k')} {stand_in}"
+            assert "{}:{}".format(*client.call("CLUSTER", "SLOTS")[0][2]) == stand_in
+            assert "cluster_state:fail" in client.call("CLUSTER", "INFO")
+            assert (http_status(primary, "/ready"), http_status(primary, "/live")) == (503, 200)
+
+            for replica in replicas:
+                replica.resume()
+            assert cluster.call("SET", "k", 2) == "OK"
+            assert subscriber.call("PING") == ["pong", ""]
+        wait_until(lambda: http_status(primary, "/ready") == 200)
+        assert "cluster_state:ok" in primary.call("CLUSTER", "INFO")
+        # If the primary doubted itself before it read the script, that was held unexecuted.
+        return charged.code == "INDOUBT"
+
+    wait_until(attempt, "a write to be caught in flight", 120)
