@@ -9,8 +9,6 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-sys.path.append(str(Path(__file__).resolve().parents[1] / "tests" / "cluster"))
-
 from harness import Bench, Cluster, Ports
 from harness.cluster import remove_rings
 
@@ -31,7 +29,7 @@ def parser(description: str, repeats: int) -> argparse.ArgumentParser:
 
 
 @contextlib.contextmanager
-def loaded_cluster(arguments: argparse.Namespace) -> Iterator[tuple[Any, Any]]:
+def loaded_cluster(arguments: argparse.Namespace) -> Iterator[tuple[Cluster, Bench]]:
     """Gives the harness's Cluster and Bench, once the keys are loaded."""
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     with contextlib.ExitStack() as cleanup:

@@ -12,7 +12,11 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from .plan import QUORATE, Node, Plan, sleep_until
+from harness import QUORATE
+from harness.node import node_command, remove_rings
+from harness.process import Process
+
+from .plan import Node, Plan, sleep_until
 
 SIGNALS = {"kill": signal.SIGKILL, "pause": signal.SIGSTOP, "resume": signal.SIGCONT, "term": signal.SIGTERM}
 
@@ -42,20 +46,12 @@ def start(plan: Plan, settings: list[str], at: float) -> None:
         plan.record("fault", {"at": at or time.time(), "what": "start"})
     for node in missing:
         bind = node.host if node.host.startswith("127.") else "0.0.0.0"
-        command = [
-            QUORATE,
-            "node",
-            "--dir",
-            str(folder_of(plan, node)),
-            f"--port={node.port}",
-            f"--bind={bind}",
-        ]
-        command += [f"--announce={node.host}", f"--host={node.host}", f"--rack={node.rack}"]
-        command += [f"--join={seed}" for seed in plan.seeds if seed != node.address]
+        given = {"dir": folder_of(plan, node), "port": node.port, "bind": bind, "announce": node.host}
+        given |= {"host": node.host, "rack": node.rack}
+        command = node_command(given, (seed for seed in plan.seeds if seed != node.address))
         command += [f"--{setting}" for setting in settings]
         # Not a session each: Linux shares the CPU by session, which would starve a generator beside them.
-        with open(f"{folder_of(plan, node)}.log", "ab") as log:
-            subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, process_group=0)
+        Process(Path(f"{folder_of(plan, node)}.log")).spawn(command, process_group=0)
     time.sleep(0.5 if missing else 0)
     for node in set(missing) - set(running(plan)):
         raise SystemExit(f"{node.address} stopped at once; see {folder_of(plan, node)}.log")
@@ -97,14 +93,9 @@ def stop(plan: Plan, wipe: bool) -> None:
         waiter.poll()
     if wipe:
         for node in plan.own_nodes:
+            remove_rings(folder_of(plan, node))
             shutil.rmtree(folder_of(plan, node), ignore_errors=True)
             Path(f"{folder_of(plan, node)}.log").unlink(missing_ok=True)
-        folders = [os.fsencode(folder_of(plan, node)) for node in plan.own_nodes]
-        for ring in Path("/dev/shm").glob("quorate-ring-*"):
-            with contextlib.suppress(OSError), ring.open("rb") as file:
-                head = file.read(4096)
-                if any(folder in head for folder in folders):
-                    ring.unlink()
     print(f"stopped {len(handles)} nodes")
 
 

@@ -2,7 +2,6 @@
 
 import json
 import math
-import os
 import random
 import subprocess
 import time
@@ -10,7 +9,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-QUORATE = os.environ.get("QUORATE", str(Path(__file__).resolve().parents[2] / "build" / "quorate"))
+from harness import quorate
 
 
 @dataclass(frozen=True)
@@ -74,8 +73,10 @@ class Plan:
         """Runs a subcommand against the first seed that answers."""
         for seed in random.sample(self.seeds, len(self.seeds)):
             try:
-                subprocess.run([QUORATE, "status", seed], capture_output=True, check=True, timeout=2)
-                return subprocess.check_output([QUORATE, subcommand, seed, *options], text=True)
+                if not quorate("status", seed, check=False, timeout=2).stdout:
+                    continue
+                if (done := quorate(subcommand, seed, *options, check=False)).stdout or done.returncode == 0:
+                    return done.stdout
             except subprocess.SubprocessError:
                 continue
         raise SystemExit("no seed answers")

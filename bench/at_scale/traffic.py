@@ -1,11 +1,13 @@
 """This machine's share of the load, and the history check beside it."""
 
 import math
-import subprocess
 import time
 from dataclasses import dataclass
 
-from .plan import QUORATE, Plan, sleep_until
+from harness import QUORATE, BenchRun
+from harness.process import Process
+
+from .plan import Plan, sleep_until
 
 CONNECTIONS_PER_PROCESS = 15000
 
@@ -30,8 +32,6 @@ def run(plan: Plan, load: Load) -> int:
     each = max(1, math.ceil(load.connections / len(plan.generators) / CONNECTIONS_PER_PROCESS))
     share = each * len(plan.generators)
     command = [
-        QUORATE,
-        "bench",
         *plan.seeds,
         f"--rate={load.rate / share}",
         f"--connections={math.ceil(load.connections / share)}",
@@ -43,13 +43,10 @@ def run(plan: Plan, load: Load) -> int:
         f"--seed={load.seed}",
     ]
 
-    processes = {}
-    for host in filter(plan.here, plan.generators * each):
-        name = plan.out / f"{load.name}-{host}-{time.time_ns()}"
-        with open(f"{name}.log", "w") as log:
-            processes[name] = subprocess.Popen(
-                [*command, f"--report={name}.json", *load.options], stdout=log, stderr=log
-            )
+    processes: list[Process] = [
+        BenchRun([*command, *load.options], plan.out / f"{load.name}-{host}-{time.time_ns()}")
+        for host in filter(plan.here, plan.generators * each)
+    ]
     if load.history and plan.keeps_history:
         name = plan.out / f"history-{time.time_ns()}"
         sleep_until(load.at)
@@ -61,10 +58,10 @@ def run(plan: Plan, load: Load) -> int:
             f"--duration={load.seconds}",
             f"--dir={plan.data / name.name}",
         ]
-        with open(f"{name}.log", "w") as log:
-            processes[name] = subprocess.Popen(observe, stdout=log, stderr=log)
+        processes.append(Process(name.with_suffix(".log")))
+        processes[-1].spawn(observe)
 
-    failed = [name for name, process in processes.items() if process.wait() != 0]
-    for name in failed:
-        print(f"failed; see {name}.log")
+    failed = [process for process in processes if process.wait_down(None) != 0]
+    for process in failed:
+        print(f"failed; see {process.log_path}")
     return 1 if failed else 0

@@ -5,6 +5,7 @@ import functools
 import itertools
 import random
 import resource
+import shutil
 import time
 from collections.abc import Callable, Iterable
 
@@ -65,7 +66,7 @@ def bytes_per_key(make: Callable[[int], str], times: int, shard: Shard, setup: S
         time.sleep(2)
         wait_until(shard.at_rest, "compaction", 300)
         wait_until(
-            lambda: "defrag_running:1" not in shard.call(shard.primary, "INFO"), "defragmentation", 300
+            lambda: "defrag_running:1" not in shard.primary.call("INFO", timeout=120), "defragmentation", 300
         )
         time.sleep(2)
         return (shard.primary_memory() - empty) / keys
@@ -102,12 +103,12 @@ def catch_up(shard: Shard, setup: Setup) -> Figures:
     try:
         wait_until(shard.in_sync, "the replicas", 300)
         time.sleep(setup.seconds)
-        replica = next(port for port in shard.ports if port != shard.primary)
-        shard.kill(replica)
-        shard.lose_data(replica)
+        replica = next(process for process in shard.processes if process is not shard.primary)
+        replica.kill()
+        shutil.rmtree(replica.dir)
         time.sleep(2)
         before = peak = shard.primary_memory()
-        shard.start(replica)
+        replica.start()
         shard.rejoin(replica)
         start = time.time()
         while not shard.in_sync():

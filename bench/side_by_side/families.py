@@ -88,7 +88,7 @@ def measure(workload: str, size: int, shard: Shard, setup: Setup) -> Figures:
 
     work = [pipelines(commands) for commands in traffic]
     with contextlib.ExitStack() as stack:
-        address = ("127.0.0.1", shard.primary)
+        address = (shard.primary.host, shard.primary.port)
         connections = [stack.enter_context(socket.create_connection(address, 120)) for _ in traffic]
         exchange(connections, filling)
         time.sleep(0.5)

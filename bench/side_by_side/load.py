@@ -1,7 +1,6 @@
 """A run of `quorate bench` against a shard, with the servers' CPU time over exactly the measured span."""
 
 import bisect
-import json
 import signal
 import subprocess
 import threading
@@ -10,7 +9,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any
 
-from harness import wait_until
+from harness import BenchRun, wait_until
 
 from .servers import Shard
 
@@ -19,7 +18,6 @@ Figures = dict[str, float]
 
 @dataclass(frozen=True)
 class Setup:
-    generator: str
     seconds: float
     keys: int
     threads: int
@@ -33,7 +31,6 @@ class Load:
         self, shard: Shard, setup: Setup, options: str, prepare: Callable[[], object] = lambda: None
     ) -> None:
         self._shard = shard
-        self._report = shard.folder / "report.json"
         defaults = {
             "--duration": setup.seconds,
             "--keys": setup.keys,
@@ -43,34 +40,17 @@ class Load:
         }
         words = options.split()
         words += [f"{name}={value}" for name, value in defaults.items() if name not in words]
-        command = [
-            setup.generator,
-            "bench",
-            f"127.0.0.1:{shard.primary}",
-            "--report",
-            str(self._report),
-            "--await-input",
-            *words,
-        ]
-        self._process = subprocess.Popen(
-            command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
+        self._bench = BenchRun([shard.primary.address, "--await-input", *words], shard.folder / "bench")
+        self._bench.after_preload(
+            lambda: (wait_until(shard.at_rest, "the preload's compaction", 300), prepare())
         )
-        assert self._process.stdin is not None and self._process.stdout is not None
-        self._output = ""
-        for line in self._process.stdout:
-            self._output += line
-            if line.startswith("Preloaded"):
-                wait_until(shard.at_rest, "the preload's compaction", 300)
-                prepare()
-                print(file=self._process.stdin, flush=True)
-            if line.startswith("Running"):
-                break
+        self._bench.wait_running()
 
         self._cpu = [(time.time(), shard.cpu_seconds())]
         self._sampler = threading.Thread(target=self._sample_cpu, daemon=True)
         self._sampler.start()
         if setup.profile:
-            pids = ",".join(str(process.pid) for process in shard.processes.values())
+            pids = ",".join(str(process.pid) for process in shard.processes)
             perf = [
                 "perf",
                 "record",
@@ -87,7 +67,7 @@ class Load:
             subprocess.run(perf, check=True)
 
     def _sample_cpu(self) -> None:
-        while self._process.poll() is None:
+        while self._bench.running:
             time.sleep(0.01)
             try:
                 self._cpu.append((time.time(), self._shard.cpu_seconds()))
@@ -100,17 +80,14 @@ class Load:
         return low + (high - low) * (moment - start) / (end - start)
 
     def stop(self) -> None:
-        self._process.send_signal(signal.SIGINT)
+        self._bench.signal(signal.SIGINT)
 
     def report(self) -> dict[str, Any]:
         """Waits for the end. A wrong answer or a failed operation voids the run."""
-        self._output += self._process.communicate()[0]
+        report = self._bench.finish(stop=False, timeout=None)
         self._sampler.join()
-        report: dict[str, Any] = (
-            json.loads(self._report.read_text() or "{}") if self._process.returncode == 0 else {}
-        )
-        if not report or report["errors"] or report["checks"]["keys_unreachable"]:
-            raise RuntimeError(self._output)
+        if report["errors"]:
+            raise RuntimeError(self._bench.log())
         return report
 
     def figures(self) -> Figures:

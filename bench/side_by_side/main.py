@@ -71,16 +71,16 @@ def run_once(row: Row, server: Server, setup: Setup) -> Figures:
         tempfile.TemporaryDirectory(prefix="quorate-compare-") as folder,
         contextlib.closing(Ports()) as ports,
     ):
-        shard = SHARDS[server.kind](server, Path(folder), ports.take(3))
+        shard = SHARDS[server.kind](server, Path(folder), ports)
         try:
-            for port in shard.ports:
-                shard.start(port)
+            for process in shard.processes:
+                process.start()
             shard.form()
             wait_until(shard.in_sync, "the replicas")
             return row.measure(shard, setup)
         finally:
-            for port in list(shard.processes):
-                shard.kill(port)
+            for process in shard.processes:
+                process.kill()
             remove_rings(folder)
 
 
@@ -117,7 +117,7 @@ def run_row(servers: list[Server], arguments: argparse.Namespace, name: str) -> 
     }
     for server in list(runs) * arguments.repeats:
         profile = arguments.profile and f"{arguments.profile}/{name}.{server.name}.perf"
-        setup = Setup(QUORATE, arguments.seconds, arguments.keys, arguments.threads, profile)
+        setup = Setup(arguments.seconds, arguments.keys, arguments.threads, profile)
         try:
             runs[server].append(run_once(row, server, setup))
         except (RuntimeError, AssertionError, OSError) as error:

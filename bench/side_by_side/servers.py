@@ -3,10 +3,12 @@
 import shutil
 import subprocess
 import time
+from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
-from harness import Connection, wait_until
+from harness import Cluster, Connection, Peer, Ports, form_cluster
+from harness.process import Server as Process
 
 
 @dataclass(frozen=True)
@@ -14,7 +16,7 @@ class Server:
     name: str
     program: str
     kind: str  # quorate, peer or floor
-    settings: tuple[str, ...] = ()
+    settings: tuple[tuple[str, str], ...] = ()
 
     @staticmethod
     def parse(text: str) -> "Server":
@@ -26,64 +28,44 @@ class Server:
             raise SystemExit(f"--server {text}: no such program. Expected NAME=PROGRAM[,SETTING=VALUE...]")
         version = subprocess.run([program, "--version"], capture_output=True, text=True).stdout.split()[0]
         kind = version if version in ("quorate", "floor") else "peer"
-        words = [word for setting in settings for word in f"--{setting}".split("=", 1)]
-        return Server(name, str(Path(program).absolute()), kind, tuple(words))
+        pairs = [setting.partition("=")[::2] for setting in settings]
+        return Server(name, str(Path(program).absolute()), kind, tuple(pairs))
 
 
 class Shard:
-    """The processes on `port` and the ports after it. Subclasses know how to start and join them."""
+    """Subclasses know how to lay out, start and join its processes."""
 
-    size = 3
-
-    def __init__(self, server: Server, folder: Path, port: int) -> None:
+    def __init__(self, server: Server, folder: Path, ports: Ports) -> None:
         self.server = server
         self.folder = folder
-        self.ports = list(range(port, port + self.size))
-        self.primary = port
-        self.processes: dict[int, subprocess.Popen[bytes]] = {}
+        self.processes = self.lay_out(ports)
+        self.primary = self.processes[0]
 
-    def arguments(self, port: int) -> list[str]:
-        return [str(port)]
+    def lay_out(self, ports: Ports) -> Sequence[Process]:
+        raise NotImplementedError
 
     def form(self) -> None:
         """Makes a cluster of the running processes."""
 
-    def rejoin(self, port: int) -> None:
+    def rejoin(self, process: Process) -> None:
         """Makes a process that has lost its data a replica again."""
 
     def in_sync(self) -> bool:
         return True
 
+    def running(self) -> list[Process]:
+        return [process for process in self.processes if process.running]
+
     def at_rest(self) -> bool:
-        return not any("aof_rewrite_in_progress:1" in self.call(port, "INFO") for port in self.processes)
-
-    def start(self, port: int) -> None:
-        (self.folder / str(port)).mkdir(exist_ok=True)
-        with (self.folder / f"{port}.log").open("ab") as log:
-            command = [self.server.program, *self.arguments(port), *self.server.settings]
-            self.processes[port] = subprocess.Popen(
-                command, stdout=log, stderr=log, cwd=self.folder / str(port)
-            )
-        wait_until(lambda: self.call(port, "PING"), f"{self.server.name} to start")
-
-    def kill(self, port: int) -> None:
-        process = self.processes.pop(port)
-        process.kill()
-        process.wait()
-
-    def lose_data(self, port: int) -> None:
-        shutil.rmtree(self.folder / str(port))
+        answers = (str(process.call("INFO", timeout=120)) for process in self.running())
+        return not any("aof_rewrite_in_progress:1" in answer for answer in answers)
 
     def connect(self) -> Connection:
-        return Connection("127.0.0.1", self.primary, timeout=120)
-
-    def call(self, port: int, *command: object) -> str:
-        with Connection("127.0.0.1", port, timeout=120) as connection:
-            return str(connection.call(*command))
+        return self.primary.connect(timeout=120)
 
     def cpu_seconds(self) -> float:
         """Of all threads of all the processes, in user space and in the kernel."""
-        return sum(time.clock_gettime(~process.pid << 3 | 2) for process in list(self.processes.values()))
+        return sum(time.clock_gettime(~process.pid << 3 | 2) for process in self.running())
 
     def primary_memory(self) -> int:
         """The primary's resident heap, and the pages that a forked child no longer shares with it."""
@@ -95,7 +77,7 @@ class Shard:
                 return 0  # The child has ended.
             return sum(int(line.split()[1]) * 1024 for line in lines if line.startswith(field))
 
-        pid = self.processes[self.primary].pid
+        pid = self.primary.pid
         children = []
         if self.server.kind == "peer":  # Quorate never forks; its one child shares its address space.
             children = subprocess.run(
@@ -105,60 +87,45 @@ class Shard:
         return size(f"/proc/{pid}/status", "RssAnon:") + copied
 
 
+class Floor(Peer):
+    def command(self) -> list[str]:
+        return [self.program, str(self.port)]
+
+
 class FloorShard(Shard):
-    size = 1
+    def lay_out(self, ports: Ports) -> Sequence[Process]:
+        return [Floor(self.server.program, self.folder, ports.take())]
 
 
 class QuorateShard(Shard):
-    def arguments(self, port: int) -> list[str]:
-        place = ["--rack", f"rack-{port}", "--host", f"rack-{port}"]
-        seeds = [f"--join=127.0.0.1:{other}" for other in self.ports if other != port]
-        return ["node", "--dir", str(self.folder / str(port)), "--port", str(port), *place, *seeds]
+    def lay_out(self, ports: Ports) -> Sequence[Process]:
+        self._cluster = Cluster(self.folder / "cluster", ports, dict(self.server.settings))
+        self._cluster.program = self.server.program
+        return [self._cluster.add_node(f"rack-{rack}", start=False) for rack in range(3)]
 
     def form(self) -> None:
-        addresses = [f"127.0.0.1:{port}" for port in self.ports]
-        subprocess.run(
-            [self.server.program, "create", "--replicas", "2", *addresses],
-            check=True,
-            stdout=subprocess.DEVNULL,
-        )
-        with self.connect() as connection:
-            self.primary = connection.call("CLUSTER", "SLOTS")[0][2][1]
+        self._cluster.create(shards=1, replicas=2)
+        self.primary = self._cluster.primary()
 
     def in_sync(self) -> bool:
-        with self.connect() as connection:
-            return len(connection.call("CLUSTER", "SLOTS")[0]) == 2 + self.size
+        return len(self.primary.call("CLUSTER", "SLOTS", timeout=120)[0]) == 2 + len(self.processes)
 
 
 class PeerShard(Shard):
-    """Redis or Valkey with no persistence, and with nothing set that would slow or break replication."""
-
-    def arguments(self, port: int) -> list[str]:
-        settings = {
-            "port": str(port),
-            "bind": "127.0.0.1",
-            "cluster-enabled": "yes",
-            "save": "",
-            "repl-diskless-sync-delay": "0",
-            "client-output-buffer-limit": "replica 0 0 0",
-        }
-        return [word for name, value in settings.items() for word in (f"--{name}", value)]
+    def lay_out(self, ports: Ports) -> Sequence[Process]:
+        first, settings = ports.take(3), dict(self.server.settings)
+        self._peers = [Peer(self.server.program, self.folder, first + n, **settings) for n in range(3)]
+        return self._peers
 
     def form(self) -> None:
-        self.call(self.primary, "CLUSTER", "ADDSLOTSRANGE", 0, 16383)
-        for port in self.ports[1:]:
-            self.rejoin(port)
-        wait_until(lambda: "cluster_state:ok" in self.call(self.primary, "CLUSTER", "INFO"), "the cluster")
+        form_cluster(self._peers, shards=1)
 
-    def rejoin(self, port: int) -> None:
-        self.call(port, "CLUSTER", "MEET", "127.0.0.1", self.primary)
-        primary_id = self.call(self.primary, "CLUSTER", "MYID")
-        wait_until(lambda: self.call(port, "CLUSTER", "REPLICATE", primary_id) == "OK", "a replica")
+    def rejoin(self, process: Process) -> None:
+        assert isinstance(process, Peer)
+        process.replicate(self._peers[0])
 
     def in_sync(self) -> bool:
-        return all(
-            "master_link_status:up" in self.call(port, "INFO", "replication") for port in self.ports[1:]
-        )
+        return all(peer.in_sync() for peer in self._peers)
 
 
 SHARDS: dict[str, type[Shard]] = {"quorate": QuorateShard, "peer": PeerShard, "floor": FloorShard}

@@ -3,9 +3,9 @@
 import contextlib
 import os
 import shutil
-import subprocess
+from pathlib import Path
 
-from harness import Connection, wait_until
+from harness import Peer, form_cluster
 
 
 def reference_program():
@@ -19,17 +19,10 @@ def reference_program():
 @contextlib.contextmanager
 def reference_server(port, folder):
     """A one-node cluster that holds every slot."""
-    options = {"port": port, "bind": "127.0.0.1", "dir": folder, "save": "", "cluster-enabled": "yes"}
-    options |= {"cluster-config-file": f"nodes-{port}.conf", "enable-debug-command": "yes", "hz": 500}
-    command = [
-        reference_program(),
-        *(word for name, value in options.items() for word in (f"--{name}", str(value))),
-    ]
-    with subprocess.Popen(command, stdout=subprocess.DEVNULL) as process:
-        try:
-            with wait_until(lambda: Connection("127.0.0.1", port), "the reference server") as connection:
-                connection.call("CLUSTER", "ADDSLOTSRANGE", 0, 16383)
-                wait_until(lambda: "cluster_state:ok" in connection.call("CLUSTER", "INFO"), "its slots")
-            yield port
-        finally:
-            process.kill()
+    server = Peer(reference_program(), Path(folder), port, enable_debug_command="yes", hz=500)
+    try:
+        server.start()
+        form_cluster([server], shards=1)
+        yield port
+    finally:
+        server.kill()

@@ -18,7 +18,7 @@ import tempfile
 from collections.abc import Iterator
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).parents[1] / "cluster"))
+sys.path.insert(0, str(Path(__file__).parents[2] / "bench"))
 
 from harness import Connection, Ports, quorate  # noqa: E402
 from reference import reference_server  # noqa: E402

@@ -4,12 +4,13 @@ import contextlib
 import ctypes
 import os
 import subprocess
+from collections.abc import Iterator
 
 CLONE_NEWNET = 0x40000000
 
 
 @contextlib.contextmanager
-def private_network():
+def private_network() -> Iterator[None]:
     """Sockets and processes that this thread makes meanwhile see only a loopback device of their own."""
     libc = ctypes.CDLL(None, use_errno=True)
     with open("/proc/thread-self/ns/net") as home:
@@ -21,7 +22,7 @@ def private_network():
             assert libc.setns(home.fileno(), CLONE_NEWNET) == 0
 
 
-def drop_packets(*matches):
+def drop_packets(*matches: str) -> None:
     """Drops the arriving packets that fit any of these nftables expressions."""
     assert os.readlink("/proc/thread-self/ns/net") != os.readlink(f"/proc/{os.getppid()}/ns/net")
     rules = "".join(f"{match} drop;" for match in matches)

@@ -9,10 +9,10 @@ LOWEST, COUNT, BLOCK, BUS_OFFSET = 12000, 8000, 20, 10000
 class Ports:
     """Hands out consecutive free ports, whose bus ports are free too, and holds them until close()."""
 
-    def __init__(self):
-        self._claims = []
+    def __init__(self) -> None:
+        self._claims: list[socket.socket] = []
 
-    def take(self, count=1):
+    def take(self, count: int = 1) -> int:
         """Returns the first of `count` ports."""
         blocks = -(-count // BLOCK)
         for _ in range(200):
@@ -26,11 +26,11 @@ class Ports:
                 self.close(keep=held)
         raise RuntimeError(f"found no {count} free ports in a row")
 
-    def close(self, keep=0):
+    def close(self, keep: int = 0) -> None:
         while len(self._claims) > keep:
             self._claims.pop().close()
 
-    def _claim(self, first):
+    def _claim(self, first: int) -> None:
         self._claims.append(socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM))
         self._claims[-1].bind(f"\0quorate-ports-{first}")
         for port in range(first, first + BLOCK):

@@ -3,14 +3,23 @@
 import os
 import subprocess
 import time
+from collections.abc import Callable, Mapping
 from pathlib import Path
+from typing import Any
 
-QUORATE = os.path.abspath(os.environ.get("QUORATE", Path(__file__).parents[3] / "build" / "quorate"))
+QUORATE = os.path.abspath(os.environ.get("QUORATE", Path(__file__).parents[2] / "build" / "quorate"))
 
 
-def quorate(*arguments, check=True, timeout=180, input="", env=None):
+def quorate(
+    *arguments: object,
+    check: bool = True,
+    timeout: float = 180,
+    input: str = "",
+    env: Mapping[str, str] | None = None,
+    program: str = QUORATE,
+) -> subprocess.CompletedProcess[str]:
     """Runs a subcommand to its end. Returns the CompletedProcess, with text in stdout and stderr."""
-    command = [QUORATE, *map(str, arguments)]
+    command = [program, *map(str, arguments)]
     environment = {**os.environ, **(env or {})}
     done = subprocess.run(
         command, capture_output=True, text=True, timeout=timeout, input=input, env=environment
@@ -19,7 +28,7 @@ def quorate(*arguments, check=True, timeout=180, input="", env=None):
     return done
 
 
-def wait_until(condition, what="", timeout=60):
+def wait_until(condition: Callable[[], Any], what: object = "", timeout: float = 60) -> Any:
     """Returns the first true value of condition(). A connection that fails counts as false."""
     deadline = time.monotonic() + timeout
     while True:

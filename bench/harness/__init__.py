@@ -1,19 +1,23 @@
-"""Real clusters for tests. The fixtures that hand them out are in tests/conftest.py."""
+"""Real clusters for tests and benchmarks. The tests' fixtures are in tests/conftest.py."""
 
-from .bench import Bench
+from .bench import Bench, BenchRun
 from .cluster import Cluster, Node
 from .connection import Connection, Error, key_in, key_slot
+from .peers import Peer, form_cluster
 from .ports import Ports
 from .program import QUORATE, quorate, wait_until
 
 __all__ = [
     "QUORATE",
     "Bench",
+    "BenchRun",
     "Cluster",
     "Connection",
     "Error",
     "Node",
+    "Peer",
     "Ports",
+    "form_cluster",
     "key_in",
     "key_slot",
     "quorate",

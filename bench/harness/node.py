@@ -1,0 +1,101 @@
+"""One `quorate node`."""
+
+import contextlib
+import json
+import os
+import re
+import select
+import shutil
+import signal
+import ssl
+from collections.abc import Iterable, Mapping
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+from .connection import Error
+from .process import Server, flags
+from .program import QUORATE, wait_until
+
+if TYPE_CHECKING:
+    from .cluster import Cluster
+
+
+def node_command(settings: Mapping[str, object], seeds: Iterable[str], program: str = QUORATE) -> list[str]:
+    return [program, "node", *flags(settings), *(word for seed in seeds for word in ("--join", seed))]
+
+
+class Node(Server):
+    """Its program, host, port, settings, env, seeds and wrapper may be changed before a start."""
+
+    def __init__(self, cluster: "Cluster", port: int, rack: str, settings: dict[str, Any]) -> None:
+        super().__init__(cluster.dir / f"node-{port}", port)
+        self.cluster = cluster
+        self.program = cluster.program
+        self.rack = rack
+        self.settings = settings
+        self.env: dict[str, str] = {}
+        self.seeds: list[str] | None = None  # By default, three of the other nodes.
+        self.wrapper: list[str] = []  # A command that execs the node, such as prlimit.
+        self.id: str | None = None
+
+    def __repr__(self) -> str:
+        return f"<node {self.address} {self.rack} {(self.id or '')[:8]}>"
+
+    def start(self, wait: bool = True) -> None:
+        settings = {"dir": self.dir, "port": self.port, "rack": self.rack, "host": self.rack}
+        settings |= self.cluster.settings | self.settings
+        seeds = self.seeds or [node.address for node in self.cluster.nodes if node is not self][:3]
+        self.spawn([*self.wrapper, *node_command(settings, seeds, self.program)], self.cluster.env | self.env)
+        if wait:
+            self.wait_up()
+
+    def wait_up(self) -> None:
+        def answer() -> Any:
+            assert self.running, f"{self} stopped:\n{self.log()[-2000:]}"
+            return self.admin("NODE")
+
+        self.id = wait_until(answer, f"{self} to answer")["id"]
+
+    def restart(self, empty: bool = False) -> None:
+        self.kill()
+        if empty:
+            self.wipe()
+        self.start()
+
+    def wipe(self) -> None:
+        """Loses the folder and the shared memory, as with a new machine."""
+        self.drop_shared_memory()
+        shutil.rmtree(self.dir)
+
+    def drop_shared_memory(self) -> None:
+        """What a reboot does."""
+        remove_rings(self.dir)
+
+    def access(self) -> tuple[str | None, ssl.SSLContext | None]:
+        return self.cluster.password, self.cluster.tls
+
+    def admin(self, verb: str, timeout: float = 30, **arguments: object) -> Any:
+        """The parsed answer to QUORATE VERB, or an Error."""
+        answer = self.call("QUORATE", verb, *([json.dumps(arguments)] if arguments else []), timeout=timeout)
+        return answer if isinstance(answer, Error) else json.loads(answer)
+
+
+def remove_rings(folder: Path | str) -> None:
+    """Removes the shared memory of the nodes under `folder`. Each ring starts with its folder's path."""
+    owner = re.compile(re.escape(os.fsencode(os.path.realpath(folder))) + rb"(?![\w.-])")
+    for ring in Path("/dev/shm").glob("quorate-ring-*"):
+        with contextlib.suppress(OSError), ring.open("rb") as file:
+            if owner.search(file.read(4096)):
+                ring.unlink()
+
+
+def kill_strays(folder: Path | str) -> None:
+    """Kills what `quorate up` left running in `folder`."""
+    for process in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(OSError):
+            words = (process / "cmdline").read_text(errors="replace").split("\0")
+            if words[0] == QUORATE and any(word.startswith(f"{folder}/") for word in words):
+                handle = os.pidfd_open(int(process.name))
+                signal.pidfd_send_signal(handle, signal.SIGKILL)
+                select.select([handle], [], [], 30)
+                os.close(handle)
