@@ -117,9 +117,10 @@ def test_nodes_that_cannot_see_each_others_folders_keep_their_rings(rings, make_
 
 
 def test_a_ring_folder_that_would_outlive_a_power_cut_is_refused(make_cluster):
-    (node, *_) = make_cluster(shards=1, start=False, ring_folder=Path(__file__).parent).nodes
-    node.start(wait=False)
-    assert node.wait_down(timeout=20) != 0
+    with tempfile.TemporaryDirectory(dir="/var/tmp") as on_disk:
+        (node, *_) = make_cluster(shards=1, start=False, ring_folder=on_disk).nodes
+        node.start(wait=False)
+        assert node.wait_down(timeout=20) != 0
     assert "ring-folder must be on tmpfs" in node.log()
 
 
