@@ -42,13 +42,15 @@ void Agent::Parts::pass() {
   }
   if (map.formed()) {
     controller.finish_ballot();  // Before the assignment, so that a chosen record's View leaves in this pass.
-    assignment.turn();           // Before the controller, whose Settled and Resume follow that View (S2).
+    // Before the controller, whose Settled and Resume follow that View (S2).
+    if (!QUORATE_BROKEN("S2_view_first")) assignment.turn();
   }
   refresh_entry();  // The parts below read this node's state from its entry.
   if (map.formed()) {
     detector.turn();
     announcer.turn();
     controller.turn();
+    if (QUORATE_BROKEN("S2_view_first")) assignment.turn();
     renewer.turn();
     resolver.turn();
     reclaimer.turn();

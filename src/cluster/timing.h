@@ -11,9 +11,9 @@ struct Timing {
   Timeouts given;
 
   // Probes. A silent node is suspected after half of the node timeout, and is FAIL after another 30%.
-  Duration probe_beat = given.node_timeout / 4;   // Between probes that are answered.
-  Duration probe_every = given.node_timeout / 6;  // Between those that are not; half for a shard peer.
-  Duration suspect_after = given.node_timeout / 2;
+  Duration probe_beat = given.node_timeout / 4;         // Between probes that are answered.
+  Duration probe_every = given.node_timeout / 6;        // Between those that are not; half for a shard peer.
+  Duration answer_wait = given.node_timeout / 4;        // After a beat, until the silence is suspicious.
   Duration stranger_patience = given.node_timeout / 2;  // Further, for a node of another shard.
   Duration watch_lasts = 3 * given.node_timeout;        // On any node but a shard peer.
   Duration knock_after = 5ms;  // Time for an answer or an ICMP refusal to make a knock needless.
@@ -117,6 +117,7 @@ struct Timing {
   Duration recovery_repeat_first = 50ms;
   Duration recovery_repeat_longest = 200ms;
 
+  Duration suspect_after() const { return probe_beat + answer_wait; }
   Duration survey_pace(std::size_t nodes) const { return survey_gap + survey_gap_per_node * nodes; }
   Duration first_repeat(std::size_t seats) const { return repeat_first + repeat_first_per_seat * seats; }
   Duration longest_repeat(std::size_t seats) const {

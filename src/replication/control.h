@@ -69,6 +69,7 @@ struct Unassign {
 // its own has been chosen since, or it never claimed. The View that shows the outcome comes first.
 struct Settled {
   CopyId copy;
+  Epoch epoch;  // Of that View.
 };
 
 // Stop acknowledging, reach the state that `kind` names, and answer with Paused. A later Pause replaces this

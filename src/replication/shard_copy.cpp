@@ -29,7 +29,9 @@ class ShardCopy::Roles {
                      discard_due_ = unassign.discard;
                    },
                    [&](const Settled& settled) {
-                     if (primary() != nullptr) primary()->settled(settled.copy, now);
+                     if (primary() == nullptr) return;
+                     QUORATE_CHECK(context.view->epoch == settled.epoch || QUORATE_BROKEN("S2_view_first"));
+                     primary()->settled(settled.copy, now);
                    },
                    [&](const Pause& pause) {
                      context.pause = pause;

@@ -80,7 +80,7 @@ void DataSide::read_export() {
 
 void DataSide::report(replication::Report report) {
   world_.reported(process_.number(), report);
-  process_.bus_thread_.post([process = &process_, report = std::move(report)] {
+  process_.reports_.post([process = &process_, report = std::move(report)] {
     process->agent_->report(report, process->clock_.now());
   });
 }
@@ -116,7 +116,7 @@ void DataSide::read_link(LinkId id) {
   world_.stage.trace(Detail::kSteps, process_.number(), "  loses link {}", id.value);
   links_.extract(id).mapped().socket->close();
   replica_.link_closed(id, process_.clock_.now());
-  process_.bus_thread_.post([process = &process_] { process->agent_->link_broke(process->clock_.now()); });
+  process_.reports_.post([process = &process_] { process->agent_->link_broke(process->clock_.now()); });
 }
 
 void DataSide::send(LinkId link, std::string_view head, std::string_view body) {

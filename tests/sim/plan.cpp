@@ -56,6 +56,7 @@ void draw_timers(Random& random, Plan& plan) {
        {25ms, 5s});             // With 5 s, deposed primaries go on executing.
   Random perturbing(random());  // Its own, so that a seed keeps its other settings when a timer is added.
   perturb(perturbing, plan.replication.timing);
+  perturb(perturbing, plan.cluster.timing);
   vary(random, plan.storage.drain_every, {5ms, 300ms});
   vary(random, plan.storage.sync_every, {50ms, 10s});
   vary(random, plan.thread_lag, {500us, 4ms});
@@ -106,6 +107,7 @@ Plan draw_plan(std::uint64_t seed, unsigned nodes) {
     plan.cluster.large_roll = 0;
     plan.nodes_per_host = one_of(random, {1U, 2U, 3U, 4U});
   }
+  vary(random, plan.queue_stall, {2ms, 40ms, 40ms});
   return plan;
 }
 

@@ -33,6 +33,7 @@ struct Plan {
   Duration command_gap = 40ms;  // The mean time between bursts of commands, for each shard.
   Duration latency = 200us;
   Duration thread_lag = 40us;  // How long the data and bus threads take to wake, and so how much they batch.
+  Duration queue_stall{};  // The longest that an order or a report may be held up between those two threads.
   Duration sync_time = 2ms;
   Duration stall_timeout = 2s;
   std::size_t link_window = 64 << 10;

@@ -20,12 +20,15 @@ Process::Process(World& world, Machine& machine)
       table_thread_(world.stage, clock_, "table", [] { return kNever; }),
       log_thread_(world.stage, clock_, "log",
                   [this] { return guarded([this] { return store_->write_log(clock_.now()); }); }),
-      snapshot_thread_(world.stage, clock_, "snapshot", [this] {
-        return guarded([this] {
-          store_->write_snapshot();
-          return kNever;
-        });
-      }) {
+      snapshot_thread_(world.stage, clock_, "snapshot",
+                       [this] {
+                         return guarded([this] {
+                           store_->write_snapshot();
+                           return kNever;
+                         });
+                       }),
+      orders_(world.stage, data_thread_, world.plan.queue_stall),
+      reports_(world.stage, bus_thread_, world.plan.queue_stall) {
   Random& random = world.stage.random;
   set_lag(world.plan.thread_lag);
   disk_speed_changed();
@@ -179,7 +182,7 @@ Instant Process::bus_turn() {
   for (const cluster::Event& event : output.events) world_.logged(number(), event);
   if (output.routing_changed) data_thread_.post([this] { data_->routing_changed(); });
   for (replication::Order& order : output.orders) {
-    data_thread_.post([this, order = std::move(order)] { data_->order(order); });
+    orders_.post([this, order = std::move(order)] { data_->order(order); });
   }
   for (cluster::Answer& answer : output.answers) {
     world_.stage.trace(Detail::kSteps, number(), "answers {:.300}", answer.text);

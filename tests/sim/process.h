@@ -121,6 +121,8 @@ class Process {
   Thread table_thread_;
   Thread log_thread_;
   Thread snapshot_thread_;
+  Channel orders_;
+  Channel reports_;
   std::unique_ptr<Mount> mount_;
   std::unique_ptr<storage::Store> store_;
   std::unique_ptr<DataSide> data_;

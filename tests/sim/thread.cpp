@@ -5,6 +5,7 @@ namespace {
 
 // Far more than any workload here needs in two seconds.
 constexpr unsigned kSpinningTurns = 30000;
+constexpr Duration kLongestHandOver = 100us;
 
 }  // namespace
 
@@ -74,6 +75,13 @@ void Thread::check_for_spinning() {
   if (stage_.now() - counting_since_ < 2s) throw Violation{"a thread spins", name_};
   turns_ = 0;
   counting_since_ = stage_.now();
+}
+
+void Channel::post(Task task) {
+  Random& random = stage_.random;
+  const Instant sent = stage_.now() + (random.chance(0.3) ? random.between(0us, stall_) : 0us);
+  last_arrival_ = std::max(last_arrival_, sent) + random.between(0us, kLongestHandOver);
+  stage_.after(last_arrival_ - stage_.now(), [this, task = std::move(task)] { receiver_.post(task); });
 }
 
 }  // namespace quorate::sim

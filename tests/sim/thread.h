@@ -63,4 +63,21 @@ class Thread {
   bool stopped_ = false;
 };
 
+// Carries tasks from one thread to another, in order. Each has a delay of its own, so the receiver may take a
+// turn between two that were sent together.
+class Channel {
+ public:
+  // Three tasks in ten are delayed by up to `stall`, and the others hardly at all.
+  Channel(Stage& stage, Thread& receiver, Duration stall)
+      : stage_(stage), receiver_(receiver), stall_(stall) {}
+
+  void post(Task task);
+
+ private:
+  Stage& stage_;
+  Thread& receiver_;
+  const Duration stall_;
+  Instant last_arrival_{};
+};
+
 }  // namespace quorate::sim

@@ -42,7 +42,7 @@ bool Detector::troubled(const Watch& watch) const {
 // More than troubled, which a replica that is well also is between a probe and its answer.
 bool Detector::absent(const Watch& watch) const {
   return watch.refused_at != kNever ||
-         timers_.now() >= (watch.answered ? watch.heard + timing_.suspect_after : overdue_at(watch.heard));
+         timers_.now() >= (watch.answered ? watch.heard + timing_.suspect_after() : overdue_at(watch.heard));
 }
 
 // Replicas need not watch each other while their primary is well.
@@ -212,7 +212,7 @@ void Detector::tend(Watch& watch) {
   }
   const bool refused = watch.refused_at != kNever;
   if (timers_.reached_or_wake(watch.next_probe)) {
-    const bool hears = watch.answered && timers_.now() - watch.heard < timing_.suspect_after;
+    const bool hears = watch.answered && timers_.now() - watch.heard < timing_.suspect_after();
     outbox_.send(entry.id, make_probe(map_, false, hears));
     watch.next_probe =
         timers_.now() + (refused ? timing_.probe_window : timing_.probe_every / (watch.shard_peer ? 2 : 1));
@@ -223,7 +223,7 @@ void Detector::tend(Watch& watch) {
     watch.knock_at = kNever;
   }
 
-  const Instant silent_at = std::max(watch.heard, punctual_since_) + timing_.suspect_after;
+  const Instant silent_at = std::max(watch.heard, punctual_since_) + timing_.suspect_after();
   const Instant lost_at = std::min(silent_at, watch.refused_at);
   if (timers_.reached_or_wake(lost_at) && timers_.reached_or_wake(lost_at + patience(watch))) suspect(watch);
 }

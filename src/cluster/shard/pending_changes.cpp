@@ -117,7 +117,7 @@ void PendingChanges::review(bool unsettled) {
                           ? unsettled && !QUORATE_BROKEN("S2_settled")
                           : !record->find(admission.member.copy) &&
                                 (admissible(admission.member) || !timers_.reached_or_wake(admission.until));
-    if (!open) orders_.add(replication::Settled{admission.member.copy});
+    if (!open) orders_.add(replication::Settled{admission.member.copy, record->epoch});
     return !open;
   });
   std::erase_if(pending_.evictions,
