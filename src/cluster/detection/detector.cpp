@@ -147,7 +147,7 @@ bool Detector::busy() const {
          std::ranges::any_of(watches_, [](const auto& pair) { return pair.second.suspicion != nullptr; });
 }
 
-bool Detector::expects_fail(const NodeId& shard_peer) {
+bool Detector::expects_fail(const NodeId& shard_peer) const {
   const auto found = watches_.find(key_of(shard_peer));
   return found != watches_.end() && found->second.suspicion && found->second.suspicion->likely_true();
 }

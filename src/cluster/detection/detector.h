@@ -45,7 +45,7 @@ class Detector {
 
   bool busy() const;  // Some node is under suspicion here, so more FAILs may be on their way.
   // This node has asked the whole roll about that mate, for the first time, and a FAIL is now likely.
-  bool expects_fail(const NodeId& shard_peer);
+  bool expects_fail(const NodeId& shard_peer) const;
 
  private:
   struct Watch {

@@ -31,9 +31,8 @@ const Tally* Suspicion::count(const NodeId& reporter) {
   return reports_.majority() ? &reports_ : nullptr;
 }
 
-bool Suspicion::likely_true() {
-  return !sampling_ && !timer_.repeated() &&
-         (grounds_.refused || timers_.reached_or_wake(since_ + timing_.probe_window / 2));
+bool Suspicion::likely_true() const {
+  return !sampling_ && !timer_.repeated() && (grounds_.refused || timers_.reached(likely_at()));
 }
 
 void Suspicion::turn(Grounds grounds) {
@@ -41,7 +40,12 @@ void Suspicion::turn(Grounds grounds) {
   grounds_ = grounds;
   const bool new_roll = std::exchange(roll_, roll.number) != roll.number;
   if (new_roll) start_asking();
-  if (!timer_.fire(timers_)) return;
+  if (timer_.fire(timers_)) ask(new_roll);
+  if (grounds.shard_peer) timers_.wake_if_ahead(likely_at());
+}
+
+void Suspicion::ask(bool new_roll) {
+  const Roll& roll = map_.roll();
   if (new_roll || timers_.now() - since_ > timing_.reports_last) {
     if (!new_roll) QUORATE_PROBE("reports_expired");
     since_ = timers_.now();
@@ -58,7 +62,7 @@ void Suspicion::turn(Grounds grounds) {
     for (std::size_t i = 0; i < size; ++i) std::swap(voters[i], voters[i + random_.below(voters.size() - i)]);
     voters.resize(size);
   }
-  outbox_.ask(voters, Check{suspect_.id, suspect_.run, grounds.refused}, timer_);
+  outbox_.ask(voters, Check{suspect_.id, suspect_.run, grounds_.refused}, timer_);
 }
 
 }  // namespace quorate::cluster

@@ -27,11 +27,13 @@ class Suspicion {
   // Returns the reports once they are a majority.
   const Tally* count(const NodeId& reporter);
   // The whole roll has been asked, only once so far, and the suspect has had time to answer.
-  bool likely_true();
+  bool likely_true() const;
 
  private:
   bool needs_sample() const;
+  Instant likely_at() const { return since_ + timing_.probe_window / 2; }
   void start_asking();
+  void ask(bool new_roll);
 
   const LocalMap& map_;
   const Timing& timing_;

@@ -1,5 +1,6 @@
 #include "cluster/paxos/acceptor.h"
 
+#include "base/check.h"
 #include "base/testing.h"
 
 namespace quorate::cluster {
@@ -15,18 +16,17 @@ Voice Acceptor::voice() const {
                                                                                : Voice::kDoubtful;
 }
 
-bool Acceptor::same_roll(const Sender& from) {
-  // Any message's header tells a sender that is behind of the later roll.
+// Any message's header tells a sender that is behind of the later roll.
+void Acceptor::nudge_if_behind(const Sender& from) {
   if (from.roll < map_.roll().number) outbox_.reply(from, make_probe(map_, true, true));
-  return from.roll == map_.roll().number;
 }
 
-bool Acceptor::answers_ballots(const Sender& from) {
+bool Acceptor::answers_ballots(const Sender& from) const {
   return (same_roll(from) || QUORATE_BROKEN("S12_one_roll")) && voice() == Voice::kSeated &&
          (!store_.table().sealed() || QUORATE_BROKEN("S11_seal"));
 }
 
-const AcceptorState::Row* Acceptor::row(ShardId shard) {
+const AcceptorState::Row* Acceptor::row(ShardId shard) const {
   const auto& rows = store_.table().rows;
   const auto found =
       std::ranges::find(rows, shard, [](const AcceptorState::Row& row) { return shard_of(row.voted); });
@@ -37,18 +37,19 @@ AcceptorState::Row& Acceptor::edit_row(Epoch epoch) {
   auto& rows = store_.edit().rows;
   const AcceptorState::Row* known = row(shard_of(epoch));
   AcceptorState::Row& edited = known ? rows[known - rows.data()] : rows.emplace_back();
+  QUORATE_CHECK(epoch >= edited.voted || QUORATE_BROKEN("S7_higher") || QUORATE_BROKEN("S8_refuse"));
   edited.voted = epoch;
   return edited;
 }
 
-Epoch Acceptor::voted(ShardId shard) {
+Epoch Acceptor::voted(ShardId shard) const {
   const AcceptorState::Row* known = row(shard);
   return std::max(
       {known ? known->voted : Epoch(), map_.epoch(shard), make_epoch(map_.roll().ballot_number, shard)});
 }
 
 // The newest record that this seat has accepted, if that is above the chosen one that the map holds.
-const Record* Acceptor::accepted(ShardId shard) {
+const Record* Acceptor::accepted(ShardId shard) const {
   const AcceptorState::Row* known = row(shard);
   const Record* record = known && known->accepted ? &*known->accepted : nullptr;
   if (!record && !QUORATE_BROKEN("S12_empty_table")) record = map_.roll().pending_for(shard);
@@ -76,6 +77,7 @@ News Acceptor::missing_facts(const Sender& from, const Prepare& request) const {
 
 void Acceptor::on(const Sender& from, const Prepare& request) {
   if (request.evidence) learner_.learn(request.evidence->entry);
+  nudge_if_behind(from);
   if (!answers_ballots(from)) return;
   const ShardId shard = shard_of(request.epoch);
   const AcceptorState::Row* known = row(shard);
@@ -102,6 +104,7 @@ void Acceptor::on(const Sender& from, const Prepare& request) {
 }
 
 void Acceptor::on(const Sender& from, const Accept& claim) {
+  nudge_if_behind(from);
   if (!answers_ballots(from)) return;
   const Epoch epoch = claim.record.epoch;
   const ShardId shard = shard_of(epoch);
@@ -120,6 +123,7 @@ void Acceptor::on(const Sender& from, const Accept& claim) {
 }
 
 void Acceptor::on(const Sender& from, const PreVote& request) {
+  nudge_if_behind(from);
   if (!same_roll(from)) return;
   PreVoteReply present{request.nonce, store_.failing() ? Voice::kNone : voice(), store_.table().seal};
   if (request.with_table) {
@@ -131,6 +135,7 @@ void Acceptor::on(const Sender& from, const PreVote& request) {
 }
 
 void Acceptor::on(const Sender& from, const RenewalPrepare& request) {
+  nudge_if_behind(from);
   if (!same_roll(from) || voice() == Voice::kNone || request.ballot.ballot_number == 0) return;
   const AcceptorState& table = store_.table();
   if (request.ballot < table.seal) return outbox_.reply(from, RenewalReject{table.seal});
@@ -159,6 +164,7 @@ void Acceptor::on(const Sender& from, const RenewalPrepare& request) {
 }
 
 void Acceptor::on(const Sender& from, const RenewalAccept& claim) {
+  nudge_if_behind(from);
   if (!same_roll(from) || voice() == Voice::kNone || claim.renewal.number != from.roll + 1 ||
       claim.ballot.ballot_number == 0)
     return;

@@ -34,12 +34,13 @@ class Acceptor {
 
  private:
   Tally::Voice voice() const;
-  bool same_roll(const Sender& from);
-  bool answers_ballots(const Sender& from);
-  const AcceptorState::Row* row(ShardId shard);
+  bool same_roll(const Sender& from) const { return from.roll == map_.roll().number; }
+  bool answers_ballots(const Sender& from) const;
+  void nudge_if_behind(const Sender& from);
+  const AcceptorState::Row* row(ShardId shard) const;
   AcceptorState::Row& edit_row(Epoch epoch);
-  Epoch voted(ShardId shard);
-  const Record* accepted(ShardId shard);
+  Epoch voted(ShardId shard) const;
+  const Record* accepted(ShardId shard) const;
   News missing_facts(const Sender& from, const Prepare& request) const;
   bool favoured(Instant granted) const;
 

@@ -41,17 +41,20 @@ std::optional<NodeEntry> AcceptorStore::load(const Files& files) {
   return own;
 }
 
-const AcceptorState& AcceptorStore::table() {
+const AcceptorState& AcceptorStore::table() const {
+  static const AcceptorState kUnused;
+  return table_.roll == map_.roll().number ? table_ : kUnused;
+}
+
+void AcceptorStore::follow_roll() {
   const Roll& roll = map_.roll();
-  if (table_.roll != roll.number) {
-    table_ = {.roll = roll.number};
-    if (roll.seat_of(map_.id)) map_owed_ = true;
-  }
-  return table_;
+  if (table_.roll == roll.number) return;
+  table_ = {.roll = roll.number};
+  if (roll.seat_of(map_.id)) map_owed_ = true;
 }
 
 AcceptorState& AcceptorStore::edit() {
-  table();
+  follow_roll();
   table_owed_ = true;
   return table_;
 }
@@ -116,7 +119,7 @@ void AcceptorStore::set_failing(bool failing) {
 }
 
 void AcceptorStore::turn() {
-  table();
+  follow_roll();
   if (map_.formed() && written_cluster_ != map_.cluster) map_owed_ = true;
   if (learner_.unsaved().useful && map_.formed() && lazy_save_at_ == kNever)
     lazy_save_at_ = timers_.now() + jittered(random_, timing_.lazy_save_after);

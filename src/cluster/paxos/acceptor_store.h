@@ -29,7 +29,7 @@ class AcceptorStore {
   // Fills the map from the folder. Returns this node's saved entry, with no shard unless it was in a cluster.
   std::optional<NodeEntry> load(const Files& files);
 
-  const AcceptorState& table();  // For the map's roll.
+  const AcceptorState& table() const;  // For the map's roll.
   AcceptorState& edit();
   void save_map() { map_owed_ = true; }
   void save_map_if_changed() { map_owed_ |= learner_.unsaved().useful; }
@@ -56,6 +56,7 @@ class AcceptorStore {
     std::vector<Held> answers;
   };
 
+  void follow_roll();
   void begin_save();
   std::string encode_map();
   void set_failing(bool failing);

@@ -21,7 +21,7 @@ void InDoubtResolver::turn() {
   if (std::exchange(roll_, map_.roll().number) != map_.roll().number) {
     begin_at_ = map_.roll().pending.empty() ? kNever : timers_.now() + timing_.resolve_after;
   }
-  proposer_.check();
+  proposer_.end_if_overtaken();
   if (proposer_.step() == Proposer::Step::kChosen) {
     const Record& record = proposer_.claimed();
     proposer_.publish(confirm(map_, record, map_.self()).events);

@@ -20,6 +20,7 @@ void start_repeats(Backoff& timer, Instant now, const Timing& timing, std::size_
 }
 
 void Proposer::begin(ShardId shard, std::optional<Evidence> evidence) {
+  QUORATE_CHECK(step_ == Step::kIdle && map_.formed());
   epoch_ = numbers_.next(map_, shard);
   known_ = map_.epoch(shard);
   roll_ = map_.roll().number;
@@ -37,6 +38,7 @@ const Record* Proposer::base() const {
 
 void Proposer::claim(Record record) {
   QUORATE_CHECK(step_ == Step::kDeciding);
+  QUORATE_CHECK(record.shard() == shard_of(epoch_) && record.tenure.value <= epoch_.value);
   claimed_ = std::move(record);
   claimed_.epoch = epoch_;
   log_.claimed({claimed_, base() ? base()->epoch : Epoch()});
@@ -46,6 +48,7 @@ void Proposer::claim(Record record) {
 }
 
 void Proposer::publish(std::vector<Event> events) {
+  QUORATE_CHECK(step_ == Step::kChosen);
   for (Event& event : events) {
     event.epoch = epoch_;
     event.voters = voters_;
@@ -99,7 +102,7 @@ void Proposer::on(const Sender& from, const Reject& refusal) {
       timers_.now() + random_.between(0ms, timing_.reject_backoff * (1 << std::min(refusals_++, 6U)));
 }
 
-void Proposer::check() {
+void Proposer::end_if_overtaken() {
   if (step_ == Step::kIdle || step_ == Step::kChosen) return;
   const Epoch chosen = map_.epoch(shard_of(epoch_));
   if (roll_ != map_.roll().number || chosen >= epoch_ || (step_ == Step::kVoting && chosen != known_)) {
@@ -109,6 +112,7 @@ void Proposer::check() {
 }
 
 void Proposer::repeat() {
+  if (step_ == Step::kIdle) timers_.wake_if_ahead(not_before_);
   if ((step_ != Step::kVoting && step_ != Step::kClaiming) || !timer_.fire(timers_)) return;
   const std::vector<NodeId> voters = silent_seats(map_, tally_, timer_.repeated());
   if (step_ == Step::kVoting) {

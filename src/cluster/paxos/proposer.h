@@ -54,7 +54,7 @@ class Proposer {
         log_(log),
         numbers_(numbers) {}
 
-  bool may_begin() { return step_ == Step::kIdle && timers_.reached_or_wake(not_before_); }
+  bool may_begin() const { return step_ == Step::kIdle && timers_.reached(not_before_); }
   void begin(ShardId shard, std::optional<Evidence> evidence);
   void claim(Record record);
   void publish(std::vector<Event> events);  // Logs them with the ballot's epoch and voters, and ends it.
@@ -63,8 +63,8 @@ class Proposer {
   void on(const Sender& from, const Promise& vote);
   void on(const Sender& from, const Accepted& accepted);
   void on(const Sender& from, const Reject& refusal);
-  void check();   // Ends the ballot if the map has overtaken it. Call it before looking at step().
-  void repeat();  // Sends what is due.
+  void end_if_overtaken();  // By the map. Call it before looking at step().
+  void repeat();            // Sends what is due.
 
   Step step() const { return step_; }
   Epoch epoch() const { return epoch_; }

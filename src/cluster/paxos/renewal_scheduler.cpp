@@ -64,7 +64,7 @@ std::optional<std::vector<Seat>> RenewalScheduler::look() {
   return wanted;
 }
 
-std::optional<std::vector<Seat>> RenewalScheduler::due() {
+std::optional<std::vector<Seat>> RenewalScheduler::poll() {
   if (revision_.advance(map_)) look_at_ = std::min(look_at_, timers_.now() + pace());
   if (!timers_.reached_or_wake(look_at_)) return std::nullopt;
   std::optional<std::vector<Seat>> wanted = look();

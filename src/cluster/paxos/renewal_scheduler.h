@@ -15,12 +15,12 @@ namespace quorate::cluster {
 
 class RenewalScheduler {
  public:
-  RenewalScheduler(const LocalMap& map, const Timing& timing, Timers& timers, AcceptorStore& store,
+  RenewalScheduler(const LocalMap& map, const Timing& timing, Timers& timers, const AcceptorStore& store,
                    const Detector& detector)
       : map_(map), timing_(timing), timers_(timers), store_(store), detector_(detector) {}
 
   // The wanted seats, once it is this node's turn. Call it while the node is not driving.
-  std::optional<std::vector<Seat>> due();
+  std::optional<std::vector<Seat>> poll();
   // Lets `time` pass, and then the turns of the earlier ranks.
   void give_way(Duration time);
   void roll_renewed() { needed_since_ = ripe_since_ = kNever; }
@@ -35,7 +35,7 @@ class RenewalScheduler {
   const LocalMap& map_;
   const Timing& timing_;
   Timers& timers_;
-  AcceptorStore& store_;
+  const AcceptorStore& store_;
   const Detector& detector_;
   Revision revision_;
   Instant look_at_ = kNever;

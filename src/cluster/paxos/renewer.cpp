@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/check.h"
 #include "base/testing.h"
 #include "cluster/paxos/proposer.h"
 #include "cluster/state/seating.h"
@@ -100,6 +101,7 @@ void Renewer::on(const Sender& from, const RenewalAccepted& accepted) {
 void Renewer::finish() {
   const Roll& roll = map_.roll();
   const Renewal& renewal = claim_->renewal;
+  QUORATE_CHECK(renewal.number == roll.number + 1 && tally_.renewal_quorum());
   log_.add(
       {.kind = EventKind::kRenewal,
        .text = fmt::format("chose roll {} with {} of {} voters{}: {} seats out, {} in", renewal.number,
@@ -177,7 +179,7 @@ void Renewer::turn() {
   // No quorum is in reach. The first ranks go on trying; the rest would only add noise.
   if (step_ == Step::kPreVote && timers_.reached_or_wake(step_began_ + timing_.pre_vote_for)) give_way({});
 
-  if (auto wanted = step_ == Step::kIdle ? scheduler_.due() : std::nullopt) {
+  if (auto wanted = step_ == Step::kIdle ? scheduler_.poll() : std::nullopt) {
     wanted_ = std::move(*wanted);
     nonce_ = random_.nonzero();
     present_.clear();

@@ -20,7 +20,8 @@ namespace quorate::cluster {
 class Renewer {
  public:
   Renewer(const LocalMap& map, const Timing& timing, Timers& timers, Random& random, Outbox& outbox,
-          Learner& learner, EventLog& log, AcceptorStore& store, Gossip& gossip, const Detector& detector)
+          Learner& learner, EventLog& log, const AcceptorStore& store, Gossip& gossip,
+          const Detector& detector)
       : map_(map),
         timing_(timing),
         timers_(timers),
@@ -58,7 +59,7 @@ class Renewer {
   Outbox& outbox_;
   Learner& learner_;
   EventLog& log_;
-  AcceptorStore& store_;
+  const AcceptorStore& store_;
   Gossip& gossip_;
   const Detector& detector_;
   RenewalScheduler scheduler_{map_, timing_, timers_, store_, detector_};

@@ -19,9 +19,11 @@ class Timers {
   Instant now() const { return now_; }
   bool reached(Instant time) const { return time <= now_; }
   void wake_by(Instant time) { wake_at_ = std::min(wake_at_, time); }
+  // The same, unless the time has passed. It goes with a const question about that time.
+  void wake_if_ahead(Instant time) { wake_by(reached(time) ? kNever : time); }
   // Whether the time has come. If not, the agent is woken when it does.
   bool reached_or_wake(Instant time) {
-    if (!reached(time)) wake_by(time);
+    wake_if_ahead(time);
     return reached(time);
   }
 

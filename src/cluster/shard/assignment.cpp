@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/overloaded.h"
 #include "base/testing.h"
 
 namespace quorate::cluster {
@@ -24,7 +25,8 @@ void Assignment::on(const Sender& from, const Assign& assign) {
   const bool loading = status_->phase == replication::Status::Phase::kLoading;
   if (loading || from.roll != map_.roll().number || map_.self().leaving || proposer_.unsettled()) return;
   if (wanted_shard_ != assign.shard) {
-    quit_nonce_ = 0;
+    // A release that was asked for the last wish is no answer to this one.
+    if (auto* quitting = std::get_if<Quitting>(&state_)) enter(Joining{quitting->shard});
     log_.add({.kind = EventKind::kHeal,
               .text = assign.shard ? fmt::format("this node is to {} shard {}",
                                                  assign.create ? "form" : "hold", assign.shard->value)
@@ -45,13 +47,14 @@ void Assignment::on(const Sender&, const Revive& revive) {
 
 void Assignment::on(const Sender&, const Released& released) {
   const Record& record = released.record;
-  if (quit_nonce_ == 0 || released.nonce != quit_nonce_ || record.shard() != bound_) return;
+  const auto* quitting = std::get_if<Quitting>(&state_);
+  if (!quitting || released.nonce != quitting->nonce || record.shard() != bound_) return;
   learner_.learn(record);
   const Tenure latest =
       std::max(map_.record(*bound_)->tenure, status_->shard == bound_ ? status_->position.tenure : Tenure());
   if (record.tenure != latest) return;
+  enter(Joining{record.shard()});  // Until the next turn finds where it goes.
   bound_.reset();
-  quit_nonce_ = 0;
   stale_ = true;
 }
 
@@ -81,30 +84,30 @@ const Record* Assignment::naming_record() const {
   return nullptr;
 }
 
-// Whether the node wants to go elsewhere, and must wait for its primary's word.
-bool Assignment::still_bound() {
-  if (!bound_ || wanted_shard_ == bound_) return false;
+// A node that wants to go elsewhere waits for its primary's word, unless there is no primary to give it.
+void Assignment::review_bond() {
+  if (!bound_ || wanted_shard_ == bound_) return;
   const Record* record = map_.record(*bound_);
-  if (!record || record->retired() || (record->has_no_slots() && map_.gone(record->primary()))) {
-    bound_.reset();
-    return false;
-  }
+  if (!record || record->retired() || (record->has_no_slots() && map_.gone(record->primary())))
+    return bound_.reset();
   founding_ = false;
-  if (!map_.gone(record->primary())) return true;
+  if (!map_.gone(record->primary())) return;
   // It has nothing of that shard's yet, and its own needs it back, as for a recovery.
-  if (wanted_shard_ && wanted_shard_ == status_->shard) {
-    bound_.reset();
-    return false;
-  }
+  if (wanted_shard_ && wanted_shard_ == status_->shard) return bound_.reset();
   wanted_shard_ = bound_;  // The shard is in trouble, and may need this copy after all.
-  return false;
 }
 
-void Assignment::ask_to_quit() {
+void Assignment::enter(State state) {
+  state_ = state;
+  learner_.set_home(std::visit(Overloaded{[](const Spare&) { return std::optional<ShardId>(); },
+                                          [](const auto& placed) { return std::optional(placed.shard); }},
+                               state_));
+}
+
+void Assignment::ask_to_quit(Quitting& quitting) {
   const Record* record = map_.home_record();
-  if (record && !record->retired() && map_.self().shard == wanted_shard_ && quit_timer_.fire(timers_)) {
-    outbox_.send(record->primary().node, Quit{quit_nonce_, map_.self()});
-  }
+  if (record && !record->retired() && map_.self().shard == wanted_shard_ && quitting.timer.fire(timers_))
+    outbox_.send(record->primary().node, Quit{quitting.nonce, map_.self()});
 }
 
 void Assignment::choose_home() {
@@ -118,23 +121,21 @@ void Assignment::choose_home() {
       reassigned_ = false;
     }
     if (record->find(status_->copy) || !record->has_no_slots()) founding_ = false;
-    learner_.set_home(record->shard());
-    quit_nonce_ = 0;
-    return;
+    return enter(Recorded{record->shard()});
   }
   reassigned_ = false;
-  if (still_bound()) {
-    learner_.set_home(bound_);
-    if (quit_nonce_ != 0) return;
-    quit_nonce_ = random_.nonzero();
-    quit_timer_.start(timers_.now(), timing_.quit_repeat_first, timing_.quit_repeat_longest);
-    return;
+  review_bond();
+  if (bound_ && wanted_shard_ != bound_) {
+    const auto* already = std::get_if<Quitting>(&state_);
+    if (already && already->shard == bound_) return;
+    Quitting quitting{*bound_, random_.nonzero()};
+    quitting.timer.start(timers_.now(), timing_.quit_repeat_first, timing_.quit_repeat_longest);
+    return enter(quitting);
   }
-  quit_nonce_ = 0;
   const Record* wished = wanted_shard_ ? map_.record(*wanted_shard_) : nullptr;
   if (wished && wished->retired()) wanted_shard_.reset();
   if (wished && (!wished->has_no_slots() || map_.live_copies(*wished) > 0)) founding_ = false;
-  learner_.set_home(map_.self().draining ? std::nullopt : wanted_shard_);
+  enter(wanted_shard_ && !map_.self().draining ? State(Joining{*wanted_shard_}) : Spare{});
 }
 
 // To lead a shard with no primary to copy from, a node first gives up the data of its last one.
@@ -195,7 +196,7 @@ void Assignment::turn() {
       order_unassign();
     }
   }
-  if (quit_nonce_ != 0) ask_to_quit();
+  if (auto* quitting = std::get_if<Quitting>(&state_)) ask_to_quit(*quitting);
 }
 
 }  // namespace quorate::cluster

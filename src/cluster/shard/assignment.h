@@ -5,6 +5,7 @@
 #pragma once
 
 #include <optional>
+#include <variant>
 
 #include "cluster/gossip/learner.h"
 #include "cluster/paxos/proposer.h"
@@ -49,11 +50,26 @@ class Assignment {
   bool founding() const { return founding_ && map_.home && !holds_other_data(); }
 
  private:
+  struct Spare {};
+  struct Joining {  // No record names this node yet.
+    ShardId shard;
+  };
+  struct Recorded {  // A record counts on this node's data.
+    ShardId shard;
+  };
+  struct Quitting {  // It wants to go elsewhere, and asks the primary to release it.
+    ShardId shard;
+    std::uint64_t nonce;
+    Backoff timer;
+  };
+  using State = std::variant<Spare, Joining, Recorded, Quitting>;
+
   bool holds_other_data() const { return status_->shard && status_->shard != map_.home; }
   const Record* naming_record() const;
   bool must_empty() const;
-  bool still_bound();
-  void ask_to_quit();
+  void review_bond();
+  void enter(State state);
+  void ask_to_quit(Quitting& quitting);
   void choose_home();
   void order_view(const Record& record);
   void order_unassign();
@@ -75,8 +91,7 @@ class Assignment {
   // The shard whose primary may yet admit this node. It keeps that shard's data until the primary releases
   // it.
   std::optional<ShardId> bound_;
-  std::uint64_t quit_nonce_ = 0;  // Zero unless it is asking to be released.
-  Backoff quit_timer_;
+  State state_;
   Revision revision_;
   bool stale_ = true;
   bool founding_ = false;

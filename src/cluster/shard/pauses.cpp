@@ -32,10 +32,11 @@ void Pauses::on(const replication::Paused& paused) {
 
 void Pauses::review(const Record* record, bool in_use) {
   if (!pause_) return;
+  if (yielding()) timers_.wake_if_ahead(pause_->deadline);
   const bool same_tenure = record && record->tenure == pause_->tenure;
   if (same_tenure && !yielding() && in_use) return;
   if (same_tenure && yielding() && record->epoch == pause_->epoch &&
-      (pause_->paused || !timers_.reached_or_wake(pause_->deadline)))
+      (pause_->paused || !timers_.reached(pause_->deadline)))
     return;
   if (same_tenure && yielding()) QUORATE_PROBE("hand_over_called_off");
   pause_.reset();

@@ -24,11 +24,11 @@ class Pauses {
   void yield_to(const NodeId& candidate, const Record& record);
   void on(const replication::Paused& paused);
 
-  // `in_use`: a claim may still name the mark. Call it after Assignment has sent the newest View.
+  // `in_use`: a claim may still name the mark.
   void review(const Record* record, bool in_use);
   bool yielding() const { return pause_ && pause_->kind == replication::Pause::Kind::kHandOver; }
   // The heir was told, and has not taken over. Only a later chosen record can end the hold now.
-  bool yield_overdue() { return yielding() && pause_->paused && timers_.reached_or_wake(pause_->deadline); }
+  bool yield_overdue() const { return yielding() && pause_->paused && timers_.reached(pause_->deadline); }
 
  private:
   struct Active {

@@ -4,17 +4,16 @@
 
 namespace quorate::cluster {
 
-bool PendingChanges::leads(Tenure tenure) {
+void PendingChanges::follow_tenure() {
   const Record* record = map_.led_record();
   const Tenure led = record ? record->tenure : Tenure();
-  if (pending_.tenure != led) {
-    pending_ = {.tenure = led};
-    abdicated_ = {};
-  }
-  return record && tenure == led;
+  if (pending_.tenure == led) return;
+  pending_ = {.tenure = led};
+  abdicated_ = {};
 }
 
 void PendingChanges::on(const replication::Admit& admit) {
+  follow_tenure();
   if (!leads(admit.tenure)) return;
   std::erase_if(pending_.evictions,
                 [&](const Eviction& eviction) { return eviction.wish.copy == admit.member.copy; });
@@ -24,6 +23,7 @@ void PendingChanges::on(const replication::Admit& admit) {
 }
 
 void PendingChanges::on(const replication::Evict& evict) {
+  follow_tenure();
   if (!leads(evict.tenure)) return;
   if (!assignment_.status()->disk_failing) abdicated_ = {};
   std::erase_if(pending_.evictions,
@@ -32,6 +32,7 @@ void PendingChanges::on(const replication::Evict& evict) {
 }
 
 void PendingChanges::on(const replication::Abdicate& abdicate) {
+  follow_tenure();
   if (!leads(abdicate.tenure)) return;
   QUORATE_PROBE("abdicated");
   abdicated_ = abdicate.tenure;
@@ -39,27 +40,31 @@ void PendingChanges::on(const replication::Abdicate& abdicate) {
 }
 
 void PendingChanges::on(const replication::TransferEnded& ended) {
+  follow_tenure();
   if (leads(ended.tenure)) (ended.copied ? pending_.drop_move : pending_.abandon_move) = ended.id;
 }
 
 void PendingChanges::on(const Sender&, const BeginMove& begin) {
+  follow_tenure();
   const Record* record = map_.led_record();
-  if (!record || !leads(record->tenure) || record->epoch != begin.epoch) return;
+  if (!record || record->epoch != begin.epoch) return;
   pending_.directed = begin.epoch;
   pending_.begin_move = Move{MoveId(random_.nonzero()), begin.slots, begin.target};
 }
 
 void PendingChanges::on(const Sender&, const Retire& retire) {
+  follow_tenure();
   const Record* record = map_.led_record();
-  if (!record || !leads(record->tenure) || record->epoch != retire.epoch) return;
+  if (!record || record->epoch != retire.epoch) return;
   pending_.directed = retire.epoch;
   pending_.retire = true;
 }
 
 void PendingChanges::on(const Sender& from, const Quit& quit) {
   learner_.learn(quit.entry);
+  follow_tenure();
   const Record* record = map_.led_record();
-  if (!record || !leads(record->tenure) || map_.node(quit.entry.id)->shard == map_.home) return;
+  if (!record || map_.node(quit.entry.id)->shard == map_.home) return;
   const bool claimed = std::ranges::any_of(pending_.admissions, [&](const Admission& admission) {
     return admission.claimed && admission.member.node == quit.entry.id;
   });
@@ -110,8 +115,9 @@ void PendingChanges::review_move(const Record& record) {
 }
 
 void PendingChanges::review(bool unsettled) {
+  follow_tenure();
   const Record* record = map_.led_record();
-  if (!leads(record ? record->tenure : Tenure())) return;
+  if (!record) return;
   std::erase_if(pending_.admissions, [&](const Admission& admission) {
     const bool open = admission.claimed
                           ? unsettled && !QUORATE_BROKEN("S2_settled")

@@ -37,8 +37,7 @@ class PendingChanges {
   void on(const Sender& from, const Retire& retire);
   void on(const Sender& from, const Quit& quit);
 
-  // Forgets what is done or no longer wanted, and answers Admits. Call it after Assignment has sent the
-  // newest View.
+  // Forgets what is done or no longer wanted, and answers Admits.
   void review(bool unsettled);
   WantedChanges wanted_changes() const;
   Tenure abdicated() const { return abdicated_; }
@@ -68,7 +67,8 @@ class PendingChanges {
     MoveId abandon_move;
   };
 
-  bool leads(Tenure tenure);
+  void follow_tenure();  // Drops what was asked in another.
+  bool leads(Tenure tenure) const { return tenure && tenure == pending_.tenure; }
   std::optional<Member> admissible(const replication::Member& member) const;
   void review_move(const Record& record);
 

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/check.h"
 #include "base/testing.h"
 #include "cluster/state/succession.h"
 
@@ -30,17 +31,15 @@ void ShardController::on(const Sender& from, const YieldRequest& request) {
   if (!proposer_.unsettled()) pauses_.yield_to(from.node, *record);
 }
 
-// Only for a while, since the sender may be one that can send but not hear.
-void ShardController::on(const Sender&, const Candidacy& standing) {
-  if (standing.tenure == vacant_)
-    rival_seen_ = std::min(timers_.now(), vacant_since_ + timing_.live_copies_first);
+void ShardController::on(const Sender&, const Candidacy& candidacy) {
+  if (vacancy_ && candidacy.tenure == vacancy_->tenure()) vacancy_->rival_at_work(timers_.now());
 }
 
-bool ShardController::invited(const Invitation& invitation, const Record& record) {
-  return invitation.tenure == record.tenure && !timers_.reached_or_wake(invitation.until);
+bool ShardController::invited(const Invitation& invitation, const Record& record) const {
+  return invitation.tenure == record.tenure && !timers_.reached(invitation.until);
 }
 
-std::optional<Change> ShardController::change_to(const Record* base, Epoch epoch) {
+std::optional<Change> ShardController::change_to(const Record* base, Epoch epoch) const {
   const NodeEntry& self = map_.self();
   if (self.leaving && !self.draining) return std::nullopt;  // The whole cluster may be stopping.
   if (assignment_.founding() && self.activity == NodeEntry::Activity::kRunning)
@@ -62,32 +61,19 @@ std::optional<Change> ShardController::change_to(const Record* base, Epoch epoch
   return std::nullopt;
 }
 
-bool ShardController::my_turn_to_stand(const Record& record) {
-  const auto rank_in = [this](const std::vector<const NodeEntry*>& candidates) {
-    return std::ranges::find(candidates, &map_.self()) - candidates.begin();
-  };
-  const std::vector<const NodeEntry*> live = live_candidates(map_, record);
-  const Instant since =
-      proposer_.step() == Step::kIdle ? std::max(vacant_since_, rival_seen_) : vacant_since_;
-  if (record.find(map_.self().copy))
-    return timers_.reached_or_wake(since + timing_.stand_stagger * rank_in(live));
-  const bool others_first =
-      !live.empty() && !timers_.reached_or_wake(vacant_since_ + timing_.live_copies_first);
-  return !others_first &&
-         timers_.reached_or_wake(since + timing_.stand_stagger * rank_in(restarted_candidates(map_, record)));
+Instant ShardController::turn_to_stand() const {
+  return vacancy_->turn_to_stand(map_, *map_.home_record(), proposer_.step() != Step::kIdle);
 }
 
-// A ballot that changes nothing finds out whether a record was chosen unbeknown to this node, or ends a wait.
-bool ShardController::should_settle() {
+bool ShardController::should_settle() const {
   if (map_.self().leaving && !map_.self().draining) return false;
   if (proposer_.unsettled() || pauses_.yield_overdue()) return true;
-  return vacant_ && timers_.reached_or_wake(rival_seen_ + timing_.stand_stagger) &&
-         settle_timer_.fire(timers_);
+  return vacancy_ && timers_.reached(vacancy_->turn_to_settle());
 }
 
 // The node that would act on a FAIL collects its votes while the voters are still checking. It claims nothing
 // until the FAIL has come.
-bool ShardController::expects_change() {
+bool ShardController::expects_change() const {
   const Record* record = map_.home_record();
   if (!record || record->retired() || map_.self().leaving) return false;
   if (map_.led_record()) {
@@ -99,7 +85,7 @@ bool ShardController::expects_change() {
   return !candidates.empty() && candidates.front() == &map_.self();
 }
 
-void ShardController::announce_candidacy(const Record& record) {
+void ShardController::log_candidacy(const Record& record) {
   log_.add({.kind = EventKind::kStand,
             .text = fmt::format("shard {}: standing in epoch {}, to succeed {}", map_.home->value,
                                 proposer_.epoch().value, map_.name(record.primary().node)),
@@ -108,31 +94,41 @@ void ShardController::announce_candidacy(const Record& record) {
             .epoch = proposer_.epoch()});
 }
 
-void ShardController::consider_ballot() {
+std::optional<ShardController::Purpose> ShardController::reason_for_ballot() const {
   const Record* record = map_.home_record();
   const std::optional<Change> change =
       change_to(record, make_epoch(map_.top_ballot_number() + 1, *map_.home));
-  const bool standing = change && record && change->record.tenure != record->tenure;
-  const bool deposing = standing && vacant_ && !assignment_.founding();
   // A drain waits for every copy, so dropping one cannot wait for the drain.
   const bool blocked =
       change && pauses_.yielding() && !pauses_.yield_overdue() && keeps_every_copy(*record, change->record);
-  const bool wanted = change && !blocked && (!deposing || my_turn_to_stand(*record));
-  const bool settling = !wanted && !standing && should_settle();
-  const bool early = !change && !settling && expects_change();
-
-  if (proposer_.step() == Step::kVoting && !wanted && !settling && !early && !only_settling_) proposer_.end();
-  if (!(wanted || settling || early) || !proposer_.may_begin()) return;
-  if (early) QUORATE_PROBE("early_ballot");
-  early_ = early;
-  only_settling_ = settling;
-  std::optional<Evidence> evidence;
-  if (wanted && deposing) evidence = Evidence{record->primary(), *map_.node(record->primary().node)};
-  proposer_.begin(*map_.home, std::move(evidence));
-  if (wanted && standing) announce_candidacy(*record);
+  if (change && record && change->record.tenure != record->tenure) {
+    if (blocked) return std::nullopt;
+    if (!vacancy_ || assignment_.founding()) return HandOver{};
+    if (!timers_.reached(turn_to_stand())) return std::nullopt;
+    return TakeOver{{record->primary(), *map_.node(record->primary().node)}};
+  }
+  if (change && !blocked) return Reconfigure{};
+  if (should_settle()) return Settle{};
+  if (!change && expects_change()) return Speculative{};
+  return std::nullopt;
 }
 
-bool ShardController::prepared_to_claim(Change& change, const Record* base) {
+void ShardController::begin_ballot(Purpose purpose) {
+  purpose_ = std::move(purpose);
+  const auto* take_over = std::get_if<TakeOver>(&purpose_);
+  proposer_.begin(*map_.home, take_over ? std::optional(take_over->evidence) : std::nullopt);
+  if (take_over || purpose_is<HandOver>()) log_candidacy(*map_.home_record());
+  if (purpose_is<Settle>() && vacancy_) vacancy_->began_settling(timers_.now());
+  if (purpose_is<Speculative>()) QUORATE_PROBE("early_ballot");
+}
+
+void ShardController::consider_ballot() {
+  std::optional<Purpose> reason = reason_for_ballot();
+  if (!reason && proposer_.step() == Step::kVoting && !purpose_is<Settle>()) proposer_.end();
+  if (reason && proposer_.may_begin()) begin_ballot(std::move(*reason));
+}
+
+bool ShardController::prepare_claim(Change& change, const Record* base) {
   if (change.needs_yield && yielded_ != base->epoch && !QUORATE_BROKEN("S9_drained")) {
     if (timers_.reached_or_wake(next_yield_request_)) {
       outbox_.send(base->primary().node, YieldRequest{base->epoch});
@@ -150,8 +146,8 @@ bool ShardController::prepared_to_claim(Change& change, const Record* base) {
   // When a whole cluster goes down, some copy is the last. If it wrote the others out at once, the restart
   // would rest on its disk alone. Such a record takes no writes, so little is lost by making sure.
   if (base && base->in_sync.size() > 1 && !entering) {
-    if (std::exchange(lonely_in_, base->epoch) != base->epoch) lonely_since_ = timers_.now();
-    if (!timers_.reached_or_wake(lonely_since_ + timing_.alone_after)) return false;
+    if (lonely_.epoch != base->epoch) lonely_ = {base->epoch, timers_.now()};
+    if (!timers_.reached_or_wake(lonely_.since + timing_.alone_after)) return false;
   }
   const replication::PauseId mark = pauses_.mark_alone();
   if (alone) record.alone = mark;
@@ -168,11 +164,12 @@ void ShardController::decide() {
     QUORATE_PROBE("ballot_settles");
     change = confirm(map_, *base, map_.self());
   } else if (!change) {
-    if (!early_ || !expects_change()) proposer_.end();
+    if (!purpose_is<Speculative>() || !expects_change()) proposer_.end();
     return;
-  } else if (!prepared_to_claim(*change, base)) {
+  } else if (!prepare_claim(*change, base)) {
     return;
   }
+  QUORATE_CHECK(!base || change->record.tenure >= base->tenure);
   events_ = std::move(change->events);
   pending_.claimed(change->record);
   proposer_.claim(std::move(change->record));
@@ -186,44 +183,55 @@ void ShardController::finish_ballot() {
   learner_.learn(record);
 }
 
-// A primary that is being drained asks its first heir to stand.
-void ShardController::offer_hand_over(const Record& record) {
-  if (!map_.self().draining || !timers_.reached_or_wake(next_offer_)) return;
-  const std::vector<const NodeEntry*> candidates = live_candidates(map_, record);
-  if (candidates.empty() || !candidates.front()->staying()) return;
-  outbox_.send(candidates.front()->id, Succeed{record.tenure});
-  timers_.wake_by(next_offer_ = timers_.now() + timing_.offer_every);
+void ShardController::follow_vacancy() {
+  const Record* record = map_.home_record();
+  if (!record || !deposable(map_, *record) || map_.leading()) return vacancy_.reset();
+  if (!vacancy_ || vacancy_->tenure() != record->tenure)
+    vacancy_.emplace(timing_, record->tenure, timers_.now(), random_);
+  if (proposer_.step() == Step::kIdle || !purpose_is<Speculative>()) return;
+  purpose_ = TakeOver{{record->primary(), *map_.node(record->primary().node)}};
+  log_candidacy(*record);
+}
+
+// A primary that is being drained asks its first candidate to stand, and a candidate says that it is at work.
+void ShardController::tell_shard_peers() {
+  const Record* led = map_.led_record();
+  if (led && map_.self().draining && timers_.reached_or_wake(next_offer_)) {
+    const std::vector<const NodeEntry*> candidates = live_candidates(map_, *led);
+    if (candidates.empty() || !candidates.front()->staying()) return;
+    outbox_.send(candidates.front()->id, Succeed{led->tenure});
+    timers_.wake_by(next_offer_ = timers_.now() + timing_.offer_every);
+  }
+  if (vacancy_ && proposer_.step() != Step::kIdle && !purpose_is<Settle>() &&
+      timers_.reached_or_wake(next_candidacy_)) {
+    outbox_.send(map_.shard_peers(), Candidacy{vacancy_->tenure()});
+    timers_.wake_by(next_candidacy_ = timers_.now() + timing_.ask_again);
+  }
+}
+
+void ShardController::wake_for_deadlines() {
+  timers_.wake_if_ahead(succeed_.until);
+  timers_.wake_if_ahead(revive_.until);
+  if (!vacancy_) return;
+  timers_.wake_if_ahead(turn_to_stand());
+  timers_.wake_if_ahead(vacancy_->turn_to_settle());
 }
 
 void ShardController::turn() {
-  const Record* record = map_.home_record();
-  proposer_.check();
+  proposer_.end_if_overtaken();
   if (proposer_.step() != Step::kIdle && map_.home != shard_of(proposer_.epoch())) proposer_.end();
   pending_.review(proposer_.unsettled());
-
-  const Tenure vacant = record && deposable(map_, *record) && !map_.led_record() ? record->tenure : Tenure();
-  if (std::exchange(vacant_, vacant) != vacant) {
-    vacant_since_ = timers_.now();
-    settle_timer_.start(timers_.now() + timing_.settle_after + jittered(random_, timing_.stand_stagger),
-                        timing_.settle_repeat_first, timing_.settle_repeat_longest);
-  }
-
-  if (vacant_ && proposer_.step() != Step::kIdle && std::exchange(early_, false)) announce_candidacy(*record);
+  follow_vacancy();
 
   wants_mark_ = false;
   if (proposer_.step() == Step::kDeciding) decide();
-  const bool news = revision_.advance(map_);
-  if (map_.home &&
-      (proposer_.step() == Step::kIdle || (proposer_.step() == Step::kVoting && (news || early_))))
+  const bool in_question = revision_.advance(map_) || purpose_is<Speculative>();
+  if (map_.home && (proposer_.step() == Step::kIdle || (proposer_.step() == Step::kVoting && in_question)))
     consider_ballot();
-  pauses_.review(record, wants_mark_ || proposer_.unsettled());
-  if (map_.led_record()) offer_hand_over(*record);
-  if (vacant_ && proposer_.step() != Step::kIdle && !only_settling_ &&
-      timers_.reached_or_wake(next_candidacy_)) {
-    outbox_.send(map_.shard_peers(), Candidacy{vacant_});
-    timers_.wake_by(next_candidacy_ = timers_.now() + timing_.ask_again);
-  }
+  pauses_.review(map_.home_record(), wants_mark_ || proposer_.unsettled());
+  tell_shard_peers();
   proposer_.repeat();
+  wake_for_deadlines();
 }
 
 }  // namespace quorate::cluster

@@ -1,10 +1,11 @@
 // Keeps the record of this node's shard: decides when to hold a ballot on it, and what to claim.
 //
-// It remembers no plan. Whether to begin is judged against the last chosen record, and what to claim is
-// judged afresh against the record that the voters return.
+// It keeps why its ballot began, but no plan. Whether to begin is judged against the last chosen record, and
+// what to claim is judged afresh against the record that the voters return.
 #pragma once
 
 #include <optional>
+#include <variant>
 
 #include "cluster/detection/detector.h"
 #include "cluster/gossip/learner.h"
@@ -14,6 +15,7 @@
 #include "cluster/shard/assignment.h"
 #include "cluster/shard/pauses.h"
 #include "cluster/shard/pending_changes.h"
+#include "cluster/shard/vacancy.h"
 #include "cluster/state/changes.h"
 #include "cluster/state/local_map.h"
 #include "cluster/timing.h"
@@ -25,7 +27,7 @@ class ShardController {
  public:
   ShardController(const LocalMap& map, const Timing& timing, Timers& timers, Random& random, Outbox& outbox,
                   Learner& learner, EventLog& log, Proposer& proposer, const Assignment& assignment,
-                  Pauses& pauses, PendingChanges& pending, Detector& detector, Announcer& announcer)
+                  Pauses& pauses, PendingChanges& pending, const Detector& detector, Announcer& announcer)
       : map_(map),
         timing_(timing),
         timers_(timers),
@@ -46,7 +48,6 @@ class ShardController {
   void on(const Sender& from, const Revive& revive);
   void on(const Sender& from, const Candidacy& standing);
 
-  // Call before Assignment::turn, so that the View of a chosen record leaves in the same turn.
   void finish_ballot();
   void turn();
 
@@ -57,16 +58,41 @@ class ShardController {
     Instant until{};
   };
 
-  bool invited(const Invitation& invitation, const Record& record);
-  std::optional<Change> change_to(const Record* base, Epoch epoch);
-  bool my_turn_to_stand(const Record& record);
-  bool should_settle();
-  bool expects_change();
-  void announce_candidacy(const Record& record);
+  // Why a ballot runs.
+  struct Reconfigure {};  // The primary changes its own record, or a node forms a new shard.
+  struct TakeOver {
+    Evidence evidence;
+  };
+  struct HandOver {};     // The same, from a primary that does not object.
+  struct Settle {};       // It finds out whether a record was chosen unbeknown to this node, or ends a wait.
+  struct Speculative {};  // It collects promises for a change whose cause is not yet certain.
+  using Purpose = std::variant<Reconfigure, TakeOver, HandOver, Settle, Speculative>;
+
+  // The last copy's wait before it claims to be alone.
+  struct Loneliness {
+    Epoch epoch;
+    Instant since;
+  };
+
+  template <typename Kind>
+  bool purpose_is() const {
+    return std::holds_alternative<Kind>(purpose_);
+  }
+  bool invited(const Invitation& invitation, const Record& record) const;
+  std::optional<Change> change_to(const Record* base, Epoch epoch) const;
+  Instant turn_to_stand() const;
+  bool should_settle() const;
+  bool expects_change() const;
+  std::optional<Purpose> reason_for_ballot() const;
+
+  void follow_vacancy();
+  void begin_ballot(Purpose purpose);
   void consider_ballot();
+  void log_candidacy(const Record& record);
   void decide();
-  bool prepared_to_claim(Change& change, const Record* base);
-  void offer_hand_over(const Record& record);
+  bool prepare_claim(Change& change, const Record* base);
+  void tell_shard_peers();
+  void wake_for_deadlines();
 
   const LocalMap& map_;
   const Timing& timing_;
@@ -79,22 +105,16 @@ class ShardController {
   const Assignment& assignment_;
   Pauses& pauses_;
   PendingChanges& pending_;
-  Detector& detector_;
+  const Detector& detector_;
   Announcer& announcer_;
+
+  Purpose purpose_;            // Of the latest ballot.
   std::vector<Event> events_;  // Of the claim that is out.
   bool wants_mark_ = false;
-  Epoch lonely_in_;
-  Instant lonely_since_{};
+  Loneliness lonely_;
   Revision revision_;
-
-  Tenure vacant_;  // The tenure whose primary is to be replaced.
-  Instant vacant_since_{};
-  Instant rival_seen_{};
+  std::optional<Vacancy> vacancy_;
   Instant next_candidacy_{};
-  Backoff settle_timer_;
-
-  bool only_settling_ = false;
-  bool early_ = false;  // The ballot began before its cause was certain.
 
   Invitation succeed_;
   Invitation revive_;

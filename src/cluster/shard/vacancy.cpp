@@ -1,0 +1,35 @@
+#include "cluster/shard/vacancy.h"
+
+#include "cluster/state/succession.h"
+
+namespace quorate::cluster {
+
+Vacancy::Vacancy(const Timing& timing, Tenure tenure, Instant now, Random& random)
+    : timing_(timing),
+      tenure_(tenure),
+      since_(now),
+      settle_at_(now + timing.settle_after + jittered(random, timing.stand_stagger)),
+      settle_wait_(timing.settle_repeat_first) {}
+
+// Believed only for a while, since the rival may be one that can send but not hear.
+void Vacancy::rival_at_work(Instant now) { rival_seen_ = std::min(now, since_ + timing_.live_copies_first); }
+
+Instant Vacancy::turn_to_stand(const LocalMap& map, const Record& record, bool under_way) const {
+  const auto turn_among = [&](const std::vector<const NodeEntry*>& candidates) -> Instant {
+    const auto rank = std::ranges::find(candidates, &map.self()) - candidates.begin();
+    return (under_way ? since_ : std::max(since_, rival_seen_)) + timing_.stand_stagger * rank;
+  };
+  const std::vector<const NodeEntry*> live = live_candidates(map, record);
+  if (record.find(map.self().copy)) return turn_among(live);
+  const Instant turn = turn_among(restarted_candidates(map, record));
+  return live.empty() ? turn : std::max(turn, since_ + timing_.live_copies_first);
+}
+
+Instant Vacancy::turn_to_settle() const { return std::max(settle_at_, rival_seen_ + timing_.stand_stagger); }
+
+void Vacancy::began_settling(Instant now) {
+  settle_at_ = now + settle_wait_;
+  settle_wait_ = std::min(2 * settle_wait_, timing_.settle_repeat_longest);
+}
+
+}  // namespace quorate::cluster
