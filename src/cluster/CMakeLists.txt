@@ -1,1 +1,2 @@
-quorate_layer(cluster quorate_replication lib::absl)
+quorate_layer(cluster quorate_replication lib::absl
+              ORDER state timing options output runtime wire transport gossip detection paxos shard healing admin)
