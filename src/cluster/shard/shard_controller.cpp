@@ -169,7 +169,7 @@ void ShardController::decide() {
   } else if (!prepare_claim(*change, base)) {
     return;
   }
-  QUORATE_CHECK(!base || change->record.tenure >= base->tenure);
+  QUORATE_CHECK(!base || change->record.tenure >= base->tenure || QUORATE_BROKEN("S9_tenure"));
   events_ = std::move(change->events);
   pending_.claimed(change->record);
   proposer_.claim(std::move(change->record));

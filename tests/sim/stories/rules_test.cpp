@@ -351,33 +351,43 @@ void a_source_dies_just_after_its_drop() {
   story.heal();
 }
 
-const std::map<std::string, void (*)()> kStories{
-    {"S8_highest", an_eviction_is_known_only_to_the_old_voters},
-    {"S11_merge_record", an_eviction_is_known_only_to_the_old_voters},
-    {"S12_empty_table", an_eviction_is_known_only_to_the_old_voters},
-    {"S8_refuse", a_primary_claims_after_its_heir_has_won},
-    {"S9_tenure", a_primary_claims_after_its_heir_has_won},
-    {"S7_same_run", votes_for_an_earlier_run_arrive_late},
-    {"S10_sync", the_voters_die_before_they_have_synced},
-    {"S12_restart", a_voter_comes_back_with_an_older_table},
-    {"S11_adopt", a_renewal_is_known_only_to_its_dead_driver},
-    {"S14_complete", one_older_log_comes_back_first},
-    {"S14_later_of_two", one_older_log_comes_back_first},
-    {"S14_every_log", two_older_logs_come_back_first},
-    {"S15_drop_is_final", a_source_dies_just_after_its_drop},
-    {"S14_opening_entry", an_older_log_ends_in_a_write_that_a_silent_tenure_cut},
-    {"S2_tenure", a_deposed_primary_hears_of_a_record_with_none_of_its_followers},
-    {"S4_highest", a_follower_still_hears_its_deposed_primary},
-    {"S2_newer", an_admission_outlasts_another_ballot},
-    {"S9_drained", a_hand_over_under_load_drops_no_copy},
-    {"S11_seal", a_ballot_races_a_stalled_renewal},
-    {"S12_one_roll", two_sides_hold_different_rolls},
-    {"S13_margin", an_older_folder_meets_a_voter_that_missed_a_renewal},
-    {"S13_doubtful", both_voters_of_an_eviction_lose_their_tables},
-    {"S13_by_seat", an_older_folder_meets_a_voter_that_missed_a_renewal},
-    {"S14_ack_before_log", power_fails_while_every_disk_hangs},
-    {"S14_hold", the_last_copy_loses_power_before_its_mark_is_synced},
-    {"S14_mark", the_last_copy_comes_back_from_before_its_mark}};
+// A read or a write may be the first to show it.
+constexpr const char* kLostWrite = "a stale read|an acknowledged write was lost";
+
+struct Telling {
+  void (*story)();
+  const char* violation;  // A pattern for the one that it ends in, with the rule broken.
+};
+
+const std::map<std::string, Telling> kStories{
+    {"S8_highest", {an_eviction_is_known_only_to_the_old_voters, "chosen records form no chain"}},
+    {"S11_merge_record", {an_eviction_is_known_only_to_the_old_voters, kLostWrite}},
+    {"S12_empty_table", {an_eviction_is_known_only_to_the_old_voters, kLostWrite}},
+    {"S8_refuse", {a_primary_claims_after_its_heir_has_won, "an older epoch was not refused"}},
+    {"S9_tenure", {a_primary_claims_after_its_heir_has_won, "chosen records form no chain"}},
+    {"S7_same_run", {votes_for_an_earlier_run_arrive_late, "two records in one epoch"}},
+    {"S10_sync", {the_voters_die_before_they_have_synced, kLostWrite}},
+    {"S12_restart", {a_voter_comes_back_with_an_older_table, "two records in one epoch"}},
+    {"S11_adopt", {a_renewal_is_known_only_to_its_dead_driver, "two rolls of one number"}},
+    {"S14_complete", {one_older_log_comes_back_first, kLostWrite}},
+    {"S14_later_of_two", {one_older_log_comes_back_first, kLostWrite}},
+    {"S14_every_log", {two_older_logs_come_back_first, kLostWrite}},
+    {"S15_drop_is_final", {a_source_dies_just_after_its_drop, kLostWrite}},
+    {"S14_opening_entry",
+     {an_older_log_ends_in_a_write_that_a_silent_tenure_cut,
+      "an older folder beat an intact one, and brought back a dead write"}},
+    {"S2_tenure", {a_deposed_primary_hears_of_a_record_with_none_of_its_followers, kLostWrite}},
+    {"S4_highest", {a_follower_still_hears_its_deposed_primary, "a shard stays short of copies"}},
+    {"S2_newer", {an_admission_outlasts_another_ballot, "an in-sync copy lacks an answered command"}},
+    {"S9_drained", {a_hand_over_under_load_drops_no_copy, "a hand-over dropped a copy"}},
+    {"S11_seal", {a_ballot_races_a_stalled_renewal, kLostWrite}},
+    {"S12_one_roll", {two_sides_hold_different_rolls, "two records in one epoch"}},
+    {"S13_margin", {an_older_folder_meets_a_voter_that_missed_a_renewal, "two rolls of one number"}},
+    {"S13_doubtful", {both_voters_of_an_eviction_lose_their_tables, kLostWrite}},
+    {"S13_by_seat", {an_older_folder_meets_a_voter_that_missed_a_renewal, "two rolls of one number"}},
+    {"S14_ack_before_log", {power_fails_while_every_disk_hangs, kLostWrite}},
+    {"S14_hold", {the_last_copy_loses_power_before_its_mark_is_synced, "a shard stays down"}},
+    {"S14_mark", {the_last_copy_comes_back_from_before_its_mark, kLostWrite}}};
 
 std::optional<Violation> ending_of(void (*story)()) {
   try {
@@ -403,12 +413,17 @@ class Rule : public testing::TestWithParam<std::string> {
 TEST_P(Rule, IsCaughtWhenBroken) {
   const std::string& rule = GetParam();
   if (kStories.contains(rule)) {
-    const std::optional<Violation> intact = ending_of(kStories.at(rule));
+    const std::optional<Violation> intact = ending_of(kStories.at(rule).story);
     ASSERT_FALSE(intact) << intact->kind << ": " << intact->detail;
   }
   switches()[rule] = true;
-  std::optional<Violation> caught = kStories.contains(rule) ? ending_of(kStories.at(rule)) : std::nullopt;
-  if (!caught) caught = search();
+  std::optional<Violation> caught =
+      kStories.contains(rule) ? ending_of(kStories.at(rule).story) : std::nullopt;
+  if (caught) {
+    EXPECT_THAT(caught->kind, testing::MatchesRegex(kStories.at(rule).violation)) << caught->detail;
+  } else {
+    caught = search();
+  }
   ASSERT_TRUE(caught);
   fmt::print("{} is caught: {} ({})\n", rule, caught->kind, caught->detail);
 }
