@@ -216,7 +216,8 @@ Outcome Executor::execute(Session& session, const Prepared& request, resp::Buffe
   const bool ran = answer(session, request, out);
   const bool out_of_memory = out.view().substr(start).starts_with("-OOM");
   if (!ran) return {.out_of_memory = out_of_memory};
-  return {parts_->db.end(), parts_->current.wrote, parts_->current.blocked, out_of_memory};
+  return {parts_->db.end(), parts_->current.wrote, parts_->current.blocked, out_of_memory,
+          parts_->must_retry()};
 }
 
 bool Executor::answer(Session& session, const Prepared& request, resp::Buffer& out) {
@@ -337,5 +338,7 @@ std::span<CommandStats> Executor::stats() { return parts_->stats; }
 std::map<std::string, std::uint64_t>& Executor::errors() { return parts_->errors; }
 Host& Executor::host() { return parts_->host; }
 Options& Executor::options() { return parts_->options; }
+Instant Executor::now() const { return parts_->now; }
+const Users& Executor::users() const { return parts_->users; }
 
 }  // namespace quorate::commands

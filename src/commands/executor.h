@@ -32,6 +32,8 @@ class Keyspace;
 
 namespace quorate::commands {
 
+class Users;
+
 // The version of Redis that clients are told to expect.
 inline constexpr std::string_view kRedisVersion = "7.4.0";
 inline constexpr int kRedisVersionNumber = 0x070400;
@@ -77,7 +79,8 @@ struct Outcome {
   // No reply yet, though there may be entries. Run none of this session's later requests until next_woken()
   // has named it and its blocked_request() has been refused, or has run without blocking.
   bool blocked = false;
-  bool out_of_memory = false;  // That is why it was refused.
+  bool out_of_memory = false;        // That is why it was refused.
+  bool needed_stopped_slot = false;  // It was rolled back, and got TRYAGAIN.
 };
 
 struct CommandStats {
@@ -144,6 +147,8 @@ class Executor {
 
   Host& host();
   Options& options();
+  Instant now() const;  // As set_time() gave it.
+  const Users& users() const;
 
   // The parts that handlers in this folder share.
   struct Parts;

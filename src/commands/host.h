@@ -21,8 +21,8 @@ class Host {
   virtual Duration processor_time() { return clock().time_since_epoch(); }
   // Whether commands that grow must be refused. Called for each of them, so it should be cheap.
   virtual bool out_of_memory() = 0;
-  // Whether the gate is open for this slot, or with none for the whole shard, which the running request did
-  // not declare.
+  // Whether the gate was open, when the request began, for this slot, or with none for the whole shard, which
+  // the running request did not declare.
   virtual bool is_open(std::optional<Slot> slot, bool write) = 0;
 
   // Queues an encoded message behind the replies that the session already has. Never called for the session

@@ -3,6 +3,7 @@
 
 #include "commands/families.h"
 #include "commands/parts.h"
+#include "commands/tips.h"
 
 namespace quorate::commands {
 namespace {
@@ -95,7 +96,9 @@ void write_info(Call& call, const Command& command) {
     if (category.contains(command)) names.push_back(fmt::format("@{}", category.name));
   }
   write_words(reply, names);
-  reply.set(0);  // Tips.
+  const std::vector<std::string_view> tips = tips_of(command);
+  reply.set(tips.size());
+  for (const std::string_view tip : tips) reply.bulk(tip);
   write_key_specs(reply, command);
   reply.array(command.subcommand_count);
   for (const Command& subcommand : table_of(call).subcommands(command)) write_info(call, subcommand);

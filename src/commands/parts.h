@@ -48,6 +48,7 @@ struct Executor::Parts final : keyspace::Listener, Channels::Outlet {
   void run_inside(const Call& outer, const Command& command, Args args, resp::Writer& reply);
   // Gives the request up. It must run no further command. It is then rolled back, and gets this error.
   void stop(std::string error);
+  bool must_retry() const { return current.stopped && stop_error.starts_with("TRYAGAIN"); }
   // Commits the request or rolls it back, if it is undoable or stopped. Its reply begins at `start` of `out`.
   void conclude(const Call& call, resp::Buffer& out, std::size_t start);
 

@@ -31,8 +31,10 @@ void unsubscribe(Call& call) {
 template <Message::Reach kReach>
 void publish(Call& call) {
   Executor::Parts& parts = call.executor.parts();
-  if (parts.current.published_bytes > kMaxPublishedBytes)
-    return call.fail("ERR One transaction or script may publish 64 MiB at most");
+  if (parts.current.published_bytes > kMaxPublishedBytes) {
+    parts.stop("ERR One transaction or script may publish 64 MiB at most, so nothing was changed");
+    return call.fail(parts.stop_error);
+  }
   parts.publish(kReach, call[1], call[2]);
   parts.current.wrote = true;  // So that the client is told if the message is dropped.
   call.reply.integer(

@@ -1,11 +1,17 @@
 #include "commands/scan.h"
 
+#include <absl/container/inlined_vector.h>
+#include <fmt/format.h>
+
 #include "base/numbers.h"
 
 namespace quorate::commands {
 namespace {
 
 using keyspace::Type;
+
+// Each reply waits for a round of confirmation, which costs as much as finding a thousand keys.
+constexpr std::size_t kKeysByDefault = 100;
 
 std::optional<Type> type_named(std::string_view name) {
   for (const Type type :
@@ -76,20 +82,64 @@ void Scan::add(std::string_view name, std::string_view value) {
   ++written_;
 }
 
-void Scan::add_key(const keyspace::Item& item) {
-  item.expired(call_.now_ms) || (type_ && item.type() != type_) ? skip() : add(item.key());
+std::optional<ScanCursor> Scan::read_cursor(const SlotSet& slots) const {
+  const auto cursor = ScanCursor::decode(cursor_, slots);
+  if (!cursor)
+    call_.fail("ERR invalid cursor: slots have moved, or it is not this scan's. Start again from 0");
+  return cursor;
 }
 
-void Scan::finish(std::size_t mark) const {
+void Scan::run_on_keys() {
+  count_ = kKeysByDefault;
+  if (!read_options()) return;
+  const SlotSet& served = call_.db.served();
+  const std::optional<Slot> only = slot_of_pattern(pattern_);
+  const SlotSet single = only && served.contains(*only) ? SlotSet(*only, *only) : SlotSet();
+  const SlotSet& slots = only ? single : served;
+  std::optional<ScanCursor> cursor = read_cursor(slots);
+  if (!cursor) return;
+  const std::size_t mark = call_.reply.mark();
+  for (const SlotRange range : slots.ranges()) {
+    if (range.last < cursor->slot) continue;
+    if (range.first > cursor->slot) cursor = {range.first};
+    if (!add_keys_of(*cursor, range.last)) return finish(mark, cursor->encode(slots));
+  }
+  finish(mark, 0);
+}
+
+// Returns whether it got past slot `last`. Items are found in batches before they are read, so that their
+// cache misses overlap.
+bool Scan::add_keys_of(ScanCursor& cursor, Slot last) {
+  constexpr std::size_t kBatch = 64;
+  const keyspace::Store& store = call_.db.store();
+  absl::InlinedVector<const keyspace::Item*, 2 * kBatch> found;
+  const auto wants_more = [&] {
+    return cursor.slot <= last && (seen_ + found.size() < count_ || !cursor.can_pause());
+  };
+  while (wants_more() && !call_.reply.overflowed()) {
+    while (wants_more() && found.size() < kBatch) {
+      if (cursor.position == 0) store.slot(cursor.slot + 1).table.prefetch_first_buckets();
+      cursor.position = store.slot(cursor.slot).table.scan(cursor.position, [&](const keyspace::Item* item) {
+        found.push_back(item);
+      });
+      if (cursor.position == 0) ++cursor.slot;
+    }
+    for (const keyspace::Item* item : found) {
+      item->expired(call_.now_ms) || (type_ && item->type() != type_) ? void(++seen_) : add(item->key());
+    }
+    found.clear();
+  }
+  return cursor.slot > last;
+}
+
+void Scan::finish(std::size_t mark, std::uint64_t cursor) const {
   resp::Writer& reply = call_.reply;
-  const std::string elements(reply.since(mark));
-  reply.rewind(mark);
-  reply.array(2);
-  reply.bulk(std::to_string(cursor_));
-  reply.array(written_);
-  reply.raw(elements);
+  const fmt::format_int text(cursor);
+  fmt::basic_memory_buffer<char, 64> head;
+  fmt::format_to(std::back_inserter(head), "*2\r\n${}\r\n{}\r\n*{}\r\n", text.size(), text.c_str(), written_);
+  reply.raw_at(mark, {head.data(), head.size()});
 }
 
-void Scan::reply_empty() const { Scan(call_, index_, 0).finish(call_.reply.mark()); }
+void Scan::reply_empty() const { finish(call_.reply.mark(), 0); }
 
 }  // namespace quorate::commands

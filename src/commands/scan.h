@@ -9,6 +9,7 @@
 #include <optional>
 
 #include "commands/call.h"
+#include "commands/scan_cursor.h"
 
 namespace quorate::commands {
 
@@ -24,19 +25,19 @@ class Scan {
   // Reads the options, and replies. `step` takes a cursor, calls add() a few times and returns the next.
   template <typename Step>
   void run(Step step) {
-    if (!read_options()) return;
+    std::optional<ScanCursor> cursor = read_options() ? read_cursor({}) : std::nullopt;
+    if (!cursor) return;
     const std::size_t mark = call_.reply.mark();
     do {
-      cursor_ = step(cursor_);
-    } while (cursor_ != 0 && seen_ < count_);
-    finish(mark);
+      cursor->position = step(cursor->position);
+    } while (cursor->position != 0 && (seen_ < count_ || !cursor->can_pause()));
+    finish(mark, cursor->position == 0 ? 0 : cursor->encode({}));
   }
+  // The same, for the shard's keys.
+  void run_on_keys();
 
   void add(std::string_view name) { accept(name); }
   void add(std::string_view name, std::string_view value);
-  void add_key(const keyspace::Item& item);
-  // Counts something that was looked at and is not to be shown.
-  void skip() { ++seen_; }
 
  private:
   Scan(const Call& call, std::size_t index, std::uint64_t cursor)
@@ -44,7 +45,9 @@ class Scan {
 
   bool read_options();
   bool accept(std::string_view name);
-  void finish(std::size_t mark) const;
+  std::optional<ScanCursor> read_cursor(const SlotSet& slots) const;
+  bool add_keys_of(ScanCursor& cursor, Slot last);
+  void finish(std::size_t mark, std::uint64_t cursor) const;
 
   const Call& call_;
   std::size_t index_;

@@ -4,7 +4,6 @@
 
 #include "commands/families.h"
 #include "commands/parts.h"
-#include "resp/errors.h"
 
 namespace quorate::commands {
 namespace {
@@ -102,9 +101,9 @@ Outcome execute_tagged(Executor& executor, Session& session, const Prepared& req
     if (!was_blocked) session.blocked->tag.assign(request.tag, Tag::kSize);
     return {parts.db.end(), parts.current.wrote, true};
   }
-  if (parts.current.stopped && resp::did_not_happen(parts.stop_error)) {
+  if (parts.must_retry()) {
     out.replace(start, sessions::kFinalReply.size(), {});
-    return {parts.db.end(), false};
+    return {.entries = parts.db.end(), .needed_stopped_slot = true};
   }
   if (tag.sequence == 0) return {parts.db.end(), parts.current.wrote};
   const std::string_view reply = out.view().substr(start + sessions::kFinalReply.size());

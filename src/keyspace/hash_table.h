@@ -75,6 +75,12 @@ class HashTable {
   // The table must not be empty.
   Node* pick(Random& random) const { return node_of(buckets_.pick(random)); }
 
+  // Ahead of a scan. A small table is fetched whole.
+  void prefetch_first_buckets() const {
+    for (std::size_t index = 0; index < std::min<std::size_t>(buckets_.count(), 16); ++index)
+      prefetch(&buckets_.at(index));
+  }
+
   // The stages of warming the cache for a lookup. Leave other work between them.
   void prefetch_bucket(std::uint64_t hash) const {
     if (!empty()) prefetch(&buckets_.home(hash));

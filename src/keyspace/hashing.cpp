@@ -10,7 +10,7 @@
 namespace quorate::keyspace {
 namespace {
 
-const auto kSecret = [] {
+auto table_secret = [] {
   std::array<std::uint32_t, XXH3_SECRET_DEFAULT_SIZE / sizeof(std::uint32_t)> secret;
   std::random_device device;
   std::ranges::generate(secret, std::ref(device));
@@ -19,8 +19,12 @@ const auto kSecret = [] {
 
 }  // namespace
 
+void seed_tables(std::string_view secret) {
+  XXH3_generateSecret(table_secret.data(), sizeof table_secret, secret.data(), secret.size());
+}
+
 std::uint64_t hash_key(std::string_view key) {
-  return XXH3_64bits_withSecret(key.data(), key.size(), kSecret.data(), sizeof kSecret);
+  return XXH3_64bits_withSecret(key.data(), key.size(), table_secret.data(), sizeof table_secret);
 }
 
 Digest& Digest::add(std::string_view bytes) {

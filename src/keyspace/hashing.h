@@ -7,7 +7,10 @@
 
 namespace quorate::keyspace {
 
-// Keyed afresh in each process, so that nobody can choose keys that collide.
+// Gives hash_key a key made from this secret, in place of a random one. Call it before any table exists.
+// Processes with the same secret order their tables alike, so one can go on with another's scan.
+void seed_tables(std::string_view secret);
+// Keyed, so that nobody can choose keys that collide.
 std::uint64_t hash_key(std::string_view key);
 
 // A fingerprint of data that is the same on every node, however the data is laid out.

@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "keyspace/apply.h"
 #include "keyspace/hash/hashes.h"
+#include "keyspace/library.h"
 #include "keyspace/session_effects.h"
 #include "keyspace/snapshot.h"
 #include "keyspace/strings.h"
@@ -230,6 +231,10 @@ void Keyspace::clear() {
 
 std::unique_ptr<replication::SnapshotCursor> Keyspace::snapshot(const SlotSet& slots) {
   return open_snapshot(store_, slots);
+}
+
+std::unique_ptr<replication::LibraryImport> Keyspace::import_library() const {
+  return import_library_into(store_);
 }
 
 void Keyspace::describe_drop(const SlotSet& slots, std::string& entries) const {

@@ -148,6 +148,7 @@ class Keyspace final : public replication::Dataset {
   void clear() override;
   std::unique_ptr<replication::SnapshotCursor> snapshot(const SlotSet& slots) override;
   void describe_drop(const SlotSet& slots, std::string& entries) const override;
+  std::unique_ptr<replication::LibraryImport> import_library() const override;
   std::uint64_t snapshot_bytes() const override { return used_bytes(); }
 
  private:

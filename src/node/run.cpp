@@ -3,9 +3,11 @@
 #include <csignal>
 #include <cstdlib>
 
+#include "commands/keys/digest.h"
 #include "node/server.h"
 #include "os/clock.h"
 #include "os/log.h"
+#include "os/text_file.h"
 
 namespace quorate::node {
 namespace {
@@ -25,6 +27,14 @@ NodeResources claim(const Settings& settings) {
   }
 }
 
+// What a cluster's nodes share and strangers cannot know. With no secret, they all run on one machine.
+std::string table_secret(const Settings& settings) {
+  const std::string shared = settings.cluster_secret.empty()
+                                 ? os::read_text_file("/proc/sys/kernel/random/boot_id")
+                                 : settings.cluster_secret;
+  return commands::sha256_hex("hash tables " + shared);
+}
+
 }  // namespace
 
 NodeResources::NodeResources(const Settings& settings) : folder(settings.dir) {
@@ -39,6 +49,7 @@ NodeResources::NodeResources(const Settings& settings) : folder(settings.dir) {
 void run_node(const Settings& settings, const std::string& version) {
   // A closed terminal or a limit on file sizes must not end the node.
   for (const int signal : {SIGHUP, SIGXFSZ}) std::signal(signal, SIG_IGN);
+  keyspace::seed_tables(table_secret(settings));
   Server server(settings, version, claim(settings));
   os::log_info("Quorate {}: node {} is listening on {}", version, server.folder.id().hex(),
                Address{settings.bind, static_cast<std::uint16_t>(settings.port)}.text());

@@ -230,6 +230,7 @@ Instant Server::housekeep(Instant now) {
     stats.commands_per_second = (stats.commands - commands) * 1'000'000 / (now - then).count();
   checkup_.run(*this, now);
   follow_memory_share(now);
+  if (replica.stats().status.phase == replication::Status::Phase::kFollowing) stats.last_seen_following = now;
   peak_memory = std::max(peak_memory, keyspace::Keyspace::used_bytes());
   if (!heap_keeper_ && peak_memory > kHeapWorthKeeping)
     heap_keeper_ = start_heap_keeper(loop_.socket_holders());
@@ -251,7 +252,7 @@ Instant Server::clock() { return os::now(); }
 Duration Server::processor_time() { return os::thread_processor_time(); }
 
 bool Server::is_open(std::optional<Slot> slot, bool write) {
-  return replica.gate(slot, write, os::now()) == Gate::kOpen;
+  return replica.gate(slot, write, executor.now()) == Gate::kOpen;
 }
 
 void Server::push(commands::Session& session, std::string_view message) {

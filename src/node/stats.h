@@ -3,6 +3,9 @@
 
 #include <atomic>
 #include <cstdint>
+#include <map>
+#include <optional>
+#include <string_view>
 #include <vector>
 
 #include "base/slots.h"
@@ -34,6 +37,9 @@ struct Stats : serving::Stats {
 
   std::vector<Histogram> command_time;  // By Command::id: how long it ran.
   std::vector<std::uint64_t> slot_commands = std::vector<std::uint64_t>(kLibrarySlot + 1);
+
+  std::map<std::string_view, std::uint64_t> totals_at_reset;  // By their names in INFO.
+  std::optional<Instant> last_seen_following;                 // Sampled about once a second.
 
   BusStats bus{};
 };

@@ -12,6 +12,8 @@ std::string read_text_file(const std::string& path);
 // The same, less the white space around it. It must not be empty.
 std::string read_secret_file(const std::string& path);
 
+// Removes the first line from `text`, and returns it. A line ends with LF, CRLF or CR.
+std::string_view take_line(std::string_view& text);
 std::string_view trimmed(std::string_view text);
 
 }  // namespace quorate::os

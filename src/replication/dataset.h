@@ -30,6 +30,18 @@ class SnapshotCursor {
   virtual Step next(std::string& piece, std::size_t budget) = 0;
 };
 
+// Follows the library slot of a move's source. The target has a library slot of its own, whose acknowledged
+// changes must stand, so it applies none of the source's entries as they come. This base takes nothing.
+class LibraryImport {
+ public:
+  virtual ~LibraryImport() = default;
+
+  // Returns false if the entry is malformed.
+  virtual bool apply(std::string_view /*entry*/) { return true; }
+  // Appends entries that give the target what it lacks, and change nothing that it has. Applies nothing.
+  virtual void describe(std::string& /*entries*/) const {}
+};
+
 class Dataset {
  public:
   virtual ~Dataset() = default;
@@ -44,6 +56,9 @@ class Dataset {
   virtual std::unique_ptr<SnapshotCursor> snapshot(const SlotSet& slots) = 0;
   // Appends entries that empty those of `slots` that hold keys. Applies nothing.
   virtual void describe_drop(const SlotSet& slots, std::string& entries) const = 0;
+  // The result must not outlive the dataset.
+  virtual std::unique_ptr<LibraryImport> import_library() const { return std::make_unique<LibraryImport>(); }
+
   // Roughly how many bytes a snapshot would take. Cheap.
   virtual std::uint64_t snapshot_bytes() const = 0;
 };

@@ -9,7 +9,8 @@ InboundMove::InboundMove(Context& context, Rounds& rounds, Followers& followers,
       rounds_(rounds),
       followers_(followers),
       link_(link),
-      transfer_(*context.view->incoming) {
+      transfer_(*context.view->incoming),
+      library_(context.copy.stream().dataset.import_library()) {
   wire::send(context_.host, link_, wire::Receipt{});
 }
 
@@ -40,14 +41,17 @@ bool InboundMove::execute() {
     rounds_.execute(drop);
   }
   std::string_view rest = waiting_;
+  std::string entries;
   while (const std::optional<Entry> entry = take_entry(rest)) {
-    if (entry->slot != kLibrarySlot && !transfer_.slots.contains(entry->slot)) return false;
+    if (entry->slot == kLibrarySlot ? !library_->apply(entry->whole) : !transfer_.slots.contains(entry->slot))
+      return false;
+    if (entry->slot != kLibrarySlot) entries += entry->whole;
   }
   if (complete_ && !rest.empty()) return false;
-  const std::size_t whole = waiting_.size() - rest.size();
-  const std::optional<Round> round = rounds_.execute(std::string_view(waiting_).substr(0, whole));
+  if (complete_) library_->describe(entries);
+  const std::optional<Round> round = rounds_.execute(entries);
   if (!round) return false;
-  waiting_.erase(0, whole);
+  waiting_.erase(0, waiting_.size() - rest.size());
   frames_executed_ = frames_received_;
   unconfirmed_.push_back({*round, followers_.request_sync(), frames_executed_});
   return true;

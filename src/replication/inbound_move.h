@@ -36,6 +36,7 @@ class InboundMove {
   Followers& followers_;
   const LinkId link_;
   const Transfer transfer_;
+  const std::unique_ptr<LibraryImport> library_;
   std::string waiting_;
   bool complete_ = false;
   std::uint64_t frames_received_ = 0;

@@ -74,6 +74,9 @@ class Writer {
     resp3() ? insert_header(mark, '%', pairs) : insert_header(mark, '*', 2 * pairs);
   }
   void set_at(std::size_t mark, std::size_t count) { insert_header(mark, resp3() ? '~' : '*', count); }
+  void raw_at(std::size_t mark, std::string_view bytes) {
+    if (!overflowed_) out_.replace(mark, 0, bytes);
+  }
   // Takes back, or shows, all that was written since `mark`.
   void rewind(std::size_t mark) {
     if (!overflowed_) out_.truncate(mark);

@@ -31,6 +31,11 @@ def test_the_manuals_users_are_kept_apart_and_their_passwords_stay_hidden(make_c
         for command in (["GET", "trip:{7}"], ["QUORATE", "EXPORT"], ["ACL", "SETUSER", "operator", "+@all"]):
             assert connection.call(*command).code == "NOPERM"
 
+        logged = [entry[3] for entry in connection.call("SLOWLOG", "GET", -1)]
+        assert ["GET", "(redacted)"] in logged
+        assert "fare:7" not in str(logged)
+    assert ["GET", "fare:7"] in [entry[3] for entry in node.call("SLOWLOG", "GET", -1)]
+
     cluster.env = {"QUORATE_USER": "operator", "QUORATE_PASSWORD": "LONG-RANDOM-2"}
     assert node.id[:8] in cluster.run("status", node.address, "--json").stdout
 

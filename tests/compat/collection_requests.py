@@ -5,6 +5,7 @@ A pattern is words. `[a b]` may be left out, `a|b` is one of them, `(a b)` repea
 
 import re
 
+# ENTRIESREAD stays low because Valkey does not clamp it to the entries added, as Redis 8.8 and Quorate do.
 PATTERNS = {
     "list": """
         lpush|rpush|rpush|lpushx|rpushx <key> (<word>)
@@ -103,8 +104,8 @@ PATTERNS = {
         xdel <key> (<id>)
         xsetid <key> <id> [entriesadded <int>] [maxdeletedid <id>]
         xread [count <int>] [block 1] streams <key> <key> $|+|<id> <id>
-        xgroup create <key> <group> $|0|<id> [mkstream] [entriesread <int>]
-        xgroup setid <key> <group> $|<id> [entriesread <int>]
+        xgroup create <key> <group> $|0|<id> [mkstream] [entriesread -2|-1|0]
+        xgroup setid <key> <group> $|<id> [entriesread -2|-1|0]
         xgroup createconsumer|delconsumer <key> <group> <consumer>
         xgroup destroy <key> <group>|other
         xreadgroup group <group> <consumer> [count <int>] [block 1] [noack] streams <key> >|>|0|<id>
@@ -233,7 +234,12 @@ def comparable(words, reply):
     if words[0] == "xpending" and len(words) > 3:
         return [entry[:2] + entry[3:] for entry in reply]
     if words[0] == "xinfo":
-        kept = [item for before, item in zip([None, *reply], reply) if not _is_varying(before)]
+        # Valkey's lag goes negative once XSETID has lowered the count of entries.
+        kept = [
+            max(item, 0) if before == b"lag" and isinstance(item, int) else item
+            for before, item in zip([None, *reply], reply)
+            if not _is_varying(before)
+        ]
         return [comparable(words, item) for item in kept if not (isinstance(item, int) and item > 10**12)]
     return [comparable(words, item) for item in reply]
 

@@ -3,11 +3,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <sstream>
 #include <stdexcept>
 
 #include "commands/arguments.h"
 #include "commands/keys/digest.h"
+#include "os/text_file.h"
 
 namespace quorate::commands {
 namespace {
@@ -23,14 +23,27 @@ bool in_group(const Command& command) {
   return command.group == kGroup && !command.has(kAdmin);
 }
 
+bool sorts(const Command& command) { return command.name.starts_with("sort"); }
+
+template <Group kGroup>
+bool of_collection(const Command& command) {
+  return in_group<kGroup>(command) || sorts(command);
+}
+
+// A script is judged by the commands that it runs, and storing one changes no answer. Storing a function
+// does.
+bool writes(const Command& command) {
+  return command.has(kWrite) && !command.has(kAdmin) &&
+         (command.group != Group::kScripting || container_name(command) == "function");
+}
+
 constexpr Category kCategories[] = {
-    {"keyspace", in_group<Group::kGeneric>},
+    {"keyspace", [](const Command& c) { return in_group<Group::kGeneric>(c) && !sorts(c); }},
     {"read", data_with<kRead>},
-    {"write",
-     [](const Command& c) { return c.has(kWrite) && !c.has(kAdmin) && c.group != Group::kScripting; }},
-    {"set", in_group<Group::kSet>},
-    {"sortedset", in_group<Group::kSortedSet>},
-    {"list", in_group<Group::kList>},
+    {"write", writes},
+    {"set", of_collection<Group::kSet>},
+    {"sortedset", of_collection<Group::kSortedSet>},
+    {"list", of_collection<Group::kList>},
     {"hash", in_group<Group::kHash>},
     {"string", in_group<Group::kString>},
     {"bitmap", in_group<Group::kBitmap>},
@@ -157,10 +170,10 @@ void Users::load(std::string_view default_password, std::string_view acl_file) {
     apply(kDefaultUser, std::array<std::string_view, 1>{"reset"});
   }
 
-  std::istringstream lines{std::string(acl_file)};
   std::set<std::string> seen;
   int number = 0;
-  for (std::string line, storage; std::getline(lines, line);) {
+  for (std::string storage; !acl_file.empty();) {
+    const std::string_view line = os::take_line(acl_file);
     ++number;
     const auto fail = [&](std::string_view why) {
       throw std::runtime_error(fmt::format("ACL file, line {}: {}", number, why));
@@ -171,6 +184,11 @@ void Users::load(std::string_view default_password, std::string_view acl_file) {
     if (!resp::split_words(line, storage, words)) fail("a quote is not closed");
     if (words.size() < 2 || !is_word(words[0], "user")) fail("expected 'user NAME RULE...'");
     if (!seen.emplace(words[1]).second) fail("this user is defined twice");
+    if (words[1] == kDefaultUser && !default_password.empty()) {
+      // The line defines the user, who starts with the node's password and nothing else.
+      const std::string rule = fmt::format(">{}", default_password);
+      apply(kDefaultUser, std::array<std::string_view, 2>{"reset", rule});
+    }
     if (const auto error = apply(words[1], Args(words).subspan(2))) fail(*error);
   }
 }
@@ -252,6 +270,23 @@ bool Users::erase(std::string_view name) {
 std::shared_ptr<const User> Users::find(std::string_view name) const {
   const auto found = users_.find(name);
   return found == users_.end() ? nullptr : found->second;
+}
+
+bool Users::may_read(const User& user, std::optional<std::string_view> key) const {
+  const auto reads = [&](const Command& command) {
+    return user.commands[command.id] && data_with<kRead>(command) && command.keys.first != 0;
+  };
+  return std::ranges::any_of(table_.all(), reads) &&
+         (key ? may_use_key(user, *key, false)
+              : std::ranges::count(user.keys, "*", &User::KeyPattern::glob) != 0);
+}
+
+bool Users::may_see_arguments(const User& viewer, std::string_view sender, const Command& command) const {
+  if (viewer.unrestricted || viewer.name == sender) return true;
+  if (command.has(kAdmin) && !viewer.commands[command.id]) return false;
+  // Any argument of a script may be a message, or the value of a key that it does not declare.
+  const bool messages = command.group == Group::kPubSub || command.has(kRunsOthers);
+  return may_read(viewer, std::nullopt) && (!messages || std::ranges::count(viewer.channels, "*") != 0);
 }
 
 std::optional<std::string> Users::denial(const User& user, const Command& command, Args args) const {

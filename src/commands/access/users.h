@@ -53,6 +53,10 @@ class Users {
 
   // The NOPERM error for this request, if it deserves one.
   std::optional<std::string> denial(const User& user, const Command& command, Args args) const;
+  // Whether the user may read the key's value. With no key: every key's.
+  bool may_read(const User& user, std::optional<std::string_view> key) const;
+  // Whether a log may show `viewer` the arguments of a request that the user `sender` made.
+  bool may_see_arguments(const User& viewer, std::string_view sender, const Command& command) const;
 
  private:
   // Each returns why the rule is wrong, or nothing.

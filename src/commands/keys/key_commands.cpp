@@ -144,10 +144,7 @@ void restore(Call& call) {
 }
 
 void scan(Call& call) {
-  std::optional<Scan> scan = Scan::start(call, 1);
-  if (!scan) return;
-  const keyspace::Keyspace::Visit visit = [&](const Item& item) { scan->add_key(item); };
-  scan->run([&](std::uint64_t cursor) { return call.db.scan(cursor, visit); });
+  if (std::optional<Scan> scan = Scan::start(call, 1)) scan->run_on_keys();
 }
 
 void keys(Call& call) {

@@ -85,10 +85,13 @@ bool erase_library(const Call& call, std::string_view name) {
       slot.erase(Kind::kFunction, lower(function.name));
   }
   slot.erase(Kind::kLibrary, name);
+  slot.set(Kind::kDeleted, name, "");
   return true;
 }
 
 void erase_all_libraries(const Call& call) {
+  for (const std::string& name : LibrarySlot(call.db).names(Kind::kLibrary))
+    LibrarySlot(call.db).set(Kind::kDeleted, name, "");
   LibrarySlot(call.db).clear(Kind::kFunction);
   LibrarySlot(call.db).clear(Kind::kLibrary);
 }
@@ -121,6 +124,7 @@ bool install(const Call& call, const std::vector<Library>& libraries, Policy pol
   for (const Library& library : libraries) erase_library(call, library.name);
   LibrarySlot slot(call.db);
   for (const Library& library : libraries) {
+    slot.erase(Kind::kDeleted, library.name);
     slot.set(Kind::kLibrary, library.name, sha1_hex(library.code) + encoded(library));
     for (const Function& function : library.functions)
       slot.set(Kind::kFunction, lower(function.name), library.name);

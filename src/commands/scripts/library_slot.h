@@ -1,5 +1,5 @@
 // Scripts and functions as strings in the library slot, which is replicated, stored and backed up like any
-// other. The first letter of a key says what it is; keys and values are a file format.
+// other. keyspace/library.h gives the layout.
 #pragma once
 
 #include <optional>
@@ -8,16 +8,13 @@
 #include <vector>
 
 #include "commands/call.h"
+#include "keyspace/library.h"
 
 namespace quorate::commands {
 
 class LibrarySlot {
  public:
-  enum class Kind : char {
-    kScript = 's',    // By SHA-1: a letter for how it arrived, then its body.
-    kLibrary = 'l',   // By name: the SHA-1 of its code, then its encoded description.
-    kFunction = 'f',  // By lower-case name: the name of its library.
-  };
+  using Kind = keyspace::LibraryKey;
 
   explicit LibrarySlot(keyspace::Keyspace& db) : db_(db) {}
 

@@ -15,9 +15,8 @@ namespace {
 constexpr auto kScript = LibrarySlot::Kind::kScript;
 constexpr std::string_view kNoSuchScript = "NOSCRIPT No matching script. Please use EVAL.";
 
-// How a script arrived. Only those of EVAL are ever evicted: their clients know what to do on NOSCRIPT.
-constexpr char kLoaded = 'L';
-constexpr char kEvaluated = 'E';
+using keyspace::kEvaluatedScript;
+using keyspace::kLoadedScript;
 constexpr std::size_t kScriptsBeforeEviction = 4096;
 
 // A hash as the client gave it, in lower case.
@@ -46,7 +45,7 @@ void evict_scripts(Call& call) {
   for (int step = 0; step < kMaxSteps && victims.empty(); ++step) {
     cursor = call.db.scan_slot(kLibrarySlot, cursor, [&](const keyspace::Item& item) {
       if (item.key().starts_with(static_cast<char>(kScript)) && item.type() == keyspace::Type::kString &&
-          keyspace::string_value(item).starts_with(kEvaluated)) {
+          keyspace::string_value(item).starts_with(kEvaluatedScript)) {
         victims.emplace_back(item.key().substr(1));
       }
     });
@@ -57,8 +56,8 @@ void evict_scripts(Call& call) {
 void store(Call& call, std::string_view sha, char arrival, std::string_view body) {
   LibrarySlot library(call.db);
   const auto stored = library.get(kScript, sha);
-  if (stored && (arrival == kEvaluated || stored->starts_with(kLoaded))) return;
-  if (arrival == kEvaluated && call.executor.host().out_of_memory()) return;
+  if (stored && (arrival == kEvaluatedScript || stored->starts_with(kLoadedScript))) return;
+  if (arrival == kEvaluatedScript && call.executor.host().out_of_memory()) return;
   if (call.db.count(kLibrarySlot) >= kScriptsBeforeEviction) evict_scripts(call);
   library.set(kScript, sha, fmt::format("{}{}", arrival, body));
 }
@@ -74,7 +73,7 @@ bool run_script(Call& call, std::string_view sha, std::string_view body) {
 
 void eval(Call& call) {
   const std::string sha = sha1_hex(call[1]);
-  if (run_script(call, sha, call[1])) store(call, sha, kEvaluated, call[1]);
+  if (run_script(call, sha, call[1])) store(call, sha, kEvaluatedScript, call[1]);
 }
 
 void evalsha(Call& call) {
@@ -90,7 +89,7 @@ bool leads(const Call& call) { return static_cast<bool>(call.executor.parts().te
 void load(Call& call) {
   const std::string sha = sha1_hex(call[2]);
   if (lua::Engine::of(call).compile_script(call, sha, call[2]) == nullptr) return;
-  if (leads(call)) store(call, sha, kLoaded, call[2]);
+  if (leads(call)) store(call, sha, kLoadedScript, call[2]);
   call.reply.bulk(sha);
 }
 

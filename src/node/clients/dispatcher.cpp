@@ -177,6 +177,8 @@ void Dispatcher::execute(Connection& client, const Prepared& request, const comm
   if (!woken) record_time(client, request, outcome.entries.empty() && out.size() - mark <= kLargestBrief);
   if (outcome.out_of_memory && need.slot) [[unlikely]]
     serving::Admission::spread(client, {serving::Refusal::Reason::kOutOfMemory, need.slot});
+  if (outcome.needed_stopped_slot && need.slot) [[unlikely]]
+    serving::Admission::spread(client, {serving::Refusal::Reason::kBehindRedirect, need.slot});
   if (client.replies != Connection::Replies::kOn && !outcome.blocked && client.state != State::kDeferred)
       [[unlikely]] {
     if (request.args.size() == 1 && commands::is_word(request.args[0], "reset"))

@@ -26,7 +26,9 @@ void SlowLog::add(const Connection& client, const commands::Prepared& request, D
               took,
               {},
               os::Endpoint::peer_of(client.fd()).address().text(),
-              client.name};
+              client.name,
+              std::string(client.user_name()),
+              request.command};
   const std::size_t count = request.args.size();
   const std::size_t shown = count > kMaxArguments ? kMaxArguments - 1 : count;
   const std::size_t name_words = request.command->name.find('|') == std::string_view::npos ? 1 : 2;

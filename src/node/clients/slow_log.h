@@ -20,6 +20,8 @@ class SlowLog {
     std::vector<std::string> arguments;  // Shortened, and with no secrets.
     std::string address;
     std::string client_name;
+    std::string user;
+    const commands::Command* command;
   };
 
   explicit SlowLog(const Settings& settings) : settings_(settings) {}

@@ -206,7 +206,7 @@ constexpr Command kCommands[] = {
      "Closes clients, once they have their replies."},
     {"client|unblock", -3, kAdmin, kGroup, kNoKeys, unblock, "id [TIMEOUT | ERROR]",
      "Ends a client's blocking command."},
-    {"client|no-evict", 3, kNoScript, kGroup, kNoKeys, accept_switch, "ON | OFF",
+    {"client|no-evict", 3, kAdmin, kGroup, kNoKeys, accept_switch, "ON | OFF",
      "Does nothing: the memory limit holds for every client."},
     {"client|no-touch", 3, kNoScript, kGroup, kNoKeys, accept_switch, "ON | OFF",
      "Does nothing: keys have no access times."},

@@ -84,6 +84,7 @@ void set(Call& call) {
 void resetstat(Call& call) {
   std::ranges::fill(call.executor.stats(), CommandStats());
   call.executor.errors().clear();
+  reset_info_totals(server_of(call));
   std::ranges::fill(server_of(call).stats.command_time, Histogram());
   call.reply.ok();
 }

@@ -28,6 +28,9 @@ inline std::vector<commands::Family> server_families() {
 inline Server& server_of(const commands::Call& call) { return static_cast<Server&>(call.executor.host()); }
 inline Connection& client_of(const commands::Call& call) { return static_cast<Connection&>(call.session); }
 
+// Makes the totals in INFO start again from zero.
+void reset_info_totals(Server& server);
+
 // Replies now if `answer` can, and otherwise has the client wait for it.
 inline void answer_when(commands::Call& call, LateAnswer answer) {
   if (answer(call.reply, os::now())) server_of(call).dispatcher.defer(client_of(call), std::move(answer));

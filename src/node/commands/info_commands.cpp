@@ -25,6 +25,15 @@ struct Page {
     add(fmt::format("{}_human", name), fmt::format("{:.2f}M", static_cast<double>(bytes) / (1 << 20)));
   }
 
+  // A count since the last CONFIG RESETSTAT. The counter itself goes on, so that metrics never run backwards.
+  void add_total(std::string_view name, std::uint64_t count) {
+    std::uint64_t& start = totals_at_reset[name];
+    if (resetting) start = count;
+    add(name, count - start);
+  }
+
+  std::map<std::string_view, std::uint64_t>& totals_at_reset;
+  bool resetting = false;
   std::string text;
 };
 
@@ -97,35 +106,35 @@ void stats_section(Server& server, Page& page) {
   const Stats& stats = server.stats;
   const Executor::Counts counts = server.executor.counts();
   const replication::Counters copy = server.replica.stats().counters;
-  page.add("total_connections_received", stats.connections_accepted);
-  page.add("total_commands_processed", stats.commands);
+  page.add_total("total_connections_received", stats.connections_accepted);
+  page.add_total("total_commands_processed", stats.commands);
   page.add("instantaneous_ops_per_sec", stats.commands_per_second);
-  page.add("total_net_input_bytes", stats.client_bytes_in);
-  page.add("total_net_output_bytes", stats.client_bytes_out);
-  page.add("total_net_repl_input_bytes", stats.link_bytes_in);
-  page.add("total_net_repl_output_bytes", stats.link_bytes_out);
-  page.add("rejected_connections", stats.connections_rejected);
-  page.add("sync_full", copy.full_catch_ups);
-  page.add("sync_partial_ok", copy.partial_catch_ups);
-  page.add("expired_keys", server.data.expired_keys());
-  page.add("evicted_keys", 0);
-  page.add("evicted_clients", stats.clients_closed_for_memory);
+  page.add_total("total_net_input_bytes", stats.client_bytes_in);
+  page.add_total("total_net_output_bytes", stats.client_bytes_out);
+  page.add_total("total_net_repl_input_bytes", stats.link_bytes_in);
+  page.add_total("total_net_repl_output_bytes", stats.link_bytes_out);
+  page.add_total("rejected_connections", stats.connections_rejected);
+  page.add_total("sync_full", copy.full_catch_ups);
+  page.add_total("sync_partial_ok", copy.partial_catch_ups);
+  page.add_total("expired_keys", server.data.expired_keys());
+  page.add_total("evicted_keys", 0);
+  page.add_total("evicted_clients", stats.clients_closed_for_memory);
   page.add("pubsub_channels", counts.channels);
   page.add("pubsub_patterns", counts.patterns);
   page.add("pubsubshard_channels", counts.shard_channels);
-  page.add("pubsub_messages_dropped", stats.broadcasts_dropped);
-  page.add("eventloop_cycles", server.loop_turns());
-  page.add("confirmation_rounds", copy.rounds);
+  page.add_total("pubsub_messages_dropped", stats.broadcasts_dropped);
+  page.add_total("eventloop_cycles", server.loop_turns());
+  page.add_total("confirmation_rounds", copy.rounds);
   page.add("confirmation_wait_p50_usec", stats.confirmation_wait.quantile(0.5).count());
   page.add("confirmation_wait_p99_usec", stats.confirmation_wait.quantile(0.99).count());
-  page.add("requests_held", stats.requests_held);
-  page.add("requests_redirected", stats.redirects);
-  page.add("requests_refused", stats.refusals);
-  page.add("requests_in_doubt", stats.in_doubt);
-  page.add("bus_bytes_sent", stats.bus.bytes_sent.load());
-  page.add("bus_bytes_received", stats.bus.bytes_received.load());
-  page.add("bus_datagrams_rejected", stats.bus.datagrams_rejected.load());
-  page.add("links_rejected", stats.links_rejected);
+  page.add_total("requests_held", stats.requests_held);
+  page.add_total("requests_redirected", stats.redirects);
+  page.add_total("requests_refused", stats.refusals);
+  page.add_total("requests_in_doubt", stats.in_doubt);
+  page.add_total("bus_bytes_sent", stats.bus.bytes_sent.load());
+  page.add_total("bus_bytes_received", stats.bus.bytes_received.load());
+  page.add_total("bus_datagrams_rejected", stats.bus.datagrams_rejected.load());
+  page.add_total("links_rejected", stats.links_rejected);
 }
 
 void replication_section(Server& server, Page& page) {
@@ -136,7 +145,11 @@ void replication_section(Server& server, Page& page) {
   if (follows) {
     page.add("master_host", view->primary_address.host);
     page.add("master_port", view->primary_address.port);
-    page.add("master_link_status", copy.status.phase == Phase::kFollowing ? "up" : "down");
+    const bool up = copy.status.phase == Phase::kFollowing;
+    const std::optional<Instant> seen = server.stats.last_seen_following;
+    page.add("master_link_status", up ? "up" : "down");
+    page.add("master_last_io_seconds_ago", up ? 0 : -1);
+    if (!up) page.add("master_link_down_since_seconds", seen ? to_millis(os::now() - *seen) / 1000 : -1);
     page.add("master_sync_in_progress", copy.status.phase == Phase::kRebuilding);
     page.add("slave_repl_offset", copy.applied.value);
   }
@@ -220,7 +233,7 @@ constexpr Section kSections[] = {
 };
 
 void info(Call& call) {
-  Page page;
+  Page page{server_of(call).stats.totals_at_reset};
   for (const Section& section : kSections) {
     const auto asks = [&](std::string_view word) {
       return glob_match(section.title, word, true) || is_word(word, "all") || is_word(word, "everything") ||
@@ -238,6 +251,11 @@ constexpr Command kCommands[] = {
 };
 
 }  // namespace
+
+void reset_info_totals(Server& server) {
+  Page page{server.stats.totals_at_reset, true};
+  stats_section(server, page);
+}
 
 Family info_commands() { return kCommands; }
 

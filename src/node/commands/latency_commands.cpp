@@ -1,12 +1,23 @@
 // SLOWLOG and LATENCY.
 #include <algorithm>
 
+#include "commands/access/users.h"
 #include "node/commands/families.h"
 
 namespace quorate::node {
 namespace {
 
 using namespace commands;  // NOLINT(google-build-using-namespace)
+
+void write_arguments(Call& call, const SlowLog::Entry& entry) {
+  if (call.executor.users().may_see_arguments(*call.session.user, entry.user, *entry.command)) {
+    return call.reply.bulks(entry.arguments);
+  }
+  const std::size_t name_words = container_name(*entry.command) == entry.command->name ? 1 : 2;
+  call.reply.array(entry.arguments.size());
+  for (std::size_t i = 0; i < entry.arguments.size(); ++i)
+    call.reply.bulk(i < name_words ? entry.arguments[i] : "(redacted)");
+}
 
 void slowlog_get(Call& call) {
   if (call.size() > 3) return call.fail_arity();
@@ -24,7 +35,7 @@ void slowlog_get(Call& call) {
     call.reply.integer(static_cast<std::int64_t>(entry.id));
     call.reply.integer(entry.unix_seconds);
     call.reply.integer(entry.took.count());
-    call.reply.bulks(entry.arguments);
+    write_arguments(call, entry);
     call.reply.bulk(entry.address);
     call.reply.bulk(entry.client_name);
   }

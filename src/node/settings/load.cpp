@@ -116,9 +116,7 @@ void complete(Settings& settings) {
 void apply_file(Settings& settings, std::string_view text, std::string_view path) {
   Source source(settings);
   for (int number = 1; !text.empty(); ++number) {
-    const std::size_t end = std::min(text.size(), text.find_first_of("\r\n"));
-    const std::string_view line = trimmed(text.substr(0, end));
-    text.remove_prefix(std::min(text.size(), end + (text.substr(end).starts_with("\r\n") ? 2 : 1)));
+    const std::string_view line = trimmed(os::take_line(text));
     if (line.empty() || line.starts_with('#')) continue;
     blaming(fmt::format("{}, line {}", path, number), [&] {
       const std::string_view name = line.substr(0, line.find_first_of(" \t=:"));

@@ -48,7 +48,7 @@ TEST_F(KeyTest, ScanFindsEveryKeyThatStaysWhileOthersComeAndGo) {
   std::string cursor = "0";
   int round = 0;
   do {
-    const resp::Reply reply = reply_to({"scan", cursor, "match", "*stay*"});
+    const resp::Reply reply = reply_to({"scan", cursor, "match", "*stay*", "count", "10"});
     cursor = reply.elements[0].text;
     for (const resp::Reply& key : reply.elements[1].elements) seen.insert(key.text);
     for (int i = 0; i < 500; ++i) run((round % 2 == 0 ? "incr {a}" : "del {a}") + std::to_string(i));
@@ -78,6 +78,34 @@ TEST_F(KeyTest, SortFollowsPatternsOnlyInItsSlotAndWithinTheUsersRights) {
   ASSERT_EQ(run("auth narrow any"), "OK");
   EXPECT_THAT(run("sort {a}ids get {a}w*"), HasSubstr("ACL"));
   EXPECT_THAT(run("sort {a}ids store {a}w1"), StartsWith("-NOPERM"));
+}
+
+TEST_F(KeyTest, AScanIsRefusedOnceSlotsAheadOfItHaveLeft) {
+  for (int i = 0; i < 1000; ++i) run("incr " + std::to_string(i));
+  const std::string cursor = reply_to({"scan", "0", "count", "500"}).elements[0].text;
+  serve(Tenure(1), SlotSet(100, kSlotCount - 1));
+  EXPECT_THAT(run("scan " + cursor), StartsWith("[\""));
+  serve(Tenure(1), SlotSet(100, kSlotCount - 100));
+  EXPECT_THAT(run("scan " + cursor), StartsWith("-ERR invalid cursor"));
+}
+
+TEST_F(KeyTest, AScanForAHashTagReadsOnlyItsSlot) {
+  for (int i = 0; i < 1000; ++i) run("incr " + std::to_string(i));
+  for (int i = 0; i < 300; ++i) run("incr {tag}" + std::to_string(i));
+  std::set<std::string> seen;
+  std::string cursor = "0", last_cursor;
+  int calls = 0;
+  do {
+    const resp::Reply reply = reply_to({"scan", last_cursor = cursor, "match", "{tag}*"});
+    cursor = reply.elements[0].text;
+    for (const resp::Reply& key : reply.elements[1].elements) seen.insert(key.text);
+    ++calls;
+  } while (cursor != "0");
+  EXPECT_EQ(seen.size(), 300U);
+  EXPECT_LE(calls, 4);
+  serve(Tenure(1), SlotSet(0, 0));
+  EXPECT_EQ(run("scan 0 match {tag}*"), R"(["0", []])");
+  EXPECT_THAT(run("scan " + last_cursor + " match {tag}*"), StartsWith("-ERR invalid cursor"));
 }
 
 }  // namespace

@@ -187,5 +187,15 @@ TEST_F(UndoTest, ACommandOnTheWholeShardNeedsEverySlotOpenEvenInAKeyedRequest) {
   EXPECT_EQ(run("keys *"), R"(["moving"])");
 }
 
+TEST_F(UndoTest, AStoppedScriptPublishesNothing) {
+  clock_step = 400ms;
+  Client& listener = client();
+  listener.run("subscribe news");
+  EXPECT_THAT(run(R"x(eval "redis.call('publish', 'news', 'x') while true do end" 0)x"),
+              HasSubstr("stopped"));
+  EXPECT_EQ(listener.take_reply(), "");
+  EXPECT_FALSE(executor.has_messages());
+}
+
 }  // namespace
 }  // namespace quorate::commands

@@ -79,5 +79,30 @@ TEST_F(CommandTest, AnAclFileClosesTheDefaultUserAndItsErrorsShowNoSecret) {
   EXPECT_THAT(run("ping"), StartsWith("-NOAUTH"));
 }
 
+TEST_F(CommandTest, ALineForTheDefaultUserDefinesItEvenWithAPassword) {
+  executor.load_users("node-secret", "user default on >pw ~app:* +@read\n");
+  for (const char* login : {"auth pw", "auth node-secret"}) {
+    EXPECT_EQ(run(login), "OK");
+    EXPECT_EQ(run("get app:1"), "nil");
+    EXPECT_THAT(run("get other"), StartsWith("-NOPERM"));
+    EXPECT_THAT(run("flushall"), StartsWith("-NOPERM"));
+  }
+}
+
+TEST_F(CommandTest, AnAclFileMayEndItsLinesWithCarriageReturns) {
+  executor.load_users("", "# Users\ruser app on >secret +ping\r\ruser other on >word\r");
+  EXPECT_EQ(run("auth other word"), "OK");
+  EXPECT_EQ(run("auth app secret"), "OK");
+}
+
+TEST_F(CommandTest, AUserWhoMayNotWriteCannotChangeFunctions) {
+  run("acl setuser reader on nopass ~* +@all -@write -@dangerous");
+  run("auth reader x");
+  for (const char* line :
+       {"function load replace x", "function flush", "function delete x", "function restore x"})
+    EXPECT_THAT(run(line), StartsWith("-NOPERM")) << line;
+  EXPECT_EQ(run("function list"), "[]");
+}
+
 }  // namespace
 }  // namespace quorate::commands

@@ -1,0 +1,24 @@
+// The layout of the library slot, whose keys and string values are a file format, and how a move merges two.
+#pragma once
+
+#include "keyspace/store.h"
+#include "replication/dataset.h"
+
+namespace quorate::keyspace {
+
+// The first letter of a key says what it is.
+enum class LibraryKey : char {
+  kScript = 's',    // By SHA-1: a letter for how it arrived, then its body.
+  kLibrary = 'l',   // By name: the SHA-1 of its code, then its encoded description.
+  kFunction = 'f',  // By lower-case name: the name of its library.
+  kDeleted = 'd',   // By name, and empty: a library that was deleted here, which no move may bring back.
+};
+
+// How a script arrived. Only those of EVAL are ever evicted: their clients know what to do on NOSCRIPT.
+inline constexpr char kLoadedScript = 'L';
+inline constexpr char kEvaluatedScript = 'E';
+
+// The target gets the scripts that it lacks, and each library that shares no name with what it has or had.
+std::unique_ptr<replication::LibraryImport> import_library_into(const Store& target);
+
+}  // namespace quorate::keyspace
