@@ -1,6 +1,7 @@
 // quorate recover.
 #include <fmt/core.h>
 
+#include "base/numbers.h"
 #include "cli/target.h"
 #include "client/retry.h"
 #include "tools/admin/table.h"
@@ -14,7 +15,19 @@ using tools::shown;
 struct Options {
   Target target;
   unsigned timeout_seconds = 120;
+  std::vector<std::string> shards;
+  bool all = false;
   bool yes = false;
+
+  Json request() const {
+    Json request{{"all", all}, {"shards", Json::array()}};
+    for (const std::string& text : shards) {
+      const std::optional<unsigned> shard = parse_decimal<unsigned>(text);
+      if (!shard) throw std::invalid_argument("--shard takes a shard's number, not '" + text + "'");
+      request["shards"].push_back(*shard);
+    }
+    return request;
+  }
 };
 
 void show_shard(const Json& shard) {
@@ -26,7 +39,18 @@ void show_shard(const Json& shard) {
                     shown(survivor.at("tenure")), shown(survivor.at("offset")),
                     survivor.at("node") == shard.at("choice") ? "<- would become primary" : ""});
   }
-  fmt::print("{}", rows.size() > 1 ? tools::table(rows) : "  No copy of its data survives.\n");
+  if (rows.size() > 1) fmt::print("{}", tools::table(rows));
+  for (const Json& copy : shard.at("missing")) {
+    fmt::print("  The in-sync copy at {} is {}.\n", shown(copy.at("address")),
+               copy.at("state") == "gone"
+                   ? "gone: what runs there now has none of its data"
+                   : "out of reach: its node does not answer, and its folder may be whole");
+  }
+  if (shard.at("left_alone")) {
+    fmt::print("  This shard is left alone. Start its nodes, or give --shard {} to bring it back empty.\n\n",
+               shown(shard.at("shard")));
+    return;
+  }
   if (shard.at("choice").is_null()) fmt::print("  No node is free to take it. Start one with --join.\n");
   fmt::print("  At risk: {}\n\n", shown(shard.at("risk")));
 }
@@ -44,7 +68,8 @@ bool recovered(const Json& report, const Json& status) {
 
 // Shows one step, and takes it once it is confirmed. Returns what was recovered.
 Json recover_step(client::Client& client, const Options& options) {
-  const Json report = tools::administer(client, "RECOVER");
+  Json request = options.request();
+  const Json report = tools::administer(client, "RECOVER", request);
   const Json& shards = report.at("shards");
   if (!report.at("roll_lost") && shards.empty()) return nullptr;
   if (report.at("roll_lost")) {
@@ -52,14 +77,15 @@ Json recover_step(client::Client& client, const Options& options) {
   } else {
     std::ranges::for_each(shards, show_shard);
     if (std::ranges::all_of(shards, [](const Json& shard) { return shard.at("choice").is_null(); })) {
-      throw std::runtime_error("no shard can be recovered until a node is free");
+      throw std::runtime_error("no shard can be recovered as things stand, so nothing was changed");
     }
   }
-  confirm("This cannot be undone, and acknowledged writes may be lost.", options.yes);
+  confirm("Acknowledged writes may be lost.", options.yes);
 
   // The question may have waited longer than a connection lasts.
   client = options.target.connect();
-  tools::administer(client, "RECOVER", {{"confirm", report.at("token")}});
+  request["confirm"] = report.at("token");
+  tools::administer(client, "RECOVER", request);
   client::retry_until(
       os::now() + std::chrono::seconds(options.timeout_seconds),
       [&] {
@@ -74,7 +100,7 @@ int recover(const Options& options) {
   client::Client client = options.target.connect();
   Json done = recover_step(client, options);
   if (done.is_null()) {
-    fmt::print("Nothing needs recovery.\n");
+    fmt::print("Nothing needs recovery{}.\n", options.shards.empty() ? "" : " in the shards that you named");
     return 0;
   }
   if (done.at("roll_lost")) {
@@ -103,6 +129,9 @@ int recover(const Options& options) {
 Action define(Arguments& arguments) {
   auto options = std::make_shared<Options>();
   options->target.declare(arguments);
+  arguments.optional("--shard", options->shards, "Recover only this shard. May be repeated");
+  arguments.flag("--all", options->all,
+                 "Also bring back empty the shards whose copies are only out of reach");
   arguments.flag("--yes", options->yes, "Accept the loss without being asked");
   arguments.optional("--timeout", options->timeout_seconds, "Seconds to wait for the outcome")
       .within(1, 86400);

@@ -15,19 +15,29 @@ struct Options {
   Target target;
   bool json = false;
   bool all = false;
+  bool strict = false;
   bool follow = false;
   double last_seconds = 0;
 };
+
+int exit_status(const tools::Json& status, bool strict) {
+  constexpr int kTrouble = 3;
+  const bool flawless = status.at("state") == "ok" && status.at("problems").empty();
+  return tools::is_critical(status) || (strict && !flawless) ? kTrouble : 0;
+}
 
 Action define_status(Arguments& arguments) {
   auto options = std::make_shared<Options>();
   options->target.declare(arguments);
   arguments.flag("--json", options->json, "Print the node's answer as JSON");
   arguments.flag("--all", options->all, "List every shard, node and problem");
+  arguments.flag("--strict", options->strict, "Exit with 3 on any problem, and outside a cluster");
+  arguments.footer(
+      "It exits with 3 if clients are being refused, or if too few voters are left for a failover.");
   return [options] {
     const tools::Json status = options->target.open().status();
     fmt::print("{}", options->json ? status.dump(2) + '\n' : tools::status_text(status, options->all));
-    return 0;
+    return exit_status(status, options->strict);
   };
 }
 

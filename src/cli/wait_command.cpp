@@ -25,8 +25,9 @@ std::string obstacle(const Target& target) {
   if (status.at("state") == "unformed") return "the node is in no cluster yet";
   if (!ready) return "the node is catching up";
   for (const Json& problem : status.at("problems")) {
-    // A failed node that no shard needs, or an uneven placement, is no reason to hold a restart back.
-    if (problem.at("kind") != "failed" && problem.at("kind") != "placement")
+    // Other problems are no reason to hold a restart back, which may well be their cure.
+    constexpr std::array kObstacles = {"isolated", "roll", "down", "electing", "read-only", "short", "disk"};
+    if (std::ranges::count(kObstacles, problem.at("kind").get<std::string>()) > 0)
       return tools::shown(problem.at("text"));
   }
   if (status.at("state") != "ok") return "a shard is short of copies";

@@ -36,7 +36,9 @@ void Agent::report(replication::Report report, Instant now) {
                  },
                  [&](const replication::Paused& paused) { parts.pauses.on(paused); },
                  [&](const replication::Note& note) {
-                   parts.log.add({.kind = note.first_write ? EventKind::kFirstWrite : EventKind::kNote,
+                   parts.log.add({.kind = note.first_write ? EventKind::kFirstWrite
+                                          : note.bad_data  ? EventKind::kDisk
+                                                           : EventKind::kNote,
                                   .text = note.text,
                                   .shard = parts.map.home,
                                   .node = parts.map.id});
@@ -52,6 +54,8 @@ void Agent::set_stuck(bool stuck, Instant now) {
   Parts& parts = at(now);
   if (std::exchange(parts.stuck, stuck) && !stuck) parts.detector.ran_late();
 }
+
+void Agent::set_vitals(Vitals vitals, Instant now) { at(now).vitals = std::move(vitals); }
 
 void Agent::request(RequestId id, std::string_view verb, std::string_view json, Instant now) {
   at(now).admin.request(id, verb, json);

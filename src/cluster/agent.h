@@ -17,6 +17,7 @@
 #include "cluster/output.h"
 #include "cluster/routing.h"
 #include "cluster/state/node_entry.h"
+#include "cluster/state/vitals.h"
 #include "replication/control.h"
 
 namespace quorate::cluster {
@@ -72,6 +73,7 @@ class Agent {
   void saved(bool ok, Instant now);
   // While the data loop is stuck the agent answers no probe, so that the node is declared FAIL.
   void set_stuck(bool stuck, Instant now);
+  void set_vitals(Vitals vitals, Instant now);
   // A verb of docs/admin-api.md, in any case, and its JSON argument or "". Each gets one Answer, some late.
   // On SIGTERM send LEAVE, and stop when it is answered. CLUSTER FAILOVER is FAILOVER.
   void request(RequestId id, std::string_view verb, std::string_view json, Instant now);

@@ -31,7 +31,8 @@ void Agent::Parts::refresh_entry() {
                      .can_vote = store.can_vote(),
                      .leaving = departure.leaving(),
                      .draining = departure.draining(),
-                     .abdicated = pending.abdicated()});
+                     .abdicated = pending.abdicated(),
+                     .vitals = vitals});
 }
 
 // The order matters in the ways that the comments give, and in no other.

@@ -80,6 +80,7 @@ struct Agent::Parts {
                  gossip, detector, assignment, departure, recovery, fleet};
 
   Stats traffic;  // Its counts of datagrams alone.
+  Vitals vitals;
   bool stuck = false;
   Instant wake_at = kNever;
   Revision routed;

@@ -26,6 +26,7 @@ class Builder {
     for (Routing::NodeIndex index = 0; index < map_.nodes().size(); ++index) place_joiner(index);
     assign_slots();
     choose_stand_ins();
+    routing_.differing_settings = differing_settings(map_);
   }
 
  private:

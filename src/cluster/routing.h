@@ -53,6 +53,7 @@ struct Routing {
   std::vector<Node> nodes;
   std::vector<Shard> shards;
   std::array<std::uint16_t, kSlotCount> owners;  // Into `shards`, or kNoShard.
+  std::vector<std::string> differing_settings;
 
   const Shard* owner(Slot slot) const { return owners[slot] == kNoShard ? nullptr : &shards[owners[slot]]; }
 };

@@ -1,6 +1,6 @@
 #include "node/checkup.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "node/server.h"
 
@@ -36,6 +36,26 @@ bool Checkup::Recent::grew(std::uint64_t count, Instant now) {
 void Checkup::run(Server& server, Instant now) {
   check_limits(server, now);
   check_copy(server, now);
+  const std::vector<std::string>& differences = server.service.router.routing().differing_settings;
+  server.health.set("settings",
+                    differences.empty() ? "" : fmt::format("sees that {}", fmt::join(differences, "; ")),
+                    Reach::kNode);
+  server.overruled.remind();
+  publish(server);
+}
+
+void Checkup::publish(Server& server) {
+  using cluster::Vitals;
+  const Settings& settings = server.settings;
+  Vitals vitals{.node_timeout_ms = static_cast<std::uint64_t>(to_millis(settings.node_timeout)),
+                .maxmemory = settings.maxmemory,
+                .ack_after_disk = settings.ack_after == "disk"};
+  for (const auto& [kind, problem] : server.health.problems()) {
+    if (problem.reach == Reach::kNode || vitals.problems.size() == Vitals::kMaxProblems) continue;
+    const bool refuses_clients = kind == "memory" || kind == "clients";
+    vitals.problems.push_back({kind, problem.text.substr(0, Vitals::kMaxText), refuses_clients});
+  }
+  if (std::exchange(published_, vitals) != vitals) server.bus.set_vitals(std::move(vitals));
 }
 
 void Checkup::check_limits(Server& server, Instant now) {

@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "base/time.h"
+#include "cluster/state/vitals.h"
 
 namespace quorate::node {
 
@@ -26,7 +27,9 @@ class Checkup {
 
   void check_limits(Server& server, Instant now);
   void check_copy(Server& server, Instant now);
+  void publish(Server& server);
 
+  cluster::Vitals published_;
   Recent out_of_memory_;
   Recent rejected_;
   Recent shed_;

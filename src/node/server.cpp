@@ -278,6 +278,8 @@ void Server::log(std::string_view line) { os::log_info("A script says: {}", line
 
 // ---- For replication ----
 
+bool Server::set_aside(const replication::Overruled& copy) { return overruled.step(copy, os::now()); }
+
 void Server::release(replication::Round round) {
   service.replies.release({round}, os::now());
   if (!first_write_noted_ && dispatcher.first_write() && dispatcher.first_write() <= round) {

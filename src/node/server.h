@@ -16,6 +16,7 @@
 #include "node/health.h"
 #include "node/http/site.h"
 #include "node/links/broadcaster.h"
+#include "node/overruled.h"
 #include "node/service_manager.h"
 #include "node/shutdown.h"
 #include "storage/folder_store.h"
@@ -77,6 +78,7 @@ class Server final : public commands::Host, replication::Host, LinkUser {
   const Folder folder;
   keyspace::Keyspace data;
   keyspace::Defragmenter defragmenter{data.store()};
+  OverruledStore overruled{folder.path(), health, [this] { loop_.wake(); }};
   std::optional<storage::FolderStore> store;
   replication::ShardCopy replica;
   commands::Executor executor;
@@ -121,6 +123,7 @@ class Server final : public commands::Host, replication::Host, LinkUser {
   std::size_t unsent(LinkId link) const override { return links.unsent(link); }
   void close(LinkId link) override { links.close(link); }
   void report(replication::Report report) override { bus.report(std::move(report)); }
+  bool set_aside(const replication::Overruled& copy) override;
   void release(replication::Round round) override;
   void abandon() override { service.abandon(); }
 

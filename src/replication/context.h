@@ -21,6 +21,7 @@ struct Context {
   void note(fmt::format_string<Args...> format, Args&&... args) {
     host.report(Note{fmt::format(format, std::forward<Args>(args)...)});
   }
+  void note_bad_data(std::string text) { host.report(Note{.text = std::move(text), .bad_data = true}); }
 
   // Ends the copy, and starts an empty one under a new id.
   void discard_copy(bool free_disk) { copy.discard(CopyId(random.nonzero()), free_disk); }

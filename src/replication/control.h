@@ -87,7 +87,28 @@ struct Pause {
 // it.
 struct Resume {};
 
-using Order = std::variant<View, Unassign, Settled, Pause, Resume>;
+// An operator's recovery began `tenure` from a copy that had the shard's stream only up to `kept`.
+struct Revival {
+  Tenure tenure;
+  Position kept;
+  SlotSet slots;
+
+  bool overrules(Position held) const { return held.tenure < tenure && held > kept; }
+
+  QUORATE_FIELDS(tenure, kept, slots)
+  friend bool operator==(const Revival&, const Revival&) = default;
+};
+
+// The last recoveries of the shard whose data the copy holds. It comes before any order that could make the
+// copy give that data up. A copy with writes that one of them overrules first has its Host set them aside.
+struct Revived {
+  ShardId shard;
+  std::vector<Revival> revivals;
+
+  friend bool operator==(const Revived&, const Revived&) = default;
+};
+
+using Order = std::variant<Revived, View, Unassign, Settled, Pause, Resume>;
 
 // ---- Reports: from the copy to the agent ----
 
@@ -161,6 +182,7 @@ struct TransferEnded {
 struct Note {
   std::string text;
   bool first_write = false;  // It says that this node has acknowledged its first write as primary.
+  bool bad_data = false;     // It says that the copy's data or its disk is faulty.
 };
 
 using Report = std::variant<Status, Admit, Evict, Abdicate, Paused, TransferEnded, Note>;

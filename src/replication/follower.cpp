@@ -99,7 +99,7 @@ void Follower::stop() {
 }
 
 void Follower::spoiled() {
-  context_.note("the stream held a malformed entry; discarding this copy");
+  context_.note_bad_data("the stream held a malformed entry; discarding this copy");
   stop();
   context_.discard_copy(false);
 }

@@ -13,6 +13,15 @@ namespace quorate::replication {
 // An ordered, reliable, authenticated byte stream to another node of this cluster. Ids are never reused.
 using LinkId = Strong<struct LinkTag>;
 
+struct Stream;
+
+// A whole copy of `slots`, some of whose writes a recovery has overruled.
+struct Overruled {
+  const Stream& stream;
+  Position position;
+  const SlotSet& slots;
+};
+
 class Host {
  public:
   virtual ~Host() = default;
@@ -28,6 +37,9 @@ class Host {
   virtual void close(LinkId link) = 0;
 
   virtual void report(Report report) = 0;
+  // Saves the data for an operator, step by step. It is called each turn until it returns true, and the
+  // stream and the dataset do not change meanwhile.
+  virtual bool set_aside(const Overruled&) { return true; }
 
   // Replies held for this round or an earlier one may leave (S1).
   virtual void release(Round round) = 0;

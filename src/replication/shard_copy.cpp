@@ -1,6 +1,7 @@
 #include "replication/shard_copy.h"
 
 #include <algorithm>
+#include <deque>
 
 #include "base/check.h"
 #include "base/overloaded.h"
@@ -21,6 +22,7 @@ class ShardCopy::Roles {
   void order(Order order, Instant now) {
     notice_time(now);
     std::visit(Overloaded{
+                   [&](Revived& revived) { revived_.push_back(std::move(revived)); },
                    [&](View& view) { adopt(std::move(view)); },
                    [&](const Unassign& unassign) {
                      leave_role();
@@ -95,6 +97,7 @@ class ShardCopy::Roles {
       note_loaded();
       choose_role(now);
     }
+    if (!revived_.empty()) choose_role(now);
     with_role([&](auto& role) { next = std::min(next, role.turn(now)); });
     // A commit mark or a role may have just made a snapshot possible.
     if (!context.copy.whole()) next = std::min(next, context.copy.turn(now));
@@ -168,9 +171,26 @@ class ShardCopy::Roles {
     role_.emplace<std::monostate>();
   }
 
+  // False while the copy must keep its data as it is.
+  bool set_aside_if_overruled() {
+    const Stream& stream = context.copy.stream();
+    for (; !revived_.empty(); revived_.pop_front()) {
+      if (stream.shard != revived_.front().shard || context.copy.partial()) continue;
+      const Position held = stream.history.position(stream.end());
+      const std::vector<Revival>& revivals = revived_.front().revivals;
+      const auto revival =
+          std::ranges::find_if(revivals, [&](const Revival& r) { return r.overrules(held); });
+      if (revival == revivals.end()) continue;
+      QUORATE_PROBE("data_overruled");
+      leave_role();
+      if (!context.host.set_aside({stream, held, revival->slots})) return false;
+    }
+    return true;
+  }
+
   void choose_role(Instant now) {
     Copy& copy = context.copy;
-    if (stopping_ || copy.loading()) return;
+    if (stopping_ || copy.loading() || !set_aside_if_overruled()) return;
     if (std::exchange(discard_due_, false) && (copy.stream().shard || !copy.whole())) {
       context.note("this node holds no shard now: discarding its data");
       context.discard_copy(true);
@@ -211,7 +231,7 @@ class ShardCopy::Roles {
     const View& view = *context.view;
     if (copy.stream().shard.value_or(view.shard) != view.shard) copy.discard(copy.id(), true);
     if (!copy.lead(view.shard, view.tenure)) {
-      context.note("the stream held a malformed entry; discarding this copy");
+      context.note_bad_data("the stream held a malformed entry; discarding this copy");
       context.discard_copy(false);
       return;
     }
@@ -235,7 +255,7 @@ class ShardCopy::Roles {
   void note_loaded() {
     const Stream& stream = context.copy.stream();
     if (context.copy.found_damage()) {
-      context.note("the snapshot or the log is damaged: starting with no data");
+      context.note_bad_data("the snapshot or the log is damaged: starting with no data");
     } else if (stream.shard) {
       context.note("loaded shard {} up to offset {}", stream.shard->value, stream.end().value);
     }
@@ -254,7 +274,7 @@ class ShardCopy::Roles {
     Status now = status();
     if (now.disk_failing != (reported_ && reported_->disk_failing)) {
       if (now.disk_failing) {
-        context.note("cannot write the log, and will keep trying: {}", context.copy.disk().failure());
+        context.note_bad_data("cannot write the log, and will keep trying: " + context.copy.disk().failure());
       } else {
         context.note("the log can be written again");
       }
@@ -269,6 +289,7 @@ class ShardCopy::Roles {
   std::optional<ShardId> shard_;
   Tenure highest_tenure_;
   bool discard_due_ = false;
+  std::deque<Revived> revived_;  // Not yet acted on.
   LogMark pause_mark_;
   bool pause_answered_ = false;
   std::optional<Status> reported_;

@@ -68,7 +68,7 @@ def recover(addresses):
             say(f"  recover: {report['roll']}; shards {[shard['shard'] for shard in report['shards']]}")
             revived.extend(slots for shard in report["shards"] for slots in shard["slots"])
             with contextlib.suppress(AssertionError):  # It refuses if the picture has just changed.
-                tool("recover", addresses[0], "--yes")
+                tool("recover", addresses[0], "--all", "--yes")
         return at_full_strength(addresses)
 
     wait_for(done, "recovery", 60, pause=1)

@@ -1,6 +1,7 @@
 """What a node's folder gives it after a stop, a crash or a lost machine."""
 
 import os
+import re
 import shutil
 import tempfile
 from pathlib import Path
@@ -73,6 +74,7 @@ def test_a_node_whose_disk_fills_steps_aside_and_returns(make_cluster, with_moun
         filler.write_bytes(bytes(32 << 20))
     wait_until(lambda: write_one() or node not in cluster.copies(), "the node to be left out")
     assert "disk" in {problem["kind"] for problem in node.admin("STATUS")["problems"]}
+    wait_until(lambda: re.search("warning.*cannot write .* log.*No space", node.log()), "a warning")
     assert cluster.call("SET", "meanwhile", 1) == "OK"
     filler.unlink()
     cluster.wait_healthy()

@@ -91,6 +91,13 @@ def test_labels_stay_text(make_cluster, page):
     assert page.texts("#made") == []
 
 
+def test_the_verdict_is_not_green_while_writes_are_refused(make_cluster, page):
+    cluster = make_cluster(shards=1, replicas=0, maxmemory=1)
+    page.browser.get(f"http://{cluster.address}/")
+    page.wait_for("#verdict.down", "clients are being refused")
+    page.wait_for("#problems", "OOM")
+
+
 def test_540_nodes_with_a_rack_lost_fit_on_one_screen(make_cluster, page, tmp_path):
     """The status is a real one, with its only shard repeated 180 times."""
     status = make_cluster(shards=1).status()

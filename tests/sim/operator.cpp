@@ -35,12 +35,12 @@ void create_cluster(World& world) {
 }
 
 bool recover(World& world, NodeNumber node) {
-  const cluster::Answer answer = ask(world, node, "RECOVER");
+  const cluster::Answer answer = ask(world, node, "RECOVER", json{{"all", true}}.dump());
   if (!answer.ok) return false;
   const json report = json::parse(answer.text);
   const bool roll_lost = report["roll_lost"];
   if (!roll_lost && report["shards"].empty()) return false;
-  if (!ask(world, node, "RECOVER", json{{"confirm", report["token"]}}.dump()).ok) return false;
+  if (!ask(world, node, "RECOVER", json{{"all", true}, {"confirm", report["token"]}}.dump()).ok) return false;
   if (roll_lost) return true;
   for (const json& shard : report["shards"]) {
     const auto found = world.records.newest().find(ShardId(shard["shard"].get<std::uint16_t>()));

@@ -117,6 +117,7 @@ std::string words(const World& world, const Order& order) {
             return (hold.kind == Pause::Kind::kAlone ? "hold alone " : "hold to hand over ") + brief(hold.id);
           },
           [](const Resume&) { return std::string("resume"); },
+          [](const Revived&) { return std::string("revived"); },
           [](const auto&) { return std::string("another order"); }},
       order);
 }

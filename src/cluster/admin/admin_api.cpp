@@ -107,8 +107,9 @@ AdminApi::Work AdminApi::start(const std::string& verb, const std::string& json)
   }
   const std::string token = request.value("confirm", "");
   recovery_.begin_call();
-  return
-      [this, token] { return recovery_.calling() ? std::nullopt : std::optional(recovery_.conclude(token)); };
+  return [this, token, scope = RecoveryScope::parse(request)] {
+    return recovery_.calling() ? std::nullopt : std::optional(recovery_.conclude(scope, token));
+  };
 }
 
 bool AdminApi::finish(Open& open) {

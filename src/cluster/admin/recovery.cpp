@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <xxhash.h>
 
+#include <functional>
+
 #include "cluster/admin/json.h"
 #include "cluster/healing/census.h"
 #include "cluster/state/seating.h"
@@ -15,16 +17,72 @@ namespace {
 // own.
 constexpr std::uint64_t kBallotNumbersSkipped = 1'000'000;
 
-std::string risk_of(const Record& record, const NodeEntry* choice) {
-  if (!choice) return "no node is free to take the shard; join a spare";
-  if (!choice->holds_data_of(record.shard())) return "no survivor holds its data: its slots come back empty";
-  if (!record.find(choice->id))
-    return "the best survivor had fallen out of sync: every write since then is lost";
-  return "writes acknowledged after the end of this node's log are lost; those followed by WAITAOF are kept, "
-         "unless its disk was rolled back";
+}  // namespace
+
+RecoveryScope RecoveryScope::parse(const Json& request) {
+  RecoveryScope scope{.all = request.value("all", false)};
+  for (const Json& shard : request.value("shards", Json::array())) {
+    if (!shard.is_number_unsigned() || shard >= kMaxShards)
+      throw Refused("\"shards\" must list shards' numbers");
+    scope.named.emplace(shard.get<std::uint16_t>());
+  }
+  return scope;
 }
 
-}  // namespace
+// Its node does not answer, and nothing shows that its folder is lost.
+bool Recovery::out_of_reach(const Member& member) const {
+  const NodeEntry* entry = map_.node(member.node);
+  if (!entry || entry->forgotten() || call_.present().contains(member.node)) return false;
+  return std::ranges::none_of(map_.nodes(), [&](const NodeEntry& other) {
+    return other.address == entry->address && other.in_first_run() && call_.present().contains(other.id);
+  });
+}
+
+std::string Recovery::risk_of(const Revival& revival) const {
+  const auto& [record, tenure, choice, spared] = revival;
+  if (spared)
+    return "nothing, since it is left alone. Start its nodes, or name the shard to bring it back empty";
+  if (!choice) return "no node is free to take the shard; join a spare";
+  const char* loss =
+      !choice->holds_data_of(record->shard()) ? "no node in reach holds its data: its slots come back empty"
+      : !record->find(choice->id) ? "the best survivor had fallen out of sync: every write since then is lost"
+                                  : "writes acknowledged after the end of this node's log are lost; those "
+                                    "followed by WAITAOF are kept, "
+                                    "unless its disk was rolled back";
+  const bool may_return =
+      std::ranges::any_of(record->in_sync, std::bind_front(&Recovery::out_of_reach, this));
+  return fmt::format("{}{}", loss,
+                     may_return ? ". A node that returns with more sets that aside as a backup" : "");
+}
+
+Json Recovery::describe(const Revival& revival) const {
+  const Record& record = *revival.record;
+  const Group surviving = survivors_of(record);
+  Json survivors = Json::array(), missing = Json::array();
+  for (const NodeEntry* node : surviving) {
+    survivors.push_back({{"node", node->id.hex()},
+                         {"address", node->address.text()},
+                         {"was_in_sync", record.find(node->id) != nullptr},
+                         {"tenure", node->idle_data->position.tenure.value},
+                         {"offset", node->idle_data->position.offset.value}});
+  }
+  for (const Member& member : record.in_sync) {
+    const NodeEntry* node = map_.node(member.node);
+    if (std::ranges::count(surviving, node) > 0) continue;
+    missing.push_back({{"node", member.node.hex()},
+                       {"address", node ? Json(node->address.text()) : Json()},
+                       {"state", out_of_reach(member) ? "out of reach" : "gone"}});
+  }
+  return {{"shard", record.shard().value},
+          {"tenure", revival.tenure.value},
+          {"slots", json_of(record.slots)},
+          {"why", condition_of(map_, record).why},
+          {"choice", revival.choice ? Json(revival.choice->id.hex()) : Json()},
+          {"left_alone", revival.spared},
+          {"risk", risk_of(revival)},
+          {"survivors", std::move(survivors)},
+          {"missing", std::move(missing)}};
+}
 
 // The furthest first, and of equals, those that were in sync.
 std::vector<const NodeEntry*> Recovery::survivors_of(const Record& record) const {
@@ -39,7 +97,7 @@ std::vector<const NodeEntry*> Recovery::survivors_of(const Record& record) const
   return survivors;
 }
 
-std::vector<Recovery::Revival> Recovery::dead_shards() const {
+std::vector<Recovery::Revival> Recovery::dead_shards(const RecoveryScope& scope) const {
   Census census(map_);
   std::vector<Revival> dead;
   std::set<const NodeEntry*> taken;
@@ -59,11 +117,16 @@ std::vector<Recovery::Revival> Recovery::dead_shards() const {
     if (map_.live_copies(record) > 0 || loading ||
         condition_of(map_, record).state != Condition::State::kDown)
       continue;
-    dead.push_back({&record, record.tenure, first_free(survivors_of(record), any)});
+    if (!scope.named.empty() && !scope.named.contains(record.shard())) continue;
+    const NodeEntry* survivor = first_free(survivors_of(record), any);
+    const bool spared = !survivor && !scope.all && scope.named.empty() &&
+                        std::ranges::any_of(record.in_sync, std::bind_front(&Recovery::out_of_reach, this));
+    dead.push_back({&record, record.tenure, survivor, spared});
   }
   // Failing a survivor: one of the shard's own nodes, a spare, or a replica that another shard can do
   // without.
   for (Revival& revival : dead) {
+    if (revival.spared) continue;
     if (!revival.choice) revival.choice = first_free(census.shards.at(revival.record->shard()).holders, any);
     if (!revival.choice) revival.choice = first_free(census.spares, any);
     for (auto& [id, donor] : census.shards) {
@@ -78,11 +141,11 @@ std::vector<Recovery::Revival> Recovery::dead_shards() const {
   return dead;
 }
 
-std::string Recovery::conclude(const std::string& token) {
+std::string Recovery::conclude(const RecoveryScope& scope, const std::string& token) {
   const Roll& roll = map_.roll();
   if (call_.overtaken()) throw Refused("the roll has just been renewed; ask again");
   const bool lost = !call_.tally().renewal_quorum();
-  const std::vector<Revival> dead = lost ? std::vector<Revival>() : dead_shards();
+  const std::vector<Revival> dead = lost ? std::vector<Revival>() : dead_shards(scope);
 
   Json report = {{"roll_lost", lost}, {"shards", Json::array()}, {"started", !token.empty()}};
   report["roll"] = fmt::format(
@@ -95,23 +158,7 @@ std::string Recovery::conclude(const std::string& token) {
                   call_.present().size(), std::ranges::count_if(map_.nodes(), [this](const NodeEntry& entry) {
                     return !call_.present().contains(entry.id);
                   })));
-  for (const auto& [record, tenure, choice] : dead) {
-    Json survivors = Json::array();
-    for (const NodeEntry* node : survivors_of(*record)) {
-      survivors.push_back({{"node", node->id.hex()},
-                           {"address", node->address.text()},
-                           {"was_in_sync", record->find(node->id) != nullptr},
-                           {"tenure", node->idle_data->position.tenure.value},
-                           {"offset", node->idle_data->position.offset.value}});
-    }
-    report["shards"].push_back({{"shard", record->shard().value},
-                                {"tenure", tenure.value},
-                                {"slots", json_of(record->slots)},
-                                {"why", condition_of(map_, *record).why},
-                                {"choice", choice ? Json(choice->id.hex()) : Json()},
-                                {"risk", risk_of(*record, choice)},
-                                {"survivors", std::move(survivors)}});
-  }
+  for (const Revival& revival : dead) report["shards"].push_back(describe(revival));
   const std::string picture =
       encoded(text_of(report["shards"])) +
       (lost ? encoded(std::vector(call_.present().begin(), call_.present().end())) : "");
@@ -126,7 +173,7 @@ std::string Recovery::conclude(const std::string& token) {
       if (!revival.choice) continue;
       log_.add({.kind = EventKind::kRecover,
                 .text = fmt::format("an operator gave shard {} to {}: {}", revival.record->shard().value,
-                                    revival.choice->name(), risk_of(*revival.record, revival.choice)),
+                                    revival.choice->name(), risk_of(revival)),
                 .shard = revival.record->shard(),
                 .node = revival.choice->id});
     }
@@ -173,7 +220,7 @@ void Recovery::repeat_orders() {
     outbox_.reply(Sender{{.node = id}, node->address}, Reborn{map_.cluster}, former);
     outbox_.send(id, Probe{});
   }
-  for (const auto& [record, tenure, choice] : revivals_) {
+  for (const auto& [record, tenure, choice, spared] : revivals_) {
     if (!choice || record->tenure != tenure) continue;
     if (choice->shard != record->shard()) outbox_.send(choice->id, Assign{choice->version, record->shard()});
     outbox_.send(choice->id, Revive{tenure});

@@ -1,9 +1,11 @@
 // RECOVER: the one way past what the protocol can prove, for a dead shard or a lost roll.
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
+#include "cluster/admin/json.h"
 #include "cluster/admin/roll_call.h"
 #include "cluster/gossip/learner.h"
 #include "cluster/runtime/event_log.h"
@@ -13,6 +15,15 @@
 #include "cluster/transport/outbox.h"
 
 namespace quorate::cluster {
+
+// The dead shards that a RECOVER is about. By default, all but those that would come back empty although a
+// copy of theirs is only out of reach.
+struct RecoveryScope {
+  static RecoveryScope parse(const Json& request);
+
+  bool all = false;
+  std::set<ShardId> named;
+};
 
 class Recovery {
  public:
@@ -32,7 +43,7 @@ class Recovery {
 
   // The JSON answer, once the call is over. It acts if `token` is that of the report, and throws if it is
   // another.
-  std::string conclude(const std::string& token);
+  std::string conclude(const RecoveryScope& scope, const std::string& token);
   void turn();
 
  private:
@@ -40,9 +51,13 @@ class Recovery {
     const Record* record;
     Tenure tenure;
     const NodeEntry* choice;
+    bool spared = false;  // Left alone, with no choice.
   };
 
-  std::vector<Revival> dead_shards() const;
+  std::vector<Revival> dead_shards(const RecoveryScope& scope) const;
+  bool out_of_reach(const Member& member) const;
+  Json describe(const Revival& revival) const;
+  std::string risk_of(const Revival& revival) const;
   std::vector<const NodeEntry*> survivors_of(const Record& record) const;
   void replace_roll();
   void repeat_orders();

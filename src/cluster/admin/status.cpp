@@ -33,6 +33,7 @@ class Report {
     for (const Record& record : map_.active_records()) report["shards"].push_back(shard(record));
     for (const NodeEntry& entry : map_.nodes()) report["nodes"].push_back(node(entry));
     check_racks();
+    for (std::string& text : differing_settings(map_)) problem("settings", std::move(text));
     report["slots_served"] = slots_served_;
     report["state"] = down_ ? "down" : degraded_ ? "degraded" : "ok";
     report["problems"] = std::move(problems_);
@@ -41,9 +42,14 @@ class Report {
 
  private:
   void problem(std::string_view kind, std::string text, std::optional<ShardId> shard = {},
-               std::optional<NodeId> node = {}) {
-    problems_.push_back(
-        {{"kind", kind}, {"text", std::move(text)}, {"shard", json_of(shard)}, {"node", json_of(node)}});
+               std::optional<NodeId> node = {}, bool critical = false) {
+    constexpr std::array kCritical = {"isolated", "roll", "down", "electing", "read-only"};
+    critical |= std::ranges::find(kCritical, kind) != kCritical.end();
+    problems_.push_back({{"kind", kind},
+                         {"severity", critical ? "critical" : "warning"},
+                         {"text", std::move(text)},
+                         {"shard", json_of(shard)},
+                         {"node", json_of(node)}});
   }
 
   void check_reach() {
@@ -149,6 +155,9 @@ class Report {
       problem("disk",
               fmt::format("{} cannot write its {}", entry.name(), entry.disk_failing ? "log" : "vote table"),
               shard, entry.id);
+    }
+    for (const auto& [kind, text, critical] : entry.vitals.problems) {
+      if (entry.alive()) problem(kind, entry.name() + ' ' + text, shard, entry.id, critical);
     }
     return {{"id", entry.id.hex()},
             {"address", entry.address.text()},

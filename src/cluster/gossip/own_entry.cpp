@@ -42,6 +42,7 @@ NodeEntry OwnEntry::describe(const OwnFacts& facts) const {
   entry.shard = facts.wanted_shard;
   entry.copy = status.copy;
   entry.abdicated = facts.abdicated;
+  entry.vitals = facts.vitals;
   entry.idle_data.reset();
   // A copy that stopped before its first batch has remnants and no shard. Its empty log is a log like any
   // other.
@@ -72,7 +73,7 @@ void OwnEntry::refresh(const OwnFacts& facts) {
   }
   const bool urgent = refuting || entry.copy != shown.copy || entry.leaving != shown.leaving ||
                       entry.draining != shown.draining || entry.can_vote != shown.can_vote ||
-                      entry.abdicated != shown.abdicated;
+                      entry.abdicated != shown.abdicated || entry.vitals.problems != shown.vitals.problems;
   owed_ = std::max(owed_, urgent ? Audience::kEveryone : Audience::kConcerned);
   // Odd versions are left for the entries that CREATE writes on a node's behalf.
   if (map_.cluster) entry.version = refuting ? next_incarnation(entry.version) : (entry.version + 2) & ~1ULL;

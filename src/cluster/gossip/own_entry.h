@@ -20,6 +20,7 @@ struct OwnFacts {
   bool leaving;
   bool draining;
   Tenure abdicated;
+  const Vitals& vitals;
 };
 
 class OwnEntry {

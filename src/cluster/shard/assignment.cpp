@@ -144,6 +144,13 @@ bool Assignment::must_empty() const {
   return map_.home && holds_other_data() && (founding_ || (record && record->tenure == reviving_));
 }
 
+void Assignment::order_revived() {
+  const Record* held = status_->shard ? map_.record(*status_->shard) : nullptr;
+  if (!held || held->revivals.empty() || held->led_by(status_->copy)) return;
+  replication::Revived revived{held->shard(), held->revivals};
+  if (std::exchange(revived_, revived) != revived) orders_.add(std::move(revived));
+}
+
 void Assignment::order_view(const Record& record) {
   const NodeEntry* primary = map_.node(record.primary().node);
   if (!primary) return;
@@ -189,6 +196,7 @@ void Assignment::turn() {
   if (revision_.advance(map_) || stale_) {
     stale_ = false;
     choose_home();
+    order_revived();
     const Record* record = map_.home_record();
     if (record && !founding_ && !must_empty()) {
       order_view(*record);

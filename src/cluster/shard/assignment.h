@@ -71,6 +71,7 @@ class Assignment {
   void enter(State state);
   void ask_to_quit(Quitting& quitting);
   void choose_home();
+  void order_revived();
   void order_view(const Record& record);
   void order_unassign();
 
@@ -97,6 +98,7 @@ class Assignment {
   bool founding_ = false;
   bool may_rebuild_ = false;
   std::optional<replication::View> view_;  // The last sent.
+  replication::Revived revived_;           // Likewise.
   bool discarded_ = false;
 };
 

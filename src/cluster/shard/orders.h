@@ -13,6 +13,7 @@ class Orders {
   void add(replication::View view);
   void add(replication::Unassign unassign);
   void add(replication::Settled settled);
+  void add(replication::Revived revived) { orders_.emplace_back(std::move(revived)); }
   void add(replication::Pause pause) { orders_.emplace_back(pause); }
   void add(replication::Resume resume) { orders_.emplace_back(resume); }
   std::vector<replication::Order> take() { return std::exchange(orders_, {}); }

@@ -197,7 +197,13 @@ std::optional<Change> revive(const Map& map, const Record& base, const NodeEntry
   };
   if (!self.holds_data_of(base.shard()) && std::ranges::any_of(map.nodes(), survives)) return std::nullopt;
   QUORATE_PROBE("shard_revived");
-  return new_tenure(map, base, self, epoch, "an operator accepted the possible loss of writes");
+  Change change = new_tenure(map, base, self, epoch, "an operator accepted the possible loss of writes");
+  std::vector<replication::Revival>& revivals = change.record.revivals;
+  // The oldest stays, since it speaks to the nodes that have been away longest.
+  if (revivals.size() == kMaxRevivals) revivals.erase(revivals.begin() + 1);
+  revivals.push_back({change.record.tenure,
+                      self.holds_data_of(base.shard()) ? self.idle_data->position : Position(), base.slots});
+  return change;
 }
 
 Change confirm(const Map& map, const Record& base, const NodeEntry& self) {

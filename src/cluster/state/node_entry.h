@@ -13,6 +13,7 @@
 #include "base/codec.h"
 #include "base/ids.h"
 #include "cluster/state/record.h"
+#include "cluster/state/vitals.h"
 #include "replication/control.h"
 
 namespace quorate::cluster {
@@ -66,6 +67,7 @@ struct NodeEntry {
   std::string host;
   std::string rack;
   std::optional<IdleData> idle_data;
+  Vitals vitals;
 
   bool alive() const { return liveness == Liveness::kAlive; }
   bool in_first_run() const { return run == first_run_of(id); }
@@ -87,7 +89,7 @@ struct NodeEntry {
   }
 
   QUORATE_FIELDS(id, liveness, activity, can_vote, disk_failing, leaving, draining, reassigned, shard,
-                 version, run, copy, abdicated, address, host, rack, idle_data)
+                 version, run, copy, abdicated, address, host, rack, idle_data, vitals)
   static constexpr std::size_t kFormat1Fields = 17;
   bool valid() const {
     return liveness <= Liveness::kForgotten && activity <= Activity::kRebuilding &&

@@ -23,6 +23,7 @@ constexpr ShardId shard_of(Epoch epoch) {
   return ShardId(static_cast<std::uint16_t>(epoch.value % kMaxShards));
 }
 
+inline constexpr std::size_t kMaxRevivals = 8;
 inline constexpr unsigned kMaxReplicas = 8;
 constexpr unsigned min_copies_for(unsigned replicas) { return replicas >= 2 ? 2 : 1; }
 
@@ -59,6 +60,7 @@ struct Record {
   std::optional<Move> outgoing;
   std::optional<Move> incoming;
   Epoch added;  // When slots last came in. Only a move begun later may be staged, so none is added twice.
+  std::vector<replication::Revival> revivals;  // The latest recoveries, for nodes that were away.
 
   ShardId shard() const { return shard_of(epoch); }
   bool retired() const { return in_sync.empty(); }  // Emptied by resharding. Its number is not used again.
@@ -74,9 +76,11 @@ struct Record {
     return found == in_sync.end() ? nullptr : &*found;
   }
 
-  QUORATE_FIELDS(epoch, tenure, in_sync, slots, alone, outgoing, incoming, added)
+  QUORATE_FIELDS(epoch, tenure, in_sync, slots, alone, outgoing, incoming, added, revivals)
   static constexpr std::size_t kFormat1Fields = 8;
-  bool valid() const { return ballot_number_of(epoch) > 0 && tenure.value <= epoch.value; }
+  bool valid() const {
+    return ballot_number_of(epoch) > 0 && tenure.value <= epoch.value && revivals.size() <= kMaxRevivals;
+  }
   friend bool operator==(const Record&, const Record&) = default;
 };
 

@@ -16,6 +16,13 @@ constexpr int kNiceness = -10;
 // Where allowed, probes and votes outrun a busy machine's work.
 void raise_priority() { ::setpriority(PRIO_PROCESS, ::gettid(), kNiceness); }
 
+os::LogLevel level_of(cluster::EventKind kind) {
+  using enum cluster::EventKind;
+  const bool trouble =
+      kind == kFail || kind == kEvict || kind == kRecover || kind == kDisk || kind == kRefused;
+  return trouble ? os::LogLevel::kWarning : os::LogLevel::kInfo;
+}
+
 }  // namespace
 
 Bus::Bus(const Settings& settings, const Folder& folder, os::Fd socket, net::Resolver& resolver,
@@ -55,6 +62,10 @@ void Bus::report(replication::Report report) {
 
 void Bus::link_broke() {
   tasks_.post([this](Instant now) { agent_.link_broke(now); });
+}
+
+void Bus::set_vitals(cluster::Vitals vitals) {
+  tasks_.post([this, vitals = std::move(vitals)](Instant now) { agent_.set_vitals(vitals, now); });
 }
 
 void Bus::request(cluster::RequestId id, std::string verb, std::string json) {
@@ -99,7 +110,7 @@ void Bus::carry_out(cluster::Output output, Instant now) {
   for (const Address& node : output.knocks) port_prober_.knock(node, now);
   if (!output.events.empty() && logger_.waiting() < kMaxUnloggedTurns) {
     logger_.post([events = std::move(output.events)] {
-      for (const cluster::Event& event : events) os::log_line(os::LogLevel::kInfo, event.text);
+      for (const cluster::Event& event : events) os::log_line(level_of(event.kind), event.text);
     });
   }
   const std::lock_guard lock(agent_stats_mutex_);

@@ -31,6 +31,7 @@ class Bus {
 
   void report(replication::Report report);
   void link_broke();
+  void set_vitals(cluster::Vitals vitals);
   // The answer comes as news.
   void request(cluster::RequestId id, std::string verb, std::string json);
   // Shows that the data loop is turning. Call it several times in each stall timeout.

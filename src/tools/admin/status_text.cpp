@@ -119,6 +119,11 @@ std::string problems_text(const Json& problems, bool all) {
 
 }  // namespace
 
+bool is_critical(const Json& status) {
+  return std::ranges::any_of(status.at("problems"),
+                             [](const Json& problem) { return problem.at("severity") == "critical"; });
+}
+
 std::string status_text(const Json& status, bool all) {
   if (status.at("state") == "unformed") {
     return "This node is in no cluster yet. Form one with quorate create, or start it with --join.\n";
@@ -128,10 +133,12 @@ std::string status_text(const Json& status, bool all) {
   text += racks_text(status) + '\n';
 
   const Json& roll = status.at("roll");
-  text +=
-      fmt::format("Cluster {} is {}: {} of 16384 slots served by {} shards on {} nodes, epoch {}.\n",
-                  shown(status.at("cluster")), shown(status.at("state")), shown(status.at("slots_served")),
-                  status.at("shards").size(), status.at("nodes").size(), shown(status.at("epoch")));
+  text += fmt::format(
+      "Cluster {} is {}: {} of 16384 slots served by {} shards on {} nodes, epoch {}.\n",
+      shown(status.at("cluster")),
+      status.at("state") != "down" && is_critical(status) ? "in trouble" : shown(status.at("state")),
+      shown(status.at("slots_served")), status.at("shards").size(), status.at("nodes").size(),
+      shown(status.at("epoch")));
   text += fmt::format("Roll {} has {} of {} voters live, and needs {}.\n", shown(roll.at("number")),
                       shown(roll.at("live")), roll.at("seats").size(), shown(roll.at("majority")));
   if (const Json& reshard = status.at("reshard"); !reshard.is_null()) {

@@ -20,10 +20,10 @@ std::string call(Drill& drill, std::size_t node, const client::Command& command)
   return error.what();
 }
 
-// Does what `quorate recover` does, and says yes to everything.
+// Does what `quorate recover --all` does, and says yes to everything.
 void recover(Drill& drill, std::size_t node) {
   drill.expect("recovery", "RECOVER to revive every shard", kHealingLimit, [&]() -> Obstacle {
-    const std::optional<tools::Json> report = drill.inspector.ask(node, "RECOVER");
+    const std::optional<tools::Json> report = drill.inspector.ask(node, "RECOVER", {{"all", true}});
     if (!report) return "it is refused";
     const bool roll_lost = report->at("roll_lost");
     const std::size_t dead = report->at("shards").size();
@@ -32,7 +32,7 @@ void recover(Drill& drill, std::size_t node) {
     }
     drill.timeline.note("accept the loss of {}",
                         roll_lost ? "the roll" : fmt::format("{} shards' last writes", dead));
-    drill.inspector.ask(node, "RECOVER", {{"confirm", report->at("token")}});
+    drill.inspector.ask(node, "RECOVER", {{"all", true}, {"confirm", report->at("token")}});
     drill.hold(1s);
     return "it still finds something lost";
   });

@@ -14,6 +14,8 @@ const PROBLEMS = {
   down: "shards down",
   "read-only": "shards read-only",
   electing: "shards electing",
+  memory: "nodes out of memory",
+  clients: "nodes refusing connections",
   disk: "disks failing",
   failed: "nodes failed",
   short: "shards short of copies",
@@ -40,7 +42,7 @@ function drawFigures(status) {
 }
 
 function drawProblems(status, nodes) {
-  const rank = ([kind]) => Object.keys(PROBLEMS).indexOf(kind);
+  const rank = ([kind]) => (kind in PROBLEMS ? Object.keys(PROBLEMS).indexOf(kind) : Object.keys(PROBLEMS).length);
   const kinds = [...grouped(status.problems, (problem) => problem.kind)].sort((a, b) => rank(a) - rank(b));
   const parts = kinds.map(([kind, problems]) => {
     const lines = element("div", {}, problems.map((problem) => element("p", {}, problem.text)));
@@ -91,13 +93,22 @@ function drawDetails(status, shard, nodes) {
   fill("details", facts.map((fact) => element("p", {}, fact)), table(["Address", "Id", "Rack", "Host", "Role", "State"], rows));
 }
 
+// The state speaks only of copies, so a problem can make the verdict worse.
+function judge({ state, problems }) {
+  const critical = problems.some((problem) => problem.severity === "critical");
+  if (critical && state !== "down") return ["down", "Some clients are being refused, or a failover would fail"];
+  if (problems.length > 0 && state === "ok") return ["degraded", `${VERDICTS.ok}, but see the problems below`];
+  return [state, VERDICTS[state] ?? state];
+}
+
 // `choice` is a shard's number, or the id of a node that is in no shard, as a string.
 export function drawCluster(status, choice) {
   const nodes = new Map(status.nodes.map((node) => [node.id, node]));
   const isChosen = (item) => String(item.shard ?? item.id) === choice;
-  document.title = `Quorate: ${status.state}`;
-  document.getElementById("verdict").className = status.state;
-  fill("verdict", VERDICTS[status.state] ?? status.state);
+  const [state, verdict] = judge(status);
+  document.title = `Quorate: ${state}`;
+  document.getElementById("verdict").className = state;
+  fill("verdict", verdict);
   fill("source", `As ${nodes.get(status.self)?.address ?? "this node"} sees it. Times are UTC.`);
   drawFigures(status);
   drawProblems(status, nodes);

@@ -1,0 +1,50 @@
+#include "cluster/state/vitals.h"
+
+#include <fmt/format.h>
+
+#include "cluster/state/map.h"
+
+namespace quorate::cluster {
+namespace {
+
+// The live nodes with the least and the greatest value, the first of equals.
+template <typename Value>
+std::pair<const NodeEntry*, const NodeEntry*> extremes(const Map& map, Value value) {
+  const NodeEntry *least = nullptr, *greatest = nullptr;
+  for (const NodeEntry& entry : map.nodes()) {
+    if (!entry.alive() || entry.vitals.node_timeout_ms == 0) continue;
+    if (!least || value(entry.vitals) < value(least->vitals)) least = &entry;
+    if (!greatest || value(entry.vitals) > value(greatest->vitals)) greatest = &entry;
+  }
+  return {least, greatest};
+}
+
+}  // namespace
+
+std::vector<std::string> differing_settings(const Map& map) {
+  std::vector<std::string> differences;
+  const auto compare = [&](std::string_view name, auto value, auto show, unsigned percent_allowed = 0) {
+    const auto [least, greatest] = extremes(map, value);
+    if (least == greatest) return;
+    const std::uint64_t low = value(least->vitals), high = value(greatest->vitals);
+    if (high - low <= high / 100 * percent_allowed) return;
+    differences.push_back(fmt::format("nodes differ in {}: it is {} at {}, and {} at {}", name, show(low),
+                                      least->address.text(), show(high), greatest->address.text()));
+  };
+  compare(
+      "ack-after", [](const Vitals& vitals) { return vitals.ack_after_disk; },
+      [](bool disk) { return disk ? "disk" : "memory"; });
+  compare(
+      "node-timeout", [](const Vitals& vitals) { return vitals.node_timeout_ms; },
+      [](std::uint64_t millis) { return fmt::format("{}ms", millis); });
+  // Like machines differ a little in their memory, and so in a share of it.
+  compare(
+      "maxmemory", [](const Vitals& vitals) { return vitals.maxmemory == 0 ? UINT64_MAX : vitals.maxmemory; },
+      [](std::uint64_t bytes) {
+        return bytes == UINT64_MAX ? "unlimited" : fmt::format("{}mb", bytes >> 20);
+      },
+      10);
+  return differences;
+}
+
+}  // namespace quorate::cluster

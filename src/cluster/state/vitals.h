@@ -1,0 +1,43 @@
+// What a node tells the others for the sake of operators alone. No decision of the protocol rests on it.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/codec.h"
+
+namespace quorate::cluster {
+
+struct Vitals {
+  static constexpr std::size_t kMaxProblems = 16;
+  static constexpr std::size_t kMaxText = 300;
+
+  struct Problem {
+    std::string kind;
+    std::string text;       // It goes on from the node's name.
+    bool critical = false;  // Clients are being refused.
+
+    QUORATE_FIELDS(kind, text, critical)
+    bool valid() const { return std::max(kind.size(), text.size()) <= kMaxText; }
+    friend bool operator==(const Problem&, const Problem&) = default;
+  };
+
+  // Settings that should agree on all nodes. None is known while the first is zero.
+  std::uint64_t node_timeout_ms = 0;
+  std::uint64_t maxmemory = 0;
+  bool ack_after_disk = false;
+  std::vector<Problem> problems;
+
+  QUORATE_FIELDS(node_timeout_ms, maxmemory, ack_after_disk, problems)
+  bool valid() const { return problems.size() <= kMaxProblems; }
+  friend bool operator==(const Vitals&, const Vitals&) = default;
+};
+
+class Map;
+
+// A sentence for each of those settings in which live nodes differ, naming two of them.
+std::vector<std::string> differing_settings(const Map& map);
+
+}  // namespace quorate::cluster

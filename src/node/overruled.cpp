@@ -1,0 +1,134 @@
+#include "node/overruled.h"
+
+#include <fmt/core.h>
+
+#include "os/worker.h"
+#include "replication/stream.h"
+#include "storage/archive.h"
+
+namespace quorate::node {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kPrefix = "overruled-";
+constexpr std::size_t kPieceBytes = 256 << 10;
+constexpr std::size_t kMaxQueuedPieces = 16;
+constexpr Duration kRetryAfter = 2s;
+
+}  // namespace
+
+// The dataset does not change meanwhile, since the copy has no role.
+class OverruledStore::Job {
+ public:
+  Job(fs::path path, const replication::Overruled& data, std::function<void()> wake)
+      : path_(std::move(path)), cursor_(data.stream.dataset.snapshot(data.slots)), wake_(std::move(wake)) {
+    post([this] {
+      fs::create_directory(path_);
+      writer_.emplace(path_, "shard-0.entries");
+    });
+  }
+
+  void step(const replication::Overruled& data) {
+    if (!cursor_ || worker_.waiting() >= kMaxQueuedPieces) return;
+    std::string piece;
+    const bool last = cursor_->next(piece, kPieceBytes) == replication::SnapshotCursor::Step::kDone;
+    if (last) add_unapplied(data.stream, piece);
+    post([this, piece = std::move(piece)] { writer_->add(piece); });
+    if (!last) return;
+    cursor_.reset();
+    post([this, slots = data.slots] {
+      storage::write_manifest(path_, {writer_->finish(slots)});
+      ended_ = true;
+    });
+  }
+
+  bool ended() const { return ended_; }
+  const std::string& failure() const { return failure_; }  // Once it has ended.
+
+ private:
+  // A replica may have acknowledged writes that it has only buffered.
+  static void add_unapplied(const replication::Stream& stream, std::string& entries) {
+    std::string scratch;
+    for (Offset at = stream.applied; at < stream.end();) {
+      const std::string_view run = stream.backlog.entries(at, stream.end(), scratch);
+      if (run.empty()) return;
+      entries.append(run);
+      at = at + run.size();
+    }
+  }
+
+  void post(std::function<void()> task) {
+    worker_.post([this, task = std::move(task)] {
+      try {
+        if (!ended_) task();
+      } catch (const std::system_error& error) {
+        failure_ = error.code().message();
+        writer_.reset();
+        std::error_code ignored;
+        fs::remove_all(path_, ignored);
+        ended_ = true;
+      }
+      wake_();
+    });
+  }
+
+  const fs::path path_;
+  std::unique_ptr<replication::SnapshotCursor> cursor_;
+  const std::function<void()> wake_;
+  std::optional<storage::PartWriter> writer_;
+  std::string failure_;
+  std::atomic<bool> ended_ = false;
+  os::TaskQueue worker_{"overruled"};  // Last, so that its tasks end first.
+};
+
+OverruledStore::OverruledStore(fs::path folder, Health& health, std::function<void()> wake)
+    : folder_(std::move(folder)), health_(health), wake_(std::move(wake)) {
+  find_backups();
+}
+
+OverruledStore::~OverruledStore() = default;
+
+bool OverruledStore::step(const replication::Overruled& data, Instant now) {
+  if (!job_) {
+    if (now < retry_at_) return false;
+    const fs::path path =
+        folder_ / fmt::format("{}shard-{}-tenure-{}-offset-{}", kPrefix, data.stream.shard->value,
+                              data.position.tenure.value, data.position.offset.value);
+    if (std::error_code error; fs::exists(path / storage::kManifestName, error)) return true;
+    job_ = std::make_unique<Job>(path, data, wake_);
+  }
+  job_->step(data);
+  if (!job_->ended()) return false;
+  const std::string failure = std::exchange(job_, nullptr)->failure();
+  if (failure.empty()) {
+    find_backups();
+  } else {
+    health_.set("overruled",
+                "cannot save data that a recovery overruled, and stays idle until it can: " + failure);
+    saved_.reset();
+    retry_at_ = now + kRetryAfter;
+  }
+  return failure.empty();
+}
+
+void OverruledStore::remind() {
+  if (std::error_code error; saved_ && !fs::exists(*saved_, error) && !error) find_backups();
+}
+
+void OverruledStore::find_backups() {
+  saved_.reset();
+  std::error_code error;
+  for (const fs::directory_entry& entry : fs::directory_iterator(folder_, error)) {
+    if (entry.path().filename().string().starts_with(kPrefix) &&
+        fs::exists(entry.path() / storage::kManifestName, error))
+      saved_ = fs::absolute(entry.path());
+  }
+  health_.set("overruled",
+              saved_ ? fmt::format("holds writes that a recovery overruled. Restore, move or delete "
+                                   "the backup {}",
+                                   saved_->string())
+                     : "");
+}
+
+}  // namespace quorate::node

@@ -1,0 +1,40 @@
+// Saves data that a recovery has overruled, as a backup in the node's folder, before the copy gives it up.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "base/time.h"
+#include "node/health.h"
+#include "replication/host.h"
+
+namespace quorate::node {
+
+// It belongs to the data thread, and has a thread of its own for the disk while it writes.
+class OverruledStore {
+ public:
+  // `wake` asks for another turn, from any thread.
+  OverruledStore(std::filesystem::path folder, Health& health, std::function<void()> wake);
+  ~OverruledStore();
+
+  // As Host::set_aside. After a failure it starts again, for as long as it takes.
+  bool step(const replication::Overruled& data, Instant now);
+  // Keeps a problem raised until the operator has removed every such backup.
+  void remind();
+
+ private:
+  class Job;
+
+  void find_backups();
+
+  const std::filesystem::path folder_;
+  Health& health_;
+  const std::function<void()> wake_;
+  std::unique_ptr<Job> job_;
+  Instant retry_at_{};
+  std::optional<std::filesystem::path> saved_;  // One of those that wait for the operator.
+};
+
+}  // namespace quorate::node

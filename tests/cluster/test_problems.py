@@ -1,0 +1,60 @@
+"""Whatever refuses clients or endangers a promise shows in status, its exit code, metrics and the log."""
+
+import contextlib
+import re
+
+import pytest
+from harness import wait_until
+from test_monitoring import scrape
+
+
+def expect(cluster, node, kind, words, status):
+    """Any other node tells of the problem."""
+    other = next(each for each in cluster.awake() if each is not node)
+
+    def told():
+        done = cluster.run("status", other.address, check=False)
+        return words in done.stdout.partition("What is wrong")[2] and done
+
+    assert wait_until(told, words).returncode == status
+    assert cluster.run("status", other.address, "--strict", check=False).returncode == 3
+    wait_until(lambda: re.search(f"warning.*{words}", node.log()), "a warning")
+    wait_until(lambda: scrape(node.port).get(("quorate_problem", kind)), "the metric")
+
+
+def test_a_shard_that_is_out_of_memory(make_cluster):
+    cluster = make_cluster(shards=1, maxmemory="2mb")
+    assert cluster.run("status", cluster.address, "--strict").returncode == 0
+    wait_until(lambda: not cluster.call("APPEND", "big", "x" * 500_000), "OOM")
+    expect(cluster, cluster.primary(), "memory", "refuses writes with OOM", 3)
+    cluster.run("wait", cluster.address)  # A restart with more memory must not be held back.
+
+    cluster.call("DEL", "big")
+    wait_until(lambda: "Nothing is wrong" in cluster.run("status", cluster.address, check=False).stdout)
+
+
+def test_a_node_that_refuses_connections(make_cluster):
+    cluster = make_cluster(shards=1, maxclients=20)
+    node = cluster.replicas()[0]
+    with contextlib.ExitStack() as held, contextlib.suppress(ConnectionError):
+        while held.enter_context(node.connect()).call("GET", "key").code == "MOVED":
+            pass
+    expect(cluster, node, "clients", "limit of connections", 3)
+
+
+@pytest.mark.parametrize("setting", [{"ack_after": "memory"}, {"node_timeout": "5s"}, {"maxmemory": "50mb"}])
+def test_nodes_that_differ(make_cluster, setting):
+    cluster = make_cluster(shards=1, maxmemory="100mb")
+    spare = cluster.add_node(**setting)
+    expect(cluster, spare, "settings", "nodes differ in " + next(iter(setting)).replace("_", "-"), 0)
+
+
+def test_a_shard_that_takes_no_writes(make_cluster):
+    cluster = make_cluster(shards=1)
+    primary, first, second = cluster.copies()
+    first.kill()
+    wait_until(lambda: cluster.status()["state"] == "degraded")
+    assert cluster.run("status", primary.address).returncode == 0
+    second.kill()
+    wait_until(lambda: cluster.run("status", primary.address, check=False).returncode == 3)
+    assert re.search("warning.*FAIL", primary.log() + second.log())
