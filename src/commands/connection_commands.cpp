@@ -10,6 +10,9 @@ namespace {
 bool log_in(Call& call, std::string_view name, std::string_view password) {
   auto user = call.executor.parts().users.find(name);
   if (!user || !user->accepts(password)) {
+    // A name that is no user's may be a password that was typed in the wrong place.
+    call.executor.parts().denials.add({"auth", "AUTH"}, "toplevel", user ? name : "(unknown)",
+                                      call.executor.host().describe(call.session), call.now_ms);
     call.fail("WRONGPASS invalid username-password pair or user is disabled.");
     return false;
   }

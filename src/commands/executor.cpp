@@ -81,7 +81,7 @@ std::optional<std::string> objection(Parts& parts, const Session& session, const
   if (session.in_multi && command.has(kNoMulti)) {
     return fmt::format("ERR Command '{}' not allowed inside a transaction", command.name);
   }
-  if (auto denial = parts.denial(session, command, request.args)) return denial;
+  if (auto denial = parts.deny(session, command, request.args)) return denial;
   if (request.fault == Fault::kCrossSlot) return fault_error(request);
   if (would_exceed_memory(parts, command)) return std::string(kOutOfMemory);
   if (session.subscriptions && session.protocol == resp::Protocol::kResp2 && !command.has(kSubscribed)) {
@@ -133,6 +133,7 @@ Executor::~Executor() = default;
 
 void Executor::load_users(std::string_view default_password, std::string_view acl_file) {
   parts_->users.load(default_password, acl_file);
+  parts_->close_revoked(parts_->current.session);
 }
 
 void Executor::open(Session& session) {

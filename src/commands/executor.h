@@ -96,8 +96,9 @@ class Executor {
   Executor(keyspace::Keyspace& db, Host& host, Options options, std::vector<Family> server_families = {});
   ~Executor();
 
-  // Gives the default user a password (none if empty), then applies an ACL file's text.
-  // Throws std::runtime_error, naming the line, if that is wrong. Call it before the first open().
+  // Replaces all users with the default one, who gets this password (none if empty), and those of an ACL
+  // file's text. It closes the connections of users who are gone. If the text is wrong, it changes nothing
+  // and throws std::runtime_error, naming the line.
   void load_users(std::string_view default_password, std::string_view acl_file);
 
   void open(Session& session);

@@ -4,6 +4,7 @@
 #include <string_view>
 
 #include <optional>
+#include <string>
 #include "base/slots.h"
 #include "base/time.h"
 
@@ -32,6 +33,8 @@ class Host {
   virtual void broadcast(std::string_view channel, std::string_view message) = 0;
   // A classic channel or pattern has got its first subscriber on this node, or lost its last.
   virtual void interest(std::string_view /*name*/, bool /*pattern*/, bool /*wanted*/) {}
+  // The client, as CLIENT INFO shows it.
+  virtual std::string describe(const Session& /*session*/) { return {}; }
   // Closes the connection soon, because its user was removed.
   virtual void disconnect(Session& session) = 0;
   // A line from a script, for the node's log.

@@ -118,7 +118,7 @@ void once(Call& call) {
   const bool runs_script = command.group == Group::kScripting && command.has(kRunsOthers);
   if (command.has(kNoScript | kAdmin) && !runs_script)
     return call.fail("ERR This command is not allowed in ONCE");
-  if (const auto denial = parts.denial(call.session, command, inner.args)) return call.fail(*denial);
+  if (const auto denial = parts.deny(call.session, command, inner.args)) return call.fail(*denial);
   bool uses_token = false;
   parts.table.for_each_key(command, inner.args, [&](std::string_view key) { uses_token |= key == call[1]; });
   if (uses_token) return call.fail("ERR The ONCE token key must differ from the command's keys");

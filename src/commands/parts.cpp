@@ -47,6 +47,33 @@ Executor::Parts::~Parts() {
   if (listening) db.set_listener(nullptr);
 }
 
+std::optional<std::string> Executor::Parts::deny_restricted(const Session& session, const Command& command,
+                                                            Args args, bool in_script) {
+  const std::optional<Denial> denial = users.check(*session.user, command, args);
+  if (!denial) return std::nullopt;
+  const std::string_view context = in_script ? "lua" : session.in_multi ? "multi" : "toplevel";
+  denials.add(*denial, context, session.user->name, host.describe(session), now_ms);
+  return denial->error(*session.user);
+}
+
+void Executor::Parts::close_revoked(Session* own) {
+  // Subscriptions were checked when they were made, so those of a user whose rights shrank must end.
+  const auto may_listen = [&](const Session& session) {
+    constexpr std::string_view kVerbs[] = {"subscribe", "psubscribe", "ssubscribe"};
+    for (const ChannelKind kind : {kPlainChannel, kChannelPattern, kShardChannel}) {
+      for (const std::string& name : session.subscriptions->names[kind]) {
+        const std::string_view args[] = {kVerbs[kind], name};
+        if (users.check(*session.user, *table.find(args), args)) return false;
+      }
+    }
+    return true;
+  };
+  for (Session* session : sessions) {
+    if (!session->user->erased && (!session->subscriptions || may_listen(*session))) continue;
+    session == own ? void(session->closing = true) : host.disconnect(*session);
+  }
+}
+
 void Executor::Parts::run_inside(const Call& outer, const Command& command, Args args, resp::Writer& reply) {
   // The request's gate was that of one slot, and others may be stopped for a move.
   const bool whole_shard = command.has(kRead | kWrite) && !command.has(kRunsOthers) &&

@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "commands/access/denial_log.h"
 #include "commands/access/users.h"
 #include "commands/call.h"
 #include "commands/channels.h"
@@ -39,10 +40,15 @@ struct Executor::Parts final : keyspace::Listener, Channels::Outlet {
 
   // Executor::prepare, without the prefetching.
   Prepared resolve(Args args) const;
-  std::optional<std::string> denial(const Session& session, const Command& command, Args args) const {
-    if (session.user->unrestricted) return std::nullopt;
-    return users.denial(*session.user, command, args);
+  // The NOPERM error for this request, if it deserves one, which is then logged.
+  std::optional<std::string> deny(const Session& session, const Command& command, Args args,
+                                  bool in_script = false) {
+    return session.user->unrestricted ? std::nullopt : deny_restricted(session, command, args, in_script);
   }
+  std::optional<std::string> deny_restricted(const Session& session, const Command& command, Args args,
+                                             bool in_script);
+  // After users have changed: closes the connections that may not go on. `own` is the one that asked, if any.
+  void close_revoked(Session* own);
   void run(Call& call);
   // Runs a command as part of `outer`. The caller has checked its arity, slot and permissions.
   void run_inside(const Call& outer, const Command& command, Args args, resp::Writer& reply);
@@ -97,6 +103,7 @@ struct Executor::Parts final : keyspace::Listener, Channels::Outlet {
   std::vector<CommandStats> stats;
   std::map<std::string, std::uint64_t> errors;
   Users users;
+  DenialLog denials;
   absl::flat_hash_set<Session*> sessions;
   Transactions transactions;
   std::vector<std::string_view> queued_args;  // Of the command that EXEC is running.

@@ -102,7 +102,7 @@ void run_queued(Call& call, const Transaction& transaction) {
   call.reply.array(transaction.queued.size());
   for_each_queued(transaction, parts.queued_args, [&](const Command& command, Args args) {
     // Permissions may have changed since it was queued.
-    if (const auto denial = parts.denial(call.session, command, args)) return call.fail(*denial);
+    if (const auto denial = parts.deny(call.session, command, args)) return call.fail(*denial);
     parts.run_inside(call, command, args, call.reply);
   });
 }

@@ -96,8 +96,7 @@ Server::Server(Settings initial, std::string version, NodeResources resources)
   apply_settings();
   choose_io();
   for (const Address& seed : settings.join) resolver_.learn(seed);
-  executor.load_users(settings.password,
-                      settings.acl_file.empty() ? "" : os::read_text_file(settings.acl_file));
+  load_users();
   executor.set_served({}, {});
   links.set_user(Purpose::kReplication, *this);
   dispatcher.serve_http = std::bind_front(&http::Site::serve, &site_);
@@ -128,6 +127,11 @@ void Server::follow_memory_share(Instant now) {
   memory_shared_ = {nodes, now};
   share_memory(settings, memory_allowed(nodes));
   apply_settings();
+}
+
+void Server::load_users() {
+  executor.load_users(settings.password,
+                      settings.acl_file.empty() ? "" : os::read_text_file(settings.acl_file));
 }
 
 void Server::run() {
@@ -231,6 +235,7 @@ Instant Server::housekeep(Instant now) {
   checkup_.run(*this, now);
   follow_memory_share(now);
   if (replica.stats().status.phase == replication::Status::Phase::kFollowing) stats.last_seen_following = now;
+  stats.note_snapshots(replica.stats().counters.snapshots);
   peak_memory = std::max(peak_memory, keyspace::Keyspace::used_bytes());
   if (!heap_keeper_ && peak_memory > kHeapWorthKeeping)
     heap_keeper_ = start_heap_keeper(loop_.socket_holders());
@@ -270,6 +275,10 @@ void Server::interest(std::string_view name, bool pattern, bool wanted) {
   dispatcher.delay_reply([this, deadline = os::now() + kWaitForHubs](resp::Writer&, Instant now) {
     return broadcaster.settled() || now >= deadline ? std::nullopt : std::optional(deadline);
   });
+}
+
+std::string Server::describe(const commands::Session& session) {
+  return std::string(os::trimmed(describe_client(static_cast<const Connection&>(session))));
 }
 
 void Server::disconnect(commands::Session& session) { dispatcher.finish(static_cast<Connection&>(session)); }

@@ -46,6 +46,8 @@ class Server final : public commands::Host, replication::Host, LinkUser {
   void ask_agent(std::string verb, std::string json, std::function<void(cluster::Answer)> on_answer);
   // Passes on settings that CONFIG SET has changed.
   void apply_settings();
+  // Reads the ACL file, and replaces all users. Throws std::runtime_error, having changed nothing.
+  void load_users();
 
   std::string_view io_name() const { return loop_.uses_uring() ? "io_uring" : "epoll"; }
   bool stopping() const { return shutdown_.begun(); }
@@ -113,6 +115,7 @@ class Server final : public commands::Host, replication::Host, LinkUser {
   void push(commands::Session& session, std::string_view message) override;
   void broadcast(std::string_view channel, std::string_view message) override;
   void interest(std::string_view name, bool pattern, bool wanted) override;
+  std::string describe(const commands::Session& session) override;
   void disconnect(commands::Session& session) override;
   void log(std::string_view line) override;
 

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/slots.h"
+#include "os/clock.h"
 #include "serving/stats.h"
 
 namespace quorate::node {
@@ -40,6 +41,13 @@ struct Stats : serving::Stats {
 
   std::map<std::string_view, std::uint64_t> totals_at_reset;  // By their names in INFO.
   std::optional<Instant> last_seen_following;                 // Sampled about once a second.
+
+  // Takes the count of snapshots that have been saved, and so learns when the latest was.
+  void note_snapshots(std::uint64_t saved) {
+    if (std::exchange(snapshots_seen, saved) != saved) last_snapshot_micros = os::unix_micros();
+  }
+  std::uint64_t snapshots_seen = 0;
+  std::int64_t last_snapshot_micros = os::unix_micros();
 
   BusStats bus{};
 };

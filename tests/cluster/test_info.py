@@ -1,5 +1,9 @@
 """INFO has what Redis's monitoring tools read from it."""
 
+import time
+
+import pytest
+import redis
 from harness import wait_until
 
 
@@ -23,3 +27,22 @@ def test_a_replica_says_for_how_long_its_link_has_been_down(make_cluster):
     cluster.kill([other, primary])
     wait_until(lambda: replica.info()["master_link_status"] == "down", "the link's end")
     assert int(replica.info()["master_link_down_since_seconds"]) in range(-1, 60)
+
+
+def test_lastsave_memory_stats_and_timeout_work_as_tools_expect(make_cluster):
+    node = make_cluster(shards=1, replicas=0).primary()
+    client = redis.Redis(node.host, node.port)
+    client.set("key", "x" * 1_000_000)
+    stats = client.memory_stats()
+    assert stats["keys.count"] == 1
+    assert 1_000_000 < stats["dataset.bytes"] <= stats["total.allocated"]
+
+    before = client.lastsave()
+    wait_until(lambda: time.time() > before.timestamp() + 1, "the next second")
+    client.bgsave(schedule=False)
+    wait_until(lambda: client.lastsave() > before, "the snapshot")
+
+    assert client.config_set("timeout", 1)
+    assert client.config_get("*timeout").items() >= {"timeout": "1", "idle-timeout": "1000"}.items()
+    with node.connect() as idle, pytest.raises(ConnectionError):
+        idle.read()

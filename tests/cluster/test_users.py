@@ -43,3 +43,39 @@ def test_the_manuals_users_are_kept_apart_and_their_passwords_stay_hidden(make_c
     shown = [node.call(*command) for command in asked]
     assert all(shown)
     assert "LONG-RANDOM" not in f"{shown} {node.log()} {Path(f'/proc/{node.pid}/cmdline').read_text()}"
+
+
+def test_the_acl_file_is_reloaded_whole_or_not_at_all_and_refusals_are_logged(make_cluster, folder):
+    acl_file = folder / "users.acl"
+    acl_file.write_text("user app on >one ~app:* +@all -@dangerous\nuser old on >two +ping\n")
+    node = make_cluster(shards=1, replicas=0, env={"QUORATE_PASSWORD": "root"}, acl_file=acl_file).primary()
+    root = redis.Redis(node.host, node.port, password="root")
+    password = root.acl_genpass()
+    assert re.fullmatch("[0-9a-f]{64}", password)
+    assert password != root.acl_genpass()
+
+    with Connection(node.host, node.port) as app, Connection(node.host, node.port) as old:
+        assert app.call("AUTH", "app", "one") == old.call("AUTH", "old", "two") == "OK"
+        acl_file.write_text("user app on >one ~* +@all\nuser broken +nonsense\n")
+        assert "line 2" in node.call("ACL", "LOAD")
+        assert app.call("GET", "other").code == app.call("GET", "other").code == "NOPERM"
+        assert "ACL failure" in app.call("EVAL", "redis.call('FLUSHALL')", 0)
+        assert app.call("AUTH", "misplaced-password", "x").code == "WRONGPASS"
+        assert old.call("PING") == "PONG"
+
+        acl_file.write_text(f"user app on >one ~* +get\nuser auditor on >{password} +acl|log\n")
+        assert root.acl_load()
+        assert app.call("GET", "other") is None
+        with pytest.raises(ConnectionError):
+            old.call("PING")
+
+    fields = ["count", "reason", "context", "object", "username"]
+    assert [[entry[field] for field in fields] for entry in root.acl_log()] == [
+        [1, "auth", "toplevel", "AUTH", "(unknown)"],
+        [1, "command", "lua", "flushall", "app"],
+        [2, "key", "toplevel", "other", "app"],
+    ]
+    auditor = redis.Redis(node.host, node.port, username="auditor", password=password)
+    assert [entry["object"] for entry in auditor.acl_log() if entry["reason"] == "key"] == ["(redacted)"]
+    assert root.acl_log_reset()
+    assert root.acl_log() == []

@@ -3,6 +3,7 @@
 
 #include "commands/families.h"
 #include "commands/parts.h"
+#include "os/entropy.h"
 
 namespace quorate::commands {
 namespace {
@@ -42,25 +43,10 @@ void getuser(Call& call) {
   reply.array(0);
 }
 
-// Subscriptions were checked when they were made, so those of a user whose rights shrank must end.
-void disconnect_forbidden_subscribers(Call& call, const User& user) {
-  constexpr std::string_view kVerbs[] = {"subscribe", "psubscribe", "ssubscribe"};
-  Executor::Parts& parts = call.executor.parts();
-  for (const ChannelKind kind : {kPlainChannel, kChannelPattern, kShardChannel}) {
-    for (const auto& [name, subscribers] : parts.channels.all(kind)) {
-      const std::string_view args[] = {kVerbs[kind], name};
-      if (!parts.users.denial(user, *parts.table.find(args), args)) continue;
-      for (Session* session : subscribers) {
-        if (session->user.get() == &user) parts.host.disconnect(*session);
-      }
-    }
-  }
-}
-
 void setuser(Call& call) {
   if (const auto error = users_of(call).apply(call[2], call.args.subspan(3)))
     return call.fail("ERR " + *error);
-  disconnect_forbidden_subscribers(call, *users_of(call).find(call[2]));
+  call.executor.parts().close_revoked(&call.session);
   call.reply.ok();
 }
 
@@ -68,21 +54,54 @@ void deluser(Call& call) {
   const Args names = call.args.subspan(2);
   if (std::ranges::count(names, kDefaultUser) != 0)
     return call.fail("ERR The 'default' user cannot be removed");
-  Executor::Parts& parts = call.executor.parts();
-  std::int64_t removed = 0;
-  for (const std::string_view name : names) {
-    if (!parts.users.erase(name)) continue;
-    ++removed;
-    for (Session* session : parts.sessions) {
-      if (session->user_name() != name) continue;
-      if (session == &call.session) {
-        session->closing = true;
-      } else {
-        parts.host.disconnect(*session);
-      }
-    }
-  }
-  call.reply.integer(removed);
+  call.reply.integer(
+      std::ranges::count_if(names, [&](std::string_view name) { return users_of(call).erase(name); }));
+  call.executor.parts().close_revoked(&call.session);
+}
+
+void write_denial(Call& call, const DenialLog::Entry& entry) {
+  resp::Writer& reply = call.reply;
+  const User& viewer = *call.session.user;
+  const bool hidden =
+      entry.reason == "key" && entry.user != viewer.name && !users_of(call).may_read(viewer, entry.object);
+  const auto named = [&](std::string_view name) -> resp::Writer& { return reply.bulk(name), reply; };
+  reply.map(10);
+  named("count").integer(static_cast<std::int64_t>(entry.count));
+  named("reason").bulk(entry.reason);
+  named("context").bulk(entry.context);
+  named("object").bulk(hidden ? "(redacted)" : entry.object);
+  named("username").bulk(entry.user);
+  named("age-seconds").real(static_cast<double>(call.now_ms - entry.updated_ms) / 1000);
+  named("client-info").bulk(entry.client);
+  named("entry-id").integer(static_cast<std::int64_t>(entry.id));
+  named("timestamp-created").integer(entry.created_ms);
+  named("timestamp-last-updated").integer(entry.updated_ms);
+}
+
+void log(Call& call) {
+  if (call.size() > 3) return call.fail_arity();
+  auto& entries = call.executor.parts().denials.entries;
+  if (call.size() == 3 && call.is(2, "reset")) return entries.clear(), call.reply.ok();
+  const auto wanted = call.size() == 2 ? 10 : call.integer(2);
+  if (!wanted) return;
+  const std::size_t count = std::clamp<std::int64_t>(*wanted, 0, std::ssize(entries));
+  call.reply.array(count);
+  for (std::size_t i = 0; i < count; ++i) write_denial(call, entries[i]);
+}
+
+void genpass(Call& call) {
+  constexpr std::int64_t kMaxBits = 4096;
+  if (call.size() > 3) return call.fail_arity();
+  const auto bits = call.size() == 2
+                        ? 256
+                        : call.integer_between(2, 1, kMaxBits,
+                                               "ERR ACL GENPASS argument must be the number of bits for the "
+                                               "output password, a positive number up to 4096");
+  if (!bits) return;
+  const std::size_t digits = (*bits + 3) / 4;
+  std::string password;
+  while (password.size() < digits) password += fmt::format("{:016x}", os::entropy());
+  call.reply.bulk(password.substr(0, digits));
 }
 
 void cat(Call& call) {
@@ -116,6 +135,10 @@ constexpr Command kCommands[] = {
     {"acl|whoami", 2, kNoScript, kGroup, kNoKeys, whoami, "", "Returns the connection's user."},
     {"acl|cat", -2, kNoScript, kGroup, kNoKeys, cat, "[category]",
      "Lists the categories, or the commands in one."},
+    {"acl|genpass", -2, kNoScript, kGroup, kNoKeys, genpass, "[bits]",
+     "Returns a random password, of 256 bits by default."},
+    {"acl|log", -2, kAdmin, kGroup, kNoKeys, log, "[count | RESET]",
+     "Returns this node's latest refused logins and requests."},
     {"acl|users", 2, kAdmin, kGroup, kNoKeys, users, "", "Lists the users' names."},
     {"acl|list", 2, kAdmin, kGroup, kNoKeys, list, "", "Lists the users as lines of an ACL file."},
     {"acl|getuser", 3, kAdmin, kGroup, kNoKeys, getuser, "name", "Describes a user."},

@@ -12,55 +12,6 @@
 namespace quorate::commands {
 namespace {
 
-// An administrative command is in no category of data, so that +@read or +@write never grants one.
-template <std::uint32_t kFlags>
-bool data_with(const Command& command) {
-  return command.has(kFlags) && !command.has(kAdmin | kRunsOthers) && command.group != Group::kScripting;
-}
-
-template <Group kGroup>
-bool in_group(const Command& command) {
-  return command.group == kGroup && !command.has(kAdmin);
-}
-
-bool sorts(const Command& command) { return command.name.starts_with("sort"); }
-
-template <Group kGroup>
-bool of_collection(const Command& command) {
-  return in_group<kGroup>(command) || sorts(command);
-}
-
-// A script is judged by the commands that it runs, and storing one changes no answer. Storing a function
-// does.
-bool writes(const Command& command) {
-  return command.has(kWrite) && !command.has(kAdmin) &&
-         (command.group != Group::kScripting || container_name(command) == "function");
-}
-
-constexpr Category kCategories[] = {
-    {"keyspace", [](const Command& c) { return in_group<Group::kGeneric>(c) && !sorts(c); }},
-    {"read", data_with<kRead>},
-    {"write", writes},
-    {"set", of_collection<Group::kSet>},
-    {"sortedset", of_collection<Group::kSortedSet>},
-    {"list", of_collection<Group::kList>},
-    {"hash", in_group<Group::kHash>},
-    {"string", in_group<Group::kString>},
-    {"bitmap", in_group<Group::kBitmap>},
-    {"hyperloglog", in_group<Group::kHyperLogLog>},
-    {"geo", in_group<Group::kGeo>},
-    {"stream", in_group<Group::kStream>},
-    {"pubsub", in_group<Group::kPubSub>},
-    {"admin", [](const Command& c) { return c.has(kAdmin); }},
-    {"fast", [](const Command& c) { return c.has(kFast); }},
-    {"slow", [](const Command& c) { return !c.has(kFast); }},
-    {"blocking", data_with<kBlocking>},
-    {"dangerous", [](const Command& c) { return c.has(kAdmin | kDangerous); }},
-    {"connection", in_group<Group::kConnection>},
-    {"transaction", in_group<Group::kTransactions>},
-    {"scripting", in_group<Group::kScripting>},
-};
-
 // The rules that each shorthand stands for.
 constexpr std::pair<std::string_view, std::string_view> kShorthands[] = {
     {"allkeys", "~*"}, {"allchannels", "&*"}, {"allcommands", "+@all"}, {"nocommands", "-@all"}};
@@ -109,28 +60,22 @@ bool may_use_key(const User& user, std::string_view key, bool write) {
   });
 }
 
-bool may_use_channels(const User& user, const Command& command, Args args) {
+std::optional<Denial> check_channels(const User& user, const Command& command, Args args) {
   const bool publishes = command.name.ends_with("publish");
   if (!publishes && (!command.name.ends_with("subscribe") || command.name.ends_with("unsubscribe")))
-    return true;
+    return std::nullopt;
   // A pattern could match anything, so it must be granted word for word.
   const bool patterns = command.name == "psubscribe";
-  return std::ranges::all_of(publishes ? args.subspan(1, 1) : args.subspan(1), [&](std::string_view name) {
-    return std::ranges::any_of(user.channels, [&](const std::string& glob) {
+  for (const std::string_view name : publishes ? args.subspan(1, 1) : args.subspan(1)) {
+    const auto grants = [&](const std::string& glob) {
       return patterns ? glob == "*" || glob == name : glob_match(glob, name);
-    });
-  });
+    };
+    if (std::ranges::none_of(user.channels, grants)) return Denial{"channel", name};
+  }
+  return std::nullopt;
 }
 
 }  // namespace
-
-std::span<const Category> categories() { return kCategories; }
-
-const Category* find_category(std::string_view name) {
-  const auto* found =
-      std::ranges::find_if(kCategories, [&](const Category& c) { return is_word(name, c.name); });
-  return found == std::end(kCategories) ? nullptr : found;
-}
 
 // Comparing hashes, not passwords, leaves the timing nothing useful to reveal.
 bool User::accepts(std::string_view password) const {
@@ -161,6 +106,15 @@ Users::Users(const Table& table) : table_(table) {
 }
 
 void Users::load(std::string_view default_password, std::string_view acl_file) {
+  Users fresh(table_);
+  fresh.read(default_password, acl_file);
+  for (const auto& [name, user] : decltype(users_)(users_)) {
+    if (!fresh.find(name)) erase(name);
+  }
+  for (const auto& [name, user] : fresh.users_) *users_.emplace(name, user).first->second = *user;
+}
+
+void Users::read(std::string_view default_password, std::string_view acl_file) {
   constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
   if (acl_file.starts_with(kByteOrderMark)) acl_file.remove_prefix(kByteOrderMark.size());
   if (!default_password.empty()) {
@@ -263,6 +217,7 @@ bool Users::erase(std::string_view name) {
   const auto found = users_.find(name);
   if (found == users_.end()) return false;
   apply(name, std::array<std::string_view, 1>{"reset"});
+  found->second->erased = true;
   users_.erase(found);
   return true;
 }
@@ -273,8 +228,9 @@ std::shared_ptr<const User> Users::find(std::string_view name) const {
 }
 
 bool Users::may_read(const User& user, std::optional<std::string_view> key) const {
+  const Category& reading = *find_category("read");
   const auto reads = [&](const Command& command) {
-    return user.commands[command.id] && data_with<kRead>(command) && command.keys.first != 0;
+    return user.commands[command.id] && reading.contains(command) && command.keys.first != 0;
   };
   return std::ranges::any_of(table_.all(), reads) &&
          (key ? may_use_key(user, *key, false)
@@ -289,20 +245,25 @@ bool Users::may_see_arguments(const User& viewer, std::string_view sender, const
   return may_read(viewer, std::nullopt) && (!messages || std::ranges::count(viewer.channels, "*") != 0);
 }
 
-std::optional<std::string> Users::denial(const User& user, const Command& command, Args args) const {
+std::optional<Denial> Users::check(const User& user, const Command& command, Args args) const {
   if (command.has(kNoAuth)) return std::nullopt;
-  if (!user.commands[command.id]) {
-    return fmt::format("NOPERM User {} has no permissions to run the '{}' command", user.name, command.name);
-  }
-  if (command.group == Group::kPubSub) {
-    if (may_use_channels(user, command, args)) return std::nullopt;
-    return "NOPERM No permissions to access a channel";
-  }
-  bool allowed = true;
-  table_.for_each_key(command, args,
-                      [&](std::string_view key) { allowed &= may_use_key(user, key, command.has(kWrite)); });
-  if (allowed) return std::nullopt;
-  return "NOPERM No permissions to access a key";
+  if (!user.commands[command.id]) return Denial{"command", command.name};
+  if (command.group == Group::kPubSub) return check_channels(user, command, args);
+  std::optional<Denial> denial;
+  table_.for_each_key(command, args, [&](std::string_view key) {
+    if (!denial && !may_use_key(user, key, command.has(kWrite))) denial = {"key", key};
+  });
+  return denial;
+}
+
+std::optional<std::string> Users::denial(const User& user, const Command& command, Args args) const {
+  const std::optional<Denial> denial = check(user, command, args);
+  return denial ? std::optional(denial->error(user)) : std::nullopt;
+}
+
+std::string Denial::error(const User& user) const {
+  if (reason != "command") return fmt::format("NOPERM No permissions to access a {}", reason);
+  return fmt::format("NOPERM User {} has no permissions to run the '{}' command", user.name, object);
 }
 
 }  // namespace quorate::commands

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "commands/access/categories.h"
 #include "commands/table.h"
 
 namespace quorate::commands {
@@ -34,6 +35,15 @@ struct User {
   std::vector<KeyPattern> keys;
   std::vector<std::string> channels;
   bool unrestricted = false;  // Follows from the rest, and spares the checks.
+  bool erased = false;
+};
+
+// What a request may not use.
+struct Denial {
+  std::string_view reason;  // "command", "key" or "channel"; in the log also "auth".
+  std::string_view object;
+
+  std::string error(const User& user) const;
 };
 
 class Users {
@@ -41,7 +51,7 @@ class Users {
   // At first there is only the default user, who needs no password and may do everything.
   explicit Users(const Table& table);
 
-  // See Executor::load_users.
+  // See Executor::load_users. Sessions see the changes, as after apply() and erase().
   void load(std::string_view default_password, std::string_view acl_file);
   // Creates or changes a user, whose sessions see the change. On an error, which it returns, nothing changes.
   std::optional<std::string> apply(std::string_view name, Args rules);
@@ -51,7 +61,8 @@ class Users {
   std::shared_ptr<const User> find(std::string_view name) const;
   const auto& all() const { return users_; }
 
-  // The NOPERM error for this request, if it deserves one.
+  std::optional<Denial> check(const User& user, const Command& command, Args args) const;
+  // The same, as a NOPERM error.
   std::optional<std::string> denial(const User& user, const Command& command, Args args) const;
   // Whether the user may read the key's value. With no key: every key's.
   bool may_read(const User& user, std::optional<std::string_view> key) const;
@@ -59,6 +70,7 @@ class Users {
   bool may_see_arguments(const User& viewer, std::string_view sender, const Command& command) const;
 
  private:
+  void read(std::string_view default_password, std::string_view acl_file);
   // Each returns why the rule is wrong, or nothing.
   std::string_view apply_rule(User& user, std::string_view rule) const;
   std::string_view apply_command_rule(User& user, std::string_view rule) const;
@@ -66,12 +78,5 @@ class Users {
   const Table& table_;
   std::map<std::string, std::shared_ptr<User>, std::less<>> users_;
 };
-
-struct Category {
-  std::string_view name;
-  bool (*contains)(const Command& command);
-};
-std::span<const Category> categories();
-const Category* find_category(std::string_view name);
 
 }  // namespace quorate::commands

@@ -71,7 +71,7 @@ void dispatch(lua_State* lua, Context& context, resp::Writer& reply) {
     reply.error(error);
   };
   if (command.has(kNoScript | kAdmin)) return reject("ERR This command is not allowed from script");
-  if (const auto denial = parts.denial(outer.session, command, request.args)) {
+  if (const auto denial = parts.deny(outer.session, command, request.args, true)) {
     return reject(fmt::format("ERR ACL failure in script: {}", denial->substr(denial->find(' ') + 1)));
   }
   if (context.read_only &&
@@ -166,7 +166,7 @@ int acl_check_cmd(lua_State* lua) {
   if (command == nullptr || !command->accepts(context.args.size())) {
     return raise(lua, "Invalid command passed to server.acl_check_cmd()");
   }
-  lua_pushboolean(lua, parts.denial(context.call->session, *command, context.args) ? 0 : 1);
+  lua_pushboolean(lua, parts.users.check(*context.call->session.user, *command, context.args) ? 0 : 1);
   return 1;
 }
 

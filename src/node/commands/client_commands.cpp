@@ -214,6 +214,8 @@ constexpr Command kCommands[] = {
 
 }  // namespace
 
+std::string describe_client(const Connection& client) { return describe(client); }
+
 Family client_commands() { return kCommands; }
 
 }  // namespace quorate::node

@@ -1,4 +1,4 @@
-// CONFIG.
+// CONFIG, and ACL LOAD.
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -43,6 +43,9 @@ void get(Call& call) {
   };
   for (const Setting& setting : all_settings()) offer(setting.name, setting.show(server_of(call).settings));
   for (const auto& [name, value] : kFixed) offer(name, value);
+  offer(
+      "timeout",
+      std::to_string(std::chrono::ceil<std::chrono::seconds>(server_of(call).settings.idle_timeout).count()));
   const auto& given = server_of(call).settings.ignored;
   for (const auto& [name, value] : kIgnored) offer(name, given.contains(name) ? given.at(name) : value);
   call.reply.map_at(mark, count);
@@ -59,6 +62,9 @@ void change(Settings& settings, std::string_view name, std::string_view value) {
     settings.ignored[ignored_name] = value.substr(0, 64);
     return;
   }
+  // Redis's name for it, which counts in seconds.
+  if (is_word(name, "timeout"))
+    return require_setting("idle-timeout").assign(settings, fmt::format("{}s", value));
   const Setting& setting = require_setting(name);
   if (setting.change != Setting::Change::kLive) throw std::runtime_error("can't set immutable config");
   setting.assign(settings, value);
@@ -89,7 +95,20 @@ void resetstat(Call& call) {
   call.reply.ok();
 }
 
+void acl_load(Call& call) {
+  Server& server = server_of(call);
+  if (server.settings.acl_file.empty()) return call.fail("ERR This node has no acl-file");
+  try {
+    server.load_users();
+    call.reply.ok();
+  } catch (const std::runtime_error& error) {
+    call.fail(fmt::format("ERR {}. No user was changed", error.what()));
+  }
+}
+
 constexpr Command kCommands[] = {
+    {"acl|load", 2, kAdmin, Group::kServer, kNoKeys, acl_load, "",
+     "Reads this node's ACL file again, and replaces its users."},
     {"config|get", -3, kAdmin, Group::kServer, kNoKeys, get, "pattern [pattern ...]", "Returns settings."},
     {"config|set", -4, kAdmin | kSecret, Group::kServer, kNoKeys, set, "name value [name value ...]",
      "Changes settings on this node until it restarts."},

@@ -75,10 +75,18 @@ void compact(Call& call) {
   call.reply.simple("Background saving started");
 }
 
+void lastsave(Call& call) {
+  Server& server = server_of(call);
+  server.stats.note_snapshots(server.replica.stats().counters.snapshots);
+  call.reply.integer(server.stats.last_snapshot_micros / 1'000'000);
+}
+
 constexpr Command kCommands[] = {
     {"bgsave", -1, kAdmin, Group::kServer, kNoKeys, compact, "",
      "Replaces this node's log with a snapshot, in small steps and with no fork."},
     {"bgrewriteaof", 1, kAdmin, Group::kServer, kNoKeys, compact, "", "The same as BGSAVE."},
+    {"lastsave", 1, kAdmin | kFast, Group::kServer, kNoKeys, lastsave, "",
+     "Returns the Unix time of this node's latest snapshot, or else of its start."},
     {"wait", 3, kBlocking, Group::kConnection, kNoKeys, wait, "replicas timeout",
      "Counts the in-sync replicas, all of which have every acknowledged write."},
     {"waitaof", 4, kBlocking, Group::kConnection, kNoKeys, waitaof, "local replicas timeout",

@@ -28,6 +28,8 @@ inline std::vector<commands::Family> server_families() {
 inline Server& server_of(const commands::Call& call) { return static_cast<Server&>(call.executor.host()); }
 inline Connection& client_of(const commands::Call& call) { return static_cast<Connection&>(call.session); }
 
+// A line of CLIENT LIST.
+std::string describe_client(const Connection& client);
 // Makes the totals in INFO start again from zero.
 void reset_info_totals(Server& server);
 

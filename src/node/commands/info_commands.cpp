@@ -94,6 +94,8 @@ void persistence_section(Server& server, Page& page) {
   page.add("aof_last_write_status", copy.status.disk_failing ? "err" : "ok");
   page.add("aof_current_size", copy.log_bytes);
   page.add("rdb_bgsave_in_progress", copy.writing_snapshot);
+  server.stats.note_snapshots(copy.counters.snapshots);
+  page.add("rdb_last_save_time", server.stats.last_snapshot_micros / 1'000'000);
   page.add("snapshot_failures", copy.counters.snapshot_failures);
   page.add("vote_syncs", server.stats.bus.table_syncs.load());
   page.add("vote_sync_failures", server.stats.bus.table_failures.load());
@@ -246,8 +248,37 @@ void info(Call& call) {
   call.reply.verbatim(page.text);
 }
 
+// Redis's names, for the figures that mean something here.
+void memory_stats(Call& call) {
+  Server& server = server_of(call);
+  const std::size_t data = keyspace::Keyspace::used_bytes();
+  const std::size_t keys = server.data.counts().keys;
+  const std::size_t backlog = server.replica.stats().backlog_bytes;
+  const std::size_t scripts = server.executor.counts().script_memory;
+  const std::size_t overhead = backlog + scripts + server.clients.counted_bytes();
+  const std::pair<std::string_view, std::size_t> figures[] = {
+      {"peak.allocated", std::max(data, server.peak_memory) + overhead},
+      {"total.allocated", data + overhead},
+      {"replication.backlog", backlog},
+      {"clients.normal", server.clients.counted_bytes()},
+      {"lua.caches", scripts},
+      {"overhead.total", overhead},
+      {"keys.count", keys},
+      {"keys.bytes-per-key", keys == 0 ? 0 : data / keys},
+      {"dataset.bytes", data},
+      {"allocator.resident", resident_memory()},
+      {"allocator-fragmentation.bytes", keyspace::heap.wasted_bytes()},
+  };
+  call.reply.map(std::size(figures));
+  for (const auto& [name, figure] : figures) {
+    call.reply.bulk(name);
+    call.reply.integer(static_cast<std::int64_t>(figure));
+  }
+}
+
 constexpr Command kCommands[] = {
     {"info", -1, kDangerous, Group::kServer, kNoKeys, info, "[section ...]", "Returns this node's figures."},
+    {"memory|stats", 2, 0, Group::kServer, kNoKeys, memory_stats, "", "Says what this node's memory holds."},
 };
 
 }  // namespace
