@@ -318,6 +318,7 @@ void an_older_log_ends_in_a_write_that_a_silent_tenure_cut() {
 void the_last_copy_loses_power_before_its_mark_is_synced() {
   Story story(with_memory_acks({.shards = 5}));
   const Nodes copies = story.copies(0);
+  story.network.impair(story.all(), story.all(), {Story::kinds<Assign>()});  // So no replica is borrowed.
   story.process(copies[0])->pause(Process::Part::kDisk);
   story.kill(copies[1]);
   story.kill(copies[2]);
