@@ -34,9 +34,9 @@ std::string stamps_of(const TlsFiles& files) {
   return stamps;
 }
 
-std::int64_t expiry_of(const X509* certificate) {
+std::int64_t unix_seconds(const ASN1_TIME* encoded) {
   tm time{};
-  ASN1_TIME_to_tm(X509_get0_notAfter(certificate), &time);
+  ASN1_TIME_to_tm(encoded, &time);
   return ::timegm(&time);
 }
 
@@ -139,11 +139,12 @@ TlsContext::TlsContext(TlsFiles files)
     SSL_CTX_build_cert_chain(context, SSL_BUILD_CHAIN_FLAG_NO_ROOT | SSL_BUILD_CHAIN_FLAG_IGNORE_ERROR |
                                           SSL_BUILD_CHAIN_FLAG_CLEAR_ERROR);
   }
-  expires_at_ = expiry_of(SSL_CTX_get0_certificate(context));
+  valid_from_ = unix_seconds(X509_get0_notBefore(SSL_CTX_get0_certificate(context)));
+  expires_at_ = unix_seconds(X509_get0_notAfter(SSL_CTX_get0_certificate(context)));
   const Verification check = verify_own(context, X509_PURPOSE_SSL_SERVER);
   for (const STACK_OF(X509) * chain : {chain_of(context), X509_STORE_CTX_get0_chain(check.get())}) {
     for (int i = 0; i < sk_X509_num(chain); ++i)
-      expires_at_ = std::min(expires_at_, expiry_of(sk_X509_value(chain, i)));
+      expires_at_ = std::min(expires_at_, unix_seconds(X509_get0_notAfter(sk_X509_value(chain, i))));
   }
 }
 

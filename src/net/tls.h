@@ -64,6 +64,7 @@ class TlsContext {
   bool reload();
   // Unix seconds at which the first certificate of its chain expires.
   std::int64_t expires_at() const { return expires_at_; }
+  std::int64_t valid_from() const { return valid_from_; }
   // Why a peer with the same authority would refuse the certificate, at either end of a link. Empty if none.
   std::string flaw_among_peers() const;
 
@@ -71,6 +72,7 @@ class TlsContext {
   TlsFiles files_;
   std::string file_stamps_;
   std::shared_ptr<SSL_CTX> context_;
+  std::int64_t valid_from_ = 0;
   std::int64_t expires_at_ = INT64_MAX;
 };
 

@@ -24,15 +24,6 @@ constexpr Duration kWaitForHubs = 250ms;
 // The kernel takes about ten milliseconds to free this much.
 constexpr std::size_t kHeapWorthKeeping = 32 << 20;
 
-std::optional<net::TlsContext> tls_context(const Settings& settings) {
-  if (settings.tls == "off") return std::nullopt;
-  return net::TlsContext({settings.tls_cert_file, settings.tls_key_file, settings.tls_ca_file});
-}
-
-bool uses_tls(const Settings& settings, std::string_view kind) {
-  return settings.tls == kind || settings.tls == "all";
-}
-
 replication::Options replication_options(const Settings& settings) {
   replication::Options options;
   options.ack_after_disk = settings.ack_after == "disk";
@@ -71,8 +62,8 @@ Server::Server(Settings initial, std::string version, NodeResources resources)
       version(std::move(version)),
       started_at(os::now()),
       run_id(os::entropy()),
+      trust(settings, started_at),
       shutdown_(*this, loop_),
-      tls_(tls_context(settings)),
       news_(loop_),
       resolver_([this] { loop_.wake(); }),
       folder(std::move(resources.folder)),
@@ -84,8 +75,8 @@ Server::Server(Settings initial, std::string version, NodeResources resources)
       clients(executor, settings, stats),
       slow_log(settings),
       dispatcher(settings, executor, replica, service, clients, slow_log, stats),
-      links(loop_, std::move(resources.link_listener), settings.cluster_secret,
-            uses_tls(settings, "replication") ? &*tls_ : nullptr, resolver_, stats),
+      links(loop_, std::move(resources.link_listener), settings.cluster_secret, trust.for_links(), resolver_,
+            stats),
       broadcaster(
           links, stats,
           [this](std::string_view channel, std::string_view message) { executor.deliver(channel, message); }),
@@ -233,6 +224,7 @@ Instant Server::housekeep(Instant now) {
   if (now > then && stats.commands >= commands)
     stats.commands_per_second = (stats.commands - commands) * 1'000'000 / (now - then).count();
   checkup_.run(*this, now);
+  trust.check(health, stats, static_cast<bool>(router.routing().cluster), now);
   follow_memory_share(now);
   if (replica.stats().status.phase == replication::Status::Phase::kFollowing) stats.last_seen_following = now;
   stats.note_snapshots(replica.stats().counters.snapshots);
@@ -246,7 +238,7 @@ void Server::accept(os::Fd socket) {
   const bool secure = settings.tls_for_clients();
   if (!clients.make_room()) return clients.turn_away(socket.get(), secure);
   auto client = std::make_unique<Connection>(loop_, dispatcher);
-  client->open(std::move(socket), secure ? tls_->accept(settings.tls_auth_clients) : nullptr);
+  client->open(std::move(socket), secure ? trust.for_clients()->accept(settings.tls_auth_clients) : nullptr);
   clients.add(std::move(client), os::now());
 }
 

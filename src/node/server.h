@@ -7,7 +7,6 @@
 
 #include "keyspace/heap/defragmenter.h"
 #include "keyspace/keyspace.h"
-#include "net/tls.h"
 #include "node/bus/bus.h"
 #include "node/checkup.h"
 #include "node/clients/dispatcher.h"
@@ -19,6 +18,7 @@
 #include "node/overruled.h"
 #include "node/service_manager.h"
 #include "node/shutdown.h"
+#include "node/trust.h"
 #include "storage/folder_store.h"
 
 namespace quorate::node {
@@ -63,6 +63,7 @@ class Server final : public commands::Host, replication::Host, LinkUser {
   const std::uint64_t run_id;
   Stats stats;
   Health health;
+  Trust trust;
   std::size_t peak_memory = 0;
   // Shared by connections that restore a backup. A later entry may lift a deadline, so no key expires
   // meanwhile.
@@ -72,7 +73,6 @@ class Server final : public commands::Host, replication::Host, LinkUser {
   // These come first: signals must be blocked before any thread starts, and every stream needs the loop.
   net::Loop loop_;
   Shutdown shutdown_;
-  std::optional<net::TlsContext> tls_;
   net::Mailbox<BusNews> news_;
   net::Resolver resolver_;
 

@@ -4,7 +4,9 @@
 #include <atomic>
 #include <cstdint>
 #include <map>
+#include <mutex>
 #include <optional>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -14,10 +16,30 @@
 
 namespace quorate::node {
 
+// A text that one thread sets and another reads.
+class SharedText {
+ public:
+  void set(std::string text) {
+    const std::lock_guard lock(mutex_);
+    text_ = std::move(text);
+  }
+  std::string get() const {
+    const std::lock_guard lock(mutex_);
+    return text_;
+  }
+
+ private:
+  mutable std::mutex mutex_;
+  std::string text_;
+};
+
 // Written by the bus thread, read by any.
 struct BusStats {
   std::atomic<std::uint64_t> datagrams_sent, datagrams_received, bytes_sent, bytes_received;
   std::atomic<std::uint64_t> datagrams_rejected;  // Forged, replayed or under another secret.
+  std::atomic<std::uint64_t>
+      datagrams_unsigned;  // Those of them that are not signed with this node's secret.
+  SharedText last_unsigned_from;
   std::atomic<std::uint64_t> table_syncs, table_failures;
 };
 
@@ -31,6 +53,7 @@ struct Stats : serving::Stats {
   std::uint64_t link_bytes_in = 0;
   std::uint64_t link_bytes_out = 0;
   std::uint64_t links_rejected = 0;
+  std::string last_link_rejection;  // The peer, and why.
 
   std::uint64_t commands = 0;
   std::uint64_t commands_per_second = 0;  // Lately.

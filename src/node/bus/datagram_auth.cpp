@@ -37,7 +37,7 @@ DatagramAuth::Opened DatagramAuth::open(std::string_view datagram, Instant now) 
   using enum Opened::Verdict;
   if (datagram.size() < kOverhead) return {};
   const std::string_view message = datagram.substr(0, datagram.size() - net::Signer::kTagBytes);
-  if (!signer_.verify(message, datagram.substr(message.size()))) return {};
+  if (!signer_.verify(message, datagram.substr(message.size()))) return {.other_secret = true};
   ByteReader in(message);
   const auto sender = in.fixed<Name>();
   const auto receiver = in.fixed<Name>();

@@ -35,6 +35,7 @@ class DatagramAuth {
     Name sender = 0;
     std::string_view payload;
     std::string bounce;
+    bool other_secret = false;  // Why it was rejected.
   };
 
   DatagramAuth(std::string_view secret, Name name);

@@ -99,6 +99,9 @@ void DatagramPort::handle(const os::Endpoint& from, std::string_view datagram) {
     using enum DatagramAuth::Opened::Verdict;
     case kRejected:
       stats_.datagrams_rejected += 1;
+      if (!opened.other_secret) return;
+      stats_.last_unsigned_from.set(from.address().text());
+      stats_.datagrams_unsigned += 1;
       return;
     case kMisnamed:
       return transmit(from, opened.bounce);

@@ -77,6 +77,9 @@ void add_process(Exposition& out, const Server& server) {
   out.family("problem", "1 for each kind of problem that this node has. Its log says more.");
   for (const auto& [kind, problem] : server.health.problems()) out.sample(label("kind", kind), 1);
   out.add("uptime_seconds", "Time since the process started.", seconds(os::now() - server.started_at));
+  out.family("certificate_expiry_seconds",
+             "Unix time at which the node's TLS certificate or its chain expires.");
+  if (const auto expiry = server.trust.expires_at()) out.sample("", *expiry);
   rusage usage{};
   ::getrusage(RUSAGE_SELF, &usage);
   const auto time = [](timeval value) {

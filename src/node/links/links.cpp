@@ -63,6 +63,9 @@ class Links::Link final : public net::Stream {
     links_.stats_.link_bytes_in += used;
     return used;
   }
+  void on_tls_failure(std::string_view reason) override {
+    links_.note_rejection(*this, "TLS: " + std::string(reason));
+  }
   void on_broken() override { links_.lose(*this); }
 
   std::size_t shake_hands(std::string_view bytes) {
@@ -191,6 +194,7 @@ void Links::dial(Link& link, Instant now) {
   if (!endpoint) return;
   os::Fd socket = os::start_connect(*endpoint);
   if (!socket) return lose(link);
+  // Nodes change address, so a peer is trusted for its certificate's issuer and not for the name in it.
   link.open(std::move(socket), tls_ != nullptr ? tls_->connect() : nullptr);
   link.greet();
 }
@@ -231,12 +235,19 @@ void Links::lose(Link& link) {
 }
 
 void Links::reject(Link& link, std::string_view why) {
+  note_rejection(link, why);
+  lose(link);
+}
+
+void Links::note_rejection(const Link& link, std::string_view why) {
   ++stats_.links_rejected;
+  const std::string peer =
+      link.peer.port != 0 ? link.peer.text() : os::Endpoint::peer_of(link.fd()).address().host;
+  stats_.last_link_rejection = fmt::format("{}: {}", peer, why);
   if (const Instant now = os::now(); now >= quiet_until_) {
     quiet_until_ = now + kLogRejectionsEvery;
-    os::log_warning("Refused a link with {}: {}", os::Endpoint::peer_of(link.fd()).address().text(), why);
+    os::log_warning("Refused a link with {}", stats_.last_link_rejection);
   }
-  lose(link);
 }
 
 Instant Links::tick(Instant now) {

@@ -72,6 +72,7 @@ class Links {
   void accept(os::Fd socket);
   void dial(Link& link, Instant now);
   void lose(Link& link);
+  void note_rejection(const Link& link, std::string_view why);
   void reject(Link& link, std::string_view why);
 
   net::Loop& loop_;

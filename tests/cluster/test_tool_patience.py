@@ -1,0 +1,27 @@
+"""Tools wait for what will pass, and fail at once on what will not."""
+
+import subprocess
+
+from harness import QUORATE, quorate
+
+
+def test_create_waits_for_a_node_that_is_still_starting(make_cluster):
+    cluster = make_cluster(shards=1, start=False)
+    cluster.start(cluster.nodes[:2])
+    command = [QUORATE, "create", *(node.address for node in cluster.nodes)]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as create:
+        notice = create.stderr.readline()
+        assert "Waiting for a node to start" in notice and cluster.nodes[2].address in notice
+        cluster.nodes[2].start()
+        assert create.wait(60) == 0
+    assert cluster.call("SET", "k", 1) == "OK"
+
+
+def test_a_missing_right_is_not_retried(make_cluster, folder):
+    (folder / "acl").write_text("user reader on >secret ~* +@all -quorate|export\n")
+    (folder / "password").write_text("secret\n")
+    cluster = make_cluster(shards=1, acl_file=folder / "acl", env={"QUORATE_PASSWORD": "default-secret"})
+    login = ["--user", "reader", "--password-file", folder / "password"]
+    done = quorate("backup", cluster.address, folder / "backup", *login, check=False)
+    assert done.returncode == 1 and "NOPERM" in done.stderr
+    assert int(cluster.primary().info("errorstats")["errorstat_NOPERM"].split("=")[1]) <= 4
