@@ -11,6 +11,7 @@ Family key_commands();
 Family hash_commands();
 Family hash_expiry_commands();
 Family bitmap_commands();
+Family hyperloglog_commands();
 
 // Collections.
 Family list_commands();
@@ -44,6 +45,7 @@ inline std::vector<Family> builtin_families() {
       hash_commands(),
       hash_expiry_commands(),
       bitmap_commands(),
+      hyperloglog_commands(),
 
       // Collections.
       list_commands(),

@@ -112,6 +112,7 @@ struct Executor::Parts final : keyspace::Listener, Channels::Outlet {
   std::vector<Message> messages;     // Published, and not yet taken by the server.
   std::unique_ptr<lua::Engine> lua;  // Null until a script needs it.
   std::uint64_t script_eviction_cursor = 0;
+  std::array<std::pair<std::uint64_t, std::uint64_t>, 4096> sketch_counts{};  // PFCOUNT's, each with a hash.
 };
 
 }  // namespace quorate::commands

@@ -108,6 +108,13 @@ void overwrite(Store& store, Handle& handle, std::size_t offset, std::string_vie
   bytes.copy(handle.item->payload_data() + offset, bytes.size());
 }
 
+void splice(Store& store, Handle& handle, std::size_t offset, std::size_t count, std::string_view bytes) {
+  if (handle.item == nullptr || handle.item->boxed()) return;
+  const std::size_t size = handle.item->payload().size();
+  if (offset > size || count > size - offset || size - count + bytes.size() > kMaxInlineString) return;
+  bytes.copy(store.splice(handle, offset, count, bytes.size()), bytes.size());
+}
+
 }  // namespace
 
 std::unique_ptr<Object> make_long_string() { return std::make_unique<LongString>(""); }
@@ -141,7 +148,23 @@ void write_string(Keyspace& keyspace, Handle& handle, std::size_t offset, std::s
   overwrite(keyspace.store(), handle, offset, bytes);
 }
 
+void splice_string(Keyspace& keyspace, Handle& handle, std::size_t offset, std::size_t count,
+                   std::string_view bytes) {
+  ByteWriter operands = keyspace.recorder(handle.key).add(kSpliceString);
+  operands.varint(offset);
+  operands.varint(count);
+  operands.string(bytes);
+  splice(keyspace.store(), handle, offset, count, bytes);
+}
+
 bool apply_string_effect(Store& store, Handle& handle, EffectCode code, ByteReader& operands) {
+  if (code == kSpliceString) {
+    const std::size_t offset = operands.varint();
+    const std::size_t count = operands.varint();
+    const std::string_view bytes = operands.string();
+    if (operands.ok()) splice(store, handle, offset, count, bytes);
+    return operands.ok();
+  }
   if (code != kWriteString) return box(store, handle).apply(code, operands);
   const Write effect(operands);
   if (operands.ok()) overwrite(store, handle, effect.offset, effect.bytes);

@@ -13,6 +13,7 @@ inline constexpr std::size_t kMaxInlineString = 64 << 10;
 
 inline constexpr EffectCode kWriteString = 0x10;    // offset, bytes
 inline constexpr EffectCode kReserveString = 0x11;  // size; changes no value
+inline constexpr EffectCode kSpliceString = 0x12;   // offset, count, bytes
 
 std::unique_ptr<Object> make_long_string();
 std::string_view long_string_value(const Object& object);
@@ -30,6 +31,11 @@ void set_string(Keyspace& keyspace, std::string_view key, std::string_view value
 // Overwrites part of a string or of an absent key, padding with zeros up to `offset`. The result must not
 // exceed kMaxStringSize.
 void write_string(Keyspace& keyspace, Handle& handle, std::size_t offset, std::string_view bytes);
+
+// Replaces `count` bytes of a string that is, and stays, within kMaxInlineString. A snapshot takes such a
+// string in one piece, and so never meets this effect half-way.
+void splice_string(Keyspace& keyspace, Handle& handle, std::size_t offset, std::size_t count,
+                   std::string_view bytes);
 
 // The same changes, unrecorded.
 void put_string(Store& store, Handle& handle, std::string_view value, UnixMillis deadline);

@@ -30,6 +30,9 @@ class StringKey {
   }
   void reply_value() const { exists() ? call_.reply.bulk(value()) : call_.reply.null(); }
   void write(std::size_t offset, std::string_view bytes) { write_string(call_.db, handle_, offset, bytes); }
+  void splice(std::size_t offset, std::size_t count, std::string_view bytes) {
+    splice_string(call_.db, handle_, offset, count, bytes);
+  }
 
   void set(std::string_view value, keyspace::UnixMillis deadline) {
     set_string(call_.db, handle_, value, deadline);

@@ -75,5 +75,23 @@ TEST_F(StringTest, BitsAreCountedFoundAndSaturated) {
   EXPECT_EQ(run("bitcount {b}2"), "203");
 }
 
+TEST_F(CommandTest, ADamagedSketchGetsAnAnswerOrAnError) {
+  Random random(3);
+  for (int i = 0; i < 600; ++i) run("pfadd {h}good " + std::to_string(i));
+  const std::string good = reply_to({"get", "{h}good"}).text;
+  int refused = 0;
+  for (int round = 0; round < 3000; ++round) {
+    std::string bad = good.substr(0, round % 3 == 0 ? random.below(good.size()) + 1 : good.size());
+    bad[random.below(bad.size())] = static_cast<char>(random.below(256));
+    run_args({"set", "{h}bad", bad});
+    for (const char* line : {"pfadd {h}bad a b c d e f", "pfcount {h}bad", "pfmerge {h}bad {h}good"}) {
+      const std::string reply = run(line);
+      ASSERT_THAT(reply, ::testing::MatchesRegex("[0-9]+|OK|-(INVALIDOBJ|WRONGTYPE) .*"));
+      refused += reply.starts_with('-');
+    }
+  }
+  EXPECT_GT(refused, 1000);
+}
+
 }  // namespace
 }  // namespace quorate::commands

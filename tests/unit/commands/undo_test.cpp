@@ -17,6 +17,7 @@ constexpr std::string_view kChanges[] = {
     "setrange @ 7000# ?",
     "setbit @ # 1",
     "incr @",
+    "pfadd @ # ? #",
     "del @",
     "pexpire @ 90#",
     "persist @",
