@@ -66,9 +66,19 @@ void Loop::flush() {
         if (uring_ && uring_->full()) uring_->exchange(false);
       }
       streams.clear();
+      // The kernel starts a disk's write only after all else in the same submission, so clients go later.
+      if (uring_ && uring_->has_file_write() && !with_output_[1].empty()) uring_->exchange(false);
     }
   }
 }
+
+void Loop::begin_file_write(int fd, std::uint64_t at, std::string_view bytes) {
+  uring_->write_file(fd, at, bytes);
+}
+
+std::optional<int> Loop::file_write_result() { return uring_->file_result(); }
+
+void Loop::await_file_write() { uring_->await_file(); }
 
 void Loop::wake() const { ::eventfd_write(wakeups_.get(), 1); }
 

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "os/async_writer.h"
 #include "os/fd.h"
 #include "resp/buffer.h"
 
@@ -27,7 +28,7 @@ class Watcher {
 };
 
 // Only wake() may be called from another thread.
-class Loop {
+class Loop final : public os::AsyncWriter {
  public:
   // When a deadline moves later: a busy loop leaves the timer alone, at the price of an idle turn, and one
   // that mostly sleeps sets it again.
@@ -53,6 +54,12 @@ class Loop {
   void forget(int fd);
 
   std::uint64_t turns() const { return turns_; }
+
+  // A file write goes to the kernel with the turn's output, and its end makes a turn return.
+  bool writes_files() const override { return uses_uring(); }
+  void begin_file_write(int fd, std::uint64_t at, std::string_view bytes) override;
+  std::optional<int> file_write_result() override;
+  void await_file_write() override;
 
  private:
   friend class Stream;

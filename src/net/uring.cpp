@@ -27,12 +27,12 @@ constexpr unsigned kHasNoIoWait = 1U << 17;
 constexpr unsigned kNoIoWait = 1U << 7;
 
 // A request's tag: its kind, a generation, and a descriptor or an index.
-enum Kind : std::uint64_t { kRead, kWrite, kEpoll, kCancel };
-constexpr std::uint32_t kGenerationMask = (1U << 30) - 1;
+enum Kind : std::uint64_t { kRead, kWrite, kEpoll, kCancel, kFile };
+constexpr std::uint32_t kGenerationMask = (1U << 29) - 1;
 constexpr std::uint64_t make_tag(Kind kind, std::uint32_t index, std::uint32_t generation = 0) {
-  return kind << 62 | std::uint64_t{generation & kGenerationMask} << 32 | index;
+  return kind << 61 | std::uint64_t{generation & kGenerationMask} << 32 | index;
 }
-constexpr Kind kind_of(std::uint64_t tag) { return static_cast<Kind>(tag >> 62); }
+constexpr Kind kind_of(std::uint64_t tag) { return static_cast<Kind>(tag >> 61); }
 constexpr int index_of(std::uint64_t tag) { return static_cast<int>(tag & INT32_MAX); }
 
 void require(int result) {
@@ -117,7 +117,23 @@ void Uring::write(Stream& stream) {
   writes_.push_back({&stream, static_cast<int>(bytes.size()), static_cast<int>(bytes.size())});
 }
 
+void Uring::write_file(int fd, std::uint64_t at, std::string_view bytes) {
+  file_write_ = {fd, at, bytes};
+  file_result_.reset();
+}
+
+void Uring::await_file() {
+  if (std::exchange(file_write_, std::nullopt)) return;
+  for (; !file_result_; collect()) enter(true);
+}
+
 void Uring::queue_requests() {
+  if (const std::optional<FileWrite> write = std::exchange(file_write_, std::nullopt)) {
+    io_uring_sqe* const entry = next_entry();
+    io_uring_prep_write(entry, write->fd, write->bytes.data(), write->bytes.size(), write->at);
+    entry->rw_flags = RWF_DSYNC;
+    entry->user_data = make_tag(kFile, 0);
+  }
   for (std::size_t i = 0; i < kMaxRequests && !to_cancel_.empty(); ++i, to_cancel_.pop_back()) {
     io_uring_sqe* const entry = next_entry();
     io_uring_prep_cancel64(entry, to_cancel_.back(), 0);
@@ -171,6 +187,7 @@ void Uring::collect() {
     if (kind_of(completion->user_data) == kWrite) {
       writes_.at(index_of(completion->user_data)).result = completion->res;
     } else if (kind_of(completion->user_data) != kCancel) {
+      if (kind_of(completion->user_data) == kFile) file_result_ = completion->res;
       arrivals_.push_back({completion->user_data, completion->res, completion->flags});
     }
   }
@@ -186,7 +203,7 @@ bool Uring::dispatch() {
     for (const Arrival& arrival : arrivals_) {
       if (kind_of(arrival.tag) == kEpoll) {
         epoll_armed_ = false;
-      } else {
+      } else if (kind_of(arrival.tag) == kRead) {
         deliver(arrival);
       }
     }

@@ -1,13 +1,15 @@
 // Moves streams' bytes through io_uring, so that a whole turn of the loop takes one system call.
 //
-// Only reads are ever in flight, into buffers that belong to this object. Writes never wait: each has ended,
-// in full or in part, when the call that submitted it returns, so streams keep their own output buffers.
+// Of streams, only reads are ever in flight, into buffers that belong to this object. Writes never wait: each
+// has ended, in full or in part, when the call that submitted it returns, so streams keep their own output
+// buffers.
 #pragma once
 
 #include <array>
 #include <cstdint>
 #include <deque>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -37,6 +39,12 @@ class Uring {
   // Queues the stream's output. It must not change until exchange(), which must come next once full().
   void write(Stream& stream);
   bool full() const { return writes_.size() >= kMaxWrites; }
+  // Queues a durable write to a file, one at a time. Its end counts as an arrival.
+  void write_file(int fd, std::uint64_t at, std::string_view bytes);
+  bool has_file_write() const { return file_write_.has_value(); }
+  std::optional<int> file_result() const { return file_result_; }
+  // Drops that write if it is still queued, and otherwise waits for its end.
+  void await_file();
   // Submits what is queued, sleeps until something arrives if asked to, and tells streams what was written.
   void exchange(bool sleep);
   // Hands streams what has arrived. Returns whether the epoll descriptor is ready.
@@ -56,6 +64,11 @@ class Uring {
     Stream* stream;
     int size;
     int result;
+  };
+  struct FileWrite {
+    int fd;
+    std::uint64_t at;
+    std::string_view bytes;
   };
   struct Arrival {
     std::uint64_t tag;
@@ -83,6 +96,8 @@ class Uring {
   std::deque<int> to_arm_;
   std::vector<std::uint64_t> to_cancel_;
   std::vector<Write> writes_;
+  std::optional<FileWrite> file_write_;  // Until it is submitted.
+  std::optional<int> file_result_;
   std::vector<Arrival> arrivals_;
 };
 

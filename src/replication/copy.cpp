@@ -33,7 +33,6 @@ Copy::Copy(const Options& options, Dataset& dataset, Disk& disk, Random& random,
 Instant Copy::turn(Instant now) {
   if (loader_) load(now);
   if (loader_) return now;
-  disk_.refill_ring();
   if (began_ && disk_.synced() < began_) return kNever;
   began_ = {};
 

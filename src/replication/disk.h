@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "base/ids.h"
+#include "base/time.h"
 
 namespace quorate::replication {
 
@@ -36,12 +37,14 @@ class Disk {
 
   // ---- The log ----
 
+  // Call these first and last in every turn. One takes note of a write that has ended, for which the disk
+  // asks for a turn. The other starts the next write if it is due, and returns when to call again.
+  virtual void begin_turn() = 0;
+  virtual Instant end_turn(Instant now) = 0;
   // Adds one record, made of `head` and `body`, and returns the log's new end.
   virtual LogMark append(std::string_view head, std::string_view body) = 0;
   // Records up to here outlive the process. It trails the end only while some wait for room in the ring.
   virtual LogMark kept() const = 0;
-  // Moves waiting records into the ring. Call it every turn: the disk asks for one when it has made room.
-  virtual void refill_ring() = 0;
   // Records up to here outlive the machine's power.
   virtual LogMark synced() const = 0;
   virtual void request_sync() = 0;

@@ -86,10 +86,9 @@ class ShardCopy::Roles {
   }
 
   Instant turn(Instant now) {
-    if (stopping_) {
-      context.copy.disk().refill_ring();
-      return kNever;
-    }
+    Disk& disk = context.copy.disk();
+    disk.begin_turn();
+    if (stopping_) return disk.end_turn(now);
     notice_time(now);
     const bool was_loading = context.copy.loading();
     Instant next = context.copy.turn(now);
@@ -103,6 +102,7 @@ class ShardCopy::Roles {
     if (!context.copy.whole()) next = std::min(next, context.copy.turn(now));
     report_status();
     answer_pause();
+    next = std::min(next, disk.end_turn(now));
     expected_at_ = next;
     return next;
   }

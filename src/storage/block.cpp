@@ -4,6 +4,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <cstring>
 #include <system_error>
 #include <utility>
 
@@ -24,6 +25,8 @@ struct Header {
   std::uint64_t mark;
   std::uint64_t checksum;
 };
+
+static_assert(sizeof(Header) == kBlockHeaderBytes);
 
 std::uint64_t checksum(const Header& header, std::string_view payload, std::uint64_t salt) {
   const std::uint64_t seed = XXH3_64bits_withSeed(&header, offsetof(Header, checksum), salt);
@@ -50,13 +53,28 @@ void BlockBuffer::add(std::uint64_t position, std::uint64_t mark, std::span<cons
 }
 
 char* BlockBuffer::extend(std::size_t bytes) {
-  if (const std::size_t needed = at_ % kPageBytes + size_ + bytes; needed > capacity_) {
-    const std::string_view held = this->bytes();
-    capacity_ = std::max({needed, 2 * capacity_, kPageBytes});
-    const Pages old = std::exchange(memory_, allocate_pages(capacity_));
-    held.copy(start(), size_);
-  }
+  if (const std::size_t needed = at_ % kPageBytes + size_ + bytes; needed > capacity_)
+    reallocate(std::max(needed + kPageBytes, 2 * capacity_));
   return start() + std::exchange(size_, size_ + bytes);
+}
+
+void BlockBuffer::reallocate(std::size_t capacity) {
+  const std::string_view held = bytes();
+  const Pages old = std::exchange(memory_, allocate_pages(capacity));
+  capacity_ = capacity;
+  held.copy(start(), size_);
+}
+
+void BlockBuffer::keep(std::uint64_t from, std::uint64_t to) {
+  const std::string_view kept = bytes().substr(from - at_, to - from);
+  at_ = from;
+  size_ = kept.size();
+  if (!kept.empty() && kept.data() != start()) std::memmove(start(), kept.data(), size_);
+}
+
+void BlockBuffer::pad_to(std::uint64_t end) {
+  const std::size_t bytes = end - this->end();
+  std::fill_n(extend(bytes), bytes, '\0');
 }
 
 void BlockBuffer::restart(std::uint64_t at) {
@@ -65,9 +83,7 @@ void BlockBuffer::restart(std::uint64_t at) {
 }
 
 void BlockBuffer::shrink() {
-  if (!empty()) return;
-  memory_.reset();
-  capacity_ = 0;
+  if (const std::size_t enough = size_ + 4 * kPageBytes; capacity_ > enough) reallocate(enough);
 }
 
 BlockReader::BlockReader(FileSystem& files, const std::string& name, std::uint64_t salt) : salt_(salt) {
@@ -113,8 +129,11 @@ std::optional<Block> BlockReader::next() {
 }
 
 std::optional<Block> BlockReader::next_after_damage() {
-  for (; at_ < size_; ++at_) {
+  while (at_ < size_) {
     if (std::optional<Block> block = next()) return block;
+    const std::string_view ahead = peek(std::min<std::uint64_t>(size_ - at_, kPageBytes));
+    if (ahead.empty()) break;
+    at_ += std::min(ahead.size(), ahead.find(kMagic.front(), 1));
   }
   return std::nullopt;
 }

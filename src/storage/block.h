@@ -12,6 +12,8 @@ namespace quorate::storage {
 
 inline constexpr std::uint32_t kFormatVersion = 2;
 
+inline constexpr std::size_t kBlockHeaderBytes = 40;
+
 struct Block {
   std::uint64_t position = 0;  // In a log, the payload's place in it. In a snapshot, the block's number.
   std::uint64_t mark = 0;      // In a log, how much was synced already. In a snapshot, where its log begins.
@@ -34,12 +36,17 @@ class BlockBuffer {
   std::uint64_t end() const { return at_ + size_; }
   // Forgets the blocks. The next one goes to `at`.
   void restart(std::uint64_t at);
-  // Frees the memory, if it holds no block.
+  // Forgets all but the bytes from `from` to `to`, which it must hold.
+  void keep(std::uint64_t from, std::uint64_t to);
+  // Adds zeros up to that place in the file.
+  void pad_to(std::uint64_t end);
+  // Frees the memory that it does not need now.
   void shrink();
 
  private:
   char* start() const { return memory_ ? memory_.get() + at_ % kPageBytes : nullptr; }
   char* extend(std::size_t bytes);
+  void reallocate(std::size_t capacity);
 
   Pages memory_;
   std::size_t capacity_ = 0;

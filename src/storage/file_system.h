@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -28,6 +29,16 @@ class File {
   // Makes the file's bytes durable, though not its name. After a failure, unsynced bytes must be written
   // again.
   virtual void sync() = 0;
+
+  // Small writes are cheapest in whole units of this. It is 1 for a file that is held in memory.
+  virtual std::size_t sector_bytes() const = 0;
+  // Whether the data thread may use the next two, for whole sectors. Ask after such a write().
+  virtual bool writes_without_blocking() const = 0;
+  // Starts a write that makes its own bytes durable. They must not change, nor the file be used, until it
+  // ends.
+  virtual void begin_durable_write(std::uint64_t at, std::string_view bytes) = 0;
+  // None while that is under way, and then whether it succeeded. The data thread gets a turn when it ends.
+  virtual std::optional<bool> durable_write_result() = 0;
 };
 
 // One flat folder. Safe from any thread.

@@ -1,6 +1,5 @@
 #include "storage/folder_store.h"
 
-#include "os/clock.h"
 #include "os/entropy.h"
 #include "os/worker.h"
 #include "storage/posix_file_system.h"
@@ -11,8 +10,8 @@ namespace quorate::storage {
 
 struct FolderStore::Parts {
   Parts(const std::filesystem::path& folder, const NodeId& node, const Options& options,
-        std::function<void()> wake_data)
-      : files(folder),
+        os::AsyncWriter& writer, std::function<void()> wake_data)
+      : files(folder, PosixFileSystem::Mode::kReadWrite, &writer),
         memory(options.ring_folder, folder, node),
         store(files, memory, options,
               {std::move(wake_data), [this] { log_worker.wake(); }, [this] { snapshot_worker.wake(); }},
@@ -26,10 +25,13 @@ struct FolderStore::Parts {
 };
 
 FolderStore::FolderStore(const std::filesystem::path& folder, const NodeId& node, const Options& options,
-                         std::function<void()> wake_data)
-    : parts_(std::make_unique<Parts>(folder, node, options, std::move(wake_data))) {
+                         os::AsyncWriter& writer, std::function<void()> wake_data)
+    : parts_(std::make_unique<Parts>(folder, node, options, writer, std::move(wake_data))) {
   Store& store = parts_->store;
-  parts_->log_worker.start("log", [&store] { return store.write_log(os::now()); });
+  parts_->log_worker.start("log", [&store] {
+    store.write_log();
+    return kNever;
+  });
   parts_->snapshot_worker.start("snapshot", [&store] {
     store.write_snapshot();
     return kNever;

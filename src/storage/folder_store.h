@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 
+#include "os/async_writer.h"
 #include "replication/disk.h"
 #include "storage/options.h"
 
@@ -13,9 +14,9 @@ namespace quorate::storage {
 class FolderStore {
  public:
   // The folder must exist, and the caller must hold its lock. Files of other names in it are left alone.
-  // `wake_data` is called from the disk threads. Throws as Store does.
+  // `writer` is the data thread's, and `wake_data` is called from the disk threads. Throws as Store does.
   FolderStore(const std::filesystem::path& folder, const NodeId& node, const Options& options,
-              std::function<void()> wake_data);
+              os::AsyncWriter& writer, std::function<void()> wake_data);
   // Joins the threads, and removes the ring if all of it is synced.
   ~FolderStore();
 

@@ -7,6 +7,11 @@
 #include "base/testing.h"
 
 namespace quorate::storage {
+namespace {
+
+constexpr Duration kShrinkAfter = 1s;
+
+}  // namespace
 
 LogWriter::LogWriter(FileSystem& files, SharedMemory& memory, const Options& options, const Signals& signals,
                      RingId ring)
@@ -17,17 +22,12 @@ LogWriter::LogWriter(FileSystem& files, SharedMemory& memory, const Options& opt
       ring_id_(ring),
       ring_(memory.create(ring, Ring::kHeaderBytes + options.ring_bytes)) {}
 
-void LogWriter::start(LogResumption resumption) {
-  resumption_ = std::move(resumption);
-  segment_ = resumption_.segment;
-  segment_.ring = ring_id_;
-  end_ = drained_ = segment_.start + resumption_.carried.size();
-  if (!resumption_.carried.empty()) {
-    unsynced_.add(segment_.start, 0, {{resumption_.carried}}, ring_id_.value);
-    std::string().swap(resumption_.carried);
-  }
+void LogWriter::start(const LogResumption& resumption) {
+  segments_.emplace(files_, options_, resumption, ring_id_);
+  old_ring_ = resumption.old_ring;
+  earlier_rings_ = resumption.earlier_rings;
+  end_ = resumption.segment.start + resumption.carried.size();
   ring_.start_at(end_);
-  started_ = true;
 }
 
 std::uint64_t LogWriter::append(std::string_view head, std::string_view body) {
@@ -35,36 +35,81 @@ std::uint64_t LogWriter::append(std::string_view head, std::string_view body) {
   const std::string_view prefix(reinterpret_cast<const char*>(&size), sizeof size);
   QUORATE_CHECK(prefix.size() + size <= ring_.capacity() * 3 / 4);
   end_ += prefix.size() + size;
-  if (overflow_.empty() && ring_.push({prefix, head, body})) {
-    announce();
-  } else {
+  refill_ring();
+  if (!overflow_.empty() || !ring_.push({prefix, head, body})) {
     QUORATE_PROBE("ring_full");
     overflow_.emplace_back(prefix).append(head).append(body);
-    refill_ring();
   }
+  if (writer_ == Writer::kNone && filling() && !failing()) hand_to_thread();
   return end_;
 }
 
 void LogWriter::refill_ring() {
-  if (overflow_.empty()) return;
-  room_wanted_ = true;
   while (!overflow_.empty() && ring_.push({overflow_.front()})) overflow_.pop_front();
-  announce();
 }
 
-void LogWriter::announce() {
-  if (ring_.head() < wake_at_.load()) return;
-  wake_at_ = UINT64_MAX;
-  signals_.wake_log();
-}
-
+// Other writes wait for the turn's end, by when more may have gathered.
 void LogWriter::request_sync() {
   sync_wanted_ = end_;
+  if (writer_ == Writer::kNone && !failing() && segments_->instant()) begin_write();
+}
+
+void LogWriter::begin_turn() {
+  if (writer_ == Writer::kKernel) poll_write();
+  refill_ring();
+}
+
+Instant LogWriter::end_turn(Instant now) {
+  if (!segments_ || writer_ != Writer::kNone) return kNever;
+  if (synced_ == end_) {
+    if (now < shrink_at_) return shrink_at_;
+    segments_->shrink();
+    return shrink_at_ = kNever;
+  }
+  write_at_ = std::min(write_at_, now + (failing() ? options_.retry_after : options_.sync_every));
+  const bool urgent = sync_wanted_ > synced_ || filling() || !overflow_.empty();
+  if (now < write_at_ && (failing() || !urgent)) return write_at_;
+  shrink_at_ = now + kShrinkAfter;
+  begin_write();
+  return writer_ == Writer::kNone ? now : kNever;
+}
+
+void LogWriter::begin_write() {
+  refill_ring();
+  write_at_ = kNever;
+  writing_to_ = ring_.head();
+  if (failing() || !segments_->begin_write(ring_.read(ring_.tail(), writing_to_))) return hand_to_thread();
+  QUORATE_PROBE("log_written_without_a_thread");
+  writer_ = Writer::kKernel;
+  poll_write();
+}
+
+// The log's thread repeats a write that failed, and learns why.
+void LogWriter::poll_write() {
+  const std::optional<bool> written = segments_->poll_write();
+  if (!written) return;
+  if (!*written) return hand_to_thread();
+  note_synced(writing_to_);
+  writer_ = Writer::kNone;
+}
+
+void LogWriter::hand_to_thread() {
+  write_at_ = kNever;
+  writer_ = Writer::kThread;
   signals_.wake_log();
+}
+
+void LogWriter::note_synced(std::uint64_t position) {
+  ring_.set_synced(position);
+  ring_.free_to(position);
+  synced_ = position;
+  if (snapshot_waits_.exchange(false)) signals_.wake_snapshot();
 }
 
 void LogWriter::forget_earlier_rings() {
-  if (!std::exchange(earlier_rings_forgotten_, true)) forget_rings_ = true;
+  if (std::exchange(earlier_rings_forgotten_, true)) return;
+  forget_rings_ = true;
+  signals_.wake_log();
 }
 
 std::string LogWriter::failure() const {
@@ -78,97 +123,37 @@ void LogWriter::set_failure(std::string why) {
     const std::lock_guard lock(failure_mutex_);
     failure_ = std::move(why);
   }
-  if (failing_.exchange(failing) != failing) signals_.wake_data();
+  failing_ = failing;
 }
 
-Instant LogWriter::step(Instant now) {
-  if (!started_) return kNever;
-  if (now < retry_at_) return retry_at_;
-  bool busy = false;
-  try {
-    const std::uint64_t wanted = sync_wanted_;
-    const bool sync_due = now >= sync_at_;
-    busy = drain();
-    if (!unsynced_.empty()) {
-      sync_at_ = std::min(sync_at_, now + options_.sync_every);
-      write();
-      const bool large =
-          unsynced_.bytes().size() >= options_.unsynced_bytes || unsynced_.end() >= options_.segment_bytes;
-      if (wanted > synced_ || sync_due || large || failing()) sync();
+void LogWriter::step() {
+  if (writer_ == Writer::kThread) {
+    try {
+      write_until_room();
+    } catch (const std::system_error& error) {
+      QUORATE_PROBE("log_write_failed");
+      set_failure(error.what());
     }
+    writer_ = Writer::kNone;
+    signals_.wake_data();
+  }
+  if (!forget_rings_.exchange(false)) return;
+  for (const RingId ring : earlier_rings_) memory_.remove(ring);
+}
+
+void LogWriter::write_until_room() {
+  for (;; signals_.wake_data()) {
+    const std::uint64_t head = ring_.head();
+    segments_->write(ring_.read(ring_.tail(), head));
+    note_synced(head);
     if (failing()) set_failure({});
-    if (sync_due || !busy) unsynced_.shrink();  // A burst has ended.
-  } catch (const std::system_error& error) {
-    QUORATE_PROBE("log_write_failed");
-    set_failure(error.what());
-    return retry_at_ = now + options_.retry_after;
-  }
-  if (forget_rings_.exchange(false)) {
-    for (const RingId ring : resumption_.earlier_rings) memory_.remove(ring);
-  }
-
-  // While records flow they are drained on a timer, and the data thread makes no system call for them.
-  const bool poll = busy && sync_wanted_ <= synced_;
-  wake_at_ = drained_ + (poll ? ring_.capacity() / 4 : 1);
-  if (ring_.head() >= wake_at_) return now;
-  return poll ? std::min(sync_at_, now + options_.drain_every) : sync_at_;
-}
-
-bool LogWriter::drain() {
-  const std::uint64_t head = ring_.head();
-  if (head == drained_ || written_ < unsynced_.bytes().size()) return false;
-  unsynced_.add(drained_, synced_, ring_.read(drained_, head), ring_id_.value);
-  drained_ = head;
-  return true;
-}
-
-// A run that crashed may have left its last bytes in the page cache alone. If its sync of them failed, the
-// kernel counts them as written, so another sync is not enough.
-void LogWriter::save_earlier_tail() {
-  const LogResumption::Tail& tail = *resumption_.tail;
-  const std::unique_ptr<File> file = files_.open(tail.file);
-  std::string bytes(tail.to - tail.from, '\0');
-  bytes.resize(file->read(tail.from, bytes));
-  file->write(tail.from, bytes);
-  file->sync();
-  files_.remove(kUnfinishedSnapshotName);
-  resumption_.tail.reset();
-}
-
-void LogWriter::write() {
-  if (!file_) {
-    if (resumption_.tail) save_earlier_tail();
-    file_ = files_.create(segment_.name());
-  }
-  const std::string_view unwritten = unsynced_.bytes().substr(written_);
-  if (unwritten.empty()) return;
-  file_->write(unsynced_.at() + written_, unwritten);
-  written_ += unwritten.size();
-  ring_.free_to(drained_);
-  if (room_wanted_.exchange(false)) signals_.wake_data();
-}
-
-void LogWriter::sync() {
-  written_ = 0;  // Stays so if the sync fails, and then all of it is written again.
-  file_->sync();
-  if (unsynced_.at() == 0) files_.sync_names();
-  unsynced_.restart(unsynced_.end());
-  sync_at_ = kNever;
-  ring_.set_synced(drained_);
-  const std::uint64_t before = synced_.exchange(drained_);
-  if (sync_wanted_ > before) signals_.wake_data();
-  if (snapshot_waits_.exchange(false)) signals_.wake_snapshot();
-  if (resumption_.old_ring) memory_.remove(std::exchange(resumption_.old_ring, {}));
-
-  if (unsynced_.at() >= options_.segment_bytes) {
-    file_.reset();
-    unsynced_.restart(0);
-    segment_ = {segment_.number + 1, drained_, ring_id_};
+    if (old_ring_) memory_.remove(std::exchange(old_ring_, {}));
+    if (!filling()) return;
   }
 }
 
 void LogWriter::close() {
-  if (!started_ || synced_ == end_) memory_.remove(ring_id_);
+  if (!segments_ || synced_ == end_) memory_.remove(ring_id_);
 }
 
 }  // namespace quorate::storage

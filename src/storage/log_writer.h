@@ -1,12 +1,15 @@
 // Carries the log from the data thread, through the ring, to its segments.
+//
+// Records stay in the ring until they are durable. One write is under way at a time, and takes all that has
+// gathered. The data thread starts it: by itself if that cannot block, and otherwise on the log's thread.
 #pragma once
 
 #include <atomic>
 #include <deque>
 #include <mutex>
 
-#include "storage/log_reader.h"
 #include "storage/ring.h"
+#include "storage/segment_writer.h"
 #include "storage/store.h"
 
 namespace quorate::storage {
@@ -18,12 +21,13 @@ class LogWriter {
 
   // ---- The data thread ----
 
-  void start(LogResumption resumption);
+  void start(const LogResumption& resumption);
   std::uint64_t append(std::string_view head, std::string_view body);
   std::uint64_t end() const { return end_; }
   std::uint64_t kept() const { return overflow_.empty() ? end_ : ring_.head(); }
-  void refill_ring();
   void request_sync();
+  void begin_turn();
+  Instant end_turn(Instant now);
   void forget_earlier_rings();
 
   // ---- Any thread ----
@@ -36,15 +40,20 @@ class LogWriter {
 
   // ---- The log's thread ----
 
-  Instant step(Instant now);
+  void step();
   void close();
 
  private:
-  void announce();
-  bool drain();
-  void save_earlier_tail();
-  void write();
-  void sync();
+  // Who is writing. The log's thread may use `segments_` only as kThread, and the data thread otherwise.
+  enum class Writer { kNone, kKernel, kThread };
+
+  void refill_ring();
+  bool filling() const { return ring_.head() - ring_.tail() >= ring_.capacity() / 4; }
+  void begin_write();
+  void poll_write();
+  void hand_to_thread();
+  void write_until_room();
+  void note_synced(std::uint64_t position);
   void set_failure(std::string why);
 
   FileSystem& files_;
@@ -53,33 +62,27 @@ class LogWriter {
   const Signals& signals_;
   const RingId ring_id_;
   Ring ring_;
+  std::set<RingId> earlier_rings_;  // Fixed once started.
 
   // The data thread's.
   std::uint64_t end_ = 0;
   std::deque<std::string> overflow_;  // Records that wait for room in the ring.
+  std::uint64_t sync_wanted_ = 0;
+  std::uint64_t writing_to_ = 0;  // As kKernel.
+  Instant write_at_ = kNever;
+  Instant shrink_at_ = kNever;
   bool earlier_rings_forgotten_ = false;
 
   // Shared.
-  std::atomic<bool> started_ = false;
-  std::atomic<std::uint64_t> wake_at_ = 0;  // The data thread signals when the head gets here.
-  std::atomic<std::uint64_t> sync_wanted_ = 0;
+  std::atomic<Writer> writer_ = Writer::kNone;
+  std::optional<SegmentWriter> segments_;
+  RingId old_ring_;  // The last run's, until its records are in a segment.
   std::atomic<std::uint64_t> synced_ = 0;
-  std::atomic<bool> room_wanted_ = false;
   std::atomic<bool> snapshot_waits_ = false;
   std::atomic<bool> forget_rings_ = false;
   std::atomic<bool> failing_ = false;
   mutable std::mutex failure_mutex_;
   std::string failure_;
-
-  // The log thread's, once started.
-  LogResumption resumption_;
-  Segment segment_;
-  std::unique_ptr<File> file_;
-  BlockBuffer unsynced_;       // The end of the segment's file, kept because a failed sync may drop it.
-  std::size_t written_ = 0;    // Of unsynced_.
-  std::uint64_t drained_ = 0;  // The log's end in unsynced_.
-  Instant sync_at_ = kNever;
-  Instant retry_at_{};
 };
 
 }  // namespace quorate::storage

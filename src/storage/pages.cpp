@@ -19,6 +19,11 @@ void FreePages::operator()(char* pages) const {
   ::munmap(pages, mapped_bytes(bytes));
 }
 
+std::string_view zero_pages() {
+  alignas(kPageBytes) static char zeros[kZeroBytes];
+  return {zeros, kZeroBytes};
+}
+
 Pages allocate_pages(std::size_t bytes) {
   if (!is_huge(bytes))
     return {static_cast<char*>(::operator new(bytes, std::align_val_t(kPageBytes))), {bytes}};

@@ -1,8 +1,11 @@
 #include "storage/posix_file.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 
+#include <atomic>
 #include <bit>
 #include <deque>
 #include <future>
@@ -20,7 +23,11 @@ constexpr std::size_t kScanChunks = 4;
 
 class PosixFile final : public File {
  public:
-  PosixFile(os::Fd fd, std::string name) : fd_(std::move(fd)), name_(std::move(name)) {}
+  PosixFile(os::Fd fd, std::string name, os::AsyncWriter* writer)
+      : fd_(std::move(fd)), name_(std::move(name)), in_memory_(is_in_memory(fd_)), writer_(writer) {}
+  ~PosixFile() override {
+    if (writing_) writer_->await_file_write();
+  }
 
   std::uint64_t size() override {
     struct stat status {};
@@ -40,6 +47,7 @@ class PosixFile final : public File {
 
   void write(std::uint64_t at, std::string_view bytes) override {
     const bool aligned = (std::bit_cast<std::uintptr_t>(bytes.data()) - at) % kPageBytes == 0;
+    if (aligned && at % kPageBytes == 0 && bytes.size() % kPageBytes == 0) return put(at, bytes, true);
     if (!aligned || bytes.size() < kLeastDirectWrite) return put(at, bytes, false);
     const std::size_t from = -at % kPageBytes;
     const std::size_t to = bytes.size() - (at + bytes.size()) % kPageBytes;
@@ -50,6 +58,30 @@ class PosixFile final : public File {
 
   void sync() override { os::checked(::fdatasync(fd_.get()), name_); }
 
+  std::size_t sector_bytes() const override { return in_memory_ ? 1 : kPageBytes; }
+
+  // The kernel would give a cached write to a thread of its own, which is no better than the log's.
+  bool writes_without_blocking() const override {
+    return in_memory_ || (direct_ && writer_ != nullptr && writer_->writes_files());
+  }
+
+  void begin_durable_write(std::uint64_t at, std::string_view bytes) override {
+    size_asked_ = bytes.size();
+    writing_ = !in_memory_;
+    if (writing_) return writer_->begin_file_write(fd_.get(), at, bytes);
+    size_written_ = ::pwrite(fd_.get(), bytes.data(), bytes.size(), static_cast<off_t>(at));
+  }
+
+  std::optional<bool> durable_write_result() override {
+    if (writing_) {
+      const std::optional<int> result = writer_->file_write_result();
+      if (!result) return std::nullopt;
+      writing_ = false;
+      size_written_ = *result;
+    }
+    return std::cmp_equal(size_written_, size_asked_);
+  }
+
  private:
   struct Chunk {
     std::uint64_t at;
@@ -58,7 +90,8 @@ class PosixFile final : public File {
   };
 
   void set_direct(bool direct) {
-    if (std::exchange(direct_, direct) != direct) ::fcntl(fd_.get(), F_SETFL, direct ? O_DIRECT : 0);
+    if (direct_ == direct || in_memory_) return;
+    direct_ = ::fcntl(fd_.get(), F_SETFL, direct ? O_DIRECT : 0) == 0 && direct;
   }
 
   // Whatever a file system refuses to do directly goes through its cache.
@@ -67,6 +100,7 @@ class PosixFile final : public File {
     const ssize_t done = call();
     if (done >= 0 || errno != EINVAL) return os::checked(done, name_);
     ::fcntl(fd_.get(), F_SETFL, 0);
+    direct_ = false;
     return os::checked(call(), name_);
   }
 
@@ -111,7 +145,12 @@ class PosixFile final : public File {
 
   const os::Fd fd_;
   const std::string name_;
-  bool direct_ = false;
+  const bool in_memory_;
+  std::atomic<bool> direct_ = false;
+  os::AsyncWriter* const writer_;
+  bool writing_ = false;
+  std::size_t size_asked_ = 0;
+  ssize_t size_written_ = 0;
   std::deque<Chunk> scan_;  // Being read by threads of their own.
 };
 
@@ -121,8 +160,13 @@ os::Fd open_file(const std::filesystem::path& path, int flags) {
   return os::Fd(os::checked(::open(path.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR), path.string()));
 }
 
-std::unique_ptr<File> adopt_file(os::Fd fd, std::string name) {
-  return std::make_unique<PosixFile>(std::move(fd), std::move(name));
+std::unique_ptr<File> adopt_file(os::Fd fd, std::string name, os::AsyncWriter* writer) {
+  return std::make_unique<PosixFile>(std::move(fd), std::move(name), writer);
+}
+
+bool is_in_memory(const os::Fd& fd) {
+  struct statfs status {};
+  return ::fstatfs(fd.get(), &status) == 0 && (status.f_type == TMPFS_MAGIC || status.f_type == RAMFS_MAGIC);
 }
 
 }  // namespace quorate::storage

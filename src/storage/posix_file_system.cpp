@@ -11,8 +11,11 @@ void sync_names_above(const std::filesystem::path& folder) {
   }
 }
 
-PosixFileSystem::PosixFileSystem(std::filesystem::path folder, Mode mode)
-    : folder_(std::move(folder)), mode_(mode), fd_(open_file(folder_, O_RDONLY | O_DIRECTORY)) {}
+PosixFileSystem::PosixFileSystem(std::filesystem::path folder, Mode mode, os::AsyncWriter* writer)
+    : folder_(std::move(folder)),
+      mode_(mode),
+      fd_(open_file(folder_, O_RDONLY | O_DIRECTORY)),
+      writer_(writer) {}
 
 std::vector<std::string> PosixFileSystem::list() {
   std::vector<std::string> names;
@@ -26,7 +29,7 @@ std::unique_ptr<File> PosixFileSystem::open(const std::string& name) {
 }
 
 std::unique_ptr<File> PosixFileSystem::create(const std::string& name) {
-  return adopt_file(open_file(folder_ / name, O_WRONLY | O_CREAT | O_TRUNC), folder_ / name);
+  return adopt_file(open_file(folder_ / name, O_WRONLY | O_CREAT | O_TRUNC), folder_ / name, writer_);
 }
 
 void PosixFileSystem::rename(const std::string& from, const std::string& to) {

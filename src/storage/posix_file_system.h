@@ -12,7 +12,8 @@ class PosixFileSystem final : public FileSystem {
  public:
   enum class Mode { kReadWrite, kReadOnly };  // For open().
 
-  explicit PosixFileSystem(std::filesystem::path folder, Mode mode = Mode::kReadWrite);
+  explicit PosixFileSystem(std::filesystem::path folder, Mode mode = Mode::kReadWrite,
+                           os::AsyncWriter* writer = nullptr);
 
   std::vector<std::string> list() override;
   std::unique_ptr<File> open(const std::string& name) override;
@@ -25,6 +26,7 @@ class PosixFileSystem final : public FileSystem {
   const std::filesystem::path folder_;
   const Mode mode_;
   const os::Fd fd_;
+  os::AsyncWriter* const writer_;
 };
 
 // Makes a new folder's own name durable, and those of the folders above it, which may be new too. It skips

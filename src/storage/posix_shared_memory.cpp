@@ -2,11 +2,9 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
-#include <linux/magic.h>
 #include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
-#include <sys/vfs.h>
 
 #include "base/check.h"
 #include "storage/posix_file.h"
@@ -35,9 +33,7 @@ PosixSharedMemory::PosixSharedMemory(std::filesystem::path ring_folder, const st
                                      const NodeId& node)
     : ring_folder_(std::move(ring_folder)),
       owner_(std::filesystem::canonical(folder).string() + '\0' + node.hex()) {
-  struct statfs status {};
-  os::checked(::statfs(ring_folder_.c_str(), &status), "opening the ring-folder " + ring_folder_.string());
-  if (status.f_type != TMPFS_MAGIC && status.f_type != RAMFS_MAGIC) {
+  if (!is_in_memory(open_file(ring_folder_, O_RDONLY | O_DIRECTORY))) {
     throw std::runtime_error(fmt::format(
         "ring-folder must be on tmpfs, as /dev/shm is, and {} is not: a ring must not outlive a power cut",
         ring_folder_.string()));

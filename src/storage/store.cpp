@@ -34,7 +34,8 @@ class Store::Parts final : public replication::Disk {
     return LogMark(log.append(head, body));
   }
   LogMark kept() const override { return LogMark(log.kept()); }
-  void refill_ring() override { log.refill_ring(); }
+  void begin_turn() override { log.begin_turn(); }
+  Instant end_turn(Instant now) override { return log.end_turn(now); }
   LogMark synced() const override { return LogMark(log.synced()); }
   void request_sync() override { log.request_sync(); }
   std::string failure() const override { return log.failure(); }
@@ -67,7 +68,7 @@ Store::~Store() = default;
 
 replication::Disk& Store::disk() { return *parts_; }
 
-Instant Store::write_log(Instant now) { return parts_->log.step(now); }
+void Store::write_log() { parts_->log.step(); }
 
 void Store::write_snapshot() { parts_->snapshots.step(); }
 

@@ -27,8 +27,8 @@ class Store {
 
   replication::Disk& disk();
 
-  // Drains the ring to the log, and syncs if that is due. Returns when it wants to be called again, unasked.
-  Instant write_log(Instant now);
+  // Makes the writes to the log that may block.
+  void write_log();
   // Writes the snapshot's queued pieces, and publishes it when asked.
   void write_snapshot();
   // For a clean exit, after the last step: removes the ring if all of it is synced.

@@ -57,7 +57,7 @@ void draw_timers(Random& random, Plan& plan) {
   Random perturbing(random());  // Its own, so that a seed keeps its other settings when a timer is added.
   perturb(perturbing, plan.replication.timing);
   perturb(perturbing, plan.cluster.timing);
-  vary(random, plan.storage.drain_every, {5ms, 300ms});
+  vary(random, plan.storage.small_block_bytes, {0, 300});
   vary(random, plan.storage.sync_every, {50ms, 10s});
   vary(random, plan.thread_lag, {500us, 4ms});
   vary(random, plan.latency, {30us, 1ms, 5ms});

@@ -27,7 +27,7 @@ struct Plan {
 
   cluster::Options cluster;
   replication::Options replication{.frame_bytes = 2048};
-  storage::Options storage{.ring_bytes = 16 << 10};
+  storage::Options storage{.ring_bytes = 16 << 10, .small_block_bytes = 2048, .prepared_bytes = 1024};
 
   unsigned keys_per_shard = 3;
   Duration command_gap = 40ms;  // The mean time between bursts of commands, for each shard.

@@ -19,7 +19,13 @@ Process::Process(World& world, Machine& machine)
       bus_thread_(world.stage, clock_, "bus", [this] { return bus_turn(); }),
       table_thread_(world.stage, clock_, "table", [] { return kNever; }),
       log_thread_(world.stage, clock_, "log",
-                  [this] { return guarded([this] { return store_->write_log(clock_.now()); }); }),
+                  [this] {
+                    return guarded([this] {
+                      if (mount_->finish_durable_write()) data_thread_.wake();
+                      store_->write_log();
+                      return kNever;
+                    });
+                  }),
       snapshot_thread_(world.stage, clock_, "snapshot",
                        [this] {
                          return guarded([this] {
@@ -33,6 +39,8 @@ Process::Process(World& world, Machine& machine)
   set_lag(world.plan.thread_lag);
   disk_speed_changed();
   mount_ = std::make_unique<Mount>(machine.folder.volume, machine.rings, machine.disk_trouble, random);
+  // One machine in four has no io_uring.
+  if (random.chance(0.75)) mount_->on_durable_write = [this] { log_thread_.wake(); };
   storage::Signals signals{[this] { data_thread_.wake(); }, [this] { log_thread_.wake(); },
                            [this] { snapshot_thread_.wake(); }};
   store_ = std::make_unique<storage::Store>(*mount_, mount_->memory(), world.plan.storage, std::move(signals),

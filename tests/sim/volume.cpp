@@ -4,6 +4,8 @@
 #include <system_error>
 #include <utility>
 
+#include "base/check.h"
+
 namespace quorate::sim {
 namespace {
 
@@ -110,10 +112,40 @@ class Mount::OpenFile final : public storage::File {
     for (const auto& [at, size] : unsynced) persist(*inode_, at, size);
   }
 
+  std::size_t sector_bytes() const override { return kSector; }
+  bool writes_without_blocking() const override { return mount_.on_durable_write != nullptr; }
+
+  void begin_durable_write(std::uint64_t at, std::string_view bytes) override {
+    QUORATE_CHECK(at % kSector == 0 && bytes.size() % kSector == 0 &&
+                  at + bytes.size() <= inode_->durable.size());
+    queued_ = {at, bytes};
+    result_.reset();
+    mount_.writing_ = this;
+    mount_.on_durable_write();
+  }
+
+  std::optional<bool> durable_write_result() override { return result_; }
+
+  void finish_durable_write() try {
+    write(queued_.first, queued_.second);
+    sync();
+    result_ = true;
+  } catch (const std::system_error&) {
+    result_ = false;
+  }
+
  private:
   Mount& mount_;
   std::shared_ptr<Volume::Inode> inode_;
+  std::pair<std::uint64_t, std::string_view> queued_;
+  std::optional<bool> result_;
 };
+
+bool Mount::finish_durable_write() {
+  OpenFile* const file = std::exchange(writing_, nullptr);
+  if (file != nullptr) file->finish_durable_write();
+  return file != nullptr;
+}
 
 Mount::Mount(Volume& volume, Rings& rings, const DiskTrouble& trouble, Random& random)
     : volume_(volume), trouble_(trouble), random_(random), memory_(rings, attached_) {}

@@ -1,6 +1,7 @@
 // A folder's files and a machine's shared memory, held in memory, with what a loss of power does to them.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <string>
@@ -61,6 +62,11 @@ class Mount final : public storage::FileSystem {
   void interrupt_after(unsigned changes) { changes_left_ = changes + 1; }
   void disarm() { changes_left_ = 0; }
 
+  // If this is set, files take writes that do not block. It should bring a call of finish_durable_write(),
+  // which does the kernel's part and returns whether there was any.
+  std::function<void()> on_durable_write;
+  bool finish_durable_write();
+
   std::vector<std::string> list() override;
   std::unique_ptr<storage::File> open(const std::string& name) override;
   std::unique_ptr<storage::File> create(const std::string& name) override;
@@ -93,6 +99,7 @@ class Mount final : public storage::FileSystem {
   Random& random_;
   bool attached_ = true;
   unsigned changes_left_ = 0;
+  OpenFile* writing_ = nullptr;
   Memory memory_;
 };
 

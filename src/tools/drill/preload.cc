@@ -5,9 +5,11 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <cerrno>
+#include <cstdarg>
 #include <cstdio>
 #include <cstdlib>
 #include <cstring>
@@ -116,6 +118,23 @@ ssize_t pwritev(int fd, const iovec* parts, int count, off_t at) {
 }
 int fallocate(int fd, int mode, off_t at, off_t size) {
   return static_cast<int>(store(SYS_fallocate, fd, at, 0, mode, at, size));
+}
+// The folder passes for a disk without direct I/O. Otherwise the log would be written through io_uring, or on
+// tmpfs with no sync, and this library would see neither.
+int fcntl(int fd, int command, ...) {
+  va_list arguments;
+  va_start(arguments, command);
+  const long argument = va_arg(arguments, long);
+  va_end(arguments);
+  if (command != F_SETFL || (argument & O_DIRECT) == 0 || !in_folder(fd))
+    return static_cast<int>(syscall(SYS_fcntl, fd, command, argument));
+  errno = EINVAL;
+  return -1;
+}
+int fstatfs(int fd, struct statfs* status) {
+  const int result = static_cast<int>(syscall(SYS_fstatfs, fd, status));
+  if (result == 0 && in_folder(fd)) status->f_type = 0;
+  return result;
 }
 int fsync(int fd) { return sync_slowly(SYS_fsync, fd); }
 int fdatasync(int fd) { return sync_slowly(SYS_fdatasync, fd); }

@@ -7,6 +7,7 @@
 #include <fstream>
 
 #include "base/random.h"
+#include "os/whole_file.h"
 #include "storage/block.h"
 #include "storage/posix_file_system.h"
 #include "storage/posix_shared_memory.h"
@@ -60,17 +61,25 @@ class StoreTest : public testing::Test {
   void append_synced(const std::string& record) {
     const replication::LogMark end = disk().append(record, {});
     disk().request_sync();
-    while (disk().synced() < end) {
-      disk().refill_ring();
-      store_->write_log({});
-    }
+    while (disk().synced() < end) turn();
+  }
+
+  void turn() {
+    disk().begin_turn();
+    disk().end_turn({});
+    store_->write_log();
+  }
+
+  // Where the segment's blocks end and its prepared zeros begin, if the last record ends in no zero.
+  static std::streamoff used_bytes(const fs::path& segment) {
+    return static_cast<std::streamoff>(os::read_file_if_present(segment)->find_last_not_of('\0') + 1);
   }
 
   void publish(const std::string& piece) {
     disk().begin_snapshot();
     disk().add_piece(piece);
     disk().publish_snapshot();
-    store_->write_log({});
+    turn();
     store_->write_snapshot();
     ASSERT_EQ(disk().snapshot(), Disk::Snapshot::kPublished);
   }
@@ -145,9 +154,9 @@ TEST_F(StoreTest, ALaterRunsRingExposesAnOlderFolder) {
 TEST_F(StoreTest, ATornTailIsNoGap) {
   restart();
   append_synced("a");
-  disk().append("b", {});
-  store_->write_log({});
-  fs::resize_file(last_segment(), fs::file_size(last_segment()) - 1);
+  append_synced("b");
+  lose_rings();
+  flip(last_segment(), used_bytes(last_segment()) - 1);
   restart();
   EXPECT_THAT(records_, ElementsAre("a"));
   EXPECT_TRUE(loaded_.gapless);
@@ -160,7 +169,7 @@ TEST_F(StoreTest, ATornTailIsNoGap) {
 TEST_F(StoreTest, AnyFlippedBitBeforeTheTailIsAGap) {
   restart();
   append_synced("first");
-  const auto size = static_cast<std::streamoff>(fs::file_size(last_segment()));
+  const auto size = used_bytes(last_segment());
   append_synced("second");
   const fs::path segment = last_segment();
   for (std::streamoff at = 0; at < size; ++at) {
@@ -170,6 +179,23 @@ TEST_F(StoreTest, AnyFlippedBitBeforeTheTailIsAGap) {
     EXPECT_FALSE(loaded_.gapless || loaded_.complete) << at;
     flip(segment, at);
   }
+}
+
+// The zeros of a lost write, or of a hole, look like the space that is prepared after the log's end.
+TEST_F(StoreTest, ZerosBeforeASyncedBlockAreAGapAndAfterTheLastAreNot) {
+  options_ = {};
+  restart();
+  for (int i = 0; i < 100; ++i) append_synced(std::string(300, 'x'));
+  const fs::path segment = last_segment();
+  lose_rings();
+  restart();
+  EXPECT_EQ(records_.size(), 100);
+  EXPECT_TRUE(loaded_.gapless);
+  std::fstream(segment, std::ios::in | std::ios::out | std::ios::binary).seekp(8192)
+      << std::string(8192, '\0');
+  restart();
+  EXPECT_EQ(records_.size(), 8192 / 344);
+  EXPECT_FALSE(loaded_.gapless);
 }
 
 TEST_F(StoreTest, ASegmentThatHasVanishedIsAGap) {

@@ -1,0 +1,58 @@
+// Adds blocks to the log's segments, each with one write that ends only when the block is durable.
+//
+// A write into space that a file has written before changes none of its metadata, so it needs no journal
+// commit. Small blocks therefore go into zeros that an earlier write has put after the file's end. Each write
+// covers whole sectors, and so repeats the end of the block before it.
+//
+// It is for one thread at a time.
+#pragma once
+
+#include "storage/log_reader.h"
+#include "storage/options.h"
+
+namespace quorate::storage {
+
+class SegmentWriter {
+ public:
+  using Parts = std::array<std::string_view, 2>;
+
+  SegmentWriter(FileSystem& files, const Options& options, const LogResumption& resumption, RingId ring);
+
+  // Makes the next part of the log durable, and blocks meanwhile. If it throws std::system_error, try again
+  // with at least the same bytes.
+  void write(Parts payload);
+  // Starts the same without blocking, if that is possible: the block is small, and its space is prepared.
+  bool begin_write(Parts payload);
+  // None while that is under way. After false, try again with write().
+  std::optional<bool> poll_write();
+
+  // Whether begin_write() ends at once, as it does in a folder that is held in memory.
+  bool instant() const { return file_ && file_->sector_bytes() == 1; }
+  // Frees the memory that large blocks took.
+  void shrink() { buffer_.shrink(); }
+
+ private:
+  void save_earlier_tail();
+  void lay_out(Parts payload);
+  std::uint64_t prepare();
+  void advance();
+
+  FileSystem& files_;
+  const Options& options_;
+  std::optional<LogResumption::Tail> earlier_tail_;
+  std::string carried_;  // Goes before the first payload.
+  Segment segment_;
+
+  // How far the durable blocks reach, and how far the one being written does.
+  struct End {
+    std::uint64_t in_log = 0;
+    std::uint64_t in_file = 0;
+  };
+  End durable_;
+  End pending_;
+  std::uint64_t prepared_ = 0;  // The file has been written, and synced, up to here.
+  BlockBuffer buffer_;
+  std::unique_ptr<File> file_;  // Last, since its destructor waits for a write from the buffer.
+};
+
+}  // namespace quorate::storage
