@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <linux/magic.h>
 #include <sys/stat.h>
-#include <sys/uio.h>
 #include <sys/vfs.h>
 
 #include <atomic>
@@ -21,9 +20,6 @@ namespace {
 constexpr std::size_t kLeastDirectWrite = 256 << 10;
 constexpr std::size_t kScanChunkBytes = 2 << 20;
 constexpr std::size_t kScanChunks = 4;
-
-// For one comparison: "blocking" syncs on the data thread, and "thread" on the log's.
-const std::string_view kSyncBy = std::getenv("SYNC_BY") != nullptr ? std::getenv("SYNC_BY") : "";
 
 class PosixFile final : public File {
  public:
@@ -66,17 +62,11 @@ class PosixFile final : public File {
 
   // The kernel would give a cached write to a thread of its own, which is no better than the log's.
   bool writes_without_blocking() const override {
-    if (!kSyncBy.empty()) return kSyncBy == "blocking";
     return in_memory_ || (direct_ && writer_ != nullptr && writer_->writes_files());
   }
 
   void begin_durable_write(std::uint64_t at, std::string_view bytes) override {
     size_asked_ = bytes.size();
-    if (kSyncBy == "blocking") {
-      const iovec part{const_cast<char*>(bytes.data()), bytes.size()};
-      size_written_ = ::pwritev2(fd_.get(), &part, 1, static_cast<off_t>(at), RWF_DSYNC);
-      return;
-    }
     writing_ = !in_memory_;
     if (writing_) return writer_->begin_file_write(fd_.get(), at, bytes);
     size_written_ = ::pwrite(fd_.get(), bytes.data(), bytes.size(), static_cast<off_t>(at));
