@@ -162,6 +162,11 @@ void give_up_after(int socket, std::chrono::seconds limit) {
   set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, 1);
 }
 
+void retransmit_soon(int socket) {
+  constexpr int kTcpRtoMinMicros = 45;  // TCP_RTO_MIN_US, which Debian 12's headers lack.
+  set_option(socket, IPPROTO_TCP, kTcpRtoMinMicros, 5000);
+}
+
 std::size_t raise_descriptor_limit() {
   rlimit limit{};
   checked(::getrlimit(RLIMIT_NOFILE, &limit), "reading the descriptor limit");

@@ -68,6 +68,9 @@ void keep_alive(int socket, std::chrono::seconds after);
 // there was anything to send. Otherwise TCP tries ever more seldom, and is slow to see that a path is back.
 void give_up_after(int socket, std::chrono::seconds limit);
 
+// Lets TCP send a lost packet again after a few milliseconds, in place of 200. Linux before 6.15 ignores it.
+void retransmit_soon(int socket);
+
 // Raises this process's limit on descriptors as far as it may, and returns it.
 std::size_t raise_descriptor_limit();
 

@@ -80,6 +80,7 @@ class Links::Link final : public net::Stream {
     }
     if (dialled) send(links_.signer_.tag(transcript_ + "proof") + std::exchange(early_output, {}));
     stage = Stage::kProven;
+    os::retransmit_soon(fd());
     limit_silence();
     return nonce_size + net::Signer::kTagBytes;
   }
