@@ -35,6 +35,7 @@ drill::Scenarios all_scenarios(const std::vector<std::string>& faults) {
                                          drill::restart_scenarios(),
                                          drill::network_scenarios(),
                                          drill::machine_scenarios(),
+                                         drill::sick_scenarios(),
                                          drill::planned_scenarios(),
                                          drill::disaster_scenarios(),
                                          {drill::random_scenario(faults)}}) {
@@ -112,6 +113,9 @@ Action define(Arguments& arguments) {
       .one_of(workloads);
   arguments.optional("--fault", drill.faults, "For random: draw only this. May be repeated")
       .one_of(drill::random_fault_names());
+  arguments
+      .optional("--ailment", drill.ailments, "For sick-replica and sick-primary: only this. May be repeated")
+      .one_of(drill::ailment_names());
   arguments.optional("--overlap", drill.overlap, "For random: the most faults at once").within(1, 20);
   arguments
       .optional("--outage-limit", options->outage_limit, "For observe: seconds that a slot may take no write")

@@ -21,9 +21,10 @@ struct DrillOptions {
   FleetOptions fleet;
   LoadOptions load;
   unsigned ballast = 20000;
-  Duration duration = 60s;          // Of a scenario with no end of its own.
-  std::vector<std::string> faults;  // What the random scenario may draw. Empty for all.
-  unsigned overlap = 3;             // The most faults that it has at once.
+  Duration duration = 60s;            // Of a scenario with no end of its own.
+  std::vector<std::string> faults;    // What the random scenario may draw. Empty for all.
+  std::vector<std::string> ailments;  // What the scenarios of sick machines inflict. Empty for all.
+  unsigned overlap = 3;               // The most faults that it has at once.
 };
 
 class Drill {

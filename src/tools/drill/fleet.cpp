@@ -41,7 +41,10 @@ std::vector<std::string> last_lines(const fs::path& path) {
 }
 
 std::string describe(const Damage& damage) {
-  const char* what = damage.datagrams_only ? "datagrams" : "packets";
+  std::string what = damage.datagrams_only ? "datagrams" : damage.streams_only ? "TCP packets" : "packets";
+  if (damage.larger_than > 0) what += fmt::format(" of over {} bytes", damage.larger_than);
+  if (damage.flap > 0ms) what += fmt::format(", for every other {} ms,", to_millis(damage.flap));
+  if (damage.bytes_per_second > 0) return fmt::format("allow {} bytes a second", damage.bytes_per_second);
   if (damage.loss == 1) return fmt::format("drop all {}", what);
   return fmt::format("lose {:.0f}% of {}, repeat {:.0f}%, and delay them {}-{} ms", damage.loss * 100, what,
                      damage.duplication * 100, to_millis(damage.delay),
@@ -75,6 +78,7 @@ Fleet::Fleet(FleetOptions options, std::uint64_t seed, Timeline& timeline)
 }
 
 Fleet::~Fleet() {
+  stutters_.clear();
   unhang();
   cluster_->down();
   for (const std::size_t index : all()) remove_rings(node(index));
@@ -163,6 +167,20 @@ void Fleet::resume(const Nodes& nodes) {
   paused_ = paused_ - waking;
 }
 
+void Fleet::stutter(std::size_t index, Duration stopped, Duration running) {
+  timeline_.note("stop {} for {} ms in every {}", names({index}), to_millis(stopped),
+                 to_millis(stopped + running));
+  touch({index});
+  stutters_.emplace_back([=, pid = node(index).pid](const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      ::kill(pid, SIGSTOP);
+      std::this_thread::sleep_for(stopped);
+      ::kill(pid, SIGCONT);
+      std::this_thread::sleep_for(running);
+    }
+  });
+}
+
 // A node serves clients on its main thread, and a tracer can stop one thread alone.
 void Fleet::hang(std::size_t index) {
   timeline_.note("hang the data thread of {}", names({index}));
@@ -243,6 +261,7 @@ void Fleet::repair() {
     machine->sync_delay_ms = 0;
     machine->disk_full = false;
   }
+  if (!std::exchange(stutters_, {}).empty()) timeline_.note("let every process run");
   unhang();
   resume(paused_);
   start(down_);

@@ -41,6 +41,7 @@ class Fleet {
   void back_up(const Nodes& nodes);  // What Folder::kOlder goes back to. Every node is backed up at first.
   void pause(const Nodes& nodes);
   void resume(const Nodes& nodes);
+  void stutter(std::size_t node, Duration stopped, Duration running);  // Pauses and resumes it by turns.
   void hang(std::size_t node);  // Stops only the thread that serves clients.
 
   // `victims` are those whose shards may suffer from it.
@@ -83,6 +84,7 @@ class Fleet {
   std::unique_ptr<tools::LocalCluster> cluster_;
   std::vector<std::shared_ptr<MachineFaults>> machines_;
   Nodes down_, paused_, hung_, touched_;
+  std::vector<std::jthread> stutters_;
   bool network_damaged_ = false;
   bool machines_damaged_ = false;
   Duration largest_clock_step_ = 0ms;

@@ -22,6 +22,7 @@ constexpr std::uint32_t kFirstAddress = 0x0ad50001;  // 10.213.0.1
 constexpr std::uint32_t kNetmask = 0xffff0000;
 constexpr int kMtu = 1500;
 constexpr int kDeviceQueue = 10000;
+constexpr Duration kLongestQueue = 200ms;  // Before a capped link.
 
 ifreq request_for(std::string_view device) {
   ifreq request{};
@@ -85,12 +86,12 @@ void Network::on_host(std::size_t host, const std::function<void()>& action) con
 
 void Network::add(Damage damage) {
   const std::lock_guard lock(mutex_);
-  damage_.push_back(std::move(damage));
+  harms_.push_back({std::move(damage), os::now()});
 }
 
 void Network::repair() {
   const std::lock_guard lock(mutex_);
-  damage_.clear();
+  harms_.clear();
 }
 
 void Network::relay(const std::stop_token& stop) {
@@ -124,12 +125,21 @@ void Network::route(std::size_t from, std::string_view packet) {
   const std::size_t to = ntohl(header.daddr) - kFirstAddress;
   if (header.version != IPVERSION || to >= hosts_.size()) return;
 
-  Instant arrival = os::now();
+  const Instant now = os::now();
+  Instant arrival = now;
   const std::lock_guard lock(mutex_);
-  for (const Damage& damage : damage_) {
+  for (auto& [damage, since, queue_empty_at] : harms_) {
     if (!damage.from.contains(from) || !damage.to.contains(to)) continue;
     if (damage.datagrams_only && header.protocol != IPPROTO_UDP) continue;
+    if ((damage.streams_only && header.protocol != IPPROTO_TCP) || packet.size() <= damage.larger_than)
+      continue;
+    if (damage.flap > 0ms && (now - since) / damage.flap % 2 == 1) continue;
     if (random_.chance(damage.loss)) return;
+    if (damage.bytes_per_second > 0) {
+      if (queue_empty_at > now + kLongestQueue) return;
+      queue_empty_at = std::max(queue_empty_at, now) + Duration(1s) * packet.size() / damage.bytes_per_second;
+      arrival += queue_empty_at - now;
+    }
     arrival += damage.delay + random_.between(0ms, damage.jitter);
     if (random_.chance(damage.duplication)) {
       // Some copies come so late that they belong to an earlier ballot.

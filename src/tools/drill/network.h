@@ -25,6 +25,10 @@ struct Damage {
   double duplication = 0;
   Duration delay = 0ms;
   Duration jitter = 0ms;  // Reorders packets too.
+  bool streams_only = false;
+  std::size_t larger_than = 0;       // Smaller packets are spared.
+  Duration flap = 0ms;               // If set, the damage comes and goes, each for this long.
+  std::size_t bytes_per_second = 0;  // If set, packets queue for their turn, and a full queue drops them.
 };
 
 class Network {
@@ -45,6 +49,11 @@ class Network {
     os::Fd space;
     os::Fd device;
   };
+  struct Harm {
+    Damage damage;
+    Instant since;
+    Instant queue_empty_at{};
+  };
   struct Packet {
     std::size_t to;
     std::string bytes;
@@ -56,7 +65,7 @@ class Network {
 
   std::vector<Host> hosts_;  // The clients' is last.
   std::mutex mutex_;
-  std::vector<Damage> damage_;                // Under mutex_.
+  std::vector<Harm> harms_;                   // Under mutex_.
   Random random_;                             // The relay's.
   std::multimap<Instant, Packet> in_flight_;  // The relay's.
   std::jthread thread_;

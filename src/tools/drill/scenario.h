@@ -23,12 +23,14 @@ Scenarios crash_scenarios();
 Scenarios restart_scenarios();
 Scenarios network_scenarios();
 Scenarios machine_scenarios();
+Scenarios sick_scenarios();
 Scenarios planned_scenarios();
 Scenarios disaster_scenarios();
 
 // Draws its faults from the seed. What it needs depends on the faults that it may draw.
 Scenario random_scenario(const std::vector<std::string>& faults);
 std::vector<std::string> random_fault_names();
+std::vector<std::string> ailment_names();
 
 // Asks a replica to take over from its live primary. True if it did.
 bool hand_over(Drill& drill, std::size_t replica);
