@@ -13,6 +13,7 @@ struct Timeouts {
   Duration node_timeout = 600ms;
   Duration evict_after = 2s;
   Duration leave_timeout = 10s;
+  Duration slow_margin = 5ms;
 };
 
 }  // namespace quorate

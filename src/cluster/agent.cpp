@@ -35,6 +35,9 @@ void Agent::report(replication::Report report, Instant now) {
                    parts.refresh_entry();
                  },
                  [&](const replication::Paused& paused) { parts.pauses.on(paused); },
+                 [&](const replication::Quiet& quiet) { parts.examiner.on(quiet); },
+                 [&](const replication::Heard& heard) { parts.examiner.on(heard); },
+                 [&](const replication::Sluggish& sluggish) { parts.examiner.on(sluggish); },
                  [&](const replication::Note& note) {
                    parts.log.add({.kind = note.first_write ? EventKind::kFirstWrite
                                           : note.bad_data  ? EventKind::kDisk

@@ -122,6 +122,7 @@ void Agent::Parts::dispatch(const Sender& from, const Message& message) {
             once_formed_to(kind, controller);
           },
           [&](const OneOf<BeginMove, Retire, Quit> auto& kind) { once_formed_to(kind, pending); },
+          [&](const OneOf<Examine, Echo, StepDown> auto& kind) { once_formed_to(kind, examiner); },
           [&](const Drain& kind) { once_formed_to(kind, departure); },
       },
       message);

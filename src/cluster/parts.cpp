@@ -50,6 +50,7 @@ void Agent::Parts::pass() {
   if (map.formed()) {
     detector.turn();
     announcer.turn();
+    examiner.turn();
     controller.turn();
     if (QUORATE_BROKEN("S2_view_first")) assignment.turn();
     renewer.turn();

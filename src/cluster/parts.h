@@ -11,6 +11,7 @@
 #include "cluster/paxos/acceptor.h"
 #include "cluster/paxos/in_doubt_resolver.h"
 #include "cluster/paxos/renewer.h"
+#include "cluster/shard/examiner.h"
 #include "cluster/shard/shard_controller.h"
 #include "cluster/wire/fragments.h"
 
@@ -68,6 +69,7 @@ struct Agent::Parts {
   PendingChanges pending{map, timing, timers, random, outbox, learner, orders, assignment};
   ShardController controller{map,      timing,     timers, random,  outbox,   learner,  log,
                              proposer, assignment, pauses, pending, detector, announcer};
+  Examiner examiner{map, timing, timers, outbox, learner, pending, controller};
 
   Rebalancer rebalancer{map, timing, timers, outbox, learner, options.rebuilds_per_host};
   Forgetter forgetter{map, outbox, learner, log};

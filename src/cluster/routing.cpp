@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "cluster/state/map.h"
+#include "cluster/state/sidelining.h"
 #include "cluster/state/succession.h"
 
 namespace quorate::cluster {
@@ -72,6 +73,8 @@ class Builder {
     const NodeEntry& entry = *entries_[index];
     if (!entry.shard || entry.shard->value >= places_.size()) return;
     std::optional<std::uint16_t>& shard = routing_.nodes[index].shard;
+    if (const Sidelined* slow = shard ? nullptr : sidelined(map_, entry))
+      routing_.nodes[index].slow = name_of(slow->symptom);
     if (!shard && places_[entry.shard->value] != Routing::kNoShard) shard = places_[entry.shard->value];
   }
 

@@ -27,6 +27,7 @@ struct Routing {
     bool failed = false;
     bool in_sync = false;                // False for a spare, and for a copy that is catching up.
     std::optional<std::uint16_t> shard;  // Into `shards`: the one that it holds or is joining.
+    std::string_view slow;               // If it is out of sync for being slow, the name of its symptom.
   };
 
   struct Shard {

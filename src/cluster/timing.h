@@ -97,6 +97,16 @@ struct Timing {
   Duration quit_repeat_first = 20ms;
   Duration quit_repeat_longest = 200ms;
 
+  // Slow copies.
+  Duration early_eviction_lasts = 100ms;  // A copy that has recovered meanwhile stays.
+  Duration examine_repeat = 20ms;
+  Duration examine_after_trouble = 1s;
+  Duration echo_every = 4ms;
+  Duration unheard_after = 60ms;                   // Of an examination in which the stream stays quiet.
+  Duration relief_patience = pause_limit + 200ms;  // For a slow primary to hand over.
+  Duration replace_slow_after = 20s;               // Longer than any probation.
+  Duration shun_for = 10min;                       // No primary is moved to a host where one was slow.
+
   // Healing.
   Duration replace_after = 5s;  // A shard that is short of copies, but takes writes, waits so long for them.
   Duration rebalance_after = 10s;  // Primaries and copies are spread again after so long with no failure.

@@ -8,6 +8,7 @@
 
 #include <optional>
 #include <string>
+#include <string_view>
 #include <variant>
 #include <vector>
 
@@ -15,6 +16,7 @@
 #include "base/codec.h"
 #include "base/ids.h"
 #include "base/slots.h"
+#include "base/time.h"
 
 namespace quorate::replication {
 
@@ -56,6 +58,7 @@ struct View {
   std::optional<Transfer>
       outgoing;  // From when the target's record has staged it until it is dropped or abandoned.
   std::optional<Transfer> incoming;  // While this shard's record has it staged.
+  std::vector<NodeId> sidelined;     // Dropped for being slow, perhaps in an earlier tenure.
 
   friend bool operator==(const View&, const View&) = default;
 };
@@ -154,11 +157,39 @@ struct Admit {
   Member member;
 };
 
+// How a copy is slow.
+enum class Symptom : std::uint8_t { kLateAnswers, kNoAnswers, kSlowDisk };
+
+constexpr std::string_view name_of(Symptom symptom) {
+  return symptom == Symptom::kLateAnswers ? "late" : symptom == Symptom::kNoAnswers ? "silent" : "disk";
+}
+
 // Drop this copy from the record. Repeated while the reason lasts.
 struct Evict {
   Tenure tenure;
   CopyId copy;
   std::string reason;
+  // Set if it is only slower than another copy. It then goes only if the shard can spare it.
+  std::optional<Symptom> early;
+};
+
+// A primary or an in-sync follower has sent nothing on the stream for much longer than it usually takes. This
+// is a hint: a primary also falls quiet when its load stops. It is repeated until the node is Heard, or the
+// role ends.
+struct Quiet {
+  NodeId node;
+  Duration silence;
+};
+
+struct Heard {
+  NodeId node;
+};
+
+// Every follower's answers are late or missing, or this primary's disk is slower than theirs. It may be what
+// slows its shard: have a follower look into it.
+struct Sluggish {
+  Tenure tenure;
+  Symptom symptom;
 };
 
 // Every follower is late, or this primary's disk is failing: ask a follower to take over and drop this copy.
@@ -185,6 +216,7 @@ struct Note {
   bool bad_data = false;     // It says that the copy's data or its disk is faulty.
 };
 
-using Report = std::variant<Status, Admit, Evict, Abdicate, Paused, TransferEnded, Note>;
+using Report =
+    std::variant<Status, Admit, Evict, Quiet, Heard, Sluggish, Abdicate, Paused, TransferEnded, Note>;
 
 }  // namespace quorate::replication

@@ -40,11 +40,13 @@ Instant Downstream::send(const Rounds& rounds, Offset sync_to, bool waited_for, 
   if (!pinned_) send_stream(rounds, sync_to, window, now);
   const bool more_pieces = cursor_ && send_piece(now);
   const Duration keep_alive = context_->timing().keep_alive;
-  if (now >= sent_at_ + keep_alive) {
-    if (has_room()) wire::send(context_->host, link_, wire::Batch{.commit = context_->copy.stream().commit});
-    sent_at_ = now;
-  }
+  if (now >= sent_at_ + keep_alive) nudge(now);
   return more_pieces ? now : sent_at_ + keep_alive;
+}
+
+void Downstream::nudge(Instant now) {
+  if (has_room()) wire::send(context_->host, link_, wire::Batch{.commit = context_->copy.stream().commit});
+  sent_at_ = now;
 }
 
 void Downstream::send_stream(const Rounds& rounds, Offset sync_to, std::size_t window, Instant now) {

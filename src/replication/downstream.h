@@ -22,6 +22,9 @@ class Downstream {
   bool receive(const wire::Ack& ack, Instant now);
   // Sends what the link has room for, asking for a sync through `sync_to`. Returns when to call again.
   Instant send(const Rounds& rounds, Offset sync_to, bool waited_for, Instant now);
+  // Sends an empty batch, which the follower answers at once. If an earlier packet was lost, in either
+  // direction, the gap that this shows makes TCP send it again without waiting for its timer.
+  void nudge(Instant now);
 
  private:
   bool has_room() const;

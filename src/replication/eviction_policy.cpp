@@ -24,10 +24,14 @@ EvictionPolicy::Follower& EvictionPolicy::track(const Member& member, Instant no
 
 void EvictionPolicy::view_changed(const View& view, Instant now) {
   min_copies_ = view.min_copies;
-  short_of_copies_ = view.in_sync.size() < view.min_copies;
   for (Follower& follower : followers_) follower.in_record = false;
   for (const Member& member : view.in_sync) {
     if (member.copy != view.primary) track(member, now).in_record = true;
+  }
+  for (const Follower& follower : followers_)
+    comparison_.watch(follower.member, follower.linked, follower.in_record, now);
+  for (const NodeId& node : view.sidelined) {
+    if (!probation_.knows(node)) probation_.begin(node, now);
   }
 }
 
@@ -37,26 +41,31 @@ void EvictionPolicy::linked(const Member& member, Instant now) {
   follower.end = {};
   follower.hung_up_at = kNever;
   follower.unfit.clear();
+  comparison_.watch(member, true, follower.in_record, now);
 }
 
 void EvictionPolicy::unlinked(CopyId copy, bool hung_up, Instant now) {
   Follower* follower = find(followers_, copy);
   if (follower == nullptr) return;
   follower->linked = false;
+  comparison_.watch(follower->member, false, follower->in_record, now);
   // A follower closes its link to a primary that has stalled, which says nothing about the follower.
   if (!hung_up || now <= excused_until_ + timing_.hang_up_grace) return;
   follower->hung_up_at = now;
   judge_at_ = std::min(judge_at_, now + timing_.call_again);
 }
 
-void EvictionPolicy::sealed(Round round, Instant now) {
+void EvictionPolicy::sealed(const Barrier& barrier, Instant now) {
   for (Follower& follower : followers_) {
     if (follower.acknowledged >= sealed_) follower.progress_at = now;
   }
-  sealed_ = round;
+  sealed_ = barrier.round;
+  comparison_.sealed(barrier, now);
 }
 
-void EvictionPolicy::acknowledged(CopyId copy, Round round, Offset end, Instant now) {
+void EvictionPolicy::acknowledged(CopyId copy, const Progress& progress, Offset end, Instant now) {
+  comparison_.heard(copy, progress, now);
+  const Round round = progress.confirmed;
   Follower* follower = find(followers_, copy);
   if (follower == nullptr) return;
   if (round > follower->acknowledged || end > follower->end) follower->progress_at = now;
@@ -69,24 +78,31 @@ void EvictionPolicy::unfit(CopyId copy, std::string reason, Instant now) {
   judge_at_ = now;
 }
 
+void EvictionPolicy::excuse_until(Instant until) {
+  excused_until_ = std::max(excused_until_, until);
+  comparison_.excuse_until(until);
+}
+
 void EvictionPolicy::began_admission(CopyId copy, Instant now) {
   if (Follower* follower = find(followers_, copy)) follower->progress_at = now;
 }
 
 void EvictionPolicy::left(CopyId copy, Instant now) {
-  std::erase_if(probations_,
-                [&](const auto& entry) { return now > entry.second.until + timing_.forgive_after; });
   const Follower* follower = find(followers_, copy);
   // A copy that ended is no reason to keep its successor waiting.
-  if (follower == nullptr || !follower->linked) return;
-  Probation& probation = probations_[follower->member.node];
-  probation.length = std::clamp(2 * probation.length, timing_.first_probation, timing_.longest_probation);
-  probation.until = now + probation.length;
+  if (follower != nullptr && follower->linked) probation_.begin(follower->member.node, now);
 }
 
-bool EvictionPolicy::may_admit(const NodeId& node, Instant now) const {
-  const auto probation = probations_.find(node);
-  return short_of_copies_ || probation == probations_.end() || now >= probation->second.until;
+bool EvictionPolicy::needs_a_copy(Instant now) const {
+  const auto sound = [&](const Follower& follower) {
+    return follower.in_record && follower.unfit.empty() && follower.hung_up_at == kNever &&
+           !comparison_.is_silent(follower.member.copy, now);
+  };
+  return std::cmp_less(1 + std::ranges::count_if(followers_, sound), min_copies_);
+}
+
+bool EvictionPolicy::may_admit(const Member& member, Instant now) const {
+  return !probation_.bars(member.node) || (needs_a_copy(now) && !comparison_.is_silent(member.copy, now));
 }
 
 bool EvictionPolicy::stalls_admission(CopyId copy, Instant now) const {
@@ -123,10 +139,17 @@ bool EvictionPolicy::has_hung_up(const Follower& follower, Instant now) const {
   const auto timely = [&](const Follower& other) {
     return other.in_record && other.linked && lateness(other, now) < timing_.timely;
   };
-  return std::cmp_greater_equal(std::ranges::count_if(followers_, timely), std::max(min_copies_, 2U) - 1);
+  return std::cmp_greater_equal(std::ranges::count_if(followers_, timely), witnesses());
 }
 
-EvictionPolicy::Verdicts EvictionPolicy::judge(Instant now) {
+Verdicts EvictionPolicy::judge(Instant now) {
+  Verdicts verdicts;
+  comparison_.judge(witnesses(), probation_, verdicts, now);
+  if (now >= judge_at_) apply_deadlines(verdicts, now);
+  return verdicts;
+}
+
+void EvictionPolicy::apply_deadlines(Verdicts& verdicts, Instant now) {
   judge_at_ = now + timing_.judge_every;
   std::erase_if(followers_, [](const Follower& follower) { return !follower.linked && !follower.in_record; });
 
@@ -137,7 +160,7 @@ EvictionPolicy::Verdicts EvictionPolicy::judge(Instant now) {
     least_late = std::min(least_late.value_or(Duration::max()), lateness(follower, now));
   }
   const bool spare_all = least_late >= timing_.timely && least_late < timing_.evict_all_after;
-  Verdicts verdicts{.abdicate = spare_all && least_late >= timing_.abdicate_after};
+  verdicts.abdicate = spare_all && least_late >= timing_.abdicate_after;
   if (verdicts.abdicate) QUORATE_PROBE("all_followers_late");
 
   for (const Follower& follower : followers_) {
@@ -153,7 +176,6 @@ EvictionPolicy::Verdicts EvictionPolicy::judge(Instant now) {
       judge_at_ = std::min(judge_at_, follower.hung_up_at + timing_.call_again);
     }
   }
-  return verdicts;
 }
 
 }  // namespace quorate::replication

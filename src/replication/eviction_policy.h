@@ -1,28 +1,19 @@
 // Decides which followers should leave the in-sync set, and when one may come back. Samples go in and
 // verdicts come out. A wrong verdict costs time or a copy, and never a write.
+//
+// The fixed deadlines are here, and hold whatever the other copies do. The Comparison acts much sooner.
 #pragma once
 
-#include <map>
 #include <string>
 #include <vector>
 
-#include "replication/host.h"
-#include "replication/timing.h"
+#include "replication/comparison.h"
 
 namespace quorate::replication {
 
 class EvictionPolicy {
  public:
-  struct Verdicts {
-    struct Eviction {
-      CopyId copy;
-      std::string reason;
-    };
-    std::vector<Eviction> evictions;  // Each is repeated while its reason lasts.
-    bool abdicate = false;
-  };
-
-  explicit EvictionPolicy(const Timing& timing) : timing_(timing) {}
+  EvictionPolicy(const Timing& timing, Instant now) : timing_(timing), comparison_(timing, now) {}
 
   // ---- Samples ----
 
@@ -30,21 +21,26 @@ class EvictionPolicy {
   void linked(const Member& member, Instant now);
   // `hung_up`: the follower's end closed it.
   void unlinked(CopyId copy, bool hung_up, Instant now);
-  void sealed(Round round, Instant now);
-  void acknowledged(CopyId copy, Round round, Offset end, Instant now);
+  void commands_ran() { comparison_.commands_ran(); }
+  void sealed(const Barrier& barrier, Instant now);
+  // `end` is how much of the stream it has.
+  void acknowledged(CopyId copy, const Progress& progress, Offset end, Instant now);
+  void own_disk_synced(Offset end, Instant now) { comparison_.own_disk_synced(end, now); }
   // The copy must leave the record, however timely it is.
   void unfit(CopyId copy, std::string reason, Instant now);
   // No copy counts as late or silent before then.
-  void excuse_until(Instant until) { excused_until_ = std::max(excused_until_, until); }
+  void excuse_until(Instant until);
   void began_admission(CopyId copy, Instant now);
   // Replies no longer wait for it: it was evicted, or its admission came to nothing.
   void left(CopyId copy, Instant now);
 
   // ---- Verdicts ----
 
-  Instant due() const { return judge_at_; }
+  Instant due() const { return std::min(judge_at_, comparison_.due()); }
   Verdicts judge(Instant now);
-  bool may_admit(const NodeId& node, Instant now) const;
+  // The shard takes no writes without another copy, or soon will not.
+  bool needs_a_copy(Instant now) const;
+  bool may_admit(const Member& member, Instant now) const;
   bool stalls_admission(CopyId copy, Instant now) const;
   // As ShardCopy::out_of_reach.
   std::vector<NodeId> out_of_reach(Instant now) const;
@@ -61,20 +57,18 @@ class EvictionPolicy {
     Instant hung_up_at = kNever;  // When its end closed the link, if it has made no other since.
     std::string unfit;
   };
-  struct Probation {
-    Instant until;
-    Duration length;
-  };
 
   Follower& track(const Member& member, Instant now);
   Duration lateness(const Follower& follower, Instant now) const;
+  std::size_t witnesses() const { return std::max(min_copies_, 2U) - 1; }
+  void apply_deadlines(Verdicts& verdicts, Instant now);
   bool has_hung_up(const Follower& follower, Instant now) const;
 
   const Timing& timing_;
   std::vector<Follower> followers_;  // Those that are linked or in the record.
-  std::map<NodeId, Probation> probations_;
+  Comparison comparison_;
+  Probation probation_{timing_};
   unsigned min_copies_ = 1;
-  bool short_of_copies_ = false;
   Round sealed_;
   Instant judge_at_{};
   Instant excused_until_{};

@@ -27,6 +27,7 @@ Status::Phase Follower::phase() const {
 bool Follower::receive(LinkId link, const wire::Frame& frame, Instant now) {
   if (link != session_.link) return false;
   heard_at_ = now;
+  watch_.heard(now);
   if (session_.welcomed) {
     if (const auto* batch = std::get_if<wire::Batch>(&frame)) return take(*batch);
     const auto* piece = std::get_if<wire::Piece>(&frame);
@@ -64,6 +65,7 @@ bool Follower::take(const wire::Batch& batch) {
   session_.round = std::max(session_.round, batch.round);
   session_.sync |= batch.sync;
   session_.batch_came = true;
+  session_.nudged |= batch.bytes.empty() && !batch.round;
   return true;
 }
 
@@ -104,7 +106,7 @@ void Follower::spoiled() {
   context_.discard_copy(false);
 }
 
-Instant Follower::turn(Instant now) {
+Instant Follower::tend_link(Instant now) {
   if (session_.link && now >= heard_at_ + context_.timing().patience(copy_.partial())) {
     QUORATE_PROBE("primary_silent");
     stop();
@@ -154,7 +156,8 @@ bool Follower::acknowledge() {
   ack.whole = copy_.whole();
   if (disk.snapshot_has_room()) ack.piece_frames = session_.piece_frames;
 
-  if (session_.owed.size() == owed && ack.fields() == session_.acked.fields()) return false;
+  const bool nudged = std::exchange(session_.nudged, false);
+  if (!nudged && session_.owed.size() == owed && ack.fields() == session_.acked.fields()) return false;
   session_.acked = ack;
   wire::send(context_.host, session_.link, ack);
   return true;

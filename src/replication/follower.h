@@ -5,6 +5,7 @@
 
 #include "replication/context.h"
 #include "replication/frames.h"
+#include "replication/primary_watch.h"
 
 namespace quorate::replication {
 
@@ -19,7 +20,7 @@ class Follower {
   // False if the link must be closed.
   bool receive(LinkId link, const wire::Frame& frame, Instant now);
   void link_closed(LinkId link, Instant now);
-  Instant turn(Instant now);
+  Instant turn(Instant now) { return std::min(watch_.turn(now), tend_link(now)); }
   // The loop did not turn for a while, so silence until now proves nothing.
   void stalled(Instant now, Duration /*length*/) { heard_at_ = now; }
   // Acknowledges nothing more.
@@ -33,6 +34,7 @@ class Follower {
     Offset end;
   };
 
+  Instant tend_link(Instant now);
   Instant connect(Instant now);
   bool welcomed(const wire::Welcome& welcome);
   bool take(const wire::Batch& batch);
@@ -45,6 +47,7 @@ class Follower {
   Copy& copy_;
   const Tenure tenure_;
   const Address primary_;
+  PrimaryWatch watch_{context_};
 
   Instant retry_at_{};
   Duration retry_after_;
@@ -59,6 +62,7 @@ class Follower {
     Round round;
     bool sync = false;
     bool batch_came = false;
+    bool nudged = false;  // The primary wants an answer, even if there is no news.
     std::string piece;
     std::uint64_t piece_frames = 0;
     std::deque<Owed> owed;

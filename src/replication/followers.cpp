@@ -9,13 +9,13 @@ namespace quorate::replication {
 using Link = FollowerLinks::Link;
 
 Followers::Followers(Context& context, Rounds& rounds, Instant now)
-    : context_(context), rounds_(rounds), inherited_(request_sync()) {
+    : context_(context), rounds_(rounds), policy_(context.timing(), now), inherited_(request_sync()) {
   view_changed(now);
 }
 
 void Followers::view_changed(Instant now) {
-  policy_.view_changed(*context_.view, now);
   for (const Member& dropped : wait_set_.follow(*context_.view)) policy_.left(dropped.copy, now);
+  policy_.view_changed(*context_.view, now);
 }
 
 void Followers::settled(CopyId copy, Instant now) {
@@ -52,7 +52,7 @@ bool Followers::receive(LinkId link, const wire::Ack& ack, Instant now) {
   Link* from = links_.find(link);
   if (from == nullptr || !from->downstream.receive(ack, now)) return false;
   wait_set_.receive(from->member.copy, ack);
-  if (ack.whole) policy_.acknowledged(from->member.copy, ack.round, ack.end, now);
+  if (ack.whole) policy_.acknowledged(from->member.copy, {ack.round, ack.synced}, ack.end, now);
   return true;
 }
 
@@ -75,7 +75,12 @@ Offset Followers::request_sync() {
   return sync_to_ = context_.copy.end();
 }
 
+void Followers::round_sealed(Instant now) {
+  policy_.sealed({rounds_.sealed(), context_.options.ack_after_disk ? rounds_.sealed_end() : Offset()}, now);
+}
+
 Instant Followers::turn(Instant now) {
+  policy_.own_disk_synced(context_.copy.synced(), now);
   drop_useless_links(now);
   Instant next = kNever;
   for (Link& link : links_.all()) {
@@ -99,17 +104,18 @@ void Followers::drop_useless_links(Instant now) {
 }
 
 // Replies stand still until a copy that joins the wait set has caught up, so it must have little left to do.
-bool Followers::is_near(const wire::Ack& acked) const {
+bool Followers::is_near(const wire::Ack& acked, Instant now) const {
   const Options& options = context_.options;
   return acked.whole && acked.round && acked.synced >= inherited_ &&
          acked.end + 4 * options.frame_bytes >= rounds_.sealed_end() &&
-         acked.round.value + 2 * options.rounds_in_flight + 8 >= rounds_.sealed().value;
+         (acked.round.value + 2 * options.rounds_in_flight + 8 >= rounds_.sealed().value ||
+          policy_.needs_a_copy(now));
 }
 
 void Followers::admit(const Link& link, Instant now) {
   const CopyId copy = link.member.copy;
   if (const WaitSet::Entry* entry = wait_set_.find(copy); entry == nullptr) {
-    const bool ready = is_near(link.downstream.acked()) && policy_.may_admit(link.member.node, now);
+    const bool ready = is_near(link.downstream.acked(), now) && policy_.may_admit(link.member, now);
     if (!ready && !QUORATE_BROKEN("S3_catch_up")) return;
     wait_set_.begin_admission(link.member, link.downstream.acked());
     policy_.began_admission(copy, now);
@@ -128,10 +134,16 @@ void Followers::admit(const Link& link, Instant now) {
 void Followers::judge(Instant now) {
   links_.close_lingering(now);
   const Tenure tenure = context_.view->tenure;
-  EvictionPolicy::Verdicts verdicts = policy_.judge(now);
+  Verdicts verdicts = policy_.judge(now);
+  for (Link& link : links_.all()) {
+    if (std::ranges::count(verdicts.nudges, link.member.copy) > 0) link.downstream.nudge(now);
+  }
+  for (const Heard& heard : verdicts.heard) context_.host.report(heard);
+  for (const Quiet& quiet : verdicts.quiet) context_.host.report(quiet);
+  if (verdicts.symptom) context_.host.report(Sluggish{tenure, *verdicts.symptom});
   if (verdicts.abdicate) context_.host.report(Abdicate{tenure});
-  for (auto& [copy, reason] : verdicts.evictions) {
-    context_.host.report(Evict{tenure, copy, std::move(reason)});
+  for (auto& [copy, reason, early] : verdicts.evictions) {
+    context_.host.report(Evict{tenure, copy, std::move(reason), early});
     wait_set_.eviction_asked(copy);
   }
 }

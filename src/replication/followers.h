@@ -28,7 +28,8 @@ class Followers {
   Round acknowledged() const { return wait_set_.acknowledged(rounds_.sealed()); }
   std::vector<NodeId> out_of_reach(Instant now) const { return policy_.out_of_reach(now); }
   // Called just after a round is sealed.
-  void round_sealed(Instant now) { policy_.sealed(rounds_.sealed(), now); }
+  void round_sealed(Instant now);
+  void commands_ran() { policy_.commands_ran(); }
   // Sends, admits and evicts. Returns when to call again.
   Instant turn(Instant now);
 
@@ -45,7 +46,7 @@ class Followers {
   void unlink(LinkId link, bool hung_up, Instant now);
   void drop(LinkId link, Instant now);
   void drop_useless_links(Instant now);
-  bool is_near(const wire::Ack& acked) const;
+  bool is_near(const wire::Ack& acked, Instant now) const;
   void admit(const FollowerLinks::Link& link, Instant now);
   void judge(Instant now);
 
@@ -53,7 +54,7 @@ class Followers {
   Rounds& rounds_;
   WaitSet wait_set_;
   FollowerLinks links_{context_, wait_set_};
-  EvictionPolicy policy_{context_.timing()};
+  EvictionPolicy policy_;
   Offset sync_to_;
   Offset inherited_;
 };

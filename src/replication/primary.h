@@ -18,7 +18,10 @@ class Primary {
   void settled(CopyId copy, Instant now) { followers_.settled(copy, now); }
 
   Gate gate(std::optional<Slot> slot, bool write, Instant now) const;
-  Round executed(std::string_view entries) { return rounds_.executed(entries); }
+  Round executed(std::string_view entries) {
+    followers_.commands_ran();
+    return rounds_.executed(entries);
+  }
   bool drained() const { return rounds_.drained(); }
   std::vector<NodeId> out_of_reach(Instant now) const { return followers_.out_of_reach(now); }
   Offset request_sync() { return followers_.request_sync(); }

@@ -27,7 +27,7 @@ bool Rounds::seal(Instant now) {
   const bool needs_sync = context_.options.ack_after_disk || context_.view->in_sync.size() == 1;
   context_.last_round = sealed().next();
   in_flight_.push_back(
-      {sealed(), copy.end(), copy.flush(needs_sync), needs_sync, copy.end() == sealed_end_, now});
+      {sealed(), copy.end(), copy.flush(needs_sync), needs_sync, copy.end() == sealed_end_, wanted_, now});
   ++context_.counters.rounds;
   wanted_ = false;
   crowd_ = 0;
@@ -77,7 +77,11 @@ void Rounds::confirm(Round acknowledged, Instant now) {
   context_.host.release(confirmed_);
 }
 
-bool Rounds::drained() const { return !wanted_ && in_flight_.empty(); }
+// Where a round takes longer than the heartbeat, one is always in flight.
+bool Rounds::drained() const {
+  return !wanted_ &&
+         std::ranges::all_of(in_flight_, [](const Sealed& each) { return each.empty && !each.wanted; });
+}
 
 Instant Rounds::waiting_for_log_since(Instant now) {
   if (in_flight_.empty() || logged(in_flight_.front())) return kNever;

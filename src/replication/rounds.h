@@ -42,6 +42,7 @@ class Rounds {
     LogMark mark;
     bool needs_sync;
     bool empty;
+    bool wanted;  // It is no mere heartbeat.
     Instant at;
   };
 

@@ -40,12 +40,29 @@ struct Timing {
   Duration call_again = 15ms;                // For a follower that closed its link to open another.
   Duration hang_up_grace = fresh_for;        // After a stall here, a closed link proves nothing.
 
+  // ---- Leaving it early, by comparison ----
+
+  Duration slow_margin = given.slow_margin;  // Beyond twice another copy's time.
+  Duration slice = 25ms;                     // Copies are compared by their longest wait in each.
+  Duration idle_slice = std::min(judge_every, fresh_for);
+  Duration nudge_after = 4ms;                // Of silence from a follower that owes an answer.
+  // The shortest silence for which one follower is evicted while another answers. It is longer after delays
+  // that came to nothing, and early in a tenure, when little is known of those. Whoever raises `evict-after` wants
+  // silent replicas waited for.
+  Duration silence_limit = evict_after > Timeouts().evict_after ? evict_after : 10 * slow_margin;
+  Duration noise_half_life = 15s;
+  Duration wary_for = 1s;
+  Duration gap_half_life = 1s;   // How long a follower remembers a gap in the stream.
+  Duration doubt_after = 100ms;  // Of late rounds, before a primary asks to be examined.
+  Duration doubt_again = 500ms;  // Doubles while they go on.
+  Duration longest_doubt_pause = 30s;
+
   // ---- Joining it ----
 
   Duration admission_patience = evict_after / 4;  // For a copy that holds up replies before it is admitted.
-  Duration first_probation = 500ms;               // Doubles with each relapse.
-  Duration longest_probation = 8s;
-  Duration forgive_after = 30s;
+  Duration first_probation = 500ms;               // Of keeping pace. It doubles with each relapse.
+  Duration longest_probation = 16s;
+  Duration forgive_after = 60s;
 
   Duration patience(bool bulk) const { return bulk ? bulk_patience : link_patience; }
 };

@@ -82,7 +82,7 @@ def test_metrics_follow_traffic_and_a_failover(make_cluster):
     assert (after["quorate_shards", "short"], after["quorate_nodes", "failed"]) == (1, 1)
 
     served = set(re.findall(r"# TYPE quorate_(\w+)", get(heir.port, "/metrics")[1]))
-    assert served == set(re.findall(r"`([a-z_]+)(?:\{\w+\})?`", MANUAL.split("<!-- metrics -->")[1]))
+    assert served == set(re.findall(r"`([a-z_]+)(?:\{[\w,]+\})?`", MANUAL.split("<!-- metrics -->")[1]))
     used = re.findall(r"(?<!:)quorate_(\w+?)(?:_bucket)?\b", ALERTS.read_text())
     assert set(used) <= served
 

@@ -127,6 +127,16 @@ std::string words(const World& world, const Report& report) {
       Overloaded{[](const Status& status) { return words(status); },
                  [&](const Admit& admit) { return "admit " + member_words(world, std::array{admit.member}); },
                  [](const Evict& evict) { return "evict " + words(evict.copy) + ": " + evict.reason; },
+                 [&](const replication::Quiet& quiet) {
+                   return fmt::format("n{} is quiet for {} ms", world.number_of(quiet.node),
+                                      to_millis(quiet.silence));
+                 },
+                 [&](const replication::Heard& heard) {
+                   return fmt::format("n{} is heard", world.number_of(heard.node));
+                 },
+                 [](const replication::Sluggish& sluggish) {
+                   return fmt::format("sluggish, with symptom {}", static_cast<int>(sluggish.symptom));
+                 },
                  [](const Abdicate&) { return std::string("abdicate"); },
                  [](const Paused& held) { return "held " + brief(held.id); },
                  [](const TransferEnded& ended) {

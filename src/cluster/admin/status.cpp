@@ -6,6 +6,7 @@
 
 #include "cluster/healing/census.h"
 #include "cluster/healing/resharding.h"
+#include "cluster/state/sidelining.h"
 #include "cluster/state/succession.h"
 
 namespace quorate::cluster {
@@ -154,6 +155,11 @@ class Report {
     } else if (entry.disk_failing || !entry.can_vote) {
       problem("disk",
               fmt::format("{} cannot write its {}", entry.name(), entry.disk_failing ? "log" : "vote table"),
+              shard, entry.id);
+    } else if (const Sidelined* slow = sidelined(map_, entry)) {
+      problem("slow",
+              fmt::format("{} on host {}, rack {}, is left out until it keeps pace again: {}", entry.name(),
+                          entry.host, entry.rack, slow->reason),
               shard, entry.id);
     }
     for (const auto& [kind, text, critical] : entry.vitals.problems) {

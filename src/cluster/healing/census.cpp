@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "cluster/state/sidelining.h"
+
 namespace quorate::cluster {
 
 bool Census::Shard::at_rest() const {
@@ -35,6 +37,7 @@ Census::Census(const Map& map) {
     const Record* wished = node.shard ? map.record(*node.shard) : nullptr;
     if (node.shard && !(wished && wished->retired())) {
       shards[*node.shard].holders.push_back(&node);
+      if (sidelined(map, node)) shards[*node.shard].slow.push_back(&node);
     } else if (const auto dead = bereaved.find(node.id); dead != bereaved.end()) {
       shards[dead->second].holders.push_back(&node);
     } else if (in_record == recorded.end() && !node.leaving &&

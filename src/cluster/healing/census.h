@@ -2,6 +2,8 @@
 #pragma once
 
 #include <map>
+#include <set>
+#include <string_view>
 #include <vector>
 
 #include "cluster/healing/placement.h"
@@ -22,6 +24,7 @@ struct Census {
     std::size_t in_sync = 0;  // Live copies in the record.
     Group holders;            // In sync or joining, and meaning to stay.
     Group departing;          // In sync, but reassigned.
+    Group slow;               // The holders that are out of sync for being slow.
 
     bool synced(const NodeEntry* node) const { return record && record->find(node->copy); }
     bool leads(const NodeEntry* node) const { return record && record->led_by(node->copy); }
@@ -33,6 +36,7 @@ struct Census {
 
   std::map<ShardId, Shard> shards;
   Group spares;
+  std::set<std::string_view> sick_hosts;  // For the planner to fill in. No primary is moved to one.
 };
 
 }  // namespace quorate::cluster

@@ -5,6 +5,7 @@
 
 #include <map>
 #include <set>
+#include <string>
 #include <vector>
 
 #include "cluster/gossip/learner.h"
@@ -32,6 +33,8 @@ class Rebalancer {
  private:
   void plan();
   std::set<ShardId> overdue_shards(const Census& census);
+  void note_sick_hosts(Census& census);
+  std::set<ShardId> long_slow_shards(const Census& census);
   void grant_rebuilds(std::vector<Directive>& directives) const;
 
   const LocalMap& map_;
@@ -44,6 +47,8 @@ class Rebalancer {
   Instant plan_at_ = kNever;
   Instant next_spread_{};
   std::map<ShardId, Instant> short_since_;
+  std::map<ShardId, Instant> slow_since_;
+  std::map<std::string, Instant> sick_until_;  // By host.
 };
 
 }  // namespace quorate::cluster

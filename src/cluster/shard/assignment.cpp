@@ -164,6 +164,7 @@ void Assignment::order_view(const Record& record) {
       .min_copies = map_.min_copies(),
       .may_rebuild = may_rebuild_ || record.in_sync.size() < map_.min_copies() || record.has_no_slots()};
   for (const Member& member : record.in_sync) view.in_sync.push_back({member.copy, member.node});
+  for (const Sidelined& slow : record.sidelined) view.sidelined.push_back(slow.node);
   if (record.incoming) view.incoming = replication::Transfer{record.incoming->id, record.incoming->slots};
   if (const auto& move = record.outgoing; move && !move->dropped) {
     const Record* target = map_.record(move->peer);

@@ -25,10 +25,12 @@ void PendingChanges::on(const replication::Admit& admit) {
 void PendingChanges::on(const replication::Evict& evict) {
   follow_tenure();
   if (!leads(evict.tenure)) return;
-  if (!assignment_.status()->disk_failing) abdicated_ = {};
-  std::erase_if(pending_.evictions,
-                [&](const Eviction& eviction) { return eviction.wish.copy == evict.copy; });
-  pending_.evictions.push_back({{evict.copy, evict.reason}, timers_.now() + timing_.eviction_lasts});
+  if (!assignment_.status()->disk_failing && !evict.early) abdicated_ = {};
+  std::erase_if(pending_.evictions, [&](const Eviction& eviction) {
+    return eviction.wish.copy == evict.copy && eviction.wish.early.has_value() == evict.early.has_value();
+  });
+  const Duration lasts = evict.early ? timing_.early_eviction_lasts : timing_.eviction_lasts;
+  pending_.evictions.push_back({{evict.copy, evict.reason, evict.early}, timers_.now() + lasts});
 }
 
 void PendingChanges::on(const replication::Abdicate& abdicate) {

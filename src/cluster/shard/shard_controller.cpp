@@ -21,6 +21,11 @@ void ShardController::on(const Sender&, const Succeed& succeed) {
   if (map_.self().staying()) succeed_ = {succeed.tenure, timers_.now() + timing_.invitation_lasts};
 }
 
+void ShardController::relieve(Tenure tenure, Sidelined why) {
+  relieve_ = {tenure, timers_.now() + timing_.invitation_lasts};
+  relief_reason_ = std::move(why);
+}
+
 void ShardController::on(const Sender&, const Revive& revive) {
   revive_ = {revive.tenure, timers_.now() + timing_.invitation_lasts};
 }
@@ -54,6 +59,7 @@ std::optional<Change> ShardController::change_to(const Record* base, Epoch epoch
   if (self.leaving) return std::nullopt;
   if (auto change = take_over(map_, *base, self, epoch)) return change;
   if (invited(succeed_, *base)) return succeed(map_, *base, self, epoch);
+  if (invited(relieve_, *base)) return cluster::relieve(map_, *base, self, epoch, relief_reason_);
   const bool own_data = assignment_.status()->shard.value_or(base->shard()) == base->shard();
   const bool at_rest =
       self.activity == NodeEntry::Activity::kRunning || self.activity == NodeEntry::Activity::kWaiting;

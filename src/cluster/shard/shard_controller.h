@@ -47,6 +47,8 @@ class ShardController {
   void on(const Sender&, const Yielded& yielded) { yielded_ = std::max(yielded_, yielded.epoch); }
   void on(const Sender& from, const Revive& revive);
   void on(const Sender& from, const Candidacy& standing);
+  // Takes over from the primary of that tenure by a planned hand-over, and drops it as slow.
+  void relieve(Tenure tenure, Sidelined why);
 
   void finish_ballot();
   void turn();
@@ -117,6 +119,8 @@ class ShardController {
   Instant next_candidacy_{};
 
   Invitation succeed_;
+  Invitation relieve_;
+  Sidelined relief_reason_;
   Invitation revive_;
   Epoch yielded_;
   Instant next_yield_request_{};

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/testing.h"
+#include "cluster/state/sidelining.h"
 #include "cluster/state/succession.h"
 
 namespace quorate::cluster {
@@ -18,6 +19,13 @@ void drop(const Map& map, Change& change, Member member, std::string_view reason
   std::erase(change.record.in_sync, member);
   note(change, EventKind::kEvict, member.node,
        fmt::format("dropped {} from the in-sync set: {}", map.name(member.node), reason));
+}
+
+void drop_slow(const Map& map, Change& change, Member member, Sidelined why) {
+  QUORATE_PROBE("slow_copy_dropped");
+  const NodeEntry& node = *map.node(member.node);
+  drop(map, change, member, fmt::format("{} (host {}, rack {})", why.reason, node.host, node.rack));
+  sideline(change.record, std::move(why));
 }
 
 std::string_view how_gone(const Map& map, const Member& member) {
@@ -133,6 +141,7 @@ Change new_tenure(const Map& map, const Record& base, const NodeEntry& self, Epo
   note(change, EventKind::kTakeOver, self.id,
        fmt::format("{} took over in epoch {}: {}", self.name(), epoch.value, why));
   drop_gone_replicas(map, change);
+  tidy_sidelined(map, record);
   abandon_move(change);
   return change;
 }
@@ -157,10 +166,21 @@ std::optional<Change> change_as_primary(const Map& map, const Record& base,
   drop_gone_replicas(map, change);
   for (const WantedChanges::Eviction& eviction : wanted_changes.evict) {
     const Member* member = change.record.find(eviction.copy);
-    if (member && !base.led_by(eviction.copy)) drop(map, change, *member, eviction.reason);
+    if (member && !base.led_by(eviction.copy) && !eviction.early) drop(map, change, *member, eviction.reason);
   }
   for (const Member& member : wanted_changes.admit) admit(map, change, member);
   release_replicas(map, change);
+  for (const WantedChanges::Eviction& eviction : wanted_changes.evict) {
+    const Member* member = change.record.find(eviction.copy);
+    if (member && !base.led_by(eviction.copy) && eviction.early && can_spare(map, change.record, *member))
+      drop_slow(map, change, *member, {member->node, *eviction.early, eviction.reason});
+  }
+  for (const Sidelined& slow : base.sidelined) {
+    const NodeEntry* node = map.node(slow.node);
+    if (node && node->alive() && node->shard != base.shard())
+      note(change, EventKind::kHeal, slow.node, fmt::format("{}, which was slow, has left", node->name()));
+  }
+  tidy_sidelined(map, change.record);
   step_as_source(map, change, wanted_changes, epoch);
   if (wanted_changes.may_stage || base.incoming) step_as_target(map, change, epoch);
   if (change.record.in_sync != base.in_sync) change.record.alone = {};
@@ -172,8 +192,13 @@ std::optional<Change> take_over(const Map& map, const Record& base, const NodeEn
   const Member& old = base.primary();
   const std::string cause = fmt::format("the primary was {}, but {}", map.name(old.node),
                                         map.gone(old) ? how_gone(map, old) : "it asked to be replaced");
-  if (base.find(self.copy) || (QUORATE_BROKEN("S9_in_sync") && !base.find(self.id)))
-    return new_tenure(map, base, self, epoch, cause);
+  if (base.find(self.copy) || (QUORATE_BROKEN("S9_in_sync") && !base.find(self.id))) {
+    Change change = new_tenure(map, base, self, epoch, cause);
+    if (!map.gone(old) && !map.node(old.node)->disk_failing)
+      sideline(change.record, {old.node, replication::Symptom::kNoAnswers,
+                               "as the primary, it could not get its writes confirmed", true});
+    return change;
+  }
   const std::string_view proof = proof_of_log(map, base, self);
   if (proof.empty()) return std::nullopt;
   QUORATE_PROBE("take_over_from_disk");
@@ -186,6 +211,15 @@ std::optional<Change> succeed(const Map& map, const Record& base, const NodeEntr
       new_tenure(map, base, self, epoch, fmt::format("{} handed over", map.name(base.primary().node)));
   change.record.in_sync.push_back(base.primary());
   change.needs_yield = true;
+  return change;
+}
+
+std::optional<Change> relieve(const Map& map, const Record& base, const NodeEntry& self, Epoch epoch,
+                              const Sidelined& why) {
+  std::optional<Change> change = succeed(map, base, self, epoch);
+  if (!change || why.node != base.primary().node || !can_spare(map, change->record, base.primary()))
+    return std::nullopt;
+  drop_slow(map, *change, base.primary(), why);
   return change;
 }
 

@@ -22,6 +22,7 @@ struct WantedChanges {
   struct Eviction {
     CopyId copy;
     std::string reason;
+    std::optional<replication::Symptom> early;  // As in replication::Evict.
   };
   std::vector<Member> admit;
   std::vector<Eviction> evict;
@@ -43,6 +44,10 @@ std::optional<Change> take_over(const Map& map, const Record& base, const NodeEn
 
 // Takes over from a live primary, which stays in sync.
 std::optional<Change> succeed(const Map& map, const Record& base, const NodeEntry& self, Epoch epoch);
+
+// The same from one that is slow, and so is dropped, if it can be spared.
+std::optional<Change> relieve(const Map& map, const Record& base, const NodeEntry& self, Epoch epoch,
+                              const Sidelined& why);
 
 // Takes over a dead shard with no proof, on an operator's word.
 std::optional<Change> revive(const Map& map, const Record& base, const NodeEntry& self, Epoch epoch);

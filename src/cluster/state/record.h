@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <map>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "base/codec.h"
@@ -51,6 +52,20 @@ struct Move {
   friend bool operator==(const Move&, const Move&) = default;
 };
 
+// A node that was dropped from the in-sync set for being slow. It bears on no rule of safety.
+struct Sidelined {
+  static constexpr std::size_t kMaxReason = 120;
+
+  NodeId node;
+  replication::Symptom symptom{};
+  std::string reason;
+  bool led = false;  // It was the primary.
+
+  QUORATE_FIELDS(node, symptom, reason, led)
+  bool valid() const { return symptom <= replication::Symptom::kSlowDisk && reason.size() <= kMaxReason; }
+  friend bool operator==(const Sidelined&, const Sidelined&) = default;
+};
+
 struct Record {
   Epoch epoch;
   Tenure tenure;
@@ -61,6 +76,7 @@ struct Record {
   std::optional<Move> incoming;
   Epoch added;  // When slots last came in. Only a move begun later may be staged, so none is added twice.
   std::vector<replication::Revival> revivals;  // The latest recoveries, for nodes that were away.
+  std::vector<Sidelined> sidelined;
 
   ShardId shard() const { return shard_of(epoch); }
   bool retired() const { return in_sync.empty(); }  // Emptied by resharding. Its number is not used again.
@@ -76,10 +92,11 @@ struct Record {
     return found == in_sync.end() ? nullptr : &*found;
   }
 
-  QUORATE_FIELDS(epoch, tenure, in_sync, slots, alone, outgoing, incoming, added, revivals)
+  QUORATE_FIELDS(epoch, tenure, in_sync, slots, alone, outgoing, incoming, added, revivals, sidelined)
   static constexpr std::size_t kFormat1Fields = 8;
   bool valid() const {
-    return ballot_number_of(epoch) > 0 && tenure.value <= epoch.value && revivals.size() <= kMaxRevivals;
+    return ballot_number_of(epoch) > 0 && tenure.value <= epoch.value && revivals.size() <= kMaxRevivals &&
+           sidelined.size() <= kMaxReplicas;
   }
   friend bool operator==(const Record&, const Record&) = default;
 };

@@ -319,12 +319,38 @@ struct Retire {
   QUORATE_FIELDS(epoch)
 };
 
+// ---- A primary that may be sick ----
+
+// From a primary to its first candidate.
+struct Examine {
+  Tenure tenure;
+  std::uint32_t serial = 0;
+  replication::Symptom symptom{};
+  QUORATE_FIELDS(tenure, serial, symptom)
+  bool valid() const { return symptom <= replication::Symptom::kSlowDisk; }
+};
+
+// Measures a path. It is answered at once.
+struct Echo {
+  std::uint32_t serial = 0;
+  std::uint32_t number = 0;
+  bool answer = false;
+  QUORATE_FIELDS(serial, number, answer)
+};
+
+// From the candidate: a planned hand-over will not do, so ask to be replaced.
+struct StepDown {
+  Tenure tenure;
+  bool unheard = false;  // The stream does not reach the candidate. Otherwise, the hand-over is overdue.
+  QUORATE_FIELDS(tenure, unheard)
+};
+
 // The order is the wire format: add at the end. A Roll or Renewal by itself is news of a chosen one.
-using Message =
-    std::variant<Probe, NotHere, Who, News, Pull, PullAgain, Roll, Renewal, Goal, Reborn, Fragment, Check,
-                 Unreachable, Prepare, Promise, Accept, Accepted, Reject, PreVote, PreVoteReply,
-                 RenewalPrepare, RenewalPromise, RenewalAccept, RenewalAccepted, RenewalReject, Succeed,
-                 YieldRequest, Yielded, Assign, MayRebuild, Drain, Revive, BeginMove, Retire, Candidacy,
-                 RenewalChosen, Quit, Released, RelayBatch, Finding, RenewalHeartbeat>;
+using Message = std::variant<Probe, NotHere, Who, News, Pull, PullAgain, Roll, Renewal, Goal, Reborn,
+                             Fragment, Check, Unreachable, Prepare, Promise, Accept, Accepted, Reject,
+                             PreVote, PreVoteReply, RenewalPrepare, RenewalPromise, RenewalAccept,
+                             RenewalAccepted, RenewalReject, Succeed, YieldRequest, Yielded, Assign,
+                             MayRebuild, Drain, Revive, BeginMove, Retire, Candidacy, RenewalChosen, Quit,
+                             Released, RelayBatch, Finding, RenewalHeartbeat, Examine, Echo, StepDown>;
 
 }  // namespace quorate::cluster

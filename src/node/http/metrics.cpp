@@ -145,11 +145,19 @@ void add_copy(Exposition& out, const Server& server) {
   const replication::Stats copy = server.replica.stats();
   const replication::View* const view = server.replica.view();
   out.add("primary", "1 if this node leads a shard.", server.replica.leading());
-  const Routing::Node& self = server.router.routing().nodes[server.router.routing().self];
+  const Routing& routing = server.router.routing();
+  const Routing::Node& self = routing.nodes[routing.self];
   out.add("catching_up", "1 while this node is in a shard but not in sync.", self.shard && !self.in_sync);
   out.family("shard_in_sync_copies", "In-sync copies of the shard, given by its primary.");
   if (server.replica.leading())
     out.sample(label("shard", std::to_string(view->shard.value)), view->in_sync.size());
+  out.family("slow_copy", "1 for each copy that this primary does without because it is slow.");
+  for (const Routing::Node& node : routing.nodes) {
+    if (node.slow.empty() || node.shard != self.shard || !server.replica.leading()) continue;
+    out.sample(fmt::format("{},{},{},{}", label("node", node.address.text()), label("host", node.host),
+                           label("rack", node.rack), label("symptom", node.slow)),
+               1);
+  }
   std::uint64_t lag = 0;
   for (const replication::FollowerStats& follower : copy.followers) {
     if (follower.in_sync) lag = std::max(lag, copy.applied - std::min(copy.applied, follower.acknowledged));

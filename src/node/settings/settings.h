@@ -28,6 +28,7 @@ struct Settings {
   Duration node_timeout{};
   Duration stall_timeout{};
   Duration evict_after{};
+  Duration slow_margin{};
   Duration hold_time{};
   Duration leave_timeout{};
   std::string ack_after;
@@ -70,7 +71,7 @@ struct Settings {
 
   // The address for clients and peers.
   Address announced() const;
-  Timeouts timeouts() const { return {node_timeout, evict_after, leave_timeout}; }
+  Timeouts timeouts() const { return {node_timeout, evict_after, leave_timeout, slow_margin}; }
   bool tls_for_clients() const { return tls == "clients" || tls == "all"; }
   // A buffer can grow to twice its contents, and must still fit in the clients' memory.
   std::uint64_t largest_request() const {

@@ -40,6 +40,10 @@ constexpr Setting kSettings[] = {
      "command gets 12 times as long."},
     {"evict-after", Time{&S::evict_after, Timeouts::kShortest}, "2s",
      "A replica that makes no progress for this long leaves the in-sync set."},
+    {"slow-margin", Time{&S::slow_margin, 1ms}, "5ms",
+     "A copy is routed around if it keeps taking this much more than twice another copy's time. Raise it if "
+     "one "
+     "site is far from the others."},
     {"hold-time", Time{&S::hold_time, 10ms}, "1500ms",
      "How long a request waits, unexecuted, for its slot to be served.", kLive},
     {"leave-timeout", Time{&S::leave_timeout, 0ms}, "10s",

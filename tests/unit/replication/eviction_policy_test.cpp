@@ -15,22 +15,22 @@ class EvictionPolicyTest : public testing::Test {
     policy.view_changed({.primary = kPrimary.copy, .in_sync = {kPrimary, kA, kB}, .min_copies = 2}, now);
     policy.linked(kA, now);
     policy.linked(kB, now);
-    policy.sealed(Round(1), now);
+    policy.sealed({Round(1)}, now);
   }
 
   const Timing timing;
   Instant now{1h};
-  EvictionPolicy policy{timing};
+  EvictionPolicy policy{timing, now};
 };
 
 TEST_F(EvictionPolicyTest, EvictsOneThatMakesNoProgress) {
-  policy.acknowledged(kA.copy, Round(1), {}, now);
-  EXPECT_TRUE(policy.judge(now + timing.evict_after - 1ms).evictions.empty());
+  policy.acknowledged(kA.copy, {Round(1)}, {}, now);
+  EXPECT_TRUE(policy.judge(now + timing.evict_after - timing.judge_every).evictions.empty());
   EXPECT_EQ(policy.judge(now + timing.evict_after).evictions.at(0).copy, kB.copy);
 }
 
 TEST_F(EvictionPolicyTest, BlamesThePrimaryFirstWhenAllAreLate) {
-  const EvictionPolicy::Verdicts verdicts = policy.judge(now + timing.abdicate_after);
+  const Verdicts verdicts = policy.judge(now + timing.abdicate_after);
   EXPECT_TRUE(verdicts.abdicate);
   EXPECT_TRUE(verdicts.evictions.empty());
   EXPECT_EQ(policy.judge(now + timing.evict_all_after).evictions.size(), 2);

@@ -1,0 +1,67 @@
+#include "cluster/detection/path_test.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace quorate::cluster {
+namespace {
+
+// Echoes are judged in groups, so that scattered losses weigh more than one stall that delays as many.
+constexpr std::size_t kGroup = 6;
+constexpr std::size_t kGroupsToConvict = 6;
+constexpr std::size_t kGroupsToAcquit = 8;
+
+}  // namespace
+
+std::size_t PathTest::send(Instant now) {
+  echoes_.push_back({now});
+  return echoes_.size() - 1;
+}
+
+void PathTest::answered(Path path, std::size_t number, Instant now) {
+  if (number >= echoes_.size()) return;
+  echoes_[number].answered[path] = std::min(echoes_[number].answered[path], now);
+  answers_[path] = true;
+}
+
+Duration PathTest::bar(Instant now) const {
+  std::vector<Duration> waits;
+  for (const Echo& echo : echoes_) waits.push_back(echo.wait(kControl, now));
+  const auto usual = waits.begin() + static_cast<std::ptrdiff_t>(waits.size() * 9 / 10);
+  std::ranges::nth_element(waits, usual);
+  return margin_ + 2 * *usual;
+}
+
+std::size_t PathTest::late_groups(Path path, Duration bar, Instant now) const {
+  std::size_t groups = 0;
+  for (std::size_t number = 0; number < echoes_.size(); ++number) {
+    if (echoes_[number].wait(path, now) <= bar) continue;
+    ++groups;
+    number += kGroup - 1 - number % kGroup;
+  }
+  return groups;
+}
+
+PathTest::Finding PathTest::judge(Instant now) const {
+  const std::size_t groups = echoes_.size() / kGroup;
+  if (groups < kGroupsToConvict) return Finding::kOpen;
+  const Duration limit = bar(now);
+  const std::size_t suspect = late_groups(kSuspect, limit, now);
+  const std::size_t control = late_groups(kControl, limit, now);
+  if (answers(kSuspect) && suspect >= kGroupsToConvict * std::max<std::size_t>(control, 1) &&
+      suspect * 5 >= groups * 2)
+    return Finding::kWorse;
+  return groups >= kGroupsToAcquit && suspect <= control ? Finding::kNoWorse : Finding::kOpen;
+}
+
+std::string PathTest::describe(Instant now) const {
+  const Duration limit = bar(now);
+  const auto late = [&](Path path) {
+    return std::ranges::count_if(echoes_, [&](const Echo& echo) { return echo.wait(path, now) > limit; });
+  };
+  return fmt::format("{} of {} probes to it were lost or took over {} ms, against {} to a replica",
+                     late(kSuspect), echoes_.size(), to_millis(limit), late(kControl));
+}
+
+}  // namespace quorate::cluster

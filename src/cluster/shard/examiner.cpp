@@ -1,0 +1,137 @@
+#include "cluster/shard/examiner.h"
+
+#include "base/testing.h"
+#include "cluster/state/sidelining.h"
+#include "cluster/state/succession.h"
+
+namespace quorate::cluster {
+namespace {
+
+constexpr unsigned kRequestRepeats = 4;  // The path may be losing many packets.
+
+using replication::Symptom;
+
+}  // namespace
+
+bool Examiner::quiet_since(const NodeId& node, Instant since) const {
+  const auto found = quiet_.find(node);
+  return found != quiet_.end() && found->second >= since;
+}
+
+void Examiner::on(const replication::Sluggish& sluggish) {
+  // Just after a failure everything is late, and the bus has better things to do.
+  if (!timers_.reached(learner_.last_trouble() + timing_.examine_after_trouble)) return;
+  request_ = {sluggish.tenure, request_.serial + 1, sluggish.symptom};
+  repeats_left_ = kRequestRepeats;
+  repeat_at_ = timers_.now();
+}
+
+void Examiner::repeat_request() {
+  if (repeats_left_ == 0 || !timers_.reached_or_wake(repeat_at_)) return;
+  --repeats_left_;
+  timers_.wake_by(repeat_at_ = timers_.now() + timing_.examine_repeat);
+  const Record* record = map_.led_record();
+  if (!record || record->tenure != request_.tenure || !can_spare(map_, *record, record->primary())) return;
+  const std::vector<const NodeEntry*> candidates = live_candidates(map_, *record);
+  if (!candidates.empty()) outbox_.send(candidates.front()->id, request_);
+}
+
+void Examiner::on(const Sender& from, const Examine& request) {
+  const Record* record = map_.home_record();
+  if (!record || record->retired() || record->tenure != request.tenure || record->primary().node != from.node)
+    return;
+  if (request.tenure == last_examined_.tenure && request.serial <= last_examined_.serial) return;
+  last_examined_ = request;
+  if (request.symptom == Symptom::kSlowDisk)
+    return convict(request.tenure,
+                   {from.node, request.symptom,
+                    "as the primary, its disk was much slower than its replicas' disks", true});
+  if (examination_ && examination_->request.tenure == request.tenure) {
+    examination_->request.symptom = std::max(examination_->request.symptom, request.symptom);
+    return;
+  }
+  for (const NodeEntry* control : live_candidates(map_, *record)) {
+    if (control == &map_.self()) continue;
+    QUORATE_PROBE("primary_examined");
+    examination_.emplace(Examination{request,
+                                     {from.node, control->id},
+                                     PathTest(timing_.given.slow_margin),
+                                     timers_.now(),
+                                     timers_.now()});
+    return;
+  }
+}
+
+void Examiner::on(const Sender& from, const Echo& echo) {
+  if (!echo.answer) return outbox_.reply(from, Echo{echo.serial, echo.number, true});
+  if (!examination_ || echo.serial != examination_->request.serial) return;
+  for (const PathTest::Path path : {PathTest::kSuspect, PathTest::kControl}) {
+    if (from.node == examination_->ends[path]) examination_->test.answered(path, echo.number, timers_.now());
+  }
+}
+
+bool Examiner::examine(Examination& examination) {
+  auto& [request, ends, test, began, next_echo] = examination;
+  const Record* record = map_.home_record();
+  if (!record || record->tenure != request.tenure) return false;
+  if (!timers_.reached_or_wake(next_echo)) return true;
+  const Instant now = timers_.now();
+
+  // Both ends of the stream are running, and datagrams pass, yet the stream does not. No drain could end.
+  const bool stuck = request.symptom == Symptom::kNoAnswers;
+  if (stuck && quiet_since(ends[PathTest::kSuspect], began + timing_.unheard_after) &&
+      test.answers(PathTest::kSuspect) && test.answers(PathTest::kControl)) {
+    outbox_.send(ends[PathTest::kSuspect], StepDown{request.tenure, true});
+  }
+  const PathTest::Finding finding = test.judge(now);
+  if (finding == PathTest::Finding::kWorse) {
+    QUORATE_PROBE("primary_found_slow");
+    convict(request.tenure,
+            {ends[PathTest::kSuspect], Symptom::kLateAnswers, "as the primary, " + test.describe(now), true});
+    return false;
+  }
+  if ((finding == PathTest::Finding::kNoWorse && !stuck) || test.sent() == PathTest::kMaxEchoes) return false;
+  outbox_.send(ends, Echo{request.serial, static_cast<std::uint32_t>(test.send(now))});
+  timers_.wake_by(next_echo = now + timing_.echo_every);
+  return true;
+}
+
+void Examiner::convict(Tenure tenure, Sidelined why) {
+  controller_.relieve(tenure, std::move(why));
+  if (std::exchange(convicted_, tenure) == tenure) return;
+  convicted_at_ = timers_.now();
+  press_at_ = convicted_at_ + timing_.relief_patience;
+}
+
+// A drain may never end, as when the link is capped below what waits to be sent.
+void Examiner::press_overdue_relief() {
+  const Record* record = map_.home_record();
+  if (!record || record->retired() || record->tenure != convicted_ ||
+      timers_.reached(convicted_at_ + timing_.invitation_lasts))
+    convicted_ = {};
+  if (!convicted_ || !timers_.reached_or_wake(press_at_)) return;
+  outbox_.send(record->primary().node, StepDown{convicted_});
+  timers_.wake_by(press_at_ = timers_.now() + timing_.ask_again);
+}
+
+void Examiner::on(const Sender&, const StepDown& request) {
+  const Record* record = map_.led_record();
+  if (!record || record->tenure != request.tenure || !can_spare(map_, *record, record->primary())) return;
+  const auto still_quiet = [&](const Member& member) {
+    return quiet_since(member.node, timers_.now() - timing_.unheard_after);
+  };
+  if (request.unheard && !std::ranges::all_of(record->in_sync | std::views::drop(1), still_quiet)) return;
+  QUORATE_PROBE("primary_stepped_down");
+  pending_.on(replication::Abdicate{request.tenure});
+}
+
+void Examiner::turn() {
+  repeat_request();
+  press_overdue_relief();
+  if (examination_ && !examine(*examination_)) examination_.reset();
+  // A peer that is never heard again sends no Heard.
+  std::erase_if(quiet_,
+                [&](const auto& quiet) { return timers_.reached(quiet.second + timing_.eviction_lasts); });
+}
+
+}  // namespace quorate::cluster

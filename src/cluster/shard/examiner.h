@@ -1,0 +1,75 @@
+// Replaces a primary that is sick, and not merely busy. A primary whose rounds are all late cannot tell which
+// it is, so it asks its first candidate. That compares its own path to the primary with its path to another
+// replica, on the bus, which a busy data thread does not slow.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "cluster/detection/path_test.h"
+#include "cluster/shard/shard_controller.h"
+
+namespace quorate::cluster {
+
+class Examiner {
+ public:
+  Examiner(const LocalMap& map, const Timing& timing, Timers& timers, Outbox& outbox, const Learner& learner,
+           PendingChanges& pending, ShardController& controller)
+      : map_(map),
+        timing_(timing),
+        timers_(timers),
+        outbox_(outbox),
+        learner_(learner),
+        pending_(pending),
+        controller_(controller) {}
+
+  void on(const replication::Quiet& quiet) { quiet_[quiet.node] = timers_.now(); }
+  void on(const replication::Heard& heard) { quiet_.erase(heard.node); }
+
+  // In the primary.
+  void on(const replication::Sluggish& sluggish);
+  void on(const Sender& from, const StepDown& request);
+  // In the candidate.
+  void on(const Sender& from, const Examine& examine);
+  void on(const Sender& from, const Echo& echo);
+
+  // Call before ShardController::turn.
+  void turn();
+
+ private:
+  struct Examination {
+    Examine request;
+    std::array<NodeId, 2> ends;  // By PathTest::Path.
+    PathTest test;
+    Instant began;
+    Instant next_echo;
+  };
+
+  bool quiet_since(const NodeId& node, Instant since) const;
+  void repeat_request();
+  void convict(Tenure tenure, Sidelined why);
+  void press_overdue_relief();
+  // False once it is over.
+  bool examine(Examination& examination);
+
+  const LocalMap& map_;
+  const Timing& timing_;
+  Timers& timers_;
+  Outbox& outbox_;
+  const Learner& learner_;
+  PendingChanges& pending_;
+  ShardController& controller_;
+  std::map<NodeId, Instant> quiet_;  // When the copy last said so.
+
+  Examine request_;
+  unsigned repeats_left_ = 0;
+  Instant repeat_at_{};
+
+  std::optional<Examination> examination_;
+  Examine last_examined_;
+  Tenure convicted_;
+  Instant convicted_at_{};
+  Instant press_at_{};
+};
+
+}  // namespace quorate::cluster

@@ -1,0 +1,72 @@
+#include "cluster/state/sidelining.h"
+
+#include <set>
+#include <string_view>
+
+namespace quorate::cluster {
+namespace {
+
+// When many machines seem slow, the cause is more likely shared, and dropping copies would only weaken
+// shards. One rack may be slow as a whole, so the node's own is not counted.
+bool too_many_are_slow(const Map& map, const NodeEntry& node) {
+  constexpr std::size_t kLeast = 2;
+  constexpr std::size_t kOneIn = 10;
+  std::set<std::string_view> slow;
+  for (const Record& record : map.active_records()) {
+    for (const Sidelined& each : record.sidelined) {
+      const NodeEntry* other = map.node(each.node);
+      if (other && other->host != node.host && (node.rack.empty() || other->rack != node.rack) &&
+          sidelined(map, *other))
+        slow.insert(other->host);
+    }
+  }
+  if (slow.size() < kLeast) return false;
+  std::set<std::string_view> hosts;
+  for (const NodeEntry& other : map.nodes()) {
+    if (other.alive()) hosts.insert(other.host);
+  }
+  return slow.size() * kOneIn >= hosts.size();
+}
+
+}  // namespace
+
+bool can_spare(const Map& map, const Record& record, const Member& member) {
+  const NodeEntry* node = map.node(member.node);
+  if (node == nullptr) return false;
+  std::size_t left = 0;
+  std::set<std::string_view> hosts;
+  std::set<std::string_view> racks;
+  for (const Member& other : record.in_sync) {
+    const NodeEntry* entry = map.node(other.node);
+    if (other == member || !entry || map.gone(other) || entry->disk_failing || !entry->staying()) continue;
+    ++left;
+    hosts.insert(entry->host);
+    racks.insert(entry->rack);
+  }
+  // Copies that all share a rack already have no spread to lose.
+  const bool racks_suffice = racks.size() > 1 || racks.contains(node->rack);
+  return left >= map.min_copies() && hosts.size() > 1 && racks_suffice && !too_many_are_slow(map, *node);
+}
+
+const Sidelined* sidelined(const Map& map, const NodeEntry& node) {
+  const Record* record = node.alive() && !node.draining && node.shard ? map.record(*node.shard) : nullptr;
+  if (record == nullptr) return nullptr;
+  const auto found = std::ranges::find(record->sidelined, node.id, &Sidelined::node);
+  return found == record->sidelined.end() ? nullptr : &*found;
+}
+
+void sideline(Record& record, Sidelined entry) {
+  std::erase_if(record.sidelined, [&](const Sidelined& each) { return each.node == entry.node; });
+  if (record.sidelined.size() == kMaxReplicas) record.sidelined.erase(record.sidelined.begin());
+  entry.reason.resize(std::min(entry.reason.size(), Sidelined::kMaxReason));
+  record.sidelined.push_back(std::move(entry));
+}
+
+void tidy_sidelined(const Map& map, Record& record) {
+  std::erase_if(record.sidelined, [&](const Sidelined& each) {
+    const NodeEntry* node = map.node(each.node);
+    return record.find(each.node) || !node || !node->alive() || node->shard != record.shard();
+  });
+}
+
+}  // namespace quorate::cluster

@@ -1,0 +1,241 @@
+#include "replication/comparison.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/testing.h"
+
+namespace quorate::replication {
+namespace {
+
+constexpr int kNoiseMargin = 4;  // A silence must be this many times the longest that came to nothing.
+
+// A copy is slow if `over` of its `last` slices exceed a bar, which is set by another copy's `sample` slices
+// without their `outliers`.
+struct Test {
+  std::size_t last, over, sample, outliers;
+};
+constexpr Test kAcute{10, 8, 32, 3};
+constexpr Test kChronic{64, 24, 64, 1};
+
+Duration bar_set_by(const Pace& other, const Test& test, const Timing& timing) {
+  return timing.slow_margin + 2 * other.longest(test.sample, test.outliers);
+}
+
+double millis(Duration duration) { return static_cast<double>(duration.count()) / 1000; }
+
+auto* find(auto& followers, CopyId copy) {
+  const auto found = std::ranges::find(followers, copy, [](const auto& each) { return each.member.copy; });
+  return found == followers.end() ? nullptr : &*found;
+}
+
+}  // namespace
+
+Comparison::Comparison(const Timing& timing, Instant now)
+    : timing_(timing),
+      noise_(timing.noise_half_life),
+      self_doubt_(timing),
+      wary_until_(now + timing.wary_for),
+      slice_ends_(now), expected_(now + timing.idle_slice) {}
+
+void Comparison::watch(const Member& member, bool linked, bool in_record, Instant now) {
+  Follower* follower = find(followers_, member.copy);
+  if (follower == nullptr) {
+    follower = &followers_.emplace_back(Follower{member});
+    follower->pace.update({goal_.barrier, now}, {}, now);
+    restart_silence(*follower, now);
+  }
+  if (in_record && !follower->in_record) follower->pace.forget();  // It has served its time for those.
+  follower->in_record = in_record;
+  if (!linked && !in_record)
+    std::erase_if(followers_, [&](const Follower& each) { return &each == follower; });
+}
+
+void Comparison::restart_silence(Follower& follower, Instant now) const {
+  follower.silent_since = now;
+  follower.look_at = follower.pace.owes() ? now + timing_.nudge_after : kNever;
+}
+
+void Comparison::sealed(const Barrier& barrier, Instant now) {
+  goal_ = {barrier, now};
+  own_disk_.update(goal_, {barrier.round, own_synced_}, now);
+  for (Follower& follower : followers_) {
+    if (follower.pace.owes()) continue;
+    follower.pace.update(goal_, follower.progress, now);
+    restart_silence(follower, now);
+  }
+}
+
+void Comparison::own_disk_synced(Offset end, Instant now) {
+  if (std::exchange(own_synced_, end) != end) own_disk_.update(goal_, {goal_.barrier.round, end}, now);
+}
+
+void Comparison::heard(CopyId copy, const Progress& progress, Instant now) {
+  Follower* follower = find(followers_, copy);
+  if (follower == nullptr) return;
+  const Duration gap = silence(*follower, now);
+  const bool was_quiet = std::exchange(follower->quiet_at, kNever) != kNever;
+  if (gap > timing_.silence_limit / kNoiseMargin && (follower->in_record || was_quiet)) {
+    // A much longer one was a fault, and is no reason to be slower to see the next.
+    const Duration limit = silence_limit(now);
+    if (gap < kNoiseMargin * limit) noise_.add(std::min(gap, limit), now);
+    // Whatever kept this one, such as a huge value, may keep another for as long again.
+    const auto also_quiet = [](const Follower& other) { return other.in_record && other.quiet_at != kNever; };
+    if (was_quiet && follower->in_record && std::ranges::any_of(followers_, also_quiet))
+      excuse_until(now + std::min(gap, timing_.evict_after));
+  }
+  follower->heard_again |= was_quiet;
+  follower->heard_at = now;
+  follower->progress = progress;
+  follower->pace.update(goal_, progress, now);
+  restart_silence(*follower, now);
+}
+
+Duration Comparison::silence(const Follower& follower, Instant now) const {
+  return follower.pace.owes() ? now - follower.silent_since : Duration::zero();
+}
+
+Duration Comparison::silence_limit(Instant now) const {
+  const Duration least = timing_.silence_limit * (now < wary_until_ ? kNoiseMargin : 1);
+  return std::max(least, std::min(kNoiseMargin * noise_.value(now), timing_.evict_after));
+}
+
+bool Comparison::is_silent(CopyId copy, Instant now) const {
+  const Follower* follower = find(followers_, copy);
+  return follower != nullptr && silence(*follower, now) >= silence_limit(now);
+}
+
+Instant Comparison::due() const {
+  Instant due = busy_ ? slice_ends_ : expected_;
+  for (const Follower& follower : followers_) {
+    if (follower.heard_again) return follower.heard_at;
+    if (busy_ && follower.in_record) due = std::min(due, follower.look_at);
+  }
+  return due;
+}
+
+void Comparison::judge(std::size_t witnesses, Probation& probation, Verdicts& verdicts, Instant now) {
+  if (now > expected_) {
+    own_lateness_ = std::max(own_lateness_, now - expected_);
+    noise_.add(std::min(now - expected_, silence_limit(now)), now);
+  }
+  for (Follower& follower : followers_) {
+    if (std::exchange(follower.heard_again, false)) verdicts.heard.push_back({follower.member.node});
+    // By then commands wait without running.
+    busy_ |= follower.in_record && silence(follower, now) >= timing_.fresh_for;
+    if (busy_ && follower.in_record && now >= follower.look_at) look(follower, witnesses, verdicts, now);
+  }
+  if (now >= slice_ends_) end_slice(witnesses, probation, verdicts, now);
+  expected_ = busy_ ? slice_ends_ : now + timing_.idle_slice;
+}
+
+// Halfway to the limit, every follower is asked for a sign of life. Another's answer then shows that this
+// thread was running and its network was up while the one stayed silent.
+void Comparison::look(Follower& follower, std::size_t witnesses, Verdicts& verdicts, Instant now) {
+  const Duration silent_for = silence(follower, now);
+  const Duration limit = silence_limit(now);
+  const bool quiet = silent_for >= limit / 2;
+  for (const Follower& each : followers_) {
+    if (&each == &follower || (quiet && each.in_record && !each.pace.owes()))
+      verdicts.nudges.push_back(each.member.copy);
+  }
+  if (!quiet) {
+    follower.look_at = follower.silent_since + std::min(2 * silent_for, limit / 2);
+    return;
+  }
+  follower.quiet_at = std::min(follower.quiet_at, now);
+  verdicts.quiet.push_back({follower.member.node, silent_for});
+  const Instant evict_at = std::max({follower.silent_since + limit, follower.quiet_at + limit / 4});
+  follower.look_at = now < evict_at ? evict_at : now + timing_.slice;
+
+  const auto answers = [&](const Follower& other) {
+    return other.in_record && other.heard_at > follower.quiet_at && other.quiet_at == kNever;
+  };
+  if (now < std::max(evict_at, excused_until_) ||
+      std::cmp_less(std::ranges::count_if(followers_, answers), witnesses))
+    return;
+  QUORATE_PROBE("follower_silent");
+  verdicts.evictions.push_back(
+      {follower.member.copy,
+       fmt::format("it was silent for {} ms, while another replica answered", to_millis(silent_for)),
+       Symptom::kNoAnswers});
+}
+
+// Why `pace` is slow, if it is in the light of enough followers other than its own.
+std::optional<Verdicts::Eviction> Comparison::slowness(const Pace& pace, const Follower* of,
+                                                       std::size_t witnesses) const {
+  for (const Test& test : {kAcute, kChronic}) {
+    if (pace.count_over(test.last, timing_.slow_margin) < test.over) continue;
+    std::size_t against = 0;
+    for (const Follower& other : followers_) {
+      if (&other == of || !other.in_record || other.pace.count() < test.sample) continue;
+      if (pace.count_over(test.last, bar_set_by(other.pace, test, timing_)) < test.over) continue;
+      if (++against < witnesses) continue;
+      const bool disk = pace.waits_for_disk(test.last);
+      return Verdicts::Eviction{of ? of->member.copy : CopyId(),
+                                fmt::format("{} {:.1f} ms, where another replica took {:.1f} ms",
+                                            disk ? "its disk often took" : "its answers often took",
+                                            millis(pace.longest(test.last, test.over / 2)),
+                                            millis(other.pace.longest(test.last, test.over / 2))),
+                                disk ? Symptom::kSlowDisk : Symptom::kLateAnswers};
+    }
+  }
+  return std::nullopt;
+}
+
+void Comparison::end_slice(std::size_t witnesses, Probation& probation, Verdicts& verdicts, Instant now) {
+  slice_ends_ = now + timing_.slice;
+  own_disk_.end_slice(now);
+  std::optional<Duration> least_wait;
+  bool owed = false;
+  for (Follower& follower : followers_) {
+    if (!follower.in_record) continue;
+    const Pace::Slice* slice = follower.pace.end_slice(now);
+    least_wait = std::min(least_wait.value_or(Duration::max()), slice ? slice->round_wait : Duration::zero());
+    owed |= follower.pace.owes();
+  }
+  watch_probations(probation, now);
+
+  if (busy_ && now >= excused_until_) {
+    for (const Follower& follower : followers_) {
+      auto eviction = follower.in_record ? slowness(follower.pace, &follower, witnesses) : std::nullopt;
+      if (!eviction) continue;
+      QUORATE_PROBE("follower_slow");
+      verdicts.evictions.push_back(std::move(*eviction));
+    }
+  }
+  if (busy_) verdicts.symptom = own_symptom(least_wait, now);
+  own_lateness_ = {};
+  busy_ = std::exchange(commands_in_slice_, false) || (busy_ && owed);
+}
+
+// A copy costs nothing if it is not much slower than the slowest follower in sync.
+void Comparison::watch_probations(Probation& probation, Instant now) {
+  for (Follower& follower : followers_) {
+    const Pace::Slice* slice = follower.in_record ? nullptr : follower.pace.end_slice(now);
+    if (slice == nullptr) continue;
+    std::optional<Duration> bar;
+    for (const Follower& other : followers_) {
+      if (other.in_record) bar = std::max(bar, std::optional(bar_set_by(other.pace, kAcute, timing_)));
+    }
+    bar = bar.value_or(timing_.timely);
+    probation.observe(follower.member.node, slice->wait <= bar, now);
+    if (slice->wait >= *bar + silence_limit(now)) probation.start_over(follower.member.node, now);
+  }
+}
+
+// It takes two followers to show that the trouble is not one of theirs.
+std::optional<Symptom> Comparison::own_symptom(std::optional<Duration> least_wait, Instant now) {
+  const auto in_record = static_cast<std::size_t>(std::ranges::count(followers_, true, &Follower::in_record));
+  if (in_record < 2) return std::nullopt;
+  if (slowness(own_disk_, nullptr, in_record)) return self_doubt_.found(Symptom::kSlowDisk, now);
+  const bool all_quiet =
+      now >= excused_until_ && std::ranges::all_of(followers_, [](const Follower& follower) {
+        return !follower.in_record || follower.quiet_at != kNever;
+      });
+  return self_doubt_.observe(std::max(*least_wait, own_lateness_), all_quiet, now);
+}
+
+}  // namespace quorate::replication

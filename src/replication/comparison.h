@@ -1,0 +1,74 @@
+// Finds a sick copy by comparing it with the others. Load on the primary, or on everything, makes all of them
+// late together, and so convicts none. Every limit also rises with the delays that healthy copies have shown.
+#pragma once
+
+#include "replication/pace.h"
+#include "replication/probation.h"
+#include "replication/recent_worst.h"
+#include "replication/self_doubt.h"
+#include "replication/verdicts.h"
+
+namespace quorate::replication {
+
+class Comparison {
+ public:
+  Comparison(const Timing& timing, Instant now);
+
+  // ---- Samples ----
+
+  // Called for every follower whenever it is linked or in the record, or stops being so.
+  void watch(const Member& member, bool linked, bool in_record, Instant now);
+  void commands_ran() { busy_ = commands_in_slice_ = true; }
+  void sealed(const Barrier& barrier, Instant now);
+  void heard(CopyId copy, const Progress& progress, Instant now);
+  void own_disk_synced(Offset end, Instant now);
+  void excuse_until(Instant until) { excused_until_ = std::max(excused_until_, until); }
+
+  // ---- Verdicts ----
+
+  Instant due() const;
+  // `witnesses` followers must be well, and stay, for another to be evicted.
+  void judge(std::size_t witnesses, Probation& probation, Verdicts& verdicts, Instant now);
+  // It has been silent for long enough to be evicted.
+  bool is_silent(CopyId copy, Instant now) const;
+
+ private:
+  struct Follower {
+    Member member;
+    bool in_record = false;
+    Progress progress;
+    Pace pace;
+    Instant heard_at{};
+    Instant silent_since{};     // It has owed something, and said nothing, since then.
+    Instant look_at = kNever;   // When to do something about that.
+    Instant quiet_at = kNever;  // When that was first reported.
+    bool heard_again = false;   // And the end of it has yet to be.
+  };
+
+  Duration silence_limit(Instant now) const;
+  Duration silence(const Follower& follower, Instant now) const;
+  void restart_silence(Follower& follower, Instant now) const;
+  void look(Follower& follower, std::size_t witnesses, Verdicts& verdicts, Instant now);
+  void end_slice(std::size_t witnesses, Probation& probation, Verdicts& verdicts, Instant now);
+  std::optional<Verdicts::Eviction> slowness(const Pace& pace, const Follower* of,
+                                             std::size_t witnesses) const;
+  void watch_probations(Probation& probation, Instant now);
+  std::optional<Symptom> own_symptom(std::optional<Duration> least_wait, Instant now);
+
+  const Timing& timing_;
+  std::vector<Follower> followers_;
+  Pace::Goal goal_;
+  Pace own_disk_;
+  Offset own_synced_;
+  RecentWorst noise_;  // Silences that came to nothing, and this thread's own lateness.
+  SelfDoubt self_doubt_;
+  const Instant wary_until_;
+  Instant excused_until_{};
+  Instant slice_ends_;
+  Instant expected_;  // The next call of judge().
+  Duration own_lateness_{};    // In this slice.
+  bool busy_ = false;          // Clients may be waiting.
+  bool commands_in_slice_ = false;
+};
+
+}  // namespace quorate::replication

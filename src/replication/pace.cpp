@@ -1,0 +1,66 @@
+#include "replication/pace.h"
+
+#include <algorithm>
+#include <functional>
+#include <utility>
+
+namespace quorate::replication {
+
+void Pace::update(const Goal& newest, const Progress& progress, Instant now) {
+  while (timed_ || std::exchange(newest_, newest.barrier.round) != newest.barrier.round) {
+    if (!timed_) timed_ = newest;
+    const Duration wait = now - timed_->set_at;
+    if (!round_reached_ && progress.confirmed >= timed_->barrier.round) {
+      round_reached_ = true;
+      last_completed_.round_wait = wait;
+      open_.round_wait = std::max(open_.round_wait, wait);
+    }
+    if (!progress.passes(timed_->barrier)) return;
+    last_completed_.wait = wait;
+    open_.wait = std::max(open_.wait, wait);
+    open_.completed = true;
+    round_reached_ = false;
+    timed_.reset();
+  }
+}
+
+const Pace::Slice* Pace::end_slice(Instant now) {
+  Slice ended = std::exchange(open_, {});
+  if (!ended.completed && !timed_) return nullptr;
+  if (!ended.completed) ended = last_completed_;  // A wait that has just begun says nothing yet.
+  if (timed_) {
+    ended.wait = std::max(ended.wait, now - timed_->set_at);
+    if (!round_reached_) ended.round_wait = std::max(ended.round_wait, now - timed_->set_at);
+  }
+  return &(slices_[count_++ % kSlices] = ended);
+}
+
+Duration Pace::longest(std::size_t last, std::size_t skipped) const {
+  std::array<Duration, kSlices> waits{};
+  for (std::size_t age = 0; age < std::min(last, count_); ++age) waits[age] = slice(age).wait;
+  std::nth_element(waits.begin(), waits.begin() + skipped, waits.end(), std::greater());
+  return waits[skipped];
+}
+
+std::size_t Pace::count_over(std::size_t last, Duration bar) const {
+  std::size_t over = 0;
+  std::optional<std::size_t> latest_completion;
+  bool recurs = false;
+  for (std::size_t age = 0; age < std::min(last, count_); ++age) {
+    if (slice(age).wait <= bar) continue;
+    ++over;
+    if (!slice(age).completed) continue;
+    latest_completion = latest_completion.value_or(age);
+    recurs |= age > *latest_completion + 1;
+  }
+  return recurs ? over : 0;
+}
+
+bool Pace::waits_for_disk(std::size_t last) const {
+  Duration excess{};
+  for (std::size_t age = 0; age < std::min(last, count_); ++age)
+    excess += slice(age).wait - 2 * slice(age).round_wait;
+  return excess > Duration::zero();
+}
+
+}  // namespace quorate::replication

@@ -1,0 +1,56 @@
+// How long one copy takes to complete rounds: the longest wait in each of the last few slices of time.
+//
+// Judging by slices, and not by rounds, gives a stall its due weight, although few rounds begin during it.
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "base/time.h"
+#include "replication/progress.h"
+
+namespace quorate::replication {
+
+class Pace {
+ public:
+  static constexpr std::size_t kSlices = 64;
+
+  struct Goal {
+    Barrier barrier;
+    Instant set_at;
+  };
+  struct Slice {
+    Duration wait{};        // For a whole barrier.
+    Duration round_wait{};  // For the round alone, without the disk.
+    bool completed = false;
+  };
+
+  // Takes the newest goal, and how far the copy has got. One goal is timed at a time.
+  void update(const Goal& newest, const Progress& progress, Instant now);
+  bool owes() const { return timed_.has_value(); }
+
+  // Null if the copy had nothing to do in it. Such a slice is not kept.
+  const Slice* end_slice(Instant now);
+  void forget() { count_ = 0; }
+
+  // Each of these looks at the `last` slices, or as many as there are.
+  std::size_t count() const { return count_; }
+  // The longest wait once `skipped` longer ones are set aside.
+  Duration longest(std::size_t last, std::size_t skipped) const;
+  // How many are over `bar`. None count if one stall could explain them all.
+  std::size_t count_over(std::size_t last, Duration bar) const;
+  bool waits_for_disk(std::size_t last) const;
+
+ private:
+  const Slice& slice(std::size_t age) const { return slices_[(count_ - 1 - age) % kSlices]; }
+
+  std::optional<Goal> timed_;
+  bool round_reached_ = false;
+  Slice last_completed_;
+  Slice open_;
+  std::array<Slice, kSlices> slices_;
+  std::size_t count_ = 0;
+  Round newest_;
+};
+
+}  // namespace quorate::replication

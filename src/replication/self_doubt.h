@@ -1,0 +1,32 @@
+// When a primary whose every round is late should have its peers check whether the fault is its own. Plain load
+// looks the same from here, so it asks ever more seldom while nothing changes.
+#pragma once
+
+#include <optional>
+
+#include "replication/control.h"
+#include "replication/timing.h"
+
+namespace quorate::replication {
+
+class SelfDoubt {
+ public:
+  explicit SelfDoubt(const Timing& timing) : timing_(timing) {}
+
+  // Takes the wait that every follower showed in a slice. Each returns what to report now, if anything.
+  std::optional<Symptom> observe(Duration wait, bool all_quiet, Instant now);
+  std::optional<Symptom> found(Symptom symptom, Instant now) { return report(symptom, {}, now); }
+
+ private:
+  std::optional<Symptom> report(Symptom symptom, Duration wait, Instant now);
+
+  const Timing& timing_;
+  Duration late_for_{};  // Late slices add to it, and prompt ones take away.
+  Instant observed_at_{};
+  Symptom reported_{};
+  Duration reported_wait_{};
+  Instant reported_at_{};
+  Duration pause_{};
+};
+
+}  // namespace quorate::replication

@@ -1,0 +1,26 @@
+// What a primary's eviction policy asks of it.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "replication/control.h"
+
+namespace quorate::replication {
+
+struct Verdicts {
+  struct Eviction {
+    CopyId copy;
+    std::string reason;
+    std::optional<Symptom> early;  // As in Evict.
+  };
+  std::vector<Eviction> evictions;  // Each is repeated while its reason lasts.
+  bool abdicate = false;
+  std::optional<Symptom> symptom;  // Of trouble with the primary itself.
+  std::vector<CopyId> nudges;      // Ask these for a sign of life.
+  std::vector<Quiet> quiet;
+  std::vector<Heard> heard;
+};
+
+}  // namespace quorate::replication
