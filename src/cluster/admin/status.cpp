@@ -158,7 +158,7 @@ class Report {
               shard, entry.id);
     } else if (const Sidelined* slow = sidelined(map_, entry)) {
       problem("slow",
-              fmt::format("{} on host {}, rack {}, is left out until it keeps pace again: {}", entry.name(),
+              fmt::format("{} on host {}, rack {}, is not waited for until it keeps pace again: {}", entry.name(),
                           entry.host, entry.rack, slow->reason),
               shard, entry.id);
     }
