@@ -40,6 +40,7 @@ unit-test: build-tests
 
 cluster-test: build
 	@scripts/install-packages test
+	cmake --build $(BUILD) -j $(JOBS) --target quorate_next
 	$(PYTEST) $(TESTS)
 
 # It also needs micromamba, and Node.js 20 or later with npm.

@@ -22,9 +22,14 @@ def private_network() -> Iterator[None]:
             assert libc.setns(home.fileno(), CLONE_NEWNET) == 0
 
 
+def add_rules(hook: str, *rules: str) -> None:
+    """Adds nftables rules for the packets that arrive ("input") or leave ("output")."""
+    assert os.readlink("/proc/thread-self/ns/net") != os.readlink(f"/proc/{os.getppid()}/ns/net")
+    lines = "".join(f"{rule};" for rule in rules)
+    table = f"table ip test {{ chain {hook} {{ type filter hook {hook} priority 0; {lines} }}; }}"
+    subprocess.run(["nft", "-f", "-"], input=table, text=True, check=True)
+
+
 def drop_packets(*matches: str) -> None:
     """Drops the arriving packets that fit any of these nftables expressions."""
-    assert os.readlink("/proc/thread-self/ns/net") != os.readlink(f"/proc/{os.getppid()}/ns/net")
-    rules = "".join(f"{match} drop;" for match in matches)
-    table = f"table ip test {{ chain input {{ type filter hook input priority 0; {rules} }}; }}"
-    subprocess.run(["nft", "-f", "-"], input=table, text=True, check=True)
+    add_rules("input", *(f"{match} drop" for match in matches))

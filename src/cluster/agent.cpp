@@ -38,6 +38,7 @@ void Agent::report(replication::Report report, Instant now) {
                  [&](const replication::Quiet& quiet) { parts.examiner.on(quiet); },
                  [&](const replication::Heard& heard) { parts.examiner.on(heard); },
                  [&](const replication::Sluggish& sluggish) { parts.examiner.on(sluggish); },
+                 [&](const replication::Advanced& advanced) { parts.join_watch.on(advanced); },
                  [&](const replication::Note& note) {
                    parts.log.add({.kind = note.first_write ? EventKind::kFirstWrite
                                           : note.bad_data  ? EventKind::kDisk
@@ -84,6 +85,7 @@ Stats Agent::stats() const {
   const LocalMap& map = parts_->map;
   const EventLog& log = parts_->log;
   Stats stats = parts_->traffic;
+  stats.datagrams_refused += parts_->filter.refused();
   stats.suspicions = log.count(EventKind::kSuspect);
   stats.fails_declared = log.count(EventKind::kFail);
   stats.ballots = parts_->ballot_numbers.used();

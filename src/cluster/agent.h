@@ -34,6 +34,7 @@ struct Boot {
   std::uint64_t seed = 0;    // Fresh for every run: the run's id comes from it.
   std::int64_t unix_us = 0;  // The wall clock at the start, to stamp events.
   bool new_id = false;       // This run made the id, as the folder had none.
+  ProtocolLevel highest_level = highest_protocol_level();
 };
 
 // Figures for metrics. Counts are since the start of the run.
@@ -58,11 +59,12 @@ struct Stats {
 
 class Agent {
  public:
-  // It stays silent until the copy's first Status has been reported.
+  // It stays silent until the copy's first Status has been reported. Throws std::runtime_error if the
+  // folder's cluster is at a higher protocol level.
   Agent(Boot boot, const Options& options, Instant now);
   ~Agent();
 
-  // An authenticated datagram. `from` is its source, less kBusPortOffset; answers go there.
+  // An authenticated datagram. `from.bus()` is its source, and answers go there.
   void receive(const Address& from, std::string_view bytes, Instant now);
   // A datagram or a knock met a closed port. `to` is spelled as it was in the Output.
   void refused(const Address& to, Instant now);

@@ -1,9 +1,7 @@
 // From a datagram to the parts that its message is for.
-#include <fmt/format.h>
-
 #include "base/overloaded.h"
-#include "base/testing.h"
 #include "cluster/parts.h"
+#include "cluster/wire/datagram.h"
 
 namespace quorate::cluster {
 namespace {
@@ -13,47 +11,14 @@ concept OneOf = (std::same_as<Kind, Kinds> || ...);
 
 }  // namespace
 
-bool Agent::Parts::accepts(const Sender& from, std::uint64_t addressee, const Message& message) {
-  const bool for_me = addressee == key_of(map.id);
-  const Probe* probe = std::get_if<Probe>(&message);
-  if (from.run == map.run) return false;  // This node is among its own seeds.
-  if (for_me && std::holds_alternative<NotHere>(message)) {
-    // A newcomer has taken a lost node's address. Its seeds may be lost too, so it is invited from here.
-    if (!from.cluster && map.formed()) outbox.reply(from, make_probe(map, true, true));
-    return true;
-  }
-  if (for_me && !map.cluster && from.roll != 0) learner.join(from.cluster);
-  if (map.cluster && (for_me || addressee == 0) && from.cluster == map.cluster) return true;
-
-  const bool foreign = map.cluster && from.cluster && from.cluster != map.cluster;
-  if (foreign) ++traffic.datagrams_refused;
-  if (foreign && timers.now() >= next_refusal_log) {
-    QUORATE_PROBE("other_cluster_refused");
-    next_refusal_log = timers.now() + timing.log_refusals_every;
-    log.add(
-        {.kind = EventKind::kRefused,
-         .text = fmt::format("refused {} at {}: it is in cluster {:016x}, and this is {:016x}",
-                             from.node.brief(), from.address.text(), from.cluster.value, map.cluster.value),
-         .node = from.node});
-  }
-  if (!probe || probe->answer) return false;
-  if (!from.cluster && map.formed()) {
-    if (map.nodes().size() < kMaxNodes)
-      outbox.reply(from, make_probe(map, true, true));  // Its header invites the newcomer.
-  } else if (foreign || (addressee != 0 && !for_me)) {
-    outbox.reply(from, NotHere{addressee});
-  }
-  return false;
-}
-
 void Agent::Parts::receive(const Address& address, std::string_view bytes) {
-  ByteReader in(bytes);
-  const auto addressee = in.fixed<std::uint64_t>();
-  Sender from{{}, address};
-  decode(in, static_cast<Header&>(from));
-  std::optional<Message> message = in.ok() ? decoded<Message>(in.rest()) : std::nullopt;
+  const std::optional<Envelope> envelope = open_datagram(bytes);
+  const Sender from{envelope ? envelope->header : Header(), address};
+  if (from.highest_level < kFirstProtocolLevel) return filter.refuse_too_old(from);
+  if (envelope && is_later_kind<Message>(envelope->body)) return;
+  const std::optional<Message> message = envelope ? decoded<Message>(envelope->body) : std::nullopt;
   if (!message) ++traffic.datagrams_refused;
-  if (!message || !accepts(from, addressee, *message)) return;
+  if (!message || !filter.admit(from, envelope->addressee, *message)) return;
   if (const auto* batch = std::get_if<RelayBatch>(&*message); batch && map.formed()) {
     for (const auto& [writer, relayed] : relay.open(from, *batch)) take(writer, relayed);
   } else {
@@ -83,7 +48,7 @@ void Agent::Parts::absorb(const News& news) {
   learner.learn(news);
   const NodeEntry& self = map.self();
   if (self.precedence() == precedence) return;
-  if (self.run == map.run && self.version % 2 == 1) assignment.placed(self.shard);
+  if (self.run == map.run && self.from_create) assignment.placed(self.shard);
   refresh_entry();
 }
 

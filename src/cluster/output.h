@@ -15,8 +15,9 @@
 
 namespace quorate::cluster {
 
-// Leaves 64 bytes for authentication within a 1,500-byte MTU, over IPv6 too.
-inline constexpr std::size_t kMaxDatagram = 1500 - 48 - 64;
+// With IPv6's and UDP's headers and 40 bytes of authentication, a packet is then 1,280 bytes at most. Tunnels
+// may silently drop larger ones.
+inline constexpr std::size_t kMaxDatagram = 1280 - 48 - 40;
 
 // Every Address here and in Agent is a node's client address. The driver uses its bus().
 struct Datagram {

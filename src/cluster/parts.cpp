@@ -14,12 +14,14 @@ Agent::Parts::Parts(Boot start, const Options& settings, Instant now)
       boot(std::move(start)),
       timers(now),
       map({.id = boot.id,
-           .run = boot.new_id ? first_run_of(boot.id) : RunId(random.nonzero()),
+           .run = RunId(random.nonzero()),
            .address = boot.address,
            .host = boot.host,
-           .rack = boot.rack}) {
+           .rack = boot.rack,
+           .first_run = boot.new_id,
+           .highest_level = boot.highest_level}) {
   const std::optional<NodeEntry> saved = store.load(std::exchange(boot.files, {}));
-  own_entry.begin(saved ? saved->version : 0);
+  own_entry.begin(saved ? saved->version : Version());
   if (saved) assignment.restore(saved->shard);
 }
 
@@ -32,7 +34,8 @@ void Agent::Parts::refresh_entry() {
                      .leaving = departure.leaving(),
                      .draining = departure.draining(),
                      .abdicated = pending.abdicated(),
-                     .vitals = vitals});
+                     .vitals = vitals,
+                     .stalled = join_watch.stalled()});
 }
 
 // The order matters in the ways that the comments give, and in no other.
@@ -45,6 +48,7 @@ void Agent::Parts::pass() {
     controller.finish_ballot();  // Before the assignment, so that a chosen record's View leaves in this pass.
     // Before the controller, whose Settled and Resume follow that View (S2).
     if (!QUORATE_BROKEN("S2_view_first")) assignment.turn();
+    join_watch.turn();
   }
   refresh_entry();  // The parts below read this node's state from its entry.
   if (map.formed()) {

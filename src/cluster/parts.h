@@ -6,12 +6,14 @@
 #include "cluster/detection/detector.h"
 #include "cluster/gossip/gossip.h"
 #include "cluster/gossip/own_entry.h"
+#include "cluster/gossip/peer_filter.h"
 #include "cluster/healing/forgetting.h"
 #include "cluster/healing/rebalancer.h"
 #include "cluster/paxos/acceptor.h"
 #include "cluster/paxos/in_doubt_resolver.h"
 #include "cluster/paxos/renewer.h"
 #include "cluster/shard/examiner.h"
+#include "cluster/shard/join_watch.h"
 #include "cluster/shard/shard_controller.h"
 #include "cluster/wire/fragments.h"
 
@@ -22,7 +24,6 @@ struct Agent::Parts {
 
   // In dispatch.cpp.
   void receive(const Address& address, std::string_view bytes);
-  bool accepts(const Sender& from, std::uint64_t addressee, const Message& message);
   void take(const Sender& from, const Message& message);
   void dispatch(const Sender& from, const Message& message);
   void absorb(const News& news);
@@ -50,6 +51,7 @@ struct Agent::Parts {
   Learner learner{map, timers, log};
   OwnEntry own_entry{map, timing, timers, outbox, learner, log};
   Gossip gossip{map, timing, timers, random, outbox, learner, log, boot.seeds};
+  PeerFilter filter{map, timing, timers, outbox, learner, log, boot.seeds};
   Announcer announcer{map, timing, timers, outbox};
 
   Detector detector{map, timing, timers, random, outbox, learner, log, announcer};
@@ -65,6 +67,7 @@ struct Agent::Parts {
   Orders orders;
   Proposer proposer{map, timing, timers, random, outbox, learner, log, ballot_numbers};
   Assignment assignment{map, timing, timers, random, outbox, learner, log, orders, proposer};
+  JoinWatch join_watch{map, timing, timers, log, assignment};
   Pauses pauses{map, timing, timers, random, outbox, orders};
   PendingChanges pending{map, timing, timers, random, outbox, learner, orders, assignment};
   ShardController controller{map,      timing,     timers, random,  outbox,   learner,  log,
@@ -88,7 +91,6 @@ struct Agent::Parts {
   Revision routed;
   Instant route_at = kNever;
   Instant routed_at{};
-  Instant next_refusal_log{};
 };
 
 }  // namespace quorate::cluster

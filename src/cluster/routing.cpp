@@ -16,6 +16,7 @@ class Builder {
   void build() {
     routing_.cluster = map_.formed() ? map_.cluster : ClusterId();
     routing_.current_epoch = map_.top_epoch();
+    routing_.level = map_.roll().level;
     routing_.owners.fill(Routing::kNoShard);
     if (!map_.formed()) return add_node(map_.self().id, &map_.self());
     routing_.nodes.reserve(map_.nodes().size());

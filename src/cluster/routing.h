@@ -11,6 +11,7 @@
 
 #include "base/address.h"
 #include "base/ids.h"
+#include "base/protocol.h"
 #include "base/slots.h"
 
 namespace quorate::cluster {
@@ -50,6 +51,7 @@ struct Routing {
 
   ClusterId cluster;  // Zero until the node is in a cluster. Until then it lists itself alone, and no shard.
   Epoch current_epoch;
+  ProtocolLevel level = kFirstProtocolLevel;
   NodeIndex self = 0;
   std::vector<Node> nodes;
   std::vector<Shard> shards;

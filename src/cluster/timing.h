@@ -45,7 +45,8 @@ struct Timing {
   Duration pull_every = 700ms;
   Duration urgent_pull_every = 50ms;
   Duration joining_pull_every = 250ms;
-  Duration seek_seeds_for = 30s;  // After the start; and whenever the node hears no one.
+  Duration seek_seeds_for = 30s;                  // After the start; and whenever the node hears no one.
+  Duration seeds_first = 2 * given.node_timeout;  // Before a new node lets any other invite it.
   Duration seed_repeat_first = 100ms;
   Duration seed_repeat_longest = 1s;
   Duration fail_news_wait = 50ms;  // For the record that usually follows a shard peer's FAIL.
@@ -109,7 +110,10 @@ struct Timing {
 
   // Healing.
   Duration replace_after = 5s;  // A shard that is short of copies, but takes writes, waits so long for them.
-  Duration rebalance_after = 10s;  // Primaries and copies are spread again after so long with no failure.
+  Duration rebalance_after = 10s;   // Primaries and copies are spread again after so long with no failure.
+  Duration stalled_after = 3s;      // A node that joins a shard has gained nothing for this long.
+  Duration unadmitted_after = 40s;  // The same for one that has caught up, which outlasts any probation.
+  Duration stall_remembered = 30s;  // By a node that is a spare again.
   Duration spread_every = 1s;
   Duration directive_repeat = 250ms;
   Duration reclaim_every = given.node_timeout;

@@ -38,7 +38,7 @@ std::string table_secret(const Settings& settings) {
 }  // namespace
 
 NodeResources::NodeResources(const Settings& settings) : folder(settings.dir) {
-  const Address address{settings.bind, static_cast<std::uint16_t>(settings.port)};
+  const Address address = settings.bound();
   client_listener = os::listen_tcp(os::Endpoint::resolve(address));
   os::keep_alive(client_listener.get(), kClientKeepAlive);
   const auto bus = os::Endpoint::resolve(address.bus());
@@ -52,7 +52,7 @@ void run_node(const Settings& settings, const std::string& version) {
   keyspace::seed_tables(table_secret(settings));
   Server server(settings, version, claim(settings));
   os::log_info("Quorate {}: node {} is listening on {}", version, server.folder.id().hex(),
-               Address{settings.bind, static_cast<std::uint16_t>(settings.port)}.text());
+               settings.bound().text());
   server.run();
   os::log_info("Stopped");
   std::_Exit(0);  // Leaves the keyspace to the kernel, which frees it far faster.

@@ -87,7 +87,7 @@ Server::Server(Settings initial, std::string version, NodeResources resources)
       last_rate_sample_(started_at, 0) {
   apply_settings();
   choose_io();
-  for (const Address& seed : settings.join) resolver_.learn(seed);
+  for (const Address& seed : settings.join) resolver_.learn(seed.bus());
   load_users();
   executor.set_served({}, {});
   links.set_user(Purpose::kReplication, *this);
@@ -154,8 +154,9 @@ void Server::read_news(Instant now) {
     std::visit(Overloaded{[&](std::shared_ptr<const cluster::Routing>& routing) {
                             service.router.update(std::move(routing), now);
                             follow_memory_share(now);
-                            for (const auto& node : router.routing().nodes) resolver_.learn(node.address);
-                            links.set_cluster(router.routing().cluster);
+                            for (const auto& node : router.routing().nodes)
+                              resolver_.learn(node.address.bus());
+                            links.set_cluster(router.routing().cluster, router.routing().level);
                             links.stand_by(mates(router.routing()));
                             broadcaster.update(router.routing());
                             gateways.update(router.routing());

@@ -209,6 +209,12 @@ struct TransferEnded {
   bool copied = false;
 };
 
+// A follower that is not in sync has got further, or is keeping up. Repeated a few times a second at most.
+struct Advanced {
+  Tenure tenure;
+  bool caught_up = false;
+};
+
 // A step worth a line in the operator's log.
 struct Note {
   std::string text;
@@ -216,7 +222,7 @@ struct Note {
   bool bad_data = false;     // It says that the copy's data or its disk is faulty.
 };
 
-using Report =
-    std::variant<Status, Admit, Evict, Quiet, Heard, Sluggish, Abdicate, Paused, TransferEnded, Note>;
+using Report = std::variant<Status, Admit, Evict, Quiet, Heard, Sluggish, Abdicate, Paused, TransferEnded,
+                            Note, Advanced>;
 
 }  // namespace quorate::replication

@@ -66,12 +66,15 @@ bool Follower::take(const wire::Batch& batch) {
   session_.sync |= batch.sync;
   session_.batch_came = true;
   session_.nudged |= batch.bytes.empty() && !batch.round;
+  session_.gained += batch.bytes.size();
+  session_.caught_up = !copy_.partial() && batch.commit <= copy_.end();
   return true;
 }
 
 bool Follower::take(const wire::Piece& piece) {
   if (!copy_.partial()) return false;
   ++session_.piece_frames;
+  session_.gained += piece.bytes.size();
   std::string_view entries = piece.bytes;
   if (piece.ends == wire::Piece::Ends::kNothing || !session_.piece.empty())
     entries = session_.piece.append(entries);
@@ -112,8 +115,20 @@ Instant Follower::tend_link(Instant now) {
     stop();
   }
   if (!session_.link) return connect(now);
+  if (now >= next_advance_report_) report_advance(now);
   const Instant give_up = heard_at_ + context_.timing().patience(copy_.partial());
   return session_.welcomed ? std::min(give_up, apply(now, acknowledge())) : give_up;
+}
+
+// A path that carries only small packets still brings a few bytes on each new link.
+void Follower::report_advance(Instant now) {
+  constexpr std::size_t kLeastGain = 16 << 10;
+  if (!session_.caught_up && session_.gained < kLeastGain) return;
+  const bool caught_up = std::exchange(session_.caught_up, false);
+  session_.gained = 0;
+  next_advance_report_ = now + context_.timing().report_advance_every;
+  if (std::ranges::count(context_.view->in_sync, copy_.id(), &Member::copy) == 0)
+    context_.host.report(Advanced{tenure_, caught_up});
 }
 
 Instant Follower::connect(Instant now) {

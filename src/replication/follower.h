@@ -39,6 +39,7 @@ class Follower {
   bool welcomed(const wire::Welcome& welcome);
   bool take(const wire::Batch& batch);
   bool take(const wire::Piece& piece);
+  void report_advance(Instant now);
   bool acknowledge();
   Instant apply(Instant now, bool ack_is_queued);
   void spoiled();
@@ -53,6 +54,7 @@ class Follower {
   Duration retry_after_;
   bool needs_rebuild_ = false;
   Instant applied_at_{};
+  Instant next_advance_report_{};
 
   // All of this starts afresh with each link.
   struct Session {
@@ -67,6 +69,8 @@ class Follower {
     std::uint64_t piece_frames = 0;
     std::deque<Owed> owed;
     wire::Ack acked;
+    std::size_t gained = 0;  // Bytes, since the last Advanced.
+    bool caught_up = false;  // The same goes for this.
   } session_;
   Instant heard_at_{};
 };

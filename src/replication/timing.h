@@ -45,10 +45,10 @@ struct Timing {
   Duration slow_margin = given.slow_margin;  // Beyond twice another copy's time.
   Duration slice = 25ms;                     // Copies are compared by their longest wait in each.
   Duration idle_slice = std::min(judge_every, fresh_for);
-  Duration nudge_after = 4ms;                // Of silence from a follower that owes an answer.
+  Duration nudge_after = 4ms;  // Of silence from a follower that owes an answer.
   // The shortest silence for which one follower is evicted while another answers. It is longer after delays
-  // that came to nothing, and early in a tenure, when little is known of those. Whoever raises `evict-after` wants
-  // silent replicas waited for.
+  // that came to nothing, and early in a tenure, when little is known of those. Whoever raises `evict-after`
+  // wants silent replicas waited for.
   Duration silence_limit = evict_after > Timeouts().evict_after ? evict_after : 10 * slow_margin;
   Duration noise_half_life = 15s;
   Duration wary_for = 1s;
@@ -63,6 +63,7 @@ struct Timing {
   Duration first_probation = 500ms;               // Of keeping pace. It doubles with each relapse.
   Duration longest_probation = 16s;
   Duration forgive_after = 60s;
+  Duration report_advance_every = 250ms;
 
   Duration patience(bool bulk) const { return bulk ? bulk_patience : link_patience; }
 };

@@ -74,3 +74,48 @@ def test_one_seed_name_may_stand_for_many_machines(make_cluster, folder, with_mo
     cluster.start()
     cluster.wait_healthy(timeout=30)
     assert cluster.call("GET", "key") == "kept"
+
+
+def test_an_empty_node_joins_only_its_seeds_cluster(make_cluster):
+    ours, theirs = make_cluster(shards=1), make_cluster(shards=1)
+    gone = theirs.replicas()[0]
+    gone.kill()
+    for node in ours.nodes:
+        node.pause()
+    node = ours.add_node(start=False)
+    node.port = gone.port
+    node.start()
+
+    def probed_for_a_while():
+        heard = int(node.call("CLUSTER", "INFO").split("cluster_stats_messages_received:")[1])
+        return heard >= 10 and int(node.info()["uptime_in_seconds"]) >= 3
+
+    wait_until(probed_for_a_while, "the other cluster to try the address")
+    for seed in ours.nodes[:3]:
+        seed.resume()
+    wait_until(lambda: node.admin("NODE")["ready"], "the node to join")
+    assert node.admin("NODE")["cluster"] == ours.nodes[0].admin("NODE")["cluster"]
+    assert node.id not in {known["id"] for known in theirs.status()["nodes"]}
+
+
+def test_empty_nodes_whose_seeds_are_all_lost_with_them_are_taken_back(cluster):
+    lost = [cluster.replicas(shard)[0] for shard in range(3)]
+    cluster.kill(lost)
+    for node in lost:
+        node.wipe()
+        node.seeds = [seed.address for seed in lost]
+    cluster.start(lost)
+    cluster.wait_healthy()
+
+
+def test_values_that_are_outranked_or_that_kubernetes_set_are_not_read(make_cluster, folder):
+    (folder / "node.conf").write_text("port nonsense\nmaxclients nonsense\n")
+    cluster = make_cluster(shards=1, start=False, config=folder / "node.conf")
+    node = cluster.nodes[0]
+    node.env = {
+        "QUORATE_PORT": "nonsense",
+        "QUORATE_BUS_PORT": "tcp://10.0.0.1:7000",
+        "QUORATE_MAXCLIENTS": "99",
+    }
+    node.start()
+    assert node.call("CONFIG", "GET", "maxclients") == ["maxclients", "99"]

@@ -73,6 +73,11 @@ def test_the_page_tells_a_failover_from_suspicion_to_the_first_write(make_cluste
     page.click('#shards button[value="0"]')
     page.wait_for("#details tr", f"{heir.address}.*primary")
 
+    successor = cluster.replicas(2)[0]
+    assert successor.call("CLUSTER", "FAILOVER") == "OK"
+    page.wait_for("#hand-overs summary", f"shard 2 to {successor.address}.*handed over in")
+    assert not any("shard 2" in text for text in page.texts("#failovers summary"))
+
     bystander.kill()
     page.wait_for("#stale", "This node does not answer")
 

@@ -1,76 +1,106 @@
-"""Upgrades from an earlier release, whose executable the environment variable QUORATE_RELEASED names."""
+"""Upgrades to a later release, for which quorate_next stands: see tests/upgrade."""
 
-import os
+import hmac
+import socket
+import struct
 
 import pytest
-from harness import Bench, wait_until
+from harness import QUORATE, wait_until
 
-RELEASED = os.environ.get("QUORATE_RELEASED")
-pytestmark = pytest.mark.skipif(not RELEASED, reason="needs QUORATE_RELEASED")
+NEXT = QUORATE + "_next"
 
 
 @pytest.fixture
 def cluster(make_cluster):
-    """Three shards of the earlier release, which compact often."""
-    cluster = make_cluster(start=False, compact_after="8mb")
-    for node in cluster.nodes:
-        node.wrapper = ["sh", "-c", 'shift && exec "$0" "$@"', RELEASED]
-    cluster.start()
-    cluster.create(3, 2)
-    return cluster
+    """Three shards that compact often."""
+    return make_cluster(compact_after="8mb")
 
 
-@pytest.fixture(params=[100, 40_000])
-def load(request, cluster, folder):
-    size = request.param
-    addresses = [node.address for node in cluster.nodes]
-    load = Bench(addresses, folder, value_size=size, keys=min(50_000, 40_000_000 // size), timeout=30)
-    try:
-        load.wait_running()
-        yield load
-    finally:
-        load.close()
+def levels(cluster):
+    """Those in force, as the nodes know them."""
+    return {node.admin("STATUS")["protocol_level"] for node in cluster.awake()}
 
 
-def test_a_rolling_upgrade_under_load_costs_no_error(cluster, load):
-    for node in sorted(cluster.nodes, key=lambda node: node.rack):
-        assert node.terminate() == 0
-        node.wrapper = []
-        node.start()
-        cluster.wait_healthy()
-        assert "taking a full copy" not in node.log()
-    assert load.finish()["errors"] == 0
+def install(cluster, node, program):
+    assert node.terminate() == 0
+    node.program = program
+    logged = len(node.log())
+    node.start()
+    cluster.wait_healthy()
+    assert "taking a full copy" not in node.log()[logged:] and "damaged" not in node.log()
+
+
+@pytest.mark.parametrize("size", [100, 40_000])
+def test_a_rolling_upgrade_under_load_costs_no_error(cluster, load, size):
+    (present,) = levels(cluster)
+    traffic = load(
+        cluster,
+        value_size=size,
+        keys=min(5000, 8_000_000 // size),
+        rate=min(2000, 8_000_000 // size),
+        timeout=30,
+    )
+    nodes = sorted(cluster.nodes, key=lambda node: node.rack)
+    install(cluster, nodes[0], NEXT)
+    install(cluster, nodes[0], QUORATE)  # Until the level rises, there is a way back.
+    for node in nodes:
+        assert levels(cluster) == {present}
+        install(cluster, node, NEXT)
+    later = nodes[0].admin("NODE")["protocol_level"]
+    assert later > present
+    wait_until(lambda: levels(cluster) == {later}, "the level to rise")
+    traffic.wait_served()
+    assert traffic.finish()["errors"] == 0
     cluster.wait_identical()
 
 
 def test_two_releases_fail_over_to_each_other_and_exchange_full_copies(cluster, load):
+    traffic = load(cluster, timeout=30)
     for node in cluster.rack("rack-1"):
-        node.wrapper = []
+        node.program = NEXT
         node.restart(empty=True)
         cluster.wait_healthy()
     for rack in ("rack-2", "rack-3", "rack-1"):
         cluster.kill(cluster.rack(rack))
-        load.wait_served()
+        traffic.wait_served()
         for node in cluster.rack(rack):
             node.wipe()
         cluster.start(cluster.rack(rack))
         cluster.wait_healthy()
-    load.finish()
+    traffic.finish()
     cluster.wait_identical()
 
 
-@pytest.mark.parametrize("end", ["stop", "kill"])
-def test_the_earlier_releases_folders_and_rings_open_whole(cluster, load, end):
-    wait_until(
-        lambda: all((node.dir / "snapshot").exists() or not node.call("BGSAVE") for node in cluster.nodes)
-    )
-    load.wait_served()
-    getattr(cluster, end)()
+def test_a_program_below_the_level_in_force_is_refused_and_told_why(make_cluster):
+    cluster = make_cluster(shards=1, start=False)
     for node in cluster.nodes:
-        node.wrapper = []
+        node.program = NEXT
     cluster.start()
-    cluster.wait_healthy()
-    load.wait_served()
-    load.finish()
-    cluster.wait_identical()
-    assert not any("damaged" in node.log() for node in cluster.nodes)
+    cluster.create(1, 2)
+
+    newcomer = cluster.add_node()
+    wait_until(lambda: "install a later release on this node" in newcomer.log(), "the newcomer to say why")
+    assert "install a later release on it" in "".join(node.log() for node in cluster.copies())
+    assert newcomer.admin("NODE")["cluster"] is None and len(cluster.status()["nodes"]) == 3
+
+    member = cluster.replicas()[0]
+    member.kill()
+    member.program = QUORATE
+    member.start(wait=False)
+    assert member.wait_down() == 1 and "this node cannot start: it knows protocol level" in member.log()
+
+
+def test_a_release_before_protocol_levels_is_refused_by_name(make_cluster):
+    node = make_cluster(shards=1).primary()
+    bus, advice = (node.host, node.port + 10000), "it runs release 56c292e or an earlier one"
+    # Sender, receiver and number; then the addressee and the old format's first byte.
+    datagram = struct.pack("<QQQQB", 1, int(node.admin("NODE")["run"], 16), 1, 0, 1)
+    with socket.socket(type=socket.SOCK_DGRAM) as old:
+        old.sendto(datagram + hmac.digest(b"quorate bus 1:", datagram, "sha256")[:16], bus)
+    wait_until(
+        lambda: any(advice in event["text"] for event in node.admin("EVENTS")), "the datagram's refusal"
+    )
+    with socket.create_connection(bus) as link:
+        link.sendall(b"QRLINK1".ljust(32, b"\0"))
+        assert link.recv(1) == b""
+    wait_until(lambda: node.log().count(advice) == 2, "the link's refusal")

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/address.h"
+#include "base/protocol.h"
 #include "cluster/output.h"
 #include "sim/stage.h"
 #include "sim/volume.h"
@@ -26,6 +27,7 @@ struct Machine {
   Address address;
   unsigned host = 0;
   unsigned rack = 0;
+  ProtocolLevel highest_level = highest_protocol_level();  // Of the release that is installed.
 
   Folder folder;
   std::optional<Folder> backup;

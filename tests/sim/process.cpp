@@ -53,7 +53,8 @@ Process::Process(World& world, Machine& machine)
                      .files = machine.folder.agent_files,
                      .seed = random(),
                      .unix_us = world.stage.now().time_since_epoch().count(),
-                     .new_id = machine.starts == 1};
+                     .new_id = machine.starts == 1,
+                     .highest_level = machine.highest_level};
   agent_ = std::make_unique<cluster::Agent>(std::move(boot), world.plan.cluster, clock_.now());
   data_ = std::make_unique<DataSide>(world, *this, store_->disk());
   for (Thread* thread : threads(Part::kAll)) thread->wake();

@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "base/overloaded.h"
+#include "cluster/wire/datagram.h"
 #include "sim/world.h"
 
 namespace quorate::sim {
@@ -13,13 +14,7 @@ namespace {
 
 using namespace replication;  // NOLINT(google-build-using-namespace)
 
-std::string_view body_of(std::string_view datagram) {
-  ByteReader reader(datagram);
-  reader.fixed<std::uint64_t>();
-  cluster::Header header;
-  decode(reader, header);
-  return reader.rest();
-}
+std::string_view body_of(std::string_view datagram) { return cluster::open_datagram(datagram).value().body; }
 
 template <typename Id>
 std::string brief(Id id) {
@@ -124,26 +119,28 @@ std::string words(const World& world, const Order& order) {
 
 std::string words(const World& world, const Report& report) {
   return std::visit(
-      Overloaded{[](const Status& status) { return words(status); },
-                 [&](const Admit& admit) { return "admit " + member_words(world, std::array{admit.member}); },
-                 [](const Evict& evict) { return "evict " + words(evict.copy) + ": " + evict.reason; },
-                 [&](const replication::Quiet& quiet) {
-                   return fmt::format("n{} is quiet for {} ms", world.number_of(quiet.node),
-                                      to_millis(quiet.silence));
-                 },
-                 [&](const replication::Heard& heard) {
-                   return fmt::format("n{} is heard", world.number_of(heard.node));
-                 },
-                 [](const replication::Sluggish& sluggish) {
-                   return fmt::format("sluggish, with symptom {}", static_cast<int>(sluggish.symptom));
-                 },
-                 [](const Abdicate&) { return std::string("abdicate"); },
-                 [](const Paused& held) { return "held " + brief(held.id); },
-                 [](const TransferEnded& ended) {
-                   return fmt::format("transfer {:x} {}", ended.id.value, ended.copied ? "copied" : "failed");
-                 },
-                 [](const Note& note) { return note.text; },
-                 [](const auto&) { return std::string("another report"); }},
+      Overloaded{
+          [](const Status& status) { return words(status); },
+          [&](const Admit& admit) { return "admit " + member_words(world, std::array{admit.member}); },
+          [](const Evict& evict) { return "evict " + words(evict.copy) + ": " + evict.reason; },
+          [&](const replication::Quiet& quiet) {
+            return fmt::format("n{} is quiet for {} ms", world.number_of(quiet.node),
+                               to_millis(quiet.silence));
+          },
+          [&](const replication::Heard& heard) {
+            return fmt::format("n{} is heard", world.number_of(heard.node));
+          },
+          [](const replication::Sluggish& sluggish) {
+            return fmt::format("sluggish, with symptom {}", static_cast<int>(sluggish.symptom));
+          },
+          [](const Abdicate&) { return std::string("abdicate"); },
+          [](const Paused& held) { return "held " + brief(held.id); },
+          [](const TransferEnded& ended) {
+            return fmt::format("transfer {:x} {}", ended.id.value, ended.copied ? "copied" : "failed");
+          },
+          [](const Advanced& advanced) { return std::string(advanced.caught_up ? "caught up" : "advanced"); },
+          [](const Note& note) { return note.text; },
+          [](const auto&) { return std::string("another report"); }},
       report);
 }
 

@@ -42,7 +42,9 @@ class World {
   void discard_backups();
   // For a node that is down.
   void damage(NodeNumber node, Damage damage);
+  void lose_map(NodeNumber node) { machines_[node].folder.agent_files.map.reset(); }
   void change_address(NodeNumber node);
+  void install(NodeNumber node, ProtocolLevel level) { machines_[node].highest_level = level; }
   void set_disk(NodeNumber node, DiskTrouble trouble, Duration sync_time);
 
   unsigned size() const { return static_cast<unsigned>(machines_.size()); }

@@ -11,16 +11,25 @@ namespace quorate::cluster {
 namespace {
 
 NodeEntry parse_entry(const Json& node) {
+  if (!node.contains("protocol_level"))
+    throw Refused(fmt::format("{:.300} cannot join: {}", node.value("address", "a node"),
+                              why_too_old(0, kFirstProtocolLevel)));
   const auto id = NodeId::parse(node.at("id").get<std::string>());
   const auto address = Address::parse(node.at("address").get<std::string>());
-  if (!id || !address) throw Refused("a node's id or address is malformed");
+  const auto bus = Address::parse(node.at("bus").get<std::string>());
+  if (!id || !address || !bus) throw Refused("a node's id or address is malformed");
   NodeEntry entry{.id = *id,
-                  .version = whole_number(node, "version", 0, 1ULL << 60) | 1,
+                  .version = {whole_number(node, "incarnation", 0, 1ULL << 60),
+                              whole_number(node, "version", 0, 1ULL << 60)},
                   .run = RunId(parse_hex_id(node.at("run"))),
                   .copy = CopyId(parse_hex_id(node.at("copy"))),
-                  .address = *address,
+                  .address = address->with_bus(*bus),
                   .host = node.at("host"),
-                  .rack = node.at("rack")};
+                  .rack = node.at("rack"),
+                  .first_run = node.at("first_run"),
+                  .from_create = true,
+                  .highest_level = static_cast<ProtocolLevel>(
+                      whole_number(node, "protocol_level", kFirstProtocolLevel, 1 << 20))};
   if (!entry.valid()) throw Refused(fmt::format("a label is longer than {} bytes", kMaxLabel));
   if (!node.value("cluster", Json()).is_null())
     throw Refused(fmt::format("{} is in a cluster already", entry.name()));
@@ -34,11 +43,11 @@ std::vector<NodeEntry> parse_entries(const LocalMap& map, const Json& nodes) {
     throw Refused(fmt::format("\"nodes\" must list at most {} nodes", kMaxNodes));
   std::vector<NodeEntry> entries;
   std::set<NodeId> ids;
-  std::set<Address> addresses;
+  std::set<std::string> addresses;
   for (const Json& node : nodes) {
     const NodeEntry& entry = entries.emplace_back(parse_entry(node));
     if (!ids.insert(entry.id).second) throw Refused(fmt::format("{} is listed twice", entry.name()));
-    if (!addresses.insert(entry.address).second)
+    if (!addresses.insert(entry.address.text()).second)
       throw Refused(fmt::format("two nodes announce the address {}", entry.address.text()));
     if (entry.id == map.id && entry.run != map.run)
       throw Refused("this node has restarted since it answered NODE");

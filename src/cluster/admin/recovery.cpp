@@ -34,7 +34,8 @@ bool Recovery::out_of_reach(const Member& member) const {
   const NodeEntry* entry = map_.node(member.node);
   if (!entry || entry->forgotten() || call_.present().contains(member.node)) return false;
   return std::ranges::none_of(map_.nodes(), [&](const NodeEntry& other) {
-    return other.address == entry->address && other.in_first_run() && call_.present().contains(other.id);
+    return other.address.text() == entry->address.text() && other.first_run &&
+           call_.present().contains(other.id);
   });
 }
 
@@ -204,7 +205,9 @@ void Recovery::replace_roll() {
   learner_.join(ClusterId(random_.nonzero()));
   reborn_.assign(call_.present().begin(), call_.present().end());
   std::erase(reborn_, map_.id);
-  learner_.learn(founding_roll(map_, old.number + kBallotNumbersSkipped, old.replicas));
+  Roll roll = founding_roll(map_, old.number + kBallotNumbersSkipped, old.replicas);
+  roll.level = std::max(roll.level, old.level);
+  learner_.learn(std::move(roll));
   log_.add({.kind = EventKind::kRecover,
             .text = fmt::format("an operator replaced the lost roll: {} nodes go on as cluster {}",
                                 call_.present().size(), hex_id(map_.cluster.value)),

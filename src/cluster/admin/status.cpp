@@ -29,6 +29,7 @@ class Report {
                    {"replicas", map_.roll().replicas},
                    {"min_copies", map_.min_copies()},
                    {"epoch", map_.top_epoch().value},
+                   {"protocol_level", map_.roll().level},
                    {"roll", roll()},
                    {"reshard", resharding()}};
     for (const Record& record : map_.active_records()) report["shards"].push_back(shard(record));
@@ -118,6 +119,7 @@ class Report {
     for (const NodeEntry* holder : census_.shards.at(record.shard()).holders) {
       if (!record.find(holder->copy)) joining.push_back(holder->id);
     }
+    for (const NodeEntry* stalled : census_.shards.at(record.shard()).stalled) joining.push_back(stalled->id);
     if (clash_within(copies) > 0) {
       problem("placement",
               fmt::format("shard {} has copies that share a rack or a host", record.shard().value),
@@ -165,6 +167,10 @@ class Report {
     for (const auto& [kind, text, critical] : entry.vitals.problems) {
       if (entry.alive()) problem(kind, entry.name() + ' ' + text, shard, entry.id, critical);
     }
+    if (entry.alive() && entry.stalled && joining && !record)
+      problem("stalled",
+              fmt::format("{} makes no progress in catching up with shard {}", entry.name(), shard->value),
+              shard, entry.id);
     return {{"id", entry.id.hex()},
             {"address", entry.address.text()},
             {"host", entry.host},
@@ -176,6 +182,7 @@ class Report {
             {"seat", map_.roll().seats_run(entry.id, entry.run)},
             {"draining", entry.draining},
             {"leaving", entry.leaving},
+            {"protocol_level", entry.highest_level},
             {"disk_failing", entry.disk_failing}};
   }
 
@@ -219,7 +226,11 @@ Json describe_node(const LocalMap& map, const replication::Status& status, bool 
           {"rack", self.rack},
           {"run", hex_id(self.run.value)},
           {"copy", hex_id(self.copy.value)},
-          {"version", self.version},
+          {"bus", self.address.bus().text()},
+          {"incarnation", self.version.incarnation},
+          {"version", self.version.change},
+          {"first_run", self.first_run},
+          {"protocol_level", self.highest_level},
           {"has_data", status.shard.has_value()},
           {"cluster", map.cluster ? Json(hex_id(map.cluster.value)) : Json()},
           {"ready", map.formed() && saved && (in_sync || !map.home)}};
@@ -243,14 +254,17 @@ Json describe_cluster(const LocalMap& map, bool isolated, const RollCall* failed
 
 Json describe_events(const EventLog& log, const Json& request) {
   const auto since = request.value<std::int64_t>("since_us", -1);
+  const bool echoes = request.value("echoes", true);
   Json events = Json::array();
-  for (const Event& event : log.kept()) {
-    if (event.time_us <= since) continue;
+  for (const Event* kept : log.kept()) {
+    const Event& event = *kept;
+    if (event.time_us <= since || (!echoes && is_echo(event.kind))) continue;
     Json described = {{"time_us", event.time_us},    {"kind", name_of(event.kind)},
                       {"text", event.text},          {"shard", json_of(event.shard)},
                       {"node", json_of(event.node)}, {"epoch", event.epoch.value}};
     if (event.seats > 0)
       described.update({{"voters", cluster::json_of(event.voters)}, {"seats", event.seats}});
+    if (event.kind == EventKind::kNewPrimary) described["planned"] = event.planned;
     events.push_back(std::move(described));
   }
   return events;

@@ -30,7 +30,7 @@ class NewsPacker {
   void add(std::vector<Item> News::*list, const Item& item) {
     if (full()) return;
     const std::size_t size = encoded(item).size();
-    if (packs_.empty() || used_ + size > kMaxBody - 8) {
+    if (packs_.empty() || used_ + size > kMaxBody - 16) {
       packs_.emplace_back();
       used_ = 0;
     }

@@ -10,8 +10,7 @@ bool Learner::learn(const NodeEntry& entry) {
   if (!known || known->run != entry.run || known->alive() != entry.alive()) last_trouble_ = timers_.now();
   if (!known || known->address != entry.address || entry.forgotten()) unsaved_.useful = true;
   if (map_.home && entry.shard == map_.home &&
-      (!known || known->shard != map_.home ||
-       incarnation_of(known->version) != incarnation_of(entry.version)))
+      (!known || known->shard != map_.home || known->version.incarnation != entry.version.incarnation))
     unsaved_.needed = true;
   if (known && known->alive() != entry.alive()) {
     log_.add({.kind = entry.alive() ? EventKind::kNodeBack : EventKind::kNodeFailed,
@@ -26,12 +25,17 @@ bool Learner::learn(const Record& record) {
   const Record* known = map_.record(record.shard());
   if (known && record.epoch <= known->epoch) return false;
   if (known && known->tenure != record.tenure && !record.retired()) {
+    // A take-over drops the old primary. One that hands over stays, unless it is on its way out.
+    const NodeEntry* old = known->retired() ? nullptr : map_.node(known->primary().node);
+    const bool planned =
+        old && (record.find(known->primary().copy) || (!map_.gone(known->primary()) && !old->staying()));
     log_.add({.kind = EventKind::kNewPrimary,
               .text = fmt::format("shard {} is led by {} from epoch {}", record.shard().value,
                                   map_.name(record.primary().node), record.tenure.value),
               .shard = record.shard(),
               .node = record.primary().node,
-              .epoch = record.epoch});
+              .epoch = Epoch(record.tenure.value),
+              .planned = planned});
   }
   rerouted_ |= !known || known->tenure != record.tenure || known->slots != record.slots;
   unsaved_.useful = true;

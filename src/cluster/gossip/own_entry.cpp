@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/testing.h"
+#include "cluster/state/succession.h"
 
 namespace quorate::cluster {
 namespace {
@@ -25,8 +26,8 @@ NodeEntry::Activity activity_of(replication::Status::Phase phase) {
 
 }  // namespace
 
-void OwnEntry::begin(std::uint64_t saved_version) {
-  published_.version = next_incarnation(saved_version);
+void OwnEntry::begin(Version saved_version) {
+  published_.version = saved_version.next_incarnation();
   learner_.publish(published_);
 }
 
@@ -43,6 +44,7 @@ NodeEntry OwnEntry::describe(const OwnFacts& facts) const {
   entry.copy = status.copy;
   entry.abdicated = facts.abdicated;
   entry.vitals = facts.vitals;
+  entry.stalled = facts.stalled;
   entry.idle_data.reset();
   // A copy that stopped before its first batch has remnants and no shard. Its empty log is a log like any
   // other.
@@ -52,6 +54,9 @@ NodeEntry OwnEntry::describe(const OwnFacts& facts) const {
     entry.idle_data =
         IdleData{*shard, status.position, {status.log_proofs.end() - kept, status.log_proofs.end()}};
   }
+  const Record* record = map_.home_record();
+  const bool proven = record && !record->retired() && !proof_of_log(map_, *record, entry).empty();
+  entry.can_succeed = proven && map_.live_copies(*record) == 0 ? record->tenure : Tenure();
   return entry;
 }
 
@@ -59,7 +64,9 @@ void OwnEntry::refresh(const OwnFacts& facts) {
   const NodeEntry& shown = map_.self();
   NodeEntry entry = describe(facts);
   entry.version = std::max(shown.version, facts.least_version);
+  entry.from_create = shown.from_create;
   if (entry == shown) return;
+  entry.from_create = false;
 
   const bool refuting = !shown.alive() || shown.run != entry.run;
   if (refuting) QUORATE_PROBE("entry_refuted");
@@ -73,10 +80,12 @@ void OwnEntry::refresh(const OwnFacts& facts) {
   }
   const bool urgent = refuting || entry.copy != shown.copy || entry.leaving != shown.leaving ||
                       entry.draining != shown.draining || entry.can_vote != shown.can_vote ||
-                      entry.abdicated != shown.abdicated || entry.vitals.problems != shown.vitals.problems;
+                      entry.abdicated != shown.abdicated || entry.vitals.problems != shown.vitals.problems ||
+                      entry.stalled != shown.stalled;
   owed_ = std::max(owed_, urgent ? Audience::kEveryone : Audience::kConcerned);
-  // Odd versions are left for the entries that CREATE writes on a node's behalf.
-  if (map_.cluster) entry.version = refuting ? next_incarnation(entry.version) : (entry.version + 2) & ~1ULL;
+  // Outside a cluster the version stands still, so that the entry which CREATE writes for it outranks this
+  // one.
+  if (map_.cluster) entry.version = refuting ? entry.version.next_incarnation() : entry.version.next();
   published_ = entry;
   learner_.publish(entry);
 }
@@ -84,7 +93,7 @@ void OwnEntry::refresh(const OwnFacts& facts) {
 void OwnEntry::turn() {
   if (owed_ == Audience::kNone || !map_.formed()) return;
   const News news{.nodes = {map_.self()}};
-  if (map_.self().version % 2 == 1) {
+  if (map_.self().from_create) {
     owed_ = Audience::kNone;  // It came with the cluster's first map.
   } else if (owed_ == Audience::kConcerned) {
     std::vector<NodeId> nodes = map_.shard_peers();

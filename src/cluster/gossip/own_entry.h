@@ -15,12 +15,13 @@ struct OwnFacts {
   const replication::Status& status;
   std::optional<ShardId> wanted_shard;
   bool reassigned;
-  std::uint64_t least_version;  // The lowest that this node may publish: records already refer to it.
+  Version least_version;  // The lowest that this node may publish: records already refer to it.
   bool can_vote;
   bool leaving;
   bool draining;
   Tenure abdicated;
   const Vitals& vitals;
+  bool stalled;
 };
 
 class OwnEntry {
@@ -30,7 +31,7 @@ class OwnEntry {
       : map_(map), timing_(timing), timers_(timers), outbox_(outbox), learner_(learner), log_(log) {}
 
   // Starts above every version that the folder's earlier runs are likely to have used.
-  void begin(std::uint64_t saved_version);
+  void begin(Version saved_version);
   // Publishes again if a fact has changed, or if news has put anything else in the entry's place.
   void refresh(const OwnFacts& facts);
   void turn();

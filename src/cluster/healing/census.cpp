@@ -7,9 +7,10 @@
 namespace quorate::cluster {
 
 bool Census::Shard::at_rest() const {
-  return led && holders.size() == record->in_sync.size() && !record->incoming && !record->outgoing &&
-         std::ranges::all_of(holders,
-                             [this](const NodeEntry* node) { return synced(node) && node->staying(); });
+  return led && stalled.empty() && holders.size() == record->in_sync.size() && !record->incoming &&
+         !record->outgoing && std::ranges::all_of(holders, [this](const NodeEntry* node) {
+           return synced(node) && node->staying();
+         });
 }
 
 Census::Census(const Map& map) {
@@ -36,8 +37,10 @@ Census::Census(const Map& map) {
     if (node.disk_failing) continue;  // It could not be admitted anywhere.
     const Record* wished = node.shard ? map.record(*node.shard) : nullptr;
     if (node.shard && !(wished && wished->retired())) {
-      shards[*node.shard].holders.push_back(&node);
-      if (sidelined(map, node)) shards[*node.shard].slow.push_back(&node);
+      Shard& shard = shards[*node.shard];
+      const bool stalled = node.stalled && shard.led && !shard.synced(&node);
+      (stalled ? shard.stalled : shard.holders).push_back(&node);
+      if (!stalled && sidelined(map, node)) shard.slow.push_back(&node);
     } else if (const auto dead = bereaved.find(node.id); dead != bereaved.end()) {
       shards[dead->second].holders.push_back(&node);
     } else if (in_record == recorded.end() && !node.leaving &&
@@ -47,7 +50,10 @@ Census::Census(const Map& map) {
   }
   // Every steward then makes the same choices, whatever the order in which it learned of the nodes.
   std::ranges::sort(spares, {}, &NodeEntry::id);
-  for (auto& [id, shard] : shards) std::ranges::sort(shard.holders, {}, &NodeEntry::id);
+  for (auto& [id, shard] : shards) {
+    std::ranges::sort(shard.holders, {}, &NodeEntry::id);
+    std::ranges::sort(shard.stalled, {}, &NodeEntry::id);
+  }
 }
 
 }  // namespace quorate::cluster

@@ -23,6 +23,7 @@ struct Census {
     bool led = false;
     std::size_t in_sync = 0;  // Live copies in the record.
     Group holders;            // In sync or joining, and meaning to stay.
+    Group stalled;            // Joining, and getting nowhere. They go on trying, but do not count.
     Group departing;          // In sync, but reassigned.
     Group slow;               // The holders that are out of sync for being slow.
 

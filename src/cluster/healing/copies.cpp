@@ -21,22 +21,23 @@ void CopyPlanner::assign(Offer offer, std::optional<ShardId> shard, bool create)
   directives_.push_back({offer.node->id, Assign{offer.node->version, shard, create}});
 }
 
-// Among equals, one from the rack with most spares, which keeps a choice of racks for the next shard.
-CopyPlanner::Offer CopyPlanner::best_spare(const Group& group) {
+// Among equals, one from the rack with most spares, which keeps a choice of racks for the next shard. A shard
+// whose joiners have stalled wants a node unlike them, and gains nothing from one that has just stalled too.
+CopyPlanner::Offer CopyPlanner::best_spare(const Group& group, const Group& stalled) {
   if (census_.spares.empty()) return {};
   std::map<std::string_view, int> in_rack;
   for (const NodeEntry* node : census_.spares) ++in_rack[node->rack];
-  return {std::ranges::min(
-              census_.spares, {},
-              [&](const NodeEntry* node) { return std::pair(clash(*node, group), -in_rack[node->rack]); }),
-          &census_.spares};
+  const NodeEntry* best = std::ranges::min(census_.spares, {}, [&](const NodeEntry* node) {
+    return std::tuple(node->stalled, clash(*node, stalled), clash(*node, group), -in_rack[node->rack]);
+  });
+  return best->stalled && !stalled.empty() ? Offer{} : Offer{best, &census_.spares};
 }
 
 // A replica of a full shard, best one that is surplus there. Growth may weaken only the shards that are to
 // retire.
-CopyPlanner::Offer CopyPlanner::best_loan(const Group& group, bool for_new_shard) {
+CopyPlanner::Offer CopyPlanner::best_loan(const Group& group, bool for_new_shard, const Group& stalled) {
   Offer best;
-  std::tuple<bool, unsigned, bool> best_cost;
+  std::tuple<unsigned, bool, unsigned, bool> best_cost;
   for (auto& [id, donor] : census_.shards) {
     if (!donor.led || donor.in_sync < map_.copies() || donor.holders.size() < map_.copies() ||
         !donor.departing.empty())
@@ -44,7 +45,8 @@ CopyPlanner::Offer CopyPlanner::best_loan(const Group& group, bool for_new_shard
     if (donor.holders.size() <= map_.min_copies() || (for_new_shard && map_.goal().has(id))) continue;
     for (const NodeEntry* node : donor.holders) {
       if (donor.leads(node) || !node->staying() || node->disk_failing || moved_.contains(node->id)) continue;
-      const std::tuple cost(donor.holders.size() == map_.copies(), clash(*node, group), donor.synced(node));
+      const std::tuple cost(clash(*node, stalled), donor.holders.size() == map_.copies(), clash(*node, group),
+                            donor.synced(node));
       if (best.node && cost >= best_cost) continue;
       best = {node, &donor.holders};
       best_cost = cost;
@@ -101,14 +103,23 @@ void CopyPlanner::shed_surplus(Census::Shard& shard) {
   assign({node, &shard.holders}, std::nullopt);
 }
 
+// A short shard keeps a few, since they may yet get through. If its primary is at fault, it must not use up
+// every spare.
+void CopyPlanner::shed_stalled(Census::Shard& shard) {
+  const std::size_t kept = shard.in_sync < map_.copies() ? map_.copies() : 0;
+  for (const NodeEntry* node : shard.stalled | std::views::drop(kept)) {
+    if (!moved_.contains(node->id)) assign({node}, std::nullopt);
+  }
+}
+
 void CopyPlanner::restore(const std::set<ShardId>& overdue) {
   for (auto& [id, shard] : census_.shards) recall_departing(id, shard);
   for (auto& [id, shard] : census_.shards) {
     while (shard.led && shard.holders.size() < map_.min_copies()) {
-      Offer offer = best_spare(shard.holders);
+      Offer offer = best_spare(shard.holders, shard.stalled);
       const bool has_no_slots = shard.record->has_no_slots();
       if (!offer.node && (!has_no_slots || map_.goal().has(id)))
-        offer = best_loan(shard.holders, has_no_slots);
+        offer = best_loan(shard.holders, has_no_slots, shard.stalled);
       if (!offer.node) break;
       if (offer.from != &census_.spares) QUORATE_PROBE("replica_borrowed");
       assign(offer, id);
@@ -116,10 +127,16 @@ void CopyPlanner::restore(const std::set<ShardId>& overdue) {
   }
   for (const ShardId id : overdue) {
     Census::Shard& shard = census_.shards[id];
-    while (shard.holders.size() < map_.copies() && !census_.spares.empty())
-      assign(best_spare(shard.holders), id);
+    while (shard.holders.size() < map_.copies()) {
+      const Offer offer = best_spare(shard.holders, shard.stalled);
+      if (!offer.node) break;
+      assign(offer, id);
+    }
   }
-  for (auto& [id, shard] : census_.shards) shed_surplus(shard);
+  for (auto& [id, shard] : census_.shards) {
+    shed_surplus(shard);
+    shed_stalled(shard);
+  }
 }
 
 void CopyPlanner::stand_in_for_slow(ShardId id) {
@@ -160,7 +177,7 @@ const NodeEntry* CopyPlanner::misplaced(const Census::Shard& shard) const {
 bool CopyPlanner::replace_by_spare(ShardId shard, const NodeEntry* node) {
   const Group rest = without(census_.shards[shard].holders, node);
   const Offer spare = best_spare(rest);
-  if (!spare.node || clash(*spare.node, rest) >= clash(*node, rest)) return false;
+  if (!spare.node || spare.node->stalled || clash(*spare.node, rest) >= clash(*node, rest)) return false;
   assign(spare, shard);
   return true;
 }

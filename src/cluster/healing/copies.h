@@ -28,12 +28,13 @@ class CopyPlanner {
   };
 
   void assign(Offer offer, std::optional<ShardId> shard, bool create = false);
-  Offer best_spare(const Group& group);
-  Offer best_loan(const Group& group, bool for_new_shard);
+  Offer best_spare(const Group& group, const Group& stalled = {});
+  Offer best_loan(const Group& group, bool for_new_shard, const Group& stalled = {});
   bool is_short(const Census::Shard& shard) const;
   int need_for(const NodeEntry& node, const Census::Shard& shard) const;
   const NodeEntry* surplus_of(const Census::Shard& shard) const;
   void recall_departing(ShardId id, Census::Shard& shard);
+  void shed_stalled(Census::Shard& shard);
   void shed_surplus(Census::Shard& shard);
   const NodeEntry* misplaced(const Census::Shard& shard) const;
   bool replace_by_spare(ShardId shard, const NodeEntry* node);

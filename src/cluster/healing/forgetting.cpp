@@ -19,7 +19,8 @@ void AddressReclaimer::turn() {
     return;
   look_at_ = kNever;
   for (const NodeEntry& former : map_.entries()) {
-    if (former.alive() || former.address != map_.self().address || former.id == map_.id) continue;
+    if (former.alive() || former.address.text() != map_.self().address.text() || former.id == map_.id)
+      continue;
     if (const Record* record = map_.recorded(former.id)) {
       for (const Member& member : record->in_sync) {
         if (member.node != former.id) outbox_.send(member.node, make_probe(map_, true, false));

@@ -25,7 +25,7 @@ std::set<ShardId> Rebalancer::overdue_shards(const Census& census) {
     const auto known = short_since_.find(id);
     const Instant due = (short_since[id] = known == short_since_.end() ? timers_.now() : known->second) +
                         timing_.replace_after;
-    if (due <= timers_.now() || !awaiting.contains(id) || drained.contains(id) ||
+    if (due <= timers_.now() || !awaiting.contains(id) || drained.contains(id) || !shard.stalled.empty() ||
         shard.record->has_no_slots()) {
       overdue.insert(id);
     } else {
@@ -73,12 +73,27 @@ void Rebalancer::grant_rebuilds(std::vector<Directive>& directives) const {
   for (const NodeEntry& node : map_.nodes()) {
     const Record* record = node.alive() && node.shard ? map_.record(*node.shard) : nullptr;
     if (!record || record->retired() || map_.gone(record->primary())) continue;
-    if (node.activity == NodeEntry::Activity::kRebuilding) ++on_host[node.host];
+    if (node.activity == NodeEntry::Activity::kRebuilding && !node.stalled) ++on_host[node.host];
     if (node.activity == NodeEntry::Activity::kWaiting) waiting.push_back(&node);
   }
   for (const NodeEntry* node : waiting) {
     if (on_host[node->host]++ < rebuilds_per_host_) directives.push_back({node->id, MayRebuild{}});
   }
+}
+
+// An addressee that has not obeyed may be out of this node's reach, so a repeat also goes by way of another.
+void Rebalancer::send(const std::vector<Directive>& directives) {
+  std::map<NodeId, Instant> directed_since;
+  for (const Directive& directive : directives) {
+    outbox_.send(directive.to, directive.message);
+    const auto known = directed_since_.find(directive.to);
+    const Instant since = directed_since[directive.to] =
+        known == directed_since_.end() ? timers_.now() : known->second;
+    if (timers_.reached(since + 2 * timing_.directive_repeat))
+      outbox_.send_by_way_of(map_.nodes()[detours_.below(map_.nodes().size())].id, directive.to,
+                             directive.message);
+  }
+  directed_since_ = std::move(directed_since);
 }
 
 void Rebalancer::plan() {
@@ -100,7 +115,7 @@ void Rebalancer::plan() {
   }
   grant_rebuilds(directives);
 
-  for (const Directive& directive : directives) outbox_.send(directive.to, directive.message);
+  send(directives);
   if (!directives.empty()) plan_at_ = std::min(plan_at_, timers_.now() + timing_.directive_repeat);
 }
 

@@ -32,6 +32,7 @@ class Rebalancer {
 
  private:
   void plan();
+  void send(const std::vector<Directive>& directives);
   std::set<ShardId> overdue_shards(const Census& census);
   void note_sick_hosts(Census& census);
   std::set<ShardId> long_slow_shards(const Census& census);
@@ -49,6 +50,8 @@ class Rebalancer {
   std::map<ShardId, Instant> short_since_;
   std::map<ShardId, Instant> slow_since_;
   std::map<std::string, Instant> sick_until_;  // By host.
+  std::map<NodeId, Instant> directed_since_;
+  Random detours_{map_.run.value};
 };
 
 }  // namespace quorate::cluster

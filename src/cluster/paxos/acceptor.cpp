@@ -66,7 +66,7 @@ News Acceptor::missing_facts(const Sender& from, const Prepare& request) const {
   const ShardId shard = shard_of(request.epoch);
   if (map_.epoch(shard) > request.known) facts.records.push_back(*map_.record(shard));
   const NodeEntry* proposer = map_.node(from.node);
-  if (proposer && !proposer->alive() && incarnation_of(proposer->version) >= incarnation_of(from.version))
+  if (proposer && !proposer->alive() && proposer->version.incarnation >= from.version.incarnation)
     facts.nodes.push_back(*proposer);
   if (request.evidence && !map_.gone(request.evidence->primary)) {
     const NodeEntry* primary = map_.node(request.evidence->primary.node);

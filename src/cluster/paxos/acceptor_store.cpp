@@ -1,5 +1,7 @@
 #include "cluster/paxos/acceptor_store.h"
 
+#include <stdexcept>
+
 #include "base/check.h"
 #include "base/testing.h"
 
@@ -18,6 +20,9 @@ std::optional<NodeEntry> AcceptorStore::load(const Files& files) {
   const auto saved = files.map ? from_stored<MapFile>(*files.map) : std::nullopt;
   if (!saved || saved->nodes.front().id != map_.id) return std::nullopt;
 
+  if (saved->roll.level > map_.self().highest_level)
+    throw std::runtime_error("this node cannot start: " +
+                             why_too_old(map_.self().highest_level, saved->roll.level));
   NodeEntry own = saved->nodes.front();
   generation_ = saved->generation;
   if (saved->roll.number != 0) {

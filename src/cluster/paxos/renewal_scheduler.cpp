@@ -45,7 +45,8 @@ std::optional<std::vector<Seat>> RenewalScheduler::look() {
   if (!map_.roll().seat_of(map_.id)) return std::nullopt;
   std::vector<Seat> wanted = wanted_seats(map_);
   const bool sealed = store_.table().sealed();
-  if (!sealed && (wanted == map_.roll().seats || map_.cluster_stopping())) {
+  const bool current = wanted == map_.roll().seats && map_.common_level() == map_.roll().level;
+  if (!sealed && (current || map_.cluster_stopping())) {
     needed_since_ = ripe_since_ = kNever;
     return std::nullopt;
   }

@@ -12,7 +12,9 @@ namespace quorate::cluster {
 
 class EventLog {
  public:
+  // Of each kind, so that suspicions and notes never push out a decision.
   static constexpr std::size_t kEventsKept = 512;
+  static constexpr std::size_t kEchoesKept = 2048;  // A lost rack of a large cluster brings hundreds.
 
   // `unix_us` is the wall clock at this moment.
   EventLog(const Timers& timers, std::int64_t unix_us)
@@ -23,13 +25,14 @@ class EventLog {
   void chosen(const Record& record) { chosen_.push_back(record); }
   void flush(Output& output);  // Hands over all that is new.
 
-  const std::deque<Event>& kept() const { return kept_; }
+  std::vector<const Event*> kept() const;  // Oldest first.
   std::uint64_t count(EventKind kind) const { return counts_.contains(kind) ? counts_.at(kind) : 0; }
 
  private:
   const Timers& timers_;
   const std::int64_t unix_offset_us_;
-  std::deque<Event> kept_;
+  std::map<EventKind, std::deque<std::pair<std::uint64_t, Event>>> kept_;  // Each with its number.
+  std::uint64_t added_ = 0;
   std::map<EventKind, std::uint64_t> counts_;
   std::vector<Event> fresh_;
   std::vector<Proposal> claimed_;

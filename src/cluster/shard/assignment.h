@@ -45,7 +45,10 @@ class Assignment {
   const std::optional<replication::Status>& status() const { return status_; }  // The copy's latest.
   std::optional<ShardId> wanted_shard() const { return wanted_shard_; }
   bool reassigned() const { return reassigned_; }
-  std::uint64_t least_version() const { return least_version_; }
+  Version least_version() const { return least_version_; }
+  bool awaits_turn_to_rebuild() const {
+    return status_->phase == replication::Status::Phase::kWaiting && view_ && !view_->may_rebuild;
+  }
   // This node has been told to start its shard, and holds no data that would stand in the way.
   bool founding() const { return founding_ && map_.home && !holds_other_data(); }
 
@@ -87,7 +90,7 @@ class Assignment {
   std::optional<replication::Status> status_;
   std::optional<ShardId> wanted_shard_;
   bool reassigned_ = false;
-  std::uint64_t least_version_ = 0;
+  Version least_version_;
   Tenure reviving_;
   // The shard whose primary may yet admit this node. It keeps that shard's data until the primary releases
   // it.

@@ -51,4 +51,9 @@ std::string_view name_of(EventKind kind) {
   return "note";
 }
 
+bool is_echo(EventKind kind) {
+  using enum EventKind;
+  return kind == kNodeFailed || kind == kNodeBack || kind == kNewPrimary;
+}
+
 }  // namespace quorate::cluster

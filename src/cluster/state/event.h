@@ -37,6 +37,8 @@ enum class EventKind : std::uint8_t {
 };
 
 std::string_view name_of(EventKind kind);
+// Whether every node logs it, on hearing what one of them decided.
+bool is_echo(EventKind kind);
 
 struct Event {
   EventKind kind = EventKind::kNote;
@@ -46,6 +48,7 @@ struct Event {
   Epoch epoch;
   std::vector<NodeId> voters;  // Those whose answers decided it, out of `seats`.
   unsigned seats = 0;
+  bool planned = false;      // For kNewPrimary: the old primary handed over.
   std::int64_t time_us = 0;  // Unix time.
 };
 

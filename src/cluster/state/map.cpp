@@ -9,9 +9,8 @@ namespace {
 
 std::uint64_t mixed(std::uint64_t number) { return number == 0 ? 0 : Random(number)(); }
 
-// A tombstone outranks every version of its life, so its own version is free to count the cluster's burials.
 std::pair<std::uint64_t, NodeId> burial_of(const NodeEntry& tombstone) {
-  return {tombstone.version % kVersionsPerIncarnation, tombstone.id};
+  return {tombstone.burial, tombstone.id};
 }
 
 void set_member(std::set<ShardId>& shards, ShardId shard, bool member) {
@@ -27,8 +26,12 @@ void set_member(std::set<ShardId>& shards, ShardId shard, bool member) {
 std::uint64_t key_of(const NodeId& id) { return XXH3_64bits(id.bytes.data(), id.bytes.size()) | 1; }
 
 std::uint64_t fingerprint(const NodeEntry& entry) {
-  return mixed(key_of(entry.id) ^ entry.run.value ^
-               mixed(entry.version * 4 + static_cast<unsigned>(entry.liveness)));
+  std::uint64_t sum = key_of(entry.id) ^ entry.run.value;
+  for (const std::uint64_t part :
+       {entry.version.incarnation, entry.version.change, entry.burial,
+        std::uint64_t{2} * static_cast<unsigned>(entry.liveness) + entry.from_create})
+    sum = mixed(sum + part);
+  return sum;
 }
 
 const NodeEntry* Map::node(const NodeId& id) const {
@@ -76,6 +79,10 @@ std::size_t Map::live_copies(const Record& record) const {
   return std::ranges::count_if(record.in_sync, [this](const Member& member) { return !gone(member); });
 }
 
+ProtocolLevel Map::common_level() const {
+  return std::max(roll_.level, std::ranges::min(nodes() | std::views::transform(&NodeEntry::highest_level)));
+}
+
 bool Map::holds(const Roll& roll) const {
   for (std::uint16_t shard = 0; shard < roll.floors.size(); ++shard) {
     if (epoch(ShardId(shard)) < roll.floor(ShardId(shard))) return false;
@@ -121,10 +128,9 @@ void Map::relist(std::uint32_t place, bool buried) {
 
 NodeEntry Map::tombstone_for(const NodeEntry& entry) const {
   std::uint64_t last = 0;
-  for (const NodeEntry& other : tombstones()) last = std::max(last, burial_of(other).first);
+  for (const NodeEntry& other : tombstones()) last = std::max(last, other.burial);
   NodeEntry tombstone = entry.with(NodeEntry::Liveness::kForgotten);
-  tombstone.version = incarnation_of(entry.version) * kVersionsPerIncarnation +
-                      std::min(last + 2, kVersionsPerIncarnation - 2);
+  tombstone.burial = last + 1;
   tombstone.idle_data.reset();
   return tombstone;
 }

@@ -92,6 +92,7 @@ class Map {
   bool gone(const Member& member) const;
   const Record* recorded(const NodeId& node) const;  // A record that names any copy of the node.
   std::size_t live_copies(const Record& record) const;
+  ProtocolLevel common_level() const;  // The roll's, or a higher one that every node knows, failed ones too.
   bool holds(const Roll& roll) const;  // It has the records that the roll's floors stand for.
 
   std::uint64_t digest() const { return digest_; }      // Of all but the roll.

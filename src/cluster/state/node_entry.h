@@ -12,6 +12,7 @@
 #include "base/address.h"
 #include "base/codec.h"
 #include "base/ids.h"
+#include "base/protocol.h"
 #include "cluster/state/record.h"
 #include "cluster/state/vitals.h"
 #include "replication/control.h"
@@ -34,18 +35,8 @@ struct IdleData {
   friend bool operator==(const IdleData&, const IdleData&) = default;
 };
 
-// A version's upper bits count the node's lives. It starts another when it restarts, or to answer a FAIL.
-inline constexpr std::uint64_t kVersionsPerIncarnation = 1 << 20;
-constexpr std::uint64_t incarnation_of(std::uint64_t version) { return version / kVersionsPerIncarnation; }
-constexpr std::uint64_t next_incarnation(std::uint64_t version) {
-  return (incarnation_of(version) + 1) * kVersionsPerIncarnation;
-}
-
-// The run that makes a node's id is named after it, so that every map can tell it from the later ones.
-inline RunId first_run_of(const NodeId& id) { return RunId(XXH3_64bits_withSeed(&id, sizeof id, 1) | 1); }
-
-// The node alone writes its entry, raising `version` each time. Others change only `standing`, and their
-// verdict holds for the whole life, so that late news of a dead node's last moments does not clear it.
+// The node alone writes its entry, raising `version` each time. Others change only `liveness`, and their
+// verdict holds for the whole incarnation, so that late news of a dead node's last moments does not clear it.
 struct NodeEntry {
   enum class Liveness : std::uint8_t { kAlive, kFailed, kForgotten };
   enum class Activity : std::uint8_t { kRunning, kLoading, kWaiting, kRebuilding };
@@ -59,7 +50,7 @@ struct NodeEntry {
   bool draining = false;         // It wants to hold no seat and no copy.
   bool reassigned = false;       // It asks to be dropped from the record that names it.
   std::optional<ShardId> shard;  // The one it wants to hold. A record that names its copy comes first.
-  std::uint64_t version = 0;
+  Version version;
   RunId run;
   CopyId copy;
   Tenure abdicated;  // As the primary of this tenure, it asks to be replaced.
@@ -68,16 +59,24 @@ struct NodeEntry {
   std::string rack;
   std::optional<IdleData> idle_data;
   Vitals vitals;
+  bool first_run = false;    // This run made the node's id, so the node has never restarted.
+  bool from_create = false;  // CREATE wrote this entry on the node's behalf, to give it its place.
+  std::uint64_t burial = 0;  // In a tombstone: it is the cluster's n-th.
+  ProtocolLevel highest_level = kFirstProtocolLevel;
+  // It has been getting nowhere in joining `shard`. A spare keeps this for a while, and is chosen last.
+  bool stalled = false;
+  Tenure can_succeed;  // As far as it can see itself, its disk proves that it may succeed this tenure (S14).
 
   bool alive() const { return liveness == Liveness::kAlive; }
-  bool in_first_run() const { return run == first_run_of(id); }
   bool forgotten() const { return liveness == Liveness::kForgotten; }
   bool staying() const { return alive() && !leaving && !draining; }
   bool holds_data_of(ShardId of) const {
     return idle_data && idle_data->shard == of && idle_data->position.tenure;
   }
   // The greater replaces the lesser.
-  auto precedence() const { return std::tuple(incarnation_of(version), run, liveness, version); }
+  auto precedence() const {
+    return std::tuple(version.incarnation, run, liveness, burial, version.change, from_create);
+  }
   bool supersedes(const Member& held) const { return version >= held.since && copy != held.copy; }
   bool has_lost(const Member& held) const { return !alive() || supersedes(held); }
   Member member() const { return {id, copy, version}; }
@@ -89,12 +88,18 @@ struct NodeEntry {
   }
 
   QUORATE_FIELDS(id, liveness, activity, can_vote, disk_failing, leaving, draining, reassigned, shard,
-                 version, run, copy, abdicated, address, host, rack, idle_data, vitals)
+                 version, run, copy, abdicated, address, host, rack, idle_data, vitals, first_run,
+                 from_create, burial, highest_level, stalled, can_succeed)
   static constexpr std::size_t kFormat1Fields = 17;
+  void complete_format_1() {
+    first_run = run.value == (XXH3_64bits_withSeed(&id, sizeof id, 1) | 1);
+    from_create = version.change % 2 == 1;
+    burial = forgotten() ? version.change : 0;
+  }
   bool valid() const {
     return liveness <= Liveness::kForgotten && activity <= Activity::kRebuilding &&
-           (!shard || shard->value < kMaxShards) && version < (1ULL << 62) &&
-           std::max({address.host.size(), host.size(), rack.size()}) <= kMaxLabel;
+           (!shard || shard->value < kMaxShards) && burial < (1ULL << 62) &&
+           std::max({address.host.size(), address.bus_host.size(), host.size(), rack.size()}) <= kMaxLabel;
   }
   friend bool operator==(const NodeEntry&, const NodeEntry&) = default;
 };

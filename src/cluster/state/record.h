@@ -10,6 +10,7 @@
 #include "base/codec.h"
 #include "base/ids.h"
 #include "base/slots.h"
+#include "cluster/state/version.h"
 #include "replication/control.h"
 
 namespace quorate::cluster {
@@ -31,7 +32,7 @@ constexpr unsigned min_copies_for(unsigned replicas) { return replicas >= 2 ? 2 
 struct Member {
   NodeId node;
   CopyId copy;
-  std::uint64_t since = 0;  // A version of the node's entry that named this copy.
+  Version since;  // A version of the node's entry that named this copy.
 
   QUORATE_FIELDS(node, copy, since)
   static constexpr std::size_t kFormat1Fields = 3;

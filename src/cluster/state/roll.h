@@ -7,6 +7,7 @@
 
 #include "base/codec.h"
 #include "base/ids.h"
+#include "base/protocol.h"
 #include "cluster/state/record.h"
 
 namespace quorate::cluster {
@@ -28,8 +29,9 @@ struct Renewal {
   std::uint64_t ballot_number = 0;
   std::vector<Epoch> floors;  // Those that rose.
   std::vector<Record> pending;
+  ProtocolLevel level = kFirstProtocolLevel;
 
-  QUORATE_FIELDS(number, unseated, seated, margin, ballot_number, floors, pending)
+  QUORATE_FIELDS(number, unseated, seated, margin, ballot_number, floors, pending, level)
   static constexpr std::size_t kFormat1Fields = 7;
 };
 
@@ -43,6 +45,7 @@ struct Roll {
   std::uint64_t ballot_number = 0;    // Every shard counts as having voted in this round.
   std::vector<std::uint64_t> floors;  // By shard: whoever holds the roll knows a chosen record of this round.
   std::vector<Record> pending;        // Accepted above a floor, and perhaps chosen.
+  ProtocolLevel level = kFirstProtocolLevel;  // In force: every node knows it. It never falls.
 
   std::size_t majority() const { return seats.size() / 2 + 1; }
   std::optional<std::size_t> seat_of(const NodeId& node) const;
@@ -51,7 +54,7 @@ struct Roll {
   const Record* pending_for(ShardId shard) const;
   Roll after(const Renewal& renewal) const;
 
-  QUORATE_FIELDS(number, replicas, seats, margin, ballot_number, floors, pending)
+  QUORATE_FIELDS(number, replicas, seats, margin, ballot_number, floors, pending, level)
   static constexpr std::size_t kFormat1Fields = 7;
   bool valid() const;
 };

@@ -131,7 +131,8 @@ Roll founding_roll(const Map& map, std::uint64_t number, unsigned replicas) {
   Roll roll{.number = number,
             .replicas = replicas,
             .seats = wanted_seats(map),
-            .ballot_number = map.top_ballot_number()};
+            .ballot_number = map.top_ballot_number(),
+            .level = map.common_level()};
   roll.margin = cold_margin(map, roll.seats);
   roll.floors.resize(map.shard_limit());
   for (const Record& record : map.records())

@@ -22,9 +22,10 @@ const replication::LogProof* log_proof_of(const NodeEntry* entry, const Record& 
 // A node was born at the member's address. One that only moved there says nothing of the folder.
 bool replaced(const Map& map, const Member& member) {
   const NodeEntry* entry = map.node(member.node);
-  if (!entry || entry->alive() || incarnation_of(entry->version) < incarnation_of(member.since)) return false;
+  if (!entry || entry->alive() || entry->version.incarnation < member.since.incarnation) return false;
   return std::ranges::any_of(map.nodes(), [&](const NodeEntry& other) {
-    return other.alive() && other.address == entry->address && other.in_first_run() && map.witnessed(other);
+    return other.alive() && other.address.text() == entry->address.text() && other.first_run &&
+           map.witnessed(other);
   });
 }
 
@@ -56,6 +57,15 @@ bool is_latest_synced_log(const Map& map, const Record& record, const NodeEntry&
     synced += log_proof->synced;
   }
   return synced >= 2;
+}
+
+// Whom a node has heard from differs from one to the next, so only the node itself knows whether it will
+// stand.
+bool restarted_node_will_stand(const Map& map, const Record& record) {
+  return std::ranges::any_of(record.in_sync, [&](const Member& member) {
+    const NodeEntry* entry = map.node(member.node);
+    return entry && entry->alive() && !entry->disk_failing && entry->can_succeed == record.tenure;
+  });
 }
 
 bool any_loading(const Map& map, const Record& record) {
@@ -120,7 +130,7 @@ Condition condition_of(const Map& map, const Record& record) {
     if (live >= map.min_copies()) return {State::kShort, count};
     return {State::kReadOnly, fmt::format("{}, and refuses writes until it has {}", count, map.min_copies())};
   }
-  if (!live_candidates(map, record).empty() || !restarted_candidates(map, record).empty()) {
+  if (!live_candidates(map, record).empty() || restarted_node_will_stand(map, record)) {
     return {State::kElecting, fmt::format("shard {} is electing a new primary", shard)};
   }
   if (live > 0)

@@ -1,6 +1,7 @@
 #include "cluster/transport/direct_sender.h"
 
 #include "base/check.h"
+#include "cluster/wire/datagram.h"
 #include "cluster/wire/fragments.h"
 
 namespace quorate::cluster {
@@ -10,18 +11,15 @@ Header DirectSender::header() const {
           .node = map_.id,
           .run = map_.run,
           .version = map_.self().version,
-          .roll = map_.roll().number};
+          .roll = map_.roll().number,
+          .level = map_.roll().level,
+          .highest_level = map_.self().highest_level};
 }
 
 void DirectSender::emit(const Address& to, std::uint64_t key, RunId run, std::string_view head,
                         std::span<const std::string> bodies) {
   for (const std::string& body : bodies) {
-    std::string bytes;
-    bytes.reserve(sizeof key + head.size() + body.size());
-    ByteWriter writer(bytes);
-    writer.fixed(key);
-    writer.raw(head);
-    writer.raw(body);
+    std::string bytes = make_datagram(key, head, body);
     QUORATE_CHECK(bytes.size() <= kMaxDatagram);
     datagrams_.push_back({to, std::move(bytes), run});
   }

@@ -30,6 +30,9 @@ class Outbox {
   void ask(std::span<const NodeId> to, const Message& message, const Backoff& timer);
   // To every other live node, this one's shard peers first.
   void broadcast(const Message& message, Reach reach = Reach::kEveryone);
+  void send_by_way_of(const NodeId& via, const NodeId& to, const Message& message) {
+    direct_.send(via, RelayBatch{{{.to = {to}, .body = encoded(message)}}});
+  }
   void tell_seated_neighbours(const Message& message) { relay_.tell_seated_neighbours(message); }
 
   void send_to_address(const Address& to, const Message& message) { direct_.send_to_address(to, message); }

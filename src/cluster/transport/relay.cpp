@@ -6,9 +6,9 @@
 namespace quorate::cluster {
 namespace {
 
-constexpr std::size_t kBatchRoom = kMaxBody - 4;
+constexpr std::size_t kBatchRoom = kMaxBody - 12;
 constexpr std::size_t kMaxAddressees = 24;  // Of one letter.
-constexpr std::size_t kRelayedRoom = kBatchRoom - 8 - kMaxAddressees * sizeof(NodeId);
+constexpr std::size_t kRelayedRoom = kBatchRoom - 12 - kMaxAddressees * sizeof(NodeId);
 // More couriers spread a host's bytes, and fewer put more letters in a datagram.
 constexpr std::size_t kSeatsPerRelay = 4;
 

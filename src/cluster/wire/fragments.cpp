@@ -7,7 +7,7 @@
 namespace quorate::cluster {
 
 std::vector<std::string> datagram_bodies(const Message& message, std::size_t room) {
-  const std::size_t piece = room - 24;
+  const std::size_t piece = room - 32;
   std::string whole = encoded(message);
   std::vector<std::string> bodies;
   if (whole.size() <= room) {

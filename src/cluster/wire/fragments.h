@@ -11,7 +11,7 @@
 
 namespace quorate::cluster {
 
-inline constexpr std::size_t kMaxBody = 1280;       // Of an encoded Message in one datagram.
+inline constexpr std::size_t kMaxBody = 1080;       // Of an encoded Message in one datagram.
 inline constexpr std::size_t kMaxFragments = 1024;  // Of one message.
 
 // The encoded message itself if it fits in `room`, or else its encoded Fragments.

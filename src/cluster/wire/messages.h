@@ -12,19 +12,17 @@
 
 namespace quorate::cluster {
 
-// A datagram is the key_of() its addressee (zero for a seed), this header, and one Message.
+// Comes with every message.
 struct Header {
-  static constexpr std::uint8_t kFormat = 1;
-
-  std::uint8_t format = kFormat;
   ClusterId cluster;
   NodeId node;
   RunId run;
-  std::uint64_t version = 0;  // Of the sender's entry.
+  Version version;         // Of the sender's entry.
   std::uint64_t roll = 0;  // The roll that the message is about, and the newest that the sender holds (S10).
+  ProtocolLevel level = kFirstProtocolLevel;  // In force under that roll.
+  ProtocolLevel highest_level = kFirstProtocolLevel;
 
-  QUORATE_FIELDS(format, cluster, node, run, version, roll)
-  bool valid() const { return format == kFormat; }
+  QUORATE_FIELDS(cluster, node, run, version, roll, level, highest_level)
   friend bool operator==(const Header&, const Header&) = default;
 };
 
@@ -46,7 +44,9 @@ struct Probe {
 // The answer to a probe that was meant for another node or cluster.
 struct NotHere {
   std::uint64_t key = 0;
-  QUORATE_FIELDS(key)
+  // From a node in no cluster that would join the addressee's: a hash of each of its seeds' addresses.
+  std::optional<std::vector<std::uint64_t>> seeds;
+  QUORATE_FIELDS(key, seeds)
 };
 
 // The sender's entry for the addressee does not match what the addressee's header said.
@@ -285,7 +285,7 @@ struct Released {
 // ---- Directives from the steward or an operator. The addressee checks each for itself. ----
 
 struct Assign {
-  std::uint64_t version = 0;  // Of the addressee's entry, as the sender saw it.
+  Version version;  // Of the addressee's entry, as the sender saw it.
   std::optional<ShardId> shard;
   bool create = false;  // Start the shard, which has no data.
   QUORATE_FIELDS(version, shard, create)
@@ -345,7 +345,8 @@ struct StepDown {
   QUORATE_FIELDS(tenure, unheard)
 };
 
-// The order is the wire format: add at the end. A Roll or Renewal by itself is news of a chosen one.
+// The order is the wire format: add at the end. A node ignores the kinds that it does not know. A Roll or
+// Renewal by itself is news of a chosen one.
 using Message = std::variant<Probe, NotHere, Who, News, Pull, PullAgain, Roll, Renewal, Goal, Reborn,
                              Fragment, Check, Unreachable, Prepare, Promise, Accept, Accepted, Reject,
                              PreVote, PreVoteReply, RenewalPrepare, RenewalPromise, RenewalAccept,

@@ -16,6 +16,14 @@ constexpr unsigned kBatchesPerTurn = 32;
 constexpr int kSendAttempts = 4;
 constexpr std::size_t kMaxPeers = 16384;
 constexpr std::size_t kLargestDatagram = cluster::kMaxDatagram + DatagramAuth::kOverhead;
+static_assert(kLargestDatagram <= 1280 - 48);
+
+// Answers go to a datagram's source, which address translation may have given any port. The port for clients
+// is a guess, and only for the log.
+Address node_with_bus_at(const Address& source) {
+  const int port = source.port > kBusPortOffset ? source.port - kBusPortOffset : source.port;
+  return Address{source.host, static_cast<std::uint16_t>(port)}.with_bus(source);
+}
 
 }  // namespace
 
@@ -92,9 +100,7 @@ void DatagramPort::handle(const os::Endpoint& from, std::string_view datagram) {
   stats_.datagrams_received += 1;
   stats_.bytes_received += datagram.size();
   const Instant now = os::now();
-  Address sender = from.address();
-  const DatagramAuth::Opened opened =
-      sender.port > kBusPortOffset ? auth_.open(datagram, now) : DatagramAuth::Opened{};
+  const DatagramAuth::Opened opened = auth_.open(datagram, now);
   switch (opened.verdict) {
     using enum DatagramAuth::Opened::Verdict;
     case kRejected:
@@ -110,8 +116,7 @@ void DatagramPort::handle(const os::Endpoint& from, std::string_view datagram) {
       return transmit(from, auth_.close(opened.sender, opened.payload, now));
     case kFresh:
       peer_at(from).name = opened.sender;
-      sender.port -= kBusPortOffset;
-      return events_.received(sender, opened.payload);
+      return events_.received(node_with_bus_at(from.address()), opened.payload);
   }
 }
 

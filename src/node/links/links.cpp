@@ -14,7 +14,10 @@ using Nonce = std::array<char, 16>;
 // The handshake: the dialler sends a Hello; the other end answers with a nonce and a tag over both; the
 // dialler returns a tag of its own.
 struct Hello {
-  std::array<char, 7> magic{'Q', 'R', 'L', 'I', 'N', 'K', '1'};
+  static constexpr std::uint8_t kLevelZero = '1';
+
+  std::array<char, 6> magic{'Q', 'R', 'L', 'I', 'N', 'K'};
+  std::uint8_t level = kLevelZero + highest_protocol_level();
   Purpose purpose{};
   ClusterId cluster;
   Nonce nonce{};
@@ -97,6 +100,9 @@ class Links::Link final : public net::Stream {
     if (bytes.size() > sizeof(Hello)) return refuse("it is not a node, or its tls setting differs");
     const auto hello = load<Hello>(bytes.data());
     if (hello.magic != Hello{}.magic || hello.purpose > Purpose::kEvents) return refuse("it is not a node");
+    if (const ProtocolLevel level = std::max(hello.level, Hello::kLevelZero) - Hello::kLevelZero;
+        level < links_.level_)
+      return refuse(why_too_old(level, links_.level_));
     if (!links_.cluster_) return 0;  // A peer can hear of a new cluster first.
     if (hello.cluster != links_.cluster_) return refuse("it belongs to another cluster");
     purpose = hello.purpose;
@@ -127,7 +133,8 @@ Links::Links(net::Loop& loop, os::Fd listener, std::string_view secret, const ne
 
 Links::~Links() = default;
 
-void Links::set_cluster(ClusterId cluster) {
+void Links::set_cluster(ClusterId cluster, ProtocolLevel level) {
+  level_ = level;
   if (std::exchange(cluster_, cluster) == cluster) return;
   for (const LinkId id : std::vector(unproven_)) {
     if (Link* link = find(id)) link->offer_backlog();

@@ -8,6 +8,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/protocol.h"
 #include "net/listener.h"
 #include "net/resolver.h"
 #include "net/signer.h"
@@ -41,7 +42,7 @@ class Links {
   ~Links();
 
   void set_user(Purpose purpose, LinkUser& user) { users_[static_cast<std::size_t>(purpose)] = &user; }
-  void set_cluster(ClusterId cluster);
+  void set_cluster(ClusterId cluster, ProtocolLevel level);
   // Keeps an idle replication link to each of these nodes, so that connect() need not wait for a handshake.
   void stand_by(const std::vector<Address>& nodes);
 
@@ -82,6 +83,7 @@ class Links {
   net::Resolver& resolver_;
   Stats& stats_;
   ClusterId cluster_;
+  ProtocolLevel level_ = kFirstProtocolLevel;  // In force.
   std::array<LinkUser*, 3> users_{};
   LinkId last_id_;
   absl::flat_hash_map<LinkId, std::unique_ptr<Link>> links_;

@@ -36,21 +36,10 @@ std::string_view value_of(std::string_view rest) {
   return trimmed(rest.substr(0, std::min(rest.find(" #"), rest.find("\t#"))));
 }
 
-// Within one source a list grows, but a later source replaces it.
-class Source {
- public:
-  explicit Source(Settings& settings) : settings_(settings) {}
-
-  void set(const Setting& setting, std::string_view value) {
-    const auto* list = std::get_if<Setting::Addresses>(&setting.kind);
-    if (list != nullptr && seen_.insert(&setting).second) (settings_.*list->member).clear();
-    setting.assign(settings_, value);
-  }
-
- private:
-  Settings& settings_;
-  std::set<const Setting*> seen_;
-};
+// For a Service named `quorate`, Kubernetes sets QUORATE_PORT to "tcp://10.0.0.1:7000" in every container.
+bool is_service_link(std::string_view value) {
+  return value.starts_with("tcp://") || value.starts_with("udp://");
+}
 
 template <typename Action>
 void blaming(std::string_view place, Action action) {
@@ -80,12 +69,36 @@ bool is_plain(std::string_view text) {
   return std::ranges::none_of(text, [](unsigned char c) { return c < ' ' || c == 0x7f; });
 }
 
+bool is_host(const std::string& host) {
+  const bool named = host.find_first_of(" ,@:") == std::string::npos && is_plain(host);
+  return (named || os::Endpoint::numeric({host, 1})) && host.size() <= 253;
+}
+
+bool has_bus(const Address& address) {
+  return address.bus_port != 0 || address.port <= 65535 - kBusPortOffset;
+}
+
+void check_addresses(const Settings& settings) {
+  const Address announced = settings.announced();
+  require(is_host(announced.host),
+          fmt::format("announce must be a host or host:port, not '{}'", settings.announce));
+  const bool bad_port =
+      announced.bus_host.find_first_not_of("0123456789") == std::string::npos && !announced.bus_host.empty();
+  require(is_host(announced.bus().host) && !bad_port,
+          fmt::format("announce-bus must be a host, a port or host:port, not '{}'", settings.announce_bus));
+  require(has_bus(settings.bound()), "a port above 55535 has no bus 10000 higher; set bus-port");
+  require(settings.bus_port != settings.port, "bus-port must differ from port");
+  require(has_bus(announced), "an announced port above 55535 has no bus 10000 higher; set announce-bus");
+  for (const Address& seed : settings.join)
+    require(has_bus(seed), fmt::format("join: {0} has no bus 10000 higher; write {0}@BUS-PORT", seed.text()));
+}
+
 void complete(Settings& settings) {
   require(!settings.dir.empty(), "a node needs a folder: pass --dir, or set dir in its file");
   settings.cluster_secret = read_secret(settings.cluster_secret_file, "QUORATE_CLUSTER_SECRET");
   settings.password = read_secret(settings.password_file, "QUORATE_PASSWORD");
 
-  const auto bound = os::Endpoint::resolve({settings.bind, static_cast<std::uint16_t>(settings.port)});
+  const auto bound = os::Endpoint::resolve(settings.bound());
   if (!bound.loopback()) {
     require(!settings.cluster_secret.empty() && !settings.password.empty(),
             fmt::format(
@@ -97,11 +110,7 @@ void complete(Settings& settings) {
   }
   if (settings.announce.empty()) settings.announce = bound.wildcard() ? machine_name() : settings.bind;
   if (settings.host.empty()) settings.host = machine_name();
-  const Address announced = settings.announced();
-  const bool named = announced.host.find_first_of(" ,@:") == std::string::npos && is_plain(announced.host);
-  require((named || os::Endpoint::numeric(announced)) && announced.host.size() <= 253 &&
-              announced.port <= 65535 - kBusPortOffset,
-          fmt::format("announce must be a host or host:port, not '{}'", settings.announce));
+  check_addresses(settings);
   for (const std::string& label : {settings.rack, settings.host}) {
     require(label.size() <= kLongestLabel && is_plain(label),
             fmt::format("a rack or host label is {} printable characters at most", kLongestLabel));
@@ -113,31 +122,34 @@ void complete(Settings& settings) {
 
 }  // namespace
 
-void apply_file(Settings& settings, std::string_view text, std::string_view path) {
-  Source source(settings);
+void apply_file(Settings& settings, std::string_view text, std::string_view path,
+                const std::set<const Setting*>& outranked) {
   for (int number = 1; !text.empty(); ++number) {
     const std::string_view line = trimmed(os::take_line(text));
     if (line.empty() || line.starts_with('#')) continue;
     blaming(fmt::format("{}, line {}", path, number), [&] {
       const std::string_view name = line.substr(0, line.find_first_of(" \t=:"));
       const Setting& setting = require_setting(name);
-      source.set(setting, value_of(line.substr(name.size())));
+      if (!outranked.contains(&setting)) setting.assign(settings, value_of(line.substr(name.size())));
     });
   }
 }
 
 Settings load_settings(const std::string& file, const Flags& flags) {
   Settings settings = default_settings();
-  if (!file.empty()) apply_file(settings, os::read_text_file(file), file);
-  Source environment(settings);
+  std::set<const Setting*> given;  // By a higher source, so that what the lower ones say does not matter.
+  for (const auto& [setting, value] : flags) {
+    setting->assign(settings, value);
+    given.insert(setting);
+  }
   for (const Setting& setting : all_settings()) {
     const std::string variable = setting.environment_name();
     const char* value = std::getenv(variable.c_str());
-    if (value != nullptr && *value != '\0')
-      blaming(variable, [&] { environment.set(setting, trimmed(value)); });
+    if (value == nullptr || *value == '\0' || is_service_link(value) || !given.insert(&setting).second)
+      continue;
+    blaming(variable, [&] { setting.assign(settings, trimmed(value)); });
   }
-  Source command_line(settings);
-  for (const auto& [setting, value] : flags) command_line.set(*setting, value);
+  if (!file.empty()) apply_file(settings, os::read_text_file(file), file, given);
   complete(settings);
   return settings;
 }

@@ -1,6 +1,7 @@
 // Gathers a node's settings: a file, the environment over it, and flags over both.
 #pragma once
 
+#include <set>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -12,8 +13,10 @@ namespace quorate::node {
 
 using Flags = std::vector<std::pair<const Setting*, std::string>>;
 
-// Applies a file's `name value` lines. Throws std::runtime_error, naming `path` and the line.
-void apply_file(Settings& settings, std::string_view text, std::string_view path);
+// Applies a file's `name value` lines, except those of `outranked` settings. Throws std::runtime_error,
+// naming `path` and the line.
+void apply_file(Settings& settings, std::string_view text, std::string_view path,
+                const std::set<const Setting*>& outranked = {});
 
 // `file` may be empty. Reads the secrets, fills in what follows from other settings, and refuses unsafe
 // mixtures. Throws std::runtime_error, naming the source of what is wrong.

@@ -21,6 +21,8 @@ struct Settings {
   std::uint64_t port = 0;
   std::string bind;
   std::string announce;
+  std::uint64_t bus_port = 0;
+  std::string announce_bus;
   std::string rack;
   std::string host;
   std::vector<Address> join;
@@ -69,8 +71,8 @@ struct Settings {
   std::string cluster_secret;
   std::string password;
 
-  // The address for clients and peers.
-  Address announced() const;
+  Address bound() const;
+  Address announced() const;  // For clients and peers.
   Timeouts timeouts() const { return {node_timeout, evict_after, leave_timeout, slow_margin}; }
   bool tls_for_clients() const { return tls == "clients" || tls == "all"; }
   // A buffer can grow to twice its contents, and must still fit in the clients' memory.

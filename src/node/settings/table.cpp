@@ -22,16 +22,21 @@ constexpr auto kLive = Setting::Change::kLive;
 
 constexpr Setting kSettings[] = {
     {"dir", Text{&S::dir}, "", "The node's folder, made if it is missing. Required."},
-    {"port", Count{&S::port, 1, 65535 - kBusPortOffset}, "7000",
-     "The port for clients. The bus takes the TCP and UDP port 10000 higher."},
+    {"port", Count{&S::port, 1, 65535}, "7000", "The port for clients."},
+    {"bus-port", Count{&S::bus_port, 0, 65535}, "0",
+     "The TCP and UDP port for other nodes. 0 for 10000 above `port`."},
     {"bind", Text{&S::bind}, "127.0.0.1",
      "The address to listen on. Any but loopback needs a cluster secret and a password."},
     {"announce", Text{&S::announce}, "",
      "The host, or host:port, given to clients and peers. If empty, the bound address, or the machine's name "
      "when that is a wildcard."},
+    {"announce-bus", Text{&S::announce_bus}, "",
+     "The host, port or host:port at which other nodes reach the bus, if that does not follow from "
+     "`announce` and `bus-port`."},
     {"rack", Text{&S::rack}, "", "The rack or zone. Copies of a shard are kept on different racks."},
     {"host", Text{&S::host}, "", "The machine's label for placement. If empty, the machine's name."},
-    {"join", Addresses{&S::join}, "", "Nodes to find the cluster through, as host:port. May be repeated."},
+    {"join", Addresses{&S::join}, "",
+     "Nodes to find the cluster through, as host:port or host:port@bus-port. May be repeated."},
 
     {"node-timeout", Time{&S::node_timeout, Timeouts::kShortest}, "600ms",
      "How long a silent node lasts before it is failed."},

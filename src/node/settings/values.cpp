@@ -5,6 +5,7 @@
 #include <charconv>
 #include <stdexcept>
 
+#include "base/numbers.h"
 #include "base/overloaded.h"
 #include "commands/arguments.h"
 #include "node/memory_limits.h"
@@ -113,7 +114,7 @@ void Setting::assign(Settings& settings, std::string_view value) const {
                  },
                  [&](const Addresses& list) {
                    for (const std::string_view text : split(value, ", \t")) {
-                     const auto address = Address::parse(text);
+                     const auto address = Address::parse_with_bus(text);
                      expect(address.has_value(), "a list of host:port");
                      (settings.*list.member).push_back(*address);
                    }
@@ -129,7 +130,7 @@ std::string Setting::show(const Settings& settings) const {
                  [&](const Addresses& list) {
                    std::string text;
                    for (const Address& address : settings.*list.member) {
-                     text += (text.empty() ? "" : " ") + address.text();
+                     text += (text.empty() ? "" : " ") + address.text_with_bus();
                    }
                    return text;
                  },
@@ -145,9 +146,20 @@ void share_memory(Settings& settings, std::uint64_t share) {
   }
 }
 
+Address Settings::bound() const {
+  return {bind, static_cast<std::uint16_t>(port), static_cast<std::uint16_t>(bus_port)};
+}
+
 Address Settings::announced() const {
-  const Address bare{announce, static_cast<std::uint16_t>(port)};
-  return os::Endpoint::numeric(bare) ? bare : Address::parse(announce).value_or(bare);
+  const auto host_or_both = [](const Address& bare) {
+    return os::Endpoint::numeric(bare) ? bare : Address::parse(bare.host).value_or(bare);
+  };
+  Address address = host_or_both({announce, static_cast<std::uint16_t>(port)});
+  address.bus_port = static_cast<std::uint16_t>(bus_port);
+  if (announce_bus.empty()) return address;
+  const auto only_port = parse_decimal<std::uint16_t>(announce_bus).value_or(0);
+  return address.with_bus(only_port != 0 ? Address{address.host, only_port}
+                                         : host_or_both({announce_bus, address.bus().port}));
 }
 
 }  // namespace quorate::node

@@ -11,10 +11,12 @@ namespace quorate::tools {
 namespace {
 
 constexpr std::string_view kEchoes[] = {"node-failed", "node-back", "new-primary", "join"};
+constexpr std::size_t kNodesAskedForEchoes = 8;
+constexpr std::int64_t kSameFailWithinUs = 10'000'000;
 
-Json fetch(const Address& address, const client::Access& access, std::int64_t since_us) try {
+Json fetch(const Address& address, const client::Access& access, std::int64_t since_us, bool echoes) try {
   client::Client client(address, access, 1s);
-  return administer(client, "EVENTS", {{"since_us", since_us}});
+  return administer(client, "EVENTS", {{"since_us", since_us}, {"echoes", echoes}});
 } catch (const std::runtime_error&) {
   return nullptr;
 }
@@ -39,7 +41,8 @@ Json EventReader::read() {
   for (const Address& node : nodes) read_to_.try_emplace(node, since_us_);
   std::vector<Json> answers(nodes.size());
   client::fan_out(nodes.size(), [&](std::size_t index) {
-    answers[index] = fetch(nodes[index], session_.access(), read_to_.at(nodes[index]));
+    answers[index] = fetch(nodes[index], session_.access(), read_to_.at(nodes[index]),
+                           all_ || index % (nodes.size() / kNodesAskedForEchoes + 1) == 0);
   });
 
   Json::array_t events;
@@ -48,13 +51,36 @@ Json EventReader::read() {
     for (Json& event : answers[index]) {
       read_to_[nodes[index]] = event.at("time_us");
       event["from"] = nodes[index].text();
-      if (all_ || std::ranges::count(kEchoes, shown(event.at("kind"))) == 0)
-        events.push_back(std::move(event));
+      events.push_back(std::move(event));
     }
   }
   std::ranges::stable_sort(events, {},
                            [](const Json& event) { return event.at("time_us").get<std::int64_t>(); });
-  return events;
+  if (all_) return events;
+  const auto is_echo = [](const Json& event) {
+    return std::ranges::count(kEchoes, shown(event.at("kind"))) > 0;
+  };
+  for (const Json& event : events) {
+    if (!is_echo(event)) note_decision(event);
+  }
+  Json::array_t told;
+  for (Json& event : events) {
+    if (!is_echo(event) || note_decision(event)) told.push_back(std::move(event));
+  }
+  return told;
+}
+
+bool EventReader::note_decision(const Json& event) {
+  const std::string kind = shown(event.at("kind"));
+  if (kind == "take-over" || kind == "new-primary")
+    return take_overs_.insert(event.at("epoch").get<std::uint64_t>()).second;
+  if (kind != "fail" && kind != "node-failed") return false;
+  const std::int64_t time = event.at("time_us");
+  std::set<std::int64_t>& times = fails_[shown(event.at("node"))];
+  const bool known =
+      times.lower_bound(time - kSameFailWithinUs) != times.upper_bound(time + kSameFailWithinUs);
+  times.insert(time);
+  return !known;
 }
 
 std::string event_line(const Json& event) {

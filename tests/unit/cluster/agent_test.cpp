@@ -3,6 +3,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "cluster/wire/datagram.h"
 #include "cluster/wire/fragments.h"
 #include "unit/cluster/fleet.h"
 
@@ -34,11 +35,8 @@ class AgentTest : public testing::Test {
     std::ranges::move(output.orders, std::back_inserter(orders_));
     std::ranges::move(output.answers, std::back_inserter(answers_));
     for (const Datagram& datagram : output.datagrams) {
-      ByteReader in(datagram.bytes);
-      in.fixed<std::uint64_t>();
-      Header header;
-      decode(in, header);
-      if (datagram.to == peer_.address) sent_.push_back(*decoded<Message>(in.rest()));
+      if (datagram.to == peer_.address)
+        sent_.push_back(*decoded<Message>(open_datagram(datagram.bytes)->body));
     }
   }
 
@@ -67,7 +65,11 @@ class AgentTest : public testing::Test {
                                   {"rack", entry.rack},
                                   {"run", "1"},
                                   {"copy", "1"},
-                                  {"version", 2}});
+                                  {"bus", entry.address.bus().text()},
+                                  {"incarnation", 0},
+                                  {"version", 2},
+                                  {"first_run", false},
+                                  {"protocol_level", 1}});
     }
     return request;
   }
@@ -85,11 +87,8 @@ class AgentTest : public testing::Test {
   }
 
   std::string datagram(const Message& message, ClusterId cluster) const {
-    std::string bytes;
-    ByteWriter(bytes).fixed(key_of(id_of(0)));
-    return bytes +
-           encoded(Header{.cluster = cluster, .node = peer_.id, .run = RunId(1), .version = 3, .roll = 1}) +
-           encoded(message);
+    const Header header{.cluster = cluster, .node = peer_.id, .run = RunId(1), .version = {0, 2}, .roll = 1};
+    return make_datagram(key_of(id_of(0)), encoded(header), encoded(message));
   }
 
   void hear(const Message& message) {
@@ -264,6 +263,16 @@ TEST(Fragments, ARepeatFillsTheGapsOfTheFirstTry) {
     }
   }
   EXPECT_EQ(whole, encoded(Message(roll)));
+}
+
+TEST_F(AgentTest, IgnoresAMessageOfALaterRelease) {
+  create();
+  const std::string known = datagram(PullAgain{}, agent_->map().cluster);
+  const std::string head = known.substr(0, known.size() - encoded(Message(PullAgain{})).size());
+  agent_->receive(peer_.address, head + encoded(std::variant_size_v<Message>) + "anything", now_);
+  EXPECT_EQ(agent_->stats().datagrams_refused, 0);
+  hear(PreVote{7});
+  EXPECT_TRUE(sent<PreVoteReply>());
 }
 
 }  // namespace

@@ -69,7 +69,7 @@ TEST_F(Changes, ButOldNewsAccountsForNoCopy) {
   map.merge(map.tombstone_for(third));
   EXPECT_FALSE(stand(1));
 
-  third.version = next_incarnation(third.version);
+  third.version = third.version.next_incarnation();
   third.run = RunId(1);
   third.copy = CopyId(1);
   map.merge(third);

@@ -21,7 +21,7 @@ inline unsigned number_of(const NodeId& id) { return id.bytes[0] << 8 | id.bytes
 inline NodeEntry entry_of(unsigned number, unsigned racks) {
   const std::string rack = "rack-" + std::to_string(number % racks);
   return {.id = id_of(number),
-          .version = 2,
+          .version = {0, 2},
           .run = RunId(1000 + number),
           .copy = CopyId(5000 + number),
           .address = {"127.0.0.1", static_cast<std::uint16_t>(7000 + number)},
@@ -58,7 +58,7 @@ class Fleet {
   void edit(unsigned number, Edit change) {
     NodeEntry entry = node(number);
     change(entry);
-    entry.version += 2;
+    entry.version = entry.version.next();
     map.merge(entry);
     map.witness(entry.id, entry.run);
   }

@@ -43,8 +43,8 @@ TEST(SettingsTest, TakesLinesAsPeopleWriteThem) {
 TEST(SettingsTest, NamesTheLineAndWhatItExpected) {
   EXPECT_EQ(error_of("\r\n\r\nevictafter 1s"),
             "a.conf, line 3: unknown setting 'evictafter'; the nearest is 'evict-after'");
-  EXPECT_EQ(error_of("port 60000"),
-            "a.conf, line 1: port must be a whole number from 1 to 55535, not '60000'");
+  EXPECT_EQ(error_of("port 70000"),
+            "a.conf, line 1: port must be a whole number from 1 to 65535, not '70000'");
   for (const char* line :
        {"maxmemory 1,5gb", "maxmemory -1", "maxmemory nan", "maxmemory 1e30", "maxmemory", "node-timeout 1",
         "node-timeout 1 day", "join a", "tls yes", "dir \"a", "dir 'a' b"}) {

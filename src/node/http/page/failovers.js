@@ -3,6 +3,7 @@
 import { clock, element, fill, folded, note, span, table } from "./dom.js";
 
 const MOST_SHOWN = 100;
+const MOST_PLANNED_SHOWN = 20;
 const LOOK_BACK_US = 60e6;
 const SUSPICION_US = 10e6; // An older one is not taken for the start of a FAIL.
 const MOST_TRIES = 5; // For a first write, which an idle shard may not get for hours.
@@ -62,7 +63,7 @@ function draw({ news, steps }, nodes, scale) {
   });
   const known = Object.values(steps).filter(Boolean);
   const outcome = [
-    steps.won === news ? "its steps are not known" : `elected in ${duration(reports + votes)}`,
+    steps.won === news ? "its steps are not known" : `${news.planned ? "handed over" : "elected"} in ${duration(reports + votes)}`,
     steps.won.voters ? `${steps.won.voters.length} of ${steps.won.seats} votes` : [],
     steps.wrote ? `first write at ${duration(reports + votes + serving)}` : "no write seen",
   ];
@@ -73,11 +74,13 @@ function draw({ news, steps }, nodes, scale) {
 }
 
 export async function drawFailovers(status, ownEvents, get) {
-  for (const news of ownEvents.filter((event) => event.kind === "new-primary").slice(-MOST_SHOWN)) {
+  const latest = (planned, count) => ownEvents.filter((event) => event.kind === "new-primary" && event.planned === planned).slice(-count);
+  const shown = [...latest(false, MOST_SHOWN), ...latest(true, MOST_PLANNED_SHOWN)];
+  for (const epoch of stories.keys()) if (!shown.some((news) => news.epoch === epoch)) stories.delete(epoch);
+  for (const news of shown) {
     if (!stories.has(news.epoch)) stories.set(news.epoch, { news, logs: new Map(), tries: 0 });
   }
   const newest = [...stories.values()].sort((a, b) => b.news.time_us - a.news.time_us);
-  for (const story of newest.splice(MOST_SHOWN)) stories.delete(story.news.epoch);
   const unfinished = newest.filter((story) => !story.steps?.wrote && story.tries < MOST_TRIES);
   await Promise.all(unfinished.map((story) => investigate(story, status, ownEvents, get)));
 
@@ -86,5 +89,8 @@ export async function drawFailovers(status, ownEvents, get) {
   const phases = newest.map((story) => phasesOf(story.steps));
   const longestElection = Math.max(1, ...phases.map((p) => p.reports + p.votes));
   const scale = Math.min(4 * longestElection, Math.max(1, ...phases.map((p) => p.reports + p.votes + p.serving)));
-  fill("failovers", newest.length > 0 ? newest.map((story) => draw(story, nodes, scale)) : note("None in this node's recent events."));
+  for (const [id, planned] of [["failovers", false], ["hand-overs", true]]) {
+    const drawn = newest.filter((story) => story.news.planned === planned).map((story) => draw(story, nodes, scale));
+    fill(id, drawn.length > 0 ? drawn : note("None in this node's recent events."));
+  }
 }

@@ -1,0 +1,17 @@
+// Protocol levels, by which releases agree on what they may send each other. See docs/protocol.md.
+#pragma once
+
+#include <string>
+
+namespace quorate {
+
+// Level 0 stands for the releases before there were levels, with which no later one can talk.
+using ProtocolLevel = unsigned;
+inline constexpr ProtocolLevel kFirstProtocolLevel = 1;
+
+ProtocolLevel highest_protocol_level();  // That this program knows.
+
+// Why a peer that knows only `peers` is refused where `needed` is in force, and what to do about it.
+std::string why_too_old(ProtocolLevel peers, ProtocolLevel needed);
+
+}  // namespace quorate

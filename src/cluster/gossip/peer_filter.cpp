@@ -1,0 +1,100 @@
+#include "cluster/gossip/peer_filter.h"
+
+#include <fmt/format.h>
+#include <xxhash.h>
+
+#include "base/testing.h"
+#include "cluster/gossip/gossip.h"
+
+namespace quorate::cluster {
+namespace {
+
+constexpr std::size_t kMaxSeedsNamed = 64;  // They fit one datagram.
+
+std::uint64_t hash_of(const Address& address) {
+  return XXH3_64bits_withSeed(address.host.data(), address.host.size(), address.port);
+}
+
+}  // namespace
+
+PeerFilter::PeerFilter(const LocalMap& map, const Timing& timing, const Timers& timers, Outbox& outbox,
+                       Learner& learner, EventLog& log, std::span<const Address> seeds)
+    : map_(map), timing_(timing), timers_(timers), outbox_(outbox), learner_(learner), log_(log) {
+  for (const Address& seed : seeds.first(std::min(seeds.size(), kMaxSeedsNamed)))
+    seeds_.push_back(hash_of(seed));
+}
+
+void PeerFilter::refuse(const Sender& from, std::string_view why) {
+  ++refused_;
+  if (!timers_.reached(next_log_)) return;
+  next_log_ = timers_.now() + timing_.log_refusals_every;
+  const std::optional<NodeId> node = from.run ? std::optional(from.node) : std::nullopt;
+  log_.add({.kind = EventKind::kRefused,
+            .text = fmt::format("refused {} at {}: {}", node ? node->brief() : "the node",
+                                from.address.text(), why),
+            .node = node});
+}
+
+void PeerFilter::refuse_too_old(const Sender& from) {
+  refuse(from, why_too_old(from.highest_level, map_.roll().level));
+}
+
+// The seeds have the first word, since a node that they do not know must join their cluster and no other.
+NotHere PeerFilter::not_here(std::uint64_t addressee) const {
+  const bool willing = !map_.cluster && (seeds_.empty() || timers_.reached(started_ + timing_.seeds_first));
+  return {addressee, willing ? std::optional(seeds_) : std::nullopt};
+}
+
+// The sender is in no cluster, and this one has probed its address.
+bool PeerFilter::may_invite(const Sender& from, const NotHere& answer) const {
+  if (map_.node(from.node)) return true;  // It belongs here, and has lost its map.
+  // It has taken a lost node's address, and its seeds have not brought it in. They may be lost too. But
+  // addresses are reused, so it is this cluster's only if they all are.
+  return answer.key != 0 && answer.seeds && std::ranges::all_of(*answer.seeds, [this](std::uint64_t seed) {
+           return std::ranges::any_of(
+               map_.nodes(), [seed](const NodeEntry& node) { return hash_of(node.address) == seed; });
+         });
+}
+
+bool PeerFilter::admit(const Sender& from, std::uint64_t addressee, const Message& message) {
+  if (from.run == map_.run) return false;  // This node is among its own seeds.
+  const bool for_me = addressee == key_of(map_.id);
+  const bool foreign = map_.cluster && from.cluster && from.cluster != map_.cluster;
+  const bool newcomer = !from.cluster && map_.formed();
+  const Probe* probe = std::get_if<Probe>(&message);
+  const bool wants_answer = probe && !probe->answer;
+
+  if (!foreign && from.level > map_.self().highest_level) {
+    refuse(from, fmt::format("its cluster is at protocol level {}, and this program knows level {}; install "
+                             "a later release on this node",
+                             from.level, map_.self().highest_level));
+    return false;
+  }
+  if (!foreign && from.highest_level < map_.roll().level) {
+    refuse_too_old(from);
+    if (wants_answer) outbox_.reply(from, NotHere{});  // Its header says why.
+    return false;
+  }
+  if (const auto* answer = std::get_if<NotHere>(&message); answer && for_me) {
+    if (newcomer && may_invite(from, *answer)) outbox_.reply(from, make_probe(map_, true, true));
+    return true;
+  }
+  if (for_me && !map_.cluster && from.roll != 0) learner_.join(from.cluster);
+  if (map_.cluster && (for_me || addressee == 0) && from.cluster == map_.cluster) return true;
+
+  if (foreign) {
+    QUORATE_PROBE("other_cluster_refused");
+    refuse(from, fmt::format("it is in cluster {:016x}, and this is {:016x}", from.cluster.value,
+                             map_.cluster.value));
+  }
+  if (!wants_answer) return false;
+  if (newcomer) {
+    if (map_.nodes().size() < kMaxNodes)
+      outbox_.reply(from, make_probe(map_, true, true));  // Its header invites it.
+  } else if (foreign || (addressee != 0 && !for_me) || (!map_.cluster && from.roll != 0)) {
+    outbox_.reply(from, not_here(addressee));
+  }
+  return false;
+}
+
+}  // namespace quorate::cluster

@@ -1,0 +1,44 @@
+// Decides whose messages this node takes: those of its own cluster, at a protocol level that both can speak.
+// It answers the others' probes, so that a newcomer finds its cluster and a stranger learns that it is one.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "cluster/gossip/learner.h"
+#include "cluster/runtime/event_log.h"
+#include "cluster/runtime/timers.h"
+#include "cluster/state/local_map.h"
+#include "cluster/timing.h"
+#include "cluster/transport/outbox.h"
+
+namespace quorate::cluster {
+
+class PeerFilter {
+ public:
+  PeerFilter(const LocalMap& map, const Timing& timing, const Timers& timers, Outbox& outbox,
+             Learner& learner, EventLog& log, std::span<const Address> seeds);
+
+  // Whether to take the message. A node that is in no cluster joins the first that addresses it by its id.
+  bool admit(const Sender& from, std::uint64_t addressee, const Message& message);
+  void refuse_too_old(const Sender& from);
+  std::uint64_t refused() const { return refused_; }
+
+ private:
+  bool may_invite(const Sender& from, const NotHere& answer) const;
+  NotHere not_here(std::uint64_t addressee) const;
+  void refuse(const Sender& from, std::string_view why);
+
+  const LocalMap& map_;
+  const Timing& timing_;
+  const Timers& timers_;
+  Outbox& outbox_;
+  Learner& learner_;
+  EventLog& log_;
+  std::vector<std::uint64_t> seeds_;  // Hashes of their addresses.
+  const Instant started_ = timers_.now();
+  std::uint64_t refused_ = 0;
+  Instant next_log_{};
+};
+
+}  // namespace quorate::cluster

@@ -1,0 +1,110 @@
+// Nodes that join a cluster or a shard, and what stands in their way.
+#include <nlohmann/json.hpp>
+
+#include "sim/stories/story.h"
+
+namespace quorate::sim {
+namespace {
+
+using nlohmann::json;
+
+// Only a node that is no seed saved the map, and nobody is where that map says.
+STORY(Joining, SeedsThatNeverSavedTheMapAreFoundAgain) {
+  Story story({.shards = 1, .spares = 1});
+  for (const NodeNumber node : story.all()) {
+    story.kill(node);
+    story.change_address(node);
+    if (node < 3) story.lose_map(node);
+  }
+  for (const NodeNumber node : story.all()) story.start(node);
+  story.run_for(5s);
+  for (const NodeNumber node : story.all()) ASSERT_TRUE(story.process(node)->agent().map().formed()) << node;
+}
+
+// Another shard has heard from all three copies since the power cut, and they have not heard from each other.
+STORY(Joining, AnyNodeKnowsThatAShardNeedsRecovery) {
+  Story story({.shards = 5, .racks = 5});
+  const Nodes copies = story.copies(0);
+  const NodeNumber asked = story.primary(1);
+  for (const NodeNumber node : copies) story.cut_power(node);
+  story.start(copies[2]);
+  story.run_for(20s);
+  story.kill(copies[2]);
+  story.damage(copies[2], World::Damage::kEmpty);
+  story.change_address(copies[2]);
+  story.start(copies[0]);
+  story.start(copies[1]);
+  story.run_for(20s);
+
+  EXPECT_EQ(json::parse(ask(story, asked, "STATUS").text)["shards"][0]["state"], "down");
+  ASSERT_TRUE(recover(story, asked));
+  EXPECT_LT(story.outage(), 10);
+}
+
+STORY(Joining, JoinersThatCannotReachTheirPrimaryAreReplacedByTheOtherSpares) {
+  for (std::uint64_t seed = 1; seed <= 3; ++seed) {
+    Story story({.seed = seed, .shards = 1, .spares = 3});
+    const Nodes copies = story.copies(0);
+    const Nodes spares = story.all_but(copies);
+    const NodeNumber first_choice = *std::ranges::find(
+        spares, story.plan.rack_of(copies[2]), [&](NodeNumber node) { return story.plan.rack_of(node); });
+    story.network.impair({copies[0]}, {copies[1], first_choice}, {kLinkPackets});
+    ASSERT_TRUE(story.run_until([&] { return story.copies(0).size() == 2; }, 5s));
+    story.kill(copies[2]);
+    EXPECT_LT(story.outage(), 10);
+    const auto healthy = [&] {
+      return story.copies(0).size() == 3 && std::ranges::count(story.copies(0), copies[1]) == 0;
+    };
+    EXPECT_TRUE(story.run_until(healthy, 15s));
+    story.heal();
+  }
+}
+
+// The rebalancer may be on any of the racks.
+STORY(Joining, AShardBorrowsFromARackThatItsPrimaryCanReach) {
+  for (std::uint64_t seed = 1; seed <= 6; ++seed) {
+    Story story({.seed = seed});
+    const Nodes copies = story.copies(0);
+    const auto rack_of = [&](NodeNumber node) { return story.rack(story.plan.rack_of(node)); };
+    story.network.impair(rack_of(copies[0]), rack_of(copies[1]), {});
+    story.run_for(8s);
+    story.kill(story.copies(0).back());
+    story.run_for(1s);
+    EXPECT_LT(story.outage(story.record(0).slots), 12) << seed;
+    story.heal();
+  }
+}
+
+STORY(Joining, APrimaryThatNoJoinerCanReachDoesNotUseUpTheSpares) {
+  Story story({.shards = 2, .spares = 8});
+  const Nodes copies = story.copies(0);
+  story.network.impair({copies[0]}, story.all_but(copies), {kLinkPackets});
+  story.kill(copies[2]);
+  story.run_for(40s);
+  story.kill(story.copies(1).back());
+  story.run_for(1s);
+  EXPECT_TRUE(story.run_until([&] { return story.copies(1).size() == 3; }, 8s));
+  story.heal();
+}
+
+STORY(Joining, TheProtocolLevelRisesOnlyOnceEveryNodeKnowsIt) {
+  Story story({.spares = 1});
+  const ProtocolLevel present = highest_protocol_level();
+  const auto level_at = [&](NodeNumber node) { return story.process(node)->agent().map().roll().level; };
+  const NodeNumber last = story.all().back();
+  story.kill(last);
+  for (const NodeNumber node : story.all_but({last})) {
+    story.kill(node);
+    story.install(node, present + 1);
+    story.start(node);
+    story.run_for(3s);
+  }
+  EXPECT_EQ(level_at(0), present);
+  story.install(last, present + 1);
+  story.heal();
+  story.run_for(3s);
+  for (const NodeNumber node : story.all()) EXPECT_EQ(level_at(node), present + 1);
+}
+
+}  // namespace
+}  // namespace quorate::sim
