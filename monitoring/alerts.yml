@@ -82,7 +82,7 @@ groups:
           summary: "{{ $labels.instance }} has {{ $value | humanize1024 }}B free, which may not hold its next snapshot and log"
 
       - alert: QuorateMemoryHigh
-        expr: quorate_memory_data_bytes / (quorate_memory_limit_bytes > 0) > 0.85
+        expr: quorate_memory_data_bytes / (quorate_memory_limit_bytes > 0) > 0.85 unless rate(quorate_keys_evicted_total[15m]) > 0
         for: 5m
         labels: { severity: warning }
         annotations:

@@ -70,7 +70,7 @@ void count_error(Parts& parts, std::string_view reply) {
 }
 
 bool would_exceed_memory(Parts& parts, const Command& command) {
-  return (command.flags & (kGrows | kRunsOthers)) == kGrows && parts.host.out_of_memory();
+  return (command.flags & (kGrows | kRunsOthers)) == kGrows && parts.out_of_memory();
 }
 
 // Why the request may be neither run nor queued, in the order in which Redis checks.
@@ -118,6 +118,7 @@ void Parts::run(Call& call) {
                      options.max_effect_bytes));
     call.fail(stop_error);
   }
+  notifier.command_ended(call);
   CommandStats& counted = stats[call.command.id];
   counted.calls += current.blocked ? 0 : 1;
   counted.failed += call.reply.since(mark).starts_with('-') ? 1 : 0;
@@ -135,6 +136,23 @@ void Executor::load_users(std::string_view default_password, std::string_view ac
   parts_->users.load(default_password, acl_file);
   parts_->close_revoked(parts_->current.session);
 }
+
+void Executor::set_event_classes(std::string_view letters) {
+  parts_->notifier.set_classes(letters);
+  if (parts_->notifier.enabled()) parts_->listen();
+}
+
+void Executor::set_evictable_keys(std::string_view patterns) { parts_->evictor.set_patterns(patterns); }
+
+std::string_view Executor::make_room(const Prepared& request) {
+  Parts& parts = *parts_;
+  if (!parts.tenure || request.command == nullptr || !request.command->has(kWrite | kRunsOthers)) return {};
+  parts.db.begin(0, parts.now_ms);
+  parts.evictor.make_room(parts.now);
+  return parts.db.end();
+}
+
+bool Executor::can_make_room() const { return parts_->evictor.has_hope(); }
 
 void Executor::open(Session& session) {
   parts_->sessions.insert(&session);
@@ -158,7 +176,9 @@ void Executor::set_time(Instant now, std::int64_t unix_micros) {
   parts.now_us = unix_micros;
   parts.now_ms = unix_micros / 1000;
   if (parts.lua && !parts.lua->reusable()) parts.lua.reset();
-  if (parts.listening && parts.transactions.watched_keys() == 0 && parts.waiters.size() == 0) {
+  parts.db.set_prompt_expiry(parts.notifier.reports_expiry());
+  if (parts.listening && !parts.notifier.enabled() && parts.transactions.watched_keys() == 0 &&
+      parts.waiters.size() == 0) {
     parts.listening = false;
     parts.db.set_listener(nullptr);
   }
@@ -227,6 +247,7 @@ bool Executor::answer(Session& session, const Prepared& request, resp::Buffer& o
   const std::size_t start = out.size();
   resp::Writer reply(out, session.protocol, parts.options.max_reply_bytes);
 
+  if (request.slot && session.authenticated) parts.hot_keys.count(request, parts.now);
   const bool ordinary = request.fault == Fault::kNone && session.authenticated &&
                         session.user->unrestricted && !session.in_multi && !session.subscriptions &&
                         !session.blocked;
@@ -340,6 +361,7 @@ std::map<std::string, std::uint64_t>& Executor::errors() { return parts_->errors
 Host& Executor::host() { return parts_->host; }
 Options& Executor::options() { return parts_->options; }
 Instant Executor::now() const { return parts_->now; }
+const HotKeys& Executor::hot_keys() const { return parts_->hot_keys; }
 const Users& Executor::users() const { return parts_->users; }
 
 }  // namespace quorate::commands

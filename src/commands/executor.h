@@ -32,6 +32,7 @@ class Keyspace;
 
 namespace quorate::commands {
 
+class HotKeys;
 class Users;
 
 // The version of Redis that clients are told to expect.
@@ -101,6 +102,13 @@ class Executor {
   // and throws std::runtime_error, naming the line.
   void load_users(std::string_view default_password, std::string_view acl_file);
 
+  // The settings notify-keyspace-events, in its canonical form, and evictable-keys.
+  void set_event_classes(std::string_view letters);
+  void set_evictable_keys(std::string_view patterns);
+  // While any key is evictable, call it before each execute(). Replicate its entries, and take its messages.
+  std::string_view make_room(const Prepared& request);
+  bool can_make_room() const;
+
   void open(Session& session);
   void close(Session& session);
 
@@ -149,6 +157,7 @@ class Executor {
   Host& host();
   Options& options();
   Instant now() const;  // As set_time() gave it.
+  const HotKeys& hot_keys() const;
   const Users& users() const;
 
   // The parts that handlers in this folder share.

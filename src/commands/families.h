@@ -29,6 +29,7 @@ Family stream_pending_commands();
 // Connections, transactions, scripts and messages.
 Family connection_commands();
 Family introspection_commands();
+Family hot_key_commands();
 Family acl_commands();
 Family transaction_commands();
 Family once_commands();
@@ -63,6 +64,7 @@ inline std::vector<Family> builtin_families() {
       // Connections, transactions, scripts and messages.
       connection_commands(),
       introspection_commands(),
+      hot_key_commands(),
       acl_commands(),
       transaction_commands(),
       once_commands(),

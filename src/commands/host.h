@@ -22,6 +22,7 @@ class Host {
   virtual Duration processor_time() { return clock().time_since_epoch(); }
   // Whether commands that grow must be refused. Called for each of them, so it should be cheap.
   virtual bool out_of_memory() = 0;
+  virtual bool may_evict(Slot slot) { return is_open(slot, true); }
   // Whether the gate was open, when the request began, for this slot, or with none for the whole shard, which
   // the running request did not declare.
   virtual bool is_open(std::optional<Slot> slot, bool write) = 0;

@@ -5,6 +5,7 @@
 
 #include "commands/families.h"
 #include "commands/keys/digest.h"
+#include "commands/once.h"
 #include "commands/parts.h"
 #include "keyspace/strings.h"
 #include "resp/reply.h"
@@ -90,7 +91,10 @@ void repeat(Call& call, const keyspace::Item& token, std::string_view header) {
 void run_and_store(Call& call, const Command& inner, std::int64_t ttl_ms, std::string token) {
   Executor::Parts& parts = call.executor.parts();
   // Inside EXEC it may follow an effect, and EXEC has made this check before any.
-  if (!call.session.in_multi && parts.host.out_of_memory()) return call.fail(kOutOfMemory);
+  const bool full = !call.session.in_multi && parts.out_of_memory();
+  // A script passes this check, and is refused at its first write if that would grow.
+  const bool may_free = inner.has(kWrite) && !inner.has(kGrows);
+  if (full && !(may_free && parts.token_reserve.has_room(call.now_ms))) return call.fail(kOutOfMemory);
   const std::size_t mark = call.reply.mark();
   const bool wrote_before = std::exchange(parts.current.wrote, false);
   parts.current.refused = false;
@@ -104,6 +108,8 @@ void run_and_store(Call& call, const Command& inner, std::int64_t ttl_ms, std::s
   const bool fits = !call.reply.overflowed() && reply.size() <= keyspace::kMaxStringSize - token.size();
   token += fits ? reply : "-ERR The command ran, but its reply was too large for ONCE to keep\r\n";
   keyspace::set_string(call.db, call[1], token, call.now_ms + ttl_ms);
+  if (full) parts.token_reserve.take(call[1].size() + token.size() + 32, call.now_ms, call.now_ms + ttl_ms);
+  if (!full && !call.session.in_multi) parts.token_reserve = {};
   parts.current.wrote = true;
 }
 
@@ -147,6 +153,10 @@ constexpr Command kCommands[] = {
 };
 
 }  // namespace
+
+bool is_once_token(const keyspace::Item& item) {
+  return item.type() == keyspace::Type::kString && keyspace::string_value(item).starts_with(kTokenMark);
+}
 
 Family once_commands() { return kCommands; }
 

@@ -114,6 +114,10 @@ void Executor::Parts::key_changed(Slot slot, std::string_view key) {
   waiters.key_changed(key);
 }
 
+void Executor::Parts::effect_added(Slot slot, std::string_view key, keyspace::EffectCode code) {
+  if (slot != kLibrarySlot) notifier.effect_added(key, code);
+}
+
 void Executor::Parts::slot_dropping(Slot slot) {
   // Served slots go all together, so one pass over the watched keys does for all that a request drops.
   if (!db.served().contains(slot) || (current.session != nullptr && std::exchange(current.flushed, true)))

@@ -7,8 +7,12 @@
 #include "commands/access/users.h"
 #include "commands/call.h"
 #include "commands/channels.h"
+#include "commands/evictor.h"
 #include "commands/executor.h"
+#include "commands/hot_keys.h"
 #include "commands/lua/time_budget.h"
+#include "commands/notifier.h"
+#include "commands/once.h"
 #include "commands/table.h"
 #include "commands/transaction.h"
 #include "commands/waiters.h"
@@ -49,6 +53,8 @@ struct Executor::Parts final : keyspace::Listener, Channels::Outlet {
                                              bool in_script);
   // After users have changed: closes the connections that may not go on. `own` is the one that asked, if any.
   void close_revoked(Session* own);
+  bool out_of_memory() const { return host.out_of_memory() && !evictor.lends_room(); }
+
   void run(Call& call);
   // Runs a command as part of `outer`. The caller has checked its arity, slot and permissions.
   void run_inside(const Call& outer, const Command& command, Args args, resp::Writer& reply);
@@ -67,6 +73,7 @@ struct Executor::Parts final : keyspace::Listener, Channels::Outlet {
   }
 
   void key_changed(Slot slot, std::string_view key) override;
+  void effect_added(Slot slot, std::string_view key, keyspace::EffectCode code) override;
   void slot_dropping(Slot slot) override;
   void push(Session& session, std::string_view message) override;
 
@@ -109,7 +116,11 @@ struct Executor::Parts final : keyspace::Listener, Channels::Outlet {
   std::vector<std::string_view> queued_args;  // Of the command that EXEC is running.
   Waiters waiters;
   Channels channels;
-  std::vector<Message> messages;     // Published, and not yet taken by the server.
+  std::vector<Message> messages;  // Published, and not yet taken by the server.
+  Notifier notifier{db, channels, messages};
+  Evictor evictor{db, host};
+  TokenReserve token_reserve;
+  HotKeys hot_keys{table, options.seed};
   std::unique_ptr<lua::Engine> lua;  // Null until a script needs it.
   std::uint64_t script_eviction_cursor = 0;
   std::array<std::pair<std::uint64_t, std::uint64_t>, 4096> sketch_counts{};  // PFCOUNT's, each with a hash.

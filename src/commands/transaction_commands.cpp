@@ -89,7 +89,7 @@ void run_queued(Call& call, const Transaction& transaction) {
   Executor::Parts& parts = call.executor.parts();
   if (transaction.rejected) return call.fail("EXECABORT Transaction discarded because of previous errors.");
   if (transaction.cross_slot) return call.fail(kCrossSlot);
-  if ((transaction.flags & kGrows) != 0 && parts.host.out_of_memory()) {
+  if ((transaction.flags & kGrows) != 0 && parts.out_of_memory()) {
     return call.fail(fmt::format("{}{}", kDiscardedBecause, kOutOfMemory));
   }
   parts.current.slot = transaction.slot;

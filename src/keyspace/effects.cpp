@@ -10,6 +10,7 @@ ByteWriter EntryWriter::add(Slot slot, std::string_view key, EffectCode code) {
   // fields and DUMP get this far: whatever has to be one entry runs under an undo log, with a lower limit.
   constexpr std::size_t kFullEntry = std::size_t{2} << 30;
   if (undo_ != nullptr && out_.size() > limit_) throw TooManyEffects();
+  if (listener_ != nullptr && code != kDropSlot) listener_->effect_added(slot, key, code);
   ByteWriter writer(out_);
   if (start_ == kClosed || slot != slot_ || out_.size() - start_ > kFullEntry) {
     close();

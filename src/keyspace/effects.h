@@ -50,6 +50,8 @@ class Listener {
   virtual ~Listener() = default;
   // At least once for each entry that changes the key.
   virtual void key_changed(Slot slot, std::string_view key) = 0;
+  // For every effect on a key. Keyspace::cause() says why it is being made.
+  virtual void effect_added(Slot slot, std::string_view key, EffectCode code) = 0;
   // Every key of the slot is about to go. Keyspace::peek still shows them.
   virtual void slot_dropping(Slot slot) = 0;
 };

@@ -23,10 +23,22 @@ void Keyspace::expire(Handle& handle, std::size_t limit) {
   const Item& item = *handle.item;
   const UnixMillis deadline = item.next_deadline();
   if (deadline == kNoDeadline || deadline >= now_) return;
+  cause_ = item.expired(now_) ? Cause::kKeyExpiry : Cause::kFieldExpiry;
   if (item.expired(now_) || item.object().expire_parts(now_, limit, recorder(handle.key))) {
     ++expired_keys_;
     erase(handle);
   }
+  cause_ = Cause::kCommand;
+}
+
+void Keyspace::evict(Slot slot, const Item& item) {
+  const Slot used = use_slot(slot);
+  cause_ = item.expired(now_) ? Cause::kKeyExpiry : Cause::kEviction;
+  ++(item.expired(now_) ? expired_keys_ : evicted_keys_);
+  Handle handle = store_.locate(slot, item.key());
+  erase(handle);
+  cause_ = Cause::kCommand;
+  slot_ = used;
 }
 
 Duration Keyspace::expire_step(const std::function<bool(Slot)>& writable) {
@@ -75,6 +87,7 @@ Duration Keyspace::expire_step(const std::function<bool(Slot)>& writable) {
   slot_ = used;
   if (slots > kSlotCount && due == 0) return kIdleWait;
   if (slots > kSlotCount) return kLongestBusyWait;
+  if (prompt_expiry_) return kLongestBusyWait / (1 << kMaxHalvings);
   return kLongestBusyWait / (1 << std::min(32 * due / std::max(seen, kStepKeys), kMaxHalvings));
 }
 

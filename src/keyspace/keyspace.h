@@ -33,6 +33,7 @@ class Keyspace final : public replication::Dataset {
   void begin(Slot slot, UnixMillis now) {
     entry_slot_ = slot_ = slot;
     now_ = now;
+    cause_ = Cause::kCommand;
     if (recorded()) forget_recorded();
   }
   // The entries recorded since begin(), valid until the next. A read can record one too, by expiring a key.
@@ -53,6 +54,8 @@ class Keyspace final : public replication::Dataset {
   Slot slot() const { return slot_; }
   UnixMillis now() const { return now_; }
   Random& random() { return random_; }
+  enum class Cause : std::uint8_t { kCommand, kKeyExpiry, kFieldExpiry, kEviction };
+  Cause cause() const { return cause_; }
 
   // Keys of the slot in use. An item, and any view into it, lasts until its key is next changed.
 
@@ -126,6 +129,10 @@ class Keyspace final : public replication::Dataset {
   // On a primary, between begin() and end(): deletes expired keys in the served slots that `writable` allows.
   // Returns how long to wait before the next step.
   Duration expire_step(const std::function<bool(Slot)>& writable);
+  // Keeps those steps coming quickly while any key is due, because someone waits to hear of it.
+  void set_prompt_expiry(bool prompt) { prompt_expiry_ = prompt; }
+  // On a primary, between begin() and end(): deletes an item of any slot, to make room.
+  void evict(Slot slot, const Item& item);
   // Frees some deleted data. Returns true if there is more to free. Costs nothing if there is none.
   bool free_step() { return store_.has_garbage() && store_.free_step(kFreeStep); }
   // On every node, each turn: takes that step, and more until it has freed as much as the heap has grown
@@ -137,6 +144,7 @@ class Keyspace final : public replication::Dataset {
   // The memory that this thread's data holds, with what is waiting to be freed.
   static std::size_t used_bytes() { return allocated_bytes; }
   std::uint64_t expired_keys() const { return expired_keys_; }
+  std::uint64_t evicted_keys() const { return evicted_keys_; }
   // Equal on copies that hold the same data, and zero for none. It reads every slot in one go.
   std::uint64_t digest() const;
   // The digests of all the slots, the library's too, add up to that.
@@ -166,6 +174,7 @@ class Keyspace final : public replication::Dataset {
   Slot slot_ = 0;
   Slot entry_slot_ = 0;
   UnixMillis now_ = 0;
+  Cause cause_ = Cause::kCommand;
   std::string entry_;
   std::string side_entries_;
   EntryWriter writer_{entry_};
@@ -175,6 +184,8 @@ class Keyspace final : public replication::Dataset {
   Slot sweep_slot_ = 0;  // Where active expiry has got to.
   std::uint64_t sweep_cursor_ = 0;
   std::uint64_t expired_keys_ = 0;
+  std::uint64_t evicted_keys_ = 0;
+  bool prompt_expiry_ = false;
 };
 
 }  // namespace quorate::keyspace

@@ -62,7 +62,8 @@ void Checkup::check_limits(Server& server, Instant now) {
   const auto& errors = server.executor.errors();
   const auto refused = errors.find("OOM");
   const bool refusing = out_of_memory_.grew(refused == errors.end() ? 0 : refused->second, now);
-  const bool full = refusing || (server.replica.leading() && server.out_of_memory());
+  const bool full =
+      refusing || (server.replica.leading() && server.out_of_memory() && !server.executor.can_make_room());
   server.health.set("memory", full ? "has reached maxmemory, and refuses writes with OOM" : "");
   server.health.set("clients", rejected_.grew(server.stats.connections_rejected, now)
                                    ? "has reached its limit of connections, and refuses new ones"

@@ -110,6 +110,8 @@ void Server::apply_settings() {
   options.max_reply_bytes = settings.largest_request() + (1 << 10);
   options.max_transaction_bytes = settings.largest_request();
   options.script_time = std::min(settings.script_time, settings.stall_timeout / 2);
+  executor.set_event_classes(settings.notify_keyspace_events);
+  executor.set_evictable_keys(settings.evictable_keys);
 }
 
 // Neighbours in a control group come and go without any news, so this is also looked at now and then.
@@ -253,6 +255,8 @@ Duration Server::processor_time() { return os::thread_processor_time(); }
 bool Server::is_open(std::optional<Slot> slot, bool write) {
   return replica.gate(slot, write, executor.now()) == Gate::kOpen;
 }
+
+bool Server::may_evict(Slot slot) { return importers.use_count() == 1 && is_open(slot, true); }
 
 void Server::push(commands::Session& session, std::string_view message) {
   dispatcher.push(static_cast<Connection&>(session), message);

@@ -112,6 +112,7 @@ class Server final : public commands::Host, replication::Host, LinkUser {
   Instant clock() override;
   Duration processor_time() override;
   bool is_open(std::optional<Slot> slot, bool write) override;
+  bool may_evict(Slot slot) override;
   void push(commands::Session& session, std::string_view message) override;
   void broadcast(std::string_view channel, std::string_view message) override;
   void interest(std::string_view name, bool pattern, bool wanted) override;

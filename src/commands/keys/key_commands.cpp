@@ -199,7 +199,7 @@ void object_refcount(Call& call) {
 
 void object_untracked(Call& call) {
   if (call.db.find(call[2]) == nullptr) return call.reply.null();
-  call.fail("ERR keys are never evicted, so their use is not tracked");
+  call.fail("ERR the use of keys is not tracked; see quorate hotkeys");
 }
 
 void memory_usage(Call& call) {

@@ -73,7 +73,7 @@ std::string_view objection(const Call& call, const Program& program, bool read_o
   if (!program.declares_flags || (program.flags & kNoWrites) != 0) return {};
   if (read_only) return "ERR Can not execute a script with write flag using *_ro command.";
   const bool full = (program.flags & kAllowOom) == 0 && !call.executor.parts().current.wrote &&
-                    call.executor.host().out_of_memory();
+                    call.executor.parts().out_of_memory();
   return full ? kOutOfMemory : "";
 }
 

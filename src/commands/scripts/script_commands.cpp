@@ -57,7 +57,7 @@ void store(Call& call, std::string_view sha, char arrival, std::string_view body
   LibrarySlot library(call.db);
   const auto stored = library.get(kScript, sha);
   if (stored && (arrival == kEvaluatedScript || stored->starts_with(kLoadedScript))) return;
-  if (arrival == kEvaluatedScript && call.executor.host().out_of_memory()) return;
+  if (arrival == kEvaluatedScript && call.executor.parts().out_of_memory()) return;
   if (call.db.count(kLibrarySlot) >= kScriptsBeforeEviction) evict_scripts(call);
   library.set(kScript, sha, fmt::format("{}{}", arrival, body));
 }

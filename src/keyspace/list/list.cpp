@@ -7,13 +7,6 @@
 namespace quorate::keyspace {
 namespace {
 
-// The first three are for the front; the code after each is for the back.
-constexpr EffectCode kPush = 0x40;     // element
-constexpr EffectCode kPop = 0x42;      // count
-constexpr EffectCode kRemove = 0x44;   // count, element
-constexpr EffectCode kInsert = 0x46;   // index, element
-constexpr EffectCode kReplace = 0x47;  // index, element
-
 constexpr EffectCode for_end(EffectCode code, End end) { return code + static_cast<EffectCode>(end); }
 
 void record(Recorder out, EffectCode code, std::size_t number, std::string_view element) {
@@ -33,7 +26,7 @@ class FrozenWalk final : public Walk {
     std::size_t count = 0;
     auto element = rest_.at(End::kFront);
     do {
-      out.add(for_end(kPush, End::kBack)).string(*element);
+      out.add(for_end(List::kPush, End::kBack)).string(*element);
       element.step_towards(End::kBack);
     } while (++count < rest_.size() && out.written() - start < budget);
     rest_.pop(End::kFront, count);

@@ -10,6 +10,12 @@ namespace quorate::keyspace {
 class List final : public Object {
  public:
   static constexpr Type kType = Type::kList;
+  // The first three are for the front; the code after each is for the back.
+  static constexpr EffectCode kPush = 0x40;     // element
+  static constexpr EffectCode kPop = 0x42;      // count
+  static constexpr EffectCode kRemove = 0x44;   // count, element
+  static constexpr EffectCode kInsert = 0x46;   // index, element
+  static constexpr EffectCode kReplace = 0x47;  // index, element
 
   std::size_t size() const { return elements_.size(); }
   const ChunkList& elements() const { return elements_; }

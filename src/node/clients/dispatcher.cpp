@@ -158,6 +158,10 @@ bool Dispatcher::run(Connection& client, const Prepared& request) {
 }
 
 void Dispatcher::execute(Connection& client, const Prepared& request, const commands::Need& need) {
+  if (!settings_.evictable_keys.empty()) [[unlikely]] {
+    if (const std::string_view entries = executor_.make_room(request); !entries.empty())
+      hold_messages({replica_.executed(entries)});
+  }
   resp::Buffer& out = client.out();
   const std::size_t mark = out.size();
   const bool woken = client.blocked != nullptr;  // Its arguments end with the wait.

@@ -88,25 +88,6 @@ void getkeysinslot(Call& call) {
   call.reply.array_at(mark, count);
 }
 
-void slot_stats(Call& call) {
-  constexpr std::string_view kInvalid = "ERR Invalid or out of range slot";
-  if (!call.is(2, "slotsrange")) return call.fail(kSyntaxError);
-  const auto first = call.integer_between(3, 0, kSlotCount - 1, kInvalid);
-  const auto last = first ? call.integer_between(4, *first, kSlotCount - 1, kInvalid) : std::nullopt;
-  if (!last) return;
-  const SlotSet slots = call.db.served() & SlotSet(*first, *last);
-  call.reply.array(slots.size());
-  slots.for_each([&](Slot slot) {
-    call.reply.array(2);
-    call.reply.integer(slot);
-    call.reply.map(2);
-    call.reply.bulk("key-count");
-    call.reply.integer(static_cast<std::int64_t>(call.db.count(slot)));
-    call.reply.bulk("commands");
-    call.reply.integer(static_cast<std::int64_t>(server_of(call).stats.slot_commands[slot]));
-  });
-}
-
 void failover(Call& call) {
   if (call.size() > 2) {
     return call.fail("ERR CLUSTER FAILOVER has no forced form, which could lose writes; see quorate recover");
@@ -165,8 +146,6 @@ constexpr Command kCommands[] = {
      "Counts a slot's keys on this node."},
     {"cluster|getkeysinslot", 4, kRead | kOnReplicas | kDangerous, kGroup, kNoKeys, getkeysinslot,
      "slot count", "Lists a slot's keys on this node."},
-    {"cluster|slot-stats", 5, 0, kGroup, kNoKeys, slot_stats, "SLOTSRANGE first last",
-     "Counts the keys of this node's slots, and the commands that it has run on each."},
     {"cluster|failover", -2, kAdmin | kNoMulti, kGroup, kNoKeys, failover, "",
      "Makes this replica its shard's primary, with no errors, and answers when it is."},
     {"role", 1, kFast | kAdmin, Group::kServer, kNoKeys, role, "",

@@ -12,8 +12,10 @@ using namespace commands;  // NOLINT(google-build-using-namespace)
 
 // Redis's settings that tools ask about, with the values that describe this server.
 constexpr std::pair<std::string_view, std::string_view> kFixed[] = {
-    {"appendonly", "yes"}, {"cluster-enabled", "yes"},         {"cluster-require-full-coverage", "no"},
-    {"databases", "1"},    {"maxmemory-policy", "noeviction"}, {"notify-keyspace-events", ""},
+    {"appendonly", "yes"},
+    {"cluster-enabled", "yes"},
+    {"cluster-require-full-coverage", "no"},
+    {"databases", "1"},
     {"save", ""},
 };
 
@@ -46,6 +48,7 @@ void get(Call& call) {
   offer(
       "timeout",
       std::to_string(std::chrono::ceil<std::chrono::seconds>(server_of(call).settings.idle_timeout).count()));
+  offer("maxmemory-policy", server_of(call).settings.maxmemory_policy());
   const auto& given = server_of(call).settings.ignored;
   for (const auto& [name, value] : kIgnored) offer(name, given.contains(name) ? given.at(name) : value);
   call.reply.map_at(mark, count);
@@ -61,6 +64,11 @@ void change(Settings& settings, std::string_view name, std::string_view value) {
     if (!is_word(name, ignored_name)) continue;
     settings.ignored[ignored_name] = value.substr(0, 64);
     return;
+  }
+  if (is_word(name, "maxmemory-policy")) {
+    if (is_word(value, settings.maxmemory_policy())) return;
+    throw std::runtime_error(
+        "maxmemory-policy follows evictable-keys, which names the keys that may be evicted");
   }
   // Redis's name for it, which counts in seconds.
   if (is_word(name, "timeout"))

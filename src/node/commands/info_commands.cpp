@@ -78,7 +78,7 @@ void memory_section(Server& server, Page& page) {
   page.add_size("used_memory_lua", counts.script_memory);
   page.add("number_of_cached_scripts", counts.scripts);
   page.add_size("maxmemory", server.settings.maxmemory);
-  page.add("maxmemory_policy", "noeviction");
+  page.add("maxmemory_policy", server.settings.maxmemory_policy());
   page.add("mem_clients_normal", server.clients.counted_bytes());
   page.add("mem_replication_backlog", server.replica.stats().backlog_bytes);
 }
@@ -119,7 +119,7 @@ void stats_section(Server& server, Page& page) {
   page.add_total("sync_full", copy.full_catch_ups);
   page.add_total("sync_partial_ok", copy.partial_catch_ups);
   page.add_total("expired_keys", server.data.expired_keys());
-  page.add_total("evicted_keys", 0);
+  page.add_total("evicted_keys", server.data.evicted_keys());
   page.add_total("evicted_clients", stats.clients_closed_for_memory);
   page.add("pubsub_channels", counts.channels);
   page.add("pubsub_patterns", counts.patterns);

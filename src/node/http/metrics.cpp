@@ -7,6 +7,7 @@
 
 #include <algorithm>
 
+#include "commands/hot_keys.h"
 #include "node/memory.h"
 #include "node/server.h"
 #include "os/clock.h"
@@ -96,6 +97,12 @@ void add_process(Exposition& out, const Server& server) {
   out.add("keys", "Keys in the shard's slots.", counts.keys);
   out.add("keys_expiring", "Keys with a deadline.", counts.expiring);
   out.add("keys_expired_total", "Keys that this node expired as a primary.", server.data.expired_keys());
+  out.add("keys_evicted_total", "Keys that this node deleted to make room.", server.data.evicted_keys());
+  const commands::HotKeys::Report hot = server.executor.hot_keys().report(1, os::now());
+  out.add("hottest_key_requests", "Requests a second for the busiest key, estimated.",
+          hot.keys.empty() ? 0 : hot.keys[0].total());
+  out.add("hottest_slot_requests", "Requests a second for the busiest slot, estimated.",
+          hot.slots.empty() ? 0 : hot.slots[0].total());
 }
 
 void add_clients(Exposition& out, Server& server) {

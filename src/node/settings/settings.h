@@ -39,12 +39,14 @@ struct Settings {
   std::uint64_t backlog_memory = 0;
 
   std::uint64_t maxmemory = 0;
+  std::string evictable_keys;
   std::uint64_t client_memory = 0;
   std::uint64_t maxclients = 0;
   std::uint64_t max_request_size = 0;
   std::uint64_t subscriber_backlog = 0;
   Duration idle_timeout{};
   Duration script_time{};
+  std::string notify_keyspace_events;
 
   std::string cluster_secret_file;
   std::string password_file;
@@ -74,6 +76,8 @@ struct Settings {
   Address bound() const;
   Address announced() const;  // For clients and peers.
   Timeouts timeouts() const { return {node_timeout, evict_after, leave_timeout, slow_margin}; }
+  // Redis's nearest name for it.
+  std::string_view maxmemory_policy() const { return evictable_keys.empty() ? "noeviction" : "volatile-ttl"; }
   bool tls_for_clients() const { return tls == "clients" || tls == "all"; }
   // A buffer can grow to twice its contents, and must still fit in the clients' memory.
   std::uint64_t largest_request() const {
@@ -84,7 +88,8 @@ struct Settings {
 struct Setting {
   struct Text {
     std::string Settings::*member;
-    std::string_view choices = {};  // "a|b", or empty for any text.
+    std::string_view choices = {};                               // "a|b", or empty for any text.
+    std::string (*canonical)(std::string_view value) = nullptr;  // Throws std::runtime_error if it is wrong.
   };
   struct Count {
     std::uint64_t Settings::*member;

@@ -5,6 +5,7 @@
 #include <numeric>
 #include <stdexcept>
 
+#include "commands/notifier.h"
 #include "node/memory_limits.h"
 #include "node/settings/settings.h"
 
@@ -69,6 +70,10 @@ constexpr Setting kSettings[] = {
      "With this much data, commands that add more get OOM. `auto` is half of the node's share of the memory, "
      "and 0 is no limit.",
      kLive},
+    {"evictable-keys", Text{&S::evictable_keys}, "",
+     "Patterns, separated by spaces, of keys that a full shard may delete to make room, if they have an "
+     "expiry.",
+     kLive},
     {"client-memory", Bytes{&S::client_memory, 1 << 20, 15}, "auto",
      "The most memory for all clients' buffers. Past it, the largest client is closed. `auto` is 15% of the "
      "node's share.",
@@ -84,6 +89,8 @@ constexpr Setting kSettings[] = {
     {"script-time", Time{&S::script_time, 1ms}, "1s", "The most processor time that a script may use.",
      kLive},
 
+    {"notify-keyspace-events", Text{&S::notify_keyspace_events, {}, commands::canonical_event_classes}, "",
+     "Which keyspace notifications to send, in Redis's letters.", kLive},
     {"cluster-secret-file", Text{&S::cluster_secret_file}, "",
      "A file with the secret that the cluster's nodes share. Or set `QUORATE_CLUSTER_SECRET`."},
     {"password-file", Text{&S::password_file}, "",

@@ -80,7 +80,7 @@ void Setting::assign(Settings& settings, std::string_view value) const {
       Overloaded{[&](const Text& text) {
                    const auto choice = text.choices.empty() ? value : among(text.choices);
                    expect(choice.has_value(), fmt::format("one of {}", text.choices));
-                   settings.*text.member = *choice;
+                   settings.*text.member = text.canonical != nullptr ? text.canonical(*choice) : *choice;
                  },
                  [&](const Count& count) {
                    std::uint64_t number = 0;

@@ -84,6 +84,10 @@ void CommandTest::dispatch(Client& client, const Prepared& request) {
     resp::Writer(client.output).error("MOVED");
     return executor.refused(client, request);
   }
+  if (memory_limit != SIZE_MAX) {
+    EXPECT_TRUE(follower.apply(executor.make_room(request)));
+    while (follower.free_step()) continue;
+  }
   const Outcome outcome = executor.execute(client, request, client.output);
   last_entries = outcome.entries;
   last_wrote = outcome.wrote;

@@ -1,0 +1,87 @@
+#include "commands/notifier.h"
+
+#include <fmt/core.h>
+
+#include "commands/key_events.h"
+
+namespace quorate::commands {
+namespace {
+
+using Cause = keyspace::Keyspace::Cause;
+
+constexpr std::string_view kAllClasses = "g$lshzxetd";
+constexpr std::string_view kChannelKinds = "KE";
+
+}  // namespace
+
+std::string canonical_event_classes(std::string_view letters) {
+  if (letters.find_first_not_of(fmt::format("A{}{}", kAllClasses, kChannelKinds)) != std::string_view::npos) {
+    throw std::runtime_error("notify-keyspace-events takes only the letters of KEAg$lshzxet");
+  }
+  const auto given = [&](std::string_view known) {
+    std::string found(known);
+    std::erase_if(found, [&](char letter) { return letters.find(letter) == std::string_view::npos; });
+    return found;
+  };
+  const bool all = given("A") == "A" || given(kAllClasses) == kAllClasses;
+  return (all ? "A" : given(kAllClasses)) + given(kChannelKinds);
+}
+
+void Notifier::set_classes(std::string_view canonical) {
+  classes_ = canonical.starts_with('A') ? fmt::format("{}{}", kAllClasses, canonical.substr(1)) : canonical;
+  enabled_ = classes_.find_first_of(kChannelKinds) != std::string::npos &&
+             classes_.find_first_of(kAllClasses) != std::string::npos;
+}
+
+bool Notifier::has_listeners() const {
+  return !channels_.all(kPlainChannel).empty() || !channels_.all(kChannelPattern).empty();
+}
+
+void Notifier::effect_added(std::string_view key, keyspace::EffectCode code) {
+  if (!enabled_ || !has_listeners()) return;
+  switch (db_.cause()) {
+    case Cause::kKeyExpiry:
+      return publish('x', "expired", key);
+    case Cause::kEviction:
+      return publish('e', "evicted", key);
+    case Cause::kFieldExpiry:
+      return code == keyspace::kDeleteKey ? publish('g', "del", key) : publish('x', "hexpired", key);
+    case Cause::kCommand:
+      if (changes_.empty() || changes_.back().code != code || changes_.back().key != key)
+        changes_.push_back({std::string(key), code});
+  }
+}
+
+void Notifier::report_changes(const Call& call) {
+  // What is left after the commands that another one ran is its own bookkeeping, such as a ONCE token.
+  if (call.command.has(kRunsOthers)) changes_.clear();
+  absl::InlinedVector<std::string_view, 4> reported;  // Of the key in hand.
+  for (std::size_t i = 0; i < changes_.size(); ++i) {
+    const auto& [key, code] = changes_[i];
+    if (i > 0 && key != changes_[i - 1].key) reported.clear();
+    for (const KeyEvent event : events_for(call, key, code, reported.empty())) {
+      if (std::ranges::count(reported, event.name) != 0) continue;
+      reported.push_back(event.name);
+      publish(event.event_class, event.name, key);
+    }
+  }
+  changes_.clear();
+}
+
+void Notifier::publish(char event_class, std::string_view event, std::string_view key) {
+  if (!has(event_class)) return;
+  const auto send = [&](std::string_view prefix, std::string_view subject, std::string_view text) {
+    channel_.assign(prefix).append(subject);
+    // Many fields of a hash may expire together.
+    const auto repeats = [&](const Message& sent) { return sent.channel == channel_ && sent.text == text; };
+    if (event == "hexpired" &&
+        std::ranges::any_of(std::span(messages_).last(std::min<std::size_t>(2, messages_.size())), repeats))
+      return;
+    if (channels_.audience(channel_, false) != 0)
+      messages_.push_back({Message::Reach::kNode, channel_, std::string(text)});
+  };
+  if (has('K')) send("__keyspace@0__:", key, event);
+  if (has('E')) send("__keyevent@0__:", event, key);
+}
+
+}  // namespace quorate::commands

@@ -1,0 +1,27 @@
+// What other parts need to know of ONCE's tokens.
+#pragma once
+
+#include "keyspace/item.h"
+
+namespace quorate::commands {
+
+bool is_once_token(const keyspace::Item& item);
+
+// On a full shard, a command that may free memory must not be kept from it by its token. This bounds what
+// such tokens take, until they have expired or the shard has room again.
+class TokenReserve {
+ public:
+  bool has_room(keyspace::UnixMillis now) const { return now > until_ || taken_ < kBytes; }
+  void take(std::size_t bytes, keyspace::UnixMillis now, keyspace::UnixMillis deadline) {
+    taken_ = (now > until_ ? 0 : taken_) + bytes;
+    until_ = std::max(until_, deadline);
+  }
+
+ private:
+  static constexpr std::size_t kBytes = 16 << 20;
+
+  std::size_t taken_ = 0;
+  keyspace::UnixMillis until_ = 0;
+};
+
+}  // namespace quorate::commands

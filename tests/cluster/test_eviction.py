@@ -1,0 +1,87 @@
+"""A cache shares a full shard with data that must stay, and subscribers hear only of changes that last."""
+
+import pytest
+import redis
+from harness import wait_until
+
+
+def test_a_cache_makes_room_for_fare_holds_and_its_evictions_outlast_a_failover(make_cluster):
+    cluster = make_cluster(shards=1, maxmemory="4mb", evictable_keys="pos:*")
+    primary = cluster.primary()
+    client = redis.RedisCluster(primary.host, primary.port)
+    batch = client.pipeline()
+    for number in range(20_000):
+        batch.set(f"pos:{number}", "x" * 1000, ex=600)
+        if number % 10 == 0:
+            batch.execute_command(
+                "ONCE", f"pos:token:{{{number}}}", 600_000, "SET", f"hold:{{{number}}}", 1, "EX", 300
+            )
+    batch.execute()
+    with primary.connect() as connection:
+        for _ in range(100):
+            replies = connection.pipeline([["MULTI"], ["APPEND", "log", "x" * 5000], ["EXEC"]])
+            assert isinstance(replies[2], list), replies
+
+    info = primary.info()
+    assert int(info["evicted_keys"]) > 15_000
+    assert 3.5 * 2**20 < int(info["used_memory"]) < 4.5 * 2**20
+    assert cluster.status()["problems"] == []
+    cluster.wait_identical()
+    keys = set(primary.call("KEYS", "*"))
+    assert sum(key.startswith(("hold:", "pos:token:")) for key in keys) == 4000
+    primary.kill()
+    heir = cluster.wait_for_heir(0, primary)
+    assert set(cluster.call("EVAL", "return redis.call('KEYS', '*')", 1, "log")) == keys
+
+    assert heir.call("CONFIG", "SET", "evictable-keys", "", "maxmemory", "1mb") == "OK"
+    assert cluster.call("SET", "hold:new", 1).code == "OOM"
+    assert cluster.call("ONCE", "{log}token", 9000, "DEL", "log") == 1
+
+
+def test_a_stock_client_hears_of_expiry_and_eviction(make_cluster):
+    node = make_cluster(shards=1, notify_keyspace_events="Exe", evictable_keys="pos:*").primary()
+    client = redis.Redis(node.host, node.port, decode_responses=True)
+    listener = client.pubsub()
+    listener.psubscribe("__keyevent@0__:*")
+    assert listener.get_message(timeout=30)["type"] == "psubscribe"
+
+    def next_event():
+        message = listener.get_message(timeout=30)
+        return message["channel"].split(":")[1], message["data"]
+
+    client.set("hold:7", 250, px=20)
+    assert next_event() == ("expired", "hold:7")
+    client.hset("hash", mapping={"a": 1, "b": 2, "c": 3})
+    client.execute_command("HPEXPIRE", "hash", 20, "FIELDS", 2, "a", "b")
+    assert next_event() == ("hexpired", "hash")
+    client.set("pos:7", "x" * 2_000_000, ex=600)
+    client.config_set("maxmemory", "1mb")
+    client.set("hold:8", 250)
+    assert next_event() == ("evicted", "pos:7")
+
+    with pytest.raises(redis.ResponseError, match="only the letters"):
+        client.config_set("notify-keyspace-events", "KEm")
+    client.config_set("notify-keyspace-events", "EKA")
+    assert client.config_get("notify-keyspace-events") == {"notify-keyspace-events": "AKE"}
+
+
+def test_a_notification_waits_until_its_change_could_be_acknowledged(make_cluster):
+    cluster = make_cluster(shards=1, notify_keyspace_events="KA", evict_after="60s", node_timeout="60s")
+    primary, *replicas = cluster.copies()
+    with primary.connect() as listener, primary.connect() as writer:
+        listener.call("SUBSCRIBE", "__keyspace@0__:hold")
+        assert writer.call("SET", "warm-up", 1) == "OK"
+        for replica in replicas:
+            replica.pause()
+        writer.send(["SET", "hold", 1])
+
+        def ran_or_waits():
+            info = primary.info()
+            return "calls=2," in info["cmdstat_set"] or int(info["requests_held"]) > 0
+
+        wait_until(ran_or_waits, "the write")
+        assert listener.call("PING") == ["pong", ""]
+        for replica in replicas:
+            replica.resume()
+        assert writer.read() == "OK"
+        assert listener.read() == ["message", "__keyspace@0__:hold", "set"]

@@ -1,0 +1,61 @@
+"""Sends the same random requests to Quorate and to a real server, and compares the keyspace events of each."""
+
+import random
+import re
+
+import core_requests
+from harness import Connection
+from reference import reference_server
+from test_differential import FIRST_SEED, GENERATORS, LAST_SEED, for_older_server
+
+# Servers differ over the events for a deadline that is already past.
+DUE_AT_ONCE = re.compile(r"^(?=.*(expire|ex\b|px\b|xat\b)).* (-\d+|\d{1,3}|[46]000000000)\b(?<!fields \d)")
+
+
+def events_of(connection, listener, words):
+    connection.pipeline([words, ["PUBLISH", "__key-end", ""]])
+    events = set()
+    while (message := listener.read())[2] != "__key-end":
+        events.add((message[2], message[3]))
+    return events
+
+
+def is_documented(words, ours, theirs):
+    """The differences that docs/notifications.md lists, and BITFIELD's padding of a string."""
+    names = {text for channel, text in ours ^ theirs if channel.startswith("__keyspace")}
+    return (words[0], *names) in {("ltrim", "ltrim"), ("bitfield", "setbit")} or (
+        names == {"xgroup-createconsumer"} and words[0] != "xgroup"
+    )
+
+
+def requests_of(family, seed, valkey_9):
+    generator = GENERATORS[family](family, random.Random(f"{family} {seed}"))
+    requests = [["flushall"], *(generator.request() for _ in range(120))]
+    return [
+        words
+        for words in (requests if valkey_9 else for_older_server(requests))
+        if not DUE_AT_ONCE.search(" ".join(words))
+    ]
+
+
+def test_events_match_a_real_server(make_cluster, ports, folder, monkeypatch):
+    monkeypatch.setattr(core_requests, "TIMES", ["5000000000000"])
+    node = make_cluster(shards=1, replicas=0, ack_after="memory").primary()
+    differences, seen = [], set()
+    with reference_server(ports.take(), folder) as port:
+        sides = [(Connection("127.0.0.1", at), Connection("127.0.0.1", at)) for at in (node.port, port)]
+        valkey_9 = bool(re.search(r"valkey_version:(9|\d\d)", sides[1][0].call("INFO", "server")))
+        for connection, listener in sides:
+            connection.call("CONFIG", "SET", "notify-keyspace-events", "KEA")
+            listener.call("PSUBSCRIBE", "__key*")
+        for family in GENERATORS.keys() - {"transaction"}:
+            for seed in range(FIRST_SEED, LAST_SEED + 1):
+                for words in requests_of(family, seed, valkey_9):
+                    ours, theirs = (events_of(*side, words) for side in sides)
+                    seen |= {channel for channel, _ in ours}
+                    if ours != theirs and not is_documented(words, ours, theirs):
+                        differences.append(
+                            f"{words!s:.100}: only ours {ours - theirs}, only theirs {theirs - ours}"
+                        )
+    assert not differences, "\n".join(differences[:20])
+    assert len(seen) > 45
