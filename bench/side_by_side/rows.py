@@ -41,6 +41,8 @@ ROWS = [
     traffic("customer-async", experiments.CUSTOMER_RATE),
     traffic("read-heavy-p8", f"--workload read-heavy {PIPELINE_8}"),
     traffic("values-1k-p8", f"--workload get,set --value-size 1024 {PIPELINE_8}", fewer_keys=4),
+    traffic("values-8k-p8", f"--workload get,set --value-size 8192 {PIPELINE_8}", fewer_keys=25),
+    traffic("values-1m", "--workload get,set --value-size 1048576 --connections 16", fewer_keys=2000),
     traffic("values-32k-p8", f"--workload get,set --value-size 32768 {PIPELINE_8}", fewer_keys=100),
     traffic("watch-p8", f"--workload watch {PIPELINE_8}"),
     traffic("lua-p8", f"--workload evalsha {PIPELINE_8}"),

@@ -4,7 +4,6 @@
 #include <xxhash.h>
 
 #include <algorithm>
-#include <cstring>
 #include <system_error>
 #include <utility>
 
@@ -28,17 +27,26 @@ struct Header {
 
 static_assert(sizeof(Header) == kBlockHeaderBytes);
 
-std::uint64_t checksum(const Header& header, std::string_view payload, std::uint64_t salt) {
-  const std::uint64_t seed = XXH3_64bits_withSeed(&header, offsetof(Header, checksum), salt);
-  return seed ^ XXH3_64bits(payload.data(), payload.size());
+std::uint64_t hash(std::span<const std::string_view> parts) {
+  if (parts.size() == 1) return XXH3_64bits(parts[0].data(), parts[0].size());
+  XXH3_state_t state;
+  XXH3_INITSTATE(&state);
+  XXH3_64bits_reset(&state);
+  for (const std::string_view part : parts) XXH3_64bits_update(&state, part.data(), part.size());
+  return XXH3_64bits_digest(&state);
+}
+
+std::uint64_t checksum(const Header& header, std::span<const std::string_view> payload, std::uint64_t salt) {
+  return XXH3_64bits_withSeed(&header, offsetof(Header, checksum), salt) ^ hash(payload);
 }
 
 }  // namespace
 
-std::string block_header(const Block& block, std::uint64_t salt) {
-  Header header{load<std::uint32_t>(kMagic.data()), kFormatVersion, block.payload.size(), block.position,
-                block.mark};
-  header.checksum = checksum(header, block.payload, salt);
+std::string block_header(std::uint64_t position, std::uint64_t mark,
+                         std::span<const std::string_view> payload, std::uint64_t salt) {
+  Header header{load<std::uint32_t>(kMagic.data()), kFormatVersion, 0, position, mark};
+  for (const std::string_view part : payload) header.size += part.size();
+  header.checksum = checksum(header, payload, salt);
   return {reinterpret_cast<const char*>(&header), sizeof header};
 }
 
@@ -53,37 +61,18 @@ void BlockBuffer::add(std::uint64_t position, std::uint64_t mark, std::span<cons
 }
 
 char* BlockBuffer::extend(std::size_t bytes) {
-  if (const std::size_t needed = at_ % kPageBytes + size_ + bytes; needed > capacity_)
-    reallocate(std::max(needed + kPageBytes, 2 * capacity_));
+  if (const std::size_t needed = at_ % kPageBytes + size_ + bytes; needed > capacity_) {
+    const std::string_view held = this->bytes();
+    capacity_ = std::max({needed, 2 * capacity_, kPageBytes});
+    const Pages old = std::exchange(memory_, allocate_pages(capacity_));
+    held.copy(start(), size_);
+  }
   return start() + std::exchange(size_, size_ + bytes);
-}
-
-void BlockBuffer::reallocate(std::size_t capacity) {
-  const std::string_view held = bytes();
-  const Pages old = std::exchange(memory_, allocate_pages(capacity));
-  capacity_ = capacity;
-  held.copy(start(), size_);
-}
-
-void BlockBuffer::keep(std::uint64_t from, std::uint64_t to) {
-  const std::string_view kept = bytes().substr(from - at_, to - from);
-  at_ = from;
-  size_ = kept.size();
-  if (!kept.empty() && kept.data() != start()) std::memmove(start(), kept.data(), size_);
-}
-
-void BlockBuffer::pad_to(std::uint64_t end) {
-  const std::size_t bytes = end - this->end();
-  std::fill_n(extend(bytes), bytes, '\0');
 }
 
 void BlockBuffer::restart(std::uint64_t at) {
   at_ = at;
   size_ = 0;
-}
-
-void BlockBuffer::shrink() {
-  if (const std::size_t enough = size_ + 4 * kPageBytes; capacity_ > enough) reallocate(enough);
 }
 
 BlockReader::BlockReader(FileSystem& files, const std::string& name, std::uint64_t salt) : salt_(salt) {
@@ -118,7 +107,7 @@ std::optional<Block> BlockReader::next() {
   const auto header = load<Header>(head.data());
   const std::string_view whole =
       header.size <= size_ ? peek(sizeof header + header.size) : std::string_view();
-  if (whole.empty() || header.checksum != checksum(header, whole.substr(sizeof header), salt_))
+  if (whole.empty() || header.checksum != checksum(header, {{whole.substr(sizeof header)}}, salt_))
     return std::nullopt;
   if (header.version > kFormatVersion) {
     throw std::runtime_error(fmt::format("this folder has format version {}, and this program reads up to {}",

@@ -13,6 +13,8 @@ namespace quorate::storage {
 inline constexpr std::uint32_t kFormatVersion = 2;
 
 inline constexpr std::size_t kBlockHeaderBytes = 40;
+// As a position in a log: the block only takes up space.
+inline constexpr std::uint64_t kPaddingBlock = UINT64_MAX;
 
 struct Block {
   std::uint64_t position = 0;  // In a log, the payload's place in it. In a snapshot, the block's number.
@@ -21,7 +23,11 @@ struct Block {
 };
 
 // The header that goes before the block's payload. `salt` ties the checksum to one run's files.
-std::string block_header(const Block& block, std::uint64_t salt);
+std::string block_header(std::uint64_t position, std::uint64_t mark,
+                         std::span<const std::string_view> payload, std::uint64_t salt);
+inline std::string block_header(const Block& block, std::uint64_t salt) {
+  return block_header(block.position, block.mark, {&block.payload, 1}, salt);
+}
 
 // Blocks on their way to a file, laid out in memory as File::write likes them.
 class BlockBuffer {
@@ -29,6 +35,7 @@ class BlockBuffer {
   // Adds a block whose payload is `parts` joined.
   void add(std::uint64_t position, std::uint64_t mark, std::span<const std::string_view> parts,
            std::uint64_t salt);
+  void append(std::string_view bytes) { bytes.copy(extend(bytes.size()), bytes.size()); }
   std::string_view bytes() const { return {start(), size_}; }
   bool empty() const { return size_ == 0; }
   // Where in the file the bytes begin and end.
@@ -36,17 +43,10 @@ class BlockBuffer {
   std::uint64_t end() const { return at_ + size_; }
   // Forgets the blocks. The next one goes to `at`.
   void restart(std::uint64_t at);
-  // Forgets all but the bytes from `from` to `to`, which it must hold.
-  void keep(std::uint64_t from, std::uint64_t to);
-  // Adds zeros up to that place in the file.
-  void pad_to(std::uint64_t end);
-  // Frees the memory that it does not need now.
-  void shrink();
 
  private:
   char* start() const { return memory_ ? memory_.get() + at_ % kPageBytes : nullptr; }
   char* extend(std::size_t bytes);
-  void reallocate(std::size_t capacity);
 
   Pages memory_;
   std::size_t capacity_ = 0;

@@ -26,13 +26,15 @@ class File {
   virtual void begin_scan() {}
   // A large write is cheapest if each byte lies as far into a page of memory as into a page of the file.
   virtual void write(std::uint64_t at, std::string_view bytes) = 0;
+  // The same for parts that follow each other, each of which is whole sectors in memory and in the file.
+  virtual void write_sectors(std::uint64_t at, std::span<const std::string_view> parts) = 0;
   // Makes the file's bytes durable, though not its name. After a failure, unsynced bytes must be written
   // again.
   virtual void sync() = 0;
 
-  // Small writes are cheapest in whole units of this. It is 1 for a file that is held in memory.
+  // A power of two, which is 1 for a file that is held in memory.
   virtual std::size_t sector_bytes() const = 0;
-  // Whether the data thread may use the next two, for whole sectors. Ask after such a write().
+  // Whether the data thread may use the next two, for whole sectors. Ask after write_sectors().
   virtual bool writes_without_blocking() const = 0;
   // Starts a write that makes its own bytes durable. They must not change, nor the file be used, until it
   // ends.
@@ -60,7 +62,7 @@ class FileSystem {
 // Names the ring of one run. Random, never zero.
 using RingId = Strong<struct RingTag>;
 
-// Memory that outlives the process but not the machine's power. Regions are aligned to 8 bytes at least.
+// Memory that outlives the process but not the machine's power. A real region begins at a page.
 class SharedMemory {
  public:
   virtual ~SharedMemory() = default;

@@ -7,11 +7,6 @@
 #include "base/testing.h"
 
 namespace quorate::storage {
-namespace {
-
-constexpr Duration kShrinkAfter = 1s;
-
-}  // namespace
 
 LogWriter::LogWriter(FileSystem& files, SharedMemory& memory, const Options& options, const Signals& signals,
                      RingId ring)
@@ -60,16 +55,10 @@ void LogWriter::begin_turn() {
 }
 
 Instant LogWriter::end_turn(Instant now) {
-  if (!segments_ || writer_ != Writer::kNone) return kNever;
-  if (synced_ == end_) {
-    if (now < shrink_at_) return shrink_at_;
-    segments_->shrink();
-    return shrink_at_ = kNever;
-  }
+  if (!segments_ || writer_ != Writer::kNone || synced_ == end_) return kNever;
   write_at_ = std::min(write_at_, now + (failing() ? options_.retry_after : options_.sync_every));
   const bool urgent = sync_wanted_ > synced_ || filling() || !overflow_.empty();
   if (now < write_at_ && (failing() || !urgent)) return write_at_;
-  shrink_at_ = now + kShrinkAfter;
   begin_write();
   return writer_ == Writer::kNone ? now : kNever;
 }

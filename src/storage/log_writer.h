@@ -70,7 +70,6 @@ class LogWriter {
   std::uint64_t sync_wanted_ = 0;
   std::uint64_t writing_to_ = 0;  // As kKernel.
   Instant write_at_ = kNever;
-  Instant shrink_at_ = kNever;
   bool earlier_rings_forgotten_ = false;
 
   // Shared.

@@ -13,7 +13,7 @@ struct Options {
   // At least twice the largest record, which is replication's frame_bytes or 2 KiB, whichever is larger.
   std::size_t ring_bytes = 4 << 20;
   std::size_t segment_bytes = 32 << 20;  // The log moves to a new file past this.
-  // A larger block of the log is written by the log's thread, and no space is prepared for it.
+  // A larger block of the log is written by the log's thread, from the ring, and no space is prepared for it.
   std::size_t small_block_bytes = 128 << 10;
   std::size_t prepared_bytes = 2 << 20;      // The most zeros written ahead of the log's end.
   std::size_t unsynced_bytes = 16 << 20;     // A snapshot is synced when this much of it is not.

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <linux/magic.h>
 #include <sys/stat.h>
+#include <sys/uio.h>
 #include <sys/vfs.h>
 
 #include <atomic>
@@ -47,13 +48,27 @@ class PosixFile final : public File {
 
   void write(std::uint64_t at, std::string_view bytes) override {
     const bool aligned = (std::bit_cast<std::uintptr_t>(bytes.data()) - at) % kPageBytes == 0;
-    if (aligned && at % kPageBytes == 0 && bytes.size() % kPageBytes == 0) return put(at, bytes, true);
     if (!aligned || bytes.size() < kLeastDirectWrite) return put(at, bytes, false);
     const std::size_t from = -at % kPageBytes;
     const std::size_t to = bytes.size() - (at + bytes.size()) % kPageBytes;
     put(at, bytes.substr(0, from), false);
     put(at + from, bytes.substr(from, to - from), true);
     put(at + to, bytes.substr(to), false);
+  }
+
+  void write_sectors(std::uint64_t at, std::span<const std::string_view> parts) override {
+    set_direct(true);
+    std::vector<iovec> vectors;
+    for (const std::string_view part : parts)
+      vectors.push_back({const_cast<char*>(part.data()), part.size()});
+    std::size_t done = transfer([&] {
+      return ::pwritev(fd_.get(), vectors.data(), static_cast<int>(vectors.size()), static_cast<off_t>(at));
+    });
+    for (const std::string_view part : parts) {
+      if (done < part.size()) put(at + done, part.substr(done), false);
+      done -= std::min(done, part.size());
+      at += part.size();
+    }
   }
 
   void sync() override { os::checked(::fdatasync(fd_.get()), name_); }

@@ -43,10 +43,10 @@ bool Ring::push(std::initializer_list<std::string_view> parts) {
   return true;
 }
 
-std::array<std::string_view, 2> Ring::read(std::uint64_t from, std::uint64_t to) const {
+Ring::Slice Ring::read(std::uint64_t from, std::uint64_t to) const {
   const std::string_view all(region_.data() + kHeaderBytes, capacity());
   const std::string_view first = all.substr(from % capacity(), to - from);
-  return {first, all.substr(0, to - from - first.size())};
+  return {{first, all.substr(0, to - from - first.size())}, kHeaderBytes + from % capacity()};
 }
 
 void Ring::free_to(std::uint64_t position) { counter(region_, kTailAt).store(position); }
@@ -63,7 +63,7 @@ std::optional<std::string> Ring::remainder(std::string region, std::uint64_t pos
   if (position < ring.tail() || position > ring.head() || ring.head() - ring.tail() > ring.capacity()) {
     return std::nullopt;
   }
-  const auto [first, rest] = ring.read(position, ring.head());
+  const auto [first, rest] = ring.read(position, ring.head()).parts;
   return std::string(first).append(rest);
 }
 

@@ -15,6 +15,13 @@ class Ring {
  public:
   static constexpr std::size_t kHeaderBytes = 128;
 
+  struct Slice {
+    std::array<std::string_view, 2> parts;  // Before the ring wraps around, and after.
+    std::size_t offset = 0;                 // Of the first, in the region.
+
+    std::size_t size() const { return parts[0].size() + parts[1].size(); }
+  };
+
   explicit Ring(std::span<char> region) : region_(region) {}
 
   std::size_t capacity() const { return region_.size() - kHeaderBytes; }
@@ -25,8 +32,7 @@ class Ring {
   void start_at(std::uint64_t position);
   // Adds all of `parts` at one stroke, or nothing if there is no room.
   bool push(std::initializer_list<std::string_view> parts);
-  // The bytes from `from` to `to`: those before the ring wraps around, and the rest.
-  std::array<std::string_view, 2> read(std::uint64_t from, std::uint64_t to) const;
+  Slice read(std::uint64_t from, std::uint64_t to) const;
   void free_to(std::uint64_t position);
   // How much of the log was ever synced. A folder with less has lost some of it.
   std::uint64_t synced() const;

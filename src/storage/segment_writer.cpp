@@ -25,26 +25,31 @@ SegmentWriter::SegmentWriter(FileSystem& files, const Options& options, const Lo
       segment_{resumption.segment.number, resumption.segment.start, ring},
       durable_{.in_log = segment_.start} {}
 
-void SegmentWriter::write(Parts payload) {
+void SegmentWriter::write(const Ring::Slice& payload) {
   if (durable_.in_file >= options_.segment_bytes) {
     file_.reset();
-    buffer_.restart(0);
-    prepared_ = durable_.in_file = 0;
+    prepared_ = 0;
+    durable_ = {.in_log = durable_.in_log};
     segment_ = {segment_.number + 1, durable_.in_log, segment_.ring};
   }
   if (earlier_tail_) save_earlier_tail();
   if (!file_) file_ = files_.create(segment_.name());
-  lay_out(payload);
-  file_->write(buffer_.at(), buffer_.bytes());
-  const std::uint64_t written = buffer_.end() > prepared_ ? prepare() : prepared_;
+  if (payload.size() > options_.small_block_bytes && carried_.empty()) {
+    const std::vector<std::string_view> parts = lay_out_in_place(payload);
+    file_->write_sectors(buffer_.at(), parts);
+  } else {
+    lay_out(payload);
+    file_->write_sectors(buffer_.at(), {{buffer_.bytes()}});
+  }
+  const std::uint64_t written = pending_.in_file > prepared_ ? prepare() : prepared_;
   file_->sync();
   if (durable_.in_file == 0) files_.sync_names();
   prepared_ = written;
   advance();
 }
 
-bool SegmentWriter::begin_write(Parts payload) {
-  const std::size_t size = kBlockHeaderBytes + payload[0].size() + payload[1].size();
+bool SegmentWriter::begin_write(const Ring::Slice& payload) {
+  const std::size_t size = kBlockHeaderBytes + payload.size();
   if (durable_.in_file == 0 || durable_.in_file >= options_.segment_bytes) return false;
   if (size > options_.small_block_bytes || (!instant() && durable_.in_file + size > prepared_)) return false;
   if (!file_->writes_without_blocking()) return false;
@@ -59,16 +64,66 @@ std::optional<bool> SegmentWriter::poll_write() {
   return written;
 }
 
-void SegmentWriter::lay_out(Parts payload) {
-  buffer_.keep(buffer_.at(), durable_.in_file);
-  buffer_.add(durable_.in_log, durable_.in_log, {{carried_, payload[0], payload[1]}}, segment_.ring.value);
-  pending_ = {durable_.in_log + carried_.size() + payload[0].size() + payload[1].size(), buffer_.end()};
-  buffer_.pad_to(round_up(buffer_.end(), file_->sector_bytes()));
+void SegmentWriter::lay_out(const Ring::Slice& payload) {
+  begin_layout();
+  buffer_.add(durable_.in_log, durable_.in_log, {{carried_, payload.parts[0], payload.parts[1]}},
+              segment_.ring.value);
+  end_layout(payload, 0);
+}
+
+// The buffer gets only the sectors that do not lie whole in the ring. For the rest to do so, a padding block
+// first brings the file into step with the ring.
+std::vector<std::string_view> SegmentWriter::lay_out_in_place(const Ring::Slice& payload) {
+  QUORATE_PROBE("log_written_from_the_ring");
+  const std::size_t sector = file_->sector_bytes();
+  begin_layout();
+  if (const std::uint64_t lag = payload.offset - (buffer_.end() + kBlockHeaderBytes); lag % sector != 0) {
+    const std::string_view zeros = zero_pages().substr(0, (lag - kBlockHeaderBytes) % sector);
+    buffer_.add(kPaddingBlock, durable_.in_log, {{zeros}}, segment_.ring.value);
+  }
+  buffer_.append(block_header(durable_.in_log, durable_.in_log, payload.parts, segment_.ring.value));
+
+  std::vector<std::pair<std::size_t, std::string_view>> in_place;  // Each with its place in the buffer.
+  std::uint64_t skipped = 0;
+  for (std::string_view part : payload.parts) {
+    const std::string_view before = part.substr(0, -buffer_.end() % sector);
+    part.remove_prefix(before.size());
+    const std::string_view whole = part.substr(0, part.size() - part.size() % sector);
+    buffer_.append(before);
+    if (!whole.empty()) in_place.emplace_back(buffer_.bytes().size(), whole);
+    skipped += whole.size();
+    buffer_.append(part.substr(whole.size()));
+  }
+  end_layout(payload, skipped);
+
+  std::vector<std::string_view> parts;
+  std::size_t taken = 0;
+  for (const auto& [place, whole] : in_place) {
+    parts.insert(parts.end(), {buffer_.bytes().substr(taken, place - taken), whole});
+    taken = place;
+  }
+  parts.push_back(buffer_.bytes().substr(taken));
+  std::erase(parts, "");
+  return parts;
+}
+
+void SegmentWriter::begin_layout() {
+  buffer_.restart(durable_.in_file - durable_.last_sector.size());
+  buffer_.append(durable_.last_sector);
+}
+
+// `skipped` bytes of the block are not in the buffer.
+void SegmentWriter::end_layout(const Ring::Slice& payload, std::uint64_t skipped) {
+  const std::size_t sector = file_->sector_bytes();
+  pending_.in_log = durable_.in_log + carried_.size() + payload.size();
+  pending_.in_file = buffer_.end() + skipped;
+  pending_.last_sector = buffer_.bytes().substr(buffer_.bytes().size() - buffer_.end() % sector);
+  buffer_.append(zero_pages().substr(0, -buffer_.end() % sector));
 }
 
 // Returns how far the file is then written.
 std::uint64_t SegmentWriter::prepare() {
-  const std::uint64_t from = buffer_.end();
+  const std::uint64_t from = round_up(pending_.in_file, file_->sector_bytes());
   const std::uint64_t block = pending_.in_file - durable_.in_file;
   if (instant() || block > options_.small_block_bytes || from >= options_.segment_bytes) return from;
   QUORATE_PROBE("log_space_prepared");
@@ -76,14 +131,15 @@ std::uint64_t SegmentWriter::prepare() {
   const std::uint64_t wanted = std::min(
       {std::clamp(kBlocksAhead * block, most / 4, most), kMaxGrowth * from, options_.segment_bytes - from});
   const std::size_t size = round_up(wanted, file_->sector_bytes());
-  file_->write(from, zero_pages().substr(0, size));
+  file_->write_sectors(from, {{zero_pages().substr(0, size)}});
   return from + size;
 }
 
 void SegmentWriter::advance() {
-  durable_ = pending_;
-  if (!carried_.empty()) std::string().swap(carried_);
-  buffer_.keep(durable_.in_file - durable_.in_file % file_->sector_bytes(), durable_.in_file);
+  std::swap(durable_, pending_);
+  if (carried_.empty()) return;
+  std::string().swap(carried_);
+  buffer_ = {};
 }
 
 // A run that crashed may have left its last bytes in a cache alone. If its sync of them failed, the kernel

@@ -2,38 +2,39 @@
 //
 // A write into space that a file has written before changes none of its metadata, so it needs no journal
 // commit. Small blocks therefore go into zeros that an earlier write has put after the file's end. Each write
-// covers whole sectors, and so repeats the end of the block before it.
+// covers whole sectors, and so repeats the end of the block before it. A large block goes to the disk
+// straight from the ring.
 //
 // It is for one thread at a time.
 #pragma once
 
 #include "storage/log_reader.h"
 #include "storage/options.h"
+#include "storage/ring.h"
 
 namespace quorate::storage {
 
 class SegmentWriter {
  public:
-  using Parts = std::array<std::string_view, 2>;
-
   SegmentWriter(FileSystem& files, const Options& options, const LogResumption& resumption, RingId ring);
 
   // Makes the next part of the log durable, and blocks meanwhile. If it throws std::system_error, try again
   // with at least the same bytes.
-  void write(Parts payload);
+  void write(const Ring::Slice& payload);
   // Starts the same without blocking, if that is possible: the block is small, and its space is prepared.
-  bool begin_write(Parts payload);
+  bool begin_write(const Ring::Slice& payload);
   // None while that is under way. After false, try again with write().
   std::optional<bool> poll_write();
 
   // Whether begin_write() ends at once, as it does in a folder that is held in memory.
   bool instant() const { return file_ && file_->sector_bytes() == 1; }
-  // Frees the memory that large blocks took.
-  void shrink() { buffer_.shrink(); }
 
  private:
   void save_earlier_tail();
-  void lay_out(Parts payload);
+  void lay_out(const Ring::Slice& payload);
+  std::vector<std::string_view> lay_out_in_place(const Ring::Slice& payload);
+  void begin_layout();
+  void end_layout(const Ring::Slice& payload, std::uint64_t skipped);
   std::uint64_t prepare();
   void advance();
 
@@ -47,6 +48,7 @@ class SegmentWriter {
   struct End {
     std::uint64_t in_log = 0;
     std::uint64_t in_file = 0;
+    std::string last_sector;  // As far as it is filled.
   };
   End durable_;
   End pending_;

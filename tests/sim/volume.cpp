@@ -104,6 +104,14 @@ class Mount::OpenFile final : public storage::File {
     if (no_room) throw_error(std::errc::no_space_on_device, "write");
   }
 
+  void write_sectors(std::uint64_t at, std::span<const std::string_view> parts) override {
+    for (const std::string_view part : parts) {
+      QUORATE_CHECK(at % kSector == 0 && part.size() % kSector == 0);
+      write(at, part);
+      at += part.size();
+    }
+  }
+
   // As on Linux, a failed sync leaves the bytes readable, and no later sync saves them.
   void sync() override {
     if (!mount_.may_change()) return;
