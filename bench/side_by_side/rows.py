@@ -44,6 +44,11 @@ ROWS = [
     traffic("values-8k-p8", f"--workload get,set --value-size 8192 {PIPELINE_8}", fewer_keys=25),
     traffic("values-1m", "--workload get,set --value-size 1048576 --connections 16", fewer_keys=2000),
     traffic("values-32k-p8", f"--workload get,set --value-size 32768 {PIPELINE_8}", fewer_keys=100),
+    traffic(
+        "values-mixed-p8",
+        f"--workload get=2,set=1 --value-size 80 --largest-value-size 32768 {PIPELINE_8}",
+        fewer_keys=15,
+    ),
     traffic("watch-p8", f"--workload watch {PIPELINE_8}"),
     traffic("lua-p8", f"--workload evalsha {PIPELINE_8}"),
     traffic("set-wait", "--workload set --connections 200", peer_waits=True),

@@ -100,6 +100,10 @@ Action define(Arguments& arguments) {
   arguments.optional("--value-size", options.value_size, "Bytes in a position or a stream's event")
       .within(16, 16 << 20);
   arguments
+      .optional("--largest-value-size", options.largest_value_size,
+                "Spreads positions' sizes from --value-size to this")
+      .within(0, 16 << 20);
+  arguments
       .optional("--members", options.members, "The size of every hash, map cell and stream; 0 varies them")
       .within(0, 100000);
   arguments.optional("--seed", options.seed, "Decides which slots are hot; fresh unless given");

@@ -36,7 +36,7 @@ class Rig final : public Host {
 
   void turn() {
     replica->turn(now += 1ms);
-    store_->write_log(now);
+    store_->write_log();
     store_->write_snapshot();
   }
 

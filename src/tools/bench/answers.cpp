@@ -97,7 +97,7 @@ bool Traffic::well_formed(const Operation& operation, const Token& reply, std::s
 
 Verdict Traffic::judge_position(const Operation& operation, const Token& reply) {
   if (reply.type == Type::kNull) return Verdict::kLost;
-  if (!well_formed(operation, reply, options_.value_size)) return Verdict::kImpossible;
+  if (!well_formed(operation, reply, position_size(operation))) return Verdict::kImpossible;
   return judge_version(operation, to_number(reply.text.substr(0, 8), 16));
 }
 

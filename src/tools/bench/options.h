@@ -21,7 +21,8 @@ struct Options {
   std::uint64_t keys = 1000000;  // Drivers, and as many trips.
   double skew = 0.8;             // Zipf's exponent; zero is uniform.
   unsigned value_size = 100;
-  unsigned members = 0;  // In every hash, map cell and stream. Zero gives Tollgate's varied sizes.
+  unsigned largest_value_size = 0;  // If it is larger, positions have sizes from the one to the other.
+  unsigned members = 0;             // In every hash, map cell and stream. Zero gives Tollgate's varied sizes.
   SlotRange slots{0, kSlotCount - 1};
 
   unsigned threads = 4;

@@ -64,7 +64,7 @@ Population::Population(const Options& options) : keys_(options.keys), members_(o
 
   Random random(options.seed);
   for (std::uint32_t& salt : salts_) salt = random();
-  filler_ = random_text(random, std::max(options.value_size, 300U));
+  filler_ = random_text(random, std::max({options.value_size, options.largest_value_size, 300U}));
   for (std::uint64_t start = 0; start < keys_;) {
     cell_starts_.push_back(start);
     const double varied = kSmallestCell * std::pow(kLargestCell / kSmallestCell, random.fraction());

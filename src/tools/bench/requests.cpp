@@ -1,5 +1,7 @@
 // The commands that each kind of operation sends.
 #include <fmt/compile.h>
+#include <cmath>
+#include <numbers>
 
 #include "tools/bench/traffic.h"
 
@@ -46,6 +48,14 @@ std::string_view Traffic::value(const Operation& operation, std::size_t size) {
   write_hex(value_.data(), operation.version);
   write_hex(value_.data() + 8, operation.tag);
   return {value_.data(), size};
+}
+
+// Each doubling of the size has as many keys, among the hot ones too.
+std::size_t Traffic::position_size(const Operation& operation) const {
+  if (options_.largest_value_size <= options_.value_size) return options_.value_size;
+  const double spread = std::fmod(operation.index * std::numbers::phi, 1.0);
+  const double ratio = static_cast<double>(options_.largest_value_size) / options_.value_size;
+  return static_cast<std::size_t>(options_.value_size * std::pow(ratio, spread));
 }
 
 std::uint32_t Traffic::load_end(std::uint32_t first_driver) const {
@@ -96,7 +106,7 @@ unsigned Traffic::write_commands(const Operation& operation, Instant now, std::s
 
   switch (operation.kind) {
     case Kind::kSet:
-      append_request(out, {"SET", key, value(operation, options_.value_size), "EX", lifetime_});
+      append_request(out, {"SET", key, value(operation, position_size(operation)), "EX", lifetime_});
       return 1;
     case Kind::kGet:
     case Kind::kReadHold:

@@ -33,7 +33,8 @@ Traffic::Traffic(const Options& options, const Population& population, unsigned 
       born_(os::now()),
       lifetime_(std::to_string(to_millis(options.warmup + options.duration + 24h) / 1000)),
       script_hash_(sha1_hex(kScript)),
-      value_(population.filler(std::max<std::size_t>(options.value_size, kHoldSize))) {
+      value_(population.filler(
+          std::max<std::size_t>({options.value_size, options.largest_value_size, kHoldSize}))) {
   for (std::size_t kind = 0; kind < kMixableKinds; ++kind) {
     deck_.insert(deck_.end(), options.mix.weights[kind], static_cast<Kind>(kind));
   }

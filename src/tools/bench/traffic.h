@@ -55,6 +55,7 @@ class Traffic {
   // In requests.cpp.
   unsigned write_commands(const Operation& operation, Instant now, std::string& out);
   void write_load(const Operation& operation, std::string& out);
+  std::size_t position_size(const Operation& operation) const;
   std::string_view value(const Operation& operation, std::size_t size);
   std::uint32_t load_end(std::uint32_t first_driver) const;
 
