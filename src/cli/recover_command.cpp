@@ -66,10 +66,21 @@ bool recovered(const Json& report, const Json& status) {
   });
 }
 
+// Nodes that have just restarted renew the roll, which cuts a recovery's roll call short.
+Json ask_to_recover(client::Client& client, const Json& request, const Options& options) {
+  for (const Instant deadline = os::now() + std::chrono::seconds(options.timeout_seconds);;) {
+    try {
+      return tools::administer(client, "RECOVER", request);
+    } catch (const client::RefusedError& error) {
+      if (!std::string_view(error.what()).ends_with("ask again") || os::now() >= deadline) throw;
+    }
+  }
+}
+
 // Shows one step, and takes it once it is confirmed. Returns what was recovered.
 Json recover_step(client::Client& client, const Options& options) {
   Json request = options.request();
-  const Json report = tools::administer(client, "RECOVER", request);
+  const Json report = ask_to_recover(client, request, options);
   const Json& shards = report.at("shards");
   if (!report.at("roll_lost") && shards.empty()) return nullptr;
   if (report.at("roll_lost")) {
@@ -85,7 +96,7 @@ Json recover_step(client::Client& client, const Options& options) {
   // The question may have waited longer than a connection lasts.
   client = options.target.connect();
   request["confirm"] = report.at("token");
-  tools::administer(client, "RECOVER", request);
+  ask_to_recover(client, request, options);
   client::retry_until(
       os::now() + std::chrono::seconds(options.timeout_seconds),
       [&] {
