@@ -191,7 +191,7 @@ STORY(Recovery, APrimaryWhoseDiskFailsAnswersItsWritesBeforeItIsReplaced) {
   const Nodes copies = story.copies(0);
   const auto late = story.network.impair({copies[1], copies[2]}, {copies[0]}, {kLinkPackets});
   story.stage.after(200ms, [&] { story.network.mend(late); });
-  story.set_disk(copies[0], DiskTrouble::kFull, story.plan.sync_time);
+  story.set_disk(copies[0], DiskTrouble::kSyncsFail, story.plan.sync_time);
   EXPECT_EQ(story.write(copies[0], 0), Outcome::kDone);
   EXPECT_TRUE(story.run_until([&] { return story.primary(0) != copies[0]; }, 100ms));
   story.set_disk(copies[0], DiskTrouble::kNone, story.plan.sync_time);
