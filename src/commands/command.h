@@ -46,6 +46,7 @@ enum Flag : std::uint32_t {
   kOnReplicas = 1 << 16,  // With kRead or kWrite: a node that leads no shard answers it too, ungated.
   // It can be stopped half-way, or its effects can far outgrow its arguments. So it runs under an undo log.
   kUndoable = 1 << 24,
+  kReadsOtherKeys = 1 << 28,  // Besides those that its arguments name.
 };
 
 // The family that documentation lists it under. Most are ACL categories too.

@@ -301,6 +301,17 @@ bool Executor::answer(Session& session, const Prepared& request, resp::Buffer& o
   return true;
 }
 
+replication::Footprint Executor::footprint(const Prepared& request, const Outcome& outcome) {
+  Parts& parts = *parts_;
+  if (!outcome.entries.empty()) return parts.db.written_keys();
+  if (!request.slot || request.fault != Fault::kNone || request.command->has(kRunsOthers | kReadsOtherKeys))
+    return std::nullopt;
+  parts.keys_read.clear();
+  parts.table.for_each_key(*request.command, request.args,
+                           [&](std::string_view key) { parts.keys_read.add(key); });
+  return parts.keys_read.footprint();
+}
+
 void Executor::refused(Session& session, const Prepared& request) {
   if (request.command != nullptr) ++parts_->stats[request.command->id].rejected;
   if (is_exec(request)) {

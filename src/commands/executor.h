@@ -24,6 +24,7 @@
 #include "commands/host.h"
 #include "commands/message.h"
 #include "commands/session.h"
+#include "replication/progress.h"
 #include "resp/buffer.h"
 
 namespace quorate::keyspace {
@@ -125,6 +126,8 @@ class Executor {
   // The part of execute() that writes the reply. It leaves the keyspace's entry open, and is false if the
   // request was refused or queued.
   bool answer(Session& session, const Prepared& request, resp::Buffer& out);
+  // For the request that has just run, whose arguments must still exist. Valid as long as the entries.
+  replication::Footprint footprint(const Prepared& request, const Outcome& outcome);
   // The server answered in its place: fails or ends the transaction, and ends the wait of a blocked command.
   void refused(Session& session, const Prepared& request);
 

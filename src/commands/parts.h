@@ -115,6 +115,7 @@ struct Executor::Parts final : keyspace::Listener, Channels::Outlet {
   Transactions transactions;
   std::vector<std::string_view> queued_args;  // Of the command that EXEC is running.
   Waiters waiters;
+  keyspace::KeyList keys_read;
   Channels channels;
   std::vector<Message> messages;  // Published, and not yet taken by the server.
   Notifier notifier{db, channels, messages};

@@ -24,6 +24,7 @@ ByteWriter EntryWriter::add(Slot slot, std::string_view key, EffectCode code) {
   writer.string(key);
   key_size_ = key.size();
   key_start_ = out_.size() - key_size_;
+  if (written_ != nullptr) code == kDropSlot ? written_->add_every_key() : written_->add(key);
   if (listener_ != nullptr && code != kDropSlot) listener_->key_changed(slot, key);
   return writer;
 }

@@ -8,6 +8,7 @@
 
 #include "base/bytes.h"
 #include "base/slots.h"
+#include "keyspace/key_list.h"
 
 namespace quorate::keyspace {
 
@@ -59,7 +60,7 @@ class Listener {
 // Appends entries to a string that the caller owns.
 class EntryWriter {
  public:
-  explicit EntryWriter(std::string& out) : out_(out) {}
+  explicit EntryWriter(std::string& out, KeyList* written = nullptr) : out_(out), written_(written) {}
 
   // Starts an effect, in a new entry unless the open one is for `slot`. The caller writes the operands.
   ByteWriter add(Slot slot, std::string_view key, EffectCode code);
@@ -86,6 +87,7 @@ class EntryWriter {
   static constexpr std::size_t kClosed = SIZE_MAX;
 
   std::string& out_;
+  KeyList* written_;
   Listener* listener_ = nullptr;
   std::size_t start_ = kClosed;
   Slot slot_ = 0;

@@ -59,6 +59,7 @@ std::string_view Keyspace::close_entries() {
 }
 
 void Keyspace::forget_recorded() {
+  written_.clear();
   writer_.close();
   side_writer_.close();
   for (std::string* buffer : {&entry_, &side_entries_}) {

@@ -3,7 +3,7 @@
 //
 //   keyspace.begin(slot, now);
 //   ... a command, a transaction or a script ...
-//   replica.executed(keyspace.end());
+//   replica.executed(keyspace.end(), keyspace.written_keys());
 //
 // strings.h, hash/hashes.h and the other types' headers add the operations on values.
 #pragma once
@@ -39,6 +39,7 @@ class Keyspace final : public replication::Dataset {
   // The entries recorded since begin(), valid until the next. A read can record one too, by expiring a key.
   std::string_view end() { return recorded() ? close_entries() : std::string_view(); }
   bool recorded() const { return !entry_.empty() || !side_entries_.empty(); }
+  replication::Footprint written_keys() const { return written_.footprint(); }
   std::size_t recorded_bytes() const { return entry_.size() + side_entries_.size(); }
   // Between begin() and end(): logs changes until one of the next two calls. Meanwhile a change throws
   // TooManyEffects once about `limit` bytes are recorded.
@@ -177,8 +178,8 @@ class Keyspace final : public replication::Dataset {
   Cause cause_ = Cause::kCommand;
   std::string entry_;
   std::string side_entries_;
-  EntryWriter writer_{entry_};
-  EntryWriter side_writer_{side_entries_};
+  EntryWriter writer_{entry_, &written_};
+  EntryWriter side_writer_{side_entries_, &written_};
   Listener* listener_ = nullptr;
   Random random_;
   Slot sweep_slot_ = 0;  // Where active expiry has got to.
@@ -186,6 +187,7 @@ class Keyspace final : public replication::Dataset {
   std::uint64_t expired_keys_ = 0;
   std::uint64_t evicted_keys_ = 0;
   bool prompt_expiry_ = false;
+  KeyList written_;
 };
 
 }  // namespace quorate::keyspace

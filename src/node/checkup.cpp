@@ -48,8 +48,7 @@ void Checkup::publish(Server& server) {
   using cluster::Vitals;
   const Settings& settings = server.settings;
   Vitals vitals{.node_timeout_ms = static_cast<std::uint64_t>(to_millis(settings.node_timeout)),
-                .maxmemory = settings.maxmemory,
-                .ack_after_disk = settings.ack_after == "disk"};
+                .maxmemory = settings.maxmemory};
   for (const auto& [kind, problem] : server.health.problems()) {
     if (problem.reach == Reach::kNode || vitals.problems.size() == Vitals::kMaxProblems) continue;
     const bool refuses_clients = kind == "memory" || kind == "clients";

@@ -26,7 +26,6 @@ constexpr std::size_t kHeapWorthKeeping = 32 << 20;
 
 replication::Options replication_options(const Settings& settings) {
   replication::Options options;
-  options.ack_after_disk = settings.ack_after == "disk";
   options.timing = {settings.timeouts()};
   options.compact_after_bytes = settings.compact_after;
   options.backlog_bytes = std::min(settings.backlog_memory, memory_allowed() / 8);
@@ -106,6 +105,8 @@ void Server::choose_io() {
 void Server::apply_settings() {
   os::set_log_level(log_level(settings.log_level));
   service.router.options().hold_time = settings.hold_time;
+  replica.ask_for(settings.ack_after == "disk" ? replication::AckAfter::kDisk
+                                               : replication::AckAfter::kMemory);
   commands::Options& options = executor.options();
   options.max_reply_bytes = settings.largest_request() + (1 << 10);
   options.max_transaction_bytes = settings.largest_request();
@@ -203,7 +204,8 @@ void Server::sweep_sessions(Instant now) {
   if (replica.gate(slot, true, now) != Gate::kOpen) return;
   data.begin(slot, os::unix_micros() / 1000);
   data.sweep_sessions();
-  if (const std::string_view entries = data.end(); !entries.empty()) replica.executed(entries);
+  if (const std::string_view entries = data.end(); !entries.empty())
+    replica.executed(entries, data.written_keys());
 }
 
 Instant Server::tend_keyspace(Instant now) {
@@ -215,7 +217,7 @@ Instant Server::tend_keyspace(Instant now) {
       return importers.use_count() == 1 && replica.gate(slot, true, now) == Gate::kOpen;
     });
     if (const std::string_view entries = data.end(); !entries.empty())
-      dispatcher.hold_messages({replica.executed(entries)});
+      dispatcher.hold_messages(replica.executed(entries, data.written_keys()));
   }
   if (data.free_in_pace()) return now + kPauseInFreeing;
   return std::min(defragmenter.step(now), replica.leading() ? next_expiry_ : kNever);
@@ -287,9 +289,9 @@ void Server::log(std::string_view line) { os::log_info("A script says: {}", line
 
 bool Server::set_aside(const replication::Overruled& copy) { return overruled.step(copy, os::now()); }
 
-void Server::release(replication::Round round) {
-  service.replies.release({round}, os::now());
-  if (!first_write_noted_ && dispatcher.first_write() && dispatcher.first_write() <= round) {
+void Server::release(const replication::Progress& progress) {
+  service.replies.release(progress, os::now());
+  if (!first_write_noted_ && dispatcher.first_write().round && progress.passes(dispatcher.first_write())) {
     first_write_noted_ = true;
     bus.report(replication::Note{"acknowledged its first write as primary", true});
   }

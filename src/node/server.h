@@ -128,7 +128,7 @@ class Server final : public commands::Host, replication::Host, LinkUser {
   void close(LinkId link) override { links.close(link); }
   void report(replication::Report report) override { bus.report(std::move(report)); }
   bool set_aside(const replication::Overruled& copy) override;
-  void release(replication::Round round) override;
+  void release(const replication::Progress& progress) override;
   void abandon() override { service.abandon(); }
 
   std::size_t on_link_input(LinkId link, std::string_view bytes) override;

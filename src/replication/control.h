@@ -23,6 +23,9 @@ namespace quorate::replication {
 // Names one Pause. Random, never zero.
 using PauseId = Strong<struct PauseTag>;
 
+// Where every copy must hold a write before it is acknowledged (N2).
+enum class AckAfter : std::uint8_t { kDisk, kMemory };
+
 struct Member {
   CopyId copy;
   NodeId node;
@@ -54,6 +57,7 @@ struct View {
   std::vector<Member> in_sync;  // The primary among them.
   SlotSet slots;
   unsigned min_copies = 1;
+  AckAfter ack_after = AckAfter::kDisk;
   bool may_rebuild = true;  // False while the cluster's pacing keeps this node from a full catch-up.
   std::optional<Transfer>
       outgoing;  // From when the target's record has staged it until it is dropped or abandoned.
@@ -119,7 +123,7 @@ using Order = std::variant<Revived, View, Unassign, Settled, Pause, Resume>;
 struct LogProof {
   CopyId copy;
   bool complete = false;  // The log holds all that the copy had: it shut down cleanly, or its ring survived.
-  bool synced = false;    // The log has no gap, and the copy synced every batch before acknowledging it.
+  bool synced = false;    // The log has no gap, and no write was acknowledged before it had synced it.
   std::vector<PauseId> alone;  // The copy's last few kAlone marks in the log.
 
   QUORATE_FIELDS(copy, complete, synced, alone)
@@ -145,8 +149,9 @@ struct Status {
       log_proofs;             // Emptied once it follows or leads. Its new id is synced before it reports any.
   bool disk_failing = false;  // It cannot write its log, so as a primary it refuses writes.
   bool on_disk = true;        // A restart would find this copy. After a discard, that takes a snapshot.
+  AckAfter ack_after = AckAfter::kDisk;  // What this node is set to ask for.
 
-  QUORATE_FIELDS(copy, phase, shard, position, log_proofs, disk_failing, on_disk)
+  QUORATE_FIELDS(copy, phase, shard, position, log_proofs, disk_failing, on_disk, ack_after)
   friend bool operator==(const Status&, const Status&) = default;
 };
 

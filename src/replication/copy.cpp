@@ -26,7 +26,7 @@ Copy::Copy(const Options& options, Dataset& dataset, Disk& disk, Random& random,
       counters_(counters),
       stream_(options, dataset),
       snapshotter_(options, stream_, disk),
-      identity_{.copy = CopyId(random.nonzero()), .syncs = options.ack_after_disk},
+      identity_{.copy = CopyId(random.nonzero()), .syncs = true},
       loader_(std::in_place, options, stream_, disk),
       compact_slack_(1 + random.fraction() / 2) {}
 
@@ -134,7 +134,7 @@ void Copy::discard(CopyId id, bool free_disk) {
   snapshotter_.cancel();
   write(log::Discarded{});
   stream_.clear({});
-  identity_ = {.copy = id, .syncs = options_.ack_after_disk};
+  identity_ = {.copy = id, .syncs = identity_.syncs};
   partial_ = whole_ = false;
   free_disk_ = free_disk;
   logged_ = synced_ = {};
@@ -195,6 +195,16 @@ Offset Copy::synced() {
     synced_ = syncing_.front().second;
   }
   return synced_;
+}
+
+// The mark needs no sync when it is set: if it reaches the disk, so has all that was logged before it.
+void Copy::follow_rule(AckAfter rule) {
+  const bool syncs = rule == AckAfter::kDisk;
+  if (syncs == identity_.syncs) return;
+  flush(false);
+  identity_.syncs = syncs;
+  write(log::Syncs{syncs});
+  if (!syncs && !QUORATE_BROKEN("N2_unmark")) unmarked_at_ = flush(true);
 }
 
 LogMark Copy::mark_alone(PauseId id) {

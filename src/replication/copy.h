@@ -66,6 +66,12 @@ class Copy {
   LogMark flush(bool sync);
   // How much of the stream a finished flush has synced.
   Offset synced();
+  bool syncing() const { return disk_.synced() < sync_asked_; }
+  // Sets or clears the log's mark of being synced before every acknowledgement (N2).
+  void follow_rule(AckAfter rule);
+  // How much of the log may be acknowledged with no sync: what is in the ring, once that mark is durably
+  // clear.
+  LogMark acknowledgeable() const { return disk_.synced() < unmarked_at_ ? LogMark() : disk_.kept(); }
   // Each flushes, adds its mark and starts a sync.
   LogMark mark_alone(PauseId id);
   LogMark mark_stopped();
@@ -94,6 +100,7 @@ class Copy {
   LogMark log_end_;
   std::string head_;
   LogMark sync_asked_;
+  LogMark unmarked_at_;
   std::deque<std::pair<LogMark, Offset>> syncing_;
   Offset synced_;
 

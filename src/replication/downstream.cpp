@@ -53,12 +53,21 @@ void Downstream::send_stream(const Rounds& rounds, Offset sync_to, std::size_t w
   const Stream& stream = context_->copy.stream();
   // A piece is stamped with the stream's very end, so a follower that takes pieces gets unsealed bytes too.
   const Offset goal = cursor_ ? stream.end() : std::max(sent_, rounds.sealed_end());
-  while (sent_ < goal || sent_round_ < rounds.sealed() || (sync_asked_ < sync_to && sync_to <= sent_)) {
+  // A follower that is far behind syncs as it goes, or its progress would not show.
+  const auto sync_due = [&] {
+    return (sync_asked_ < sync_to && sync_to <= sent_) ||
+           (sync_asked_ < rounds.must_sync() && sync_asked_ < sent_);
+  };
+  while (sent_ < goal || sent_round_ < rounds.sealed() || sync_due()) {
     if (!has_room() || sent_ - acked_.end > window) return;
     const std::string_view bytes = stream.backlog.read(sent_, goal);
     sent_ = sent_ + bytes.size();
-    wire::Batch batch{.commit = stream.commit, .sync = sync_asked_ < sync_to && sync_to <= sent_};
-    if (sent_ >= rounds.sealed_end()) batch.round = sent_round_ = rounds.sealed();
+    wire::Batch batch{.commit = stream.commit, .sync = sync_due()};
+    if (sent_ >= rounds.sealed_end()) {
+      batch.ack_after = context_->view->ack_after;
+      batch.urgent = rounds.last_urgent() > sent_round_;
+      batch.round = sent_round_ = rounds.sealed();
+    }
     if (batch.sync) sync_asked_ = sent_;
     wire::send(context_->host, link_, batch, bytes);
     sent_at_ = now;

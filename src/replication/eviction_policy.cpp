@@ -57,19 +57,23 @@ void EvictionPolicy::unlinked(CopyId copy, bool hung_up, Instant now) {
 
 void EvictionPolicy::sealed(const Barrier& barrier, Instant now) {
   for (Follower& follower : followers_) {
-    if (follower.acknowledged >= sealed_) follower.progress_at = now;
+    if (follower.reached.passes(sealed_)) follower.progress_at = now;
   }
-  sealed_ = barrier.round;
+  sealed_ = barrier;
   comparison_.sealed(barrier, now);
 }
 
 void EvictionPolicy::acknowledged(CopyId copy, const Progress& progress, Offset end, Instant now) {
   comparison_.heard(copy, progress, now);
-  const Round round = progress.confirmed;
   Follower* follower = find(followers_, copy);
   if (follower == nullptr) return;
-  if (round > follower->acknowledged || end > follower->end) follower->progress_at = now;
-  follower->acknowledged = std::max(follower->acknowledged, round);
+  // One whose disk hangs goes on acknowledging rounds.
+  Progress& reached = follower->reached;
+  const bool owes_sync = reached.durable < sealed_.durable;
+  if (owes_sync ? progress.durable > reached.durable
+                : progress.confirmed > reached.confirmed || end > follower->end)
+    follower->progress_at = now;
+  reached = {std::max(reached.confirmed, progress.confirmed), std::max(reached.durable, progress.durable)};
   follower->end = end;
 }
 
@@ -128,8 +132,8 @@ std::vector<NodeId> EvictionPolicy::out_of_reach(Instant now) const {
 }
 
 Duration EvictionPolicy::lateness(const Follower& follower, Instant now) const {
-  return follower.acknowledged < sealed_ ? now - std::max(follower.progress_at, excused_until_)
-                                         : Duration::zero();
+  return !follower.reached.passes(sealed_) ? now - std::max(follower.progress_at, excused_until_)
+                                           : Duration::zero();
 }
 
 // A closed link is almost always a crash. Evicting on it alone is safe, and spares the shard the wait for a

@@ -51,7 +51,7 @@ class EvictionPolicy {
     Member member;
     bool in_record = false;
     bool linked = false;
-    Round acknowledged;
+    Progress reached;
     Offset end;
     Instant progress_at;          // When it last acknowledged more, or was given a round while it owed none.
     Instant hung_up_at = kNever;  // When its end closed the link, if it has made no other since.
@@ -69,7 +69,7 @@ class EvictionPolicy {
   Comparison comparison_;
   Probation probation_{timing_};
   unsigned min_copies_ = 1;
-  Round sealed_;
+  Barrier sealed_;
   Instant judge_at_{};
   Instant excused_until_{};
 };

@@ -63,6 +63,8 @@ bool Follower::take(const wire::Batch& batch) {
   copy_.buffer(batch.bytes);
   copy_.commit(std::min(batch.commit, copy_.end()));
   session_.round = std::max(session_.round, batch.round);
+  if (batch.round) copy_.follow_rule(batch.ack_after);
+  if (batch.urgent) session_.urgent = batch.round;
   session_.sync |= batch.sync;
   session_.batch_came = true;
   session_.nudged |= batch.bytes.empty() && !batch.round;
@@ -153,14 +155,17 @@ Instant Follower::connect(Instant now) {
 
 bool Follower::acknowledge() {
   Disk& disk = copy_.disk();
-  const bool syncs = context_.options.ack_after_disk;
   if (std::exchange(session_.batch_came, false)) {
-    const LogMark mark = copy_.flush(std::exchange(session_.sync, false) || syncs);
+    const LogMark mark = copy_.flush(std::exchange(session_.sync, false));
     session_.owed.push_back({mark, session_.round, copy_.end()});
   }
 
+  // One acknowledgement for a round and its sync costs both ends half as much as two.
+  const bool with_sync = copy_.syncing() && copy_.synced() == session_.acked.synced;
+  if (with_sync && session_.urgent <= session_.acked.round && !session_.nudged) return false;
+
   wire::Ack ack = session_.acked;
-  const LogMark safe = syncs ? disk.synced() : disk.kept();
+  const LogMark safe = copy_.acknowledgeable();
   const std::size_t owed = session_.owed.size();
   for (; !session_.owed.empty(); session_.owed.pop_front()) {
     if (session_.owed.front().mark > safe && !QUORATE_BROKEN("S14_ack_before_log")) break;

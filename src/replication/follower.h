@@ -62,6 +62,7 @@ class Follower {
     CopyId next_copy;
     bool welcomed = false;
     Round round;
+    Round urgent;  // The latest round that was.
     bool sync = false;
     bool batch_came = false;
     bool nudged = false;  // The primary wants an answer, even if there is no news.

@@ -75,9 +75,7 @@ Offset Followers::request_sync() {
   return sync_to_ = context_.copy.end();
 }
 
-void Followers::round_sealed(Instant now) {
-  policy_.sealed({rounds_.sealed(), context_.options.ack_after_disk ? rounds_.sealed_end() : Offset()}, now);
-}
+void Followers::round_sealed(Instant now) { policy_.sealed({rounds_.sealed(), rounds_.must_sync()}, now); }
 
 Instant Followers::turn(Instant now) {
   policy_.own_disk_synced(context_.copy.synced(), now);
@@ -108,7 +106,7 @@ bool Followers::is_near(const wire::Ack& acked, Instant now) const {
   const Options& options = context_.options;
   return acked.whole && acked.round && acked.synced >= inherited_ &&
          acked.end + 4 * options.frame_bytes >= rounds_.sealed_end() &&
-         (acked.round.value + 2 * options.rounds_in_flight + 8 >= rounds_.sealed().value ||
+         (acked.round.value + 2 * options.rounds_in_flight + 8 >= rounds_.committed().value ||
           policy_.needs_a_copy(now));
 }
 

@@ -43,9 +43,12 @@ struct Batch {
   Round round;  // The round that these bytes complete, if any.
   Offset commit;
   bool sync = false;  // Sync everything so far, and say when that is done.
+  // These two go with a round.
+  AckAfter ack_after = AckAfter::kDisk;
+  bool urgent = false;  // Acknowledge it at once, and not along with a sync that is under way.
   std::string_view bytes;
 
-  QUORATE_FIELDS(round, commit, sync)
+  QUORATE_FIELDS(round, commit, sync, ack_after, urgent)
 };
 
 // Part of a piece of a snapshot, stamped with the end of the stream sent so far.
@@ -58,7 +61,7 @@ struct Piece {
 };
 
 struct Ack {
-  Round round;  // The latest whose batches will outlive the process.
+  Round round;  // The latest whose batches will outlive the process. They need not be synced.
   Offset end;
   Offset synced;
   std::uint64_t piece_frames = 0;  // How many it has passed on to its disk.

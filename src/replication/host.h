@@ -41,8 +41,8 @@ class Host {
   // stream and the dataset do not change meanwhile.
   virtual bool set_aside(const Overruled&) { return true; }
 
-  // Replies held for this round or an earlier one may leave (S1).
-  virtual void release(Round round) = 0;
+  // The replies whose barriers this passes may leave.
+  virtual void release(const Progress& progress) = 0;
   // No reply held now will ever be released: writes get INDOUBT, reads are refused or redirected (S6).
   virtual void abandon() = 0;
 };

@@ -89,6 +89,7 @@ Loader::Progress Loader::replay(const log::Record& record) {
                    stream_.commit = std::max(stream_.commit, appended.commit);
                  },
                  [&](const log::Alone& alone) { identity_.mark_alone(alone.id); },
+                 [&](const log::Syncs& rule) { identity_.syncs = rule.syncs; },
                  [&](const log::Stopped&) { stopped_ = true; },
                  [&](const log::Discarded&) { progress = Progress::kDiscarded; },
              },

@@ -11,7 +11,7 @@ namespace quorate::replication::log {
 // Which copy is writing the log.
 struct Identity {
   CopyId copy;
-  bool syncs = false;  // It syncs every batch before acknowledging it.
+  bool syncs = false;  // No write is acknowledged before this log has synced it.
   std::vector<PauseId> alone;
   std::vector<LogProof> log_proofs;  // Earlier copies that this log still stands for.
 
@@ -67,7 +67,14 @@ struct Stopped {};
 // The copy ended and its data was dropped. What follows makes sense only with a later snapshot.
 struct Discarded {};
 
-using Record = std::variant<Began, Adopted, Appended, Alone, Stopped, Discarded>;
+// From here on, Identity::syncs is this (N2).
+struct Syncs {
+  bool syncs = false;
+
+  QUORATE_FIELDS(syncs)
+};
+
+using Record = std::variant<Began, Adopted, Appended, Alone, Stopped, Discarded, Syncs>;
 
 // Sets `head` to the stored form of the record. An Appended is given with no bytes and the `size` that it
 // will have, so that they can follow with no copy. It has the same form in every format, and so needs no

@@ -3,12 +3,13 @@
 
 #include <cstddef>
 
+#include "replication/control.h"
 #include "replication/timing.h"
 
 namespace quorate::replication {
 
 struct Options {
-  bool ack_after_disk = true;  // Sync each batch before acknowledging it.
+  AckAfter ack_after = AckAfter::kDisk;  // What the node asks for at first. The shard's record decides.
   Timing timing;
   Duration round_gap = 250us;     // While a round is in flight, commands gather this long for the next.
   unsigned round_crowd = 8;       // If this many have gathered, they do so even after that round has ended.

@@ -76,7 +76,7 @@ Instant OutboundMove::turn(Instant now) {
   }
   if (stage_ != Stage::kConfirming) return std::min(give_up, send_chunks(now));
   const bool target_has_all = frames_confirmed_ == frames_sent_ || QUORATE_BROKEN("S15_committed");
-  if (target_has_all && rounds_.confirmed() >= last_round_) end(Stage::kCopied, "the target has them all");
+  if (target_has_all && rounds_.committed() >= last_round_) end(Stage::kCopied, "the target has them all");
   return give_up;
 }
 
@@ -109,7 +109,7 @@ Instant OutboundMove::send_chunks(Instant now) {
   wire::send(context_.host, link_, wire::MoveChunk{last}, part);
   if (last) {
     stage_ = Stage::kConfirming;
-    last_round_ = rounds_.executed({});
+    last_round_ = rounds_.executed({}, {}).round;
   }
   return now;
 }

@@ -25,6 +25,7 @@ Primary::Primary(Context& context, Instant now)
 
 void Primary::view_changed(Instant now) {
   const View& view = *context_.view;
+  rounds_.view_changed();
   followers_.view_changed(now);
 
   if (view.in_sync.size() < in_sync_size_) keep_backlog_until_ = now + context_.timing().keep_backlog_for;
@@ -61,7 +62,7 @@ Gate Primary::admits(bool write, Instant now) const {
   if (context_.pause) return Gate::kWait;
   if (write && below_min_copies()) return Gate::kTooFewCopies;
   if (write && copy.disk().failing()) return Gate::kDiskFailing;
-  if (!rounds_.fresh(now) || !copy.whole()) return Gate::kWait;
+  if (!rounds_.fresh(write, now) || !copy.whole()) return Gate::kWait;
   const bool congested = copy.end() - copy.stream().commit > context_.options.unconfirmed_bytes;
   return write && congested ? Gate::kWait : Gate::kOpen;
 }
@@ -116,15 +117,19 @@ void Primary::link_closed(LinkId link, Instant now) {
   }
 }
 
-Instant Primary::turn(Instant now) {
-  const bool releasing = !context_.pause || context_.pause->kind != Pause::Kind::kAlone;
-  if (releasing) rounds_.confirm(followers_.acknowledged(), now);
+void Primary::release(Instant now) {
   followers_.count_syncs();
+  if (!context_.pause || context_.pause->kind != Pause::Kind::kAlone)
+    rounds_.confirm(followers_.acknowledged(), followers_.synced(), now);
+}
+
+Instant Primary::turn(Instant now) {
+  release(now);
   Instant next = move_slots(now);
   if (rounds_.seal(now)) {
     followers_.round_sealed(now);
     // With no follower to wait for, nothing else would bring the turn that confirms it.
-    if (releasing) rounds_.confirm(followers_.acknowledged(), now);
+    release(now);
   }
   // Regular turns are what tells a stall from a quiet spell.
   next = std::min(

@@ -18,9 +18,9 @@ class Primary {
   void settled(CopyId copy, Instant now) { followers_.settled(copy, now); }
 
   Gate gate(std::optional<Slot> slot, bool write, Instant now) const;
-  Round executed(std::string_view entries) {
+  Barrier executed(std::string_view entries, const Footprint& keys) {
     followers_.commands_ran();
-    return rounds_.executed(entries);
+    return rounds_.executed(entries, keys);
   }
   bool drained() const { return rounds_.drained(); }
   std::vector<NodeId> out_of_reach(Instant now) const { return followers_.out_of_reach(now); }
@@ -42,6 +42,7 @@ class Primary {
  private:
   bool below_min_copies() const { return context_.view->in_sync.size() < context_.view->min_copies; }
   Gate admits(bool write, Instant now) const;
+  void release(Instant now);
   bool accept(LinkId link, const wire::Offer& offer);
   void close_inbound();
   Instant move_slots(Instant now);

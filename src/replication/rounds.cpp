@@ -7,29 +7,58 @@
 namespace quorate::replication {
 
 Rounds::Rounds(Context& context, Instant now)
-    : context_(context), sealed_end_(context.copy.end()), sealed_at_(now), stalled_at_(now) {}
+    : context_(context),
+      recent_writes_(QUORATE_BROKEN("N1_inherited") ? Offset() : context.copy.end()),
+      sealed_end_(context.copy.end()),
+      sealed_at_(now),
+      confirmed_(context.last_round),
+      committed_(context.last_round),
+      stalled_at_(now) {}
 
-Round Rounds::executed(std::string_view entries) {
-  if (!entries.empty()) context_.copy.executed(entries);
+// A follower learns the rule from the latest round that it is sent, so the rounds before must obey it too
+// (N2).
+void Rounds::view_changed() {
+  context_.copy.follow_rule(context_.view->ack_after);
+  if (context_.view->ack_after != AckAfter::kDisk || uncommitted_.empty()) return;
+  for (Sealed& sealed : uncommitted_) sealed.needs_sync = true;
+  must_sync_ = sealed_end_;
+  context_.copy.flush(true);
+}
+
+Barrier Rounds::executed(std::string_view entries, const Footprint& keys) {
+  Copy& copy = context_.copy;
   wanted_ = true;
-  crowd_ += in_flight_.empty() ? 0 : 1;
-  return sealed().next();
+  crowd_ += confirmed_ < sealed() ? 1 : 0;
+  if (!entries.empty()) {
+    copy.executed(entries);
+    recent_writes_.note(keys, copy.end());
+    return {sealed().next(), copy.end()};
+  }
+  Offset seen = keys ? recent_writes_.last_among(*keys) : copy.end();
+  if (QUORATE_BROKEN("N1_seen")) seen = recent_writes_.last_among({});
+  urgent_ |= seen <= sealed_end_;
+  return {QUORATE_BROKEN("S1_read") ? confirmed_ : sealed().next(), seen};
 }
 
 std::optional<Round> Rounds::execute(std::string_view entries) {
   if (!context_.copy.stream().dataset.apply(entries)) return std::nullopt;
-  return executed(entries);
+  return executed(entries, {}).round;
 }
 
 bool Rounds::seal(Instant now) {
   Copy& copy = context_.copy;
   if (now < seal_at()) return false;
-  const bool needs_sync = context_.options.ack_after_disk || context_.view->in_sync.size() == 1;
+  const bool empty = copy.end() == sealed_end_;
+  // Reads go on while a disk hangs, and their rounds must not pile up.
+  if (empty && last_empty_ == sealed() && confirmed_ == sealed() && uncommitted_.size() > 1)
+    uncommitted_.pop_back();
   context_.last_round = sealed().next();
-  in_flight_.push_back(
-      {sealed(), copy.end(), copy.flush(needs_sync), needs_sync, copy.end() == sealed_end_, wanted_, now});
+  uncommitted_.push_back({sealed(), copy.end(), copy.flush(needs_sync()), needs_sync(), now});
   ++context_.counters.rounds;
-  wanted_ = false;
+  if (needs_sync()) must_sync_ = copy.end();
+  if (std::exchange(urgent_, false) || !wanted_ || !needs_sync()) last_urgent_ = sealed();
+  if (empty) last_empty_ = sealed();
+  if (std::exchange(wanted_, false)) last_wanted_ = sealed();
   crowd_ = 0;
   sealed_end_ = copy.end();
   sealed_at_ = now;
@@ -38,56 +67,67 @@ bool Rounds::seal(Instant now) {
 
 Instant Rounds::seal_at() const {
   const Options& options = context_.options;
+  const std::uint64_t in_flight = sealed().value - confirmed_.value;
+  // The rounds in flight may be waiting for a sync, and a read must not queue behind them.
+  const bool overtakes = last_urgent_ <= confirmed_;
   // A crowd shows that more commands are on their way. A client that waits for each reply never makes one.
-  if (in_flight_.empty() && crowd_ < options.round_crowd)
-    return wanted_ ? sealed_at_ : sealed_at_ + options.timing.heartbeat;
-  if (!wanted_ || in_flight_.size() >= options.rounds_in_flight) return kNever;
+  if (!wanted_) return overtakes ? sealed_at_ + options.timing.heartbeat : kNever;
+  if (in_flight == 0 && crowd_ < options.round_crowd) return sealed_at_;
   const std::uint64_t bytes = context_.copy.end() - sealed_end_;
-  if (bytes == 0 && std::ranges::any_of(in_flight_, &Sealed::empty)) return kNever;
+  const bool enough = in_flight >= options.rounds_in_flight || (bytes == 0 && last_empty_ > confirmed_);
+  if (enough && !(urgent_ && overtakes)) return kNever;
   return bytes >= options.step_bytes() / 4 ? sealed_at_ : sealed_at_ + options.round_gap;
 }
 
 Instant Rounds::due() const {
   // Where rounds are quick an acknowledgement comes first, and a timer would be set for nothing.
-  return in_flight_.empty() || round_time_ > 2 * context_.options.round_gap ? seal_at() : kNever;
+  const bool answer_comes = last_urgent_ > confirmed_ || (confirmed_ < sealed() && wanted_ && !urgent_);
+  return answer_comes && round_time_ <= 2 * context_.options.round_gap ? kNever : seal_at();
 }
 
 LogMark Rounds::log_reach(const Sealed& sealed) const {
-  Disk& disk = context_.copy.disk();
-  return sealed.needs_sync ? disk.synced() : disk.kept();
+  return sealed.needs_sync ? context_.copy.disk().synced() : context_.copy.acknowledgeable();
 }
 
 bool Rounds::logged(const Sealed& sealed) const {
   return sealed.mark <= log_reach(sealed) || QUORATE_BROKEN("S14_ack_before_log");
 }
 
-void Rounds::confirm(Round acknowledged, Instant now) {
-  const Round before = confirmed_;
-  for (; !in_flight_.empty(); in_flight_.pop_front()) {
-    const Sealed& oldest = in_flight_.front();
-    const bool waived = QUORATE_BROKEN("S1_async") || (oldest.empty && QUORATE_BROKEN("S1_read"));
-    if ((oldest.round > acknowledged && !waived) || !logged(oldest)) break;
-    confirmed_ = oldest.round;
-    round_time_ += (now - oldest.at - round_time_) / 8;
-    context_.copy.commit(oldest.end);
-    if (oldest.at >= stalled_at_) fresh_until_ = now + context_.timing().fresh_for;
-  }
-  if (confirmed_ == before) return;
+void Rounds::confirm(Round acknowledged, Offset synced, Instant now) {
+  const Stream& stream = context_.copy.stream();
+  const Progress before{confirmed_, stream.commit};
+  advance_confirmed(QUORATE_BROKEN("S1_async") ? sealed() : acknowledged, now);
+  advance_commit(synced);
+  if (confirmed_ == before.confirmed && stream.commit == before.durable) return;
   context_.copy.apply_committed();  // Only the tenure's opening entry can be waiting.
-  context_.host.release(confirmed_);
+  context_.host.release({confirmed_, stream.commit});
 }
 
-// Where a round takes longer than the heartbeat, one is always in flight.
-bool Rounds::drained() const {
-  return !wanted_ &&
-         std::ranges::all_of(in_flight_, [](const Sealed& each) { return each.empty && !each.wanted; });
+void Rounds::advance_confirmed(Round acknowledged, Instant now) {
+  if (acknowledged <= confirmed_) return;
+  const Sealed& latest =
+      uncommitted_.end()[-1 - static_cast<std::ptrdiff_t>(sealed().value - acknowledged.value)];
+  confirmed_ = acknowledged;
+  round_time_ += (now - latest.at - round_time_) / 8;
+  if (latest.at >= stalled_at_) readable_until_ = now + context_.timing().fresh_for;
+}
+
+void Rounds::advance_commit(Offset synced) {
+  for (; !uncommitted_.empty(); uncommitted_.pop_front()) {
+    const Sealed& oldest = uncommitted_.front();
+    const bool unsynced = oldest.needs_sync && oldest.end > synced && !QUORATE_BROKEN("S14_ack_before_log");
+    if (oldest.round > confirmed_ || unsynced || !logged(oldest)) break;
+    committed_ = oldest.round;
+    context_.copy.commit(oldest.end);
+    if (oldest.at >= stalled_at_) writable_until_ = readable_until_;
+  }
 }
 
 Instant Rounds::waiting_for_log_since(Instant now) {
-  if (in_flight_.empty() || logged(in_flight_.front())) return kNever;
-  const LogMark reach = log_reach(in_flight_.front());
+  if (uncommitted_.empty() || logged(uncommitted_.front())) return kNever;
+  const LogMark reach = log_reach(uncommitted_.front());
   if (std::exchange(log_reached_, reach) != reach) log_moved_at_ = now;
-  return std::max(in_flight_.front().at, log_moved_at_);
+  return std::max(uncommitted_.front().at, log_moved_at_);
 }
 
 }  // namespace quorate::replication

@@ -1,19 +1,24 @@
-// A primary's batches from sealing to confirmation (S1). Commands join the open round; sealing it fixes the
-// end of its batch, which is sent only afterwards.
+// A primary's batches from sealing to release. Commands join the open round; sealing it fixes the end of its
+// batch, which is sent only afterwards. A round is *confirmed* once every follower has it (S1), and
+// *committed* once every copy holds it as durably as the shard's record asks (N1).
 #pragma once
 
 #include <deque>
 
 #include "replication/context.h"
+#include "replication/recent_writes.h"
 
 namespace quorate::replication {
 
 class Rounds {
  public:
+  // The copy has just opened its tenure.
   Rounds(Context& context, Instant now);
 
-  // Adds commands that just ran to the open round, and returns it.
-  Round executed(std::string_view entries);
+  void view_changed();
+
+  // Adds a command that just ran to the open round, and returns what its reply must wait for.
+  Barrier executed(std::string_view entries, const Footprint& keys);
   // Applies entries that no command made, and adds them likewise. Empty if they are malformed.
   std::optional<Round> execute(std::string_view entries);
 
@@ -21,16 +26,21 @@ class Rounds {
   bool seal(Instant now);
   // When to try that again, unless something happens first.
   Instant due() const;
-  // Confirms the rounds up to `acknowledged` that this copy's log has too, and releases their replies.
-  void confirm(Round acknowledged, Instant now);
+  // Takes how far the whole wait set has acknowledged and synced, and releases the replies that this allows.
+  void confirm(Round acknowledged, Offset synced, Instant now);
 
   Round sealed() const { return context_.last_round; }
   Offset sealed_end() const { return sealed_end_; }
+  // How much of the sealed stream every copy must sync.
+  Offset must_sync() const { return must_sync_; }
+  // The last round that some reply needs before any sync. Followers acknowledge the others with their syncs.
+  Round last_urgent() const { return last_urgent_; }
   Round confirmed() const { return confirmed_; }
-  // No reply is held, and every copy in the wait set has the whole stream.
-  bool drained() const;
-  // A round was confirmed lately, and was sent since the loop last stalled.
-  bool fresh(Instant now) const { return now < fresh_until_; }
+  Round committed() const { return committed_; }
+  // No reply is held, and every copy in the wait set has the whole stream. A heartbeat may be in flight.
+  bool drained() const { return !wanted_ && last_wanted_ <= committed_; }
+  // A round that was sent since the loop last stalled was lately confirmed, or for a write committed.
+  bool fresh(bool write, Instant now) const { return now < (write ? writable_until_ : readable_until_); }
   void stalled(Instant now) { stalled_at_ = now; }
   // Since when the oldest round has waited for this copy's own log with no progress.
   Instant waiting_for_log_since(Instant now);
@@ -41,27 +51,38 @@ class Rounds {
     Offset end;
     LogMark mark;
     bool needs_sync;
-    bool empty;
-    bool wanted;  // It is no mere heartbeat.
     Instant at;
   };
 
+  bool needs_sync() const {
+    return context_.view->ack_after == AckAfter::kDisk || context_.view->in_sync.size() == 1;
+  }
   Instant seal_at() const;
   LogMark log_reach(const Sealed& sealed) const;
   bool logged(const Sealed& sealed) const;
+  void advance_confirmed(Round acknowledged, Instant now);
+  void advance_commit(Offset synced);
 
   Context& context_;
-  std::deque<Sealed> in_flight_;
+  RecentWrites recent_writes_;
+  std::deque<Sealed> uncommitted_;  // Their rounds are consecutive, but for confirmed ones that had no bytes.
   bool wanted_ = true;
-  unsigned crowd_ = 0;  // Commands that came while the last round was in flight.
+  bool urgent_ = false;  // As last_urgent(), of the open round.
+  unsigned crowd_ = 0;   // Commands that came while the last round was in flight.
   Offset sealed_end_;
   Instant sealed_at_;
+  Offset must_sync_;
+  Round last_urgent_;
+  Round last_wanted_;  // It was no mere heartbeat.
+  Round last_empty_;
   Round confirmed_;
+  Round committed_;
   Duration round_time_{};  // A moving average.
   LogMark log_reached_;
   Instant log_moved_at_{};
   Instant stalled_at_;
-  Instant fresh_until_{};
+  Instant readable_until_{};
+  Instant writable_until_{};
 };
 
 }  // namespace quorate::replication

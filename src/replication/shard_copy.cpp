@@ -120,7 +120,8 @@ class ShardCopy::Roles {
                   .phase = phase(),
                   .shard = copy.stream().shard,
                   .disk_failing = copy.disk().failing(),
-                  .on_disk = copy.whole()};
+                  .on_disk = copy.whole(),
+                  .ack_after = asks_for};
     if (copy.loading()) return status;
     status.position = copy.stream().history.position(copy.end());
     status.log_proofs = copy.log_proofs();
@@ -139,6 +140,7 @@ class ShardCopy::Roles {
   }
 
   Context context;
+  AckAfter asks_for = context.options.ack_after;
 
  private:
   template <typename Visit>
@@ -266,6 +268,7 @@ class ShardCopy::Roles {
     const Copy& copy = context.copy;
     return status.phase == phase() && status.copy == copy.id() && status.shard == copy.stream().shard &&
            status.disk_failing == copy.disk().failing() && status.on_disk == copy.whole() &&
+           status.ack_after == asks_for &&
            (copy.loading() || status.log_proofs.size() == copy.log_proofs().size());
   }
 
@@ -319,9 +322,9 @@ Gate ShardCopy::gate(std::optional<Slot> slot, bool write, Instant now) {
   return leading() ? roles_->primary()->gate(slot, write, now) : Gate::kNotMine;
 }
 
-Round ShardCopy::executed(std::string_view entries) {
+Barrier ShardCopy::executed(std::string_view entries, const Footprint& keys) {
   QUORATE_CHECK(leading());
-  return roles_->primary()->executed(entries);
+  return roles_->primary()->executed(entries, keys);
 }
 
 const View* ShardCopy::view() const { return roles_->context.view ? &*roles_->context.view : nullptr; }
@@ -341,6 +344,8 @@ Offset ShardCopy::synced() const { return leading() ? roles_->primary()->synced(
 std::shared_ptr<Export> ShardCopy::begin_export() {
   return leading() ? roles_->primary()->begin_export(view()->slots) : nullptr;
 }
+
+void ShardCopy::ask_for(AckAfter rule) { roles_->asks_for = rule; }
 
 void ShardCopy::compact() { roles_->context.copy.compact(); }
 

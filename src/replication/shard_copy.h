@@ -41,8 +41,8 @@ class ShardCopy {
   // Asked before a command runs. `slot` is empty for one that has no key but touches data.
   Gate gate(std::optional<Slot> slot, bool write, Instant now);
   // Takes the entries of the commands that just ran, which are none for plain reads. It must come before any
-  // other call but gate(). Their replies wait for Host::release of the returned round.
-  Round executed(std::string_view entries);
+  // other call but gate(). Their replies wait until Host::release passes the barrier.
+  Barrier executed(std::string_view entries, const Footprint& keys = {});
 
   // The newest View, or null. A primary serves its slots under its epoch.
   const View* view() const;
@@ -56,6 +56,8 @@ class ShardCopy {
   Offset synced() const;
   // The served slots, for a backup. Null unless leading.
   std::shared_ptr<Export> begin_export();
+  // Changes what this node asks its shard's record to say.
+  void ask_for(AckAfter rule);
   // Starts a compaction of the log as soon as one can start.
   void compact();
   Stats stats() const;

@@ -21,7 +21,9 @@ class Service {
       : router(options, now), admission(router, stats), replies(stats), replica_(replica) {}
 
   replication::Gate gate(const Need& need, Instant now) const {
-    return stopped_ ? replication::Gate::kNotMine : replica_.gate(need.slot, need.write, now);
+    using enum replication::Gate;
+    const replication::Gate gate = stopped_ ? kNotMine : replica_.gate(need.slot, need.write, now);
+    return gate == kOpen && router.cut_off() ? kWait : gate;
   }
   Decision admit(Client& client, const Need& need, Instant now) {
     return admission.decide(client, need, gate(need, now), now);

@@ -89,3 +89,21 @@ def test_a_primary_that_is_cut_off_answers_all_that_it_holds_and_sends_clients_a
         return charged.code == "INDOUBT"
 
     wait_until(attempt, "a write to be caught in flight", 120)
+
+
+def test_ack_after_belongs_to_the_shard_and_changes_while_it_serves(make_cluster, load):
+    cluster = make_cluster(shards=1, ack_after="memory")
+    assert cluster.shard()["ack_after"] == "memory"
+    bench = load(cluster)
+    cautious = cluster.replicas()[0]
+    for rule in ["disk", "memory", "disk"]:
+        assert cautious.call("CONFIG", "SET", "ack-after", rule) == "OK"
+        wait_until(lambda rule=rule: cluster.shard()["ack_after"] == rule, f"the record to say {rule}")
+    bench.finish()
+    # The primary and the other replica still ask for memory, but their logs were synced all the same.
+    assert cluster.call("SET", "k", "kept") == "OK"
+    cluster.kill()
+    for node in cluster.nodes:
+        node.drop_shared_memory()
+    cluster.start()
+    assert cluster.call("GET", "k") == "kept"

@@ -58,7 +58,7 @@ class Rig final : public Host {
   std::size_t unsent(LinkId) const override { return 0; }
   void close(LinkId) override {}
   void report(Report) override {}
-  void release(Round) override {}
+  void release(const Progress&) override {}
   void abandon() override {}
 
  private:

@@ -14,6 +14,7 @@ DataSide::DataSide(World& world, Process& process, replication::Disk& disk)
       replica_(process.machine_.folder.id, world.plan.replication, lists_, disk, *this, world.stage.random()),
       front_(world, process.number(), replica_, lists_, process.clock_.now()) {
   read_routing();
+  replica_.ask_for(process.machine_.ack_after.value_or(world.plan.replication.ack_after));
 }
 
 void DataSide::read_routing() {
@@ -54,8 +55,8 @@ Instant DataSide::turn() {
   return next;
 }
 
-void DataSide::release(replication::Round round) {
-  front_.service().replies.release({round}, process_.clock_.now());
+void DataSide::release(const replication::Progress& progress) {
+  front_.service().replies.release(progress, process_.clock_.now());
 }
 
 void DataSide::begin_export() {

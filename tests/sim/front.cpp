@@ -38,7 +38,7 @@ Instant Front::serve(Instant now) {
         pipeline.replies.push_back({std::move(command)});
         service_.replies.pass(pipeline, 1);
       } else {
-        execute(pipeline, std::move(command), now);
+        execute(pipeline, command, now);
         due = now;
       }
     }
@@ -49,7 +49,7 @@ Instant Front::serve(Instant now) {
   return due;
 }
 
-void Front::execute(Pipeline& pipeline, Command command, Instant now) {
+void Front::execute(Pipeline& pipeline, const Command& command, Instant now) {
   const replication::View* view = replica_.view();
   QUORATE_CHECK(view != nullptr && replica_.leading());
   world_.records.check_server(node_, *view, command.slot);
@@ -63,14 +63,15 @@ void Front::execute(Pipeline& pipeline, Command command, Instant now) {
   world_.stage.trace(Detail::kCommands, node_, "    runs {}", execution_words(execution));
 
   serving::Replies& replies = service_.replies;
-  replication::Barrier barrier{replica_.executed(entries)};
+  const std::array<std::uint64_t, 1> key{command.slot};
+  replication::Barrier barrier = replica_.executed(entries, key);
   if (command.publishes) barrier = replies.barrier_for_messages(pipeline, barrier);
   const Offset end = replica_.stats().status.position.offset;
   if (command.wait_for_disk) QUORATE_CHECK(replica_.request_sync() >= end);
+  pipeline.replies.push_back({command, execution, end, view->tenure});
   replies.hold(pipeline, 1, barrier, {command.slot, command.write || command.publishes}, now);
   if (command.publishes)
     replies.hold_messages(barrier, 1, [this, execution] { world_.history.answer(execution); });
-  pipeline.replies.push_back({std::move(command), execution, end, view->tenure});
 }
 
 void Front::Pipeline::let_go(std::size_t size) {

@@ -60,7 +60,7 @@ class Front {
     SlotSet refused;
   };
 
-  void execute(Pipeline& pipeline, Command command, Instant now);
+  void execute(Pipeline& pipeline, const Command& command, Instant now);
   void answer(Reply reply);
   void replace(Pipeline& pipeline, const Reply& reply, const serving::Refusal& refusal);
 

@@ -38,6 +38,7 @@ struct Machine {
   Rings rings;
   bool ever_corrupted = false;
   bool powered = true;
+  std::optional<replication::AckAfter> ack_after;  // If it is no longer the plan's.
   DiskTrouble disk_trouble = DiskTrouble::kNone;
   Duration sync_time{};
 

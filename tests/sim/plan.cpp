@@ -86,9 +86,10 @@ std::string Plan::text() const {
       "evict after {} ms; latency {} us, sync {} us; frames of {} B, window {} B, backlog {} B, ring {} B, "
       "compaction at {} B",
       seed, shards, replicas + 1, spares, racks, nodes_per_host,
-      replication.ack_after_disk ? "disk" : "memory", to_millis(cluster.timing.given.node_timeout),
-      to_millis(replication.timing.evict_after), latency.count(), sync_time.count(), replication.frame_bytes,
-      link_window, replication.backlog_bytes, storage.ring_bytes, replication.compact_after_bytes);
+      replication.ack_after == replication::AckAfter::kDisk ? "disk" : "memory",
+      to_millis(cluster.timing.given.node_timeout), to_millis(replication.timing.evict_after),
+      latency.count(), sync_time.count(), replication.frame_bytes, link_window, replication.backlog_bytes,
+      storage.ring_bytes, replication.compact_after_bytes);
 }
 
 Plan draw_plan(std::uint64_t seed, unsigned nodes) {
@@ -99,7 +100,9 @@ Plan draw_plan(std::uint64_t seed, unsigned nodes) {
   } else {
     draw_large_shape(random, plan, nodes);
   }
-  plan.replication.ack_after_disk = random.chance(plan.mix == Mix::kOlderFolders ? 0.7 : 0.3);
+  plan.replication.ack_after = random.chance(plan.mix == Mix::kOlderFolders ? 0.7 : 0.5)
+                                   ? replication::AckAfter::kDisk
+                                   : replication::AckAfter::kMemory;
   if (random.chance(0.6)) draw_timers(random, plan);
   if (random.chance(0.8)) draw_buffers(random, plan);
   // Juries and couriers otherwise need more than 24 seats.

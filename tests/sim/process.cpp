@@ -114,6 +114,7 @@ Instant Process::guarded(const std::function<Instant()>& step) {
 std::vector<Thread*> Process::threads(Part part) {
   if (part == Part::kData) return {&data_thread_};
   if (part == Part::kBus) return {&bus_thread_};
+  if (part == Part::kLog) return {&log_thread_};
   if (part == Part::kDisk) return {&table_thread_, &log_thread_, &snapshot_thread_};
   return {&data_thread_, &bus_thread_, &table_thread_, &log_thread_, &snapshot_thread_};
 }
@@ -154,6 +155,10 @@ void Process::set_clock_rate(int percent) {
 void Process::jump_clock(Duration ahead) {
   clock_.jump(ahead);
   for (Thread* thread : threads(Part::kAll)) thread->wake();
+}
+
+void Process::ask_for(replication::AckAfter rule) {
+  data_thread_.post([this, rule] { data_->ask_for(rule); });
 }
 
 void Process::submit(Command command) {

@@ -30,6 +30,7 @@ class DataSide final : private replication::Host {
   // Reads an export as a backup does. It must end equal to the data.
   void begin_export();
   Socket& accept();
+  void ask_for(replication::AckAfter rule) { replica_.ask_for(rule); }
   void shut_down() { replica_.shut_down(); }
   Instant turn();
 
@@ -48,7 +49,7 @@ class DataSide final : private replication::Host {
   std::size_t unsent(replication::LinkId link) const override;
   void close(replication::LinkId link) override;
   void report(replication::Report report) override;
-  void release(replication::Round round) override;
+  void release(const replication::Progress& progress) override;
   void abandon() override { front_.abandon(); }
 
   replication::LinkId add_link();
@@ -72,7 +73,7 @@ class DataSide final : private replication::Host {
 class Process {
  public:
   using Answered = std::function<void(const cluster::Answer&)>;
-  enum class Part { kData, kBus, kDisk, kAll };
+  enum class Part { kData, kBus, kDisk, kLog, kAll };
 
   Process(World& world, Machine& machine);
 
@@ -88,6 +89,7 @@ class Process {
   void set_lag(Duration lag);
   void disk_speed_changed();
   void set_clock_rate(int percent);
+  void ask_for(replication::AckAfter rule);
   void jump_clock(Duration ahead);
 
   void submit(Command command);

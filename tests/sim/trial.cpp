@@ -111,7 +111,7 @@ class Trial {
     return std::ranges::any_of(world_.records.newest(), [&](const auto& shard) {
       const cluster::Record& record = shard.second;
       const bool by_synced_logs =
-          world_.plan.replication.ack_after_disk &&
+          world_.always_synced() &&
           std::ranges::none_of(record.in_sync, [&](const auto& member) { return is_never_heard_of(member); });
       return !world_.records.can_come_back(record, by_synced_logs) &&
              world_.holder(record.primary()) == nullptr;

@@ -156,6 +156,12 @@ void World::change_address(NodeNumber node) {
   if (stage.now() != Instant()) stage.trace(Detail::kSteps, node, "* moves to {}", machine.address.text());
 }
 
+void World::ask_for(NodeNumber node, replication::AckAfter rule) {
+  asked_for_memory_ |= rule == replication::AckAfter::kMemory;
+  machines_[node].ack_after = rule;
+  if (Process* running = process(node)) running->ask_for(rule);
+}
+
 void World::set_disk(NodeNumber node, DiskTrouble trouble, Duration sync_time) {
   machines_[node].disk_trouble = trouble;
   machines_[node].sync_time = sync_time;

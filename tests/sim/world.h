@@ -45,6 +45,11 @@ class World {
   void lose_map(NodeNumber node) { machines_[node].folder.agent_files.map.reset(); }
   void change_address(NodeNumber node);
   void install(NodeNumber node, ProtocolLevel level) { machines_[node].highest_level = level; }
+  // Changes the node's setting.
+  void ask_for(NodeNumber node, replication::AckAfter rule);
+  bool always_synced() const {
+    return plan.replication.ack_after == replication::AckAfter::kDisk && !asked_for_memory_;
+  }
   void set_disk(NodeNumber node, DiskTrouble trouble, Duration sync_time);
 
   unsigned size() const { return static_cast<unsigned>(machines_.size()); }
@@ -114,6 +119,7 @@ class World {
   std::vector<std::uint64_t> bus_bytes_;
   std::deque<Socket> sockets_;
   std::deque<Process> processes_;
+  bool asked_for_memory_ = false;
 };
 
 }  // namespace quorate::sim

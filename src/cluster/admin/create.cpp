@@ -92,6 +92,8 @@ Json FleetVerbs::create(const Json& request) {
       entries[node - entries.data()].shard = record.shard();
       record.in_sync.push_back(node->member());
     }
+    if (std::ranges::count(groups[shard], AckAfter::kDisk, &NodeEntry::ack_after) == 0)
+      record.ack_after = AckAfter::kMemory;
     learner_.learn(record);
     log_.chosen(record);
   }

@@ -128,11 +128,17 @@ class Report {
     Json move;
     if (const auto& out = record.outgoing)
       move = {{"to", out->peer.value}, {"slots", cluster::json_of(out->slots)}, {"dropped", out->dropped}};
-    return {{"shard", record.shard().value},           {"epoch", record.epoch.value},
-            {"tenure", record.tenure.value},           {"state", state},
-            {"slots", cluster::json_of(record.slots)}, {"slot_count", record.slots.size()},
-            {"primary", record.primary().node.hex()},  {"in_sync", cluster::json_of(in_sync)},
-            {"joining", cluster::json_of(joining)},    {"move", std::move(move)}};
+    return {{"shard", record.shard().value},
+            {"epoch", record.epoch.value},
+            {"tenure", record.tenure.value},
+            {"state", state},
+            {"slots", cluster::json_of(record.slots)},
+            {"slot_count", record.slots.size()},
+            {"primary", record.primary().node.hex()},
+            {"in_sync", cluster::json_of(in_sync)},
+            {"joining", cluster::json_of(joining)},
+            {"move", std::move(move)},
+            {"ack_after", record.ack_after == AckAfter::kDisk ? "disk" : "memory"}};
   }
 
   Json node(const NodeEntry& entry) {
@@ -160,8 +166,8 @@ class Report {
               shard, entry.id);
     } else if (const Sidelined* slow = sidelined(map_, entry)) {
       problem("slow",
-              fmt::format("{} on host {}, rack {}, is not waited for until it keeps pace again: {}", entry.name(),
-                          entry.host, entry.rack, slow->reason),
+              fmt::format("{} on host {}, rack {}, is not waited for until it keeps pace again: {}",
+                          entry.name(), entry.host, entry.rack, slow->reason),
               shard, entry.id);
     }
     for (const auto& [kind, text, critical] : entry.vitals.problems) {

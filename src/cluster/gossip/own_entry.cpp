@@ -42,6 +42,7 @@ NodeEntry OwnEntry::describe(const OwnFacts& facts) const {
   entry.reassigned = facts.reassigned;
   entry.shard = facts.wanted_shard;
   entry.copy = status.copy;
+  entry.ack_after = status.ack_after;
   entry.abdicated = facts.abdicated;
   entry.vitals = facts.vitals;
   entry.stalled = facts.stalled;

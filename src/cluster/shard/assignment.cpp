@@ -162,6 +162,7 @@ void Assignment::order_view(const Record& record) {
       .primary_address = primary->address,
       .slots = record.slots,
       .min_copies = map_.min_copies(),
+      .ack_after = record.ack_after,
       .may_rebuild = may_rebuild_ || record.in_sync.size() < map_.min_copies() || record.has_no_slots()};
   for (const Member& member : record.in_sync) view.in_sync.push_back({member.copy, member.node});
   for (const Sidelined& slow : record.sidelined) view.sidelined.push_back(slow.node);

@@ -62,6 +62,23 @@ void release_replicas(const Map& map, Change& change) {
   }
 }
 
+// One node that asks for syncs gets them. A shard that is short keeps them, since it may have lost that node.
+void follow_ack_after(const Map& map, Change& change) {
+  Record& record = change.record;
+  const auto asks_for_memory = [&](const Member& member) {
+    const NodeEntry* entry = map.node(member.node);
+    return entry && entry->ack_after == AckAfter::kMemory;
+  };
+  const bool memory = std::ranges::all_of(record.in_sync, asks_for_memory);
+  if (memory == (record.ack_after == AckAfter::kMemory) || (memory && record.in_sync.size() < map.copies()))
+    return;
+  QUORATE_PROBE("ack_after_changed");
+  record.ack_after = memory ? AckAfter::kMemory : AckAfter::kDisk;
+  note(change, EventKind::kDisk, record.primary().node,
+       memory ? "ack-after is now memory, as all its nodes ask"
+              : "ack-after is now disk, as one of its nodes asks");
+}
+
 void note_move(Change& change, const Move& move, std::string_view step) {
   note(change, EventKind::kMove, change.record.primary().node,
        fmt::format("slots {} {} shard {}", move.slots.text(), step, move.peer.value));
@@ -181,6 +198,7 @@ std::optional<Change> change_as_primary(const Map& map, const Record& base,
       note(change, EventKind::kHeal, slow.node, fmt::format("{}, which was slow, has left", node->name()));
   }
   tidy_sidelined(map, change.record);
+  follow_ack_after(map, change);
   step_as_source(map, change, wanted_changes, epoch);
   if (wanted_changes.may_stage || base.incoming) step_as_target(map, change, epoch);
   if (change.record.in_sync != base.in_sync) change.record.alone = {};

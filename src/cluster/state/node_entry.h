@@ -66,6 +66,7 @@ struct NodeEntry {
   // It has been getting nowhere in joining `shard`. A spare keeps this for a while, and is chosen last.
   bool stalled = false;
   Tenure can_succeed;  // As far as it can see itself, its disk proves that it may succeed this tenure (S14).
+  AckAfter ack_after = AckAfter::kDisk;  // What it asks its shard's record to say.
 
   bool alive() const { return liveness == Liveness::kAlive; }
   bool forgotten() const { return liveness == Liveness::kForgotten; }
@@ -89,7 +90,7 @@ struct NodeEntry {
 
   QUORATE_FIELDS(id, liveness, activity, can_vote, disk_failing, leaving, draining, reassigned, shard,
                  version, run, copy, abdicated, address, host, rack, idle_data, vitals, first_run,
-                 from_create, burial, highest_level, stalled, can_succeed)
+                 from_create, burial, highest_level, stalled, can_succeed, ack_after)
   static constexpr std::size_t kFormat1Fields = 17;
   void complete_format_1() {
     first_run = run.value == (XXH3_64bits_withSeed(&id, sizeof id, 1) | 1);

@@ -25,6 +25,8 @@ constexpr ShardId shard_of(Epoch epoch) {
   return ShardId(static_cast<std::uint16_t>(epoch.value % kMaxShards));
 }
 
+using replication::AckAfter;
+
 inline constexpr std::size_t kMaxRevivals = 8;
 inline constexpr unsigned kMaxReplicas = 8;
 constexpr unsigned min_copies_for(unsigned replicas) { return replicas >= 2 ? 2 : 1; }
@@ -78,6 +80,7 @@ struct Record {
   Epoch added;  // When slots last came in. Only a move begun later may be staged, so none is added twice.
   std::vector<replication::Revival> revivals;  // The latest recoveries, for nodes that were away.
   std::vector<Sidelined> sidelined;
+  AckAfter ack_after = AckAfter::kDisk;
 
   ShardId shard() const { return shard_of(epoch); }
   bool retired() const { return in_sync.empty(); }  // Emptied by resharding. Its number is not used again.
@@ -93,11 +96,12 @@ struct Record {
     return found == in_sync.end() ? nullptr : &*found;
   }
 
-  QUORATE_FIELDS(epoch, tenure, in_sync, slots, alone, outgoing, incoming, added, revivals, sidelined)
+  QUORATE_FIELDS(epoch, tenure, in_sync, slots, alone, outgoing, incoming, added, revivals, sidelined,
+                 ack_after)
   static constexpr std::size_t kFormat1Fields = 8;
   bool valid() const {
     return ballot_number_of(epoch) > 0 && tenure.value <= epoch.value && revivals.size() <= kMaxRevivals &&
-           sidelined.size() <= kMaxReplicas;
+           sidelined.size() <= kMaxReplicas && ack_after <= AckAfter::kMemory;
   }
   friend bool operator==(const Record&, const Record&) = default;
 };

@@ -47,6 +47,8 @@ const Member* unaccounted_for(const Map& map, const Record& record) {
 // synced log keeps a lone older folder from passing for the latest.
 bool is_latest_synced_log(const Map& map, const Record& record, const NodeEntry& entry) {
   if (QUORATE_BROKEN("S14_later_of_two")) return true;
+  // Folders from before a change of the rule still bear the mark.
+  if (record.ack_after != AckAfter::kDisk) return false;
   if (unaccounted_for(map, record) && !QUORATE_BROKEN("S14_every_log")) return false;
   unsigned synced = 0;
   for (const Member& member : record.in_sync) {

@@ -13,8 +13,8 @@ std::pair<const NodeEntry*, const NodeEntry*> extremes(const Map& map, Value val
   const NodeEntry *least = nullptr, *greatest = nullptr;
   for (const NodeEntry& entry : map.nodes()) {
     if (!entry.alive() || entry.vitals.node_timeout_ms == 0) continue;
-    if (!least || value(entry.vitals) < value(least->vitals)) least = &entry;
-    if (!greatest || value(entry.vitals) > value(greatest->vitals)) greatest = &entry;
+    if (!least || value(entry) < value(*least)) least = &entry;
+    if (!greatest || value(entry) > value(*greatest)) greatest = &entry;
   }
   return {least, greatest};
 }
@@ -26,20 +26,21 @@ std::vector<std::string> differing_settings(const Map& map) {
   const auto compare = [&](std::string_view name, auto value, auto show, unsigned percent_allowed = 0) {
     const auto [least, greatest] = extremes(map, value);
     if (least == greatest) return;
-    const std::uint64_t low = value(least->vitals), high = value(greatest->vitals);
+    const std::uint64_t low = value(*least), high = value(*greatest);
     if (high - low <= high / 100 * percent_allowed) return;
     differences.push_back(fmt::format("nodes differ in {}: it is {} at {}, and {} at {}", name, show(low),
                                       least->address.text(), show(high), greatest->address.text()));
   };
   compare(
-      "ack-after", [](const Vitals& vitals) { return vitals.ack_after_disk; },
+      "ack-after", [](const NodeEntry& node) { return node.ack_after == AckAfter::kDisk; },
       [](bool disk) { return disk ? "disk" : "memory"; });
   compare(
-      "node-timeout", [](const Vitals& vitals) { return vitals.node_timeout_ms; },
+      "node-timeout", [](const NodeEntry& node) { return node.vitals.node_timeout_ms; },
       [](std::uint64_t millis) { return fmt::format("{}ms", millis); });
   // Like machines differ a little in their memory, and so in a share of it.
   compare(
-      "maxmemory", [](const Vitals& vitals) { return vitals.maxmemory == 0 ? UINT64_MAX : vitals.maxmemory; },
+      "maxmemory",
+      [](const NodeEntry& node) { return node.vitals.maxmemory == 0 ? UINT64_MAX : node.vitals.maxmemory; },
       [](std::uint64_t bytes) {
         return bytes == UINT64_MAX ? "unlimited" : fmt::format("{}mb", bytes >> 20);
       },

@@ -27,10 +27,9 @@ struct Vitals {
   // Settings that should agree on all nodes. None is known while the first is zero.
   std::uint64_t node_timeout_ms = 0;
   std::uint64_t maxmemory = 0;
-  bool ack_after_disk = false;
   std::vector<Problem> problems;
 
-  QUORATE_FIELDS(node_timeout_ms, maxmemory, ack_after_disk, problems)
+  QUORATE_FIELDS(node_timeout_ms, maxmemory, problems)
   bool valid() const { return problems.size() <= kMaxProblems; }
   friend bool operator==(const Vitals&, const Vitals&) = default;
 };

@@ -173,8 +173,10 @@ void Dispatcher::execute(Connection& client, const Prepared& request, const comm
   ++work_done_;
   if (need.slot && need.confirmed()) ++stats_.slot_commands[*need.slot];
   replication::Barrier barrier;
-  if (need.confirmed()) barrier = {replica_.executed(outcome.entries)};
-  if (!first_write_ && outcome.wrote) first_write_ = barrier.round;
+  if (need.confirmed()) {
+    barrier = replica_.executed(outcome.entries, executor_.footprint(woken ? Prepared() : request, outcome));
+  }
+  if (!first_write_.round && outcome.wrote) first_write_ = barrier;
   if (executor_.has_messages()) [[unlikely]]
     barrier = replies_.barrier_for_messages(client, barrier);
 

@@ -29,8 +29,8 @@ class Dispatcher {
 
   // Sends what the executor has published once the barrier is passed.
   void hold_messages(const replication::Barrier& barrier);
-  // The round of the first write since forget_first_write(), if there has been one.
-  replication::Round first_write() const { return first_write_; }
+  // The barrier of the first write since forget_first_write(), if there has been one.
+  replication::Barrier first_write() const { return first_write_; }
   void forget_first_write() { first_write_ = {}; }
 
   // These four are safe inside the executor.
@@ -110,7 +110,7 @@ class Dispatcher {
   Instant next_pass_{};
   LateAnswer reply_delay_;
   std::uint64_t work_done_ = 0;
-  replication::Round first_write_;
+  replication::Barrier first_write_;
 };
 
 }  // namespace quorate::node

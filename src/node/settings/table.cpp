@@ -57,7 +57,8 @@ constexpr Setting kSettings[] = {
     {"ack-after", Text{&S::ack_after, "memory|disk"}, "disk",
      "Where every in-sync copy has a write before it is acknowledged: on `disk`, or in `memory` that "
      "outlives "
-     "the process but not a power cut."},
+     "the process but not a power cut. A shard uses `memory` only if all its nodes ask for it.",
+     kLive},
     {"ring-folder", Text{&S::ring_folder}, "/dev/shm",
      "The folder for the log's shared-memory ring. It must be on tmpfs."},
     {"compact-after", Bytes{&S::compact_after, 64 << 10}, "128mb",

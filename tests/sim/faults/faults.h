@@ -61,6 +61,7 @@ class Faults {
   void hand_over(const Nodes& victims, Duration lasting);
   void drain(const Nodes& victims, Duration lasting);
   void forget(const Nodes& victims, Duration lasting);
+  void change_ack_after(const Nodes& victims, Duration lasting);
   void reshard(const Nodes& victims, Duration lasting);
 
   World& world_;

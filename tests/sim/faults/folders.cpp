@@ -37,7 +37,7 @@ void Faults::spoil_folder(const Nodes& victims, Duration lasting) {
   stage_.after(stage_.any_scale(2ms, 4s), [=, this] {
     if (!running_) return;
     const Nodes stopped = stage_.random.chance(0.3) ? world_.all() : victims;
-    if (stage_.random.chance(world_.plan.replication.ack_after_disk ? 0.5 : 0.1)) {
+    if (stage_.random.chance(world_.plan.replication.ack_after == replication::AckAfter::kDisk ? 0.5 : 0.1)) {
       for (const NodeNumber each : stopped) world_.cut_power(each, stage_.random.chance(0.3));
     }
     kill(stopped, lasting);

@@ -34,6 +34,17 @@ void Faults::forget(const Nodes& victims, Duration lasting) {
   });
 }
 
+void Faults::change_ack_after(const Nodes& victims, Duration lasting) {
+  using enum replication::AckAfter;
+  const Nodes nodes = stage_.random.chance(0.7) ? world_.all() : victims;
+  note("change ack-after at", nodes, lasting);
+  const replication::AckAfter usual = world_.plan.replication.ack_after;
+  for (const NodeNumber node : nodes) {
+    world_.ask_for(node, usual == kDisk ? kMemory : kDisk);
+    undo_after(lasting, [=, this] { world_.ask_for(node, usual); });
+  }
+}
+
 void Faults::reshard(const Nodes& victims, Duration /*lasting*/) {
   const std::uint64_t most = world_.size() / (world_.plan.replicas + 1);
   const std::uint64_t shards = most - stage_.random.below(std::min<std::uint64_t>(most, 3));

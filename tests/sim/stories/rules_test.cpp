@@ -264,6 +264,53 @@ void power_fails_while_every_disk_hangs() {
   story.heal();
 }
 
+// The write is in every ring and on no disk.
+Nodes write_while_disks_hang(Story& story) {
+  story.clients.stop();
+  story.run_for(100ms);
+  const Nodes copies = story.copies(0);
+  for (const NodeNumber node : copies) story.process(node)->pause(Process::Part::kLog);
+  story.process(copies[0])->submit({story.key_of(0), true});
+  story.run_for(5ms);
+  return copies;
+}
+
+void read_and_lose_power(Story& story, const Nodes& copies) {
+  story.process(story.primary(0))->submit({story.key_of(0), false});
+  story.run_for(50ms);
+  for (const NodeNumber node : copies) story.cut_power(node);
+  story.heal();
+}
+
+void an_unsynced_write_is_read() {
+  Story story({.shards = 5});
+  read_and_lose_power(story, write_while_disks_hang(story));
+}
+
+void an_unsynced_write_is_read_from_the_next_primary() {
+  Story story({.shards = 5});
+  const Nodes copies = write_while_disks_hang(story);
+  story.kill(copies[0]);
+  story.run_for(200ms);
+  read_and_lose_power(story, copies);
+}
+
+void a_shard_stops_syncing_for_a_moment_while_its_disks_hang() {
+  Story story({.shards = 5});
+  const Nodes copies = story.copies(0);
+  story.clients.stop();
+  story.run_for(100ms);
+  for (const NodeNumber node : copies) story.ask_for(node, replication::AckAfter::kMemory);
+  for (const NodeNumber node : copies) story.process(node)->pause(Process::Part::kLog);
+  story.run_until([&] { return story.record(0).ack_after == replication::AckAfter::kMemory; }, 1s, 1ms);
+  story.run_for(20ms);
+  story.process(copies[0])->submit({story.key_of(0), true});
+  story.run_for(20ms);
+  story.ask_for(copies[0], replication::AckAfter::kDisk);
+  story.run_for(100ms);
+  read_and_lose_power(story, copies);
+}
+
 void one_older_log_comes_back_first() {
   Story story({.shards = 5});
   const Nodes copies = story.copies(0);
@@ -361,6 +408,9 @@ struct Telling {
 };
 
 const std::map<std::string, Telling> kStories{
+    {"N1_seen", {an_unsynced_write_is_read, kLostWrite}},
+    {"N1_inherited", {an_unsynced_write_is_read_from_the_next_primary, kLostWrite}},
+    {"N2_unmark", {a_shard_stops_syncing_for_a_moment_while_its_disks_hang, kLostWrite}},
     {"S8_highest", {an_eviction_is_known_only_to_the_old_voters, "chosen records form no chain"}},
     {"S11_merge_record", {an_eviction_is_known_only_to_the_old_voters, kLostWrite}},
     {"S12_empty_table", {an_eviction_is_known_only_to_the_old_voters, kLostWrite}},

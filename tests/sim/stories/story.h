@@ -13,7 +13,7 @@
 namespace quorate::sim {
 
 inline Plan with_memory_acks(Plan plan) {
-  plan.replication.ack_after_disk = false;
+  plan.replication.ack_after = replication::AckAfter::kMemory;
   return plan;
 }
 

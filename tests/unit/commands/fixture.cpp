@@ -88,9 +88,12 @@ void CommandTest::dispatch(Client& client, const Prepared& request) {
     EXPECT_TRUE(follower.apply(executor.make_room(request)));
     while (follower.free_step()) continue;
   }
+  const bool woken = client.blocked != nullptr;
   const Outcome outcome = executor.execute(client, request, client.output);
   last_entries = outcome.entries;
   last_wrote = outcome.wrote;
+  const replication::Footprint keys = executor.footprint(woken ? Prepared() : request, outcome);
+  last_footprint = keys ? std::optional(std::vector(keys->begin(), keys->end())) : std::nullopt;
   EXPECT_TRUE(last_need.confirmed() || last_entries.empty()) << "effects that would never be replicated";
   EXPECT_TRUE(follower.apply(last_entries));
   for (const Message& message : executor.take_messages()) executor.send(message);

@@ -75,6 +75,7 @@ class CommandTest : public ::testing::Test, public Host {
   // Of the last request that ran.
   Need last_need;
   std::string last_entries;
+  std::optional<std::vector<std::uint64_t>> last_footprint;
   bool last_wrote = false;
 
  private:

@@ -1,0 +1,64 @@
+// What waits for disks, and who decides that.
+#include <gtest/gtest.h>
+
+#include "sim/stories/story.h"
+
+namespace quorate::sim {
+namespace {
+
+using replication::AckAfter;
+
+Duration time_of(Story& story, const Command& command) {
+  const Instant start = story.now();
+  EXPECT_EQ(story.clients.call(story.primary(0), command), Outcome::kDone);
+  return story.now() - start;
+}
+
+TEST(Durability, OnlyAReadOfAnUnsyncedKeyWaitsForTheDisks) {
+  Story story({});
+  story.clients.stop();
+  story.run_for(1s);
+  for (const NodeNumber node : story.copies(0)) story.set_disk(node, DiskTrouble::kNone, 100ms);
+  const Slot written = story.key_of(0), other = written + 1;
+  story.process(story.primary(0))->submit({written, true});
+  story.run_for(1ms);
+  EXPECT_LE(time_of(story, {other, false}), 2ms);
+  EXPECT_GE(time_of(story, {written, false}), 10ms);
+  EXPECT_LE(time_of(story, {written, false}), 2ms);
+}
+
+TEST(Durability, AHungDiskIsFoundThoughItsCopyAcknowledgesRounds) {
+  for (const unsigned victim : {0, 1}) {
+    Story story({.shards = 5});
+    const NodeNumber node = story.copies(0)[victim];
+    story.process(node)->pause(Process::Part::kDisk);
+    story.run_for(100ms);
+    EXPECT_TRUE(story.clients.await_writes(story.now(), 6s));
+    EXPECT_EQ(std::ranges::count(story.copies(0), node), 0);
+    EXPECT_EQ(story.events("fail"), 0U);
+  }
+}
+
+TEST(Durability, AShardStopsSyncingOnlyIfAllItsNodesAskForThat) {
+  Story story({});
+  const Nodes copies = story.copies(0);
+  const auto ask = [&](NodeNumber node, AckAfter rule) {
+    story.ask_for(node, rule);
+    story.run_for(1s);
+    return story.record(0).ack_after;
+  };
+  EXPECT_EQ(ask(copies[0], AckAfter::kMemory), AckAfter::kDisk);
+  EXPECT_EQ(ask(copies[1], AckAfter::kMemory), AckAfter::kDisk);
+  story.kill(copies[2]);
+  story.run_for(2s);
+  EXPECT_EQ(story.record(0).ack_after, AckAfter::kDisk) << "losing a copy must not weaken a shard";
+  story.heal();
+  EXPECT_EQ(ask(copies[2], AckAfter::kMemory), AckAfter::kMemory);
+  EXPECT_EQ(ask(copies[1], AckAfter::kDisk), AckAfter::kDisk);
+
+  for (const NodeNumber node : copies) story.cut_power(node);
+  story.heal();
+}
+
+}  // namespace
+}  // namespace quorate::sim
