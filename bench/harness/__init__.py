@@ -3,6 +3,7 @@
 from .bench import Bench, BenchRun
 from .cluster import Cluster, Node
 from .connection import Connection, Error, key_in, key_slot
+from .gateway import Gateway
 from .peers import Peer, form_cluster
 from .ports import Ports
 from .program import QUORATE, quorate, wait_until
@@ -14,6 +15,7 @@ __all__ = [
     "Cluster",
     "Connection",
     "Error",
+    "Gateway",
     "Node",
     "Peer",
     "Ports",

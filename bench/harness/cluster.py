@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import Any
 
 from .connection import Error, key_in, key_slot
+from .gateway import Gateway
 from .node import Node, kill_strays, remove_rings
 from .ports import Ports
 from .program import QUORATE, quorate, wait_until
@@ -39,6 +40,7 @@ class Cluster:
         self.password = self.env.get("QUORATE_PASSWORD")
         self.tls: ssl.SSLContext | None = None  # For connect().
         self.nodes: list[Node] = []
+        self.gateways: list[Gateway] = []
         self._ports = ports
         self._free_ports: list[int] = []
 
@@ -54,6 +56,12 @@ class Cluster:
         if start:
             self.nodes[-1].start()
         return self.nodes[-1]
+
+    def add_gateway(self, start: bool = True, **settings: object) -> Gateway:
+        self.gateways.append(Gateway(self, self.take_port(), settings))
+        if start:
+            self.gateways[-1].start()
+        return self.gateways[-1]
 
     def create(self, shards: int, replicas: int) -> None:
         self.run("create", "--shards", shards, "--replicas", replicas, *[node.address for node in self.nodes])
@@ -191,11 +199,14 @@ class Cluster:
         return replies[-1]
 
     def close(self) -> None:
-        """Kills every node, and fails if one had crashed."""
-        ended = [node for node in self.nodes if node.started and not node.running]
+        """Kills every node and gateway, and fails if one had crashed."""
+        everyone = [*self.nodes, *self.gateways]
+        ended = [node for node in everyone if node.started and not node.running]
         crashed = [
             node for node in ended if -node.wait_down() in (signal.SIGSEGV, signal.SIGABRT, signal.SIGBUS)
         ]
         self.kill()
-        crashed += [node for node in self.nodes if node.started and CRASH.search(node.log())]
+        for gateway in self.gateways:
+            gateway.kill()
+        crashed += [node for node in everyone if node.started and CRASH.search(node.log())]
         assert not crashed, f"{crashed[0]} crashed:\n{crashed[0].log()[-6000:]}"

@@ -81,6 +81,8 @@ std::optional<std::string> objection(Parts& parts, const Session& session, const
   if (session.in_multi && command.has(kNoMulti)) {
     return fmt::format("ERR Command '{}' not allowed inside a transaction", command.name);
   }
+  // A gateway has already sent the transaction's commands, which would otherwise run one by one.
+  if (session.gateway && command.name == "multi") return std::nullopt;
   if (auto denial = parts.deny(session, command, request.args)) return denial;
   if (request.fault == Fault::kCrossSlot) return fault_error(request);
   if (would_exceed_memory(parts, command)) return std::string(kOutOfMemory);

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "base/numbers.h"
+#include "commands/session.h"
 
 namespace quorate::commands {
 namespace {
@@ -29,6 +30,14 @@ std::optional<Slot> slot_of_pattern(std::string_view pattern) {
   const std::size_t close = literal.find('}', open);
   const bool tagged = close != std::string_view::npos && close != open + 1;
   return tagged || literal == pattern ? std::optional(key_slot(literal)) : std::nullopt;
+}
+
+Slot slot_to_scan(Args args) {
+  std::optional<Slot> only;
+  for (std::size_t i = 2; i + 1 < args.size(); i += 2) {
+    if (is_word(args[i], "match")) only = slot_of_pattern(args[i + 1]);
+  }
+  return only.value_or(parse_decimal<std::uint64_t>(args[1]).value_or(0) % kSlotCount);
 }
 
 std::optional<Scan> Scan::start(const Call& call, std::size_t index) {
@@ -92,6 +101,7 @@ std::optional<ScanCursor> Scan::read_cursor(const SlotSet& slots) const {
 void Scan::run_on_keys() {
   count_ = kKeysByDefault;
   if (!read_options()) return;
+  if (call_.session.gateway && call_.may_block) return run_for_gateway();
   const SlotSet& served = call_.db.served();
   const std::optional<Slot> only = slot_of_pattern(pattern_);
   const SlotSet single = only && served.contains(*only) ? SlotSet(*only, *only) : SlotSet();
@@ -109,6 +119,23 @@ void Scan::run_on_keys() {
 
 // Returns whether it got past slot `last`. Items are found in batches before they are read, so that their
 // cache misses overlap.
+// The cursor covers the whole cluster. The gate has seen to it that this node serves the slot where it goes
+// on.
+void Scan::run_for_gateway() {
+  const std::optional<Slot> only = slot_of_pattern(pattern_);
+  const SlotSet slots = only ? SlotSet(*only, *only) : SlotSet::all();
+  std::optional<ScanCursor> cursor = read_cursor(slots);
+  if (!cursor) return;
+  cursor->slot = only.value_or(cursor->slot);
+  const std::size_t mark = call_.reply.mark();
+  for (const SlotSet own = slots & call_.db.served(); const SlotRange range : own.ranges()) {
+    if (range.first > cursor->slot || cursor->slot > range.last) continue;
+    add_keys_of(*cursor, range.last);
+    break;
+  }
+  finish(mark, slots.contains(cursor->slot) ? cursor->encode(slots) : 0);
+}
+
 bool Scan::add_keys_of(ScanCursor& cursor, Slot last) {
   constexpr std::size_t kBatch = 64;
   const keyspace::Store& store = call_.db.store();

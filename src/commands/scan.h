@@ -15,6 +15,8 @@ namespace quorate::commands {
 
 // The slot of every key that matches, if the pattern spells out a hash tag.
 std::optional<Slot> slot_of_pattern(std::string_view pattern);
+// The slot at which a SCAN through a gateway goes on: its pattern's if that has one, and else its cursor's.
+Slot slot_to_scan(Args args);
 
 class Scan {
  public:
@@ -46,6 +48,7 @@ class Scan {
   bool read_options();
   bool accept(std::string_view name);
   std::optional<ScanCursor> read_cursor(const SlotSet& slots) const;
+  void run_for_gateway();
   bool add_keys_of(ScanCursor& cursor, Slot last);
   void finish(std::size_t mark, std::uint64_t cursor) const;
 

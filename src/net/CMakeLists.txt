@@ -1,1 +1,2 @@
-quorate_layer(net quorate_resp quorate_os lib::openssl lib::uring)
+static_library(http_parser http_parser)
+quorate_layer(net quorate_resp quorate_os lib::absl lib::http_parser lib::openssl lib::uring)

@@ -10,6 +10,7 @@
 #include "net/stream.h"
 #include "net/uring.h"
 #include "os/clock.h"
+#include "os/log.h"
 
 namespace quorate::net {
 namespace {
@@ -40,6 +41,15 @@ Loop::Loop(Timer timer)
 Loop::~Loop() = default;
 
 void Loop::use_uring() { uring_ = std::make_unique<Uring>(epoll_.get()); }
+
+void Loop::choose_io(std::string_view name) {
+  try {
+    if (name != "epoll") use_uring();
+  } catch (const std::system_error& error) {
+    if (name != "auto") throw;
+    os::log_info("Using epoll: {}", error.what());
+  }
+}
 
 std::array<std::span<std::byte>, 2> Loop::socket_holders() const {
   return uring_ ? uring_->mappings() : std::array<std::span<std::byte>, 2>();

@@ -1,3 +1,2 @@
-static_library(http_parser http_parser)
-quorate_layer(node quorate_serving quorate_commands quorate_storage quorate_net lib::http_parser)
+quorate_layer(node quorate_serving quorate_commands quorate_storage quorate_net)
 include(http/page.cmake)

@@ -85,21 +85,12 @@ Server::Server(Settings initial, std::string version, NodeResources resources)
                [this](os::Fd socket) { accept(std::move(socket)); }),
       last_rate_sample_(started_at, 0) {
   apply_settings();
-  choose_io();
+  loop_.choose_io(settings.io);
   for (const Address& seed : settings.join) resolver_.learn(seed.bus());
   load_users();
   executor.set_served({}, {});
   links.set_user(Purpose::kReplication, *this);
   dispatcher.serve_http = std::bind_front(&http::Site::serve, &site_);
-}
-
-void Server::choose_io() {
-  try {
-    if (settings.io != "epoll") loop_.use_uring();
-  } catch (const std::system_error& error) {
-    if (settings.io != "auto") throw;
-    os::log_info("Using epoll: {}", error.what());
-  }
 }
 
 void Server::apply_settings() {

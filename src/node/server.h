@@ -16,9 +16,9 @@
 #include "node/http/site.h"
 #include "node/links/broadcaster.h"
 #include "node/overruled.h"
-#include "node/service_manager.h"
 #include "node/shutdown.h"
 #include "node/trust.h"
+#include "os/service_manager.h"
 #include "storage/folder_store.h"
 
 namespace quorate::node {
@@ -94,11 +94,10 @@ class Server final : public commands::Host, replication::Host, LinkUser {
   Links links;
   Broadcaster broadcaster;
   Bus bus;
-  ServiceManager service_manager;
+  os::ServiceManager service_manager;
   std::optional<net::Listener> listener;
 
  private:
-  void choose_io();
   Instant turn();
   void read_news(Instant now);
   Instant turn_replica(Instant now);

@@ -7,6 +7,7 @@
 #include "node/server.h"
 #include "os/clock.h"
 #include "os/log.h"
+#include "os/signals.h"
 
 namespace quorate::node {
 namespace {
@@ -22,19 +23,10 @@ constexpr Duration kMaxConfirming = 500ms;
 constexpr Duration kMaxWaitForClients = 250ms;
 constexpr Duration kMaxClosing = 30s;
 
-os::Fd take_signals() {
-  sigset_t signals;
-  ::sigemptyset(&signals);
-  ::sigaddset(&signals, SIGTERM);
-  ::sigaddset(&signals, SIGINT);
-  ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-  return os::Fd(os::checked(::signalfd(-1, &signals, SFD_NONBLOCK | SFD_CLOEXEC), "watching for signals"));
-}
-
 }  // namespace
 
 Shutdown::Shutdown(Server& server, net::Loop& loop)
-    : server_(server), signals_(loop, take_signals(), [this](std::uint32_t) { on_signal(); }) {}
+    : server_(server), signals_(loop, os::take_stop_signals(), [this](std::uint32_t) { on_signal(); }) {}
 
 void Shutdown::on_signal() {
   signalfd_siginfo signal{};

@@ -5,6 +5,8 @@
 #include <netinet/tcp.h>
 #include <poll.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
+#include <sys/un.h>
 
 #include <algorithm>
 #include <cstring>
@@ -93,6 +95,24 @@ Fd listen_tcp(const Endpoint& endpoint) {
   set_option(socket.get(), SOL_SOCKET, SO_REUSEADDR, 1);
   set_option(socket.get(), IPPROTO_TCP, TCP_NODELAY, 1);  // Accepted sockets inherit it.
   checked(::bind(socket.get(), endpoint.get(), endpoint.size()), doing);
+  checked(::listen(socket.get(), kListenBacklog), doing);
+  return socket;
+}
+
+Fd listen_unix(const std::string& path) {
+  const std::string doing = "listening on " + path;
+  sockaddr_un address{AF_UNIX};
+  if (path.size() >= sizeof address.sun_path)
+    throw std::system_error(ENAMETOOLONG, std::generic_category(), doing);
+  path.copy(address.sun_path, path.size());
+  const auto* const name = reinterpret_cast<const sockaddr*>(&address);
+  if (struct stat file = {}; ::lstat(path.c_str(), &file) == 0 && S_ISSOCK(file.st_mode)) {
+    const Fd probe(checked(::socket(AF_UNIX, SOCK_STREAM | kSocketFlags, 0), doing));
+    if (::connect(probe.get(), name, sizeof address) < 0 && errno == ECONNREFUSED) ::unlink(path.c_str());
+  }
+  Fd socket(checked(::socket(AF_UNIX, SOCK_STREAM | kSocketFlags, 0), doing));
+  checked(::bind(socket.get(), name, sizeof address), doing);
+  checked(::chmod(path.c_str(), 0666), doing);
   checked(::listen(socket.get(), kListenBacklog), doing);
   return socket;
 }

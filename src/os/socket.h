@@ -46,6 +46,9 @@ class Endpoint {
 // These two throw std::system_error, naming the endpoint.
 Fd listen_tcp(const Endpoint& endpoint);
 Fd bind_udp(const Endpoint& endpoint);
+// Anyone who can reach the path may connect. It replaces a socket on which nothing listens, and no other
+// file.
+Fd listen_unix(const std::string& path);
 
 // Takes one waiting connection, or returns no descriptor and leaves errno set.
 Fd accept_tcp(int listener);

@@ -92,16 +92,23 @@ ReadStatus read_token(std::string_view& input, Token& token) {
   return ReadStatus::kComplete;
 }
 
-ReadStatus skip_reply(std::string_view& input) {
-  std::string_view rest = input;
-  for (std::int64_t missing = 1; missing > 0; --missing) {
-    Token token;
+ReadStatus ReplyScanner::next(std::string_view& input, std::string_view& reply) {
+  std::string_view rest = input.substr(scanned_);
+  for (Token token; missing_ > 0; --missing_) {
+    scanned_ = input.size() - rest.size();
     if (const ReadStatus status = read_token(rest, token); status != ReadStatus::kComplete) return status;
-    if (token.aggregate()) missing += token.integer;
-    if (missing > kMaxCount) return ReadStatus::kMalformed;
+    if (token.aggregate()) missing_ += token.integer;
+    if (missing_ > kMaxCount) return ReadStatus::kMalformed;
   }
+  reply = input.substr(0, input.size() - rest.size());
   input = rest;
+  *this = {};
   return ReadStatus::kComplete;
+}
+
+ReadStatus skip_reply(std::string_view& input) {
+  std::string_view reply;
+  return ReplyScanner().next(input, reply);
 }
 
 ReadStatus read_reply(std::string_view& input, Reply& reply) {

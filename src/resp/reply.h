@@ -72,4 +72,16 @@ ReadStatus read_token(std::string_view& input, Token& token);
 ReadStatus skip_reply(std::string_view& input);
 ReadStatus read_reply(std::string_view& input, Reply& reply);
 
+// Cuts a stream into whole replies, and reads each byte once however many pieces a reply comes in.
+class ReplyScanner {
+ public:
+  // Moves one reply from `input` to `reply`. After kIncomplete, the next input must start with the same
+  // reply.
+  ReadStatus next(std::string_view& input, std::string_view& reply);
+
+ private:
+  std::size_t scanned_ = 0;
+  std::int64_t missing_ = 1;
+};
+
 }  // namespace quorate::resp

@@ -1,9 +1,11 @@
 #include <algorithm>
 
 #include "commands/deadlines.h"
+#include "commands/executor.h"
 #include "commands/families.h"
 #include "commands/keys/sort.h"
 #include "commands/scan.h"
+#include "commands/session.h"
 #include "keyspace/dump.h"
 
 namespace quorate::commands {
@@ -143,6 +145,10 @@ void restore(Call& call) {
   call.reply.ok();
 }
 
+void refine_scan(Executor& /*executor*/, const Session& session, Args args, Need& need) {
+  if (session.gateway) need.slot = slot_to_scan(args);
+}
+
 void scan(Call& call) {
   if (std::optional<Scan> scan = Scan::start(call, 1)) scan->run_on_keys();
 }
@@ -267,7 +273,7 @@ constexpr Command kCommands[] = {
     {"sort_ro", -2, kRead | kDangerous | kReadsOtherKeys, kGroup, kOneKey, sort,
      "key [BY pattern] [LIMIT offset count] [GET pattern ...] [ASC | DESC] [ALPHA]", "SORT without STORE."},
     {"scan", -2, kRead, kGroup, kNoKeys, scan, "cursor [MATCH pattern] [COUNT count] [TYPE type]",
-     "Lists this shard's keys, a few at a time."},
+     "Lists this shard's keys, a few at a time.", refine_scan},
     {"keys", 2, kRead | kDangerous, kGroup, kNoKeys, keys, "pattern",
      "Lists all of this shard's keys that match."},
     {"randomkey", 1, kRead, kGroup, kNoKeys, randomkey, "", "Returns one of this shard's keys at random."},

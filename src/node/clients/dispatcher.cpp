@@ -2,7 +2,7 @@
 
 #include "base/prefetch.h"
 #include "commands/arguments.h"
-#include "node/http/request.h"
+#include "net/http.h"
 #include "os/clock.h"
 
 namespace quorate::node {
@@ -71,7 +71,7 @@ std::size_t Dispatcher::on_input(Connection& client, std::string_view input) {
     reading_ = &client;
     read_end_ = client.position + input.size();
     unread_counted_ = false;
-    const bool browses = client.position == 0 && http::is_request(input);
+    const bool browses = client.position == 0 && net::http::is_request(input);
     replies_.begin_pipeline(client);
     consumed = browses ? serve_http(client, input) : run_requests(client, input);
     replies_.end_pipeline();

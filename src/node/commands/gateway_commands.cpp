@@ -12,6 +12,11 @@ using namespace commands;  // NOLINT(google-build-using-namespace)
 constexpr std::size_t kLongestId = 64;
 constexpr std::string_view kNotLoggedIn = "NOAUTH Authentication required.";
 
+std::string cluster_id(const Call& call) {
+  const ClusterId cluster = server_of(call).router.routing().cluster;
+  return cluster ? fmt::format("{:016x}", cluster.value) : "";
+}
+
 void hello(Call& call) {
   if (!call.session.authenticated) return call.fail(kNotLoggedIn);
   if (call.size() > 4 || (call.size() == 4 && !call.is(3, "watch"))) return call.fail(kSyntaxError);
@@ -19,14 +24,14 @@ void hello(Call& call) {
     return call.fail("ERR A gateway's id is 1 to 64 printable characters, with no spaces");
   call.session.gateway = true;
   server_of(call).gateways.add_link(call.session.id, std::string(call[2]), call.size() == 4);
-  call.reply.ok();
+  call.reply.bulk(cluster_id(call));
 }
 
 void map(Call& call) {
   if (!call.session.authenticated) return call.fail(kNotLoggedIn);
   const cluster::Routing& routing = server_of(call).router.routing();
   call.reply.array(3);
-  call.reply.bulk(routing.cluster ? fmt::format("{:016x}", routing.cluster.value) : "");
+  call.reply.bulk(cluster_id(call));
   call.reply.array(routing.shards.size());
   for (const cluster::Routing::Shard& shard : routing.shards) write_shard(call.reply, routing, shard);
   std::vector<std::string> others;

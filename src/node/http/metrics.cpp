@@ -8,6 +8,7 @@
 #include <algorithm>
 
 #include "commands/hot_keys.h"
+#include "net/exposition.h"
 #include "node/memory.h"
 #include "node/server.h"
 #include "os/clock.h"
@@ -16,38 +17,13 @@ namespace quorate::node {
 namespace {
 
 using cluster::Routing;
+using net::label;
 
 double seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 
-std::string label(std::string_view name, std::string_view value) {
-  return fmt::format(
-      R"({}="{}")", name,
-      absl::StrReplaceAll(std::string(value), {{"\\", R"(\\)"}, {"\"", R"(\")"}, {"\n", R"(\n)"}}));
-}
-
-// A name that ends in _total is a counter's.
-class Exposition {
+class Exposition : public net::Exposition {
  public:
-  void family(std::string_view name, std::string_view help, std::string_view type = "gauge") {
-    name_ = name;
-    fmt::format_to(std::back_inserter(text), "# HELP quorate_{0} {1}\n# TYPE quorate_{0} {2}\n", name, help,
-                   name.ends_with("_total") ? "counter" : type);
-  }
-  template <typename Number>
-  void sample(std::string_view labels, Number value, std::string_view suffix = "") {
-    fmt::format_to(std::back_inserter(text), "quorate_{}{}{}{}{} {}\n", name_, suffix,
-                   labels.empty() ? "" : "{", labels, labels.empty() ? "" : "}", +value);
-  }
-  template <typename Number>
-  void add(std::string_view name, std::string_view help, Number value) {
-    family(name, help);
-    sample("", value);
-  }
-  void add(std::string_view name, std::string_view help, std::string_view by,
-           std::initializer_list<std::pair<std::string_view, std::uint64_t>> values) {
-    family(name, help);
-    for (const auto& [which, value] : values) sample(label(by, which), value);
-  }
+  using net::Exposition::add;
   void add(std::string_view name, std::string_view help, const Histogram& histogram) {
     family(name, help, "histogram");
     std::uint64_t count = 0;
@@ -59,11 +35,6 @@ class Exposition {
     sample("", seconds(Duration(histogram.total_micros)), "_sum");
     sample("", count, "_count");
   }
-
-  std::string text;
-
- private:
-  std::string_view name_;
 };
 
 void add_process(Exposition& out, const Server& server) {

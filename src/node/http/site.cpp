@@ -1,7 +1,6 @@
 #include "node/http/site.h"
 
 #include <fmt/format.h>
-#include <http_parser.h>
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
@@ -14,29 +13,9 @@
 
 namespace quorate::node::http {
 
-struct Response {
-  http_status status;
-  std::string body;
-  std::string_view type = "text/plain";
-};
-
 namespace {
 
 constexpr Duration kLongestWait = 2s;
-
-void write(resp::Writer& out, const Response& response, bool head) {
-  out.raw(
-      fmt::format("HTTP/1.1 {} {}\r\nContent-Type: {}; charset=utf-8\r\nContent-Length: {}\r\n{}"
-                  "Content-Security-Policy: default-src 'self'; img-src data:; base-uri 'none'; "
-                  "frame-ancestors 'none'\r\n"
-                  "X-Content-Type-Options: nosniff\r\nCache-Control: no-store\r\nConnection: close\r\n\r\n",
-                  static_cast<int>(response.status), ::http_status_str(response.status), response.type,
-                  response.body.size(),
-                  response.status == HTTP_STATUS_UNAUTHORIZED
-                      ? "WWW-Authenticate: Basic realm=\"Quorate\", charset=\"UTF-8\"\r\n"
-                      : ""));
-  if (!head) out.raw(response.body);
-}
 
 Response json_response(cluster::Answer answer) {
   if (!answer.ok) return {HTTP_STATUS_SERVICE_UNAVAILABLE, answer.text + '\n'};
@@ -62,8 +41,8 @@ std::size_t Site::serve(Connection& client, std::string_view input) {
       [response, head = request.head, deadline = os::now() + kLongestWait](
           resp::Writer& out, Instant now) -> std::optional<Instant> {
         if (!*response && now < deadline) return deadline;
-        write(out, *response ? **response : Response{HTTP_STATUS_SERVICE_UNAVAILABLE, "No answer in time\n"},
-              head);
+        out.raw((*response ? **response : Response{HTTP_STATUS_SERVICE_UNAVAILABLE, "No answer in time\n"})
+                    .encoded(head));
         return std::nullopt;
       });
   route(request, [response](Response given) { *response = std::move(given); });
@@ -73,7 +52,7 @@ std::size_t Site::serve(Connection& client, std::string_view input) {
 void Site::route(const Request& request, const Respond& respond) {
   if (request.status == Request::Status::kMalformed) {
     return respond({HTTP_STATUS_BAD_REQUEST,
-                    fmt::format("The request is malformed, or over {} bytes\n", kLongestRequest)});
+                    fmt::format("The request is malformed, or over {} bytes\n", net::http::kLongestRequest)});
   }
   const std::string& path = request.path;
   if (path == "/live") return respond({HTTP_STATUS_OK, "live\n"});

@@ -2,13 +2,14 @@
 // changes anything. A connection carries one request.
 #pragma once
 
+#include "net/http.h"
 #include "node/clients/connection.h"
 #include "node/http/peer_events.h"
-#include "node/http/request.h"
 
 namespace quorate::node::http {
 
-struct Response;
+using net::http::Request;
+using net::http::Response;
 
 class Site {
  public:

@@ -1,15 +1,15 @@
-#include "node/http/request.h"
+#include "net/http.h"
 
 #include <absl/strings/escaping.h>
-#include <http_parser.h>
+#include <absl/strings/match.h>
+#include <fmt/core.h>
 
 #include <ranges>
 #include <vector>
 
 #include "base/address.h"
-#include "commands/arguments.h"
 
-namespace quorate::node::http {
+namespace quorate::net::http {
 namespace {
 
 // The parser gets all the input at once, so each part comes in one piece.
@@ -45,10 +45,14 @@ constexpr http_parser_settings kCallbacks = {
         },
 };
 
+bool is_word(std::string_view text, const char* word) {
+  return absl::EqualsIgnoreCase({text.data(), text.size()}, word);
+}
+
 std::optional<Request::Login> basic_login(std::string_view header) {
   constexpr std::string_view kScheme = "basic ";
   std::string pair;
-  if (!commands::is_word(header.substr(0, kScheme.size()), kScheme) ||
+  if (!is_word(header.substr(0, kScheme.size()), kScheme.data()) ||
       !absl::Base64Unescape(std::string(header.substr(kScheme.size())), &pair)) {
     return std::nullopt;
   }
@@ -87,8 +91,8 @@ Request Request::parse(std::string_view input) {
   request.path = parts.target.substr(0, mark);
   if (mark != std::string_view::npos) request.query = parts.target.substr(mark + 1);
   for (const auto& [name, value] : parts.headers) {
-    if (commands::is_word(name, "host")) request.host = host_of(value);
-    if (commands::is_word(name, "authorization")) request.login = basic_login(value);
+    if (is_word(name, "host")) request.host = host_of(value);
+    if (is_word(name, "authorization")) request.login = basic_login(value);
   }
   return request;
 }
@@ -102,4 +106,17 @@ std::string_view Request::parameter(std::string_view name) const {
   return {};
 }
 
-}  // namespace quorate::node::http
+std::string Response::encoded(bool head) const {
+  return fmt::format(
+             "HTTP/1.1 {} {}\r\nContent-Type: {}; charset=utf-8\r\nContent-Length: {}\r\n{}"
+             "Content-Security-Policy: default-src 'self'; img-src data:; base-uri 'none'; "
+             "frame-ancestors 'none'\r\n"
+             "X-Content-Type-Options: nosniff\r\nCache-Control: no-store\r\nConnection: close\r\n\r\n",
+             static_cast<int>(status), ::http_status_str(status), type, body.size(),
+             status == HTTP_STATUS_UNAUTHORIZED
+                 ? "WWW-Authenticate: Basic realm=\"Quorate\", charset=\"UTF-8\"\r\n"
+                 : "") +
+         (head ? "" : body);
+}
+
+}  // namespace quorate::net::http

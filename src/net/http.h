@@ -1,11 +1,13 @@
-// Reads the HTTP requests that arrive on the client port.
+// The HTTP that is spoken on a client port: one request, and one response.
 #pragma once
+
+#include <http_parser.h>
 
 #include <optional>
 #include <string>
 #include <string_view>
 
-namespace quorate::node::http {
+namespace quorate::net::http {
 
 inline constexpr std::size_t kLongestRequest = 16 << 10;
 
@@ -31,4 +33,12 @@ struct Request {
   std::optional<Login> login;  // From basic authentication.
 };
 
-}  // namespace quorate::node::http
+struct Response {
+  http_status status;
+  std::string body;
+  std::string_view type = "text/plain";
+
+  std::string encoded(bool head) const;
+};
+
+}  // namespace quorate::net::http

@@ -1,4 +1,4 @@
-#include "node/service_manager.h"
+#include "os/service_manager.h"
 
 #include <sys/socket.h>
 #include <sys/un.h>
@@ -6,14 +6,14 @@
 #include <cstddef>
 #include <cstdlib>
 
-namespace quorate::node {
+namespace quorate::os {
 
 ServiceManager::ServiceManager() {
   const char* const path = std::getenv("NOTIFY_SOCKET");
   if (path == nullptr) return;
   path_ = path;
   if (path_.starts_with('@')) path_.front() = '\0';
-  socket_ = os::Fd(::socket(AF_UNIX, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  socket_ = Fd(::socket(AF_UNIX, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   const char* const limit = std::getenv("WATCHDOG_USEC");
   feed_every_ = Duration(limit == nullptr ? 0 : std::strtoll(limit, nullptr, 10)) / 4;
   if (feed_every_ > 0us) next_feed_ = {};
@@ -35,4 +35,4 @@ Instant ServiceManager::tick(Instant now) {
   return next_feed_;
 }
 
-}  // namespace quorate::node
+}  // namespace quorate::os

@@ -1,4 +1,4 @@
-// Tells systemd, if it started this node, that the node is ready, alive or stopping (see sd_notify(3)).
+// Tells systemd, if it started this process, that it is ready, alive or stopping (see sd_notify(3)).
 #pragma once
 
 #include <string>
@@ -7,7 +7,7 @@
 #include "base/time.h"
 #include "os/fd.h"
 
-namespace quorate::node {
+namespace quorate::os {
 
 class ServiceManager {
  public:
@@ -19,9 +19,9 @@ class ServiceManager {
 
  private:
   std::string path_;
-  os::Fd socket_;
+  Fd socket_;
   Duration feed_every_{};
   Instant next_feed_ = kNever;
 };
 
-}  // namespace quorate::node
+}  // namespace quorate::os

@@ -1,0 +1,1 @@
+quorate_layer(gateway quorate_commands quorate_net ORDER core forwarding clients gateway server)

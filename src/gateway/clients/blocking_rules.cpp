@@ -1,0 +1,134 @@
+// Commands that wait. Each takes a private link, and nothing that its client sends later starts before it
+// ends.
+#include <algorithm>
+#include <cmath>
+
+#include "gateway/clients/call.h"
+
+namespace quorate::gateway {
+namespace {
+
+using PartReplies = std::span<const std::string>;
+
+void begin_waiting(Call& call) {
+  call.client.blocking = true;
+  call.run_alone();
+}
+
+// Sends `args`, in which the timeout is at `index`.
+void block(Call& call, Args args, std::size_t index, bool in_millis) {
+  constexpr double kForeverMillis = 1e15;
+  const auto whole = commands::parse_integer(args[index]);
+  const std::optional<double> given =
+      in_millis ? std::optional<double>(whole) : commands::parse_double(args[index]);
+  const double millis = std::ceil(given.value_or(-1) * (in_millis ? 1 : 1000));
+  // The node words the error, at once. It would accept a few of these, so they take a private link all the
+  // same.
+  if (millis < 0 || millis > 9e18) {
+    Request& request = call.request(args);
+    request.carrier = Request::Carrier::kBlocking;
+    begin_waiting(call);
+    return call.send(request);
+  }
+  Request& request = call.request(args.first(index));
+  request.timeout = {millis == 0 || millis > kForeverMillis
+                         ? kNever
+                         : call.now + std::chrono::milliseconds(std::llround(millis)),
+                     static_cast<std::uint32_t>(request.arguments.size()), in_millis};
+  append_bulks(request.arguments, args.subspan(index + 1));
+  request.argument_count = args.size();
+  request.carrier = Request::Carrier::kBlocking;
+  begin_waiting(call);
+  call.send(request);
+}
+
+void timeout_last(Call& call) { block(call, call.args, call.size() - 1, false); }
+
+void timeout_first(Call& call) { block(call, call.args, 1, false); }
+
+// `$` means the stream's end at the time that a node first sees the command, so a command that was sent again
+// would skip what came in between. This asks for each stream's last id, and has the call run again.
+void find_stream_ends(Call& call, Args keys) {
+  std::vector<Request*> requests;
+  for (const std::string_view key : keys)
+    requests.push_back(
+        &call.request(std::array<std::string_view, 6>{"XREVRANGE", key, "+", "-", "COUNT", "1"}));
+  call.send_all(requests, [&client = call.client](PartReplies parts, resp::Writer& /*reply*/) {
+    client.stream_ids.emplace();
+    for (std::string_view part : parts) {
+      std::array<resp::Token, 3> tokens;  // The list, its entry and that entry's id.
+      for (resp::Token& token : tokens) resp::read_token(part, token);
+      client.stream_ids->emplace_back(tokens[0].type == resp::Type::kError ? "$"
+                                      : tokens[0].integer == 0             ? "0-0"
+                                                                           : tokens[2].text);
+    }
+  });
+  call.run_alone();
+  call.put_off = true;
+}
+
+void read_streams(Call& call) {
+  std::size_t timeout_at = 0;
+  std::size_t next = 1;
+  while (next + 1 < call.size() && !call.is(next, "streams")) {
+    if (call.is(next, "block")) timeout_at = next + 1;
+    next += call.is(next, "group") ? 3 : call.is(next, "noack") ? 1 : 2;
+  }
+  if (timeout_at == 0 || next + 1 >= call.size()) return forward(call);
+  const Args streams = call.args.subspan(next + 1);
+  const std::size_t count = streams.size() / 2;
+  const bool open_ended = !call.command.has(commands::kWrite) && streams.size() % 2 == 0 &&
+                          std::ranges::count(streams.last(count), "$") != 0;
+  if (!open_ended) return block(call, call.args, timeout_at, true);
+  if (!call.client.stream_ids) return find_stream_ends(call, streams.first(count));
+
+  const std::vector<std::string> ids = *std::exchange(call.client.stream_ids, std::nullopt);
+  std::vector<std::string_view> args(call.args.begin(), call.args.end());
+  for (std::size_t i = 0; i < count; ++i) {
+    if (std::string_view& id = args[args.size() - count + i]; id == "$") id = ids[i];
+  }
+  block(call, args, timeout_at, true);
+}
+
+// Asks each shard that the client has written to, and gives the least of each count.
+void wait(Call& call) {
+  Client& client = call.client;
+  std::vector<Request*> requests;
+  for (const ShardIndex shard : call.parts.map.active()) {
+    if (shard < client.written_shards.size() && client.written_shards[shard])
+      requests.emplace_back(&call.request())->pinned_shard = shard;
+  }
+  if (requests.empty()) requests.push_back(&call.request());
+  for (Request* const request : requests) request->carrier = Request::Carrier::kBlocking;
+  begin_waiting(call);
+  call.send_all(requests, [two = call.command.name == "waitaof"](PartReplies parts, resp::Writer& reply) {
+    if (write_first_error(parts, false, reply)) return;
+    std::vector<std::int64_t> least(two ? 2 : 1, INT64_MAX);
+    for (std::string_view part : parts) {
+      resp::Token token;
+      if (two) resp::read_token(part, token);
+      // A wait that was ended early has a null for its reply, which counts as none.
+      for (std::int64_t& count : least) {
+        resp::read_token(part, token);
+        count = std::min(count, token.integer);
+      }
+    }
+    if (two) reply.array(2);
+    for (const std::int64_t count : least) reply.integer(count);
+  });
+}
+
+constexpr Rule kRules[] = {
+    {"blpop", timeout_last, Rule::kQueueable},    {"brpop", timeout_last, Rule::kQueueable},
+    {"blmove", timeout_last, Rule::kQueueable},   {"brpoplpush", timeout_last, Rule::kQueueable},
+    {"bzpopmin", timeout_last, Rule::kQueueable}, {"bzpopmax", timeout_last, Rule::kQueueable},
+    {"blmpop", timeout_first, Rule::kQueueable},  {"bzmpop", timeout_first, Rule::kQueueable},
+    {"xread", read_streams, Rule::kQueueable},    {"xreadgroup", read_streams, Rule::kQueueable},
+    {"wait", wait, Rule::kAfterOthers},           {"waitaof", wait, Rule::kAfterOthers},
+};
+
+}  // namespace
+
+Rules blocking_rules() { return kRules; }
+
+}  // namespace quorate::gateway

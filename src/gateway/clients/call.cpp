@@ -1,0 +1,135 @@
+#include "gateway/clients/call.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "base/testing.h"
+
+namespace quorate::gateway {
+
+void append_bulks(std::string& out, Args args) {
+  for (const std::string_view argument : args) {
+    resp::append_header(out, '$', argument.size());
+    out.append(argument).append("\r\n");
+  }
+}
+
+std::int64_t integer_of(std::string_view reply) {
+  resp::Token token;
+  resp::read_token(reply, token);
+  return token.integer;
+}
+
+Request& Call::blank() const {
+  using enum Request::Kind;
+  Request& request = parts.forwarder.blank();
+  request.origin = &client;
+  request.slot = slot;
+  const bool publishes = command.group == commands::Group::kPubSub && command.name.ends_with("publish");
+  request.kind = command.has(commands::kWrite) || publishes ? kWrite
+                 : command.has(commands::kRunsOthers)       ? kScriptedRead
+                                                            : kRead;
+  return request;
+}
+
+Request& Call::request(Args arguments) const {
+  Request& request = blank();
+  request.argument_count = arguments.size();
+  append_bulks(request.arguments, arguments);
+  return request;
+}
+
+Request& Call::request() const {
+  if (encoded.empty()) return request(args);
+  Request& request = blank();
+  request.argument_count = args.size();
+  request.arguments = encoded;
+  return request;
+}
+
+void Call::submit(Request& request) const {
+  if (request.slot != kNoSlot) ++client.keyed_requests;
+  if (request.kind == Request::Kind::kWrite) {
+    const ShardIndex shard = request.slot != kNoSlot            ? parts.map.owner(request.slot)
+                             : request.pinned_shard != kNoShard ? request.pinned_shard
+                                                                : parts.map.home();
+    if (client.written_shards.size() < parts.map.size()) client.written_shards.resize(parts.map.size());
+    if (shard != kNoShard) client.written_shards[shard] = true;
+  }
+  parts.forwarder.submit(request, now);
+}
+
+void Call::send(Request& request) const {
+  request.ticket = client.replies.reserve();
+  submit(request);
+}
+
+void Call::send_all(std::span<Request* const> requests, Combine combine) const {
+  const Ticket ticket = client.replies.reserve();
+  client.gathers[ticket] = {std::vector<std::string>(requests.size()), requests.size(), std::move(combine)};
+  std::uint32_t part = 0;
+  for (Request* const request : requests) {
+    request->ticket = ticket;
+    request->part = ++part;
+    submit(*request);
+  }
+}
+
+bool Call::await_quiet() {
+  if (client.quiet()) return true;
+  client.wait = Client::Wait::kQuiet;
+  put_off = true;
+  return false;
+}
+
+// Leaves the login in client.candidate.
+bool Call::await_verdict(std::string_view user, std::string_view password) {
+  if (!client.candidate) {
+    client.candidate = parts.logins.find(user, password);
+    client.candidate_since = now + 1us;
+  }
+  if (parts.logins.judge(client.candidate, client.candidate_since)) return true;
+  client.wait = Client::Wait::kVerdict;
+  put_off = true;
+  return false;
+}
+
+void Call::log_in(std::shared_ptr<Login> login, resp::Protocol protocol) const {
+  parts.forwarder.assign(client, login, protocol);
+  client.login = std::move(login);
+  client.protocol = protocol;
+  reply.set_protocol(protocol);
+}
+
+void forward(Call& call) { call.send(call.request()); }
+
+void refuse(Call& call) {
+  call.fail(fmt::format("ERR A gateway does not carry '{}'. Send it to a node", call.command.name));
+}
+
+void send_to_shards(Call& call, Combine combine) {
+  if (call.parts.map.active().empty()) return call.fail("TRYAGAIN The gateway has no map of the cluster yet");
+  std::vector<Request*> requests;
+  for (const ShardIndex shard : call.parts.map.active())
+    requests.emplace_back(&call.request())->pinned_shard = shard;
+  call.send_all(requests, std::move(combine));
+}
+
+bool write_first_error(std::span<const std::string> parts, bool writes, resp::Writer& reply) {
+  const auto failed =
+      std::ranges::find_if(parts, [](const std::string& part) { return part.starts_with('-'); });
+  if (failed == parts.end()) return false;
+  const auto may_have_run = [](const std::string& part) {
+    return part.starts_with("-INDOUBT") || (!part.starts_with('-') && part != ":0\r\n");
+  };
+  if (writes && std::ranges::any_of(parts, may_have_run) && !QUORATE_BROKEN("N8_parts")) {
+    reply.error(fmt::format("INDOUBT The command may have run on some shards. One answered: {}",
+                            error_text(*failed)));
+  } else {
+    reply.raw(*failed);
+  }
+  return true;
+}
+
+}  // namespace quorate::gateway

@@ -1,0 +1,110 @@
+// One request of a client, as the gateway's handlers see it, and the rules that pick a handler.
+#pragma once
+
+#include "commands/table.h"
+#include "gateway/clients/client.h"
+#include "gateway/clients/script_cache.h"
+#include "gateway/core/logins.h"
+#include "gateway/forwarding/forwarder.h"
+
+namespace quorate::gateway {
+
+using resp::Args;
+
+// What handlers work with.
+struct Parts {
+  const commands::Table& table;
+  Dialler& dialler;
+  const ShardMap& map;
+  Directory& directory;
+  Logins& logins;
+  Forwarder& forwarder;
+  ScriptCache& scripts;
+};
+
+// A handler writes to `reply`, or sends requests, or puts the call off.
+struct Call {
+  Parts& parts;
+  Client& client;
+  const commands::Command& command;
+  Args args;
+  std::string_view encoded;  // The arguments as bulk strings, or empty if they came as an inline line.
+  Slot slot;                 // Of its last key.
+  bool cross_slot;
+  Instant now;
+  resp::Writer& reply;
+  bool put_off = false;  // The handler runs again when the client's wait is over.
+
+  std::size_t size() const { return args.size(); }
+  std::string_view operator[](std::size_t index) const { return args[index]; }
+  bool is(std::size_t index, std::string_view lower_case) const {
+    return commands::is_word(args[index], lower_case);
+  }
+  void fail(std::string_view error) const { reply.error(error); }
+  ShardIndex shard() const { return slot == kNoSlot ? parts.map.home() : parts.map.owner(slot); }
+
+  // A request for the call's slot, of the kind that its command is, with the given arguments or its own.
+  Request& request(Args arguments) const;
+  Request& request() const;
+  // Its reply is the call's.
+  void send(Request& request) const;
+  // Their replies are combined into the call's.
+  void send_all(std::span<Request* const> requests, Combine combine) const;
+  // Each returns false, having put the call off, if it must wait.
+  bool await_quiet();
+  bool await_verdict(std::string_view user, std::string_view password);
+  // Nothing more of the client's starts until this call is answered.
+  void run_alone() const { client.wait = Client::Wait::kQuiet; }
+  void log_in(std::shared_ptr<Login> login, resp::Protocol protocol) const;
+
+ private:
+  Request& blank() const;
+  void submit(Request& request) const;
+};
+
+inline constexpr std::string_view kCrossSlot = "CROSSSLOT Keys in request don't hash to the same slot";
+
+void append_bulks(std::string& out, Args args);
+
+using Handler = void (*)(Call& call);
+
+struct Rule {
+  enum Flag : std::uint8_t {
+    kAfterOthers = 1 << 0,  // It starts once all that the client sent before is answered.
+    kAlone = 1 << 1,        // What follows starts once it is answered.
+    kQueueable = 1 << 2,    // In a transaction it is sent as it is, since it changes nothing about a link.
+    kSpansSlots = 1 << 3,   // Its keys may be in several slots.
+  };
+
+  std::string_view name;  // Of a command, or of a container for all of its subcommands that have no rule.
+  Handler handler;
+  std::uint8_t flags = 0;
+};
+
+using Rules = std::span<const Rule>;
+
+// Each is in a file of its own.
+Rules connection_rules();
+Rules server_rules();
+Rules spanning_rules();
+Rules blocking_rules();
+Rules transaction_rules();
+Rules script_rules();
+Rules subscription_rules();
+
+void forward(Call& call);
+// For what only a node can do.
+void refuse(Call& call);
+// Inside MULTI.
+void enqueue(Call& call);
+void end_transaction(Call& call);
+// The call's arguments, or for an EVALSHA that its shard would not know, an EVAL's, kept in `rewritten`.
+Args script_arguments(Call& call, std::vector<std::string_view>& rewritten);
+// Sends the call to every shard.
+void send_to_shards(Call& call, Combine combine);
+// The first error among a command's parts. If the command writes and another part may have run, it is
+// INDOUBT.
+bool write_first_error(std::span<const std::string> parts, bool writes, resp::Writer& reply);
+std::int64_t integer_of(std::string_view reply);
+
+}  // namespace quorate::gateway

@@ -1,0 +1,80 @@
+#include "gateway/clients/client.h"
+
+#include "gateway/clients/clients.h"
+
+namespace quorate::gateway {
+
+std::size_t Client::memory() const {
+  return request_bytes() + replies.bytes() + gathered_bytes +
+         (transaction ? transaction->commands.size() : 0) + (subscriber ? subscriber->bytes() : 0) +
+         (socket != nullptr ? socket->unsent_bytes() + socket->backlog_bytes() : 0);
+}
+
+std::size_t Client::on_input(std::string_view bytes) { return clients.read(*this, bytes); }
+
+void Client::on_end_of_input() {
+  input_ended = true;
+  clients.parts().forwarder.hurry(*this);
+  clients.look_again(*this);
+  // Its wait must end at once, or the node would hand the next element to a client that has gone.
+  clients.parts().forwarder.unblock(*this);
+}
+
+void Client::on_broken(std::string_view /*why*/) {
+  socket = nullptr;
+  clients.close(*this);
+}
+
+void Client::on_answer(Ticket ticket, std::uint32_t part, std::string_view reply) {
+  reply_size = std::max(reply.size(), reply_size - reply_size / 8);
+  if (part == 0) {
+    replies.fill(ticket, reply);
+  } else {
+    const auto found = gathers.find(ticket);
+    Gather& gather = found->second;
+    gathered_bytes += gather.parts[part - 1].assign(socket != nullptr ? reply : "").size();
+    if (--gather.missing == 0) {
+      resp::Buffer whole;
+      resp::Writer writer(whole, protocol);
+      if (socket != nullptr) gather.combine(gather.parts, writer);
+      for (const std::string& each : gather.parts) gathered_bytes -= each.size();
+      gathers.erase(found);
+      replies.fill(ticket, whole.view());
+    }
+  }
+  if (requests() == 0) keyed_requests = 0;
+  clients.count(*this);
+  if (wait != Wait::kNone || closing || socket == nullptr) clients.look_again(*this);
+}
+
+void Client::on_message(std::string_view push) {
+  if (socket == nullptr || closing || doomed) return;
+  if (socket->unsent_bytes() + replies.bytes() > clients.parts().dialler.options.subscriber_backlog)
+    return clients.shed(*this);
+  if (protocol == resp::Protocol::kResp3) {
+    replies.append(push);
+  } else {
+    replies.append("*");
+    replies.append(push.substr(1));
+  }
+  clients.count(*this);
+}
+
+// It would otherwise listen in vain.
+void Client::on_subscription_refused() {
+  doomed = true;
+  clients.look_again(*this);
+}
+
+void Client::on_subscribed(std::string_view error) {
+  clients.look_again(*this);
+  if (!subscribing) return;
+  const std::unique_ptr<Subscribing> done = std::move(subscribing);
+  if (error.empty()) return replies.fill(done->ticket, done->confirmations);
+  resp::Buffer reply;
+  resp::Writer(reply).error(error);
+  for (const std::string& channel : done->added) subscriber->remove(done->kind, channel);
+  replies.fill(done->ticket, reply.view());
+}
+
+}  // namespace quorate::gateway

@@ -1,0 +1,110 @@
+// An application's connection: what it has set up, and the replies that it is owed.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <functional>
+#include <optional>
+#include <span>
+
+#include "gateway/clients/reply_queue.h"
+#include "gateway/clients/subscriber.h"
+#include "gateway/forwarding/request.h"
+#include "resp/request_parser.h"
+
+namespace quorate::gateway {
+
+class Clients;
+
+// Writes one reply from those to a command's parts, which are in the order of the parts.
+using Combine = std::function<void(std::span<const std::string> parts, resp::Writer& reply)>;
+
+// Where a client connected from, and the address at which it knows the gateway.
+struct Endpoints {
+  std::string peer;
+  Address local;
+};
+
+struct Client final : SocketUser, Origin, Subscriber::User {
+  // Why it reads no further request for now.
+  enum class Wait : std::uint8_t {
+    kNone,
+    kRoom,     // It has too much in flight.
+    kQuiet,    // Until all that it has sent is answered.
+    kReader,   // It has too much output unsent.
+    kVerdict,  // On `candidate`.
+  };
+  struct Gather {
+    std::vector<std::string> parts;
+    std::size_t missing = 0;
+    Combine combine;
+  };
+  struct Transaction {
+    std::string commands;  // Encoded, from MULTI on.
+    std::uint32_t count = 1;
+    Slot slot = kNoSlot;
+    bool writes = false;
+    bool rejected = false;
+    bool cross_slot = false;
+  };
+  // A SUBSCRIBE that the nodes have yet to confirm.
+  struct Subscribing {
+    Ticket ticket;
+    ChannelKind kind;
+    std::vector<std::string> added;
+    std::string confirmations;
+  };
+
+  Client(Clients& clients, Socket& socket, Endpoints endpoints)
+      : clients(clients), socket(&socket), endpoints(std::move(endpoints)), replies(socket) {}
+
+  bool subscribed() const { return subscriber && !subscriber->empty(); }
+  bool quiet() const { return requests() == 0 && !subscribing; }
+  std::size_t memory() const;
+
+  std::size_t on_input(std::string_view bytes) override;
+  void on_end_of_input() override;
+  void on_broken(std::string_view why) override;
+  void on_answer(Ticket ticket, std::uint32_t part, std::string_view reply) override;
+  void on_message(std::string_view push) override;
+  void on_subscribed(std::string_view error) override;
+  void on_subscription_refused() override;
+
+  Clients& clients;
+  Socket* socket;  // Null once it is closed.
+  const Endpoints endpoints;
+  ReplyQueue replies;
+  resp::RequestParser parser;
+  Wait wait = Wait::kNone;
+  bool listed = false;       // For a look in the next turn.
+  bool closing = false;      // It is closed once it has its replies.
+  bool input_ended = false;  // It is closing once it has no whole request left.
+  bool closed = false;
+  bool doomed = false;    // It is closed in the next turn.
+  bool blocking = false;  // Its last request was a blocking command.
+  std::size_t keyed_requests = 0;
+  std::size_t reply_size = 256 << 10;  // A guess at the next replies', which falls slowly and rises at once.
+  std::size_t counted_bytes = 0;
+  Instant opened_at;
+  Instant active_at;
+
+  std::shared_ptr<Login> login;  // Null until a node has accepted one.
+  std::shared_ptr<Login> candidate;
+  Instant candidate_since;
+  resp::Protocol protocol = resp::Protocol::kResp2;
+  std::string name;
+  std::string library_name;
+  std::string library_version;
+
+  absl::flat_hash_map<Ticket, Gather> gathers;
+  std::size_t gathered_bytes = 0;
+  std::unique_ptr<Transaction> transaction;
+  std::optional<Slot> watched_slot;
+  bool watch_failed = false;
+  std::unique_ptr<Subscriber> subscriber;
+  std::unique_ptr<Subscribing> subscribing;
+  std::optional<std::vector<std::string>> stream_ids;  // What `$` stands for in the XREAD that comes next.
+  std::vector<bool> written_shards;
+};
+
+}  // namespace quorate::gateway

@@ -1,0 +1,198 @@
+// The life of clients: their waits, their memory and their end. dispatch.cpp has their requests.
+#include "gateway/clients/clients.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace quorate::gateway {
+namespace {
+
+using Wait = Client::Wait;
+
+constexpr std::size_t kMaxUnsent = 1 << 20;
+constexpr std::size_t kMaxBytesInFlight =
+    16 << 20;  // Of requests, and of the replies that they are likely to get.
+constexpr Duration kTimeToLogIn = 60s;
+constexpr Duration kCheckSubscribersEvery = 20ms;
+
+}  // namespace
+
+SocketUser& Clients::add(Socket& socket, Endpoints endpoints) {
+  Client& client = *(clients_[++last_id_] = std::make_unique<Client>(*this, socket, std::move(endpoints)));
+  client.id = last_id_;
+  client.opened_at = client.active_at = parts_.dialler.host.now();
+  ++open_;
+  ++parts_.dialler.stats.connections;
+  return client;
+}
+
+void Clients::drain() {
+  draining_ = true;
+  for (const auto& [id, client] : clients_) {
+    if (client->socket == nullptr) continue;
+    client->socket->pause_input(true);
+    client->input_ended = true;
+    parts_.forwarder.unblock(*client);
+    look_again(*client);
+  }
+}
+
+// When memory runs short, each client is down to one request at a time.
+bool Clients::has_room(const Client& client) const {
+  const std::size_t in_flight = std::max(client.requests(), client.replies.size());
+  const std::size_t bytes =
+      client.request_bytes() + client.replies.bytes() + client.requests() * client.reply_size;
+  return client.requests() == 0 || (in_flight < options_.requests_per_client && bytes < kMaxBytesInFlight &&
+                                    memory_ < options_.memory / 2);
+}
+
+bool Clients::is_stranger(const Client& client) const {
+  return !client.login && anonymous_->refusal.starts_with("NOAUTH");
+}
+
+bool Clients::must_wait(Client& client) const {
+  if (client.socket->unsent_bytes() > kMaxUnsent) {
+    client.wait = Wait::kReader;
+    client.socket->turn_when_written();
+  } else if (!has_room(client)) {
+    client.wait = Wait::kRoom;
+  }
+  return client.wait != Wait::kNone;
+}
+
+bool Clients::wait_is_over(Client& client) {
+  switch (client.wait) {
+    case Wait::kRoom:
+      return has_room(client);
+    case Wait::kQuiet:
+      return client.quiet();
+    case Wait::kReader:
+      return client.socket->unsent_bytes() <= kMaxUnsent;
+    case Wait::kVerdict:
+      return parts_.logins.judge(client.candidate, client.candidate_since);
+    case Wait::kNone:
+      break;
+  }
+  return true;
+}
+
+void Clients::look_again(Client& client) {
+  if (std::exchange(client.listed, true)) return;
+  listed_.push_back(&client);
+  more_to_do_ = true;
+}
+
+Instant Clients::turn(Instant now) {
+  if (memory_ > options_.memory) shed_largest();
+  if (now >= next_stranger_check_) close_strangers(now);
+  const Instant due = std::min(next_stranger_check_, tend_subscribers(now));
+  more_to_do_ = false;
+  looking_.swap(listed_);
+  for (Client* const client : looking_) {
+    client->listed = false;
+    look_at(*client);
+  }
+  looking_.clear();
+  return more_to_do_ ? now : due;
+}
+
+void Clients::look_at(Client& client) {
+  if (client.doomed) close(client);
+  if (client.socket != nullptr && client.wait != Wait::kNone && wait_is_over(client)) {
+    client.wait = Wait::kNone;
+    client.blocking = false;
+    client.socket->pause_input(draining_);
+    client.socket->offer_input();
+    more_to_do_ |= client.wait == Wait::kVerdict;  // Its check has yet to start.
+  }
+  if (client.input_ended && client.wait == Wait::kNone) client.closing = true;
+  if (client.socket != nullptr && client.closing && client.replies.size() == 0) {
+    std::exchange(client.socket, nullptr)->finish();
+    close(client);
+  }
+  // Nothing reports the end of these two waits, so they are looked at in every turn.
+  const bool polled =
+      client.socket != nullptr && (client.wait == Wait::kReader || client.wait == Wait::kVerdict);
+  if (polled && !std::exchange(client.listed, true)) listed_.push_back(&client);
+  count(client);
+  if (client.socket != nullptr || client.requests() > 0 || client.listed) return;
+  parts_.forwarder.end_watch(client);
+  parts_.forwarder.assign(client, nullptr, client.protocol);
+  memory_ -= client.counted_bytes;
+  clients_.erase(client.id);
+}
+
+void Clients::close(Client& client) {
+  if (std::exchange(client.closed, true)) return;
+  if (client.socket != nullptr) std::exchange(client.socket, nullptr)->drop();
+  --open_;
+  client.replies.detach();
+  client.transaction.reset();
+  client.subscribing.reset();
+  client.subscriber.reset();
+  parts_.forwarder.abandon(client);
+  look_again(client);
+}
+
+void Clients::count(Client& client, std::size_t unread) {
+  const std::size_t bytes = client.memory() + unread;
+  memory_ += bytes - std::exchange(client.counted_bytes, bytes);
+  // A turn can bring many large replies, so this one must not wait for its end to be dropped.
+  if (client.counted_bytes > options_.memory && !client.closed) shed(client);
+}
+
+void Clients::shed(Client& client) {
+  if (std::exchange(client.doomed, true)) return;
+  ++parts_.dialler.stats.clients_closed_for_memory;
+  parts_.dialler.warn_seldom(
+      fmt::format("Closed the client at {}, which held {} bytes", client.endpoints.peer, client.memory()));
+  client.replies.detach();
+  look_again(client);
+}
+
+// It goes a tenth below the limit, so that the next pass over all clients is some way off.
+void Clients::shed_largest() {
+  std::vector<Client*> largest_first;
+  memory_ = 0;
+  std::size_t staying = 0;
+  for (const auto& [id, client] : clients_) {
+    memory_ += client->counted_bytes = client->memory();
+    if (client->closed || client->doomed) continue;
+    staying += client->counted_bytes;
+    largest_first.push_back(client.get());
+  }
+  std::ranges::stable_sort(largest_first, std::greater(), &Client::counted_bytes);
+  for (Client* const client : largest_first) {
+    if (staying <= options_.memory / 10 * 9) break;
+    staying -= client->counted_bytes;
+    shed(*client);
+  }
+}
+
+// The count of a client whose output has gone is brought up to date here too.
+void Clients::close_strangers(Instant now) {
+  next_stranger_check_ = now + 1s;
+  if (!anonymous_->accepted() && !anonymous_->refusal.starts_with("NOAUTH"))
+    parts_.logins.judge(anonymous_, now);
+  for (const auto& [id, client] : clients_) {
+    if (client->counted_bytes > 0) count(*client);
+    if (is_stranger(*client) && now > client->opened_at + kTimeToLogIn) close(*client);
+  }
+}
+
+Instant Clients::tend_subscribers(Instant now) {
+  const bool map_changed = std::exchange(followed_version_, parts_.map.version()) != parts_.map.version();
+  if (map_changed || now >= next_subscriber_check_) {
+    next_subscriber_check_ = now + kCheckSubscribersEvery;
+    std::erase_if(subscribers_, [&](std::uint64_t id) {
+      const auto found = clients_.find(id);
+      Subscriber* const subscriber = found == clients_.end() ? nullptr : found->second->subscriber.get();
+      if (subscriber != nullptr && (map_changed || now >= subscriber->due())) subscriber->place_all(now);
+      return subscriber == nullptr;
+    });
+  }
+  return subscribers_.empty() ? kNever : next_subscriber_check_;
+}
+
+}  // namespace quorate::gateway

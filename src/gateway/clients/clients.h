@@ -1,0 +1,71 @@
+// All of a gateway's clients. It reads their requests, hands each to its rule, and bounds what they hold.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "gateway/clients/call.h"
+
+namespace quorate::gateway {
+
+class Clients {
+ public:
+  using ById = std::map<std::uint64_t, std::unique_ptr<Client>>;
+
+  explicit Clients(Parts parts);
+
+  SocketUser& add(Socket& socket, Endpoints endpoints);
+  // Each client gets the replies to all that it has sent whole, and is then closed.
+  void drain();
+  // Returns when it is next due.
+  Instant turn(Instant now);
+
+  bool has_work() const { return more_to_do_; }
+
+  // Closed ones stay until their requests have ended.
+  const ById& all() const { return clients_; }
+  std::size_t open() const { return open_; }
+  std::size_t memory() const { return memory_; }
+  Parts& parts() { return parts_; }
+
+  // For a client's callbacks and handlers.
+  std::size_t read(Client& client, std::string_view input);
+  void look_again(Client& client);
+  void count(Client& client, std::size_t unread = 0);
+  void shed(Client& client);
+  void close(Client& client);
+  void note_subscriber(Client& client) { subscribers_.insert(client.id); }
+
+ private:
+  bool has_room(const Client& client) const;
+  bool must_wait(Client& client) const;
+  bool is_stranger(const Client& client) const;
+  bool run(Client& client, std::string_view encoded, Instant now);
+  void dispatch(Call& call);
+  void look_at(Client& client);
+  bool wait_is_over(Client& client);
+  void shed_largest();
+  void close_strangers(Instant now);
+  Instant tend_subscribers(Instant now);
+
+  Parts parts_;
+  const Options& options_;
+  std::vector<Rule> rules_;  // By command id.
+  ById clients_;
+  std::uint64_t last_id_ = 0;
+  std::size_t open_ = 0;
+  std::size_t memory_ = 0;
+  std::vector<Client*> listed_;
+  std::vector<Client*> looking_;
+  const std::shared_ptr<Login> anonymous_;
+  bool more_to_do_ = false;
+  bool draining_ = false;
+  std::set<std::uint64_t> subscribers_;
+  std::uint64_t followed_version_ = 0;
+  Instant next_subscriber_check_ = Instant::min();
+  Instant next_stranger_check_ = Instant::min();
+  resp::Request request_;
+  resp::Buffer own_reply_;
+};
+
+}  // namespace quorate::gateway

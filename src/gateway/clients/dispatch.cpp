@@ -1,0 +1,135 @@
+// How a client's bytes become calls, and each call finds its handler.
+#include <fmt/core.h>
+
+#include "base/check.h"
+#include "commands/parts.h"
+#include "gateway/clients/clients.h"
+
+namespace quorate::gateway {
+namespace {
+
+using commands::Command;
+using Status = resp::RequestParser::Status;
+using Wait = Client::Wait;
+
+// With this much input waiting, the socket is left unread, which slows the client down.
+constexpr std::size_t kReadAhead = 1 << 20;
+// A node takes this many, and a tag is two of them.
+constexpr std::size_t kMaxArguments = (1 << 20) - 2;
+
+// A command with no rule of its own goes to its slot's shard, or to any if it has no key.
+Rule default_rule(const Command& command) {
+  if (command.has(commands::kAdmin | commands::kBlocking)) return {command.name, refuse};
+  return {command.name, forward, Rule::kQueueable};
+}
+
+// A web page can make a browser post commands to a port on its machine.
+bool is_http(Args args) { return commands::is_word(args[0], "post") || commands::is_word(args[0], "host:"); }
+
+}  // namespace
+
+Clients::Clients(Parts parts)
+    : parts_(parts), options_(parts.dialler.options), anonymous_(parts.logins.find("", "")) {
+  const commands::Table& table = parts_.table;
+  for (const Command& command : table.all()) rules_.push_back(default_rule(command));
+  for (const bool containers : {true, false}) {
+    for (const Rules rules : {connection_rules(), server_rules(), spanning_rules(), blocking_rules(),
+                              transaction_rules(), script_rules(), subscription_rules()}) {
+      for (const Rule& rule : rules) {
+        const Command* const command = table.find_full_name(rule.name);
+        if (command == nullptr || (command->subcommand_count != 0) != containers) continue;
+        rules_[command->id] = rule;
+        for (const Command& subcommand : table.subcommands(*command)) rules_[subcommand.id] = rule;
+      }
+    }
+  }
+}
+
+std::size_t Clients::read(Client& client, std::string_view input) {
+  const Instant now = client.active_at = parts_.dialler.host.now();
+  const resp::RequestLimits limits{kMaxArguments, options_.max_request_bytes, options_.max_request_bytes};
+  std::string_view left = input;
+  while (!left.empty() && !client.closing && !client.doomed && client.wait == Wait::kNone &&
+         !must_wait(client)) {
+    const Status status =
+        client.parser.parse(left, is_stranger(client) ? resp::kStrangerLimits : limits, request_);
+    if (status == Status::kIncomplete) break;
+    if (status == Status::kMalformed) {
+      resp::Writer(own_reply_).error(request_.error);
+      client.closing = true;
+    } else if (!request_.args.empty()) {
+      const std::string_view whole = left.substr(0, request_.size);
+      if (!run(client, whole.starts_with('*') ? whole.substr(whole.find('\n') + 1) : "", now)) break;
+      ++parts_.dialler.stats.commands;
+    }
+    left.remove_prefix(status == Status::kComplete ? request_.size : 0);
+    if (own_reply_.empty()) continue;
+    client.replies.append(own_reply_.view());
+    own_reply_.capacity() > kReadAhead ? own_reply_.release() : own_reply_.clear();
+  }
+  if (client.closing || client.doomed) left = {};
+  if (client.wait != Wait::kNone || client.closing) look_again(client);
+  // One that does not read is still read, since many write a whole pipeline before they read any reply.
+  if (client.wait != Wait::kNone && client.wait != Wait::kReader && left.size() > kReadAhead)
+    client.socket->pause_input(true);
+  count(client, client.socket->backlog_bytes() == 0 ? left.size() : 0);
+  return input.size() - left.size();
+}
+
+// Returns false if the request is put off.
+bool Clients::run(Client& client, std::string_view encoded, Instant now) {
+  using Fault = commands::Prepared::Fault;
+  const Args args = request_.args;
+  resp::Writer reply(own_reply_, client.protocol);
+  const Command* const command = parts_.table.find(args);
+  if (command == nullptr || !command->accepts(args.size()) || command->handler == nullptr) {
+    const Fault fault = command == nullptr              ? Fault::kUnknown
+                        : command->accepts(args.size()) ? Fault::kUnknownSubcommand
+                                                        : Fault::kArity;
+    reply.error(commands::fault_error({command, args, {}, fault}));
+    if (client.transaction) client.transaction->rejected = true;
+    client.closing = is_http(args);
+    return true;
+  }
+  Call call{parts_, client, *command, args, encoded, kNoSlot, false, now, reply};
+  parts_.table.for_each_key(*command, args, [&](std::string_view key) {
+    const Slot slot = key_slot(key);
+    call.cross_slot |= call.slot != kNoSlot && call.slot != slot;
+    call.slot = slot;
+  });
+  dispatch(call);
+  QUORATE_CHECK(!call.put_off || own_reply_.empty());
+  return !call.put_off;
+}
+
+void Clients::dispatch(Call& call) {
+  Client& client = call.client;
+  const Command& command = call.command;
+  const Rule& rule = rules_[command.id];
+  if (!client.login && !command.has(commands::kNoAuth)) {
+    if (!call.await_verdict("", "")) return;
+    std::shared_ptr<Login> login = std::move(client.candidate);
+    if (!login->accepted()) return call.fail(login->refusal);
+    call.log_in(std::move(login), client.protocol);
+  }
+  if (client.transaction && !command.has(commands::kUnqueued)) {
+    if ((rule.flags & Rule::kQueueable) != 0 && !command.has(commands::kNoMulti) && !call.cross_slot)
+      return enqueue(call);
+    client.transaction->rejected = true;
+    if (call.cross_slot) return call.fail(kCrossSlot);
+    return call.fail(fmt::format("ERR Command '{}' not allowed inside a transaction", command.name));
+  }
+  if (call.cross_slot && (rule.flags & Rule::kSpansSlots) == 0) return call.fail(kCrossSlot);
+  if (client.subscriber && client.subscribed() && client.protocol == resp::Protocol::kResp2 &&
+      !command.has(commands::kSubscribed)) {
+    return call.fail(
+        fmt::format("ERR Can't execute '{}': only (P|S)SUBSCRIBE / (P|S)UNSUBSCRIBE / PING / QUIT / RESET "
+                    "are allowed in this context",
+                    command.name));
+  }
+  if ((rule.flags & Rule::kAfterOthers) != 0 && !call.await_quiet()) return;
+  rule.handler(call);
+  if ((rule.flags & Rule::kAlone) != 0 && !call.put_off) call.run_alone();
+}
+
+}  // namespace quorate::gateway

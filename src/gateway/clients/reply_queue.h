@@ -1,0 +1,65 @@
+// Puts a client's replies on its socket in the order of its requests, in whatever order they come.
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <string>
+
+#include "gateway/core/host.h"
+
+namespace quorate::gateway {
+
+using Ticket = std::uint64_t;
+
+class ReplyQueue {
+ public:
+  explicit ReplyQueue(Socket& socket) : socket_(&socket) {}
+
+  // Keeps a place, which must be filled once.
+  Ticket reserve() {
+    places_.emplace_back();
+    return first_ + places_.size() - 1;
+  }
+  void fill(Ticket ticket, std::string_view reply) {
+    if (ticket != first_) {
+      bytes_ += places_[ticket - first_].emplace(socket_ != nullptr ? reply : "").size();
+      return;
+    }
+    pass(reply);
+    while (!places_.empty() && places_.front()) {
+      bytes_ -= places_.front()->size();
+      pass(*places_.front());
+    }
+  }
+  void append(std::string_view reply) { fill(reserve(), reply); }
+
+  // The socket is gone, so replies are dropped from now on.
+  void detach() {
+    socket_ = nullptr;
+    bytes_ = 0;
+    for (std::optional<std::string>& place : places_) {
+      if (place) place.emplace();
+    }
+  }
+
+  std::size_t size() const { return places_.size(); }
+  // Of replies that wait for earlier ones.
+  std::size_t bytes() const { return bytes_; }
+
+ private:
+  void pass(std::string_view reply) {
+    if (socket_ != nullptr && !reply.empty()) {
+      socket_->output().append(reply);
+      socket_->flush();
+    }
+    places_.pop_front();
+    ++first_;
+  }
+
+  Socket* socket_;
+  std::deque<std::optional<std::string>> places_;
+  Ticket first_ = 0;
+  std::size_t bytes_ = 0;
+};
+
+}  // namespace quorate::gateway

@@ -1,0 +1,44 @@
+#include "gateway/clients/script_cache.h"
+
+#include "commands/keys/digest.h"
+
+namespace quorate::gateway {
+namespace {
+
+constexpr std::size_t kMaxBytes = 16 << 20;
+constexpr std::size_t kLargestScript = 512 << 10;
+constexpr std::size_t kOverhead = 256;
+
+absl::string_view key_of(std::string_view text) { return {text.data(), text.size()}; }
+
+}  // namespace
+
+bool ScriptCache::Script::mark(ShardIndex shard) {
+  if (shard == kNoShard) return true;
+  if (shard >= sent.size()) sent.resize(shard + 1);
+  const bool fresh = !sent[shard];
+  sent[shard] = true;
+  return fresh;
+}
+
+void ScriptCache::note_eval(std::string_view user, std::string_view body, ShardIndex shard) {
+  if (body.size() > kLargestScript) return;
+  auto found = by_body_.find(key_of(body));
+  if (found == by_body_.end()) {
+    if (bytes_ > kMaxBytes) clear();
+    bytes_ += body.size() + kOverhead;
+    found = by_body_.try_emplace(std::string(body)).first;
+    by_sha_[commands::sha1_hex(body)] = &*found;
+  }
+  found->second.user = user;
+  found->second.mark(shard);
+}
+
+const std::string* ScriptCache::missing_on(std::string_view user, std::string_view sha, ShardIndex shard) {
+  const auto found = by_sha_.find(key_of(sha));
+  if (found == by_sha_.end()) return nullptr;
+  auto& [body, script] = *found->second;
+  return script.user == user && script.mark(shard) ? &body : nullptr;
+}
+
+}  // namespace quorate::gateway

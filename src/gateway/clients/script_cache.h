@@ -1,0 +1,37 @@
+// Each shard stores only the scripts that it has been sent, but a client that takes the gateway for one
+// server sends a script once with EVAL and then uses EVALSHA on any key. This remembers such scripts, so that
+// a shard's first EVALSHA can go as an EVAL.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
+
+#include <string>
+#include <vector>
+
+#include "gateway/core/shard_map.h"
+
+namespace quorate::gateway {
+
+class ScriptCache {
+ public:
+  void note_eval(std::string_view user, std::string_view body, ShardIndex shard);
+  // The script, if this user has sent it to another shard and not to this one. The caller must send it.
+  const std::string* missing_on(std::string_view user, std::string_view sha, ShardIndex shard);
+  void clear() { *this = {}; }
+
+ private:
+  struct Script {
+    std::string user;
+    std::vector<bool> sent;  // By shard.
+
+    bool mark(ShardIndex shard);  // Returns whether it was new there.
+  };
+  using ByBody = absl::node_hash_map<std::string, Script>;
+
+  ByBody by_body_;
+  absl::flat_hash_map<std::string, ByBody::value_type*> by_sha_;
+  std::size_t bytes_ = 0;
+};
+
+}  // namespace quorate::gateway

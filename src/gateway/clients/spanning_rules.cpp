@@ -1,0 +1,156 @@
+// Commands that span slots or shards. Each part is atomic, but the whole is not.
+#include <set>
+
+#include "commands/scan.h"
+#include "gateway/clients/call.h"
+
+namespace quorate::gateway {
+namespace {
+
+using PartReplies = std::span<const std::string>;
+
+// Splits the elements off an array.
+std::vector<std::string_view> elements_of(std::string_view reply) {
+  resp::Token header;
+  resp::read_token(reply, header);
+  std::vector<std::string_view> elements;
+  for (std::string_view before = reply; resp::skip_reply(reply) == resp::ReadStatus::kComplete;
+       before = reply)
+    elements.push_back(before.substr(0, before.size() - reply.size()));
+  return elements;
+}
+
+// One request for each slot. `part_of_key` gets the request that each key went to.
+std::vector<Request*> split_by_slot(Call& call, std::vector<std::uint32_t>& part_of_key) {
+  std::vector<Request*> requests;
+  absl::flat_hash_map<Slot, std::uint32_t> parts;
+  for (std::size_t i = 1; i < call.size(); ++i) {
+    const auto [part, fresh] = parts.try_emplace(key_slot(call[i]), requests.size());
+    if (fresh) requests.emplace_back(&call.request(call.args.first(1)))->slot = part->first;
+    Request& request = *requests[part->second];
+    append_bulks(request.arguments, call.args.subspan(i, 1));
+    ++request.argument_count;
+    part_of_key.push_back(part->second);
+  }
+  return requests;
+}
+
+void mget(Call& call) {
+  if (!call.cross_slot) return forward(call);
+  std::vector<std::uint32_t> part_of_key;
+  const std::vector<Request*> requests = split_by_slot(call, part_of_key);
+  call.send_all(requests, [part_of_key = std::move(part_of_key)](PartReplies parts, resp::Writer& reply) {
+    if (write_first_error(parts, false, reply)) return;
+    std::vector<std::string_view> rests(parts.begin(), parts.end());
+    for (std::string_view& rest : rests) rest.remove_prefix(rest.find('\n') + 1);
+    reply.array(part_of_key.size());
+    for (const std::uint32_t part : part_of_key) {
+      const std::string_view before = rests[part];
+      resp::skip_reply(rests[part]);
+      reply.raw(before.substr(0, before.size() - rests[part].size()));
+    }
+  });
+}
+
+Combine sum(const Call& call) {
+  return [writes = call.command.has(commands::kWrite)](PartReplies parts, resp::Writer& reply) {
+    if (write_first_error(parts, writes, reply)) return;
+    std::int64_t total = 0;
+    for (const std::string& part : parts) total += integer_of(part);
+    reply.integer(total);
+  };
+}
+
+void count_keys(Call& call) {
+  if (!call.cross_slot) return forward(call);
+  std::vector<std::uint32_t> part_of_key;
+  call.send_all(split_by_slot(call, part_of_key), sum(call));
+}
+
+void sum_over_shards(Call& call) { send_to_shards(call, sum(call)); }
+
+void flush(Call& call) {
+  send_to_shards(call, [](PartReplies parts, resp::Writer& reply) {
+    if (!write_first_error(parts, true, reply)) reply.raw(parts.front());
+  });
+}
+
+void union_over_shards(Call& call) {
+  send_to_shards(call, [](PartReplies parts, resp::Writer& reply) {
+    if (write_first_error(parts, false, reply)) return;
+    std::set<std::string_view> all;
+    for (const std::string& part : parts) {
+      for (const std::string_view element : elements_of(part)) all.insert(element);
+    }
+    reply.array(all.size());
+    for (const std::string_view element : all) reply.raw(element);
+  });
+}
+
+void keys(Call& call) {
+  const std::optional<Slot> only = commands::slot_of_pattern(call[1]);
+  if (!only) return union_over_shards(call);
+  call.slot = *only;
+  forward(call);
+}
+
+// On a gateway's link, a node scans from the cursor's slot to the end of its run of slots, and the next
+// cursor leads on to whoever has the slot after that. So a scan misses nothing while slots move.
+void scan(Call& call) {
+  call.slot = commands::slot_to_scan(call.args);
+  forward(call);
+}
+
+void randomkey(Call& call) {
+  send_to_shards(call, [draw = call.now.time_since_epoch().count()](PartReplies parts, resp::Writer& reply) {
+    for (std::size_t i = 0; i < parts.size(); ++i) {
+      const std::string& part = parts[(draw + i) % parts.size()];
+      if (part.starts_with('$') && !part.starts_with("$-1")) return reply.raw(part);
+    }
+    if (!write_first_error(parts, false, reply)) reply.null();
+  });
+}
+
+// Gateways subscribe at primaries, so this counts the subscribers of all of them.
+void count_subscribers(Call& call) {
+  send_to_shards(call, [](PartReplies parts, resp::Writer& reply) {
+    if (write_first_error(parts, false, reply)) return;
+    const std::vector<std::string_view> first = elements_of(parts.front());
+    std::vector<std::int64_t> counts(first.size());
+    for (const std::string& part : parts) {
+      const std::vector<std::string_view> elements = elements_of(part);
+      for (std::size_t i = 1; i < std::min(elements.size(), counts.size()); i += 2)
+        counts[i] += integer_of(elements[i]);
+    }
+    reply.array(first.size());
+    for (std::size_t i = 0; i < first.size(); ++i)
+      i % 2 == 0 ? reply.raw(first[i]) : reply.integer(counts[i]);
+  });
+}
+
+constexpr std::uint8_t kSplit = Rule::kSpansSlots | Rule::kQueueable;
+constexpr std::uint8_t kBarrier = Rule::kAfterOthers | Rule::kAlone;
+constexpr Rule kRules[] = {
+    {"mget", mget, kSplit},
+    {"del", count_keys, kSplit},
+    {"unlink", count_keys, kSplit},
+    {"exists", count_keys, kSplit},
+    {"touch", count_keys, kSplit},
+    {"scan", scan, kBarrier},
+    {"keys", keys, kBarrier},
+    {"randomkey", randomkey, kBarrier},
+    {"dbsize", sum_over_shards, kBarrier},
+    {"flushall", flush, kBarrier},
+    {"flushdb", flush, kBarrier},
+    {"pubsub|channels", union_over_shards, kBarrier},
+    {"pubsub|shardchannels", union_over_shards, kBarrier},
+    {"pubsub|numsub", count_subscribers, kBarrier},
+    {"pubsub|shardnumsub", count_subscribers, kBarrier},
+    {"pubsub|numpat", sum_over_shards, kBarrier},
+};
+
+}  // namespace
+
+Rules spanning_rules() { return kRules; }
+
+}  // namespace quorate::gateway

@@ -1,0 +1,75 @@
+// One client's subscriptions. It holds them on links of its own, and makes them again wherever their node has
+// been replaced. Messages that are published meanwhile are lost.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "gateway/core/directory.h"
+
+namespace quorate::gateway {
+
+enum class ChannelKind : std::uint8_t { kPlain, kPattern, kShard };
+
+class Subscriber {
+ public:
+  class User {
+   public:
+    virtual void on_message(std::string_view push) = 0;  // In RESP3.
+    // All that add() was given is in force, or else `error` is not empty.
+    virtual void on_subscribed(std::string_view error) = 0;
+    // A node refuses a subscription that was once allowed.
+    virtual void on_subscription_refused() = 0;
+
+   protected:
+    ~User() = default;
+  };
+
+  Subscriber(Dialler& dialler, const ShardMap& map, Directory& directory, std::shared_ptr<const Login> login,
+             User& user);
+  ~Subscriber();
+
+  // Each returns whether it changed anything.
+  bool add(ChannelKind kind, std::string_view name);
+  bool remove(ChannelKind kind, std::string_view name);
+
+  std::vector<std::string> names(ChannelKind kind) const;
+  std::size_t count(ChannelKind kind) const { return counts_[static_cast<std::size_t>(kind)]; }
+  bool empty() const { return entries_.empty(); }
+  std::size_t bytes() const { return bytes_; }
+
+  // Call it when the map has changed, and at due().
+  void place_all(Instant now);
+  Instant due() const { return due_; }
+
+ private:
+  class Feed;
+  using Key = std::pair<ChannelKind, std::string>;
+  struct Entry {
+    Feed* feed = nullptr;  // On which it has been asked for.
+    bool awaited = true;   // No node has confirmed it yet.
+  };
+
+  const Address* node_for(const Key& key) const;
+  void place(const Key& key, Entry& entry, Instant now);
+  void withdraw(const Key& key, Entry& entry);
+  void take(Feed& feed, std::string_view reply);
+  void lose(Feed& feed);
+  void retry_soon();
+
+  Dialler& dialler_;
+  const ShardMap& map_;
+  Directory& directory_;
+  const std::shared_ptr<const Login> login_;
+  User& user_;
+  std::map<Key, Entry> entries_;
+  std::map<Address, std::unique_ptr<Feed>> feeds_;
+  std::array<std::size_t, 3> counts_{};
+  std::size_t bytes_ = 0;
+  std::size_t awaited_ = 0;
+  Instant deadline_ = kNever;  // For those awaited.
+  Instant due_ = kNever;
+  Duration pause_{};
+};
+
+}  // namespace quorate::gateway

@@ -1,0 +1,76 @@
+// Publishing and subscribing.
+#include "gateway/clients/clients.h"
+
+namespace quorate::gateway {
+namespace {
+
+constexpr std::size_t kMaxSubscriptionBytes = 64 << 20;
+
+void confirm(const Call& call, ChannelKind kind, std::optional<std::string_view> name, resp::Writer& reply) {
+  const Subscriber* const subscriber = call.client.subscriber.get();
+  const auto count = [&](ChannelKind of) {
+    return subscriber != nullptr ? static_cast<std::int64_t>(subscriber->count(of)) : 0;
+  };
+  reply.push(3);
+  reply.bulk(call.command.name);
+  reply.bulk_or_null(name);
+  reply.integer(kind == ChannelKind::kShard ? count(kind)
+                                            : count(ChannelKind::kPlain) + count(ChannelKind::kPattern));
+}
+
+template <ChannelKind kKind>
+void subscribe(Call& call) {
+  Client& client = call.client;
+  if (client.subscribed() && client.subscriber->bytes() > kMaxSubscriptionBytes)
+    return call.fail("ERR too many subscriptions on this connection");
+  if (!client.subscriber) {
+    client.subscriber = std::make_unique<Subscriber>(call.parts.dialler, call.parts.map, call.parts.directory,
+                                                     client.login, client);
+    client.clients.note_subscriber(client);
+  }
+  resp::Buffer confirmations;
+  resp::Writer writer(confirmations, client.protocol);
+  std::vector<std::string> added;
+  for (const std::string_view name : call.args.subspan(1)) {
+    if (client.subscriber->add(kKind, name)) added.emplace_back(name);
+    confirm(call, kKind, name, writer);
+  }
+  if (added.empty()) return call.reply.raw(confirmations.view());
+  client.subscribing = std::make_unique<Client::Subscribing>(Client::Subscribing{
+      client.replies.reserve(), kKind, std::move(added), std::string(confirmations.view())});
+}
+
+template <ChannelKind kKind>
+void unsubscribe(Call& call) {
+  std::unique_ptr<Subscriber>& subscriber = call.client.subscriber;
+  std::vector<std::string> names(call.args.begin() + 1, call.args.end());
+  if (names.empty() && subscriber) names = subscriber->names(kKind);
+  if (names.empty()) confirm(call, kKind, std::nullopt, call.reply);
+  for (const std::string& name : names) {
+    if (subscriber) subscriber->remove(kKind, name);
+    confirm(call, kKind, name, call.reply);
+  }
+  if (subscriber && subscriber->empty()) subscriber.reset();
+}
+
+// A subscriber may go on to read what the client wrote before it published.
+void publish(Call& call) {
+  if (call.client.keyed_requests == 0 || call.await_quiet()) forward(call);
+}
+
+constexpr std::uint8_t kBarrier = Rule::kAfterOthers | Rule::kAlone | Rule::kSpansSlots;
+constexpr Rule kRules[] = {
+    {"subscribe", subscribe<ChannelKind::kPlain>, kBarrier},
+    {"psubscribe", subscribe<ChannelKind::kPattern>, kBarrier},
+    {"ssubscribe", subscribe<ChannelKind::kShard>, kBarrier},
+    {"unsubscribe", unsubscribe<ChannelKind::kPlain>},
+    {"punsubscribe", unsubscribe<ChannelKind::kPattern>},
+    {"sunsubscribe", unsubscribe<ChannelKind::kShard>, Rule::kSpansSlots},
+    {"publish", publish, Rule::kQueueable},
+};
+
+}  // namespace
+
+Rules subscription_rules() { return kRules; }
+
+}  // namespace quorate::gateway

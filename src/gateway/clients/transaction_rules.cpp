@@ -1,0 +1,122 @@
+// MULTI and WATCH. The gateway queues a transaction itself, and sends all of it with its EXEC.
+#include <fmt/core.h>
+
+#include "gateway/clients/call.h"
+
+namespace quorate::gateway {
+namespace {
+
+constexpr std::uint32_t kMaxQueuedCommands = 1 << 20;
+
+void multi(Call& call) {
+  if (call.client.transaction) {
+    call.client.transaction->rejected = true;
+    return call.fail("ERR Command 'multi' not allowed inside a transaction");
+  }
+  call.client.transaction =
+      std::make_unique<Client::Transaction>(Client::Transaction{"*1\r\n$5\r\nMULTI\r\n"});
+  call.reply.ok();
+}
+
+// A watch may be ended only when no WATCH is under way.
+bool may_end(Call& call) { return !call.client.watched_slot || call.await_quiet(); }
+
+void discard(Call& call) {
+  if (!call.client.transaction) return call.fail("ERR DISCARD without MULTI");
+  if (!may_end(call)) return;
+  end_transaction(call);
+  call.reply.ok();
+}
+
+void unwatch(Call& call) {
+  if (!may_end(call)) return;
+  end_transaction(call);
+  call.reply.ok();
+}
+
+void watch(Call& call) {
+  Client& client = call.client;
+  if (client.transaction) {
+    client.transaction->rejected = true;
+    return call.fail("ERR Command 'watch' not allowed inside a transaction");
+  }
+  if (call.cross_slot || client.watched_slot.value_or(call.slot) != call.slot) {
+    client.watch_failed = true;
+    client.watched_slot = client.watched_slot.value_or(call.slot);
+    return call.fail(kCrossSlot);
+  }
+  client.watched_slot = call.slot;
+  const std::array requests{&call.request()};
+  requests.front()->carrier = Request::Carrier::kWatch;
+  call.send_all(requests, [&client](std::span<const std::string> parts, resp::Writer& reply) {
+    client.watch_failed |= parts.front().starts_with('-');
+    reply.raw(parts.front());
+  });
+}
+
+void exec(Call& call) {
+  Client& client = call.client;
+  if (!client.transaction) return call.fail("ERR EXEC without MULTI");
+  Client::Transaction& transaction = *client.transaction;
+  const Slot slot = client.watched_slot.value_or(transaction.slot);
+  if ((client.watched_slot || slot == kNoSlot) && !call.await_quiet()) return;
+  if (transaction.rejected) {
+    call.fail("EXECABORT Transaction discarded because of previous errors.");
+  } else if (transaction.cross_slot || (transaction.slot != kNoSlot && transaction.slot != slot)) {
+    call.fail(kCrossSlot);
+  } else if (client.watch_failed) {
+    call.reply.null_array();
+  } else {
+    call.slot = slot;
+    Request& request = call.request();
+    request.kind = transaction.writes ? Request::Kind::kWrite : Request::Kind::kScriptedRead;
+    request.preamble = std::move(transaction.commands);
+    request.preamble_commands = transaction.count;
+    if (client.watched_slot) request.carrier = Request::Carrier::kWatched;
+    // The next WATCH needs this one's link to be free, and a script with no key may touch any.
+    if (client.watched_slot || slot == kNoSlot) call.run_alone();
+    client.watched_slot.reset();
+    call.send(request);
+  }
+  end_transaction(call);
+}
+
+constexpr Rule kRules[] = {
+    {"multi", multi},
+    {"exec", exec},
+    {"discard", discard},
+    {"watch", watch, Rule::kSpansSlots},
+    {"unwatch", unwatch, Rule::kQueueable},
+};
+
+}  // namespace
+
+Rules transaction_rules() { return kRules; }
+
+void enqueue(Call& call) {
+  Client::Transaction& transaction = *call.client.transaction;
+  const std::size_t limit = call.parts.dialler.options.max_request_bytes;
+  if (transaction.commands.size() > limit || transaction.count > kMaxQueuedCommands) {
+    transaction.rejected = true;
+    return call.fail(fmt::format("ERR A transaction may queue {} bytes and {} commands at most", limit,
+                                 kMaxQueuedCommands));
+  }
+  if (call.slot != kNoSlot) {
+    transaction.cross_slot |= transaction.slot != kNoSlot && transaction.slot != call.slot;
+    transaction.slot = call.slot;
+  }
+  transaction.writes |= call.command.has(commands::kWrite) || call.command.group == commands::Group::kPubSub;
+  std::vector<std::string_view> rewritten;
+  resp::append_request(transaction.commands, script_arguments(call, rewritten));
+  ++transaction.count;
+  call.reply.simple("QUEUED");
+}
+
+void end_transaction(Call& call) {
+  Client& client = call.client;
+  client.transaction.reset();
+  client.watch_failed = false;
+  if (std::exchange(client.watched_slot, std::nullopt)) call.parts.forwarder.end_watch(client);
+}
+
+}  // namespace quorate::gateway

@@ -1,0 +1,148 @@
+#include "gateway/core/directory.h"
+
+#include <algorithm>
+#include <set>
+
+namespace quorate::gateway {
+namespace {
+
+constexpr Duration kFetchEvery = 2s;
+// Pushes bring the news. These fetches only cover for a lost one, and must not flood a cluster in trouble.
+constexpr Duration kFetchWhenSuspicious = 200ms;
+constexpr Duration kFetchPatience = 2s;
+constexpr Duration kTendEvery = 100ms;
+constexpr Duration kLongestBackoff = 1s;
+
+}  // namespace
+
+class Directory::Watch final : public Link {
+ public:
+  Watch(Directory& directory, const Address& node)
+      : Link(directory.dialler_, node, *directory.login_, resp::Protocol::kResp2, true),
+        directory_(directory) {}
+
+  Instant asked_at = kNever;  // For the map, which has not come yet.
+
+ private:
+  void on_ready() override {
+    directory_.denied_ = false;
+    // The node may have changed its shard while it had no link to push on.
+    const bool was_failing = std::exchange(directory_.nodes_.at(node()).backoff, {}).failing();
+    if (was_failing || !directory_.map_.known()) directory_.refresh();
+  }
+  void on_reply(std::string_view reply) override { directory_.take(*this, reply); }
+  void on_lost(std::string_view why, bool denied) override { directory_.lose(*this, why, denied); }
+
+  Directory& directory_;
+};
+
+Directory::Directory(Dialler& dialler, ShardMap& map, std::uint64_t seed)
+    : dialler_(dialler),
+      map_(map),
+      random_(seed),
+      login_(std::make_shared<Login>(Login{dialler.options.user, dialler.options.password})) {}
+
+Directory::~Directory() = default;
+
+void Directory::offer(std::shared_ptr<const Login> login) {
+  if (login != login_) spare_login_ = std::move(login);
+}
+
+void Directory::change_login() {
+  login_ = std::move(spare_login_);
+  denied_ = false;
+  for (auto& [address, node] : nodes_) {
+    if (node.link && !node.link->ready()) dialler_.retire(std::move(node.link));
+    node.backoff = {};
+  }
+  next_tending_ = Instant::min();
+}
+
+std::vector<Directory::Watch*> Directory::answering() const {
+  std::vector<Watch*> links;
+  for (const auto& [address, node] : nodes_) {
+    if (node.link && node.link->ready() && node.link->asked_at == kNever) links.push_back(node.link.get());
+  }
+  return links;
+}
+
+bool Directory::in_touch() const {
+  return std::ranges::any_of(
+      nodes_, [](const auto& entry) { return entry.second.link && entry.second.link->ready(); });
+}
+
+Address Directory::some_node() {
+  if (const std::vector<Watch*> links = answering(); !links.empty())
+    return links[random_.below(links.size())]->node();
+  std::vector<Address> nodes = map_.nodes();
+  nodes.insert(nodes.end(), dialler_.options.seeds.begin(), dialler_.options.seeds.end());
+  return nodes[random_.below(nodes.size())];
+}
+
+Instant Directory::turn(Instant now) {
+  if (denied_ && spare_login_) change_login();
+  if (now >= next_tending_ || followed_version_ != map_.version()) tend_links(now);
+  if (now >= fetched_at_ + (suspicious_ || !map_.known() ? kFetchWhenSuspicious : kFetchEvery)) fetch(now);
+  return next_tending_;
+}
+
+void Directory::tend_links(Instant now) {
+  next_tending_ = now + kTendEvery;
+  const bool adrift = !in_touch();
+  if (std::exchange(followed_version_, map_.version()) != map_.version() || adrift) {
+    const std::vector<Address> listed = map_.nodes();
+    std::set<Address> wanted(listed.begin(), listed.end());
+    if (adrift || !map_.known()) wanted.insert(dialler_.options.seeds.begin(), dialler_.options.seeds.end());
+    std::erase_if(nodes_, [&](const auto& entry) { return !wanted.contains(entry.first); });
+    for (const Address& address : wanted) nodes_.try_emplace(address);
+  }
+  for (auto& [address, node] : nodes_) {
+    if (node.link && (node.link->slow_to_greet(now) || now - kFetchPatience > node.link->asked_at))
+      lose(*node.link, "it does not answer", false);
+    if (!node.link && node.backoff.allows(now)) node.link = std::make_unique<Watch>(*this, address);
+  }
+}
+
+void Directory::fetch(Instant now) {
+  const std::vector<Watch*> links = answering();
+  if (links.empty()) return;
+  Watch& link = *links[random_.below(links.size())];
+  link.send({"GATEWAY", "MAP"});
+  link.asked_at = fetched_at_ = now;
+  suspicious_ = false;
+  ++dialler_.stats.map_fetches;
+}
+
+void Directory::take(Watch& link, std::string_view bytes) {
+  resp::Reply reply;
+  resp::read_reply(bytes, reply);
+  const std::vector<resp::Reply>& fields = reply.elements;
+  if (reply.type == resp::Type::kPush) {
+    if (fields.size() < 2 || fields[0].text != "shard") return;
+    ++dialler_.stats.map_pushes;
+    if (const auto shard = Shard::parse(fields[1])) map_.learn(*shard);
+    return;
+  }
+  if (fields.size() < 3) return lose(link, "its map is malformed", false);
+  link.asked_at = kNever;
+  std::vector<Shard> shards;
+  for (const resp::Reply& entry : fields[1].elements) {
+    if (auto shard = Shard::parse(entry)) shards.push_back(std::move(*shard));
+  }
+  std::vector<Address> spares;
+  for (const resp::Reply& entry : fields[2].elements) {
+    if (auto address = Address::parse(entry.text)) spares.push_back(std::move(*address));
+  }
+  if (!shards.empty()) map_.learn_all(shards, std::move(spares));
+}
+
+void Directory::lose(Watch& link, std::string_view why, bool denied) {
+  denied_ |= denied;
+  if (denied && !login_->user.empty()) dialler_.complain(link.node(), why);
+  if (link.asked_at != kNever) refresh();
+  Node& node = nodes_.at(link.node());
+  node.backoff.fail(dialler_.host.now(), kLongestBackoff);
+  dialler_.retire(std::move(node.link));
+}
+
+}  // namespace quorate::gateway

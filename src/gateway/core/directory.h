@@ -1,0 +1,58 @@
+// Keeps the map up to date. It holds a link to every node, over which the node pushes changes of its own
+// shard, and now and then it fetches the whole map from one of them.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "gateway/core/link.h"
+#include "gateway/core/shard_map.h"
+
+namespace quorate::gateway {
+
+class Directory {
+ public:
+  Directory(Dialler& dialler, ShardMap& map, std::uint64_t seed);
+  ~Directory();
+
+  // Something suggests that the map is old.
+  void refresh() { suspicious_ = true; }
+  // A login that a node has accepted, which serves if the present one does not.
+  void offer(std::shared_ptr<const Login> login);
+  // A node drawn at random, from those that have answered if there are any.
+  Address some_node();
+  bool in_touch() const;
+  // No node accepts its login, so it must wait for a client's.
+  bool locked_out() const { return denied_ && !in_touch(); }
+
+  // Returns when it is next due.
+  Instant turn(Instant now);
+
+ private:
+  class Watch;
+  struct Node {
+    std::unique_ptr<Watch> link;
+    Backoff backoff;
+  };
+
+  void change_login();
+  void tend_links(Instant now);
+  void fetch(Instant now);
+  std::vector<Watch*> answering() const;
+  void take(Watch& link, std::string_view bytes);
+  void lose(Watch& link, std::string_view why, bool denied);
+
+  Dialler& dialler_;
+  ShardMap& map_;
+  Random random_;
+  std::shared_ptr<const Login> login_;
+  std::shared_ptr<const Login> spare_login_;
+  bool denied_ = false;
+  std::map<Address, Node> nodes_;
+  std::uint64_t followed_version_ = 0;
+  bool suspicious_ = false;
+  Instant fetched_at_ = Instant::min();
+  Instant next_tending_ = Instant::min();
+};
+
+}  // namespace quorate::gateway

@@ -1,0 +1,60 @@
+// What the gateway's core needs from the world. The server gives it real sockets and a real clock, and the
+// simulator its own.
+#pragma once
+
+#include <string_view>
+
+#include "base/address.h"
+#include "base/time.h"
+#include "resp/buffer.h"
+
+namespace quorate::gateway {
+
+// Never called from inside a method of Socket or Host, except that offer_input() calls on_input().
+class SocketUser {
+ public:
+  // Returns how many bytes it has consumed; the rest is offered again, with whatever follows.
+  virtual std::size_t on_input(std::string_view bytes) = 0;
+  // The peer will send no more, but may still read.
+  virtual void on_end_of_input() = 0;
+  // The socket is gone.
+  virtual void on_broken(std::string_view why) = 0;
+
+ protected:
+  ~SocketUser() = default;
+};
+
+// The host owns it. It must not be used after drop(), finish() or on_broken(), and no callback follows those.
+class Socket {
+ public:
+  // Append to output(), and then call flush().
+  virtual resp::Buffer& output() = 0;
+  virtual void flush() = 0;
+  virtual std::size_t unsent_bytes() const = 0;
+  // Makes the host give the core a turn after each write, for a user that waits for unsent_bytes() to fall.
+  virtual void turn_when_written() = 0;
+
+  // Input that on_input() has not consumed.
+  virtual std::size_t backlog_bytes() const = 0;
+  virtual void offer_input() = 0;
+  virtual void pause_input(bool paused) = 0;
+
+  virtual void finish() = 0;  // Closes it once the output has gone.
+  virtual void drop() = 0;    // Closes it now.
+
+ protected:
+  ~Socket() = default;
+};
+
+class Host {
+ public:
+  virtual Instant now() = 0;
+  // Output may be queued at once. A failure comes later, as on_broken().
+  virtual Socket& dial(const Address& node, SocketUser& user) = 0;
+  virtual void warn(std::string_view line) = 0;
+
+ protected:
+  ~Host() = default;
+};
+
+}  // namespace quorate::gateway

@@ -1,0 +1,102 @@
+#include "gateway/core/link.h"
+
+#include <fmt/core.h>
+
+#include "resp/errors.h"
+
+namespace quorate::gateway {
+namespace {
+
+constexpr Duration kGreetingTime = 2s;
+constexpr Duration kComplainEvery = 5s;
+
+}  // namespace
+
+Dialler::Dialler(Host& host, const Options& options, Stats& stats, std::string gateway_id)
+    : host(host), options(options), stats(stats), gateway_id(std::move(gateway_id)) {}
+
+Dialler::~Dialler() = default;
+
+void Dialler::retire(std::unique_ptr<Link> link) {
+  if (!link) return;
+  link->close();
+  retired.push_back(std::move(link));
+}
+
+void Dialler::warn_seldom(std::string_view line) {
+  const Instant now = host.now();
+  if (now < quiet_until) return;
+  quiet_until = now + kComplainEvery;
+  host.warn(line);
+}
+
+void Dialler::complain(const Address& node, std::string_view fault) {
+  warn_seldom(fmt::format("Cannot use the node at {}: {}", node.text(), fault));
+}
+
+Link::Link(Dialler& dialler, Address node, const Login& login, resp::Protocol protocol, bool watches)
+    : dialler_(dialler),
+      node_(std::move(node)),
+      socket_(&dialler.host.dial(node_, *this)),
+      heard_at_(dialler.host.now()) {
+  ++dialler_.stats.links;
+  const std::string_view version = protocol == resp::Protocol::kResp3 ? "3" : "2";
+  login.user.empty() ? send({"HELLO", version})
+                     : send({"HELLO", version, "AUTH", login.user, login.password});
+  watches ? send({"GATEWAY", "HELLO", dialler_.gateway_id, "WATCH"})
+          : send({"GATEWAY", "HELLO", dialler_.gateway_id});
+}
+
+bool Link::slow_to_greet(Instant now) const { return !ready() && now > heard_at_ + kGreetingTime; }
+
+void Link::send(std::initializer_list<std::string_view> command) {
+  resp::Writer(output()).bulks(command);
+  flush();
+}
+
+void Link::close() {
+  if (socket_ == nullptr) return;
+  std::exchange(socket_, nullptr)->drop();
+  --dialler_.stats.links;
+}
+
+std::size_t Link::on_input(std::string_view bytes) {
+  heard_at_ = dialler_.host.now();
+  std::string_view left = bytes;
+  while (!left.empty() && socket_ != nullptr) {
+    std::string_view reply;
+    const resp::ReadStatus status = scanner_.next(left, reply);
+    if (status == resp::ReadStatus::kMalformed) fail("its answer is not RESP");
+    if (status != resp::ReadStatus::kComplete) break;
+    greetings_left_ == 0 ? on_reply(reply) : take_greeting(reply);
+  }
+  return bytes.size() - left.size();
+}
+
+void Link::take_greeting(std::string_view reply) {
+  if (reply.starts_with('-')) return fail(error_text(reply), resp::access_denied(reply));
+  if (greetings_left_ > 1) return void(--greetings_left_);
+  resp::Token cluster;
+  resp::read_token(reply, cluster);
+  if (cluster.text.empty()) return fail("it is in no cluster yet");
+  if (dialler_.cluster_id.empty()) dialler_.cluster_id = cluster.text;
+  if (cluster.text != dialler_.cluster_id)
+    return fail("it is in another cluster than this gateway first met");
+  greetings_left_ = 0;
+  on_ready();
+}
+
+void Link::on_broken(std::string_view why) {
+  socket_ = nullptr;
+  --dialler_.stats.links;
+  fail(why);
+}
+
+void Link::fail(std::string_view why, bool denied) {
+  const std::string reason(why);  // It may lie in the socket's input.
+  if (greetings_left_ > 0 && !denied) dialler_.complain(node_, reason);
+  close();
+  on_lost(reason, denied);
+}
+
+}  // namespace quorate::gateway

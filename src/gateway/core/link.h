@@ -1,0 +1,112 @@
+// A connection to a node. It logs in, checks the node's cluster, and then cuts its input into whole replies.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/random.h"
+#include "gateway/core/host.h"
+#include "gateway/core/options.h"
+#include "gateway/core/stats.h"
+#include "resp/reply.h"
+#include "resp/writer.h"
+
+namespace quorate::gateway {
+
+// A user's name and password, both empty for a client that has not logged in, and what the nodes made of
+// them.
+struct Login {
+  std::string user;
+  std::string password;
+
+  Instant judged_at = Instant::min();
+  std::string refusal;  // The error to give, if the last judgement was not an acceptance.
+  bool being_checked = false;
+
+  bool accepted() const { return judged_at != Instant::min() && refusal.empty(); }
+};
+
+class Link;
+
+// What all links share.
+struct Dialler {
+  Dialler(Host& host, const Options& options, Stats& stats, std::string gateway_id);
+  ~Dialler();
+
+  // Closes a link, and keeps its object until the next turn, since it may be in the middle of a callback.
+  void retire(std::unique_ptr<Link> link);
+  // Each logs a line, but only so often.
+  void warn_seldom(std::string_view line);
+  void complain(const Address& node, std::string_view fault);
+
+  Host& host;
+  const Options& options;
+  Stats& stats;
+  const std::string gateway_id;
+  std::string cluster_id;  // Of the first node that answered. Nodes of any other cluster are turned down.
+  std::vector<std::unique_ptr<Link>> retired;
+  Instant quiet_until = Instant::min();
+};
+
+class Link : SocketUser {
+ public:
+  // With `watches`, the node pushes changes of its shard.
+  Link(Dialler& dialler, Address node, const Login& login, resp::Protocol protocol, bool watches = false);
+  Link(const Link&) = delete;
+  virtual ~Link() { close(); }
+
+  const Address& node() const { return node_; }
+  // Nothing may be sent before this: if the login failed, it would run as the default user.
+  bool ready() const { return socket_ != nullptr && greetings_left_ == 0; }
+  bool slow_to_greet(Instant now) const;
+  // When the node last sent anything, or else when the link was dialled.
+  Instant heard_at() const { return heard_at_; }
+
+  resp::Buffer& output() { return socket_->output(); }
+  void flush() { socket_->flush(); }
+  void send(std::initializer_list<std::string_view> command);
+  // No callback follows.
+  void close();
+
+ protected:
+  virtual void on_ready() = 0;
+  virtual void on_reply(std::string_view reply) = 0;  // Or a push.
+  // It is closed. `denied` says that `why` is the node's error for the login.
+  virtual void on_lost(std::string_view why, bool denied) = 0;
+
+ private:
+  std::size_t on_input(std::string_view bytes) override;
+  void on_end_of_input() override { fail("the connection was closed"); }
+  void on_broken(std::string_view why) override;
+  void take_greeting(std::string_view reply);
+  void fail(std::string_view why, bool denied = false);
+
+  Dialler& dialler_;
+  const Address node_;
+  Socket* socket_;
+  int greetings_left_ = 2;
+  Instant heard_at_;
+  resp::ReplyScanner scanner_;
+};
+
+// How long to wait before dialling a node again: briefly at first, and then for longer.
+class Backoff {
+ public:
+  bool allows(Instant now) const { return now >= until_; }
+  bool failing() const { return pause_ > Duration::zero(); }
+  void fail(Instant now, Duration longest) {
+    if (!allows(now)) return;
+    pause_ = std::min(std::max<Duration>(2 * pause_, 5ms), longest);
+    until_ = now + pause_;
+  }
+
+ private:
+  Duration pause_{};
+  Instant until_ = Instant::min();
+};
+
+// The text of an error reply, without its '-' and line end.
+inline std::string_view error_text(std::string_view reply) { return reply.substr(1, reply.size() - 3); }
+
+}  // namespace quorate::gateway

@@ -1,0 +1,94 @@
+#include "gateway/core/logins.h"
+
+#include <algorithm>
+
+namespace quorate::gateway {
+namespace {
+
+// An acceptance spares later clients the wait, and one of them has it checked again in the background.
+constexpr Duration kTrustedFor = 10s;
+constexpr Duration kCheckAgainAfter = 1s;
+constexpr Duration kLongestPause = 400ms;
+constexpr std::size_t kMaxChecksAtOnce = 64;
+
+}  // namespace
+
+class Logins::Attempt final : public Link {
+ public:
+  Attempt(Logins& logins, Check& check)
+      : Link(logins.dialler_, logins.directory_.some_node(), *check.login, resp::Protocol::kResp2),
+        logins_(logins),
+        check_(check) {}
+
+ private:
+  void on_ready() override { logins_.conclude(check_, ""); }
+  void on_reply(std::string_view /*reply*/) override {}
+  void on_lost(std::string_view why, bool denied) override {
+    if (denied)
+      logins_.conclude(check_, check_.login->user.empty() ? "NOAUTH Authentication required." : why);
+  }
+
+  Logins& logins_;
+  Check& check_;
+};
+
+Logins::Logins(Dialler& dialler, Directory& directory) : dialler_(dialler), directory_(directory) {}
+
+Logins::~Logins() = default;
+
+std::shared_ptr<Login> Logins::find(std::string_view user, std::string_view password) {
+  if (known_.size() > 2 * known_when_pruned_) {
+    absl::erase_if(known_, [](const auto& entry) { return entry.second.expired(); });
+    known_when_pruned_ = known_.size();
+  }
+  std::weak_ptr<Login>& entry = known_[{std::string(user), std::string(password)}];
+  std::shared_ptr<Login> login = entry.lock();
+  if (!login) entry = login = std::make_shared<Login>(Login{std::string(user), std::string(password)});
+  return login;
+}
+
+bool Logins::judge(const std::shared_ptr<Login>& login, Instant since) {
+  if (login->judged_at >= since) return true;
+  const Instant now = dialler_.host.now();
+  const bool fresh = login->accepted() && now < login->judged_at + kCheckAgainAfter;
+  if (!fresh && !login->being_checked) {
+    login->being_checked = true;
+    checks_.push_back({login, now + dialler_.options.hold_time});
+  }
+  return login->accepted() && now < login->judged_at + kTrustedFor;
+}
+
+void Logins::conclude(Check& check, std::string_view refusal) {
+  check.done = true;
+  check.login->being_checked = false;
+  check.login->judged_at = dialler_.host.now();
+  check.login->refusal = refusal;
+  for (std::unique_ptr<Attempt>& attempt : check.attempts) dialler_.retire(std::move(attempt));
+  if (refusal.empty()) directory_.offer(check.login);
+}
+
+Instant Logins::turn(Instant now) {
+  Instant due = kNever;
+  std::size_t running = 0;
+  for (Check& check : checks_) {
+    if (check.done) continue;
+    if (now >= check.deadline) {
+      conclude(check, "TRYAGAIN The gateway reaches no node");
+      due = now;
+      continue;
+    }
+    due = std::min(due, check.deadline);
+    if (++running > kMaxChecksAtOnce) continue;
+    if (now >= check.next_attempt) {
+      std::erase_if(check.attempts, [&](const auto& attempt) { return attempt->slow_to_greet(now); });
+      check.attempts.push_back(std::make_unique<Attempt>(*this, check));
+      check.next_attempt = now + check.pause;
+      check.pause = std::min(2 * check.pause, kLongestPause);
+    }
+    due = std::min(due, check.next_attempt);
+  }
+  checks_.remove_if([](const Check& check) { return check.done; });
+  return due;
+}
+
+}  // namespace quorate::gateway

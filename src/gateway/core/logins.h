@@ -1,0 +1,47 @@
+// Asks the nodes whether a login is good. The gateway itself knows no user.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <list>
+
+#include "gateway/core/directory.h"
+
+namespace quorate::gateway {
+
+class Logins {
+ public:
+  Logins(Dialler& dialler, Directory& directory);
+  ~Logins();
+
+  // Clients with the same name and password share one.
+  std::shared_ptr<Login> find(std::string_view user, std::string_view password);
+  // Whether the login has a judgement that is good enough for a client that first asked at `since`. If not,
+  // one comes in a later turn.
+  bool judge(const std::shared_ptr<Login>& login, Instant since);
+
+  // Returns when it is next due.
+  Instant turn(Instant now);
+
+ private:
+  class Attempt;
+  // It tries one node after another, without giving up on the earlier ones, until any answers.
+  struct Check {
+    std::shared_ptr<Login> login;
+    Instant deadline;
+    Instant next_attempt = Instant::min();
+    Duration pause = 25ms;
+    std::vector<std::unique_ptr<Attempt>> attempts;
+    bool done = false;
+  };
+
+  void conclude(Check& check, std::string_view refusal);
+
+  Dialler& dialler_;
+  Directory& directory_;
+  absl::flat_hash_map<std::pair<std::string, std::string>, std::weak_ptr<Login>> known_;
+  std::size_t known_when_pruned_ = 0;
+  std::list<Check> checks_;
+};
+
+}  // namespace quorate::gateway

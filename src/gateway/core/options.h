@@ -1,0 +1,39 @@
+// What a gateway is told at its start, with its limits and timers. No promise depends on a timer.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/address.h"
+#include "base/time.h"
+
+namespace quorate::gateway {
+
+struct Options {
+  std::vector<Address> seeds;
+  // Its own login, for reading the map. Without one it borrows a client's.
+  std::string user;
+  std::string password;
+  std::uint64_t seed = 1;         // Of its id and its sessions' ids, so it must differ in each run.
+  std::uint64_t unix_millis = 0;  // When the core is made.
+  std::string version;
+
+  // How long a request that cannot have run waits for its shard, and how long if the shard is known to be
+  // down.
+  Duration hold_time = 10s;
+  Duration down_time = 2s;
+  // How long a write that may have run is sent again before its client gets INDOUBT.
+  Duration doubt_time = 30s;
+  // A blocking command waits at a node for this long at most, and is then sent anew.
+  Duration longest_block = 20s;
+
+  std::size_t memory = std::size_t{1} << 30;  // For all clients' requests and replies.
+  std::size_t max_request_bytes = 512 << 20;
+  std::size_t max_private_links = 8192;
+  std::size_t requests_per_client = 512;  // In flight.
+  std::size_t session_window = 32768;     // A session with this many unsettled numbers takes no more.
+  std::size_t subscriber_backlog = 32 << 20;
+};
+
+}  // namespace quorate::gateway

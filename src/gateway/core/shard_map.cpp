@@ -1,0 +1,91 @@
+#include "gateway/core/shard_map.h"
+
+#include <algorithm>
+#include <numeric>
+
+namespace quorate::gateway {
+
+std::optional<Shard> Shard::parse(const resp::Reply& reply) {
+  const std::vector<resp::Reply>& fields = reply.elements;
+  if (fields.size() < 7) return std::nullopt;
+  const std::optional<Address> primary = Address::parse(fields[5].text);
+  if (!primary) return std::nullopt;
+  const std::string& state = fields[2].text;
+  Shard shard{fields[0].integer,
+              fields[1].integer,
+              state == "serving"    ? State::kServing
+              : state == "electing" ? State::kElecting
+                                    : State::kDown,
+              fields[3].text,
+              {},
+              *primary};
+  const std::vector<resp::Reply>& bounds = fields[4].elements;
+  for (std::size_t i = 0; i + 1 < bounds.size(); i += 2) {
+    const std::int64_t first = bounds[i].integer;
+    const std::int64_t last = bounds[i + 1].integer;
+    if (first < 0 || last < first || last >= kSlotCount) return std::nullopt;
+    shard.slots = shard.slots | SlotSet(static_cast<Slot>(first), static_cast<Slot>(last));
+  }
+  for (const resp::Reply& replica : fields[6].elements) {
+    if (const auto address = Address::parse(replica.text)) shard.replicas.push_back(*address);
+  }
+  return shard;
+}
+
+bool ShardMap::merge(const Shard& shard) {
+  const auto known = std::ranges::find(shards_, shard.id, &Shard::id);
+  if (known == shards_.end()) {
+    if (shards_.size() == kNoShard) return false;
+    shards_.push_back(shard);
+    return true;
+  }
+  if (shard.epoch < known->epoch || shard == *known) return false;
+  *known = shard;
+  return true;
+}
+
+void ShardMap::learn(const Shard& shard) {
+  if (merge(shard)) derive();
+}
+
+void ShardMap::learn_all(const std::vector<Shard>& shards, std::vector<Address> spares) {
+  bool changed = !std::exchange(known_, true) || spares != spares_;
+  spares_ = std::move(spares);
+  for (const Shard& shard : shards) changed |= merge(shard);
+  if (changed) derive();
+}
+
+void ShardMap::derive() {
+  ++version_;
+  std::vector<ShardIndex> oldest_first(shards_.size());
+  std::iota(oldest_first.begin(), oldest_first.end(), 0);
+  std::ranges::stable_sort(oldest_first, {}, [&](ShardIndex index) { return shards_[index].epoch; });
+  std::ranges::fill(owners_, kNoShard);
+  for (const ShardIndex index : oldest_first) {
+    for (const SlotRange range : shards_[index].slots.ranges())
+      std::fill(owners_.begin() + range.first, owners_.begin() + range.last + 1, index);
+  }
+
+  active_.clear();
+  std::ranges::unique_copy(owners_, std::back_inserter(active_));
+  std::ranges::sort(active_);
+  active_.erase(std::unique(active_.begin(), active_.end()), active_.end());
+  std::erase(active_, kNoShard);
+
+  std::vector<ShardIndex> choices = active_;
+  std::erase_if(choices, [&](ShardIndex index) { return shards_[index].state != Shard::State::kServing; });
+  if (choices.empty()) choices = active_;
+  if (known_ && !choices.empty() && !std::ranges::binary_search(choices, home_))
+    home_ = choices[seed_ % choices.size()];
+}
+
+std::vector<Address> ShardMap::nodes() const {
+  std::vector<Address> nodes = spares_;
+  for (const ShardIndex index : active_) {
+    nodes.push_back(shards_[index].primary);
+    nodes.insert(nodes.end(), shards_[index].replicas.begin(), shards_[index].replicas.end());
+  }
+  return nodes;
+}
+
+}  // namespace quorate::gateway

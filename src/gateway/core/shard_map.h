@@ -1,0 +1,72 @@
+// Which node serves each slot, as far as the gateway has heard. It is a hint: the nodes refuse what is not
+// theirs.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/address.h"
+#include "base/slots.h"
+#include "resp/reply.h"
+
+namespace quorate::gateway {
+
+struct Shard {
+  enum class State { kServing, kElecting, kDown };
+
+  // From the form in which nodes send it.
+  static std::optional<Shard> parse(const resp::Reply& reply);
+
+  std::int64_t id = 0;
+  std::int64_t epoch = 0;
+  State state = State::kDown;
+  std::string why;
+  SlotSet slots;
+  Address primary;
+  std::vector<Address> replicas;
+
+  friend bool operator==(const Shard&, const Shard&) = default;
+};
+
+// A shard's place in the map, which it keeps for good.
+using ShardIndex = std::uint16_t;
+inline constexpr ShardIndex kNoShard = UINT16_MAX;
+
+class ShardMap {
+ public:
+  // `seed` spreads the home shards of different gateways.
+  explicit ShardMap(std::uint64_t seed) : seed_(seed) {}
+
+  // Each keeps what it knew of a shard if that has a higher epoch.
+  void learn(const Shard& shard);
+  void learn_all(const std::vector<Shard>& shards, std::vector<Address> spares);
+
+  // Rises with every change.
+  std::uint64_t version() const { return version_; }
+  std::size_t size() const { return shards_.size(); }
+  const Shard& operator[](ShardIndex index) const { return shards_[index]; }
+  ShardIndex owner(Slot slot) const { return owners_[slot]; }
+  // The shards that own a slot.
+  const std::vector<ShardIndex>& active() const { return active_; }
+  // The shard for commands that any can run. It changes only when it stops serving.
+  ShardIndex home() const { return home_; }
+  // It has had a whole map.
+  bool known() const { return known_; }
+  std::vector<Address> nodes() const;
+
+ private:
+  bool merge(const Shard& shard);
+  void derive();
+
+  const std::uint64_t seed_;
+  std::vector<Shard> shards_;
+  std::vector<Address> spares_;
+  std::vector<ShardIndex> owners_ = std::vector<ShardIndex>(kSlotCount, kNoShard);
+  std::vector<ShardIndex> active_;
+  ShardIndex home_ = kNoShard;
+  std::uint64_t version_ = 1;
+  bool known_ = false;
+};
+
+}  // namespace quorate::gateway

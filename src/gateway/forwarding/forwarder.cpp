@@ -1,0 +1,280 @@
+// The forwarder's sending: which request may go now, on which link, and under which tag.
+#include "gateway/forwarding/forwarder.h"
+
+#include <fmt/core.h>
+
+#include "base/check.h"
+#include "base/testing.h"
+
+namespace quorate::gateway {
+namespace {
+
+using Carrier = Request::Carrier;
+using Kind = Request::Kind;
+using State = Request::State;
+
+// A larger request would delay the others on a shared link, and the node may close a link over it.
+constexpr std::size_t kLargestShared = 1 << 20;
+constexpr std::size_t kLargestKeptBuffer = 4 << 10;
+
+std::uint64_t chain_of(const Request& request) { return request.origin->id << 16 | request.slot; }
+
+void empty_out(std::string& text) {
+  text.capacity() > kLargestKeptBuffer ? std::string().swap(text) : text.clear();
+}
+
+}  // namespace
+
+Forwarder::Forwarder(Dialler& dialler, const ShardMap& map, Directory& directory, std::uint64_t seed)
+    : dialler_(dialler),
+      options_(dialler.options),
+      map_(map),
+      directory_(directory),
+      pool_(dialler, map, *this),
+      random_(seed),
+      now_(dialler.host.now()),
+      stamp_offset_(options_.unix_millis - to_millis(now_.time_since_epoch())) {}
+
+void Forwarder::assign(Origin& origin, const std::shared_ptr<Login>& login, resp::Protocol protocol) {
+  QUORATE_CHECK(origin.requests_ == 0);
+  Profile* const old = std::exchange(origin.profile, login ? &pool_.join(login, protocol) : nullptr);
+  if (old != nullptr) LinkPool::leave(*old);
+  if (old == origin.profile || origin.watch_link_ == nullptr) return;
+  end_watch(origin);
+  origin.watch_lost_ = true;
+}
+
+Request& Forwarder::blank() {
+  if (free_requests_.empty()) return requests_.emplace_back();
+  Request& request = *free_requests_.back();
+  free_requests_.pop_back();
+  return request;
+}
+
+void Forwarder::submit(Request& request, Instant now) {
+  now_ = now;
+  ++request.origin->requests_;
+  request.origin->request_bytes_ += request.size();
+  if (request.carrier == Carrier::kShared && request.size() > kLargestShared)
+    request.carrier = Carrier::kPrivate;
+  request.progress.ordered = request.pinned_shard == kNoShard;
+  if (request.progress.ordered) {
+    Request* earlier = request.progress.earlier = std::exchange(chain_ends_[chain_of(request)], &request);
+    if (earlier != nullptr) earlier->progress.later = &request;
+    // A write waits for the reads before it. Those that have not left yet go as writes, whose replies are
+    // stored, so that a pipeline that mixes the two waits once and not at each change.
+    for (; request.kind == Kind::kWrite && earlier != nullptr; earlier = earlier->progress.earlier) {
+      if (earlier->kind == Kind::kWrite || earlier->progress.ever_sent ||
+          earlier->carrier != Carrier::kShared)
+        break;
+      earlier->kind = Kind::kWrite;
+    }
+  }
+  advance(&request);
+}
+
+// Sends as much of a chain as may go.
+void Forwarder::advance(Request* request) {
+  while (request != nullptr && request->progress.state == State::kBehind) {
+    Request* const later = request->progress.later;
+    if (!try_send(*request)) return;
+    request = later;
+  }
+}
+
+// Returns true if it has been sent or settled.
+bool Forwarder::try_send(Request& request) {
+  Request::Progress& progress = request.progress;
+  Origin& origin = *request.origin;
+  const ShardIndex shard = shard_for(request);
+  if (progress.earlier != nullptr) return try_to_follow(request, shard);
+  if (origin.gone_) return give_up(request), true;
+
+  const bool watched = request.carrier == Carrier::kWatched;
+  if (watched && origin.watch_link_ != nullptr &&
+      (shard == kNoShard || origin.watch_link_->node() != map_[shard].primary))
+    pool_.drop(*origin.watch_link_, "it no longer serves the slot");
+  const bool watch_lost = watched && (origin.watch_lost_ || origin.watch_link_ == nullptr);
+  if ((watch_lost && !QUORATE_BROKEN("N7_watch")) ||
+      (request.carrier == Carrier::kBlocking && origin.unblocked_)) {
+    if (!progress.in_doubt || QUORATE_BROKEN("N8_cancel")) return settle_with_null(request), true;
+    QUORATE_PROBE("a gateway cancels a request that may have run");
+    progress.cancelling = true;
+  }
+
+  if (shard == kNoShard) {
+    request.trouble = map_.known() ? "TRYAGAIN No shard serves this slot at present"
+                                   : "TRYAGAIN The gateway has no map of the cluster yet";
+    directory_.refresh();
+    return wait_or_give_up(request, false);
+  }
+  NodeLinks& links = pool_.primary_of(*origin.profile, shard);
+  if (DataLink* const link = link_for(request, links)) return send(request, shard, *link), true;
+  progress.shard = shard;
+  if (!links.backoff.failing()) return wait_or_give_up(request, false);
+  request.trouble = links.failure;
+  if (links.denied && !progress.in_doubt) return give_up(request), true;
+  directory_.refresh();
+  return wait_or_give_up(request, !links.denied);
+}
+
+// A request may leave before the one ahead of it is answered only if it travels right behind it. A read's
+// reply is then dropped if that one must go again, and the node runs a write only if that one has run.
+bool Forwarder::try_to_follow(Request& request, ShardIndex shard) {
+  const Request& earlier = *request.progress.earlier;
+  const Request::Progress& ahead = earlier.progress;
+  if (ahead.state != State::kSent || ahead.overtaken || !ahead.link->shared || ahead.shard != shard ||
+      request.carrier != Carrier::kShared || request.origin->gone_) {
+    return false;
+  }
+  if (request.kind == Kind::kWrite) {
+    if (earlier.kind != Kind::kWrite && !QUORATE_BROKEN("N7_write_waits")) return false;
+    const bool same_session = earlier.session == (request.session ? request.session : shared_session(shard));
+    if (earlier.kind == Kind::kWrite && !same_session) return false;
+  }
+  send(request, shard, *ahead.link);
+  return true;
+}
+
+ShardIndex Forwarder::shard_for(const Request& request) const {
+  if (request.slot != kNoSlot) return map_.owner(request.slot);
+  if (request.pinned_shard != kNoShard) return request.pinned_shard;
+  // Only the shard that may have run it can say so.
+  return request.progress.in_doubt ? request.progress.shard : map_.home();
+}
+
+DataLink* Forwarder::link_for(Request& request, NodeLinks& links) {
+  Origin& origin = *request.origin;
+  if (request.carrier == Carrier::kShared || request.progress.cancelling)
+    return pool_.shared_link(*origin.profile, links, now_);
+  const bool on_watch = request.carrier == Carrier::kWatch || request.carrier == Carrier::kWatched;
+  if (on_watch && origin.watch_link_ != nullptr) {
+    if (&origin.watch_link_->links == &links) return origin.watch_link_;
+    pool_.drop(*origin.watch_link_, "it no longer serves the slot");
+  }
+  return pool_.borrow(*origin.profile, links, request.progress.dialled, now_);
+}
+
+Forwarder::ShardState& Forwarder::state_of(ShardIndex shard) {
+  if (shard >= shards_.size()) shards_.resize(map_.size());
+  return shards_[shard];
+}
+
+// One stuck request holds back its session's floor, so the others move on to a new session in good time.
+const std::shared_ptr<Session>& Forwarder::shared_session(ShardIndex shard) {
+  std::shared_ptr<Session>& session = state_of(shard).session;
+  if (!session || session->window() >= options_.session_window)
+    session = std::make_shared<Session>(random_.nonzero());
+  return session;
+}
+
+void Forwarder::number(Request& request, ShardIndex shard) {
+  if (request.carrier == Carrier::kShared) {
+    request.session = shared_session(shard);
+  } else if (free_sessions_.empty()) {
+    request.session = std::make_shared<Session>(random_.nonzero());
+  } else {
+    request.session = std::move(free_sessions_.back());
+    free_sessions_.pop_back();
+  }
+  request.progress.sequence = request.session->take_number();
+  request.progress.stamp = stamp();
+}
+
+void Forwarder::unnumber(Request& request) {
+  if (!request.session) return;
+  request.session->settle(std::exchange(request.progress.sequence, 0));
+  if (request.carrier != Carrier::kShared) free_sessions_.push_back(std::move(request.session));
+  request.session.reset();
+}
+
+void Forwarder::send(Request& request, ShardIndex shard, DataLink& link) {
+  Request::Progress& progress = request.progress;
+  if (QUORATE_BROKEN("N5_same_tag")) unnumber(request);
+  if (request.kind == Kind::kWrite && !request.session) number(request, shard);
+  if (std::exchange(progress.ever_sent, true)) ++dialler_.stats.resends;
+  progress.state = State::kSent;
+  progress.overtaken = false;
+  progress.shard = link.shard = shard;
+  progress.link = &link;
+  if (request.carrier == Carrier::kBlocking && !link.shared) {
+    link.borrower = request.origin;
+    request.origin->blocked_links_.push_back(&link);
+  }
+  if (link.in_flight.empty()) link.busy_since = now_;
+  link.in_flight.push_back(&request);
+  encode(request, link.output());
+  link.flush();
+}
+
+void Forwarder::encode(const Request& request, resp::Buffer& out) const {
+  const Request::Progress& progress = request.progress;
+  resp::Writer writer(out);
+  if (!progress.cancelling) out.append(request.preamble);
+  const std::size_t count = progress.cancelling ? 2 : request.argument_count;
+  if (request.kind == Kind::kRead) {
+    writer.array(count);
+  } else {
+    sessions::Tag tag{.session = 1, .slot = request.slot};
+    if (request.session) {
+      const sessions::Sequence after = progress.earlier != nullptr ? progress.earlier->progress.sequence : 0;
+      tag = {request.session->id(), progress.sequence, request.session->floor(), after,
+             progress.stamp,        request.slot};
+    }
+    std::array<char, sessions::Tag::kSize> bytes;
+    tag.encode(bytes.data());
+    writer.array(count + 2);
+    writer.raw("$6\r\nTAGGED\r\n");
+    writer.bulk({bytes.data(), bytes.size()});
+  }
+  if (progress.cancelling) return writer.raw("$7\r\nGATEWAY\r\n$6\r\nCANCEL\r\n");
+  const std::string_view arguments = request.arguments;
+  if (request.timeout.offset == 0) return writer.raw(arguments);
+
+  const Duration left = std::min(request.timeout.at, now_ + options_.longest_block) - now_;
+  const long long millis = std::max(to_millis(left + 999us), 1LL);
+  writer.raw(arguments.substr(0, request.timeout.offset));
+  writer.bulk(request.timeout.in_millis ? std::to_string(millis)
+                                        : fmt::format("{}.{:03}", millis / 1000, millis % 1000));
+  writer.raw(arguments.substr(request.timeout.offset));
+}
+
+void Forwarder::settle(Request& request, std::string_view reply) {
+  const Request::Progress& progress = request.progress;
+  if (progress.earlier != nullptr) progress.earlier->progress.later = progress.later;
+  if (progress.later != nullptr) {
+    progress.later->progress.earlier = progress.earlier;
+  } else if (progress.earlier != nullptr) {
+    chain_ends_[chain_of(request)] = progress.earlier;
+  } else if (progress.ordered) {
+    chain_ends_.erase(chain_of(request));
+  }
+  unnumber(request);
+  Origin& origin = *request.origin;
+  if (request.carrier == Carrier::kWatched) end_watch(origin);
+  --origin.requests_;
+  origin.request_bytes_ -= request.size();
+  origin.on_answer(request.ticket, request.part, reply);
+
+  request.kind = Kind::kRead;
+  request.carrier = Carrier::kShared;
+  request.slot = kNoSlot;
+  request.pinned_shard = kNoShard;
+  request.part = request.preamble_commands = 0;
+  request.timeout = {};
+  request.progress = {};
+  empty_out(request.preamble);
+  empty_out(request.arguments);
+  request.trouble.clear();
+  free_requests_.push_back(&request);
+}
+
+void Forwarder::end_watch(Origin& origin) {
+  origin.watch_lost_ = false;
+  DataLink* const link = std::exchange(origin.watch_link_, nullptr);
+  if (link == nullptr) return;
+  QUORATE_CHECK(link->in_flight.empty());
+  pool_.give_back(*link, true, dialler_.host.now());
+}
+
+}  // namespace quorate::gateway

@@ -1,0 +1,106 @@
+// Takes each request to its shard and brings back its one true reply, however often it must be sent.
+//
+// A write bears a tag, under which the shard stores its reply, so sending it again is safe (N5). A client's
+// requests for one slot form a chain, and take effect in that order (N7). A write is refused only if no send
+// of it has run or still can (N8). docs/gateway-protocol.md has the rules.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <array>
+
+#include "gateway/core/directory.h"
+#include "gateway/forwarding/link_pool.h"
+
+namespace quorate::gateway {
+
+class Forwarder final : LinkPool::User {
+ public:
+  Forwarder(Dialler& dialler, const ShardMap& map, Directory& directory, std::uint64_t seed);
+
+  // Gives the origin the links of this login and protocol, or with null takes them away. Its watch is lost.
+  void assign(Origin& origin, const std::shared_ptr<Login>& login, resp::Protocol protocol);
+
+  // Fill in the blank request, and then submit it.
+  Request& blank();
+  void submit(Request& request, Instant now);
+
+  // These must not be called from inside on_answer().
+  void end_watch(Origin& origin);
+  // The client has closed its end, so it may have given up: what must wait for a shard is soon refused.
+  void hurry(Origin& origin);
+  // Ends its blocking commands as if they had timed out.
+  void unblock(Origin& origin);
+  // Sends nothing more for it. Each of its requests is still answered, soon.
+  void abandon(Origin& origin);
+
+  std::size_t waiting() const { return waiting_.size(); }
+  // Returns when it is next due.
+  Instant turn(Instant now);
+
+ private:
+  // How long a shard has been failing reads, or writes, with no success between.
+  struct Outage {
+    Instant since = kNever;
+    Instant seen_at;
+  };
+  struct ShardState {
+    std::shared_ptr<Session> session;
+    std::array<Outage, 2> outages;
+    std::int64_t epoch = 0;
+  };
+
+  // In forwarder.cpp: sending.
+  void advance(Request* request);
+  bool try_send(Request& request);
+  bool try_to_follow(Request& request, ShardIndex shard);
+  ShardIndex shard_for(const Request& request) const;
+  DataLink* link_for(Request& request, NodeLinks& links);
+  const std::shared_ptr<Session>& shared_session(ShardIndex shard);
+  void number(Request& request, ShardIndex shard);
+  void send(Request& request, ShardIndex shard, DataLink& link);
+  void encode(const Request& request, resp::Buffer& out) const;
+  void unnumber(Request& request);
+  void settle(Request& request, std::string_view reply);
+  ShardState& state_of(ShardIndex shard);
+  sessions::Stamp stamp() const { return stamp_offset_ + to_millis(now_.time_since_epoch()); }
+
+  // In answers.cpp: what comes back.
+  void on_link_ready() override { next_retry_ = Instant::min(); }
+  void on_reply(DataLink& link, std::string_view reply) override;
+  void on_link_lost(DataLink& link, std::string_view why) override;
+  void release_link(Request& request, DataLink& link, bool answered);
+  void take_final(Request& request, std::string_view reply);
+  void take_refusal(Request& request, std::string_view error);
+  void take_back(Request& request);
+  void settle_with_null(Request& request);
+
+  // In patience.cpp: waiting, and giving up.
+  bool wait_or_give_up(Request& request, bool shard_failed);
+  bool worth_waiting(const Request& request, bool shard_failed);
+  void give_up(Request& request);
+  void retry_waiting();
+  void follow_map();
+  void find_silent_links();
+
+  Dialler& dialler_;
+  const Options& options_;
+  const ShardMap& map_;
+  Directory& directory_;
+  LinkPool pool_;
+  Random random_;
+  Instant now_;
+  sessions::Stamp stamp_offset_;
+
+  std::deque<Request> requests_;
+  std::vector<Request*> free_requests_;
+  absl::flat_hash_map<std::uint64_t, Request*> chain_ends_;  // By client and slot.
+  std::vector<ShardState> shards_;
+  std::vector<std::shared_ptr<Session>> free_sessions_;  // For private links.
+  std::vector<Request*> waiting_;
+  std::uint64_t followed_version_ = 0;
+  Instant next_retry_ = kNever;
+  Instant next_tending_ = Instant::min();
+};
+
+}  // namespace quorate::gateway

@@ -1,0 +1,190 @@
+#include "gateway/forwarding/link_pool.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace quorate::gateway {
+namespace {
+
+constexpr Duration kLongestBackoff = 250ms;
+constexpr Duration kKeepUnused = 60s;  // A profile with no client, and an idle private link.
+constexpr Duration kKeepUnwanted = 1s;
+
+}  // namespace
+
+DataLink::DataLink(LinkPool& pool, Profile& profile, NodeLinks& links, const Address& node, bool shared)
+    : Link(pool.dialler_, node, *profile.login, profile.protocol),
+      links(links),
+      shared(shared),
+      pool_(pool),
+      profile_(profile) {}
+
+void DataLink::on_ready() {
+  greeted = true;
+  links.backoff = {};
+  links.denied = false;
+  if (!shared) {
+    --links.dialling;
+    return pool_.give_back(*this, false, heard_at());
+  }
+  pool_.user_.on_link_ready();
+}
+
+void DataLink::on_reply(std::string_view reply) {
+  if (!in_flight.empty()) return pool_.user_.on_reply(*this, reply);
+  if (!std::exchange(cleaning, false) || reply.starts_with('-'))
+    return pool_.drop(*this, "an unexpected reply");
+  pool_.give_back(*this, false, heard_at());
+}
+
+void DataLink::on_lost(std::string_view why, bool denied) {
+  if (denied) profile_.login->judged_at = Instant::min();
+  if (!greeted) pool_.fail_dial(*this, why, denied);
+  pool_.drop(*this, why);
+}
+
+Profile& LinkPool::join(const std::shared_ptr<Login>& login, resp::Protocol protocol) {
+  auto profile = std::ranges::find_if(
+      profiles_, [&](const Profile& each) { return each.login == login && each.protocol == protocol; });
+  if (profile == profiles_.end()) profile = profiles_.insert(profile, {login, protocol});
+  ++profile->clients;
+  profile->used_at = dialler_.host.now();
+  return *profile;
+}
+
+NodeLinks& LinkPool::find_route(Profile& profile, ShardIndex shard) {
+  profile.routes.resize(map_.size());
+  const Instant now = dialler_.host.now();
+  for (const Address& candidate : map_[shard].replicas)
+    shared_link(profile, want(profile, candidate, now), now);
+  NodeLinks& primary = want(profile, map_[shard].primary, now);
+  // A node that has just been made primary is alive, whatever it was before.
+  if (profile.routes[shard].primary != &primary && !primary.denied) primary.backoff = {};
+  profile.routes[shard] = {&primary, map_.version(), true};
+  return primary;
+}
+
+NodeLinks& LinkPool::want(Profile& profile, const Address& node, Instant now) {
+  NodeLinks& links = profile.nodes.try_emplace(node, NodeLinks{node}).first->second;
+  links.wanted_at = now;
+  return links;
+}
+
+DataLink* LinkPool::shared_link(Profile& profile, NodeLinks& links, Instant now) {
+  if (links.shared != nullptr) return links.shared->greeted ? links.shared : nullptr;
+  if (links.backoff.allows(now)) dial(profile, links, true);
+  return nullptr;
+}
+
+DataLink* LinkPool::borrow(Profile& profile, NodeLinks& links, bool& dialled, Instant now) {
+  if (!links.idle.empty()) {
+    DataLink* const link = links.idle.back();
+    links.idle.pop_back();
+    dialled = false;
+    return link;
+  }
+  // A node that fails is probed with one link at a time.
+  const bool needed = links.dialling == 0 || (!dialled && !links.backoff.failing());
+  if (!needed || !links.backoff.allows(now)) return nullptr;
+  if (private_links_ >= dialler_.options.max_private_links) {
+    const auto idle =
+        std::ranges::find_if(links_, [](const auto& link) { return !link->links.idle.empty(); });
+    if (idle == links_.end()) return nullptr;
+    remove(*(*idle)->links.idle.front());
+  }
+  dialled = true;
+  dial(profile, links, false);
+  return nullptr;
+}
+
+void LinkPool::give_back(DataLink& link, bool watching, Instant now) {
+  link.borrower = nullptr;
+  link.busy_since = now;
+  link.cleaning = watching;
+  if (watching) return link.send({"UNWATCH"});
+  link.links.idle.push_back(&link);
+  user_.on_link_ready();
+}
+
+void LinkPool::dial(Profile& profile, NodeLinks& links, bool shared) {
+  DataLink& link =
+      *links_.emplace_back(std::make_unique<DataLink>(*this, profile, links, links.node, shared));
+  link.place = std::prev(links_.end());
+  ++links.count;
+  if (shared) {
+    links.shared = &link;
+  } else {
+    ++links.dialling;
+    ++private_links_;
+  }
+}
+
+void LinkPool::fail_dial(DataLink& link, std::string_view why, bool denied) {
+  NodeLinks& links = link.links;
+  links.backoff.fail(dialler_.host.now(), kLongestBackoff);
+  links.denied = denied;
+  links.failure = denied ? std::string(why)
+                         : fmt::format("TRYAGAIN The gateway cannot reach {}: {}", links.node.text(), why);
+}
+
+void LinkPool::drop(DataLink& link, std::string_view why) {
+  remove(link);
+  user_.on_link_lost(link, why);
+}
+
+void LinkPool::remove(DataLink& link) {
+  NodeLinks& links = link.links;
+  --links.count;
+  if (link.shared) {
+    links.shared = nullptr;
+  } else {
+    --private_links_;
+    link.greeted ? void(std::erase(links.idle, &link)) : void(--links.dialling);
+  }
+  dialler_.retire(std::move(*link.place));
+  links_.erase(link.place);
+}
+
+std::vector<DataLink*> LinkPool::busy_links() const {
+  std::vector<DataLink*> busy;
+  for (const auto& link : links_) {
+    if (!link->in_flight.empty()) busy.push_back(link.get());
+  }
+  return busy;
+}
+
+void LinkPool::tend(Instant now) {
+  for (Profile& profile : profiles_) {
+    if (profile.clients > 0) profile.used_at = now;
+    if (now > profile.used_at + kKeepUnused) profile.routes.clear();
+    for (const ShardIndex shard : map_.active()) {
+      if (shard < profile.routes.size() && profile.routes[shard].used)
+        shared_link(profile, find_route(profile, shard), now);
+    }
+  }
+  for (auto next = links_.begin(); next != links_.end();) {
+    DataLink& link = **next++;
+    if (link.slow_to_greet(now)) {
+      fail_dial(link, "it does not answer", false);
+      remove(link);
+    } else if (link.greeted && link.in_flight.empty() && link.borrower == nullptr) {
+      const bool unused = !link.shared && now > link.busy_since + kKeepUnused;
+      if (unused || now > link.links.wanted_at + kKeepUnwanted) remove(link);
+    }
+  }
+  for (Profile& profile : profiles_) {
+    std::erase_if(profile.nodes, [&](const auto& entry) {
+      const NodeLinks& links = entry.second;
+      if (links.count > 0 || now <= links.wanted_at + kKeepUnwanted) return false;
+      for (Profile::Route& route : profile.routes) {
+        if (route.primary == &links) route = {.used = route.used};
+      }
+      return true;
+    });
+  }
+  profiles_.remove_if(
+      [&](const Profile& profile) { return profile.nodes.empty() && now > profile.used_at + kKeepUnused; });
+}
+
+}  // namespace quorate::gateway

@@ -1,0 +1,122 @@
+// The links that carry clients' requests. Clients with the same login and protocol share one link to each
+// node, and borrow private ones for what would hold the others up.
+#pragma once
+
+#include <deque>
+#include <list>
+#include <map>
+
+#include "gateway/core/link.h"
+#include "gateway/forwarding/request.h"
+
+namespace quorate::gateway {
+
+class LinkPool;
+struct NodeLinks;
+
+class DataLink final : public Link {
+ public:
+  DataLink(LinkPool& pool, Profile& profile, NodeLinks& links, const Address& node, bool shared);
+
+  NodeLinks& links;
+  const bool shared;
+  std::deque<Request*> in_flight;
+  std::uint32_t preamble_replies = 0;  // Seen so far, for the first request in flight.
+  bool cleaning = false;               // It awaits the reply to UNWATCH.
+  ShardIndex shard = kNoShard;         // That its last request was for.
+  Instant busy_since;                  // Or idle since, if it is.
+  Origin* borrower = nullptr;          // Who keeps it, for a watch or a blocking command.
+  bool greeted = false;
+  std::list<std::unique_ptr<DataLink>>::iterator place;
+
+ private:
+  void on_ready() override;
+  void on_reply(std::string_view reply) override;
+  void on_lost(std::string_view why, bool denied) override;
+
+  LinkPool& pool_;
+  Profile& profile_;
+};
+
+// One profile's links to one node.
+struct NodeLinks {
+  Address node;
+  DataLink* shared = nullptr;
+  std::vector<DataLink*> idle;  // Private ones that are ready.
+  std::size_t dialling = 0;     // Private ones that are not.
+  std::size_t count = 0;
+  Backoff backoff;
+  std::string failure;  // Why the last dial failed, as an error's text.
+  bool denied = false;  // That was the login's fault.
+  Instant wanted_at;
+};
+
+struct Profile {
+  struct Route {
+    NodeLinks* primary = nullptr;
+    std::uint64_t map_version = 0;
+    bool used = false;
+  };
+
+  std::shared_ptr<Login> login;
+  resp::Protocol protocol;
+  std::size_t clients = 0;
+  Instant used_at;
+  std::vector<Route> routes;  // By shard.
+  std::map<Address, NodeLinks> nodes;
+};
+
+class LinkPool {
+ public:
+  class User {
+   public:
+    virtual void on_link_ready() = 0;
+    virtual void on_reply(DataLink& link, std::string_view reply) = 0;
+    // It is closed, and its object lasts until the next turn.
+    virtual void on_link_lost(DataLink& link, std::string_view why) = 0;
+
+   protected:
+    ~User() = default;
+  };
+
+  LinkPool(Dialler& dialler, const ShardMap& map, User& user) : dialler_(dialler), map_(map), user_(user) {}
+
+  Profile& join(const std::shared_ptr<Login>& login, resp::Protocol protocol);
+  static void leave(Profile& profile) { --profile.clients; }
+
+  NodeLinks& primary_of(Profile& profile, ShardIndex shard) {
+    if (shard < profile.routes.size() && profile.routes[shard].map_version == map_.version())
+      return *profile.routes[shard].primary;
+    return find_route(profile, shard);
+  }
+  // Each gives a link that is ready, or else dials if it may and gives null. `dialled` is the caller's memory
+  // of having asked.
+  DataLink* shared_link(Profile& profile, NodeLinks& links, Instant now);
+  DataLink* borrow(Profile& profile, NodeLinks& links, bool& dialled, Instant now);
+  // With `watching`, the node is first told to forget the link's watches.
+  void give_back(DataLink& link, bool watching, Instant now);
+  // The user hears of it as of any other loss.
+  void drop(DataLink& link, std::string_view why);
+
+  std::vector<DataLink*> busy_links() const;
+  // Keeps links to the primary and the candidates of each shard in use, and closes those that are not needed.
+  void tend(Instant now);
+
+ private:
+  friend class DataLink;
+
+  NodeLinks& find_route(Profile& profile, ShardIndex shard);
+  NodeLinks& want(Profile& profile, const Address& node, Instant now);
+  void dial(Profile& profile, NodeLinks& links, bool shared);
+  void fail_dial(DataLink& link, std::string_view why, bool denied);
+  void remove(DataLink& link);
+
+  Dialler& dialler_;
+  const ShardMap& map_;
+  User& user_;
+  std::list<Profile> profiles_;
+  std::list<std::unique_ptr<DataLink>> links_;
+  std::size_t private_links_ = 0;
+};
+
+}  // namespace quorate::gateway

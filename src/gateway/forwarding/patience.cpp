@@ -1,0 +1,142 @@
+// How long the forwarder waits for a shard or a link, and what it answers when it gives up.
+#include "base/testing.h"
+#include "gateway/forwarding/forwarder.h"
+
+namespace quorate::gateway {
+namespace {
+
+using Carrier = Request::Carrier;
+using State = Request::State;
+
+constexpr Duration kRetryEvery = 20ms;
+constexpr Duration kTendEvery = 100ms;
+constexpr Duration kPatienceAfterEndOfInput = 250ms;
+// A link that owes a reply and is silent makes the gateway fetch the map. It is closed after the hold time,
+// or much sooner if the shard is said not to be serving.
+constexpr Duration kSuspiciousSilence = 200ms;
+constexpr Duration kSilenceOfSickShard = 1s;
+
+}  // namespace
+
+Instant Forwarder::turn(Instant now) {
+  now_ = now;
+  if (std::exchange(followed_version_, map_.version()) != map_.version()) follow_map();
+  if (now >= next_tending_) {
+    next_tending_ = now + kTendEvery;
+    find_silent_links();
+    pool_.tend(now);
+  }
+  if (now >= next_retry_) retry_waiting();
+  return std::min(next_retry_, next_tending_);
+}
+
+// It never waits for a primary that has been replaced, which may be frozen or gone.
+void Forwarder::follow_map() {
+  for (DataLink* const link : pool_.busy_links()) {
+    if (link->node() != map_[link->shard].primary) pool_.drop(*link, "it is no longer the primary");
+  }
+  for (const ShardIndex shard : map_.active()) {
+    ShardState& state = state_of(shard);
+    if (std::exchange(state.epoch, map_[shard].epoch) != map_[shard].epoch) state.outages = {};
+  }
+  for (Request* const request : waiting_) {
+    request->progress.retry_at = now_;
+    request->progress.dialled = false;
+  }
+  next_retry_ = now_;
+}
+
+void Forwarder::find_silent_links() {
+  for (DataLink* const link : pool_.busy_links()) {
+    const Request& first = *link->in_flight.front();
+    const bool blocking = first.carrier == Carrier::kBlocking && !link->shared;
+    const Duration silence = now_ - std::max(link->busy_since, link->heard_at());
+    const Duration allowed = options_.hold_time + (blocking ? options_.longest_block : 0s);
+    const bool endless = blocking && first.timeout.offset == 0;
+    const bool sick = map_[link->shard].state != Shard::State::kServing;
+    if (sick ? silence > kSilenceOfSickShard : silence > allowed && !endless) {
+      pool_.drop(*link, "it does not answer");
+    } else if (silence > kSuspiciousSilence && !blocking) {
+      directory_.refresh();
+    }
+  }
+}
+
+void Forwarder::retry_waiting() {
+  next_retry_ = kNever;
+  for (Request* const request : std::exchange(waiting_, {})) {
+    if (now_ < request->progress.retry_at) {
+      waiting_.push_back(request);
+      next_retry_ = std::min(next_retry_, request->progress.retry_at);
+    } else {
+      request->progress.state = State::kBehind;
+      advance(request);
+    }
+  }
+}
+
+// Returns true if it gave up. `shard_failed` says that the shard has just refused it or cannot be reached.
+bool Forwarder::wait_or_give_up(Request& request, bool shard_failed) {
+  Request::Progress& progress = request.progress;
+  progress.troubled_since = std::min(progress.troubled_since, now_);
+  if (!worth_waiting(request, shard_failed)) return give_up(request), true;
+  progress.state = State::kWaiting;
+  waiting_.push_back(&request);
+  next_retry_ = std::min(next_retry_, progress.retry_at > now_ ? progress.retry_at : now_ + kRetryEvery);
+  return false;
+}
+
+bool Forwarder::worth_waiting(const Request& request, bool shard_failed) {
+  const Request::Progress& progress = request.progress;
+  const bool down = progress.shard != kNoShard && map_[progress.shard].state == Shard::State::kDown;
+  const Duration patience = down ? std::min(options_.down_time, options_.hold_time) : options_.hold_time;
+  Instant since = progress.troubled_since;
+  if (shard_failed) {
+    // Once one request has waited in vain, the next ones do not wait at all.
+    Outage& outage = state_of(progress.shard).outages[request.kind == Request::Kind::kWrite ? 1 : 0];
+    if (outage.since == kNever || now_ > outage.seen_at + options_.hold_time) outage.since = now_;
+    outage.seen_at = now_;
+    since = std::min(since, outage.since);
+  }
+  if (now_ >= request.origin->patient_until_) return false;
+  return progress.in_doubt ? now_ < progress.troubled_since + options_.doubt_time : now_ < since + patience;
+}
+
+void Forwarder::give_up(Request& request) {
+  const Request::Progress& progress = request.progress;
+  if (progress.later != nullptr) {
+    Instant& since = progress.later->progress.troubled_since;
+    if (!progress.later->progress.in_doubt) since = std::min(since, progress.troubled_since);
+  }
+  std::string error =
+      request.trouble.empty() ? "TRYAGAIN The gateway could get no link to the shard" : request.trouble;
+  if (progress.shard != kNoShard && error.starts_with("TRYAGAIN") &&
+      map_[progress.shard].state == Shard::State::kDown)
+    error = "TRYAGAIN " + map_[progress.shard].why;
+  if (progress.in_doubt) {
+    QUORATE_PROBE("a gateway answers INDOUBT");
+    error = "INDOUBT The command may or may not have run. " + error.substr(error.find(' ') + 1);
+  }
+  if (!request.origin->gone_) ++(progress.in_doubt ? dialler_.stats.in_doubt : dialler_.stats.refused);
+  resp::Buffer reply;
+  resp::Writer(reply).error(error);
+  settle(request, reply.view());
+}
+
+void Forwarder::hurry(Origin& origin) {
+  origin.patient_until_ = dialler_.host.now() + kPatienceAfterEndOfInput;
+}
+
+void Forwarder::unblock(Origin& origin) {
+  origin.unblocked_ = true;
+  while (!origin.blocked_links_.empty()) pool_.drop(*origin.blocked_links_.back(), "the wait was ended");
+}
+
+void Forwarder::abandon(Origin& origin) {
+  origin.gone_ = true;
+  origin.patient_until_ = Instant::min();
+  // Closing the link takes the waiter off the node, which would otherwise hand it the next element.
+  unblock(origin);
+}
+
+}  // namespace quorate::gateway

@@ -1,0 +1,138 @@
+// A request on its way to a shard, and the client that it came from.
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <string>
+
+#include "gateway/core/shard_map.h"
+#include "sessions/tag.h"
+
+namespace quorate::gateway {
+
+class DataLink;
+struct Profile;
+
+inline constexpr Slot kNoSlot = sessions::Tag::kNoSlot;
+
+// Numbers writes, and knows below which number all are settled, so that the shard may drop their replies.
+class Session {
+ public:
+  explicit Session(sessions::SessionId id) : id_(id) {}
+
+  sessions::SessionId id() const { return id_; }
+  sessions::Sequence floor() const { return floor_; }
+  std::size_t window() const { return settled_.size(); }
+
+  sessions::Sequence take_number() {
+    settled_.push_back(false);
+    return floor_ + settled_.size() - 1;
+  }
+  void settle(sessions::Sequence sequence) {
+    settled_[sequence - floor_] = true;
+    for (; !settled_.empty() && settled_.front(); settled_.pop_front()) ++floor_;
+  }
+
+ private:
+  const sessions::SessionId id_;
+  sessions::Sequence floor_ = 1;
+  std::deque<bool> settled_;  // From the floor up.
+};
+
+// A client, as the forwarder sees it. It must outlive its requests.
+class Origin {
+ public:
+  // Called once for each request, perhaps from inside submit(). It must not call the forwarder.
+  virtual void on_answer(std::uint64_t ticket, std::uint32_t part, std::string_view reply) = 0;
+
+  std::size_t requests() const { return requests_; }
+  std::size_t request_bytes() const { return request_bytes_; }
+
+  std::uint64_t id = 0;
+  Profile* profile = nullptr;  // It may change only while there is no request and no watch.
+
+ protected:
+  ~Origin() = default;
+
+ private:
+  friend class Forwarder;
+
+  std::size_t requests_ = 0;
+  std::size_t request_bytes_ = 0;
+  Instant patient_until_ = kNever;  // After this, nothing of its own waits for a shard.
+  bool gone_ = false;               // Nothing more is sent for it.
+  bool unblocked_ = false;          // Its blocking commands are to end.
+  std::vector<DataLink*> blocked_links_;
+  DataLink* watch_link_ = nullptr;
+  bool watch_lost_ = false;
+};
+
+struct Request {
+  enum class Kind : std::uint8_t {
+    kRead,
+    kScriptedRead,  // Its own error could pass for a refusal.
+    kWrite,         // It must run at most once.
+  };
+  enum class Carrier : std::uint8_t {
+    kShared,    // The link that all clients of its profile share.
+    kPrivate,   // A link of its own, because it is large or slow.
+    kBlocking,  // The same, and the node may be silent for long.
+    kWatch,     // A WATCH, on the link that the client then keeps.
+    kWatched,   // An EXEC, on that link.
+  };
+  // A timeout that is written afresh in each send.
+  struct Timeout {
+    Instant at = kNever;
+    std::uint32_t offset = 0;  // Where its argument goes in `arguments`, or 0 if there is none.
+    bool in_millis = false;
+  };
+
+  // What the client's side fills in.
+  Origin* origin = nullptr;
+  std::uint64_t ticket = 0;
+  std::uint32_t part = 0;
+  Kind kind = Kind::kRead;
+  Carrier carrier = Carrier::kShared;
+  // With no slot it goes to `pinned_shard`, or with none to the map's home.
+  Slot slot = kNoSlot;
+  ShardIndex pinned_shard = kNoShard;
+  // Whole commands to send first, whose replies are dropped, and then the encoded arguments of the one that
+  // counts.
+  std::uint32_t preamble_commands = 0;
+  std::uint32_t argument_count = 0;
+  Timeout timeout;
+  std::string preamble;
+  std::string arguments;
+
+  // The forwarder's own.
+  enum class State : std::uint8_t {
+    kBehind,   // Not sent, because of `earlier`.
+    kWaiting,  // Not sent, because of its shard. It has no `earlier`.
+    kSent,
+  };
+  struct Progress {
+    State state = State::kBehind;
+    bool ever_sent = false;
+    bool in_doubt = false;    // Some send may have run, or may yet.
+    bool overtaken = false;   // Since it was sent, an earlier request has had to go again.
+    bool cancelling = false;  // It is sent as GATEWAY CANCEL.
+    bool dialled = false;     // It has asked for a private link.
+    bool ordered = false;
+    std::uint8_t failures = 0;
+    ShardIndex shard = kNoShard;  // Of the last send.
+    // Its neighbours among the client's unanswered requests for the slot.
+    Request* earlier = nullptr;
+    Request* later = nullptr;
+    DataLink* link = nullptr;  // While it is sent.
+    sessions::Sequence sequence = 0;
+    sessions::Stamp stamp = 0;
+    Instant retry_at = Instant::min();
+    Instant troubled_since = kNever;
+  } progress;
+  std::shared_ptr<Session> session;
+  std::string trouble;  // The last refusal, as an error's text.
+
+  std::size_t size() const { return preamble.size() + arguments.size(); }
+};
+
+}  // namespace quorate::gateway

@@ -1,0 +1,28 @@
+#include "gateway/gateway.h"
+
+#include <fmt/core.h>
+
+namespace quorate::gateway {
+
+Gateway::Gateway(Host& host, Options options, const commands::Table& table)
+    : options_(std::move(options)),
+      random_(options_.seed),
+      dialler_(host, options_, stats_, fmt::format("{:016x}", random_())),
+      map_(random_()),
+      directory_(dialler_, map_, random_()),
+      logins_(dialler_, directory_),
+      forwarder_(dialler_, map_, directory_, random_()),
+      clients_({table, dialler_, map_, directory_, logins_, forwarder_, scripts_}) {}
+
+// The forwarder goes first, since its answers let clients go on, and again after them, for what they have
+// sent.
+Instant Gateway::turn() {
+  dialler_.retired.clear();
+  const Instant now = dialler_.host.now();
+  forwarder_.turn(now);
+  const Instant clients_due = clients_.turn(now);
+  const Instant due = std::min({clients_due, logins_.turn(now), forwarder_.turn(now), directory_.turn(now)});
+  return clients_.has_work() ? now : due;
+}
+
+}  // namespace quorate::gateway

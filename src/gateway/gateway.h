@@ -1,0 +1,44 @@
+// The gateway's core. It has no socket, thread or clock of its own, so the simulator runs it as the server
+// does.
+#pragma once
+
+#include "gateway/clients/clients.h"
+
+namespace quorate::gateway {
+
+// For one thread. The host and the table must outlive it.
+class Gateway {
+ public:
+  Gateway(Host& host, Options options, const commands::Table& table);
+
+  // The host passes the socket's events to the result.
+  SocketUser& accept(Socket& socket, Endpoints endpoints) {
+    return clients_.add(socket, std::move(endpoints));
+  }
+  // Call it after every batch of events, and at the time that it returns.
+  Instant turn();
+  // Answers all that clients have sent, and closes them.
+  void drain() { clients_.drain(); }
+
+  // It has a map, or can get one as soon as a client logs in.
+  bool ready() const { return (map_.known() && directory_.in_touch()) || directory_.locked_out(); }
+  const std::string& id() const { return dialler_.gateway_id; }
+  const Stats& stats() const { return stats_; }
+  const ShardMap& map() const { return map_; }
+  const Clients& clients() const { return clients_; }
+  std::size_t waiting_requests() const { return forwarder_.waiting(); }
+
+ private:
+  const Options options_;
+  Stats stats_;
+  Random random_;
+  Dialler dialler_;
+  ShardMap map_;
+  Directory directory_;
+  Logins logins_;
+  Forwarder forwarder_;
+  ScriptCache scripts_;
+  Clients clients_;
+};
+
+}  // namespace quorate::gateway

@@ -1,0 +1,139 @@
+#include "gateway/server/server.h"
+
+#include <sys/signalfd.h>
+
+#include <csignal>
+
+#include "gateway/server/site.h"
+#include "gateway/server/sockets.h"
+#include "net/listener.h"
+#include "os/clock.h"
+#include "os/log.h"
+#include "os/service_manager.h"
+#include "os/signals.h"
+
+namespace quorate::gateway {
+namespace {
+
+constexpr auto kClientKeepAlive = 120s;
+constexpr Duration kCheckFilesEvery = 1s;
+
+// A quarter of the descriptors are for private links, and a quarter for the other links.
+Settings within_descriptors(Settings settings) {
+  const std::size_t descriptors = os::raise_descriptor_limit();
+  settings.max_clients = std::min(settings.max_clients, descriptors / 2);
+  settings.core.max_private_links = std::min(settings.max_clients, descriptors / 4);
+  return settings;
+}
+
+class Server {
+ public:
+  Server(Settings settings, const commands::Table& table)
+      : settings_(within_descriptors(std::move(settings))),
+        signals_(loop_, os::take_stop_signals(), [this](std::uint32_t) { on_signal(); }),
+        sockets_(loop_, settings_.tls_for_nodes ? &*settings_.tls_for_nodes : nullptr,
+                 [this](std::string_view input) {
+                   return serve_http(input, gateway_, settings_.core, rejected_);
+                 }),
+        gateway_(sockets_, settings_.core, table) {
+    loop_.choose_io(settings_.io);
+    if (settings_.address) {
+      os::Fd socket = os::listen_tcp(os::Endpoint::resolve(*settings_.address));
+      os::keep_alive(socket.get(), kClientKeepAlive);
+      listen(std::move(socket), true, settings_.address->text());
+    }
+    if (!settings_.unix_socket.empty())
+      listen(os::listen_unix(settings_.unix_socket), false, settings_.unix_socket);
+  }
+
+  void run() {
+    service_manager_.notify("READY=1");
+    for (Instant due = turn(); !stopped(); due = turn()) loop_.turn(due);
+    os::log_info("Stopped");
+  }
+
+ private:
+  void listen(os::Fd socket, bool tcp, std::string_view where) {
+    listeners_.emplace_back(loop_, std::move(socket),
+                            [this, tcp](os::Fd client) { accept(std::move(client), tcp); });
+    os::log_info("Quorate {}: gateway {} is listening on {}", settings_.core.version, gateway_.id(), where);
+  }
+
+  void accept(os::Fd socket, bool tcp) {
+    const bool secure = tcp && settings_.tls_for_clients;
+    if (gateway_.clients().open() >= settings_.max_clients) {
+      ++rejected_;
+      constexpr std::string_view kFull = "-ERR max number of clients reached\r\n";
+      if (!secure) ::send(socket.get(), kFull.data(), kFull.size(), MSG_NOSIGNAL);
+      return;
+    }
+    Endpoints endpoints{settings_.unix_socket + ":0", settings_.address.value_or(Address{"127.0.0.1"})};
+    if (tcp)
+      endpoints = {os::Endpoint::peer_of(socket.get()).address().text(),
+                   os::Endpoint::local_of(socket.get()).address()};
+    if (settings_.announce) endpoints.local = *settings_.announce;
+    sockets_.accept(
+        std::move(socket),
+        secure ? settings_.tls_for_clients->accept(settings_.demand_certificates) : nullptr,
+        [&](Socket& adopted) -> SocketUser& { return gateway_.accept(adopted, std::move(endpoints)); });
+  }
+
+  void on_signal() {
+    signalfd_siginfo signal{};
+    if (::read(signals_.fd(), &signal, sizeof signal) > 0) ++signals_seen_;
+  }
+
+  Instant turn() {
+    if (signals_seen_ > 0 && !listeners_.empty()) begin_stopping();
+    Instant due = gateway_.turn();
+    const Instant now = os::now();
+    if (now >= next_file_check_) reload_certificates(now);
+    for (net::Listener& listener : listeners_) due = std::min(due, listener.tick(now));
+    return std::min({due, sockets_.tick(now), service_manager_.tick(now)});
+  }
+
+  void begin_stopping() {
+    os::log_info("Stopping, once {} clients have their replies", gateway_.clients().open());
+    service_manager_.notify("STOPPING=1");
+    listeners_.clear();
+    if (!settings_.unix_socket.empty()) ::unlink(settings_.unix_socket.c_str());
+    gateway_.drain();
+  }
+
+  // A second signal does not wait.
+  bool stopped() const {
+    return signals_seen_ > 1 ||
+           (listeners_.empty() && gateway_.clients().open() == 0 && !sockets_.finishing());
+  }
+
+  void reload_certificates(Instant now) {
+    next_file_check_ = now + kCheckFilesEvery;
+    for (std::optional<net::TlsContext>* tls : {&settings_.tls_for_nodes, &settings_.tls_for_clients}) {
+      try {
+        if (*tls && (*tls)->reload()) os::log_info("Loaded the changed TLS files");
+      } catch (const std::runtime_error& error) {
+        os::log_warning("Cannot use the changed TLS files, and keeps the old ones: {}", error.what());
+      }
+    }
+  }
+
+  Settings settings_;
+  net::Loop loop_;
+  net::ReadWatch signals_;
+  Sockets sockets_;
+  Gateway gateway_;
+  std::list<net::Listener> listeners_;
+  os::ServiceManager service_manager_;
+  int signals_seen_ = 0;
+  std::uint64_t rejected_ = 0;
+  Instant next_file_check_{};
+};
+
+}  // namespace
+
+void run_server(Settings settings, const commands::Table& table) {
+  std::signal(SIGHUP, SIG_IGN);
+  Server(std::move(settings), table).run();
+}
+
+}  // namespace quorate::gateway

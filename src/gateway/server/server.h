@@ -1,0 +1,28 @@
+// A running gateway: one thread that drives the core with real sockets, until a signal stops it.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "commands/table.h"
+#include "gateway/core/options.h"
+#include "net/tls.h"
+
+namespace quorate::gateway {
+
+struct Settings {
+  Options core;
+  std::optional<Address> address;  // To listen on.
+  std::string unix_socket;         // A path to listen on, or empty.
+  std::optional<Address> announce;
+  std::optional<net::TlsContext> tls_for_nodes;
+  std::optional<net::TlsContext> tls_for_clients;  // On `address`.
+  bool demand_certificates = false;
+  std::size_t max_clients = 65000;
+  std::string io = "auto";
+};
+
+// It must be the process's only thread so far. Throws std::runtime_error if it cannot listen.
+void run_server(Settings settings, const commands::Table& table);
+
+}  // namespace quorate::gateway

@@ -1,0 +1,70 @@
+#include "gateway/server/site.h"
+
+#include <algorithm>
+#include <ctime>
+
+#include "net/exposition.h"
+#include "net/http.h"
+
+namespace quorate::gateway {
+namespace {
+
+std::string metrics(const Gateway& gateway, const Options& options, std::uint64_t rejected) {
+  const Stats& stats = gateway.stats();
+  net::Exposition out;
+  out.family("gateway_info", "Always 1. The labels describe the gateway.");
+  out.sample(net::label("id", gateway.id()) + ',' + net::label("version", options.version), 1);
+  out.add("gateway_ready", "1 if it is in touch with the cluster.", gateway.ready());
+  out.add("gateway_cpu_seconds_total", "Processor time.", static_cast<double>(std::clock()) / CLOCKS_PER_SEC);
+  out.add("gateway_clients", "Open client connections.", gateway.clients().open());
+  out.add("gateway_connections_total", "Client connections.", "outcome",
+          {{"accepted", stats.connections}, {"rejected", rejected}});
+  out.add("gateway_memory_clients_bytes", "Memory held for clients.", gateway.clients().memory());
+  out.add("gateway_clients_closed_for_memory_total", "Clients closed for holding too much.",
+          stats.clients_closed_for_memory);
+  out.add("gateway_commands_total", "Commands read from clients.", stats.commands);
+  out.add("gateway_requests_waiting", "Requests that wait for a shard or a link.",
+          gateway.waiting_requests());
+  out.add("gateway_requests_resent_total", "Sends of a request after its first.", stats.resends);
+  out.add("gateway_requests_delayed_total", "Requests that met a fault and were answered all the same.",
+          stats.delayed);
+  out.add("gateway_delay_seconds_total", "Time that faults cost those requests.",
+          std::chrono::duration<double>(stats.delay).count());
+  out.add("gateway_requests_failed_total", "Requests that the gateway gave up on.", "outcome",
+          {{"refused", stats.refused}, {"in-doubt", stats.in_doubt}});
+  out.add("gateway_links", "Connections to nodes.", stats.links);
+  out.add("gateway_links_lost_total", "Those that ended with requests in flight.", stats.links_lost);
+  out.add("gateway_map_updates_total", "Maps fetched, and changes that nodes pushed.", "kind",
+          {{"fetch", stats.map_fetches}, {"push", stats.map_pushes}});
+  const ShardMap& map = gateway.map();
+  const auto shards = [&](Shard::State state) -> std::uint64_t {
+    return std::ranges::count_if(map.active(), [&](ShardIndex shard) { return map[shard].state == state; });
+  };
+  using enum Shard::State;
+  out.add("gateway_shards", "Shards by state, as the gateway knows them.", "state",
+          {{"serving", shards(kServing)}, {"electing", shards(kElecting)}, {"down", shards(kDown)}});
+  return std::move(out.text);
+}
+
+net::http::Response route(const net::http::Request& request, const Gateway& gateway, const Options& options,
+                          std::uint64_t rejected) {
+  if (request.status == net::http::Request::Status::kMalformed)
+    return {HTTP_STATUS_BAD_REQUEST, "The request is malformed, or too long\n"};
+  if (request.path == "/live") return {HTTP_STATUS_OK, "live\n"};
+  if (request.path == "/ready" && gateway.ready()) return {HTTP_STATUS_OK, "ready\n"};
+  if (request.path == "/ready") return {HTTP_STATUS_SERVICE_UNAVAILABLE, "not in touch with the cluster\n"};
+  if (request.path == "/metrics")
+    return {HTTP_STATUS_OK, metrics(gateway, options, rejected), "text/plain; version=0.0.4"};
+  return {HTTP_STATUS_NOT_FOUND, "Not found. Try /metrics, /live or /ready\n"};
+}
+
+}  // namespace
+
+std::optional<std::string> serve_http(std::string_view input, const Gateway& gateway, const Options& options,
+                                      std::uint64_t rejected) {
+  const auto request = net::http::Request::parse(input);
+  if (request.status == net::http::Request::Status::kIncomplete) return std::nullopt;
+  return route(request, gateway, options, rejected).encoded(request.head);
+}
+
+}  // namespace quorate::gateway

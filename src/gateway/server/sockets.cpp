@@ -1,0 +1,162 @@
+#include "gateway/server/sockets.h"
+
+#include <cstring>
+
+#include "net/http.h"
+#include "os/clock.h"
+#include "os/log.h"
+
+namespace quorate::gateway {
+namespace {
+
+// So that a link to a machine that has vanished does not pass for a quiet one.
+constexpr auto kLinkKeepAlive = 6s;
+// Closing on unread input would reset the connection and lose replies, so it is read for this long first.
+constexpr Duration kLinger = 1s;
+constexpr Duration kLongestFinish = 30s;
+
+}  // namespace
+
+class Sockets::Connection final : public net::Stream, public Socket {
+ public:
+  Connection(Sockets& sockets, bool to_node)
+      : Stream(sockets.loop_, false), fresh_client(!to_node), sockets_(sockets) {}
+
+  resp::Buffer& output() override { return out(); }
+  void flush() override { release(unreleased()); }
+  std::size_t unsent_bytes() const override { return unsent(); }
+  void turn_when_written() override { turn_after_writes(); }
+  std::size_t backlog_bytes() const override { return backlog(); }
+  void offer_input() override { offer_backlog(); }
+  void pause_input(bool paused) override { pause_reading(paused); }
+  void finish() override {
+    user = nullptr;
+    deadline = os::now() + kLongestFinish;
+    turn_after_writes();
+    pause_reading(false);
+    move_to(sockets_.finishing_);
+  }
+  void drop() override {
+    user = nullptr;
+    close();
+    move_to(sockets_.closed_);
+  }
+
+  void move_to(std::list<Connection>& other) {
+    other.splice(other.end(), *std::exchange(list, &other), place);
+  }
+  void break_off(std::string_view why) {
+    SocketUser* const told = user;
+    drop();
+    if (told != nullptr) told->on_broken(why);
+  }
+
+  SocketUser* user = nullptr;
+  std::list<Connection>* list = nullptr;
+  std::list<Connection>::iterator place;
+  Address node;
+  Instant deadline = kNever;
+  bool fresh_client;  // Nothing of its input has been consumed.
+  bool lingering = false;
+
+ private:
+  std::size_t on_input(std::string_view bytes) override {
+    if (user == nullptr) return bytes.size();
+    if (fresh_client && net::http::is_request(bytes)) return serve_http(bytes);
+    const std::size_t consumed = user->on_input(bytes);
+    fresh_client &= consumed == 0;
+    return consumed;
+  }
+  std::size_t serve_http(std::string_view bytes) {
+    const std::optional<std::string> response = sockets_.serve_http_(bytes);
+    if (!response) return 0;
+    send(*response);
+    SocketUser* const told = user;
+    finish();
+    told->on_broken("it spoke HTTP");
+    return bytes.size();
+  }
+  void on_end_of_input() override {
+    if (user != nullptr) user->on_end_of_input();
+  }
+  void on_tls_failure(std::string_view reason) override { tls_failure_ = reason; }
+  void on_broken() override {
+    break_off(!tls_failure_.empty() ? "TLS: " + std::string(tls_failure_)
+              : error() != 0        ? std::strerror(error())
+                                    : "the connection was closed");
+  }
+
+  Sockets& sockets_;
+  std::string_view tls_failure_;
+};
+
+Sockets::Sockets(net::Loop& loop, const net::TlsContext* tls, ServeHttp serve_http)
+    : loop_(loop), tls_(tls), serve_http_(std::move(serve_http)), resolver_([&loop] { loop.wake(); }) {}
+
+Sockets::~Sockets() = default;
+
+Instant Sockets::now() { return os::now(); }
+
+void Sockets::warn(std::string_view line) { os::log_warning("{}", line); }
+
+Sockets::Connection& Sockets::add(bool to_node) {
+  std::list<Connection>& list = to_node ? undialled_ : open_;
+  Connection& connection = list.emplace_back(*this, to_node);
+  connection.list = &list;
+  connection.place = std::prev(list.end());
+  return connection;
+}
+
+void Sockets::accept(os::Fd socket, std::unique_ptr<net::TlsSession> tls, const Adopt& adopt) {
+  Connection& connection = add(false);
+  connection.open(std::move(socket), std::move(tls));
+  connection.user = &adopt(connection);
+}
+
+Socket& Sockets::dial(const Address& node, SocketUser& user) {
+  Connection& connection = add(true);
+  connection.user = &user;
+  connection.node = node;
+  return connection;
+}
+
+// Returns true if it has told the user of a failure.
+bool Sockets::connect(Connection& connection, Instant now) {
+  const std::optional<os::Endpoint> endpoint = resolver_.find(connection.node, now);
+  if (!endpoint) return false;
+  os::Fd socket = os::start_connect(*endpoint);
+  if (!socket) return connection.break_off(std::strerror(errno)), true;
+  os::keep_alive(socket.get(), kLinkKeepAlive);
+  connection.open(std::move(socket), tls_ != nullptr ? tls_->connect(connection.node.host) : nullptr);
+  connection.move_to(open_);
+  return false;
+}
+
+// Returns true once it may close.
+bool Sockets::finish(Connection& connection, Instant now) {
+  if (connection.unsent() == 0 && !std::exchange(connection.lingering, true)) {
+    connection.end_output();
+    connection.deadline = now + kLinger;
+  }
+  return now >= connection.deadline || (connection.lingering && connection.input_ended());
+}
+
+bool Sockets::finishing() const { return !finishing_.empty(); }
+
+Instant Sockets::tick(Instant now) {
+  closed_.clear();
+  Instant due = kNever;
+  // A user that hears of a failure may drop other connections, so each step starts from the list's head.
+  for (std::size_t left = undialled_.size(); left > 0 && !undialled_.empty(); --left) {
+    Connection& connection = undialled_.front();
+    connection.move_to(undialled_);
+    if (connect(connection, now)) due = now;
+  }
+  for (auto next = finishing_.begin(); next != finishing_.end();) {
+    Connection& connection = *next++;
+    finish(connection, now) ? connection.drop() : void(due = std::min(due, connection.deadline));
+  }
+  return due;
+}
+
+}  // namespace quorate::gateway

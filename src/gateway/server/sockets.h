@@ -1,0 +1,52 @@
+// The core's sockets, on the streams of an event loop.
+#pragma once
+
+#include <functional>
+#include <list>
+
+#include "gateway/core/host.h"
+#include "net/resolver.h"
+#include "net/stream.h"
+#include "net/tls.h"
+
+namespace quorate::gateway {
+
+class Sockets final : public Host {
+ public:
+  // Answers a connection whose first bytes are an HTTP request, or gives nothing if more must come.
+  using ServeHttp = std::function<std::optional<std::string>(std::string_view input)>;
+  using Adopt = std::function<SocketUser&(Socket&)>;
+
+  // `tls` is for links to nodes, and may be null.
+  Sockets(net::Loop& loop, const net::TlsContext* tls, ServeHttp serve_http);
+  ~Sockets();
+
+  void accept(os::Fd socket, std::unique_ptr<net::TlsSession> tls, const Adopt& adopt);
+  // Call it every turn. It returns when it is next due.
+  Instant tick(Instant now);
+  // Some have replies that are still on their way out.
+  bool finishing() const;
+
+  Instant now() override;
+  Socket& dial(const Address& node, SocketUser& user) override;
+  void warn(std::string_view line) override;
+
+ private:
+  class Connection;
+
+  Connection& add(bool to_node);
+  bool connect(Connection& connection, Instant now);
+  bool finish(Connection& connection, Instant now);
+
+  net::Loop& loop_;
+  const net::TlsContext* tls_;
+  ServeHttp serve_http_;
+  net::Resolver resolver_;
+  // A connection moves from list to list, and is freed in the turn after it closes.
+  std::list<Connection> open_;
+  std::list<Connection> undialled_;
+  std::list<Connection> finishing_;
+  std::list<Connection> closed_;
+};
+
+}  // namespace quorate::gateway
