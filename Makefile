@@ -1,6 +1,7 @@
 # Each target first installs the Debian packages that it lacks.
 BUILD ?= build
 PORT ?= 7000
+GATEWAY_PORT ?= $(shell echo $$(( $(PORT) - 1 )))
 DIR ?= $(BUILD)/cluster
 PREFIX ?= /usr/local
 JOBS ?= $(shell nproc)
@@ -26,7 +27,7 @@ package: build
 	packaging/build-deb $(BUILD)/quorate dist
 
 run: build
-	@exec $(BUILD)/quorate up --shards 3 --replicas 2 --racks 3 --port $(PORT) --dir $(DIR)
+	@exec $(BUILD)/quorate up --shards 3 --replicas 2 --racks 3 --port $(PORT) --gateway $(GATEWAY_PORT) --dir $(DIR)
 
 test: unit-test cluster-test
 

@@ -7,6 +7,7 @@
 
 #include "cli/subcommand.h"
 #include "os/interrupt.h"
+#include "tools/local/local_gateway.h"
 #include "tools/local/supervisor.h"
 
 namespace quorate::cli {
@@ -19,6 +20,7 @@ struct UpOptions {
   LocalPlan plan;
   std::string dir = "quorate-cluster";
   unsigned timeout_seconds = 60;
+  std::uint16_t gateway_port = 0;
   bool detach = false;
   bool supervise = false;
 };
@@ -59,7 +61,7 @@ LocalCluster choose_cluster(const Arguments& arguments, const LocalPlan& plan) {
 }
 
 // Returns false, with the nodes left running, if an existing cluster needs an operator.
-bool bring_up(LocalCluster& cluster, const UpOptions& options) {
+bool bring_up(LocalCluster& cluster, std::optional<tools::LocalGateway>& gateway, const UpOptions& options) {
   const bool existed = cluster.formed();
   const Address address = cluster.nodes().front().address;
   try {
@@ -75,11 +77,21 @@ bool bring_up(LocalCluster& cluster, const UpOptions& options) {
                error.what(), address.text());
     return false;
   }
+  try {
+    if (options.gateway_port != 0) gateway.emplace(cluster, Address{"127.0.0.1", options.gateway_port});
+  } catch (const std::runtime_error& error) {
+    fmt::print(stderr, "quorate: {}\n", error.what());
+  }
   fmt::print("Ready: {} on ports {}-{} serve every slot{}. Logs are in {}.\n",
              cluster.nodes().size() == 1 ? "1 node" : fmt::format("{} nodes", cluster.nodes().size()),
              address.port, cluster.nodes().back().address.port, existed ? " again" : "", options.dir);
   const std::string program = program_invocation_name;  // It may not be on the PATH.
   fmt::print("  Connect:  redis-cli -c -p {}\n", address.port);
+  if (gateway) {
+    fmt::print(
+        "  Gateway:  redis-cli -p {}   (any Redis client; it hides failovers, and runs each write once)\n",
+        options.gateway_port);
+  }
   fmt::print("  Inspect:  {0} status {1}\n  Load:     {0} bench {1}\n", program, address.text());
   fmt::print("  Stop:     {}\n", options.detach ? program + " down --dir " + options.dir : "Ctrl-C");
   return true;
@@ -106,16 +118,20 @@ void go_to_background(const UpOptions& options, os::Fd& charge, int status) {
 }
 
 int up(const Arguments& arguments, UpOptions& options) {
+  if (options.detach && options.gateway_port != 0)
+    throw std::runtime_error("--gateway does not go with --detach; run quorate gateway yourself");
   options.plan.dir = options.dir;
   os::Fd charge = tools::take_charge(options.dir);
   os::catch_interrupts();
   LocalCluster cluster = choose_cluster(arguments, options.plan);
   if (options.detach) cluster.detach();
-  const int status = bring_up(cluster, options) ? 0 : 1;
+  std::optional<tools::LocalGateway> gateway;
+  const int status = bring_up(cluster, gateway, options) ? 0 : 1;
   if (options.detach && !options.supervise) return status;
   if (options.detach) go_to_background(options, charge, status);
 
   tools::watch(cluster, options.supervise);
+  gateway.reset();
   cluster.find_processes();
   cluster.down();
   fmt::print("Stopped. The data stays in {}.\n", options.dir);
@@ -135,6 +151,7 @@ Action define_up(Arguments& arguments) {
   arguments.optional("--set", plan.settings, "NAME=VALUE: a setting for every node. May be repeated");
   arguments.optional("--timeout", options->timeout_seconds, "Seconds to wait for the slots to be served")
       .within(1, 86400);
+  arguments.optional("--gateway", options->gateway_port, "Also run a gateway, on this port");
   arguments.flag("--detach", options->detach, "Return once the cluster serves, and leave it running");
   arguments.flag("--supervise", options->supervise, "Start again any node that crashes or freezes");
   arguments.footer(

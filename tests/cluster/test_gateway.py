@@ -2,10 +2,11 @@
 
 import socket
 import ssl
+import subprocess
 
 import pytest
 import redis
-from harness import Connection, quorate, wait_until
+from harness import QUORATE, Connection, quorate, wait_until
 from test_certificates import issue
 
 
@@ -282,3 +283,25 @@ def test_sigterm_answers_all_that_was_read(cluster, gateway):
         stalled.resume()
         assert [writer.read() for _ in range(10)] == list(range(2, 12)) and writer.socket.recv(1) == b""
     assert gateway.wait_down() == 0
+
+
+def test_up_runs_a_gateway_until_it_is_stopped(folder, ports):
+    port = ports.take(4)
+    command = [
+        QUORATE,
+        "up",
+        "--shards=3",
+        "--replicas=0",
+        f"--port={port}",
+        f"--gateway={port + 3}",
+        "--dir",
+        folder / "c",
+    ]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as up:
+        try:
+            assert any(f"redis-cli -p {port + 3}" in line for line in up.stdout)
+            assert redis.Redis(port=port + 3).mget("a", "b", "c") == [None] * 3
+        finally:
+            up.terminate()
+    with pytest.raises(ConnectionRefusedError):
+        socket.create_connection(("127.0.0.1", port + 3))

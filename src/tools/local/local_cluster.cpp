@@ -68,13 +68,6 @@ void write_json(const fs::path& path, const Json& json) {
   fs::rename(draft, path);
 }
 
-std::string last_line(const fs::path& path) {
-  std::ifstream file(path);
-  std::string last;
-  for (std::string line; std::getline(file, line);) last = line;
-  return last;
-}
-
 }  // namespace
 
 LocalCluster::LocalCluster(LocalPlan plan) : LocalCluster(plan, lay_out(plan), false) {}

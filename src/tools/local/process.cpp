@@ -53,6 +53,13 @@ pid_t spawn(const std::vector<std::string>& command, const fs::path& log, bool t
   return pid;
 }
 
+std::string last_line(const fs::path& path) {
+  std::ifstream file(path);
+  std::string last;
+  for (std::string line; std::getline(file, line);) last = line;
+  return last;
+}
+
 bool wait_for_exit(pid_t pid, Duration timeout) {
   const os::Fd handle(static_cast<int>(::syscall(SYS_pidfd_open, pid, 0)));
   if (!handle && errno == ESRCH) return true;

@@ -16,6 +16,8 @@ namespace quorate::tools {
 // calling thread ends.
 pid_t spawn(const std::vector<std::string>& command, const std::filesystem::path& log, bool tied);
 
+std::string last_line(const std::filesystem::path& path);
+
 // Waits until the process has released everything, and reaps it if it is our child. False on a timeout.
 bool wait_for_exit(pid_t pid, Duration timeout);
 

@@ -1,0 +1,20 @@
+// A gateway in front of a local cluster, for as long as the object lives.
+#pragma once
+
+#include "tools/local/local_cluster.h"
+
+namespace quorate::tools {
+
+class LocalGateway {
+ public:
+  // Returns once it listens, or throws std::runtime_error. Its log is gateway-PORT.log in the cluster's
+  // folder. `wrapper` is a command that execs it.
+  LocalGateway(LocalCluster& cluster, const Address& address, std::vector<std::string> wrapper = {});
+  LocalGateway(const LocalGateway&) = delete;
+  ~LocalGateway();
+
+ private:
+  pid_t pid_;
+};
+
+}  // namespace quorate::tools
