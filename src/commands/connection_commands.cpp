@@ -138,7 +138,7 @@ constexpr Command kCommands[] = {
     {"select", 2, kFast, kGroup, kNoKeys, select, "0", "Chooses the only database."},
     {"asking", 1, kFast, kGroup, kNoKeys, asking, "", "Does nothing: slots move without an ASK phase."},
     {"readonly", 1, kFast, kGroup, kNoKeys, set_readonly<true>, "",
-     "Is accepted, but replicas still redirect reads, which would be stale."},
+     "Lets a replica answer reads, which are as fresh as the primary's."},
     {"readwrite", 1, kFast, kGroup, kNoKeys, set_readonly<false>, "", "Undoes READONLY."},
     {"time", 1, kFast, Group::kServer, kNoKeys, time, "",
      "Returns the node's clock in seconds and microseconds."},

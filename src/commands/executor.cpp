@@ -233,6 +233,15 @@ Need Executor::untagged_need(const Session& session, const Prepared& request) {
   return need;
 }
 
+bool Executor::permits(const Session& session, const Prepared& request) const {
+  return session.user->unrestricted || !parts_->users.denial(*session.user, *request.command, request.args);
+}
+
+bool Executor::act_as(Session& session, std::string_view user) {
+  session.user = parts_->users.find(user);
+  return session.authenticated = session.user != nullptr && session.user->enabled;
+}
+
 Outcome Executor::execute(Session& session, const Prepared& request, resp::Buffer& out) {
   if (request.tag != nullptr) return execute_tagged(*this, session, request, out);
   const std::size_t start = out.size();

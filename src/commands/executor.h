@@ -122,6 +122,11 @@ class Executor {
 
   Prepared prepare(Args args);  // `args` is not empty.
   Need need(const Session& session, const Prepared& request);
+  // Whether the session's user may run a request that has no fault.
+  bool permits(const Session& session, const Prepared& request) const;
+  // Logs a session in with no password, for a client whom another node has let in. False if the user is
+  // unknown or disabled here.
+  bool act_as(Session& session, std::string_view user);
   Outcome execute(Session& session, const Prepared& request, resp::Buffer& out);
   // The part of execute() that writes the reply. It leaves the keyspace's entry open, and is false if the
   // request was refused or queued.

@@ -35,7 +35,7 @@ struct Session {
   std::string name;
   resp::Protocol protocol = resp::Protocol::kResp2;
   bool authenticated = false;
-  bool readonly = false;  // It sent READONLY, which changes nothing: replicas redirect reads.
+  bool readonly = false;  // It sent READONLY, so a replica answers its reads.
   bool in_multi = false;
   bool gateway = false;  // It is a link of a gateway, which routes a transaction as a whole.
   bool closing = false;  // It sent QUIT: read no more, and close once its replies have left.

@@ -181,6 +181,7 @@ void Server::follow_view() {
   const std::pair latest(view != nullptr ? view->epoch : Epoch(), replica.leading());
   if (std::exchange(followed_view_, latest) == latest) return;
   loop_.wake();  // Blocked clients may have been woken.
+  replica_reads.follow_view();
   if (replica.leading()) return executor.set_served(view->tenure, view->slots);
   dispatcher.forget_first_write();
   first_write_noted_ = false;

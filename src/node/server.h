@@ -16,6 +16,7 @@
 #include "node/http/site.h"
 #include "node/links/broadcaster.h"
 #include "node/overruled.h"
+#include "node/reads/replica_reads.h"
 #include "node/shutdown.h"
 #include "node/trust.h"
 #include "os/service_manager.h"
@@ -92,6 +93,7 @@ class Server final : public commands::Host, replication::Host, LinkUser {
   Dispatcher dispatcher;
   Gateways gateways{clients, dispatcher};
   Links links;
+  reads::ReplicaReads replica_reads{loop_, links, replica, executor, service, dispatcher, stats};
   Broadcaster broadcaster;
   Bus bus;
   os::ServiceManager service_manager;

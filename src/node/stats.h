@@ -47,6 +47,7 @@ struct BusStats {
 struct Stats : serving::Stats {
   std::uint64_t connections_accepted = 0;
   std::uint64_t connections_rejected = 0;  // At maxclients.
+  std::uint64_t reads_forwarded = 0;       // Each pipeline counts once.
   std::uint64_t clients_closed_for_memory = 0;
   std::uint64_t client_bytes_in = 0;
   std::uint64_t client_bytes_out = 0;

@@ -24,6 +24,12 @@ class Client {
   Client(const Client&) = delete;
 
   bool has_held_replies() const { return !held_.empty(); }
+  // Whether a request for this slot that it sent before seeing a refusal may lie ahead.
+  bool is_behind_refusal(Slot slot) const {
+    if (!unaware_) return false;
+    const auto earlier = unaware_->by_slot.find(slot);
+    return earlier != unaware_->by_slot.end() && position < earlier->second.until;
+  }
 
   // Where its next request starts, in all its input. Any unit will do, if input_end() uses it too.
   std::uint64_t position = 0;

@@ -23,6 +23,7 @@ class Router {
   Router(const Options& options, Instant now) : options_(options), started_at_(now) {}
 
   Options& options() { return options_; }
+  const Options& options() const { return options_; }
   // It must be called before anything below.
   void update(std::shared_ptr<const cluster::Routing> routing, Instant now);
   // The map that clients are given. It is another object after each change.

@@ -41,7 +41,9 @@ struct Connection final : net::Stream, commands::Session, serving::Client {
   struct Extras {
     LateAnswer late_answer;
     std::shared_ptr<replication::Export> export_source;
-    std::shared_ptr<void> importing;  // A share in Server::importers.
+    std::shared_ptr<void> importing;   // A share in Server::importers.
+    std::size_t answered_input = 0;    // How much of its next input the primary has answered.
+    std::uint64_t redirect_until = 0;  // Its requests before this are not to be forwarded.
     std::string library_name;
     std::string library_version;
   };

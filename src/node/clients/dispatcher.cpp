@@ -92,7 +92,8 @@ std::size_t Dispatcher::run_requests(Connection& client, std::string_view input)
   const resp::RequestLimits limits{.argument_bytes = settings_.largest_request(),
                                    .request_bytes = settings_.largest_request()};
   const Instant yield_at = std::min(now_ + kTimePerClient, turn_ends_at_);
-  std::size_t consumed = 0;
+  std::size_t consumed = client.extras_or_null ? std::exchange(client.extras().answered_input, 0) : 0;
+  client.position += consumed;
   while (consumed < input.size()) {
     // A stranger's limits may change with each request.
     const std::size_t most = client.authenticated ? kBatch : 1;
@@ -110,6 +111,8 @@ std::size_t Dispatcher::run_requests(Connection& client, std::string_view input)
                          (i + 1) % kMaxTimedTogether != 0 && requests_[i].size <= kLargestBrief;
       if (now_ >= yield_at || consumed >= kInputPerTurn) [[unlikely]] {
         wait(client, State::kYielded);
+      } else if (client.readonly && forwards(client, input.substr(consumed))) {
+        // The requests stay in the input until the primary has answered them.
       } else if (requests_[i].args.empty() || run(client, prepared_[i])) {
         consumed += requests_[i].size;
         client.position += requests_[i].size;
@@ -126,6 +129,14 @@ std::size_t Dispatcher::run_requests(Connection& client, std::string_view input)
   return consumed;
 }
 
+bool Dispatcher::forwards(Connection& client, std::string_view input) {
+  if (replica_.leading() || is_congested(client)) return false;
+  LateAnswer answer = forward_reads(client, input, now_);
+  if (!answer) return false;
+  defer(client, std::move(answer));
+  return true;
+}
+
 bool Dispatcher::run(Connection& client, const Prepared& request) {
   if (is_congested(client) && client.state == State::kRunning && !client.blocked) [[unlikely]] {
     wait(client, State::kCongested);
@@ -140,7 +151,9 @@ bool Dispatcher::run(Connection& client, const Prepared& request) {
     fail(client, Clients::kFull);
     return true;
   }
-  const commands::Need need = executor_.need(client, request);
+  commands::Need need = executor_.need(client, request);
+  // A client that only ever picks replicas would never get as far as the primary's NOPERM.
+  if (client.readonly && need.access == Access::kRead && !executor_.permits(client, request)) need = {};
   if (need.access != Access::kNone) {
     client.need = {need.slot, need.access == Access::kWrite};
     const serving::Decision decision = service_.admit(client, client.need, now_);

@@ -26,6 +26,8 @@ class Dispatcher {
   void count_output(std::size_t bytes) { stats_.client_bytes_out += bytes; }
   // Takes the input of a connection that begins with an HTTP request, and returns how much it consumed.
   std::function<std::size_t(Connection&, std::string_view)> serve_http;
+  // Takes the input of a READONLY client at a replica. Empty unless the primary is to answer its start.
+  std::function<LateAnswer(Connection&, std::string_view, Instant)> forward_reads;
 
   // Sends what the executor has published once the barrier is passed.
   void hold_messages(const replication::Barrier& barrier);
@@ -62,6 +64,7 @@ class Dispatcher {
   void read_clocks();
   void prepare(resp::Args args, commands::Prepared& request);
   std::size_t run_requests(Connection& client, std::string_view input);
+  bool forwards(Connection& client, std::string_view input);
   // False if the request must be offered again.
   bool run(Connection& client, const commands::Prepared& request);
   void execute(Connection& client, const commands::Prepared& request, const commands::Need& need);

@@ -131,6 +131,7 @@ void stats_section(Server& server, Page& page) {
   page.add("confirmation_wait_p99_usec", stats.confirmation_wait.quantile(0.99).count());
   page.add_total("requests_held", stats.requests_held);
   page.add_total("requests_redirected", stats.redirects);
+  page.add_total("reads_forwarded", stats.reads_forwarded);
   page.add_total("requests_refused", stats.refusals);
   page.add_total("requests_in_doubt", stats.in_doubt);
   page.add_total("bus_bytes_sent", stats.bus.bytes_sent.load());

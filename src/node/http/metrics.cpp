@@ -87,6 +87,8 @@ void add_clients(Exposition& out, Server& server) {
   out.add("client_bytes_total", "Bytes from and to clients.", "direction",
           {{"in", stats.client_bytes_in}, {"out", stats.client_bytes_out}});
   out.add("requests_held_total", "Requests that waited, unexecuted, for their slot.", stats.requests_held);
+  out.add("reads_forwarded_total", "Reads, or pipelines of them, that this replica passed to its primary.",
+          stats.reads_forwarded);
   out.add("requests_redirected_total", "Requests answered with MOVED.", stats.redirects);
   out.add("requests_refused_total", "Requests refused because their slot was not served.", stats.refusals);
   out.add("requests_in_doubt_total", "Requests answered with INDOUBT.", stats.in_doubt);

@@ -99,7 +99,7 @@ class Links::Link final : public net::Stream {
     if (bytes.size() < sizeof(Hello)) return 0;
     if (bytes.size() > sizeof(Hello)) return refuse("it is not a node, or its tls setting differs");
     const auto hello = load<Hello>(bytes.data());
-    if (hello.magic != Hello{}.magic || hello.purpose > Purpose::kEvents) return refuse("it is not a node");
+    if (hello.magic != Hello{}.magic || hello.purpose > Purpose::kReads) return refuse("it is not a node");
     if (const ProtocolLevel level = std::max(hello.level, Hello::kLevelZero) - Hello::kLevelZero;
         level < links_.level_)
       return refuse(why_too_old(level, links_.level_));

@@ -20,7 +20,7 @@ namespace quorate::node {
 
 using replication::LinkId;
 
-enum class Purpose : std::uint8_t { kReplication, kBroadcast, kEvents };
+enum class Purpose : std::uint8_t { kReplication, kBroadcast, kEvents, kReads };
 
 // Hears from the links of one purpose, whichever end opened them. Never called from inside connect, send or
 // close.
@@ -84,7 +84,7 @@ class Links {
   Stats& stats_;
   ClusterId cluster_;
   ProtocolLevel level_ = kFirstProtocolLevel;  // In force.
-  std::array<LinkUser*, 3> users_{};
+  std::array<LinkUser*, 4> users_{};
   LinkId last_id_;
   absl::flat_hash_map<LinkId, std::unique_ptr<Link>> links_;
   std::vector<LinkId> unproven_;

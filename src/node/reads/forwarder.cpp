@@ -1,0 +1,94 @@
+#include "node/reads/forwarder.h"
+
+namespace quorate::node::reads {
+namespace {
+
+using commands::Group;
+
+constexpr Duration kRetryAfter = 5ms;
+constexpr std::size_t kEnoughBytes = 64 << 10;
+
+}  // namespace
+
+bool is_forwardable(const commands::Prepared& request, const commands::Need& need) {
+  if (need.access != commands::Access::kRead || request.tag != nullptr) return false;
+  const Group group = request.command->group;
+  if (group == Group::kPubSub || group == Group::kTransactions) return false;
+  return group <= Group::kStream || group == Group::kScripting || need.slot;
+}
+
+bool Forwarder::belongs_here(const Connection& client, const commands::Prepared& request) {
+  const commands::Need need = executor_.need(client, request);
+  if (!is_forwardable(request, need)) return false;
+  if (need.slot && (!replica_.view()->slots.contains(*need.slot) || client.is_behind_refusal(*need.slot)))
+    return false;
+  return executor_.permits(client, request);
+}
+
+std::size_t Forwarder::measure_reads(const Connection& client, std::string_view input) {
+  input = input.substr(0, kMaxBodyBytes);
+  std::size_t size = 0;
+  for (resp::RequestParser parser; size < std::min(input.size(), kEnoughBytes); size += request_.size) {
+    const auto status = parser.parse(input.substr(size), {}, request_);
+    if (status != resp::RequestParser::Status::kComplete || request_.args.empty()) break;
+    if (!belongs_here(client, executor_.prepare(request_.args))) break;
+  }
+  return size;
+}
+
+LateAnswer Forwarder::forward(Connection& client, std::string_view input, Instant now) {
+  const replication::View* const view = replica_.view();
+  if (view == nullptr || client.in_multi || client.subscriptions ||
+      client.replies != Connection::Replies::kOn)
+    return {};
+  Connection::Extras& extras = client.extras();
+  const Instant give_up = std::min(client.waiting_since, now) + router_.options().hold_time;
+  if (now >= give_up || client.position < extras.redirect_until) return {};
+  const std::size_t size = measure_reads(client, input);
+  if (size == 0) return {};
+
+  follow_view();
+  if (!link_) link_ = links_.connect(view->primary_address, Purpose::kReads);
+  tenure_ = view->tenure;
+  send(links_, link_, Request{std::string(client.user_name()), client.protocol == resp::Protocol::kResp3},
+       input.substr(0, size));
+  client.waiting_since = std::min(client.waiting_since, now);
+  ++stats_.reads_forwarded;
+  return [&client, size, give_up, retry_at = now + kRetryAfter,
+          exchange = exchanges_.emplace_back(std::make_shared<Exchange>())](
+             resp::Writer& reply, Instant later) -> std::optional<Instant> {
+    if (!exchange->answer) return later < give_up ? std::optional(give_up) : std::nullopt;
+    const auto [answered, next] = *exchange->answer;
+    if (answered == 0 && next == Answer::Next::kWait && later < retry_at) return retry_at;
+    if (answered > size) return std::nullopt;
+    reply.raw(exchange->replies);
+    client.extras().answered_input = answered;
+    if (answered > 0) client.waiting_since = kNever;
+    if (next == Answer::Next::kRedirect) client.extras().redirect_until = client.position + answered + 1;
+    return std::nullopt;
+  };
+}
+
+void Forwarder::follow_view() {
+  if (link_ && (replica_.view() == nullptr || replica_.view()->tenure != tenure_)) close();
+}
+
+std::size_t Forwarder::receive(std::string_view bytes) {
+  std::string_view rest = bytes;
+  while (const auto frame = take_frame<Answer>(rest)) {
+    if (!frame->head || exchanges_.empty()) {
+      close();
+      return bytes.size();
+    }
+    *exchanges_.front() = {frame->head, std::string(frame->body)};
+    exchanges_.pop_front();
+  }
+  return bytes.size() - rest.size();
+}
+
+void Forwarder::close() {
+  links_.close(std::exchange(link_, {}));
+  for (const auto& exchange : std::exchange(exchanges_, {})) exchange->answer.emplace();
+}
+
+}  // namespace quorate::node::reads

@@ -1,0 +1,54 @@
+// A replica's side of READONLY: it passes its clients' reads to the primary, over one link for all of them.
+// The reads stay in their client's input until they are answered, so after any fault they are simply offered
+// again, to this node if it leads by then.
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "node/clients/connection.h"
+#include "node/reads/frames.h"
+#include "serving/service.h"
+
+namespace quorate::node::reads {
+
+// Whether the primary may run this request for a client that it cannot see.
+bool is_forwardable(const commands::Prepared& request, const commands::Need& need);
+
+class Forwarder {
+ public:
+  Forwarder(Links& links, const replication::ShardCopy& replica, commands::Executor& executor,
+            const serving::Router& router, Stats& stats)
+      : links_(links), replica_(replica), executor_(executor), router_(router), stats_(stats) {}
+
+  // Sends the reads at the start of `input`, if it starts with any that the primary should answer. The result
+  // writes their replies and sets the client's `answered_input`.
+  LateAnswer forward(Connection& client, std::string_view input, Instant now);
+
+  // Call it when the View changes. It gives up on a primary that has been replaced.
+  void follow_view();
+  bool owns(LinkId link) const { return link == link_; }
+  std::size_t receive(std::string_view bytes);
+  void close();
+
+ private:
+  struct Exchange {
+    std::optional<Answer> answer;
+    std::string replies;
+  };
+
+  std::size_t measure_reads(const Connection& client, std::string_view input);
+  bool belongs_here(const Connection& client, const commands::Prepared& request);
+
+  Links& links_;
+  const replication::ShardCopy& replica_;
+  commands::Executor& executor_;
+  const serving::Router& router_;
+  Stats& stats_;
+  LinkId link_;
+  Tenure tenure_;  // Of the primary at the link's other end.
+  std::deque<std::shared_ptr<Exchange>> exchanges_;
+  resp::Request request_;
+};
+
+}  // namespace quorate::node::reads

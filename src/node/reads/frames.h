@@ -1,0 +1,66 @@
+// What a replica and its primary exchange for READONLY clients. A frame is the sizes of its head and its body
+// in four bytes each, then the encoded head, then the body. Answers come in the order of the requests.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "base/codec.h"
+#include "node/links/links.h"
+
+namespace quorate::node::reads {
+
+// Its body is some of one client's requests, as the client sent them.
+struct Request {
+  std::string user;
+  bool resp3 = false;
+
+  QUORATE_FIELDS(user, resp3)
+};
+
+// Its body is the replies to the first `answered` bytes of the requests.
+struct Answer {
+  // What the replica should do with the request after those, if there is one.
+  enum class Next : std::uint8_t { kSend, kWait, kRedirect };
+
+  std::uint64_t answered = 0;
+  Next next = Next::kWait;
+
+  QUORATE_FIELDS(answered, next)
+};
+
+// A longer request is redirected. A frame's requests stop at this size, and so do its replies, but for the
+// last.
+inline constexpr std::size_t kMaxBodyBytes = 1 << 20;
+
+template <typename Head>
+void send(Links& links, LinkId link, const Head& head, std::string_view body) {
+  const std::string fields = encoded(head);
+  std::string start;
+  ByteWriter out(start);
+  out.fixed(static_cast<std::uint32_t>(fields.size()));
+  out.fixed(static_cast<std::uint32_t>(body.size()));
+  out.raw(fields);
+  links.send(link, start, body);
+}
+
+template <typename Head>
+struct Frame {
+  std::optional<Head> head;  // None if it is malformed.
+  std::string_view body;
+};
+
+// Removes the first frame from `bytes`, if all of it is there.
+template <typename Head>
+std::optional<Frame<Head>> take_frame(std::string_view& bytes) {
+  ByteReader in(bytes);
+  const auto head_size = in.fixed<std::uint32_t>();
+  const auto body_size = in.fixed<std::uint32_t>();
+  const std::string_view head = in.raw(head_size);
+  const std::string_view body = in.raw(body_size);
+  if (!in.ok()) return std::nullopt;
+  bytes = in.rest();
+  return Frame<Head>{decoded<Head>(head), body};
+}
+
+}  // namespace quorate::node::reads
