@@ -26,7 +26,9 @@ struct Answer {
   std::uint64_t answered = 0;
   Next next = Next::kWait;
 
-  QUORATE_FIELDS(answered, next)
+  Offset commit;
+
+  QUORATE_FIELDS(answered, next, commit)
 };
 
 // A longer request is redirected. A frame's requests stop at this size, and so do its replies, but for the
