@@ -329,17 +329,6 @@ Barrier ShardCopy::executed(std::string_view entries, const Footprint& keys) {
 
 const View* ShardCopy::view() const { return roles_->context.view ? &*roles_->context.view : nullptr; }
 
-bool ShardCopy::catch_up(Tenure tenure, Offset commit) {
-  Copy& copy = roles_->context.copy;
-  if (copy.loading() || copy.partial() || copy.stream().history.latest() != tenure || copy.end() < commit)
-    return false;
-  if (copy.stream().applied >= commit) return true;
-  copy.commit(commit);
-  return copy.apply_committed();
-}
-
-Offset ShardCopy::committed() const { return roles_->context.copy.stream().commit; }
-
 bool ShardCopy::leading() const { return roles_->primary() != nullptr; }
 
 std::vector<NodeId> ShardCopy::out_of_reach(Instant now) const {

@@ -44,12 +44,9 @@ class ShardCopy {
   // other call but gate(). Their replies wait until Host::release passes the barrier.
   Barrier executed(std::string_view entries, const Footprint& keys = {});
 
-  // On a follower of this tenure: applies the stream through a commit mark, if it has come that far.
-  bool catch_up(Tenure tenure, Offset commit);
   // The newest View, or null. A primary serves its slots under its epoch.
   const View* view() const;
   bool leading() const;
-  Offset committed() const;
   // The followers that have kept a primary from confirming for so long that a ballot should have ended it.
   // Then it is probably cut off and deposed. Otherwise there are none.
   std::vector<NodeId> out_of_reach(Instant now) const;

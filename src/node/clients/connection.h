@@ -44,7 +44,6 @@ struct Connection final : net::Stream, commands::Session, serving::Client {
     std::shared_ptr<void> importing;   // A share in Server::importers.
     std::size_t answered_input = 0;    // How much of its next input the primary has answered.
     std::uint64_t redirect_until = 0;  // Its requests before this are not to be forwarded.
-    std::uint64_t indexed_until = 0;   // Its reads before this may run here.
     std::string library_name;
     std::string library_version;
   };

@@ -154,10 +154,6 @@ bool Dispatcher::run(Connection& client, const Prepared& request) {
   commands::Need need = executor_.need(client, request);
   // A client that only ever picks replicas would never get as far as the primary's NOPERM.
   if (client.readonly && need.access == Access::kRead && !executor_.permits(client, request)) need = {};
-  // For measuring only: a read that meets an expired key would delete it from this copy.
-  if (client.readonly && need.access == Access::kRead && !replica_.leading() &&
-      client.position < client.extras().indexed_until)
-    need = {};
   if (need.access != Access::kNone) {
     client.need = {need.slot, need.access == Access::kWrite};
     const serving::Decision decision = service_.admit(client, client.need, now_);

@@ -40,12 +40,22 @@ std::size_t Answerer::receive(LinkId link, std::string_view bytes, Instant now) 
   return bytes.size() - rest.size();
 }
 
-void Answerer::answer(Replica& replica, const Request&, std::string_view, Instant now) {
-  const bool open = service_.gate({}, now) == replication::Gate::kOpen;
-  replica.held.push_back({{0, open ? Next::kSend : Next::kWait}});
-  replica.copy = &copy_;
-  service_.replies.hold(replica, 1, open ? copy_.executed({}, replication::Keys()) : replication::Barrier(),
-                        {}, now);
+void Answerer::answer(Replica& replica, const Request& request, std::string_view input, Instant now) {
+  const Instant began = os::now();
+  const bool busy =
+      began > now + kTimePerDelivery || replica.held_bytes + links_.unsent(replica.link) > kMaxOwedBytes;
+  stand_in_.protocol = request.resp3 ? resp::Protocol::kResp3 : resp::Protocol::kResp2;
+  Next next = busy ? Next::kWait : executor_.act_as(stand_in_, request.user) ? Next::kSend : Next::kRedirect;
+  replication::Barrier barrier;
+  std::string_view rest = input;
+  while (next == Next::kSend && !rest.empty()) {
+    next = run_one(rest, barrier, now);
+    if (replies_.size() >= kMaxBodyBytes || (!rest.empty() && os::now() > began + kTimePerFrame)) break;
+  }
+  replica.held.push_back({{input.size() - rest.size(), next}, std::string(replies_.view())});
+  replica.held_bytes += replies_.size();
+  replies_.size() > kMaxBodyBytes ? replies_.release() : replies_.truncate(0);
+  service_.replies.hold(replica, 1, barrier, {}, now);
 }
 
 Next Answerer::run_one(std::string_view& input, replication::Barrier& barrier, Instant now) {
@@ -76,7 +86,6 @@ void Answerer::link_closed(LinkId link) {
 void Answerer::Replica::let_go(std::size_t size) {
   for (; size > 0; --size, held.pop_front()) {
     held_bytes -= held.front().replies.size();
-    held.front().answer.commit = copy->committed();
     send(links, link, held.front().answer, held.front().replies);
   }
 }

@@ -37,7 +37,6 @@ class Answerer {
     std::deque<Held> held;
     std::size_t held_bytes = 0;
     bool closed = false;
-    const replication::ShardCopy* copy = nullptr;
   };
 
   void answer(Replica& replica, const Request& request, std::string_view input, Instant now);

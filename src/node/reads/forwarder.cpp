@@ -6,7 +6,7 @@ namespace {
 using commands::Group;
 
 constexpr Duration kRetryAfter = 5ms;
-constexpr std::size_t kEnoughBytes = 1;
+constexpr std::size_t kEnoughBytes = 64 << 10;
 
 }  // namespace
 
@@ -44,29 +44,27 @@ LateAnswer Forwarder::forward(Connection& client, std::string_view input, Instan
   Connection::Extras& extras = client.extras();
   const Instant give_up = std::min(client.waiting_since, now) + router_.options().hold_time;
   if (now >= give_up || client.position < extras.redirect_until) return {};
-  if (client.position < extras.indexed_until) return {};
-  if (measure_reads(client, input) == 0) return {};
+  const std::size_t size = measure_reads(client, input);
+  if (size == 0) return {};
 
   follow_view();
   if (!link_) link_ = links_.connect(view->primary_address, Purpose::kReads);
   tenure_ = view->tenure;
-  // One question serves every read that came in this turn, since it leaves only at the turn's end.
-  if (exchanges_.empty() || std::exchange(asked_in_turn_, loop_.turns()) != loop_.turns()) {
-    asked_in_turn_ = loop_.turns();
-    send(links_, link_, Request{}, {});
-    exchanges_.push_back(std::make_shared<Exchange>());
-  }
+  send(links_, link_, Request{std::string(client.user_name()), client.protocol == resp::Protocol::kResp3},
+       input.substr(0, size));
   client.waiting_since = std::min(client.waiting_since, now);
   ++stats_.reads_forwarded;
-  return [this, &client, until = client.position + input.size(), give_up, retry_at = now + kRetryAfter,
-          tenure = tenure_,
-          exchange = exchanges_.back()](resp::Writer&, Instant later) -> std::optional<Instant> {
-    if (later >= give_up) return std::nullopt;
-    if (!exchange->answer) return give_up;
-    if (exchange->answer->next == Answer::Next::kWait)
-      return later < retry_at ? std::optional(retry_at) : std::nullopt;
-    if (!replica_.catch_up(tenure, exchange->answer->commit)) return give_up;
-    client.extras().indexed_until = until;
+  return [&client, size, give_up, retry_at = now + kRetryAfter,
+          exchange = exchanges_.emplace_back(std::make_shared<Exchange>())](
+             resp::Writer& reply, Instant later) -> std::optional<Instant> {
+    if (!exchange->answer) return later < give_up ? std::optional(give_up) : std::nullopt;
+    const auto [answered, next] = *exchange->answer;
+    if (answered == 0 && next == Answer::Next::kWait && later < retry_at) return retry_at;
+    if (answered > size) return std::nullopt;
+    reply.raw(exchange->replies);
+    client.extras().answered_input = answered;
+    if (answered > 0) client.waiting_since = kNever;
+    if (next == Answer::Next::kRedirect) client.extras().redirect_until = client.position + answered + 1;
     return std::nullopt;
   };
 }

@@ -17,9 +17,9 @@ bool is_forwardable(const commands::Prepared& request, const commands::Need& nee
 
 class Forwarder {
  public:
-  Forwarder(net::Loop& loop, Links& links, replication::ShardCopy& replica, commands::Executor& executor,
+  Forwarder(Links& links, const replication::ShardCopy& replica, commands::Executor& executor,
             const serving::Router& router, Stats& stats)
-      : loop_(loop), links_(links), replica_(replica), executor_(executor), router_(router), stats_(stats) {}
+      : links_(links), replica_(replica), executor_(executor), router_(router), stats_(stats) {}
 
   // Sends the reads at the start of `input`, if it starts with any that the primary should answer. The result
   // writes their replies and sets the client's `answered_input`.
@@ -40,10 +40,8 @@ class Forwarder {
   std::size_t measure_reads(const Connection& client, std::string_view input);
   bool belongs_here(const Connection& client, const commands::Prepared& request);
 
-  net::Loop& loop_;
-  std::uint64_t asked_in_turn_ = 0;
   Links& links_;
-  replication::ShardCopy& replica_;
+  const replication::ShardCopy& replica_;
   commands::Executor& executor_;
   const serving::Router& router_;
   Stats& stats_;

@@ -26,9 +26,7 @@ struct Answer {
   std::uint64_t answered = 0;
   Next next = Next::kWait;
 
-  Offset commit;
-
-  QUORATE_FIELDS(answered, next, commit)
+  QUORATE_FIELDS(answered, next)
 };
 
 // A longer request is redirected. A frame's requests stop at this size, and so do its replies, but for the
