@@ -117,7 +117,7 @@ std::vector<std::string> frame_seeds() {
     return rig.sent;
   };
   const std::string entry = empty_entry();
-  const wire::Batch batch{Round(1), {entry.size()}, true, entry};
+  const wire::Batch batch{.round = Round(1), .commit = {entry.size()}, .sync = true, .bytes = entry};
   const wire::Hello hello{{}, kTenure, NodeId{{2}}, kPeer, CopyId(8), one_tenure()};
   wire::Hello diverged = hello;
   diverged.applied = diverged.end = {100};
