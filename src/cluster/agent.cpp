@@ -79,7 +79,7 @@ Output Agent::turn(Instant now) {
   return parts.take_output();
 }
 
-std::shared_ptr<const Routing> Agent::routing() const { return make_routing(map()); }
+std::shared_ptr<const Routing> Agent::routing() const { return make_routing(map(), parts_->routed_isolated); }
 
 Stats Agent::stats() const {
   const LocalMap& map = parts_->map;

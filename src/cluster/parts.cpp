@@ -86,6 +86,7 @@ bool Agent::Parts::publish_routing(bool view_changed) {
   const bool urgent = learner.take_rerouted() && map.leading();
   const Duration gap = urgent ? timing.urgent_routing_gap_per_node : timing.routing_gap_per_node;
   if (routed.advance(map)) route_at = std::min<Instant>(route_at, routed_at + gap * map.nodes().size());
+  if (std::exchange(routed_isolated, gossip.isolated()) != gossip.isolated()) route_at = timers.now();
   if (!view_changed && !timers.reached_or_wake(route_at)) return false;
   route_at = kNever;
   routed_at = timers.now();

@@ -91,6 +91,7 @@ struct Agent::Parts {
   Revision routed;
   Instant route_at = kNever;
   Instant routed_at{};
+  bool routed_isolated = false;
 };
 
 }  // namespace quorate::cluster

@@ -135,8 +135,9 @@ class Builder {
 
 }  // namespace
 
-std::shared_ptr<const Routing> make_routing(const Map& map) {
+std::shared_ptr<const Routing> make_routing(const Map& map, bool isolated) {
   auto routing = std::make_shared<Routing>();
+  routing->isolated = isolated;
   Builder(map, *routing).build();
   return routing;
 }

@@ -53,6 +53,7 @@ struct Routing {
   Epoch current_epoch;
   ProtocolLevel level = kFirstProtocolLevel;
   NodeIndex self = 0;
+  bool isolated = false;  // This node has long heard from no other, so all of this may be old.
   std::vector<Node> nodes;
   std::vector<Shard> shards;
   std::array<std::uint16_t, kSlotCount> owners;  // Into `shards`, or kNoShard.
@@ -62,6 +63,6 @@ struct Routing {
 };
 
 class Map;
-std::shared_ptr<const Routing> make_routing(const Map& map);
+std::shared_ptr<const Routing> make_routing(const Map& map, bool isolated = false);
 
 }  // namespace quorate::cluster

@@ -323,6 +323,16 @@ replication::Footprint Executor::footprint(const Prepared& request, const Outcom
   return parts.keys_read.footprint();
 }
 
+bool Executor::is_bulky(const Prepared& request) const {
+  constexpr std::size_t kLargeValue = 256 << 10;
+  if (request.fault != Fault::kNone || !request.slot || request.command->keys.first == 0) return false;
+  const auto first = static_cast<std::size_t>(request.command->keys.first);
+  const keyspace::Item* item =
+      first < request.args.size() ? parts_->db.peek(*request.slot, request.args[first]) : nullptr;
+  if (item == nullptr || !item->boxed() || item->object().bytes() < kLargeValue) return false;
+  return item->type() == keyspace::Type::kString || !request.command->has(kFast);
+}
+
 void Executor::refused(Session& session, const Prepared& request) {
   if (request.command != nullptr) ++parts_->stats[request.command->id].rejected;
   if (is_exec(request)) {

@@ -121,6 +121,8 @@ class Executor {
   void set_served(Tenure tenure, const SlotSet& slots);
 
   Prepared prepare(Args args);  // `args` is not empty.
+  // Whether it may take long because the value of its first key is large.
+  bool is_bulky(const Prepared& request) const;
   Need need(const Session& session, const Prepared& request);
   // Whether the session's user may run a request that has no fault.
   bool permits(const Session& session, const Prepared& request) const;

@@ -35,6 +35,9 @@ class Service {
     router.set_cut_off(replica_.out_of_reach(now));
     if (router.cut_off() && !replies.empty()) abandon();
   }
+  // Clients and load balancers should look elsewhere. A primary that can still confirm its rounds is of use
+  // even if every other node is dead.
+  bool out_of_touch() const { return replica_.leading() ? router.cut_off() : router.routing().isolated; }
   // From now on, refuses every request that touches data.
   void stop() {
     stopped_ = true;

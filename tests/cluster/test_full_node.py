@@ -1,4 +1,4 @@
-"""A node at maxclients still serves health checks and operators."""
+"""A node that is full of clients, or of their replies, still serves the others."""
 
 import contextlib
 import urllib.request
@@ -30,3 +30,18 @@ def test_a_full_node_keeps_connections_for_health_checks_and_tools(make_cluster)
             assert {client.read() for client in crowd} == {FULL}
             assert operator.call("CONFIG", "SET", "maxclients", 20) == "OK"
         assert node.call("SET", "k", 1) == "OK" and seated[0].call("GET", "k") == "1"
+
+
+def test_clients_that_ask_for_much_and_read_nothing_hold_up_no_other_and_are_shed(make_cluster):
+    node = make_cluster(shards=1, replicas=0, client_memory="4gb", hold_time="60s").nodes[0]
+    with contextlib.ExitStack() as stack:
+        other, *hogs = [stack.enter_context(node.connect(timeout=120)) for _ in range(41)]
+        assert other.call("SET", "big", "x" * 20_000_000) == "OK"
+        assert {hog.call("PING") for hog in hogs} == {"PONG"}
+        node.pause()
+        for hog in hogs:
+            hog.send(("GET", "big"))
+        node.resume()
+        served = other.call("INFO", "commandstats").partition("cmdstat_get:calls=")[2].partition(",")[0]
+        assert int(served or 0) < 30
+        wait_until(lambda: int(node.info()["evicted_clients"]) >= 20, "the hogs to be closed")

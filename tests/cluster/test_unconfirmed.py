@@ -107,3 +107,15 @@ def test_ack_after_belongs_to_the_shard_and_changes_while_it_serves(make_cluster
         node.drop_shared_memory()
     cluster.start()
     assert cluster.call("GET", "k") == "kept"
+
+
+def test_a_replica_that_hears_from_nobody_is_not_ready(make_cluster):
+    cluster = make_cluster(shards=1, node_timeout="300ms")
+    *others, lonely = cluster.copies()
+    for node in others:
+        node.pause()
+    wait_until(lambda: "cluster_state:fail" in lonely.call("CLUSTER", "INFO"))
+    assert http_status(lonely, "/ready") == 503
+    for node in others:
+        node.resume()
+    wait_until(lambda: http_status(lonely, "/ready") == 200)

@@ -13,6 +13,10 @@ namespace {
 
 constexpr std::size_t kMaxReservedDescriptors = 1024;  // For links, knocks and files.
 constexpr std::size_t kReservedSeats = 32;
+// Clients that have taken none of a large reply for this many seconds may together hold about this much.
+constexpr int kStalledAfterChecks = 2;
+constexpr std::size_t kLargeUnread = 1 << 20;
+constexpr std::size_t kMaxStalledBytes = 256 << 20;
 constexpr Duration kLongestTrial = 1s;
 constexpr Duration kTimeToAuthenticate = 60s;
 
@@ -110,19 +114,46 @@ void Clients::shed(const Connection* spared) {
   std::ranges::sort(largest_first, std::greater(), &Connection::counted_bytes);
   for (Connection* client : largest_first) {
     if (counted_bytes_ <= goal) break;
-    if (client == spared) continue;
-    ++stats_.clients_closed_for_memory;
-    if (const Instant now = os::now(); now >= quiet_until_) {
-      quiet_until_ = now + 1s;
-      os::log_warning("Closed the client at {}: it held {} bytes, the most of any, and client-memory is full",
-                      os::Endpoint::peer_of(client->fd()).address().text(), client->counted_bytes);
-    }
-    drop(*client);
+    if (client != spared) close_for_memory(*client, "the most of any, and client-memory is full");
   }
 }
 
+void Clients::shed_stalled() {
+  if (counted_bytes_ <= kMaxStalledBytes) return;
+  recount();
+  std::vector<Connection*> stalled;
+  for (const auto& [id, client] : open_) {
+    const std::uint64_t mark = client->position + client->backlog() - client->unsent();
+    const bool moved = std::exchange(client->traffic_mark, mark) != mark;
+    const bool stuck = !moved && client->congested() && client->unsent() > kLargeUnread;
+    client->stalled_checks = stuck ? std::min(client->stalled_checks + 1, kStalledAfterChecks) : 0;
+    if (client->stalled_checks == kStalledAfterChecks) stalled.push_back(client.get());
+  }
+  std::ranges::sort(stalled, {}, &Connection::counted_bytes);
+  std::size_t smaller = 0;
+  for (Connection* client : stalled) {
+    const std::size_t held = client->counted_bytes;
+    if (smaller > kMaxStalledBytes) close_for_memory(*client, "and was one of many that did not read");
+    smaller += held;
+  }
+}
+
+void Clients::close_for_memory(Connection& client, std::string_view why) {
+  ++stats_.clients_closed_for_memory;
+  if (const Instant now = os::now(); now >= quiet_until_) {
+    quiet_until_ = now + 1s;
+    os::log_warning("Closed the client at {}: it held {} bytes, {}",
+                    os::Endpoint::peer_of(client.fd()).address().text(), client.counted_bytes, why);
+  }
+  drop(client);
+}
+
 Instant Clients::tick(Instant now) {
-  if (now >= next_idle_check_) close_idle(now);
+  if (now >= next_idle_check_) {
+    next_idle_check_ = now + 1s;
+    shed_stalled();
+    close_idle(now);
+  }
   const Instant due = end_long_trials(now);
   if (dropped_.empty()) return due;
   for (std::unique_ptr<Connection>& client : std::exchange(dropped_, {})) {
@@ -134,7 +165,6 @@ Instant Clients::tick(Instant now) {
 
 void Clients::close_idle(Instant now) {
   const bool limited = settings_.idle_timeout > 0us;
-  next_idle_check_ = now + 1s;
   if (!limited && now < next_stranger_check_) return;
   next_stranger_check_ = now + 10s;
   std::vector<Connection*> idle;

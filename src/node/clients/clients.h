@@ -60,6 +60,8 @@ class Clients {
   std::size_t recount();
   void shed(const Connection* spared);
   void close_idle(Instant now);
+  void shed_stalled();
+  void close_for_memory(Connection& client, std::string_view why);
 
   commands::Executor& executor_;
   const Settings& settings_;

@@ -25,6 +25,7 @@ struct Connection final : net::Stream, commands::Session, serving::Client {
   enum class State : std::uint8_t {
     kRunning,
     kYielded,    // It has had its share of this turn.
+    kQueued,     // Its next request is for a large value, and others were waiting.
     kCongested,  // It has too much output unsent.
     kParked,     // Its next request waits, unexecuted, for the gate.
     kBlocked,    // In a blocking command.
@@ -66,7 +67,9 @@ struct Connection final : net::Stream, commands::Session, serving::Client {
   Instant opened_at;
   Instant active_at;
   const commands::Command* last_command = nullptr;
-  std::size_t counted_bytes = 0;  // Its share of Clients' total.
+  std::size_t counted_bytes = 0;   // Its share of Clients' total.
+  std::uint64_t traffic_mark = 0;  // Changes if it sends or takes anything.
+  std::uint8_t stalled_checks = 0;
   std::unique_ptr<Extras> extras_or_null;
 
  private:

@@ -109,7 +109,9 @@ std::size_t Dispatcher::run_requests(Connection& client, std::string_view input)
     for (std::size_t i = 0; i < count; ++i) {
       timed_with_next_ = i + 1 < count && prepared_[i + 1].command == prepared_[i].command &&
                          (i + 1) % kMaxTimedTogether != 0 && requests_[i].size <= kLargestBrief;
-      if (now_ >= yield_at || consumed >= kInputPerTurn) [[unlikely]] {
+      if (!requests_[i].args.empty() && must_queue(client, prepared_[i])) [[unlikely]] {
+        enqueue(client);
+      } else if (now_ >= yield_at || consumed >= kInputPerTurn) [[unlikely]] {
         wait(client, State::kYielded);
       } else if (client.readonly && forwards(client, input.substr(consumed))) {
         // The requests stay in the input until the primary has answered them.

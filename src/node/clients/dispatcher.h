@@ -3,6 +3,7 @@
 #pragma once
 
 #include <array>
+#include <deque>
 #include <vector>
 
 #include "node/clients/clients.h"
@@ -80,6 +81,11 @@ class Dispatcher {
   void fail(Connection& client, std::string_view error);
 
   Instant pass_over_waiting();
+  bool must_queue(const Connection& client, const commands::Prepared& request) const {
+    return (!queued_.empty() || now_ >= turn_ends_at_) && &client != dequeued_ && executor_.is_bulky(request);
+  }
+  void enqueue(Connection& client);
+  void run_queued();
   void wait(Connection& client, State state);
   // Returns when the client is next due, or nothing if it has stopped waiting for this reason.
   std::optional<Instant> poll(Connection& client);
@@ -110,6 +116,9 @@ class Dispatcher {
 
   std::vector<Connection*> waiting_;
   std::vector<Connection*> polled_;
+  // Once a turn has run out of time, requests for large values take turns here, and the others go first.
+  std::deque<Connection*> queued_;
+  const Connection* dequeued_ = nullptr;
   Instant next_pass_{};
   LateAnswer reply_delay_;
   std::uint64_t work_done_ = 0;

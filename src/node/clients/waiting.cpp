@@ -61,9 +61,33 @@ Instant Dispatcher::resume(Instant now) {
   turn_ends_at_ = kNever;
   if (now >= executor_.next_timeout()) read_clocks();
   run_woken();
-  const Instant due = waiting_.empty() ? kNever : now < next_pass_ ? next_pass_ : pass_over_waiting();
+  Instant due = waiting_.empty() ? kNever : now < next_pass_ ? next_pass_ : pass_over_waiting();
+  if (!queued_.empty()) {
+    run_queued();
+    due = now;
+  }
   turn_ends_at_ = kNever;
   return std::min(due, executor_.next_timeout());
+}
+
+void Dispatcher::enqueue(Connection& client) {
+  client.state = State::kQueued;
+  client.listed = true;
+  queued_.push_back(&client);
+}
+
+// They get a turn's time of their own, so that neither kind of request can starve the other.
+void Dispatcher::run_queued() {
+  turn_ends_at_ = kNever;
+  read_clocks();
+  for (std::size_t left = queued_.size(); left > 0 && now_ < turn_ends_at_; --left) {
+    Connection& client = *queued_.front();
+    queued_.pop_front();
+    client.listed = false;
+    dequeued_ = &client;
+    client.state == State::kQueued ? go_on(client) : wait(client, client.state);
+    dequeued_ = nullptr;
+  }
 }
 
 Instant Dispatcher::pass_over_waiting() {

@@ -36,7 +36,7 @@ void info(Call& call) {
       "cluster_state:{}\r\ncluster_slots_assigned:{}\r\ncluster_slots_ok:{}\r\ncluster_slots_pfail:{}\r\n"
       "cluster_slots_fail:{}\r\ncluster_known_nodes:{}\r\ncluster_size:{}\r\ncluster_current_epoch:{}\r\n"
       "cluster_my_epoch:{}\r\ncluster_stats_messages_sent:{}\r\ncluster_stats_messages_received:{}\r\n",
-      routing.shards.empty() || server.router.cut_off() ? "fail" : "ok", slots[0] + slots[1] + slots[2],
+      routing.shards.empty() || server.service.out_of_touch() ? "fail" : "ok", slots[0] + slots[1] + slots[2],
       slots[0], slots[1], slots[2], routing.nodes.size(), size, routing.current_epoch.value,
       own != nullptr ? own->epoch.value : 0, server.stats.bus.datagrams_sent.load(),
       server.stats.bus.datagrams_received.load()));

@@ -94,7 +94,7 @@ std::optional<Response> Site::deny(const Request& request,
 
 void Site::report_readiness(const Respond& respond) {
   if (server_.stopping()) return respond({HTTP_STATUS_SERVICE_UNAVAILABLE, "stopping\n"});
-  if (server_.router.cut_off()) return respond({HTTP_STATUS_SERVICE_UNAVAILABLE, "cut off\n"});
+  if (server_.service.out_of_touch()) return respond({HTTP_STATUS_SERVICE_UNAVAILABLE, "cut off\n"});
   server_.ask_agent("NODE", "", [respond](const cluster::Answer& answer) {
     if (!answer.ok) return respond(json_response(answer));
     const auto node = nlohmann::json::parse(answer.text);
