@@ -1,4 +1,4 @@
-"""Pipelines of list, set, sorted-set and stream commands, for which `quorate bench` has no workload.
+"""Pipelines of list, set, sorted-set, stream and HyperLogLog commands, for which `quorate bench` has no workload.
 
 Every server gets the same requests, fresh for each invocation, and must give the same answers.
 """
@@ -24,6 +24,7 @@ FILLING = {
     "sets": "SADD {k} rider-{m}",
     "zsets": "ZADD {k} {m} rider-{m}",
     "streams": "XADD {k} {m}-1 trip t{m} state arrived",
+    "sketches": "PFADD {k} rider-{m}",
 }
 WORKLOADS = {
     "lists-queue": "LPUSH {k} job-{n}; RPOP {k}; RPUSH {k} job-{n}; LMOVE {k} {k} LEFT RIGHT; LPOP {k}",
@@ -36,6 +37,9 @@ WORKLOADS = {
     "zsets-whole": "ZRANGE {k} 0 -1 WITHSCORES; ZUNIONSTORE {k} 2 {k} {j} AGGREGATE MAX",
     "streams-read": "XRANGE {k} {m} + COUNT 10; XREVRANGE {k} + - COUNT 1; XLEN {k}",
     "streams-group": "XADD {k} {n}-1 trip t{n} state paid; XREADGROUP GROUP g c STREAMS {k} >; XACK {k} g {n}-1",
+    "sketches-add": "PFADD {k} rider-{n}; PFADD {j} rider-{m}",
+    "sketches-count": "PFADD {k} rider-{n}; PFCOUNT {k}; PFCOUNT {j}",
+    "sketches-union": "PFCOUNT {k} {j}; PFADD {j} rider-{n}; PFMERGE {k} {j}",
 }
 answers: dict[tuple[str, int], int] = {}
 
@@ -71,7 +75,7 @@ def measure(workload: str, size: int, shard: Shard, setup: Setup) -> Figures:
     rng = random.Random(SEED)
     family = workload.split("-")[0]
     pairs = max(1, setup.keys // (2 * CONNECTIONS * size))
-    slow = size > 100 and workload.endswith(("whole", "search"))
+    slow = size > 100 and workload.endswith(("whole", "search", "union"))
     rounds = 10 if slow and workload.endswith("whole") else 500 if slow else 5000
     filling, traffic = [], []
     for connection in range(CONNECTIONS):

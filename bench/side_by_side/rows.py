@@ -4,7 +4,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
 
-from . import experiments, families
+from . import experiments, families, upkeep
 from .load import Figures, Load, Setup
 from .servers import Shard
 
@@ -69,6 +69,13 @@ ROWS = [
         for workload in families.WORKLOADS
         for name, size in families.SIZES.items()
     ),
+    Row("scan", partial(upkeep.scan, ())),
+    *(Row(f"scan-count-{count}", partial(upkeep.scan, ("COUNT", count))) for count in (10, 100, 1000)),
+    Row("scan-tag", partial(upkeep.scan, ("MATCH", "{tag}*"))),
+    Row("scan-tag-count-1000", partial(upkeep.scan, ("MATCH", "{tag}*", "COUNT", 1000))),
+    Row("notified-set", upkeep.notified_writes),
+    Row("expiry-notice", upkeep.expiry_notice),
+    Row("evicting-set", upkeep.evicting_writes),
     Row("bytes-string", partial(experiments.bytes_per_key, experiments.string, 3)),
     Row("bytes-ttl", partial(experiments.bytes_per_key, experiments.string_with_ttl, 3)),
     Row("bytes-hash", partial(experiments.bytes_per_key, experiments.small_hash, 1)),

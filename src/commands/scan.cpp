@@ -11,8 +11,11 @@ namespace {
 
 using keyspace::Type;
 
-// Each reply waits for a round of confirmation, which costs as much as finding a thousand keys.
+// Each reply waits for a round of confirmation, which costs as much as finding hundreds of keys. So COUNT,
+// which is a hint, is followed closely only for a scan's first page: a client that asks for more is likely to
+// want them all.
 constexpr std::size_t kKeysByDefault = 100;
+constexpr std::size_t kFewestKeysLater = 256;
 
 std::optional<Type> type_named(std::string_view name) {
   for (const Type type :
@@ -101,6 +104,7 @@ std::optional<ScanCursor> Scan::read_cursor(const SlotSet& slots) const {
 void Scan::run_on_keys() {
   count_ = kKeysByDefault;
   if (!read_options()) return;
+  if (cursor_ != 0) count_ = std::max(count_, kFewestKeysLater);
   if (call_.session.gateway && call_.may_block) return run_for_gateway();
   const SlotSet& served = call_.db.served();
   const std::optional<Slot> only = slot_of_pattern(pattern_);

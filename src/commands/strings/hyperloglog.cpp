@@ -81,12 +81,17 @@ bool for_each_run(std::string_view sketch, Visit visit) {
 }
 
 // Each six bytes hold eight registers, which three shifts spread over a word.
-void unpack(std::string_view sketch, Registers& registers) {
-  for (std::size_t group = 0; group < kRegisterCount / 8; ++group) {
-    std::uint64_t word = load<std::uint64_t>(sketch.data() + kHeaderSize - 2 + 6 * group) >> 16;
-    word = (word & 0xffffff) | (word << 8 & 0xffffff00000000);
-    word = (word & 0xfff00000fff) | (word << 4 & 0xfff00000fff0000);
-    store(&registers[8 * group], (word & 0x3f003f003f003f) | (word << 2 & 0x3f003f003f003f00));
+void merge_dense(Registers& registers, std::string_view sketch) {
+  using Words [[gnu::vector_size(16)]] = std::uint64_t;
+  using Bytes [[gnu::vector_size(16)]] = std::uint8_t;
+  const char* packed = sketch.data() + kHeaderSize;
+  for (std::size_t index = 0; index < kRegisterCount; index += sizeof(Bytes), packed += 12) {
+    Words words = Words{load<std::uint64_t>(packed - 2), load<std::uint64_t>(packed + 4)} >> 16;
+    words = (words & 0xffffff) | (words << 8 & 0xffffff00000000);
+    words = (words & 0xfff00000fff) | (words << 4 & 0xfff00000fff0000);
+    const auto own = std::bit_cast<Bytes>((words & 0x3f003f003f003f) | (words << 2 & 0x3f003f003f003f00));
+    const auto old = load<Bytes>(&registers[index]);
+    store(&registers[index], own > old ? own : old);
   }
 }
 
@@ -236,10 +241,7 @@ bool merge_into(Registers& registers, std::string_view sketch) {
         registers[index] = std::max<std::uint8_t>(registers[index], run.value);
     });
   }
-  Registers own;
-  unpack(sketch, own);
-  for (std::size_t index = 0; index < kRegisterCount; ++index)
-    registers[index] = std::max(registers[index], own[index]);
+  merge_dense(registers, sketch);
   return true;
 }
 
@@ -271,8 +273,8 @@ std::uint64_t estimate(const Registers& registers) {
 
 std::optional<std::uint64_t> estimate(std::string_view sketch) {
   if (is_dense(sketch)) {
-    Registers registers;
-    unpack(sketch, registers);
+    Registers registers{};
+    merge_dense(registers, sketch);
     return estimate(registers);
   }
   Histogram histogram{};

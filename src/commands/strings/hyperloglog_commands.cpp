@@ -84,14 +84,23 @@ void pfcount(Call& call) {
   count ? call.reply.integer(static_cast<std::int64_t>(*count)) : call.fail(kCorrupt);
 }
 
+// A merge often changes few registers, and only those need to reach the replicas. The header always goes, so
+// that the command counts as a write.
+void write_differences(StringKey& key, std::string_view wanted) {
+  constexpr std::size_t kBlock = 256;
+  for (std::size_t offset = 0; offset < wanted.size(); offset += kBlock) {
+    const std::string_view block = wanted.substr(offset, kBlock);
+    if (offset == 0 || block != key.value().substr(offset, kBlock)) key.write(offset, block);
+  }
+}
+
 void pfmerge(Call& call) {
   Registers registers{};
   const std::optional<bool> sparse = merge_keys(call, registers);
   if (!sparse) return;
   StringKey key(call, 1);
   const std::string merged = encode(registers, *sparse);
-  // A sketch that gains nothing is not sent to the replicas again.
-  merged == key.value() ? key.splice(0, 0, "") : key.set(merged, key.deadline());
+  merged.size() == key.value().size() ? write_differences(key, merged) : key.set(merged, key.deadline());
   call.reply.ok();
 }
 

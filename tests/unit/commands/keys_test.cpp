@@ -43,7 +43,8 @@ TEST_F(KeyTest, ACopyIsIndependentAndARenameKeepsTheDeadline) {
 }
 
 TEST_F(KeyTest, ScanFindsEveryKeyThatStaysWhileOthersComeAndGo) {
-  for (int i = 0; i < 300; ++i) run_args({"set", (i % 2 == 0 ? "{a}stay" : "stay") + std::to_string(i), "v"});
+  for (int i = 0; i < 3000; ++i)
+    run_args({"set", (i % 2 == 0 ? "{a}stay" : "stay") + std::to_string(i), "v"});
   std::set<std::string> seen;
   std::string cursor = "0";
   int round = 0;
@@ -51,10 +52,10 @@ TEST_F(KeyTest, ScanFindsEveryKeyThatStaysWhileOthersComeAndGo) {
     const resp::Reply reply = reply_to({"scan", cursor, "match", "*stay*", "count", "10"});
     cursor = reply.elements[0].text;
     for (const resp::Reply& key : reply.elements[1].elements) seen.insert(key.text);
-    for (int i = 0; i < 500; ++i) run((round % 2 == 0 ? "incr {a}" : "del {a}") + std::to_string(i));
+    for (int i = 0; i < 5000; ++i) run((round % 2 == 0 ? "incr {a}" : "del {a}") + std::to_string(i));
     ++round;
   } while (cursor != "0");
-  EXPECT_EQ(seen.size(), 300U);
+  EXPECT_EQ(seen.size(), 3000U);
 }
 
 TEST_F(KeyTest, RestoreRefusesADamagedPayload) {
