@@ -154,6 +154,8 @@ std::string_view Executor::make_room(const Prepared& request) {
   return parts.db.end();
 }
 
+replication::Footprint Executor::written_keys() const { return parts_->db.written_keys(); }
+
 bool Executor::can_make_room() const { return parts_->evictor.has_hope(); }
 
 void Executor::open(Session& session) {

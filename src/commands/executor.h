@@ -109,6 +109,7 @@ class Executor {
   // While any key is evictable, call it before each execute(). Replicate its entries, and take its messages.
   std::string_view make_room(const Prepared& request);
   bool can_make_room() const;
+  replication::Footprint written_keys() const;  // Of the latest entries.
 
   void open(Session& session);
   void close(Session& session);

@@ -85,3 +85,30 @@ def test_a_notification_waits_until_its_change_could_be_acknowledged(make_cluste
             replica.resume()
         assert writer.read() == "OK"
         assert listener.read() == ["message", "__keyspace@0__:hold", "set"]
+
+
+def test_one_subscription_at_a_gateway_hears_each_event_of_every_shard_once(make_cluster):
+    cluster = make_cluster(shards=2, notify_keyspace_events="KEx")
+    gateway = cluster.add_gateway()
+    keys = [cluster.key(shard) for shard in (0, 1)]
+    with gateway.connect() as client, gateway.connect() as everything, gateway.connect() as one:
+        everything.call("PSUBSCRIBE", "__keyevent@*")
+        one.call("SUBSCRIBE", f"__keyspace@0__:{keys[1]}")
+
+        def expire_one_in_each_shard():
+            for key in keys:
+                assert client.call("SET", key, 1, "PX", 1) == "OK"
+                assert everything.read()[2:] == ["__keyevent@0__:expired", key]
+            assert one.read()[2] == "expired"
+
+        expire_one_in_each_shard()
+        wait_until(lambda: all(node.call("PUBSUB", "NUMPAT") == 1 for node in cluster.nodes), "the replicas")
+        wait_until(lambda: all(node.call("PUBSUB", "CHANNELS") for node in cluster.copies(1)), "the replicas")
+        old = cluster.primary(1)
+        old.kill()
+        expire_one_in_each_shard()
+        assert everything.call("PING") == one.call("PING") == ["pong", ""]
+
+        assert client.call("PFADD", "riders", "a", "b") == 1
+        assert client.call("PFCOUNT", "riders") == 2
+    wait_until(lambda: not any(node.call("PUBSUB", "NUMPAT") for node in cluster.awake()), "the end")

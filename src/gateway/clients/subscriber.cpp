@@ -29,6 +29,7 @@ class Subscriber::Feed final : public Link {
         subscriber_(subscriber) {}
 
   void ask(const Key& key, bool subscribes) {
+    if (!ready()) return;
     send({(subscribes ? kSubscribe : kUnsubscribe)[index_of(key.first)], key.second});
     asked.push_back({key, subscribes});
   }
@@ -37,7 +38,7 @@ class Subscriber::Feed final : public Link {
   bool wanted = true;
 
  private:
-  void on_ready() override { subscriber_.place_all(heard_at()); }
+  void on_ready() override { subscriber_.ask_all(*this); }
   void on_reply(std::string_view reply) override { subscriber_.take(*this, reply); }
   void on_lost(std::string_view why, bool denied) override {
     subscriber_.lose(*this);
@@ -48,6 +49,11 @@ class Subscriber::Feed final : public Link {
 
   Subscriber& subscriber_;
 };
+
+void Subscriber::Entry::drop(Feed& feed) {
+  const auto gone = feeds.extract(&feed);
+  if (gone && gone.mapped().needed) placed = false;
+}
 
 Subscriber::Subscriber(Dialler& dialler, const ShardMap& map, Directory& directory,
                        std::shared_ptr<const Login> login, User& user)
@@ -88,32 +94,59 @@ std::vector<std::string> Subscriber::names(ChannelKind kind) const {
   return names;
 }
 
-const Address* Subscriber::node_for(const Key& key) const {
-  const ShardIndex shard = key.first == ChannelKind::kShard ? map_.owner(key_slot(key.second)) : map_.home();
-  return shard == kNoShard ? nullptr : &map_[shard].primary;
+std::vector<Subscriber::Source> Subscriber::sources_of(const Key& key) const {
+  constexpr std::string_view kOfOneKey = "__keyspace@0__:";
+  const auto& [kind, name] = key;
+  const bool of_one_key = kind == ChannelKind::kPlain && name.starts_with(kOfOneKey);
+  const bool of_events = kind != ChannelKind::kShard && name.starts_with("__key");
+  const ShardIndex first = kind == ChannelKind::kShard ? map_.owner(key_slot(name))
+                           : of_one_key                ? map_.owner(key_slot(name.substr(kOfOneKey.size())))
+                                                       : map_.home();
+  if (first == kNoShard) return {};
+  if (!of_events) return {{&map_[first].primary, true}};
+  // Replicas too, so that nothing is missed when one takes over.
+  std::vector<Source> sources;
+  for (const ShardIndex index : of_one_key ? std::vector{first} : map_.active()) {
+    const Shard& shard = map_[index];
+    sources.push_back({&shard.primary, index == first || shard.state == Shard::State::kServing});
+    for (const Address& replica : shard.replicas) sources.push_back({&replica, false});
+  }
+  return sources;
 }
 
 void Subscriber::place(const Key& key, Entry& entry, Instant now) {
-  const Address* const node = node_for(key);
-  if (node == nullptr) {
-    withdraw(key, entry);
-    return retry_soon();
+  std::map<Feed*, Placement> kept;
+  for (const auto& [node, needed] : sources_of(key)) {
+    std::unique_ptr<Feed>& feed = feeds_[*node];
+    if (!feed) feed = std::make_unique<Feed>(*this, *node);
+    feed->wanted = true;
+    if (!feed->ready()) due_ = std::min(due_, now + kLongestPause);
+    const auto old = entry.feeds.extract(feed.get());
+    if (kept.try_emplace(feed.get(), Placement{needed, old && old.mapped().confirmed}).second && !old)
+      feed->ask(key, true);
   }
-  std::unique_ptr<Feed>& feed = feeds_[*node];
-  if (!feed) feed = std::make_unique<Feed>(*this, *node);
-  feed->wanted = true;
-  if (entry.feed == feed.get()) return;
   withdraw(key, entry);
-  if (!feed->ready()) {
-    due_ = std::min(due_, now + kLongestPause);
-    return;
-  }
-  entry.feed = feed.get();
-  feed->ask(key, true);
+  entry.feeds = std::move(kept);
+  entry.placed = !entry.feeds.empty();
+  if (!entry.placed) retry_soon();
 }
 
 void Subscriber::withdraw(const Key& key, Entry& entry) {
-  if (Feed* const feed = std::exchange(entry.feed, nullptr)) feed->ask(key, false);
+  for (const auto& [feed, placement] : std::exchange(entry.feeds, {})) feed->ask(key, false);
+}
+
+void Subscriber::ask_all(Feed& feed) {
+  for (const auto& [key, entry] : entries_) {
+    if (entry.feeds.contains(&feed)) feed.ask(key, true);
+  }
+}
+
+bool Subscriber::settle(Entry& entry) {
+  const auto pending = [](const auto& placed) { return placed.second.needed && !placed.second.confirmed; };
+  if (!entry.awaited || !entry.placed || std::ranges::any_of(entry.feeds, pending)) return false;
+  entry.awaited = false;
+  if (--awaited_ == 0) deadline_ = kNever;
+  return awaited_ == 0;
 }
 
 void Subscriber::place_all(Instant now) {
@@ -125,11 +158,16 @@ void Subscriber::place_all(Instant now) {
     feed.wanted = false;
     if (feed.slow_to_greet(now)) lose(feed);
   }
-  for (auto& [key, entry] : entries_) place(key, entry, now);
+  bool subscribed = false;
+  for (auto& [key, entry] : entries_) {
+    place(key, entry, now);
+    subscribed |= settle(entry);
+  }
   for (auto next = feeds_.begin(); next != feeds_.end();) {
     const auto each = next++;
     if (!each->second->wanted) dialler_.retire(std::move(feeds_.extract(each).mapped()));
   }
+  if (subscribed) user_.on_subscribed("");
 }
 
 void Subscriber::take(Feed& feed, std::string_view reply) {
@@ -142,7 +180,7 @@ void Subscriber::take(Feed& feed, std::string_view reply) {
                              : tokens[1].text == "smessage" ? ChannelKind::kShard
                                                             : ChannelKind::kPlain;
     const auto entry = entries_.find({kind, std::string(tokens[2].text)});
-    if (entry != entries_.end() && entry->second.feed == &feed) user_.on_message(reply);
+    if (entry != entries_.end() && entry->second.feeds.contains(&feed)) user_.on_message(reply);
     return;
   }
 
@@ -155,25 +193,22 @@ void Subscriber::take(Feed& feed, std::string_view reply) {
                                     : std::move(feed.asked.front());
   if (!unasked) feed.asked.pop_front();
   const auto entry = entries_.find(asked.key);
-  if (!asked.subscribes || entry == entries_.end() || entry->second.feed != &feed) return;
+  if (!asked.subscribes || entry == entries_.end() || !entry->second.feeds.contains(&feed)) return;
 
   if (error && !resp::worth_retrying(reply))
     return entry->second.awaited ? user_.on_subscribed(tokens[0].text) : user_.on_subscription_refused();
   if (error || unasked) {
-    entry->second.feed = nullptr;
+    entry->second.drop(feed);
     directory_.refresh();
     return retry_soon();
   }
   pause_ = {};
-  if (!std::exchange(entry->second.awaited, false) || --awaited_ > 0) return;
-  deadline_ = kNever;
-  user_.on_subscribed("");
+  entry->second.feeds[&feed].confirmed = true;
+  if (settle(entry->second)) user_.on_subscribed("");
 }
 
 void Subscriber::lose(Feed& feed) {
-  for (auto& [key, entry] : entries_) {
-    if (entry.feed == &feed) entry.feed = nullptr;
-  }
+  for (auto& [key, entry] : entries_) entry.drop(feed);
   dialler_.retire(std::move(feeds_.extract(feed.node()).mapped()));
   retry_soon();
 }

@@ -45,14 +45,29 @@ class Subscriber {
  private:
   class Feed;
   using Key = std::pair<ChannelKind, std::string>;
+  // A node on which a subscription is held. Most need one; keyspace notifications come from many.
+  struct Source {
+    const Address* node;
+    bool needed;  // The client waits for its confirmation.
+  };
+  struct Placement {
+    bool needed = false;
+    bool confirmed = false;
+  };
   struct Entry {
-    Feed* feed = nullptr;  // On which it has been asked for.
-    bool awaited = true;   // No node has confirmed it yet.
+    void drop(Feed& feed);
+
+    std::map<Feed*, Placement> feeds;  // It has been asked for on those that are ready.
+    bool placed = false;               // It has every feed that it needs.
+    bool awaited = true;
   };
 
-  const Address* node_for(const Key& key) const;
+  std::vector<Source> sources_of(const Key& key) const;
   void place(const Key& key, Entry& entry, Instant now);
   void withdraw(const Key& key, Entry& entry);
+  void ask_all(Feed& feed);
+  // Returns whether the client's wait has just ended.
+  bool settle(Entry& entry);
   void take(Feed& feed, std::string_view reply);
   void lose(Feed& feed);
   void retry_soon();

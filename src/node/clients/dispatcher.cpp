@@ -175,7 +175,7 @@ bool Dispatcher::run(Connection& client, const Prepared& request) {
 void Dispatcher::execute(Connection& client, const Prepared& request, const commands::Need& need) {
   if (!settings_.evictable_keys.empty()) [[unlikely]] {
     if (const std::string_view entries = executor_.make_room(request); !entries.empty())
-      hold_messages({replica_.executed(entries)});
+      hold_messages(replica_.executed(entries, executor_.written_keys()));
   }
   resp::Buffer& out = client.out();
   const std::size_t mark = out.size();
