@@ -158,6 +158,11 @@ replication::Footprint Executor::written_keys() const { return parts_->db.writte
 
 bool Executor::can_make_room() const { return parts_->evictor.has_hope(); }
 
+void Executor::adopt_users(const Users& users, std::optional<std::string_view> only) {
+  parts_->users.adopt(users, only);
+  parts_->close_revoked(parts_->current.session);
+}
+
 void Executor::open(Session& session) {
   parts_->sessions.insert(&session);
   session.name.clear();

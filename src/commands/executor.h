@@ -102,6 +102,8 @@ class Executor {
   // file's text. It closes the connections of users who are gone. If the text is wrong, it changes nothing
   // and throws std::runtime_error, naming the line.
   void load_users(std::string_view default_password, std::string_view acl_file);
+  // The same for users that are made already: see Users::adopt.
+  void adopt_users(const Users& users, std::optional<std::string_view> only = {});
 
   // The settings notify-keyspace-events, in its canonical form, and evictable-keys.
   void set_event_classes(std::string_view letters);

@@ -4,8 +4,10 @@
 #include <openssl/types.h>
 
 #include <memory>
+#include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 namespace quorate::net {
 
@@ -16,11 +18,15 @@ class Signer {
 
   Signer(std::string_view secret, std::string_view purpose);
 
+  // From now on it signs with the first of these, and accepts any.
+  void use_secrets(std::span<const std::string> secrets);
+
   std::string tag(std::string_view message);
   bool verify(std::string_view message, std::string_view claimed);
 
  private:
-  std::shared_ptr<EVP_MAC_CTX> context_;
+  std::string purpose_;
+  std::vector<std::shared_ptr<EVP_MAC_CTX>> contexts_;
 };
 
 }  // namespace quorate::net

@@ -87,7 +87,6 @@ Server::Server(Settings initial, std::string version, NodeResources resources)
   apply_settings();
   loop_.choose_io(settings.io);
   for (const Address& seed : settings.join) resolver_.learn(seed.bus());
-  load_users();
   executor.set_served({}, {});
   links.set_user(Purpose::kReplication, *this);
   dispatcher.serve_http = std::bind_front(&http::Site::serve, &site_);
@@ -115,11 +114,6 @@ void Server::follow_memory_share(Instant now) {
   apply_settings();
 }
 
-void Server::load_users() {
-  executor.load_users(settings.password,
-                      settings.acl_file.empty() ? "" : os::read_text_file(settings.acl_file));
-}
-
 void Server::run() {
   service_manager.notify("READY=1");
   for (Instant due = turn(); !shutdown_.done(); due = turn()) loop_.turn(due);
@@ -130,7 +124,7 @@ Instant Server::turn() {
   const Instant now = os::now();
   bus.beat(now);
   read_news(now);
-  Instant due = tend_keyspace(now);
+  Instant due = std::min(live.tick(router.routing(), now), tend_keyspace(now));
   Instant replica_due = turn_replica(now);
   // The replica's turn may have opened the gate for waiting clients, whose commands need another.
   const std::uint64_t work = dispatcher.work_done();
@@ -150,7 +144,7 @@ void Server::read_news(Instant now) {
                             follow_memory_share(now);
                             for (const auto& node : router.routing().nodes)
                               resolver_.learn(node.address.bus());
-                            links.set_cluster(router.routing().cluster, router.routing().level);
+                            links.set_cluster(router.routing().cluster, router.routing().level, folder.id());
                             links.stand_by(mates(router.routing()));
                             broadcaster.update(router.routing());
                             gateways.update(router.routing());

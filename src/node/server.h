@@ -15,6 +15,7 @@
 #include "node/health.h"
 #include "node/http/site.h"
 #include "node/links/broadcaster.h"
+#include "node/live/reloader.h"
 #include "node/overruled.h"
 #include "node/reads/replica_reads.h"
 #include "node/shutdown.h"
@@ -47,8 +48,6 @@ class Server final : public commands::Host, replication::Host, LinkUser {
   void ask_agent(std::string verb, std::string json, std::function<void(cluster::Answer)> on_answer);
   // Passes on settings that CONFIG SET has changed.
   void apply_settings();
-  // Reads the ACL file, and replaces all users. Throws std::runtime_error, having changed nothing.
-  void load_users();
 
   std::string_view io_name() const { return loop_.uses_uring() ? "io_uring" : "epoll"; }
   bool stopping() const { return shutdown_.begun(); }
@@ -96,6 +95,11 @@ class Server final : public commands::Host, replication::Host, LinkUser {
   reads::ReplicaReads replica_reads{loop_, links, replica, executor, service, dispatcher, stats};
   Broadcaster broadcaster;
   Bus bus;
+  LiveConfig live{settings, executor, health, loop_, folder, links, [this] { apply_settings(); }};
+  Reloader reloader{settings, live, [this](const std::vector<std::string>& secrets) {
+                      links.use_secrets(secrets);
+                      bus.use_secrets(secrets);
+                    }};
   os::ServiceManager service_manager;
   std::optional<net::Listener> listener;
 

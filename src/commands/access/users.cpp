@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 #include <stdexcept>
 
 #include "commands/arguments.h"
@@ -108,10 +109,29 @@ Users::Users(const Table& table) : table_(table) {
 void Users::load(std::string_view default_password, std::string_view acl_file) {
   Users fresh(table_);
   fresh.read(default_password, acl_file);
+  adopt(fresh);
+}
+
+void Users::adopt(const Users& other, std::optional<std::string_view> only) {
   for (const auto& [name, user] : decltype(users_)(users_)) {
-    if (!fresh.find(name)) erase(name);
+    if (only.value_or(name) == name && !other.find(name)) erase(name);
   }
-  for (const auto& [name, user] : fresh.users_) *users_.emplace(name, user).first->second = *user;
+  for (const auto& [name, user] : other.users_) {
+    if (only.value_or(name) == name) *users_.emplace(name, user).first->second = *user;
+  }
+}
+
+void Users::define(std::string_view name, Args rules) {
+  if (rules.empty() && name == kDefaultUser) throw std::runtime_error("The 'default' user cannot be removed");
+  erase(name);
+  if (rules.empty()) return;
+  if (const std::optional<std::string> error = apply(name, rules)) throw std::runtime_error(*error);
+}
+
+void Users::define(std::string_view name, std::string_view rules) {
+  std::vector<std::string_view> words;
+  for (const auto word : std::views::split(rules, ' ')) words.emplace_back(word.begin(), word.end());
+  define(name, words);
 }
 
 void Users::read(std::string_view default_password, std::string_view acl_file) {

@@ -53,6 +53,13 @@ class Users {
 
   // See Executor::load_users. Sessions see the changes, as after apply() and erase().
   void load(std::string_view default_password, std::string_view acl_file);
+  Users fresh() const { return Users(table_); }
+  // Takes the other's users in place of its own, or only the one of that name. Sessions see the changes.
+  void adopt(const Users& other, std::optional<std::string_view> only = {});
+  // Replaces a user by one who has only these rules, or erases it if there are none. Throws
+  // std::runtime_error.
+  void define(std::string_view name, Args rules);
+  void define(std::string_view name, std::string_view rules);  // With spaces between them.
   // Creates or changes a user, whose sessions see the change. On an error, which it returns, nothing changes.
   std::optional<std::string> apply(std::string_view name, Args rules);
   // Sessions that still hold the user may do nothing more.

@@ -68,6 +68,10 @@ void Bus::set_vitals(cluster::Vitals vitals) {
   tasks_.post([this, vitals = std::move(vitals)](Instant now) { agent_.set_vitals(vitals, now); });
 }
 
+void Bus::use_secrets(std::vector<std::string> secrets) {
+  tasks_.post([this, secrets = std::move(secrets)](Instant) { port_.use_secrets(secrets); });
+}
+
 void Bus::request(cluster::RequestId id, std::string verb, std::string json) {
   tasks_.post([this, id, verb = std::move(verb), json = std::move(json)](Instant now) {
     agent_.request(id, verb, json, now);

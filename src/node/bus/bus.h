@@ -31,6 +31,7 @@ class Bus {
 
   void report(replication::Report report);
   void link_broke();
+  void use_secrets(std::vector<std::string> secrets);  // See net::Signer.
   void set_vitals(cluster::Vitals vitals);
   // The answer comes as news.
   void request(cluster::RequestId id, std::string verb, std::string json);

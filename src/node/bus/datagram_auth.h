@@ -40,6 +40,8 @@ class DatagramAuth {
 
   DatagramAuth(std::string_view secret, Name name);
 
+  void use_secrets(std::span<const std::string> secrets) { signer_.use_secrets(secrets); }
+
   // `receiver` is zero while its name is unknown.
   std::string close(Name receiver, std::string_view payload, Instant now);
   Opened open(std::string_view datagram, Instant now);

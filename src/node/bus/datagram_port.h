@@ -25,6 +25,7 @@ class DatagramPort {
   DatagramPort(net::Loop& loop, os::Fd socket, std::string_view secret, RunId run, net::Resolver& resolver,
                BusStats& stats, Events events);
 
+  void use_secrets(std::span<const std::string> secrets) { auth_.use_secrets(secrets); }
   // The datagram is lost if the name is not resolved yet or the socket is full.
   void send(const cluster::Datagram& datagram, Instant now);
 

@@ -88,6 +88,29 @@ void getkeysinslot(Call& call) {
   call.reply.array_at(mark, count);
 }
 
+void links(Call& call) {
+  const std::vector<Links::Description> described = server_of(call).links.describe();
+  call.reply.array(described.size());
+  const auto text = [&](std::string_view name, std::string_view value) {
+    call.reply.bulk(name);
+    call.reply.bulk(value);
+  };
+  const auto number = [&](std::string_view name, auto value) {
+    call.reply.bulk(name);
+    call.reply.integer(static_cast<std::int64_t>(value));
+  };
+  for (const Links::Description& link : described) {
+    call.reply.map(7);
+    text("direction", link.dialled ? "to" : "from");
+    text("node", link.peer.hex());
+    number("create-time", link.created_unix_ms);
+    text("events", link.unsent > 0 ? "rw" : "r");
+    number("send-buffer-allocated", link.buffer_bytes);
+    number("send-buffer-used", link.unsent);
+    text("purpose", kPurposeNames[static_cast<std::size_t>(link.purpose)]);
+  }
+}
+
 void failover(Call& call) {
   if (call.size() > 2) {
     return call.fail("ERR CLUSTER FAILOVER has no forced form, which could lose writes; see quorate recover");
@@ -135,6 +158,8 @@ constexpr Command kCommands[] = {
     {"cluster|nodes", 2, 0, kGroup, kNoKeys, show_map<Topology::kNodes>, "",
      "Lists every node, failed ones too."},
     {"cluster|info", 2, 0, kGroup, kNoKeys, info, "", "Sums up the cluster as this node knows it."},
+    {"cluster|links", 2, 0, kGroup, kNoKeys, links, "",
+     "Lists this node's TCP links with other nodes. Gossip uses none."},
     {"cluster|keyslot", 3, 0, kGroup, kNoKeys, keyslot, "key", "Returns a key's slot."},
     {"cluster|myid", 2, 0, kGroup, kNoKeys, myid, "", "Returns this node's id."},
     {"cluster|myshardid", 2, 0, kGroup, kNoKeys, myshardid, "", "Returns an id for this node's shard."},

@@ -107,7 +107,7 @@ void acl_load(Call& call) {
   Server& server = server_of(call);
   if (server.settings.acl_file.empty()) return call.fail("ERR This node has no acl-file");
   try {
-    server.load_users();
+    server.live.load_users(server.settings.password);
     call.reply.ok();
   } catch (const std::runtime_error& error) {
     call.fail(fmt::format("ERR {}. No user was changed", error.what()));

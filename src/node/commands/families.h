@@ -18,13 +18,14 @@ commands::Family durability_commands();
 commands::Family gateway_commands();
 commands::Family info_commands();
 commands::Family latency_commands();
+commands::Family live_commands();
 commands::Family slot_stats_commands();
 commands::Family size_commands();
 
 inline std::vector<commands::Family> server_families() {
-  return {admin_commands(),   backup_commands(),     client_commands(),    cluster_commands(),
-          config_commands(),  durability_commands(), gateway_commands(),   info_commands(),
-          latency_commands(), size_commands(),       slot_stats_commands()};
+  return {admin_commands(),   backup_commands(),     client_commands(),  cluster_commands(),
+          config_commands(),  durability_commands(), gateway_commands(), info_commands(),
+          latency_commands(), live_commands(),       size_commands(),    slot_stats_commands()};
 }
 
 inline Server& server_of(const commands::Call& call) { return static_cast<Server&>(call.executor.host()); }

@@ -11,8 +11,8 @@ namespace {
 
 using Nonce = std::array<char, 16>;
 
-// The handshake: the dialler sends a Hello; the other end answers with a nonce and a tag over both; the
-// dialler returns a tag of its own.
+// The handshake: the dialler sends a Hello; the other end answers with a nonce, its id and a tag over all
+// that; the dialler returns its own id and tag.
 struct Hello {
   static constexpr std::uint8_t kLevelZero = '1';
 
@@ -55,7 +55,9 @@ class Links::Link final : public net::Stream {
   const LinkId id;
   Stage stage = Stage::kAwaitingHello;
   Purpose purpose{};
-  Address peer;
+  Address peer;    // If this node dialled.
+  NodeId peer_id;  // Once it is proven.
+  const std::int64_t created_unix_ms = os::unix_micros() / 1000;
   Instant deadline = os::now() + kHandshakeTime;
   std::string early_output;  // Sent once the link is proven.
 
@@ -74,18 +76,19 @@ class Links::Link final : public net::Stream {
   std::size_t shake_hands(std::string_view bytes) {
     if (stage == Stage::kAwaitingHello) return take_hello(bytes);
     const bool dialled = stage == Stage::kAwaitingAnswer;
-    const std::size_t nonce_size = dialled ? sizeof(Nonce) : 0;
-    if (bytes.size() < nonce_size + net::Signer::kTagBytes) return 0;
-    transcript_ += bytes.substr(0, nonce_size);
+    const std::size_t signed_size = (dialled ? sizeof(Nonce) : 0) + sizeof(NodeId);
+    if (bytes.size() < signed_size + net::Signer::kTagBytes) return 0;
+    transcript_ += bytes.substr(0, signed_size);
     if (!links_.signer_.verify(transcript_ + (dialled ? "answer" : "proof"),
-                               bytes.substr(nonce_size, net::Signer::kTagBytes))) {
+                               bytes.substr(signed_size, net::Signer::kTagBytes))) {
       return refuse("it has another cluster secret");
     }
-    if (dialled) send(links_.signer_.tag(transcript_ + "proof") + std::exchange(early_output, {}));
+    peer_id = load<NodeId>(bytes.data() + signed_size - sizeof(NodeId));
+    if (dialled) send(with_id_and_tag({}, "proof"), std::exchange(early_output, {}));
     stage = Stage::kProven;
     os::retransmit_soon(fd());
     limit_silence();
-    return nonce_size + net::Signer::kTagBytes;
+    return signed_size + net::Signer::kTagBytes;
   }
 
   // Replication judges the links that it uses, and allows a peer that is busy with a long command more time.
@@ -99,18 +102,24 @@ class Links::Link final : public net::Stream {
     if (bytes.size() < sizeof(Hello)) return 0;
     if (bytes.size() > sizeof(Hello)) return refuse("it is not a node, or its tls setting differs");
     const auto hello = load<Hello>(bytes.data());
-    if (hello.magic != Hello{}.magic || hello.purpose > Purpose::kReads) return refuse("it is not a node");
+    if (hello.magic != Hello{}.magic || static_cast<std::size_t>(hello.purpose) >= kPurposeNames.size())
+      return refuse("it is not a node");
     if (const ProtocolLevel level = std::max(hello.level, Hello::kLevelZero) - Hello::kLevelZero;
         level < links_.level_)
       return refuse(why_too_old(level, links_.level_));
     if (!links_.cluster_) return 0;  // A peer can hear of a new cluster first.
     if (hello.cluster != links_.cluster_) return refuse("it belongs to another cluster");
     purpose = hello.purpose;
-    const auto nonce = os::entropy<Nonce>();
-    transcript_.append(bytes).append(bytes_of(nonce));
-    send(std::string(bytes_of(nonce)) + links_.signer_.tag(transcript_ + "answer"));
+    transcript_ = bytes;
+    send(with_id_and_tag(bytes_of(os::entropy<Nonce>()), "answer"));
     stage = Stage::kAwaitingProof;
     return sizeof(Hello);
+  }
+
+  std::string with_id_and_tag(std::string_view bytes, const char* step) {
+    const std::string part = std::string(bytes).append(bytes_of(links_.self_));
+    transcript_ += part;
+    return part + links_.signer_.tag(transcript_ + step);
   }
 
   std::size_t refuse(std::string_view why) {
@@ -133,7 +142,8 @@ Links::Links(net::Loop& loop, os::Fd listener, std::string_view secret, const ne
 
 Links::~Links() = default;
 
-void Links::set_cluster(ClusterId cluster, ProtocolLevel level) {
+void Links::set_cluster(ClusterId cluster, ProtocolLevel level, const NodeId& self) {
+  self_ = self;
   level_ = level;
   if (std::exchange(cluster_, cluster) == cluster) return;
   for (const LinkId id : std::vector(unproven_)) {
@@ -221,6 +231,17 @@ void Links::send(LinkId id, std::string_view head, std::string_view body) {
 std::size_t Links::unsent(LinkId id) const {
   const Link* const link = find(id);
   return link == nullptr ? 0 : link->unsent() + link->early_output.size();
+}
+
+std::vector<Links::Description> Links::describe() const {
+  std::vector<Description> described;
+  for (const auto& [id, link] : links_) {
+    if (link->stage != Link::Stage::kProven) continue;
+    described.push_back({link->peer_id, link->peer.port != 0, link->purpose, link->created_unix_ms,
+                         link->buffer_bytes(), link->unsent()});
+  }
+  std::ranges::sort(described, {}, &Description::created_unix_ms);
+  return described;
 }
 
 void Links::close(LinkId id) {

@@ -20,7 +20,8 @@ namespace quorate::node {
 
 using replication::LinkId;
 
-enum class Purpose : std::uint8_t { kReplication, kBroadcast, kEvents, kReads };
+enum class Purpose : std::uint8_t { kReplication, kBroadcast, kEvents, kReads, kShared };
+inline constexpr std::array kPurposeNames = {"replication", "pubsub", "events", "reads", "shared"};
 
 // Hears from the links of one purpose, whichever end opened them. Never called from inside connect, send or
 // close.
@@ -42,7 +43,8 @@ class Links {
   ~Links();
 
   void set_user(Purpose purpose, LinkUser& user) { users_[static_cast<std::size_t>(purpose)] = &user; }
-  void set_cluster(ClusterId cluster, ProtocolLevel level);
+  void set_cluster(ClusterId cluster, ProtocolLevel level, const NodeId& self);
+  void use_secrets(std::span<const std::string> secrets) { signer_.use_secrets(secrets); }
   // Keeps an idle replication link to each of these nodes, so that connect() need not wait for a handshake.
   void stand_by(const std::vector<Address>& nodes);
 
@@ -51,6 +53,16 @@ class Links {
   void send(LinkId id, std::string_view head, std::string_view body);
   std::size_t unsent(LinkId id) const;
   void close(LinkId id);
+
+  struct Description {
+    NodeId peer;
+    bool dialled;  // By this node.
+    Purpose purpose;
+    std::int64_t created_unix_ms;
+    std::size_t buffer_bytes;
+    std::size_t unsent;
+  };
+  std::vector<Description> describe() const;  // Those that are proven, oldest first.
 
   // Call it every turn. It dials, times out handshakes and frees closed links, and returns when it is next
   // due.
@@ -83,8 +95,9 @@ class Links {
   net::Resolver& resolver_;
   Stats& stats_;
   ClusterId cluster_;
+  NodeId self_;
   ProtocolLevel level_ = kFirstProtocolLevel;  // In force.
-  std::array<LinkUser*, 4> users_{};
+  std::array<LinkUser*, kPurposeNames.size()> users_{};
   LinkId last_id_;
   absl::flat_hash_map<LinkId, std::unique_ptr<Link>> links_;
   std::vector<LinkId> unproven_;

@@ -15,7 +15,6 @@
 namespace quorate::node {
 namespace {
 
-constexpr std::size_t kShortestSecret = 16;
 constexpr std::size_t kLongestLabel = 64;
 
 using os::trimmed;

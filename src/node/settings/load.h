@@ -11,6 +11,8 @@
 
 namespace quorate::node {
 
+inline constexpr std::size_t kShortestSecret = 16;
+
 using Flags = std::vector<std::pair<const Setting*, std::string>>;
 
 // Applies a file's `name value` lines, except those of `outranked` settings. Throws std::runtime_error,

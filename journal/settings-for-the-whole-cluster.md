@@ -1,0 +1,32 @@
+# Settings, users and secrets for the whole cluster
+
+## Problem
+
+`CONFIG SET` and `ACL SETUSER` changed one node until it restarted, so a change to 540 nodes was a loop and an edit of every file, and a node that was away missed it.
+The cluster secret could be changed only by stopping everything.
+
+## Where the values live
+
+These were weighed on paper. Only the last was built.
+
+| Option | Verdict |
+| --- | --- |
+| In the roll, chosen by a renewal | Ordered, but each change would seal the voters and stall failovers |
+| In one shard's data | That shard's loss would take every node's users with it, and spares hold no shard |
+| In the map, by gossip | It reaches everyone already. But the bus is not encrypted, and passwords' hashes are unsalted |
+| A file on each node, the latest version of each name winning, compared over links | Chosen. TLS covers links, and the `Agent` is untouched |
+
+The tool reads the versions from a majority and writes to all, so a later change always outranks a finished one. Comparing with one random node every few
+seconds only serves nodes that were away. It costs a link's handshake each time, which was preferred to a digest in each node's entry: that would change
+1,500 entries for each setting.
+
+A reset leaves an entry with no value. Deleting it would let a returning node bring the old value back.
+
+Users go by `ACL SHARE` and not by a `QUORATE` verb. The manual's operator has `+quorate -acl`, and would otherwise have gained the right to make users.
+
+## The secret
+
+Certificates are reloaded when their files change, and doing the same for the secret was the first idea. But the old manual said to change that file
+and then stop the cluster, and machines whose files changed at different moments would have lost each other. Two secrets in one file would be safe, but
+takes three edits of every machine, and a secret may itself have several lines. So there is one edit, and the tool runs the three steps: accept, sign, retire.
+It compares fingerprints first, so one machine that was missed stops the reload and splits nothing.

@@ -1,0 +1,100 @@
+// The requests behind `quorate set`, `quorate user` and `quorate reload`. Those about users are subcommands
+// of ACL, so that whoever may not use ACL cannot change a user.
+#include <fmt/core.h>
+
+#include "node/commands/families.h"
+
+namespace quorate::node {
+namespace {
+
+using namespace commands;  // NOLINT(google-build-using-namespace)
+using Kind = SharedValue::Kind;
+
+template <Kind kind>
+void shared(Call& call) {
+  const std::size_t mark = call.reply.mark();
+  std::size_t count = 0;
+  for (const SharedValue& value : server_of(call).live.store.values().all()) {
+    if (value.kind != kind) continue;
+    ++count;
+    call.reply.array(3);
+    call.reply.bulk(value.name);
+    call.reply.integer(static_cast<std::int64_t>(value.version));
+    call.reply.bulk_or_null(value.value);
+  }
+  call.reply.array_at(mark, count);
+}
+
+// The change outlasts restarts, so there would be no way back in.
+void refuse_lockout(const Call& call, const std::string& rules) {
+  Users trial = call.executor.users().fresh();
+  trial.define(call[2], rules);
+  const auto user = trial.find(call[2]);
+  if (!user || !user->enabled || !user->commands[call.command.id])
+    throw std::runtime_error("that would lock you out; make the change as another user");
+}
+
+template <Kind kind>
+void share(Call& call) try {
+  const std::optional<std::int64_t> version = call.non_negative(3);
+  if (!version) return;
+  const bool reset = call.is(4, "reset") && call.size() == 5;
+  const bool deletes = kind == Kind::kUser && call.is(4, "delete") && call.size() == 5;
+  if (!reset && !deletes && !(call.is(4, "set") && call.size() > 5)) return call.fail(kSyntaxError);
+  if (!call.may_block) return call.fail("ERR This command must be sent by itself");
+
+  LiveConfig& live = server_of(call).live;
+  SharedValue value = live.checked(kind, call[2], reset ? std::nullopt : std::optional(call.args.subspan(5)));
+  const std::string outcome =
+      value.value || kind == Kind::kSetting ? value.value.value_or("") : live.rules_in_files(call[2]);
+  if (kind == Kind::kUser && call[2] == call.session.user->name) refuse_lockout(call, outcome);
+  if (*version == 0) return call.reply.bulks(std::array{value.name, outcome});
+
+  value.version = *version;
+  live.store.merge(value);
+  if (*live.store.values().find(kind, value.name) != value)
+    return call.fail("ERR A later change has replaced this one");
+  answer_when(call, [&store = live.store](resp::Writer& reply, Instant) -> std::optional<Instant> {
+    if (!store.saved() && store.save_failure().empty()) return kNever;
+    store.saved() ? reply.ok()
+                  : reply.error("ERR It is in force here, but not saved: " + store.save_failure());
+    return std::nullopt;
+  });
+} catch (const std::runtime_error& error) {
+  call.fail(fmt::format("ERR {}", error.what()));
+}
+
+void reload(Call& call) try {
+  Reloader& reloader = server_of(call).reloader;
+  if (call.is(2, "read") && call.size() == 3) {
+    const auto [secret, password] = reloader.read();
+    return call.reply.bulks(std::array{secret, password});
+  }
+  if (call.size() != 4 || !(call.is(2, "use") || call.is(2, "retire"))) return call.fail(kSyntaxError);
+  call.is(2, "use") ? reloader.use(call[3]) : reloader.retire(call[3]);
+  call.reply.ok();
+} catch (const std::runtime_error& error) {
+  call.fail(fmt::format("ERR {}", error.what()));
+}
+
+constexpr std::uint32_t kChanges = kAdmin | kNoMulti | kSecret;
+constexpr Command kCommands[] = {
+    {"config|shared", 2, kAdmin, Group::kServer, kNoKeys, shared<Kind::kSetting>, "",
+     "Lists the settings that were set for the whole cluster."},
+    {"config|share", -5, kChanges, Group::kServer, kNoKeys, share<Kind::kSetting>,
+     "name version SET value|RESET", "Sets a live setting for the whole cluster, for quorate set."},
+    {"acl|shared", 2, kAdmin, Group::kServer, kNoKeys, shared<Kind::kUser>, "",
+     "Lists the users that were defined for the whole cluster."},
+    {"acl|share", -5, kChanges, Group::kServer, kNoKeys, share<Kind::kUser>,
+     "user version SET rule [rule ...]|DELETE|RESET",
+     "Defines a user for the whole cluster, for quorate user."},
+    {"quorate|reload", -3, kChanges, Group::kCluster, kNoKeys, reload,
+     "READ|USE fingerprint|RETIRE fingerprint",
+     "Takes one step in reading the secret, password and ACL files again, for quorate reload."},
+};
+
+}  // namespace
+
+Family live_commands() { return kCommands; }
+
+}  // namespace quorate::node

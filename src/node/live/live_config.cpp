@@ -1,0 +1,158 @@
+#include "node/live/live_config.h"
+
+#include <fmt/core.h>
+
+#include "os/log.h"
+#include "os/text_file.h"
+
+namespace quorate::node {
+namespace {
+
+using Kind = SharedValue::Kind;
+
+constexpr std::size_t kMaxNames = 2048;
+constexpr std::size_t kMaxNameBytes = 256;
+constexpr std::size_t kMaxValueBytes = 16 << 10;
+
+void require(bool met, std::string_view otherwise) {
+  if (!met) throw std::runtime_error(std::string(otherwise));
+}
+
+const Setting& live_setting(std::string_view name) {
+  const Setting& setting = require_setting(name);
+  require(
+      setting.change == Setting::Change::kLive,
+      fmt::format("{} is read only at start; change it in each node's file, and restart them", setting.name));
+  return setting;
+}
+
+std::string rules_of(const commands::Users& users, std::string_view name) {
+  const auto user = users.find(name);
+  return user ? user->describe().substr(fmt::format("user {} ", name).size()) : "";
+}
+
+std::string title_of(const SharedValue& shared) {
+  return fmt::format("{} {}", shared.kind == Kind::kUser ? "user" : "setting", shared.name);
+}
+
+}  // namespace
+
+LiveConfig::LiveConfig(Settings& settings, commands::Executor& executor, Health& health,
+                       const net::Loop& loop, const Folder& folder, Links& links,
+                       std::function<void()> settings_changed)
+    : store(loop, folder, links,
+            [this](const SharedValue& shared) {
+              os::log_info("The cluster's {} is now {}", title_of(shared),
+                           !shared.value                   ? "left to each node"
+                           : shared.kind == Kind::kSetting ? *shared.value
+                           : shared.value->empty()         ? "deleted"
+                                                           : "changed");
+              apply(shared);
+              if (shared.kind == Kind::kSetting) settings_changed_();
+            }),
+      settings_(settings),
+      initial_(settings),
+      executor_(executor),
+      health_(health),
+      settings_changed_(std::move(settings_changed)) {
+  load_users(settings.password);
+  for (const SharedValue& shared : store.values().all()) {
+    if (shared.kind == Kind::kSetting) apply(shared);
+  }
+}
+
+commands::Users LiveConfig::users_in(std::string_view password, std::string_view acl_text) const {
+  commands::Users users = executor_.users().fresh();
+  users.load(password, acl_text);
+  return users;
+}
+
+std::string LiveConfig::rules_in_files(std::string_view user) const {
+  return rules_of(users_in(settings_.password, acl_text_), user);
+}
+
+SharedValue LiveConfig::checked(Kind kind, std::string_view name, std::optional<commands::Args> words) const {
+  require(!name.empty() && name.size() <= kMaxNameBytes,
+          fmt::format("a name has 1 to {} bytes", kMaxNameBytes));
+  SharedValue shared{kind, std::string(kind == Kind::kSetting ? live_setting(name).name : name)};
+  if (words && kind == Kind::kSetting) {
+    require(words->size() == 1, "a setting takes one value");
+    Settings trial = settings_;
+    live_setting(name).assign(trial, shared.value.emplace(words->front()));
+  } else if (words) {
+    const auto spaced = [](std::string_view rule) {
+      return rule.find_first_of(" \r\n") != std::string_view::npos && rule[0] != '>' && rule[0] != '<';
+    };
+    require(std::ranges::none_of(*words, spaced), "a pattern cannot hold a space");
+    commands::Users trial = executor_.users().fresh();
+    trial.define(name, *words);
+    shared.value = rules_of(trial, name);
+  }
+  require(shared.value.value_or("").size() <= kMaxValueBytes,
+          fmt::format("a value has {} bytes at most", kMaxValueBytes));
+  require(
+      store.values().all().size() < kMaxNames || store.values().find(kind, shared.name) != nullptr,
+      fmt::format("the cluster keeps {} settings and users at most; use the acl-file for more", kMaxNames));
+  return shared;
+}
+
+void LiveConfig::load_users(std::string_view password, bool dry_run) {
+  std::string text = settings_.acl_file.empty() ? "" : os::read_text_file(settings_.acl_file);
+  commands::Users users = users_in(password, text);
+  if (dry_run) return;
+  for (const SharedValue& shared : store.values().all()) {
+    if (shared.kind != Kind::kUser || !shared.value) continue;
+    try {
+      users.define(shared.name, *shared.value);
+    } catch (const std::runtime_error& error) {
+      unusable_[title_of(shared)] = error.what();
+      users.define(shared.name, "off");
+    }
+  }
+  acl_text_ = std::move(text);
+  settings_.password = std::string(password);
+  executor_.adopt_users(users);
+  health_stale_ = true;
+}
+
+void LiveConfig::apply_setting(const SharedValue& shared) {
+  if (!shared.value && find_setting(shared.name) == nullptr) return;
+  const Setting& setting = live_setting(shared.name);
+  setting.assign(settings_, shared.value.value_or(
+                                initial_.automatic.contains(setting.name) ? "auto" : setting.show(initial_)));
+}
+
+// Only that user, so that what ACL SETUSER has done to the others stays.
+void LiveConfig::apply_user(const SharedValue& shared) {
+  commands::Users users = shared.value ? executor_.users().fresh() : users_in(settings_.password, acl_text_);
+  if (shared.value) users.define(shared.name, *shared.value);
+  executor_.adopt_users(users, shared.name);
+}
+
+// A later release may have rules that this one lacks. The user is then turned off here, since the rules may
+// be what takes a right away.
+void LiveConfig::apply(const SharedValue& shared) {
+  health_stale_ = true;
+  unusable_.erase(title_of(shared));
+  try {
+    if (shared.kind == Kind::kSetting) apply_setting(shared);
+    if (shared.kind == Kind::kUser) apply_user(shared);
+  } catch (const std::runtime_error& error) {
+    unusable_[title_of(shared)] = error.what();
+    if (shared.kind == Kind::kUser) apply_user({Kind::kUser, shared.name, 0, "off"});
+  }
+}
+
+Instant LiveConfig::tick(const cluster::Routing& routing, Instant now) {
+  const Instant due = store.tick(routing, now);
+  const std::string& failure = store.save_failure();
+  if (!std::exchange(health_stale_, !failure.empty()) && failure.empty()) return due;
+  health_.set("shared", !failure.empty() ? "cannot save the cluster's settings and users: " + failure
+                        : unusable_.empty()
+                            ? ""
+                            : fmt::format("cannot use the cluster's {}: {}", unusable_.begin()->first,
+                                          unusable_.begin()->second));
+  return due;
+}
+
+}  // namespace quorate::node

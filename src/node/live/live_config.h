@@ -1,0 +1,53 @@
+// What can change while a node runs, and where each value comes from: the node's own files, and over those,
+// what an operator has set for the whole cluster.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "commands/access/users.h"
+#include "commands/executor.h"
+#include "node/health.h"
+#include "node/live/shared_store.h"
+#include "node/settings/settings.h"
+
+namespace quorate::node {
+
+// For the data thread. Whatever throws std::runtime_error has changed nothing.
+class LiveConfig {
+ public:
+  // Puts the shared values into `settings`, and loads the users. It calls `settings_changed` for later
+  // changes.
+  LiveConfig(Settings& settings, commands::Executor& executor, Health& health, const net::Loop& loop,
+             const Folder& folder, Links& links, std::function<void()> settings_changed);
+
+  // The value as nodes store it: a setting under its own name, or a user with hashes for passwords. Throws if
+  // this node could not use it.
+  SharedValue checked(SharedValue::Kind kind, std::string_view name,
+                      std::optional<commands::Args> words) const;
+  std::string rules_in_files(std::string_view user) const;  // Empty if they have no such user.
+
+  // Reads the ACL file again, and replaces all users. A `dry_run` only checks it.
+  void load_users(std::string_view password, bool dry_run = false);
+
+  Instant tick(const cluster::Routing& routing, Instant now);
+
+  SharedStore store;
+
+ private:
+  commands::Users users_in(std::string_view password, std::string_view acl_text) const;
+  void apply(const SharedValue& shared);
+  void apply_setting(const SharedValue& shared);
+  void apply_user(const SharedValue& shared);
+
+  Settings& settings_;
+  const Settings initial_;
+  commands::Executor& executor_;
+  Health& health_;
+  std::function<void()> settings_changed_;
+  std::string acl_text_;                         // As last loaded.
+  std::map<std::string, std::string> unusable_;  // Why, for each shared value that this node cannot use.
+  bool health_stale_ = true;
+};
+
+}  // namespace quorate::node

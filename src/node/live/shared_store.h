@@ -1,0 +1,61 @@
+// Keeps this node's SharedValues in its folder, and compares them with other nodes' so that one which was
+// away catches up. They hold passwords' hashes, so they go by links, which TLS can cover, and never by the
+// bus.
+#pragma once
+
+#include <functional>
+
+#include "base/random.h"
+#include "cluster/routing.h"
+#include "net/mailbox.h"
+#include "node/folder.h"
+#include "node/links/links.h"
+#include "node/live/shared_values.h"
+#include "os/worker.h"
+
+namespace quorate::node {
+
+// For the data thread.
+class SharedStore final : LinkUser {
+ public:
+  using OnNews = std::function<void(const SharedValue&)>;
+
+  // Throws std::system_error if its files cannot be read. What they hold is not news.
+  SharedStore(const net::Loop& loop, const Folder& folder, Links& links, OnNews on_news);
+
+  const SharedValues& values() const { return values_; }
+  void merge(const SharedValue& value);
+  bool saved() const { return saved_digest_ == values_.digest(); }
+  const std::string& save_failure() const { return save_failure_; }  // Of the last try. It keeps trying.
+
+  Instant tick(const cluster::Routing& routing, Instant now);  // Returns when it is next due.
+
+ private:
+  struct Outcome {
+    std::uint64_t digest;
+    std::string failure;
+  };
+
+  Instant save(Instant now);
+  void compare_with_someone(const cluster::Routing& routing, Instant now);
+  void send(LinkId link, unsigned step);
+  std::size_t on_link_input(LinkId link, std::string_view bytes) override;
+  void on_link_closed(LinkId /*link*/) override {}
+
+  Links& links_;
+  OnNews on_news_;
+  SharedValues values_;
+  TwinFile file_;
+  std::uint64_t saved_digest_ = 0;
+  bool saving_ = false;
+  std::string save_failure_;
+  Instant save_again_at_{};
+  Random random_;
+  LinkId dialled_;
+  Instant compare_at_{};
+  Duration compare_gap_;
+  net::Mailbox<Outcome> outcomes_;
+  std::optional<os::TaskQueue> saver_;  // Most nodes never need it.
+};
+
+}  // namespace quorate::node

@@ -1,0 +1,180 @@
+#include "tools/admin/live_changes.h"
+
+#include <absl/strings/str_split.h>
+#include <fmt/core.h>
+
+#include <map>
+#include <thread>
+
+#include "tools/admin/table.h"
+
+namespace quorate::tools {
+namespace {
+
+using client::Command;
+
+// For what was signed before a step of a reload to arrive.
+constexpr Duration kBetweenSteps = 500ms;
+
+struct Shared {
+  std::int64_t version = 0;
+  std::optional<std::string> value;
+
+  friend auto operator<=>(const Shared&, const Shared&) = default;
+};
+
+void require_majority(const EveryNode& nodes, std::size_t count, std::string_view outcome) {
+  if (count <= nodes.nodes().size() / 2)
+    throw std::runtime_error(fmt::format("only {} of {} nodes did as asked, and it takes a majority. {}{}",
+                                         count, nodes.nodes().size(), outcome, nodes.troubles()));
+}
+
+// Each change is stored by a majority, so any majority knows the latest. `family` is CONFIG or ACL.
+std::map<std::string, Shared> read_shared(EveryNode& nodes, const std::string& family) {
+  require_majority(nodes, nodes.ask({family, "SHARED"}), "Nothing was changed");
+  std::map<std::string, Shared> latest;
+  for (const EveryNode::Node& node : nodes.nodes()) {
+    if (!node.obeyed()) continue;
+    for (const resp::Reply& entry : node.reply.elements) {
+      const resp::Reply& value = entry.elements.at(2);
+      Shared& known = latest[entry.elements[0].text];
+      known = std::max(known, {entry.elements[1].integer,
+                               value.type == resp::Type::kNull ? std::nullopt : std::optional(value.text)});
+    }
+  }
+  return latest;
+}
+
+Command share_command(const std::string& family, const std::string& name, std::int64_t version,
+                      const Command& action) {
+  Command command{family, "SHARE", name, std::to_string(version)};
+  command.insert(command.end(), action.begin(), action.end());
+  return command;
+}
+
+void commit(EveryNode& nodes, const Command& command, const std::string& outcome) {
+  const std::size_t count = nodes.ask(command);
+  require_majority(nodes, count, "The change may yet spread; run the command again");
+  if (std::ranges::any_of(nodes.nodes(),
+                          [](const EveryNode::Node& node) { return node.client && !node.obeyed(); }))
+    throw std::runtime_error(
+        fmt::format("{} on {} nodes, but some refused:{}", outcome, count, nodes.troubles()));
+  if (count == nodes.nodes().size()) return fmt::print("{} on all {} nodes.\n", outcome, count);
+  fmt::print("{} on {} of {} nodes. The others learn of it when they are back:{}\n", outcome, count,
+             nodes.nodes().size(), nodes.troubles());
+}
+
+void list(EveryNode& nodes, const std::string& family, const Row& heading, std::string_view none) {
+  std::vector<Row> rows{heading};
+  for (const auto& [name, shared] : read_shared(nodes, family)) {
+    if (shared.value)
+      rows.push_back(
+          {shown(name), shared.value->empty() && family == "ACL" ? "(deleted)" : shown(*shared.value)});
+  }
+  fmt::print("{}", rows.size() > 1 ? table(rows) : std::string(none));
+}
+
+Command set_rules(const std::string& rules) {
+  const Command action = absl::StrSplit("SET " + rules, ' ', absl::SkipEmpty());
+  return action;
+}
+
+std::string present_rules(EveryNode& nodes, const std::string& name) {
+  const std::string start = fmt::format("user {} ", name);
+  for (const resp::Reply& line : nodes.ask_first({"ACL", "LIST"}).elements) {
+    if (line.text.starts_with(start)) return line.text.substr(start.size());
+  }
+  return "";
+}
+
+// A trial that removes the password fails if the rules lack it.
+void require_own_password(EveryNode& nodes, const std::string& name, const std::string& rules,
+                          const std::string& password) try {
+  Command trial = set_rules(rules);
+  if (std::ranges::count(trial, "nopass") > 0) return;
+  trial.push_back('<' + password);
+  nodes.ask_first(share_command("ACL", name, 0, trial));
+} catch (const client::RefusedError&) {
+  throw std::runtime_error(
+      "that would lock out the password with which you logged in. Add the new one first, and log in with it");
+}
+
+// A node that the cluster counts on must not be left with a secret that the others no longer share.
+void take_step(EveryNode& nodes, const Command& command, std::string_view otherwise) {
+  nodes.ask(command);
+  if (std::ranges::any_of(nodes.nodes(), [](const EveryNode::Node& node) {
+        return !node.obeyed() && (node.client || !node.failed);
+      }))
+    throw std::runtime_error(fmt::format("{}:{}", otherwise, nodes.troubles()));
+}
+
+void require_same(const EveryNode& nodes, std::size_t fingerprint, std::string_view file) {
+  std::map<std::string, std::vector<Address>> readers;
+  for (const EveryNode::Node& node : nodes.nodes()) {
+    if (node.obeyed()) readers[node.reply.elements.at(fingerprint).text].push_back(node.address);
+  }
+  if (readers.size() <= 1) return;
+  std::string groups;
+  for (const auto& [text, addresses] : readers)
+    groups += fmt::format("\n  {} read the same as {}", addresses.size(), addresses.front().text());
+  throw std::runtime_error(fmt::format("the nodes' {} differ, so nothing was changed:{}", file, groups));
+}
+
+}  // namespace
+
+void list_shared_settings(EveryNode& nodes) {
+  list(nodes, "CONFIG", {"SETTING", "VALUE"}, "No setting is set for the whole cluster.\n");
+}
+
+void list_shared_users(EveryNode& nodes) {
+  list(nodes, "ACL", {"USER", "RULES"}, "No user is defined for the whole cluster.\n");
+}
+
+void share_setting(EveryNode& nodes, const std::string& typed, const std::optional<std::string>& value) {
+  const Command action = value ? Command{"SET", *value} : Command{"RESET"};
+  const std::string name = nodes.ask_first(share_command("CONFIG", typed, 0, action)).elements.at(0).text;
+  const std::int64_t version = read_shared(nodes, "CONFIG")[name].version + 1;
+  commit(nodes, share_command("CONFIG", name, version, action),
+         fmt::format("{} is {}", name, value ? shown(*value) : "back to the node's own value"));
+}
+
+void share_user(EveryNode& nodes, const UserChange& change, const client::Access& access) {
+  using Kind = UserChange::Kind;
+  const Shared known = read_shared(nodes, "ACL")[change.name];
+  Command action{change.kind == Kind::kDelete ? "DELETE" : "RESET"};
+  if (change.kind == Kind::kApplyRules) {
+    action = set_rules(known.value ? *known.value : present_rules(nodes, change.name));
+    action.insert(action.end(), change.rules.begin(), change.rules.end());
+  }
+  const std::string rules = nodes.ask_first(share_command("ACL", change.name, 0, action)).elements.at(1).text;
+  if (change.name == (access.user.empty() ? "default" : access.user))
+    require_own_password(nodes, change.name, rules, access.password);
+  if (change.kind == Kind::kApplyRules) action = set_rules(rules);
+  commit(nodes, share_command("ACL", change.name, known.version + 1, action),
+         fmt::format("User {} is {}", shown(change.name),
+                     change.kind == Kind::kDelete  ? "deleted"
+                     : change.kind == Kind::kReset ? "back to what the node's files say"
+                                                   : "set"));
+}
+
+void reload_files(EveryNode& nodes) {
+  take_step(nodes, {"QUORATE", "RELOAD", "READ"},
+            "not every node could read its files, so nothing was changed");
+  require_same(nodes, 0, "cluster secrets");
+  require_same(nodes, 1, "passwords");
+  const auto reader = std::ranges::find_if(nodes.nodes(), &EveryNode::Node::obeyed);
+  if (reader == nodes.nodes().end()) throw std::runtime_error("no node answered:" + nodes.troubles());
+  const std::string secret = reader->reply.elements.at(0).text;
+  for (const char* step : {"USE", "RETIRE"}) {
+    std::this_thread::sleep_for(kBetweenSteps);
+    take_step(nodes, {"QUORATE", "RELOAD", step, secret},
+              "the reload is unfinished, and the nodes accept both secrets meanwhile. Run it again");
+  }
+  const auto count = std::ranges::count_if(nodes.nodes(), &EveryNode::Node::obeyed);
+  fmt::print("{} nodes have read their cluster secret, password and ACL file again.\n", count);
+  if (std::cmp_less(count, nodes.nodes().size()))
+    fmt::print("These read them when they start. If one is running, reload again once it can be reached:{}\n",
+               nodes.troubles());
+}
+
+}  // namespace quorate::tools

@@ -1,0 +1,29 @@
+// Changes to a running cluster: settings and users for every node, and reading secrets again. Each prints
+// what it did, and throws std::runtime_error if it could not.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "tools/admin/every_node.h"
+
+namespace quorate::tools {
+
+void list_shared_settings(EveryNode& nodes);
+// With no value, each node goes back to its own.
+void share_setting(EveryNode& nodes, const std::string& name, const std::optional<std::string>& value);
+
+struct UserChange {
+  enum class Kind { kApplyRules, kDelete, kReset };
+  std::string name;
+  Kind kind = Kind::kApplyRules;
+  std::vector<std::string> rules;  // On top of the user's present ones, as for ACL SETUSER.
+};
+
+void list_shared_users(EveryNode& nodes);
+void share_user(EveryNode& nodes, const UserChange& change, const client::Access& access);
+
+void reload_files(EveryNode& nodes);
+
+}  // namespace quorate::tools
