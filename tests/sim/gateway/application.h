@@ -1,0 +1,43 @@
+// A client of a gateway. It sends a random batch of commands, waits for the replies, and retries nothing.
+#pragma once
+
+#include "sim/gateway/history.h"
+
+namespace quorate::sim::gateways {
+
+class Application final : public gateway::SocketUser {
+ public:
+  Application(Stage& stage, History& history, unsigned number, Wire& wire,
+              const std::vector<std::string>& keys);
+
+  void start() { send_batch(); }
+  void stop() { stopped_ = true; }
+  void hang_up();
+  bool connected() const { return wire_.open(); }
+  bool waiting() const { return connected() && !awaited_.empty(); }
+
+  // Outside the batches.
+  void send(std::vector<std::string> command) { send({Operation::Kind::kNothing}, std::move(command)); }
+  unsigned messages = 0;
+
+ private:
+  Operation& send(Operation operation, std::vector<std::string> command);
+  void send_batch();
+  void send_transaction(const std::string& key, std::optional<std::int64_t> watched_length);
+  std::string fresh_value() const { return fmt::format("v{}", history_.size()); }
+
+  std::size_t on_input(std::string_view bytes) override;
+  void on_end_of_input() override { wire_.drop(); }
+  void on_broken(std::string_view /*why*/) override {}
+
+  Stage& stage_;
+  History& history_;
+  const unsigned number_;
+  Wire& wire_;
+  const std::vector<std::string>& keys_;
+  std::deque<Operation*> awaited_;
+  Task next_step_;  // In place of a fresh batch.
+  bool stopped_ = false;
+};
+
+}  // namespace quorate::sim::gateways

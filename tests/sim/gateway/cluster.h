@@ -1,0 +1,53 @@
+// Shards that keep the cluster's promises and nothing more. A reply waits until its entry is in the shard's
+// log. A new primary starts from that log and any part of the old one's tail. The old one goes on running
+// requests, but confirms none. Each node hears of each change late.
+#pragma once
+
+#include <memory>
+
+#include "sim/gateway/node.h"
+
+namespace quorate::sim::gateways {
+
+class Cluster {
+ public:
+  Cluster(Stage& stage, unsigned shards, Duration latency);
+
+  // Connects a gateway's end to the node at that address.
+  void dial(Wire& from, const Address& to);
+  std::vector<Address> addresses() const;
+
+  // Starts one fault, which is over within `longest`. A `harsh` one may force a gateway to answer INDOUBT.
+  void strike(Duration longest, bool harsh);
+  // Runs a read on the data that the key's shard has confirmed.
+  resp::Reply read(const std::vector<std::string>& command);
+
+ private:
+  struct Truth {
+    Shard shard;
+    NodeNumber primary = 0;
+    std::vector<std::string> log;
+    bool round_under_way = false;
+    bool busy = false;  // With a failover or a move.
+  };
+
+  Truth& shard_of(const Node& node) { return shards_[node.number / kCopies]; }
+  Node& primary_of(const Truth& truth) { return *nodes_[truth.primary]; }
+  void start_round(Node& node);
+  void install(Truth& truth, NodeNumber primary);
+  void announce(const Shard& shard);
+  void fail_over(Truth& truth, Duration delay, Duration notice);
+  void move_slots(Truth& from, Truth& to, SlotSet slots);
+  void disturb_links(Duration length);
+
+  static constexpr unsigned kCopies = 3;
+
+  Stage& stage_;
+  const Duration latency_;
+  std::deque<Wire> wires_;
+  std::vector<Truth> shards_;
+  std::vector<std::unique_ptr<Node>> nodes_;
+  std::int64_t last_epoch_ = 0;
+};
+
+}  // namespace quorate::sim::gateways

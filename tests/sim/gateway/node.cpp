@@ -1,0 +1,275 @@
+#include "sim/gateway/node.h"
+
+#include "commands/call.h"
+#include "commands/families.h"
+#include "commands/table.h"
+
+namespace quorate::sim::gateways {
+namespace {
+
+using commands::Access;
+using commands::Call;
+
+constexpr Duration kHoldTime = 300ms;
+constexpr std::int64_t kUnixStart = 1'800'000'000'000'000;
+
+void write_shard(resp::Writer& out, const Shard& shard) {
+  out.array(7);
+  out.integer(shard.id);
+  out.integer(shard.epoch);
+  out.bulk(std::array{"serving", "electing", "down"}[static_cast<std::size_t>(shard.state)]);
+  out.bulk("The shard is down");
+  out.array(2 * shard.slots.ranges().size());
+  for (const SlotRange range : shard.slots.ranges()) {
+    out.integer(range.first);
+    out.integer(range.last);
+  }
+  out.bulk(shard.primary.text());
+  out.array(shard.replicas.size());
+  for (const Address& replica : shard.replicas) out.bulk(replica.text());
+}
+
+void hello(Call& call) {
+  call.session.gateway = true;
+  if (call.size() == 4) call.session.name = "watcher";
+  call.reply.bulk("cluster");
+}
+
+void whole_map(Call& call) {
+  const std::vector<Shard>& map = static_cast<Node&>(call.executor.host()).map;
+  call.reply.array(3);
+  call.reply.bulk("cluster");
+  call.reply.array(map.size());
+  for (const Shard& shard : map) write_shard(call.reply, shard);
+  call.reply.array(0);
+}
+
+constexpr commands::Command kCommands[] = {
+    {"gateway|hello", -3, commands::kNoAuth, commands::Group::kConnection, commands::kNoKeys, hello},
+    {"gateway|map", 2, commands::kNoAuth, commands::Group::kConnection, commands::kNoKeys, whole_map},
+};
+
+}  // namespace
+
+struct Node::Connection final : commands::Session, gateway::SocketUser {
+  struct Held {
+    std::string reply;
+    std::uint64_t after = 0;  // It may leave once this many entries are confirmed.
+    bool wrote = false;
+  };
+
+  Connection(Node& node, Wire& wire) : node(node), wire(wire) {}
+
+  std::size_t on_input(std::string_view bytes) override { return input.append(bytes), bytes.size(); }
+  void on_end_of_input() override { ended = true; }
+  void on_broken(std::string_view /*why*/) override { node.close(*this); }
+
+  Node& node;
+  Wire& wire;
+  std::string input;
+  std::deque<Held> held;
+  Instant parked_since = kNever;
+  bool woken = false;
+  bool ended = false;
+  bool closed = false;
+};
+
+Node::Node(Stage& stage, NodeNumber number, std::vector<Shard> map, std::function<void(Node&)> wants_round)
+    : number(number),
+      map(std::move(map)),
+      stage_(stage),
+      wants_round_(std::move(wants_round)),
+      executor_(db, *this, {}, {kCommands}) {
+  executor_.load_users("", "");
+  executor_.set_served({}, {});
+}
+
+Node::~Node() {
+  for (Connection& connection : connections_) close(connection);
+}
+
+const commands::Table& Node::table() {
+  static const commands::Table table(commands::builtin_families());
+  return table;
+}
+
+void Node::accept(Wire& wire) {
+  Connection& connection = connections_.emplace_back(*this, wire);
+  executor_.open(connection);
+  wire.user = &connection;
+  wire.stall_until(frozen_until);
+}
+
+void Node::close(Connection& connection) {
+  if (!std::exchange(connection.closed, true)) executor_.close(connection);
+}
+
+void Node::crash() {
+  up = false;
+  for (Connection& connection : connections_) {
+    if (connection.wire.open()) connection.wire.reset();
+    connection.wire.user = nullptr;
+    close(connection);
+  }
+  step_down();
+}
+
+void Node::freeze_until(Instant until) {
+  frozen_until = std::max(frozen_until, until);
+  for (Connection& connection : connections_) connection.wire.stall_until(until);
+  stage_.after(until - stage_.now(), [this] { serve(); });
+}
+
+void Node::hear(const Shard& shard) {
+  if (shard.epoch < map[shard.id].epoch) return;
+  map[shard.id] = shard;
+  const Address self = address_of(number);
+  if (shard.primary != self && std::ranges::count(shard.replicas, self) == 0) return;
+  resp::Buffer message;
+  resp::Writer out(message, resp::Protocol::kResp3);
+  out.push(2);
+  out.bulk("shard");
+  write_shard(out, shard);
+  for (Connection& connection : connections_) {
+    if (connection.name == "watcher" && !connection.closed) push(connection, message.view());
+  }
+  serve();
+}
+
+void Node::lead(Tenure tenure, const std::vector<std::string>& log, const SlotSet& slots) {
+  step_down();
+  db.clear();
+  while (db.free_step()) {
+  }
+  for (const std::string& entries : log) QUORATE_CHECK(db.apply(entries));
+  tenure_ = tenure;
+  set_slots(slots);
+}
+
+void Node::set_slots(const SlotSet& slots) {
+  slots_ = slots;
+  stopped = {};
+  executor_.set_served(tenure_, slots);
+  serve();
+}
+
+void Node::step_down() {
+  for (Connection& connection : connections_) {
+    for (Connection::Held& held : connection.held) {
+      if (std::exchange(held.after, 0) > confirmed_)
+        held.reply = held.wrote ? "-INDOUBT It may have run\r\n" : "-TRYAGAIN It was not confirmed\r\n";
+    }
+  }
+  tail.clear();
+  tenure_ = {};
+  set_slots({});
+}
+
+void Node::confirm(std::size_t count) {
+  tail.erase(tail.begin(), tail.begin() + static_cast<std::ptrdiff_t>(count));
+  confirmed_ += count;
+  serve();
+}
+
+void Node::forget_sessions() {
+  constexpr int kSweepsToForget = 32;
+  if (!tenure_ || slots_.empty() || !stopped.empty()) return;
+  for (int sweep = 0; sweep < kSweepsToForget; ++sweep) {
+    db.begin(slots_.ranges().front().first, 0);
+    db.sweep_sessions();
+    if (const std::string_view entries = db.end(); !entries.empty()) tail.emplace_back(entries);
+  }
+  wants_round_(*this);
+}
+
+bool Node::is_open(std::optional<Slot> slot, bool write) {
+  return tenure_ && !(write && refuses_writes) &&
+         (!slot || (slots_.contains(*slot) && !stopped.contains(*slot)));
+}
+
+void Node::push(commands::Session& session, std::string_view message) {
+  static_cast<Connection&>(session).held.push_back({std::string(message)});
+}
+
+// Empty if the request is to wait.
+std::string Node::refusal(const commands::Need& need) const {
+  if (tenure_ && refuses_writes && need.access == Access::kWrite)
+    return "NOREPLICAS Not enough good replicas to write.";
+  for (const Shard& shard : map) {
+    const bool elsewhere = shard.state == Shard::State::kServing && shard.primary != address_of(number);
+    if (need.slot && elsewhere && shard.slots.contains(*need.slot))
+      return fmt::format("MOVED {} {}", *need.slot, shard.primary.text());
+  }
+  return stage_.random.chance(0.3) ? "TRYAGAIN Not now" : "";
+}
+
+// Unlike a real node, it lets a request run although the one before it was refused.
+bool Node::run(Connection& connection, const commands::Prepared& request) {
+  const commands::Need need = executor_.need(connection, request);
+  if (need.access != Access::kNone && !is_open(need.slot, need.access == Access::kWrite)) {
+    std::string error = refusal(need);
+    connection.parked_since = std::min(connection.parked_since, stage_.now());
+    if (error.empty() && stage_.now() < connection.parked_since + kHoldTime) return false;
+    executor_.refused(connection, request);
+    connection.held.push_back({fmt::format("-{}\r\n", error.empty() ? "TRYAGAIN Held too long" : error)});
+  } else {
+    resp::Buffer reply;
+    const commands::Outcome outcome = executor_.execute(connection, request, reply);
+    if (need.confirmed()) tail.emplace_back(outcome.entries);
+    if (!reply.empty())
+      connection.held.push_back(
+          {std::string(reply.view()), need.confirmed() ? confirmed_ + tail.size() : 0, outcome.wrote});
+    for (const commands::Message& message : executor_.take_messages()) executor_.send(message);
+  }
+  connection.parked_since = kNever;
+  return true;
+}
+
+void Node::serve(Connection& connection) {
+  if (connection.woken && connection.blocked)
+    connection.woken = !run(connection, executor_.blocked_request(connection));
+  resp::Request request;
+  while (!connection.blocked && !connection.input.empty() &&
+         resp::RequestParser().parse(connection.input, {}, request) ==
+             resp::RequestParser::Status::kComplete &&
+         run(connection, executor_.prepare(request.args))) {
+    connection.input.erase(0, request.size);
+  }
+  if (!connection.ended || (connection.parked_since != kNever && !connection.blocked)) return;
+  close(connection);
+  connection.wire.finish();
+}
+
+void Node::release(Connection& connection) {
+  for (; !connection.held.empty() && connection.held.front().after <= confirmed_;
+       connection.held.pop_front()) {
+    connection.wire.output().append(connection.held.front().reply);
+    connection.wire.flush();
+  }
+}
+
+void Node::serve() {
+  const Instant now = stage_.now();
+  if (!up || now < frozen_until) return;
+  executor_.set_time(now, kUnixStart + now.time_since_epoch().count());
+  connections_.remove_if([](const Connection& connection) { return connection.closed; });
+  for (bool again = true; std::exchange(again, false);) {
+    for (Connection& connection : connections_) {
+      if (!connection.closed) serve(connection);
+    }
+    while (commands::Session* const woken = executor_.next_woken())
+      again |= !std::exchange(static_cast<Connection*>(woken)->woken, true);
+  }
+  Instant due = executor_.next_timeout();
+  for (Connection& connection : connections_) {
+    if (connection.closed) continue;
+    release(connection);
+    if (connection.parked_since != kNever) due = std::min(due, now + 50ms);
+  }
+  if (!tail.empty()) wants_round_(*this);
+  if (due == kNever || (wakes_at_ > now && wakes_at_ <= due)) return;
+  wakes_at_ = std::max(due, now + 1us);
+  stage_.after(wakes_at_ - now, [this] { serve(); });
+}
+
+}  // namespace quorate::sim::gateways

@@ -1,0 +1,78 @@
+// A node, as a gateway meets it. Its commands, keyspace and session table are the real ones. Replication and
+// voting, which the main simulator covers, are replaced by what they promise: see Cluster.
+#pragma once
+
+#include <list>
+
+#include "base/check.h"
+#include "commands/executor.h"
+#include "commands/table.h"
+#include "gateway/core/shard_map.h"
+#include "keyspace/keyspace.h"
+#include "resp/request_parser.h"
+#include "sim/gateway/wire.h"
+
+namespace quorate::sim::gateways {
+
+using gateway::Shard;
+
+class Node final : public commands::Host {
+ public:
+  Node(Stage& stage, NodeNumber number, std::vector<Shard> map, std::function<void(Node&)> wants_round);
+  ~Node() override;
+
+  static Address address_of(NodeNumber number) { return {"node", static_cast<std::uint16_t>(number + 1)}; }
+  static const commands::Table& table();
+
+  void accept(Wire& wire);
+  void crash();
+  void freeze_until(Instant until);
+  // What it tells gateways and redirects by, which may be old or wrong.
+  void hear(const Shard& shard);
+
+  void lead(Tenure tenure, const std::vector<std::string>& log, const SlotSet& slots);
+  void set_slots(const SlotSet& slots);
+  // Held writes get INDOUBT, and held reads a refusal.
+  void step_down();
+  // The first `count` entries of the tail are on every copy.
+  void confirm(std::size_t count);
+  void forget_sessions();
+  void serve();
+
+  const NodeNumber number;
+  bool up = true;
+  bool refuses_writes = false;
+  SlotSet stopped;  // Slots that are about to move.
+  Instant frozen_until{};
+  std::deque<std::string> tail;  // One for each request that has run and is not confirmed.
+  keyspace::Keyspace db;
+  std::vector<Shard> map;
+
+ private:
+  struct Connection;
+
+  bool run(Connection& connection, const commands::Prepared& request);
+  std::string refusal(const commands::Need& need) const;
+  void serve(Connection& connection);
+  void release(Connection& connection);
+  void close(Connection& connection);
+
+  Instant clock() override { return stage_.now(); }
+  bool out_of_memory() override { return false; }
+  bool is_open(std::optional<Slot> slot, bool write) override;
+  void push(commands::Session& session, std::string_view message) override;
+  void broadcast(std::string_view /*channel*/, std::string_view /*message*/) override {}
+  void disconnect(commands::Session& /*session*/) override {}
+  void log(std::string_view /*line*/) override {}
+
+  Stage& stage_;
+  const std::function<void(Node&)> wants_round_;
+  commands::Executor executor_;
+  std::list<Connection> connections_;
+  Tenure tenure_;
+  SlotSet slots_;
+  std::uint64_t confirmed_ = 0;  // How many entries have left the tail.
+  Instant wakes_at_ = kNever;
+};
+
+}  // namespace quorate::sim::gateways

@@ -1,0 +1,55 @@
+// SEEDS=FIRST-LAST chooses the seeds of KeepEveryRule, and with one seed it prints a trace.
+#include <gtest/gtest.h>
+
+#include "sim/gateway/trial.h"
+#include "sim/hooks.h"
+
+namespace quorate::sim::gateways {
+namespace {
+
+TEST(Gateways, KeepEveryRule) {
+  unsigned long first = 1;
+  unsigned long last = 300;
+  const char* const chosen = std::getenv("SEEDS");
+  if (chosen != nullptr && std::sscanf(chosen, "%lu-%lu", &first, &last) == 1) last = first;
+  std::size_t operations = 0;
+  for (unsigned long seed = first; seed <= last; ++seed) {
+    const Result result = run_trial(seed, first == last ? Detail::kCommands : Detail::kSilent);
+    operations += result.operations;
+    if (result.violation)
+      ADD_FAILURE() << "SEEDS=" << seed << ": " << result.violation->kind << ": " << result.violation->detail;
+  }
+  fmt::print("{} operations\n", operations);
+  for (const auto& [probe, visits] : probes())
+    EXPECT_TRUE(visits > 0 || chosen != nullptr) << "never reached: " << probe;
+}
+
+TEST(Gateways, ReplayExactly) {
+  for (std::uint64_t seed = 1; seed <= 5; ++seed)
+    EXPECT_EQ(run_trial(seed).fingerprint, run_trial(seed).fingerprint);
+}
+
+class GatewayRule : public ::testing::TestWithParam<std::string> {};
+
+TEST_P(GatewayRule, IsCaughtWhenBroken) {
+  constexpr std::uint64_t kSeeds = 2000;
+  switches()[GetParam()] = true;
+  std::optional<Violation> found;
+  std::uint64_t seed = 0;
+  while (!(found && found->of_safety) && seed < kSeeds) found = run_trial(++seed).violation;
+  switches()[GetParam()] = false;
+  ASSERT_TRUE(found && found->of_safety);
+  fmt::print("{}: seed {}: {}\n", GetParam(), seed, found->kind);
+}
+
+std::vector<std::string> switch_names() {
+  std::vector<std::string> names;
+  for (const auto& [name, setting] : switches()) names.push_back(name);
+  return names;
+}
+
+INSTANTIATE_TEST_SUITE_P(Safety, GatewayRule, ::testing::ValuesIn(switch_names()),
+                         [](const auto& info) { return info.param; });
+
+}  // namespace
+}  // namespace quorate::sim::gateways

@@ -1,0 +1,177 @@
+#include "sim/gateway/trial.h"
+
+#include "gateway/gateway.h"
+#include "sim/gateway/application.h"
+
+namespace quorate::sim::gateways {
+namespace {
+
+constexpr Duration kFaultTime = 3s;
+constexpr Duration kLongestMildFault = 1s;
+constexpr Duration kLongestHarshFault = 5s;
+
+class GatewayProcess final : gateway::Host {
+ public:
+  GatewayProcess(Stage& stage, Cluster& cluster, Duration latency, const gateway::Options& options)
+      : stage_(stage), cluster_(cluster), latency_(latency), core(*this, options, Node::table()) {
+    turn();
+  }
+
+  // Returns the application's end.
+  Wire& accept() {
+    Wire& own = new_wire(20us);
+    Wire& other = wires_.emplace_back(stage_, 20us, [] {});
+    Wire::join(own, other);
+    own.user = &core.accept(own, {});
+    return other;
+  }
+  void turn() {
+    const Instant due = std::max(core.turn(), stage_.now() + 1us);
+    if (wakes_at_ > stage_.now() && wakes_at_ <= due) return;
+    wakes_at_ = due;
+    stage_.after(due - stage_.now(), [this, due] { wakes_at_ == due ? turn() : void(); });
+  }
+
+ private:
+  Wire& new_wire(Duration latency) {
+    // A turn may follow one event or several.
+    return wires_.emplace_back(stage_, latency, [this] {
+      stage_.random.chance(0.5) ? turn() : stage_.after(10us, [this] { turn(); });
+    });
+  }
+  Instant now() override { return stage_.now(); }
+  gateway::Socket& dial(const Address& node, gateway::SocketUser& user) override {
+    Wire& wire = new_wire(latency_);
+    wire.user = &user;
+    cluster_.dial(wire, node);
+    return wire;
+  }
+  void warn(std::string_view line) override { stage_.trace(Detail::kSteps, kNobody, "{}", line); }
+
+  Stage& stage_;
+  Cluster& cluster_;
+  const Duration latency_;
+  std::deque<Wire> wires_;
+  Instant wakes_at_ = kNever;
+
+ public:
+  gateway::Gateway core;
+};
+
+class Trial {
+ public:
+  // A mild seed's faults are far shorter than the gateways' patience, so it allows no error.
+  explicit Trial(Stage& stage)
+      : stage_(stage),
+        harsh_(stage.random.chance(0.6)),
+        latency_(stage.any_scale(50us, 2ms)),
+        cluster_(stage, 2 + stage.random.below(2), latency_) {
+    for (std::uint64_t count = 2 + stage.random.below(4); keys_.size() < count;)
+      keys_.push_back(fmt::format("{{{}}}", stage.random()));
+    for (int i = 0; i < 2; ++i) gateways_.emplace_back(stage, cluster_, latency_, draw_options());
+  }
+
+  void run() {
+    Application& subscriber = add_application(gateways_.front());
+    subscriber.stop();
+    subscriber.send({"SSUBSCRIBE", keys_.front()});
+    stage_.run_to(stage_.now() + 1s);
+    for (int i = 0; i < 6; ++i) add_application(gateways_[i % 2]).start();
+    const Duration gap = stage_.any_scale(harsh_ ? 10ms : 100ms, 500ms);
+    for (const Instant end = stage_.now() + kFaultTime; stage_.now() < end;) {
+      stage_.run_to(stage_.now() + stage_.random.between(1us, 2 * gap));
+      strike();
+    }
+    if (stage_.random.chance(0.3)) {
+      gateways_.back().core.drain();
+      gateways_.back().turn();
+    }
+    stage_.run_to(stage_.now() + 200ms);
+    for (Application& application : applications_) application.stop();
+    stage_.run_to(stage_.now() + 4 * kLongestHarshFault);
+    check(history, cluster_, stage_);
+    check_at_rest(subscriber);
+  }
+
+  History history;
+
+ private:
+  gateway::Options draw_options() {
+    Random& random = stage_.random;
+    gateway::Options options{.seeds = cluster_.addresses(),
+                             .seed = random(),
+                             .unix_millis = 1'800'000'000'000 + random.below(1'000'000)};
+    options.longest_block = stage_.any_scale(10ms, 20s);
+    options.requests_per_client = random.chance(0.3) ? 1 + random.below(8) : 512;
+    options.session_window = random.chance(0.5) ? 1 + random.below(16) : 32768;
+    options.down_time = options.hold_time;
+    if (!harsh_) return options;
+    options.hold_time = stage_.any_scale(50ms, 3s);
+    options.down_time = stage_.any_scale(1ms, 2s);
+    options.doubt_time = stage_.any_scale(20ms, 5s);
+    options.max_private_links = random.chance(0.2) ? 2 : 100;
+    return options;
+  }
+
+  Application& add_application(GatewayProcess& gateway) {
+    return applications_.emplace_back(stage_, history, applications_.size(), gateway.accept(), keys_);
+  }
+
+  void strike() {
+    if (!stage_.random.chance(0.1))
+      return cluster_.strike(harsh_ ? kLongestHarshFault : kLongestMildFault, harsh_);
+    applications_[1 + stage_.random.below(applications_.size() - 1)].hang_up();
+    add_application(gateways_[stage_.random.below(2)]).start();
+  }
+
+  void check_at_rest(Application& subscriber) {
+    stage_.run_to(stage_.now() + 1us);  // Throws what the checks of safety have found.
+    for (const Application& application : applications_) {
+      if (application.waiting()) throw Violation{"a request was never answered"};
+    }
+    for (const Operation& operation : history) {
+      const bool expected = operation.reply.text.starts_with("TRYAGAIN") ||
+                            operation.reply.text.starts_with("NOREPLICAS") || operation.in_doubt();
+      if (operation.reply.is_error() && !(harsh_ && expected))
+        throw Violation{"a client got an error", operation.reply.text};
+    }
+    Application& publisher = add_application(gateways_.front());
+    publisher.stop();
+    publisher.send({"SPUBLISH", keys_.front(), "hello"});
+    stage_.run_to(stage_.now() + 1s);
+    if (history.front().done() && subscriber.messages != 1)
+      throw Violation{"a subscriber was not carried over"};
+    for (Application& application : applications_) application.hang_up();
+    stage_.run_to(stage_.now() + 2s);
+    for (const GatewayProcess& gateway : gateways_) {
+      if (!gateway.core.clients().all().empty() || gateway.core.clients().memory() != 0)
+        throw Violation{"a closed client was not freed"};
+    }
+  }
+
+  Stage& stage_;
+  const bool harsh_;
+  const Duration latency_;
+  Cluster cluster_;
+  std::vector<std::string> keys_;
+  std::deque<GatewayProcess> gateways_;
+  std::deque<Application> applications_;
+};
+
+}  // namespace
+
+Result run_trial(std::uint64_t seed, Detail detail) {
+  Stage stage(seed, detail);
+  Trial trial(stage);
+  Result result;
+  try {
+    trial.run();
+  } catch (const Violation& violation) {
+    result.violation = violation;
+  }
+  result.fingerprint = stage.fingerprint();
+  result.operations = trial.history.size();
+  return result;
+}
+
+}  // namespace quorate::sim::gateways

@@ -1,0 +1,62 @@
+// One end of a simulated TCP connection. Bytes arrive in order, in random pieces and after random delays.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <string>
+
+#include "gateway/core/host.h"
+#include "sim/stage.h"
+
+namespace quorate::sim::gateways {
+
+class Wire final : public gateway::Socket {
+ public:
+  // `after_event` runs after each callback to the user.
+  Wire(Stage& stage, Duration latency, Task after_event)
+      : stage_(stage), latency_(latency), after_event_(std::move(after_event)) {}
+
+  static void join(Wire& left, Wire& right);
+  // Nothing arrives at this end until then. What was sent is still delivered, even if the sender has closed.
+  void stall_until(Instant until) { stalled_until_ = std::max(stalled_until_, until); }
+  // Both ends hear of it soon, and what is on its way may be lost.
+  void reset();
+  bool open() const { return user != nullptr; }
+  Wire& peer() const { return *peer_; }
+
+  resp::Buffer& output() override { return output_; }
+  void flush() override;
+  std::size_t unsent_bytes() const override { return output_.size(); }
+  void turn_when_written() override {}
+  std::size_t backlog_bytes() const override { return input_.size(); }
+  void offer_input() override;
+  void pause_input(bool paused) override { paused_ = paused; }
+  void finish() override;
+  void drop() override;
+
+  gateway::SocketUser* user = nullptr;
+
+ private:
+  struct Arrival {
+    enum class Kind { kBytes, kEnd, kReset } kind;
+    std::string bytes;
+  };
+
+  void write();
+  void expect(Arrival arrival);
+  void deliver();
+
+  Stage& stage_;
+  const Duration latency_;
+  const Task after_event_;
+  Wire* peer_ = nullptr;
+  resp::Buffer output_;
+  std::string input_;
+  std::deque<Arrival> arrivals_;
+  Instant stalled_until_{};
+  bool writing_ = false;
+  bool delivering_ = false;
+  bool paused_ = false;
+};
+
+}  // namespace quorate::sim::gateways
