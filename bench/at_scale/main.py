@@ -62,6 +62,7 @@ def parser() -> argparse.ArgumentParser:
     load.add_argument("--keys", type=int, default=1_000_000, help="for each generator")
     load.add_argument("--seconds", type=float, default=60, help="before any faults; 0 only preloads")
     load.add_argument("--seed", type=int, help="decides which slots are hot; by default it follows from --at")
+    load.add_argument("--gateway", action="store_true", help="send it through a gateway on each generator")
     load.add_argument("--history", action="store_true", help="also record a history and check the promises")
     load.add_argument(
         "--faults", default="", metavar="NAME[*COUNT],...", help=f"in turn, from: {', '.join(series.FAULTS)}"
@@ -114,7 +115,7 @@ def main() -> None:
     elif given.step == "load":
         seed = int(given.at or time.time()) if given.seed is None else given.seed
         size = (given.rate, given.connections, given.keys, given.seconds)
-        load = traffic.Load(*size, given.at, seed, given.history, given.options)
+        load = traffic.Load(*size, given.at, seed, given.history, given.options, gateway=given.gateway)
         sys.exit(series.run(plan, load, series.parse(given.faults), given.every))
     elif given.step == "create" and plan.leads:
         nodes.create(plan, given.spares)

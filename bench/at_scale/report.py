@@ -62,6 +62,8 @@ def show_usage(records: list[Any]) -> None:
         rows = [row for record in records for row in record[part]]
         columns = {name: [row[name] for row in rows if name in row] for row in rows for name in row}
         figures = (f"{name} {statistics.median(v):.4g}/{max(v):.4g}" for name, v in columns.items())
+        if part == "nodes" and rows:
+            print(f"  The nodes used {sum(row['CPU %'] for row in rows) / 100:.1f} cores in all")
         if rows:
             print(f"  {len(rows)} {part}, median/most: {', '.join(figures)}")
 
@@ -112,6 +114,8 @@ def show(folders: list[Path], picture: Path | None, between: list[float]) -> Non
 
     if reports:
         show_load(reports)
+    if gateways := gather(folders, "gateway"):
+        print(f"{len(gateways)} gateways, preload included: {total(gateways)}")
     for name in ("stale", "heirs"):
         for group in together([r | {"at": r["start_unix_s"]} for r in gather(folders, name)], gap=5):
             longest = max(report["longest_write_outage_ms"] for report in group)

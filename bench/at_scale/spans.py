@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from typing import Any
 
 CLOCK_SLACK = 0.15
+SETTLING = 0.5
 
 
 @dataclass(frozen=True)
@@ -74,17 +75,39 @@ def show_shards(span: Span, reports: list[Any], kinds: dict[int, str]) -> float:
     )
 
 
+def series_in(span: Span, report: Any, name: str) -> list[float]:
+    """One generator's figure for each tenth of a second."""
+    start = report["start_unix_s"]
+    return [value for index, value in enumerate(report["series"][name]) if start + index / 10 in span]
+
+
+def show_requests(span: Span, reports: list[Any]) -> float:
+    """What an application sees, which through a gateway is all there is. Returns the longest wait."""
+    slowest = [max(series_in(span, report, "max_ms"), default=0) for report in reports] or [0]
+    failed = sum(sum(series_in(span, report, "errors")) for report in reports)
+    settled = Span(span.start + SETTLING, min(span.end, span.start + SETTLING + 3))
+    p99 = [ms for report in reports for ms in series_in(settled, report, "write_p99_ms")] or [0]
+    print(
+        f"  {failed:.0f} requests failed; the slowest took {max(slowest):.0f} ms",
+        f"({statistics.median(slowest):.0f} at the median generator);",
+        f"for 3 s from {SETTLING} s on, the median p99 of writes was {statistics.median(p99):.1f} ms",
+    )
+    return max(slowest)
+
+
 def show_events(span: Span, events: list[Any], hit: dict[str, str]) -> None:
     steps = [event for event in events if event["time_us"] / 1e6 in span]
     # A node that is cut off is right to suspect the rest.
     steps = [event for event in steps if event["kind"] != "suspect" or event["from"] not in hit.values()]
     parts = []
     firsts: dict[str, dict[str, float]] = collections.defaultdict(dict)
-    for kind in ("suspect", "fail", "evict", "take-over", "admit"):
+    for kind in ("suspect", "fail", "evict", "take-over", "first-write", "admit"):
         first_for = firsts[kind]
         for event in steps:
             if event["kind"] == kind:
-                first_for.setdefault(event["node"], event["time_us"] / 1e3 - span.start * 1e3)
+                first_for.setdefault(
+                    event.get("node", event["from"]), event["time_us"] / 1e3 - span.start * 1e3
+                )
         if first_for:
             wrong = len(first_for.keys() - hit.keys()) if kind in ("suspect", "fail", "evict") else 0
             parts.append(
@@ -105,18 +128,19 @@ def show(origin: float, faults: list[Any], reports: list[Any], events: list[Any]
     starts = [fault["at"] for fault in faults] + [math.inf]
     print("Before any fault")
     show_shards(Span(origin, starts[0]), reports, {})
+    show_requests(Span(origin, starts[0]), reports)
     show_events(Span(origin, starts[0]), events, {})
     worst = collections.defaultdict(list)
+    direct = any(len(report["shards"]) > 1 for report in reports)
     hit: dict[str, str] = {}
     for fault, end in zip(faults, starts[1:], strict=True):
         span, kinds, name = Span(fault["at"], end), {}, fault["what"].partition("=")[0]
         if fault.get("before"):
             hit, kinds = ids_hit(fault), damage(fault)
         print(f"At {span.start - origin:.1f} s: {fault['what']}", f"({len(hit)} nodes)" if kinds else "")
-        worst[name].append(show_shards(span, reports, kinds))
+        worst[f"Outage after {name}"].append(show_shards(span, reports, kinds if direct else {}))
+        worst[f"Slowest request after {name}"].append(show_requests(span, reports))
         show_events(span, events, hit)
     for name, times in worst.items():
         runs = " ".join(f"{ms:.0f}" for ms in times)
-        print(
-            f"Outage after {name}: median {statistics.median(times):.0f} ms, worst {max(times):.0f} ms ({runs})"
-        )
+        print(f"{name}: median {statistics.median(times):.0f} ms, worst {max(times):.0f} ms ({runs})")

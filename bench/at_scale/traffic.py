@@ -1,10 +1,13 @@
 """This machine's share of the load, and the history check beside it."""
 
+import contextlib
 import math
+import re
 import time
+import urllib.request
 from dataclasses import dataclass
 
-from harness import QUORATE, BenchRun
+from harness import QUORATE, BenchRun, wait_until
 from harness.process import Process
 
 from .plan import Plan, sleep_until
@@ -23,6 +26,27 @@ class Load:
     history: bool
     options: list[str]
     name: str = "bench"
+    gateway: bool = False
+
+
+def start_gateway(plan: Plan, port: int) -> Process:
+    """It logs in with QUORATE_PASSWORD, as the load does."""
+    gateway = Process(plan.out / f"gateway-{plan.me}-{port}.log")
+    gateway.spawn([QUORATE, "gateway", f"--port={port}", f"--join={','.join(plan.seeds)}"])
+
+    def ready() -> bool:
+        with contextlib.suppress(OSError), urllib.request.urlopen(f"http://127.0.0.1:{port}/ready"):
+            return True
+        return False
+
+    wait_until(ready, "the gateway to be ready")
+    return gateway
+
+
+def record_gateway(plan: Plan, port: int) -> None:
+    with urllib.request.urlopen(f"http://127.0.0.1:{port}/metrics") as page:
+        figures = re.findall(r"^quorate_gateway_(\S+_total\S*) (\S+)$", page.read().decode(), re.MULTILINE)
+    plan.record("gateway", {name: round(float(value)) for name, value in figures})
 
 
 def run(plan: Plan, load: Load) -> int:
@@ -32,7 +56,6 @@ def run(plan: Plan, load: Load) -> int:
     each = max(1, math.ceil(load.connections / len(plan.generators) / CONNECTIONS_PER_PROCESS))
     share = each * len(plan.generators)
     command = [
-        *plan.seeds,
         f"--rate={load.rate / share}",
         f"--connections={math.ceil(load.connections / share)}",
     ]
@@ -43,10 +66,14 @@ def run(plan: Plan, load: Load) -> int:
         f"--seed={load.seed}",
     ]
 
-    processes: list[Process] = [
-        BenchRun([*command, *load.options], plan.out / f"{load.name}-{host}-{time.time_ns()}")
-        for host in filter(plan.here, plan.generators * each)
-    ]
+    processes: list[Process] = []
+    gateways: dict[int, Process] = {}
+    for port, host in enumerate(filter(plan.here, plan.generators * each), plan.nodes[-1].port + 1):
+        if load.gateway:
+            gateways[port] = start_gateway(plan, port)
+        seeds = [f"127.0.0.1:{port}"] if load.gateway else plan.seeds
+        stem = plan.out / f"{load.name}-{host}-{time.time_ns()}"
+        processes.append(BenchRun([*seeds, *command, *load.options], stem))
     if load.history and plan.keeps_history:
         name = plan.out / f"history-{time.time_ns()}"
         sleep_until(load.at)
@@ -62,6 +89,9 @@ def run(plan: Plan, load: Load) -> int:
         processes[-1].spawn(observe)
 
     failed = [process for process in processes if process.wait_down(None) != 0]
+    for port, gateway in gateways.items():
+        record_gateway(plan, port)
+        gateway.terminate()
     for process in failed:
         print(f"failed; see {process.log_path}")
     return 1 if failed else 0

@@ -305,3 +305,11 @@ def test_up_runs_a_gateway_until_it_is_stopped(folder, ports):
             up.terminate()
     with pytest.raises(ConnectionRefusedError):
         socket.create_connection(("127.0.0.1", port + 3))
+
+
+def test_status_counts_the_gateways(make_cluster):
+    cluster = make_cluster(shards=1)
+    gateways = [cluster.add_gateway() for _ in range(2)]
+    wait_until(lambda: "2 gateways are connected" in cluster.run("status", cluster.address).stdout, "both")
+    gateways[0].kill()
+    wait_until(lambda: all(node.admin("STATUS")["gateways"] == 1 for node in cluster.nodes), "one to be left")

@@ -23,6 +23,16 @@ void verb(Call& call) {
                  [](resp::Writer& reply, std::string_view answer) { reply.bulk(answer); });
 }
 
+// The agent knows nothing of connections. Its answer is too large to parse here, so the field is put in
+// front.
+void status(Call& call) {
+  if (call.size() > 3) return call.fail_arity();
+  relay_to_agent(call, "STATUS", "",
+                 [&gateways = server_of(call).gateways](resp::Writer& reply, std::string_view answer) {
+                   reply.bulk(fmt::format(R"({{"gateways":{},{})", gateways.count(), answer.substr(1)));
+                 });
+}
+
 // A small shard is read in one step, so under writes too. A large one takes more, and must be at rest.
 void digest(Call& call) {
   if (!call.may_block) return call.fail(kNotAlone);
@@ -53,7 +63,8 @@ constexpr std::uint32_t kChanges = kNoMulti | kAdmin;
 constexpr Command kCommands[] = {
     {"quorate", -2, kChanges, kGroup, kNoKeys, verb, "verb [json]", "Administers the cluster."},
     {"quorate|node", -2, kLooks, kGroup, kNoKeys, verb, "", "Describes this node."},
-    {"quorate|status", -2, kLooks, kGroup, kNoKeys, verb, "", "Describes the cluster as this node knows it."},
+    {"quorate|status", -2, kLooks, kGroup, kNoKeys, status, "",
+     "Describes the cluster as this node knows it."},
     {"quorate|events", -2, kLooks, kGroup, kNoKeys, verb, "[json]",
      "Lists this node's recent election steps."},
     {"quorate|create", 3, kChanges, kGroup, kNoKeys, verb, "json", "Forms a cluster."},
@@ -74,14 +85,15 @@ constexpr Command kCommands[] = {
 Family admin_commands() { return kCommands; }
 
 void relay_to_agent(Call& call, std::string verb, std::string json,
-                    void (*write)(resp::Writer&, std::string_view)) {
+                    std::function<void(resp::Writer&, std::string_view)> write) {
   if (!call.may_block) return call.fail(kNotAlone);
   Server& server = server_of(call);
   auto answer = std::make_shared<std::optional<cluster::Answer>>();
   server.ask_agent(std::move(verb), std::move(json),
                    [answer](cluster::Answer given) { *answer = std::move(given); });
   server.dispatcher.defer(
-      client_of(call), [answer, write](resp::Writer& reply, Instant) -> std::optional<Instant> {
+      client_of(call),
+      [answer, write = std::move(write)](resp::Writer& reply, Instant) -> std::optional<Instant> {
         if (!*answer) return kNever;
         (*answer)->ok ? write(reply, (*answer)->text) : reply.error("ERR " + (*answer)->text);
         return std::nullopt;

@@ -43,6 +43,6 @@ inline void answer_when(commands::Call& call, LateAnswer answer) {
 
 // Asks the cluster agent, and has the client wait. An error is passed on; `write` replies for a success.
 void relay_to_agent(commands::Call& call, std::string verb, std::string json,
-                    void (*write)(resp::Writer& reply, std::string_view json));
+                    std::function<void(resp::Writer& reply, std::string_view json)> write);
 
 }  // namespace quorate::node

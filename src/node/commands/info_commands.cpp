@@ -58,6 +58,7 @@ void server_section(Server& server, Page& page) {
 void clients_section(Server& server, Page& page) {
   const Executor::Counts counts = server.executor.counts();
   page.add("connected_clients", server.clients.all().size());
+  page.add("connected_gateways", server.gateways.count());
   page.add("maxclients", server.clients.limit());
   page.add("blocked_clients", counts.blocked_clients + server.dispatcher.deferred());
   page.add("total_blocking_keys", counts.blocking_keys);

@@ -141,6 +141,9 @@ std::string status_text(const Json& status, bool all) {
       shown(status.at("epoch")));
   text += fmt::format("Roll {} has {} of {} voters live, and needs {}.\n", shown(roll.at("number")),
                       shown(roll.at("live")), roll.at("seats").size(), shown(roll.at("majority")));
+  if (const int gateways = status.value("gateways", 0); gateways > 0)
+    text += fmt::format("{} connected.\n",
+                        gateways == 1 ? "1 gateway is" : fmt::format("{} gateways are", gateways));
   if (const Json& reshard = status.at("reshard"); !reshard.is_null()) {
     text += fmt::format("Resharding to {} shards, with {} slots left to move.\n", shown(reshard.at("shards")),
                         shown(reshard.at("slots_left")));
