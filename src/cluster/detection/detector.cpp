@@ -142,6 +142,12 @@ void Detector::watch_shard_peers_of(const NodeEntry& failed) {
   }
 }
 
+bool Detector::misses(const NodeId& shard_peer) const {
+  const auto found = watches_.find(key_of(shard_peer));
+  return found != watches_.end() &&
+         (found->second.refused_at != kNever || timers_.reached(overdue_at(found->second.heard)));
+}
+
 bool Detector::busy() const {
   return prober_.busy() ||
          std::ranges::any_of(watches_, [](const auto& pair) { return pair.second.suspicion != nullptr; });

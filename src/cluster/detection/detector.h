@@ -43,6 +43,7 @@ class Detector {
   void ran_late() { punctual_since_ = timers_.now(); }  // The silence so far may be this node's own fault.
   void turn();
 
+  bool misses(const NodeId& shard_peer) const;  // It has been slow to answer, or worse.
   bool busy() const;  // Some node is under suspicion here, so more FAILs may be on their way.
   // This node has asked the whole roll about that mate, for the first time, and a FAIL is now likely.
   bool expects_fail(const NodeId& shard_peer) const;

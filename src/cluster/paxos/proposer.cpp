@@ -19,16 +19,37 @@ void start_repeats(Backoff& timer, Instant now, const Timing& timing, std::size_
   timer.start(now, timing.first_repeat(seats), timing.longest_repeat(seats));
 }
 
-void Proposer::begin(ShardId shard, std::optional<Evidence> evidence) {
-  QUORATE_CHECK(step_ == Step::kIdle && map_.formed());
-  epoch_ = numbers_.next(map_, shard);
-  known_ = map_.epoch(shard);
+void Proposer::open(Epoch epoch, Step step) {
+  QUORATE_CHECK(step_ == Step::kIdle && map_.formed() && epoch > epoch_);
+  epoch_ = epoch;
+  known_ = map_.epoch(shard_of(epoch));
   roll_ = map_.roll().number;
-  evidence_ = std::move(evidence);
   tally_ = Tally(map_.roll());
   returned_.reset();
-  step_ = Step::kVoting;
+  step_ = step;
+}
+
+void Proposer::begin(ShardId shard, std::optional<Evidence> evidence) {
+  open(numbers_.next(map_, shard), Step::kVoting);
+  evidence_ = std::move(evidence);
   start_repeats(timer_, timers_.now(), timing_, map_.seats());
+}
+
+// No epoch lies between the chosen record, or the start of the roll, and this one. So a first phase could
+// only return that record.
+std::optional<Epoch> Proposer::reserved_epoch() const {
+  const Record* record = map_.led_record();
+  if (!record || (map_.in_doubt(record->shard()) && !QUORATE_BROKEN("S16_doubt"))) return std::nullopt;
+  std::uint64_t number = std::max(ballot_number_of(record->epoch), map_.roll().ballot_number) + 1;
+  if (QUORATE_BROKEN("S16_next")) number = next_open_number(std::max(number, ballot_number_of(epoch_))) + 1;
+  const Epoch epoch = make_epoch(number, record->shard());
+  return number % kBallotStride != 0 && epoch > epoch_ ? std::optional(epoch) : std::nullopt;
+}
+
+void Proposer::begin_reserved() {
+  QUORATE_PROBE("reserved_epoch");
+  numbers_.count_reserved();
+  open(reserved_epoch().value(), Step::kDeciding);
 }
 
 const Record* Proposer::base() const {

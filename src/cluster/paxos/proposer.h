@@ -22,9 +22,10 @@ class BallotNumbers {
  public:
   Epoch next(const Map& map, ShardId shard) {
     ++used_;
-    top_ = std::max(top_, map.top_ballot_number()) + 1;
+    top_ = next_open_number(std::max(top_, map.top_ballot_number()));
     return make_epoch(top_, shard);
   }
+  void count_reserved() { ++used_; }
   void saw(Epoch epoch) { top_ = std::max(top_, ballot_number_of(epoch)); }
   std::uint64_t used() const { return used_; }
 
@@ -56,6 +57,10 @@ class Proposer {
 
   bool may_begin() const { return step_ == Step::kIdle && timers_.reached(not_before_); }
   void begin(ShardId shard, std::optional<Evidence> evidence);
+  // The epoch, if there is one, in which this node may change the record that it leads with no promises
+  // (S16).
+  std::optional<Epoch> reserved_epoch() const;
+  void begin_reserved();  // It is deciding at once.
   void claim(Record record);
   void publish(std::vector<Event> events);  // Logs them with the ballot's epoch and voters, and ends it.
   void end() { step_ = Step::kIdle; }
@@ -76,6 +81,7 @@ class Proposer {
   }
 
  private:
+  void open(Epoch epoch, Step step);
   std::optional<std::size_t> seat_of(const Sender& from, Epoch epoch) const;
 
   const LocalMap& map_;

@@ -74,7 +74,7 @@ Renewal Renewer::merged_renewal() const {
   const Roll& roll = map_.roll();
   Renewal renewal{.number = roll.number + 1,
                   .margin = cold_margin(map_, wanted_),
-                  .ballot_number = std::max(top_ballot_number_, map_.top_ballot_number()),
+                  .ballot_number = next_open_number(std::max(top_ballot_number_, map_.top_ballot_number())),
                   .level = map_.common_level()};
   for (std::uint16_t seat = 0; seat < roll.seats.size(); ++seat) {
     if (!std::ranges::binary_search(wanted_, roll.seats[seat])) renewal.unseated.push_back(seat);

@@ -82,7 +82,8 @@ bool ShardController::should_settle() const {
 bool ShardController::expects_change() const {
   const Record* record = map_.home_record();
   if (!record || record->retired() || map_.self().leaving) return false;
-  if (map_.led_record()) {
+  if (map_.leading()) {
+    if (record->in_sync.size() > 2 && proposer_.reserved_epoch()) return false;
     return std::ranges::any_of(record->in_sync,
                                [this](const Member& member) { return detector_.expects_fail(member.node); });
   }
@@ -119,8 +120,26 @@ std::optional<ShardController::Purpose> ShardController::reason_for_ballot() con
   return std::nullopt;
 }
 
+// Promises also show that a primary can hear. One that cannot would drop healthy copies, so without them it
+// must be hearing from all that stay. Moves are left out, since they compare epochs across shards.
+bool ShardController::can_skip_promises() const {
+  const std::optional<Epoch> epoch = proposer_.reserved_epoch();
+  const Record* base = map_.led_record();
+  const std::optional<Change> change = epoch ? change_to(base, *epoch) : std::nullopt;
+  if (!change) return false;
+  const Record& record = change->record;
+  return record.in_sync.size() > 1 && record.outgoing == base->outgoing &&
+         record.incoming == base->incoming &&
+         std::ranges::none_of(record.in_sync,
+                              [this](const Member& member) { return detector_.misses(member.node); });
+}
+
 void ShardController::begin_ballot(Purpose purpose) {
   purpose_ = std::move(purpose);
+  if (purpose_is<Reconfigure>() && can_skip_promises()) {
+    proposer_.begin_reserved();
+    return decide();
+  }
   const auto* take_over = std::get_if<TakeOver>(&purpose_);
   proposer_.begin(*map_.home, take_over ? std::optional(take_over->evidence) : std::nullopt);
   if (take_over || purpose_is<HandOver>()) log_candidacy(*map_.home_record());

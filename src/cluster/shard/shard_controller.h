@@ -85,6 +85,7 @@ class ShardController {
   Instant turn_to_stand() const;
   bool should_settle() const;
   bool expects_change() const;
+  bool can_skip_promises() const;
   std::optional<Purpose> reason_for_ballot() const;
 
   void follow_vacancy();

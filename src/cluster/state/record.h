@@ -28,6 +28,12 @@ constexpr ShardId shard_of(Epoch epoch) {
 using replication::AckAfter;
 
 inline constexpr std::size_t kMaxRevivals = 8;
+// Ballots that ask for promises use only every fourth number. Those between are reserved for primaries (S16).
+inline constexpr std::uint64_t kBallotStride = 4;
+constexpr std::uint64_t next_open_number(std::uint64_t after) {
+  return (after / kBallotStride + 1) * kBallotStride;
+}
+
 inline constexpr unsigned kMaxReplicas = 8;
 constexpr unsigned min_copies_for(unsigned replicas) { return replicas >= 2 ? 2 : 1; }
 

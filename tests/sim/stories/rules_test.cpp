@@ -112,6 +112,22 @@ void a_primary_claims_after_its_heir_has_won() {
   story.heal();
 }
 
+void a_deposed_primary_gets_a_roll_that_began_in_doubt() {
+  Story story({.shards = 5});
+  const Nodes copies = story.copies(0);
+  keep_records_secret(story);
+  story.network.impair({copies[1]}, {copies[0], copies[2]}, {kLinkPackets});
+  const auto away = story.network.impair({copies[0]}, story.all_but({copies[2]}), {});
+  story.await("take-over", copies[1]);
+  story.network.impair(story.all(), story.all(), {Story::kinds<Prepare>()});
+  story.network.impair({copies[1]}, story.all(), {});
+  story.await("renewal");
+
+  story.network.mend(away);
+  story.run_for(5s);
+  story.heal();
+}
+
 void votes_for_an_earlier_run_arrive_late() {
   Story story({.shards = 5, .replicas = 1});
   const Nodes copies = story.copies(0);
@@ -402,6 +418,10 @@ void a_source_dies_just_after_its_drop() {
 // A read or a write may be the first to show it.
 constexpr const char* kLostWrite = "a stale read|an acknowledged write was lost";
 
+// Two sides have each chosen a record, and clients may notice before the check of records does.
+constexpr const char* kForked =
+    "two records in one epoch|chosen records form no chain|a stale read|an acknowledged write was lost";
+
 struct Telling {
   void (*story)();
   const char* violation;  // A pattern for the one that it ends in, with the rule broken.
@@ -411,16 +431,16 @@ const std::map<std::string, Telling> kStories{
     {"N1_seen", {an_unsynced_write_is_read, kLostWrite}},
     {"N1_inherited", {an_unsynced_write_is_read_from_the_next_primary, kLostWrite}},
     {"N2_unmark", {a_shard_stops_syncing_for_a_moment_while_its_disks_hang, kLostWrite}},
-    {"S8_highest", {an_eviction_is_known_only_to_the_old_voters, "chosen records form no chain"}},
+    
+    {"S8_highest", {an_eviction_is_known_only_to_the_old_voters, kForked}},
     {"S11_merge_record", {an_eviction_is_known_only_to_the_old_voters, kLostWrite}},
     {"S12_empty_table", {an_eviction_is_known_only_to_the_old_voters, kLostWrite}},
-    {"S8_refuse",
-     {a_primary_claims_after_its_heir_has_won,
-      "an older epoch was not refused|an acknowledged write was lost"}},
-    {"S9_tenure", {a_primary_claims_after_its_heir_has_won, "chosen records form no chain"}},
-    {"S7_same_run", {votes_for_an_earlier_run_arrive_late, "two records in one epoch"}},
+    {"S8_refuse", {a_primary_claims_after_its_heir_has_won, "an older epoch was not refused|an acknowledged write was lost"}},
+    {"S9_tenure", {a_primary_claims_after_its_heir_has_won, kForked}},
+    {"S16_doubt", {a_deposed_primary_gets_a_roll_that_began_in_doubt, kForked}},
+    {"S7_same_run", {votes_for_an_earlier_run_arrive_late, kForked}},
     {"S10_sync", {the_voters_die_before_they_have_synced, kLostWrite}},
-    {"S12_restart", {a_voter_comes_back_with_an_older_table, "two records in one epoch|a stale read"}},
+    {"S12_restart", {a_voter_comes_back_with_an_older_table, kForked}},
     {"S11_adopt", {a_renewal_is_known_only_to_its_dead_driver, "two rolls of one number"}},
     {"S14_complete", {one_older_log_comes_back_first, kLostWrite}},
     {"S14_later_of_two", {one_older_log_comes_back_first, kLostWrite}},
@@ -434,7 +454,7 @@ const std::map<std::string, Telling> kStories{
     {"S2_newer", {an_admission_outlasts_another_ballot, "an in-sync copy lacks an answered command"}},
     {"S9_drained", {a_hand_over_under_load_drops_no_copy, "a hand-over dropped a copy"}},
     {"S11_seal", {a_ballot_races_a_stalled_renewal, kLostWrite}},
-    {"S12_one_roll", {two_sides_hold_different_rolls, "two records in one epoch"}},
+    {"S12_one_roll", {two_sides_hold_different_rolls, kForked}},
     {"S13_margin", {an_older_folder_meets_a_voter_that_missed_a_renewal, "two rolls of one number"}},
     {"S13_doubtful", {both_voters_of_an_eviction_lose_their_tables, kLostWrite}},
     {"S13_by_seat", {an_older_folder_meets_a_voter_that_missed_a_renewal, "two rolls of one number"}},
