@@ -35,8 +35,14 @@ void Agent::report(replication::Report report, Instant now) {
                    parts.refresh_entry();
                  },
                  [&](const replication::Paused& paused) { parts.pauses.on(paused); },
-                 [&](const replication::Quiet& quiet) { parts.examiner.on(quiet); },
-                 [&](const replication::Heard& heard) { parts.examiner.on(heard); },
+                 [&](const replication::Quiet& quiet) {
+                   parts.examiner.on(quiet);
+                   parts.detector.on(quiet);
+                 },
+                 [&](const replication::Heard& heard) {
+                   parts.examiner.on(heard);
+                   parts.detector.heard_from(heard.node);
+                 },
                  [&](const replication::Sluggish& sluggish) { parts.examiner.on(sluggish); },
                  [&](const replication::Advanced& advanced) { parts.join_watch.on(advanced); },
                  [&](const replication::Note& note) {

@@ -37,6 +37,7 @@ void Agent::Parts::take(const Sender& from, const Message& message) {
   if (from.cluster != map.cluster) return;
   gossip.reset_silence();
   relay.heard_from(from.node);
+  detector.heard_from(from.node);
   learner.heard_from(from);
   // These two are the questions and answers that on_header starts.
   if (!std::holds_alternative<Who>(message) && !std::holds_alternative<News>(message)) gossip.on_header(from);
@@ -71,7 +72,8 @@ void Agent::Parts::dispatch(const Sender& from, const Message& message) {
           [&](const OneOf<Fragment, RelayBatch> auto&) {},  // Opened already, unless one was inside another.
           [&](const Probe& kind) { to(kind, gossip, detector); },
           [&](const OneOf<Pull, PullAgain, Roll, Renewal, Reborn> auto& kind) { to(kind, gossip); },
-          [&](const OneOf<NotHere, Check, Finding, Unreachable> auto& kind) { to(kind, detector); },
+          [&](const OneOf<NotHere, Check, Finding, RackSilent> auto& kind) { to(kind, detector); },
+          [&](const Unreachable& kind) { once_formed_to(kind, detector, proposer); },
           [&](const OneOf<Prepare, Accept, PreVote, RenewalPrepare, RenewalAccept, RenewalChosen> auto&
                   kind) { once_formed_to(kind, acceptor); },
           [&](const OneOf<Promise, Accepted, Reject> auto& kind) {

@@ -56,6 +56,8 @@ void Agent::Parts::pass() {
     announcer.turn();
     examiner.turn();
     controller.turn();
+    detector.ask_voters(controller.speculative_request());
+    for (DueReport& due : detector.take_due_reports()) acceptor.report(std::move(due));
     if (QUORATE_BROKEN("S2_view_first")) assignment.turn();
     renewer.turn();
     resolver.turn();

@@ -29,6 +29,13 @@ struct Timing {
   Duration slack_longest = given.node_timeout;  // Added to the window while other suspects answer slowly.
   Duration slack_lasts = 3s;
 
+  // A rack's silence. Both waits grow with the round trips that this node measures.
+  Duration doubt_after = given.node_timeout / 40;   // With no answer from a shard peer, its rack is polled.
+  Duration rack_silence = given.node_timeout / 12;  // For the watcher, and then again for the voters.
+  Duration rack_poll_gap = given.node_timeout / 6;
+  Duration rack_poll_lasts = given.node_timeout;
+  Duration rack_slack_lasts = 30s;
+
   // A node is wary while it owes more than the allowance: after two false alarms of its own, or a storm of
   // others'.
   Duration wary_allowance = 5s;
@@ -37,7 +44,8 @@ struct Timing {
   Duration wary_longest = 20s;
 
   // Relays. A host's first answer waits for the others half as long as it took itself, within two limits.
-  Duration relay_round = 2ms;  // Between datagrams to neighbours.
+  Duration relay_round = 2ms;                 // Between datagrams to neighbours.
+  Duration relay_news_wait_per_node = 100us;  // News for a neighbour with no seat gathers so long.
   Duration relay_wait_shortest = 2ms;
   Duration relay_wait_longest = 10ms;
 
@@ -51,7 +59,8 @@ struct Timing {
   Duration seed_repeat_longest = 1s;
   Duration fail_news_wait = 50ms;  // For the record that usually follows a shard peer's FAIL.
   Duration fail_news_wait_per_seat = 2ms;
-  Duration own_news_gap_per_node = 100us;  // Between broadcasts of this node's entry.
+  Duration lesser_news_wait_per_seat = 1500us;  // On a large roll, for other shards' ballots to end.
+  Duration own_news_gap_per_node = 100us;       // Between broadcasts of this node's entry.
   Duration log_refusals_every = 30s;
 
   // Work that reads the whole map, which a rack's loss changes a hundred times in a moment.
@@ -74,6 +83,7 @@ struct Timing {
 
   // Renewals.
   Duration wait_for_elections = 1500ms;  // A renewal stalls ballots, so it lets them finish first.
+  Duration ballots_over_per_seat = 2ms;  // With no ballot for so long, their news has had time to come.
   Duration pre_vote_for = 1s;
   Duration renewal_stagger = 250ms;  // Between two ranks' turns.
   Duration renewal_stagger_per_seat = 1ms;

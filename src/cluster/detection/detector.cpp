@@ -2,8 +2,11 @@
 
 #include <fmt/format.h>
 
+#include "base/testing.h"
 #include "cluster/gossip/gossip.h"
 #include "cluster/state/changes.h"
+#include "cluster/state/sidelining.h"
+#include "cluster/state/succession.h"
 
 namespace quorate::cluster {
 namespace {
@@ -13,15 +16,15 @@ constexpr std::size_t kMaxRandomWatches = 4;
 
 }  // namespace
 
+Detector::Watch* Detector::find(const NodeId& node, RunId run) {
+  const auto found = watches_.find(key_of(node));
+  return found != watches_.end() && found->second.contact.run() == run ? &found->second : nullptr;
+}
+
 Detector::Watch& Detector::watch(const NodeEntry& entry) {
-  Watch& watch = watches_[key_of(entry.id)];
-  if (watch.run != entry.run)
-    watch = {.entry = &entry,
-             .run = entry.run,
-             .heard = timers_.now(),
-             .next_probe = timers_.now(),
-             .until = timers_.now()};
-  return watch;
+  if (Watch* known = find(entry.id, entry.run)) return *known;
+  watches_.erase(key_of(entry.id));
+  return watches_.emplace(key_of(entry.id), Watch{{map_, timing_, timers_, outbox_, entry}}).first->second;
 }
 
 // Routine probes leave together, on a beat of this run's own, so that the thread wakes once for them all.
@@ -31,46 +34,65 @@ Instant Detector::next_beat() const {
   return timers_.now() + interval - (timers_.now().time_since_epoch() + phase) % interval;
 }
 
-Instant Detector::overdue_at(Instant heard) const {
-  return heard + timing_.probe_beat + timing_.probe_every / 2;
-}
-
-bool Detector::troubled(const Watch& watch) const {
-  return watch.refused_at != kNever || watch.knock_at != kNever || timers_.now() >= overdue_at(watch.heard);
-}
-
-// More than troubled, which a replica that is well also is between a probe and its answer.
-bool Detector::absent(const Watch& watch) const {
-  return watch.refused_at != kNever ||
-         timers_.now() >= (watch.answered ? watch.heard + timing_.suspect_after() : overdue_at(watch.heard));
-}
-
 // Replicas need not watch each other while their primary is well.
 bool Detector::primary_watches(const NodeId& shard_peer) const {
   const Member& primary = map_.home_record()->primary();
   const auto found = watches_.find(key_of(primary.node));
-  return primary.node != shard_peer && found != watches_.end() && !troubled(found->second) &&
+  return primary.node != shard_peer && found != watches_.end() && !found->second.contact.troubled() &&
          !deposable(map_, *map_.home_record());
 }
 
 void Detector::on(const Sender& from, const Probe& probe) {
   if (!probe.answer) outbox_.reply(from, make_probe(map_, true, true));
   if (!probe.hears_you) return;
+  if (probe.answer) racks_.answered(from.node);
   if (prober_.clear(from.node, from.run)) grow_wary(timing_.wary_per_check);
-  const auto found = watches_.find(key_of(from.node));
-  if (found == watches_.end() || found->second.run != from.run) return;
-  if (found->second.suspicion) grow_wary(timing_.wary_per_own_alarm);
-  if (!found->second.shard_peer || found->second.evicted) {
-    watches_.erase(found);
-    return;
+  Watch* watch = find(from.node, from.run);
+  if (!watch) return;
+  if (watch->suspicion) grow_wary(timing_.wary_per_own_alarm);
+  if (watch->role != Watch::Role::kShardPeer) return void(watches_.erase(key_of(from.node)));
+  // One exchange serves both ends: the primary asks, and a replica does so only when that is late.
+  watch->contact.on(probe, map_.leading() ? next_beat() : watch->contact.overdue_at(timers_.now()));
+  watch->dormant = false;
+  watch->rack_silent_at = kNever;
+  watch->suspicion.reset();
+}
+
+// Under load the stream shows silence far sooner than probes do. It may also be a pause in the load.
+void Detector::on(const replication::Quiet& quiet) {
+  const auto found = watches_.find(key_of(quiet.node));
+  if (found != watches_.end() && timers_.now() - found->second.contact.heard() >= timing_.rack_silence)
+    found->second.contact.probe_now();
+}
+
+void Detector::on(const Sender& from, const Check& check) {
+  prober_.on(from, check);
+  if (const NodeEntry* suspect = check.rack ? map_.node(check.node) : nullptr) alert(suspect->rack);
+}
+
+void Detector::on(const Sender&, const RackSilent& hint) { alert(hint.rack); }
+
+void Detector::alert(const std::string& rack) {
+  hinted_at_ = timers_.now();
+  for (auto& [key, watch] : watches_) {
+    if (!watch.of_own_shard() || watch.dormant || watch.contact.entry().rack != rack) continue;
+    watch.contact.probe_now();
+    racks_.poll(rack);
   }
-  // One exchange serves both mates: the primary asks, and a replica does so only when that is late.
-  found->second = {.entry = found->second.entry,
-                   .run = from.run,
-                   .heard = timers_.now(),
-                   .next_probe = map_.leading() ? next_beat() : overdue_at(timers_.now()),
-                   .shard_peer = true,
-                   .answered = true};
+}
+
+// An idle shard would take a whole beat to miss its primary.
+void Detector::hint_at(const std::string& rack) {
+  if (!timers_.reached(hinted_at_ + timing_.rack_poll_lasts)) return;
+  hinted_at_ = timers_.now();
+  std::vector<NodeId> nodes;
+  for (const Record& record : map_.active_records()) {
+    const NodeEntry* primary = map_.node(record.primary().node);
+    if (!primary || primary->rack != rack) continue;
+    const std::vector<const NodeEntry*> candidates = live_candidates(map_, record);
+    if (!candidates.empty() && candidates.front() != &map_.self()) nodes.push_back(candidates.front()->id);
+  }
+  outbox_.send(nodes, RackSilent{rack});
 }
 
 void Detector::on(const Sender&, const Finding& finding) {
@@ -84,32 +106,28 @@ void Detector::grow_wary(Duration more) {
 
 void Detector::on(const Sender&, const NotHere& not_here) {
   prober_.refused(not_here.key);
-  for (auto& [key, watch] : watches_) {
-    if (key == not_here.key) watch.refused_at = std::min(watch.refused_at, timers_.now());
-  }
+  if (const auto found = watches_.find(not_here.key); found != watches_.end())
+    found->second.contact.on_refusal();
 }
 
 void Detector::refused(const Address& address) {
   prober_.refused(address);
   for (auto& [key, watch] : watches_) {
-    if (watch.entry->address.port == address.port && watch.entry->address == address)
-      watch.refused_at = std::min(watch.refused_at, timers_.now());
+    if (watch.contact.entry().address == address) watch.contact.on_refusal();
   }
 }
 
 void Detector::probe_shard_peers_now() {
   for (auto& [key, watch] : watches_) {
-    if (!watch.shard_peer || watch.knock_at != kNever || watch.refused_at != kNever) continue;
-    watch.next_probe = timers_.now();
-    watch.knock_at = timers_.now() + timing_.knock_after;
+    if (watch.of_own_shard()) watch.contact.knock_soon();
   }
 }
 
 void Detector::on(const Sender& from, const Unreachable& report) {
-  const auto found = watches_.find(key_of(report.node));
-  if (found == watches_.end() || found->second.run != report.run || !found->second.suspicion) return;
-  const Tally* reports = found->second.suspicion->count(from.node);
-  const NodeEntry& entry = *found->second.entry;
+  Watch* watch = find(report.node, report.run);
+  if (!watch || !watch->suspicion) return;
+  const Tally* reports = watch->suspicion->count(from.node);
+  const NodeEntry& entry = watch->contact.entry();
   if (reports && entry.alive() && entry.run == report.run) declare(entry, *reports);
 }
 
@@ -135,45 +153,47 @@ void Detector::watch_shard_peers_of(const NodeEntry& failed) {
   for (const Member& member : record->in_sync) {
     const NodeEntry* entry = map_.node(member.node);
     if (!entry || !entry->alive() || entry->id == map_.id) continue;
-    Watch& shard_peer = watch(*entry);
-    shard_peer.urgent = true;
-    shard_peer.until = timers_.now() + timing_.watch_lasts;
-    shard_peer.knock_at = std::min(shard_peer.knock_at, timers_.now() + timing_.knock_after);
+    Watch& orphan = watch(*entry);
+    if (orphan.of_own_shard()) continue;
+    orphan.role = Watch::Role::kOrphan;
+    orphan.until = timers_.now() + timing_.watch_lasts;
+    orphan.contact.knock_soon();
   }
 }
 
 bool Detector::misses(const NodeId& shard_peer) const {
   const auto found = watches_.find(key_of(shard_peer));
-  return found != watches_.end() &&
-         (found->second.refused_at != kNever || timers_.reached(overdue_at(found->second.heard)));
+  return found != watches_.end() && found->second.contact.missed();
 }
 
 bool Detector::busy() const {
   return prober_.busy() ||
-         std::ranges::any_of(watches_, [](const auto& pair) { return pair.second.suspicion != nullptr; });
+         std::ranges::any_of(watches_, [](const auto& pair) { return pair.second.suspicion.has_value(); });
 }
 
 bool Detector::expects_fail(const NodeId& shard_peer) const {
   const auto found = watches_.find(key_of(shard_peer));
-  return found != watches_.end() && found->second.suspicion && found->second.suspicion->likely_true();
+  return found != watches_.end() && found->second.suspicion && found->second.suspicion->asks_whole_roll();
 }
 
 void Detector::follow_map() {
   const std::vector<NodeId> shard_peers = map_.shard_peers();
   for (auto& [key, watch] : watches_) {
-    const bool former =
-        watch.shard_peer && std::ranges::find(shard_peers, watch.entry->id) == shard_peers.end();
-    if (former && !watch.evicted) watch.until = timers_.now() + timing_.watch_lasts;
-    watch.evicted = former;
+    if (watch.role != Watch::Role::kShardPeer ||
+        std::ranges::count(shard_peers, watch.contact.entry().id) > 0)
+      continue;
+    watch.role = Watch::Role::kEvicted;
+    watch.until = timers_.now() + timing_.watch_lasts;
+    watch.contact.probe_now();
   }
   std::erase_if(watches_, [&](const auto& pair) {
-    const Watch& watch = pair.second;
-    return !watch.entry->alive() || watch.entry->run != watch.run ||
-           (watch.evicted && !(map_.leading() && troubled(watch)));
+    const Contact& contact = pair.second.contact;
+    return !contact.entry().alive() || contact.entry().run != contact.run() ||
+           (pair.second.role == Watch::Role::kEvicted && !map_.leading());
   });
   for (const NodeId& node : shard_peers) {
     const NodeEntry* entry = map_.node(node);
-    if (entry && entry->alive()) watch(*entry).shard_peer = true;
+    if (entry && entry->alive()) watch(*entry).role = Watch::Role::kShardPeer;
   }
 }
 
@@ -183,7 +203,8 @@ void Detector::probe_at_random() {
   const auto& nodes = map_.nodes();
   if (nodes.size() < 2) return;
   const NodeEntry& entry = nodes[1 + random_.below(nodes.size() - 1)];
-  const auto open = std::ranges::count_if(watches_, [](const auto& pair) { return !pair.second.shard_peer; });
+  const auto open =
+      std::ranges::count_if(watches_, [](const auto& pair) { return !pair.second.of_own_shard(); });
   if (!entry.alive() || watches_.contains(key_of(entry.id)) ||
       static_cast<std::size_t>(open) >= kMaxRandomWatches) {
     outbox_.send(entry.id, make_probe(map_, false, false));
@@ -192,62 +213,86 @@ void Detector::probe_at_random() {
   watch(entry).until = timers_.now() + timing_.watch_lasts;
 }
 
-// The mate that would act on a FAIL asks for it at once. Others give it time, to spare the voters.
+// The shard peer that would act on a FAIL asks for it at once. Others give it time, to spare the voters.
 Duration Detector::patience(const Watch& watch) const {
-  if (watch.urgent) return {};
-  if (!watch.shard_peer) return timing_.stranger_patience;
-  const bool refused = watch.refused_at != kNever;
-  // A crashed replica is evicted for its closed link, so its FAIL can wait until the ballots are over.
-  if (outbox_.large_roll() && map_.leading() && refused) return timing_.time_to_check(map_.seats(), refused);
-  for (const Member& member : map_.home_record()->in_sync) {
-    if (member.node == map_.id) return {};
-    if (member.node == watch.entry->id || map_.gone(member)) continue;
-    const auto other = watches_.find(key_of(member.node));
-    if (other == watches_.end() || !absent(other->second)) break;
+  if (watch.role == Watch::Role::kOrphan) return {};
+  if (watch.role == Watch::Role::kStranger) return timing_.stranger_patience;
+  const NodeId& suspect = watch.contact.entry().id;
+  const Record& record = *map_.home_record();
+  const bool quick = watch.contact.refused() || watch.rack_silent_at != kNever;
+  const Duration one_check = timing_.time_to_check(map_.seats(), quick);
+  // A replica is evicted for its closed link or its silence, so its FAIL can wait until the ballots are over.
+  if (outbox_.large_roll() && map_.leading() && quick) {
+    const Member* member = record.find(suspect);
+    if (watch.contact.refused() || !member || can_spare(map_, record, *member)) return one_check;
   }
-  return timing_.time_to_check(map_.seats(), refused);
+  for (const Member& member : record.in_sync) {
+    if (member.node == map_.id) return {};
+    if (member.node == suspect || map_.gone(member)) continue;
+    const auto other = watches_.find(key_of(member.node));
+    if (other == watches_.end() ||
+        !(other->second.contact.absent() || other->second.rack_silent_at != kNever))
+      break;
+  }
+  return one_check;
+}
+
+void Detector::watch_rack(Watch& watch) {
+  const Contact& contact = watch.contact;
+  const std::string& rack = contact.entry().rack;
+  if (contact.asked_at() == kNever || contact.refused()) return;
+  if (!watch.suspicion && timers_.reached_or_wake(contact.doubted_at())) racks_.poll(rack);
+  if (!racks_.silent(rack)) {
+    if (!watch.suspicion) watch.rack_silent_at = kNever;
+  } else if (watch.rack_silent_at == kNever &&
+             timers_.reached_or_wake(contact.asked_at() + timing_.rack_silence)) {
+    QUORATE_PROBE("rack_found_silent");
+    watch.rack_silent_at = timers_.now();
+    hint_at(rack);
+  }
 }
 
 void Detector::tend(Watch& watch) {
-  const NodeEntry& entry = *watch.entry;
-  const bool dormant = watch.shard_peer && !watch.evicted && primary_watches(entry.id);
-  if (std::exchange(watch.dormant, dormant) && !dormant) watch.heard = watch.next_probe = timers_.now();
-  if (dormant) {
-    watch = {.entry = &entry, .run = watch.run, .shard_peer = true, .dormant = true};
-    return;
+  Contact& contact = watch.contact;
+  const bool dormant = watch.role == Watch::Role::kShardPeer && primary_watches(contact.entry().id);
+  if (std::exchange(watch.dormant, dormant) || dormant) {
+    contact.start_afresh();
+    watch.rack_silent_at = kNever;
+    watch.suspicion.reset();
   }
-  const bool refused = watch.refused_at != kNever;
-  if (timers_.reached_or_wake(watch.next_probe)) {
-    const bool hears = watch.answered && timers_.now() - watch.heard < timing_.suspect_after();
-    outbox_.send(entry.id, make_probe(map_, false, hears));
-    watch.next_probe =
-        timers_.now() + (refused ? timing_.probe_window : timing_.probe_every / (watch.shard_peer ? 2 : 1));
-    timers_.wake_by(watch.next_probe);
-  }
-  if (timers_.reached_or_wake(watch.knock_at)) {
-    if (!refused) outbox_.knock(entry.address);
-    watch.knock_at = kNever;
-  }
+  if (dormant) return;
+  contact.turn(timing_.probe_every / (watch.of_own_shard() ? 2 : 1));
+  if (watch.of_own_shard()) watch_rack(watch);
 
-  const Instant silent_at = std::max(watch.heard, punctual_since_) + timing_.suspect_after();
-  const Instant lost_at = std::min(silent_at, watch.refused_at);
-  if (timers_.reached_or_wake(lost_at) && timers_.reached_or_wake(lost_at + patience(watch))) suspect(watch);
+  const Instant silent_at = std::max(contact.heard(), punctual_since_) + timing_.suspect_after();
+  const Instant lost_at = std::min({silent_at, contact.refused_at(), watch.rack_silent_at});
+  if (timers_.reached_or_wake(lost_at) &&
+      (watch.suspicion || timers_.reached_or_wake(lost_at + patience(watch)))) {
+    suspect(watch);
+  } else {
+    watch.suspicion.reset();  // This node has stalled, and must listen again.
+  }
 }
 
 void Detector::suspect(Watch& watch) {
-  const NodeEntry& entry = *watch.entry;
-  const bool refused = watch.refused_at != kNever;
+  const NodeEntry& entry = watch.contact.entry();
+  const Suspicion::Grounds grounds{.shard_peer = watch.of_own_shard(),
+                                   .refused = watch.contact.refused(),
+                                   .rack = watch.rack_silent_at != kNever,
+                                   .wary = wary_until_ > timers_.now() + timing_.wary_allowance};
   if (!watch.suspicion) {
-    watch.suspicion = std::make_unique<Suspicion>(map_, timing_, timers_, random_, outbox_, entry);
+    watch.suspicion.emplace(map_, timing_, timers_, random_, outbox_, entry);
     const std::string sign =
-        refused ? "refuses connections"
-                : fmt::format("has been silent for {} ms", to_millis(timers_.now() - watch.heard));
+        grounds.refused ? "refuses connections"
+        : grounds.rack
+            ? fmt::format("is silent, and so are other hosts of rack {}", entry.rack)
+            : fmt::format("has been silent for {} ms", to_millis(timers_.now() - watch.contact.heard()));
     log_.add({.kind = EventKind::kSuspect,
               .text = fmt::format("{} {}; asking the voters to check it", entry.name(), sign),
               .shard = entry.shard,
               .node = entry.id});
   }
-  watch.suspicion->turn({watch.shard_peer, refused, wary_until_ > timers_.now() + timing_.wary_allowance});
+  watch.suspicion->review(grounds);
 }
 
 void Detector::turn() {
@@ -255,10 +300,20 @@ void Detector::turn() {
   if (revision_.advance(map_) || moved) follow_map();
   if (timers_.reached_or_wake(next_random_)) probe_at_random();
   std::erase_if(watches_, [this](const auto& pair) {
-    return (!pair.second.shard_peer || pair.second.evicted) && pair.second.until <= timers_.now();
+    return pair.second.role != Watch::Role::kShardPeer && timers_.reached(pair.second.until);
   });
+  racks_.turn();
   for (auto& [key, watch] : watches_) tend(watch);
+  racks_.turn();  // Again, for the polls that the watches have just begun.
   prober_.turn(punctual_since_);
+}
+
+void Detector::ask_voters(const std::optional<Prepare>& prepare) {
+  for (auto& [key, watch] : watches_) {
+    const bool carries =
+        watch.role == Watch::Role::kShardPeer && watch.suspicion && watch.suspicion->asks_whole_roll();
+    if (watch.suspicion) watch.suspicion->ask(carries ? prepare : std::nullopt);
+  }
 }
 
 }  // namespace quorate::cluster

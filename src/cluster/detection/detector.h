@@ -4,11 +4,13 @@
 #pragma once
 
 #include <map>
-#include <memory>
+
 #include <optional>
 #include <vector>
 
+#include "cluster/detection/contact.h"
 #include "cluster/detection/indirect_prober.h"
+#include "cluster/detection/rack_monitor.h"
 #include "cluster/detection/suspicion.h"
 #include "cluster/gossip/announcer.h"
 #include "cluster/gossip/learner.h"
@@ -35,45 +37,54 @@ class Detector {
 
   void on(const Sender& from, const Probe& probe);
   void on(const Sender& from, const NotHere& not_here);
-  void on(const Sender& from, const Check& check) { prober_.on(from, check); }
+  void on(const Sender& from, const Check& check);
+  void on(const Sender& from, const RackSilent& hint);
   void on(const Sender& from, const Finding& finding);
   void on(const Sender& from, const Unreachable& report);
+  void on(const replication::Quiet& quiet);
+  void heard_from(const NodeId& node) { racks_.heard_from(node); }  // By any message, or on the stream.
   void refused(const Address& address);
   void probe_shard_peers_now();
   void ran_late() { punctual_since_ = timers_.now(); }  // The silence so far may be this node's own fault.
   void turn();
+  // Sends the checks that are due. Those of a shard peer carry `prepare`, which is for this node's shard.
+  void ask_voters(const std::optional<Prepare>& prepare);
+  // The reports that this voter owes, and that it may combine with a promise.
+  std::vector<DueReport> take_due_reports() { return prober_.take_due_reports(); }
 
   bool misses(const NodeId& shard_peer) const;  // It has been slow to answer, or worse.
   bool busy() const;  // Some node is under suspicion here, so more FAILs may be on their way.
-  // This node has asked the whole roll about that mate, for the first time, and a FAIL is now likely.
+  // This node is asking the whole roll about that shard peer.
   bool expects_fail(const NodeId& shard_peer) const;
 
  private:
   struct Watch {
-    const NodeEntry* entry = nullptr;
-    RunId run;
-    Instant heard;  // Or when the watch began.
-    Instant next_probe;
-    Instant until;  // When a watch on any but a mate ends.
-    bool shard_peer = false;
-    bool evicted = false;  // A mate until lately, whose case this node still has to finish.
-    bool urgent = false;   // Its shard-mates may all be dead, so no one else is watching it.
-    bool answered = false;
+    enum class Role {
+      kStranger,
+      kOrphan,  // A stranger whose shard peers may all be dead, so no one else is watching it.
+      kShardPeer,
+      kEvicted,  // A shard peer until lately, whose case this node still has to finish.
+    };
+    Contact contact;
+    Role role = Role::kStranger;
+    Instant until;  // When a watch on any but a shard peer ends.
     bool dormant = false;
-    Instant knock_at = kNever;
-    Instant refused_at = kNever;
-    std::unique_ptr<Suspicion> suspicion;
+    Instant rack_silent_at = kNever;
+    std::optional<Suspicion> suspicion;
+
+    bool of_own_shard() const { return role >= Role::kShardPeer; }
   };
 
   Watch& watch(const NodeEntry& entry);
+  Watch* find(const NodeId& node, RunId run);
   void follow_map();
   Instant next_beat() const;
-  Instant overdue_at(Instant heard) const;
-  bool troubled(const Watch& watch) const;
-  bool absent(const Watch& watch) const;
   bool primary_watches(const NodeId& shard_peer) const;
   void probe_at_random();
   void watch_shard_peers_of(const NodeEntry& failed);
+  void alert(const std::string& rack);
+  void hint_at(const std::string& rack);
+  void watch_rack(Watch& watch);
   void tend(Watch& watch);
   Duration patience(const Watch& watch) const;
   void suspect(Watch& watch);
@@ -88,12 +99,14 @@ class Detector {
   Learner& learner_;
   EventLog& log_;
   Announcer& announcer_;
-  IndirectProber prober_{map_, timing_, timers_, outbox_};
+  RackMonitor racks_{map_, timing_, timers_, random_, outbox_};
+  IndirectProber prober_{map_, timing_, timers_, outbox_, racks_};
   std::map<std::uint64_t, Watch> watches_;  // By key_of.
   Revision revision_;
   std::optional<ShardId> watched_home_;
   Instant next_random_ = timers_.now();
   Instant punctual_since_ = timers_.now();
+  Instant hinted_at_{};   // Some node has lately told the others of a silent rack.
   Instant wary_until_{};  // Each false alarm moves it on.
 };
 

@@ -25,8 +25,11 @@ void IndirectProber::on(const Sender& from, const Check& check) {
   if (inquiry.run != check.run || inquiry.until <= now)
     inquiry = {.entry = entry, .run = check.run, .since = now, .next_probe = now + window / 2};
   inquiry.until = now + timing_.inquiry_lasts;
-  std::erase_if(inquiry.askers, [&](const Sender& asker) { return asker.node == from.node; });
-  inquiry.askers.push_back(from);
+  std::erase_if(inquiry.askers, [&](const Asker& asker) { return asker.sender.node == from.node; });
+  inquiry.askers.push_back({from, check.prepare});
+  if (check.rack) racks_.poll(entry->rack);
+  if (check.rack && !std::exchange(inquiry.rack, true))
+    inquiry.next_probe = std::min<Instant>(inquiry.next_probe, now + timing_.rack_silence / 2);
   if (from.relay && from.relay != map_.id) return;
 
   inquiry.owes_finding |= from.relay.has_value();
@@ -77,22 +80,31 @@ void IndirectProber::refused(std::uint64_t key) {
   if (const auto found = inquiries_.find(key); found != inquiries_.end()) found->second.refused = true;
 }
 
+void IndirectProber::report(Inquiry& inquiry) {
+  const Unreachable report{inquiry.entry->id, inquiry.run};
+  for (Asker& asker : std::exchange(inquiry.askers, {})) {
+    if (asker.prepare) {
+      due_reports_.push_back({std::move(asker.sender), report, std::move(*asker.prepare)});
+    } else {
+      outbox_.reply(asker.sender, report);
+    }
+  }
+}
+
 // Returns whether the inquiry is still open.
 bool IndirectProber::tend(Inquiry& inquiry, Instant punctual_since) {
   const NodeEntry& entry = *inquiry.entry;
   if (inquiry.until <= timers_.now()) return false;
   if (!entry.alive() || entry.run != inquiry.run) {
-    for (const Sender& asker : inquiry.askers) outbox_.reply(asker, News{.nodes = {entry}});
+    for (const Asker& asker : inquiry.askers) outbox_.reply(asker.sender, News{.nodes = {entry}});
     return false;
   }
   const Duration window = timing_.probe_window;
   if (inquiry.refused) share_finding(inquiry, true);
+  const Duration wait = inquiry.rack && racks_.silent(entry.rack) ? timing_.rack_silence : window;
   const bool lost =
-      inquiry.refused || timers_.reached_or_wake(std::max(inquiry.since, punctual_since) + window + slack());
-  if (lost) {
-    for (const Sender& asker : std::exchange(inquiry.askers, {}))
-      outbox_.reply(asker, Unreachable{entry.id, entry.run});
-  }
+      inquiry.refused || timers_.reached_or_wake(std::max(inquiry.since, punctual_since) + wait + slack());
+  if (lost) report(inquiry);
   // Once it has reported, it probes just often enough not to repeat a report that is out of date.
   if (inquiry.refused) inquiry.next_probe = std::max(inquiry.next_probe, inquiry.since + window);
   if (timers_.reached_or_wake(inquiry.next_probe)) {

@@ -1,5 +1,6 @@
 // A voter's part in failure detection: asked to check a run, it reports once the run's port has refused or it
-// has been silent for a probe window. That is longer while other suspects have been slow to answer.
+// has been silent for a probe window. That is longer while other suspects have been slow to answer, and much
+// shorter once this voter finds the whole rack silent too.
 //
 // A check that comes by a courier is made by that courier for its whole host. The other voters there take its
 // finding, and probe for themselves if it has none halfway through the window.
@@ -8,6 +9,7 @@
 #include <map>
 #include <vector>
 
+#include "cluster/detection/rack_monitor.h"
 #include "cluster/runtime/timers.h"
 #include "cluster/state/local_map.h"
 #include "cluster/timing.h"
@@ -15,10 +17,18 @@
 
 namespace quorate::cluster {
 
+// A report for a node that has also asked for a promise. The acceptor sends it.
+struct DueReport {
+  Sender asker;
+  Unreachable report;
+  Prepare prepare;
+};
+
 class IndirectProber {
  public:
-  IndirectProber(const LocalMap& map, const Timing& timing, Timers& timers, Outbox& outbox)
-      : map_(map), timing_(timing), timers_(timers), outbox_(outbox) {}
+  IndirectProber(const LocalMap& map, const Timing& timing, Timers& timers, Outbox& outbox,
+                 RackMonitor& racks)
+      : map_(map), timing_(timing), timers_(timers), outbox_(outbox), racks_(racks) {}
 
   void on(const Sender& from, const Check& check);
   // The run has answered. Returns whether someone was waiting for a report on it.
@@ -29,9 +39,14 @@ class IndirectProber {
   // Silence before `punctual_since` does not count.
   void turn(Instant punctual_since);
 
+  std::vector<DueReport> take_due_reports() { return std::exchange(due_reports_, {}); }
   bool busy() const { return !inquiries_.empty(); }
 
  private:
+  struct Asker {
+    Sender sender;
+    std::optional<Prepare> prepare;
+  };
   struct Inquiry {
     const NodeEntry* entry = nullptr;
     RunId run;
@@ -40,13 +55,15 @@ class IndirectProber {
     Instant next_probe;
     Instant next_knock;  // Not before this, and only when asked again.
     bool refused = false;
+    bool rack = false;  // The asker found its whole rack silent.
     bool first_hand = false;
     bool owes_finding = false;
-    std::vector<Sender> askers;  // Waiting for the report.
+    std::vector<Asker> askers;  // Waiting for the report.
   };
 
   Inquiry* find(const NodeId& node, RunId run);
   Duration slack() const;
+  void report(Inquiry& inquiry);
   void share_finding(Inquiry& inquiry, bool refused);
   bool tend(Inquiry& inquiry, Instant punctual_since);
 
@@ -54,6 +71,8 @@ class IndirectProber {
   const Timing& timing_;
   Timers& timers_;
   Outbox& outbox_;
+  RackMonitor& racks_;
+  std::vector<DueReport> due_reports_;
   std::map<std::uint64_t, Inquiry> inquiries_;  // By key_of.
   Duration slowest_answer_{};                   // Of a suspect, lately.
   Instant slowest_at_{};

@@ -13,12 +13,12 @@ constexpr std::size_t kSampleVerdict = 5;
 bool Suspicion::needs_sample() const {
   if (!outbox_.large_roll() || reports_.total() >= kSampleVerdict) return false;
   if (!grounds_.shard_peer) return true;
-  return !grounds_.refused && (sampling_ || timer_.repeated() || grounds_.wary);
+  return !grounds_.refused && (sampling_ || timer_.repeated() || (grounds_.wary && !grounds_.rack));
 }
 
 void Suspicion::start_asking() {
   sampling_ = false;
-  timer_.start(timers_.now(), timing_.time_to_check(map_.seats(), grounds_.refused),
+  timer_.start(timers_.now(), timing_.time_to_check(map_.seats(), grounds_.refused || grounds_.rack),
                timing_.check_repeat_longest);
 }
 
@@ -31,23 +31,20 @@ const Tally* Suspicion::count(const NodeId& reporter) {
   return reports_.majority() ? &reports_ : nullptr;
 }
 
-bool Suspicion::likely_true() const {
-  return !sampling_ && !timer_.repeated() && (grounds_.refused || timers_.reached(likely_at()));
-}
-
-void Suspicion::turn(Grounds grounds) {
+void Suspicion::review(Grounds grounds) {
   const Roll& roll = map_.roll();
   grounds_ = grounds;
-  const bool new_roll = std::exchange(roll_, roll.number) != roll.number;
-  if (new_roll) start_asking();
-  if (timer_.fire(timers_)) ask(new_roll);
-  if (grounds.shard_peer) timers_.wake_if_ahead(likely_at());
+  if (std::exchange(roll_, roll.number) == roll.number) return;
+  since_ = timers_.now();
+  reports_ = Tally(roll);
+  start_asking();
 }
 
-void Suspicion::ask(bool new_roll) {
+void Suspicion::ask(const std::optional<Prepare>& prepare) {
   const Roll& roll = map_.roll();
-  if (new_roll || timers_.now() - since_ > timing_.reports_last) {
-    if (!new_roll) QUORATE_PROBE("reports_expired");
+  if (roll_ != roll.number || !timer_.fire(timers_)) return;
+  if (timers_.now() - since_ > timing_.reports_last) {
+    QUORATE_PROBE("reports_expired");
     since_ = timers_.now();
     reports_ = Tally(roll);
   }
@@ -62,7 +59,10 @@ void Suspicion::ask(bool new_roll) {
     for (std::size_t i = 0; i < size; ++i) std::swap(voters[i], voters[i + random_.below(voters.size() - i)]);
     voters.resize(size);
   }
-  outbox_.ask(voters, Check{suspect_.id, suspect_.run, grounds_.refused}, timer_);
+  outbox_.ask(
+      voters,
+      Check{suspect_.id, suspect_.run, grounds_.refused, grounds_.rack, sampling_ ? std::nullopt : prepare},
+      timer_);
 }
 
 }  // namespace quorate::cluster

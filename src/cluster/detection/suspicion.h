@@ -16,6 +16,7 @@ class Suspicion {
   struct Grounds {
     bool shard_peer = false;
     bool refused = false;  // Otherwise it is silent.
+    bool rack = false;     // So is the rest of its rack.
     bool wary = false;     // Alarms have lately proved false.
   };
 
@@ -23,17 +24,16 @@ class Suspicion {
             const NodeEntry& suspect)
       : map_(map), timing_(timing), timers_(timers), random_(random), outbox_(outbox), suspect_(suspect) {}
 
-  void turn(Grounds grounds);
+  void review(Grounds grounds);
+  void ask(const std::optional<Prepare>& prepare);  // If that is due.
   // Returns the reports once they are a majority.
   const Tally* count(const NodeId& reporter);
-  // The whole roll has been asked, only once so far, and the suspect has had time to answer.
-  bool likely_true() const;
+  bool asks_whole_roll() const { return !sampling_ && !(timer_.unfired() && needs_sample()); }
 
  private:
   bool needs_sample() const;
-  Instant likely_at() const { return since_ + timing_.probe_window / 2; }
+
   void start_asking();
-  void ask(bool new_roll);
 
   const LocalMap& map_;
   const Timing& timing_;

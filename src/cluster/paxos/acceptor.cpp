@@ -75,10 +75,10 @@ News Acceptor::missing_facts(const Sender& from, const Prepare& request) const {
   return facts;
 }
 
-void Acceptor::on(const Sender& from, const Prepare& request) {
+std::optional<Promise> Acceptor::promise(const Sender& from, const Prepare& request) {
   if (request.evidence) learner_.learn(request.evidence->entry);
   nudge_if_behind(from);
-  if (!answers_ballots(from)) return;
+  if (!answers_ballots(from)) return std::nullopt;
   const ShardId shard = shard_of(request.epoch);
   const AcceptorState::Row* known = row(shard);
   const bool repeat = known && known->voted == request.epoch && known->proposer == from.run;
@@ -86,21 +86,36 @@ void Acceptor::on(const Sender& from, const Prepare& request) {
   News facts = missing_facts(from, request);
   if (!(repeat || higher) || !facts.nodes.empty() || !facts.records.empty()) {
     QUORATE_PROBE("vote_refused");
-    return outbox_.reply(from, Reject{request.epoch, voted(shard), std::move(facts)});
+    outbox_.reply(from, Reject{request.epoch, voted(shard), std::move(facts)});
+    return std::nullopt;
   }
   if (!repeat) {
     const auto granted = granted_.find(shard);
     if (known && known->proposer != from.run && granted != granted_.end() && favoured(granted->second) &&
         !QUORATE_BROKEN("S7_higher")) {
       QUORATE_PROBE("vote_deferred");
-      return;
+      return std::nullopt;
     }
     edit_row(request.epoch).proposer = from.run;
     granted_[shard] = timers_.now();
+    store_.note_ballot();
   }
   const Record* record = accepted(shard);
-  store_.answer_once_saved(from,
-                           Promise{request.epoch, record ? std::optional(*record) : std::nullopt, from.run});
+  return Promise{request.epoch, record ? std::optional(*record) : std::nullopt, from.run};
+}
+
+void Acceptor::on(const Sender& from, const Prepare& request) {
+  if (std::optional<Promise> given = promise(from, request))
+    store_.answer_once_saved(from, std::move(*given));
+}
+
+// A FAIL does not wait for a disk that is slow.
+void Acceptor::report(DueReport due) {
+  if (!store_.failing() && store_.latency() < timing_.probe_window)
+    due.report.promise = promise(due.asker, due.prepare);
+  if (!due.report.promise) return outbox_.reply(due.asker, due.report);
+  QUORATE_PROBE("report_with_promise");
+  store_.answer_once_saved(due.asker, std::move(due.report));
 }
 
 void Acceptor::on(const Sender& from, const Accept& claim) {
@@ -119,6 +134,7 @@ void Acceptor::on(const Sender& from, const Accept& claim) {
     edited.accepted = claim.record;
   }
   granted_.erase(shard);
+  store_.note_ballot();
   store_.answer_once_saved(from, Accepted{epoch});
 }
 

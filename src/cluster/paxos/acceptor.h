@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "cluster/detection/indirect_prober.h"
 #include "cluster/gossip/gossip.h"
 #include "cluster/gossip/learner.h"
 #include "cluster/paxos/acceptor_store.h"
@@ -31,6 +32,7 @@ class Acceptor {
   void on(const Sender& from, const RenewalPrepare& request);
   void on(const Sender& from, const RenewalAccept& claim);
   void on(const Sender& from, const RenewalChosen& chosen);
+  void report(DueReport due);  // With a promise, if this seat can give one (N3).
 
  private:
   Tally::Voice voice() const;
@@ -41,6 +43,7 @@ class Acceptor {
   AcceptorState::Row& edit_row(Epoch epoch);
   Epoch voted(ShardId shard) const;
   const Record* accepted(ShardId shard) const;
+  std::optional<Promise> promise(const Sender& from, const Prepare& request);  // Not yet saved.
   News missing_facts(const Sender& from, const Prepare& request) const;
   bool favoured(Instant granted) const;
 
@@ -52,6 +55,7 @@ class Acceptor {
   AcceptorStore& store_;
   Gossip& gossip_;
   std::map<ShardId, Instant> granted_;  // Votes whose claim has not come.
+
   Instant sealed_at_ = kNever;
 };
 

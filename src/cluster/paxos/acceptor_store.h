@@ -31,6 +31,7 @@ class AcceptorStore {
 
   const AcceptorState& table() const;  // For the map's roll.
   AcceptorState& edit();
+  void note_ballot() { last_ballot_ = timers_.now(); }
   void save_map() { map_owed_ = true; }
   void save_map_if_changed() { map_owed_ |= learner_.unsaved().useful; }
   void answer_once_saved(const Sender& to, Message message);
@@ -43,7 +44,8 @@ class AcceptorStore {
   bool idle() const { return !flight_ && !map_owed_ && !table_owed_; }
   bool can_vote() const { return can_vote_; }  // Some save has succeeded, and so has the latest.
   bool failing() const { return failing_; }
-  Duration latency() const;  // Of a save, lately.
+  Instant last_ballot() const { return last_ballot_; }  // That this seat took part in, for any shard.
+  Duration latency() const;                             // Of a save, lately.
 
  private:
   struct Held {
@@ -81,6 +83,7 @@ class AcceptorStore {
   ClusterId written_cluster_;
   ClusterId saved_cluster_;
   Duration last_latency_{};
+  Instant last_ballot_{};
   Instant retry_at_{};
   Instant lazy_save_at_ = kNever;
 };

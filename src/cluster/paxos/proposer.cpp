@@ -30,7 +30,18 @@ void Proposer::open(Epoch epoch, Step step) {
 }
 
 void Proposer::begin(ShardId shard, std::optional<Evidence> evidence) {
+  begin_quietly(shard);
+  ask_now(std::move(evidence));
+}
+
+void Proposer::begin_quietly(ShardId shard) {
   open(numbers_.next(map_, shard), Step::kVoting);
+  evidence_.reset();
+  timer_ = {};
+}
+
+void Proposer::ask_now(std::optional<Evidence> evidence) {
+  if (step_ != Step::kVoting) return;
   evidence_ = std::move(evidence);
   start_repeats(timer_, timers_.now(), timing_, map_.seats());
 }
@@ -100,6 +111,11 @@ void Proposer::on(const Sender& from, const Promise& vote) {
   if (tally_.majority()) step_ = Step::kDeciding;
 }
 
+void Proposer::on(const Sender& from, const Unreachable& report) {
+  if (QUORATE_BROKEN("N3_promise")) return on(from, Promise{epoch_, std::nullopt, map_.run});
+  if (report.promise) on(from, *report.promise);
+}
+
 void Proposer::on(const Sender& from, const Accepted& accepted) {
   const auto seat = seat_of(from, accepted.epoch);
   if (!seat || step_ != Step::kClaiming) return;
@@ -137,7 +153,7 @@ void Proposer::repeat() {
   if ((step_ != Step::kVoting && step_ != Step::kClaiming) || !timer_.fire(timers_)) return;
   const std::vector<NodeId> voters = silent_seats(map_, tally_, timer_.repeated());
   if (step_ == Step::kVoting) {
-    outbox_.ask(voters, Prepare{epoch_, known_, evidence_}, timer_);
+    outbox_.ask(voters, request(), timer_);
   } else {
     outbox_.ask(voters, Accept{claimed_}, timer_);
   }

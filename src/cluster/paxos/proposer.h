@@ -57,6 +57,11 @@ class Proposer {
 
   bool may_begin() const { return step_ == Step::kIdle && timers_.reached(not_before_); }
   void begin(ShardId shard, std::optional<Evidence> evidence);
+  // Sends nothing until ask_now(). Meanwhile its request() may go with a check, and promises come with
+  // reports.
+  void begin_quietly(ShardId shard);
+  void ask_now(std::optional<Evidence> evidence);
+  Prepare request() const { return {epoch_, known_, evidence_}; }
   // The epoch, if there is one, in which this node may change the record that it leads with no promises
   // (S16).
   std::optional<Epoch> reserved_epoch() const;
@@ -66,6 +71,7 @@ class Proposer {
   void end() { step_ = Step::kIdle; }
 
   void on(const Sender& from, const Promise& vote);
+  void on(const Sender& from, const Unreachable& report);
   void on(const Sender& from, const Accepted& accepted);
   void on(const Sender& from, const Reject& refusal);
   void end_if_overtaken();  // By the map. Call it before looking at step().

@@ -10,7 +10,9 @@ constexpr std::size_t kStaggeredRanks = 4;
 }  // namespace
 
 bool RenewalScheduler::elections_pending() const {
-  return detector_.busy() || std::ranges::any_of(map_.active_records(), [&](const Record& record) {
+  const Instant ballots_over = store_.last_ballot() + timing_.ballots_over_per_seat * map_.seats();
+  return detector_.busy() || !timers_.reached(ballots_over) ||
+         std::ranges::any_of(map_.active_records(), [&](const Record& record) {
            const std::size_t live = map_.live_copies(record);
            const NodeEntry* primary = map_.node(record.primary().node);
            return (live > 0 && live < record.in_sync.size()) || (live > 1 && primary && primary->draining);

@@ -55,6 +55,7 @@ class Backoff {
     timers.wake_by(at_);
     return true;
   }
+  bool unfired() const { return fired_ == 0; }
   bool repeated() const { return fired_ > 1; }
 
  private:

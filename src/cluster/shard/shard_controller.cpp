@@ -134,23 +134,33 @@ bool ShardController::can_skip_promises() const {
                               [this](const Member& member) { return detector_.misses(member.node); });
 }
 
-void ShardController::begin_ballot(Purpose purpose) {
+// Begins a ballot, or gives a speculative one its cause.
+void ShardController::pursue(Purpose purpose) {
   purpose_ = std::move(purpose);
-  if (purpose_is<Reconfigure>() && can_skip_promises()) {
+  const bool idle = proposer_.step() == Step::kIdle;
+  if (idle && purpose_is<Reconfigure>() && can_skip_promises()) {
     proposer_.begin_reserved();
     return decide();
   }
+  if (idle) proposer_.begin_quietly(*map_.home);
+  if (purpose_is<Speculative>()) return QUORATE_PROBE("early_ballot");
   const auto* take_over = std::get_if<TakeOver>(&purpose_);
-  proposer_.begin(*map_.home, take_over ? std::optional(take_over->evidence) : std::nullopt);
+  proposer_.ask_now(take_over ? std::optional(take_over->evidence) : std::nullopt);
   if (take_over || purpose_is<HandOver>()) log_candidacy(*map_.home_record());
   if (purpose_is<Settle>() && vacancy_) vacancy_->began_settling(timers_.now());
-  if (purpose_is<Speculative>()) QUORATE_PROBE("early_ballot");
 }
 
 void ShardController::consider_ballot() {
   std::optional<Purpose> reason = reason_for_ballot();
-  if (!reason && proposer_.step() == Step::kVoting && !purpose_is<Settle>()) proposer_.end();
-  if (reason && proposer_.may_begin()) begin_ballot(std::move(*reason));
+  if (!reason) {
+    if (proposer_.step() == Step::kVoting && !purpose_is<Settle>()) proposer_.end();
+  } else if (proposer_.may_begin() || (speculating() && !std::holds_alternative<Speculative>(*reason))) {
+    pursue(std::move(*reason));
+  }
+}
+
+std::optional<Prepare> ShardController::speculative_request() const {
+  return speculating() ? std::optional(proposer_.request()) : std::nullopt;
 }
 
 bool ShardController::prepare_claim(Change& change, const Record* base) {
@@ -214,8 +224,7 @@ void ShardController::follow_vacancy() {
   if (!vacancy_ || vacancy_->tenure() != record->tenure)
     vacancy_.emplace(timing_, record->tenure, timers_.now(), random_);
   if (proposer_.step() == Step::kIdle || !purpose_is<Speculative>()) return;
-  purpose_ = TakeOver{{record->primary(), *map_.node(record->primary().node)}};
-  log_candidacy(*record);
+  pursue(TakeOver{{record->primary(), *map_.node(record->primary().node)}});
 }
 
 // A primary that is being drained asks its first candidate to stand, and a candidate says that it is at work.

@@ -52,6 +52,7 @@ class ShardController {
 
   void finish_ballot();
   void turn();
+  std::optional<Prepare> speculative_request() const;  // To go with the detector's checks.
 
  private:
   // An invitation to take over from one tenure.
@@ -80,6 +81,9 @@ class ShardController {
   bool purpose_is() const {
     return std::holds_alternative<Kind>(purpose_);
   }
+  bool speculating() const {
+    return purpose_is<Speculative>() && proposer_.step() == Proposer::Step::kVoting;
+  }
   bool invited(const Invitation& invitation, const Record& record) const;
   std::optional<Change> change_to(const Record* base, Epoch epoch) const;
   Instant turn_to_stand() const;
@@ -89,7 +93,7 @@ class ShardController {
   std::optional<Purpose> reason_for_ballot() const;
 
   void follow_vacancy();
-  void begin_ballot(Purpose purpose);
+  void pursue(Purpose purpose);
   void consider_ballot();
   void log_candidacy(const Record& record);
   void decide();

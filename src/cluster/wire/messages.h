@@ -103,29 +103,6 @@ struct RelayBatch {
   QUORATE_FIELDS(messages)
 };
 
-// ---- Failure detection ----
-
-struct Check {
-  NodeId node;
-  RunId run;
-  bool refused = false;
-  QUORATE_FIELDS(node, run, refused)
-};
-
-struct Unreachable {
-  NodeId node;
-  RunId run;
-  QUORATE_FIELDS(node, run)
-};
-
-// What a courier found when it checked a run, so that its neighbours need not cross the network too.
-struct Finding {
-  NodeId node;
-  RunId run;
-  bool refused = false;  // Otherwise it answered.
-  QUORATE_FIELDS(node, run, refused)
-};
-
 // ---- A shard's ballot ----
 
 // Why a primary may be replaced against its will.
@@ -170,6 +147,38 @@ struct Reject {
 struct Candidacy {
   Tenure tenure;
   QUORATE_FIELDS(tenure)
+};
+
+// ---- Failure detection ----
+
+struct Check {
+  NodeId node;
+  RunId run;
+  bool refused = false;
+  bool rack = false;               // Its whole rack seems silent.
+  std::optional<Prepare> prepare;  // For the voter to promise if it cannot reach the run either.
+  QUORATE_FIELDS(node, run, refused, rack, prepare)
+};
+
+struct Unreachable {
+  NodeId node;
+  RunId run;
+  std::optional<Promise> promise;  // N3.
+  QUORATE_FIELDS(node, run, promise)
+};
+
+// A hint to those whose primary is there, and who may not have missed it yet.
+struct RackSilent {
+  std::string rack;
+  QUORATE_FIELDS(rack)
+};
+
+// What a courier found when it checked a run, so that its neighbours need not cross the network too.
+struct Finding {
+  NodeId node;
+  RunId run;
+  bool refused = false;  // Otherwise it answered.
+  QUORATE_FIELDS(node, run, refused)
 };
 
 // ---- A renewal ----
@@ -347,11 +356,12 @@ struct StepDown {
 
 // The order is the wire format: add at the end. A node ignores the kinds that it does not know. A Roll or
 // Renewal by itself is news of a chosen one.
-using Message = std::variant<Probe, NotHere, Who, News, Pull, PullAgain, Roll, Renewal, Goal, Reborn,
-                             Fragment, Check, Unreachable, Prepare, Promise, Accept, Accepted, Reject,
-                             PreVote, PreVoteReply, RenewalPrepare, RenewalPromise, RenewalAccept,
-                             RenewalAccepted, RenewalReject, Succeed, YieldRequest, Yielded, Assign,
-                             MayRebuild, Drain, Revive, BeginMove, Retire, Candidacy, RenewalChosen, Quit,
-                             Released, RelayBatch, Finding, RenewalHeartbeat, Examine, Echo, StepDown>;
+using Message =
+    std::variant<Probe, NotHere, Who, News, Pull, PullAgain, Roll, Renewal, Goal, Reborn, Fragment, Check,
+                 Unreachable, Prepare, Promise, Accept, Accepted, Reject, PreVote, PreVoteReply,
+                 RenewalPrepare, RenewalPromise, RenewalAccept, RenewalAccepted, RenewalReject, Succeed,
+                 YieldRequest, Yielded, Assign, MayRebuild, Drain, Revive, BeginMove, Retire, Candidacy,
+                 RenewalChosen, Quit, Released, RelayBatch, Finding, RenewalHeartbeat, Examine, Echo,
+                 StepDown, RackSilent>;
 
 }  // namespace quorate::cluster

@@ -89,7 +89,10 @@ STORY(EarlyBallot, ClaimsNothingWithoutAFail) {
   const Epoch epoch = story.record(0).epoch;
   story.network.impair({story.primary(0)}, {story.candidate(0)}, {.packets = kDatagrams});
   unsigned requests = 0;
-  story.drop<cluster::Prepare>([&](NodeNumber, NodeNumber, const auto&) { return ++requests == 0; });
+  story.drop<cluster::Check>([&](NodeNumber, NodeNumber, const cluster::Check& check) {
+    requests += check.prepare.has_value();
+    return false;
+  });
   story.run_for(3s);
   EXPECT_GT(requests, 0);
   EXPECT_EQ(story.record(0).epoch, epoch);

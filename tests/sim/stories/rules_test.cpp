@@ -134,7 +134,9 @@ void votes_for_an_earlier_run_arrive_late() {
   std::vector<std::pair<NodeNumber, std::string>> votes;
   story.filter = [&](NodeNumber from, NodeNumber, std::string_view bytes) {
     const Message message = message_in(bytes);
-    if (std::holds_alternative<Promise>(message)) votes.emplace_back(from, bytes);
+    const auto* report = std::get_if<Unreachable>(&message);
+    if (std::holds_alternative<Promise>(message) || (report && report->promise))
+      votes.emplace_back(from, bytes);
     return !std::holds_alternative<News>(message) || std::get<News>(message).records.empty();
   };
   story.network.impair(story.all(), story.all(), {Story::kinds<PreVote, Reject, Assign>()});
@@ -213,8 +215,11 @@ void a_ballot_races_a_stalled_renewal() {
   const Nodes copies = story.copies(driver == story.primary(0) ? 1 : 0);
   story.network.impair({copies[0]}, {copies[1]}, {kLinkPackets});
   story.run_for(4s);
+  const auto renewal_first = story.network.impair(story.all(), story.all(), {Story::kinds<Check, Prepare>()});
   story.kill(copies[0]);
   story.network.mend(stall);
+  story.await("renewal");
+  story.network.mend(renewal_first);
   story.run_for(5s);
   story.heal();
 }
@@ -431,11 +436,14 @@ const std::map<std::string, Telling> kStories{
     {"N1_seen", {an_unsynced_write_is_read, kLostWrite}},
     {"N1_inherited", {an_unsynced_write_is_read_from_the_next_primary, kLostWrite}},
     {"N2_unmark", {a_shard_stops_syncing_for_a_moment_while_its_disks_hang, kLostWrite}},
-    
+
     {"S8_highest", {an_eviction_is_known_only_to_the_old_voters, kForked}},
+    {"N3_promise", {an_eviction_is_known_only_to_the_old_voters, kForked}},
     {"S11_merge_record", {an_eviction_is_known_only_to_the_old_voters, kLostWrite}},
     {"S12_empty_table", {an_eviction_is_known_only_to_the_old_voters, kLostWrite}},
-    {"S8_refuse", {a_primary_claims_after_its_heir_has_won, "an older epoch was not refused|an acknowledged write was lost"}},
+    {"S8_refuse",
+     {a_primary_claims_after_its_heir_has_won,
+      "an older epoch was not refused|a stale read|an acknowledged write was lost"}},
     {"S9_tenure", {a_primary_claims_after_its_heir_has_won, kForked}},
     {"S16_doubt", {a_deposed_primary_gets_a_roll_that_began_in_doubt, kForked}},
     {"S7_same_run", {votes_for_an_earlier_run_arrive_late, kForked}},
