@@ -113,10 +113,10 @@ struct Timing {
   Duration examine_repeat = 20ms;
   Duration examine_after_trouble = 1s;
   Duration echo_every = 4ms;
-  Duration unheard_after = 60ms;                   // Of an examination in which the stream stays quiet.
-  Duration relief_patience = pause_limit + 200ms;  // For a slow primary to hand over.
-  Duration replace_slow_after = 20s;               // Longer than any probation.
-  Duration shun_for = 10min;                       // No primary is moved to a host where one was slow.
+  Duration unheard_after = 60ms;  // Of an examination in which the stream stays quiet.
+  Duration relief_patience = pause_limit * 3 / 2 + 200ms;  // For a slow primary to hand over.
+  Duration replace_slow_after = 20s;                       // Longer than any probation.
+  Duration shun_for = 10min;  // No primary is moved to a host where one was slow.
 
   // Healing.
   Duration replace_after = 5s;  // A shard that is short of copies, but takes writes, waits so long for them.

@@ -38,7 +38,8 @@ Comparison::Comparison(const Timing& timing, Instant now)
       noise_(timing.noise_half_life),
       self_doubt_(timing),
       wary_until_(now + timing.wary_for),
-      slice_ends_(now), expected_(now + timing.idle_slice) {}
+      slice_ends_(now),
+      expected_(now + timing.idle_slice) {}
 
 void Comparison::watch(const Member& member, bool linked, bool in_record, Instant now) {
   Follower* follower = find(followers_, member.copy);
@@ -72,7 +73,7 @@ void Comparison::own_disk_synced(Offset end, Instant now) {
   if (std::exchange(own_synced_, end) != end) own_disk_.update(goal_, {goal_.barrier.round, end}, now);
 }
 
-void Comparison::heard(CopyId copy, const Progress& progress, Instant now) {
+void Comparison::heard(CopyId copy, const Progress& progress, bool took_bytes, Instant now) {
   Follower* follower = find(followers_, copy);
   if (follower == nullptr) return;
   const Duration gap = silence(*follower, now);
@@ -89,6 +90,7 @@ void Comparison::heard(CopyId copy, const Progress& progress, Instant now) {
   follower->heard_again |= was_quiet;
   follower->heard_at = now;
   follower->progress = progress;
+  if (took_bytes) follower->pace.took_bytes();
   follower->pace.update(goal_, progress, now);
   restart_silence(*follower, now);
 }
@@ -153,7 +155,7 @@ void Comparison::look(Follower& follower, std::size_t witnesses, Verdicts& verdi
   const auto answers = [&](const Follower& other) {
     return other.in_record && other.heard_at > follower.quiet_at && other.quiet_at == kNever;
   };
-  if (now < std::max(evict_at, excused_until_) ||
+  if (now < std::max({evict_at, excused_until_, self_suspected_until_}) ||
       std::cmp_less(std::ranges::count_if(followers_, answers), witnesses))
     return;
   QUORATE_PROBE("follower_silent");
@@ -198,7 +200,7 @@ void Comparison::end_slice(std::size_t witnesses, Probation& probation, Verdicts
   }
   watch_probations(probation, now);
 
-  if (busy_ && now >= excused_until_) {
+  if (busy_ && now >= std::max(excused_until_, self_suspected_until_)) {
     for (const Follower& follower : followers_) {
       auto eviction = follower.in_record ? slowness(follower.pace, &follower, witnesses) : std::nullopt;
       if (!eviction) continue;
@@ -215,14 +217,15 @@ void Comparison::end_slice(std::size_t witnesses, Probation& probation, Verdicts
 void Comparison::watch_probations(Probation& probation, Instant now) {
   for (Follower& follower : followers_) {
     const Pace::Slice* slice = follower.in_record ? nullptr : follower.pace.end_slice(now);
-    if (slice == nullptr) continue;
+    if (slice == nullptr || !probation.bars(follower.member.node)) continue;
     std::optional<Duration> bar;
     for (const Follower& other : followers_) {
       if (other.in_record) bar = std::max(bar, std::optional(bar_set_by(other.pace, kAcute, timing_)));
     }
     bar = bar.value_or(timing_.timely);
     probation.observe(follower.member.node, slice->wait <= bar, now);
-    if (slice->wait >= *bar + silence_limit(now)) probation.start_over(follower.member.node, now);
+    if (slice->wait >= *bar + kNoiseMargin * timing_.silence_limit)
+      probation.start_over(follower.member.node, now);
   }
 }
 
@@ -235,6 +238,7 @@ std::optional<Symptom> Comparison::own_symptom(std::optional<Duration> least_wai
       now >= excused_until_ && std::ranges::all_of(followers_, [](const Follower& follower) {
         return !follower.in_record || follower.quiet_at != kNever;
       });
+  if (all_quiet && *least_wait >= silence_limit(now)) self_suspected_until_ = now + timing_.wary_for;
   return self_doubt_.observe(std::max(*least_wait, own_lateness_), all_quiet, now);
 }
 

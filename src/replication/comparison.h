@@ -20,7 +20,7 @@ class Comparison {
   void watch(const Member& member, bool linked, bool in_record, Instant now);
   void commands_ran() { busy_ = commands_in_slice_ = true; }
   void sealed(const Barrier& barrier, Instant now);
-  void heard(CopyId copy, const Progress& progress, Instant now);
+  void heard(CopyId copy, const Progress& progress, bool took_bytes, Instant now);
   void own_disk_synced(Offset end, Instant now);
   void excuse_until(Instant until) { excused_until_ = std::max(excused_until_, until); }
 
@@ -64,10 +64,11 @@ class Comparison {
   SelfDoubt self_doubt_;
   const Instant wary_until_;
   Instant excused_until_{};
+  Instant self_suspected_until_{};  // No follower is blamed before then.
   Instant slice_ends_;
-  Instant expected_;  // The next call of judge().
-  Duration own_lateness_{};    // In this slice.
-  bool busy_ = false;          // Clients may be waiting.
+  Instant expected_;         // The next call of judge().
+  Duration own_lateness_{};  // In this slice.
+  bool busy_ = false;        // Clients may be waiting.
   bool commands_in_slice_ = false;
 };
 

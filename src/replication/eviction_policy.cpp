@@ -31,7 +31,7 @@ void EvictionPolicy::view_changed(const View& view, Instant now) {
   for (const Follower& follower : followers_)
     comparison_.watch(follower.member, follower.linked, follower.in_record, now);
   for (const NodeId& node : view.sidelined) {
-    if (!probation_.knows(node)) probation_.begin(node, now);
+    if (!probation_.knows(node)) probation_.start_over(node, now);
   }
 }
 
@@ -64,9 +64,9 @@ void EvictionPolicy::sealed(const Barrier& barrier, Instant now) {
 }
 
 void EvictionPolicy::acknowledged(CopyId copy, const Progress& progress, Offset end, Instant now) {
-  comparison_.heard(copy, progress, now);
   Follower* follower = find(followers_, copy);
   if (follower == nullptr) return;
+  comparison_.heard(copy, progress, end > follower->end, now);
   // One whose disk hangs goes on acknowledging rounds.
   Progress& reached = follower->reached;
   const bool owes_sync = reached.durable < sealed_.durable;
@@ -92,9 +92,10 @@ void EvictionPolicy::began_admission(CopyId copy, Instant now) {
 }
 
 void EvictionPolicy::left(CopyId copy, Instant now) {
-  const Follower* follower = find(followers_, copy);
+  Follower* follower = find(followers_, copy);
   // A copy that ended is no reason to keep its successor waiting.
-  if (follower != nullptr && follower->linked) probation_.begin(follower->member.node, now);
+  if (follower != nullptr && follower->linked)
+    probation_.begin(follower->member.node, std::exchange(follower->proven_slow, false), now);
 }
 
 bool EvictionPolicy::needs_a_copy(Instant now) const {
@@ -149,6 +150,10 @@ bool EvictionPolicy::has_hung_up(const Follower& follower, Instant now) const {
 Verdicts EvictionPolicy::judge(Instant now) {
   Verdicts verdicts;
   comparison_.judge(witnesses(), probation_, verdicts, now);
+  for (const Verdicts::Eviction& eviction : verdicts.evictions) {
+    if (Follower* follower = find(followers_, eviction.copy))
+      follower->proven_slow |= eviction.early != Symptom::kNoAnswers;
+  }
   if (now >= judge_at_) apply_deadlines(verdicts, now);
   return verdicts;
 }

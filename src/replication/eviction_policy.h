@@ -56,6 +56,7 @@ class EvictionPolicy {
     Instant progress_at;          // When it last acknowledged more, or was given a round while it owed none.
     Instant hung_up_at = kNever;  // When its end closed the link, if it has made no other since.
     std::string unfit;
+    bool proven_slow = false;  // By more than one silence.
   };
 
   Follower& track(const Member& member, Instant now);

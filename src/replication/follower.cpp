@@ -197,7 +197,9 @@ Instant Follower::apply(Instant now, bool ack_is_queued) {
     spoiled();
     return now;
   }
-  copy_.trim(copy_.end());
+  // If this copy takes over, it will need the slow one at once, and that must not have to start from nothing.
+  const std::uint64_t kept = context_.view->sidelined.empty() ? 0 : context_.options.backlog_bytes / 2;
+  copy_.trim(Offset(copy_.end().value - std::min(copy_.end().value, kept)));
   return kNever;
 }
 

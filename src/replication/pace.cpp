@@ -18,7 +18,7 @@ void Pace::update(const Goal& newest, const Progress& progress, Instant now) {
     if (!progress.passes(timed_->barrier)) return;
     last_completed_.wait = wait;
     open_.wait = std::max(open_.wait, wait);
-    open_.completed = true;
+    open_.progressed = completed_ = true;
     round_reached_ = false;
     timed_.reset();
   }
@@ -26,8 +26,11 @@ void Pace::update(const Goal& newest, const Progress& progress, Instant now) {
 
 const Pace::Slice* Pace::end_slice(Instant now) {
   Slice ended = std::exchange(open_, {});
-  if (!ended.completed && !timed_) return nullptr;
-  if (!ended.completed) ended = last_completed_;  // A wait that has just begun says nothing yet.
+  if (!std::exchange(completed_, false)) {
+    if (!timed_) return nullptr;
+    ended = {last_completed_.wait, last_completed_.round_wait,
+             ended.progressed};  // A young wait says nothing yet.
+  }
   if (timed_) {
     ended.wait = std::max(ended.wait, now - timed_->set_at);
     if (!round_reached_) ended.round_wait = std::max(ended.round_wait, now - timed_->set_at);
@@ -44,14 +47,14 @@ Duration Pace::longest(std::size_t last, std::size_t skipped) const {
 
 std::size_t Pace::count_over(std::size_t last, Duration bar) const {
   std::size_t over = 0;
-  std::optional<std::size_t> latest_completion;
+  std::optional<std::size_t> latest_progress;
   bool recurs = false;
   for (std::size_t age = 0; age < std::min(last, count_); ++age) {
     if (slice(age).wait <= bar) continue;
     ++over;
-    if (!slice(age).completed) continue;
-    latest_completion = latest_completion.value_or(age);
-    recurs |= age > *latest_completion + 1;
+    if (!slice(age).progressed) continue;
+    latest_progress = latest_progress.value_or(age);
+    recurs |= age > *latest_progress + 1;
   }
   return recurs ? over : 0;
 }

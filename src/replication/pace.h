@@ -20,13 +20,14 @@ class Pace {
     Instant set_at;
   };
   struct Slice {
-    Duration wait{};        // For a whole barrier.
-    Duration round_wait{};  // For the round alone, without the disk.
-    bool completed = false;
+    Duration wait{};          // For a whole barrier.
+    Duration round_wait{};    // For the round alone, without the disk.
+    bool progressed = false;  // Towards the goal that was being timed.
   };
 
   // Takes the newest goal, and how far the copy has got. One goal is timed at a time.
   void update(const Goal& newest, const Progress& progress, Instant now);
+  void took_bytes() { open_.progressed |= timed_ && !round_reached_; }
   bool owes() const { return timed_.has_value(); }
 
   // Null if the copy had nothing to do in it. Such a slice is not kept.
@@ -48,6 +49,7 @@ class Pace {
   bool round_reached_ = false;
   Slice last_completed_;
   Slice open_;
+  bool completed_ = false;  // Some goal was, in the open slice.
   std::array<Slice, kSlices> slices_;
   std::size_t count_ = 0;
   Round newest_;

@@ -11,22 +11,28 @@ constexpr int kLatenessWeight = 4;
 
 }  // namespace
 
-void Probation::begin(const NodeId& node, Instant now) {
-  std::erase_if(terms_, [&](const auto& term) { return now > term.second.observed_at + timing_.forgive_after; });
+void Probation::begin(const NodeId& node, bool proven_slow, Instant now) {
+  std::erase_if(terms_,
+                [&](const auto& term) { return now > term.second.observed_at + timing_.forgive_after; });
   Term& term = terms_[node];
-  term.length = std::clamp(2 * term.length, timing_.first_probation, timing_.longest_probation);
-  start_over(node, now);
+  const Duration length =
+      term.length == Duration::zero() && !proven_slow
+          ? timing_.brief_probation
+          : std::clamp(2 * term.length, timing_.first_probation, timing_.longest_probation);
+  term = {length, length, now};
 }
 
 void Probation::start_over(const NodeId& node, Instant now) {
-  const auto found = terms_.find(node);
-  if (found != terms_.end()) found->second = {found->second.length, found->second.length, now};
+  Term& term = terms_[node];
+  const Duration length = std::max(term.length, timing_.first_probation);
+  term = {length, length, now};
 }
 
 void Probation::observe(const NodeId& node, bool kept_pace, Instant now) {
   if (!bars(node)) return;
   Term& term = terms_.at(node);
-  const Duration passed = std::min(now - std::exchange(term.observed_at, now), timing_.heartbeat + timing_.idle_slice);
+  const Duration passed =
+      std::min(now - std::exchange(term.observed_at, now), timing_.heartbeat + timing_.idle_slice);
   term.left = std::min(kept_pace ? term.left - passed : term.left + kLatenessWeight * passed, term.length);
 }
 

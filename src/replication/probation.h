@@ -12,10 +12,11 @@ class Probation {
  public:
   explicit Probation(const Timing& timing) : timing_(timing) {}
 
-  // Twice as long as the node's last, unless that is forgiven.
-  void begin(const NodeId& node, Instant now);
+  // A first one is brief if it may be a false alarm. Each later one is twice as long as the last.
+  void begin(const NodeId& node, bool proven_slow, Instant now);
   // The time since the last call counts for the node or, several times over, against it.
   void observe(const NodeId& node, bool kept_pace, Instant now);
+  // The node is known to be sick, so its term is no brief one.
   void start_over(const NodeId& node, Instant now);
 
   bool knows(const NodeId& node) const { return terms_.contains(node); }

@@ -60,7 +60,8 @@ struct Timing {
   // ---- Joining it ----
 
   Duration admission_patience = evict_after / 4;  // For a copy that holds up replies before it is admitted.
-  Duration first_probation = 500ms;               // Of keeping pace. It doubles with each relapse.
+  Duration brief_probation = 150ms;               // Of keeping pace, after what may have been a false alarm.
+  Duration first_probation = 500ms;               // It doubles with each relapse.
   Duration longest_probation = 16s;
   Duration forgive_after = 60s;
   Duration report_advance_every = 250ms;

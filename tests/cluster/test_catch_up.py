@@ -27,7 +27,7 @@ def peak_heap(node, until):
 
 
 def test_a_slow_replica_syncs_once_in_bounded_memory(make_cluster, load):
-    cluster = make_cluster(shards=1, backlog_memory="64mb")
+    cluster = make_cluster(shards=1, backlog_memory="64mb", slow_margin="10s")  # So that it may join.
     traffic = load(cluster, workload="set", value_size=1000, keys=150_000, rate=5000, timeout=20)
     primary, slow, _ = cluster.copies()
     slow.kill()

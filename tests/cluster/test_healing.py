@@ -62,7 +62,7 @@ def test_synced_copies_go_on_once_a_new_node_has_the_thirds_address(make_cluster
 
 @pytest.mark.slow
 def test_a_host_that_returns_empty_takes_its_full_copies_in_turns(make_cluster, load):
-    cluster = make_cluster(shards=5)
+    cluster = make_cluster(shards=5, slow_margin="10s")  # So that the slow host may join.
     traffic = load(cluster, workload="set", value_size=1000, keys=200_000, rate=500, timeout=30)
     host = cluster.rack("rack-3")
     cluster.kill(host)

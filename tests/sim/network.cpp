@@ -3,6 +3,10 @@
 namespace quorate::sim {
 namespace {
 
+constexpr std::size_t kHeaderBytes = 50;
+constexpr std::size_t kPacketBytes = 1450;
+constexpr Duration kLongestQueue = 200ms;  // Before a capped link.
+
 std::vector<bool> as_bits(const Nodes& nodes) {
   std::vector<bool> bits;
   for (const NodeNumber node : nodes) {
@@ -51,11 +55,12 @@ bool Network::Rule::covers(NodeNumber sender, NodeNumber receiver) const {
 
 Network::ImpairmentId Network::impair(const Nodes& from, const Nodes& to, const Impairment& impairment,
                                       bool one_way) {
-  rules_[++last_id_] = {as_bits(from), as_bits(to), impairment, one_way};
+  rules_[++last_id_] = {as_bits(from), as_bits(to), impairment, one_way, stage_.now()};
   return last_id_;
 }
 
-std::optional<Network::Passage> Network::pass(NodeNumber from, NodeNumber to, Packets kind) {
+std::optional<Network::Passage> Network::pass(NodeNumber from, NodeNumber to, Packets kind,
+                                              std::size_t bytes) {
   Random& random = stage_.random;
   Passage passage{random.between(plan_.latency / 2, plan_.latency)};
   if (from == to) return passage;
@@ -64,11 +69,22 @@ std::optional<Network::Passage> Network::pass(NodeNumber from, NodeNumber to, Pa
   const std::optional<Duration> wait = queue_up(from, to);
   if (!wait) return std::nullopt;
   passage.delay += *wait;
-  for (const auto& [id, rule] : rules_) {
+  for (auto& [id, rule] : rules_) {
     const Impairment& harm = rule.impairment;
     if ((harm.packets & kind) == 0 || !rule.covers(from, to)) continue;
+    const Instant now = stage_.now();
+    if (bytes + kHeaderBytes <= harm.larger_than ||
+        (harm.flap > 0us && (now - rule.since) / harm.flap % 2 == 1))
+      continue;
     if (random.chance(harm.loss)) return std::nullopt;
-    passage.delay += random.between(0us, harm.delay);
+    if (harm.bytes_per_second > 0) {
+      Instant& empty_at = rule.queue_empty_at[has(rule.from, from)];
+      if (empty_at > now + kLongestQueue) return std::nullopt;
+      passage.bytes = kPacketBytes;  // TCP finds the limit, and does not send a whole window into it.
+      empty_at = std::max(empty_at, now) + Duration(1s) * (std::min(bytes, kPacketBytes) + kHeaderBytes) / harm.bytes_per_second;
+      passage.delay += empty_at - now;
+    }
+    passage.delay += harm.least_delay + random.between(0us, harm.delay);
     if (kind == kLinkPackets) continue;
     passage.twice = passage.twice || random.chance(harm.duplication);
     if (random.chance(harm.stragglers)) passage.delay += stage_.any_scale(10ms, 8s);

@@ -1,6 +1,7 @@
 // Which packets get from one machine to another, and when.
 #pragma once
 
+#include <array>
 #include <map>
 #include <optional>
 #include <vector>
@@ -24,6 +25,10 @@ struct Impairment {
   double duplication = 0;
   Duration delay{};       // Up to this much more for each, which reorders datagrams.
   double stragglers = 0;  // The share of datagrams that take up to several seconds.
+  Duration least_delay{};
+  std::size_t larger_than = 0;       // Smaller packets are spared.
+  Duration flap{};                   // If set, it comes and goes, each for this long.
+  std::size_t bytes_per_second = 0;  // If set, packets queue for their turn, and a full queue drops them.
 };
 
 // What each host can send, and also receive. The nodes of a host share it, and packets among them are free.
@@ -56,9 +61,10 @@ class Network {
   struct Passage {
     Duration delay;
     bool twice = false;
+    std::size_t bytes = SIZE_MAX;  // The most of a stream that it carries.
   };
   // The fate of one packet. Empty if it is lost.
-  std::optional<Passage> pass(NodeNumber from, NodeNumber to, Packets kind);
+  std::optional<Passage> pass(NodeNumber from, NodeNumber to, Packets kind, std::size_t bytes = 0);
 
  private:
   struct Rule {
@@ -66,6 +72,8 @@ class Network {
     std::vector<bool> to;
     Impairment impairment;
     bool one_way = false;
+    Instant since;
+    std::array<Instant, 2> queue_empty_at{};  // For each direction.
 
     bool covers(NodeNumber sender, NodeNumber receiver) const;
   };

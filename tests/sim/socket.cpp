@@ -5,6 +5,7 @@
 namespace quorate::sim {
 namespace {
 
+constexpr Duration kFirstRetransmit = 8ms;  // It doubles after each loss, up to the next.
 constexpr Duration kRetransmitAfter = 200ms;
 constexpr Duration kReconnectAfter = 1s;
 constexpr unsigned kConnectTries = 5;
@@ -45,15 +46,16 @@ void Socket::flush() {
 void Socket::transmit() {
   if (transmitting_ || peer_ == nullptr || (in_kernel_.empty() && !owes_end_)) return;
   transmitting_ = true;
-  const auto passage = network_.pass(node_, peer_->node_, kLinkPackets);
+  const auto passage = network_.pass(node_, peer_->node_, kLinkPackets, in_kernel_.size());
+  retransmit_after_ = passage ? 0us : std::clamp(2 * retransmit_after_, kFirstRetransmit, kRetransmitAfter);
   if (!passage) {
-    return stage_.after(kRetransmitAfter, [this] {
+    return stage_.after(retransmit_after_, [this] {
       transmitting_ = false;
       transmit();
     });
   }
   const std::size_t size = stage_.random.chance(0.1) ? stage_.random.below(in_kernel_.size()) : window_;
-  stage_.after(passage->delay, [this, size] { deliver(size); });
+  stage_.after(passage->delay, [this, size = std::min(size, passage->bytes)] { deliver(size); });
 }
 
 void Socket::deliver(std::size_t size) {

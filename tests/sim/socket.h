@@ -58,6 +58,7 @@ class Socket {
   std::string unsent_;
   std::string in_kernel_;
   std::string arrived_;
+  Duration retransmit_after_{};
   bool transmitting_ = false;
   bool closed_ = false;    // Its owner is done with it.
   bool owes_end_ = false;  // The far end has yet to hear of that.

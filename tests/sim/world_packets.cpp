@@ -16,7 +16,8 @@ void World::send(Process& from, cluster::Datagram datagram) {
   bus_bytes_[from.number()] += datagram.bytes.size();
   const Machine* target = at(datagram.to);
   if (target == nullptr || (filter && !filter(from.number(), target->number, datagram.bytes))) return;
-  const auto passage = network.pass(from.number(), target->number, 1ULL << kind_of(datagram.bytes));
+  const auto passage =
+      network.pass(from.number(), target->number, 1ULL << kind_of(datagram.bytes), datagram.bytes.size());
   if (stage.tracing(Detail::kPackets)) {
     stage.trace(Detail::kPackets, from.number(), "      to n{}{}: {}", target->number,
                 passage ? "" : " (lost)", words(message_in(datagram.bytes)));
