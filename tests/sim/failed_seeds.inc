@@ -53,5 +53,7 @@
 174204134,
 // RECOVER chose a survivor that was on its way to another shard, and it came back empty.
 92301499,
+// Only some nodes saw that a shard needed RECOVER; and seeds that had not saved the map were never found.
+192201658, 390600371,
 // The simulator's own mistakes.
 1275, 214372, 13299, 101000650, 221402248,
