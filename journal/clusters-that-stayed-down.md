@@ -106,3 +106,13 @@ Forgotten nodes stayed in every map for ever, and random probes were spent on th
 took over 20 s to notice a dead spare. Purging by age needs a clock, and maps that purge at different moments never agree on a
 digest. So tombstones are numbered as they are made, in version bits that they do not need, and every map keeps the
 highest 256. That converges in any order, and changes no file format.
+
+## The last two seeds
+
+A seed replays only on the build that found it, so both were read from the traces of 56c292e, and retold as stories in `joining_test.cpp`. Each story fails
+with its fix taken out.
+
+| Seed | Cause | Fix |
+| --- | --- | --- |
+| 192201658 | S14's second proof counts only runs that have spoken to the judge. The node that was asked to recover had heard from a copy whose folder was emptied later, so it took the shard to be electing. The two candidates had not, and never stood | A restarted node announces whether it has a proof, and status and recovery go by that. Asking the candidates during the recovery's roll call would have left status wrong |
+| 390600371 | Only a node that was no seed had saved the map, and every node had moved. It probed its seeds, but a node in no cluster ignored such a probe | Such a node answers, and is invited if the map knows its id |

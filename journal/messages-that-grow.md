@@ -22,6 +22,10 @@ A frame's payload used to be its last field, which left no room for a new one. I
 Nodes pass on records and entries. They could keep the bytes that they do not understand, but each struct would then own a string, and
 equality and digests would have to allow for it. A new field in those waits for the protocol level instead.
 
+In a simulated rack kill at 540 nodes (`simulate --lose-rack kill --nodes 540 --capacity 100000 --latency 1200`, one run each), 56c292e sent 52,498
+datagrams, with a peak of 324 KB/s for one node. 2a6789a sent 54,661, with 325 KB/s, and the worst outage was 35 ms in both. That commit has the lengths, packets of
+1,280 bytes in place of 1,500, and many other changes, so it bounds their cost only roughly.
+
 ## Old files
 
 A ring has no version, and a block's version does not reach the code that decodes its records. One log can also hold both forms, since a

@@ -30,3 +30,8 @@ Certificates are reloaded when their files change, and doing the same for the se
 and then stop the cluster, and machines whose files changed at different moments would have lost each other. Two secrets in one file would be safe, but
 takes three edits of every machine, and a secret may itself have several lines. So there is one edit, and the tool runs the three steps: accept, sign, retire.
 It compares fingerprints first, so one machine that was missed stops the reload and splits nothing.
+
+## Measured
+
+On 90 nodes over loopback with no TLS, on a busy 32-core machine, one run each: `quorate set` took 55 ms, `quorate user` 37 ms, and `quorate reload` 1.04 s, of which
+1 s is its two pauses.

@@ -60,6 +60,7 @@ def test_two_releases_fail_over_to_each_other_and_exchange_full_copies(cluster, 
         node.program = NEXT
         node.restart(empty=True)
         cluster.wait_healthy()
+    cluster.run("set", cluster.address, "maxclients", 700)
     for rack in ("rack-2", "rack-3", "rack-1"):
         cluster.kill(cluster.rack(rack))
         traffic.wait_served()
@@ -68,6 +69,7 @@ def test_two_releases_fail_over_to_each_other_and_exchange_full_copies(cluster, 
         cluster.start(cluster.rack(rack))
         cluster.wait_healthy()
     traffic.finish()
+    wait_until(lambda: all(node.call("CONFIG", "GET", "maxclients")[1] == "700" for node in cluster.nodes))
     cluster.wait_identical()
 
 
