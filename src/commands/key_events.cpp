@@ -45,7 +45,7 @@ constexpr std::pair<std::string_view, std::string_view> kRenamed[] = {
     {"xgroup|create", "xgroup-create"},
     {"xgroup|setid", "xgroup-setid"},
     {"xgroup|destroy", "xgroup-destroy"},
-    {"xgroup|createconsumer", "xgroup-createconsumer"},
+
     {"xgroup|delconsumer", "xgroup-delconsumer"},
 };
 

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "commands/key_events.h"
+#include "keyspace/stream/stream.h"
 
 namespace quorate::commands {
 namespace {
@@ -12,11 +13,25 @@ using Cause = keyspace::Keyspace::Cause;
 constexpr std::string_view kAllClasses = "g$lshzxetd";
 constexpr std::string_view kChannelKinds = "KE";
 
+bool may_create_consumer(keyspace::EffectCode code) {
+  return code == keyspace::stream_effects::SetConsumer::kCode ||
+         code == keyspace::stream_effects::SetPending::kCode;
+}
+
+std::size_t count_consumers(const keyspace::Item* item) {
+  const keyspace::Stream* const stream = item == nullptr ? nullptr : item->as<keyspace::Stream>();
+  if (stream == nullptr) return 0;
+  std::size_t count = 0;
+  for (const auto& [name, group] : stream->groups()) count += group.consumers.size();
+  return count;
+}
+
 }  // namespace
 
 std::string canonical_event_classes(std::string_view letters) {
-  if (letters.find_first_not_of(fmt::format("A{}{}", kAllClasses, kChannelKinds)) != std::string_view::npos) {
-    throw std::runtime_error("notify-keyspace-events takes only the letters of KEAg$lshzxet");
+  if (letters.find_first_not_of(fmt::format("An{}{}", kAllClasses, kChannelKinds)) !=
+      std::string_view::npos) {
+    throw std::runtime_error("notify-keyspace-events takes only the letters of KEAg$lshzxetn");
   }
   const auto given = [&](std::string_view known) {
     std::string found(known);
@@ -24,13 +39,13 @@ std::string canonical_event_classes(std::string_view letters) {
     return found;
   };
   const bool all = given("A") == "A" || given(kAllClasses) == kAllClasses;
-  return (all ? "A" : given(kAllClasses)) + given(kChannelKinds);
+  return (all ? "A" : given(kAllClasses)) + given("n") + given(kChannelKinds);
 }
 
 void Notifier::set_classes(std::string_view canonical) {
   classes_ = canonical.starts_with('A') ? fmt::format("{}{}", kAllClasses, canonical.substr(1)) : canonical;
   enabled_ = classes_.find_first_of(kChannelKinds) != std::string::npos &&
-             classes_.find_first_of(kAllClasses) != std::string::npos;
+             classes_.find_first_not_of(kChannelKinds) != std::string::npos;
 }
 
 bool Notifier::has_listeners() const {
@@ -47,9 +62,13 @@ void Notifier::effect_added(std::string_view key, keyspace::EffectCode code) {
     case Cause::kFieldExpiry:
       return code == keyspace::kDeleteKey ? publish('g', "del", key) : publish('x', "hexpired", key);
     case Cause::kCommand:
-      if (changes_.empty() || changes_.back().code != code || changes_.back().key != key)
-        changes_.push_back({std::string(key), code});
+      break;
   }
+  if (!changes_.empty() && changes_.back().code == code && changes_.back().key == key) return;
+  const keyspace::Item* const item =
+      has('n') || may_create_consumer(code) ? db_.peek(db_.slot(), key) : nullptr;
+  changes_.push_back(
+      {std::string(key), code, item != nullptr, may_create_consumer(code) ? count_consumers(item) : 0});
 }
 
 void Notifier::report_changes(const Call& call) {
@@ -57,8 +76,18 @@ void Notifier::report_changes(const Call& call) {
   if (call.command.has(kRunsOthers)) changes_.clear();
   absl::InlinedVector<std::string_view, 4> reported;  // Of the key in hand.
   for (std::size_t i = 0; i < changes_.size(); ++i) {
-    const auto& [key, code] = changes_[i];
-    if (i > 0 && key != changes_[i - 1].key) reported.clear();
+    const auto& [key, code, existed, consumers] = changes_[i];
+    if (i == 0 || key != changes_[i - 1].key) {
+      reported.clear();
+      if (!existed && code != keyspace::kDeleteKey) publish('n', "new", key);
+    }
+    if (may_create_consumer(code)) {
+      constexpr std::string_view kCreated = "xgroup-createconsumer";
+      if (std::ranges::count(reported, kCreated) == 0 &&
+          count_consumers(db_.peek(db_.slot(), key)) > consumers)
+        publish('t', reported.emplace_back(kCreated), key);
+      continue;
+    }
     for (const KeyEvent event : events_for(call, key, code, reported.empty())) {
       if (std::ranges::count(reported, event.name) != 0) continue;
       reported.push_back(event.name);

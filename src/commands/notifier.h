@@ -34,6 +34,8 @@ class Notifier {
   struct Change {
     std::string key;
     keyspace::EffectCode code;
+    bool existed;
+    std::size_t consumers;  // Of the key's stream before the effect, if that may create one.
   };
 
   bool has(char letter) const { return enabled_ && classes_.find(letter) != std::string::npos; }

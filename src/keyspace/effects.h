@@ -45,13 +45,14 @@ inline UnixMillis read_deadline(ByteReader& operands) {
 }
 
 // Hears of the changes that commands and expiry make, but not of those that Dataset::apply makes. It is
-// called in the middle of a change, so it must not use the keyspace.
+// called in the middle of a change, so it may use the keyspace only through peek().
 class Listener {
  public:
   virtual ~Listener() = default;
   // At least once for each entry that changes the key.
   virtual void key_changed(Slot slot, std::string_view key) = 0;
-  // For every effect on a key. Keyspace::cause() says why it is being made.
+  // For every effect on a key, and before the key exists if the effect creates it. Keyspace::cause() says why
+  // it is being made.
   virtual void effect_added(Slot slot, std::string_view key, EffectCode code) = 0;
   // Every key of the slot is about to go. Keyspace::peek still shows them.
   virtual void slot_dropping(Slot slot) = 0;

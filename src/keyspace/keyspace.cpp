@@ -104,9 +104,10 @@ void Keyspace::erase(Handle& handle) {
 
 Object& Keyspace::create(std::string_view key, std::unique_ptr<Object> empty) {
   Handle handle = store_.locate(slot_, key);
-  Object& object = store_.put(handle, kNoDeadline, std::move(empty));
-  describe(*handle.item, recorder(key));
-  return object;
+  ByteWriter operands = recorder(key).add(kPutObject);
+  operands.varint(kNoDeadline);
+  operands.fixed(empty->type());
+  return store_.put(handle, kNoDeadline, std::move(empty));
 }
 
 void Keyspace::set_deadline(std::string_view key, UnixMillis deadline) {

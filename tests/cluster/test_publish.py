@@ -46,3 +46,10 @@ def test_subscriptions_outlast_their_hub(cluster):
                 return channel in [message[2] for message in iter(listener.read, ["pong", ""])]
 
             wait_until(heard, f"a message on {channel}")
+
+
+def test_a_subscription_is_confirmed_even_with_replies_off(make_cluster):
+    node = make_cluster(shards=1, replicas=0).primary()
+    with node.connect(timeout=10) as listener:
+        listener.send(["CLIENT", "REPLY", "OFF"], ["PING"], ["SUBSCRIBE", "news"])
+        assert listener.read() == ["subscribe", "news", 1]

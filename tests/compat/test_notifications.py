@@ -10,6 +10,8 @@ from test_differential import FIRST_SEED, GENERATORS, LAST_SEED, for_older_serve
 
 # Servers differ over the events for a deadline that is already past.
 DUE_AT_ONCE = re.compile(r"^(?=.*(expire|ex\b|px\b|xat\b)).* (-\d+|\d{1,3}|[46]000000000)\b(?<!fields \d)")
+# These send nothing if they keep every element, or set the deadline that was there.
+NO_CHANGE = {("ltrim", "ltrim"), ("getex", "expire"), ("hgetex", "hexpire")}
 
 
 def events_of(connection, listener, words):
@@ -20,12 +22,14 @@ def events_of(connection, listener, words):
     return events
 
 
-def is_documented(words, ours, theirs):
+def is_documented(words, ours, theirs, valkey_9):
     """The differences that docs/notifications.md lists, and BITFIELD's padding of a string."""
     names = {text for channel, text in ours ^ theirs if channel.startswith("__keyspace")}
-    return (words[0], *names) in {("ltrim", "ltrim"), ("bitfield", "setbit")} or (
-        names == {"xgroup-createconsumer"} and words[0] != "xgroup"
-    )
+    # Servers differ over whether a key that is replaced is new.
+    replaced = names == {"new"} and ours < theirs and re.search("rename|copy|store", " ".join(words))
+    # Redis 7.0 creates a consumer only once it has an entry for it.
+    later = names == {"xgroup-createconsumer"} and not valkey_9
+    return replaced or later or (words[0], *names) in NO_CHANGE | {("bitfield", "setbit")}
 
 
 def requests_of(family, seed, valkey_9):
@@ -46,14 +50,14 @@ def test_events_match_a_real_server(make_cluster, ports, folder, monkeypatch):
         sides = [(Connection("127.0.0.1", at), Connection("127.0.0.1", at)) for at in (node.port, port)]
         valkey_9 = bool(re.search(r"valkey_version:(9|\d\d)", sides[1][0].call("INFO", "server")))
         for connection, listener in sides:
-            connection.call("CONFIG", "SET", "notify-keyspace-events", "KEA")
+            connection.call("CONFIG", "SET", "notify-keyspace-events", "KEAn")
             listener.call("PSUBSCRIBE", "__key*")
         for family in GENERATORS.keys() - {"transaction"}:
             for seed in range(FIRST_SEED, LAST_SEED + 1):
                 for words in requests_of(family, seed, valkey_9):
                     ours, theirs = (events_of(*side, words) for side in sides)
                     seen |= {channel for channel, _ in ours}
-                    if ours != theirs and not is_documented(words, ours, theirs):
+                    if ours != theirs and not is_documented(words, ours, theirs, valkey_9):
                         differences.append(
                             f"{words!s:.100}: only ours {ours - theirs}, only theirs {theirs - ours}"
                         )

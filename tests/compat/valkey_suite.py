@@ -26,6 +26,7 @@ from reference import reference_server  # noqa: E402
 UNITS = """
     type/string type/incr type/hash type/list type/list-2 type/list-3 type/set type/zset geo type/stream
     type/stream-cgroups keyspace expire scan sort bitops bitfield multi scripting functions pubsub pubsubshard
+    hyperloglog
 """.split()
 # The suite's own switches for a server whose insides are not Valkey's.
 SWITCHES = "--cluster-mode --singledb --ignore-encoding --ignore-digest --durable --clients 1 --timeout 60"

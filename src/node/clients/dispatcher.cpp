@@ -268,7 +268,11 @@ void Dispatcher::record_time(const Connection& client, const Prepared& request, 
 void Dispatcher::apply_reply_mode(Connection& client, std::size_t mark) {
   using enum Connection::Replies;
   if (client.replies == kOn) return;
-  if (!client.out().view().substr(mark).starts_with('>')) client.out().truncate(mark);
+  // Confirmations of subscriptions are pushes, though RESP2 writes them as arrays.
+  const std::string_view reply = client.out().view().substr(mark);
+  const bool confirms = reply.starts_with('*') && client.last_command != nullptr &&
+                        client.last_command->name.ends_with("subscribe");
+  if (!reply.starts_with('>') && !confirms) client.out().truncate(mark);
   if (client.replies != kOff) client.replies = client.replies == kSkipNext ? kSkipThis : kOn;
 }
 

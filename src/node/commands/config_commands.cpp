@@ -29,7 +29,7 @@ constexpr std::pair<std::string_view, std::string_view> kIgnored[] = {
     {"zset-max-ziplist-entries", "128"},  {"zset-max-ziplist-value", "64"},
     {"list-max-ziplist-size", "-2"},      {"list-compress-depth", "0"},
     {"stream-node-max-entries", "100"},   {"stream-node-max-bytes", "4096"},
-    {"lazyfree-lazy-server-del", "yes"},
+    {"lazyfree-lazy-server-del", "yes"},  {"hll-sparse-max-bytes", "3000"},
 };
 
 void get(Call& call) {
