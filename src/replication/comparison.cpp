@@ -104,6 +104,11 @@ Duration Comparison::silence_limit(Instant now) const {
   return std::max(least, std::min(kNoiseMargin * noise_.value(now), timing_.evict_after));
 }
 
+// A sick primary delays its followers unevenly, and one that it dropped could not help to replace it.
+bool Comparison::may_blame(Instant now) const {
+  return now >= std::max(excused_until_, all_silent_at_ + timing_.wary_for) && !self_doubt_.fresh(now);
+}
+
 bool Comparison::is_silent(CopyId copy, Instant now) const {
   const Follower* follower = find(followers_, copy);
   return follower != nullptr && silence(*follower, now) >= silence_limit(now);
@@ -155,7 +160,7 @@ void Comparison::look(Follower& follower, std::size_t witnesses, Verdicts& verdi
   const auto answers = [&](const Follower& other) {
     return other.in_record && other.heard_at > follower.quiet_at && other.quiet_at == kNever;
   };
-  if (now < std::max({evict_at, excused_until_, self_suspected_until_}) ||
+  if (now < evict_at || !may_blame(now) ||
       std::cmp_less(std::ranges::count_if(followers_, answers), witnesses))
     return;
   QUORATE_PROBE("follower_silent");
@@ -200,7 +205,7 @@ void Comparison::end_slice(std::size_t witnesses, Probation& probation, Verdicts
   }
   watch_probations(probation, now);
 
-  if (busy_ && now >= std::max(excused_until_, self_suspected_until_)) {
+  if (busy_ && may_blame(now)) {
     for (const Follower& follower : followers_) {
       auto eviction = follower.in_record ? slowness(follower.pace, &follower, witnesses) : std::nullopt;
       if (!eviction) continue;
@@ -238,7 +243,7 @@ std::optional<Symptom> Comparison::own_symptom(std::optional<Duration> least_wai
       now >= excused_until_ && std::ranges::all_of(followers_, [](const Follower& follower) {
         return !follower.in_record || follower.quiet_at != kNever;
       });
-  if (all_quiet && *least_wait >= silence_limit(now)) self_suspected_until_ = now + timing_.wary_for;
+  if (all_quiet && *least_wait >= silence_limit(now)) all_silent_at_ = now;
   return self_doubt_.observe(std::max(*least_wait, own_lateness_), all_quiet, now);
 }
 

@@ -47,6 +47,7 @@ class Comparison {
 
   Duration silence_limit(Instant now) const;
   Duration silence(const Follower& follower, Instant now) const;
+  bool may_blame(Instant now) const;
   void restart_silence(Follower& follower, Instant now) const;
   void look(Follower& follower, std::size_t witnesses, Verdicts& verdicts, Instant now);
   void end_slice(std::size_t witnesses, Probation& probation, Verdicts& verdicts, Instant now);
@@ -64,7 +65,7 @@ class Comparison {
   SelfDoubt self_doubt_;
   const Instant wary_until_;
   Instant excused_until_{};
-  Instant self_suspected_until_{};  // No follower is blamed before then.
+  Instant all_silent_at_{};
   Instant slice_ends_;
   Instant expected_;         // The next call of judge().
   Duration own_lateness_{};  // In this slice.

@@ -19,6 +19,7 @@ std::optional<Symptom> SelfDoubt::report(Symptom symptom, Duration wait, Instant
   if (since < (worse ? timing_.doubt_after : pause_)) return std::nullopt;
   const bool anew = worse || since > 2 * pause_;
   pause_ = anew ? timing_.doubt_again : std::min(2 * pause_, timing_.longest_doubt_pause);
+  if (anew) began_at_ = now;
   reported_ = symptom;
   reported_wait_ = wait;
   reported_at_ = now;

@@ -1,5 +1,5 @@
-// When a primary whose every round is late should have its peers check whether the fault is its own. Plain load
-// looks the same from here, so it asks ever more seldom while nothing changes.
+// When a primary whose every round is late should have its peers check whether the fault is its own. Plain
+// load looks the same from here, so it asks ever more seldom while nothing changes.
 #pragma once
 
 #include <optional>
@@ -16,6 +16,8 @@ class SelfDoubt {
   // Takes the wait that every follower showed in a slice. Each returns what to report now, if anything.
   std::optional<Symptom> observe(Duration wait, bool all_quiet, Instant now);
   std::optional<Symptom> found(Symptom symptom, Instant now) { return report(symptom, {}, now); }
+  // The trouble is new, and its examination may still be going on.
+  bool fresh(Instant now) const { return now < began_at_ + timing_.doubt_again; }
 
  private:
   std::optional<Symptom> report(Symptom symptom, Duration wait, Instant now);
@@ -26,6 +28,7 @@ class SelfDoubt {
   Symptom reported_{};
   Duration reported_wait_{};
   Instant reported_at_{};
+  Instant began_at_{};
   Duration pause_{};
 };
 

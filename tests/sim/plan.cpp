@@ -45,7 +45,8 @@ void draw_large_shape(Random& random, Plan& plan, unsigned nodes) {
 
 void draw_timers(Random& random, Plan& plan) {
   Timeouts timeouts;
-  vary(random, timeouts.node_timeout, {400ms, 1s, 2s});
+  vary(random, timeouts.node_timeout, {Timeouts::kShortest, 150ms, 400ms, 1s, 2s});
+  vary(random, timeouts.slow_margin, {1ms, 2ms, 20ms});
   plan.cluster.timing = {timeouts};
   vary(random, plan.cluster.timing.replace_after, {100ms, 1s});
   vary(random, plan.cluster.timing.rebalance_after, {1s, 3s});
@@ -61,6 +62,8 @@ void draw_timers(Random& random, Plan& plan) {
   vary(random, plan.storage.sync_every, {50ms, 10s});
   vary(random, plan.thread_lag, {500us, 4ms});
   vary(random, plan.latency, {30us, 1ms, 5ms});
+  plan.latency =
+      std::min(plan.latency, timeouts.node_timeout / 30);  // Or healthy nodes are suspected for ever.
   vary(random, plan.sync_time, {100us, 10ms, 20ms});
 }
 

@@ -5,6 +5,7 @@
 #include "sim/faults/faults.h"
 #include "sim/health.h"
 #include "sim/operator.h"
+#include "sim/sickness.h"
 #include "sim/words.h"
 
 namespace quorate::sim {
@@ -31,6 +32,11 @@ class Trial {
     if (world_.plan.mix == Mix::kGeneral && world_.plan.replicas > 0 && world_.stage.random.chance(0.1)) {
       for (const Instant end = now() + kFaultsLast; now() < end;) demand_promotion();
       demand_recovery();
+    } else if (suits_sickness(world_.plan) && world_.stage.random.chance(0.25)) {
+      for (int turn = 0; turn < 3; ++turn) {
+        demand_routing_around(world_, world_.stage.pick(clients_.slots()));
+        demand_recovery();
+      }
     } else {
       // Recovery is judged only when faults stop, so the mix that is about recovery stops them often.
       const int spells = world_.plan.mix == Mix::kRestarts ? world_.stage.pick(std::array{1, 3, 6}) : 1;

@@ -50,7 +50,7 @@ PathTest::Finding PathTest::judge(Instant now) const {
   const std::size_t suspect = late_groups(kSuspect, limit, now);
   const std::size_t control = late_groups(kControl, limit, now);
   if (answers(kSuspect) && suspect >= kGroupsToConvict * std::max<std::size_t>(control, 1) &&
-      suspect * 5 >= groups * 2)
+      suspect * 3 >= groups)
     return Finding::kWorse;
   return groups >= kGroupsToAcquit && suspect <= control ? Finding::kNoWorse : Finding::kOpen;
 }

@@ -7,7 +7,7 @@
 namespace quorate::cluster {
 namespace {
 
-constexpr unsigned kRequestRepeats = 4;  // The path may be losing many packets.
+constexpr unsigned kRequestRepeats = 25;  // The path may be down for a while. The first echo ends them.
 
 using replication::Symptom;
 
@@ -21,7 +21,9 @@ bool Examiner::quiet_since(const NodeId& node, Instant since) const {
 void Examiner::on(const replication::Sluggish& sluggish) {
   // Just after a failure everything is late, and the bus has better things to do.
   if (!timers_.reached(learner_.last_trouble() + timing_.examine_after_trouble)) return;
-  request_ = {sluggish.tenure, request_.serial + 1, sluggish.symptom};
+  // A link that comes and goes looks better by the time that a request gets through.
+  const bool unheard = repeats_left_ > 0 && request_.symptom == Symptom::kNoAnswers;
+  request_ = {sluggish.tenure, request_.serial + 1, unheard ? request_.symptom : sluggish.symptom};
   repeats_left_ = kRequestRepeats;
   repeat_at_ = timers_.now();
 }
@@ -63,6 +65,7 @@ void Examiner::on(const Sender& from, const Examine& request) {
 }
 
 void Examiner::on(const Sender& from, const Echo& echo) {
+  if (!echo.answer && echo.serial == request_.serial) repeats_left_ = 0;
   if (!echo.answer) return outbox_.reply(from, Echo{echo.serial, echo.number, true});
   if (!examination_ || echo.serial != examination_->request.serial) return;
   for (const PathTest::Path path : {PathTest::kSuspect, PathTest::kControl}) {

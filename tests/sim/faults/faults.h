@@ -50,6 +50,7 @@ class Faults {
   void roll_back_a_shard(const Nodes& victims, Duration lasting);
   void readdress(const Nodes& victims, Duration lasting);
   void pause(const Nodes& victims, Duration lasting);
+  void sicken(const Nodes& victims, Duration lasting);
   void starve(const Nodes& victims, Duration lasting);
   void partition(const Nodes& victims, Duration lasting);
   void degrade_network(const Nodes& victims, Duration lasting);

@@ -1,4 +1,5 @@
 // Faults in processes, their power and their clocks.
+#include "sim/faults/ailments.h"
 #include "sim/faults/faults.h"
 
 namespace quorate::sim {
@@ -87,6 +88,12 @@ void Faults::pause(const Nodes& victims, Duration lasting) {
     process.pause(part);
     undo_after(lasting, [&process, part] { process.resume(part); });
   });
+}
+
+void Faults::sicken(const Nodes& victims, Duration lasting) {
+  const Ailment sickness = stage_.pick(ailments());
+  note(fmt::format("inflict {} on", sickness.name).c_str(), victims, 2 * lasting);
+  undo_after(2 * lasting, sickness.inflict(world_, victims));
 }
 
 void Faults::starve(const Nodes& victims, Duration lasting) {

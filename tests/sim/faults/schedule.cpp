@@ -23,7 +23,7 @@ Faults::Faults(World& world)
       aims_(stage_.random.chance(0.6)),
       backed_up_with_seat_(world.size()) {
   // The weights are for each Mix in turn.
-  constexpr std::array<Kind, 24> kAll{{{&Faults::kill, {5, 5, 2, 5}},
+  constexpr std::array<Kind, 25> kAll{{{&Faults::kill, {5, 5, 2, 5}},
                                        {&Faults::kill_during_disk_work, {2, 1, 1, 0}},
                                        {&Faults::terminate, {2, 2, 1, 2}},
                                        {&Faults::cut_power, {2, 2, 2, 2}},
@@ -43,6 +43,7 @@ Faults::Faults(World& world)
                                        {&Faults::forget, {1, 3, 1, 1}},
                                        {&Faults::reshard, {2, 3, 2, 1}},
                                        {&Faults::change_ack_after, {1, 2, 1, 0}},
+                                       {&Faults::sicken, {4, 1, 1, 3}},
                                        {&Faults::restart_all, {0, 6, 0, 0}},
                                        {&Faults::crash_loop, {0, 3, 0, 0}},
                                        {&Faults::roll_back_a_shard, {0, 0, 10, 0}},

@@ -1,0 +1,49 @@
+#include "sim/sickness.h"
+
+#include "base/testing.h"
+#include "cluster/state/sidelining.h"
+#include "sim/faults/ailments.h"
+#include "sim/latency.h"
+
+namespace quorate::sim {
+namespace {
+
+constexpr Duration kRecoveryLimit = 6s;
+constexpr Duration kMeasureFor = 1s;
+
+}  // namespace
+
+bool suits_sickness(const Plan& plan) {
+  const replication::Options& options = plan.replication;
+  const bool roomy = plan.link_window >= 8192 && plan.storage.ring_bytes > 8192 &&
+                     options.frame_bytes >= 2048 && options.unconfirmed_bytes >= 8192 &&
+                     options.backlog_bytes >= 1 << 20;
+  return plan.mix == Mix::kGeneral && plan.replicas >= 2 && plan.racks >= 3 && roomy && plan.latency <= 1ms &&
+         plan.thread_lag <= 500us && plan.sync_time <= 2ms && options.timing.given.slow_margin <= 5ms &&
+         options.timing.given.evict_after <= Timeouts().evict_after;
+}
+
+void demand_routing_around(World& world, Slot slot) {
+  LatencyMeter meter(world, slot);
+  world.run_for(world.plan.cluster.timing.examine_after_trouble);
+  const Duration calm = meter.p99_over(2 * kMeasureFor);
+  const cluster::Record record = *world.records.owner(slot);
+  const cluster::Member member = world.stage.pick(record.in_sync);
+  const NodeNumber sick = world.number_of(member.node);
+  if (!cluster::can_spare(world.process(sick)->agent().map(), record, member)) return;
+
+  const Ailment sickness = world.stage.pick(ailments());
+  world.stage.trace(Detail::kSteps, sick, "* falls sick with {}", sickness.name);
+  const Task cure = sickness.inflict(world, {sick});
+  const Instant limit = world.stage.now() + kRecoveryLimit;
+  const Duration bar = 2 * calm + world.plan.replication.timing.slow_margin;
+  for (Duration p99; (p99 = meter.p99_over(kMeasureFor)) > bar;) {
+    if (world.stage.now() < limit) continue;
+    throw Violation{"latency does not recover", fmt::format("n{} has {}, and p99 is {} us against {}", sick,
+                                                            sickness.name, p99.count(), calm.count())};
+  }
+  QUORATE_PROBE("sim: a sick machine was routed around");
+  cure();
+}
+
+}  // namespace quorate::sim
