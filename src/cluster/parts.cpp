@@ -83,11 +83,13 @@ void Agent::Parts::run_until_quiet() {
 }
 
 // A rack's loss changes the map a hundred times in a moment. Other shards' changes are passed on in batches,
-// and in larger ones while no slot has a new owner, or in a node that clients do not use.
+// and in larger ones while no slot has a new owner, or in a node that clients do not use. In a large
+// cluster even the first of those waits, or hundreds of nodes would rebuild their routes amid the ballots.
 bool Agent::Parts::publish_routing(bool view_changed) {
   const bool urgent = learner.take_rerouted() && map.leading();
   const Duration gap = urgent ? timing.urgent_routing_gap_per_node : timing.routing_gap_per_node;
-  if (routed.advance(map)) route_at = std::min<Instant>(route_at, routed_at + gap * map.nodes().size());
+  const Instant since = urgent || !outbox.large_roll() ? routed_at : timers.now();
+  if (routed.advance(map)) route_at = std::min<Instant>(route_at, since + gap * map.nodes().size());
   if (std::exchange(routed_isolated, gossip.isolated()) != gossip.isolated()) route_at = timers.now();
   if (!view_changed && !timers.reached_or_wake(route_at)) return false;
   route_at = kNever;

@@ -33,7 +33,7 @@ class Observer {
     world_.run_for(3s);
   }
 
-  Aftermath lose_a_rack(Loss loss) {
+  Aftermath lose_a_rack(Loss loss, Duration watch_return) {
     const Nodes rack = world_.rack(0);
     const auto before = world_.records.newest();
     const unsigned take_overs = world_.events("take-over");
@@ -60,7 +60,9 @@ class Observer {
     result_.peak_bus_bytes = meter.peak();
     count_victims(before);
     list_kinds();
-    return result_;
+    Aftermath result = result_;
+    if (watch_return > 0s) regain(rack, loss, watch_return, result);
+    return result;
   }
 
  private:
@@ -68,6 +70,17 @@ class Observer {
     std::string name;
     std::uint64_t sent = 0;
   };
+
+  void regain(const Nodes& rack, Loss loss, Duration lasting, Aftermath& result) {
+    const unsigned evictions = world_.events("evict");
+    world_.regain(rack, loss);
+    for (const Instant end = world_.stage.now() + lasting; world_.stage.now() < end;) {
+      const Instant since = world_.stage.now();
+      clients_.await_writes(since, kPatience, 5ms);
+      result.return_stall = std::max(result.return_stall, world_.stage.now() - since);
+    }
+    result.return_evictions = world_.events("evict") - evictions;
+  }
 
   unsigned shards_down() {
     return static_cast<unsigned>(std::ranges::count_if(
@@ -120,14 +133,17 @@ class Observer {
 std::string Aftermath::summary() const {
   return fmt::format(
       "worst outage {:.3f} s{}; {} take-overs for {} primaries, {} renewals, {} suspicions, {} live copies "
-      "dropped; {} datagrams and {} link packets, of which {} overflowed; peak bus {} KB/s",
+      "dropped; {} datagrams and {} link packets, of which {} overflowed; peak bus {} KB/s{}",
       seconds(outage), shards_down > 0 ? fmt::format(" and {} shards are STILL DOWN", shards_down) : "",
       take_overs, primaries_lost, renewals, suspicions, harmed, packets.datagrams, packets.link_packets,
-      packets.overflowed, peak_bus_bytes / 1000);
+      packets.overflowed, peak_bus_bytes / 1000,
+      return_stall > 0s ? fmt::format("; its return stalled a shard for {} ms, with {} evictions",
+                                      to_millis(return_stall), return_evictions)
+                        : "");
 }
 
 Aftermath lose_a_rack(const RackLoss& setting, Detail detail) {
-  return Observer(setting, detail).lose_a_rack(setting.loss);
+  return Observer(setting, detail).lose_a_rack(setting.loss, setting.watch_return);
 }
 
 }  // namespace quorate::sim

@@ -12,6 +12,7 @@ struct RackLoss {
   unsigned nodes_per_host = 0;  // Zero spreads the nodes over 35 hosts.
   Duration latency = 200us;
   std::uint64_t seed = 1;
+  Duration watch_return{};  // If set, the rack comes back and is watched for so long.
 };
 
 // From the loss until three seconds after every shard has taken a write, or else for ten seconds.
@@ -25,6 +26,8 @@ struct Aftermath {
   unsigned harmed = 0;  // Copies outside the rack that some record left out.
   Network::Totals packets;
   std::uint64_t peak_bus_bytes = 0;  // Of any node in any second.
+  Duration return_stall{};           // The longest that any shard then waited to take a write.
+  unsigned return_evictions = 0;
   std::string timeline;
 
   std::string summary() const;

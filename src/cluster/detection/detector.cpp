@@ -166,6 +166,11 @@ bool Detector::misses(const NodeId& shard_peer) const {
   return found != watches_.end() && found->second.contact.missed();
 }
 
+bool Detector::lost_with_its_rack(const NodeId& shard_peer) const {
+  const auto found = watches_.find(key_of(shard_peer));
+  return found != watches_.end() && found->second.rack_silent_at != kNever;
+}
+
 bool Detector::busy() const {
   return prober_.busy() ||
          std::ranges::any_of(watches_, [](const auto& pair) { return pair.second.suspicion.has_value(); });

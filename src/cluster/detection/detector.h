@@ -53,6 +53,7 @@ class Detector {
   std::vector<DueReport> take_due_reports() { return prober_.take_due_reports(); }
 
   bool misses(const NodeId& shard_peer) const;  // It has been slow to answer, or worse.
+  bool lost_with_its_rack(const NodeId& shard_peer) const;
   bool busy() const;  // Some node is under suspicion here, so more FAILs may be on their way.
   // This node is asking the whole roll about that shard peer.
   bool expects_fail(const NodeId& shard_peer) const;

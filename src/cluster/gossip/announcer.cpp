@@ -23,7 +23,12 @@ void Announcer::chosen(const Record& record) {
   for (const Member& member : record.in_sync) {
     if (!last->find(member.node)) outbox_.send(member.node, unannounced_);
   }
-  announce(Reach::kVoters);
+  if (!outbox_.large_roll() || last->outgoing != record.outgoing || last->incoming != record.incoming)
+    return announce(Reach::kVoters);
+  // Only this shard needs it now. In a rack's loss, the network is needed for other shards' ballots.
+  outbox_.send(map_.shard_peers(), unannounced_);
+  announce_at_ =
+      std::min<Instant>(announce_at_, timers_.now() + timing_.lesser_news_wait_per_seat * map_.seats());
 }
 
 void Announcer::announce(Reach reach) {

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/testing.h"
+#include "cluster/state/sidelining.h"
 #include "cluster/state/succession.h"
 
 namespace quorate::cluster {
@@ -44,6 +45,18 @@ bool ShardController::invited(const Invitation& invitation, const Record& record
   return invitation.tenure == record.tenure && !timers_.reached(invitation.until);
 }
 
+// A replica whose whole rack is silent goes with no wait for its FAIL, if the shard can spare it.
+WantedChanges ShardController::wanted_changes() const {
+  WantedChanges wanted = pending_.wanted_changes();
+  const Record& record = *map_.led_record();
+  const auto lost = std::ranges::find_if(record.in_sync, [&](const Member& member) {
+    return detector_.lost_with_its_rack(member.node) && can_spare(map_, record, member);
+  });
+  if (lost != record.in_sync.end() && wanted.evict.empty())
+    wanted.evict.push_back({lost->copy, "it is silent, and so are other hosts of its rack"});
+  return wanted;
+}
+
 std::optional<Change> ShardController::change_to(const Record* base, Epoch epoch) const {
   const NodeEntry& self = map_.self();
   if (self.leaving && !self.draining) return std::nullopt;  // The whole cluster may be stopping.
@@ -53,9 +66,8 @@ std::optional<Change> ShardController::change_to(const Record* base, Epoch epoch
 
   const Record* chosen = map_.led_record();
   const bool acting = chosen && base->led_by(self.copy) && base->tenure == chosen->tenure;
-  if (acting) return change_as_primary(map_, *base, pending_.wanted_changes(), epoch);
-  if (QUORATE_BROKEN("S9_tenure") && chosen)
-    return change_as_primary(map_, *chosen, pending_.wanted_changes(), epoch);
+  if (acting) return change_as_primary(map_, *base, wanted_changes(), epoch);
+  if (QUORATE_BROKEN("S9_tenure") && chosen) return change_as_primary(map_, *chosen, wanted_changes(), epoch);
   if (self.leaving) return std::nullopt;
   if (auto change = take_over(map_, *base, self, epoch)) return change;
   if (invited(succeed_, *base)) return succeed(map_, *base, self, epoch);

@@ -84,6 +84,7 @@ class ShardController {
   bool speculating() const {
     return purpose_is<Speculative>() && proposer_.step() == Proposer::Step::kVoting;
   }
+  WantedChanges wanted_changes() const;  // While this node leads.
   bool invited(const Invitation& invitation, const Record& record) const;
   std::optional<Change> change_to(const Record* base, Epoch epoch) const;
   Instant turn_to_stand() const;

@@ -62,23 +62,23 @@ std::vector<Delivery> Relay::open(const Sender& from, const RelayBatch& batch) {
     if (writer.cluster != from.cluster || writer.run == map_.run) continue;
     Sender sender{writer, known ? known->address : Address()};
     if (bearer && bearer != known && neighbour(*bearer)) sender.relay = from.node;
-    bool mine = relayed.to.empty();
+    std::optional<Message> message = relayed.to.empty() || std::ranges::count(relayed.to, map_.id) > 0
+                                         ? decoded<Message>(relayed.body)
+                                         : std::nullopt;
+    const bool news = message && std::holds_alternative<News>(*message);
+
     if (relayed.to.size() > 1) {
       errands_[writer.node] = {timers_.now(), relayed.to.size()};
       sender.relay = map_.id;
     }
     for (const NodeId& node : relayed.to) {
       const NodeEntry* addressee = map_.node(node);
-      if (addressee == &map_.self()) {
-        mine = true;
-      } else if (addressee) {
-        pass_on(*addressee, {.from = writer, .body = relayed.body});
-      }
+      if (addressee && addressee != &map_.self())
+        pass_on(*addressee, {.from = writer, .body = relayed.body}, news);
     }
-    std::optional<Message> message = mine ? decoded<Message>(relayed.body) : std::nullopt;
+
     // A stranger cannot be answered, but it may be announcing itself.
-    if (message && (known || std::holds_alternative<News>(*message)))
-      deliveries.push_back({std::move(sender), std::move(*message)});
+    if (message && (known || news)) deliveries.push_back({std::move(sender), std::move(*message)});
   }
   return deliveries;
 }
@@ -104,8 +104,12 @@ void Relay::tell_seated_neighbours(const Message& message) {
   }
 }
 
-void Relay::pass_on(const NodeEntry& to, RelayedMessage relayed) {
+void Relay::pass_on(const NodeEntry& to, RelayedMessage relayed, bool news) {
   QUORATE_PROBE("letter_passed_on");
+  // Clients and ballots wait for no such node, and waking it for each piece of news would delay both.
+  if (news && neighbour(to) && !map_.roll().seat_of(to.id))
+    return put(to.id, std::move(relayed),
+               timers_.now() + timing_.relay_news_wait_per_node * map_.nodes().size());
   if (neighbour(to)) return put(to.id, std::move(relayed), next_round_);
   Errand& errand = errands_[to.id];
   errand.unanswered -= std::min<std::size_t>(errand.unanswered, 1);

@@ -54,7 +54,7 @@ class Relay {
   bool neighbour(const NodeEntry& entry) const;
   const NodeEntry* choose(std::span<const NodeEntry* const> nodes) const;
   void put(const NodeId& to, RelayedMessage relayed, Instant leave_by);
-  void pass_on(const NodeEntry& to, RelayedMessage relayed);
+  void pass_on(const NodeEntry& to, RelayedMessage relayed, bool news = false);
   void dispatch(const NodeId& to, std::vector<RelayedMessage> messages);
 
   const LocalMap& map_;
