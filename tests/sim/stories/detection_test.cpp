@@ -11,7 +11,7 @@ STORY(Relays, KeepARackLossWithinASlowNetwork) {
   for (const Loss loss : {Loss::kKill, Loss::kPause}) {
     const Aftermath aftermath = lose_a_rack({.loss = loss, .capacity = {20'000}, .latency = 5ms});
     SCOPED_TRACE(aftermath.summary());
-    EXPECT_LT(aftermath.outage, loss == Loss::kKill ? 250ms : 650ms);
+    EXPECT_LT(aftermath.outage, loss == Loss::kKill ? 150ms : 300ms);
     EXPECT_LT(aftermath.packets.datagrams, 100'000);
     EXPECT_LT(aftermath.peak_bus_bytes, 1'000'000);
     EXPECT_EQ(aftermath.take_overs, aftermath.primaries_lost);
@@ -27,7 +27,7 @@ STORY(Relays, ThatDieOnlyDelayAnElection) {
   EXPECT_EQ(story.events("take-over"), 15);
 }
 
-// Cuts an heir's bus off from its primary's for three seconds. Returns the checks asked for.
+// Cuts a candidate's bus off from its primary's for three seconds. Returns the checks asked for.
 unsigned checks_during_false_alarm(const Plan& plan) {
   Story story(plan);
   story.run_for(2s);

@@ -8,7 +8,7 @@ namespace {
 Aftermath expect_prompt_failover(const RackLoss& setting) {
   Aftermath aftermath = lose_a_rack(setting);
   SCOPED_TRACE(aftermath.summary());
-  EXPECT_LT(aftermath.outage, setting.loss == Loss::kKill ? 500ms : 1500ms);
+  EXPECT_LT(aftermath.outage, setting.loss == Loss::kKill ? 150ms : 300ms);
   EXPECT_EQ(aftermath.take_overs, aftermath.primaries_lost);
   EXPECT_EQ(aftermath.renewals, 1);
   EXPECT_EQ(aftermath.harmed, 0);
@@ -18,6 +18,14 @@ Aftermath expect_prompt_failover(const RackLoss& setting) {
 STORY(RackLoss, At540NodesNoBusPassesOneMegabyteASecond) {
   for (const Loss loss : {Loss::kKill, Loss::kPause}) {
     EXPECT_LT(expect_prompt_failover({.loss = loss, .nodes_per_host = 1}).peak_bus_bytes, 1'000'000);
+  }
+}
+
+STORY(RackLoss, ItsReturnStallsNoShard) {
+  for (const Loss loss : {Loss::kKill, Loss::kPause, Loss::kPartition}) {
+    const Aftermath aftermath = expect_prompt_failover({.nodes = 105, .loss = loss, .watch_return = 12s});
+    EXPECT_LT(aftermath.return_stall, 100ms);
+    EXPECT_EQ(aftermath.return_evictions, 0);
   }
 }
 

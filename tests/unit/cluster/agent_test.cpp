@@ -134,6 +134,24 @@ TEST_F(AgentTest, AVoteAndItsRepeatWaitForTheSync) {
   EXPECT_TRUE(sent<Promise>());
 }
 
+TEST_F(AgentTest, AReportCarriesAPromiseOnlyOnceItIsSynced) {
+  create();
+  const NodeEntry suspect = *agent_->map().node(id_of(2));
+  hear(Check{.node = suspect.id, .run = suspect.run, .refused = true, .prepare = request_in(8)});
+  EXPECT_FALSE(saving_);
+  agent_->refused(suspect.address, now_);
+  turn();
+  EXPECT_FALSE(sent<Unreachable>());
+  sync();
+  ASSERT_TRUE(sent<Unreachable>());
+  EXPECT_EQ(sent<Unreachable>()->promise.value().epoch, record_in(8).epoch);
+  EXPECT_EQ(sent<Unreachable>()->promise.value().proposer, RunId(1));
+
+  hear(Check{.node = suspect.id, .run = suspect.run, .refused = true, .prepare = request_in(4)});
+  ASSERT_TRUE(sent<Unreachable>());
+  EXPECT_FALSE(sent<Unreachable>()->promise);
+}
+
 TEST_F(AgentTest, AVoteThatCannotBeSavedIsNeverSent) {
   create();
   hear(request_in(5));

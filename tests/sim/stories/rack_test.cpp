@@ -1,0 +1,120 @@
+// A rack's silence is acted on early, and nothing less is. Its ballots take the short ways.
+#include "sim/stories/story.h"
+
+namespace quorate::sim {
+namespace {
+
+using namespace cluster;  // NOLINT(google-build-using-namespace)
+
+// Seven racks of three hosts, each with three nodes.
+constexpr unsigned kShards = 21;
+Plan seven_racks() {
+  return {.shards = kShards, .racks = 7, .nodes_per_host = 3, .keys_per_shard = 1, .command_gap = 5ms};
+}
+
+void stall(Story& story, const Nodes& nodes, Duration length) {
+  for (const NodeNumber node : nodes) {
+    Process* process = story.process(node);
+    process->pause(Process::Part::kAll);
+    story.stage.after(length, [process] { process->resume(Process::Part::kAll); });
+  }
+}
+
+Nodes host(Story& story, unsigned number) {
+  return story.nodes([&](NodeNumber node) { return story.machine(node).host == number; });
+}
+
+STORY(SilentRack, IsFailedOverInHalfTheTimeOfOneHost) {
+  for (const Loss loss : {Loss::kPause, Loss::kPowerCut, Loss::kPartition}) {
+    Story story(seven_racks());
+    story.run_for(2s);
+    story.lose(story.rack(0), loss);
+    EXPECT_LT(story.outage(), 0.25);
+    story.run_for(2s);
+    EXPECT_EQ(story.events("take-over"), kShards / 7);
+    story.regain(story.rack(0), loss);
+    story.heal();
+  }
+}
+
+STORY(SilentRack, IsFoundWithNoLoad) {
+  Story story(seven_racks());
+  story.clients.stop();
+  story.run_for(2s);
+  story.lose(story.rack(0), Loss::kPowerCut);
+  EXPECT_TRUE(story.run_until([&] { return story.events("take-over") == kShards / 7; }, 300ms, 1ms));
+}
+
+STORY(SilentRack, IsNotOneStalledHost) {
+  Story story(seven_racks());
+  for (unsigned number = 0; number < 21; ++number) {
+    story.run_for(1s);
+    stall(story, host(story, number), 300ms);
+  }
+  EXPECT_EQ(story.events("fail"), 0);
+}
+
+STORY(SilentRack, IsNotABriefStall) {
+  Story story(seven_racks());
+  for (unsigned rack = 0; rack < 7; ++rack) {
+    story.run_for(2s);
+    stall(story, story.rack(rack), 100ms);
+  }
+  story.run_for(1s);
+  EXPECT_EQ(story.events("fail"), 0);
+}
+
+STORY(SilentRack, IsNotOneThatAMinorityCannotReach) {
+  Story story(seven_racks());
+  story.run_for(2s);
+  for (const unsigned other : {1, 2}) story.network.impair(story.rack(0), story.rack(other), {kDatagrams});
+  story.run_for(5s);
+  EXPECT_GT(story.events("suspect"), 0);
+  EXPECT_EQ(story.events("fail"), 0);
+}
+
+STORY(SilentRack, IsNotASuddenlySlowNetwork) {
+  Story story(seven_racks());
+  story.run_for(2s);
+  story.network.impair(story.all(), story.all(), {.loss = 0.01, .delay = 150ms});
+  story.run_for(10s);
+  EXPECT_EQ(story.events("fail"), 0);
+}
+
+STORY(SilentRack, IsNotANoisyCluster) {
+  Story story(seven_racks());
+  story.network.impair(story.all(), story.all(), {.loss = 0.01, .delay = 25ms});
+  Random& random = story.stage.random;
+  for (unsigned i = 0; i < 200; ++i) {
+    story.run_for(100ms);
+    stall(story, host(story, random.below(21)), random.between(5ms, 120ms));
+  }
+  EXPECT_EQ(story.events("fail"), 0);
+}
+
+STORY(ShortBallots, NeedNoPrepareOfTheirOwnWhenARackIsKilled) {
+  Story story(seven_racks());
+  story.run_for(2s);
+  unsigned prepares = 0;
+  story.drop<Prepare>([&](NodeNumber, NodeNumber, const Prepare&) { return ++prepares == 0; });
+  story.lose(story.rack(0), Loss::kKill);
+  EXPECT_LT(story.outage(), 0.05);
+  EXPECT_EQ(story.events("take-over"), kShards / 7);
+  EXPECT_EQ(story.events("evict"), 2 * kShards / 7);
+  EXPECT_EQ(prepares, 0);
+}
+
+STORY(ShortBallots, LetNoDeafPrimaryDropItsReplicas) {
+  Story story({.shards = 5});
+  story.run_for(2s);
+  const Record before = story.record(0);
+  const NodeNumber deaf = story.primary(0);
+  story.network.impair(story.all_but({deaf}), {deaf}, {}, true);
+  story.run_for(8s);
+  EXPECT_NE(story.primary(0), deaf);
+  for (const unsigned place : {1, 2})
+    EXPECT_FALSE(story.records.ever_dropped(before, before.in_sync[place].copy));
+}
+
+}  // namespace
+}  // namespace quorate::sim
