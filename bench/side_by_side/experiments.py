@@ -139,6 +139,15 @@ def snapshot(connection: Connection, setup: Setup) -> Callable[[], object]:
     return lambda: write(connection, [command("BGSAVE")])
 
 
+def keep_compacting(shard: Shard, setup: Setup) -> None:
+    """Each process in turn writes a snapshot, for as long as the load is measured."""
+    end = time.time() + setup.seconds
+    for process in itertools.takewhile(lambda _: time.time() < end, itertools.cycle(shard.processes)):
+        process.call("BGSAVE")
+        while time.time() < end and "rdb_bgsave_in_progress:1" in process.call("INFO", "persistence"):
+            time.sleep(0.05)
+
+
 def growth(connection: Connection, setup: Setup) -> Callable[[], object]:
     """Short pipelines of new keys into one slot, for as long as the load is measured."""
 

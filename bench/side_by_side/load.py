@@ -97,6 +97,8 @@ class Load:
         return {
             "ops/cpu-s": report["operations"] / cpu,
             "ops/s": report["ops_per_second"],
+            "p50 ms": report["all"]["p50_ms"],
+            "read p50": report["reads"]["p50_ms"],
             "p99 ms": max(report["reads"]["p99_ms"], report["writes"]["p99_ms"]),
             "p99.9 ms": max(report["reads"]["p999_ms"], report["writes"]["p999_ms"]),
             "max ms": max(report["reads"]["max_ms"], report["writes"]["max_ms"]),

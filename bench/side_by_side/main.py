@@ -14,6 +14,7 @@ import tempfile
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
+from unittest import mock
 
 from harness import QUORATE, Ports, wait_until
 from harness.cluster import remove_rings
@@ -71,10 +72,15 @@ def run_once(row: Row, server: Server, setup: Setup) -> Figures:
         tempfile.TemporaryDirectory(prefix="quorate-compare-") as folder,
         contextlib.closing(Ports()) as ports,
     ):
-        shard = SHARDS[server.kind](server, Path(folder), ports)
+        shard = SHARDS[server.kind](server, Path(folder), ports, row.layout)
+        delay = row.layout.sync_delay_us
+        slow_disk = {"LD_PRELOAD": str(Path(QUORATE).with_name("slow_sync.so")), "SLOW_SYNC_US": str(delay)}
+        if delay and not Path(slow_disk["LD_PRELOAD"]).exists():
+            sys.exit(f"{row.name} needs: cmake --build build --target slow_sync")
         try:
-            for process in shard.processes:
-                process.start()
+            with mock.patch.dict(os.environ, slow_disk if delay else {}):
+                for process in shard.processes:
+                    process.start()
             shard.form()
             wait_until(shard.in_sync, "the replicas")
             return row.measure(shard, setup)

@@ -6,7 +6,7 @@ from functools import partial
 
 from . import experiments, families, upkeep
 from .load import Figures, Load, Setup
-from .servers import Shard
+from .servers import Layout, Shard
 
 
 @dataclass(frozen=True)
@@ -14,6 +14,7 @@ class Row:
     name: str
     measure: Callable[[Shard, Setup], Figures]
     floor: bool = False  # Whether the server that does nothing can run it.
+    layout: Layout = Layout()
 
 
 def traffic(
@@ -29,6 +30,33 @@ def traffic(
     return Row(name, measure, floor)
 
 
+def steady(name: str, options: str = "", fewer_keys: int = 1, compacting: bool = False, **layout: int) -> Row:
+    """One shard's share of Tollgate's peak, for each shard. A peer that syncs is asked to prove it."""
+    arranged = Layout(**layout)
+
+    def measure(shard: Shard, setup: Setup) -> Figures:
+        words = f"--rate {11000 * arranged.shards} --connections {2000 * arranged.shards} {options}"
+        wait = " --wait 2 --wait-for-disks" if arranged.peer_syncs and shard.server.kind == "peer" else ""
+        load = Load(shard, setup, f"{words} --keys {max(setup.keys // fewer_keys, 100)}{wait}")
+        if compacting:
+            experiments.keep_compacting(shard, setup)
+        figures = load.figures()
+        return {name: figures[name] for name in ("ops/cpu-s", "p50 ms", "read p50", "p99 ms")}
+
+    return Row(name, measure, layout=arranged)
+
+
+def serial(name: str, workload: str) -> Row:
+    def measure(shard: Shard, setup: Setup) -> Figures:
+        figures = Load(
+            shard, setup, f"--workload {workload} --connections 1 --threads 1 --keys 10000"
+        ).figures()
+        return {name: figures[name] for name in ("ops/s", "p50 ms", "p99 ms")}
+
+    return Row(name, measure)
+
+
+MIXED_SIZES = "--value-size 80 --largest-value-size"
 PIPELINE_8 = "--pipeline 8 --connections 48"
 PIPELINE_32 = "--pipeline 32 --connections 48"
 HASHES = ("hset", "hgetall", "multi")
@@ -37,8 +65,21 @@ CELLS = ("geoadd", "geosearch", "zadd", "xadd")
 ROWS = [
     traffic("tollgate-wait", "--connections 200", peer_waits=True),
     traffic("tollgate-p8", PIPELINE_8),
-    traffic("customer-wait", experiments.CUSTOMER_RATE, peer_waits=True),
-    traffic("customer-async", experiments.CUSTOMER_RATE),
+    steady("steady"),
+    steady("steady-synced", peer_syncs=True),
+    steady("steady-read-heavy", "--workload read-heavy"),
+    steady("steady-gets", "--workload get"),
+    steady("steady-sets", "--workload set"),
+    steady("steady-sizes", f"--workload get=9,set=1 {MIXED_SIZES} 32768", fewer_keys=15),
+    steady("steady-sizes-writes", f"--workload get=2,set=1 {MIXED_SIZES} 8192", fewer_keys=5),
+    steady("steady-lua", "--workload evalsha=1,get=1"),
+    steady("steady-12-nodes", shards=4),
+    steady("steady-compacting", compacting=True),
+    steady("steady-disk-1ms", peer_syncs=True, sync_delay_us=1000),
+    steady("steady-disk-5ms", peer_syncs=True, sync_delay_us=5000),
+    serial("serial-set", "set"),
+    serial("serial-get", "get"),
+    traffic("tollgate-c8", "--connections 8"),
     traffic("read-heavy-p8", f"--workload read-heavy {PIPELINE_8}"),
     traffic("values-1k-p8", f"--workload get,set --value-size 1024 {PIPELINE_8}", fewer_keys=4),
     traffic("values-8k-p8", f"--workload get,set --value-size 8192 {PIPELINE_8}", fewer_keys=25),

@@ -1,4 +1,4 @@
-"""One shard of the server under test: a primary and two replicas, fresh for every run."""
+"""The server under test: a primary and two replicas, or a few such shards, fresh for every run."""
 
 import shutil
 import subprocess
@@ -32,11 +32,19 @@ class Server:
         return Server(name, str(Path(program).absolute()), kind, tuple(pairs))
 
 
+@dataclass(frozen=True)
+class Layout:
+    shards: int = 1  # They share the machine and its disk.
+    peer_syncs: bool = False  # Whether a peer syncs a log before every reply.
+    sync_delay_us: int = 0  # Added to every sync of every server.
+
+
 class Shard:
     """Subclasses know how to lay out, start and join its processes."""
 
-    def __init__(self, server: Server, folder: Path, ports: Ports) -> None:
+    def __init__(self, server: Server, folder: Path, ports: Ports, layout: Layout) -> None:
         self.server = server
+        self.layout = layout
         self.folder = folder
         self.processes = self.lay_out(ports)
         self.primary = self.processes[0]
@@ -101,24 +109,27 @@ class QuorateShard(Shard):
     def lay_out(self, ports: Ports) -> Sequence[Process]:
         self._cluster = Cluster(self.folder / "cluster", ports, dict(self.server.settings))
         self._cluster.program = self.server.program
-        return [self._cluster.add_node(f"rack-{rack}", start=False) for rack in range(3)]
+        return [self._cluster.add_node(f"rack-{n % 3}", start=False) for n in range(3 * self.layout.shards)]
 
     def form(self) -> None:
-        self._cluster.create(shards=1, replicas=2)
+        self._cluster.create(shards=self.layout.shards, replicas=2)
         self.primary = self._cluster.primary()
 
     def in_sync(self) -> bool:
-        return len(self.primary.call("CLUSTER", "SLOTS", timeout=120)[0]) == 2 + len(self.processes)
+        return all(len(run) == 2 + 3 for run in self.primary.call("CLUSTER", "SLOTS", timeout=120))
 
 
 class PeerShard(Shard):
     def lay_out(self, ports: Ports) -> Sequence[Process]:
-        first, settings = ports.take(3), dict(self.server.settings)
-        self._peers = [Peer(self.server.program, self.folder, first + n, **settings) for n in range(3)]
+        count = 3 * self.layout.shards
+        first, settings = ports.take(count), dict(self.server.settings)
+        if self.layout.peer_syncs:
+            settings |= {"appendonly": "yes", "appendfsync": "always"}
+        self._peers = [Peer(self.server.program, self.folder, first + n, **settings) for n in range(count)]
         return self._peers
 
     def form(self) -> None:
-        form_cluster(self._peers, shards=1)
+        form_cluster(self._peers, self.layout.shards)
 
     def rejoin(self, process: Process) -> None:
         assert isinstance(process, Peer)

@@ -90,6 +90,8 @@ Action define(Arguments& arguments) {
       .within(1, 10000);
   arguments.optional("--wait", options.wait, "Follow each write with WAIT for this many replicas")
       .within(0, 100);
+  arguments.flag("--wait-for-disks", options.wait_for_disks,
+                 "With --wait, send WAITAOF 1 N in place of WAIT N");
   arguments.optional("--timeout", given->timeout, "Seconds after which an operation fails")
       .within(0.01, 3600);
   arguments.optional("--keys", options.keys, "Drivers, and as many trips").within(1, 2e9);

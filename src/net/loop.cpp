@@ -1,5 +1,6 @@
 #include "net/loop.h"
 
+#include <poll.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 #include <sys/timerfd.h>
@@ -55,14 +56,30 @@ std::array<std::span<std::byte>, 2> Loop::socket_holders() const {
   return uring_ ? uring_->mappings() : std::array<std::span<std::byte>, 2>();
 }
 
-void Loop::turn(Instant deadline) {
+void Loop::turn(Instant deadline, Rest rest) {
   ++turns_;
   flush();
-  const bool sleep = !std::exchange(turn_again_, false) && (deadline == kNever || deadline > os::now());
+  bool sleep = !std::exchange(turn_again_, false) && (deadline == kNever || deadline > os::now());
+  if (sleep && rest.until != Instant() && rest.until > os::now()) {
+    rest_until(std::min(deadline, rest.until), rest.socket);
+    sleep = false;
+  }
   if (sleep) arm_timer(deadline);
   if (!uring_) return dispatch(sleep);
   uring_->exchange(sleep);
   if (uring_->dispatch()) dispatch(false);
+}
+
+// io_uring reads nothing until it is entered, so the socket shows its input to poll.
+void Loop::rest_until(Instant until, int socket) {
+  if (uring_) uring_->exchange(false);
+  if (uring_ &&
+      (uring_->has_arrivals() || turn_again_ || !with_output_[0].empty() || !with_output_[1].empty()))
+    return;
+  const auto micros = std::max(until - os::now(), Duration::zero()).count();
+  const timespec timeout{micros / 1'000'000, micros % 1'000'000 * 1000};
+  pollfd awaited{socket, POLLIN};
+  ::ppoll(&awaited, 1, &timeout, nullptr);
 }
 
 void Loop::flush() {

@@ -47,7 +47,13 @@ class Loop final : public os::AsyncWriter {
   bool uses_uring() const { return uring_ != nullptr; }
 
   // Writes the streams' output, waits for an event or `deadline`, and dispatches. It may return early.
-  void turn(Instant deadline);
+  void turn(Instant deadline) { turn(deadline, {}); }
+  // The same, but before `rest.until` it wakes only for input on `rest.socket`. Others wait in the kernel.
+  struct Rest {
+    Instant until{};
+    int socket = -1;
+  };
+  void turn(Instant deadline, Rest rest);
   // Makes the present or next turn return. Safe in a signal handler.
   void wake() const;
 
@@ -69,6 +75,7 @@ class Loop final : public os::AsyncWriter {
   void queue_output(Stream& stream);
   void drop_output(Stream& stream);
   void flush();
+  void rest_until(Instant until, int socket);
   void arm_timer(Instant deadline);
   void dispatch(bool sleep);
 

@@ -95,6 +95,7 @@ Server::Server(Settings initial, std::string version, NodeResources resources)
 void Server::apply_settings() {
   os::set_log_level(log_level(settings.log_level));
   service.router.options().hold_time = settings.hold_time;
+  service.router.options().gather_time = settings.gather_time;
   replica.ask_for(settings.ack_after == "disk" ? replication::AckAfter::kDisk
                                                : replication::AckAfter::kMemory);
   commands::Options& options = executor.options();
@@ -116,7 +117,10 @@ void Server::follow_memory_share(Instant now) {
 
 void Server::run() {
   service_manager.notify("READY=1");
-  for (Instant due = turn(); !shutdown_.done(); due = turn()) loop_.turn(due);
+  for (Instant due = turn(); !shutdown_.done(); due = turn()) {
+    const replication::Rest rest = replica.rest();
+    loop_.turn(due, {rest.until, rest.awaited ? links.fd(rest.awaited) : -1});
+  }
   store.reset();
 }
 

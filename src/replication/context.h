@@ -37,6 +37,7 @@ struct Context {
   std::optional<View> view;  // Always set while there is a Follower or a Primary.
   std::optional<Pause> pause;
   std::size_t full_size = 0;  // The most copies that the shard has had in sync.
+  Duration pace{};            // The least time between a primary's rounds.
   Round last_round;           // The last one sealed, in any tenure.
 };
 

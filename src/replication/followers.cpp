@@ -70,6 +70,24 @@ void Followers::drop(LinkId link, Instant now) {
   unlink(link, false, now);
 }
 
+// Replies need every follower, so one is enough to wake for. The last is sent to last, and so tends to be
+// last.
+Rest Followers::rest() const {
+  Rest rest{rounds_.rests_until()};
+  Offset synced{UINT64_MAX};
+  bool for_round = false;
+  for (const Link& link : links_.all()) {
+    const WaitSet::Entry* entry = wait_set_.find(link.member.copy);
+    if (entry == nullptr) continue;
+    synced = std::min(synced, entry->synced);
+    const bool owes_urgent = entry->acknowledged < rounds_.last_urgent();
+    const bool owes = entry->acknowledged < rounds_.sealed() || entry->synced < rounds_.must_sync();
+    if (owes_urgent || (owes && !for_round)) rest.awaited = link.downstream.link();
+    for_round |= owes_urgent;
+  }
+  return rounds_.awaits_only_log(synced) ? Rest() : rest;
+}
+
 Offset Followers::request_sync() {
   context_.copy.flush(true);
   return sync_to_ = context_.copy.end();

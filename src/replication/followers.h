@@ -27,6 +27,8 @@ class Followers {
   // The latest round that the whole wait set has acknowledged.
   Round acknowledged() const { return wait_set_.acknowledged(rounds_.sealed()); }
   std::vector<NodeId> out_of_reach(Instant now) const { return policy_.out_of_reach(now); }
+  // As ShardCopy::rest.
+  Rest rest() const;
   // Called just after a round is sealed.
   void round_sealed(Instant now);
   void commands_ran() { policy_.commands_ran(); }

@@ -5,6 +5,7 @@
 
 #include "base/address.h"
 #include "base/ids.h"
+#include "base/time.h"
 #include "replication/control.h"
 #include "replication/progress.h"
 
@@ -20,6 +21,12 @@ struct Overruled {
   const Stream& stream;
   Position position;
   const SlotSet& slots;
+};
+
+// Before `until`, a primary needs no turn but for input from the link that it awaits, if there is one.
+struct Rest {
+  Instant until{};
+  LinkId awaited;
 };
 
 class Host {

@@ -24,6 +24,7 @@ class Primary {
   }
   bool drained() const { return rounds_.drained(); }
   std::vector<NodeId> out_of_reach(Instant now) const { return followers_.out_of_reach(now); }
+  Rest rest() const { return followers_.rest(); }
   Offset request_sync() { return followers_.request_sync(); }
   Offset synced() const { return followers_.synced(); }
   std::shared_ptr<Export> begin_export(const SlotSet& slots);

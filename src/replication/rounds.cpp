@@ -72,17 +72,19 @@ Instant Rounds::seal_at() const {
   const bool overtakes = last_urgent_ <= confirmed_;
   // A crowd shows that more commands are on their way. A client that waits for each reply never makes one.
   if (!wanted_) return overtakes ? sealed_at_ + options.timing.heartbeat : kNever;
-  if (in_flight == 0 && crowd_ < options.round_crowd) return sealed_at_;
   const std::uint64_t bytes = context_.copy.end() - sealed_end_;
+  const Instant earliest = bytes >= options.frame_bytes ? sealed_at_ : rests_until();
+  if (in_flight == 0 && crowd_ < options.round_crowd) return earliest;
   const bool enough = in_flight >= options.rounds_in_flight || (bytes == 0 && last_empty_ > confirmed_);
   if (enough && !(urgent_ && overtakes)) return kNever;
-  return bytes >= options.step_bytes() / 4 ? sealed_at_ : sealed_at_ + options.round_gap;
+  return bytes >= options.step_bytes() / 4 ? earliest : std::max(earliest, sealed_at_ + options.round_gap);
 }
 
 Instant Rounds::due() const {
   // Where rounds are quick an acknowledgement comes first, and a timer would be set for nothing.
   const bool answer_comes = last_urgent_ > confirmed_ || (confirmed_ < sealed() && wanted_ && !urgent_);
-  return answer_comes && round_time_ <= 2 * context_.options.round_gap ? kNever : seal_at();
+  return answer_comes && context_.pace == 0us && round_time_ <= 2 * context_.options.round_gap ? kNever
+                                                                                               : seal_at();
 }
 
 LogMark Rounds::log_reach(const Sealed& sealed) const {
@@ -121,6 +123,12 @@ void Rounds::advance_commit(Offset synced) {
     context_.copy.commit(oldest.end);
     if (oldest.at >= stalled_at_) writable_until_ = readable_until_;
   }
+}
+
+bool Rounds::awaits_only_log(Offset followers_synced) const {
+  if (uncommitted_.empty()) return false;
+  const Sealed& oldest = uncommitted_.front();
+  return oldest.round <= confirmed_ && (!oldest.needs_sync || oldest.end <= followers_synced);
 }
 
 Instant Rounds::waiting_for_log_since(Instant now) {

@@ -29,6 +29,11 @@ class Rounds {
   // Takes how far the whole wait set has acknowledged and synced, and releases the replies that this allows.
   void confirm(Round acknowledged, Offset synced, Instant now);
 
+  // Until when it would seal nothing, whatever commands ran.
+  Instant rests_until() const { return sealed_at_ + context_.pace; }
+  // Whether only this copy's own log keeps the oldest round from being committed.
+  bool awaits_only_log(Offset followers_synced) const;
+
   Round sealed() const { return context_.last_round; }
   Offset sealed_end() const { return sealed_end_; }
   // How much of the sealed stream every copy must sync.

@@ -335,6 +335,12 @@ std::vector<NodeId> ShardCopy::out_of_reach(Instant now) const {
   return leading() ? roles_->primary()->out_of_reach(now) : std::vector<NodeId>();
 }
 
+void ShardCopy::set_pace(Duration pace) { roles_->context.pace = pace; }
+
+Rest ShardCopy::rest() const {
+  return roles_->context.pace > 0us && leading() ? roles_->primary()->rest() : Rest();
+}
+
 Offset ShardCopy::request_sync() {
   return leading() ? roles_->primary()->request_sync() : roles_->context.copy.end();
 }

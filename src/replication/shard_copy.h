@@ -36,6 +36,11 @@ class ShardCopy {
   // Returns when it wants the next turn.
   Instant turn(Instant now);
 
+  // Keeps a primary's rounds at least this far apart. With any pace, rest() says what the loop may sleep
+  // through.
+  void set_pace(Duration pace);
+  Rest rest() const;
+
   // ---- Commands ----
 
   // Asked before a command runs. `slot` is empty for one that has no key but touches data.

@@ -11,6 +11,7 @@
 
 #include "replication/shard_copy.h"
 #include "serving/admission.h"
+#include "serving/pacer.h"
 #include "serving/replies.h"
 
 namespace quorate::serving {
@@ -32,6 +33,7 @@ class Service {
 
   // Call it after each of the ShardCopy's turns. A primary that is cut off answers all that it holds.
   void turn(Instant now) {
+    replica_.set_pace(pacer.pace(router.options().gather_time, now));
     router.set_cut_off(replica_.out_of_reach(now));
     if (router.cut_off() && !replies.empty()) abandon();
   }
@@ -47,6 +49,7 @@ class Service {
   Router router;
   Admission admission;
   Replies replies;
+  Pacer pacer;
 
  private:
   replication::ShardCopy& replica_;

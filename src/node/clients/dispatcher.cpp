@@ -67,7 +67,7 @@ std::size_t Dispatcher::on_input(Connection& client, std::string_view input) {
   std::size_t consumed = 0;
   if (client.state == State::kRunning) {
     read_clocks();
-    client.active_at = now_;
+    service_.pacer.heard(now_ - std::exchange(client.active_at, now_));
     reading_ = &client;
     read_end_ = client.position + input.size();
     unread_counted_ = false;

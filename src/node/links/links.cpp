@@ -244,6 +244,11 @@ std::vector<Links::Description> Links::describe() const {
   return described;
 }
 
+int Links::fd(LinkId id) const {
+  const Link* const link = find(id);
+  return link == nullptr ? -1 : link->fd();
+}
+
 void Links::close(LinkId id) {
   auto entry = links_.extract(id);
   if (entry.empty()) return;

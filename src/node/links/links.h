@@ -53,6 +53,7 @@ class Links {
   void send(LinkId id, std::string_view head, std::string_view body);
   std::size_t unsent(LinkId id) const;
   void close(LinkId id);
+  int fd(LinkId id) const;  // -1 if it has no socket.
 
   struct Description {
     NodeId peer;

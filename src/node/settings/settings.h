@@ -32,6 +32,7 @@ struct Settings {
   Duration evict_after{};
   Duration slow_margin{};
   Duration hold_time{};
+  Duration gather_time{};
   Duration leave_timeout{};
   std::string ack_after;
   std::string ring_folder;

@@ -125,7 +125,13 @@ void Setting::assign(Settings& settings, std::string_view value) const {
 std::string Setting::show(const Settings& settings) const {
   return std::visit(
       Overloaded{[&](const Text& text) { return settings.*text.member; },
-                 [&](const Time& time) { return std::to_string(to_millis(settings.*time.member)); },
+                 [&](const Time& time) {
+                   const Duration value = settings.*time.member;
+                   return value % 1ms == 0us
+                              ? std::to_string(to_millis(value))
+                              : fmt::format("{:.3f}",
+                                            std::chrono::duration<double, std::milli>(value).count());
+                 },
                  [&](const Switch& option) { return std::string(settings.*option.member ? "yes" : "no"); },
                  [&](const Addresses& list) {
                    std::string text;

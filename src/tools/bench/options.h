@@ -28,8 +28,9 @@ struct Options {
   unsigned threads = 4;
   unsigned connections = 0;  // In all. Zero picks enough for the cluster's size.
   unsigned pipeline = 1;
-  double rate = 0;    // Operations a second; zero is flat out.
-  unsigned wait = 0;  // The replicas that a WAIT after each write asks for.
+  double rate = 0;              // Operations a second; zero is flat out.
+  unsigned wait = 0;            // The replicas that a WAIT after each write asks for.
+  bool wait_for_disks = false;  // That is a WAITAOF, which asks for the primary's disk too.
   bool lazy_map = false;
 
   Duration duration = 10s;

@@ -101,6 +101,7 @@ Json make_report(const Options& options, const Result& result) {
           {"seconds", seconds},
           {"operations", operations},
           {"ops_per_second", std::round(static_cast<double>(operations) / seconds)},
+          {"all", describe(Histogram(result.total.reads) += result.total.writes)},
           {"reads", describe(result.total.reads)},
           {"writes", describe(result.total.writes)},
           {"errors", result.total.errors},

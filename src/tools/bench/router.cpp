@@ -72,8 +72,10 @@ void Router::send_batches(Pool& pool) {
       if (policy_.due_when_sent && operation.refusals == 0) operation.due = now_;
       traffic_.send(operation, now_, output_);
       if (policy_.wait != 0 && operation.write()) {
-        resp::append_request(output_, {"WAIT", std::to_string(policy_.wait),
-                                       std::to_string(to_millis(policy_.timeout) / 2 + 1)});
+        const std::string copies = std::to_string(policy_.wait);
+        const std::string millis = std::to_string(to_millis(policy_.timeout) / 2 + 1);
+        options_.wait_for_disks ? resp::append_request(output_, {"WAITAOF", "1", copies, millis})
+                                : resp::append_request(output_, {"WAIT", copies, millis});
       }
       link.add(operation, policy_.wait != 0, now_);
       pool.queue.pop_front();
