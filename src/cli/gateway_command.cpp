@@ -38,7 +38,9 @@ gateway::Settings settings_from(const GatewayOptions& options) {
   gateway::Settings settings{.unix_socket = options.unix_socket,
                              .tls_for_nodes = std::move(access.tls),
                              .max_clients = options.max_clients,
-                             .io = options.io};
+                             .io = options.io == "auto"    ? net::Io::kAuto
+                                   : options.io == "epoll" ? net::Io::kEpoll
+                                                           : net::Io::kUring};
   gateway::Options& core = settings.core;
   for (const std::string& list : options.join) {
     for (const auto seed : absl::StrSplit(list, absl::ByAnyChar(", "), absl::SkipEmpty()))

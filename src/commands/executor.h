@@ -167,6 +167,9 @@ class Executor {
   std::span<CommandStats> stats();                 // By Command::id.
   std::map<std::string, std::uint64_t>& errors();  // How many replies have had each error code.
 
+  std::span<const CommandStats> stats() const { return const_cast<Executor*>(this)->stats(); }
+  const std::map<std::string, std::uint64_t>& errors() const { return const_cast<Executor*>(this)->errors(); }
+
   Host& host();
   Options& options();
   Instant now() const;  // As set_time() gave it.

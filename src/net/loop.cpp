@@ -43,11 +43,11 @@ Loop::~Loop() = default;
 
 void Loop::use_uring() { uring_ = std::make_unique<Uring>(epoll_.get()); }
 
-void Loop::choose_io(std::string_view name) {
+void Loop::choose_io(Io io) {
   try {
-    if (name != "epoll") use_uring();
+    if (io != Io::kEpoll) use_uring();
   } catch (const std::system_error& error) {
-    if (name != "auto") throw;
+    if (io != Io::kAuto) throw;
     os::log_info("Using epoll: {}", error.what());
   }
 }

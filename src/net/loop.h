@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "net/io.h"
 #include "os/async_writer.h"
 #include "os/fd.h"
 #include "resp/buffer.h"
@@ -40,8 +41,7 @@ class Loop final : public os::AsyncWriter {
   // Moves streams' bytes with io_uring in place of epoll. Call it on the loop's thread before any stream
   // opens. Throws std::system_error if the system does not allow it.
   void use_uring();
-  // By name: "io_uring", "epoll", or "auto" for the first if the system allows it.
-  void choose_io(std::string_view name);
+  void choose_io(Io io);
   // Memory whose mapping keeps the streams' sockets open, even after their descriptors have closed.
   std::array<std::span<std::byte>, 2> socket_holders() const;
   bool uses_uring() const { return uring_ != nullptr; }

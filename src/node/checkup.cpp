@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "node/server.h"
-
 namespace quorate::node {
 namespace {
 
@@ -12,11 +10,11 @@ using Reach = Health::Reach;
 constexpr Duration kRemembered = 5s;
 
 // Why the node's shard takes no writes, unless an election is about to mend that.
-std::string shard_trouble(const Server& server) {
-  const cluster::Routing& routing = server.router.routing();
-  const replication::View* const view = server.replica.view();
+std::string shard_trouble(const Figures& node) {
+  const cluster::Routing& routing = node.router.routing();
+  const replication::View* const view = node.view;
   if (view == nullptr || view->slots.empty()) return {};
-  if (server.replica.leading() && view->in_sync.size() < view->min_copies)
+  if (node.leading && view->in_sync.size() < view->min_copies)
     return fmt::format("refuses writes until shard {} has {} copies in sync", view->shard.value,
                        view->min_copies);
   for (const cluster::Routing::Shard& shard : routing.shards) {
@@ -33,52 +31,50 @@ bool Checkup::Recent::grew(std::uint64_t count, Instant now) {
   return now < until_;
 }
 
-void Checkup::run(Server& server, Instant now) {
-  check_limits(server, now);
-  check_copy(server, now);
-  const std::vector<std::string>& differences = server.service.router.routing().differing_settings;
-  server.health.set("settings",
-                    differences.empty() ? "" : fmt::format("sees that {}", fmt::join(differences, "; ")),
-                    Reach::kNode);
-  server.overruled.remind();
-  publish(server);
+void Checkup::run(const Figures& node, Instant now) {
+  check_limits(node, now);
+  check_copy(node, now);
+  const std::vector<std::string>& differences = node.router.routing().differing_settings;
+  health_.set("settings",
+              differences.empty() ? "" : fmt::format("sees that {}", fmt::join(differences, "; ")),
+              Reach::kNode);
+  publish(node);
 }
 
-void Checkup::publish(Server& server) {
+void Checkup::publish(const Figures& node) {
   using cluster::Vitals;
-  const Settings& settings = server.settings;
+  const Settings& settings = node.settings;
   Vitals vitals{.node_timeout_ms = static_cast<std::uint64_t>(to_millis(settings.node_timeout)),
                 .maxmemory = settings.maxmemory};
-  for (const auto& [kind, problem] : server.health.problems()) {
+  for (const auto& [kind, problem] : health_.problems()) {
     if (problem.reach == Reach::kNode || vitals.problems.size() == Vitals::kMaxProblems) continue;
     const bool refuses_clients = kind == "memory" || kind == "clients";
     vitals.problems.push_back({kind, problem.text.substr(0, Vitals::kMaxText), refuses_clients});
   }
-  if (std::exchange(published_, vitals) != vitals) server.bus.set_vitals(std::move(vitals));
+  if (std::exchange(published_, vitals) != vitals) bus_.set_vitals(std::move(vitals));
 }
 
-void Checkup::check_limits(Server& server, Instant now) {
-  const auto& errors = server.executor.errors();
+void Checkup::check_limits(const Figures& node, Instant now) {
+  const auto& errors = node.executor.errors();
   const auto refused = errors.find("OOM");
   const bool refusing = out_of_memory_.grew(refused == errors.end() ? 0 : refused->second, now);
-  const bool full =
-      refusing || (server.replica.leading() && server.out_of_memory() && !server.executor.can_make_room());
-  server.health.set("memory", full ? "has reached maxmemory, and refuses writes with OOM" : "");
-  server.health.set("clients", rejected_.grew(server.stats.connections_rejected, now)
-                                   ? "has reached its limit of connections, and refuses new ones"
+  const bool full = refusing || (node.leading && node.out_of_memory);
+  health_.set("memory", full ? "has reached maxmemory, and refuses writes with OOM" : "");
+  health_.set("clients", rejected_.grew(node.stats.connections_rejected, now)
+                             ? "has reached its limit of connections, and refuses new ones"
+                             : "");
+  health_.set("client-memory", shed_.grew(node.stats.clients_closed_for_memory, now)
+                                   ? "closes clients whose buffers outgrow its limits"
                                    : "");
-  server.health.set("client-memory", shed_.grew(server.stats.clients_closed_for_memory, now)
-                                         ? "closes clients whose buffers outgrow its limits"
-                                         : "");
 }
 
-void Checkup::check_copy(Server& server, Instant now) {
-  const std::string failure = server.store->disk().failure();
-  server.health.set("disk", failure.empty() ? "" : "cannot write its log: " + failure, Reach::kNode);
-  server.health.set("snapshot", failed_snapshots_.grew(server.replica.stats().counters.snapshot_failures, now)
-                                    ? "cannot write a snapshot, so its log keeps growing"
-                                    : "");
-  server.health.set("shard", shard_trouble(server), Reach::kNode);
+void Checkup::check_copy(const Figures& node, Instant now) {
+  const std::string failure = node.disk_failure;
+  health_.set("disk", failure.empty() ? "" : "cannot write its log: " + failure, Reach::kNode);
+  health_.set("snapshot", failed_snapshots_.grew(node.copy.counters.snapshot_failures, now)
+                              ? "cannot write a snapshot, so its log keeps growing"
+                              : "");
+  health_.set("shard", shard_trouble(node), Reach::kNode);
 }
 
 }  // namespace quorate::node

@@ -5,14 +5,16 @@
 
 #include "base/time.h"
 #include "cluster/state/vitals.h"
+#include "node/bus/bus.h"
+#include "node/figures.h"
 
 namespace quorate::node {
 
-class Server;
-
 class Checkup {
  public:
-  void run(Server& server, Instant now);
+  Checkup(Health& health, Bus& bus) : health_(health), bus_(bus) {}
+
+  void run(const Figures& node, Instant now);
 
  private:
   // Makes a state of a count of refusals, so that a node on the edge does not flood the log and the bus.
@@ -25,10 +27,12 @@ class Checkup {
     Instant until_{};
   };
 
-  void check_limits(Server& server, Instant now);
-  void check_copy(Server& server, Instant now);
-  void publish(Server& server);
+  void check_limits(const Figures& node, Instant now);
+  void check_copy(const Figures& node, Instant now);
+  void publish(const Figures& node);
 
+  Health& health_;
+  Bus& bus_;
   cluster::Vitals published_;
   Recent out_of_memory_;
   Recent rejected_;

@@ -51,8 +51,7 @@ void run_node(const Settings& settings, const std::string& version) {
   for (const int signal : {SIGHUP, SIGXFSZ}) std::signal(signal, SIG_IGN);
   keyspace::seed_tables(table_secret(settings));
   Server server(settings, version, claim(settings));
-  os::log_info("Quorate {}: node {} is listening on {}", version, server.folder.id().hex(),
-               settings.bound().text());
+  os::log_info("Quorate {}: node {} is listening on {}", version, server.id().hex(), settings.bound().text());
   server.run();
   os::log_info("Stopped");
   std::_Exit(0);  // Leaves the keyspace to the kernel, which frees it far faster.

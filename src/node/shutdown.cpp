@@ -4,7 +4,6 @@
 
 #include <csignal>
 
-#include "node/server.h"
 #include "os/clock.h"
 #include "os/log.h"
 #include "os/signals.h"
@@ -25,13 +24,13 @@ constexpr Duration kMaxClosing = 30s;
 
 }  // namespace
 
-Shutdown::Shutdown(Server& server, net::Loop& loop)
-    : server_(server), signals_(loop, os::take_stop_signals(), [this](std::uint32_t) { on_signal(); }) {}
+Shutdown::Shutdown(Parts parts, net::Loop& loop)
+    : parts_(parts), signals_(loop, os::take_stop_signals(), [this](std::uint32_t) { on_signal(); }) {}
 
 void Shutdown::on_signal() {
   signalfd_siginfo signal{};
   if (::read(signals_.fd(), &signal, sizeof signal) < 0 || stage_ >= Stage::kConfirming) return;
-  server_.service_manager.notify("STOPPING=1");
+  parts_.service_manager.notify("STOPPING=1");
   if (signal.ssi_signo == SIGTERM && stage_ == Stage::kServing) return leave();
   os::log_info("Stopping at once, with no change to the cluster's records");
   stop_serving();
@@ -45,35 +44,35 @@ void Shutdown::enter(Stage stage, Duration limit) {
 
 void Shutdown::leave() {
   os::log_info("Handing over before stopping");
-  enter(Stage::kLeaving, server_.settings.leave_timeout + kLeaveSlack);
-  server_.ask_agent("LEAVE", "", [this](const cluster::Answer&) {
+  enter(Stage::kLeaving, parts_.settings.leave_timeout + kLeaveSlack);
+  parts_.agent.ask("LEAVE", "", [this](const cluster::Answer&) {
     if (stage_ == Stage::kLeaving) enter(Stage::kRedirecting, kMaxRedirecting);
   });
 }
 
 void Shutdown::stop_serving() {
-  server_.bus.silence();
-  server_.service.stop();
-  server_.executor.set_served({}, {});  // Wakes blocked clients, so that they get an answer too.
+  parts_.bus.silence();
+  parts_.service.stop();
+  parts_.executor.set_served({}, {});  // Wakes blocked clients, so that they get an answer too.
   enter(Stage::kConfirming, kMaxConfirming);
 }
 
 void Shutdown::close() {
-  server_.replica.shut_down();
-  server_.listener.reset();
+  parts_.replica.shut_down();
+  parts_.listener.reset();
   enter(Stage::kClosing, kMaxClosing);
-  for (const auto& [id, client] : server_.clients.all()) server_.dispatcher.finish(*client);
+  for (const auto& [id, client] : parts_.clients.all()) client->dispatcher.finish(*client);
 }
 
 bool Shutdown::stage_complete(Instant now) const {
   const Duration spent = now - entered_at_;
   switch (stage_) {
     case Stage::kRedirecting:
-      return std::min(spent, now - server_.service.admission.last_redirect()) >= kClientsMovedAfter;
+      return std::min(spent, now - parts_.service.admission.last_redirect()) >= kClientsMovedAfter;
     case Stage::kConfirming:
-      return spent >= kLeastConfirming && server_.service.replies.empty();
+      return spent >= kLeastConfirming && parts_.service.replies.empty();
     case Stage::kClosing:
-      return server_.replica.stopped() && (server_.clients.all().empty() || spent >= kMaxWaitForClients);
+      return parts_.replica.stopped() && (parts_.clients.all().empty() || spent >= kMaxWaitForClients);
     default:
       return false;
   }

@@ -5,16 +5,29 @@
 #pragma once
 
 #include "base/time.h"
-#include "net/loop.h"
+#include "net/listener.h"
+#include "node/agent_calls.h"
+#include "node/clients/dispatcher.h"
+#include "os/service_manager.h"
 
 namespace quorate::node {
 
-class Server;
-
 class Shutdown {
  public:
-  // Blocks both signals in this thread, and so in every thread that it starts.
-  Shutdown(Server& server, net::Loop& loop);
+  struct Parts {
+    const Settings& settings;
+    os::ServiceManager& service_manager;
+    Bus& bus;
+    AgentCalls& agent;
+    replication::ShardCopy& replica;
+    serving::Service& service;
+    commands::Executor& executor;
+    Clients& clients;
+    std::optional<net::Listener>& listener;
+  };
+
+  // Blocks both signals in this thread, and so in every thread that it starts. The parts need not exist yet.
+  Shutdown(Parts parts, net::Loop& loop);
 
   // Call it every turn. Returns when it is next due.
   Instant tick(Instant now);
@@ -31,7 +44,7 @@ class Shutdown {
   void enter(Stage stage, Duration limit);
   bool stage_complete(Instant now) const;
 
-  Server& server_;
+  const Parts parts_;
   net::ReadWatch signals_;
   Stage stage_ = Stage::kServing;
   Instant entered_at_;

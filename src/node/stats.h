@@ -59,6 +59,7 @@ struct Stats : serving::Stats {
   std::uint64_t commands = 0;
   std::uint64_t commands_per_second = 0;  // Lately.
   std::uint64_t broadcasts_dropped = 0;
+  std::size_t peak_memory = 0;
 
   std::vector<Histogram> command_time;  // By Command::id: how long it ran.
   std::vector<std::uint64_t> slot_commands = std::vector<std::uint64_t>(kLibrarySlot + 1);

@@ -28,7 +28,7 @@ const std::string& Trust::Episode::follow(std::uint64_t count, std::string descr
 
 Trust::Trust(const Settings& settings, Instant now)
     : for_clients_(settings.tls_for_clients()),
-      for_links_(settings.tls == "replication" || settings.tls == "all"),
+      for_links_(settings.tls_for_links()),
       joined_by_(settings.join.empty() ? kNever : now + kTimeToJoin) {
   if (for_clients_ || for_links_)
     tls_.emplace(net::TlsFiles{settings.tls_cert_file, settings.tls_key_file, settings.tls_ca_file});

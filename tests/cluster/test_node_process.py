@@ -43,7 +43,7 @@ def test_mistakes_are_named(lone, folder):
         r"typo.conf, line 3: .*'node-timeot'.*'node-timeout'", error("--config", folder / "typo.conf")
     )
     assert "'maxmemory'" in error("--dir", folder, "--max-memory", "1gb")
-    assert "one of memory|disk" in error("--dir", folder, "--ack-after", "tape")
+    assert "one of disk|memory" in error("--dir", folder, "--ack-after", "tape")
     lone.start()
     assert "another node is using" in error("--dir", lone.dir, "--port", lone.cluster.take_port())
     assert f"listening on {lone.address}" in error("--dir", folder / "other", "--port", lone.port)

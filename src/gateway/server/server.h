@@ -6,6 +6,7 @@
 
 #include "commands/table.h"
 #include "gateway/core/options.h"
+#include "net/io.h"
 #include "net/tls.h"
 
 namespace quorate::gateway {
@@ -19,7 +20,7 @@ struct Settings {
   std::optional<net::TlsContext> tls_for_clients;  // On `address`.
   bool demand_certificates = false;
   std::size_t max_clients = 65000;
-  std::string io = "auto";
+  net::Io io = net::Io::kAuto;
 };
 
 // It must be the process's only thread so far. Throws std::runtime_error if it cannot listen.

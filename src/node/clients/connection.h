@@ -9,6 +9,7 @@
 #include "commands/executor.h"
 #include "commands/session.h"
 #include "net/stream.h"
+#include "node/imports.h"
 #include "replication/export.h"
 #include "resp/request_parser.h"
 #include "serving/client.h"
@@ -42,7 +43,7 @@ struct Connection final : net::Stream, commands::Session, serving::Client {
   struct Extras {
     LateAnswer late_answer;
     std::shared_ptr<replication::Export> export_source;
-    std::shared_ptr<void> importing;   // A share in Server::importers.
+    std::optional<Imports::Guard> importing;
     std::size_t answered_input = 0;    // How much of its next input the primary has answered.
     std::uint64_t redirect_until = 0;  // Its requests before this are not to be forwarded.
     std::string library_name;

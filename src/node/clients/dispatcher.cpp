@@ -191,7 +191,7 @@ void Dispatcher::execute(Connection& client, const Prepared& request, const comm
   if (need.confirmed()) {
     barrier = replica_.executed(outcome.entries, executor_.footprint(woken ? Prepared() : request, outcome));
   }
-  if (!first_write_.round && outcome.wrote) first_write_ = barrier;
+  if (outcome.wrote) first_write_.wrote(barrier);
   if (executor_.has_messages()) [[unlikely]]
     barrier = replies_.barrier_for_messages(client, barrier);
 

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "node/clients/clients.h"
+#include "node/clients/first_write.h"
 #include "node/clients/slow_log.h"
 #include "serving/service.h"
 
@@ -32,9 +33,7 @@ class Dispatcher {
 
   // Sends what the executor has published once the barrier is passed.
   void hold_messages(const replication::Barrier& barrier);
-  // The barrier of the first write since forget_first_write(), if there has been one.
-  replication::Barrier first_write() const { return first_write_; }
-  void forget_first_write() { first_write_ = {}; }
+  FirstWrite& first_write() { return first_write_; }
 
   // These four are safe inside the executor.
   // Queues a message behind the client's replies.
@@ -122,7 +121,7 @@ class Dispatcher {
   Instant next_pass_{};
   LateAnswer reply_delay_;
   std::uint64_t work_done_ = 0;
-  replication::Barrier first_write_;
+  FirstWrite first_write_;
 };
 
 }  // namespace quorate::node

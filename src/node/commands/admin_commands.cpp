@@ -1,13 +1,17 @@
 // QUORATE: the administration API. The cluster agent answers every verb that does not touch data.
 #include <fmt/core.h>
 
+#include "node/agent_calls.h"
 #include "node/commands/families.h"
+#include "node/gateways.h"
 #include "os/clock.h"
 
 namespace quorate::node {
 namespace {
 
 using namespace commands;  // NOLINT(google-build-using-namespace)
+
+const FamilyParts::Admin& parts_of(const Call& call) { return families_of(call).admin; }
 
 constexpr std::size_t kLongestArgument = 4 << 20;
 constexpr Duration kFirstDigestStep = 100ms;
@@ -28,7 +32,7 @@ void verb(Call& call) {
 void status(Call& call) {
   if (call.size() > 3) return call.fail_arity();
   relay_to_agent(call, "STATUS", "",
-                 [&gateways = server_of(call).gateways](resp::Writer& reply, std::string_view answer) {
+                 [&gateways = parts_of(call).gateways](resp::Writer& reply, std::string_view answer) {
                    reply.bulk(fmt::format(R"({{"gateways":{},{})", gateways.count(), answer.substr(1)));
                  });
 }
@@ -36,11 +40,11 @@ void status(Call& call) {
 // A small shard is read in one step, so under writes too. A large one takes more, and must be at rest.
 void digest(Call& call) {
   if (!call.may_block) return call.fail(kNotAlone);
-  Server& server = server_of(call);
+  const auto& parts = parts_of(call);
   answer_when(call,
-              [&server, begun = server.replica.stats(), slot = Slot{0}, sum = std::uint64_t{0}](
-                  resp::Writer& reply, Instant) mutable -> std::optional<Instant> {
-                const replication::Stats copy = server.replica.stats();
+              [&parts, &data = call.db, begun = parts.replica.stats(), slot = Slot{0},
+               sum = std::uint64_t{0}](resp::Writer& reply, Instant) mutable -> std::optional<Instant> {
+                const replication::Stats copy = parts.replica.stats();
                 if (copy.applied != begun.applied || copy.status.copy != begun.status.copy) {
                   reply.error("ERR The data changed while it was being read; stop the writes first");
                   return std::nullopt;
@@ -48,7 +52,7 @@ void digest(Call& call) {
                 const Instant pause_at = os::now() + (slot == 0 ? kFirstDigestStep : kDigestStep);
                 for (; slot <= kLibrarySlot; ++slot) {
                   if (os::now() > pause_at && slot > 0) return pause_at;
-                  sum += server.data.digest(slot);
+                  sum += data.digest(slot);
                 }
                 reply.array(2);
                 reply.integer(static_cast<std::int64_t>(copy.applied.value));
@@ -87,11 +91,11 @@ Family admin_commands() { return kCommands; }
 void relay_to_agent(Call& call, std::string verb, std::string json,
                     std::function<void(resp::Writer&, std::string_view)> write) {
   if (!call.may_block) return call.fail(kNotAlone);
-  Server& server = server_of(call);
+  const auto& parts = parts_of(call);
   auto answer = std::make_shared<std::optional<cluster::Answer>>();
-  server.ask_agent(std::move(verb), std::move(json),
-                   [answer](cluster::Answer given) { *answer = std::move(given); });
-  server.dispatcher.defer(
+  parts.agent.ask(std::move(verb), std::move(json),
+                  [answer](cluster::Answer given) { *answer = std::move(given); });
+  client_of(call).dispatcher.defer(
       client_of(call),
       [answer, write = std::move(write)](resp::Writer& reply, Instant) -> std::optional<Instant> {
         if (!*answer) return kNever;

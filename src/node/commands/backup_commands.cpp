@@ -2,6 +2,7 @@
 #include "base/check.h"
 #include "base/entry.h"
 #include "commands/parts.h"
+#include "keyspace/keyspace.h"
 #include "node/commands/families.h"
 
 namespace quorate::node {
@@ -9,6 +10,8 @@ namespace {
 
 using namespace commands;  // NOLINT(google-build-using-namespace)
 using Step = replication::Export::Step;
+
+const FamilyParts::Backup& parts_of(const Call& call) { return families_of(call).backup; }
 
 constexpr std::size_t kLargestImport = 600 << 20;
 // A full node takes entries that hold only this, which empties a slot.
@@ -21,7 +24,7 @@ void needs(Executor&, const Session&, Args, Need& need) {
 
 // The reply waits for its round like any read, so what it carries is confirmed.
 void export_entries(Call& call) {
-  replication::ShardCopy& replica = server_of(call).replica;
+  replication::ShardCopy& replica = parts_of(call).replica;
   std::shared_ptr<replication::Export>& source = client_of(call).extras().export_source;
   if (!source) source = replica.begin_export();
   std::string entries;
@@ -36,14 +39,14 @@ void export_entries(Call& call) {
 }
 
 void import_entries(Call& call) {
-  Server& server = server_of(call);
+  const auto& parts = parts_of(call);
   const std::string_view entries = call[2];
   if (entries.size() > kLargestImport) return call.fail("ERR Too many entries at once");
   std::string_view rest = entries;
   std::vector<Slot> dropped;
   bool only_drops = true;
   while (const std::optional<Entry> entry = take_entry(rest)) {
-    if (entry->slot != kLibrarySlot && !server.replica.view()->slots.contains(entry->slot)) {
+    if (entry->slot != kLibrarySlot && !parts.replica.view()->slots.contains(entry->slot)) {
       return call.fail("ERR An entry is for a slot that this node does not serve");
     }
     only_drops &= entry->effects == kDropEffect && entry->slot != kLibrarySlot;
@@ -53,15 +56,16 @@ void import_entries(Call& call) {
     for (const Slot slot : dropped) call.db.flush_slot(slot);
     return call.reply.ok();
   }
-  if (server.out_of_memory()) return call.fail("OOM command not allowed when used memory > 'maxmemory'.");
+  if (call.executor.host().out_of_memory())
+    return call.fail("OOM command not allowed when used memory > 'maxmemory'.");
   // A trial on an empty keyspace first, since entries cannot be taken back.
   if (!rest.empty() || !keyspace::Keyspace().apply(entries))
     return call.fail("ERR The entries are malformed");
 
-  QUORATE_CHECK(server.data.apply(entries));
-  server.replica.executed(entries);
+  QUORATE_CHECK(call.db.apply(entries));
+  parts.replica.executed(entries);
   call.executor.parts().current.wrote = true;
-  client_of(call).extras().importing = server.importers;
+  client_of(call).extras().importing.emplace(parts.imports);
   call.reply.ok();
 }
 

@@ -5,12 +5,15 @@
 
 #include "node/commands/families.h"
 #include "os/clock.h"
+#include "os/socket.h"
 
 namespace quorate::node {
 namespace {
 
 using namespace commands;  // NOLINT(google-build-using-namespace)
 using Filter = std::function<bool(const Connection&)>;
+
+const FamilyParts::Client& parts_of(const Call& call) { return families_of(call).client; }
 
 std::string peer_text(const Connection& client) {
   return os::Endpoint::peer_of(client.fd()).address().text();
@@ -90,7 +93,7 @@ std::optional<std::vector<Connection*>> select(const Call& call, bool skip_calle
     }
   }
   std::vector<Connection*> chosen;
-  for (const auto& entry : server_of(call).clients.all()) {
+  for (const auto& entry : parts_of(call).clients.all()) {
     Connection& client = *entry.second;
     if (client.ending() || (skip_caller && &client == &client_of(call))) continue;
     if (std::ranges::all_of(filters, [&](const Filter& passes) { return passes(client); }))
@@ -110,15 +113,15 @@ void list(Call& call) {
 
 // A client that is reading gets the replies that it is owed.
 void close_client(const Call& call, Connection& client) {
-  Server& server = server_of(call);
+  const auto& parts = parts_of(call);
   const bool stuck =
       client.unsent() > client.unreleased() && client.congested() && &client != &client_of(call);
-  stuck ? server.clients.drop(client) : server.dispatcher.finish(client);
+  stuck ? parts.clients.drop(client) : client.dispatcher.finish(client);
 }
 
 void kill(Call& call) {
   if (call.size() == 3) {
-    for (const auto& [id, client] : server_of(call).clients.all()) {
+    for (const auto& [id, client] : parts_of(call).clients.all()) {
       if (peer_text(*client) != call[2]) continue;
       close_client(call, *client);
       return call.reply.ok();
@@ -179,7 +182,7 @@ void unblock(Call& call) {
     return call.fail("ERR CLIENT UNBLOCK reason should be TIMEOUT or ERROR");
   const auto target = call.integer(2);
   if (!target) return;
-  const Clients::ById& clients = server_of(call).clients.all();
+  const Clients::ById& clients = parts_of(call).clients.all();
   const auto found = clients.find(*target);
   call.reply.integer(found != clients.end() && call.executor.unblock(*found->second, with_error) ? 1 : 0);
 }

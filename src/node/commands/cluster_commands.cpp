@@ -4,6 +4,9 @@
 #include <algorithm>
 
 #include "node/commands/families.h"
+#include "node/commands/topology.h"
+#include "node/folder.h"
+#include "node/links/links.h"
 
 namespace quorate::node {
 namespace {
@@ -11,10 +14,12 @@ namespace {
 using namespace commands;  // NOLINT(google-build-using-namespace)
 using cluster::Routing;
 
+const FamilyParts::Cluster& parts_of(const Call& call) { return families_of(call).cluster; }
+
 template <Topology::Form form>
 void show_map(Call& call) {
-  Server& server = server_of(call);
-  server.topology.write(form, server.router.shown(), call.reply);
+  const auto& parts = parts_of(call);
+  parts.topology.write(form, parts.service.router.shown(), call.reply);
 }
 
 const Routing::Shard* own_shard(const Routing& routing) {
@@ -23,8 +28,8 @@ const Routing::Shard* own_shard(const Routing& routing) {
 }
 
 void info(Call& call) {
-  const Server& server = server_of(call);
-  const Routing& routing = server.router.routing();
+  const auto& parts = parts_of(call);
+  const Routing& routing = parts.service.router.routing();
   std::array<std::size_t, 3> slots{};  // By Shard::State.
   std::size_t size = 0;
   for (const Routing::Shard& shard : routing.shards) {
@@ -36,25 +41,25 @@ void info(Call& call) {
       "cluster_state:{}\r\ncluster_slots_assigned:{}\r\ncluster_slots_ok:{}\r\ncluster_slots_pfail:{}\r\n"
       "cluster_slots_fail:{}\r\ncluster_known_nodes:{}\r\ncluster_size:{}\r\ncluster_current_epoch:{}\r\n"
       "cluster_my_epoch:{}\r\ncluster_stats_messages_sent:{}\r\ncluster_stats_messages_received:{}\r\n",
-      routing.shards.empty() || server.service.out_of_touch() ? "fail" : "ok", slots[0] + slots[1] + slots[2],
+      routing.shards.empty() || parts.service.out_of_touch() ? "fail" : "ok", slots[0] + slots[1] + slots[2],
       slots[0], slots[1], slots[2], routing.nodes.size(), size, routing.current_epoch.value,
-      own != nullptr ? own->epoch.value : 0, server.stats.bus.datagrams_sent.load(),
-      server.stats.bus.datagrams_received.load()));
+      own != nullptr ? own->epoch.value : 0, parts.stats.bus.datagrams_sent.load(),
+      parts.stats.bus.datagrams_received.load()));
 }
 
 void keyslot(Call& call) { call.reply.integer(key_slot(call[2])); }
 
-void myid(Call& call) { call.reply.bulk(server_of(call).folder.id().hex()); }
+void myid(Call& call) { call.reply.bulk(parts_of(call).folder.id().hex()); }
 
 void myshardid(Call& call) {
-  const Routing& routing = server_of(call).router.routing();
+  const Routing& routing = parts_of(call).service.router.routing();
   const Routing::Shard* const own = own_shard(routing);
   if (own == nullptr) return myid(call);
   call.reply.bulk(fmt::format("{:016x}{:024x}", routing.cluster.value, own->id.value));
 }
 
 void replicas(Call& call) {
-  const Routing& routing = server_of(call).router.routing();
+  const Routing& routing = parts_of(call).service.router.routing();
   const auto node = std::ranges::find(routing.nodes, NodeId::parse(call[2]), &Routing::Node::id);
   if (node == routing.nodes.end())
     return call.fail(fmt::format("ERR Unknown node {}", call[2].substr(0, 64)));
@@ -89,7 +94,7 @@ void getkeysinslot(Call& call) {
 }
 
 void links(Call& call) {
-  const std::vector<Links::Description> described = server_of(call).links.describe();
+  const std::vector<Links::Description> described = parts_of(call).links.describe();
   call.reply.array(described.size());
   const auto text = [&](std::string_view name, std::string_view value) {
     call.reply.bulk(name);
@@ -119,11 +124,11 @@ void failover(Call& call) {
 }
 
 void role(Call& call) {
-  const Server& server = server_of(call);
-  const replication::Stats copy = server.replica.stats();
-  const replication::View* const view = server.replica.view();
+  const auto& parts = parts_of(call);
+  const replication::Stats copy = parts.replica.stats();
+  const replication::View* const view = parts.replica.view();
   const auto offset = static_cast<std::int64_t>(copy.applied.value);
-  if (view != nullptr && !server.replica.leading()) {
+  if (view != nullptr && !parts.replica.leading()) {
     call.reply.array(5);
     call.reply.bulk("slave");
     call.reply.bulk(view->primary_address.host);
@@ -136,17 +141,17 @@ void role(Call& call) {
   call.reply.integer(offset);
   call.reply.array(copy.followers.size());
   for (const replication::FollowerStats& follower : copy.followers) {
-    const Address address = server.router.address_of(follower.member.node);
+    const Address address = parts.service.router.address_of(follower.member.node);
     call.reply.bulks(
         std::array{address.host, std::to_string(address.port), std::to_string(follower.acknowledged.value)});
   }
 }
 
 void fence(Call& call) {
-  const Server& server = server_of(call);
+  const auto& parts = parts_of(call);
   call.reply.array(2);
-  call.reply.bulk(server.folder.id().hex());
-  call.reply.integer(static_cast<std::int64_t>(server.replica.view()->epoch.value));
+  call.reply.bulk(parts.folder.id().hex());
+  call.reply.integer(static_cast<std::int64_t>(parts.replica.view()->epoch.value));
 }
 
 constexpr Group kGroup = Group::kCluster;

@@ -4,11 +4,14 @@
 #include <algorithm>
 
 #include "node/commands/families.h"
+#include "node/live/live_config.h"
 
 namespace quorate::node {
 namespace {
 
 using namespace commands;  // NOLINT(google-build-using-namespace)
+
+const FamilyParts::Config& parts_of(const Call& call) { return families_of(call).config; }
 
 // Redis's settings that tools ask about, with the values that describe this server.
 constexpr std::pair<std::string_view, std::string_view> kFixed[] = {
@@ -43,13 +46,13 @@ void get(Call& call) {
     call.reply.bulk(name);
     call.reply.bulk(value);
   };
-  for (const Setting& setting : all_settings()) offer(setting.name, setting.show(server_of(call).settings));
+  for (const Setting& setting : all_settings()) offer(setting.name, setting.show(parts_of(call).settings));
   for (const auto& [name, value] : kFixed) offer(name, value);
   offer(
       "timeout",
-      std::to_string(std::chrono::ceil<std::chrono::seconds>(server_of(call).settings.idle_timeout).count()));
-  offer("maxmemory-policy", server_of(call).settings.maxmemory_policy());
-  const auto& given = server_of(call).settings.ignored;
+      std::to_string(std::chrono::ceil<std::chrono::seconds>(parts_of(call).settings.idle_timeout).count()));
+  offer("maxmemory-policy", parts_of(call).settings.maxmemory_policy());
+  const auto& given = parts_of(call).settings.ignored;
   for (const auto& [name, value] : kIgnored) offer(name, given.contains(name) ? given.at(name) : value);
   call.reply.map_at(mark, count);
 }
@@ -80,8 +83,8 @@ void change(Settings& settings, std::string_view name, std::string_view value) {
 
 void set(Call& call) {
   if (call.size() % 2 != 0) return call.fail_arity();
-  Server& server = server_of(call);
-  Settings changed = server.settings;
+  const auto& parts = parts_of(call);
+  Settings changed = parts.settings;
   for (std::size_t i = 2; i < call.size(); i += 2) {
     try {
       change(changed, call[i], call[i + 1]);
@@ -90,24 +93,24 @@ void set(Call& call) {
                                    call[i].substr(0, 60), error.what()));
     }
   }
-  server.settings = std::move(changed);
-  server.apply_settings();
+  parts.settings = std::move(changed);
+  parts.apply_settings();
   call.reply.ok();
 }
 
 void resetstat(Call& call) {
   std::ranges::fill(call.executor.stats(), CommandStats());
   call.executor.errors().clear();
-  reset_info_totals(server_of(call));
-  std::ranges::fill(server_of(call).stats.command_time, Histogram());
+  reset_info_totals(call);
+  std::ranges::fill(parts_of(call).stats.command_time, Histogram());
   call.reply.ok();
 }
 
 void acl_load(Call& call) {
-  Server& server = server_of(call);
-  if (server.settings.acl_file.empty()) return call.fail("ERR This node has no acl-file");
+  const auto& parts = parts_of(call);
+  if (parts.settings.acl_file.empty()) return call.fail("ERR This node has no acl-file");
   try {
-    server.live.load_users(server.settings.password);
+    parts.live.load_users(parts.settings.password);
     call.reply.ok();
   } catch (const std::runtime_error& error) {
     call.fail(fmt::format("ERR {}. No user was changed", error.what()));

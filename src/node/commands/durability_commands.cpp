@@ -7,6 +7,8 @@ namespace {
 
 using namespace commands;  // NOLINT(google-build-using-namespace)
 
+const FamilyParts::Durability& parts_of(const Call& call) { return families_of(call).durability; }
+
 std::optional<Instant> deadline_at(const Call& call, std::size_t index) {
   constexpr std::int64_t kForever = std::int64_t{1} << 40;
   const auto millis = call.timeout_in_millis(index);
@@ -32,7 +34,7 @@ void wait(Call& call) {
   const auto wanted = call.integer(1);
   const auto deadline = wanted ? deadline_at(call, 2) : std::nullopt;
   if (!deadline) return;
-  const replication::ShardCopy& replica = server_of(call).replica;
+  const replication::ShardCopy& replica = parts_of(call).replica;
   if (!replica.leading()) return call.fail("ERR WAIT cannot be used with replica instances.");
   answer_when(call,
               [&replica, &client = client_of(call), wanted = *wanted, deadline = *deadline,
@@ -51,7 +53,7 @@ void waitaof(Call& call) {
   const auto wanted = local ? call.non_negative(2) : std::nullopt;
   const auto deadline = wanted ? deadline_at(call, 3) : std::nullopt;
   if (!deadline) return;
-  replication::ShardCopy& replica = server_of(call).replica;
+  replication::ShardCopy& replica = parts_of(call).replica;
   if (!replica.leading()) return call.fail("ERR WAITAOF cannot be used with replica instances.");
   // Inside a transaction, what it has written is not in the stream yet, so nothing can be promised.
   const Offset target = call.may_block ? replica.request_sync() : Offset{UINT64_MAX};
@@ -71,14 +73,14 @@ void waitaof(Call& call) {
 }
 
 void compact(Call& call) {
-  server_of(call).replica.compact();
+  parts_of(call).replica.compact();
   call.reply.simple("Background saving started");
 }
 
 void lastsave(Call& call) {
-  Server& server = server_of(call);
-  server.stats.note_snapshots(server.replica.stats().counters.snapshots);
-  call.reply.integer(server.stats.last_snapshot_micros / 1'000'000);
+  const auto& parts = parts_of(call);
+  parts.stats.note_snapshots(parts.replica.stats().counters.snapshots);
+  call.reply.integer(parts.stats.last_snapshot_micros / 1'000'000);
 }
 
 constexpr Command kCommands[] = {

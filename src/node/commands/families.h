@@ -4,10 +4,83 @@
 #include <vector>
 
 #include "commands/call.h"
-#include "node/server.h"
+#include "node/clients/dispatcher.h"
 #include "os/clock.h"
 
 namespace quorate::node {
+
+class AgentCalls;
+class Folder;
+class Gateways;
+class Links;
+class LiveConfig;
+class Reloader;
+class Topology;
+struct Figures;
+
+// The parts of a node that each family uses, besides the executor, the keyspace and the calling client.
+struct FamilyParts {
+  struct Admin {
+    AgentCalls& agent;
+    const replication::ShardCopy& replica;
+    const Gateways& gateways;
+  } admin;
+  struct Backup {
+    replication::ShardCopy& replica;
+    Imports& imports;
+  } backup;
+  struct Client {
+    Clients& clients;
+  } client;
+  struct Cluster {
+    const Folder& folder;
+    const serving::Service& service;
+    const replication::ShardCopy& replica;
+    const Links& links;
+    const Stats& stats;
+    Topology& topology;
+  } cluster;
+  struct Config {
+    Settings& settings;
+    std::function<void()> apply_settings;
+    LiveConfig& live;
+    Stats& stats;
+  } config;
+  struct Durability {
+    replication::ShardCopy& replica;
+    Stats& stats;
+  } durability;
+  struct Gateway {
+    Gateways& gateways;
+    const serving::Service& service;
+  } gateway;
+  struct Info {
+    std::function<Figures()> figures;
+    Stats& stats;
+  } info;
+  struct Latency {
+    SlowLog& slow_log;
+    const Stats& stats;
+  } latency;
+  struct Live {
+    LiveConfig& live;
+    Reloader& reloader;
+  } live;
+  struct Size {
+    const Settings& settings;
+  } size;
+  struct SlotStats {
+    const Stats& stats;
+  } slot_stats;
+};
+
+// The host of an executor that has these families.
+class FamilyHost : public commands::Host {
+ public:
+  explicit FamilyHost(FamilyParts parts) : families(std::move(parts)) {}
+
+  const FamilyParts families;
+};
 
 commands::Family admin_commands();
 commands::Family backup_commands();
@@ -28,17 +101,19 @@ inline std::vector<commands::Family> server_families() {
           latency_commands(), live_commands(),       size_commands(),    slot_stats_commands()};
 }
 
-inline Server& server_of(const commands::Call& call) { return static_cast<Server&>(call.executor.host()); }
+inline const FamilyParts& families_of(const commands::Call& call) {
+  return static_cast<FamilyHost&>(call.executor.host()).families;
+}
 inline Connection& client_of(const commands::Call& call) { return static_cast<Connection&>(call.session); }
 
 // A line of CLIENT LIST.
 std::string describe_client(const Connection& client);
 // Makes the totals in INFO start again from zero.
-void reset_info_totals(Server& server);
+void reset_info_totals(const commands::Call& call);
 
 // Replies now if `answer` can, and otherwise has the client wait for it.
 inline void answer_when(commands::Call& call, LateAnswer answer) {
-  if (answer(call.reply, os::now())) server_of(call).dispatcher.defer(client_of(call), std::move(answer));
+  if (answer(call.reply, os::now())) client_of(call).dispatcher.defer(client_of(call), std::move(answer));
 }
 
 // Asks the cluster agent, and has the client wait. An error is passed on; `write` replies for a success.

@@ -3,17 +3,20 @@
 #include <fmt/core.h>
 
 #include "node/commands/families.h"
+#include "node/gateways.h"
 
 namespace quorate::node {
 namespace {
 
 using namespace commands;  // NOLINT(google-build-using-namespace)
 
+const FamilyParts::Gateway& parts_of(const Call& call) { return families_of(call).gateway; }
+
 constexpr std::size_t kLongestId = 64;
 constexpr std::string_view kNotLoggedIn = "NOAUTH Authentication required.";
 
 std::string cluster_id(const Call& call) {
-  const ClusterId cluster = server_of(call).router.routing().cluster;
+  const ClusterId cluster = parts_of(call).service.router.routing().cluster;
   return cluster ? fmt::format("{:016x}", cluster.value) : "";
 }
 
@@ -23,13 +26,13 @@ void hello(Call& call) {
   if (call[2].empty() || call[2].size() > kLongestId || !is_printable_word(call[2]))
     return call.fail("ERR A gateway's id is 1 to 64 printable characters, with no spaces");
   call.session.gateway = true;
-  server_of(call).gateways.add_link(call.session.id, std::string(call[2]), call.size() == 4);
+  parts_of(call).gateways.add_link(call.session.id, std::string(call[2]), call.size() == 4);
   call.reply.bulk(cluster_id(call));
 }
 
 void map(Call& call) {
   if (!call.session.authenticated) return call.fail(kNotLoggedIn);
-  const cluster::Routing& routing = server_of(call).router.routing();
+  const cluster::Routing& routing = parts_of(call).service.router.routing();
   call.reply.array(3);
   call.reply.bulk(cluster_id(call));
   call.reply.array(routing.shards.size());

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "node/commands/families.h"
+#include "node/figures.h"
 #include "node/memory.h"
 #include "os/clock.h"
 
@@ -13,6 +14,8 @@ namespace {
 
 using namespace commands;  // NOLINT(google-build-using-namespace)
 using Phase = replication::Status::Phase;
+
+const FamilyParts::Info& parts_of(const Call& call) { return families_of(call).info; }
 
 struct Page {
   template <typename Value>
@@ -37,78 +40,77 @@ struct Page {
   std::string text;
 };
 
-void server_section(Server& server, Page& page) {
-  const long long uptime = to_millis(os::now() - server.started_at) / 1000;
+void server_section(const Figures& node, Page& page) {
+  const long long uptime = to_millis(node.uptime) / 1000;
   page.add("redis_version", kRedisVersion);
   page.add("server_name", "quorate");
-  page.add("quorate_version", server.version);
+  page.add("quorate_version", node.version);
   page.add("redis_mode", "cluster");
   page.add("os", "Linux");
   page.add("arch_bits", 64);
-  page.add("multiplexing_api", server.io_name());
+  page.add("multiplexing_api", node.io);
   page.add("process_id", ::getpid());
-  page.add("run_id", fmt::format("{:040x}", server.run_id));
-  page.add("tcp_port", server.settings.port);
+  page.add("run_id", fmt::format("{:040x}", node.run_id));
+  page.add("tcp_port", node.settings.port);
   page.add("server_time_usec", os::unix_micros());
   page.add("uptime_in_seconds", uptime);
   page.add("uptime_in_days", uptime / 86400);
-  page.add("availability_zone", server.settings.rack);
+  page.add("availability_zone", node.settings.rack);
 }
 
-void clients_section(Server& server, Page& page) {
-  const Executor::Counts counts = server.executor.counts();
-  page.add("connected_clients", server.clients.all().size());
-  page.add("connected_gateways", server.gateways.count());
-  page.add("maxclients", server.clients.limit());
-  page.add("blocked_clients", counts.blocked_clients + server.dispatcher.deferred());
+void clients_section(const Figures& node, Page& page) {
+  const Executor::Counts& counts = node.counts;
+  page.add("connected_clients", node.clients);
+  page.add("connected_gateways", node.gateways);
+  page.add("maxclients", node.clients_limit);
+  page.add("blocked_clients", counts.blocked_clients + node.clients_deferred);
   page.add("total_blocking_keys", counts.blocking_keys);
   page.add("total_blocking_keys_on_nokey", counts.blocking_keys_on_deletion);
   page.add("watching_clients", counts.watching_clients);
   page.add("total_watched_keys", counts.watched_keys);
 }
 
-void memory_section(Server& server, Page& page) {
+void memory_section(const Figures& node, Page& page) {
   const std::size_t used = keyspace::Keyspace::used_bytes();
   page.add_size("used_memory", used);
   page.add_size("used_memory_rss", resident_memory());
-  page.add_size("used_memory_peak", std::max(used, server.peak_memory));
+  page.add_size("used_memory_peak", std::max(used, node.stats.peak_memory));
   page.add("allocator_frag_bytes", keyspace::heap.wasted_bytes());
-  page.add("active_defrag_running", server.defragmenter.running());
-  page.add("active_defrag_hits", server.defragmenter.moved_items());
-  const commands::Executor::Counts counts = server.executor.counts();
+  page.add("active_defrag_running", node.defragmenting);
+  page.add("active_defrag_hits", node.items_defragmented);
+  const commands::Executor::Counts& counts = node.counts;
   page.add_size("used_memory_lua", counts.script_memory);
   page.add("number_of_cached_scripts", counts.scripts);
-  page.add_size("maxmemory", server.settings.maxmemory);
-  page.add("maxmemory_policy", server.settings.maxmemory_policy());
-  page.add("mem_clients_normal", server.clients.counted_bytes());
-  page.add("mem_replication_backlog", server.replica.stats().backlog_bytes);
+  page.add_size("maxmemory", node.settings.maxmemory);
+  page.add("maxmemory_policy", node.settings.maxmemory_policy());
+  page.add("mem_clients_normal", node.client_bytes);
+  page.add("mem_replication_backlog", node.copy.backlog_bytes);
 }
 
-void persistence_section(Server& server, Page& page) {
-  const replication::Stats copy = server.replica.stats();
+void persistence_section(const Figures& node, Page& page) {
+  const replication::Stats& copy = node.copy;
   page.add("loading", 0);  // A node that reads its disk redirects clients, so they need not wait for it.
   page.add("reading_disk", copy.status.phase == Phase::kLoading);
-  page.add("ack_after", server.settings.ack_after);
+  page.add("ack_after", require_setting("ack-after").show(node.settings));
   page.add("aof_enabled", 1);
   page.add("aof_rewrite_in_progress", copy.writing_snapshot);
   page.add("aof_rewrites", copy.counters.snapshots);
   page.add("aof_last_write_status", copy.status.disk_failing ? "err" : "ok");
   page.add("aof_current_size", copy.log_bytes);
   page.add("rdb_bgsave_in_progress", copy.writing_snapshot);
-  server.stats.note_snapshots(copy.counters.snapshots);
-  page.add("rdb_last_save_time", server.stats.last_snapshot_micros / 1'000'000);
+  page.add("rdb_last_save_time", node.stats.last_snapshot_micros / 1'000'000);
   page.add("snapshot_failures", copy.counters.snapshot_failures);
-  page.add("vote_syncs", server.stats.bus.table_syncs.load());
-  page.add("vote_sync_failures", server.stats.bus.table_failures.load());
+  page.add("vote_syncs", node.stats.bus.table_syncs.load());
+  page.add("vote_sync_failures", node.stats.bus.table_failures.load());
 }
 
-void stats_section(Server& server, Page& page) {
+void stats_section(const Figures& node, Page& page) {
   std::uint64_t errors = 0;
-  for (const auto& [code, count] : server.executor.errors()) errors += count;
+  for (const auto& [code, count] : node.executor.errors()) errors += count;
   page.add("total_error_replies", errors);
-  const Stats& stats = server.stats;
-  const Executor::Counts counts = server.executor.counts();
-  const replication::Counters copy = server.replica.stats().counters;
+  const Stats& stats = node.stats;
+  const Executor::Counts& counts = node.counts;
+  const replication::Counters copy = node.copy.counters;
   page.add_total("total_connections_received", stats.connections_accepted);
   page.add_total("total_commands_processed", stats.commands);
   page.add("instantaneous_ops_per_sec", stats.commands_per_second);
@@ -119,14 +121,14 @@ void stats_section(Server& server, Page& page) {
   page.add_total("rejected_connections", stats.connections_rejected);
   page.add_total("sync_full", copy.full_catch_ups);
   page.add_total("sync_partial_ok", copy.partial_catch_ups);
-  page.add_total("expired_keys", server.data.expired_keys());
-  page.add_total("evicted_keys", server.data.evicted_keys());
+  page.add_total("expired_keys", node.data.expired_keys());
+  page.add_total("evicted_keys", node.data.evicted_keys());
   page.add_total("evicted_clients", stats.clients_closed_for_memory);
   page.add("pubsub_channels", counts.channels);
   page.add("pubsub_patterns", counts.patterns);
   page.add("pubsubshard_channels", counts.shard_channels);
   page.add_total("pubsub_messages_dropped", stats.broadcasts_dropped);
-  page.add_total("eventloop_cycles", server.loop_turns());
+  page.add_total("eventloop_cycles", node.loop_turns);
   page.add_total("confirmation_rounds", copy.rounds);
   page.add("confirmation_wait_p50_usec", stats.confirmation_wait.quantile(0.5).count());
   page.add("confirmation_wait_p99_usec", stats.confirmation_wait.quantile(0.99).count());
@@ -141,16 +143,16 @@ void stats_section(Server& server, Page& page) {
   page.add_total("links_rejected", stats.links_rejected);
 }
 
-void replication_section(Server& server, Page& page) {
-  const replication::Stats copy = server.replica.stats();
-  const replication::View* const view = server.replica.view();
-  const bool follows = view != nullptr && !server.replica.leading();
+void replication_section(const Figures& node, Page& page) {
+  const replication::Stats& copy = node.copy;
+  const replication::View* const view = node.view;
+  const bool follows = view != nullptr && !node.leading;
   page.add("role", follows ? "slave" : "master");
   if (follows) {
     page.add("master_host", view->primary_address.host);
     page.add("master_port", view->primary_address.port);
     const bool up = copy.status.phase == Phase::kFollowing;
-    const std::optional<Instant> seen = server.stats.last_seen_following;
+    const std::optional<Instant> seen = node.stats.last_seen_following;
     page.add("master_link_status", up ? "up" : "down");
     page.add("master_last_io_seconds_ago", up ? 0 : -1);
     if (!up) page.add("master_link_down_since_seconds", seen ? to_millis(os::now() - *seen) / 1000 : -1);
@@ -161,7 +163,7 @@ void replication_section(Server& server, Page& page) {
   int index = 0;
   for (const replication::FollowerStats& follower : copy.followers) {
     if (!follower.linked) continue;
-    const Address address = server.router.address_of(follower.member.node);
+    const Address address = node.router.address_of(follower.member.node);
     page.add(fmt::format("slave{}", index++),
              fmt::format("ip={},port={},state={},offset={},lag=0", address.host, address.port,
                          follower.in_sync ? "online" : "send_bulk", follower.acknowledged.value));
@@ -170,18 +172,18 @@ void replication_section(Server& server, Page& page) {
   page.add("in_sync_copies", view != nullptr ? view->in_sync.size() : 0);
 }
 
-void cpu_section(Server& /*server*/, Page& page) {
+void cpu_section(const Figures& /*node*/, Page& page) {
   rusage usage{};
   ::getrusage(RUSAGE_SELF, &usage);
   page.add("used_cpu_sys", fmt::format("{}.{:06}", usage.ru_stime.tv_sec, usage.ru_stime.tv_usec));
   page.add("used_cpu_user", fmt::format("{}.{:06}", usage.ru_utime.tv_sec, usage.ru_utime.tv_usec));
 }
 
-void commandstats_section(Server& server, Page& page) {
-  for (const Command& command : server.executor.commands()) {
-    const CommandStats& counted = server.executor.stats()[command.id];
+void commandstats_section(const Figures& node, Page& page) {
+  for (const Command& command : node.executor.commands()) {
+    const CommandStats& counted = node.executor.stats()[command.id];
     if (counted.calls + counted.rejected == 0) continue;
-    const std::uint64_t micros = server.stats.command_time[command.id].total_micros;
+    const std::uint64_t micros = node.stats.command_time[command.id].total_micros;
     page.add(
         fmt::format("cmdstat_{}", command.name),
         fmt::format(
@@ -191,9 +193,9 @@ void commandstats_section(Server& server, Page& page) {
   }
 }
 
-void latencystats_section(Server& server, Page& page) {
-  for (const Command& command : server.executor.commands()) {
-    const Histogram& times = server.stats.command_time[command.id];
+void latencystats_section(const Figures& node, Page& page) {
+  for (const Command& command : node.executor.commands()) {
+    const Histogram& times = node.stats.command_time[command.id];
     if (times.count() == 0) continue;
     page.add(fmt::format("latency_percentiles_usec_{}", command.name),
              fmt::format("p50={},p99={},p99.9={}", times.quantile(0.5).count(), times.quantile(0.99).count(),
@@ -201,23 +203,23 @@ void latencystats_section(Server& server, Page& page) {
   }
 }
 
-void cluster_section(Server& /*server*/, Page& page) { page.add("cluster_enabled", 1); }
+void cluster_section(const Figures& /*node*/, Page& page) { page.add("cluster_enabled", 1); }
 
-void errorstats_section(Server& server, Page& page) {
-  for (const auto& [code, count] : server.executor.errors()) {
+void errorstats_section(const Figures& node, Page& page) {
+  for (const auto& [code, count] : node.executor.errors()) {
     page.add("errorstat_" + code, fmt::format("count={}", count));
   }
 }
 
-void keyspace_section(Server& server, Page& page) {
-  const keyspace::Keyspace::Counts counts = server.data.counts();
+void keyspace_section(const Figures& node, Page& page) {
+  const keyspace::Keyspace::Counts counts = node.data.counts();
   if (counts.keys > 0)
     page.add("db0", fmt::format("keys={},expires={},avg_ttl=0", counts.keys, counts.expiring));
 }
 
 struct Section {
   std::string_view title;
-  void (*write)(Server&, Page&);
+  void (*write)(const Figures&, Page&);
   bool by_default = true;
 };
 
@@ -237,7 +239,8 @@ constexpr Section kSections[] = {
 };
 
 void info(Call& call) {
-  Page page{server_of(call).stats.totals_at_reset};
+  const Figures node = parts_of(call).figures();
+  Page page{parts_of(call).stats.totals_at_reset};
   for (const Section& section : kSections) {
     const auto asks = [&](std::string_view word) {
       return glob_match(section.title, word, true) || is_word(word, "all") || is_word(word, "everything") ||
@@ -245,24 +248,24 @@ void info(Call& call) {
     };
     if (call.size() == 1 ? !section.by_default : std::ranges::none_of(call.args.subspan(1), asks)) continue;
     page.text += fmt::format("{}# {}\r\n", page.text.empty() ? "" : "\r\n", section.title);
-    section.write(server_of(call), page);
+    section.write(node, page);
   }
   call.reply.verbatim(page.text);
 }
 
 // Redis's names, for the figures that mean something here.
 void memory_stats(Call& call) {
-  Server& server = server_of(call);
+  const Figures node = parts_of(call).figures();
   const std::size_t data = keyspace::Keyspace::used_bytes();
-  const std::size_t keys = server.data.counts().keys;
-  const std::size_t backlog = server.replica.stats().backlog_bytes;
-  const std::size_t scripts = server.executor.counts().script_memory;
-  const std::size_t overhead = backlog + scripts + server.clients.counted_bytes();
+  const std::size_t keys = node.data.counts().keys;
+  const std::size_t backlog = node.copy.backlog_bytes;
+  const std::size_t scripts = node.counts.script_memory;
+  const std::size_t overhead = backlog + scripts + node.client_bytes;
   const std::pair<std::string_view, std::size_t> figures[] = {
-      {"peak.allocated", std::max(data, server.peak_memory) + overhead},
+      {"peak.allocated", std::max(data, node.stats.peak_memory) + overhead},
       {"total.allocated", data + overhead},
       {"replication.backlog", backlog},
-      {"clients.normal", server.clients.counted_bytes()},
+      {"clients.normal", node.client_bytes},
       {"lua.caches", scripts},
       {"overhead.total", overhead},
       {"keys.count", keys},
@@ -285,9 +288,9 @@ constexpr Command kCommands[] = {
 
 }  // namespace
 
-void reset_info_totals(Server& server) {
-  Page page{server.stats.totals_at_reset, true};
-  stats_section(server, page);
+void reset_info_totals(const Call& call) {
+  Page page{parts_of(call).stats.totals_at_reset, true};
+  stats_section(parts_of(call).figures(), page);
 }
 
 Family info_commands() { return kCommands; }

@@ -9,6 +9,8 @@ namespace {
 
 using namespace commands;  // NOLINT(google-build-using-namespace)
 
+const FamilyParts::Latency& parts_of(const Call& call) { return families_of(call).latency; }
+
 void write_arguments(Call& call, const SlowLog::Entry& entry) {
   if (call.executor.users().may_see_arguments(*call.session.user, entry.user, *entry.command)) {
     return call.reply.bulks(entry.arguments);
@@ -26,7 +28,7 @@ void slowlog_get(Call& call) {
           ? 10
           : call.integer_between(2, -1, INT64_MAX, "ERR count should be greater than or equal to -1");
   if (!wanted) return;
-  const auto& entries = server_of(call).slow_log.entries;
+  const auto& entries = parts_of(call).slow_log.entries;
   const std::size_t count = std::min(entries.size(), static_cast<std::size_t>(*wanted));
   call.reply.array(count);
   for (std::size_t i = 0; i < count; ++i) {
@@ -41,16 +43,16 @@ void slowlog_get(Call& call) {
   }
 }
 
-void slowlog_len(Call& call) { call.reply.integer(std::ssize(server_of(call).slow_log.entries)); }
+void slowlog_len(Call& call) { call.reply.integer(std::ssize(parts_of(call).slow_log.entries)); }
 
 void slowlog_reset(Call& call) {
-  server_of(call).slow_log.entries.clear();
+  parts_of(call).slow_log.entries.clear();
   call.reply.ok();
 }
 
 // The one kind of event is "command": an entry of the slow log.
 void latest(Call& call) {
-  const auto& spikes = server_of(call).slow_log.spikes;
+  const auto& spikes = parts_of(call).slow_log.spikes;
   call.reply.array(spikes.empty() ? 0 : 1);
   if (spikes.empty()) return;
   call.reply.array(4);
@@ -63,7 +65,7 @@ void latest(Call& call) {
 
 void history(Call& call) {
   if (!call.is(2, "command")) return call.reply.array(0);
-  const auto& spikes = server_of(call).slow_log.spikes;
+  const auto& spikes = parts_of(call).slow_log.spikes;
   call.reply.array(spikes.size());
   for (const auto& [second, took] : spikes) {
     call.reply.array(2);
@@ -79,7 +81,7 @@ bool named(const Call& call, std::string_view name) {
 }
 
 void reset(Call& call) {
-  auto& spikes = server_of(call).slow_log.spikes;
+  auto& spikes = parts_of(call).slow_log.spikes;
   call.reply.integer(named(call, "command") && !std::exchange(spikes, {}).empty() ? 1 : 0);
 }
 
@@ -101,7 +103,7 @@ void histogram(Call& call) {
   const std::size_t mark = call.reply.mark();
   std::size_t count = 0;
   for (const Command& command : call.executor.commands()) {
-    const Histogram& times = server_of(call).stats.command_time[command.id];
+    const Histogram& times = parts_of(call).stats.command_time[command.id];
     if (times.count() == 0 || !named(call, command.name)) continue;
     ++count;
     call.reply.bulk(command.name);

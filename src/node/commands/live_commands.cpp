@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "node/commands/families.h"
+#include "node/live/reloader.h"
 
 namespace quorate::node {
 namespace {
@@ -10,11 +11,13 @@ namespace {
 using namespace commands;  // NOLINT(google-build-using-namespace)
 using Kind = SharedValue::Kind;
 
+const FamilyParts::Live& parts_of(const Call& call) { return families_of(call).live; }
+
 template <Kind kind>
 void shared(Call& call) {
   const std::size_t mark = call.reply.mark();
   std::size_t count = 0;
-  for (const SharedValue& value : server_of(call).live.store.values().all()) {
+  for (const SharedValue& value : parts_of(call).live.store.values().all()) {
     if (value.kind != kind) continue;
     ++count;
     call.reply.array(3);
@@ -43,7 +46,7 @@ void share(Call& call) try {
   if (!reset && !deletes && !(call.is(4, "set") && call.size() > 5)) return call.fail(kSyntaxError);
   if (!call.may_block) return call.fail("ERR This command must be sent by itself");
 
-  LiveConfig& live = server_of(call).live;
+  LiveConfig& live = parts_of(call).live;
   SharedValue value = live.checked(kind, call[2], reset ? std::nullopt : std::optional(call.args.subspan(5)));
   const std::string outcome =
       value.value || kind == Kind::kSetting ? value.value.value_or("") : live.rules_in_files(call[2]);
@@ -65,7 +68,7 @@ void share(Call& call) try {
 }
 
 void reload(Call& call) try {
-  Reloader& reloader = server_of(call).reloader;
+  Reloader& reloader = parts_of(call).reloader;
   if (call.is(2, "read") && call.size() == 3) {
     const auto [secret, password] = reloader.read();
     return call.reply.bulks(std::array{secret, password});

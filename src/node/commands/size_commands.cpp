@@ -9,18 +9,19 @@ namespace {
 
 using namespace commands;  // NOLINT(google-build-using-namespace)
 
+const FamilyParts::Size& parts_of(const Call& call) { return families_of(call).size; }
+
 constexpr Duration kStep = 500us;
 
 class Survey {
  public:
-  explicit Survey(Server& server) : server_(&server) {}
+  Survey(keyspace::Keyspace& data, const Settings& settings) : data_(data), settings_(settings) {}
 
   std::optional<Instant> operator()(resp::Writer& reply, Instant) {
-    const keyspace::Keyspace& data = server_->data;
     for (const Instant pause_at = os::now() + kStep; next_ < kSlotCount; ++next_) {
-      if (data.count(next_) == 0) continue;
+      if (data_.count(next_) == 0) continue;
       if (os::now() > pause_at) return pause_at;
-      slots_.push_back({next_, data.count(next_), keyspace::estimate_slot_bytes(data, next_)});
+      slots_.push_back({next_, data_.count(next_), keyspace::estimate_slot_bytes(data_, next_)});
       estimated_ += slots_.back().bytes;
     }
     reply.bulk(answer().dump());
@@ -36,16 +37,17 @@ class Survey {
 
   // The estimates are scaled to add up to the memory in use, unless some of that is about to be freed.
   nlohmann::json answer() const {
-    const bool scaled = estimated_ != 0 && !server_->data.store().has_garbage();
+    const bool scaled = estimated_ != 0 && !data_.store().has_garbage();
     const double scale =
         scaled ? static_cast<double>(keyspace::Keyspace::used_bytes()) / static_cast<double>(estimated_) : 1;
     nlohmann::json slots = nlohmann::json::array();
     for (const auto [slot, keys, bytes] : slots_)
       slots.push_back({slot, keys, static_cast<std::uint64_t>(static_cast<double>(bytes) * scale)});
-    return {{"maxmemory", server_->settings.maxmemory}, {"slots", std::move(slots)}};
+    return {{"maxmemory", settings_.maxmemory}, {"slots", std::move(slots)}};
   }
 
-  Server* server_;
+  keyspace::Keyspace& data_;
+  const Settings& settings_;
   Slot next_ = 0;
   std::vector<Size> slots_;
   std::uint64_t estimated_ = 0;
@@ -53,7 +55,7 @@ class Survey {
 
 void sizes(Call& call) {
   if (!call.may_block) return call.fail("ERR This command must be sent by itself");
-  answer_when(call, Survey(server_of(call)));
+  answer_when(call, Survey(call.db, parts_of(call).settings));
 }
 
 constexpr Command kCommands[] = {

@@ -6,6 +6,8 @@ namespace {
 
 using namespace commands;  // NOLINT(google-build-using-namespace)
 
+const FamilyParts::SlotStats& parts_of(const Call& call) { return families_of(call).slot_stats; }
+
 struct Metric {
   std::string_view name;
   std::uint64_t (*of)(const Call& call, Slot slot);
@@ -13,7 +15,7 @@ struct Metric {
 
 constexpr Metric kMetrics[] = {
     {"key-count", [](const Call& call, Slot slot) { return call.db.count(slot); }},
-    {"commands", [](const Call& call, Slot slot) { return server_of(call).stats.slot_commands[slot]; }},
+    {"commands", [](const Call& call, Slot slot) { return parts_of(call).stats.slot_commands[slot]; }},
 };
 
 void write_slots(Call& call, std::span<const Slot> slots) {

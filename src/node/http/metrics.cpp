@@ -10,7 +10,6 @@
 #include "commands/hot_keys.h"
 #include "net/exposition.h"
 #include "node/memory.h"
-#include "node/server.h"
 #include "os/clock.h"
 
 namespace quorate::node {
@@ -37,21 +36,20 @@ class Exposition : public net::Exposition {
   }
 };
 
-void add_process(Exposition& out, const Server& server) {
-  const Routing& routing = server.router.routing();
+void add_process(Exposition& out, const Figures& node) {
+  const Routing& routing = node.router.routing();
   const Routing::Node& self = routing.nodes[routing.self];
   out.family("node_info", "Always 1. The labels describe the node.");
-  out.sample(
-      fmt::format("{},{},{},{},{}", label("id", self.id.hex()),
-                  label("cluster_id", fmt::format("{:016x}", routing.cluster.value)),
-                  label("rack", self.rack), label("host", self.host), label("version", server.version)),
-      1);
+  out.sample(fmt::format("{},{},{},{},{}", label("id", self.id.hex()),
+                         label("cluster_id", fmt::format("{:016x}", routing.cluster.value)),
+                         label("rack", self.rack), label("host", self.host), label("version", node.version)),
+             1);
   out.family("problem", "1 for each kind of problem that this node has. Its log says more.");
-  for (const auto& [kind, problem] : server.health.problems()) out.sample(label("kind", kind), 1);
-  out.add("uptime_seconds", "Time since the process started.", seconds(os::now() - server.started_at));
+  for (const auto& [kind, problem] : node.health.problems()) out.sample(label("kind", kind), 1);
+  out.add("uptime_seconds", "Time since the process started.", seconds(node.uptime));
   out.family("certificate_expiry_seconds",
              "Unix time at which the node's TLS certificate or its chain expires.");
-  if (const auto expiry = server.trust.expires_at()) out.sample("", *expiry);
+  if (const auto expiry = node.certificate_expiry) out.sample("", *expiry);
   rusage usage{};
   ::getrusage(RUSAGE_SELF, &usage);
   const auto time = [](timeval value) {
@@ -61,25 +59,25 @@ void add_process(Exposition& out, const Server& server) {
           seconds(time(usage.ru_utime) + time(usage.ru_stime)));
   out.add("memory_data_bytes", "Memory that holds data, which maxmemory bounds.",
           keyspace::Keyspace::used_bytes());
-  out.add("memory_limit_bytes", "The setting maxmemory; 0 for none.", server.settings.maxmemory);
+  out.add("memory_limit_bytes", "The setting maxmemory; 0 for none.", node.settings.maxmemory);
   out.add("memory_resident_bytes", "Resident memory of the process.", resident_memory());
-  out.add("memory_clients_bytes", "Memory held for clients.", server.clients.counted_bytes());
-  const keyspace::Keyspace::Counts counts = server.data.counts();
+  out.add("memory_clients_bytes", "Memory held for clients.", node.client_bytes);
+  const keyspace::Keyspace::Counts counts = node.data.counts();
   out.add("keys", "Keys in the shard's slots.", counts.keys);
   out.add("keys_expiring", "Keys with a deadline.", counts.expiring);
-  out.add("keys_expired_total", "Keys that this node expired as a primary.", server.data.expired_keys());
-  out.add("keys_evicted_total", "Keys that this node deleted to make room.", server.data.evicted_keys());
-  const commands::HotKeys::Report hot = server.executor.hot_keys().report(1, os::now());
+  out.add("keys_expired_total", "Keys that this node expired as a primary.", node.data.expired_keys());
+  out.add("keys_evicted_total", "Keys that this node deleted to make room.", node.data.evicted_keys());
+  const commands::HotKeys::Report hot = node.executor.hot_keys().report(1, os::now());
   out.add("hottest_key_requests", "Requests a second for the busiest key, estimated.",
           hot.keys.empty() ? 0 : hot.keys[0].total());
   out.add("hottest_slot_requests", "Requests a second for the busiest slot, estimated.",
           hot.slots.empty() ? 0 : hot.slots[0].total());
 }
 
-void add_clients(Exposition& out, Server& server) {
-  const Stats& stats = server.stats;
-  out.add("clients", "Open client connections.", server.clients.all().size());
-  out.add("clients_limit", "The most client connections.", server.clients.limit());
+void add_clients(Exposition& out, const Figures& node) {
+  const Stats& stats = node.stats;
+  out.add("clients", "Open client connections.", node.clients);
+  out.add("clients_limit", "The most client connections.", node.clients_limit);
   out.add("connections_total", "Client connections.", "outcome",
           {{"accepted", stats.connections_accepted}, {"rejected", stats.connections_rejected}});
   out.add("clients_closed_for_memory_total", "Clients closed for holding too much.",
@@ -96,8 +94,8 @@ void add_clients(Exposition& out, Server& server) {
           stats.broadcasts_dropped);
   out.family("errors_total", "Error replies of commands, by code.");
   // Prometheus sees no increase in a series that begins above zero.
-  if (!server.executor.errors().contains("OOM")) out.sample(label("code", "OOM"), 0);
-  for (const auto& [code, count] : server.executor.errors()) {
+  if (!node.executor.errors().contains("OOM")) out.sample(label("code", "OOM"), 0);
+  for (const auto& [code, count] : node.executor.errors()) {
     // A script can make up a code of any bytes.
     if (std::ranges::all_of(code, [](char c) { return c > ' ' && c <= '~'; }))
       out.sample(label("code", code), count);
@@ -105,14 +103,14 @@ void add_clients(Exposition& out, Server& server) {
 
   Histogram all;
   out.family("commands_total", "Commands run, by name.");
-  for (const commands::Command& command : server.executor.commands()) {
+  for (const commands::Command& command : node.executor.commands()) {
     const Histogram& times = stats.command_time[command.id];
     std::ranges::transform(all.buckets, times.buckets, all.buckets.begin(), std::plus());
     all.total_micros += times.total_micros;
     if (times.count() != 0) out.sample(label("command", command.name), times.count());
   }
   out.family("command_seconds_total", "Time spent running commands, by name.");
-  for (const commands::Command& command : server.executor.commands()) {
+  for (const commands::Command& command : node.executor.commands()) {
     const Histogram& times = stats.command_time[command.id];
     if (times.count() != 0) out.sample(label("command", command.name), seconds(Duration(times.total_micros)));
   }
@@ -121,21 +119,20 @@ void add_clients(Exposition& out, Server& server) {
           stats.confirmation_wait);
 }
 
-void add_copy(Exposition& out, const Server& server) {
-  const replication::Stats copy = server.replica.stats();
-  const replication::View* const view = server.replica.view();
-  out.add("primary", "1 if this node leads a shard.", server.replica.leading());
-  const Routing& routing = server.router.routing();
+void add_copy(Exposition& out, const Figures& node) {
+  const replication::Stats& copy = node.copy;
+  const replication::View* const view = node.view;
+  out.add("primary", "1 if this node leads a shard.", node.leading);
+  const Routing& routing = node.router.routing();
   const Routing::Node& self = routing.nodes[routing.self];
   out.add("catching_up", "1 while this node is in a shard but not in sync.", self.shard && !self.in_sync);
   out.family("shard_in_sync_copies", "In-sync copies of the shard, given by its primary.");
-  if (server.replica.leading())
-    out.sample(label("shard", std::to_string(view->shard.value)), view->in_sync.size());
+  if (node.leading) out.sample(label("shard", std::to_string(view->shard.value)), view->in_sync.size());
   out.family("slow_copy", "1 for each copy that this primary does without because it is slow.");
-  for (const Routing::Node& node : routing.nodes) {
-    if (node.slow.empty() || node.shard != self.shard || !server.replica.leading()) continue;
-    out.sample(fmt::format("{},{},{},{}", label("node", node.address.text()), label("host", node.host),
-                           label("rack", node.rack), label("symptom", node.slow)),
+  for (const Routing::Node& peer : routing.nodes) {
+    if (peer.slow.empty() || peer.shard != self.shard || !node.leading) continue;
+    out.sample(fmt::format("{},{},{},{}", label("node", peer.address.text()), label("host", peer.host),
+                           label("rack", peer.rack), label("symptom", peer.slow)),
                1);
   }
   std::uint64_t lag = 0;
@@ -146,7 +143,7 @@ void add_copy(Exposition& out, const Server& server) {
   out.add("replication_backlog_bytes", "Stream held in memory.", copy.backlog_bytes);
   out.add("replication_rounds_total", "Rounds of confirmation.", copy.counters.rounds);
   out.add("link_bytes_total", "Bytes on links to other nodes.", "direction",
-          {{"in", server.stats.link_bytes_in}, {"out", server.stats.link_bytes_out}});
+          {{"in", node.stats.link_bytes_in}, {"out", node.stats.link_bytes_out}});
   out.add("catch_ups_total", "Catch-ups served as a primary.", "kind",
           {{"full", copy.counters.full_catch_ups}, {"partial", copy.counters.partial_catch_ups}});
 
@@ -155,15 +152,15 @@ void add_copy(Exposition& out, const Server& server) {
   out.add("snapshots_total", "Snapshots written to disk.", "outcome",
           {{"saved", copy.counters.snapshots}, {"failed", copy.counters.snapshot_failures}});
   out.add("vote_syncs_total", "Syncs of the vote table.", "outcome",
-          {{"saved", server.stats.bus.table_syncs}, {"failed", server.stats.bus.table_failures}});
-  if (struct statvfs disk = {}; ::fstatvfs(server.folder.fd(), &disk) == 0) {
+          {{"saved", node.stats.bus.table_syncs}, {"failed", node.stats.bus.table_failures}});
+  if (struct statvfs disk = {}; ::fstatvfs(node.folder, &disk) == 0) {
     out.add("disk_free_bytes", "Space left on the folder's file system.", disk.f_bavail * disk.f_frsize);
   }
 }
 
-void add_cluster(Exposition& out, const Server& server) {
-  const cluster::Stats agent = server.bus.agent_stats();
-  const Routing& routing = server.router.routing();
+void add_cluster(Exposition& out, const Figures& node) {
+  const cluster::Stats& agent = node.agent;
+  const Routing& routing = node.router.routing();
   const auto shards = [&](auto counts) -> std::uint64_t {
     return std::ranges::count_if(routing.shards, counts);
   };
@@ -192,24 +189,24 @@ void add_cluster(Exposition& out, const Server& server) {
   out.add("evictions_total", "Copies that this node took out of its in-sync set.", agent.evictions);
   out.add("roll_renewals_total", "Renewals of the roll that this node drove.", agent.renewals);
 
-  const BusStats& bus = server.stats.bus;
+  const BusStats& bus = node.stats.bus;
   out.add("bus_bytes_total", "Bytes of probes, gossip and votes.", "direction",
           {{"in", bus.bytes_received}, {"out", bus.bytes_sent}});
   out.add("bus_datagrams_total", "Their datagrams.", "direction",
           {{"in", bus.datagrams_received}, {"out", bus.datagrams_sent}});
-  out.add("peer_rejections_total", "What was refused as forged, replayed or foreign.", "kind",
-          {{"datagram", bus.datagrams_rejected + agent.datagrams_refused},
-           {"link", server.stats.links_rejected}});
+  out.add(
+      "peer_rejections_total", "What was refused as forged, replayed or foreign.", "kind",
+      {{"datagram", bus.datagrams_rejected + agent.datagrams_refused}, {"link", node.stats.links_rejected}});
 }
 
 }  // namespace
 
-std::string metrics(Server& server) {
+std::string metrics(const Figures& node) {
   Exposition out;
-  add_process(out, server);
-  add_clients(out, server);
-  add_copy(out, server);
-  add_cluster(out, server);
+  add_process(out, node);
+  add_clients(out, node);
+  add_copy(out, node);
+  add_cluster(out, node);
   return std::move(out.text);
 }
 

@@ -3,11 +3,11 @@
 
 #include <string>
 
+#include "node/figures.h"
+
 namespace quorate::node {
 
-class Server;
-
 // The number of series does not depend on the size of the cluster.
-std::string metrics(Server& server);
+std::string metrics(const Figures& node);
 
 }  // namespace quorate::node

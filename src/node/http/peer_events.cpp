@@ -3,22 +3,22 @@
 
 #include <fmt/core.h>
 
-#include "node/server.h"
-
 namespace quorate::node {
 
-PeerEvents::PeerEvents(Server& server) : server_(server) { server.links.set_user(Purpose::kEvents, *this); }
+PeerEvents::PeerEvents(Links& links, AgentCalls& agent) : links_(links), agent_(agent) {
+  links.set_user(Purpose::kEvents, *this);
+}
 
 void PeerEvents::ask_own(std::int64_t since_us, OnAnswer on_answer) {
-  server_.ask_agent("EVENTS", fmt::format(R"({{"since_us":{}}})", since_us), std::move(on_answer));
+  agent_.ask("EVENTS", fmt::format(R"({{"since_us":{}}})", since_us), std::move(on_answer));
 }
 
 void PeerEvents::ask(const Address& peer, std::int64_t since_us, OnAnswer on_answer) {
   if (questions_.size() == kMaxQuestions) on_link_closed(questions_.begin()->first);
-  const LinkId link = server_.links.connect(peer, Purpose::kEvents);
+  const LinkId link = links_.connect(peer, Purpose::kEvents);
   std::string question;
   ByteWriter(question).fixed(since_us);
-  server_.links.send(link, question, {});
+  links_.send(link, question, {});
   questions_[link] = std::move(on_answer);
 }
 
@@ -31,14 +31,14 @@ std::size_t PeerEvents::on_link_input(LinkId link, std::string_view bytes) {
     ask_own(since_us, [this, link](const cluster::Answer& answer) {
       std::string size;
       ByteWriter(size).fixed(static_cast<std::uint32_t>(answer.text.size()));
-      answer.ok ? server_.links.send(link, size, answer.text) : server_.links.close(link);
+      answer.ok ? links_.send(link, size, answer.text) : links_.close(link);
     });
   }
   return in.ok() ? bytes.size() : 0;
 }
 
 void PeerEvents::conclude(LinkId link, cluster::Answer answer) {
-  server_.links.close(link);
+  links_.close(link);
   if (const auto question = questions_.extract(link)) question.mapped()(std::move(answer));
 }
 

@@ -6,17 +6,16 @@
 #include <map>
 
 #include "cluster/output.h"
+#include "node/agent_calls.h"
 #include "node/links/links.h"
 
 namespace quorate::node {
-
-class Server;
 
 class PeerEvents final : LinkUser {
  public:
   using OnAnswer = std::function<void(cluster::Answer)>;
 
-  explicit PeerEvents(Server& server);
+  PeerEvents(Links& links, AgentCalls& agent);
 
   void ask_own(std::int64_t since_us, OnAnswer on_answer);
   // Calls `on_answer` once, unless the peer stays silent and the question is dropped for a later one.
@@ -29,7 +28,8 @@ class PeerEvents final : LinkUser {
   void on_link_closed(LinkId link) override { conclude(link, {.text = "that node does not answer"}); }
   void conclude(LinkId link, cluster::Answer answer);
 
-  Server& server_;
+  Links& links_;
+  AgentCalls& agent_;
   std::map<LinkId, OnAnswer> questions_;  // Oldest first.
 };
 

@@ -8,7 +8,6 @@
 #include "commands/parts.h"
 #include "node/http/metrics.h"
 #include "node/http/page.h"
-#include "node/server.h"
 #include "os/clock.h"
 
 namespace quorate::node::http {
@@ -36,7 +35,7 @@ std::size_t Site::serve(Connection& client, std::string_view input) {
 
   const auto response = std::make_shared<std::optional<Response>>();
   client.closing = true;
-  server_.dispatcher.defer(
+  client.dispatcher.defer(
       client,
       [response, head = request.head, deadline = os::now() + kLongestWait](
           resp::Writer& out, Instant now) -> std::optional<Instant> {
@@ -62,11 +61,12 @@ void Site::route(const Request& request, const Respond& respond) {
                            ? deny(request, {"info"})
                            : deny(request, {"quorate", path == "/events" ? "events" : "status"});
   if (refusal) return respond(*refusal);
-  if (path == "/metrics") return respond({HTTP_STATUS_OK, metrics(server_), "text/plain; version=0.0.4"});
+  if (path == "/metrics")
+    return respond({HTTP_STATUS_OK, metrics(parts_.figures()), "text/plain; version=0.0.4"});
   if (path == "/events") return fetch_events(request, respond);
   if (path == "/status") {
-    return server_.ask_agent(
-        "STATUS", "", [respond](cluster::Answer answer) { respond(json_response(std::move(answer))); });
+    return parts_.agent.ask("STATUS", "",
+                            [respond](cluster::Answer answer) { respond(json_response(std::move(answer))); });
   }
   const auto file = std::ranges::find(
       page_files(), path == "/" ? "index.html" : std::string_view(path).substr(1), &PageFile::name);
@@ -76,7 +76,7 @@ void Site::route(const Request& request, const Respond& respond) {
 
 std::optional<Response> Site::deny(const Request& request,
                                    std::initializer_list<std::string_view> command) const {
-  const commands::Executor::Parts& parts = server_.executor.parts();
+  const commands::Executor::Parts& parts = parts_.executor.parts();
   const bool named = request.login && !request.login->user.empty();
   const auto user = parts.users.find(named ? std::string_view(request.login->user) : commands::kDefaultUser);
   if (!user ||
@@ -84,7 +84,7 @@ std::optional<Response> Site::deny(const Request& request,
     return Response{HTTP_STATUS_UNAUTHORIZED,
                     "Log in as a client would; the user is 'default' unless you have another\n"};
   }
-  if (user->any_password && !is_own_name(request.host, server_.settings)) {
+  if (user->any_password && !is_own_name(request.host, parts_.settings)) {
     return Response{HTTP_STATUS_FORBIDDEN,
                     "With no password, use this node's IP address, localhost or its announced name\n"};
   }
@@ -93,9 +93,9 @@ std::optional<Response> Site::deny(const Request& request,
 }
 
 void Site::report_readiness(const Respond& respond) {
-  if (server_.stopping()) return respond({HTTP_STATUS_SERVICE_UNAVAILABLE, "stopping\n"});
-  if (server_.service.out_of_touch()) return respond({HTTP_STATUS_SERVICE_UNAVAILABLE, "cut off\n"});
-  server_.ask_agent("NODE", "", [respond](const cluster::Answer& answer) {
+  if (parts_.shutdown.begun()) return respond({HTTP_STATUS_SERVICE_UNAVAILABLE, "stopping\n"});
+  if (parts_.service.out_of_touch()) return respond({HTTP_STATUS_SERVICE_UNAVAILABLE, "cut off\n"});
+  parts_.agent.ask("NODE", "", [respond](const cluster::Answer& answer) {
     if (!answer.ok) return respond(json_response(answer));
     const auto node = nlohmann::json::parse(answer.text);
     if (node.at("ready")) return respond({HTTP_STATUS_OK, "ready\n"});
@@ -109,9 +109,9 @@ void Site::fetch_events(const Request& request, const Respond& respond) {
   const std::optional<std::int64_t> since_us = since.empty() ? 0 : commands::parse_integer(since);
   if (!since_us) return respond({HTTP_STATUS_BAD_REQUEST, "since_us must be an integer\n"});
   const auto relay = [respond](cluster::Answer answer) { respond(json_response(std::move(answer))); };
-  if (id.empty() || NodeId::parse(id) == server_.folder.id()) return peer_events_.ask_own(*since_us, relay);
+  if (id.empty() || NodeId::parse(id) == parts_.folder.id()) return peer_events_.ask_own(*since_us, relay);
 
-  const auto& nodes = server_.router.routing().nodes;
+  const auto& nodes = parts_.service.router.routing().nodes;
   const auto peer =
       std::ranges::find_if(nodes, [wanted = NodeId::parse(id)](auto& node) { return node.id == wanted; });
   if (peer == nodes.end()) return respond({HTTP_STATUS_NOT_FOUND, "No node has that id\n"});

@@ -4,7 +4,9 @@
 
 #include "net/http.h"
 #include "node/clients/connection.h"
+#include "node/figures.h"
 #include "node/http/peer_events.h"
+#include "node/shutdown.h"
 
 namespace quorate::node::http {
 
@@ -13,7 +15,18 @@ using net::http::Response;
 
 class Site {
  public:
-  explicit Site(Server& server) : server_(server), peer_events_(server) {}
+  struct Parts {
+    const Settings& settings;
+    const Folder& folder;
+    commands::Executor& executor;
+    const serving::Service& service;
+    const Shutdown& shutdown;
+    Links& links;
+    AgentCalls& agent;
+    TakeFigures figures;
+  };
+
+  explicit Site(Parts parts) : parts_(std::move(parts)) {}
 
   // For input that is_request() accepts. Returns how much it consumed: nothing until the request is whole.
   std::size_t serve(Connection& client, std::string_view input);
@@ -27,8 +40,8 @@ class Site {
   void report_readiness(const Respond& respond);
   void fetch_events(const Request& request, const Respond& respond);
 
-  Server& server_;
-  PeerEvents peer_events_;
+  const Parts parts_;
+  PeerEvents peer_events_{parts_.links, parts_.agent};
 };
 
 }  // namespace quorate::node::http

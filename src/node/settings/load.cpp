@@ -114,9 +114,10 @@ void complete(Settings& settings) {
     require(label.size() <= kLongestLabel && is_plain(label),
             fmt::format("a rack or host label is {} printable characters at most", kLongestLabel));
   }
-  require(settings.tls == "off" || (!settings.tls_cert_file.empty() && !settings.tls_key_file.empty() &&
-                                    !settings.tls_ca_file.empty()),
-          "tls needs tls-cert-file, tls-key-file and tls-ca-file");
+  require(
+      settings.tls == TlsFor::kNobody || (!settings.tls_cert_file.empty() && !settings.tls_key_file.empty() &&
+                                          !settings.tls_ca_file.empty()),
+      "tls needs tls-cert-file, tls-key-file and tls-ca-file");
 }
 
 }  // namespace

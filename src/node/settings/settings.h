@@ -13,8 +13,13 @@
 
 #include "base/address.h"
 #include "base/timeouts.h"
+#include "net/io.h"
+#include "os/log.h"
+#include "replication/control.h"
 
 namespace quorate::node {
+
+enum class TlsFor : std::uint8_t { kNobody, kClients, kReplication, kAll };
 
 struct Settings {
   std::string dir;
@@ -34,7 +39,7 @@ struct Settings {
   Duration hold_time{};
   Duration gather_time{};
   Duration leave_timeout{};
-  std::string ack_after;
+  replication::AckAfter ack_after{};
   std::string ring_folder;
   std::uint64_t compact_after = 0;
   std::uint64_t backlog_memory = 0;
@@ -52,14 +57,14 @@ struct Settings {
   std::string cluster_secret_file;
   std::string password_file;
   std::string acl_file;
-  std::string tls;
+  TlsFor tls{};
   std::string tls_cert_file;
   std::string tls_key_file;
   std::string tls_ca_file;
   bool tls_auth_clients = false;
 
-  std::string io;
-  std::string log_level;
+  net::Io io{};
+  os::LogLevel log_level{};
   std::uint64_t slowlog_log_slower_than = 0;
   std::uint64_t slowlog_max_len = 0;
 
@@ -79,7 +84,8 @@ struct Settings {
   Timeouts timeouts() const { return {node_timeout, evict_after, leave_timeout, slow_margin}; }
   // Redis's nearest name for it.
   std::string_view maxmemory_policy() const { return evictable_keys.empty() ? "noeviction" : "volatile-ttl"; }
-  bool tls_for_clients() const { return tls == "clients" || tls == "all"; }
+  bool tls_for_clients() const { return tls == TlsFor::kClients || tls == TlsFor::kAll; }
+  bool tls_for_links() const { return tls == TlsFor::kReplication || tls == TlsFor::kAll; }
   // A buffer can grow to twice its contents, and must still fit in the clients' memory.
   std::uint64_t largest_request() const {
     return std::min({max_request_size, client_memory / 2, std::uint64_t{1} << 30});
@@ -89,8 +95,21 @@ struct Settings {
 struct Setting {
   struct Text {
     std::string Settings::*member;
-    std::string_view choices = {};                               // "a|b", or empty for any text.
     std::string (*canonical)(std::string_view value) = nullptr;  // Throws std::runtime_error if it is wrong.
+  };
+  struct Choice {
+    // `words` is "a|b", in the order of the enum's values.
+    template <auto kMember>
+    static constexpr Choice of(std::string_view words) {
+      return {words, [](const Settings& settings) { return static_cast<std::size_t>(settings.*kMember); },
+              [](Settings& settings, std::size_t index) {
+                settings.*kMember = static_cast<std::remove_reference_t<decltype(settings.*kMember)>>(index);
+              }};
+    }
+
+    std::string_view words;
+    std::size_t (*get)(const Settings&);
+    void (*set)(Settings&, std::size_t);
   };
   struct Count {
     std::uint64_t Settings::*member;
@@ -114,7 +133,7 @@ struct Setting {
   enum class Change { kAtStart, kLive };
 
   std::string_view name;
-  std::variant<Text, Count, Bytes, Time, Switch, Addresses> kind;
+  std::variant<Text, Choice, Count, Bytes, Time, Switch, Addresses> kind;
   std::string_view initial;
   std::string_view help;
   Change change = Change::kAtStart;

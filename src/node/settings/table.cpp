@@ -15,6 +15,7 @@ namespace {
 using S = Settings;
 using Addresses = Setting::Addresses;
 using Bytes = Setting::Bytes;
+using Choice = Setting::Choice;
 using Count = Setting::Count;
 using Switch = Setting::Switch;
 using Text = Setting::Text;
@@ -58,7 +59,7 @@ constexpr Setting kSettings[] = {
      kLive},
     {"leave-timeout", Time{&S::leave_timeout, 0ms}, "10s",
      "How long SIGTERM waits for a hand-over before the node stops anyway.", kLive},
-    {"ack-after", Text{&S::ack_after, "memory|disk"}, "disk",
+    {"ack-after", Choice::of<&S::ack_after>("disk|memory"), "disk",
      "Where every in-sync copy has a write before it is acknowledged: on `disk`, or in `memory` that "
      "outlives "
      "the process but not a power cut. A shard uses `memory` only if all its nodes ask for it.",
@@ -94,23 +95,23 @@ constexpr Setting kSettings[] = {
     {"script-time", Time{&S::script_time, 1ms}, "1s", "The most processor time that a script may use.",
      kLive},
 
-    {"notify-keyspace-events", Text{&S::notify_keyspace_events, {}, commands::canonical_event_classes}, "",
+    {"notify-keyspace-events", Text{&S::notify_keyspace_events, commands::canonical_event_classes}, "",
      "Which keyspace notifications to send, in Redis's letters.", kLive},
     {"cluster-secret-file", Text{&S::cluster_secret_file}, "",
      "A file with the secret that the cluster's nodes share. Or set `QUORATE_CLUSTER_SECRET`."},
     {"password-file", Text{&S::password_file}, "",
      "A file with the default user's password. Or set `QUORATE_PASSWORD`."},
     {"acl-file", Text{&S::acl_file}, "", "A file of further users, one `user` line each."},
-    {"tls", Text{&S::tls, "off|clients|replication|all"}, "off",
+    {"tls", Choice::of<&S::tls>("off|clients|replication|all"), "off",
      "Which connections use TLS: `off`, `clients`, `replication` or `all`."},
     {"tls-cert-file", Text{&S::tls_cert_file}, "", "The node's certificate chain, in PEM."},
     {"tls-key-file", Text{&S::tls_key_file}, "", "The certificate's private key, in PEM."},
     {"tls-ca-file", Text{&S::tls_ca_file}, "", "The authority that signs peers' and clients' certificates."},
     {"tls-auth-clients", Switch{&S::tls_auth_clients}, "no", "Whether clients must show a certificate."},
 
-    {"io", Text{&S::io, "auto|epoll|io_uring"}, "auto",
+    {"io", Choice::of<&S::io>("auto|epoll|io_uring"), "auto",
      "How sockets are read and written: `epoll`, `io_uring`, or `auto` for io_uring where it is allowed."},
-    {"log-level", Text{&S::log_level, "debug|info|warning|error"}, "info",
+    {"log-level", Choice::of<&S::log_level>("debug|info|warning|error"), "info",
      "The least that is logged: `debug`, `info`, `warning` or `error`.", kLive},
     {"slowlog-log-slower-than", Count{&S::slowlog_log_slower_than, 0, INT64_MAX}, "10000",
      "SLOWLOG keeps commands that ran for this many microseconds.", kLive},

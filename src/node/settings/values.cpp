@@ -70,17 +70,19 @@ void Setting::assign(Settings& settings, std::string_view value) const {
     if (!met)
       throw std::runtime_error(fmt::format("{} must be {}, not '{}'", name, what, value.substr(0, 60)));
   };
-  const auto among = [&](std::string_view choices) -> std::optional<std::string_view> {
-    for (const std::string_view choice : split(choices, "|")) {
-      if (is_word(value, choice)) return choice;
-    }
-    return std::nullopt;
+  const auto among = [&](std::string_view choices) -> std::optional<std::size_t> {
+    const std::vector<std::string_view> words = split(choices, "|");
+    const auto found =
+        std::ranges::find_if(words, [&](std::string_view word) { return is_word(value, word); });
+    return found == words.end() ? std::nullopt : std::optional<std::size_t>(found - words.begin());
   };
   std::visit(
       Overloaded{[&](const Text& text) {
-                   const auto choice = text.choices.empty() ? value : among(text.choices);
-                   expect(choice.has_value(), fmt::format("one of {}", text.choices));
-                   settings.*text.member = text.canonical != nullptr ? text.canonical(*choice) : *choice;
+                   settings.*text.member = text.canonical != nullptr ? text.canonical(value) : value;
+                 },
+                 [&](const Choice& choice) {
+                   expect(among(choice.words).has_value(), fmt::format("one of {}", choice.words));
+                   choice.set(settings, *among(choice.words));
                  },
                  [&](const Count& count) {
                    std::uint64_t number = 0;
@@ -124,23 +126,24 @@ void Setting::assign(Settings& settings, std::string_view value) const {
 
 std::string Setting::show(const Settings& settings) const {
   return std::visit(
-      Overloaded{[&](const Text& text) { return settings.*text.member; },
-                 [&](const Time& time) {
-                   const Duration value = settings.*time.member;
-                   return value % 1ms == 0us
-                              ? std::to_string(to_millis(value))
-                              : fmt::format("{:.3f}",
-                                            std::chrono::duration<double, std::milli>(value).count());
-                 },
-                 [&](const Switch& option) { return std::string(settings.*option.member ? "yes" : "no"); },
-                 [&](const Addresses& list) {
-                   std::string text;
-                   for (const Address& address : settings.*list.member) {
-                     text += (text.empty() ? "" : " ") + address.text_with_bus();
-                   }
-                   return text;
-                 },
-                 [&](const auto& number) { return std::to_string(settings.*number.member); }},
+      Overloaded{
+          [&](const Text& text) { return settings.*text.member; },
+          [&](const Choice& choice) { return std::string(split(choice.words, "|")[choice.get(settings)]); },
+          [&](const Time& time) {
+            const Duration value = settings.*time.member;
+            return value % 1ms == 0us
+                       ? std::to_string(to_millis(value))
+                       : fmt::format("{:.3f}", std::chrono::duration<double, std::milli>(value).count());
+          },
+          [&](const Switch& option) { return std::string(settings.*option.member ? "yes" : "no"); },
+          [&](const Addresses& list) {
+            std::string text;
+            for (const Address& address : settings.*list.member) {
+              text += (text.empty() ? "" : " ") + address.text_with_bus();
+            }
+            return text;
+          },
+          [&](const auto& number) { return std::to_string(settings.*number.member); }},
       kind);
 }
 

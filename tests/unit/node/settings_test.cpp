@@ -33,7 +33,7 @@ TEST(SettingsTest, TakesLinesAsPeopleWriteThem) {
   EXPECT_EQ(settings.node_timeout, 1500ms);
   EXPECT_EQ(settings.dir, "/data/my #1 node");
   EXPECT_EQ(settings.bind, "::1");
-  EXPECT_EQ(settings.ack_after, "memory");
+  EXPECT_EQ(settings.ack_after, replication::AckAfter::kMemory);
   EXPECT_EQ(settings.maxmemory, 2ULL << 30);
   EXPECT_EQ(find_setting("join")->show(settings), "a:1 [::1]:2 b:3");
   EXPECT_EQ(settings.rack, "r#1");

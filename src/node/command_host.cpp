@@ -1,0 +1,59 @@
+#include "node/command_host.h"
+
+#include "keyspace/keyspace.h"
+#include "os/log.h"
+#include "os/text_file.h"
+
+namespace quorate::node {
+namespace {
+
+using replication::Gate;
+
+constexpr Duration kWaitForHubs = 250ms;
+
+}  // namespace
+
+bool CommandHost::out_of_memory() {
+  constexpr std::size_t kSmallWrite = 1 << 10;
+  const std::uint64_t limit = parts_.settings.maxmemory;
+  return limit != 0 && keyspace::Keyspace::used_bytes() + kSmallWrite > limit;
+}
+
+Instant CommandHost::clock() { return os::now(); }
+
+Duration CommandHost::processor_time() { return os::thread_processor_time(); }
+
+bool CommandHost::is_open(std::optional<Slot> slot, bool write) {
+  return parts_.replica.gate(slot, write, parts_.executor.now()) == Gate::kOpen;
+}
+
+bool CommandHost::may_evict(Slot slot) { return !parts_.imports.under_way() && is_open(slot, true); }
+
+void CommandHost::push(commands::Session& session, std::string_view message) {
+  parts_.dispatcher.push(static_cast<Connection&>(session), message);
+}
+
+void CommandHost::broadcast(std::string_view channel, std::string_view message) {
+  parts_.broadcaster.publish(channel, message);
+}
+
+// A client expects every message that is published after it has seen its subscription confirmed.
+void CommandHost::interest(std::string_view name, bool pattern, bool wanted) {
+  parts_.broadcaster.set_interest(name, pattern, wanted);
+  if (!wanted || parts_.broadcaster.settled()) return;
+  parts_.dispatcher.delay_reply([this, deadline = os::now() + kWaitForHubs](resp::Writer&, Instant now) {
+    return parts_.broadcaster.settled() || now >= deadline ? std::nullopt : std::optional(deadline);
+  });
+}
+
+std::string CommandHost::describe(const commands::Session& session) {
+  return std::string(os::trimmed(describe_client(static_cast<const Connection&>(session))));
+}
+
+void CommandHost::disconnect(commands::Session& session) {
+  parts_.dispatcher.finish(static_cast<Connection&>(session));
+}
+
+void CommandHost::log(std::string_view line) { os::log_info("A script says: {}", line); }
+
+}  // namespace quorate::node

@@ -1,0 +1,40 @@
+// What the executor needs of a node.
+#pragma once
+
+#include "node/commands/families.h"
+#include "node/links/broadcaster.h"
+
+namespace quorate::node {
+
+class CommandHost final : public FamilyHost {
+ public:
+  struct Parts {
+    const Settings& settings;
+    const commands::Executor& executor;
+    replication::ShardCopy& replica;
+    const Imports& imports;
+    Dispatcher& dispatcher;
+    Broadcaster& broadcaster;
+  };
+
+  // The parts need not exist until the first command.
+  CommandHost(Parts parts, FamilyParts families) : FamilyHost(std::move(families)), parts_(parts) {}
+
+  bool out_of_memory() override;
+
+ private:
+  Instant clock() override;
+  Duration processor_time() override;
+  bool is_open(std::optional<Slot> slot, bool write) override;
+  bool may_evict(Slot slot) override;
+  void push(commands::Session& session, std::string_view message) override;
+  void broadcast(std::string_view channel, std::string_view message) override;
+  void interest(std::string_view name, bool pattern, bool wanted) override;
+  std::string describe(const commands::Session& session) override;
+  void disconnect(commands::Session& session) override;
+  void log(std::string_view line) override;
+
+  const Parts parts_;
+};
+
+}  // namespace quorate::node

@@ -1,0 +1,47 @@
+#include "node/upkeep.h"
+
+#include "os/clock.h"
+
+namespace quorate::node {
+namespace {
+
+using replication::Gate;
+
+// A thread that never sleeps delays those that it wakes, which the kernel likes to put on the same core.
+constexpr Duration kPauseInFreeing = 250us;
+// Expiry makes up for this much of a long turn, so that it keeps pace with a node that is never idle.
+constexpr Duration kMaxExpiryArrears = 1ms;
+
+}  // namespace
+
+Instant Upkeep::tick(Instant now) {
+  if (now >= next_session_sweep_) sweep_sessions(now);
+  while (now >= next_expiry_ && replica_.leading()) expire(now);
+  if (data_.free_in_pace()) return now + kPauseInFreeing;
+  return std::min(defragmenter_.step(now), replica_.leading() ? next_expiry_ : kNever);
+}
+
+void Upkeep::sweep_sessions(Instant now) {
+  next_session_sweep_ = now + keyspace::Keyspace::kSweepSessionsEvery;
+  if (!replica_.leading() || data_.served().empty() || data_.sessions().sessions().empty()) return;
+  const Slot slot = data_.served().ranges().front().first;
+  if (replica_.gate(slot, true, now) != Gate::kOpen) return;
+  data_.begin(slot, os::unix_micros() / 1000);
+  data_.sweep_sessions();
+  replicate();
+}
+
+void Upkeep::expire(Instant now) {
+  data_.begin(0, os::unix_micros() / 1000);
+  next_expiry_ = std::max(next_expiry_, now - kMaxExpiryArrears) + data_.expire_step([&](Slot slot) {
+    return !imports_.under_way() && replica_.gate(slot, true, now) == Gate::kOpen;
+  });
+  replicate();
+}
+
+void Upkeep::replicate() {
+  if (const std::string_view entries = data_.end(); !entries.empty())
+    dispatcher_.hold_messages(replica_.executed(entries, data_.written_keys()));
+}
+
+}  // namespace quorate::node
