@@ -47,7 +47,7 @@ cluster-test: build
 # It also needs micromamba, and Node.js 20 or later with npm.
 client-test: build
 	@scripts/install-packages test clients
-	test -d build-clients || micromamba create -qy -p $(abspath build-clients) -c conda-forge redis-py=7.4 valkey-server=9.1
+	test -x build-clients/bin/celery || micromamba create -qy -p $(abspath build-clients) -c conda-forge celery=5.6 redis-py=7.4 valkey-server=9.1
 	npm ci --prefix tests/clients --ignore-scripts --no-audit --no-fund
 	$(PYTEST) tests/clients
 

@@ -6,6 +6,7 @@ Each program in writers/ increments one key a hundred times a second, one reques
 
 import contextlib
 import ctypes
+import json
 import os
 import signal
 import subprocess
@@ -22,6 +23,16 @@ COMMANDS = {
 }
 if "CLIENT_GO_WRITER" in os.environ:
     COMMANDS["go-redis"] = [os.environ["CLIENT_GO_WRITER"]]
+# These are used only through a gateway. CLIENT_MORE_WRITERS may name others, as JSON: {"NAME": ["PROGRAM", ...]}.
+GATEWAY_COMMANDS = {
+    **COMMANDS,
+    **{
+        f"redis-py {name}": [PROGRAMS / "python", WRITERS / "plain.py", name] for name in ("plain", "asyncio")
+    },
+    "redis-rb": ["ruby", WRITERS / "writer.rb"],
+    "predis": ["php", WRITERS / "predis.php"],
+    **json.loads(os.environ.get("CLIENT_MORE_WRITERS", "{}")),
+}
 FAULTS = ("crash", "pause", "silent loss")
 NETWORK = "/proc/thread-self/ns/net"
 SHARED_NETWORK = os.readlink(NETWORK)
@@ -32,7 +43,7 @@ class Writer:
         self.client, self.profile, self.key = client, profile, key
         self.acknowledged = []  # (time, value)
         self.errors = []
-        command = [*COMMANDS[client], profile, key, *map(str, ports)]
+        command = [*GATEWAY_COMMANDS[client], profile, key, *map(str, ports)]
         self._process = subprocess.Popen(
             command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True
         )
