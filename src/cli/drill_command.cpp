@@ -57,6 +57,7 @@ bool run(const Arguments& arguments, Options& options) {
     throw std::runtime_error("give HOST:PORT with observe, and with no other scenario");
   }
   if (options.scenario == "observe") {
+    if (drill.fleet.gateway) throw std::runtime_error("--gateway does not go with observe");
     return drill::observe(
         {client::parse_address(options.target.address), client::Access::load(options.target.access),
          from_seconds(options.outage_limit), from_seconds(options.clock_error)},
@@ -124,6 +125,8 @@ Action define(Arguments& arguments) {
       .optional("--clock-error", options->clock_error, "For observe: seconds that nodes' clocks may differ")
       .within(0, 86400);
   arguments.optional("--dir", options->dir, "A new folder for the evidence. A temporary one if not given");
+  arguments.flag("--gateway", drill.fleet.gateway,
+                 "Add clients that go through a gateway, and allow them no error");
   arguments.flag("--keep", options->keep, "Keep the evidence even if every promise held");
   declare_access(arguments, options->target.access);
   return [arguments, options] { return run(arguments, *options) ? 0 : 1; };

@@ -118,7 +118,7 @@ def test_transactions_and_watches(gateway, client):
     assert client.pipeline([("WATCH", "{a}1"), ("UNWATCH",), ("INCR", "{a}1")]) == ["OK", "OK", 4]
     assert client.call("WATCH", "{a}2") == "OK" and transaction(("INCR", "{a}1")) == [5]
     assert client.call("WATCH", "a") == "OK" and client.call("WATCH", "b").code == "CROSSSLOT"
-    assert transaction(("INCR", "a")) is None
+    assert transaction(("INCR", "a")) == [1]
 
 
 def test_scripts_and_functions_work_on_every_shard(cluster, client):

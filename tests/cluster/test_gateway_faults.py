@@ -163,6 +163,9 @@ def test_a_dead_shard_fails_only_its_own_slots(make_cluster):
         assert client.call("DEL", lost, kept).code == "INDOUBT" and client.call("GET", kept) is None
         assert client.call("DEL", lost, kept).code == "TRYAGAIN"
         assert client.call("EVALSHA", client.call("SCRIPT", "LOAD", "return 7"), 1, kept) == 7
+        # A WATCH that failed bears on no later transaction.
+        assert client.call("WATCH", lost).code == "TRYAGAIN"
+        assert client.pipeline([("MULTI",), ("INCR", kept), ("EXEC",)])[-1] == [1]
         dead.start()
         assert wait_until(lambda: client.call("GET", lost), "the shard to come back") in ("1", "2")
 

@@ -49,6 +49,16 @@ def test_promises_hold(scenario, tmp_path):
     assert int(answered) > int(fenced) > 100
 
 
+@pytest.mark.parametrize("scenario", ["rack-loss", "partition", "power-cut", "reshard-faults", "dead-shard"])
+def test_clients_of_a_gateway_get_no_error(scenario, tmp_path):
+    if SCENARIOS[scenario] == "*" and not has_test_hosts():
+        pytest.skip("needs root, for network namespaces and /dev/net/tun")
+    result = drill(scenario, "--gateway", "--seed", "1", "--dir", tmp_path, "--rate", "1000")
+    print(result.stdout, result.stderr)
+    assert result.returncode == 0
+    assert int(re.search(r"the gateway answered (\d+)", result.stdout)[1]) > 100
+
+
 def test_a_slow_promotion_fails_the_drill_and_leaves_evidence(tmp_path):
     result = drill("pause", "--set", "node-timeout=60000", "--set", "evict-after=60000", "--dir", tmp_path)
     assert result.returncode == 1

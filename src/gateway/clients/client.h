@@ -100,6 +100,7 @@ struct Client final : SocketUser, Origin, Subscriber::User {
   std::size_t gathered_bytes = 0;
   std::unique_ptr<Transaction> transaction;
   std::optional<Slot> watched_slot;
+  std::size_t watches = 0;  // WATCH commands that have not failed.
   bool watch_failed = false;
   std::unique_ptr<Subscriber> subscriber;
   std::unique_ptr<Subscribing> subscribing;

@@ -40,17 +40,17 @@ void watch(Call& call) {
     client.transaction->rejected = true;
     return call.fail("ERR Command 'watch' not allowed inside a transaction");
   }
-  if (call.cross_slot || client.watched_slot.value_or(call.slot) != call.slot) {
-    client.watch_failed = true;
-    client.watched_slot = client.watched_slot.value_or(call.slot);
-    return call.fail(kCrossSlot);
-  }
+  if (call.cross_slot || client.watched_slot.value_or(call.slot) != call.slot) return call.fail(kCrossSlot);
   client.watched_slot = call.slot;
+  ++client.watches;
   const std::array requests{&call.request()};
   requests.front()->carrier = Request::Carrier::kWatch;
   call.send_all(requests, [&client](std::span<const std::string> parts, resp::Writer& reply) {
-    client.watch_failed |= parts.front().starts_with('-');
     reply.raw(parts.front());
+    if (!parts.front().starts_with('-')) return;
+    // A failed WATCH has no effect, except on a transaction that was sent before the client could know.
+    client.watch_failed |= client.transaction || client.socket->backlog_bytes() > 0;
+    if (--client.watches == 0 && !client.watch_failed) client.watched_slot.reset();
   });
 }
 
@@ -116,6 +116,7 @@ void end_transaction(Call& call) {
   Client& client = call.client;
   client.transaction.reset();
   client.watch_failed = false;
+  client.watches = 0;
   if (std::exchange(client.watched_slot, std::nullopt)) call.parts.forwarder.end_watch(client);
 }
 

@@ -24,7 +24,9 @@ Drill::Drill(const DrillOptions& options, Timeline& timeline)
       inspector(fleet.addresses(), fleet.access(), timeline, options.fleet.plan.dir) {
   client::retry_until(os::now() + kSettlingLimit,
                       [&] { write_ballast(slot_map(), fleet.access(), options.ballast); });
-  load_.emplace(slot_map(), fleet.addresses(), fleet.access(), options.load, random(), timeline);
+  LoadOptions load = options.load;
+  load.gateway = fleet.gateway();
+  load_.emplace(slot_map(), fleet.addresses(), fleet.access(), load, random(), timeline);
 }
 
 std::size_t Drill::any_of(const Nodes& nodes) {

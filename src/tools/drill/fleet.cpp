@@ -60,7 +60,7 @@ Fleet::Fleet(FleetOptions options, std::uint64_t seed, Timeline& timeline)
     network_ = std::make_unique<Network>(plan.nodes(), random_());
     add_secrets(plan);
   } else {
-    plan.port = ports_.emplace(plan.nodes()).first();
+    plan.port = ports_.emplace(plan.nodes() + 1).first();
   }
   cluster_ = std::make_unique<tools::LocalCluster>(plan);
   for (const std::size_t index : all()) {
@@ -75,6 +75,9 @@ Fleet::Fleet(FleetOptions options, std::uint64_t seed, Timeline& timeline)
   timeline_.note(
       "{} shards with {} replicas each and {} spares serve from {} racks; nodes go by their ports, {}-{}",
       plan.shards, plan.replicas, plan.spares, plan.racks, plan.port, plan.port + plan.nodes() - 1);
+  if (!options.gateway) return;
+  gateway_address_ = {"127.0.0.1", static_cast<std::uint16_t>(plan.port + plan.nodes())};
+  gateway_.emplace(*cluster_, *gateway_address_);
 }
 
 Fleet::~Fleet() {

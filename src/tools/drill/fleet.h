@@ -9,6 +9,7 @@
 #include "tools/drill/network.h"
 #include "tools/drill/timeline.h"
 #include "tools/local/local_cluster.h"
+#include "tools/local/local_gateway.h"
 #include "tools/local/ports.h"
 
 namespace quorate::drill {
@@ -17,6 +18,7 @@ struct FleetOptions {
   tools::LocalPlan plan;
   bool network = false;   // Each node gets a host of its own. Needed for damage(), cut() and isolate().
   bool machines = false;  // Needed for faults of disks and clocks.
+  bool gateway = false;   // One runs on the clients' host.
 };
 
 enum class Folder { kSame, kOlder, kCorrupt, kEmpty };
@@ -30,6 +32,7 @@ class Fleet {
   const client::Access& access() const { return cluster_->access(); }
   const tools::LocalPlan& plan() const { return cluster_->plan(); }
   std::vector<Address> addresses() const;
+  const std::optional<Address>& gateway() const { return gateway_address_; }
   std::string names(const Nodes& nodes) const;
   Nodes all() const { return first_nodes(cluster_->nodes().size()); }
   Nodes rack_of(std::size_t node) const;
@@ -82,6 +85,8 @@ class Fleet {
   std::optional<tools::PortReservation> ports_;
   std::unique_ptr<Network> network_;
   std::unique_ptr<tools::LocalCluster> cluster_;
+  std::optional<Address> gateway_address_;
+  std::optional<tools::LocalGateway> gateway_;
   std::vector<std::shared_ptr<MachineFaults>> machines_;
   Nodes down_, paused_, hung_, touched_;
   std::vector<std::jthread> stutters_;

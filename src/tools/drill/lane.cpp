@@ -87,7 +87,19 @@ Operation Lane::next_ledger_entry() {
   return operation;
 }
 
-void Lane::record(Operation operation, const Address& server) {
+void Lane::record_through_gateway(Operation operation) {
+  if (const std::lock_guard lock(mutex_);
+      operation.outcome == Outcome::kDone || operation.replies.at(0) == "nil") {
+    ++through_gateway_.answered;
+    through_gateway_.longest_wait =
+        std::max(through_gateway_.longest_wait, operation.answered - operation.sent);
+  } else {
+    through_gateway_.failed.push_back(operation);
+  }
+  record(std::move(operation), std::nullopt);
+}
+
+void Lane::record(Operation operation, const std::optional<Address>& server) {
   const std::lock_guard lock(mutex_);
   const bool done = operation.outcome == Outcome::kDone;
   if (!is_ledger(operation)) {
@@ -96,13 +108,13 @@ void Lane::record(Operation operation, const Address& server) {
     object.unknown += operation.writes && operation.outcome == Outcome::kUnknown;
     object.answered += done;
   }
-  if (done && operation.sent > last_success_) {
+  if (done && server && operation.sent > last_success_) {
     last_success_ = operation.sent;
-    std::erase(primaries_, server);
-    primaries_.push_back(server);
+    std::erase(primaries_, *server);
+    primaries_.push_back(*server);
   }
   // Other writes may turn out to change nothing, which even a shard that refuses writes can confirm.
-  if (done && operation.writes && is_ledger(operation)) {
+  if (done && server && operation.writes && is_ledger(operation)) {
     last_write_ = std::max(last_write_, operation.sent);
     acknowledged_.insert(std::ranges::upper_bound(acknowledged_, operation.answered), operation.answered);
   }
@@ -136,6 +148,11 @@ std::vector<Address> Lane::former_primaries() const {
 Instant Lane::last_write() const {
   const std::lock_guard lock(mutex_);
   return last_write_;
+}
+
+Instant Lane::first_write() const {
+  const std::lock_guard lock(mutex_);
+  return acknowledged_.empty() ? Instant() : acknowledged_.front();
 }
 
 Instant Lane::last_success() const {

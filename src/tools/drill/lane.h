@@ -24,7 +24,8 @@ class Lane {
   // A read of an object that is being written, if one is.
   std::optional<check::Operation> next_prying_read(Random& random);
   check::Operation next_ledger_entry();
-  void record(check::Operation operation, const Address& server);
+  void record(check::Operation operation, const std::optional<Address>& server);
+  void record_through_gateway(check::Operation operation);
   // A read of everything that has been written.
   std::vector<check::Operation> closing_reads();
 
@@ -34,9 +35,18 @@ class Lane {
   // When the newest request that succeeded was sent.
   Instant last_write() const;
   Instant last_success() const;
+  Instant first_write() const;  // When it was answered.
   check::Outage longest_outage(Instant from, Instant until) const;
   // The operations sent since `from` that satisfy `wanted`.
   std::vector<check::Operation> find(Instant from, bool (*wanted)(const check::Operation&)) const;
+
+  // For when the clients have stopped.
+  struct ThroughGateway {
+    std::size_t answered = 0;
+    Duration longest_wait{};
+    std::vector<check::Operation> failed;
+  };
+  const ThroughGateway& through_gateway() const { return through_gateway_; }
 
   void move_into(check::History& history);
 
@@ -64,6 +74,7 @@ class Lane {
   Instant last_success_;
   std::vector<Instant> acknowledged_;
   std::deque<check::Operation> operations_;
+  ThroughGateway through_gateway_;
 };
 
 }  // namespace quorate::drill

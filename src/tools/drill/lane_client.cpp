@@ -13,7 +13,7 @@ using check::Outcome;
 
 constexpr Duration kRetryPause = 5ms;
 
-constexpr Duration kTimeouts[] = {2s, 100ms, 2s, 3s, 30s};  // By role.
+constexpr Duration kTimeouts[] = {2s, 100ms, 2s, 3s, 30s, 90s};  // By role.
 
 }  // namespace
 
@@ -50,7 +50,7 @@ void LaneClient::run(const std::stop_token& stop, Duration interval) {
     } else {
       const Address node = choose_node();
       attempt(node, operation, context_.fences && random_.chance(0.4));
-      lane_.record(std::move(operation), node);
+      record(std::move(operation), node);
     }
   }
 }
@@ -66,6 +66,7 @@ std::optional<Operation> LaneClient::choose_operation(std::uint64_t tick) {
 }
 
 Address LaneClient::choose_node() {
+  if (role_ == Role::kTrusting) return *context_.gateway;
   const Address primary = lane_.primary();
   const Address any = context_.nodes[random_.below(context_.nodes.size())];
   const std::optional<Address> redirected_to = std::exchange(redirected_to_, std::nullopt);
@@ -91,6 +92,12 @@ void LaneClient::attempt(const Address& node, Operation& operation, bool fenced)
   std::this_thread::sleep_for(kRetryPause);
 }
 
+void LaneClient::record(Operation operation, const Address& node) {
+  if (role_ != Role::kTrusting) return lane_.record(std::move(operation), node);
+  operation.behind_refusal = false;  // A gateway's refusal is of one command, after a long wait.
+  lane_.record_through_gateway(std::move(operation));
+}
+
 void LaneClient::send_pipeline() {
   std::vector<Operation> pipeline;
   for (int i = 0; i < 4; ++i) {
@@ -100,7 +107,7 @@ void LaneClient::send_pipeline() {
   }
   const Address node = choose_node();
   session_.perform(node, pipeline, context_.fences && random_.chance(0.4));
-  for (Operation& operation : pipeline) lane_.record(std::move(operation), node);
+  for (Operation& operation : pipeline) record(std::move(operation), node);
 }
 
 // Now and then the WATCH is held for long enough to span a change of primary.
@@ -120,8 +127,8 @@ void LaneClient::compare_and_set(const Address& node, Operation swap) {
   }
   // A WATCH that was accepted must not bear on this connection's next transaction.
   if (watching && swap.outcome != Outcome::kDone && swap.replies[0] != "nil") session_.disconnect(node);
-  lane_.record(std::move(read), node);
-  lane_.record(std::move(swap), node);
+  record(std::move(read), node);
+  record(std::move(swap), node);
 }
 
 // Sends it until it is answered, as an application would, and records all the tries as one operation.
@@ -134,7 +141,7 @@ void LaneClient::charge(const std::stop_token& stop, Operation operation) {
     attempt(node, operation, false);
     if (operation.outcome == Outcome::kDone) break;
     maybe_applied |= operation.outcome == Outcome::kUnknown;
-    if (stale() || stop.stop_requested()) break;
+    if (stale() || role_ == Role::kTrusting || stop.stop_requested()) break;
   }
   if (operation.outcome == Outcome::kDone) {
     ++context_.charges;
@@ -143,7 +150,7 @@ void LaneClient::charge(const std::stop_token& stop, Operation operation) {
     operation.outcome = Outcome::kUnknown;
   }
   operation.sent = start;
-  lane_.record(std::move(operation), node);
+  record(std::move(operation), node);
 }
 
 bool LaneClient::close_lane(Duration patience) {

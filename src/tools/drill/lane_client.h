@@ -15,6 +15,7 @@ struct ClientContext {
   std::vector<Address> nodes;
   bool fences = false;               // The cluster has FENCE.
   std::size_t connections_each = 0;  // The most that one client keeps open.
+  std::optional<Address> gateway;
   std::atomic<std::uint64_t> charges = 0;
   std::atomic<std::uint64_t> resent_charges = 0;
 };
@@ -22,11 +23,12 @@ struct ClientContext {
 class LaneClient {
  public:
   enum class Role {
-    kSteady,   // Works on objects, at the primary.
-    kHasty,    // Adds to the ledger and soon gives up on a silent node, so it times the outages.
-    kPrying,   // Reads what is being written, to catch sight of a write that is then lost.
-    kStale,    // Goes to former primaries and other wrong nodes, over connections that it opened earlier.
-    kPatient,  // The same, but it waits out a long pause.
+    kSteady,    // Works on objects, at the primary.
+    kHasty,     // Adds to the ledger and soon gives up on a silent node, so it times the outages.
+    kPrying,    // Reads what is being written, to catch sight of a write that is then lost.
+    kStale,     // Goes to former primaries and other wrong nodes, over connections that it opened earlier.
+    kPatient,   // The same, but it waits out a long pause.
+    kTrusting,  // Works on objects through the gateway, and waits for it as long as it takes.
   };
 
   LaneClient(Role role, Lane& lane, ClientContext& context, std::uint64_t seed);
@@ -40,6 +42,7 @@ class LaneClient {
   std::optional<check::Operation> choose_operation(std::uint64_t tick);
   Address choose_node();
   void attempt(const Address& node, check::Operation& operation, bool fenced);
+  void record(check::Operation operation, const Address& node);
   void send_pipeline();
   void compare_and_set(const Address& node, check::Operation swap);
   void charge(const std::stop_token& stop, check::Operation operation);

@@ -43,6 +43,7 @@ Load::Load(const client::SlotMap& map, std::vector<Address> nodes, const client:
     nodes.push_back(range.primary);
     nodes.insert(nodes.end(), range.replicas.begin(), range.replicas.end());
   }
+  context_.gateway = options.gateway;
   std::ranges::sort(nodes);
   std::ranges::unique_copy(nodes, std::back_inserter(context_.nodes));
 
@@ -68,6 +69,7 @@ Load::Load(const client::SlotMap& map, std::vector<Address> nodes, const client:
     start(Role::kPrying, std::max<Duration>(2 * interval, 20ms));
     for (unsigned i = 0; i < options.clients; ++i) {
       start(Role::kSteady, interval);
+      if (options.gateway) start(Role::kTrusting, interval);
       start(i % 2 == 0 ? Role::kPatient : Role::kStale, std::max<Duration>(4 * interval, 40ms));
     }
   }
@@ -108,9 +110,37 @@ std::vector<const Workload*> Load::choose_workloads(const client::SlotMap::Range
   return chosen;
 }
 
+// A gateway may give up only on a shard that direct clients could not write to either, for about as long as
+// it waits for one that is down.
+void Load::check_gateway() {
+  constexpr Duration kExcusingOutage = 1900ms;
+  constexpr Duration kLookBack = 3s;
+  std::size_t answered = 0;
+  std::size_t excused = 0;
+  Duration longest_wait{};
+  for (const Lane& lane : lanes_) {
+    answered += lane.through_gateway().answered;
+    longest_wait = std::max(longest_wait, lane.through_gateway().longest_wait);
+    for (const check::Operation& operation : lane.through_gateway().failed) {
+      const Instant from = std::max(operation.sent - kLookBack, lane.first_write());
+      const bool excuse = lane.longest_outage(from, operation.answered).length() >= kExcusingOutage;
+      excused += excuse ? 1 : 0;
+      if (!excuse)
+        timeline_.add({"gateway",
+                       "a request failed although its shard was serving",
+                       {describe(operation, timeline_.origin())}});
+    }
+  }
+  timeline_.note(
+      "the gateway answered {} requests, the slowest in {:.3f} s, and gave up on {} while their shard was "
+      "down",
+      answered, check::seconds(longest_wait), excused);
+}
+
 check::History Load::finish(const SlotSet& lost) {
   for (std::jthread& thread : threads_) thread.request_stop();
   threads_.clear();
+  if (context_.gateway) check_gateway();
 
   std::map<Slot, std::future<bool>> closed;
   for (Lane& lane : lanes_) {

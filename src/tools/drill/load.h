@@ -14,6 +14,7 @@ struct LoadOptions {
   unsigned rate = 3000;                // Requests a second, at most, from all steady clients together.
   unsigned clients = 3;                // Steady clients on each lane.
   std::vector<std::string> workloads;  // Empty for all that the cluster supports.
+  std::optional<Address> gateway;      // Further clients go through it.
 };
 
 class Load {
@@ -31,6 +32,8 @@ class Load {
  private:
   std::vector<const Workload*> choose_workloads(const client::SlotMap::Range& range,
                                                 const LoadOptions& options);
+
+  void check_gateway();
 
   Timeline& timeline_;
   std::string run_;

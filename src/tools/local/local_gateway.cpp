@@ -9,10 +9,13 @@
 
 namespace quorate::tools {
 
-LocalGateway::LocalGateway(LocalCluster& cluster, const Address& address, std::vector<std::string> wrapper) {
-  std::vector<std::string> command = std::move(wrapper);
-  command.insert(command.end(), {std::filesystem::read_symlink("/proc/self/exe"), "gateway", "--bind",
-                                 address.host, "--port", std::to_string(address.port)});
+LocalGateway::LocalGateway(LocalCluster& cluster, const Address& address) {
+  std::vector<std::string> command{std::filesystem::read_symlink("/proc/self/exe"),
+                                   "gateway",
+                                   "--bind",
+                                   address.host,
+                                   "--port",
+                                   std::to_string(address.port)};
   for (const LocalNode& node : cluster.nodes())
     command.insert(command.end(), {"--join", node.address.text()});
   for (const std::string& setting : cluster.plan().settings) {

@@ -8,8 +8,8 @@ namespace quorate::tools {
 class LocalGateway {
  public:
   // Returns once it listens, or throws std::runtime_error. Its log is gateway-PORT.log in the cluster's
-  // folder. `wrapper` is a command that execs it.
-  LocalGateway(LocalCluster& cluster, const Address& address, std::vector<std::string> wrapper = {});
+  // folder.
+  LocalGateway(LocalCluster& cluster, const Address& address);
   LocalGateway(const LocalGateway&) = delete;
   ~LocalGateway();
 
