@@ -22,6 +22,7 @@ class Primary {
     followers_.commands_ran();
     return rounds_.executed(entries, keys);
   }
+  void awaited(const Barrier& barrier) { rounds_.awaited(barrier); }
   bool drained() const { return rounds_.drained(); }
   std::vector<NodeId> out_of_reach(Instant now) const { return followers_.out_of_reach(now); }
   Rest rest() const { return followers_.rest(); }

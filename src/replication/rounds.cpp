@@ -36,7 +36,6 @@ Barrier Rounds::executed(std::string_view entries, const Footprint& keys) {
   }
   Offset seen = keys ? recent_writes_.last_among(*keys) : copy.end();
   if (QUORATE_BROKEN("N1_seen")) seen = recent_writes_.last_among({});
-  urgent_ |= seen <= sealed_end_;
   return {QUORATE_BROKEN("S1_read") ? confirmed_ : sealed().next(), seen};
 }
 

@@ -19,6 +19,10 @@ class Rounds {
 
   // Adds a command that just ran to the open round, and returns what its reply must wait for.
   Barrier executed(std::string_view entries, const Footprint& keys);
+  // As ShardCopy::awaited.
+  void awaited(const Barrier& barrier) {
+    urgent_ |= barrier.round > sealed() && barrier.durable <= sealed_end_;
+  }
   // Applies entries that no command made, and adds them likewise. Empty if they are malformed.
   std::optional<Round> execute(std::string_view entries);
 

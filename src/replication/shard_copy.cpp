@@ -327,6 +327,10 @@ Barrier ShardCopy::executed(std::string_view entries, const Footprint& keys) {
   return roles_->primary()->executed(entries, keys);
 }
 
+void ShardCopy::awaited(const Barrier& barrier) {
+  if (leading()) roles_->primary()->awaited(barrier);
+}
+
 const View* ShardCopy::view() const { return roles_->context.view ? &*roles_->context.view : nullptr; }
 
 bool ShardCopy::leading() const { return roles_->primary() != nullptr; }

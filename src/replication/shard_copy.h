@@ -48,6 +48,9 @@ class ShardCopy {
   // Takes the entries of the commands that just ran, which are none for plain reads. It must come before any
   // other call but gate(). Their replies wait until Host::release passes the barrier.
   Barrier executed(std::string_view entries, const Footprint& keys = {});
+  // A client needs only this barrier to be passed. If that takes no new sync, the round is confirmed ahead of
+  // its own.
+  void awaited(const Barrier& barrier);
 
   // The newest View, or null. A primary serves its slots under its epoch.
   const View* view() const;

@@ -16,14 +16,19 @@ class Replies {
  public:
   using Barrier = replication::Barrier;
 
-  explicit Replies(Stats& stats) : stats_(stats) {}
+  // `awaited` hears of each barrier that a client with no other held reply begins to wait for.
+  Replies(Stats& stats, std::function<void(const Barrier&)> awaited)
+      : stats_(stats), awaited_(std::move(awaited)) {}
 
   // `did` has the slot of the command, and whether it wrote.
   void hold(Client& client, std::size_t size, const Barrier& barrier, const Need& did, Instant now) {
     if (progress_.passes(barrier)) return pass(client, size);
-    if (client.held_.empty()) await(client, barrier);
-    if (&client == gathering_ && gathered_ != 0)
-      client.held_.add() = {.barrier = barrier, .size = std::exchange(gathered_, 0)};
+    if (&client == gathering_) {
+      if (gathered_ != 0) client.held_.add().size = std::exchange(gathered_, 0);
+      gathered_barrier_ = gathered_barrier_.joined(barrier);
+    } else if (client.held_.empty()) {
+      begin_waiting(client, barrier);
+    }
     client.held_.add() = {barrier, now, static_cast<std::uint32_t>(size), did.slot.value_or(Reply::kNoSlot),
                           did.write ? Reply::Kind::kWrite : Reply::Kind::kRead};
     latest_ = latest_.joined(barrier);
@@ -38,12 +43,15 @@ class Replies {
       client.let_go(size);
     }
   }
-  // Between these two calls, free replies wait for a held one that follows them. So a pipeline that begins
-  // with MULTI or WATCH is answered in one packet.
-  void begin_pipeline(Client& client) { gathering_ = &client; }
+  // The replies between these two calls leave together, unless the client has earlier ones held. So a
+  // pipeline is answered in one packet, though it may begin with MULTI or with a read that needs no disk.
+  void begin_pipeline(Client& client) { gathering_ = client.held_.empty() ? &client : nullptr; }
   void end_pipeline() {
-    Client& client = *std::exchange(gathering_, nullptr);
-    if (gathered_ != 0) client.let_go(std::exchange(gathered_, 0));
+    Client* const client = std::exchange(gathering_, nullptr);
+    if (gathered_ != 0) client->let_go(std::exchange(gathered_, 0));
+    if (!gathered_barrier_.round) return;
+    client->held_.oldest().barrier = gathered_barrier_;
+    begin_waiting(*client, std::exchange(gathered_barrier_, {}));
   }
 
   // A command that publishes waits for all that is held, so that messages keep the order of their commands.
@@ -73,6 +81,10 @@ class Replies {
     std::function<void()> send;
   };
 
+  void begin_waiting(Client& client, const Barrier& barrier) {
+    await(client, barrier);
+    awaited_(barrier);
+  }
   void await(Client& client, const Barrier& barrier) {
     (barrier.round > progress_.confirmed ? for_round_ : for_disk_).push_back({&client, barrier});
   }
@@ -81,6 +93,7 @@ class Replies {
   void release_oldest(Client& client, Instant now);
 
   Stats& stats_;
+  const std::function<void(const Barrier&)> awaited_;
   replication::Progress progress_;
   Barrier latest_;  // Covers all that is held.
   // Each client with held replies is on one list, so that a slow disk costs the rounds of reads nothing.
@@ -90,7 +103,8 @@ class Replies {
   std::deque<Messages> messages_;
   std::size_t message_bytes_ = 0;
   Client* gathering_ = nullptr;
-  std::uint32_t gathered_ = 0;
+  std::uint32_t gathered_ = 0;  // Free bytes, before its first held reply.
+  Barrier gathered_barrier_;
 };
 
 }  // namespace quorate::serving

@@ -32,6 +32,7 @@ class ReplyQueue {
  public:
   bool empty() const { return replies_.empty(); }
   std::span<const Reply> all() const { return std::span(replies_).subspan(first_); }
+  Reply& oldest() { return replies_[first_]; }
   Reply& add() { return replies_.emplace_back(); }
 
   // Removes the oldest.

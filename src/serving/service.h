@@ -19,7 +19,10 @@ namespace quorate::serving {
 class Service {
  public:
   Service(const Options& options, replication::ShardCopy& replica, Stats& stats, Instant now)
-      : router(options, now), admission(router, stats), replies(stats), replica_(replica) {}
+      : router(options, now),
+        admission(router, stats),
+        replies(stats, std::bind_front(&replication::ShardCopy::awaited, &replica)),
+        replica_(replica) {}
 
   replication::Gate gate(const Need& need, Instant now) const {
     using enum replication::Gate;

@@ -32,7 +32,8 @@ class RepliesTest : public testing::Test {
   }
 
   Stats stats;
-  Replies replies{stats};
+  std::vector<std::uint64_t> awaited;
+  Replies replies{stats, [this](const Barrier& barrier) { awaited.push_back(barrier.durable.value); }};
   TestClient a, b;
   std::vector<std::string> heard;
 };
@@ -73,14 +74,17 @@ TEST_F(RepliesTest, SyncedBytesReleaseNothingBeforeTheirRound) {
 TEST_F(RepliesTest, APipelineIsAnsweredInOnePiece) {
   replies.begin_pipeline(a);
   replies.pass(a, 1);
-  write(a, 10, at(1));
+  read(a, 100, at(1));
+  write(a, 10, at(1, 50));
   replies.end_pipeline();
+  EXPECT_THAT(awaited, ElementsAre(50));
   replies.begin_pipeline(b);
   replies.pass(b, 1);
   replies.pass(b, 2);
   replies.end_pipeline();
   reach(1);
-  EXPECT_THAT(a.writes, ElementsAre(11));
+  reach(1, 50);
+  EXPECT_THAT(a.writes, ElementsAre(111));
   EXPECT_THAT(b.writes, ElementsAre(3));
 }
 
