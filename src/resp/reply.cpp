@@ -8,6 +8,17 @@ namespace {
 constexpr std::int64_t kMaxCount = std::int64_t{1} << 40;
 
 bool read_number(std::string_view text, std::int64_t& number) {
+  // Nearly all are short counts, which cannot overflow.
+  constexpr std::size_t kShort = 9;
+  if (!text.empty() && text.size() <= kShort) {
+    bool digits = true;
+    number = 0;
+    for (const char c : text) {
+      digits &= c >= '0' && c <= '9';
+      number = number * 10 + (c - '0');
+    }
+    if (digits) return true;
+  }
   const auto parsed = parse_decimal<std::int64_t>(text);
   number = parsed.value_or(0);
   return parsed.has_value();

@@ -57,7 +57,7 @@ void Call::submit(Request& request) const {
     if (client.written_shards.size() < parts.map.size()) client.written_shards.resize(parts.map.size());
     if (shard != kNoShard) client.written_shards[shard] = true;
   }
-  parts.forwarder.submit(request, now);
+  parts.forwarder.submit(request);
 }
 
 void Call::send(Request& request) const {

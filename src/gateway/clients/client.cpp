@@ -26,7 +26,6 @@ void Client::on_broken(std::string_view /*why*/) {
 }
 
 void Client::on_answer(Ticket ticket, std::uint32_t part, std::string_view reply) {
-  reply_size = std::max(reply.size(), reply_size - reply_size / 8);
   if (part == 0) {
     replies.fill(ticket, reply);
   } else {

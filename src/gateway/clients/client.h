@@ -83,7 +83,6 @@ struct Client final : SocketUser, Origin, Subscriber::User {
   bool doomed = false;    // It is closed in the next turn.
   bool blocking = false;  // Its last request was a blocking command.
   std::size_t keyed_requests = 0;
-  std::size_t reply_size = 256 << 10;  // A guess at the next replies', which falls slowly and rises at once.
   std::size_t counted_bytes = 0;
   Instant opened_at;
   Instant active_at;

@@ -42,7 +42,7 @@ void Clients::drain() {
 bool Clients::has_room(const Client& client) const {
   const std::size_t in_flight = std::max(client.requests(), client.replies.size());
   const std::size_t bytes =
-      client.request_bytes() + client.replies.bytes() + client.requests() * client.reply_size;
+      client.request_bytes() + client.replies.bytes() + client.requests() * client.reply_size();
   return client.requests() == 0 || (in_flight < options_.requests_per_client && bytes < kMaxBytesInFlight &&
                                     memory_ < options_.memory / 2);
 }

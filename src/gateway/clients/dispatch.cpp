@@ -67,6 +67,7 @@ std::size_t Clients::read(Client& client, std::string_view input) {
     client.replies.append(own_reply_.view());
     own_reply_.capacity() > kReadAhead ? own_reply_.release() : own_reply_.clear();
   }
+  parts_.forwarder.send_submitted(now);
   if (client.closing || client.doomed) left = {};
   if (client.wait != Wait::kNone || client.closing) look_again(client);
   // One that does not read is still read, since many write a whole pipeline before they read any reply.

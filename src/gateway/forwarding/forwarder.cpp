@@ -15,12 +15,23 @@ using State = Request::State;
 
 // A larger request would delay the others on a shared link, and the node may close a link over it.
 constexpr std::size_t kLargestShared = 1 << 20;
+constexpr std::size_t kLargestStoredRead = 16 << 10;
 constexpr std::size_t kLargestKeptBuffer = 4 << 10;
 
 std::uint64_t chain_of(const Request& request) { return request.origin->id << 16 | request.slot; }
 
 void empty_out(std::string& text) {
   text.capacity() > kLargestKeptBuffer ? std::string().swap(text) : text.clear();
+}
+
+// A write waits for the reads before it in its chain. Those that have not left yet can go as writes instead,
+// whose replies are stored, so that a pipeline that mixes the two need not wait.
+void store_reads_before(const Request& write) {
+  for (Request* read = write.progress.earlier; read != nullptr; read = read->progress.earlier) {
+    if (read->kind == Kind::kWrite || read->progress.ever_sent || read->carrier != Carrier::kShared) return;
+    QUORATE_PROBE("a gateway has a read's reply stored");
+    read->kind = Kind::kWrite;
+  }
 }
 
 }  // namespace
@@ -51,8 +62,7 @@ Request& Forwarder::blank() {
   return request;
 }
 
-void Forwarder::submit(Request& request, Instant now) {
-  now_ = now;
+void Forwarder::submit(Request& request) {
   ++request.origin->requests_;
   request.origin->request_bytes_ += request.size();
   if (request.carrier == Carrier::kShared && request.size() > kLargestShared)
@@ -61,16 +71,16 @@ void Forwarder::submit(Request& request, Instant now) {
   if (request.progress.ordered) {
     Request* earlier = request.progress.earlier = std::exchange(chain_ends_[chain_of(request)], &request);
     if (earlier != nullptr) earlier->progress.later = &request;
-    // A write waits for the reads before it. Those that have not left yet go as writes, whose replies are
-    // stored, so that a pipeline that mixes the two waits once and not at each change.
-    for (; request.kind == Kind::kWrite && earlier != nullptr; earlier = earlier->progress.earlier) {
-      if (earlier->kind == Kind::kWrite || earlier->progress.ever_sent ||
-          earlier->carrier != Carrier::kShared)
-        break;
-      earlier->kind = Kind::kWrite;
-    }
+    if (request.kind == Kind::kWrite && request.origin->reply_size_ <= kLargestStoredRead)
+      store_reads_before(request);
   }
-  advance(&request);
+  submitted_.push_back(&request);
+}
+
+void Forwarder::send_submitted(Instant now) {
+  now_ = now;
+  for (Request* const request : submitted_) try_send(*request);
+  submitted_.clear();
 }
 
 // Sends as much of a chain as may go.
@@ -252,6 +262,7 @@ void Forwarder::settle(Request& request, std::string_view reply) {
   unnumber(request);
   Origin& origin = *request.origin;
   if (request.carrier == Carrier::kWatched) end_watch(origin);
+  origin.reply_size_ = std::max(reply.size(), origin.reply_size_ - origin.reply_size_ / 8);
   --origin.requests_;
   origin.request_bytes_ -= request.size();
   origin.on_answer(request.ticket, request.part, reply);

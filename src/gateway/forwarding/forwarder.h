@@ -21,9 +21,10 @@ class Forwarder final : LinkPool::User {
   // Gives the origin the links of this login and protocol, or with null takes them away. Its watch is lost.
   void assign(Origin& origin, const std::shared_ptr<Login>& login, resp::Protocol protocol);
 
-  // Fill in the blank request, and then submit it.
+  // Fill in the blank request, and then submit it. Call send_submitted() after each batch of a client's.
   Request& blank();
-  void submit(Request& request, Instant now);
+  void submit(Request& request);
+  void send_submitted(Instant now);
 
   // These must not be called from inside on_answer().
   void end_watch(Origin& origin);
@@ -97,6 +98,7 @@ class Forwarder final : LinkPool::User {
   absl::flat_hash_map<std::uint64_t, Request*> chain_ends_;  // By client and slot.
   std::vector<ShardState> shards_;
   std::vector<std::shared_ptr<Session>> free_sessions_;  // For private links.
+  std::vector<Request*> submitted_;
   std::vector<Request*> waiting_;
   std::uint64_t followed_version_ = 0;
   Instant next_retry_ = kNever;

@@ -42,11 +42,13 @@ class Session {
 // A client, as the forwarder sees it. It must outlive its requests.
 class Origin {
  public:
-  // Called once for each request, perhaps from inside submit(). It must not call the forwarder.
+  // Called once for each request, perhaps from inside send_submitted(). It must not call the forwarder.
   virtual void on_answer(std::uint64_t ticket, std::uint32_t part, std::string_view reply) = 0;
 
   std::size_t requests() const { return requests_; }
   std::size_t request_bytes() const { return request_bytes_; }
+  // A guess at the size of its next replies, which falls slowly and rises at once.
+  std::size_t reply_size() const { return reply_size_; }
 
   std::uint64_t id = 0;
   Profile* profile = nullptr;  // It may change only while there is no request and no watch.
@@ -59,6 +61,7 @@ class Origin {
 
   std::size_t requests_ = 0;
   std::size_t request_bytes_ = 0;
+  std::size_t reply_size_ = 256 << 10;
   Instant patient_until_ = kNever;  // After this, nothing of its own waits for a shard.
   bool gone_ = false;               // Nothing more is sent for it.
   bool unblocked_ = false;          // Its blocking commands are to end.

@@ -54,9 +54,9 @@ void Application::send_batch() {
       send({Kind::kTake, 0, key + "queue"},
            {"BLMOVE", key + "queue", key + "queuetaken", "LEFT", "RIGHT", timeout});
     } else if (draw < 96) {
-      send({"WATCH", key});
-      next_step_ = [this, key, &read = send({Kind::kLength, 0, key}, {"LLEN", key})] {
-        read.done() ? send_transaction(key, read.reply.integer) : send({"UNWATCH"});
+      const Operation& watch = send({Kind::kNothing}, {"WATCH", key});
+      next_step_ = [this, key, &watch, &read = send({Kind::kLength, 0, key}, {"LLEN", key})] {
+        watch.done() && read.done() ? send_transaction(key, read.reply.integer) : send({"UNWATCH"});
       };
     } else {
       const Operation& first = send({Kind::kNothing, 0, "a" + value}, {"SET", "a" + value, "1"});

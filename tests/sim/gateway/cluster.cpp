@@ -153,8 +153,9 @@ void Cluster::strike(Duration longest, bool harsh) {
   } else if (kind == 4) {
     fail_over(truth, 1us, length);
   } else if (kind == 5) {
-    primary.refuses_writes = true;
-    stage_.after(length, [&primary] { primary.refuses_writes = false; });
+    bool& trouble = random.chance(0.5) ? primary.refuses_writes : primary.fickle;
+    trouble = true;
+    stage_.after(length, [&trouble] { trouble = false; });
   } else if (kind == 6) {
     // A node that is cut off may take a healthy shard for dead.
     Node& mistaken = *nodes_[random.below(nodes_.size())];

@@ -206,8 +206,9 @@ std::string Node::refusal(const commands::Need& need) const {
 // Unlike a real node, it lets a request run although the one before it was refused.
 bool Node::run(Connection& connection, const commands::Prepared& request) {
   const commands::Need need = executor_.need(connection, request);
-  if (need.access != Access::kNone && !is_open(need.slot, need.access == Access::kWrite)) {
-    std::string error = refusal(need);
+  const bool whim = fickle && stage_.random.chance(0.2);
+  if (need.access != Access::kNone && (whim || !is_open(need.slot, need.access == Access::kWrite))) {
+    const std::string error = whim ? "TRYAGAIN Not this one" : refusal(need);
     connection.parked_since = std::min(connection.parked_since, stage_.now());
     if (error.empty() && stage_.now() < connection.parked_since + kHoldTime) return false;
     executor_.refused(connection, request);

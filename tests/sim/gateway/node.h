@@ -42,7 +42,8 @@ class Node final : public commands::Host {
   const NodeNumber number;
   bool up = true;
   bool refuses_writes = false;
-  SlotSet stopped;  // Slots that are about to move.
+  bool fickle = false;  // It refuses some requests at random.
+  SlotSet stopped;      // Slots that are about to move.
   Instant frozen_until{};
   std::deque<std::string> tail;  // One for each request that has run and is not confirmed.
   keyspace::Keyspace db;
