@@ -71,6 +71,7 @@ Instant Rounds::seal_at() const {
   const bool overtakes = last_urgent_ <= confirmed_;
   // A crowd shows that more commands are on their way. A client that waits for each reply never makes one.
   if (!wanted_) return overtakes ? sealed_at_ + options.timing.heartbeat : kNever;
+  if (context_.pause) return sealed_at_;  // No more commands will join it.
   const std::uint64_t bytes = context_.copy.end() - sealed_end_;
   const Instant earliest = bytes >= options.frame_bytes ? sealed_at_ : rests_until();
   if (in_flight == 0 && crowd_ < options.round_crowd) return earliest;

@@ -22,7 +22,7 @@ std::size_t PathTest::send(Instant now) {
 void PathTest::answered(Path path, std::size_t number, Instant now) {
   if (number >= echoes_.size()) return;
   echoes_[number].answered[path] = std::min(echoes_[number].answered[path], now);
-  answers_[path] = true;
+  first_answer_[path] = std::min(first_answer_[path], now);
 }
 
 Duration PathTest::bar(Instant now) const {
@@ -33,10 +33,10 @@ Duration PathTest::bar(Instant now) const {
   return margin_ + 2 * *usual;
 }
 
-std::size_t PathTest::late_groups(Path path, Duration bar, Instant now) const {
+std::size_t PathTest::late_groups(Path path, Duration bar, Instant since, Instant now) const {
   std::size_t groups = 0;
   for (std::size_t number = 0; number < echoes_.size(); ++number) {
-    if (echoes_[number].wait(path, now) <= bar) continue;
+    if (echoes_[number].sent < since || echoes_[number].wait(path, now) <= bar) continue;
     ++groups;
     number += kGroup - 1 - number % kGroup;
   }
@@ -47,10 +47,11 @@ PathTest::Finding PathTest::judge(Instant now) const {
   const std::size_t groups = echoes_.size() / kGroup;
   if (groups < kGroupsToConvict) return Finding::kOpen;
   const Duration limit = bar(now);
-  const std::size_t suspect = late_groups(kSuspect, limit, now);
-  const std::size_t control = late_groups(kControl, limit, now);
-  if (answers(kSuspect) && suspect >= kGroupsToConvict * std::max<std::size_t>(control, 1) &&
-      suspect * 3 >= groups)
+  const std::size_t suspect = late_groups(kSuspect, limit, {}, now);
+  const std::size_t control = late_groups(kControl, limit, {}, now);
+  // One stall, however long, is over by the first answer. A node that never answers is for the detector.
+  const bool goes_on = late_groups(kSuspect, limit, first_answer_[kSuspect], now) >= 2;
+  if (goes_on && suspect >= kGroupsToConvict * std::max<std::size_t>(control, 1) && suspect * 3 >= groups)
     return Finding::kWorse;
   return groups >= kGroupsToAcquit && suspect <= control ? Finding::kNoWorse : Finding::kOpen;
 }

@@ -15,7 +15,7 @@ class PathTest {
  public:
   enum Path { kSuspect, kControl };
   enum class Finding { kOpen, kWorse, kNoWorse };
-  static constexpr std::size_t kMaxEchoes = 126;
+  static constexpr std::size_t kMaxEchoes = 192;
 
   // A round trip is late if it exceeds twice the control's usual by `margin`.
   explicit PathTest(Duration margin) : margin_(margin) {}
@@ -25,7 +25,11 @@ class PathTest {
   void answered(Path path, std::size_t number, Instant now);
 
   std::size_t sent() const { return echoes_.size(); }
-  bool answers(Path path) const { return answers_[path]; }
+  bool answers(Path path) const { return first_answer_[path] != kNever; }
+  // The suspect has answered, and nothing so far was late.
+  bool spotless(Instant now) const {
+    return answers(kSuspect) && late_groups(kSuspect, bar(now), {}, now) == 0;
+  }
   Finding judge(Instant now) const;
   std::string describe(Instant now) const;
 
@@ -38,11 +42,11 @@ class PathTest {
   };
 
   Duration bar(Instant now) const;
-  std::size_t late_groups(Path path, Duration bar, Instant now) const;
+  std::size_t late_groups(Path path, Duration bar, Instant since, Instant now) const;
 
   Duration margin_;
   std::vector<Echo> echoes_;
-  std::array<bool, 2> answers_{};
+  std::array<Instant, 2> first_answer_{kNever, kNever};
 };
 
 }  // namespace quorate::cluster

@@ -18,9 +18,13 @@ bool Examiner::quiet_since(const NodeId& node, Instant since) const {
   return found != quiet_.end() && found->second >= since;
 }
 
+// Just after a failure everything is late, and the bus has better things to do.
+bool Examiner::calm() const {
+  return timers_.reached(learner_.last_trouble() + timing_.examine_after_trouble);
+}
+
 void Examiner::on(const replication::Sluggish& sluggish) {
-  // Just after a failure everything is late, and the bus has better things to do.
-  if (!timers_.reached(learner_.last_trouble() + timing_.examine_after_trouble)) return;
+  if (!calm()) return;
   // A link that comes and goes looks better by the time that a request gets through.
   const bool unheard = repeats_left_ > 0 && request_.symptom == Symptom::kNoAnswers;
   request_ = {sluggish.tenure, request_.serial + 1, unheard ? request_.symptom : sluggish.symptom};
@@ -48,15 +52,30 @@ void Examiner::on(const Sender& from, const Examine& request) {
     return convict(request.tenure,
                    {from.node, request.symptom,
                     "as the primary, its disk was much slower than its replicas' disks", true});
-  if (examination_ && examination_->request.tenure == request.tenure) {
-    examination_->request.symptom = std::max(examination_->request.symptom, request.symptom);
-    return;
-  }
-  for (const NodeEntry* control : live_candidates(map_, *record)) {
+  begin(*record);
+  if (examination_) examination_->symptom = std::max(examination_->symptom, std::optional(request.symptom));
+}
+
+void Examiner::on(const replication::Quiet& quiet) {
+  const bool first = quiet_.insert_or_assign(quiet.node, timers_.now()).second;
+  const Record* record = map_.home_record();
+  if (!first || !record || record->retired() || record->primary().node != quiet.node || !calm()) return;
+  const std::vector<const NodeEntry*> candidates = live_candidates(map_, *record);
+  if (!candidates.empty() && candidates.front() == &map_.self() &&
+      can_spare(map_, *record, record->primary()))
+    begin(*record);
+}
+
+void Examiner::begin(const Record& record) {
+  if (examination_ && examination_->tenure == record.tenure) return;
+  examination_.reset();
+  for (const NodeEntry* control : live_candidates(map_, record)) {
     if (control == &map_.self()) continue;
     QUORATE_PROBE("primary_examined");
-    examination_.emplace(Examination{request,
-                                     {from.node, control->id},
+    ++examinations_;
+    examination_.emplace(Examination{record.tenure,
+                                     std::nullopt,
+                                     {record.primary().node, control->id},
                                      PathTest(timing_.given.slow_margin),
                                      timers_.now(),
                                      timers_.now()});
@@ -65,36 +84,38 @@ void Examiner::on(const Sender& from, const Examine& request) {
 }
 
 void Examiner::on(const Sender& from, const Echo& echo) {
-  if (!echo.answer && echo.serial == request_.serial) repeats_left_ = 0;
-  if (!echo.answer) return outbox_.reply(from, Echo{echo.serial, echo.number, true});
-  if (!examination_ || echo.serial != examination_->request.serial) return;
+  if (!echo.answer && echo.request == request_.serial) repeats_left_ = 0;
+  if (!echo.answer)
+    return outbox_.reply(from, Echo{.examination = echo.examination, .number = echo.number, .answer = true});
+  if (!examination_ || echo.examination != examinations_) return;
   for (const PathTest::Path path : {PathTest::kSuspect, PathTest::kControl}) {
     if (from.node == examination_->ends[path]) examination_->test.answered(path, echo.number, timers_.now());
   }
 }
 
 bool Examiner::examine(Examination& examination) {
-  auto& [request, ends, test, began, next_echo] = examination;
+  auto& [tenure, symptom, ends, test, began, next_echo] = examination;
   const Record* record = map_.home_record();
-  if (!record || record->tenure != request.tenure) return false;
+  if (!record || record->tenure != tenure) return false;
   if (!timers_.reached_or_wake(next_echo)) return true;
   const Instant now = timers_.now();
 
   // Both ends of the stream are running, and datagrams pass, yet the stream does not. No drain could end.
-  const bool stuck = request.symptom == Symptom::kNoAnswers;
+  const bool stuck = symptom == Symptom::kNoAnswers;
   if (stuck && quiet_since(ends[PathTest::kSuspect], began + timing_.unheard_after) &&
       test.answers(PathTest::kSuspect) && test.answers(PathTest::kControl)) {
-    outbox_.send(ends[PathTest::kSuspect], StepDown{request.tenure, true});
+    outbox_.send(ends[PathTest::kSuspect], StepDown{tenure, true});
   }
+  if (!symptom && test.spotless(now)) return false;  // The load has merely paused.
   const PathTest::Finding finding = test.judge(now);
   if (finding == PathTest::Finding::kWorse) {
     QUORATE_PROBE("primary_found_slow");
-    convict(request.tenure,
+    convict(tenure,
             {ends[PathTest::kSuspect], Symptom::kLateAnswers, "as the primary, " + test.describe(now), true});
     return false;
   }
   if ((finding == PathTest::Finding::kNoWorse && !stuck) || test.sent() == PathTest::kMaxEchoes) return false;
-  outbox_.send(ends, Echo{request.serial, static_cast<std::uint32_t>(test.send(now))});
+  outbox_.send(ends, Echo{examinations_, static_cast<std::uint32_t>(test.send(now)), last_examined_.serial});
   timers_.wake_by(next_echo = now + timing_.echo_every);
   return true;
 }

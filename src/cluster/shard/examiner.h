@@ -1,6 +1,7 @@
 // Replaces a primary that is sick, and not merely busy. A primary whose rounds are all late cannot tell which
 // it is, so it asks its first candidate. That compares its own path to the primary with its path to another
-// replica, on the bus, which a busy data thread does not slow.
+// replica, on the bus, which a busy data thread does not slow. A gap in the stream makes the candidate begin
+// at once, since a request may be slow to come.
 #pragma once
 
 #include <map>
@@ -23,7 +24,7 @@ class Examiner {
         pending_(pending),
         controller_(controller) {}
 
-  void on(const replication::Quiet& quiet) { quiet_[quiet.node] = timers_.now(); }
+  void on(const replication::Quiet& quiet);
   void on(const replication::Heard& heard) { quiet_.erase(heard.node); }
 
   // In the primary.
@@ -38,15 +39,18 @@ class Examiner {
 
  private:
   struct Examination {
-    Examine request;
-    std::array<NodeId, 2> ends;  // By PathTest::Path.
+    Tenure tenure;
+    std::optional<replication::Symptom> symptom;  // None unless the primary has asked for it.
+    std::array<NodeId, 2> ends;                   // By PathTest::Path.
     PathTest test;
     Instant began;
     Instant next_echo;
   };
 
+  bool calm() const;
   bool quiet_since(const NodeId& node, Instant since) const;
   void repeat_request();
+  void begin(const Record& record);
   void convict(Tenure tenure, Sidelined why);
   void press_overdue_relief();
   // False once it is over.
@@ -66,6 +70,7 @@ class Examiner {
   Instant repeat_at_{};
 
   std::optional<Examination> examination_;
+  std::uint32_t examinations_ = 0;
   Examine last_examined_;
   Tenure convicted_;
   Instant convicted_at_{};

@@ -341,10 +341,11 @@ struct Examine {
 
 // Measures a path. It is answered at once.
 struct Echo {
-  std::uint32_t serial = 0;
+  std::uint32_t examination = 0;
   std::uint32_t number = 0;
+  std::uint32_t request = 0;  // The serial of the last Examine that the sender has had.
   bool answer = false;
-  QUORATE_FIELDS(serial, number, answer)
+  QUORATE_FIELDS(examination, number, request, answer)
 };
 
 // From the candidate: a planned hand-over will not do, so ask to be replaced.

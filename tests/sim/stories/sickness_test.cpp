@@ -76,12 +76,11 @@ STORY(Sickness, ASickReplicaIsRoutedAroundAndComesBack) {
   for (const Ailment& sickness : ailments()) expect_routing_around(sickness, 1, 0.5);
 }
 
-// A hand-over takes four messages from the primary, and a link that is down carries none.
+// A hand-over takes three trips over the slow link, and one that cannot drain is given up after a second.
 STORY(Sickness, ASickPrimaryIsReplacedAndComesBack) {
   for (const Ailment& sickness : ailments()) {
     const std::string_view name = sickness.name;
-    expect_routing_around(sickness, 0,
-                          name == "long-delay" || name == "cap" || name == "flapping" ? 1.5 : 0.5);
+    expect_routing_around(sickness, 0, name == "cap" ? 1.6 : name == "long-delay" ? 0.7 : 0.5);
   }
 }
 
@@ -102,6 +101,18 @@ STORY(Sickness, ASilentReplicaCostsFiftyMillisecondsAndABallot) {
   ward.lose({ward.candidate(0)}, Loss::kPause);
   ward.run_for(1s);
   EXPECT_LT(ward.meter.percentile(100, since, since + 900ms), 50ms + 4 * ward.plan.sync_time + 4ms);
+}
+
+STORY(Sickness, OnePauseOfThePrimaryIsNoSickness) {
+  for (const Duration pause : {30ms, 100ms, 200ms, 280ms}) {
+    Ward ward;
+    const Nodes copies = ward.copies(0);
+    ward.lose({copies[0]}, Loss::kPause);
+    ward.run_for(pause);
+    ward.regain({copies[0]}, Loss::kPause);
+    ward.run_for(3s);
+    EXPECT_EQ(ward.copies(0), copies) << pause.count();
+  }
 }
 
 STORY(Sickness, TroubleEverywhereCostsNoCopy) {

@@ -1,0 +1,62 @@
+#include "cluster/detection/path_test.h"
+
+#include <gtest/gtest.h>
+
+#include <functional>
+#include <map>
+
+namespace quorate::cluster {
+namespace {
+
+using enum PathTest::Finding;
+using Path = std::function<Duration(std::size_t number)>;  // An echo's round trip.
+
+constexpr Duration kEvery = 4ms;
+constexpr Duration kLost = 1h;
+
+PathTest::Finding examine(const Path& suspect, const Path& control) {
+  PathTest test(5ms);
+  std::multimap<Instant, std::pair<PathTest::Path, std::size_t>> answers;
+  for (Instant now{1s}; test.sent() < PathTest::kMaxEchoes; now += kEvery) {
+    for (; !answers.empty() && answers.begin()->first <= now; answers.erase(answers.begin())) {
+      const auto& [at, echo] = *answers.begin();
+      test.answered(echo.first, echo.second, at);
+    }
+    if (const PathTest::Finding finding = test.judge(now); finding != kOpen) return finding;
+    const std::size_t number = test.send(now);
+    answers.insert({now + suspect(number), {PathTest::kSuspect, number}});
+    answers.insert({now + control(number), {PathTest::kControl, number}});
+  }
+  return kOpen;
+}
+
+Path steady(Duration time) {
+  return [time](std::size_t) { return time; };
+}
+
+Path loses_one_in(std::size_t count) {
+  return [count](std::size_t number) -> Duration { return number % count == 1 ? kLost : 300us; };
+}
+
+TEST(PathTest, ConvictsAPathThatAloneIsSlowOrLossy) {
+  EXPECT_EQ(examine(steady(20ms), steady(300us)), kWorse);
+  EXPECT_EQ(examine(steady(200ms), steady(30ms)), kWorse);
+  EXPECT_EQ(examine(loses_one_in(10), steady(300us)), kWorse);
+}
+
+TEST(PathTest, AcquitsWhenBothPathsAreAlike) {
+  EXPECT_EQ(examine(steady(300us), steady(300us)), kNoWorse);
+  EXPECT_EQ(examine(steady(40ms), steady(30ms)), kNoWorse);
+  EXPECT_EQ(examine(loses_one_in(15), loses_one_in(15)), kNoWorse);
+}
+
+TEST(PathTest, NeitherOneStallNorDeathIsSlowness) {
+  const Path stall = [](std::size_t number) {
+    return std::max<Duration>(400ms - kEvery * static_cast<int>(number), 300us);
+  };
+  EXPECT_NE(examine(stall, steady(300us)), kWorse);
+  EXPECT_NE(examine(steady(kLost), steady(300us)), kWorse);
+}
+
+}  // namespace
+}  // namespace quorate::cluster
