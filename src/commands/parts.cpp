@@ -95,9 +95,13 @@ void Executor::Parts::conclude(const Call& call, resp::Buffer& out, std::size_t 
     stop(fmt::format("ERR The reply would exceed {} bytes, so nothing was changed", options.max_reply_bytes));
   }
   if (!current.stopped) return db.commit();
-  if (db.undoable()) db.roll_back();
+  if (db.undoable()) {
+    db.roll_back();
+    messages.resize(messages_before_undo);
+  }
+  // Keys that expired outside the undo log stay gone, so their notifications stand.
+  std::erase_if(messages, [](const Message& message) { return message.reach != Message::Reach::kNode; });
   current.wrote = false;
-  messages.clear();
   out.truncate(start);
   const bool discarded = call.command.name == "exec" && stop_error.starts_with("ERR ");
   resp::Writer(out).error(discarded ? fmt::format("{}{}", kDiscardedBecause, stop_error.substr(4))

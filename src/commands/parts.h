@@ -58,6 +58,10 @@ struct Executor::Parts final : keyspace::Listener, Channels::Outlet {
   void run(Call& call);
   // Runs a command as part of `outer`. The caller has checked its arity, slot and permissions.
   void run_inside(const Call& outer, const Command& command, Args args, resp::Writer& reply);
+  void begin_undo() {
+    db.begin_undo(options.max_effect_bytes);
+    messages_before_undo = messages.size();
+  }
   // Gives the request up. It must run no further command. It is then rolled back, and gets this error.
   void stop(std::string error);
   bool must_retry() const { return current.stopped && stop_error.starts_with("TRYAGAIN"); }
@@ -118,6 +122,7 @@ struct Executor::Parts final : keyspace::Listener, Channels::Outlet {
   keyspace::KeyList keys_read;
   Channels channels;
   std::vector<Message> messages;  // Published, and not yet taken by the server.
+  std::size_t messages_before_undo = 0;
   Notifier notifier{db, channels, messages};
   Evictor evictor{db, host};
   TokenReserve token_reserve;

@@ -98,7 +98,7 @@ void run_queued(Call& call, const Transaction& transaction) {
   if (!watches_hold(call, transaction)) return call.reply.null_array();
 
   parts.transactions.unwatch(call.session);
-  if ((transaction.flags & kWrite) != 0) call.db.begin_undo(parts.options.max_effect_bytes);
+  if ((transaction.flags & kWrite) != 0) parts.begin_undo();
   call.reply.array(transaction.queued.size());
   for_each_queued(transaction, parts.queued_args, [&](const Command& command, Args args) {
     // Permissions may have changed since it was queued.

@@ -198,5 +198,20 @@ TEST_F(UndoTest, AStoppedScriptPublishesNothing) {
   EXPECT_FALSE(executor.has_messages());
 }
 
+TEST_F(UndoTest, SubscribersHearOnlyOfChangesThatStand) {
+  clock_step = 400ms;
+  executor.set_event_classes("AK");
+  run("set {t}token old px 1");
+  run("set {t}hold 1 px 1");
+  advance(2);
+  Client& listener = client();
+  listener.run("psubscribe __key*");
+  EXPECT_THAT(run(R"x(once {t}token 9 eval "redis.call('incr', KEYS[1]) while true do end" 1 {t}hold)x"),
+              HasSubstr("stopped"));
+  EXPECT_EQ(listener.take_reply(), R"(["pmessage", "__key*", "__keyspace@0__:{t}token", "expired"])");
+  run("get {t}hold");
+  EXPECT_EQ(listener.take_reply(), R"(["pmessage", "__key*", "__keyspace@0__:{t}hold", "expired"])");
+}
+
 }  // namespace
 }  // namespace quorate::commands

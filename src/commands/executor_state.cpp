@@ -1,0 +1,130 @@
+// What the server tells the Executor and asks of it between requests: settings, sessions, time, messages and
+// figures.
+#include "commands/executor.h"
+#include "commands/families.h"
+#include "commands/lua/engine.h"
+#include "commands/parts.h"
+#include "commands/scripts/library_slot.h"
+
+namespace quorate::commands {
+namespace {
+
+std::vector<Family> with_builtins(std::vector<Family> families) {
+  for (const Family family : builtin_families()) families.push_back(family);
+  return families;
+}
+
+}  // namespace
+
+Executor::Executor(keyspace::Keyspace& db, Host& host, Options options, std::vector<Family> server_families)
+    : parts_(
+          std::make_unique<Parts>(db, host, std::move(options), with_builtins(std::move(server_families)))),
+      messages_(parts_->messages) {}
+
+Executor::~Executor() = default;
+
+void Executor::load_users(std::string_view default_password, std::string_view acl_file) {
+  parts_->users.load(default_password, acl_file);
+  parts_->close_revoked(parts_->current.session);
+}
+
+void Executor::set_event_classes(std::string_view letters) {
+  parts_->notifier.set_classes(letters);
+  if (parts_->notifier.enabled()) parts_->listen();
+}
+
+void Executor::set_evictable_keys(std::string_view patterns) { parts_->evictor.set_patterns(patterns); }
+
+std::string_view Executor::make_room(const Prepared& request) {
+  Parts& parts = *parts_;
+  if (!parts.tenure || request.command == nullptr || !request.command->has(kWrite | kRunsOthers)) return {};
+  parts.db.begin(0, parts.now_ms);
+  parts.evictor.make_room(parts.now);
+  return parts.db.end();
+}
+
+replication::Footprint Executor::written_keys() const { return parts_->db.written_keys(); }
+
+bool Executor::can_make_room() const { return parts_->evictor.has_hope(); }
+
+void Executor::adopt_users(const Users& users, std::optional<std::string_view> only) {
+  parts_->users.adopt(users, only);
+  parts_->close_revoked(parts_->current.session);
+}
+
+void Executor::open(Session& session) {
+  parts_->sessions.insert(&session);
+  session.name.clear();
+  session.protocol = resp::Protocol::kResp2;
+  session.readonly = false;
+  session.user = parts_->users.find(kDefaultUser);
+  session.authenticated = session.user->enabled && session.user->any_password;
+}
+
+void Executor::close(Session& session) {
+  parts_->sessions.erase(&session);
+  parts_->transactions.end(session);
+  parts_->channels.forget(session);
+  if (session.blocked) parts_->waiters.remove(session);
+}
+
+void Executor::set_time(Instant now, std::int64_t unix_micros) {
+  Parts& parts = *parts_;
+  parts.now = now;
+  parts.now_us = unix_micros;
+  parts.now_ms = unix_micros / 1000;
+  if (parts.lua && !parts.lua->reusable()) parts.lua.reset();
+  parts.db.set_prompt_expiry(parts.notifier.reports_expiry());
+  if (parts.listening && !parts.notifier.enabled() && parts.transactions.watched_keys() == 0 &&
+      parts.waiters.size() == 0) {
+    parts.listening = false;
+    parts.db.set_listener(nullptr);
+  }
+}
+
+void Executor::set_served(Tenure tenure, const SlotSet& slots) {
+  Parts& parts = *parts_;
+  const SlotSet kept = std::exchange(parts.tenure, tenure) == tenure ? slots : SlotSet();
+  parts.db.set_served(slots);
+  parts.transactions.fail_watches_outside(kept);
+  parts.waiters.wake_outside(kept);
+  parts.channels.end_shard_channels_outside(kept);
+}
+
+std::vector<Message> Executor::take_messages() { return std::exchange(messages_, {}); }
+
+void Executor::send(const Message& message) {
+  if (message.reach == Message::Reach::kShard)
+    return parts_->channels.publish_to_shard(message.channel, message.text);
+  if (message.reach == Message::Reach::kCluster) parts_->host.broadcast(message.channel, message.text);
+  deliver(message.channel, message.text);
+}
+
+void Executor::deliver(std::string_view channel, std::string_view message) {
+  parts_->channels.publish(channel, message);
+}
+
+Executor::Counts Executor::counts() const {
+  const Parts& parts = *parts_;
+  return {parts.waiters.size(),
+          parts.waiters.key_count(false),
+          parts.waiters.key_count(true),
+          parts.transactions.watching_clients(),
+          parts.transactions.watched_keys(),
+          parts.channels.all(kPlainChannel).size(),
+          parts.channels.all(kChannelPattern).size(),
+          parts.channels.all(kShardChannel).size(),
+          parts.lua ? parts.lua->used_bytes() : 0,
+          LibrarySlot(parts.db).names(LibrarySlot::Kind::kScript).size()};
+}
+
+std::span<const Command> Executor::commands() const { return parts_->table.all(); }
+std::span<CommandStats> Executor::stats() { return parts_->stats; }
+std::map<std::string, std::uint64_t>& Executor::errors() { return parts_->errors; }
+Host& Executor::host() { return parts_->host; }
+Options& Executor::options() { return parts_->options; }
+Instant Executor::now() const { return parts_->now; }
+const HotKeys& Executor::hot_keys() const { return parts_->hot_keys; }
+const Users& Executor::users() const { return parts_->users; }
+
+}  // namespace quorate::commands
