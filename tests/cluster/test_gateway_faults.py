@@ -145,6 +145,23 @@ def test_waiters_and_subscribers_are_carried_over_and_a_watch_is_lost(make_clust
         assert [listener.read(), listener.read()] == [["message", "a", "1"], ["smessage", "b", "2"]]
 
 
+def test_a_channel_with_a_hash_tag_is_published_where_it_is_heard(cluster):
+    publisher, listener = cluster.add_gateway(), cluster.add_gateway()
+    channels = [cluster.key(shard) for shard in range(3)]
+    with listener.connect() as subscriber:
+        assert all(subscriber.call("SUBSCRIBE", channel) for channel in channels)
+        for shard, channel in enumerate(channels):
+            assert cluster.primary(shard).call("PUBSUB", "NUMSUB", channel) == [channel, 1]
+            assert publisher.call("PUBLISH", channel, "a") == 1 and subscriber.read() == [
+                "message",
+                channel,
+                "a",
+            ]
+        cluster.primary(0).pause()
+        wait_until(lambda: publisher.call("PUBLISH", channels[0], "b") == 1, "the subscriber to have moved")
+        assert subscriber.read() == ["message", channels[0], "b"]
+
+
 def test_a_dead_shard_fails_only_its_own_slots(make_cluster):
     cluster = make_cluster(replicas=0, spares=2)
     gateway, dead = cluster.add_gateway(doubt_time=1), cluster.primary(0)

@@ -65,3 +65,28 @@ def test_the_package_runs_a_cluster_through_a_rolling_restart(folder, ports):
             quorate("wait", unit.address)
         bench.wait_served()
         bench.finish()
+
+
+def test_the_gateways_unit_starts_with_the_packaged_options(make_cluster, folder):
+    cluster = make_cluster(shards=1, replicas=0)
+    unit = configparser.ConfigParser(interpolation=None)
+    unit.read(PACKAGING / "quorate-gateway.service")
+    options = (PACKAGING / "gateway.env").read_text().partition('OPTIONS="')[2].partition('"')[0]
+    options = options.replace("6379", str(cluster.take_port())).replace("127.0.0.1:7000", cluster.address)
+    line = (
+        unit["Service"]["ExecStart"].replace("$OPTIONS", options).replace("/run/quorate-gateway", str(folder))
+    )
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as manager:
+        manager.bind(str(folder / "notify"))
+        manager.settimeout(60)
+        environment = os.environ | {"NOTIFY_SOCKET": str(folder / "notify"), "WATCHDOG_USEC": "400000"}
+        with subprocess.Popen([QUORATE, *line.split()[1:]], env=environment) as gateway:
+            try:
+                assert [manager.recv(99) for _ in range(2)] == [b"READY=1", b"WATCHDOG=1"]
+                with socket.socket(socket.AF_UNIX) as client:
+                    client.connect(str(folder / "socket"))
+                    client.sendall(b"INCR k\r\n")
+                    assert client.recv(99) == b":1\r\n"
+            finally:
+                gateway.terminate()
+    assert gateway.returncode == 0

@@ -27,6 +27,7 @@ Request& Call::blank() const {
   request.origin = &client;
   request.slot = slot;
   const bool publishes = command.group == commands::Group::kPubSub && command.name.ends_with("publish");
+  request.publishes = publishes;
   request.kind = command.has(commands::kWrite) || publishes ? kWrite
                  : command.has(commands::kRunsOthers)       ? kScriptedRead
                                                             : kRead;

@@ -44,6 +44,7 @@ struct Client final : SocketUser, Origin, Subscriber::User {
     std::uint32_t count = 1;
     Slot slot = kNoSlot;
     bool writes = false;
+    bool publishes = false;
     bool rejected = false;
     bool cross_slot = false;
   };

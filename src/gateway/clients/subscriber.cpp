@@ -99,9 +99,11 @@ std::vector<Subscriber::Source> Subscriber::sources_of(const Key& key) const {
   const auto& [kind, name] = key;
   const bool of_one_key = kind == ChannelKind::kPlain && name.starts_with(kOfOneKey);
   const bool of_events = kind != ChannelKind::kShard && name.starts_with("__key");
-  const ShardIndex first = kind == ChannelKind::kShard ? map_.owner(key_slot(name))
-                           : of_one_key                ? map_.owner(key_slot(name.substr(kOfOneKey.size())))
-                                                       : map_.home();
+  const bool by_slot =
+      kind == ChannelKind::kShard || (kind == ChannelKind::kPlain && !of_events && has_hash_tag(name));
+  const ShardIndex first = by_slot      ? map_.owner(key_slot(name))
+                           : of_one_key ? map_.owner(key_slot(name.substr(kOfOneKey.size())))
+                                        : map_.home();
   if (first == kNoShard) return {};
   if (!of_events) return {{&map_[first].primary, true}};
   // Replicas too, so that nothing is missed when one takes over.

@@ -11,6 +11,14 @@ namespace quorate::gateway {
 
 enum class ChannelKind : std::uint8_t { kPlain, kPattern, kShard };
 
+// A plain channel with a hash tag is published and heard at its slot's primary. While that fails over,
+// nothing is published to the channel, so its subscribers miss nothing.
+inline bool has_hash_tag(std::string_view channel) {
+  const std::size_t open = channel.find('{');
+  const std::size_t close = channel.find('}', open);
+  return close != std::string_view::npos && close != open + 1;
+}
+
 class Subscriber {
  public:
   class User {

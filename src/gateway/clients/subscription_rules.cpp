@@ -53,9 +53,11 @@ void unsubscribe(Call& call) {
   if (subscriber && subscriber->empty()) subscriber.reset();
 }
 
-// A subscriber may go on to read what the client wrote before it published.
+// A subscriber may go on to read what the client wrote before it published. With a slot, the chain sees to
+// that.
 void publish(Call& call) {
-  if (call.client.keyed_requests == 0 || call.await_quiet()) forward(call);
+  if (has_hash_tag(call[1])) call.slot = key_slot(call[1]);
+  if (call.slot != kNoSlot || call.client.keyed_requests == 0 || call.await_quiet()) forward(call);
 }
 
 constexpr std::uint8_t kBarrier = Rule::kAfterOthers | Rule::kAlone | Rule::kSpansSlots;

@@ -70,6 +70,7 @@ void exec(Call& call) {
     call.slot = slot;
     Request& request = call.request();
     request.kind = transaction.writes ? Request::Kind::kWrite : Request::Kind::kScriptedRead;
+    request.publishes = transaction.publishes;
     request.preamble = std::move(transaction.commands);
     request.preamble_commands = transaction.count;
     if (client.watched_slot) request.carrier = Request::Carrier::kWatched;
@@ -105,7 +106,8 @@ void enqueue(Call& call) {
     transaction.cross_slot |= transaction.slot != kNoSlot && transaction.slot != call.slot;
     transaction.slot = call.slot;
   }
-  transaction.writes |= call.command.has(commands::kWrite) || call.command.group == commands::Group::kPubSub;
+  transaction.publishes |= call.command.group == commands::Group::kPubSub;
+  transaction.writes |= call.command.has(commands::kWrite) || transaction.publishes;
   std::vector<std::string_view> rewritten;
   resp::append_request(transaction.commands, script_arguments(call, rewritten));
   ++transaction.count;

@@ -118,6 +118,10 @@ bool Forwarder::try_send(Request& request) {
     directory_.refresh();
     return wait_or_give_up(request, false);
   }
+  if (request.publishes && now_ < state_of(shard).publish_from) {
+    progress.retry_at = state_of(shard).publish_from;
+    return wait_or_give_up(request, false);
+  }
   NodeLinks& links = pool_.primary_of(*origin.profile, shard);
   if (DataLink* const link = link_for(request, links)) return send(request, shard, *link), true;
   progress.shard = shard;
@@ -137,6 +141,7 @@ bool Forwarder::try_to_follow(Request& request, ShardIndex shard) {
       request.carrier != Carrier::kShared || request.origin->gone_) {
     return false;
   }
+  if (request.publishes && now_ < state_of(shard).publish_from) return false;
   if (request.kind == Kind::kWrite) {
     if (earlier.kind != Kind::kWrite && !QUORATE_BROKEN("N7_write_waits")) return false;
     const bool same_session = earlier.session == (request.session ? request.session : shared_session(shard));
@@ -272,6 +277,7 @@ void Forwarder::settle(Request& request, std::string_view reply) {
   request.slot = kNoSlot;
   request.pinned_shard = kNoShard;
   request.part = request.preamble_commands = 0;
+  request.publishes = false;
   request.timeout = {};
   request.progress = {};
   empty_out(request.preamble);

@@ -49,6 +49,9 @@ class Forwarder final : LinkPool::User {
     std::shared_ptr<Session> session;
     std::array<Outage, 2> outages;
     std::int64_t epoch = 0;
+    Address primary;
+    SlotSet slots;
+    Instant publish_from = Instant::min();
   };
 
   // In forwarder.cpp: sending.

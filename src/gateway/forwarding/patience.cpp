@@ -9,6 +9,8 @@ using Carrier = Request::Carrier;
 using State = Request::State;
 
 constexpr Duration kRetryEvery = 20ms;
+// Messages wait this long for a new primary's subscribers, whose gateways heard of it at the same moment.
+constexpr Duration kTimeToResubscribe = 15ms;
 constexpr Duration kTendEvery = 100ms;
 constexpr Duration kPatienceAfterEndOfInput = 250ms;
 // A link that owes a reply and is silent makes the gateway fetch the map. It is closed after the hold time,
@@ -37,7 +39,13 @@ void Forwarder::follow_map() {
   }
   for (const ShardIndex shard : map_.active()) {
     ShardState& state = state_of(shard);
-    if (std::exchange(state.epoch, map_[shard].epoch) != map_[shard].epoch) state.outages = {};
+    const Shard& latest = map_[shard];
+    if (std::exchange(state.epoch, latest.epoch) == latest.epoch) continue;
+    state.outages = {};
+    const bool moved = state.primary != latest.primary || state.slots != latest.slots;
+    if (moved && state.primary.port != 0) state.publish_from = now_ + kTimeToResubscribe;
+    state.primary = latest.primary;
+    state.slots = latest.slots;
   }
   for (Request* const request : waiting_) {
     request->progress.retry_at = now_;

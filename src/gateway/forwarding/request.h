@@ -96,6 +96,7 @@ struct Request {
   std::uint32_t part = 0;
   Kind kind = Kind::kRead;
   Carrier carrier = Carrier::kShared;
+  bool publishes = false;
   // With no slot it goes to `pinned_shard`, or with none to the map's home.
   Slot slot = kNoSlot;
   ShardIndex pinned_shard = kNoShard;
