@@ -139,6 +139,26 @@ bool apply_entries(Store& store, std::string_view entries) {
   return true;
 }
 
+// Only applying an effect tells where its operands end.
+bool visit_effects(std::string_view entries,
+                   const std::function<void(Slot, std::string_view key, EffectCode)>& visit) {
+  Store scratch;
+  while (const std::optional<Entry> entry = take_entry(entries)) {
+    if (entry->slot > kLibrarySlot) return false;
+    std::string_view key;
+    for (ByteReader in(entry->effects); in.left() > 0;) {
+      const auto byte = in.fixed<EffectCode>();
+      if ((byte & kSameKey) == 0) key = in.string();
+      const EffectCode code = byte & ~kSameKey;
+      Handle handle = scratch.locate(entry->slot, key);
+      if (!in.ok() || !apply_effect(scratch, handle, code, in) || !in.ok()) return false;
+      visit(entry->slot, key, code);
+      scratch.erase(handle);
+    }
+  }
+  return entries.empty();
+}
+
 bool replay(std::string_view entry, Object& object) {
   if (entry.empty()) return true;
   ByteReader in(entry);

@@ -1,6 +1,7 @@
 // Turns effects back into data.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string_view>
 
@@ -10,6 +11,9 @@ namespace quorate::keyspace {
 
 // Returns false at the first malformed effect, with those before it applied.
 bool apply_entries(Store& store, std::string_view entries);
+// Names each effect, which takes as long as applying it. Returns false if one is malformed.
+bool visit_effects(std::string_view entries,
+                   const std::function<void(Slot, std::string_view key, EffectCode)>& visit);
 
 // Applies the effects of one entry, if there is one, to the object, whatever keys they name.
 bool replay(std::string_view entry, Object& object);

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "keyspace/apply.h"
+#include "keyspace/dirty_keys.h"
 #include "keyspace/hash/hashes.h"
 #include "keyspace/library.h"
 #include "keyspace/session_effects.h"
@@ -237,6 +238,14 @@ std::unique_ptr<replication::SnapshotCursor> Keyspace::snapshot(const SlotSet& s
 
 std::unique_ptr<replication::LibraryImport> Keyspace::import_library() const {
   return import_library_into(store_);
+}
+
+std::unique_ptr<replication::DirtyKeys> Keyspace::forget(std::string_view entries) {
+  return forget_touched(store_, entries);
+}
+
+std::unique_ptr<replication::SnapshotCursor> Keyspace::snapshot_of(std::string_view names) {
+  return open_snapshot_of(store_, names);
 }
 
 void Keyspace::describe_drop(const SlotSet& slots, std::string& entries) const {

@@ -156,6 +156,8 @@ class Keyspace final : public replication::Dataset {
   bool apply(std::string_view entries) override;
   void clear() override;
   std::unique_ptr<replication::SnapshotCursor> snapshot(const SlotSet& slots) override;
+  std::unique_ptr<replication::DirtyKeys> forget(std::string_view entries) override;
+  std::unique_ptr<replication::SnapshotCursor> snapshot_of(std::string_view names) override;
   void describe_drop(const SlotSet& slots, std::string& entries) const override;
   std::unique_ptr<replication::LibraryImport> import_library() const override;
   std::uint64_t snapshot_bytes() const override { return used_bytes(); }

@@ -1,7 +1,6 @@
 #include "keyspace/snapshot.h"
 
 #include <array>
-#include <set>
 #include <string>
 #include <utility>
 
@@ -27,6 +26,9 @@ class Cursor final : public replication::SnapshotCursor, Store::Observer {
     slots_.for_each([&](Slot slot) { remaining_.push_back(slot); });
     store_.add_observer(this);
   }
+  Cursor(Store& store, KeySet keys) : store_(store), slots_(SlotSet::all()), owed_{std::move(keys)} {
+    store_.add_observer(this);
+  }
   ~Cursor() override { store_.remove_observer(this); }
 
   Step next(std::string& piece, std::size_t budget) override {
@@ -47,7 +49,7 @@ class Cursor final : public replication::SnapshotCursor, Store::Observer {
   }
 
  private:
-  using Key = std::pair<Slot, std::string>;
+  using Key = KeySet::value_type;
   enum Rank { kFound, kCopy, kLast, kRanks };
 
   struct Walking {
@@ -117,7 +119,7 @@ class Cursor final : public replication::SnapshotCursor, Store::Observer {
   // Items are found well before they are read, but all are read before this returns.
   void scan(EntryWriter& out, std::size_t end) {
     found_.clear();
-    std::set<Key>& owed = owed_[kFound];
+    KeySet& owed = owed_[kFound];
     std::size_t taken = 0;
     const auto take_all_but = [&](std::size_t left) {
       for (; taken + left < found_.size(); ++taken) {
@@ -159,7 +161,7 @@ class Cursor final : public replication::SnapshotCursor, Store::Observer {
   }
 
   void forget(const Key& key) {
-    for (std::set<Key>& owed : owed_) owed.erase(key);
+    for (KeySet& owed : owed_) owed.erase(key);
   }
 
   // The stream tells what became of a value that leaves, so its walk can stop.
@@ -197,10 +199,10 @@ class Cursor final : public replication::SnapshotCursor, Store::Observer {
   Store& store_;
   const SlotSet slots_;
   std::deque<Slot> remaining_;
-  std::uint64_t cursor_ = 0;                // In the first remaining slot.
-  std::array<std::set<Key>, kRanks> owed_;  // Keys that the scan will not bring, or not again.
-  std::set<Key> after_scan_;                // The same, in the slot that it is scanning.
-  bool retried_ = false;                    // The last rank has had one try in small steps.
+  std::uint64_t cursor_ = 0;         // In the first remaining slot.
+  std::array<KeySet, kRanks> owed_;  // Keys that the scan will not bring, or not again.
+  KeySet after_scan_;                // The same, in the slot that it is scanning.
+  bool retried_ = false;             // The last rank has had one try in small steps.
   Walking walking_;
   bool sessions_described_ = false;
   std::deque<std::string> last_pieces_;
@@ -221,6 +223,10 @@ void describe(const Item& item, Recorder out) {
 
 std::unique_ptr<replication::SnapshotCursor> open_snapshot(Store& store, const SlotSet& slots) {
   return std::make_unique<Cursor>(store, slots);
+}
+
+std::unique_ptr<replication::SnapshotCursor> open_snapshot(Store& store, KeySet keys) {
+  return std::make_unique<Cursor>(store, std::move(keys));
 }
 
 }  // namespace quorate::keyspace

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 
 #include "keyspace/store.h"
 #include "replication/dataset.h"
@@ -14,5 +15,8 @@ void describe(const Item& item, Recorder out);
 
 // The cursor covers the library slot too, and must not outlive the store.
 std::unique_ptr<replication::SnapshotCursor> open_snapshot(Store& store, const SlotSet& slots);
+// One that covers only these keys, and the gateways' sessions.
+using KeySet = std::set<std::pair<Slot, std::string>>;
+std::unique_ptr<replication::SnapshotCursor> open_snapshot(Store& store, KeySet keys);
 
 }  // namespace quorate::keyspace

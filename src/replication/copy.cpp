@@ -16,6 +16,8 @@ constexpr Duration kRetrySnapshotAfter = 2s;
 constexpr std::uint64_t kShortLog = 8;
 constexpr std::uint64_t kCompactedBytesPerMicrosecond = 8;
 constexpr std::uint64_t kLongLog = 8;
+// Finding the keys in a tail holds up the data thread for as long as applying it did.
+constexpr std::uint64_t kLongestRepairedTail = 64 << 20;
 
 }  // namespace
 
@@ -28,6 +30,7 @@ Copy::Copy(const Options& options, Dataset& dataset, Disk& disk, Random& random,
       snapshotter_(options, stream_, disk),
       identity_{.copy = CopyId(random.nonzero()), .syncs = true},
       loader_(std::in_place, options, stream_, disk),
+      log_index_(4 * options.frame_bytes),
       compact_slack_(1 + random.fraction() / 2) {}
 
 Instant Copy::turn(Instant now) {
@@ -40,6 +43,7 @@ Instant Copy::turn(Instant now) {
     case Snapshotter::Outcome::kPublished:
       ++counters_.snapshots;
       whole_ = true;
+      log_index_.trim(LogMark(log_end_.value - disk_.log_bytes()));
       compacted_at_ = now;
       compact_slack_ = 1 + random_.fraction() / 2;
       break;
@@ -110,6 +114,7 @@ void Copy::follow(ShardId shard, const History& history, Offset end) {
   stream_.shard = shard;
   stream_.history = history;
   logged_ = end;
+  log_index_.cut(end);
   synced_ = std::min(synced_, end);
   for (auto& [mark, offset] : syncing_) offset = std::min(offset, end);
   identity_.log_proofs.clear();
@@ -133,6 +138,8 @@ bool Copy::lead(ShardId shard, Tenure tenure) {
 void Copy::discard(CopyId id, bool free_disk) {
   snapshotter_.cancel();
   write(log::Discarded{});
+  dirty_keys_.reset();
+  log_index_.clear();
   stream_.clear({});
   identity_ = {.copy = id, .syncs = identity_.syncs};
   partial_ = whole_ = false;
@@ -151,16 +158,35 @@ void Copy::begin_rebuild(CopyId id, ShardId shard, const History& history, Offse
   begin_snapshot(false);
 }
 
+// The disk needs no repair. Loading applies only what is committed, so it never sees the tail that is cut
+// here, and no snapshot that holds any of that has been published.
+bool Copy::begin_repair(CopyId id, const History& history, Offset from) {
+  if (!whole_ || from < std::max(stream_.commit, stream_.backlog.start()) ||
+      stream_.applied - from > kLongestRepairedTail)
+    return false;
+  std::string tail;
+  if (!QUORATE_BROKEN("N4_keys")) stream_.backlog.copy(from, stream_.applied, tail);
+  dirty_keys_ = stream_.dataset.forget(tail);
+  if (!dirty_keys_) return false;
+  if (!QUORATE_BROKEN("N4_snapshot")) snapshotter_.cancel();
+  stream_.applied = from;
+  follow(*stream_.shard, history, from);
+  identity_ = {.copy = id, .syncs = identity_.syncs};
+  write(log::Began{identity_});
+  partial_ = true;
+  return true;
+}
+
 bool Copy::add_piece(std::string_view entries) {
   if (!stream_.apply_through(end()) || stream_.applied != end() || !stream_.dataset.apply(entries))
     return false;
-  snapshotter_.add(entries);
+  if (!dirty_keys_) snapshotter_.add(entries);
   return true;
 }
 
 void Copy::end_rebuild() {
   partial_ = false;
-  snapshotter_.end();
+  if (!std::exchange(dirty_keys_, nullptr)) snapshotter_.end();
 }
 
 void Copy::executed(std::string_view entries) {
@@ -178,8 +204,10 @@ void Copy::write(const log::Record& record, std::string_view bytes) {
 LogMark Copy::flush(bool sync) {
   while (logged_ < end()) {
     const std::string_view bytes = stream_.backlog.read(logged_, end());
-    logged_ = logged_ + bytes.size();
+    const Offset from = std::exchange(logged_, logged_ + bytes.size());
+    const LogMark log_from = log_end_;
     write(log::Appended{std::min(stream_.commit, logged_)}, bytes);
+    log_index_.appended(from, logged_, log_from, log_end_);
   }
   if (sync && sync_asked_ < log_end_) {
     synced();

@@ -6,6 +6,7 @@
 
 #include "base/random.h"
 #include "replication/loader.h"
+#include "replication/log_index.h"
 #include "replication/snapshotter.h"
 #include "replication/stats.h"
 
@@ -25,7 +26,7 @@ class Copy {
   // Reading its disk, or syncing its new id. Until this ends, only turn() may change it.
   bool loading() const { return loader_ || began_; }
   bool found_damage() const { return found_damage_; }
-  // Taking a primary's snapshot, so its dataset is not a state that the shard ever had.
+  // Taking a primary's snapshot or being repaired, so its dataset is not a state that the shard ever had.
   bool partial() const { return partial_; }
   // Its disk holds a snapshot from which its log goes on.
   bool whole() const { return whole_; }
@@ -46,6 +47,11 @@ class Copy {
   void discard(CopyId id, bool free_disk);
   // Becomes an empty copy whose stream starts at `from`, and which takes pieces until end_rebuild().
   void begin_rebuild(CopyId id, ShardId shard, const History& history, Offset from);
+  // Cuts the stream at `from`, which lies before what it has applied, and becomes a new copy that lacks the
+  // keys touched since (N4). It takes pieces until end_rebuild(). False, with nothing changed, if it cannot.
+  bool begin_repair(CopyId id, const History& history, Offset from);
+  // Null unless it is being repaired.
+  const DirtyKeys* dirty_keys() const { return dirty_keys_.get(); }
   bool add_piece(std::string_view entries);
   void end_rebuild();
 
@@ -64,6 +70,16 @@ class Copy {
 
   // Logs the stream to its end, and starts a sync if `sync` is set. Returns the log's end.
   LogMark flush(bool sync);
+  // Whether a follower that is there can go on from memory, and whether from the disk. That is dearer than a
+  // full copy if it has missed more than the data's size, and that is not small.
+  bool in_backlog(Offset offset) const {
+    return offset >= stream_.backlog.start() && end() - offset <= options_.backlog_bytes;
+  }
+  bool in_log(Offset offset) const {
+    return log_index_.find(offset) &&
+           end() - offset < std::max(stream_.dataset.snapshot_bytes(), options_.compact_after_bytes);
+  }
+  LogIndex& log_index() { return log_index_; }
   // How much of the stream a finished flush has synced.
   Offset synced();
   bool syncing() const { return disk_.synced() < sync_asked_; }
@@ -96,7 +112,10 @@ class Copy {
   bool whole_ = true;
   bool free_disk_ = false;
 
+  std::unique_ptr<DirtyKeys> dirty_keys_;
+
   Offset logged_;
+  LogIndex log_index_;
   LogMark log_end_;
   std::string head_;
   LogMark sync_asked_;

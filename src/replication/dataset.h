@@ -30,6 +30,16 @@ class SnapshotCursor {
   virtual Step next(std::string& piece, std::size_t budget) = 0;
 };
 
+// The keys whose values may be wrong in a copy that is being repaired (N4). A key that gets its value from
+// one of them joins them, and none leaves. It is destroyed before clear() is called.
+class DirtyKeys {
+ public:
+  virtual ~DirtyKeys() = default;
+  virtual std::size_t count() const = 0;
+  // For Dataset::snapshot_of.
+  virtual std::string names() const = 0;
+};
+
 // Follows the library slot of a move's source. The target has a library slot of its own, whose acknowledged
 // changes must stand, so it applies none of the source's entries as they come. This base takes nothing.
 class LibraryImport {
@@ -54,6 +64,12 @@ class Dataset {
   virtual void clear() = 0;
   // A cursor over `slots` and the library slot.
   virtual std::unique_ptr<SnapshotCursor> snapshot(const SlotSet& slots) = 0;
+  // Deletes all that these entries, which it has applied, may have changed. Null, with nothing deleted, if
+  // that takes in whole slots.
+  virtual std::unique_ptr<DirtyKeys> forget(std::string_view entries) = 0;
+  // A cursor over what another copy has forgotten. For those keys its contract is the usual one, given that
+  // the reader has all others right. Null if `names` is malformed.
+  virtual std::unique_ptr<SnapshotCursor> snapshot_of(std::string_view names) = 0;
   // Appends entries that empty those of `slots` that hold keys. Applies nothing.
   virtual void describe_drop(const SlotSet& slots, std::string& entries) const = 0;
   // The result must not outlive the dataset.

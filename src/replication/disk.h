@@ -2,6 +2,7 @@
 // part. Called on the data thread. Only loading may wait for the disk.
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -13,6 +14,18 @@ namespace quorate::replication {
 
 // A count of bytes from the start of a folder's log. It has nothing to do with the stream's offsets.
 using LogMark = Strong<struct LogMarkTag>;
+
+// Reads back records that this run has synced, without blocking. It must not outlive its Disk.
+class LogCursor {
+ public:
+  virtual ~LogCursor() = default;
+
+  // Starts to read the records between two marks. The disk asks for a turn when it is ready().
+  virtual void fetch(LogMark from, LogMark to) = 0;
+  virtual bool ready() const = 0;
+  // Once it is ready: the next of them. They end early if the rest is gone or cannot be read.
+  virtual std::optional<std::string_view> next_record() = 0;
+};
 
 class Disk {
  public:
@@ -53,6 +66,7 @@ class Disk {
   virtual bool failing() const = 0;
   // How much log follows the published snapshot's start.
   virtual std::uint64_t log_bytes() const = 0;
+  virtual std::unique_ptr<LogCursor> open_cursor() = 0;
   // No earlier copy of this node is in sync any more, so rings that it left can go.
   virtual void forget_earlier_rings() = 0;
 

@@ -15,11 +15,25 @@ constexpr std::size_t kCatchUpWindows = 4;
 
 }  // namespace
 
-Downstream::Downstream(Context& context, LinkId link, Offset from, bool rebuild, Instant now)
-    : context_(&context), link_(link), sent_(from), sent_at_(now), acked_{.end = from}, heard_at_(now) {
-  const Stream& stream = context.copy.stream();
-  if (rebuild) cursor_ = stream.dataset.snapshot(SlotSet::all());
-  wire::send(context.host, link, wire::Welcome{stream.history, from, rebuild});
+Downstream::Downstream(Context& context, LinkId link, const wire::Welcome& welcome, Instant now)
+    : context_(&context),
+      link_(link),
+      sent_(welcome.from),
+      sent_at_(now),
+      acked_{.end = welcome.from},
+      heard_at_(now),
+      repairs_(welcome.repair) {
+  if (welcome.rebuild) cursor_ = context.copy.stream().dataset.snapshot(SlotSet::all());
+  if (!context.copy.in_backlog(sent_) && context.copy.in_log(sent_)) replay_.emplace(context.copy);
+  wire::send(context.host, link, welcome);
+}
+
+bool Downstream::receive(const wire::Wanted& wanted) {
+  if (!repairs_ || cursor_ || wanted_.size() + wanted.bytes.size() > wire::Wanted::kMaxBytes) return false;
+  wanted_ += wanted.bytes;
+  if (!wanted.last) return true;
+  cursor_ = context_->copy.stream().dataset.snapshot_of(std::exchange(wanted_, {}));
+  return cursor_ != nullptr;
 }
 
 bool Downstream::receive(const wire::Ack& ack, Instant now) {
@@ -27,6 +41,9 @@ bool Downstream::receive(const wire::Ack& ack, Instant now) {
   if (ack.round > sent_round_ || overshoots || ack.piece_frames > piece_frames_) return false;
   acked_ = ack;
   acked_.end = std::min(ack.end, sent_);
+  const Copy& copy = context_->copy;
+  if (replay_ && copy.in_backlog(acked_.end) && copy.end() - acked_.end <= copy.options().backlog_bytes / 2)
+    replay_.reset();
   heard_at_ = now;
   return true;
 }
@@ -60,7 +77,11 @@ void Downstream::send_stream(const Rounds& rounds, Offset sync_to, std::size_t w
   };
   while (sent_ < goal || sent_round_ < rounds.sealed() || sync_due()) {
     if (!has_room() || sent_ - acked_.end > window) return;
-    const std::string_view bytes = stream.backlog.read(sent_, goal);
+    const bool from_disk = sent_ < stream.backlog.start();
+    const std::string_view bytes =
+        from_disk ? replay_->read(sent_).substr(0, goal - sent_) : stream.backlog.read(sent_, goal);
+    if (from_disk && bytes.empty()) return;
+    if (from_disk) QUORATE_PROBE("stream_sent_from_the_log");
     sent_ = sent_ + bytes.size();
     wire::Batch batch{.commit = stream.commit, .sync = sync_due()};
     if (sent_ >= rounds.sealed_end()) {

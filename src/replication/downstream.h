@@ -1,7 +1,9 @@
-// A primary's link to one follower: sends it the stream, and a snapshot first if it rebuilds.
+// A primary's link to one follower: sends it the stream, and among that the pieces of a snapshot if it
+// rebuilds or repairs itself.
 #pragma once
 
 #include "replication/frames.h"
+#include "replication/log_replay.h"
 #include "replication/rounds.h"
 
 namespace quorate::replication {
@@ -9,17 +11,22 @@ namespace quorate::replication {
 class Downstream {
  public:
   // Sends the Welcome.
-  Downstream(Context& context, LinkId link, Offset from, bool rebuild, Instant now);
+  Downstream(Context& context, LinkId link, const wire::Welcome& welcome, Instant now);
 
   LinkId link() const { return link_; }
   const wire::Ack& acked() const { return acked_; }
   bool taking_snapshot() const { return cursor_ != nullptr; }
+  // It is so far behind that the stream comes from the log on disk.
+  bool replaying() const { return replay_ && !replay_->failed(); }
+  bool replay_failed() const { return replay_ && replay_->failed(); }
   Instant give_up_at(Instant excused_until) const {
     return std::max(heard_at_, excused_until) + context_->timing().patience(!acked_.whole);
   }
 
   // False if it acknowledges what was never sent.
   bool receive(const wire::Ack& ack, Instant now);
+  // False if it is not repairing itself, or the request is malformed.
+  bool receive(const wire::Wanted& wanted);
   // Sends what the link has room for, asking for a sync through `sync_to`. Returns when to call again.
   Instant send(const Rounds& rounds, Offset sync_to, bool waited_for, Instant now);
   // Sends an empty batch, which the follower answers at once. If an earlier packet was lost, in either
@@ -40,6 +47,9 @@ class Downstream {
   wire::Ack acked_;
   Instant heard_at_;
 
+  std::optional<LogReplay> replay_;
+  bool repairs_;
+  std::string wanted_;
   std::unique_ptr<SnapshotCursor> cursor_;
   bool pinned_ = false;  // The stream waits, so that the next piece gets the same stamp.
   std::uint64_t piece_frames_ = 0;

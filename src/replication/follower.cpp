@@ -5,6 +5,11 @@
 #include "base/testing.h"
 
 namespace quorate::replication {
+namespace {
+
+constexpr unsigned kMaxRepairRequests = 8;
+
+}  // namespace
 
 Follower::Follower(Context& context)
     : context_(context),
@@ -46,6 +51,8 @@ bool Follower::welcomed(const wire::Welcome& welcome) {
     QUORATE_PROBE("rebuild");
     context_.note("taking a full copy of shard {} from {}", shard.value, primary_.text());
     copy_.begin_rebuild(session_.next_copy, shard, welcome.history, welcome.from);
+  } else if (welcome.repair) {
+    if (!begin_repair(welcome)) return false;
   } else {
     if (welcome.from > copy_.end()) return false;
     if (welcome.from < copy_.stream().applied && !QUORATE_BROKEN("S5_diverged")) return false;
@@ -56,6 +63,37 @@ bool Follower::welcomed(const wire::Welcome& welcome) {
   session_.welcomed = true;
   session_.acked.end = welcome.from;
   retry_after_ = context_.timing().first_redial;
+  return true;
+}
+
+bool Follower::begin_repair(const wire::Welcome& welcome) {
+  const Offset applied = copy_.stream().applied;
+  if (!session_.repair.copy || welcome.from >= applied) return false;
+  repair_failed_ = !copy_.begin_repair(session_.repair.copy, welcome.history, welcome.from);
+  if (repair_failed_) {
+    QUORATE_PROBE("repair_refused");
+    context_.note("the writes that the shard dropped are too many or too wide to repair");
+    return false;
+  }
+  QUORATE_PROBE("repair");
+  context_.note("following {} in tenure {} from offset {}, and repairing {} keys that dropped writes touched",
+                primary_.text(), tenure_.value, welcome.from.value, copy_.dirty_keys()->count());
+  return true;
+}
+
+// It asks only once it has caught up, so that few keys can turn dirty before the primary has the request.
+bool Follower::ask_for_dirty_keys() {
+  if (copy_.dirty_keys() == nullptr || session_.repair.asked || !session_.round) return true;
+  if (!copy_.apply_committed() || ++session_.repair.requests > kMaxRepairRequests) return false;
+  const std::string names = copy_.dirty_keys()->names();
+  if (names.size() > wire::Wanted::kMaxBytes) return false;
+  session_.repair.asked = copy_.dirty_keys()->count();
+  std::string_view rest = names;
+  do {
+    const std::string_view part = rest.substr(0, context_.options.frame_bytes);
+    rest.remove_prefix(part.size());
+    wire::send(context_.host, session_.link, wire::Wanted{rest.empty()}, part);
+  } while (!rest.empty());
   return true;
 }
 
@@ -74,7 +112,7 @@ bool Follower::take(const wire::Batch& batch) {
 }
 
 bool Follower::take(const wire::Piece& piece) {
-  if (!copy_.partial()) return false;
+  if (!copy_.partial() || (copy_.dirty_keys() != nullptr && !session_.repair.asked)) return false;
   ++session_.piece_frames;
   session_.gained += piece.bytes.size();
   std::string_view entries = piece.bytes;
@@ -83,8 +121,18 @@ bool Follower::take(const wire::Piece& piece) {
   if (piece.ends == wire::Piece::Ends::kNothing) return true;
   if (!copy_.add_piece(entries)) return false;
   session_.piece = std::string();
-  if (piece.ends == wire::Piece::Ends::kSnapshot) copy_.end_rebuild();
+  // From its first piece on, the primary's cursor sees to the keys that turn dirty.
+  if (session_.repair.asked && !session_.repair.covered.has_value())
+    session_.repair.covered =
+        copy_.dirty_keys()->count() == session_.repair.asked || QUORATE_BROKEN("N4_passed");
+  if (piece.ends == wire::Piece::Ends::kSnapshot) end_pieces();
   return true;
+}
+
+void Follower::end_pieces() {
+  session_.repair.asked.reset();
+  if (std::exchange(session_.repair.covered, std::nullopt).value_or(true)) return copy_.end_rebuild();
+  QUORATE_PROBE("repair_asked_again");
 }
 
 void Follower::link_closed(LinkId link, Instant now) {
@@ -92,7 +140,8 @@ void Follower::link_closed(LinkId link, Instant now) {
   session_ = {};
   if (copy_.partial()) {
     QUORATE_PROBE("rebuild_interrupted");
-    context_.note("lost the link to {} during a full copy; starting again", primary_.text());
+    context_.note("lost the link to {} while its data was incomplete; starting again with a full copy",
+                  primary_.text());
     context_.discard_copy(false);
   }
   retry_at_ = now + retry_after_;
@@ -116,6 +165,7 @@ Instant Follower::tend_link(Instant now) {
     QUORATE_PROBE("primary_silent");
     stop();
   }
+  if (session_.welcomed && !ask_for_dirty_keys()) stop();
   if (!session_.link) return connect(now);
   if (now >= next_advance_report_) report_advance(now);
   const Instant give_up = heard_at_ + context_.timing().patience(copy_.partial());
@@ -146,10 +196,12 @@ Instant Follower::connect(Instant now) {
   const Stream& stream = copy_.stream();
   session_.link = context_.host.connect(primary_);
   if (view.may_rebuild) session_.next_copy = CopyId(context_.random.nonzero());
+  if (!repair_failed_ && stream.shard == view.shard && stream.applied > stream.commit)
+    session_.repair.copy = CopyId(context_.random.nonzero());
   heard_at_ = now;
   wire::send(context_.host, session_.link,
              wire::Hello{view.shard, tenure_, context_.node, copy_.id(), session_.next_copy, stream.history,
-                         stream.applied, stream.end()});
+                         stream.applied, stream.end(), session_.repair.copy, stream.commit});
   return now + context_.timing().link_patience;
 }
 
@@ -173,7 +225,7 @@ bool Follower::acknowledge() {
     ack.end = session_.owed.front().end;
   }
   ack.synced = copy_.synced();
-  ack.whole = copy_.whole();
+  ack.whole = copy_.whole() && (!copy_.partial() || QUORATE_BROKEN("N4_whole"));
   if (disk.snapshot_has_room()) ack.piece_frames = session_.piece_frames;
 
   const bool nudged = std::exchange(session_.nudged, false);

@@ -39,6 +39,9 @@ class Follower {
   bool welcomed(const wire::Welcome& welcome);
   bool take(const wire::Batch& batch);
   bool take(const wire::Piece& piece);
+  bool begin_repair(const wire::Welcome& welcome);
+  bool ask_for_dirty_keys();
+  void end_pieces();
   void report_advance(Instant now);
   bool acknowledge();
   Instant apply(Instant now, bool ack_is_queued);
@@ -53,6 +56,7 @@ class Follower {
   Instant retry_at_{};
   Duration retry_after_;
   bool needs_rebuild_ = false;
+  bool repair_failed_ = false;
   Instant applied_at_{};
   Instant next_advance_report_{};
 
@@ -60,6 +64,12 @@ class Follower {
   struct Session {
     LinkId link;
     CopyId next_copy;
+    struct {
+      CopyId copy;
+      unsigned requests = 0;
+      std::optional<std::size_t> asked;  // How many keys the request that is being answered named.
+      std::optional<bool> covered;       // Whether that was still all of them when its first piece came.
+    } repair;
     bool welcomed = false;
     Round round;
     Round urgent;  // The latest round that was.

@@ -32,7 +32,10 @@ FollowerLinks::Greeting FollowerLinks::greet(LinkId link, const wire::Hello& hel
   const WaitSet::Entry* waited_for = wait_set_.find(hello.copy);
   // The backlog may reach further than its limit, but a copy that started there would be dropped.
   const bool too_far_behind = !waited_for && past_backlog_limit(shared);
-  const bool rebuild = diverged || too_far_behind || shared < stream.backlog.start();
+  const bool in_memory = !too_far_behind && shared >= stream.backlog.start();
+  const bool in_reach = in_memory || (!waited_for && context_.copy.in_log(shared));
+  const bool repair = diverged && in_reach && !waited_for && hello.repaired_copy && hello.commit <= shared;
+  const bool rebuild = !in_reach || (diverged && !repair);
   if (rebuild && waited_for) {
     QUORATE_PROBE("member_cannot_follow");
     return Greeting::kCannotFollow;
@@ -42,7 +45,7 @@ FollowerLinks::Greeting FollowerLinks::greet(LinkId link, const wire::Hello& hel
     told_to_wait_.emplace_back(link, now + context_.timing().link_patience);
     return Greeting::kToldToWait;
   }
-  const CopyId copy = rebuild ? hello.next_copy : hello.copy;
+  const CopyId copy = rebuild ? hello.next_copy : repair ? hello.repaired_copy : hello.copy;
   if (!waited_for && (links_.size() >= kMaxLinks || find(copy) || wait_set_.find(copy)))
     return Greeting::kRefused;
 
@@ -52,10 +55,11 @@ FollowerLinks::Greeting FollowerLinks::greet(LinkId link, const wire::Hello& hel
     context_.note("sending a full copy to node {}", hello.node.brief());
   } else if (!waited_for || !waited_for->in_record) {
     ++context_.counters.partial_catch_ups;
-    context_.note("node {} is catching up on the last {} bytes", hello.node.brief(), stream.end() - shared);
+    context_.note("node {} is catching up on the last {} bytes{}", hello.node.brief(), stream.end() - shared,
+                  in_memory ? "" : ", from the log on disk");
   }
-  links_.push_back(
-      {{copy, hello.node}, Downstream(context_, link, rebuild ? stream.end() : shared, rebuild, now)});
+  const wire::Welcome welcome{stream.history, rebuild ? stream.end() : shared, rebuild, repair};
+  links_.push_back({{copy, hello.node}, Downstream(context_, link, welcome, now)});
   return Greeting::kWelcomed;
 }
 
@@ -77,14 +81,22 @@ void FollowerLinks::close_lingering(Instant now) {
 }
 
 const char* FollowerLinks::fault_of(const Link& link, Instant excused_until, Instant now) const {
-  if (past_backlog_limit(link.downstream.acked().end) && !wait_set_.find(link.member.copy))
+  if (link.downstream.replay_failed()) return "further behind than the log reaches";
+  if (!link.downstream.replaying() && past_backlog_limit(link.downstream.acked().end) &&
+      !wait_set_.find(link.member.copy))
     return "further behind than the backlog reaches";
   return now >= link.downstream.give_up_at(excused_until) ? "silent" : nullptr;
 }
 
 Offset FollowerLinks::needs() const {
   Offset oldest = context_.copy.end();
-  for (const Link& link : links_) oldest = std::min(oldest, link.downstream.acked().end);
+  // One that reads the log must find the backlog reaching back far enough to meet it.
+  const Offset met{oldest.value - std::min<std::uint64_t>(oldest.value, context_.options.backlog_bytes / 2)};
+  for (const Link& link : links_) {
+    const Offset lacks = link.downstream.acked().end;
+    const bool has_log = link.downstream.replaying() && !wait_set_.find(link.member.copy);
+    oldest = std::min(oldest, has_log ? std::max(lacks, met) : lacks);
+  }
   return oldest;
 }
 

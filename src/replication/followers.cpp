@@ -56,6 +56,11 @@ bool Followers::receive(LinkId link, const wire::Ack& ack, Instant now) {
   return true;
 }
 
+bool Followers::receive(LinkId link, const wire::Wanted& wanted) {
+  Link* from = links_.find(link);
+  return from != nullptr && from->downstream.receive(wanted);
+}
+
 void Followers::unlink(LinkId link, bool hung_up, Instant now) {
   if (const Link* lost = links_.find(link)) {
     const CopyId copy = lost->member.copy;

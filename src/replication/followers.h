@@ -18,6 +18,7 @@ class Followers {
   // Each is false if the link must be closed.
   bool greet(LinkId link, const wire::Hello& hello, Instant now);
   bool receive(LinkId link, const wire::Ack& ack, Instant now);
+  bool receive(LinkId link, const wire::Wanted& wanted);
   void link_closed(LinkId link, Instant now) { unlink(link, true, now); }
   // No copy counts as late or silent before then.
   Instant excused_until() const { return policy_.excused_until(); }

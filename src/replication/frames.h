@@ -22,8 +22,10 @@ struct Hello {
   History history;
   Offset applied;
   Offset end;
+  CopyId repaired_copy;  // Its id if it is told to repair itself; none if it cannot.
+  Offset commit;         // It can take back only what it has applied after this.
 
-  QUORATE_FIELDS(shard, tenure, node, copy, next_copy, history, applied, end)
+  QUORATE_FIELDS(shard, tenure, node, copy, next_copy, history, applied, end, repaired_copy, commit)
 };
 
 // The stream goes on at `from`: the follower cuts its own there or, with `rebuild`, starts empty and takes
@@ -32,8 +34,9 @@ struct Welcome {
   History history;
   Offset from;
   bool rebuild = false;
+  bool repair = false;  // It has applied more than that, and will ask for the keys that this touched (N4).
 
-  QUORATE_FIELDS(history, from, rebuild)
+  QUORATE_FIELDS(history, from, rebuild, repair)
 };
 
 // Only a rebuild would do, and the Hello did not allow one.
@@ -60,12 +63,21 @@ struct Piece {
   QUORATE_FIELDS(ends)
 };
 
+// Part of the names of a repairing follower's dirty keys. The last is answered with pieces.
+struct Wanted {
+  static constexpr std::size_t kMaxBytes = 8 << 20;  // Of all the parts.
+  bool last = false;
+  std::string_view bytes;
+
+  QUORATE_FIELDS(last)
+};
+
 struct Ack {
   Round round;  // The latest whose batches will outlive the process. They need not be synced.
   Offset end;
   Offset synced;
   std::uint64_t piece_frames = 0;  // How many it has passed on to its disk.
-  bool whole = false;              // Its snapshot is on disk, so it may be admitted.
+  bool whole = false;              // Its data is complete and on disk, so it may be admitted.
 
   QUORATE_FIELDS(round, end, synced, piece_frames, whole)
 };
@@ -95,7 +107,8 @@ struct Receipt {
 };
 
 // The order is the wire format: add at the end. A reader skips the kinds that it does not know.
-using Frame = std::variant<Hello, Welcome, NeedsRebuild, Batch, Piece, Ack, Offer, MoveChunk, Receipt>;
+using Frame =
+    std::variant<Hello, Welcome, NeedsRebuild, Batch, Piece, Ack, Offer, MoveChunk, Receipt, Wanted>;
 
 // Cuts one link's bytes into frames. A large Batch that has come in part is handed on as several, the last of
 // which has its round, so that nobody has to gather it first.

@@ -76,6 +76,7 @@ std::shared_ptr<Export> Primary::begin_export(const SlotSet& slots) {
 bool Primary::receive(LinkId link, const wire::Frame& frame, Instant now) {
   return std::visit(Overloaded{
                         [&](const wire::Ack& ack) { return followers_.receive(link, ack, now); },
+                        [&](const wire::Wanted& wanted) { return followers_.receive(link, wanted); },
                         [&](const wire::Hello& hello) {
                           return hello.tenure == tenure_ && followers_.greet(link, hello, now);
                         },

@@ -117,6 +117,11 @@ std::optional<Block> BlockReader::next() {
   return Block{header.position, header.mark, whole.substr(sizeof header)};
 }
 
+std::optional<Block> BlockReader::next_in_log() {
+  const std::optional<Block> block = next();
+  return block && block->position == kPaddingBlock ? next() : block;
+}
+
 std::optional<Block> BlockReader::next_after_damage() {
   while (at_ < size_) {
     if (std::optional<Block> block = next()) return block;

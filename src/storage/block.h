@@ -64,6 +64,8 @@ class BlockReader {
   void begin_scan();
   // The next block, valid until the next call; none at the end of the file or at a damaged block.
   std::optional<Block> next();
+  // The same, past any padding.
+  std::optional<Block> next_in_log();
   // Where in the file the next block begins.
   std::uint64_t at() const { return at_; }
   // Skips damage to the next sound block, if there is one.

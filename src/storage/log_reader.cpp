@@ -57,8 +57,7 @@ bool LogReader::read_block() {
   const auto limit = [&] { return index_ + 1 < live_.size() ? live_[index_ + 1].start : UINT64_MAX; };
   if (files_end_ == limit()) open_segment(index_ + 1);
   const std::uint64_t block_at = blocks_->at();
-  std::optional<Block> block = blocks_->next();
-  if (block && block->position == kPaddingBlock) block = blocks_->next();
+  const std::optional<Block> block = blocks_->next_in_log();
   if (!block || block->position != files_end_) return false;
   if (block_at == 0 || block->mark >= block->position) tail_ = {live_[index_].name(), block_at};
   tail_->to = blocks_->at();

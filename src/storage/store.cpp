@@ -1,5 +1,6 @@
 #include "storage/store.h"
 
+#include "storage/log_fetcher.h"
 #include "storage/snapshot_reader.h"
 #include "storage/snapshot_writer.h"
 
@@ -15,7 +16,8 @@ class Store::Parts final : public replication::Disk {
         snapshot_reader_(files),
         log_reader_(std::in_place, files, memory, snapshot_reader_->log_start()),
         log(files, memory, options_, signals_, ring),
-        snapshots(files, log, options_, signals_, snapshot_reader_->log_start()) {}
+        snapshots(files, log, options_, signals_, snapshot_reader_->log_start()),
+        fetcher(files, signals_) {}
 
   std::optional<std::string_view> load_piece() override { return snapshot_reader_->next(); }
   std::optional<std::string_view> load_record() override { return log_reader_->next(); }
@@ -41,6 +43,7 @@ class Store::Parts final : public replication::Disk {
   std::string failure() const override { return log.failure(); }
   bool failing() const override { return log.failing(); }
   std::uint64_t log_bytes() const override { return log.end() - std::min(log.end(), snapshots.log_start()); }
+  std::unique_ptr<replication::LogCursor> open_cursor() override { return fetcher.open_cursor(); }
   void forget_earlier_rings() override { log.forget_earlier_rings(); }
 
   void begin_snapshot() override { snapshots.begin(); }
@@ -59,6 +62,7 @@ class Store::Parts final : public replication::Disk {
  public:
   LogWriter log;
   SnapshotWriter snapshots;
+  LogFetcher fetcher;
 };
 
 Store::Store(FileSystem& files, SharedMemory& memory, const Options& options, Signals signals, RingId ring)
@@ -70,7 +74,10 @@ replication::Disk& Store::disk() { return *parts_; }
 
 void Store::write_log() { parts_->log.step(); }
 
-void Store::write_snapshot() { parts_->snapshots.step(); }
+void Store::write_snapshot() {
+  parts_->fetcher.step();
+  parts_->snapshots.step();
+}
 
 void Store::close() { parts_->log.close(); }
 

@@ -29,7 +29,7 @@ class Store {
 
   // Makes the writes to the log that may block.
   void write_log();
-  // Writes the snapshot's queued pieces, and publishes it when asked.
+  // Writes the snapshot's queued pieces, and publishes it when asked. It also does the cursors' reading.
   void write_snapshot();
   // For a clean exit, after the last step: removes the ring if all of it is synced.
   void close();

@@ -81,3 +81,48 @@ def test_a_short_absence_needs_no_snapshot_and_a_long_one_disturbs_nothing(make_
     assert syncs(primary)[1] == full + 1
     assert cluster.shard()["tenure"] == tenure and traffic.finish()["errors"] == 0
     cluster.wait_identical()
+
+
+def test_a_deposed_primary_repairs_the_keys_that_its_last_writes_touched(make_cluster):
+    cluster = make_cluster(shards=1)
+    old, *replicas = cluster.copies()
+    assert old.call("SET", "{a}count", 10) == "OK"
+    assert old.call("RPUSH", "{a}list", *range(1000)) == 1000
+    dropped = [("INCR", "{a}count"), ("LPOP", "{a}list"), ("SET", "{a}ghost", 1)]
+    with old.connect() as connection:
+        # The transaction is too large for the links' buffers, so the replicas never get all of it.
+        connection.pipeline([("MULTI",), ("SET", "{a}filler", "x" * 20 * MB), *dropped])
+        for node in replicas:
+            node.pause()
+        connection.send(("EXEC",))
+        wait_until(lambda: old.info("keyspace").get("db0", "").startswith("keys=4,"), "the writes to run")
+        old.pause()
+    for node in replicas:
+        node.resume()
+    new = cluster.wait_for_heir(0, old)
+    assert cluster.call("INCRBY", "{a}count", 5) == 15
+    assert cluster.call("COPY", "{a}list", "{a}copy") == 1
+    full_copies = old.log().count("taking a full copy")
+    old.resume()
+    wait_until(lambda: old in cluster.copies(), "the old primary to be in sync")
+    assert "repairing" in old.log() and old.log().count("taking a full copy") == full_copies
+    cluster.wait_identical()
+    old.restart()
+    cluster.wait_healthy()
+    cluster.wait_identical()
+    assert new.call("MGET", "{a}count", "{a}ghost") == ["15", None]
+
+
+def test_a_replica_that_the_backlog_no_longer_covers_reads_the_log(make_cluster):
+    cluster = make_cluster(shards=1, backlog_memory="1mb")
+    primary, replica, _ = cluster.copies()
+    full_before = syncs(primary)[1]
+    replica.kill()
+    wait_until(lambda: replica not in cluster.copies())
+    with primary.connect() as connection:
+        for batch in range(50):
+            connection.pipeline(("APPEND", f"key{n}", str(batch).ljust(n * 200)) for n in range(100))
+    replica.start()
+    cluster.wait_healthy()
+    cluster.wait_identical()
+    assert "from the log on disk" in primary.log() and syncs(primary)[1] == full_before

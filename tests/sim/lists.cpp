@@ -60,6 +60,35 @@ class Lists::Cursor final : public replication::SnapshotCursor {
   std::size_t sent_ = 0;
 };
 
+// Lists have no COPY. In its place, until the pieces come, some writes to a dirty list spoil another one.
+class Lists::Dirty final : public replication::DirtyKeys {
+ public:
+  Dirty(Lists& lists, SlotSet slots) : lists_(lists), slots_(std::move(slots)) { lists_.dirty_ = this; }
+  ~Dirty() override { lists_.dirty_ = nullptr; }
+
+  std::size_t count() const override { return slots_.size(); }
+  std::string names() const override {
+    spreading_ = true;
+    return encoded(slots_);
+  }
+
+  void before(Slot slot, const Effect& effect) {
+    if (effect.replaces) pieces_came();
+    if (!spreading_ || !slots_.contains(slot) || effect.writes.front() % 2 != 0) return;
+    const auto clean =
+        std::ranges::find_if(lists_.lists_, [&](const auto& list) { return !slots_.contains(list.first); });
+    if (clean == lists_.lists_.end()) return;
+    slots_ = slots_ | SlotSet(clean->first, clean->first);
+    lists_.lists_.erase(clean);
+  }
+  void pieces_came() { spreading_ = false; }
+
+ private:
+  Lists& lists_;
+  SlotSet slots_;
+  mutable bool spreading_ = true;
+};
+
 Value Lists::read(Slot slot) const {
   const auto list = lists_.find(slot);
   return list == lists_.end() ? Value{} : list->second.value;
@@ -79,10 +108,12 @@ std::vector<Slot> Lists::slots() const {
 
 // Checksums stand between a damaged disk and this function, so malformed entries are a bug here.
 bool Lists::apply(std::string_view entries) {
+  if (dirty_ != nullptr && entries.empty()) dirty_->pieces_came();
   while (const auto entry = take_entry(entries)) {
     if (entry->effects.empty()) continue;
     const auto effect = decoded<Effect>(entry->effects);
     QUORATE_CHECK(effect.has_value());
+    if (dirty_ != nullptr) dirty_->before(entry->slot, *effect);
     if (effect->replaces) lists_.erase(entry->slot);
     for (const WriteId write : effect->writes) {
       List& list = lists_[entry->slot];
@@ -95,12 +126,28 @@ bool Lists::apply(std::string_view entries) {
 }
 
 void Lists::clear() {
-  QUORATE_CHECK(open_cursors_ == 0);
+  QUORATE_CHECK(open_cursors_ == 0 && dirty_ == nullptr);
   lists_.clear();
 }
 
 std::unique_ptr<replication::SnapshotCursor> Lists::snapshot(const SlotSet& slots) {
   return std::make_unique<Cursor>(*this, slots);
+}
+
+std::unique_ptr<replication::DirtyKeys> Lists::forget(std::string_view entries) {
+  SlotSet touched;
+  while (const auto entry = take_entry(entries)) {
+    if (entry->effects.empty()) continue;
+    if (decoded<Effect>(entry->effects).value().replaces) return nullptr;
+    touched = touched | SlotSet(entry->slot, entry->slot);
+  }
+  QUORATE_CHECK(entries.empty());
+  touched.for_each([&](Slot slot) { lists_.erase(slot); });
+  return std::make_unique<Dirty>(*this, std::move(touched));
+}
+
+std::unique_ptr<replication::SnapshotCursor> Lists::snapshot_of(std::string_view names) {
+  return snapshot(decoded<SlotSet>(names).value());
 }
 
 void Lists::describe_drop(const SlotSet& slots, std::string& entries) const {

@@ -33,11 +33,14 @@ class Lists final : public replication::Dataset {
   bool apply(std::string_view entries) override;
   void clear() override;
   std::unique_ptr<replication::SnapshotCursor> snapshot(const SlotSet& slots) override;
+  std::unique_ptr<replication::DirtyKeys> forget(std::string_view entries) override;
+  std::unique_ptr<replication::SnapshotCursor> snapshot_of(std::string_view names) override;
   void describe_drop(const SlotSet& slots, std::string& entries) const override;
   std::uint64_t snapshot_bytes() const override;
 
  private:
   class Cursor;
+  class Dirty;
 
   struct List {
     std::vector<WriteId> writes;
@@ -46,6 +49,7 @@ class Lists final : public replication::Dataset {
 
   std::map<Slot, List> lists_;
   unsigned open_cursors_ = 0;
+  Dirty* dirty_ = nullptr;
 };
 
 }  // namespace quorate::sim

@@ -57,7 +57,13 @@ void World::reported(NodeNumber node, const replication::Report& report) {
       !machines_[node].ever_corrupted) {
     stage.violate("a sound folder does not load", fmt::format("n{}", node));
   }
-  if (std::holds_alternative<replication::Admit>(report)) reach("caught-up", node);
+  if (const auto* admit = std::get_if<replication::Admit>(&report)) {
+    Process* joiner = holder({admit->member.node, admit->member.copy});
+    if (joiner != nullptr &&
+        joiner->data().replica().stats().status.phase == replication::Status::Phase::kRebuilding)
+      stage.violate("a copy with partial data is admitted", fmt::format("n{}", joiner->number()));
+    reach("caught-up", node);
+  }
   if (std::holds_alternative<replication::Paused>(report)) reach("held", node);
   if (std::holds_alternative<replication::TransferEnded>(report)) reach("transferred", node);
 }

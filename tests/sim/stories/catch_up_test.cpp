@@ -1,5 +1,5 @@
 // Copies that come back behind, and the disk space that a copy takes.
-#include "sim/stories/story.h"
+#include "sim/stories/repairs.h"
 
 namespace quorate::sim {
 namespace {
@@ -25,6 +25,40 @@ STORY(CatchUp, ACopyGainsOnWritersThatSaturateTheShard) {
   story.start(away);
   EXPECT_TRUE(write_until([&] { return story.copies(0).size() == 3; }, 5s));
   story.heal();
+}
+
+replication::Counters counters(Story& story, NodeNumber node) {
+  return story.process(node)->data().replica().stats().counters;
+}
+
+STORY(CatchUp, ADeposedPrimaryRepairsItselfAndThenLoadsTheRightData) {
+  Story story({});
+  const NodeNumber deposed = depose_after_unconfirmed_writes(story);
+  const auto rebuilds = counters(story, deposed).rebuilds;
+  story.clients.start();
+  story.network.mend_all();
+  story.await("rebuilding", deposed);
+  EXPECT_TRUE(story.run_until([&] { return story.copies(0).size() == 3; }, 1s));
+  EXPECT_EQ(counters(story, deposed).rebuilds, rebuilds);
+  story.heal();
+  story.cut_power(deposed);
+  story.heal();
+  EXPECT_EQ(counters(story, deposed).rebuilds, 0);
+}
+
+STORY(CatchUp, ACopyThatTheBacklogNoLongerCoversReadsThePrimarysLog) {
+  Plan plan{.shards = 1, .command_gap = 5ms};
+  plan.replication.backlog_bytes = plan.replication.idle_backlog_bytes = 4000;
+  plan.storage.segment_bytes = 10'000;
+  Story story(plan);
+  const NodeNumber away = story.copies(0)[1];
+  story.kill(away);
+  const Offset left_at = story.process(story.primary(0))->data().replica().stats().applied;
+  story.run_for(10s);
+  const replication::Stats primary = story.process(story.primary(0))->data().replica().stats();
+  ASSERT_GT(primary.applied - left_at, 3 * primary.backlog_bytes);
+  story.heal();
+  EXPECT_EQ(counters(story, away).rebuilds, 0);
 }
 
 }  // namespace

@@ -2,7 +2,7 @@
 // Random faults catch most. The rest need so exact a sequence that they get a story, which must also pass
 // with the rule intact. If a change to the protocol blunts a story, the random search still has its chance.
 #include "sim/hooks.h"
-#include "sim/stories/story.h"
+#include "sim/stories/repairs.h"
 #include "sim/trial.h"
 
 namespace quorate::sim {
@@ -433,6 +433,9 @@ struct Telling {
 };
 
 const std::map<std::string, Telling> kStories{
+    {"N4_snapshot", {a_deposed_primary_is_compacting_its_tail, "a sound folder does not load"}},
+    {"N4_passed",
+     {keys_turn_dirty_while_a_repair_asks_for_them, "a value that no write produced|copies differ"}},
     {"N1_seen", {an_unsynced_write_is_read, kLostWrite}},
     {"N1_inherited", {an_unsynced_write_is_read_from_the_next_primary, kLostWrite}},
     {"N2_unmark", {a_shard_stops_syncing_for_a_moment_while_its_disks_hang, kLostWrite}},

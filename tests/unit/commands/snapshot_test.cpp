@@ -204,6 +204,63 @@ TEST_F(CommandTest, AStringThatGrowsInOneLeapIsNotDoubled) {
   EXPECT_LT(db.used_bytes() - before, 2 * 16'000'000U);  // The follower has one too.
 }
 
+// `db` plays both primaries in turn, and goes back between them to where they part.
+TEST_P(SnapshotTest, ACopyThatAppliedDroppedWritesIsRepairedUnderLoad) {
+  const auto load = [](keyspace::Keyspace& from, keyspace::Keyspace& into) {
+    std::string all;
+    for (auto cursor = from.snapshot(SlotSet::all());
+         cursor->next(all, SIZE_MAX) != SnapshotCursor::Step::kDone;)
+      continue;
+    into.clear();
+    ASSERT_TRUE(into.apply(all));
+  };
+  int repaired = 0;
+  for (int trial = 0; trial < 40; ++trial) {
+    for (int i = 0; i < 100; ++i) write_something();
+    keyspace::Keyspace shared;
+    keyspace::Keyspace deposed;
+    load(db, shared);
+    std::string tail;
+    for (std::uint64_t i = random.below(12); i > 0; --i) write_something(), tail += last_entries;
+    load(db, deposed);
+    load(shared, db);
+    load(shared, follower);
+
+    const std::unique_ptr<replication::DirtyKeys> dirty = deposed.forget(tail);
+    if (!dirty) continue;
+    std::string stream;
+    const auto write = [&](std::uint64_t most) {
+      for (std::uint64_t i = random.below(most); i > 0; --i) write_something(), stream += last_entries;
+    };
+    write(100);
+    for (bool covered = false; !covered;) {
+      ASSERT_TRUE(deposed.apply(std::exchange(stream, {})));
+      const std::string names = dirty->names();
+      write(20);
+      const std::unique_ptr<SnapshotCursor> cursor = db.snapshot_of(names);
+      ASSERT_TRUE(deposed.apply(std::exchange(stream, {})));
+      covered = dirty->names() == names;
+      for (auto step = SnapshotCursor::Step::kMore; step != SnapshotCursor::Step::kDone;) {
+        ASSERT_TRUE(step == SnapshotCursor::Step::kPinned || deposed.apply(std::exchange(stream, {})));
+        std::string piece;
+        step = cursor->next(piece, 500);
+        ASSERT_TRUE(deposed.apply(piece));
+        write(4);
+      }
+    }
+    ASSERT_TRUE(deposed.apply(stream));
+    ASSERT_EQ(deposed.digest(), db.digest());
+    ++repaired;
+  }
+  EXPECT_GT(repaired, 30);
+}
+
+TEST_F(CommandTest, AFlushCannotBeRepaired) {
+  run("set k v");
+  run("flushall");
+  EXPECT_EQ(db.forget(last_entries), nullptr);
+}
+
 TEST_P(SnapshotTest, DumpAndRestoreKeepEveryValue) {
   for (int i = 0; i < 2000; ++i) write_something();
   for (const resp::Reply& key : reply_to({"keys", "*"}).elements) {
