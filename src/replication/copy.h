@@ -71,12 +71,12 @@ class Copy {
   // Logs the stream to its end, and starts a sync if `sync` is set. Returns the log's end.
   LogMark flush(bool sync);
   // Whether a follower that is there can go on from memory, and whether from the disk. That is dearer than a
-  // full copy if it has missed more than the data's size, and that is not small.
+  // full copy if it has nothing, or has missed more than the data's size, and that is not small.
   bool in_backlog(Offset offset) const {
     return offset >= stream_.backlog.start() && end() - offset <= options_.backlog_bytes;
   }
   bool in_log(Offset offset) const {
-    return log_index_.find(offset) &&
+    return offset.value > 0 && log_index_.find(offset) &&
            end() - offset < std::max(stream_.dataset.snapshot_bytes(), options_.compact_after_bytes);
   }
   LogIndex& log_index() { return log_index_; }

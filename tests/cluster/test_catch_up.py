@@ -63,21 +63,26 @@ def test_a_value_larger_than_every_buffer_replicates(make_cluster):
 
 
 def test_a_short_absence_needs_no_snapshot_and_a_long_one_disturbs_nothing(make_cluster, load):
-    cluster = make_cluster(shards=1, backlog_memory="32mb", maxmemory="260mb")
+    cluster = make_cluster(shards=1, backlog_memory="32mb", maxmemory="260mb", compact_after="2gb")
     traffic = load(cluster, workload="set", value_size=1000, keys=200_000, rate=500, timeout=20)
     primary, replica, _ = cluster.copies()
     tenure, (partial, full), heap_before = cluster.shard()["tenure"], syncs(primary), primary.heap()
 
-    def absence(megabytes_missed):
+    def absence(megabytes_missed, compact=False):
         replica.kill()
         wait_until(lambda: replica not in cluster.copies())
         assert all(cluster.call("SET", "filler", "x" * MB) == "OK" for _ in range(megabytes_missed))
+        if compact:
+            primary.call("BGSAVE")
+            wait_until(lambda: primary.info()["aof_rewrite_in_progress"] == "0", "the compaction")
         replica.start()
         return peak_heap(primary, lambda: replica in cluster.copies())
 
     absence(megabytes_missed=1)
     assert syncs(primary)[0] > partial and syncs(primary)[1] == full
     assert absence(megabytes_missed=50) < heap_before + 80 * MB
+    assert syncs(primary)[1] == full
+    assert absence(megabytes_missed=50, compact=True) < heap_before + 80 * MB
     assert syncs(primary)[1] == full + 1
     assert cluster.shard()["tenure"] == tenure and traffic.finish()["errors"] == 0
     cluster.wait_identical()
