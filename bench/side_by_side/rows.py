@@ -8,13 +8,15 @@ from . import experiments, families, upkeep
 from .load import Figures, Load, Setup
 from .servers import Layout, Shard
 
+ONE_SHARD = Layout()
+
 
 @dataclass(frozen=True)
 class Row:
     name: str
     measure: Callable[[Shard, Setup], Figures]
     floor: bool = False  # Whether the server that does nothing can run it.
-    layout: Layout = Layout()
+    layout: Layout = ONE_SHARD
 
 
 def traffic(
@@ -30,20 +32,21 @@ def traffic(
     return Row(name, measure, floor)
 
 
-def steady(name: str, options: str = "", fewer_keys: int = 1, compacting: bool = False, **layout: int) -> Row:
+def steady(
+    name: str, options: str = "", fewer_keys: int = 1, compacting: bool = False, layout: Layout = ONE_SHARD
+) -> Row:
     """One shard's share of Tollgate's peak, for each shard. A peer that syncs is asked to prove it."""
-    arranged = Layout(**layout)
 
     def measure(shard: Shard, setup: Setup) -> Figures:
-        words = f"--rate {11000 * arranged.shards} --connections {2000 * arranged.shards} {options}"
-        wait = " --wait 2 --wait-for-disks" if arranged.peer_syncs and shard.server.kind == "peer" else ""
+        words = f"--rate {11000 * layout.shards} --connections {2000 * layout.shards} {options}"
+        wait = " --wait 2 --wait-for-disks" if layout.peer_syncs and shard.server.kind == "peer" else ""
         load = Load(shard, setup, f"{words} --keys {max(setup.keys // fewer_keys, 100)}{wait}")
         if compacting:
             experiments.keep_compacting(shard, setup)
         figures = load.figures()
         return {name: figures[name] for name in ("ops/cpu-s", "p50 ms", "read p50", "p99 ms")}
 
-    return Row(name, measure, layout=arranged)
+    return Row(name, measure, layout=layout)
 
 
 def serial(name: str, workload: str) -> Row:
@@ -66,17 +69,17 @@ ROWS = [
     traffic("tollgate-wait", "--connections 200", peer_waits=True),
     traffic("tollgate-p8", PIPELINE_8),
     steady("steady"),
-    steady("steady-synced", peer_syncs=True),
+    steady("steady-synced", layout=Layout(peer_syncs=True)),
     steady("steady-read-heavy", "--workload read-heavy"),
     steady("steady-gets", "--workload get"),
     steady("steady-sets", "--workload set"),
     steady("steady-sizes", f"--workload get=9,set=1 {MIXED_SIZES} 32768", fewer_keys=15),
     steady("steady-sizes-writes", f"--workload get=2,set=1 {MIXED_SIZES} 8192", fewer_keys=5),
     steady("steady-lua", "--workload evalsha=1,get=1"),
-    steady("steady-12-nodes", shards=4),
+    steady("steady-12-nodes", layout=Layout(shards=4)),
     steady("steady-compacting", compacting=True),
-    steady("steady-disk-1ms", peer_syncs=True, sync_delay_us=1000),
-    steady("steady-disk-5ms", peer_syncs=True, sync_delay_us=5000),
+    steady("steady-disk-1ms", layout=Layout(peer_syncs=True, sync_delay_us=1000)),
+    steady("steady-disk-5ms", layout=Layout(peer_syncs=True, sync_delay_us=5000)),
     serial("serial-set", "set"),
     serial("serial-get", "get"),
     traffic("tollgate-c8", "--connections 8"),
