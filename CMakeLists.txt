@@ -21,7 +21,7 @@ include(cmake/libraries.cmake)
 include(cmake/layer.cmake)
 
 # Each layer depends only on those before it.
-foreach(layer base os resp sessions net client replication cluster serving keyspace commands storage gateway node tools cli)
+foreach(layer base os resp rdb sessions net client replication cluster serving keyspace commands storage gateway node tools cli)
   add_subdirectory(src/${layer})
 endforeach()
 

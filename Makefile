@@ -48,8 +48,9 @@ cluster-test: build
 client-test: build
 	@scripts/install-packages test clients
 	test -x build-clients/bin/celery || micromamba create -qy -p $(abspath build-clients) -c conda-forge celery=5.6 redis-py=7.4 valkey-server=9.1
+	test -d build-redis || micromamba create -qy -p $(abspath build-redis) -c conda-forge redis-server=8.8
 	npm ci --prefix tests/clients --ignore-scripts --no-audit --no-fund
-	$(PYTEST) tests/clients
+	QUORATE_PEERS=build-clients/bin/valkey-server:build-redis/bin/redis-server $(PYTEST) tests/clients tests/migration
 
 lint:
 	@scripts/install-packages lint

@@ -40,6 +40,11 @@ class Peer(Server):
         primary_id = primary.call("CLUSTER", "MYID")
         wait_until(lambda: self.call("CLUSTER", "REPLICATE", primary_id) == "OK", f"{self} to replicate")
 
+    def follow(self, primary: "Peer") -> None:
+        """The same outside a cluster. It returns once the two are in sync."""
+        self.call("REPLICAOF", primary.host, primary.port)
+        wait_until(lambda: self.in_sync() and primary.call("ROLE")[2], f"{self} to follow")
+
     def in_sync(self) -> bool:
         return self.info("replication").get("master_link_status", "up") == "up"
 

@@ -6,14 +6,14 @@
 
 namespace quorate::cli {
 
-void declare_access(Arguments& arguments, client::AccessSettings& settings) {
-  arguments.optional("--user", settings.user, "The ACL user to log in as");
-  arguments.optional("--password-file", settings.password_file,
-                     "A file with the password; or set QUORATE_PASSWORD");
-  arguments.optional("--tls-ca-file", settings.tls_ca_file, "Use TLS, and trust this authority");
-  arguments.optional("--tls-cert-file", settings.tls_cert_file,
+void declare_access(Arguments& arguments, client::AccessSettings& settings, const std::string& prefix) {
+  arguments.optional(prefix + "user", settings.user, "The ACL user to log in as");
+  arguments.optional(prefix + "password-file", settings.password_file,
+                     "A file with the password; or set " + settings.variable_prefix + "PASSWORD");
+  arguments.optional(prefix + "tls-ca-file", settings.tls_ca_file, "Use TLS, and trust this authority");
+  arguments.optional(prefix + "tls-cert-file", settings.tls_cert_file,
                      "A client certificate, if the nodes ask for one");
-  arguments.optional("--tls-key-file", settings.tls_key_file, "That certificate's key");
+  arguments.optional(prefix + "tls-key-file", settings.tls_key_file, "That certificate's key");
 }
 
 void Target::declare(Arguments& arguments) {

@@ -6,7 +6,7 @@
 
 namespace quorate::cli {
 
-void declare_access(Arguments& arguments, client::AccessSettings& settings);
+void declare_access(Arguments& arguments, client::AccessSettings& settings, const std::string& prefix = "--");
 
 struct Target {
   void declare(Arguments& arguments);  // The first positional argument, and the access options.

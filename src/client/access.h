@@ -18,6 +18,7 @@ struct AccessSettings {
   std::string tls_ca_file;  // Turns TLS on.
   std::string tls_cert_file;
   std::string tls_key_file;
+  std::string variable_prefix = "QUORATE_";
 };
 
 // Cheap to copy, and safe to share between threads.
@@ -33,6 +34,7 @@ struct Access {
   std::string user;
   std::string password;
   std::optional<net::TlsContext> tls;
+  std::string variable_prefix = "QUORATE_";  // For hints.
 };
 
 }  // namespace quorate::client

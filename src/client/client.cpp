@@ -27,7 +27,11 @@ unsigned append_login(std::string& out, const Access& access) {
 }
 
 Client::Client(const Address& address, const Access& access, Duration timeout)
-    : address_(address), timeout_(timeout), socket_(connect(address, timeout)), tls_(access.secure(address)) {
+    : address_(address),
+      variable_prefix_(access.variable_prefix),
+      timeout_(timeout),
+      socket_(connect(address, timeout)),
+      tls_(access.secure(address)) {
   if (append_login(output_, access) == 0) return;
   if (const resp::Reply reply = receive(); reply.is_error()) refuse(reply.text);
 }
@@ -44,6 +48,7 @@ resp::Reply Client::demand(const Command& command) {
 }
 
 void Client::flush() {
+  if (output_.empty()) return;
   const Instant deadline = os::now() + timeout_;
   if (!tls_) write(output_, deadline);
   for (std::string_view left = output_; tls_ && !left.empty();) {
@@ -59,7 +64,7 @@ void Client::flush() {
 resp::Reply Client::receive() {
   flush();
   for (const Instant deadline = os::now() + timeout_;; read_some(deadline)) {
-    std::string_view left = input_.view().substr(consumed_);
+    std::string_view left = unread();
     resp::Reply reply;
     const resp::ReadStatus status = resp::read_reply(left, reply);
     if (status == resp::ReadStatus::kMalformed) fail("the answer is not RESP");
@@ -69,6 +74,14 @@ resp::Reply Client::receive() {
     }
     if (consumed_ > 0) input_.erase_front(std::exchange(consumed_, 0));
   }
+}
+
+bool Client::has_input(Duration wait) const { return os::wait_for(socket_.get(), POLLIN, wait); }
+
+void Client::read_more() {
+  flush();
+  if (consumed_ > 0) input_.erase_front(std::exchange(consumed_, 0));
+  read_some(os::now() + timeout_);
 }
 
 // It reads meanwhile, because a node whose replies pile up stops reading.
@@ -104,7 +117,9 @@ void Client::fail(std::string_view cause, bool lasting) const {
 }
 
 void Client::refuse(const std::string& error) const {
-  const char* hint = error.starts_with("NOAUTH") ? " (set QUORATE_PASSWORD or give --password-file)" : "";
+  const std::string hint = error.starts_with("NOAUTH")
+                               ? fmt::format(" (set {}PASSWORD, or give a password file)", variable_prefix_)
+                               : "";
   throw RefusedError(address_.text() + ": " + error + hint, resp::access_denied(error));
 }
 

@@ -53,6 +53,12 @@ class Client {
   void flush();
   resp::Reply receive();
 
+  // For bytes that are not replies. The view lasts until the next call of any other method.
+  std::string_view unread() const { return input_.view().substr(consumed_); }
+  void consume(std::size_t size) { consumed_ += size; }
+  bool has_input(Duration wait) const;  // Whether read_more() would not have to wait.
+  void read_more();
+
   void set_timeout(Duration timeout) { timeout_ = timeout; }
   const Address& address() const { return address_; }
 
@@ -64,6 +70,7 @@ class Client {
   [[noreturn]] void refuse(const std::string& error) const;
 
   Address address_;
+  std::string variable_prefix_;
   Duration timeout_;
   os::Fd socket_;
   std::unique_ptr<net::TlsSession> tls_;

@@ -15,7 +15,10 @@ constexpr Duration kPause = 20ms;
 }  // namespace
 
 ClusterClient::ClusterClient(std::vector<Address> seeds, const Access& access, Duration timeout)
-    : access_(access), timeout_(timeout), watcher_(std::move(seeds), access) {}
+    : ClusterClient(std::make_shared<MapWatcher>(std::move(seeds), access), access, timeout) {}
+
+ClusterClient::ClusterClient(std::shared_ptr<MapWatcher> watcher, const Access& access, Duration timeout)
+    : access_(access), timeout_(timeout), watcher_(std::move(watcher)) {}
 
 resp::Reply ClusterClient::call(Slot slot, Command command) {
   std::vector<Routed> commands;
@@ -31,7 +34,7 @@ std::vector<resp::Reply> ClusterClient::pipeline(const std::vector<Routed>& comm
     const bool last = os::now() >= deadline || os::interrupted();
     pending = attempt(commands, pending, last, replies);
     if (pending.empty() || last) return replies;
-    watcher_.refresh();
+    watcher_->refresh();
   }
 }
 
@@ -39,7 +42,7 @@ std::vector<resp::Reply> ClusterClient::pipeline(const std::vector<Routed>& comm
 std::vector<std::size_t> ClusterClient::attempt(const std::vector<Routed>& commands,
                                                 const std::vector<std::size_t>& pending, bool last,
                                                 std::vector<resp::Reply>& replies) try {
-  if (const std::uint64_t fetches = watcher_.fetches(); std::exchange(fetches_seen_, fetches) != fetches)
+  if (const std::uint64_t fetches = watcher_->fetches(); std::exchange(fetches_seen_, fetches) != fetches)
     redirects_.clear();
   std::map<Slot, Address> owners;  // One for each slot, though the map may change meanwhile.
   std::map<Address, std::vector<std::size_t>> by_node;
@@ -54,7 +57,7 @@ std::vector<std::size_t> ClusterClient::attempt(const std::vector<Routed>& comma
       client_at(node);
     } catch (const ConnectionError& error) {
       if (last || error.lasting) throw;
-      watcher_.in_trouble(node);
+      watcher_->in_trouble(node);
       again.insert(again.end(), indices.begin(), indices.end());
       indices.clear();
       continue;
@@ -75,7 +78,7 @@ std::vector<std::size_t> ClusterClient::attempt(const std::vector<Routed>& comma
   return again;
 } catch (const Error&) {
   clients_.clear();  // Some have replies unread.
-  watcher_.refresh();
+  watcher_->refresh();
   throw;
 }
 

@@ -19,6 +19,7 @@ class ClusterClient {
  public:
   // Throws RefusedError or ConnectionError if no seed gives a complete map.
   ClusterClient(std::vector<Address> seeds, const Access& access, Duration timeout);
+  ClusterClient(std::shared_ptr<MapWatcher> watcher, const Access& access, Duration timeout);
 
   resp::Reply call(Slot slot, Command command);
   // The replies come in the order of the commands. All nodes work at once.
@@ -26,7 +27,7 @@ class ClusterClient {
 
   // The connection to the slot's primary. It stays open until it fails.
   Client& client_for(Slot slot);
-  std::shared_ptr<const SlotMap> map() const { return watcher_.map(); }
+  std::shared_ptr<const SlotMap> map() const { return watcher_->map(); }
 
  private:
   Address owner_of(Slot slot);
@@ -37,7 +38,7 @@ class ClusterClient {
 
   const Access access_;
   const Duration timeout_;
-  MapWatcher watcher_;
+  const std::shared_ptr<MapWatcher> watcher_;
   std::map<Address, Client> clients_;
   std::map<Slot, Address> redirects_;  // They hold until the next fetch of the map.
   std::uint64_t fetches_seen_ = 0;

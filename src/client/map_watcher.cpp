@@ -13,10 +13,10 @@ constexpr Duration kPatience = 200ms;  // For one node. It grows when several in
 constexpr Duration kSameSource = 1s;   // A node that answers may still be cut off, with an old map.
 constexpr Duration kShunFor = 250ms;   // Users name a node again at each tick while its trouble lasts.
 
-SlotMap first_map(const std::vector<Address>& seeds, const Access& access) {
+SlotMap first_map(const std::vector<Address>& seeds, const Access& access, MapWatcher::Fetch fetch) {
   for (const Address& seed : seeds) try {
       Client client(seed, access, 10s);
-      SlotMap map = SlotMap::fetch(client);
+      SlotMap map = fetch(client);
       if (map.complete()) return map;
       throw RefusedError(seed.text() + " does not know who serves every slot. Has the cluster been created?");
     } catch (const std::runtime_error&) {
@@ -27,10 +27,11 @@ SlotMap first_map(const std::vector<Address>& seeds, const Access& access) {
 
 }  // namespace
 
-MapWatcher::MapWatcher(std::vector<Address> seeds, Access access)
+MapWatcher::MapWatcher(std::vector<Address> seeds, Access access, Fetch fetch)
     : seeds_(std::move(seeds)),
       access_(std::move(access)),
-      map_(std::make_shared<SlotMap>(first_map(seeds_, access_))),
+      fetch_(fetch),
+      map_(std::make_shared<SlotMap>(first_map(seeds_, access_, fetch))),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
 void MapWatcher::refresh() {
@@ -73,7 +74,7 @@ void MapWatcher::fetch() {
       source_since_ = os::now();
       source_.emplace(address, access_, kPatience * (1 << std::min(failures_ / 4, 5U)));
     }
-    auto fetched = std::make_shared<SlotMap>(SlotMap::fetch(*source_));
+    auto fetched = std::make_shared<SlotMap>(fetch_(*source_));
     failures_ = 0;
     const std::lock_guard lock(mutex_);
     if (!fetched->ranges.empty() && *fetched != *map_) map_ = std::move(fetched);

@@ -15,8 +15,10 @@ namespace quorate::client {
 // Safe from any thread.
 class MapWatcher {
  public:
+  using Fetch = SlotMap (*)(Client&);
+
   // Fetches the first map from a seed, or throws std::runtime_error.
-  MapWatcher(std::vector<Address> seeds, Access access);
+  MapWatcher(std::vector<Address> seeds, Access access, Fetch fetch = SlotMap::fetch);
 
   // Both return at once. A node that is in trouble is not asked for the map while others can be.
   void refresh();
@@ -32,6 +34,7 @@ class MapWatcher {
 
   const std::vector<Address> seeds_;
   const Access access_;
+  const Fetch fetch_;
   mutable std::mutex mutex_;
   std::condition_variable_any wake_;
   std::shared_ptr<const SlotMap> map_;

@@ -30,6 +30,16 @@ SlotMap SlotMap::fetch(Client& client) {
   return map;
 }
 
+std::vector<SlotMap::Shard> SlotMap::shards() const {
+  std::vector<Shard> shards;
+  for (const Range& range : ranges) {
+    auto shard = std::ranges::find(shards, range.primary, &Shard::primary);
+    if (shard == shards.end()) shard = shards.insert(shard, {range.primary});
+    shard->slots = shard->slots | SlotSet(range.slots.first, range.slots.last);
+  }
+  return shards;
+}
+
 bool SlotMap::complete() const {
   unsigned next = 0;
   for (const Range& range : ranges) {

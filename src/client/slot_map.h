@@ -17,10 +17,17 @@ struct SlotMap {
     friend bool operator==(const Range&, const Range&) = default;
   };
 
+  struct Shard {
+    Address primary;
+    SlotSet slots;
+    friend bool operator==(const Shard&, const Shard&) = default;
+  };
+
   // Throws RefusedError or ConnectionError.
   static SlotMap fetch(Client& client);
 
   bool complete() const;
+  std::vector<Shard> shards() const;  // In the order of their first slots.
   friend bool operator==(const SlotMap&, const SlotMap&) = default;
 
   std::vector<Range> ranges;  // In the order of their slots.

@@ -11,6 +11,13 @@ Export::Export(Copy& copy, SlotSet slots)
       sent_(copy.end()),
       cursor_(copy.stream().dataset.snapshot(slots_)) {}
 
+Export::Export(Copy& copy, Position from)
+    : copy_(&copy), slots_(SlotSet::all()), sent_(from.offset), has_snapshot_(false) {
+  if (sent_ < copy.stream().backlog.start() || sent_ > copy.end() || position() != from) lose();
+}
+
+Position Export::position() const { return copy_->stream().history.position(sent_); }
+
 Export::Step Export::next(std::string& entries) {
   if (copy_ == nullptr) return Step::kLost;
   const Stream& stream = copy_->stream();
@@ -20,6 +27,7 @@ Export::Step Export::next(std::string& entries) {
   while (!pinned_ && sent_ < stream.end()) {
     if (sent_ >= enough) return Step::kMore;
     std::string_view run = stream.backlog.entries(sent_, stream.end(), scratch);
+    if (run.empty()) return lose(), Step::kLost;  // A client named a place inside an entry.
     sent_ = sent_ + run.size();
     while (const std::optional<Entry> entry = take_entry(run)) {
       if (entry->slot == kLibrarySlot || slots_.contains(entry->slot)) entries.append(entry->whole);

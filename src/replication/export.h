@@ -22,6 +22,9 @@ class Export {
   };
 
   Export(Copy& copy, SlotSet slots);
+  // With no snapshot: every entry after `from`. It is lost from the start unless the backlog holds that
+  // place.
+  Export(Copy& copy, Position from);
 
   // Appends whole entries, about a frame's worth at most, and possibly none.
   Step next(std::string& entries);
@@ -29,6 +32,8 @@ class Export {
   // The oldest part of the stream that it still needs, unless it is lost.
   std::optional<Offset> needs() const;
   void lose();
+  Position position() const;  // How far it has come in the stream. It must not be lost.
+  bool has_snapshot() const { return has_snapshot_; }
 
  private:
   Copy* copy_;  // Null once lost.
@@ -36,6 +41,7 @@ class Export {
   Offset sent_;
   std::unique_ptr<SnapshotCursor> cursor_;
   bool pinned_ = false;
+  bool has_snapshot_ = true;
 };
 
 }  // namespace quorate::replication

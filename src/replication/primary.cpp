@@ -67,6 +67,12 @@ Gate Primary::admits(bool write, Instant now) const {
   return write && congested ? Gate::kWait : Gate::kOpen;
 }
 
+std::shared_ptr<Export> Primary::export_changes(Position from) {
+  auto made = std::make_shared<Export>(context_.copy, from);
+  exports_.push_back(made);
+  return made;
+}
+
 std::shared_ptr<Export> Primary::begin_export(const SlotSet& slots) {
   auto made = std::make_shared<Export>(context_.copy, slots);
   exports_.push_back(made);

@@ -29,6 +29,7 @@ class Primary {
   Offset request_sync() { return followers_.request_sync(); }
   Offset synced() const { return followers_.synced(); }
   std::shared_ptr<Export> begin_export(const SlotSet& slots);
+  std::shared_ptr<Export> export_changes(Position from);
   void lose_exports();
   std::vector<FollowerStats> stats() const { return followers_.stats(); }
 

@@ -351,6 +351,10 @@ Offset ShardCopy::request_sync() {
 
 Offset ShardCopy::synced() const { return leading() ? roles_->primary()->synced() : Offset{}; }
 
+std::shared_ptr<Export> ShardCopy::export_changes(Position from) {
+  return leading() ? roles_->primary()->export_changes(from) : nullptr;
+}
+
 std::shared_ptr<Export> ShardCopy::begin_export() {
   return leading() ? roles_->primary()->begin_export(view()->slots) : nullptr;
 }

@@ -64,6 +64,7 @@ class ShardCopy {
   Offset synced() const;
   // The served slots, for a backup. Null unless leading.
   std::shared_ptr<Export> begin_export();
+  std::shared_ptr<Export> export_changes(Position from);
   // Changes what this node asks its shard's record to say.
   void ask_for(AckAfter rule);
   // Starts a compaction of the log as soon as one can start.

@@ -54,9 +54,9 @@ std::vector<std::string_view> quorate::fuzz::parts_of(std::string_view input) {
 
 int main(int count, char** words) {
   using namespace quorate::fuzz;  // NOLINT(google-build-using-namespace)
-  const std::map<std::string, const Target*> targets{{"requests", &kRequests}, {"replies", &kReplies},
-                                                     {"effects", &kEffects},   {"frames", &kFrames},
-                                                     {"files", &kFiles},       {"datagrams", &kDatagrams}};
+  const std::map<std::string, const Target*> targets{
+      {"requests", &kRequests}, {"replies", &kReplies},     {"effects", &kEffects},  {"frames", &kFrames},
+      {"files", &kFiles},       {"datagrams", &kDatagrams}, {"payloads", &kPayloads}};
   if (count < 3 || !targets.contains(words[1])) {
     fmt::print(stderr,
                "usage: fuzz requests|replies|effects|frames|files|datagrams FOLDER|FILE [OPTION...]\n");

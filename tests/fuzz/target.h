@@ -15,6 +15,7 @@ struct Target {
 extern const Target kRequests;
 extern const Target kReplies;
 extern const Target kEffects;
+extern const Target kPayloads;
 extern const Target kFrames;
 extern const Target kFiles;
 extern const Target kDatagrams;

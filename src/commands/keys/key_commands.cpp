@@ -7,6 +7,9 @@
 #include "commands/scan.h"
 #include "commands/session.h"
 #include "keyspace/dump.h"
+#include "keyspace/rdb_values.h"
+#include "keyspace/slot_size.h"
+#include "rdb/payload.h"
 
 namespace quorate::commands {
 namespace {
@@ -105,6 +108,21 @@ void dump(Call& call) {
   item == nullptr ? call.reply.null() : call.reply.bulk(keyspace::dump(*item));
 }
 
+void rdbdump(Call& call) try {
+  const auto version =
+      call.integer_between(2, rdb::kRedis70, UINT16_MAX, "ERR The RDB version must be 10 or more");
+  if (!version) return;
+  rdb::Dialect dialect{static_cast<unsigned>(*version), rdb::Listpacks::kUnknown};
+  if (call.size() > 3) {
+    if (call.size() > 4 || !(call.is(3, "old") || call.is(3, "new"))) return call.fail(kSyntaxError);
+    dialect.listpacks = call.is(3, "old") ? rdb::Listpacks::kOld : rdb::Listpacks::kNew;
+  }
+  if (call.db.find(call[1]) == nullptr) return call.reply.null();
+  call.reply.bulk(rdb::write_payload(keyspace::export_value(call.db, call[1]), dialect));
+} catch (const rdb::Unsupported& error) {
+  call.fail(std::string("ERR The value ") + error.what());
+}
+
 // IDLETIME and FREQ are checked and ignored.
 bool read_restore_options(const Call& call, bool& replace, bool& absolute) {
   std::string_view hint;
@@ -130,6 +148,21 @@ bool read_restore_options(const Call& call, bool& replace, bool& absolute) {
   return true;
 }
 
+bool restore_payload(Call& call, std::string_view payload) try {
+  if (keyspace::is_dump(payload)) {
+    if (!keyspace::restore(call.db, call[1], payload)) throw rdb::Malformed();
+  } else if (rdb::version_of(payload)) {
+    keyspace::import_value(call.db, call[1], rdb::read_payload(payload));
+  } else {
+    return call.fail("ERR DUMP payload version or checksum are wrong"), false;
+  }
+  return true;
+} catch (const rdb::Malformed&) {
+  return call.fail("ERR Bad data format"), false;
+} catch (const rdb::Unsupported& error) {
+  return call.fail(std::string("ERR The value ") + error.what()), false;
+}
+
 void restore(Call& call) {
   bool replace = false, absolute = false;
   if (!read_restore_options(call, replace, absolute)) return;
@@ -139,8 +172,7 @@ void restore(Call& call) {
   const auto deadline =
       read_deadline(call, 2, absolute || call[2] == "0" ? TimeForm::kUnixMillis : TimeForm::kMillis, 0);
   if (!deadline) return;
-  if (!keyspace::is_dump(call[3])) return call.fail("ERR DUMP payload version or checksum are wrong");
-  if (!keyspace::restore(call.db, call[1], call[3])) return call.fail("ERR Bad data format");
+  if (!restore_payload(call, call[3])) return;
   if (*deadline != kNoDeadline) expire_at(call, *deadline);
   call.reply.ok();
 }
@@ -209,7 +241,6 @@ void object_untracked(Call& call) {
 }
 
 void memory_usage(Call& call) {
-  constexpr std::size_t kShareOfTable = 11;
   for (std::size_t i = 3; i < call.size(); ++i) {
     if (!call.is(i, "samples") || ++i == call.size()) return call.fail(kSyntaxError);
     const auto samples = call.integer(i);
@@ -218,9 +249,7 @@ void memory_usage(Call& call) {
   }
   const Item* item = call.db.find(call[2]);
   if (item == nullptr) return call.reply.null();
-  const std::size_t object_bytes = item->boxed() ? item->object().bytes() : 0;
-  call.reply.integer(
-      static_cast<std::int64_t>(kShareOfTable + keyspace::size_class(item->size()) + object_bytes));
+  call.reply.integer(static_cast<std::int64_t>(keyspace::estimate_bytes(*item)));
 }
 
 using enum TimeForm;
@@ -259,9 +288,11 @@ constexpr Command kCommands[] = {
     {"move", 3, kWrite | kFast, kGroup, kOneKey, move, "key db", "Always fails, as there is one database."},
     {"dump", 2, kRead, kGroup, kOneKey, dump, "key",
      "Returns a value in a form that only Quorate's RESTORE reads."},
+    {"rdbdump", -3, kRead, kGroup, kOneKey, rdbdump, "key rdb-version [OLD | NEW]",
+     "Returns a value in a form that Redis's or Valkey's RESTORE reads."},
     {"restore", -4, kWrite | kGrows | kDangerous | kUndoable, kGroup, kOneKey, restore,
      "key ms payload [REPLACE] [ABSTTL] [IDLETIME seconds | FREQ count]",
-     "Creates a key from what DUMP returned."},
+     "Creates a key from what DUMP returned here, in Redis or in Valkey."},
     {"sort",
      -2,
      kWrite | kGrows | kDangerous | kUndoable | kReadsOtherKeys,

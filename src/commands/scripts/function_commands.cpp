@@ -8,6 +8,7 @@
 #include "commands/parts.h"
 #include "commands/scripts/function_libraries.h"
 #include "commands/scripts/library_slot.h"
+#include "rdb/payload.h"
 
 namespace quorate::commands {
 namespace {
@@ -131,6 +132,18 @@ void dump(Call& call) {
   call.reply.bulk(sha1_hex(payload) + payload);
 }
 
+// Of a dump from here or from Redis, whose strings are then kept in `theirs`.
+std::optional<std::vector<std::string_view>> codes_in(std::string_view dump, rdb::Value& theirs) {
+  const std::string_view payload = dump.substr(std::min(kShaSize, dump.size()));
+  if (dump.starts_with(sha1_hex(payload))) return decoded<std::vector<std::string_view>>(payload);
+  if (!rdb::version_of(dump)) return std::nullopt;
+  try {
+    return (theirs = rdb::read_libraries(dump)).strings;
+  } catch (const std::runtime_error&) {
+    return std::nullopt;
+  }
+}
+
 void restore(Call& call) {
   if (call.size() > 4)
     return call.fail("ERR unknown subcommand or wrong number of arguments for 'restore'. Try FUNCTION HELP.");
@@ -141,9 +154,8 @@ void restore(Call& call) {
     }
     policy = call.is(3, "flush") ? Policy::kFlush : Policy::kReplace;
   }
-  const std::string_view payload = call[2].substr(std::min(kShaSize, call[2].size()));
-  const auto codes =
-      call[2].starts_with(sha1_hex(payload)) ? decoded<std::vector<std::string_view>>(payload) : std::nullopt;
+  rdb::Value theirs;
+  const auto codes = codes_in(call[2], theirs);
   if (!codes) return call.fail("ERR DUMP payload version or checksum are wrong");
   std::vector<Library> libraries;
   for (const std::string_view code : *codes) {

@@ -4,12 +4,6 @@
 #include "keyspace/undo.h"
 
 namespace quorate::keyspace {
-namespace {
-
-constexpr EffectCode kAddMember = 0x50;     // name
-constexpr EffectCode kRemoveMember = 0x51;  // name
-
-}  // namespace
 
 Set::~Set() {
   if (large_) large_->members.drain(Member::destroy);

@@ -12,6 +12,8 @@ namespace quorate::keyspace {
 class Set final : public Object {
  public:
   static constexpr Type kType = Type::kSet;
+  static constexpr EffectCode kAddMember = 0x50;     // name
+  static constexpr EffectCode kRemoveMember = 0x51;  // name
   static constexpr std::size_t kMaxPacked = 128;
   static constexpr std::size_t kMaxPackedName = 64;
 

@@ -10,11 +10,8 @@
 namespace quorate::keyspace {
 namespace {
 
-constexpr EffectCode kSetScore = 0x30;      // name, score
-constexpr EffectCode kRemoveMember = 0x31;  // name
-
 void record_score(Recorder out, std::string_view name, double score) {
-  ByteWriter operands = out.add(kSetScore);
+  ByteWriter operands = out.add(SortedSet::kSetScore);
   operands.string(name);
   operands.fixed(score);
 }

@@ -19,6 +19,8 @@ namespace quorate::keyspace {
 class SortedSet final : public Object {
  public:
   static constexpr Type kType = Type::kSortedSet;
+  static constexpr EffectCode kSetScore = 0x30;      // name, score
+  static constexpr EffectCode kRemoveMember = 0x31;  // name
   static constexpr std::size_t kMaxUnordered = 8192;
 
   // Valid until the set changes. It is false past either end, and only from past the last can it come back.

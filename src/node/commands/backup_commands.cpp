@@ -1,6 +1,7 @@
-// QUORATE EXPORT and QUORATE IMPORT, on which quorate backup and quorate restore are built.
+// QUORATE EXPORT and QUORATE IMPORT, on which quorate backup, restore and migrate are built.
 #include "base/check.h"
 #include "base/entry.h"
+#include "base/numbers.h"
 #include "commands/parts.h"
 #include "keyspace/keyspace.h"
 #include "node/commands/families.h"
@@ -22,20 +23,37 @@ void needs(Executor&, const Session&, Args, Need& need) {
   need.access = kAccess;
 }
 
+std::optional<Position> read_start(Call& call, Position end) {
+  if (call.is(2, "changes") && call.size() == 3) return end;
+  if (call.is(2, "changes") && call.size() == 5) {
+    const auto tenure = parse_decimal<std::uint64_t>(call[3]), offset = parse_decimal<std::uint64_t>(call[4]);
+    if (tenure && offset) return Position{Tenure(*tenure), Offset(*offset)};
+  }
+  return call.fail(kSyntaxError), std::nullopt;
+}
+
 // The reply waits for its round like any read, so what it carries is confirmed.
 void export_entries(Call& call) {
   replication::ShardCopy& replica = parts_of(call).replica;
   std::shared_ptr<replication::Export>& source = client_of(call).extras().export_source;
+  if (call.size() > 2) {
+    const std::optional<Position> from = read_start(call, replica.stats().status.position);
+    if (!from) return;
+    source = replica.export_changes(*from);
+  }
   if (!source) source = replica.begin_export();
   std::string entries;
-  const Step step = source->next(entries);
+  const Step step = !source->needs() ? Step::kLost : call.size() > 2 ? Step::kMore : source->next(entries);
   if (step == Step::kLost) {
     return call.fail("ERR The export was cut off by a failover, a slot move or its own slowness");
   }
-  call.reply.array(3);
+  call.reply.array(source->has_snapshot() ? 3 : 5);
   call.reply.integer(step == Step::kDone ? 1 : 0);
   call.reply.bulk(replica.view()->slots.text());
   call.reply.bulk(entries);
+  if (source->has_snapshot()) return;
+  call.reply.integer(static_cast<std::int64_t>(source->position().tenure.value));
+  call.reply.integer(static_cast<std::int64_t>(source->position().offset.value));
 }
 
 void import_entries(Call& call) {
@@ -71,8 +89,9 @@ void import_entries(Call& call) {
 
 constexpr std::uint32_t kFlags = kNoMulti | kAdmin;
 constexpr Command kCommands[] = {
-    {"quorate|export", 2, kFlags, Group::kCluster, kNoKeys, export_entries, "",
-     "Returns the next part of a backup of this primary's slots.", needs<Access::kRead>},
+    {"quorate|export", -2, kFlags, Group::kCluster, kNoKeys, export_entries, "[CHANGES [tenure offset]]",
+     "Returns the next part of a backup of this primary's slots, or of its stream of changes.",
+     needs<Access::kRead>},
     {"quorate|import", 3, kFlags, Group::kCluster, kNoKeys, import_entries, "entries",
      "Applies part of a backup.", needs<Access::kWrite>},
 };

@@ -7,6 +7,7 @@
 
 #include "base/entry.h"
 #include "client/fan_out.h"
+#include "keyspace/library.h"
 #include "keyspace/strings.h"
 
 namespace quorate::tools {
@@ -17,9 +18,9 @@ using keyspace::Keyspace;
 // Each thread forgets what it has loaded at this size. A key that is overwritten later then counts twice.
 constexpr std::size_t kScratchBytes = 64 << 20;
 
-// The first letters of keys in the library slot: see commands/scripts/library_slot.h.
-constexpr char kLibrary = 'l';
-constexpr char kFunction = 'f';
+constexpr auto kLibrary = static_cast<char>(keyspace::LibraryKey::kLibrary);
+constexpr auto kFunction = static_cast<char>(keyspace::LibraryKey::kFunction);
+constexpr auto kDeletedLibrary = static_cast<char>(keyspace::LibraryKey::kDeleted);
 
 std::int64_t settled_bytes(Keyspace& scratch) {
   while (scratch.free_step()) {
@@ -43,9 +44,12 @@ std::optional<Entry> take_run(std::string_view& entries) {
 void merge_library(const std::map<std::string, std::string>& offered,
                    std::map<std::string, std::string>& chosen) {
   const auto owner = [](const std::string& key, const std::string& value) {
-    return key.starts_with(kFunction) ? kLibrary + value : key;
+    return key.starts_with(kFunction)         ? kLibrary + value
+           : key.starts_with(kDeletedLibrary) ? kLibrary + key.substr(1)
+                                              : key;
   };
   std::set<std::string> clashing;
+  for (const auto& [key, value] : chosen) clashing.insert(owner(key, value));
   for (const auto& [key, value] : offered) {
     if (chosen.contains(key)) clashing.insert(owner(key, value));
   }

@@ -23,18 +23,13 @@ client::SlotMap fetch_map(const std::vector<Address>& nodes, const client::Acces
 std::vector<ShardSlots> fetch_shards(std::vector<Address>& nodes, const client::Access& access) {
   const client::SlotMap map = fetch_map(nodes, access);
   if (!map.complete()) throw client::RefusedError("some slots have no owner");
-  std::vector<ShardSlots> shards;
   nodes.clear();
   for (const client::SlotMap::Range& range : map.ranges) {
-    auto shard = std::ranges::find(shards, range.primary, &ShardSlots::primary);
-    if (shard == shards.end()) {
-      shard = shards.insert(shard, {range.primary});
-      nodes.push_back(range.primary);
-      nodes.insert(nodes.end(), range.replicas.begin(), range.replicas.end());
-    }
-    shard->slots = shard->slots | SlotSet(range.slots.first, range.slots.last);
+    if (std::ranges::count(nodes, range.primary) > 0) continue;
+    nodes.push_back(range.primary);
+    nodes.insert(nodes.end(), range.replicas.begin(), range.replicas.end());
   }
-  return shards;
+  return map.shards();
 }
 
 }  // namespace quorate::tools

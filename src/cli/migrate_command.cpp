@@ -1,0 +1,68 @@
+// quorate migrate.
+#include <absl/strings/ascii.h>
+#include <fmt/core.h>
+
+#include "cli/target.h"
+#include "tools/migrate/migration.h"
+
+namespace quorate::cli {
+namespace {
+
+// Each side has options and variables of its own, so that neither is sent the other's password.
+struct End {
+  void declare(Arguments& arguments, const std::string& word, const std::string& help) {
+    arguments.required("--" + word, address, help);
+    access.variable_prefix = "QUORATE_" + absl::AsciiStrToUpper(word) + '_';
+    declare_access(arguments, access, "--" + word + '-');
+  }
+  migrate::Side open() const { return {client::parse_address(address), client::Access::load(access)}; }
+
+  std::string address;
+  client::AccessSettings access;
+};
+
+struct Options {
+  End from;
+  End to;
+  bool follow = false;
+  bool compare = false;
+  unsigned timeout_seconds = 120;
+  double max_rate = 0;
+};
+
+int run_migration(const Options& options) {
+  using migrate::Mode;
+  if (options.follow && options.compare)
+    throw std::invalid_argument("give only one of --follow and --compare");
+  const migrate::Side from = options.from.open(), to = options.to.open();
+  migrate::Job job{from, to,
+                   options.follow    ? Mode::kFollow
+                   : options.compare ? Mode::kCompare
+                                     : Mode::kCopy,
+                   std::chrono::seconds(options.timeout_seconds), options.max_rate};
+  migrate::run(job);
+  return 0;
+}
+
+Action define(Arguments& arguments) {
+  auto options = std::make_shared<Options>();
+  options->from.declare(arguments, "from", "HOST:PORT of any node of the source");
+  options->to.declare(arguments, "to", "HOST:PORT of any node of the target, which must hold no keys");
+  arguments.flag("--follow", options->follow, "Go on carrying changes until Ctrl-C");
+  arguments.flag("--compare", options->compare, "Only compare the two sides, and change nothing");
+  arguments
+      .optional("--max-rate", options->max_rate,
+                "MB a second to copy or compare from each shard; 0 for no limit")
+      .within(0, 1e6);
+  arguments.optional("--timeout", options->timeout_seconds, "Seconds to wait for a shard that is down")
+      .within(1, 86400);
+  arguments.footer(
+      "One side is Quorate. The other may be Redis 7.0 or later or Valkey, alone or as a cluster.");
+  return [options] { return run_migration(*options); };
+}
+
+const Subcommand kMigrate("migrate",
+                          "Copy a Redis or Valkey server or cluster into Quorate, or the other way", define);
+
+}  // namespace
+}  // namespace quorate::cli

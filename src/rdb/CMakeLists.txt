@@ -1,0 +1,1 @@
+quorate_layer(rdb quorate_base)

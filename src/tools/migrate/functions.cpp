@@ -1,0 +1,51 @@
+#include "tools/migrate/functions.h"
+
+#include <fmt/core.h>
+
+namespace quorate::migrate {
+
+Libraries libraries_of(client::Client& primary) {
+  Libraries libraries;
+  for (const resp::Reply& library : primary.demand({"FUNCTION", "LIST", "WITHCODE"}).elements) {
+    std::map<std::string_view, std::string> fields;
+    for (std::size_t i = 0; i + 1 < library.elements.size(); i += 2)
+      fields[library.elements[i].text] = library.elements[i + 1].text;
+    libraries[fields["library_name"]] = fields["library_code"];
+  }
+  return libraries;
+}
+
+void FunctionCopier::copy(Source& source, Target& target) {
+  const Libraries wanted = libraries_of(source.client());
+  copied_.insert(wanted.begin(), wanted.end());
+  target.on_each_shard([&](client::Client& primary) {
+    Libraries present = libraries_of(primary);
+    for (const auto& [name, code] : copied_) {
+      findings_.clear(name);
+      if (!wanted.contains(name)) check_server(primary.call({"FUNCTION", "DELETE", name}), "the target");
+    }
+    for (const auto& [name, code] : wanted) {
+      if (present[name] == code) continue;
+      const resp::Reply reply = primary.call({"FUNCTION", "LOAD", "REPLACE", code});
+      check_server(reply, "the target");
+      if (reply.is_error())
+        findings_.add(name,
+                      fmt::format("the library {} cannot be carried: {}", shown_name(name), reply.text));
+    }
+  });
+  copied_ = wanted;
+}
+
+void FunctionCopier::compare(Source& source, Target& target) {
+  const Libraries wanted = libraries_of(source.client());
+  target.on_each_shard([&](client::Client& primary) {
+    Libraries present = libraries_of(primary);
+    for (const auto& [name, code] : wanted) {
+      if (present[name] != code && !findings_.contains(name))
+        findings_.add(
+            name, fmt::format("the library {} differs at {}", shown_name(name), primary.address().text()));
+    }
+  });
+}
+
+}  // namespace quorate::migrate

@@ -1,0 +1,44 @@
+// Copies keys as they are now from one shard of the source to the target, and remembers those that changed.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include "tools/migrate/large_keys.h"
+#include "tools/migrate/progress.h"
+
+namespace quorate::migrate {
+
+// A key's copy must never overtake a later one, so each method finishes all that it begins.
+class KeyCopier {
+ public:
+  KeyCopier(Target& target, rdb::Dialect dialect, Progress& progress)
+      : target_(target), dialect_(dialect), progress_(progress) {}
+
+  // Copies what `next` gives, which is asked for about so many keys, until it gives none.
+  void copy_scanned(Source& source, absl::FunctionRef<Keys(std::size_t count)> next);
+
+  bool wants_replay(std::string_view key) const { return large_.contains(key); }
+  void changed(Change change);
+  void copy_changed(Source& source);
+
+  // Redis and Valkey may show a write and then lose it in a failover, and a write to the target may fail. So
+  // a key stays in doubt until its copy is done and the feed has passed the moment at which it was read.
+  void begin_round() { earlier_ = in_doubt_.size(); }
+  void feed_caught_up();
+  void after_failure();
+
+ private:
+  void copy(Source& source, absl::FunctionRef<Keys(std::size_t)> next, bool changed);
+  std::vector<client::Routed> commands_for(std::vector<Dump>& dumps, bool changed);
+  void note_outcomes(const std::vector<Dump>& dumps, const std::vector<resp::Reply>& replies);
+
+  Target& target_;
+  const rdb::Dialect dialect_;
+  Progress& progress_;
+  LargeKeys large_;
+  absl::flat_hash_set<std::string> changed_;
+  Keys in_doubt_;
+  std::size_t earlier_ = 0;  // Of those, from before this round.
+};
+
+}  // namespace quorate::migrate

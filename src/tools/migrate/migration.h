@@ -1,0 +1,12 @@
+// Runs a migration, and tells the user how it goes.
+#pragma once
+
+#include "tools/migrate/shard_migration.h"
+
+namespace quorate::migrate {
+
+// Returns if the two sides hold the same, and otherwise throws std::runtime_error. In Mode::kFollow it runs
+// until os::interrupted().
+void run(Job& job);
+
+}  // namespace quorate::migrate

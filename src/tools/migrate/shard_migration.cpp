@@ -1,0 +1,203 @@
+#include "tools/migrate/shard_migration.h"
+
+#include <fmt/core.h>
+
+#include <thread>
+
+#include "os/clock.h"
+#include "tools/migrate/comparison.h"
+
+namespace quorate::migrate {
+namespace {
+
+constexpr Duration kShortestRound = 10ms;
+constexpr Duration kShortestSlice = 100ms;  // Of a pass over the keys, between two rounds.
+constexpr Duration kRetryAfter = 20ms;
+constexpr Duration kQuiet = 50ms;  // The source must take no write for this long at the end.
+constexpr std::size_t kStrayBatch = 2000;
+
+}  // namespace
+
+ShardMigration::ShardMigration(Job& job, SlotSet slots, ShardProgress& progress)
+    : job_(job), slots_(std::move(slots)), progress_(progress) {
+  enter(job.mode == Mode::kCompare ? Phase::kComparing : Phase::kCopying);
+}
+
+void ShardMigration::run() {
+  for (Instant failing_since = kNever; job_.order != Order::kStop;) {
+    try {
+      if (step()) return;
+      failing_since = kNever;
+    } catch (const client::Error& error) {
+      if (failing_since == kNever) {
+        fmt::print(stderr, "Waiting for slots {:.40}: {}\n", slots_.text(), error.what());
+        failing_since = os::now();
+      }
+      if (error.lasting || os::now() > failing_since + job_.patience) throw;
+      after_failure();
+      std::this_thread::sleep_for(kRetryAfter);
+    }
+  }
+}
+
+// A round of changes, and then as long again for the present pass. Returns true at the end.
+bool ShardMigration::step() {
+  const bool finishing = job_.order == Order::kFinish;
+  const Instant start = os::now();
+  connect();
+  catch_up();
+  if (progress_.phase != Phase::kDone) {
+    if (finishing) throw std::runtime_error("a shard had to be copied again at the last moment");
+    os::now() < rested_at_ ? std::this_thread::sleep_for(std::min(kShortestRound, rested_at_ - os::now()))
+                           : advance(std::max(os::now() - start, kShortestSlice));
+    return false;
+  }
+  if (job_.mode != Mode::kFollow) return true;
+  if (finishing) return finish(), progress_.phase == Phase::kDone;
+  std::this_thread::sleep_for(start + kShortestRound - os::now());
+  return false;
+}
+
+void ShardMigration::connect() {
+  if (!source_) source_.emplace(job_.from, slots_);
+  source_->check_map();
+  if (job_.mode != Mode::kFollow) return;
+  const Address& primary = source_->client().address();
+  if (feed_ && feed_->primary() != primary) position_ = std::exchange(feed_, nullptr)->position();
+  if (feed_) return;
+  feed_ = Feed::open(job_.from, primary, position_);
+  if (position_ && !feed_->resumed())
+    start_again("the source no longer has every change since the last that was read");
+}
+
+void ShardMigration::after_failure() {
+  if (source_) job_.from.watcher()->in_trouble(source_->client().address());
+  source_.reset();
+  job_.from.watcher()->refresh();
+  job_.to.watcher()->refresh();
+  if (job_.mode != Mode::kCompare) copier_.after_failure();
+  functions_due_ = true;
+  // A cursor may mean nothing to the next primary, so the pass begins anew. So does one whose suspects are
+  // unsettled.
+  enter(suspects_.empty() ? progress_.phase.load() : Phase::kComparing);
+  suspects_.clear();
+}
+
+void ShardMigration::start_again(std::string_view why) {
+  if (progress_.phase != Phase::kSweeping)
+    fmt::print(stderr, "Copying slots {:.40} again: {}\n", slots_.text(), why);
+  copier_.after_failure();
+  functions_due_ = true;
+  suspects_.clear();
+  enter(Phase::kSweeping);
+}
+
+void ShardMigration::enter(Phase phase) {
+  progress_.phase = phase;
+  scan_ = {};
+  if (phase == Phase::kSweeping || phase == Phase::kSeekingStrays) target_.begin_scan();
+}
+
+// One round: brings the target up to the moment at which it began.
+void ShardMigration::catch_up() {
+  const Instant start = os::now();
+  copier_.begin_round();
+  if (feed_) {
+    const std::uint64_t end = source_->offset();
+    try {
+      feed_->read_until(end, *this);
+    } catch (const client::Error&) {
+      position_ = std::exchange(feed_, nullptr)->position();
+      throw;
+    }
+  }
+  copier_.feed_caught_up();
+  if (job_.mode != Mode::kCompare) {
+    if (functions_due_) functions_.copy(*source_, target_);
+    functions_due_ = false;
+    copier_.copy_changed(*source_);
+    if (target_.may_have_lost_writes())
+      start_again("a primary of the target has failed, and may have lost writes");
+  }
+  for (const auto& [key, how] : std::exchange(suspects_, {}))
+    job_.progress.keys.add(key, fmt::format("the key {} {}", shown_name(key), how));
+  progress_.current_as_of = start;
+}
+
+void ShardMigration::finish() {
+  const std::uint64_t before = writes_;
+  std::this_thread::sleep_for(kQuiet);
+  catch_up();
+  job_.progress.late_writes += writes_ - before;
+}
+
+void ShardMigration::key_changed(Change change) {
+  if (!slots_.contains(key_slot(change.key))) return;
+  ++job_.progress.changes;
+  writes_ += !change.removal;
+  if (!suspects_.empty()) suspects_.erase(std::string(change.key));
+  copier_.changed(std::move(change));
+}
+
+void ShardMigration::advance(Duration slice) {
+  const Instant start = os::now(), until = start + slice;
+  const std::uint64_t before = source_->bytes_read();
+  const auto earned_at = [&] {
+    const auto bytes = static_cast<double>(source_->bytes_read() - before);
+    return start + Duration(job_.max_rate == 0 ? 0 : static_cast<std::int64_t>(bytes / job_.max_rate));
+  };
+  const auto scanned = [&](std::size_t count) {
+    Keys keys;
+    while (keys.empty() && !scan_.done() && std::max(os::now(), earned_at()) < until)
+      keys = scan_.next(source_->client(), count);
+    return keys;
+  };
+  switch (progress_.phase) {
+    case Phase::kSweeping:
+      while (!target_.scan_done() && os::now() < until) {
+        for (const std::string& key : source_->absent(target_.scan(kStrayBatch))) copier_.changed({key});
+      }
+      if (target_.scan_done()) enter(Phase::kCopying);
+      break;
+    case Phase::kCopying:
+      copier_.copy_scanned(*source_, scanned);
+      if (scan_.done()) enter(Phase::kComparing);
+      break;
+    case Phase::kComparing:
+      compare([&](std::size_t count) {
+        Keys keys = scanned(count);
+        job_.progress.keys_compared += keys.size();
+        return keys;
+      });
+      if (scan_.done()) enter(Phase::kSeekingStrays);
+      break;
+    case Phase::kSeekingStrays:
+      // The pass ends only in the step after its last, once a round has settled its suspects.
+      if (target_.scan_done()) {
+        if (job_.mode != Mode::kFollow) functions_.compare(*source_, target_);
+        enter(Phase::kDone);
+      }
+      while (!target_.scan_done() && os::now() < until) {
+        Keys strays = source_->absent(target_.scan(kStrayBatch));
+        compare([&](std::size_t) { return std::exchange(strays, {}); });
+      }
+      break;
+    case Phase::kDone:
+      break;
+  }
+  rested_at_ = earned_at();
+}
+
+void ShardMigration::compare(absl::FunctionRef<Keys(std::size_t)> next) {
+  const auto no_offset = [](const std::string&) { return false; };
+  source_->read(next, {}, no_offset, [&](const std::vector<Dump>& ours) {
+    const std::vector<Dump> theirs = target_.read(ours);
+    const std::int64_t now_ms = os::unix_micros() / 1000;
+    for (std::size_t i = 0; i < ours.size(); ++i) {
+      std::string how = difference(ours[i], theirs[i], now_ms);
+      if (!how.empty() && !job_.progress.keys.contains(ours[i].key)) suspects_[ours[i].key] = std::move(how);
+    }
+  });
+}
+
+}  // namespace quorate::migrate

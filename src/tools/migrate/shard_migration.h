@@ -1,0 +1,63 @@
+// The migration of one of the source's shards, on a thread of its own. docs/migration.md gives the method.
+#pragma once
+
+#include "tools/migrate/functions.h"
+#include "tools/migrate/key_copier.h"
+
+namespace quorate::migrate {
+
+enum class Mode { kCopy, kFollow, kCompare };
+enum class Order { kGoOn, kFinish, kStop };
+
+struct Job {
+  const Side& from;
+  const Side& to;
+  Mode mode;
+  Duration patience;     // For a side that fails or refuses.
+  double max_rate;       // Megabytes a second that a pass may read from a shard, or 0 for any.
+  rdb::Dialect dialect;  // The target's.
+  std::atomic<Order> order = Order::kGoOn;
+  Progress progress;
+};
+
+class ShardMigration : ChangeListener {
+ public:
+  ShardMigration(Job& job, SlotSet slots, ShardProgress& progress);
+
+  // Returns when the shard is done or the job says so. Throws std::runtime_error.
+  void run();
+
+ private:
+  bool step();
+  void connect();
+  void after_failure();
+  void start_again(std::string_view why);
+  void enter(Phase phase);
+  void catch_up();
+  void finish();
+  void advance(Duration slice);
+  void compare(absl::FunctionRef<Keys(std::size_t)> next);
+
+  bool wants_replay(std::string_view key) const override { return copier_.wants_replay(key); }
+  void key_changed(Change change) override;
+  void functions_changed() override { functions_due_ = true; }
+  void anything_changed() override { start_again("many keys changed at once"); }
+
+  Job& job_;
+  const SlotSet slots_;
+  ShardProgress& progress_;
+  std::optional<Source> source_;
+  Target target_{job_.to, slots_};
+  std::unique_ptr<Feed> feed_;
+  std::optional<FeedPosition> position_;  // Of a feed that was lost.
+  KeyCopier copier_{target_, job_.dialect, job_.progress};
+  FunctionCopier functions_{job_.progress.libraries};
+  bool functions_due_ = true;
+  Scan scan_;
+  Instant rested_at_{};  // The passes wait until then, to keep to the job's rate.
+  // Keys that differed, with how. One that the next round finds changed has been explained.
+  absl::flat_hash_map<std::string, std::string> suspects_;
+  std::uint64_t writes_ = 0;
+};
+
+}  // namespace quorate::migrate

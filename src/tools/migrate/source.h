@@ -1,0 +1,72 @@
+// Reads keys from the primary of one of the source's shards. After a client::Error it cannot be used again.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "tools/migrate/side.h"
+
+namespace quorate::migrate {
+
+using Keys = std::vector<std::string>;
+
+// A key as one side has it.
+struct Dump {
+  static constexpr std::int64_t kPermanent = -1;
+  static constexpr std::int64_t kAbsent = -2;
+
+  // From the replies to DUMP and PEXPIRETIME.
+  Dump(std::string key, resp::Reply value, const resp::Reply& deadline, std::string_view which);
+
+  std::string key;
+  std::string payload;
+  std::int64_t deadline;
+  std::string error;                    // Why the server would not give the value.
+  std::optional<std::uint64_t> offset;  // Where the shard's stream stood, if that was asked for.
+};
+
+// A pass over one server's keys.
+class Scan {
+ public:
+  bool done() const { return done_; }
+  Keys next(client::Client& client, std::size_t count);  // There may be none.
+
+ private:
+  std::string cursor_ = "0";
+  bool done_ = false;
+};
+
+class Source {
+ public:
+  Source(const Side& side, const SlotSet& slots);
+
+  client::Client& client() { return client_; }  // It may be used during read().
+  // Throws unless the map still gives this node exactly the shard's slots.
+  void check_map();
+  std::uint64_t offset();  // The end of the shard's stream.
+
+  // Reads what `next` gives, which is asked for about so many keys, until it gives none. The source is kept
+  // at work on the following batch while `take` has one.
+  void read(absl::FunctionRef<Keys(std::size_t count)> next, rdb::Dialect dialect,
+            absl::FunctionRef<bool(const std::string&)> wants_offset,
+            absl::FunctionRef<void(std::vector<Dump>)> take);
+  std::uint64_t bytes_read() const { return bytes_read_; }
+  Keys absent(Keys keys);
+
+ private:
+  using Batch = std::vector<std::pair<std::string, bool>>;  // Each key, and whether its offset was asked for.
+
+  Address primary() const;
+  Batch request(Keys keys, rdb::Dialect dialect, absl::FunctionRef<bool(const std::string&)> wants_offset);
+  Dump receive(std::string key, bool with_offset);
+  std::uint64_t offset_in(const resp::Reply& role) const;
+
+  const Side& side_;
+  const SlotSet& slots_;
+  std::shared_ptr<const client::SlotMap> map_;
+  client::Client client_;
+  client::Client reader_;
+  std::size_t batch_keys_ = 8;
+  std::uint64_t bytes_read_ = 0;
+};
+
+}  // namespace quorate::migrate

@@ -1,0 +1,46 @@
+// Reads and writes some slots of the target, whichever of its shards have them.
+#pragma once
+
+#include "client/cluster_client.h"
+#include "tools/migrate/source.h"
+
+namespace quorate::migrate {
+
+// Its methods throw client::Error when a request's outcome is unknown. It can be used again afterwards.
+class Target {
+ public:
+  Target(const Side& side, SlotSet slots);
+
+  // Each runs commands for keys, and gives the replies in order. One that is about the server is thrown.
+  std::vector<resp::Reply> run(const std::vector<client::Routed>& commands);
+  // Sends each command once and in order, and returns refusals like other errors.
+  std::vector<resp::Reply> run_once(const std::vector<client::Routed>& commands);
+  std::vector<Dump> read(const std::vector<Dump>& wanted);  // The same keys.
+
+  // Calls `work` with a connection to the primary of each shard.
+  void on_each_shard(absl::FunctionRef<void(client::Client&)> work);
+
+  // A pass over the keys of its slots.
+  void begin_scan();
+  bool scan_done() const { return unscanned_.empty(); }
+  Keys scan(std::size_t count);
+
+  // Redis and Valkey may lose acknowledged writes when a primary fails. This says, once, that one may have.
+  bool may_have_lost_writes();
+
+ private:
+  std::vector<Shard> shards() const;
+  template <typename Work>
+  auto guarded(Work work);
+
+  const Side& side_;
+  const SlotSet slots_;
+  std::optional<client::ClusterClient> client_;
+  std::shared_ptr<const client::SlotMap> map_ = side_.watcher()->map();
+  std::vector<Shard> written_ = shards();  // Where the writes so far have gone.
+  bool failed_ = false;
+  std::vector<Shard> unscanned_;
+  Scan scan_;
+};
+
+}  // namespace quorate::migrate
