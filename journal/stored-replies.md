@@ -43,11 +43,11 @@ that may have run must not get a new stamp.
   refusal from a reply. The wrapper costs four bytes.
 - **Order is checked by the shard, with `after`.** A node refuses the commands behind a refused one only as far as the input that has
   reached it, and a gateway's link never pauses, so that rule was not enough (`BREAK_N7_AFTER`).
-- **A write waits at the gateway behind its client's unanswered read of the slot** (`BREAK_N7_HOLD`). Storing the replies of reads would
-  save that round trip, but would put large values into the stream.
-- **When a read is sent again, so are the reads behind it.** Otherwise the second `GET` of a pipeline can return an older value than
-  the first (`DRAFT_N7_READS`).
+- **A write waits at the gateway behind its client's unanswered read of the slot** (`BREAK_N7_HOLD`). Storing the replies of reads saves
+  that round trip, but puts their values into the stream. So it is done only for a client whose recent replies were under 16 KB; see `gateway.md`.
+- **When a request must go again, so must the reads behind it.** Otherwise the second `GET` of a pipeline can return an older value than
+  the first (`DRAFT_N7_READS`). With this rule a read needs no `after`, and so no tag.
 - **A repeat is stored again.** It then waits for its round and its disks like any write, with no special case for a reply that a new
   primary has inherited but not yet confirmed.
 
-The model explores 46,058 states with two requests and four sends, and 827,906 with three requests.
+The model explores 43,660 states with two requests and four sends, and 766,754 with three requests.

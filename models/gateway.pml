@@ -4,6 +4,8 @@
  * beside it. It may refuse any send, and forget the session at any time. Sends arrive in any order and
  * however late. The gateway may stop waiting for any send, and may give a request up. Its clock is arbitrary.
  *
+ * A read whose reply is stored is sent as a write, and so is one of `writes` here.
+ *
  * BREAK_* breaks a rule. DRAFT_* is a looser reading that fails; FIX marks what the code does. */
 #include "common.h"
 
@@ -76,12 +78,12 @@ inline arrive(s) {
   d_step {
     S.state == Flying;
     k = 0;
-    for (i : 0 .. SENDS - 1) {  /* awaited reads share a link, and so keep their order */
-      k = k || (i < s && send[i].state == Flying && send[i].awaited && !IN(send[i].request, writes))
+    for (i : 0 .. SENDS - 1) {  /* a read goes on the link of the sends ahead of it, and so arrives after them */
+      k = k || (i < s && send[i].state == Flying && send[i].awaited)
     }
     if
     :: !IN(R, writes) && k -> skip
-    :: !IN(R, writes) && !k && IN_TURN -> respond(s, Final, ran)
+    :: !IN(R, writes) && !k -> respond(s, Final, ran)
     :: IN(R, writes) && R + 1 >= KNOWN_FLOOR && REPEAT -> respond(s, Final, saw[R])
     :: IN(R, writes) && R + 1 >= KNOWN_FLOOR && !REPEAT && TOO_OLD -> respond(s, Forgotten, horizon)
     :: IN(R, writes) && R + 1 >= KNOWN_FLOOR && !REPEAT && !TOO_OLD && IN_TURN ->
@@ -129,26 +131,29 @@ inline send_at(r, now) {
       :: else
       fi
     }
-#ifndef DRAFT_N7_READS          /* FIX: when a read is sent again, so are the reads behind it */
-    for (i : 0 .. SENDS - 1) {
-      if
-      :: send[i].awaited && send[i].request > r && !IN(r, writes) && !IN(send[i].request, writes) ->
-         stop_awaiting(i)
-      :: else
-      fi
-    }
-#endif
     waiting = waiting | BIT(r); sends++
   }
 }
 inline send_early(r) { send_at(r, 1) }
 inline send_late(r)  { send_at(r, 2) }
 
-inline lose(s) { d_step { S.awaited; may_have_run = may_have_run | (BIT(R) & writes); stop_awaiting(s) } }
+inline take_back(s) {
+#ifndef DRAFT_N7_READS          /* FIX: when a request must go again, so must the reads behind it */
+  for (i : 0 .. SENDS - 1) {
+    if
+    :: send[i].awaited && send[i].request > R && !IN(send[i].request, writes) -> stop_awaiting(i)
+    :: else
+    fi
+  }
+#endif
+  stop_awaiting(s)
+}
+
+inline lose(s) { d_step { S.awaited; may_have_run = may_have_run | (BIT(R) & writes); take_back(s) } }
 
 inline take_reply(s) {
   d_step {
-    S.awaited && S.state == Final && (IN(R, writes) || SUB(READS & BEFORE(R), answered));
+    S.awaited && S.state == Final && (IN(R, writes) || SUB(BEFORE(R), answered));
     printf("> the client gets %d for %d\n", S.reply, R);
     answered = answered | BIT(R); answer[R] = S.reply;
     CHECK(true_reply, !IN(R, writes) || (IN(R, ran) && S.reply == saw[R]));
@@ -172,7 +177,7 @@ inline take_refusal(s) {
     :: S.state == Forgotten && !MAY_RESTAMP -> answered = answered | BIT(R); doubted = doubted | BIT(R)
     :: else
     fi;
-    stop_awaiting(s)
+    take_back(s)
   }
 }
 
