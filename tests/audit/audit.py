@@ -4,11 +4,14 @@
 audit.py local --dir D --duration 600                 random faults on a cluster of its own
 audit.py machines --dir D --duration 600              as root: also partitions, bad disks and power cuts
 audit.py observe HOST:PORT --dir D --duration 120     you cause the faults, and end them in time
+
+`observe` needs only Python. It takes the password from QUORATE_PASSWORD.
 """
 
 import argparse
 import contextlib
 import json
+import math
 import random
 import sys
 import time
@@ -16,16 +19,15 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from audit_faults import Faults
+from audit_gray_faults import AllFaults
 from audit_judge import outages
-from audit_machine_faults import MachineFaults
 from audit_machines import Machines, enter_private_namespaces
-from audit_nodes import Nodes, say
+from audit_nodes import Nodes, say, tool
 from audit_rounds import Cost, Rounds, await_operator_or
+from audit_service_faults import ServiceFaults
 from audit_wire import admin
 
 ROUND_SECONDS = 45
-OUTAGE_LIMIT = 10
 
 
 def shuffled_for_ever(names, rng):
@@ -68,19 +70,33 @@ def play_round(rounds, faults, episodes, deadline):
     rounds.end(cost)
 
 
+def must_stop(rounds, options):
+    return not options.keep_going or any(finding.startswith("stuck") for finding in rounds.findings)
+
+
 def cause_faults(options, kind_of_nodes, kind_of_faults):
     rng = random.Random(options.seed)
     say(f"seed {options.seed}")
     names = [name for name in options.fault or kind_of_faults.episodes() if name not in options.skip]
     episodes = shuffled_for_ever(names, rng)
     with kind_of_nodes(
-        options.dir, options.port + 4, options.shards, 3, options.set, options.upgrade_from
+        options.dir, options.port + 4, options.shards, 3, options.set, options.upgrade_from, gateways=2
     ) as nodes:
         rounds = Rounds(
-            nodes.addresses, options.dir, options.port, pause=options.pause, ballast=options.ballast
+            nodes.addresses,
+            options.dir,
+            options.port,
+            gateways=nodes.gateways,
+            tags=6,
+            pause=options.pause,
+            ballast=options.ballast,
         )
+        rounds.restart_gateways = nodes.start_gateways
         deadline = time.monotonic() + options.duration
-        while time.monotonic() < deadline and not rounds.findings:
+        while time.monotonic() < deadline and not (rounds.findings and must_stop(rounds, options)):
+            # Keyspace notifications are off by default, so they are on in every other round.
+            events = "--reset" if rounds.totals["rounds"] % 2 else "K$x"
+            tool("set", nodes.addresses[0], "notify-keyspace-events", events)
             faults = kind_of_faults(nodes, rounds.begin(), rng)
             play_round(rounds, faults, episodes, min(deadline, time.monotonic() + ROUND_SECONDS))
         if rounds.findings and not any(options.dir.glob("node-*.json")):
@@ -91,15 +107,26 @@ def cause_faults(options, kind_of_nodes, kind_of_faults):
 def observe(options):
     options.dir.mkdir(parents=True)
     addresses = [node["address"] for node in admin(options.address, "STATUS")["nodes"]]
-    rounds = Rounds(addresses, options.dir, options.port, clock_error=0.2, pause=options.pause)
+    rounds = Rounds(
+        addresses,
+        options.dir,
+        options.port,
+        clock_error=0.2,
+        replay=False,
+        gateways=options.gateway,
+        tags=options.tags,
+        pause=options.pause,
+    )
     deadline = time.monotonic() + options.duration
     while time.monotonic() < deadline:
         load = rounds.begin()
+        load.hard_times.append((0, math.inf))
+        load.stops += [(0, math.inf, gateway) for gateway in options.gateway[1:]]
         say("running")
         stopped = await_operator_or(lambda: time.monotonic() > deadline, addresses, options.duration + 60)
         for start, length, tag in sorted(outages(load.ops, None if stopped else time.monotonic())):
             say(f"  {tag} took no write for {length:.2f} s from {start + time.time() - time.monotonic():.1f}")
-            rounds.findings += [f"outage: {length:.1f} s on {tag}"] * (length > OUTAGE_LIMIT)
+            rounds.findings += [f"outage: {length:.1f} s on {tag}"] * (length > options.outage_limit)
         rounds.end(Cost.UNSYNCED_WRITES if options.recovered else None)
     return rounds
 
@@ -111,11 +138,23 @@ def main():
     parser.add_argument("--dir", type=Path, required=True, help="a new folder for the evidence")
     parser.add_argument("--duration", type=float, default=60)
     parser.add_argument("--port", type=int, default=7000, help="the first of the local ports to use")
+    parser.add_argument(
+        "--gateway",
+        action="append",
+        default=[],
+        metavar="HOST:PORT",
+        help="observe: the first must keep running and within the clients' reach",
+    )
+    parser.add_argument("--tags", type=int, default=8, help="observe: how many slots to test")
+    parser.add_argument("--outage-limit", type=float, default=10, help="observe: seconds without a write")
     parser.add_argument("--shards", type=int, default=3)
-    parser.add_argument("--pause", type=float, default=0.01, help="each client's mean rest, in seconds")
+    parser.add_argument("--pause", type=float, default=0.02, help="each client's mean rest, in seconds")
     parser.add_argument("--ballast", type=int, default=2000, help="idle keys in each tested slot")
     parser.add_argument("--seed", type=int, default=random.getrandbits(32))
-    parser.add_argument("--fault", action="append", choices=MachineFaults.episodes(), metavar="EPISODE")
+    parser.add_argument("--fault", action="append", choices=AllFaults.episodes(), metavar="EPISODE")
+    parser.add_argument(
+        "--keep-going", action="store_true", help="after a finding, unless the cluster is stuck"
+    )
     parser.add_argument("--skip", action="append", default=[], metavar="EPISODE")
     parser.add_argument("--set", action="append", default=[], metavar="NAME=VALUE")
     parser.add_argument("--upgrade-from", metavar="EXECUTABLE", help="what each node runs until it restarts")
@@ -128,11 +167,10 @@ def main():
     if options.mode == "observe":
         rounds = observe(options)
     elif options.mode == "local":
-        rounds = cause_faults(options, Nodes, Faults)
+        rounds = cause_faults(options, Nodes, ServiceFaults)
     else:
         enter_private_namespaces()
-        rounds = cause_faults(options, Machines, MachineFaults)
-    print(*(finding[:900] for finding in rounds.findings[:20]), sep="\n")
+        rounds = cause_faults(options, Machines, AllFaults)
     say(json.dumps(rounds.totals, sort_keys=True))
     kinds = dict(Counter(finding.split(":")[0] for finding in rounds.findings))
     say(f"FAILED: {kinds}" if kinds else "every claim held")

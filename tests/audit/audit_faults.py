@@ -1,12 +1,20 @@
 """The faults that any user can cause to a local cluster."""
 
 import contextlib
+import math
 import signal
 import time
 
+from audit_gateway_judge import slowest
 from audit_nodes import say, tool, wait_for
 from audit_rounds import Cost
 from audit_wire import Failure, ask, serves
+
+# In these episodes every shard keeps a majority of its copies, so a gateway's clients may see no error at all.
+SURVIVED = """kill kill_rack pause pause_rack stutter stutter_rack old_folder empty_folder corrupt_folder cut_folder
+hand_over terminate drain drain_rack rolling_restart forget reshard partition one_way partial partial_racks power_cut
+full_disk broken_disk stuck_disk vanish flicker slow_machine lossy_machine deposed stop_gateway
+stop_gateway_in_failover endless_script""".split()
 
 
 class Faults:
@@ -21,21 +29,27 @@ class Faults:
     def play(self, name):
         say(name)
         self.status = self.nodes.settle()
+        span = [time.monotonic(), math.inf]
+        self.load.hard_times += [span] * (name not in SURVIVED)
         if cost := getattr(self, name)():
             return cost
         self.nodes.settle()
-        self._expect_writes()
+        self._expect_writes(gateways=self.nodes.gateways)
+        span[1] = time.monotonic()
+        say(f"  {name}: the longest wait at a gateway was {slowest(self.load.ops, span[0]):.2f} s")
         return None
 
     @classmethod
     def episodes(cls):
         return [name for name in dir(cls) if not name.startswith("_") and name not in ("play", "episodes")]
 
-    def _expect_writes(self, tags=None, seconds=10):
-        since, last = time.monotonic(), self.load.last_write
-        wait_for(
-            lambda: all(last.get(t, 0) > since for t in tags or self.load.tags), "write on each slot", seconds
-        )
+    def _expect_writes(self, tags=None, seconds=10, gateways=None):
+        """On each slot, and also through each of `gateways`: by default the steady one."""
+        since, last, tags = time.monotonic(), self.load.last_write, tags or self.load.tags
+        wait_for(lambda: all(last.get(tag, 0) > since for tag in tags), "write on each slot", seconds)
+        due = [(tag, f"gateway {g}") for tag in tags for g in gateways or self.nodes.gateways[:1]]
+        left = since + seconds - time.monotonic()
+        wait_for(lambda: all(last.get(key, 0) > since for key in due), "write through each gateway", left)
         if (waited := time.monotonic() - since) > 3:
             say(f"  writes resumed only after {waited:.1f} s")
 

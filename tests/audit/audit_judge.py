@@ -5,7 +5,7 @@ import math
 import operator
 from collections import Counter, defaultdict
 
-from audit_load import LEASE_MS, Op
+from audit_load import LEASE_MS, QUEUES, Op
 from audit_model import READ_ALL, Mixed
 
 ORDERED = ("string", "list", "stream", "mixed")
@@ -22,6 +22,8 @@ def judge(ops, final, cut=None, clock_error=0.05):
     for op in ops:
         objects[op.tag, op.kind].append(op)
     for (tag, kind), history in objects.items():
+        if kind in QUEUES:  # audit_queue.py judges those.
+            continue
         if kind == "lease":
             findings += check_leases(history, clock_error)
             continue
@@ -32,6 +34,7 @@ def judge(ops, final, cut=None, clock_error=0.05):
         findings += check_contents(history, tokens, cut)
         if kind in ORDERED:
             findings += check_order(history, tokens, cut)
+            findings += check_turns(history, tokens)
         elif not cut:
             findings += check_sizes(history, set(tokens))
         if kind == "mixed":
@@ -80,6 +83,29 @@ def check_order(history, tokens, cut):
     for first, second in inversions(ranked):
         if not cut or second.token in places:
             yield f"stale: {second} came after {first}"
+
+
+def check_turns(history, tokens):
+    """The commands of one pipeline take effect in the order sent."""
+    places, last = {token: place for place, token in enumerate(tokens)}, {}
+    for op in sorted((op for op in history if op.turn), key=lambda op: op.turn):
+        if op.token in places or (not op.token and op.outcome == "ok"):
+            rank = 2 * places[op.token] + 1 if op.token else 2 * op.size
+            before, highest = last.get(op.turn[:2], (None, 0))
+            if rank < highest:
+                yield f"order: {op} took effect ahead of {before}"
+            last[op.turn[:2]] = op, rank
+
+
+def check_scan(scan, history, tokens):
+    """A scan returns every member that was there throughout, and none that never was."""
+    found = set(scan.reply)
+    due = {op.token for op in history if op.token and op.outcome == "ok" and op.end < scan.start}
+    where = f"a scan of {scan.tag}'s {scan.kind} from {scan.start} to {scan.end} at {scan.node}"
+    if missed := due - found:
+        yield f"skipped: {where} missed {len(missed)} of {len(due)}, such as {min(missed)}"
+    if extra := found - set(tokens):
+        yield f"dirty: {where} found {min(extra)}"
 
 
 def check_sizes(history, tokens):

@@ -33,12 +33,13 @@ from audit_wire import Client, Failure, slot_of
 SHA = hashlib.sha1(SCRIPT.encode()).hexdigest()
 ONCE_MS = 600_000
 LEASE_MS = 400
+QUEUES = ("queue", "gateway-queue")
 
 
 @dataclass(slots=True)
 class Op:
     tag: str
-    kind: str  # a key of GROWING, "mixed", "lease" or "blob"
+    kind: str  # a key of GROWING, one of QUEUES, "mixed", "lease" or "blob"
     token: str | None  # None for a read
     start: float
     end: float = 0
@@ -49,6 +50,7 @@ class Op:
     steps: list = field(default_factory=list)
     fence: list | None = None
     synced: bool = False  # WAITAOF covered it
+    turn: tuple | None = None  # its pipeline's two marks, and its place there
 
 
 def outcome_of(reply):
@@ -87,12 +89,15 @@ class Load:
             client.insist([("SET", *pair, "PXAT", FAR_FUTURE_MS) for pair in self._ballast(tag)])
             client.insist([("SET", f"{{{tag}}}begun", 1), ("WAITAOF", 1, 0, 0)])
             client.close()
+        for tag in self.tags:
             # The patient client is still waiting at a paused primary when it wakes.
             for timeout in (0.3, 1, 25):
-                self.threads.append(threading.Thread(target=self._work, args=(tag, timeout), daemon=True))
-            self.threads.append(threading.Thread(target=self._follow, args=(tag,), daemon=True))
-        for thread in self.threads:
-            thread.start()
+                self._spawn(self._repeat, Client(self.addresses, timeout), tag, self._act, self.pause)
+            self._spawn(self._follow, tag)
+
+    def _spawn(self, work, *arguments):
+        self.threads.append(threading.Thread(target=work, args=arguments, daemon=True))
+        self.threads[-1].start()
 
     def stop(self):
         self.stopping.set()
@@ -114,6 +119,8 @@ class Load:
             for kind, reply in zip([*GROWING, "mixed"], replies):
                 final[tag, kind] = tokens_in(kind, reply)
             final[tag, "state"] = replies[-len(READ_ALL) :]
+            for kind in QUEUES:
+                final[tag, kind] = client.insist([("LRANGE", f"{{{tag}}}{kind}", 0, -1)])[0]
             final[tag, "blob"] = name_of_blob(client.insist([("GET", f"{{{tag}}}blob")])[0])
             final[tag, "sequence"] = self.sequences[tag].contents(
                 lambda commands, c=client: c.insist(commands)
@@ -164,12 +171,20 @@ class Load:
             client.send([command.format(**words).split() for command in rng.sample(UNFORESEEABLE, 3)])
         client.close()
 
-    def _work(self, tag, timeout):
-        client, rng = Client(self.addresses, timeout), random.Random()
+    def _actions(self):
+        """Each with its weight."""
         actions = [self._grow, self._measure, self._once, self._change, self._look, self._lease, self._blob]
+        return dict(zip(actions, [4, 4, 1, 4, 3, 1, 2]))
+
+    def _act(self, client, tag, rng):
+        actions = self._actions()
+        rng.choices(list(actions), actions.values())[0](client, tag, rng)
+
+    def _repeat(self, client, tag, action, pause):
+        rng = random.Random()
         try:
-            while not self.stopping.wait(rng.uniform(0, 2 * self.pause)):
-                rng.choices(actions, [4, 4, 1, 4, 3, 1, 2])[0](client, tag, rng)
+            while not self.stopping.wait(rng.uniform(0, 2 * pause)):
+                action(client, tag, rng)
         except Exception as error:
             self.complaints.append(f"odd: a client of {tag} stopped: {error!r}")
         client.close()
@@ -183,7 +198,8 @@ class Load:
         if replies:
             op.reply, op.outcome = replies[index], outcome_of(replies[index])
         if op.outcome == "ok" and op.token:
-            self.last_write[op.tag] = max(op.start, self.last_write.get(op.tag, 0))
+            for key in (op.tag, (op.tag, node)):
+                self.last_write[key] = max(op.start, self.last_write.get(key, 0))
         if op.outcome == "ok" and op.kind in GROWING and (not op.token or op.kind in ("string", "list")):
             op.size = op.reply // (TOKEN_WIDTH if op.kind == "string" else 1) - bool(op.token)
         self.ops.append(op)
@@ -194,15 +210,16 @@ class Load:
         ops = [self._begin(tag, rng.choice(list(GROWING)), True) for _ in range(rng.choice([1, 1, 4]))]
         commands = [GROWING[op.kind][0](f"{{{tag}}}{op.kind}", op.token) for op in ops]
         sync = rng.random() < 0.05
-        node, replies = client.address, client.send(commands + [("WAITAOF", 1, 2, 200)] * sync)
+        node, replies = client.label, client.send(commands + [("WAITAOF", 1, 2, 200)] * sync)
         for index, op in enumerate(ops):
             op.synced = self._finish(op, node, replies, index) and sync and replies[-1] == [1, 2]
-        if any(a.outcome == "refused" and b.outcome == "ok" for a, b in itertools.pairwise(ops)):
+        overtaken = any(a.outcome == "refused" and b.outcome == "ok" for a, b in itertools.pairwise(ops))
+        if overtaken and client.way == "direct":
             self.complaints.append(f"order: {node} ran a write behind a refused one: {replies}")
 
     def _measure(self, client, tag, rng):
         op = self._begin(tag, rng.choice(list(GROWING)), False)
-        self._finish(op, client.address, client.send([(GROWING[op.kind][1], f"{{{tag}}}{op.kind}")]))
+        self._finish(op, client.label, client.send([(GROWING[op.kind][1], f"{{{tag}}}{op.kind}")]))
 
     def _once(self, client, tag, rng):
         """Sends one write until it has been answered twice, perhaps by different primaries."""
@@ -210,7 +227,7 @@ class Load:
         request = under_once(op, GROWING[op.kind][0](f"{{{tag}}}{op.kind}", op.token))
         answers = []
         while len(answers) < 2 and not self.stopping.is_set():
-            node, replies = client.address, client.send([request])
+            node, replies = client.label, client.send([request])
             if replies and outcome_of(replies[0]) in ("ok", "odd"):
                 answers += replies
                 if len(answers) == 1:
@@ -245,9 +262,9 @@ class Load:
         self._transact(client, op, tagged(tag, [("LLEN", "mixed"), *op.steps]))
 
     def _transact(self, client, op, body):
-        script = body[0][0] in ("EVALSHA", "FCALL", "ONCE")
+        script = body[0][0] in ("EVALSHA", "EVAL_RO", "FCALL", "ONCE")
         commands = body if script else [("MULTI",), *body, ("FENCE", f"{{{op.tag}}}"), ("EXEC",)]
-        if not self._finish(op, client.address, client.send(commands)):
+        if not self._finish(op, client.label, client.send(commands)):
             return False
         if op.reply is None:
             op.outcome = "refused"
@@ -260,7 +277,7 @@ class Load:
         """Takes a key that expires, or learns who holds it."""
         op = self._begin(tag, "lease", True)
         command = ("SET", f"{{{tag}}}lease", op.token, "NX", "GET", "PX", LEASE_MS)
-        self._finish(op, client.address, client.send([command]))
+        self._finish(op, client.label, client.send([command]))
 
     def _blob(self, client, tag, rng):
         """A pipeline of bare SETs and GETs of one key, whose value may be large."""
@@ -269,7 +286,7 @@ class Load:
             f"{{{tag}}}blob",
         )
         commands = [("SET", key, blob_of(op.token)) if op.token else ("GET", key) for op in ops]
-        node, replies = client.address, client.send(commands)
+        node, replies = client.label, client.send(commands)
         for index, op in enumerate(ops):
             if self._finish(op, node, replies, index) and not op.token:
                 op.reply = name_of_blob(op.reply)

@@ -4,6 +4,7 @@ A machine is a network namespace on a bridge, an ext4 file system in an image fi
 cut shuts the file system down without flushing its journal, so unsynced data, names and renames are really lost.
 """
 
+import contextlib
 import fcntl
 import os
 import shutil
@@ -16,7 +17,7 @@ from pathlib import Path
 from audit_nodes import Nodes, say, wait_for
 
 EXT4_IOC_SHUTDOWN, NO_LOG_FLUSH = 0x8004587D, 2
-DISK_BYTES = 300 << 20
+DISK_BYTES = 1500 << 20
 
 
 def run(script):
@@ -36,13 +37,18 @@ class Machines(Nodes):
         run("""mount -t tmpfs tmpfs /run; ip link set lo up
             ip link add name hub type bridge; ip address add 10.9.0.254/24 dev hub; ip link set hub up
             nft add table bridge faults; nft 'add chain bridge faults cuts { type filter hook forward priority 0; }'""")
-        for node in self.addresses:
-            name, disk = self.name(node), self.home(node).parent
-            disk.mkdir()
+        run(
+            "ip link add name late type veth peer name late-hub; ip link set late up; ip link set late-hub master hub up"
+        )
+        for node in self.addresses + self.gateways:
+            name = self.name(node)
             run(f"""ip netns add {name}; ip link add name {name} type veth peer name wire netns {name}
                 ip link set {name} master hub up; ip -n {name} link set lo up; ip -n {name} link set wire up
-                ip -n {name} address add {node.split(":")[0]}/24 dev wire
-                truncate -s {DISK_BYTES} {disk}.img; mkfs.ext4 -q -b 4096 -m 0 {disk}.img""")
+                ip -n {name} address add {node.split(":")[0]}/24 dev wire""")
+        for node in self.addresses:
+            disk = self.home(node).parent
+            disk.mkdir()
+            run(f"truncate -s {DISK_BYTES} {disk}.img; mkfs.ext4 -q -b 4096 -m 0 {disk}.img")
             self._mount(node)
         return super().__enter__()
 
@@ -53,8 +59,10 @@ class Machines(Nodes):
         return self.folder / self.name(node) / "data"
 
     def command(self, node):
-        self._rings(node).mkdir(exist_ok=True)
         enter = ["nsenter", f"--net=/run/netns/{self.name(node)}"]
+        if node in self.gateways:
+            return [*enter, *super().command(node)]
+        self._rings(node).mkdir(exist_ok=True)
         return [*enter, *super().command(node), "--ring-folder", self._rings(node)]
 
     def spoil(self, node, how, rng):
@@ -74,6 +82,33 @@ class Machines(Nodes):
     def heal(self):
         run("nft flush chain bridge faults cuts")
 
+    @contextlib.contextmanager
+    def delayed(self, node, seconds):
+        """Every packet to or from the node takes this much longer."""
+        name = self.name(node)
+        say(f"  {node} is {seconds} s away")
+        command = [sys.executable, Path(__file__).with_name("audit_delay.py"), name, "late", str(seconds)]
+        with subprocess.Popen(command, stdout=subprocess.PIPE) as relay:
+            try:
+                assert relay.stdout.readline(), "the relay did not start"
+                run(f"ip link set {name} nomaster")
+                yield
+            finally:
+                relay.kill()
+                relay.wait()
+                run(
+                    f"ip link set {name} master hub; ip link set late-hub nomaster; ip link set late-hub master hub"
+                )
+
+    @contextlib.contextmanager
+    def frozen(self, nodes):
+        """Every write to these nodes' disks waits."""
+        with contextlib.ExitStack() as thaw:
+            for disk in (self.home(node).parent for node in nodes):
+                run(f"fsfreeze --freeze {disk}")
+                thaw.callback(run, f"fsfreeze --unfreeze {disk}")
+            yield
+
     def cut_power(self, nodes, keep_rings):
         """The machines fall silent together. `start` brings them back."""
         say(f"  {len(nodes)} lose power, and their rings are {'left' if keep_rings else 'gone'}")
@@ -81,7 +116,7 @@ class Machines(Nodes):
         for node in nodes:
             os.waitid(os.P_PID, self.processes[node].pid, os.WSTOPPED)
             self.break_disk(node)
-        self.cut(nodes, self.addresses)
+        self.cut(nodes, self.addresses + self.gateways)
         self.stop(signal.SIGKILL, *nodes)
         for node in nodes:
             self.remount(node)
@@ -111,7 +146,7 @@ class Machines(Nodes):
 
     def _mount(self, node):
         disk = self.home(node).parent
-        run(f"mount -o loop,commit=300 {disk}.img {disk}")
+        run(f"mount -o loop,discard,commit=300 {disk}.img {disk}")
 
     def _rings(self, node):
         return Path("/run") / f"rings-{self.name(node)}"

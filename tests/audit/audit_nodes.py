@@ -71,10 +71,12 @@ def await_equal_copies(addresses):
 class Nodes:
     """Nodes go by their addresses."""
 
-    def __init__(self, folder, first_port, shards, spares, settings=(), first_executable=None):
+    def __init__(self, folder, first_port, shards, spares, settings=(), first_executable=None, gateways=0):
         self.executable = first_executable or QUORATE
         self.folder, self.shards, self.settings, self.processes = folder, shards, settings, {}
-        self.addresses = [f"{self.host(i)}:{first_port + i}" for i in range(3 * shards + spares)]
+        count = 3 * shards + spares
+        everyone = [f"{self.host(i)}:{first_port + i}" for i in range(count + gateways)]
+        self.addresses, self.gateways = everyone[:count], everyone[count:]
         folder.mkdir(parents=True)
 
     def __enter__(self):
@@ -84,6 +86,7 @@ class Nodes:
             wait_for(lambda: all(admin(a, "NODE") for a in self.addresses), "start", 60)
             tool("create", "--replicas", 2, "--shards", self.shards, *self.addresses)
             self.settle()
+            self.start_gateways()
             undo.pop_all()
         self.executable = QUORATE
         return self
@@ -92,19 +95,40 @@ class Nodes:
         self.signal(signal.SIGCONT, *self.processes)
         self.stop(signal.SIGINT, *self.processes)
 
+    def start_gateways(self):
+        """Or restarts them."""
+        self.stop(signal.SIGKILL, *(gateway for gateway in self.gateways if gateway in self.processes))
+        self.start(*self.gateways)
+        wait_for(lambda: all(ask(gateway, "PING") for gateway in self.gateways), "gateways", 60)
+
     def host(self, index):
         return "127.0.0.1"
 
     def name(self, node):
-        return f"node-{node.split(':')[1]}"
+        return f"{'gate' if node in self.gateways else 'node'}-{node.split(':')[1]}"
 
     def home(self, node):
         return self.folder / self.name(node)
 
     def command(self, node):
         host, port = node.split(":")
+        if node in self.gateways:
+            command = [
+                QUORATE,
+                "gateway",
+                "--bind",
+                host,
+                "--port",
+                port,
+                "--join",
+                ",".join(self.addresses[:3]),
+            ]
+            if password := os.environ.get("QUORATE_PASSWORD"):
+                (self.folder / "password").write_text(password)
+                command += ["--password-file", self.folder / "password"]
+            return command
         command = [self.executable, "node", "--dir", self.home(node), "--bind", host, "--port", port]
-        command += ["--rack", self.rack(node), "--host", self.rack(node)]
+        command += ["--rack", self.rack(node), "--host", self.name(node)]
         return command + ["--join", ",".join(self.addresses[:3]), *(f"--{s}" for s in self.settings)]
 
     def rack(self, node):
@@ -113,7 +137,7 @@ class Nodes:
     def start(self, *nodes):
         for node in nodes:
             with open(self.folder / f"{self.name(node)}.log", "a") as log:
-                self.processes[node] = subprocess.Popen(self.command(node), stderr=log)
+                self.processes[node] = subprocess.Popen(self.command(node), stdout=log, stderr=log)
 
     def save(self, node):
         """Copies a running node's folder, for `spoil` to put back."""

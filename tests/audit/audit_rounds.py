@@ -3,15 +3,20 @@
 import contextlib
 import enum
 import math
+import random
 import shutil
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 
-from audit_judge import judge, last_sync
-from audit_load import Load
+from audit_gateway_judge import check_gateway_errors
+from audit_judge import check_scan, judge, last_sync
+from audit_load import QUEUES
+from audit_messages import check_messages
 from audit_model import GROWING
 from audit_nodes import Nodes, at_full_strength, await_equal_copies, say, tool, wait_for
+from audit_queue import check_queue
 from audit_sequence import reference
+from audit_traffic import Traffic
 from audit_wire import Client, admin, ask, serves
 
 TOKEN_KINDS = (*GROWING, "mixed")
@@ -78,13 +83,14 @@ def recover(addresses):
 class Rounds:
     """Uses four local ports from `port` on, for a Redis server and a cluster that takes backups."""
 
-    def __init__(self, addresses, folder, port, clock_error=0.05, **load_options):
+    def __init__(self, addresses, folder, port, clock_error=0.05, replay=True, **load_options):
+        self.replay, self.restart_gateways = replay, None
         self.addresses, self.folder, self.port, self.clock_error = addresses, folder, port, clock_error
         self.load_options, self.load, self.backup_start = load_options, None, None
         self.findings, self.totals, self.kept, self.deleted, self.decisions = [], Counter(), [], [], set()
 
     def begin(self):
-        self.load, self.backup_start = Load(self.addresses, **self.load_options), None
+        self.load, self.backup_start = Traffic(self.addresses, **self.load_options), None
         self.load.start(load_scripts=not self.kept)
         return self.load
 
@@ -107,31 +113,46 @@ class Rounds:
         load, found, revived = self.load, [], []
         try:
             status = await_operator_or(lambda: at_full_strength(self.addresses), self.addresses, 60)
-            load.stop()
-            if status:
+            if not status:
+                found += load.check_subscribers()
+            else:
                 say(f"  {status['problems'][0]['text']}")
+            load.stop()
+            load.listeners.stop()
+            if status:
                 found += check_refusals(status, load.tags)
                 found += [] if cost else ["operator: the cluster did not come back by itself"]
                 revived = recover(self.addresses)
                 self.totals["recoveries"] += 1
+                if (
+                    self.restart_gateways
+                    and status["cluster"] != admin(self.addresses[0], "STATUS")["cluster"]
+                ):
+                    self.restart_gateways()
             final = load.read_back()
             lossy = [tag for tag in load.tags if cost == Cost.UNSYNCED_WRITES and serves(revived, tag)]
             found += self.judge(final, {tag: last_sync(load.ops, tag) for tag in lossy}, synced=True)
+            found += self.judge_traffic(final, lossy)
             found += load.check_onces(final)
-            found += self._check_backup() + self._check_earlier_rounds(final)
             self._count(final)
+            found += self._check_backup(final) + self._check_earlier_rounds(final)
             await_equal_copies(self.addresses)
             self.count_votes()
         except AssertionError as error:
             load.stop()
             found.append(f"stuck: {error}")
-        self.findings += found + load.complaints
-        if self.findings:
+        found += load.complaints
+        self.findings += found
+        for kind in {finding.split(":")[0] for finding in found}:
+            print(*[finding[:900] for finding in found if finding.startswith(kind)][:6], sep="\n")
+        if found or any(finding.startswith("stuck") for finding in self.findings):
             load.save(self.folder / f"history-{self.totals['rounds']}.txt")
+            (self.folder / f"heard-{self.totals['rounds']}.txt").write_text(
+                "".join(f"{m}\n" for m in load.listeners.heard)
+            )
         self.totals["rounds"] += 1
-        say(
-            f"round {self.totals['rounds']}: {'FAILED' if self.findings else 'held'}, {len(load.ops)} requests"
-        )
+        load.complaints.clear()
+        say(f"round {self.totals['rounds']}: {'FAILED' if found else 'held'}, {len(load.ops)} requests")
 
     def judge(self, final, cuts, synced=False):
         """For a tag in `cuts`, the contents may be a prefix, with all that was acknowledged by the time given.
@@ -139,7 +160,7 @@ class Rounds:
         With `synced`, they also hold each write that had a WAITAOF in its pipeline.
         """
         found = []
-        with reference(self.folder, self.port) as redis:
+        with reference(self.folder, self.port) if self.replay else contextlib.nullcontext() as redis:
             for tag in self.load.tags:
                 until = cuts.get(tag, math.inf)
                 cut = (
@@ -151,7 +172,30 @@ class Rounds:
                 found += self.load.sequences[tag].check(redis, final[tag, "sequence"], until)
         return found
 
-    def _check_backup(self):
+    def judge_traffic(self, final, lossy=()):
+        """Gateways' errors, queues, messages and scans. Tags in `lossy` may have lost writes."""
+        load, objects = self.load, defaultdict(list)
+        found = list(check_gateway_errors(load.ops, load.hard_times, load.stops))
+        for op in load.ops:
+            objects[op.tag, op.kind].append(op)
+        for tag in (tag for tag in load.tags if tag not in lossy):
+            for kind in QUEUES:
+                found += check_queue(objects[tag, kind], final[tag, kind])
+            found += check_messages(load.listeners.heard, objects[tag, "list"], final[tag, "list"])
+            for scan in (scan for scan in load.scans if scan.tag == tag):
+                found += check_scan(scan, objects[tag, scan.kind], final[tag, scan.kind])
+        return found
+
+    def restore_one_shard(self, backup, saved, final):
+        """That shard's slots become as they were `saved`, and no other changes. `final` is brought up to date."""
+        shard = random.choice([s for s in admin(self.addresses[0], "STATUS")["shards"] if s["slot_count"]])
+        tool("restore", self.addresses[0], backup, "--shard", shard["shard"], "--replace", "--yes")
+        final.update({name: value for name, value in saved.items() if serves(shard["slots"], name[0])})
+        self.totals["restores"] += 1
+        wrong = [name for name, now in self.load.read_back().items() if now != final[name]]
+        return [f"restore: {name} is wrong after shard {shard['shard']} was restored" for name in wrong]
+
+    def _check_backup(self, present):
         """Restored into a cluster of another size, a backup is a prefix that reaches its start."""
         if not self.backup_start:
             return []
@@ -162,6 +206,7 @@ class Rounds:
             found = list(self.load.check_onces(final, other.addresses))
         self.totals["backups"] += 1
         found += self.judge(final, dict.fromkeys(self.load.tags, self.backup_start))
+        found += self.restore_one_shard(backup, final, present)
         if not found:
             shutil.rmtree(backup)
         return [f"backup {finding}" for finding in found]
@@ -200,5 +245,20 @@ class Rounds:
             say(f"  {len(gone)} acknowledged writes are gone, from a span of {max(gone) - min(gone):.2f} s")
         self.totals.update(op.outcome for op in self.load.ops)
         self.totals.update(writes=len(writes), synced=sum(op.synced for op in writes), gone=len(gone))
+        self.totals.update(f"{op.node.split()[0]} ok" for op in self.load.ops if op.outcome == "ok")
+        self.totals.update(
+            f"gateway {str(op.reply).split()[0] if op.reply else 'unanswered'}"
+            for op in self.load.ops
+            if op.node.startswith("gateway") and op.outcome != "ok" and (op.reply or op.outcome == "unknown")
+        )
+        self.totals.update(f"heard {message.what}" for message in self.load.listeners.heard)
+        self.totals.update(scans=len(self.load.scans) + self.load.key_scans)
+        self.totals.update(stopped=sum(op.kind == "list" and op.steps == ["stopped"] for op in self.load.ops))
+        self.totals.update(
+            jobs=sum(
+                op.kind in QUEUES and not op.token and op.outcome == "ok" and bool(op.reply)
+                for op in self.load.ops
+            )
+        )
         self.totals.update(onces=len(self.load.onces))
         self.totals.update(replayed=sum(len(sequence.replies) for sequence in self.load.sequences.values()))

@@ -108,6 +108,8 @@ class Sequence:
         done = int(contents[0][1] or 0)
         if any(number >= done and end < kept_until for number, end in self.times.items()):
             yield f"lost: {self.counter} is {done}, but {max(self.times) + 1} were acknowledged"
+        if not redis:
+            return
         redis([("FLUSHALL",)])
         for number, commands in enumerate(self.sent[:done]):
             expected = redis([("MULTI",), ("INCR", self.counter), *commands, ("EXEC",)])[-1][1:]

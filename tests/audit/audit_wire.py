@@ -1,6 +1,7 @@
 """A bare RESP2 client that never sends anything twice by itself."""
 
 import binascii
+import contextlib
 import json
 import os
 import random
@@ -35,16 +36,23 @@ class Link:
         if password := os.environ.get("QUORATE_PASSWORD"):
             self.send([("AUTH", password)])
 
-    def send(self, commands):
+    def send(self, commands, gap=0):
+        """With a `gap`, each command leaves that many seconds after the last."""
+        for part in [[command] for command in commands] if gap else [commands]:
+            self.write(part)
+            if gap:
+                time.sleep(gap)
+        return [self.read() for _ in commands]
+
+    def write(self, commands):
         text = "".join(f"*{len(c)}\r\n" + "".join(f"${len(str(w))}\r\n{w}\r\n" for w in c) for c in commands)
         self.socket.sendall(text.encode())
-        return [self._reply() for _ in commands]
 
     def close(self):
         self.input.close()
         self.socket.close()
 
-    def _reply(self):
+    def read(self):
         line = self.input.readline().decode()
         if not line.endswith("\r\n"):
             raise ConnectionError("closed")
@@ -54,7 +62,7 @@ class Link:
         if rest == "-1":
             return None
         if kind == "*":
-            return [self._reply() for _ in range(int(rest))]
+            return [self.read() for _ in range(int(rest))]
         body = self.input.read(int(rest) + 2)
         if len(body) < int(rest) + 2:
             raise ConnectionError("closed")
@@ -76,15 +84,23 @@ def admin(address, verb, **arguments):
 class Client:
     """Talks to one slot. It stays with a node until that node redirects, refuses or fails."""
 
-    def __init__(self, addresses, timeout):
-        self.addresses, self.timeout = addresses, timeout
+    greeting = ()
+
+    def __init__(self, addresses, timeout, way="direct"):
+        self.addresses, self.timeout, self.way = addresses, timeout, way
         self.address, self.link = random.choice(addresses), None
 
-    def send(self, commands):
+    @property
+    def label(self):
+        return f"{self.way} {self.address}"
+
+    def send(self, commands, gap=0):
         """Returns the replies, or None if the connection failed."""
         try:
-            self.link = self.link or Link(self.address, self.timeout)
-            replies = self.link.send(commands)
+            if not self.link:
+                self.link = Link(self.address, self.timeout)
+                self.link.send(self.greeting)
+            replies = self.link.send(commands, gap)
         except OSError:
             self.move()
             return None
@@ -111,3 +127,21 @@ class Client:
         if self.link:
             self.link.close()
         self.link = None
+
+
+class ReplicaClient(Client):
+    """Reads one slot at a node that was its replica when last asked."""
+
+    greeting = [("READONLY",)]
+
+    def __init__(self, addresses, timeout, tag):
+        super().__init__(addresses, timeout, "replica")
+        self.slot = slot_of(tag)
+
+    def move(self, address=None):
+        super().move()
+        with contextlib.suppress(OSError):
+            ranges = ask(self.address, "CLUSTER", "SLOTS", timeout=0.3)
+            for low, high, _, *replicas in ranges if isinstance(ranges, list) else []:
+                if low <= self.slot <= high and replicas:
+                    self.address = "{}:{}".format(*random.choice(replicas))

@@ -33,7 +33,7 @@ def forgeries(ops, final):
         ("expiry", "lease", True, lambda op, tokens: setattr(op, "reply", "x")),
     ]:
         history, contents = [copy.copy(op) for op in ops if op.kind == kind], copy.deepcopy(final)
-        op = answered(history, kind, write)[-1]
+        op = [op for op in answered(history, kind, write) if op.fence or kind != "mixed"][-1]
         spoil(op, contents.get((op.tag, kind)))
         yield due, judge(history, contents)
 

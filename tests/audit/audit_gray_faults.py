@@ -1,0 +1,143 @@
+"""Machines that are slow, lossy or half gone, and networks that treat gateways differently from nodes."""
+
+import contextlib
+import signal
+import time
+
+from audit_machine_faults import MachineFaults
+from audit_nodes import say, wait_for
+from audit_service_faults import ServiceFaults
+from audit_wire import Failure, Link, admin, ask, serves
+
+
+def check_frozen(idle, write, written):
+    """The replies, or None, that came while no disk of the shard could sync."""
+    if idle is None:
+        yield "waited: a read of an idle key was not answered while the disks were stuck"
+    if write is not None and not isinstance(write, Failure):
+        yield f"unsynced: a write got {write} while the disks were stuck"
+    if written == 1:
+        yield "unsynced: a read saw a write that no disk had"
+
+
+class AllFaults(MachineFaults, ServiceFaults):
+    def _everyone_but(self, side):
+        return self._others(side) + self.nodes.gateways
+
+    def vanish(self):
+        """Gateways lose the machines too, so their requests and the replies vanish on the way."""
+        side = self._node_or_rack()
+        if self.rng.random() < 0.5:
+            self.nodes.cut(side, self.nodes.gateways)
+            time.sleep(0.1)
+        self._separate(side, self._everyone_but(side))
+        self._ride_out()
+
+    def flicker(self):
+        """A rack's switch drops out for moments, again and again."""
+        side = self._rack()
+        for _ in range(5 * bool(side)):
+            self._separate(side, self._everyone_but(side))
+            time.sleep(self.rng.uniform(0.03, 0.4))
+            self.nodes.heal()
+            time.sleep(self.rng.uniform(0, 0.5))
+
+    def strand_gateway(self):
+        """A gateway is cut off together with a primary or its rack."""
+        side = self._node_or_rack()
+        self._separate([*side, self.nodes.gateways[-1]], self._others(side))
+        self._ride_out()
+
+    def cut_gateway(self):
+        """A gateway loses its requests or their replies, while a primary dies or slots move."""
+        sides = [self.nodes.gateways[-1:], self.nodes.addresses]
+        self.nodes.cut(*self.rng.sample(sides, 2), self.rng.choice([30, 100, 100]))
+        self.rng.choice([self.kill, self.hand_over, self.reshard, self._expect_writes])()
+        time.sleep(self.rng.choice([0, 1, 3]))
+        self.nodes.heal()
+
+    def slow_machine(self):
+        """A copy whose every packet is late is routed around."""
+        node = self._pick("primary", "replica")
+        sick, since = admin(node, "NODE")["id"], time.monotonic()
+        guide = self._others([node])[0]
+        with self.nodes.delayed(node, self.rng.choice([0.02, 0.075])):
+            wait_for(
+                lambda: all(sick not in shard["in_sync"] for shard in admin(guide, "STATUS")["shards"]),
+                "eviction of the slow copy",
+                15,
+            )
+            say(f"  out after {time.monotonic() - since:.2f} s")
+            self._expect_writes()
+
+    def lossy_machine(self):
+        side, percent = [self._pick("primary", "replica")], self.rng.choice([3, 10, 30])
+        self.nodes.cut(side, self._everyone_but(side), percent)
+        self.nodes.cut(self._everyone_but(side), side, percent)
+        time.sleep(2)
+        self._ride_out()
+
+    def slow_then_dead(self):
+        """Another copy dies while the slow one is being dropped."""
+        _, (slow, victim, *_) = self._copies()
+        with self.nodes.delayed(slow, 0.05):
+            time.sleep(self.rng.uniform(0.2, 2))
+            self.nodes.stop(signal.SIGKILL, victim)
+            time.sleep(1)
+            self.nodes.start(victim)
+            self._expect_writes()
+
+    def deposed(self):
+        """A primary is left with writes that no one else has. It must shed them, perhaps through a crash, and lead again."""
+        node = self._pick("primary")
+        self.nodes.cut([node], self._others([node]))
+        time.sleep(0.2)
+        self._expect_writes()
+        self.nodes.heal()
+        for _ in range(self.rng.randrange(3)):
+            time.sleep(self.rng.choice([0, 0.05, 0.2, 0.5]))
+            if self.rng.random() < 0.5:
+                self.nodes.stop(signal.SIGKILL, node)
+            else:
+                self._cut_power([node])
+                self.nodes.heal()
+            self.nodes.start(node)
+        self.nodes.settle()
+        ask(node, "CLUSTER", "FAILOVER")
+
+    def stuck_disk(self):
+        with self.nodes.frozen([self._pick("primary", "replica")]):
+            time.sleep(1)
+            self._expect_writes()
+
+    def stuck_disks(self):
+        """While no copy can sync, no write is acknowledged or seen, and other reads go on."""
+        shard, copies = self._copies()
+        tag = next((tag for tag in self.load.tags if serves(shard["slots"], tag)), None)
+        primary = next(node["address"] for node in self.status["nodes"] if node["id"] == shard["primary"])
+        if not tag or shard["ack_after"] != "disk":
+            return
+
+        def reply(seconds, *command):
+            with contextlib.suppress(TimeoutError), contextlib.closing(Link(primary, seconds)) as link:
+                return link.send([command])[0]
+
+        key = f"{{{tag}}}frozen{self.rng.random()}"
+        with self.nodes.frozen(copies):
+            write, idle = reply(0.2, "SET", key, 1, "EX", 60), reply(2, "EXISTS", f"{{{tag}}}begun")
+            written = reply(0.2, "EXISTS", key)
+            self.load.complaints += check_frozen(idle, write, written)
+
+    def back_to_disk(self):
+        """Once a shard has gone back from `ack-after memory`, a power cut again loses nothing."""
+        if "ack-after=memory" in self.nodes.settings:
+            return None
+        for value, rule in [("memory", "memory"), ("--reset", "disk")]:
+            self._set("ack-after", value)
+            wait_for(lambda r=rule: self._rules() == {r}, f"ack-after {rule}", 10)
+            self._expect_writes()
+        return self.blackout()
+
+    def _rules(self):
+        shards = admin(self.nodes.addresses[0], "STATUS")["shards"]
+        return {shard["ack_after"] for shard in shards if shard["slot_count"]}
