@@ -169,7 +169,9 @@ Instant Follower::tend_link(Instant now) {
   if (!session_.link) return connect(now);
   if (now >= next_advance_report_) report_advance(now);
   const Instant give_up = heard_at_ + context_.timing().patience(copy_.partial());
-  return session_.welcomed ? std::min(give_up, apply(now, acknowledge())) : give_up;
+  if (!session_.welcomed) return give_up;
+  const bool starts_sync = session_.sync;
+  return std::min(give_up, apply(now, acknowledge() || starts_sync));
 }
 
 // A path that carries only small packets still brings a few bytes on each new link.
@@ -235,14 +237,14 @@ bool Follower::acknowledge() {
   return true;
 }
 
-Instant Follower::apply(Instant now, bool ack_is_queued) {
+Instant Follower::apply(Instant now, bool output_is_queued) {
   const Stream& stream = copy_.stream();
   // While pieces come, the stream is sent no further than the next one's stamp, so this cannot pass it.
   if (stream.applied >= stream.commit) return kNever;
   const std::uint64_t waiting = stream.commit - stream.applied;
   const std::size_t step = context_.options.step_bytes();
   if (waiting < step / 4 && now < applied_at_ + context_.timing().apply_every) return kNever;
-  if (ack_is_queued && waiting < 4 * step) return now;  // The acknowledgement leaves first.
+  if (output_is_queued && waiting < 4 * step) return now;  // The acknowledgement or the sync goes first.
 
   applied_at_ = now;
   if (!copy_.apply_committed()) {

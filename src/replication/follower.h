@@ -44,7 +44,7 @@ class Follower {
   void end_pieces();
   void report_advance(Instant now);
   bool acknowledge();
-  Instant apply(Instant now, bool ack_is_queued);
+  Instant apply(Instant now, bool output_is_queued);
   void spoiled();
 
   Context& context_;
