@@ -131,6 +131,7 @@ void LogWriter::step() {
 }
 
 void LogWriter::write_until_room() {
+  if (filling() && !std::exchange(heavily_used_, true)) memory_.expect_heavy_use();
   for (;; signals_.wake_data()) {
     const std::uint64_t head = ring_.head();
     segments_->write(ring_.read(ring_.tail(), head));

@@ -75,6 +75,7 @@ class LogWriter {
   // Shared.
   std::atomic<Writer> writer_ = Writer::kNone;
   std::optional<SegmentWriter> segments_;
+  bool heavily_used_ = false;
   RingId old_ring_;  // The last run's, until its records are in a segment.
   std::atomic<std::uint64_t> synced_ = 0;
   std::atomic<bool> snapshot_waits_ = false;

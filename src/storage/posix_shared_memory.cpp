@@ -7,6 +7,7 @@
 #include <sys/stat.h>
 
 #include "base/check.h"
+#include "os/pages.h"
 #include "storage/posix_file.h"
 
 namespace quorate::storage {
@@ -27,6 +28,12 @@ os::Fd open_own(const std::filesystem::path& path) {
 
 bool run_is_dead(const os::Fd& fd) { return ::flock(fd.get(), LOCK_SH | LOCK_NB) == 0; }
 
+void* map(void* at, std::size_t size, int access, int flags, int fd, const std::string& doing) {
+  void* const start = ::mmap(at, size, access, flags, fd, 0);
+  os::checked(start == MAP_FAILED ? -1 : 0, doing);
+  return start;
+}
+
 }  // namespace
 
 PosixSharedMemory::PosixSharedMemory(std::filesystem::path ring_folder, const std::filesystem::path& folder,
@@ -41,7 +48,7 @@ PosixSharedMemory::PosixSharedMemory(std::filesystem::path ring_folder, const st
 }
 
 PosixSharedMemory::~PosixSharedMemory() {
-  if (!mapping_.empty()) ::munmap(mapping_.data(), mapping_.size());
+  if (!reserved_.empty()) ::munmap(reserved_.data(), reserved_.size());
 }
 
 std::filesystem::path PosixSharedMemory::path_of(RingId ring) const {
@@ -61,14 +68,24 @@ std::span<char> PosixSharedMemory::create(RingId ring, std::size_t size) {
     // With the pages reserved now, a full tmpfs cannot kill the process later with SIGBUS.
     os::checked(::fallocate(fd.get(), 0, 0, static_cast<off_t>(kOwnerBytes + size)), doing);
     os::checked(::pwrite(fd.get(), owner_.data(), owner_.size(), 0), doing);
-    void* start = ::mmap(nullptr, kOwnerBytes + size, PROT_READ | PROT_WRITE, MAP_SHARED, fd.get(), 0);
-    os::checked(start == MAP_FAILED ? -1 : 0, doing);
+    // Only a mapping that begins at a huge page can be moved onto such pages.
+    std::size_t room = kOwnerBytes + size + os::kHugePageBytes;
+    void* start = map(nullptr, room, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, doing);
+    reserved_ = {static_cast<char*>(start), room};
+    std::align(os::kHugePageBytes, kOwnerBytes + size, start, room);
+    map(start, kOwnerBytes + size, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED, fd.get(), doing);
     mapping_ = {static_cast<char*>(start), kOwnerBytes + size};
   } catch (const std::system_error&) {
     ::unlink(path.c_str());
     throw;
   }
   return mapping_.subspan(kOwnerBytes);
+}
+
+// The kernel pins each page that a direct write takes from the ring, which is cheaper for a few large ones.
+void PosixSharedMemory::expect_heavy_use() {
+  constexpr int kCollapse = 25;  // MADV_COLLAPSE, which a kernel before 6.1 refuses.
+  ::madvise(mapping_.data(), mapping_.size() - mapping_.size() % os::kHugePageBytes, kCollapse);
 }
 
 std::string PosixSharedMemory::read(RingId ring) {

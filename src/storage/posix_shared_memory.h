@@ -19,6 +19,7 @@ class PosixSharedMemory final : public SharedMemory {
   ~PosixSharedMemory() override;
 
   std::span<char> create(RingId ring, std::size_t size) override;
+  void expect_heavy_use() override;
   std::string read(RingId ring) override;
   std::vector<RingId> list() override;
   void remove(RingId ring) override;
@@ -30,7 +31,8 @@ class PosixSharedMemory final : public SharedMemory {
   const std::string owner_;
   RingId ring_;  // This run's.
   os::Fd lock_;
-  std::span<char> mapping_;
+  std::span<char> reserved_;
+  std::span<char> mapping_;  // Within that.
 };
 
 }  // namespace quorate::storage
