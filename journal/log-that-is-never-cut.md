@@ -24,7 +24,7 @@ written. After a bad block the reader scans on: a sound block that calls the bad
 Checksums are salted with the run's id, so a value that contains a block cannot pass for one.
 `tests/unit/storage` flips a bit in each byte of a synced block in turn and expects a gap every time.
 
-A read that fails is a gap too, since what it hides may have been such a block.
+A read that failed was a gap too, since what it hides may have been such a block. [Now it stops the node](sharing-a-machine.md#files-that-cannot-be-read).
 
 A flipped bit in the very last block still looks like a torn tail. The surviving ring exposes it after a crash,
 and after a power loss the rule that takes the later of two logs does.

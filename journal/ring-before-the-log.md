@@ -38,7 +38,10 @@ that syncs in well under a millisecond, and it ties every reply to the slowest o
 the same for the writes that need it.
 
 [Measured again](../docs/durability.md#the-cost-of-syncing-all-writes) at 17db333, on a disk that other work was using, syncing cost 24 to 30% of the operations per
-CPU-second at the customer's rate, and p99 was over 5 ms. So the default stays.
+CPU-second at the customer's rate, and p99 was over 5 ms. So the default stayed.
+
+That was reversed later. A power cut to one site stopped all 180 shards until a person accepted a loss, and with syncs they lost nothing and served again in 4.6 s.
+`disk` is now the default, and [syncing became cheaper](syncing-without-a-thread.md).
 
 ## A bug that the ring brought
 
