@@ -1,0 +1,84 @@
+# The gateway: how it sends again, and what it costs
+
+`stored-replies.md` has the shard's side.
+
+## The problem
+
+The servers fail over in a fraction of a second, but ten of twelve stock clients hung for a minute or more on a frozen node, and seven re-sent
+writes. A process beside the application can close the dead connection and recognise its own re-sends. It must then keep each client's order
+through any number of retries, on links that many clients share, and it must cost less than a proxy that promises nothing.
+
+## Order on a shared link
+
+A client's unanswered requests for one slot form a chain. Only the head may wait for its shard, and another may leave only right behind the one ahead.
+When one must go again, those behind it are marked, which is TCP's go-back-N. That made the tag's `after` needless for reads: a marked read's reply is
+simply dropped. So reads carry no tag at all.
+
+A write must not follow an unanswered read, because the read may be sent again and would then see it. Three ways were weighed:
+
+| Way | `GET k, SET k` four times in one pipeline | Why |
+| --- | --- | --- |
+| The write always waits | Not built: five rounds | A library with one hash tag would wait at every change from read to write |
+| Reads that are held back anyway go as writes (c0f9d24) | Two rounds: 1,070 and 1,140 µs | The first read has left before the write is parsed |
+| **Parse a batch first, then send; unsent reads ahead of a write go as writes** (59c0a89) | One round: 840 and 930 µs | Chosen |
+
+Those times are medians of 1,000 pipelines from a Python client on a busy machine. The change was made to speed up pipelines of 16 over skewed keys, which ran at half
+the direct rate on the busy machine. That guess was wrong: on a quiet machine they ran at 0.71 to 0.78 of the direct rate before, and at 0.59 to 0.76 after, with
+other changes in between. It stays for pipelines on one slot. A stored read goes into the stream and onto three disks, so it is done only while the client's recent
+replies are under 16 KB.
+
+## Other choices
+
+- **One thread.** A gateway serves one application machine. At 600,000 pipelined operations per CPU-second, 63% of its time was in the kernel.
+- **A link of its own to each node, for the map.** A push on a shared link would wait behind a request that the node is holding for the election.
+- **No early send to candidates.** The links to them are open and logged in, so the push and one re-send cost 1.2 to 2.4 ms after the take-over, in six runs.
+  Sending early could save at most that, and would put every write in flight in doubt at two more nodes.
+- **"Down" is a hint.** A node that is cut off calls healthy shards down. So the gateway always tries the primary, and the word only shortens its patience.
+- **After one request has waited in vain, the next do not wait.** Otherwise a pipeline of 200 writes to a dead shard would take 200 times 2 s. Reads and
+  writes are judged apart, since a shard with too few copies still serves reads.
+- **A client's window follows the size of its replies.** With a fixed 512 requests, a pipeline of `GET`s of 1 MB values could pull 512 MB into the gateway, and its
+  client be closed for memory, where a node would only have slowed it down.
+- **`SCAN` walks the slots, not the shards.** A cursor that held a shard's number would miss a slot that moved from a shard still ahead to one already done.
+- **Any user may send `MULTI` on a gateway's link.** The commands are already on the wire behind it. If `MULTI` were denied they would run one by one, untagged, and
+  again at each re-send.
+- **The gateway keeps to the first cluster that it meets.** Addresses are reused, and a new cluster's epochs start low.
+
+## Subscribers
+
+Each subscriber has links of its own, so that `PUBLISH` and `PUBSUB NUMSUB` count clients and not gateways. Its connection stays open through a failover, so it cannot
+know that it missed messages. Three remedies were weighed:
+
+| Way | Outcome |
+| --- | --- |
+| Subscribe at two nodes, and drop duplicates | Not built. Messages have no id, so a node that wakes late would deliver old ones again |
+| Route every channel by its slot | Not built. One publisher's messages to different channels would lose their order, which a pattern's subscriber sees |
+| **Route a channel by its slot if it has a hash tag**, and hold its messages for 15 ms after a take-over | Chosen |
+
+With a message every 1.3 ms or so from another gateway, and the subscriber's node frozen, a plain channel lost 173, 1 and 172 messages in three runs, and a tagged one 1, 1
+and 0. After a crash they lost 1, 3 and 4, against 1, 0 and 0. None came twice. The one that is lost was in flight: its reply is stored, so the repeat publishes nothing.
+
+## What the checks found
+
+- The seeds found no fault in the first version: 3,000 seeds and 17 million operations. All 13 broken switches are caught. `N7_after` took 361 seeds until the simulated
+  node was made to refuse single requests at random, and then 10.
+- The drills did find one, in five scenarios with a dead shard. A `WATCH` that was refused made the connection's next transaction abort, however unrelated. It had been
+  written on purpose, as the cautious choice, and the simulated application relied on it by ignoring `WATCH`'s reply. Redis gives a failed `WATCH` no effect. Now it aborts
+  only a transaction that was sent before the client could have seen the error, and the simulated application checks the reply.
+
+## Cost
+
+Thousands of operations per CPU-second, in each of three runs of `bench/gateway --repeats 1 --seconds 3` at 13807b0, on a quiet machine:
+
+| Load | Gateway | nutcracker | The shard, behind the gateway | Behind nutcracker | With no proxy |
+| --- | --- | --- | --- | --- | --- |
+| One client | 18, 16, 14 | 14, 14, 14 | 4.0, 3.6, 3.5 | 3.6, 3.4, 3.2 | 3.7, 4.0, 3.2 |
+| 11,000 a second | 26, 29, 27 | 23, 25, 23 | 11.0, 11.7, 11.1 | 11.1, 12.0, 11.0 | 12.6, 13.6, 12.2 |
+| Flat out | 93, 109, 108 | 47, 67, 51 | 191, 212, 195 | 149, 185, 148 | 77, 75, 65 |
+| Pipelines of 16 | 509, 600, 601 | 129, 228, 176 | 250, 316, 324 | 217, 367, 298 | 294, 428, 326 |
+| Mixed sizes, pipelines of 8 | 163, 71, 187 | 112, 46, 124 | 112, 45, 126 | 99, 36, 125 | 99, 46, 117 |
+
+The aim was twice nutcracker when pipelined. Small values give 2.6 to 4.0 times, but mixed sizes only 1.5: there the kernel takes 58% of the time, and copying most of the rest.
+At 11,000 a second each operation costs two wake-ups in either proxy, so the lead is only 1.15.
+
+The shard's cost for stored replies is bounded, not isolated, because each proxy batches differently. It was between 14% worse and 32% better than behind nutcracker, run by run.
+At c0f9d24, pipelines were 9 to 15% worse in all three runs.
