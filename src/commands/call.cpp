@@ -58,6 +58,11 @@ std::optional<std::int64_t> Call::timeout_in_millis(std::size_t index) const {
 
 void Call::fail_arity() const { fail(arity_error(command)); }
 
+bool Call::reply_is_too_long() const {
+  if (reply.overflowed() && !db.undoable()) executor.parts().stop_for_long_reply();
+  return reply.overflowed();
+}
+
 bool Call::block(const Wait& wait) const {
   if (!may_block) return false;
   Executor::Parts& parts = executor.parts();

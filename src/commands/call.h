@@ -1,6 +1,8 @@
 // What a handler works with. Arity, permissions and the slot have been checked: every key is in `slot`.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <limits>
 #include <optional>
@@ -18,6 +20,8 @@ namespace quorate::commands {
 
 class Executor;
 struct Session;
+
+using SlotTest = absl::FunctionRef<bool(Slot)>;
 
 // What a blocked command waits for.
 struct Wait {
@@ -60,6 +64,8 @@ struct Call {
   // `return call.fail(kSyntaxError);`
   void fail(std::string_view error) const { reply.error(error); }
   void fail_arity() const;
+  // Ask after writing a value and before removing it. If so, change nothing; the client gets an error.
+  bool reply_is_too_long() const;
 
   // Parks the client. The whole command then runs again, in order of arrival, whenever `wait` is met, and may
   // block again under its first deadline. On false, reply as for a timeout:

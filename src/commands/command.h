@@ -43,7 +43,7 @@ enum Flag : std::uint32_t {
   kUnqueued = 1 << 13,    // Runs at once inside MULTI.
   kSubscribed = 1 << 14,  // Allowed on a RESP2 connection that has subscriptions.
   kRunsOthers = 1 << 15,  // Runs other commands, which decide its ACL category and whether it grows.
-  kOnReplicas = 1 << 16,  // With kRead or kWrite: a node that leads no shard answers it too, ungated.
+  kOnReplicas = 1 << 16,  // With kRead or kWrite: a node that leads no shard answers it too, from its copy.
   // It can be stopped half-way, or its effects can far outgrow its arguments. So it runs under an undo log.
   kUndoable = 1 << 24,
   kReadsOtherKeys = 1 << 28,  // Besides those that its arguments name.

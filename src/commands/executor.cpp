@@ -151,7 +151,9 @@ Need Executor::untagged_need(const Session& session, const Prepared& request) {
     const bool routed = access != Access::kNone && request.slot && !session.gateway;
     return {routed ? Access::kRoute : Access::kNone, request.slot};
   }
-  if (command.has(kOnReplicas) && !parts_->tenure) return {};
+  // READONLY asks for the primary's answers, and a replica's own copy may be behind.
+  if (command.has(kOnReplicas) && !parts_->tenure && !(session.readonly && access == Access::kRead))
+    return {};
   if (command.refine == nullptr) return {access, request.slot};
   Need need{access, request.slot};
   command.refine(*this, session, request.args, need);
@@ -198,14 +200,15 @@ bool Executor::answer(Session& session, const Prepared& request, resp::Buffer& o
       return false;
     }
     if (is_queued(session, *request.command)) {
-      if (!session.transaction->rejected) session.transaction->add(request);
+      if (!session.transaction->rejected) session.transaction->add(request, is_freeing_once(*this, request));
       reply.raw("+QUEUED\r\n");
       return false;
     }
   }
 
   const bool was_blocked = session.blocked != nullptr;
-  const bool may_block = !was_blocked || session.blocked->end == Blocked::End::kNotYet;
+  const bool may_block = was_blocked ? session.blocked->end == Blocked::End::kNotYet
+                                     : request.command->has(kRead | kWrite) || !stores_reply(request);
   const std::size_t change_mark = parts.listening ? parts.waiters.change_mark() : 0;
   const Slot slot = request.slot.value_or(0);
   parts.current = {&session, request.slot};

@@ -52,6 +52,12 @@ void Executor::adopt_users(const Users& users, std::optional<std::string_view> o
   parts_->close_revoked(parts_->current.session);
 }
 
+void Executor::log_out(std::string_view user) {
+  for (Session* session : parts_->sessions) {
+    if (session->authenticated && session->user->name == user) parts_->host.disconnect(*session);
+  }
+}
+
 void Executor::open(Session& session) {
   parts_->sessions.insert(&session);
   session.name.clear();
@@ -86,8 +92,7 @@ void Executor::set_served(Tenure tenure, const SlotSet& slots) {
   Parts& parts = *parts_;
   const SlotSet kept = std::exchange(parts.tenure, tenure) == tenure ? slots : SlotSet();
   parts.db.set_served(slots);
-  parts.transactions.fail_watches_outside(kept);
-  parts.waiters.wake_outside(kept);
+  parts.slots_rewritten([&](Slot slot) { return !kept.contains(slot); });
   parts.channels.end_shard_channels_outside(kept);
 }
 

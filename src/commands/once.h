@@ -1,11 +1,14 @@
 // What other parts need to know of ONCE's tokens.
 #pragma once
 
+#include "commands/executor.h"
 #include "keyspace/item.h"
 
 namespace quorate::commands {
 
 bool is_once_token(const keyspace::Item& item);
+// Whether the request is a ONCE whose command may free memory.
+bool is_freeing_once(Executor& executor, const Prepared& request);
 
 // On a full shard, a command that may free memory must not be kept from it by its token. This bounds what
 // such tokens take, until they have expired or the shard has room again.

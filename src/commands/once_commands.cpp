@@ -88,13 +88,15 @@ void repeat(Call& call, const keyspace::Item& token, std::string_view header) {
   replay(stored, call.reply);
 }
 
+// A script counts, since it is refused at its first write if that would grow.
+bool may_free(const Command& command) { return command.has(kWrite) && !command.has(kGrows); }
+
 void run_and_store(Call& call, const Command& inner, std::int64_t ttl_ms, std::string token) {
   Executor::Parts& parts = call.executor.parts();
+  const bool full = parts.out_of_memory();
   // Inside EXEC it may follow an effect, and EXEC has made this check before any.
-  const bool full = !call.session.in_multi && parts.out_of_memory();
-  // A script passes this check, and is refused at its first write if that would grow.
-  const bool may_free = inner.has(kWrite) && !inner.has(kGrows);
-  if (full && !(may_free && parts.token_reserve.has_room(call.now_ms))) return call.fail(kOutOfMemory);
+  if (full && !call.session.in_multi && !(may_free(inner) && parts.token_reserve.has_room(call.now_ms)))
+    return call.fail(kOutOfMemory);
   const std::size_t mark = call.reply.mark();
   const bool wrote_before = std::exchange(parts.current.wrote, false);
   parts.current.refused = false;
@@ -109,7 +111,7 @@ void run_and_store(Call& call, const Command& inner, std::int64_t ttl_ms, std::s
   token += fits ? reply : "-ERR The command ran, but its reply was too large for ONCE to keep\r\n";
   keyspace::set_string(call.db, call[1], token, call.now_ms + ttl_ms);
   if (full) parts.token_reserve.take(call[1].size() + token.size() + 32, call.now_ms, call.now_ms + ttl_ms);
-  if (!full && !call.session.in_multi) parts.token_reserve = {};
+  if (!full) parts.token_reserve = {};
   parts.current.wrote = true;
 }
 
@@ -156,6 +158,12 @@ constexpr Command kCommands[] = {
 
 bool is_once_token(const keyspace::Item& item) {
   return item.type() == keyspace::Type::kString && keyspace::string_value(item).starts_with(kTokenMark);
+}
+
+bool is_freeing_once(Executor& executor, const Prepared& request) {
+  if (request.command->handler != once) return false;
+  const Command* const inner = executor.parts().table.find(request.args.subspan(kInnerAt));
+  return inner != nullptr && may_free(*inner);
 }
 
 Family once_commands() { return kCommands; }

@@ -90,10 +90,12 @@ void Executor::Parts::stop(std::string error) {
   if (!std::exchange(current.stopped, true)) stop_error = std::move(error);
 }
 
+void Executor::Parts::stop_for_long_reply() {
+  stop(fmt::format("ERR The reply would exceed {} bytes, so nothing was changed", options.max_reply_bytes));
+}
+
 void Executor::Parts::conclude(const Call& call, resp::Buffer& out, std::size_t start) {
-  if (call.reply.overflowed()) {
-    stop(fmt::format("ERR The reply would exceed {} bytes, so nothing was changed", options.max_reply_bytes));
-  }
+  if (call.reply.overflowed()) stop_for_long_reply();
   if (!current.stopped) return db.commit();
   if (db.undoable()) {
     db.roll_back();
@@ -110,6 +112,11 @@ void Executor::Parts::conclude(const Call& call, resp::Buffer& out, std::size_t 
 
 void Executor::Parts::listen() {
   if (!std::exchange(listening, true)) db.set_listener(this);
+}
+
+void Executor::Parts::slots_rewritten(SlotTest rewritten) {
+  transactions.fail_watches_in(rewritten);
+  waiters.wake_in(rewritten);
 }
 
 void Executor::Parts::key_changed(Slot slot, std::string_view key) {

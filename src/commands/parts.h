@@ -64,6 +64,7 @@ struct Executor::Parts final : keyspace::Listener, Channels::Outlet {
   }
   // Gives the request up. It must run no further command. It is then rolled back, and gets this error.
   void stop(std::string error);
+  void stop_for_long_reply();
   bool must_retry() const { return current.stopped && stop_error.starts_with("TRYAGAIN"); }
   // Commits the request or rolls it back, if it is undoable or stopped. Its reply begins at `start` of `out`.
   void conclude(const Call& call, resp::Buffer& out, std::size_t start);
@@ -71,6 +72,8 @@ struct Executor::Parts final : keyspace::Listener, Channels::Outlet {
   // The keyspace reports changes only from this call until no one watches or waits any more.
   void listen();
 
+  // For changes that were applied as entries, of which no listener hears: fails watches and wakes clients.
+  void slots_rewritten(SlotTest rewritten);
   void publish(Message::Reach reach, std::string_view channel, std::string_view text) {
     messages.push_back({reach, std::string(channel), std::string(text)});
     current.published_bytes += messages.back().bytes();

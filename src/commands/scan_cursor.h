@@ -22,7 +22,8 @@ struct ScanCursor {
   std::uint64_t encode(const SlotSet& slots) const {
     if (slot == 0 && position == 0) return 0;
     keyspace::Digest check;
-    check.add(keyspace::hash_key("cursor"));
+    // The start of a slot is the same everywhere, so a gateway's scan passes between shards that hash apart.
+    check.add(position == 0 ? 0 : keyspace::hash_key("cursor"));
     for (const SlotRange range : slots.ranges()) {
       if (range.last >= slot) check.add(std::uint64_t{std::max(range.first, slot)} << 16 | range.last);
     }

@@ -27,6 +27,8 @@ struct Session {
   std::size_t watched_keys() const;
   struct SubscriptionCounts {
     std::size_t channels = 0, patterns = 0, shard_channels = 0;
+
+    bool operator==(const SubscriptionCounts&) const = default;
   };
   SubscriptionCounts subscription_counts() const;
   std::size_t held_bytes() const;  // Memory taken by queued commands, watches, subscriptions and a wait.

@@ -64,6 +64,10 @@ constexpr Command kCommands[] = {
 
 Family tagged_commands() { return kCommands; }
 
+bool stores_reply(const Prepared& request) {
+  return request.tag != nullptr && Tag::decode(request.tag).sequence != 0;
+}
+
 Need tagged_need(const Session& session, const Prepared& request, Need untagged) {
   const Tag tag = Tag::decode(request.tag);
   if (!session.authenticated || !tag.valid() || tag.sequence == 0) return untagged;
@@ -87,7 +91,8 @@ Outcome execute_tagged(Executor& executor, Session& session, const Prepared& req
   const std::size_t start = out.size();
   out.append(sessions::kFinalReply);
   const bool was_blocked = session.blocked != nullptr;
-  parts.current = {nullptr, request.slot};
+  // The gate has not seen the slot of a request that has a fault.
+  parts.current = {nullptr, request.fault == Prepared::Fault::kNone ? request.slot : std::nullopt};
   parts.db.begin(request.slot.value_or(0), parts.now_ms);
   if (verdict == Verdict::kRepeat) {
     // It is stored anew, so that it leaves only once it is as safe as a write.

@@ -9,6 +9,8 @@ inline constexpr std::size_t kTaggedCommandAt = 2;
 
 // What the request needs from the gate, given what it would need without its tag.
 Need tagged_need(const Session& session, const Prepared& request, Need untagged);
+// Whether its reply is stored, and so must be whole when its command returns or stops blocking.
+bool stores_reply(const Prepared& request);
 // Executor::execute, for a request with a tag.
 Outcome execute_tagged(Executor& executor, Session& session, const Prepared& request, resp::Buffer& out);
 

@@ -4,13 +4,14 @@
 
 namespace quorate::commands {
 
-void Transaction::add(const Prepared& request) {
+void Transaction::add(const Prepared& request, bool freeing_once) {
   queued.push_back({request.command, static_cast<std::uint32_t>(request.args.size())});
   for (const std::string_view argument : request.args) {
     sizes.push_back(static_cast<std::uint32_t>(argument.size()));
     text.append(argument);
   }
-  flags |= request.command->flags;
+  flags |= request.command->flags & ~(freeing_once ? kGrows : 0U);
+  has_freeing_once |= freeing_once;
   if (!request.slot) return;
   cross_slot |= slot && slot != request.slot;
   slot = request.slot;
@@ -39,7 +40,7 @@ void Transactions::end(Session& session) {
   ended->text.clear();
   ended->flags = 0;
   ended->slot.reset();
-  ended->cross_slot = ended->rejected = false;
+  ended->cross_slot = ended->rejected = ended->has_freeing_once = false;
   spare_.push_back(std::move(ended));
 }
 
@@ -85,9 +86,9 @@ void Transactions::keys_dropping(const keyspace::Keyspace& db) {
   }
 }
 
-void Transactions::fail_watches_outside(const SlotSet& slots) {
+void Transactions::fail_watches_in(SlotTest chosen) {
   for (const auto& [key, watchers] : watched_) {
-    if (!slots.contains(watchers.slot)) watchers.fail();
+    if (chosen(watchers.slot)) watchers.fail();
   }
 }
 

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "commands/call.h"
 #include "commands/executor.h"
 #include "commands/string_map.h"
 #include "keyspace/keyspace.h"
@@ -23,7 +24,7 @@ struct Transaction {
     std::string key;
   };
 
-  void add(const Prepared& request);
+  void add(const Prepared& request, bool freeing_once);
   std::size_t bytes() const { return text.size() + sizes.size() * sizeof sizes[0] + watch_bytes; }
 
   std::vector<Queued> queued;
@@ -32,7 +33,8 @@ struct Transaction {
   std::uint32_t flags = 0;           // Of all the queued commands together.
   std::optional<Slot> slot;
   bool cross_slot = false;
-  bool rejected = false;  // A command could not be queued.
+  bool rejected = false;          // A command could not be queued.
+  bool has_freeing_once = false;  // Its token does not count as kGrows, while the reserve has room.
 
   std::vector<Watch> watches;
   std::size_t watch_bytes = 0;
@@ -49,7 +51,7 @@ class Transactions {
   void unwatch(Session& session);
   void key_changed(std::string_view key);
   void keys_dropping(const keyspace::Keyspace& db);
-  void fail_watches_outside(const SlotSet& slots);
+  void fail_watches_in(SlotTest chosen);
 
   std::size_t watched_keys() const { return watched_.size(); }
   std::size_t watching_clients() const { return watching_clients_; }

@@ -89,7 +89,9 @@ void run_queued(Call& call, const Transaction& transaction) {
   Executor::Parts& parts = call.executor.parts();
   if (transaction.rejected) return call.fail("EXECABORT Transaction discarded because of previous errors.");
   if (transaction.cross_slot) return call.fail(kCrossSlot);
-  if ((transaction.flags & kGrows) != 0 && parts.out_of_memory()) {
+  const bool grows = (transaction.flags & kGrows) != 0 ||
+                     (transaction.has_freeing_once && !parts.token_reserve.has_room(call.now_ms));
+  if (grows && parts.out_of_memory()) {
     return call.fail(fmt::format("{}{}", kDiscardedBecause, kOutOfMemory));
   }
   parts.current.slot = transaction.slot;
@@ -109,7 +111,12 @@ void run_queued(Call& call, const Transaction& transaction) {
 
 void exec(Call& call) {
   if (!call.session.in_multi) return call.fail("ERR EXEC without MULTI");
+  const auto mode = [&] { return std::pair(call.session.protocol, call.session.subscription_counts()); };
+  const auto before = mode();
   run_queued(call, *call.session.transaction);
+  // Only data can be taken back, and the client would not know how to read what follows.
+  if ((call.executor.parts().current.stopped || call.reply.overflowed()) && mode() != before)
+    call.session.closing = true;
   call.executor.parts().transactions.end(call.session);
 }
 

@@ -54,9 +54,9 @@ void Waiters::wake(Session& session) {
   if (!std::exchange(session.blocked->woken, true)) woken_.push_back(session.blocked->arrival);
 }
 
-void Waiters::wake_outside(const SlotSet& slots) {
+void Waiters::wake_in(SlotTest chosen) {
   for (const auto& [arrival, session] : sessions_) {
-    if (!slots.contains(session->blocked->slot)) wake(*session);
+    if (chosen(session->blocked->slot)) wake(*session);
   }
 }
 

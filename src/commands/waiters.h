@@ -38,7 +38,7 @@ class Waiters {
   void block(const Call& call, const Wait& wait, Instant now);
   void remove(Session& session);
   void wake(Session& session);
-  void wake_outside(const SlotSet& slots);
+  void wake_in(SlotTest chosen);
 
   void key_changed(std::string_view key);
   void keys_dropping();

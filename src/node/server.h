@@ -94,7 +94,8 @@ class Server {
   Gateways gateways_{clients_, dispatcher_};
 
   Links links_;
-  reads::ReplicaReads replica_reads_{loop_, links_, replica_, executor_, service_, dispatcher_, stats_};
+  reads::ReplicaReads replica_reads_{loop_,    links_,      replica_, executor_,
+                                     service_, dispatcher_, live_,    stats_};
   Broadcaster broadcaster_;
   Bus bus_;
   AgentCalls agent_{bus_};

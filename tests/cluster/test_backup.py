@@ -4,7 +4,7 @@ import subprocess
 import threading
 
 import pytest
-from harness import QUORATE, key_in, quorate
+from harness import QUORATE, key_in, quorate, wait_until
 
 
 def fill(cluster):
@@ -195,3 +195,19 @@ def test_refuses_to_harm(make_cluster, folder):
     part.write_bytes(sound)
     cluster.run("restore", cluster.address, backup, "--replace", "--yes")
     assert (cluster.call("GET", "kept"), cluster.call("GET", "later")) == ("1", None)
+
+
+def test_a_restore_fails_watches_and_wakes_blocked_clients(make_cluster, folder):
+    cluster = make_cluster(shards=1, replicas=0)
+    node = cluster.primary()
+    node.call("SET", "balance", 100)
+    node.call("RPUSH", "jobs", "one")
+    cluster.run("backup", cluster.address, folder / "backup")
+    node.call("FLUSHALL")
+    with node.connect() as watcher, node.connect() as worker:
+        assert [watcher.call("WATCH", "balance"), watcher.call("GET", "balance")] == ["OK", None]
+        worker.send(("BLPOP", "jobs", 20))
+        wait_until(lambda: node.info()["blocked_clients"] == "1", "the worker to wait")
+        cluster.run("restore", cluster.address, folder / "backup")
+        assert watcher.pipeline([["MULTI"], ["SET", "balance", 0], ["EXEC"]])[2] is None
+        assert worker.read() == ["jobs", "one"]

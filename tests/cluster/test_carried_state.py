@@ -73,3 +73,17 @@ def test_a_move_adds_libraries_and_overwrites_none(make_cluster):
     listed = {about[1] for about in target.call("FUNCTION", "LIST")}
     assert listed == {"fares", f"rival{kept}", "only0", "only1", f"old{1 - kept}"}
     assert target.call("SCRIPT", "EXISTS", *shas) == [1, 1]
+
+
+def test_a_gateways_scan_covers_shards_that_started_with_different_secrets(make_cluster, folder):
+    secret = folder / "secret"
+    secret.write_text("the old cluster secret")
+    cluster = make_cluster(shards=2, replicas=0, cluster_secret_file=secret)
+    secret.write_text("the new cluster secret")
+    cluster.run("reload", cluster.address)
+    cluster.primary(1).restart()
+    cluster.wait_healthy()
+    names = {f"key{number}" for number in range(1000)}
+    with cluster.add_gateway().connect() as client:
+        client.pipeline(("SET", name, 1) for name in names)
+        assert scan_all(client.call, ["SCAN"]) == names

@@ -2,6 +2,7 @@
 
 import socket
 import ssl
+import struct
 import subprocess
 
 import pytest
@@ -313,3 +314,9 @@ def test_status_counts_the_gateways(make_cluster):
     wait_until(lambda: "2 gateways are connected" in cluster.run("status", cluster.address).stdout, "both")
     gateways[0].kill()
     wait_until(lambda: all(node.admin("STATUS")["gateways"] == 1 for node in cluster.nodes), "one to be left")
+
+
+def test_a_tagged_command_that_would_answer_later_stores_a_whole_reply(make_cluster):
+    tag = struct.pack("<5QH", 7, 1, 1, 0, 1, 0xFFFF)
+    with make_cluster(shards=1, replicas=0).primary().connect() as link:
+        assert [link.call("TAGGED", tag, "WAIT", 1, 50) for _ in range(2)] == [[0], [0]]

@@ -1,5 +1,6 @@
 """The runbooks of docs/live-changes.md."""
 
+import contextlib
 import ssl
 
 import pytest
@@ -119,6 +120,47 @@ def test_a_user_is_defined_changed_and_deleted_on_every_node(make_cluster, folde
     assert all(
         logs_in(node, "filed", "filed") and not logs_in(node, "trips", "two words") for node in cluster.nodes
     )
+
+
+def test_whoever_may_not_change_one_node_may_not_change_them_all(make_cluster):
+    with make_cluster(shards=1, replicas=0).primary().connect() as client:
+        client.call(
+            "ACL", "SETUSER", "ops", "on", ">ops", "+@admin", "-acl|setuser", "-acl|list", "-config|set"
+        )
+        assert client.call("AUTH", "ops", "ops") == "OK"
+        for line in (
+            "ACL SHARE ops 1 SET on nopass ~* +@all",
+            "ACL SHARED",
+            "CONFIG SHARE maxmemory 1 SET 1",
+        ):
+            assert client.call(*line.split()).startswith("NOPERM"), line
+
+
+@pytest.mark.parametrize("fault", ["pause", "kill"])
+def test_a_password_that_was_removed_gains_nothing_at_a_node_that_was_away(make_cluster, folder, fault):
+    cluster = make_cluster(shards=1)
+    old, new = write(folder / "old", "old"), write(folder / "fresh", "new")
+    cluster.run("user", cluster.address, "app", "on ~* +@all", "--add-password-file", old)
+    cluster.call("SET", "k", "secret")
+    away, others = cluster.replicas()[0], [cluster.primary(), cluster.replicas()[1]]
+    getattr(away, fault)()
+    cluster.run("user", cluster.address, "app", "--add-password-file", new, "--remove-password-file", old)
+    if fault == "kill":  # The others are frozen, so that the requests surely come before the news.
+        for node in others:
+            node.pause()
+        away.start()
+
+    attempts = [("GET", "k"), ("ACL", "SHARE", "app", 99, "SET", "on", ">old", "~*", "+@all")]
+    clients = [Connection(away.host, away.port) for _ in attempts]
+    for client, attempt in zip(clients, attempts):
+        client.send(("AUTH", "app", "old"), ("READONLY",), attempt)
+    for node in others if fault == "kill" else [away]:
+        node.resume()
+    for client in clients:
+        with client, contextlib.suppress(ConnectionError):
+            assert isinstance([client.read() for _ in range(3)][2], Error)
+    wait_until(lambda: all(logs_in(node, "app", "new") for node in cluster.nodes), "the new password")
+    assert not any(logs_in(node, "app", "old") for node in cluster.nodes)
 
 
 @pytest.fixture

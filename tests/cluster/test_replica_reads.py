@@ -3,7 +3,7 @@
 import threading
 
 import pytest
-from harness import Error, wait_until
+from harness import Error, key_slot, wait_until
 
 
 def reader(node):
@@ -19,6 +19,11 @@ def test_a_replica_answers_reads_and_redirects_the_rest(make_cluster):
         for value in range(200):
             primary.call("SET", key, value)
             assert replica.call("GET", key) == str(value)
+        for count in (2, 1) * 20:
+            primary.call(*(("SET", key + "2", 1) if count == 2 else ("DEL", key + "2")))
+            assert (
+                replica.call("DBSIZE") == replica.call("CLUSTER", "COUNTKEYSINSLOT", key_slot(key)) == count
+            )
         assert replica.call("EVAL_RO", "return redis.call('GET', KEYS[1])", 1, key) == "199"
         assert replica.call("SCAN", 0, "COUNT", 100000) == ["0", [key]]
         assert replica.call("GET", elsewhere).code == "MOVED"

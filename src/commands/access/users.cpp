@@ -17,6 +17,13 @@ namespace {
 constexpr std::pair<std::string_view, std::string_view> kShorthands[] = {
     {"allkeys", "~*"}, {"allchannels", "&*"}, {"allcommands", "+@all"}, {"nocommands", "-@all"}};
 
+// Each of these does for the whole cluster what the second does for one node, and needs the right to both.
+constexpr std::pair<std::string_view, std::string_view> kAlsoNeeds[] = {{"acl|share", "acl|setuser"},
+                                                                        {"acl|share", "acl|deluser"},
+                                                                        {"acl|shared", "acl|list"},
+                                                                        {"config|share", "config|set"},
+                                                                        {"config|shared", "config|get"}};
+
 std::string_view apply_password_rule(User& user, std::string_view rule) {
   const bool hashed = rule[0] == '#' || rule[0] == '!';
   const std::string hash = hashed ? std::string(rule.substr(1)) : sha256_hex(rule.substr(1));
@@ -106,10 +113,15 @@ Users::Users(const Table& table) : table_(table) {
   apply(kDefaultUser, kEverything);
 }
 
-void Users::load(std::string_view default_password, std::string_view acl_file) {
+void Users::load(std::string_view default_password, std::optional<std::string_view> acl_file) {
   Users fresh(table_);
-  fresh.read(default_password, acl_file);
+  if (!default_password.empty()) fresh.set_default_password(default_password);
+  if (acl_file) fresh.read(default_password, *acl_file);
   adopt(fresh);
+}
+
+void Users::set_default_password(std::string_view password) {
+  apply_password_rule(*users_.find(kDefaultUser)->second, fmt::format(">{}", password));
 }
 
 void Users::adopt(const Users& other, std::optional<std::string_view> only) {
@@ -137,12 +149,9 @@ void Users::define(std::string_view name, std::string_view rules) {
 void Users::read(std::string_view default_password, std::string_view acl_file) {
   constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
   if (acl_file.starts_with(kByteOrderMark)) acl_file.remove_prefix(kByteOrderMark.size());
-  if (!default_password.empty()) {
-    apply_password_rule(*users_.find(kDefaultUser)->second, fmt::format(">{}", default_password));
-  } else if (!acl_file.empty()) {
-    // Otherwise anyone could bypass the file's users by not logging in.
-    apply(kDefaultUser, std::array<std::string_view, 1>{"reset"});
-  }
+  constexpr std::string_view kReset[] = {"reset"};
+  // Otherwise anyone could bypass the file's users by not logging in.
+  if (default_password.empty()) apply(kDefaultUser, kReset);
 
   std::set<std::string> seen;
   int number = 0;
@@ -160,11 +169,13 @@ void Users::read(std::string_view default_password, std::string_view acl_file) {
     if (!seen.emplace(words[1]).second) fail("this user is defined twice");
     if (words[1] == kDefaultUser && !default_password.empty()) {
       // The line defines the user, who starts with the node's password and nothing else.
-      const std::string rule = fmt::format(">{}", default_password);
-      apply(kDefaultUser, std::array<std::string_view, 2>{"reset", rule});
+      apply(kDefaultUser, kReset);
+      set_default_password(default_password);
     }
     if (const auto error = apply(words[1], Args(words).subspan(2))) fail(*error);
   }
+  if (seen.empty() && default_password.empty())
+    throw std::runtime_error("ACL file: it defines no user and there is no password, so nobody could log in");
 }
 
 std::optional<std::string> Users::apply(std::string_view name, Args rules) {
@@ -268,6 +279,12 @@ bool Users::may_see_arguments(const User& viewer, std::string_view sender, const
 std::optional<Denial> Users::check(const User& user, const Command& command, Args args) const {
   if (command.has(kNoAuth)) return std::nullopt;
   if (!user.commands[command.id]) return Denial{"command", command.name};
+  if (command.has(kAdmin)) {
+    for (const auto& [name, needed] : kAlsoNeeds) {
+      if (name == command.name && !user.commands[table_.find_full_name(needed)->id])
+        return Denial{"command", needed};
+    }
+  }
   if (command.group == Group::kPubSub) return check_channels(user, command, args);
   std::optional<Denial> denial;
   table_.for_each_key(command, args, [&](std::string_view key) {

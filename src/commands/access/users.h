@@ -52,7 +52,7 @@ class Users {
   explicit Users(const Table& table);
 
   // See Executor::load_users. Sessions see the changes, as after apply() and erase().
-  void load(std::string_view default_password, std::string_view acl_file);
+  void load(std::string_view default_password, std::optional<std::string_view> acl_file);
   Users fresh() const { return Users(table_); }
   // Takes the other's users in place of its own, or only the one of that name. Sessions see the changes.
   void adopt(const Users& other, std::optional<std::string_view> only = {});
@@ -78,6 +78,7 @@ class Users {
 
  private:
   void read(std::string_view default_password, std::string_view acl_file);
+  void set_default_password(std::string_view password);
   // Each returns why the rule is wrong, or nothing.
   std::string_view apply_rule(User& user, std::string_view rule) const;
   std::string_view apply_command_rule(User& user, std::string_view rule) const;

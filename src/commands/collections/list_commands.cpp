@@ -34,6 +34,7 @@ void write_elements(Call& call, keyspace::ChunkList::Iterator element, End towar
 // `count` must not exceed the size.
 void pop_elements(Call& call, Collection<List>& list, End end, std::size_t count) {
   write_elements(call, list->elements().at(end), opposite(end), count);
+  if (call.reply_is_too_long()) return;
   if (count == list.size()) return static_cast<void>(call.db.erase(list.key()));
   list->pop(end, count, list.recorder());
 }

@@ -30,6 +30,7 @@ void set_with(Call& call, std::string_view value, const WriteOptions& options) {
                            : !options.has(kXx | kIfEqual);
   if (options.has(kGet)) {
     key.reply_value();
+    if (call.reply_is_too_long()) return;
   } else {
     allowed ? call.reply.ok() : call.reply.null();
   }
@@ -58,7 +59,7 @@ void getdel(Call& call) {
   StringKey key(call, 1);
   if (key.refuse_other_type()) return;
   key.reply_value();
-  key.erase();
+  if (!call.reply_is_too_long()) key.erase();
 }
 
 void getex(Call& call) {

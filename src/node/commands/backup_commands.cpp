@@ -1,4 +1,6 @@
 // QUORATE EXPORT and QUORATE IMPORT, on which quorate backup, restore and migrate are built.
+#include <bitset>
+
 #include "base/check.h"
 #include "base/entry.h"
 #include "base/numbers.h"
@@ -62,11 +64,13 @@ void import_entries(Call& call) {
   if (entries.size() > kLargestImport) return call.fail("ERR Too many entries at once");
   std::string_view rest = entries;
   std::vector<Slot> dropped;
+  std::bitset<kLibrarySlot + 1> touched;
   bool only_drops = true;
   while (const std::optional<Entry> entry = take_entry(rest)) {
     if (entry->slot != kLibrarySlot && !parts.replica.view()->slots.contains(entry->slot)) {
       return call.fail("ERR An entry is for a slot that this node does not serve");
     }
+    touched.set(entry->slot);
     only_drops &= entry->effects == kDropEffect && entry->slot != kLibrarySlot;
     if (only_drops) dropped.push_back(entry->slot);
   }
@@ -82,6 +86,7 @@ void import_entries(Call& call) {
 
   QUORATE_CHECK(call.db.apply(entries));
   parts.replica.executed(entries);
+  call.executor.parts().slots_rewritten([&](Slot slot) { return touched[slot]; });
   call.executor.parts().current.wrote = true;
   client_of(call).extras().importing.emplace(parts.imports);
   call.reply.ok();

@@ -33,9 +33,36 @@ void refuse_lockout(const Call& call, const std::string& rules) {
   Users trial = call.executor.users().fresh();
   trial.define(call[2], rules);
   const auto user = trial.find(call[2]);
-  if (!user || !user->enabled || !user->commands[call.command.id])
+  if (!user || !user->enabled || trial.check(*user, call.command, call.args))
     throw std::runtime_error("that would lock you out; make the change as another user");
 }
+
+// A node that is behind may know a user whom the cluster has removed, so it first waits to catch up. That
+// closes such a user's connection.
+struct Sharing {
+  std::optional<Instant> operator()(resp::Writer& reply, Instant now) {
+    if (!merged && store.behind(now)) {
+      if (now < give_up) return now + 5ms;
+      reply.error("ERR This node is out of touch with the cluster");
+      return std::nullopt;
+    }
+    if (!std::exchange(merged, true)) {
+      store.merge(value);
+      if (*store.values().find(value.kind, value.name) != value)
+        return reply.error("ERR A later change has replaced this one"), std::nullopt;
+      return now;  // The next turn starts to save it.
+    }
+    if (!store.saved() && store.save_failure().empty()) return kNever;
+    store.saved() ? reply.ok()
+                  : reply.error("ERR It is in force here, but not saved: " + store.save_failure());
+    return std::nullopt;
+  }
+
+  SharedStore& store;
+  SharedValue value;
+  Instant give_up = os::now() + 1500ms;
+  bool merged = false;
+};
 
 template <Kind kind>
 void share(Call& call) try {
@@ -54,15 +81,7 @@ void share(Call& call) try {
   if (*version == 0) return call.reply.bulks(std::array{value.name, outcome});
 
   value.version = *version;
-  live.store.merge(value);
-  if (*live.store.values().find(kind, value.name) != value)
-    return call.fail("ERR A later change has replaced this one");
-  answer_when(call, [&store = live.store](resp::Writer& reply, Instant) -> std::optional<Instant> {
-    if (!store.saved() && store.save_failure().empty()) return kNever;
-    store.saved() ? reply.ok()
-                  : reply.error("ERR It is in force here, but not saved: " + store.save_failure());
-    return std::nullopt;
-  });
+  answer_when(call, Sharing{live.store, std::move(value)});
 } catch (const std::runtime_error& error) {
   call.fail(fmt::format("ERR {}", error.what()));
 }

@@ -49,6 +49,8 @@ LiveConfig::LiveConfig(Settings& settings, commands::Executor& executor, Health&
                                                            : "changed");
               apply(shared);
               if (shared.kind == Kind::kSetting) settings_changed_();
+              // They may have been let in by a password that the cluster had already dropped.
+              if (shared.kind == Kind::kUser && store.behind(os::now())) executor_.log_out(shared.name);
             }),
       settings_(settings),
       initial_(settings),
@@ -63,7 +65,7 @@ LiveConfig::LiveConfig(Settings& settings, commands::Executor& executor, Health&
 
 commands::Users LiveConfig::users_in(std::string_view password, std::string_view acl_text) const {
   commands::Users users = executor_.users().fresh();
-  users.load(password, acl_text);
+  users.load(password, settings_.acl_file.empty() ? std::nullopt : std::optional(acl_text));
   return users;
 }
 

@@ -8,11 +8,13 @@ namespace {
 // A node that has just started compares at once and often, and then settles to the longest gap.
 constexpr Duration kShortestGap = 100ms;
 constexpr Duration kLongestGap = 5s;
+constexpr std::size_t kPeersWhenBehind = 8;
 constexpr Duration kSaveAgainAfter = 1s;
 constexpr std::size_t kMaxFrameBytes = 64 << 20;
 
-// On a link each is a u32 size and this. The dialler opens with its digest alone. While the digests differ,
-// each side answers once with all that it has. Whoever has nothing to answer closes the link.
+// On a link each is a u32 size and this. The dialler opens with its digest alone, and is always answered.
+// While the digests differ, each side answers once with all that it has. Whoever has no answer closes the
+// link.
 struct Exchange {
   static constexpr unsigned kLastStep = 2;
 
@@ -76,31 +78,57 @@ Instant SharedStore::save(Instant now) {
   return kNever;
 }
 
+void SharedStore::note_absence(const cluster::Routing& routing, Instant now) {
+  const cluster::Routing::Node& self = routing.nodes[routing.self];
+  const bool dropped = std::exchange(in_sync_, self.in_sync) && !self.in_sync;
+  const bool stalled = now > std::exchange(ticked_at_, now) + kLongestTickGap;
+  if (!dropped && !stalled && !routing.isolated) return;
+  behind_ = true;
+  asked_ = agreed_ = 0;
+  for (const LinkId link : std::exchange(dialled_, {})) links_.close(link);
+  compare_gap_ = kShortestGap;
+  compare_at_ = now;
+}
+
 // An in-sync node has been in the cluster for a while, so it is the likeliest to know.
-void SharedStore::compare_with_someone(const cluster::Routing& routing, Instant now) {
-  links_.close(std::exchange(dialled_, {}));
+void SharedStore::compare(const cluster::Routing& routing, Instant now) {
+  if (agreed_ > 0) behind_ = false;  // The others have had their time.
+  for (const LinkId link : std::exchange(dialled_, {})) links_.close(link);
   compare_at_ = now + random_.between(compare_gap_ / 2, compare_gap_);
   compare_gap_ = std::min(2 * compare_gap_, kLongestGap);
-  const bool any = random_.chance(0.25);
-  const std::size_t first = random_.below(routing.nodes.size());
-  for (std::size_t i = 0; i < routing.nodes.size() && !dialled_; ++i) {
-    const std::size_t index = (first + i) % routing.nodes.size();
-    const cluster::Routing::Node& node = routing.nodes[index];
-    if (index != routing.self && !node.failed && (any || node.in_sync))
-      dialled_ = links_.connect(node.address, Purpose::kShared);
+
+  std::vector<const cluster::Routing::Node*> peers;
+  for (const cluster::Routing::Node& node : routing.nodes) {
+    if (&node == &routing.nodes[routing.self] || node.failed) continue;
+    peers.push_back(&node);
+    std::swap(peers.back(), peers[random_.below(peers.size())]);
   }
-  if (dialled_) send(dialled_, 0);
+  if (!behind_ && !random_.chance(0.25)) std::ranges::partition(peers, &cluster::Routing::Node::in_sync);
+  peers.resize(std::min(peers.size(), behind_ ? kPeersWhenBehind : 1));
+  for (const cluster::Routing::Node* peer : peers)
+    send(dialled_.emplace_back(links_.connect(peer->address, Purpose::kShared)), 0, false);
+  asked_ = peers.size();
+  agreed_ = 0;
+  if (peers.empty()) behind_ = false;
+}
+
+// A majority has each change. So if all the others were asked, half of them include one that knows.
+void SharedStore::end_comparison(LinkId link, bool agreed) {
+  if (std::erase(dialled_, link) == 0) return;
+  agreed_ += agreed ? 1 : 0;
+  if (agreed_ > 0 && (2 * agreed_ >= asked_ || dialled_.empty())) behind_ = false;
 }
 
 Instant SharedStore::tick(const cluster::Routing& routing, Instant now) {
-  if (routing.shards.empty()) return save(now);
-  if (now >= compare_at_) compare_with_someone(routing, now);
+  note_absence(routing, now);
+  if (routing.shards.empty() || routing.isolated) return save(now);
+  if (now >= compare_at_) compare(routing, now);
   return std::min(save(now), compare_at_);
 }
 
-void SharedStore::send(LinkId link, unsigned step) {
+void SharedStore::send(LinkId link, unsigned step, bool with_values) {
   const std::string body =
-      encoded(Exchange{step, values_.digest(), step == 0 ? std::vector<SharedValue>() : values_.all()});
+      encoded(Exchange{step, values_.digest(), with_values ? values_.all() : std::vector<SharedValue>()});
   std::string size;
   ByteWriter(size).fixed(static_cast<std::uint32_t>(body.size()));
   links_.send(link, size, body);
@@ -113,8 +141,10 @@ std::size_t SharedStore::on_link_input(LinkId link, std::string_view bytes) {
   if (!in.ok() && size <= kMaxFrameBytes) return 0;
   const Exchange theirs = decoded<Exchange>(body).value_or(Exchange{Exchange::kLastStep});
   for (const SharedValue& value : theirs.values) merge(value);
-  if (theirs.step < Exchange::kLastStep && theirs.digest != values_.digest()) {
-    send(link, theirs.step + 1);
+  const bool differ = theirs.digest != values_.digest();
+  end_comparison(link, theirs.step == 1);
+  if (theirs.step == 0 || (theirs.step < Exchange::kLastStep && differ)) {
+    send(link, theirs.step + 1, differ);
   } else {
     links_.close(link);
   }

@@ -28,6 +28,9 @@ class SharedStore final : LinkUser {
   bool saved() const { return saved_digest_ == values_.digest(); }
   const std::string& save_failure() const { return save_failure_; }  // Of the last try. It keeps trying.
 
+  // Whether it may have missed a change: from a start, a stall or a partition until it has compared again.
+  bool behind(Instant now) const { return behind_ || now > ticked_at_ + kLongestTickGap; }
+
   Instant tick(const cluster::Routing& routing, Instant now);  // Returns when it is next due.
 
  private:
@@ -36,11 +39,15 @@ class SharedStore final : LinkUser {
     std::string failure;
   };
 
+  static constexpr Duration kLongestTickGap = 1500ms;  // A node's turns are a second apart at most.
+
   Instant save(Instant now);
-  void compare_with_someone(const cluster::Routing& routing, Instant now);
-  void send(LinkId link, unsigned step);
+  void note_absence(const cluster::Routing& routing, Instant now);
+  void compare(const cluster::Routing& routing, Instant now);
+  void end_comparison(LinkId link, bool agreed);
+  void send(LinkId link, unsigned step, bool with_values);
   std::size_t on_link_input(LinkId link, std::string_view bytes) override;
-  void on_link_closed(LinkId /*link*/) override {}
+  void on_link_closed(LinkId link) override { end_comparison(link, false); }
 
   Links& links_;
   OnNews on_news_;
@@ -51,7 +58,12 @@ class SharedStore final : LinkUser {
   std::string save_failure_;
   Instant save_again_at_{};
   Random random_;
-  LinkId dialled_;
+  std::vector<LinkId> dialled_;  // The comparisons that are under way.
+  std::size_t asked_ = 0;        // Of the latest round of them.
+  std::size_t agreed_ = 0;
+  bool behind_ = true;
+  bool in_sync_ = false;
+  Instant ticked_at_{};
   Instant compare_at_{};
   Duration compare_gap_;
   net::Mailbox<Outcome> outcomes_;

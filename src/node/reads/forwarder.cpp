@@ -14,7 +14,8 @@ bool is_forwardable(const commands::Prepared& request, const commands::Need& nee
   if (need.access != commands::Access::kRead || request.tag != nullptr) return false;
   const Group group = request.command->group;
   if (group == Group::kPubSub || group == Group::kTransactions) return false;
-  return group <= Group::kStream || group == Group::kScripting || need.slot;
+  return group <= Group::kStream || group == Group::kScripting || need.slot ||
+         request.command->has(commands::kOnReplicas);
 }
 
 bool Forwarder::belongs_here(const Connection& client, const commands::Prepared& request) {
@@ -46,13 +47,19 @@ LateAnswer Forwarder::forward(Connection& client, std::string_view input, Instan
   if (now >= give_up || client.position < extras.redirect_until) return {};
   const std::size_t size = measure_reads(client, input);
   if (size == 0) return {};
+  client.waiting_since = std::min(client.waiting_since, now);
+  // The primary takes this node's word for who the client is.
+  if (live_.store.behind(now)) {
+    return [retry_at = now + kRetryAfter](resp::Writer&, Instant later) {
+      return later < retry_at ? std::optional(retry_at) : std::nullopt;
+    };
+  }
 
   follow_view();
   if (!link_) link_ = links_.connect(view->primary_address, Purpose::kReads);
   tenure_ = view->tenure;
   send(links_, link_, Request{std::string(client.user_name()), client.protocol == resp::Protocol::kResp3},
        input.substr(0, size));
-  client.waiting_since = std::min(client.waiting_since, now);
   ++stats_.reads_forwarded;
   return [&client, size, give_up, retry_at = now + kRetryAfter,
           exchange = exchanges_.emplace_back(std::make_shared<Exchange>())](

@@ -7,6 +7,7 @@
 #include <memory>
 
 #include "node/clients/connection.h"
+#include "node/live/live_config.h"
 #include "node/reads/frames.h"
 #include "serving/service.h"
 
@@ -18,8 +19,8 @@ bool is_forwardable(const commands::Prepared& request, const commands::Need& nee
 class Forwarder {
  public:
   Forwarder(Links& links, const replication::ShardCopy& replica, commands::Executor& executor,
-            const serving::Router& router, Stats& stats)
-      : links_(links), replica_(replica), executor_(executor), router_(router), stats_(stats) {}
+            const serving::Router& router, const LiveConfig& live, Stats& stats)
+      : links_(links), replica_(replica), executor_(executor), router_(router), live_(live), stats_(stats) {}
 
   // Sends the reads at the start of `input`, if it starts with any that the primary should answer. The result
   // writes their replies and sets the client's `answered_input`.
@@ -44,6 +45,7 @@ class Forwarder {
   const replication::ShardCopy& replica_;
   commands::Executor& executor_;
   const serving::Router& router_;
+  const LiveConfig& live_;
   Stats& stats_;
   LinkId link_;
   Tenure tenure_;  // Of the primary at the link's other end.

@@ -64,5 +64,17 @@ TEST_F(OnceTest, ARepeatComesInTheAskersProtocol) {
 
 TEST_F(OnceTest, NeverBlocks) { EXPECT_EQ(run("once {r}t 1000 blpop {r} 0"), "nil"); }
 
+TEST_F(OnceTest, ATransactionThatFreesMemoryRunsOnAFullShard) {
+  const auto transaction = [&](std::string_view line) { return run("multi"), run(line), run("exec"); };
+  run("rpush {r} a b");
+  run_args({"set", "{r}large", std::string(17 << 20, 'x')});
+  memory_full = true;
+  for (int i = 0; i < 2; ++i) EXPECT_EQ(transaction("once {r}t 1000 lpop {r}"), R"(["a"])");
+  EXPECT_THAT(transaction("once {r}u 1000 rpush {r} c"), StartsWith("-EXECABORT"));
+  EXPECT_THAT(transaction("once {r}v 1000 getdel {r}large"), StartsWith("[\"xxx"));
+  EXPECT_THAT(transaction("once {r}w 1000 lpop {r}"), StartsWith("-EXECABORT")) << "the reserve is used up";
+  EXPECT_EQ(run("lrange {r} 0 -1"), R"(["b"])");
+}
+
 }  // namespace
 }  // namespace quorate::commands

@@ -151,5 +151,12 @@ TEST_F(Tagged, BadTagsAreRefused) {
   EXPECT_EQ(run("exists k"), "0");
 }
 
+TEST_F(Tagged, AReplyIsStoredOnlyInASlotThatThisShardServes) {
+  const Slot own = key_slot("k");
+  serve(Tenure(1), SlotSet(own, own));
+  EXPECT_THAT(send(tag(1), {"DEL", "k", "elsewhere"}), StartsWith("[-CROSSSLOT"));
+  EXPECT_EQ(db.sessions().judge(tag(1)).reply->slot, own);
+}
+
 }  // namespace
 }  // namespace quorate::commands

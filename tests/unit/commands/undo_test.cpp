@@ -213,5 +213,33 @@ TEST_F(UndoTest, SubscribersHearOnlyOfChangesThatStand) {
   EXPECT_EQ(listener.take_reply(), R"(["pmessage", "__key*", "__keyspace@0__:{t}hold", "expired"])");
 }
 
+TEST_F(UndoTest, NoCommandRemovesWhatItsReplyCannotCarry) {
+  const std::string large(20'000, 'v');
+  run_args({"rpush", "l", large, large});
+  run_args({"hset", "h", "a", large});
+  run_args({"set", "s", large});
+  executor.options().max_reply_bytes = 10'000;
+  const std::uint64_t digest = db.digest();
+  for (const char* line :
+       {"lpop l", "rpop l 2", "blpop l 0", "lmpop 1 l left count 2", "hgetdel h fields 1 a", "getdel s",
+        "getset s v", "set s v get", "once {l}t 1000 lpop l"}) {
+    EXPECT_THAT(client().run(line), HasSubstr("nothing was changed")) << line;
+    ASSERT_EQ(db.digest(), digest) << line;
+  }
+}
+
+TEST_F(UndoTest, AConnectionIsClosedIfAnUndoneTransactionChangedHowItIsRead) {
+  clock_step = 400ms;
+  for (const std::string_view line : {"subscribe news", "hello 3", "echo harmless"}) {
+    Client& sender = client();
+    sender.run("multi");
+    const bool changes_mode = !line.starts_with("echo");
+    sender.run(line);
+    sender.run("eval 'while true do end' 0");
+    EXPECT_THAT(sender.run("exec"), StartsWith("-EXECABORT"));
+    EXPECT_EQ(sender.closing, changes_mode) << line;
+  }
+}
+
 }  // namespace
 }  // namespace quorate::commands

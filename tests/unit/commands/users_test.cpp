@@ -104,5 +104,14 @@ TEST_F(CommandTest, AUserWhoMayNotWriteCannotChangeFunctions) {
   EXPECT_EQ(run("function list"), "[]");
 }
 
+TEST_F(UsersTest, AFileThatLostItsLinesDoesNotOpenTheNode) {
+  executor.load_users("", "user app on >secret +@all\n");
+  for (const char* text : {"", "\xEF\xBB\xBF", "# Users\n"})
+    EXPECT_THAT([&] { executor.load_users("", text); },
+                testing::ThrowsMessage<std::runtime_error>(HasSubstr("no user")));
+  EXPECT_THAT(client().run("flushall"), StartsWith("-NOAUTH"));
+  logged_in("app secret");
+}
+
 }  // namespace
 }  // namespace quorate::commands
