@@ -61,17 +61,14 @@ def play_round(rounds, faults, episodes, deadline):
                 rounds.count_votes()
         if not cost:
             back_up_amid_a_fault(rounds, faults)
-    except AssertionError as error:
+    except (AssertionError, OSError) as error:
         say(error)
         rounds.findings.append(f"stuck: {error}")
         save_views(faults.nodes)
         # The run has failed. Get the data back if possible, to see whether any was lost too.
         faults.nodes.revive()
+        rounds.load.stops += [(time.monotonic() - 120, math.inf, g) for g in faults.nodes.gateways[1:]]
     rounds.end(cost)
-
-
-def must_stop(rounds, options):
-    return not options.keep_going or any(finding.startswith("stuck") for finding in rounds.findings)
 
 
 def cause_faults(options, kind_of_nodes, kind_of_faults):
@@ -93,7 +90,7 @@ def cause_faults(options, kind_of_nodes, kind_of_faults):
         )
         rounds.restart_gateways = nodes.start_gateways
         deadline = time.monotonic() + options.duration
-        while time.monotonic() < deadline and not (rounds.findings and must_stop(rounds, options)):
+        while time.monotonic() < deadline and not (rounds.stuck if options.keep_going else rounds.findings):
             # Keyspace notifications are off by default, so they are on in every other round.
             events = "--reset" if rounds.totals["rounds"] % 2 else "K$x"
             tool("set", nodes.addresses[0], "notify-keyspace-events", events)

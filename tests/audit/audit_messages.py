@@ -41,11 +41,12 @@ class Listeners:
                     link.write(self.subscriptions)
 
     def _listen(self, address):
+        channels = self.tags + [f"{{{tag}}}wire" for tag in self.tags]
         patterns = [f"__keyspace@0__:{{{tag}}}note:*" for tag in self.tags]
         while not self.stopping.wait(0.05):
             with contextlib.suppress(OSError), contextlib.closing(Link(address, 3)) as link:
                 link.socket.settimeout(None)
-                link.write([("SUBSCRIBE", *self.tags), ("PSUBSCRIBE", *patterns), *self.subscriptions])
+                link.write([("SUBSCRIBE", *channels), ("PSUBSCRIBE", *patterns), *self.subscriptions])
                 self.links[address] = link
                 while not self.stopping.is_set():
                     match link.read():

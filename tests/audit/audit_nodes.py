@@ -174,7 +174,7 @@ class Nodes:
 
     def revive(self):
         self.signal(signal.SIGCONT, *self.processes)
-        self.start(*(node for node in self.addresses if node not in self.processes))
+        self.start(*(node for node in self.addresses + self.gateways if node not in self.processes))
 
     def settle(self):
         def ready():

@@ -84,7 +84,7 @@ class Rounds:
     """Uses four local ports from `port` on, for a Redis server and a cluster that takes backups."""
 
     def __init__(self, addresses, folder, port, clock_error=0.05, replay=True, **load_options):
-        self.replay, self.restart_gateways = replay, None
+        self.replay, self.restart_gateways, self.stuck = replay, None, False
         self.addresses, self.folder, self.port, self.clock_error = addresses, folder, port, clock_error
         self.load_options, self.load, self.backup_start = load_options, None, None
         self.findings, self.totals, self.kept, self.deleted, self.decisions = [], Counter(), [], [], set()
@@ -141,6 +141,7 @@ class Rounds:
         except AssertionError as error:
             load.stop()
             found.append(f"stuck: {error}")
+            self.stuck = True
         found += load.complaints
         self.findings += found
         for kind in {finding.split(":")[0] for finding in found}:

@@ -134,7 +134,9 @@ class Traffic(Load):
                 )
 
     def _announcement(self, op, rng, ending="return size"):
-        verb, channel = rng.choice([("PUBLISH", op.tag), ("SPUBLISH", f"{{{op.tag}}}news")])
+        verb, channel = rng.choice(
+            [("PUBLISH", op.tag), ("PUBLISH", f"{{{op.tag}}}wire"), ("SPUBLISH", f"{{{op.tag}}}news")]
+        )
         keys = f"{{{op.tag}}}list", f"{{{op.tag}}}note:{op.token}"
         return ("EVAL", f"{ANNOUNCE} {ending}", 2, *keys, op.token, verb, channel)
 
