@@ -23,6 +23,9 @@ whatever can read others (scripts, transactions, `SORT`, commands with no key) w
 - **Pipelines were answered in two packets**, the clean reads at their start and then the rest. The replies to one read from a socket now share a barrier.
 - **A follower skips rounds.** It learns the shard's rule from the latest round that it is sent. If the rule goes from `memory` to `disk` and back while a round is in flight, that
   round could be released unsynced by a follower that never cleared its mark. `DRAFT_N2_AS_SEALED` in `models/durable.pml` shows it, so a change to `disk` also binds the rounds in flight.
+- **Two older folders outvoted an intact one.** A seed copied a shard's folders, changed it to `memory` and back, and cut the power before the logs were marked again. The two old
+  folders still bore the mark, and the intact one, which did not, was ignored. I had excused this case, since power failed on unsynced writes; but the shard came back old with no error.
+  An unmarked log now rules the proof out. The Spin model has no older folders, so only the simulator could find it.
 
 ## Who decides the rule
 

@@ -125,8 +125,9 @@ struct LogProof {
   bool complete = false;  // The log holds all that the copy had: it shut down cleanly, or its ring survived.
   bool synced = false;    // The log has no gap, and no write was acknowledged before it had synced it.
   std::vector<PauseId> alone;  // The copy's last few kAlone marks in the log.
+  bool unmarked = false;       // Writes may have been acknowledged that no log has synced (N2).
 
-  QUORATE_FIELDS(copy, complete, synced, alone)
+  QUORATE_FIELDS(copy, complete, synced, alone, unmarked)
   static constexpr std::size_t kFormat1Fields = 4;
   friend bool operator==(const LogProof&, const LogProof&) = default;
 };

@@ -113,8 +113,10 @@ Loader::Result Loader::finish(Progress progress) {
   const LogProof last{.copy = identity_.copy,
                       .complete = stopped_ || loaded.complete || QUORATE_BROKEN("S14_any_log"),
                       .synced = identity_.syncs && loaded.gapless,
-                      .alone = identity_.alone};
-  if (last.copy && (last.complete || last.synced || !last.alone.empty())) log_proofs.push_back(last);
+                      .alone = identity_.alone,
+                      .unmarked = !identity_.syncs};
+  if (last.copy && (last.complete || last.synced || last.unmarked || !last.alone.empty()))
+    log_proofs.push_back(last);
   if (log_proofs.size() > kMaxLogProofs) {
     const auto unmarked = std::find_if(log_proofs.begin() + 1, log_proofs.end() - 1,
                                        [](const LogProof& log_proof) { return log_proof.alone.empty(); });

@@ -47,13 +47,15 @@ const Member* unaccounted_for(const Map& map, const Record& record) {
 // synced log keeps a lone older folder from passing for the latest.
 bool is_latest_synced_log(const Map& map, const Record& record, const NodeEntry& entry) {
   if (QUORATE_BROKEN("S14_later_of_two")) return true;
-  // Folders from before a change of the rule still bear the mark.
+  // Folders from before a change of the rule still bear the mark, so any sign of one rules this proof out.
   if (record.ack_after != AckAfter::kDisk) return false;
   if (unaccounted_for(map, record) && !QUORATE_BROKEN("S14_every_log")) return false;
   unsigned synced = 0;
   for (const Member& member : record.in_sync) {
     const NodeEntry* peer = map.node(member.node);
     const replication::LogProof* log_proof = log_proof_of(peer, record, member);
+    if (log_proof && log_proof->unmarked && !log_proof->complete && !QUORATE_BROKEN("N2_unmarked_peer"))
+      return false;
     if (!log_proof || !(log_proof->synced || log_proof->complete) || replaced(map, member)) continue;
     if (peer->idle_data->position > entry.idle_data->position) return false;
     synced += log_proof->synced;

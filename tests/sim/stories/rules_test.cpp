@@ -332,6 +332,25 @@ void a_shard_stops_syncing_for_a_moment_while_its_disks_hang() {
   read_and_lose_power(story, copies);
 }
 
+// The record says disk again, but only the two older folders bear the mark.
+void two_folders_come_back_from_before_a_spell_without_syncs() {
+  using enum replication::AckAfter;
+  Story story({.shards = 5});
+  const Nodes copies = story.copies(0);
+  story.back_up(copies[0]);
+  story.back_up(copies[1]);
+  for (const NodeNumber node : copies) story.ask_for(node, kMemory);
+  story.run_for(1s);
+  story.process(copies[2])->pause(Process::Part::kLog);
+  story.ask_for(copies[0], kDisk);
+  story.run_until([&] { return story.record(0).ack_after == kDisk; }, 1s, 100us);
+  for (const NodeNumber node : copies) story.cut_power(node);
+  story.damage(copies[0], Damage::kOlder);
+  story.damage(copies[1], Damage::kOlder);
+  for (const NodeNumber node : copies) story.start(node);
+  story.run_for(5s);
+}
+
 void one_older_log_comes_back_first() {
   Story story({.shards = 5});
   const Nodes copies = story.copies(0);
@@ -438,6 +457,7 @@ const std::map<std::string, Telling> kStories{
      {keys_turn_dirty_while_a_repair_asks_for_them, "a value that no write produced|copies differ"}},
     {"N1_seen", {an_unsynced_write_is_read, kLostWrite}},
     {"N1_inherited", {an_unsynced_write_is_read_from_the_next_primary, kLostWrite}},
+    {"N2_unmarked_peer", {two_folders_come_back_from_before_a_spell_without_syncs, kLostWrite}},
     {"N2_unmark", {a_shard_stops_syncing_for_a_moment_while_its_disks_hang, kLostWrite}},
 
     {"S8_highest", {an_eviction_is_known_only_to_the_old_voters, kForked}},
