@@ -70,6 +70,6 @@ flushing their journals. Nothing was lost on any.
 ## A hung disk
 
 One node's ext4 was put on a loop device whose backing file system was then frozen. In twelve hangs, half as a primary, its `PING` took 5 ms at most and no node was declared FAIL.
-The timers of the time took 2.2 s to evict the replica and 3 s to replace the primary.
+A serial writer waited 3 s for the primary to be replaced. For the replica to be evicted it waited 4 to 6 s at 7a9b04e, and 2.2 s at 7728578.
 
 ext4 updates a file's time inside the submitting call, which can wait for its journal. That was not seen. If it lasted, `stall-timeout` would end it.
