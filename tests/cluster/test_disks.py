@@ -4,6 +4,7 @@ import os
 import re
 import shutil
 import tempfile
+import time
 from pathlib import Path
 
 import pytest
@@ -205,3 +206,35 @@ def test_two_older_synced_folders_do_not_bring_old_data_back(make_cluster, folde
     wait_until(lambda: "can prove" in str(rolled_back[0].call("GET", key)), "a refusal")
     intact.start()
     assert cluster.call("GET", key) == "new"
+
+
+def fill_hash(connection, name, fields):
+    for first in range(0, fields, 1000):
+        connection.call("HSET", name, *(word for n in range(first, first + 1000) for word in (n, "x" * 100)))
+
+
+@pytest.mark.parametrize("command", ["RENAME {} {}", "COPY {} {} REPLACE"])
+def test_a_snapshot_ends_while_a_large_value_changes_keys(make_cluster, command):
+    cluster = make_cluster(shards=1, replicas=0)
+    node, names = cluster.primary(), ["{a}0", "{a}1"]
+    with node.connect() as connection:
+        fill_hash(connection, names[0], 200_000)
+        assert connection.call("BGSAVE")
+        deadline = time.monotonic() + 60
+        while not (node.dir / "snapshot").exists():
+            assert time.monotonic() < deadline, "the snapshot does not end"
+            assert connection.call(*command.format(*names).split())
+            names.reverse()
+        digest = connection.call("QUORATE", "DIGEST")[1]
+    cluster.stop()
+    cluster.start()
+    assert cluster.call("HLEN", names[0]) == 200_000 and node.call("QUORATE", "DIGEST")[1] == digest
+
+
+def test_a_node_id_that_cannot_be_read_is_not_replaced(make_cluster):
+    (node, *_) = make_cluster(shards=1, start=False).nodes
+    node.dir.mkdir()
+    (node.dir / "node-id").symlink_to("/proc/self/mem")  # Reading its first page gives EIO.
+    node.start(wait=False)
+    assert node.wait_down(timeout=20) != 0
+    assert f"reading {node.dir}/node-id: Input/output error" in node.log()
