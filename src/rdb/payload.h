@@ -45,7 +45,9 @@ void seal(std::string& body, unsigned version);
 Value read_payload(std::string_view payload);
 // The code of each library in a payload of FUNCTION DUMP, as the strings of a list.
 Value read_libraries(std::string_view payload);
-bool has_field_deadlines(std::string_view payload);  // By its type alone.
+// These look at the type alone.
+bool holds_string(std::string_view payload);
+bool has_field_deadlines(std::string_view payload);
 // Throws Unsupported.
 std::string write_payload(const Value& value, Dialect dialect);
 

@@ -158,6 +158,8 @@ Value read_libraries(std::string_view payload) {
   return value;
 }
 
+bool holds_string(std::string_view payload) { return payload.starts_with(static_cast<char>(Type::kString)); }
+
 bool has_field_deadlines(std::string_view payload) {
   const auto type = static_cast<Type>(payload.front());
   return type >= Type::kValkeyHashWithDeadlines && type <= Type::kHashListpackWithDeadlines;

@@ -84,3 +84,20 @@ def test_a_cluster_is_deployed_restarted_and_stopped_as_the_manual_says(folder):
     )
     assert done.returncode == 0, done.stdout + done.stderr
     assert "tls all" in config and done.stdout.count("is ready") == 5
+
+
+def test_the_installed_manual_has_no_dead_links(folder):
+    subprocess.run([ROOT / "packaging" / "install", "/bin/true", folder], check=True)
+    pages = list((folder / "share/doc/quorate").rglob("*.md"))
+    links = [(page, link) for page in pages for link in re.findall(r"\]\(([^):\s]+)\)", page.read_text())]
+
+    def leads_somewhere(page, link):
+        path, _, anchor = link.partition("#")
+        target = page.parent / path if path else page
+        if not anchor or not target.is_file():
+            return target.exists()
+        titles = re.findall(r"^#+ (.*)", target.read_text().lower(), re.MULTILINE)
+        return anchor in (re.sub(r"[^\w -]", "", title).replace(" ", "-") for title in titles)
+
+    assert len(links) > 50
+    assert [(page.name, link) for page, link in links if not leads_somewhere(page, link)] == []

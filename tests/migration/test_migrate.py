@@ -5,8 +5,10 @@ import os
 import random
 import re
 import signal
+import subprocess
 import time
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 from datasets import (
@@ -101,8 +103,8 @@ def test_copies_everything_between_any_shapes(make_peers, make_cluster, inward, 
 
 
 def fail_over(servers):
-    """Kills a primary that has a large key, and has a replica take its place."""
-    old = next(each for each in primaries(servers) if each.call("EXISTS", "large stream") == 1)
+    """Kills a primary, one with a large key if there is one, and has a replica take its place."""
+    old = max(primaries(servers), key=lambda each: each.call("EXISTS", "large stream") == 1)
     if not isinstance(old, Peer):
         return old.kill()
     heir = next(each for each in servers if each.info("replication").get("master_port") == str(old.port))
@@ -133,6 +135,37 @@ def test_follows_load_through_a_failover_on_each_side(make_peers, make_cluster, 
     assert_same(source, target, at_least=500)
     running = lambda servers: [server for server in servers if server.running]  # noqa: E731
     migrate(running(source), running(target), "--compare")
+
+
+@both_ways
+def test_each_side_fails_over_during_the_copy(make_peers, make_cluster, follow, inward):
+    source, target = sides(inward, make_peers(shards=1, replicas=1), make_cluster(shards=1))
+    with primaries(source)[0].connect() as connection:
+        connection.pipeline(("SET", number, os.urandom(1000)) for number in range(6000))
+    with writing(source) as writer:
+        migration = follow(source, target, "--max-rate", "5")
+        for side, copied in ((target, 1000), (source, 2500)):
+            wait_until(lambda copied=copied: sum(each.call("DBSIZE") for each in primaries(target)) > copied)
+            fail_over(side)
+        migration.wait_for("Ready for the cut-over")
+        writer.wait_for(100)
+    migration.wait_ready()
+    migration.finish()
+    assert_same(source, target, at_least=6000)
+
+
+def test_reads_a_source_over_tls(make_peers, make_cluster, follow, folder, ports):
+    certificate, key, port = folder / "peer.pem", folder / "peer.key", ports.take()
+    request = "openssl req -x509 -newkey ed25519 -nodes -subj /CN=test -addext subjectAltName=IP:127.0.0.1"
+    subprocess.run([*request.split(), "-keyout", key, "-out", certificate], check=True, capture_output=True)
+    peers = make_peers(tls_port=port, tls_cert_file=certificate, tls_key_file=key, tls_auth_clients="no")
+    ours, secure = make_cluster(shards=1, replicas=0).nodes, SimpleNamespace(address=f"127.0.0.1:{port}")
+    with writing(peers) as writer:
+        migration = follow([secure], ours, "--from-tls-ca-file", str(certificate))
+        migration.wait_for("Ready for the cut-over")
+        writer.wait_for(1000)
+    migration.finish()
+    assert_same(peers, ours, at_least=100)
 
 
 @both_ways

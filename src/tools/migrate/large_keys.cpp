@@ -26,14 +26,13 @@ struct Check {
 }  // namespace
 
 void LargeKeys::copied(const Dump& dump, bool changed) {
+  // A key stays large once it has been, since DUMP may compress it to little.
+  if (!contains(dump.key) && !(changed && dump.payload.size() >= kLargeBytes)) return;
   // A field could expire on the target just before a replayed command that found it alive at the source.
-  const bool suitable = dump.deadline != Dump::kAbsent && dump.payload.size() >= kLargeBytes &&
-                        !rdb::has_field_deadlines(dump.payload);
-  if (!suitable) {
-    if (!keys_.empty()) forget(dump.key);
-  } else if (keys_.contains(dump.key) || (changed && keys_.size() < kMaxKeys)) {
-    keys_[dump.key] = {dump.offset, dump.deadline};
-  }
+  if (dump.deadline == Dump::kAbsent || !dump.error.empty() || rdb::has_field_deadlines(dump.payload))
+    return forget(dump.key);
+  if (keys_.size() == kMaxKeys) clear();
+  keys_[dump.key] = {dump.offset, dump.deadline};
 }
 
 void LargeKeys::clear() {

@@ -12,6 +12,7 @@ namespace {
 
 constexpr Duration kShortestRound = 10ms;
 constexpr Duration kShortestSlice = 100ms;  // Of a pass over the keys, between two rounds.
+constexpr Duration kComplainEvery = 5s;
 constexpr Duration kRetryAfter = 20ms;
 constexpr Duration kQuiet = 50ms;  // The source must take no write for this long at the end.
 constexpr std::size_t kStrayBatch = 2000;
@@ -24,14 +25,15 @@ ShardMigration::ShardMigration(Job& job, SlotSet slots, ShardProgress& progress)
 }
 
 void ShardMigration::run() {
-  for (Instant failing_since = kNever; job_.order != Order::kStop;) {
+  for (Instant failing_since = kNever, next_complaint{}; job_.order != Order::kStop;) {
     try {
       if (step()) return;
       failing_since = kNever;
     } catch (const client::Error& error) {
-      if (failing_since == kNever) {
+      failing_since = std::min(failing_since, os::now());
+      if (os::now() >= next_complaint) {
         fmt::print(stderr, "Waiting for slots {:.40}: {}\n", slots_.text(), error.what());
-        failing_since = os::now();
+        next_complaint = os::now() + kComplainEvery;
       }
       if (error.lasting || os::now() > failing_since + job_.patience) throw;
       after_failure();
@@ -59,7 +61,12 @@ bool ShardMigration::step() {
 }
 
 void ShardMigration::connect() {
-  if (!source_) source_.emplace(job_.from, slots_);
+  if (!source_) {
+    source_.emplace(job_.from, slots_);
+    // A cursor may mean nothing to another process.
+    const std::string run = info(source_->client(), "server")["run_id"];
+    if (std::exchange(source_run_, run) != run) scan_ = {};
+  }
   source_->check_map();
   if (job_.mode != Mode::kFollow) return;
   const Address& primary = source_->client().address();
@@ -77,9 +84,10 @@ void ShardMigration::after_failure() {
   job_.to.watcher()->refresh();
   if (job_.mode != Mode::kCompare) copier_.after_failure();
   functions_due_ = true;
-  // A cursor may mean nothing to the next primary, so the pass begins anew. So does one whose suspects are
-  // unsettled.
-  enter(suspects_.empty() ? progress_.phase.load() : Phase::kComparing);
+  // The copier repeats what was in flight, so its pass goes on. Any other begins anew, as does one with
+  // suspects.
+  if (progress_.phase != Phase::kCopying)
+    enter(suspects_.empty() ? progress_.phase.load() : Phase::kComparing);
   suspects_.clear();
 }
 
@@ -147,6 +155,8 @@ void ShardMigration::advance(Duration slice) {
     return start + Duration(job_.max_rate == 0 ? 0 : static_cast<std::int64_t>(bytes / job_.max_rate));
   };
   const auto scanned = [&](std::size_t count) {
+    const double share = job_.max_rate * kShortestSlice.count() / Source::kBatchBytes;
+    if (share > 0 && share < 1) count = 1 + static_cast<std::size_t>(share * static_cast<double>(count));
     Keys keys;
     while (keys.empty() && !scan_.done() && std::max(os::now(), earned_at()) < until)
       keys = scan_.next(source_->client(), count);

@@ -47,6 +47,7 @@ class ShardMigration : ChangeListener {
   const SlotSet slots_;
   ShardProgress& progress_;
   std::optional<Source> source_;
+  std::string source_run_;
   Target target_{job_.to, slots_};
   std::unique_ptr<Feed> feed_;
   std::optional<FeedPosition> position_;  // Of a feed that was lost.

@@ -25,6 +25,17 @@ client::SlotMap map_of_lone_server(client::Client& client) {
   return {{std::move(range)}};
 }
 
+// CLUSTER SLOTS leaves out a replica that has yet to get a write, and that one may be promoted.
+std::vector<Address> nodes_of_cluster(client::Client& client) {
+  std::vector<Address> nodes{client.address()};
+  const std::string lines = client.demand({"CLUSTER", "NODES"}).text;
+  for (const absl::string_view line : absl::StrSplit(lines, '\n')) {
+    const std::vector<std::string> words = absl::StrSplit(line, absl::ByAnyChar(" @"));
+    if (const auto node = words.size() > 1 ? Address::parse(words[1]) : std::nullopt) nodes.push_back(*node);
+  }
+  return nodes;
+}
+
 }  // namespace
 
 std::map<std::string, std::string> info(client::Client& client, const std::string& section) {
@@ -52,8 +63,9 @@ Side::Side(const Address& seed, client::Access access) : seed_(seed), access_(st
   if (rdb_version_ < rdb::kRedis70)
     throw std::runtime_error(fmt::format("{} runs {}; it takes Redis 7.0 or later", seed.text(), product_));
   const bool clustered = info(client, "cluster")["cluster_enabled"] == "1";
-  watcher_ = std::make_shared<client::MapWatcher>(std::vector{seed}, access_,
-                                                  clustered ? client::SlotMap::fetch : map_of_lone_server);
+  watcher_ =
+      std::make_shared<client::MapWatcher>(clustered ? nodes_of_cluster(client) : std::vector{seed}, access_,
+                                           clustered ? client::SlotMap::fetch : map_of_lone_server);
 }
 
 rdb::Dialect Side::find_dialect() const {

@@ -8,8 +8,7 @@ namespace quorate::migrate {
 namespace {
 
 constexpr std::string_view kWhich = "the source";
-constexpr std::size_t kBatchBytes = 1 << 20;
-constexpr std::size_t kMaxBatchKeys = 2000;
+constexpr std::size_t kMaxBatchKeys = 4000;
 // A batch may turn out far larger than the last. It is then passed on in parts.
 constexpr std::size_t kMaxHeldBytes = 32 << 20;
 
@@ -65,46 +64,78 @@ std::uint64_t Source::offset_in(const resp::Reply& role) const {
 void Source::read(absl::FunctionRef<Keys(std::size_t)> next, rdb::Dialect dialect,
                   absl::FunctionRef<bool(const std::string&)> wants_offset,
                   absl::FunctionRef<void(std::vector<Dump>)> take) {
-  for (Batch following = request(next(batch_keys_), dialect, wants_offset); !following.empty();) {
-    Batch batch = std::exchange(following, request(next(batch_keys_), dialect, wants_offset));
-    std::vector<Dump> held;
-    std::size_t bytes = 0, passed_on = 0;
-    for (auto& [key, with_offset] : batch) {
-      if (bytes - passed_on > kMaxHeldBytes) {
-        take(std::exchange(held, {}));
-        passed_on = bytes;
-      }
-      const Dump& dump = held.emplace_back(receive(std::move(key), with_offset));
-      bytes += dump.key.size() + dump.payload.size();
+  Keys not_strings;
+  for (Batch following;;) {
+    // Redis's DUMP tries to compress each string, which takes several times as long as GET.
+    const Way usual = mostly_strings_ && !side_.is_quorate() ? Way::kGet : Way::kDump;
+    Batch batch;
+    for (std::string& key : std::exchange(not_strings, {})) batch.emplace_back(std::move(key), Way::kDump);
+    for (std::string& key : next(batch_keys_)) {
+      const Way way = wants_offset(key) ? Way::kDumpWithOffset : usual;
+      batch.emplace_back(std::move(key), way);
     }
-    take(std::move(held));
-    bytes_read_ += bytes;
-    batch_keys_ = std::clamp<std::size_t>(batch.size() * kBatchBytes / (bytes + 1), 1,
-                                          std::min(2 * batch_keys_, kMaxBatchKeys));
+    if (batch.empty() && following.empty()) return;
+    request(batch, dialect);
+    not_strings = collect(std::exchange(following, std::move(batch)), take);
   }
 }
 
-Source::Batch Source::request(Keys keys, rdb::Dialect dialect,
-                              absl::FunctionRef<bool(const std::string&)> wants_offset) {
-  Batch batch;
-  for (std::string& key : keys) {
-    const bool with_offset = wants_offset(key);
-    if (with_offset) reader_.queue({"MULTI"});
-    reader_.queue(side_.dump(key, dialect));
+void Source::request(const Batch& batch, rdb::Dialect dialect) {
+  for (const auto& [key, way] : batch) {
+    if (way == Way::kDumpWithOffset) reader_.queue({"MULTI"});
+    reader_.queue(way == Way::kGet ? Command{"GET", key} : side_.dump(key, dialect));
     reader_.queue({"PEXPIRETIME", key});
-    if (with_offset) {
+    if (way == Way::kDumpWithOffset) {
       reader_.queue({"ROLE"});
       reader_.queue({"EXEC"});
     }
-    batch.emplace_back(std::move(key), with_offset);
   }
   reader_.flush();
-  return batch;
 }
 
-Dump Source::receive(std::string key, bool with_offset) {
+// Returns the keys for which GET was the wrong guess.
+Keys Source::collect(Batch batch, absl::FunctionRef<void(std::vector<Dump>)> take) {
+  Keys not_strings;
+  std::vector<Dump> held;
+  std::size_t bytes = 0, string_bytes = 0, passed_on = 0;
+  for (auto& [key, way] : batch) {
+    std::optional<Dump> dump = receive(key, way);
+    if (!dump) {
+      not_strings.push_back(std::move(key));
+      continue;
+    }
+    const std::size_t size = dump->key.size() + dump->payload.size();
+    bytes += size;
+    if (rdb::holds_string(dump->payload)) string_bytes += size;
+    held.push_back(std::move(*dump));
+    if (bytes - passed_on < kMaxHeldBytes) continue;
+    take(std::exchange(held, {}));
+    passed_on = bytes;
+  }
+  if (!held.empty()) take(std::move(held));
+  if (bytes == 0) {
+    mostly_strings_ &= not_strings.empty();
+    return not_strings;
+  }
+  bytes_read_ += bytes;
+  mostly_strings_ = 2 * string_bytes > bytes && 2 * not_strings.size() < batch.size();
+  batch_keys_ = std::clamp<std::size_t>(batch.size() * kBatchBytes / bytes, 1,
+                                        std::min(2 * batch_keys_, kMaxBatchKeys));
+  return not_strings;
+}
+
+std::optional<Dump> Source::receive(std::string& key, Way way) {
   resp::Reply first = reader_.receive();
-  if (!with_offset) return {std::move(key), std::move(first), reader_.receive(), kWhich};
+  if (way != Way::kDumpWithOffset) {
+    const resp::Reply deadline = reader_.receive();
+    if (way == Way::kGet && first.is_error() && first.text.starts_with("WRONGTYPE")) return std::nullopt;
+    if (way == Way::kGet && first.type == resp::Type::kBulk) {
+      rdb::Value value;
+      value.strings.push_back(first.text);
+      first.text = rdb::write_payload(value, {});
+    }
+    return Dump(std::move(key), std::move(first), deadline, kWhich);
+  }
   for (int queued = 0; queued < 3; ++queued) check_server(reader_.receive(), kWhich);
   resp::Reply all = reader_.receive();
   if (all.elements.size() != 3) throw client::RefusedError("the source: " + all.describe());

@@ -37,6 +37,8 @@ class Scan {
 
 class Source {
  public:
+  static constexpr std::size_t kBatchBytes = 4 << 20;  // What read() aims at.
+
   Source(const Side& side, const SlotSet& slots);
 
   client::Client& client() { return client_; }  // It may be used during read().
@@ -53,11 +55,13 @@ class Source {
   Keys absent(Keys keys);
 
  private:
-  using Batch = std::vector<std::pair<std::string, bool>>;  // Each key, and whether its offset was asked for.
+  enum class Way { kDump, kDumpWithOffset, kGet };
+  using Batch = std::vector<std::pair<std::string, Way>>;
 
   Address primary() const;
-  Batch request(Keys keys, rdb::Dialect dialect, absl::FunctionRef<bool(const std::string&)> wants_offset);
-  Dump receive(std::string key, bool with_offset);
+  void request(const Batch& batch, rdb::Dialect dialect);
+  Keys collect(Batch batch, absl::FunctionRef<void(std::vector<Dump>)> take);
+  std::optional<Dump> receive(std::string& key, Way way);
   std::uint64_t offset_in(const resp::Reply& role) const;
 
   const Side& side_;
@@ -66,6 +70,7 @@ class Source {
   client::Client client_;
   client::Client reader_;
   std::size_t batch_keys_ = 8;
+  bool mostly_strings_ = false;  // Of the last batch's bytes.
   std::uint64_t bytes_read_ = 0;
 };
 
