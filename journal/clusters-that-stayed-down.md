@@ -56,7 +56,7 @@ Each sweep after that tested the fix of the one before.
 | Commit | Small seeds | At 540 nodes | Failed |
 | --- | --- | --- | --- |
 | 9d30a37 | 1,546,560 | 1,329 | 174204134 |
-| 7dce1f4 | 1,135,760 | | 92301499, in which `RECOVER` lost writes made with `WAITAOF`; and 192201658 and 390600371, which are [open](../docs/simulator.md#latest-sweep) |
+| 7dce1f4 | 1,135,760 | | 92301499, in which `RECOVER` lost writes made with `WAITAOF`; and 192201658 and 390600371, which are [open](targets-at-56c292e.md#the-last-sweep-of-the-simulator) |
 | 9e18054 | 1,121,780 | 1,077 | None |
 
 The loss showed once in some four million seeds, and about 100 recoveries of real processes never met it. So a clean million does not show that

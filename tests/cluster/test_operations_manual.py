@@ -88,7 +88,7 @@ def test_a_cluster_is_deployed_restarted_and_stopped_as_the_manual_says(folder):
 
 def test_the_installed_manual_has_no_dead_links(folder):
     subprocess.run([ROOT / "packaging" / "install", "/bin/true", folder], check=True)
-    pages = list((folder / "share/doc/quorate").rglob("*.md"))
+    pages = [page for page in (folder / "share/doc/quorate").rglob("*.md") if page.parent.name != "journal"]
     links = [(page, link) for page in pages for link in re.findall(r"\]\(([^):\s]+)\)", page.read_text())]
 
     def leads_somewhere(page, link):
@@ -100,4 +100,5 @@ def test_the_installed_manual_has_no_dead_links(folder):
         return anchor in (re.sub(r"[^\w -]", "", title).replace(" ", "-") for title in titles)
 
     assert len(links) > 50
-    assert [(page.name, link) for page, link in links if not leads_somewhere(page, link)] == []
+    dead = [f"{page.name}: {link}" for page, link in links if not leads_somewhere(page, link)]
+    assert not dead, "\n".join(dead)

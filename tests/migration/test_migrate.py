@@ -154,6 +154,16 @@ def test_each_side_fails_over_during_the_copy(make_peers, make_cluster, follow, 
     assert_same(source, target, at_least=6000)
 
 
+def test_goes_through_a_gateway_but_cannot_follow_one(make_peers, make_cluster):
+    peers, back, cluster = make_peers(), make_peers(), make_cluster(shards=2, replicas=0)
+    gateway = [cluster.add_gateway()]
+    Client(peers).fill(filling(4, has_field_deadlines(peers[0]), rounds=1))
+    migrate(peers, gateway)
+    assert "cannot be followed" in migrate(gateway, back, "--follow", check=False, timeout=60).stderr
+    migrate(gateway, back)
+    assert_same(peers, back, at_least=40)
+
+
 def test_reads_a_source_over_tls(make_peers, make_cluster, follow, folder, ports):
     certificate, key, port = folder / "peer.pem", folder / "peer.key", ports.take()
     request = "openssl req -x509 -newkey ed25519 -nodes -subj /CN=test -addext subjectAltName=IP:127.0.0.1"

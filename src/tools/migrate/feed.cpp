@@ -11,6 +11,15 @@
 namespace quorate::migrate {
 namespace {
 
+// A gateway or a hosted service may refuse a feed for good.
+resp::Reply insist(client::Client& client, const Command& command) {
+  resp::Reply reply = client.call(command);
+  check_server(reply, client.address().text());
+  if (reply.is_error())
+    throw std::runtime_error(client.address().text() + " cannot be followed: " + reply.text);
+  return reply;
+}
+
 // Reads a Quorate primary's confirmed stream.
 class QuorateFeed final : public Feed {
  public:
@@ -22,7 +31,7 @@ class QuorateFeed final : public Feed {
       check_server(reply, primary.text());
       resumed_ = !reply.is_error();
     }
-    position_ = resumed_ ? *earlier : position_in(client_.demand({"QUORATE", "EXPORT", "CHANGES"}));
+    position_ = resumed_ ? *earlier : position_in(insist(client_, {"QUORATE", "EXPORT", "CHANGES"}));
   }
 
   // It asks once at least, since only that shows that the node still leads.
@@ -56,8 +65,8 @@ class RedisFeed final : public Feed {
     position_ = earlier.value_or(
         FeedPosition{replication["master_replid"],
                      parse_decimal<std::uint64_t>(replication["master_repl_offset"]).value_or(0)});
-    client_.demand({"REPLCONF", "capa", "eof", "capa", "psync2"});
-    client_.demand({"REPLCONF", "rdb-filter-only", ""});
+    insist(client_, {"REPLCONF", "capa", "eof", "capa", "psync2"});
+    insist(client_, {"REPLCONF", "rdb-filter-only", ""});
     client_.queue({"PSYNC", position_.history, std::to_string(position_.offset + 1)});
     const std::string answer = line();
     if (answer.starts_with("+CONTINUE ")) {
@@ -69,7 +78,8 @@ class RedisFeed final : public Feed {
                    parse_decimal<std::uint64_t>(answer.substr(last + 1)).value_or(0)};
       skip_snapshot();
     } else {
-      throw client::RefusedError(primary.text() + " refused PSYNC: " + answer, answer.starts_with("-NOPERM"));
+      throw client::RefusedError(primary.text() + " refused PSYNC: " + answer,
+                                 answer.starts_with("-NOPERM") || answer.starts_with("-ERR"));
     }
   }
 
