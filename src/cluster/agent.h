@@ -68,7 +68,7 @@ class Agent {
   void receive(const Address& from, std::string_view bytes, Instant now);
   // A datagram or a knock met a closed port. `to` is spelled as it was in the Output.
   void refused(const Address& to, Instant now);
-  // A replication link closed or could not be opened: probe this node's shard-mates at once.
+  // A replication link closed or could not be opened: probe this node's shard peers at once.
   void link_broke(Instant now);
   void report(replication::Report report, Instant now);
   // The outcome of Output::save. After a failure the agent gives up its seat, and keeps trying.

@@ -30,7 +30,7 @@ storage::Options storage_options(const Settings& settings) {
 }
 
 // The other in-sync nodes of this node's shard: its primary, and those that may succeed it.
-std::vector<Address> mates(const cluster::Routing& routing) {
+std::vector<Address> shard_peers(const cluster::Routing& routing) {
   std::vector<Address> addresses;
   const cluster::Routing::Node& self = routing.nodes[routing.self];
   for (const cluster::Routing::Node& node : routing.nodes) {
@@ -192,7 +192,7 @@ void Server::follow_routing(Instant now) {
   follow_memory_share(now);
   for (const auto& node : routing.nodes) resolver_.learn(node.address.bus());
   links_.set_cluster(routing.cluster, routing.level, folder_.id());
-  links_.stand_by(mates(routing));
+  links_.stand_by(shard_peers(routing));
   broadcaster_.update(routing);
   gateways_.update(routing);
 }

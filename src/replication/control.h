@@ -135,7 +135,7 @@ struct LogProof {
 // Sent at start and whenever a field other than `position` changes.
 struct Status {
   enum class Phase : std::uint8_t {
-    kLoading,     // Reading its disk. `shard` is known already; `remnants` are not.
+    kLoading,     // Reading its disk. `shard` is known already; `log_proofs` are not.
     kIdle,        // Neither leading nor linked to a primary. Its data, if any, is whole.
     kWaiting,     // Needs a full catch-up, and waits for View::may_rebuild.
     kRebuilding,  // Taking a snapshot from the primary. Its data is partial.

@@ -8,7 +8,7 @@
 namespace quorate::replication {
 namespace {
 
-// Each restart that neither follows nor leads adds a remnant. A record most likely names the oldest, or one
+// Each restart that neither follows nor leads adds a log proof. A record most likely names the oldest, or one
 // that marked its log for a claim, so the others are forgotten first.
 constexpr std::size_t kMaxLogProofs = 16;
 

@@ -108,7 +108,7 @@ Plan draw_plan(std::uint64_t seed, unsigned nodes) {
                                    : replication::AckAfter::kMemory;
   if (random.chance(0.6)) draw_timers(random, plan);
   if (random.chance(0.8)) draw_buffers(random, plan);
-  // Juries and couriers otherwise need more than 24 seats.
+  // Samples and relays otherwise need more than 24 seats.
   if (nodes == 0 && plan.mix != Mix::kGeneral && random.chance(plan.mix == Mix::kCongestion ? 0.7 : 0.25)) {
     plan.cluster.large_roll = 0;
     plan.nodes_per_host = one_of(random, {1U, 2U, 3U, 4U});

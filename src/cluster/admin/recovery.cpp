@@ -114,7 +114,7 @@ std::vector<Recovery::Revival> Recovery::dead_shards(const RecoveryScope& scope)
     const Group& holders = census.shards.at(record.shard()).holders;
     const bool loading = std::ranges::any_of(
         holders, [](const NodeEntry* node) { return node->activity == NodeEntry::Activity::kLoading; });
-    if (record.has_no_slots()) continue;  // It has nothing to lose, so the steward sees to it.
+    if (record.has_no_slots()) continue;  // It has nothing to lose, so the rebalancer sees to it.
     if (map_.live_copies(record) > 0 || loading ||
         condition_of(map_, record).state != Condition::State::kDown)
       continue;

@@ -2,7 +2,7 @@
 // has been silent for a probe window. That is longer while other suspects have been slow to answer, and much
 // shorter once this voter finds the whole rack silent too.
 //
-// A check that comes by a courier is made by that courier for its whole host. The other voters there take its
+// A check that comes by a relay is made by that relay for its whole host. The other voters there take its
 // finding, and probe for themselves if it has none halfway through the window.
 #pragma once
 

@@ -54,7 +54,7 @@ void Suspicion::ask(const std::optional<Prepare>& prepare) {
   }
   sampling_ = needs_sample();
   if (sampling_) {
-    QUORATE_PROBE("jury_asked");
+    QUORATE_PROBE("sample_asked");
     const std::size_t size = std::min(kSampleSize, voters.size());
     for (std::size_t i = 0; i < size; ++i) std::swap(voters[i], voters[i + random_.below(voters.size() - i)]);
     voters.resize(size);

@@ -1,7 +1,7 @@
 // One node's case against one run: it asks the voters to check, and counts their reports.
 //
 // A check costs packets in proportion to the roll, and lost packets cause checks. So on a large roll a
-// doubtful suspicion must first convince a small jury.
+// doubtful suspicion must first convince a small sample.
 #pragma once
 
 #include "cluster/runtime/timers.h"

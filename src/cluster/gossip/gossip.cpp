@@ -72,7 +72,7 @@ void Gossip::on(const Sender& from, const Probe& probe) {
     outbox_.reply(from, News{.records = {*map_.record(shard_of(probe.epoch))}});
   }
   if (probe.digest == static_cast<std::uint32_t>(map_.digest()) || timers_.now() < next_pull_) return;
-  // Shard-mates speak most often, and would otherwise be the only ones ever asked. A voter hears most news
+  // Shard peers speak most often, and would otherwise be the only ones ever asked. A voter hears most news
   // first.
   const bool shard_peer = map_.home && probe.epoch && shard_of(probe.epoch) == *map_.home;
   if (shard_peer && !random_.chance(map_.roll().seat_of(from.node) ? 0.5 : 0.1)) return;

@@ -27,7 +27,7 @@ class Learner {
   bool learn(const Goal& goal) { return map_.merge(goal); }
   bool learn(Roll roll);  // Refused unless the map holds() it (S12).
   void learn(const News& news);
-  void heard_from(const Header& sender) { map_.witness(sender.node, sender.run); }
+  void heard_from(const Header& sender) { map_.note_heard(sender.node, sender.run); }
 
   void publish(const NodeEntry& self) { map_.overwrite(self); }
   void set_home(std::optional<ShardId> home) { map_.home = home; }

@@ -47,7 +47,7 @@ NodeEntry OwnEntry::describe(const OwnFacts& facts) const {
   entry.vitals = facts.vitals;
   entry.stalled = facts.stalled;
   entry.idle_data.reset();
-  // A copy that stopped before its first batch has remnants and no shard. Its empty log is a log like any
+  // A copy that stopped before its first batch has log proofs and no shard. Its empty log is a log like any
   // other.
   const std::optional<ShardId> shard = status.shard || status.log_proofs.empty() ? status.shard : map_.home;
   if (status.phase == replication::Status::Phase::kIdle && shard) {

@@ -48,7 +48,7 @@ Census::Census(const Map& map) {
       spares.push_back(&node);
     }
   }
-  // Every steward then makes the same choices, whatever the order in which it learned of the nodes.
+  // Every rebalancer then makes the same choices, whatever the order in which it learned of the nodes.
   std::ranges::sort(spares, {}, &NodeEntry::id);
   for (auto& [id, shard] : shards) {
     std::ranges::sort(shard.holders, {}, &NodeEntry::id);

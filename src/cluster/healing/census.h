@@ -1,4 +1,4 @@
-// Which live nodes hold, or are joining, each shard. The steward edits it as it plans.
+// Which live nodes hold, or are joining, each shard. The rebalancer edits it as it plans.
 #pragma once
 
 #include <map>

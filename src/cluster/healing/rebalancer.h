@@ -1,6 +1,6 @@
 // Plans the cluster's healing, on one node at a time. It has no authority and no memory that matters: it
 // reads the map and repeats suggestions, which their addressees check and carry out by ballots. So two
-// stewards, or none for a moment, can only waste a little work.
+// rebalancers, or none for a moment, can only waste a little work.
 #pragma once
 
 #include <map>

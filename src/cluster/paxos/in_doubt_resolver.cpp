@@ -12,7 +12,7 @@ void InDoubtResolver::begin_next() {
   if (doubted == pending.end()) {
     begin_at_ = kNever;
   } else if (map_.rebalancer() == &map_.self() && !map_.self().leaving) {
-    QUORATE_PROBE("steward_settles");
+    QUORATE_PROBE("rebalancer_settles");
     proposer_.begin(doubted->shard(), std::nullopt);
   }
 }

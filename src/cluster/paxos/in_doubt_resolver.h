@@ -1,5 +1,5 @@
 // Settles the records that a roll began with in doubt, by ballots that change nothing. A shard's own nodes
-// usually do so first, but it may have none left, or none that knows of it. Only the steward's is active.
+// usually do so first, but it may have none left, or none that knows of it. Only the rebalancer's is active.
 #pragma once
 
 #include "cluster/gossip/learner.h"

@@ -9,7 +9,7 @@ namespace quorate::cluster {
 
 void Assignment::on_status(const replication::Status& status) {
   using Phase = replication::Status::Phase;
-  // The data on disk outranks the saved map, which may be old. Only a live steward can then send the node
+  // The data on disk outranks the saved map, which may be old. Only a live rebalancer can then send the node
   // elsewhere.
   const bool starting = !status_ || status_->phase == Phase::kLoading;
   if (starting && status.shard) wanted_shard_ = bound_ = status.shard;

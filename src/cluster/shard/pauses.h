@@ -20,14 +20,15 @@ class Pauses {
 
   // Asks for the mark if that has not been done. Returns its id once it is synced.
   replication::PauseId mark_alone();
-  // Starts to drain for this heir, or tells it that the drain is done. Another heir is ignored meanwhile.
+  // Starts to drain for this candidate, or tells it that the drain is done. Another candidate is ignored
+  // meanwhile.
   void yield_to(const NodeId& candidate, const Record& record);
   void on(const replication::Paused& paused);
 
   // `in_use`: a claim may still name the mark.
   void review(const Record* record, bool in_use);
   bool yielding() const { return pause_ && pause_->kind == replication::Pause::Kind::kHandOver; }
-  // The heir was told, and has not taken over. Only a later chosen record can end the hold now.
+  // The candidate was told, and has not taken over. Only a later chosen record can end the pause now.
   bool yield_overdue() const { return yielding() && pause_->paused && timers_.reached(pause_->deadline); }
 
  private:

@@ -58,7 +58,7 @@ class PendingChanges {
     std::vector<Admission> admissions;
     std::vector<Eviction> evictions;
     Instant abdicated_until = kNever;
-    Epoch directed;  // The record at which the steward aimed `begin_move` or `retire`.
+    Epoch directed;  // The record at which the rebalancer aimed `begin_move` or `retire`.
     std::optional<Move> begin_move;
     bool retire = false;
     MoveId unstaged;  // The outgoing move, while its target has not staged it.

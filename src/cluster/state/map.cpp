@@ -62,12 +62,12 @@ bool Map::gone(const Member& member) const {
   return entry && entry->has_lost(member);
 }
 
-void Map::witness(const NodeId& id, RunId run) {
-  if (const auto found = index_.find(id); found != index_.end()) witnessed_[found->second] = run;
+void Map::note_heard(const NodeId& id, RunId run) {
+  if (const auto found = index_.find(id); found != index_.end()) heard_[found->second] = run;
 }
 
-bool Map::witnessed(const NodeEntry& entry) const {
-  return &entry == &self() || witnessed_[index_.at(entry.id)] == entry.run;
+bool Map::has_heard(const NodeEntry& entry) const {
+  return &entry == &self() || heard_[index_.at(entry.id)] == entry.run;
 }
 
 const Record* Map::recorded(const NodeId& node) const {
@@ -105,7 +105,7 @@ void Map::overwrite(const NodeEntry& entry) {
     digest_ -= fingerprint(store_[place]);
   } else if (vacant_.empty()) {
     store_.emplace_back();
-    witnessed_.emplace_back();
+    heard_.emplace_back();
   } else {
     vacant_.pop_back();
   }

@@ -105,8 +105,8 @@ class Map {
   bool merge(Roll roll);  // Refused unless the map holds() it (S12).
 
   // Notes that a message came from this run itself. That is neither saved nor passed on.
-  void witness(const NodeId& id, RunId run);
-  bool witnessed(const NodeEntry& entry) const;
+  void note_heard(const NodeId& id, RunId run);
+  bool has_heard(const NodeEntry& entry) const;
 
   void overwrite(const NodeEntry& entry);
   void drop_roll();
@@ -119,9 +119,9 @@ class Map {
   std::vector<std::uint32_t> listed_;  // Places in `store_`, as are the next two.
   std::vector<std::uint32_t> vacant_;
   absl::flat_hash_map<NodeId, std::uint32_t> index_;
-  std::vector<RunId> witnessed_;  // By place.
-  std::size_t population_ = 0;    // The rest of `listed_` are tombstones.
-  std::deque<Record> records_;    // By shard. A zero epoch marks a gap.
+  std::vector<RunId> heard_;    // By place.
+  std::size_t population_ = 0;  // The rest of `listed_` are tombstones.
+  std::deque<Record> records_;  // By shard. A zero epoch marks a gap.
   std::set<ShardId> own_shards_;
   std::set<ShardId> sources_;
   Roll roll_;

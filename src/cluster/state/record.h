@@ -78,7 +78,7 @@ struct Sidelined {
 struct Record {
   Epoch epoch;
   Tenure tenure;
-  std::vector<Member> in_sync;  // The primary, then its heirs in the order in which they stand.
+  std::vector<Member> in_sync;  // The primary, then its candidates in the order in which they stand.
   SlotSet slots;
   replication::PauseId alone;  // Set while one copy is alone below min-copies: the mark in its log (S14).
   std::optional<Move> outgoing;

@@ -25,7 +25,7 @@ bool replaced(const Map& map, const Member& member) {
   if (!entry || entry->alive() || entry->version.incarnation < member.since.incarnation) return false;
   return std::ranges::any_of(map.nodes(), [&](const NodeEntry& other) {
     return other.alive() && other.address.text() == entry->address.text() && other.first_run &&
-           map.witnessed(other);
+           map.has_heard(other);
   });
 }
 
@@ -33,7 +33,7 @@ bool replaced(const Map& map, const Member& member) {
 bool accounted_for(const Map& map, const Member& member) {
   const NodeEntry* entry = map.node(member.node);
   const bool has_read_its_disk = entry && !entry->forgotten() && entry->supersedes(member) &&
-                                 entry->activity != NodeEntry::Activity::kLoading && map.witnessed(*entry);
+                                 entry->activity != NodeEntry::Activity::kLoading && map.has_heard(*entry);
   return has_read_its_disk || replaced(map, member);
 }
 

@@ -7,16 +7,16 @@ namespace quorate::cluster {
 namespace {
 
 constexpr std::size_t kBatchRoom = kMaxBody - 12;
-constexpr std::size_t kMaxAddressees = 24;  // Of one letter.
+constexpr std::size_t kMaxAddressees = 24;  // Of one message.
 constexpr std::size_t kRelayedRoom = kBatchRoom - 12 - kMaxAddressees * sizeof(NodeId);
-// More couriers spread a host's bytes, and fewer put more letters in a datagram.
+// More relays spread a host's bytes, and fewer put more messages in a datagram.
 constexpr std::size_t kSeatsPerRelay = 4;
 
 }  // namespace
 
 bool Relay::neighbour(const NodeEntry& entry) const { return entry.host == map_.self().host; }
 
-// Senders agree on a host's first few live seats, so that their letters meet.
+// Senders agree on a host's first few live seats, so that their messages meet.
 const NodeEntry* Relay::choose(std::span<const NodeEntry* const> nodes) const {
   std::vector<const NodeEntry*> able;
   std::ranges::copy_if(nodes, std::back_inserter(able), &NodeEntry::staying);
@@ -105,7 +105,7 @@ void Relay::tell_seated_neighbours(const Message& message) {
 }
 
 void Relay::pass_on(const NodeEntry& to, RelayedMessage relayed, bool news) {
-  QUORATE_PROBE("letter_passed_on");
+  QUORATE_PROBE("message_relayed");
   // Clients and ballots wait for no such node, and waking it for each piece of news would delay both.
   if (news && neighbour(to) && !map_.roll().seat_of(to.id))
     return put(to.id, std::move(relayed),

@@ -1,8 +1,8 @@
-// Carries a message for many nodes across the network once for each host. One node there, the host's courier,
+// Carries a message for many nodes across the network once for each host. One node there, the host's relay,
 // passes it to its neighbours and returns their answers in one datagram.
 //
 // A rack's loss has dozens of nodes each addressing the whole roll, and a machine's network is limited in
-// packets. A courier decides nothing and keeps each sender's header, so one that fails only loses messages:
+// packets. A relay decides nothing and keeps each sender's header, so one that fails only loses messages:
 // whoever repeats a request sends it directly.
 #pragma once
 
@@ -26,21 +26,21 @@ class Relay {
       : map_(map), timing_(timing), timers_(timers), direct_(direct), large_roll_(large_roll) {}
 
   bool in_use() const { return map_.seats() > large_roll_; }
-  // Goes by couriers where that saves packets, and otherwise directly.
+  // Goes by relays where that saves packets, and otherwise directly.
   void send(std::span<const NodeId> to, const Message& message);
-  // These have not answered a request. Until one is heard from, it is a courier only if there is no other.
+  // These have not answered a request. Until one is heard from, it is a relay only if there is no other.
   void doubt(std::span<const NodeId> nodes) { doubted_.insert(nodes.begin(), nodes.end()); }
   void heard_from(const NodeId& node) { doubted_.erase(node); }
-  // Returns the letters that are for this node, and passes on the others.
+  // Returns the messages that are for this node, and passes on the others.
   std::vector<Delivery> open(const Sender& from, const RelayBatch& batch);
-  // Answers by way of `to.courier`. Returns false if the message is too large for that.
+  // Answers by way of `to.relay`. Returns false if the message is too large for that.
   bool send_back(const Sender& to, const Message& message, const Header& as);
   // Sends it with whatever else is being passed on to them.
   void tell_seated_neighbours(const Message& message);
   void turn();
 
  private:
-  // The letters that are waiting to go to one node.
+  // The messages that are waiting to go to one node.
   struct Bag {
     std::vector<RelayedMessage> messages;
     Instant leave_at = kNever;

@@ -10,7 +10,7 @@ std::size_t primaries_on(const Story& story, const Nodes& nodes) {
   });
 }
 
-// The rack stays away for long enough to tempt the steward, and its nodes then catch up one by one.
+// The rack stays away for long enough to tempt the rebalancer, and its nodes then catch up one by one.
 void lose_and_regain_a_rack(unsigned shards, unsigned racks, unsigned nodes_per_host) {
   Plan plan{.shards = shards, .racks = racks, .nodes_per_host = nodes_per_host, .keys_per_shard = 1};
   plan.command_gap = 2s;

@@ -17,7 +17,7 @@ double peak_bus_rate(Story& story) {
   return static_cast<double>(most) / 5;
 }
 
-// Runs until the steward has had its chance to spread the primaries, and has nothing more to do.
+// Runs until the rebalancer has had its chance to spread the primaries, and has nothing more to do.
 void settle(Story& story) {
   const Instant give_up = story.now() + 90s;
   Instant changed_at = story.now();

@@ -74,7 +74,7 @@ TEST_F(Changes, ButOldNewsAccountsForNoCopy) {
   third.copy = CopyId(1);
   map.merge(third);
   EXPECT_FALSE(stand(1));
-  map.witness(third.id, third.run);
+  map.note_heard(third.id, third.run);
   EXPECT_TRUE(stand(1));
 }
 

@@ -60,7 +60,7 @@ class Fleet {
     change(entry);
     entry.version = entry.version.next();
     map.merge(entry);
-    map.witness(entry.id, entry.run);
+    map.note_heard(entry.id, entry.run);
   }
   void fail(unsigned number) { map.merge(node(number).with(NodeEntry::Liveness::kFailed)); }
   void choose(Record record) {

@@ -119,7 +119,7 @@ bool follow_assignments(Fleet& fleet, Random& random) {
   return busy;
 }
 
-// One pass of a calm steward, with every wait over. Returns whether it moved a node.
+// One pass of a calm rebalancer, with every wait over. Returns whether it moved a node.
 bool heal(Fleet& fleet) {
   std::set<ShardId> all;
   for (const Record& record : fleet.map.records()) all.insert(record.shard());
