@@ -81,9 +81,11 @@ void Detector::alert(const std::string& rack) {
   }
 }
 
-// An idle shard would take a whole beat to miss its primary.
-void Detector::hint_at(const std::string& rack) {
-  if (!timers_.reached(hinted_at_ + timing_.rack_poll_lasts)) return;
+// An idle shard would take a whole beat to miss its primary. Under load every watcher finds the rack silent
+// at once, so each waits a little for another to speak.
+void Detector::hint_at(const std::string& rack, Instant found_at) {
+  const Duration wait(map_.run.value % (timing_.rack_silence / 4).count());
+  if (found_at < hinted_at_ + timing_.rack_poll_lasts || !timers_.reached_or_wake(found_at + wait)) return;
   hinted_at_ = timers_.now();
   std::vector<NodeId> nodes;
   for (const Record& record : map_.active_records()) {
@@ -253,8 +255,8 @@ void Detector::watch_rack(Watch& watch) {
              timers_.reached_or_wake(contact.asked_at() + timing_.rack_silence)) {
     QUORATE_PROBE("rack_found_silent");
     watch.rack_silent_at = timers_.now();
-    hint_at(rack);
   }
+  if (watch.rack_silent_at != kNever) hint_at(rack, watch.rack_silent_at);
 }
 
 void Detector::tend(Watch& watch) {

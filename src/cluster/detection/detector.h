@@ -84,7 +84,7 @@ class Detector {
   void probe_at_random();
   void watch_shard_peers_of(const NodeEntry& failed);
   void alert(const std::string& rack);
-  void hint_at(const std::string& rack);
+  void hint_at(const std::string& rack, Instant found_at);
   void watch_rack(Watch& watch);
   void tend(Watch& watch);
   Duration patience(const Watch& watch) const;
