@@ -25,6 +25,7 @@ def parser(description: str, repeats: int) -> argparse.ArgumentParser:
         made.add_argument(f"--{name}", type=int, default=default, help=f"default {default}")
     made.add_argument("--connections", type=int, default=0, help="by default, one for every 50 ops/s")
     made.add_argument("--hosts", type=int, default=1, help="host labels in each rack; default 1")
+    made.add_argument("--program", help="another executable for the nodes, such as an earlier release")
     made.add_argument("--dir", help="a new folder in which to leave the nodes' logs")
     return made
 
@@ -38,6 +39,7 @@ def loaded_cluster(arguments: argparse.Namespace) -> Iterator[tuple[Cluster, Ben
         cleanup.callback(remove_rings, folder)
         ports = cleanup.enter_context(contextlib.closing(Ports()))
         cluster = cleanup.enter_context(contextlib.closing(Cluster(folder / "cluster", ports)))
+        cluster.program = arguments.program or cluster.program
         for index in range(3 * arguments.shards):
             host = f"host-{index % (arguments.racks * arguments.hosts) + 1}"
             cluster.add_node(f"rack-{index % arguments.racks + 1}", start=False, host=host)

@@ -37,12 +37,16 @@ void Timeline::close_first() {
 
 void ShardTally::write_wanted(Instant due) {
   ++unanswered_;
+  last_wanted_ = std::max(last_wanted_, due);
   waiting_since_ = std::min(waiting_since_, due);
 }
 
-void ShardTally::write_acknowledged(Instant now) {
+// A write that later ones have overtaken, as when it is stranded on a frozen primary, does not show that the
+// shard is out. If it counted, every pause in the traffic until its timeout would pass for an outage.
+void ShardTally::write_acknowledged(Instant due, Instant now) {
   close(now);
-  if (--unanswered_ > 0) waiting_since_ = now;
+  last_acknowledged_ = std::max(last_acknowledged_, due);
+  if (--unanswered_ > 0 && last_wanted_ > last_acknowledged_) waiting_since_ = now;
 }
 
 void ShardTally::close(Instant now) {

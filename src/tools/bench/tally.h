@@ -69,7 +69,7 @@ struct Outage {
 class ShardTally {
  public:
   void write_wanted(Instant due);
-  void write_acknowledged(Instant now);
+  void write_acknowledged(Instant due, Instant now);
   void write_failed() { --unanswered_; }
   void close(Instant now);  // An outage that has not ended counts up to now.
   ShardTally& operator+=(const ShardTally& other);
@@ -85,6 +85,8 @@ class ShardTally {
 
   Instant waiting_since_ = kNever;
   std::int64_t unanswered_ = 0;
+  Instant last_wanted_{};  // When the newest write fell due, and the newest acknowledged one.
+  Instant last_acknowledged_{};
 };
 
 // One thread's counts, until they are added up.

@@ -140,7 +140,8 @@ void Worker::succeeded(const Operation& operation, Verdict verdict, const Answer
   if (!operation.measured) return;
   ShardTally& shard = tally_.shards[shards_.of_slot[operation.slot]];
   ++shard.operations;
-  if (operation.write()) shard.write_acknowledged(now);
+  // With no rate, `due` is when it was sent, which says nothing of the writes that are still queued.
+  if (operation.write()) shard.write_acknowledged(options_.rate == 0 ? Instant() : operation.due, now);
   (operation.write() ? sample_at(now).writes : sample_at(now).reads).add(now - operation.due);
 }
 

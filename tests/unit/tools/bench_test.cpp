@@ -49,14 +49,26 @@ TEST(Histogram, PercentilesAreCloseAndNeverTooLow) {
   }
 }
 
+TEST(ShardTally, AWaitingWriteCountsUntilALaterOneIsAcknowledged) {
+  ShardTally shard;
+  for (const Duration due : {1000ms, 1001ms, 1002ms}) shard.write_wanted(Instant(due));
+  shard.write_acknowledged(Instant(1001ms), Instant(1010ms));
+  shard.write_acknowledged(Instant(1002ms), Instant(1210ms));
+  EXPECT_EQ(shard.longest.length, 200ms);
+
+  shard.write_wanted(Instant(2s));  // The first is still unanswered.
+  shard.write_acknowledged(Instant(2s), Instant(2001ms));
+  EXPECT_EQ(shard.longest.length, 200ms);
+}
+
 TEST(ShardTally, AnOutageRunsFromTheFirstWantedWriteToTheNextAcknowledged) {
   ShardTally shard;
   shard.write_wanted(Instant(1s));
-  shard.write_acknowledged(Instant(1001ms));
+  shard.write_acknowledged(Instant(1s), Instant(1001ms));
   shard.write_wanted(Instant(5s));  // Idle time is no outage.
   shard.write_failed();
   shard.write_wanted(Instant(5200ms));
-  shard.write_acknowledged(Instant(5300ms));
+  shard.write_acknowledged(Instant(5200ms), Instant(5300ms));
   EXPECT_EQ(shard.longest.length, 300ms);
 
   shard.write_wanted(Instant(6s));
