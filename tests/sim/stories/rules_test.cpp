@@ -432,10 +432,22 @@ void the_last_copy_comes_back_from_before_its_mark() {
 
 void a_source_dies_just_after_its_drop() {
   Story story({.spares = 3, .keys_per_shard = 20, .command_gap = 5ms});
+  const Nodes copies = story.copies(0);
   ask(story, 0, "RESHARD", R"({"shards": 4, "confirm": true})");
   story.run_until([&] { return story.record(0).outgoing && story.record(0).outgoing->dropped; }, 10s, 10us);
-  story.kill(story.primary(0));
-  story.run_for(3s);
+  const Move move = *story.record(0).outgoing;
+  const Slot moved =
+      *std::ranges::find_if(story.clients.slots(), [&](Slot slot) { return move.slots.contains(slot); });
+
+  // The source never hears that the target has the slots, so its move is still open when its primary dies.
+  const auto deaf = story.network.impair(story.all(), copies, {Story::kinds<News, BeginMove>()}, true);
+  story.run_until([&] { return story.record(move.peer.value).slots.contains(moved); }, 5s, 100us);
+  story.kill(copies[0]);
+  story.await("take-over", copies[1]);
+  story.network.mend(deaf);
+  story.run_for(300ms);
+  for (const NodeNumber node : {story.primary(move.peer.value), copies[1]})
+    story.clients.call(node, {moved, true});
   story.heal();
 }
 
