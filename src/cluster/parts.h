@@ -46,7 +46,7 @@ struct Agent::Parts {
   Reassembler reassembler;
   DirectSender direct{map};
   Relay relay{map, timing, timers, direct, options.large_roll};
-  Outbox outbox{map, direct, relay};
+  Outbox outbox{map, timers, direct, relay};
 
   Learner learner{map, timers, log};
   OwnEntry own_entry{map, timing, timers, outbox, learner, log};

@@ -23,6 +23,7 @@ struct Timing {
   // The voters' check of a suspect.
   Duration probe_window = given.node_timeout * 3 / 10;
   Duration check_per_seat = 500us;
+  Duration evicted_check_spread_per_seat = 6ms;
   Duration check_repeat_longest = given.node_timeout / 2;
   Duration reports_last = 2 * given.node_timeout;
   Duration inquiry_lasts = given.node_timeout;
@@ -45,7 +46,7 @@ struct Timing {
 
   // Relays. A host's first answer waits for the others half as long as it took itself, within two limits.
   Duration relay_round = 2ms;                 // Between datagrams to neighbours.
-  Duration relay_news_wait_per_node = 100us;  // News for a neighbour with no seat gathers so long.
+  Duration relay_news_wait_per_node = 300us;  // News for a neighbour with no seat gathers so long.
   Duration relay_wait_shortest = 2ms;
   Duration relay_wait_longest = 10ms;
 
@@ -59,8 +60,9 @@ struct Timing {
   Duration seed_repeat_longest = 1s;
   Duration fail_news_wait = 50ms;  // For the record that usually follows a shard peer's FAIL.
   Duration fail_news_wait_per_seat = 2ms;
-  Duration lesser_news_wait_per_seat = 1500us;  // On a large roll, for other shards' ballots to end.
-  Duration own_news_gap_per_node = 100us;       // Between broadcasts of this node's entry.
+  Duration lesser_news_wait_per_seat = 4ms;  // On a large roll, for other shards' ballots to end.
+  Duration own_news_gap_per_node = 100us;    // Between broadcasts of this node's entry.
+  Duration own_news_spread_per_node = 2ms;
   Duration log_refusals_every = 30s;
 
   // Work that reads the whole map, which a rack's loss changes a hundred times in a moment.
@@ -83,7 +85,7 @@ struct Timing {
 
   // Renewals.
   Duration wait_for_elections = 1500ms;  // A renewal stalls ballots, so it lets them finish first.
-  Duration ballots_over_per_seat = 2ms;  // With no ballot for so long, their news has had time to come.
+  Duration ballots_over_per_seat = 5ms;  // With no ballot for so long, their news has had time to come.
   Duration pre_vote_for = 1s;
   Duration renewal_stagger = 250ms;  // Between two ranks' turns.
   Duration renewal_stagger_per_seat = 1ms;

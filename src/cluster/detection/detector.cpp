@@ -190,7 +190,7 @@ void Detector::follow_map() {
         std::ranges::count(shard_peers, watch.contact.entry().id) > 0)
       continue;
     watch.role = Watch::Role::kEvicted;
-    watch.until = timers_.now() + timing_.watch_lasts;
+    watch.until = timers_.now() + timing_.watch_lasts + spread_delay();
     watch.contact.probe_now();
   }
   std::erase_if(watches_, [&](const auto& pair) {
@@ -220,6 +220,12 @@ void Detector::probe_at_random() {
   watch(entry).until = timers_.now() + timing_.watch_lasts;
 }
 
+// The FAILs of a rack's evicted replicas are in no hurry, and together would slow the clients' recovery.
+Duration Detector::spread_delay() const {
+  const Duration span = timing_.evicted_check_spread_per_seat * map_.seats();
+  return span / 4 + Duration(map_.run.value % span.count());
+}
+
 // The shard peer that would act on a FAIL asks for it at once. Others give it time, to spare the voters.
 Duration Detector::patience(const Watch& watch) const {
   if (watch.role == Watch::Role::kOrphan) return {};
@@ -229,9 +235,10 @@ Duration Detector::patience(const Watch& watch) const {
   const bool quick = watch.contact.refused() || watch.rack_silent_at != kNever;
   const Duration one_check = timing_.time_to_check(map_.seats(), quick);
   // A replica is evicted for its closed link or its silence, so its FAIL can wait until the ballots are over.
-  if (outbox_.large_roll() && map_.leading() && quick) {
+  if (outbox_.large_roll() && map_.leading()) {
     const Member* member = record.find(suspect);
-    if (watch.contact.refused() || !member || can_spare(map_, record, *member)) return one_check;
+    if (!member) return one_check + spread_delay();
+    if (watch.contact.refused() || (quick && can_spare(map_, record, *member))) return one_check;
   }
   for (const Member& member : record.in_sync) {
     if (member.node == map_.id) return {};
@@ -270,6 +277,9 @@ void Detector::tend(Watch& watch) {
   if (dormant) return;
   contact.turn(timing_.probe_every / (watch.of_own_shard() ? 2 : 1));
   if (watch.of_own_shard()) watch_rack(watch);
+  const Instant gone_at = std::min(contact.refused_at(), watch.rack_silent_at);
+  if (gone_at != kNever && watch.of_own_shard())
+    outbox_.be_thrifty(contact.entry().rack, gone_at + timing_.rack_poll_lasts);
 
   const Instant silent_at = std::max(contact.heard(), punctual_since_) + timing_.suspect_after();
   const Instant lost_at = std::min({silent_at, contact.refused_at(), watch.rack_silent_at});

@@ -87,6 +87,7 @@ class Detector {
   void hint_at(const std::string& rack, Instant found_at);
   void watch_rack(Watch& watch);
   void tend(Watch& watch);
+  Duration spread_delay() const;
   Duration patience(const Watch& watch) const;
   void suspect(Watch& watch);
   void grow_wary(Duration more);

@@ -79,11 +79,13 @@ void OwnEntry::refresh(const OwnFacts& facts) {
                              shown.address.text()),
          .node = map_.id});
   }
-  const bool urgent = refuting || entry.copy != shown.copy || entry.leaving != shown.leaving ||
-                      entry.draining != shown.draining || entry.can_vote != shown.can_vote ||
-                      entry.abdicated != shown.abdicated || entry.vitals.problems != shown.vitals.problems ||
-                      entry.stalled != shown.stalled;
-  owed_ = std::max(owed_, urgent ? Audience::kEveryone : Audience::kConcerned);
+  const bool pressing = entry.leaving != shown.leaving || entry.draining != shown.draining ||
+                        entry.abdicated != shown.abdicated || entry.stalled != shown.stalled;
+  const bool notable = refuting || entry.copy != shown.copy || entry.can_vote != shown.can_vote ||
+                       entry.vitals.problems != shown.vitals.problems;
+  owed_ = std::max(owed_, pressing  ? Audience::kEveryoneNow
+                          : notable ? Audience::kEveryone
+                                    : Audience::kConcerned);
   // Outside a cluster the version stands still, so that the entry which CREATE writes for it outranks this
   // one.
   if (map_.cluster) entry.version = refuting ? entry.version.next_incarnation() : entry.version.next();
@@ -91,20 +93,26 @@ void OwnEntry::refresh(const OwnFacts& facts) {
   learner_.publish(entry);
 }
 
+// A returning rack's nodes would all address the whole cluster at once. Those with no seat take turns.
+Duration OwnEntry::broadcast_delay() const {
+  if (owed_ == Audience::kEveryoneNow || !outbox_.large_roll() || map_.roll().seat_of(map_.id)) return {};
+  return Duration(map_.run.value % (timing_.own_news_spread_per_node * map_.nodes().size()).count());
+}
+
 void OwnEntry::turn() {
-  if (owed_ == Audience::kNone || !map_.formed()) return;
-  const News news{.nodes = {map_.self()}};
-  if (map_.self().from_create) {
-    owed_ = Audience::kNone;  // It came with the cluster's first map.
-  } else if (owed_ == Audience::kConcerned) {
+  if (!map_.formed()) return;
+  if (map_.self().from_create) owed_ = Audience::kNone;  // It came with the cluster's first map.
+  if (owed_ >= Audience::kEveryone)
+    broadcast_at_ = std::min(broadcast_at_, std::max(next_broadcast_, timers_.now() + broadcast_delay()));
+  const bool changed = std::exchange(owed_, Audience::kNone) != Audience::kNone;
+  if (timers_.reached_or_wake(broadcast_at_)) {
+    outbox_.broadcast(News{.nodes = {map_.self()}});
+    broadcast_at_ = kNever;
+    next_broadcast_ = timers_.now() + timing_.own_news_gap_per_node * map_.nodes().size();
+  } else if (changed) {
     std::vector<NodeId> nodes = map_.shard_peers();
     if (const NodeEntry* rebalancer = map_.rebalancer()) nodes.push_back(rebalancer->id);
-    outbox_.send(nodes, news);
-    owed_ = Audience::kNone;
-  } else if (timers_.reached_or_wake(next_broadcast_)) {
-    outbox_.broadcast(news);
-    next_broadcast_ = timers_.now() + timing_.own_news_gap_per_node * map_.nodes().size();
-    owed_ = Audience::kNone;
+    outbox_.send(nodes, News{.nodes = {map_.self()}});
   }
 }
 

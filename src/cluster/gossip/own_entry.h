@@ -37,9 +37,10 @@ class OwnEntry {
   void turn();
 
  private:
-  enum class Audience { kNone, kConcerned, kEveryone };
+  enum class Audience { kNone, kConcerned, kEveryone, kEveryoneNow };
 
   NodeEntry describe(const OwnFacts& facts) const;
+  Duration broadcast_delay() const;
 
   const LocalMap& map_;
   const Timing& timing_;
@@ -49,7 +50,8 @@ class OwnEntry {
   EventLog& log_;
   NodeEntry published_ = map_.self();
   Audience owed_ = Audience::kEveryone;
-  Instant next_broadcast_{};
+  Instant broadcast_at_ = kNever;
+  Instant next_broadcast_{};  // At the earliest.
   unsigned rivals_met_ = 0;
 };
 

@@ -17,8 +17,8 @@ enum class Reach {
 
 class Outbox {
  public:
-  Outbox(const LocalMap& map, DirectSender& direct, Relay& relay)
-      : map_(map), direct_(direct), relay_(relay) {}
+  Outbox(const LocalMap& map, const Timers& timers, DirectSender& direct, Relay& relay)
+      : map_(map), timers_(timers), direct_(direct), relay_(relay) {}
 
   Header header() const { return direct_.header(); }
   bool large_roll() const { return relay_.in_use(); }
@@ -28,6 +28,8 @@ class Outbox {
   void send(std::span<const NodeId> to, const Message& message) { direct_.send(to, message); }
   // Sends a request that `timer` repeats: by relays at first, and then directly.
   void ask(std::span<const NodeId> to, const Message& message, const Backoff& timer);
+  // A node in that rack is lost. Until then, a first request goes only to some of the voters, in other racks.
+  void be_thrifty(const std::string& rack, Instant until) { thrift_ = {rack, until}; }
   // To every other live node, this one's shard peers first.
   void broadcast(const Message& message, Reach reach = Reach::kEveryone);
   void send_by_way_of(const NodeId& via, const NodeId& to, const Message& message) {
@@ -43,10 +45,19 @@ class Outbox {
   std::vector<Address> take_knocks() { return std::exchange(knocks_, {}); }
 
  private:
+  struct Thrift {
+    std::string rack;
+    Instant until{};
+  };
+
+  std::vector<NodeId> enough_of(std::span<const NodeId> voters) const;
+
   const LocalMap& map_;
+  const Timers& timers_;
   DirectSender& direct_;
   Relay& relay_;
   std::vector<Address> knocks_;
+  Thrift thrift_;
 };
 
 }  // namespace quorate::cluster
