@@ -76,8 +76,9 @@ struct Timing {
   Duration repeat_first_per_seat = 1ms;
   Duration repeat_longest = 200ms;
   Duration repeat_longest_per_seat = 2ms;
-  Duration reject_backoff = 10ms;  // Doubles with each rejection in a row.
-  Duration favour_for = 120ms;     // An acceptor gives its last proposer this long, and three saves.
+  Duration follow_up_after = 15ms;  // With no further answer, the voters that were spared are asked too.
+  Duration reject_backoff = 10ms;   // Doubles with each rejection in a row.
+  Duration favour_for = 120ms;      // An acceptor gives its last proposer this long, and three saves.
   Duration lazy_save_after = 4s;
   Duration save_retry_after = 500ms;
   Duration save_hung_after = 5s;

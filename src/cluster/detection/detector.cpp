@@ -84,7 +84,7 @@ void Detector::alert(const std::string& rack) {
 // An idle shard would take a whole beat to miss its primary. Under load every watcher finds the rack silent
 // at once, so each waits a little for another to speak.
 void Detector::hint_at(const std::string& rack, Instant found_at) {
-  const Duration wait(map_.run.value % (timing_.rack_silence / 4).count());
+  const Duration wait(outbox_.large_roll() ? map_.run.value % (timing_.rack_silence / 4).count() : 0);
   if (found_at < hinted_at_ + timing_.rack_poll_lasts || !timers_.reached_or_wake(found_at + wait)) return;
   hinted_at_ = timers_.now();
   std::vector<NodeId> nodes;

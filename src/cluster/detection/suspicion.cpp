@@ -13,13 +13,13 @@ constexpr std::size_t kSampleVerdict = 5;
 bool Suspicion::needs_sample() const {
   if (!outbox_.large_roll() || reports_.total() >= kSampleVerdict) return false;
   if (!grounds_.shard_peer) return true;
-  return !grounds_.refused && (sampling_ || timer_.repeated() || (grounds_.wary && !grounds_.rack));
+  return !grounds_.refused && (sampling_ || canvass_.repeated() || (grounds_.wary && !grounds_.rack));
 }
 
 void Suspicion::start_asking() {
   sampling_ = false;
-  timer_.start(timers_.now(), timing_.time_to_check(map_.seats(), grounds_.refused || grounds_.rack),
-               timing_.check_repeat_longest);
+  canvass_.start(timing_.time_to_check(map_.seats(), grounds_.refused || grounds_.rack),
+                 timing_.check_repeat_longest);
 }
 
 const Tally* Suspicion::count(const NodeId& reporter) {
@@ -27,6 +27,7 @@ const Tally* Suspicion::count(const NodeId& reporter) {
   const auto seat = roll.seat_of(reporter);
   if (!seat || roll_ != roll.number) return nullptr;
   reports_.count(*seat);
+  canvass_.answered(reports_.total());
   if (sampling_ && !needs_sample()) start_asking();
   return reports_.majority() ? &reports_ : nullptr;
 }
@@ -42,7 +43,8 @@ void Suspicion::review(Grounds grounds) {
 
 void Suspicion::ask(const std::optional<Prepare>& prepare) {
   const Roll& roll = map_.roll();
-  if (roll_ != roll.number || !timer_.fire(timers_)) return;
+  if (roll_ != roll.number) return;
+  if (!canvass_.fire()) return canvass_.follow_up();
   if (timers_.now() - since_ > timing_.reports_last) {
     QUORATE_PROBE("reports_expired");
     since_ = timers_.now();
@@ -59,10 +61,8 @@ void Suspicion::ask(const std::optional<Prepare>& prepare) {
     for (std::size_t i = 0; i < size; ++i) std::swap(voters[i], voters[i + random_.below(voters.size() - i)]);
     voters.resize(size);
   }
-  outbox_.ask(
-      voters,
-      Check{suspect_.id, suspect_.run, grounds_.refused, grounds_.rack, sampling_ ? std::nullopt : prepare},
-      timer_);
+  canvass_.ask(std::move(voters), Check{suspect_.id, suspect_.run, grounds_.refused, grounds_.rack,
+                                        sampling_ ? std::nullopt : prepare});
 }
 
 }  // namespace quorate::cluster

@@ -7,6 +7,7 @@
 #include "cluster/runtime/timers.h"
 #include "cluster/state/local_map.h"
 #include "cluster/timing.h"
+#include "cluster/transport/canvass.h"
 #include "cluster/transport/outbox.h"
 
 namespace quorate::cluster {
@@ -28,7 +29,7 @@ class Suspicion {
   void ask(const std::optional<Prepare>& prepare);  // If that is due.
   // Returns the reports once they are a majority.
   const Tally* count(const NodeId& reporter);
-  bool asks_whole_roll() const { return !sampling_ && !(timer_.unfired() && needs_sample()); }
+  bool asks_whole_roll() const { return !sampling_ && !(canvass_.unfired() && needs_sample()); }
 
  private:
   bool needs_sample() const;
@@ -45,7 +46,7 @@ class Suspicion {
   std::uint64_t roll_ = 0;
   Instant since_;
   Tally reports_;
-  Backoff timer_;
+  Canvass canvass_{map_, timing_, timers_, outbox_};
   bool sampling_ = false;
 };
 

@@ -15,10 +15,6 @@ std::vector<NodeId> silent_seats(const Map& map, const Tally& tally, bool failed
   return nodes;
 }
 
-void start_repeats(Backoff& timer, Instant now, const Timing& timing, std::size_t seats) {
-  timer.start(now, timing.first_repeat(seats), timing.longest_repeat(seats));
-}
-
 void Proposer::open(Epoch epoch, Step step) {
   QUORATE_CHECK(step_ == Step::kIdle && map_.formed() && epoch > epoch_);
   epoch_ = epoch;
@@ -37,13 +33,13 @@ void Proposer::begin(ShardId shard, std::optional<Evidence> evidence) {
 void Proposer::begin_quietly(ShardId shard) {
   open(numbers_.next(map_, shard), Step::kVoting);
   evidence_.reset();
-  timer_ = {};
+  canvass_.stop();
 }
 
 void Proposer::ask_now(std::optional<Evidence> evidence) {
   if (step_ != Step::kVoting) return;
   evidence_ = std::move(evidence);
-  start_repeats(timer_, timers_.now(), timing_, map_.seats());
+  canvass_.start(timing_.first_repeat(map_.seats()), timing_.longest_repeat(map_.seats()));
 }
 
 // No epoch lies between the chosen record, or the start of the roll, and this one. So a first phase could
@@ -76,7 +72,7 @@ void Proposer::claim(Record record) {
   log_.claimed({claimed_, base() ? base()->epoch : Epoch()});
   tally_ = Tally(map_.roll());
   step_ = Step::kClaiming;
-  start_repeats(timer_, timers_.now(), timing_, map_.seats());
+  canvass_.start(timing_.first_repeat(map_.seats()), timing_.longest_repeat(map_.seats()));
 }
 
 void Proposer::publish(std::vector<Event> events) {
@@ -108,6 +104,7 @@ void Proposer::on(const Sender& from, const Promise& vote) {
     returned_ = vote.accepted;
   }
   tally_.count(*seat);
+  canvass_.answered(tally_.total());
   if (tally_.majority()) step_ = Step::kDeciding;
 }
 
@@ -120,6 +117,7 @@ void Proposer::on(const Sender& from, const Accepted& accepted) {
   const auto seat = seat_of(from, accepted.epoch);
   if (!seat || step_ != Step::kClaiming) return;
   tally_.count(*seat);
+  canvass_.answered(tally_.total());
   if (!tally_.majority()) return;
   step_ = Step::kChosen;
   voters_ = tally_.voters(map_.roll());
@@ -150,13 +148,12 @@ void Proposer::end_if_overtaken() {
 
 void Proposer::repeat() {
   if (step_ == Step::kIdle) timers_.wake_if_ahead(not_before_);
-  if ((step_ != Step::kVoting && step_ != Step::kClaiming) || !timer_.fire(timers_)) return;
-  const std::vector<NodeId> voters = silent_seats(map_, tally_, timer_.repeated());
-  if (step_ == Step::kVoting) {
-    outbox_.ask(voters, request(), timer_);
-  } else {
-    outbox_.ask(voters, Accept{claimed_}, timer_);
+  if (step_ != Step::kVoting && step_ != Step::kClaiming) return;
+  if (canvass_.fire()) {
+    canvass_.ask(silent_seats(map_, tally_, canvass_.repeated()),
+                 step_ == Step::kVoting ? Message(request()) : Accept{claimed_});
   }
+  canvass_.follow_up();
 }
 
 }  // namespace quorate::cluster

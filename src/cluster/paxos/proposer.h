@@ -8,14 +8,13 @@
 #include "cluster/runtime/timers.h"
 #include "cluster/state/local_map.h"
 #include "cluster/timing.h"
+#include "cluster/transport/canvass.h"
 #include "cluster/transport/outbox.h"
 
 namespace quorate::cluster {
 
 // The seats that have not answered yet. A first request spares itself those that are FAIL.
 std::vector<NodeId> silent_seats(const Map& map, const Tally& tally, bool failed_too);
-// Repeats a request to voters, allowing more time on a larger roll.
-void start_repeats(Backoff& timer, Instant now, const Timing& timing, std::size_t seats);
 
 // Shared by a run's proposers, so that it uses no epoch twice (S8).
 class BallotNumbers {
@@ -108,7 +107,7 @@ class Proposer {
   Record claimed_;
   std::vector<NodeId> voters_;  // Those who accepted the chosen claim, of `seats_`.
   unsigned seats_ = 0;
-  Backoff timer_;
+  Canvass canvass_{map_, timing_, timers_, outbox_};
   Instant not_before_{};
   unsigned refusals_ = 0;  // In a row.
 };

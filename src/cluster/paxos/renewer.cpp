@@ -19,7 +19,7 @@ void Renewer::enter(Step step) {
   step_began_ = timers_.now();
   reported_ = 0;
   tally_ = Tally(map_.roll());
-  start_repeats(timer_, timers_.now(), timing_, map_.seats());
+  timer_.start(timers_.now(), timing_.first_repeat(map_.seats()), timing_.longest_repeat(map_.seats()));
 }
 
 bool Renewer::count(const Sender& from, Tally::Voice voice) {

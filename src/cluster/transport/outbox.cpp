@@ -14,7 +14,7 @@ constexpr std::size_t kMarginPercent = 30;
 
 // When a node is lost its whole rack may be, and then every packet counts. A majority and a margin will do.
 // Each node favours other hosts, so that all are spared alike.
-std::vector<NodeId> Outbox::enough_of(std::span<const NodeId> voters) const {
+std::vector<NodeId> Outbox::spare_some(std::vector<NodeId>& voters) const {
   const std::size_t enough = map_.roll().majority() * (100 + kMarginPercent) / 100;
   std::vector<std::pair<std::uint64_t, NodeId>> ranked;
   if (large_roll() && !timers_.reached(thrift_.until)) {
@@ -25,16 +25,17 @@ std::vector<NodeId> Outbox::enough_of(std::span<const NodeId> voters) const {
                             node);
     }
   }
-  if (ranked.size() < enough) return {voters.begin(), voters.end()};
+  if (ranked.size() < enough) return {};
   QUORATE_PROBE("few_voters_asked");
   std::ranges::sort(ranked);
   std::vector<NodeId> chosen;
   for (const auto& [rank, node] : ranked | std::views::take(enough)) chosen.push_back(node);
-  return chosen;
+  std::erase_if(voters, [&](const NodeId& node) { return std::ranges::count(chosen, node) > 0; });
+  return std::exchange(voters, chosen);
 }
 
 void Outbox::ask(std::span<const NodeId> to, const Message& message, const Backoff& timer) {
-  if (!timer.repeated()) return relay_.send(enough_of(to), message);
+  if (!timer.repeated()) return relay_.send(to, message);
   relay_.doubt(to);
   send(to, message);
 }

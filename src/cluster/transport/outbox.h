@@ -30,6 +30,7 @@ class Outbox {
   void ask(std::span<const NodeId> to, const Message& message, const Backoff& timer);
   // A node in that rack is lost. Until then, a first request goes only to some of the voters, in other racks.
   void be_thrifty(const std::string& rack, Instant until) { thrift_ = {rack, until}; }
+  std::vector<NodeId> spare_some(std::vector<NodeId>& voters) const;  // Takes them out, and returns them.
   // To every other live node, this one's shard peers first.
   void broadcast(const Message& message, Reach reach = Reach::kEveryone);
   void send_by_way_of(const NodeId& via, const NodeId& to, const Message& message) {
@@ -49,8 +50,6 @@ class Outbox {
     std::string rack;
     Instant until{};
   };
-
-  std::vector<NodeId> enough_of(std::span<const NodeId> voters) const;
 
   const LocalMap& map_;
   const Timers& timers_;
