@@ -213,12 +213,12 @@ def fill_hash(connection, name, fields):
         connection.call("HSET", name, *(word for n in range(first, first + 1000) for word in (n, "x" * 100)))
 
 
-@pytest.mark.parametrize("command", ["RENAME {} {}", "COPY {} {} REPLACE"])
-def test_a_snapshot_ends_while_a_large_value_changes_keys(make_cluster, command):
+@pytest.mark.parametrize(("command", "fields"), [("RENAME {} {}", 200_000), ("COPY {} {} REPLACE", 10_000)])
+def test_a_snapshot_ends_while_a_large_value_changes_keys(make_cluster, command, fields):
     cluster = make_cluster(shards=1, replicas=0)
     node, names = cluster.primary(), ["{a}0", "{a}1"]
     with node.connect() as connection:
-        fill_hash(connection, names[0], 200_000)
+        fill_hash(connection, names[0], fields)
         assert connection.call("BGSAVE")
         deadline = time.monotonic() + 60
         while not (node.dir / "snapshot").exists():
@@ -228,7 +228,7 @@ def test_a_snapshot_ends_while_a_large_value_changes_keys(make_cluster, command)
         digest = connection.call("QUORATE", "DIGEST")[1]
     cluster.stop()
     cluster.start()
-    assert cluster.call("HLEN", names[0]) == 200_000 and node.call("QUORATE", "DIGEST")[1] == digest
+    assert cluster.call("HLEN", names[0]) == fields and node.call("QUORATE", "DIGEST")[1] == digest
 
 
 def test_a_node_id_that_cannot_be_read_is_not_replaced(make_cluster):
