@@ -192,7 +192,12 @@ bool ShardController::prepare_claim(Change& change, const Record* base) {
   if (!wants_mark_) return true;
   // When a whole cluster goes down, some copy is the last. If it wrote the others out at once, the restart
   // would rest on its disk alone. Such a record takes no writes, so little is lost by making sure.
-  if (base && base->in_sync.size() > 1 && !entering) {
+  // A copy that was dropped only for being slow could end that at once, so then the wait would cost writes.
+  const bool relief_at_hand = std::ranges::any_of(record.sidelined, [this](const Sidelined& each) {
+    const NodeEntry* node = map_.node(each.node);
+    return node && node->staying() && !each.led;
+  });
+  if (base && base->in_sync.size() > 1 && !entering && !relief_at_hand) {
     if (lonely_.epoch != base->epoch) lonely_ = {base->epoch, timers_.now()};
     if (!timers_.reached_or_wake(lonely_.since + timing_.alone_after)) return false;
   }

@@ -92,6 +92,18 @@ STORY(SilentRack, IsNotANoisyCluster) {
   EXPECT_EQ(story.events("fail"), 0);
 }
 
+// A partition seldom cuts every path at once.
+STORY(SilentRack, CostsLittleMoreIfItsPrimaryHasJustDroppedAHealthyReplica) {
+  Story story(seven_racks());
+  story.run_for(2s);
+  const Nodes copies = story.copies(0);
+  story.network.impair({copies[0]}, {copies[2]}, {});
+  story.await("evict", copies[0]);
+  story.run_for(10ms);
+  story.lose(story.rack(story.machine(copies[0]).rack), Loss::kPartition);
+  EXPECT_LT(story.outage(), 0.3);
+}
+
 STORY(ShortBallots, NeedNoPrepareOfTheirOwnWhenARackIsKilled) {
   Story story(seven_racks());
   story.run_for(2s);
