@@ -87,8 +87,9 @@ struct Executor::Parts final : keyspace::Listener, Channels::Outlet {
   // The request that is running.
   struct Current {
     Session* session = nullptr;
-    std::optional<Slot> slot;  // A script with no keys settles it with its first command that has one.
-    bool wrote = false;
+    std::optional<Slot> slot;   // A script with no keys settles it with its first command that has one.
+    bool wrote = false;         // Or published.
+    bool changed_data = false;  // From then on, running out of memory must not stop it half-way.
     bool blocked = false;
     bool refused = false;  // A script did not start, for a reason that a retry may not meet.
     bool flushed = false;

@@ -1,5 +1,6 @@
 """What a gateway carries. To any client it is one server that has every key."""
 
+import contextlib
 import socket
 import ssl
 import struct
@@ -320,3 +321,15 @@ def test_a_tagged_command_that_would_answer_later_stores_a_whole_reply(make_clus
     tag = struct.pack("<5QH", 7, 1, 1, 0, 1, 0xFFFF)
     with make_cluster(shards=1, replicas=0).primary().connect() as link:
         assert [link.call("TAGGED", tag, "WAIT", 1, 50) for _ in range(2)] == [[0], [0]]
+
+
+def test_a_full_gateway_turns_clients_away_and_still_answers_health_checks(cluster):
+    gateway = cluster.add_gateway(maxclients=2)
+    wait_until(lambda: gateway.metric("clients") <= 1, "the harness's connections to close")
+    with contextlib.ExitStack() as stack:
+        seated = [stack.enter_context(gateway.connect()) for _ in range(2)]
+        assert [client.call("PING") for client in seated] == ["PONG"] * 2
+        silent = [stack.enter_context(gateway.connect()) for _ in range(40)]
+        assert gateway.metric("clients") == 2
+        assert "max number of clients" in stack.enter_context(gateway.connect()).call("PING")
+        assert all("max number of clients" in client.read() for client in silent)

@@ -162,3 +162,8 @@ def test_idle_clients_are_closed_unless_they_wait(make_cluster):
         assert idle.socket.recv(1) == b""
         assert (node.call("RPUSH", "jobs", "a"), blocked.read()) == (1, ["jobs", "a"])
         assert node.call("PUBLISH", "news", "b") == 1
+
+
+def test_a_port_with_no_room_for_its_bus_is_refused(folder):
+    done = quorate("node", "--dir", folder / "node", "--port", 60000, check=False)
+    assert done.returncode != 0 and "set bus-port" in done.stderr

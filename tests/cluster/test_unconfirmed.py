@@ -35,6 +35,20 @@ def test_wait_covers_writes_that_got_no_reply(make_cluster, silence):
         assert [client.read(), client.read()] == ["OK", 2]
 
 
+def test_wait_counts_no_replica_for_a_write_that_was_refused_in_silence(make_cluster):
+    cluster = make_cluster(shards=2)
+    with cluster.primary(0).connect() as client:
+
+        def wait_after(*commands):
+            client.send(("CLIENT", "REPLY", "OFF"), *commands, ("CLIENT", "REPLY", "ON"), ("WAIT", 2, 0))
+            return [client.read(), client.read()][1]
+
+        assert wait_after(("MULTI",), ("SET", cluster.key(1), 1), ("EXEC",)) == 0
+        assert wait_after(("SET", cluster.key(0), 1)) == 2
+        client.call("CONFIG", "SET", "maxmemory", 1)
+        assert wait_after(("SET", cluster.key(0), 2)) == 0
+
+
 def test_replies_that_are_off_stay_off_until_reset(make_cluster):
     with make_cluster(shards=1).primary().connect() as client:
         client.send(("CLIENT", "REPLY", "OFF"), ("SET", "k", 1), ("WAIT", 2, 0), ("RESET",), ("GET", "k"))

@@ -16,6 +16,11 @@ def cluster(make_cluster):
     return make_cluster(compact_after="8mb")
 
 
+@pytest.fixture(params=[100, 40_000])
+def traffic(request, cluster, load):
+    return load(cluster, value_size=request.param, keys=min(50_000, 40_000_000 // request.param), timeout=30)
+
+
 def levels(cluster):
     """Those in force, as the nodes know them."""
     return {node.admin("STATUS")["protocol_level"] for node in cluster.awake()}
@@ -30,16 +35,8 @@ def install(cluster, node, program):
     assert "taking a full copy" not in node.log()[logged:] and "damaged" not in node.log()
 
 
-@pytest.mark.parametrize("size", [100, 40_000])
-def test_a_rolling_upgrade_under_load_costs_no_error(cluster, load, size):
+def test_a_rolling_upgrade_under_load_costs_no_error(cluster, traffic):
     (present,) = levels(cluster)
-    traffic = load(
-        cluster,
-        value_size=size,
-        keys=min(5000, 8_000_000 // size),
-        rate=min(2000, 8_000_000 // size),
-        timeout=30,
-    )
     nodes = sorted(cluster.nodes, key=lambda node: node.rack)
     install(cluster, nodes[0], NEXT)
     install(cluster, nodes[0], QUORATE)  # Until the level rises, there is a way back.
@@ -54,8 +51,7 @@ def test_a_rolling_upgrade_under_load_costs_no_error(cluster, load, size):
     cluster.wait_identical()
 
 
-def test_two_releases_fail_over_to_each_other_and_exchange_full_copies(cluster, load):
-    traffic = load(cluster, timeout=30)
+def test_two_releases_fail_over_to_each_other_and_exchange_full_copies(cluster, traffic):
     for node in cluster.rack("rack-1"):
         node.program = NEXT
         node.restart(empty=True)

@@ -234,14 +234,19 @@ def comparable(words, reply):
     if words[0] == "xpending" and len(words) > 3:
         return [entry[:2] + entry[3:] for entry in reply]
     if words[0] == "xinfo":
-        # Valkey's lag goes negative once XSETID has lowered the count of entries.
-        kept = [
-            max(item, 0) if before == b"lag" and isinstance(item, int) else item
-            for before, item in zip([None, *reply], reply)
-            if not _is_varying(before)
-        ]
+        kept = [item for before, item in zip([None, *reply], reply) if not _is_varying(before)]
         return [comparable(words, item) for item in kept if not (isinstance(item, int) and item > 10**12)]
     return [comparable(words, item) for item in reply]
+
+
+def without_negative_lag(reply):
+    """For the other server's XINFO. Valkey's lag goes negative once XSETID has lowered the count of entries."""
+    if not isinstance(reply, list):
+        return reply
+    return [
+        max(item, 0) if before == b"lag" and isinstance(item, int) else without_negative_lag(item)
+        for before, item in zip([None, *reply], reply)
+    ]
 
 
 def _as_number(reply):

@@ -99,6 +99,8 @@ def first_difference(servers, family, seed, valkey_9):
         for server in servers:
             server.send(words)
         answers = [server.read_typed() for server in servers]
+        if words[0] == "xinfo":
+            answers[1] = (answers[1][0], collection_requests.without_negative_lag(answers[1][1]))
         ours, theirs = ((kind, comparable(words, loosely(reply, valkey_9))) for kind, reply in answers)
         if ours != theirs:
             place = f"{family}, seed {seed}, request {index}: {words!s:.500}"
@@ -115,3 +117,20 @@ def test_replies_match_a_real_server(servers):
         if (difference := first_difference(servers, family, seed, valkey_9))
     ]
     assert not differences, "\n".join(differences)
+
+
+def test_a_groups_count_of_entries_read_matches_a_real_server(servers):
+    """Random requests leave it at 0, because servers differ once it passes the entries added."""
+    requests = [["xadd", "s", f"{number}-0", "f", "v"] for number in range(1, 9)]
+    for read in range(9):
+        for place in ("$", "2-0", "5-0"):
+            requests += [
+                ["xgroup", "create", "s", "g", place, "entriesread", read],
+                ["xinfo", "groups", "s"],
+                ["xgroup", "setid", "s", "g", "1-0", "entriesread", min(read, 6)],
+                ["xreadgroup", "group", "g", "c", "count", 2, "streams", "s", ">"],
+                ["xinfo", "groups", "s"],
+                ["xgroup", "destroy", "s", "g"],
+            ]
+    ours, theirs = (server.pipeline(requests) for server in servers)
+    assert ours == theirs

@@ -72,7 +72,7 @@ std::string_view objection(const Call& call, const Program& program, bool read_o
     return "ERR Can not run script on cluster, 'no-cluster' flag is set.";
   if (!program.declares_flags || (program.flags & kNoWrites) != 0) return {};
   if (read_only) return "ERR Can not execute a script with write flag using *_ro command.";
-  const bool full = (program.flags & kAllowOom) == 0 && !call.executor.parts().current.wrote &&
+  const bool full = (program.flags & kAllowOom) == 0 && !call.executor.parts().current.changed_data &&
                     call.executor.parts().out_of_memory();
   return full ? kOutOfMemory : "";
 }
@@ -196,7 +196,7 @@ void Engine::run(Call& call, const Program& program, std::string_view name, std:
     return call.fail(error);
   Executor::Parts::Current& current = call.executor.parts().current;
   context_.read_only = read_only || (program.flags & kNoWrites) != 0;
-  context_.checks_memory = !program.declares_flags && !current.wrote;
+  context_.checks_memory = !program.declares_flags;
   context_.protocol = resp::Protocol::kResp2;
   context_.error_place.clear();
   const bool wrote_before = std::exchange(current.wrote, false);

@@ -78,7 +78,7 @@ void dispatch(lua_State* lua, Context& context, resp::Writer& reply) {
       (command.has(kWrite) || (command.group == Group::kPubSub && command.name.ends_with("publish")))) {
     return reject("ERR Write commands are not allowed from read-only scripts.");
   }
-  if (command.has(kGrows) && context.checks_memory && !parts.current.wrote && parts.out_of_memory()) {
+  if (command.has(kGrows) && context.checks_memory && !parts.current.changed_data && parts.out_of_memory()) {
     return reject(kOutOfMemory);
   }
   if (request.slot) {

@@ -33,7 +33,7 @@ class Server {
         signals_(loop_, os::take_stop_signals(), [this](std::uint32_t) { on_signal(); }),
         sockets_(loop_, settings_.tls_for_nodes ? &*settings_.tls_for_nodes : nullptr,
                  [this](std::string_view input) {
-                   return serve_http(input, gateway_, settings_.core, rejected_);
+                   return serve_http(input, gateway_, settings_.core, sockets_.turned_away());
                  }),
         gateway_(sockets_, settings_.core, table) {
     loop_.choose_io(settings_.io);
@@ -61,21 +61,17 @@ class Server {
 
   void accept(os::Fd socket, bool tcp) {
     const bool secure = tcp && settings_.tls_for_clients;
-    if (gateway_.clients().open() >= settings_.max_clients) {
-      ++rejected_;
-      constexpr std::string_view kFull = "-ERR max number of clients reached\r\n";
-      if (!secure) ::send(socket.get(), kFull.data(), kFull.size(), MSG_NOSIGNAL);
-      return;
-    }
+    auto tls = secure ? settings_.tls_for_clients->accept(settings_.demand_certificates) : nullptr;
+    if (gateway_.clients().open() >= settings_.max_clients)
+      return sockets_.accept_on_trial(std::move(socket), std::move(tls));
     Endpoints endpoints{settings_.unix_socket + ":0", settings_.address.value_or(Address{"127.0.0.1"})};
     if (tcp)
       endpoints = {os::Endpoint::peer_of(socket.get()).address().text(),
                    os::Endpoint::local_of(socket.get()).address()};
     if (settings_.announce) endpoints.local = *settings_.announce;
-    sockets_.accept(
-        std::move(socket),
-        secure ? settings_.tls_for_clients->accept(settings_.demand_certificates) : nullptr,
-        [&](Socket& adopted) -> SocketUser& { return gateway_.accept(adopted, std::move(endpoints)); });
+    sockets_.accept(std::move(socket), std::move(tls), [&](Socket& adopted) -> SocketUser& {
+      return gateway_.accept(adopted, std::move(endpoints));
+    });
   }
 
   void on_signal() {
@@ -125,7 +121,6 @@ class Server {
   std::list<net::Listener> listeners_;
   os::ServiceManager service_manager_;
   int signals_seen_ = 0;
-  std::uint64_t rejected_ = 0;
   Instant next_file_check_{};
 };
 

@@ -1,5 +1,7 @@
 #include "gateway/server/sockets.h"
 
+#include <sys/socket.h>
+
 #include <cstring>
 
 #include "net/http.h"
@@ -14,6 +16,8 @@ constexpr auto kLinkKeepAlive = 6s;
 // Closing on unread input would reset the connection and lose replies, so it is read for this long first.
 constexpr Duration kLinger = 1s;
 constexpr Duration kLongestFinish = 30s;
+constexpr Duration kLongestTrial = 1s;
+constexpr std::size_t kMaxOnTrial = 32;
 
 }  // namespace
 
@@ -45,6 +49,12 @@ class Sockets::Connection final : public net::Stream, public Socket {
   void move_to(std::list<Connection>& other) {
     other.splice(other.end(), *std::exchange(list, &other), place);
   }
+  void turn_away() {
+    constexpr std::string_view kFull = "-ERR max number of clients reached\r\n";
+    ++sockets_.turned_away_;
+    if (!secure) ::send(fd(), kFull.data(), kFull.size(), MSG_NOSIGNAL);
+    drop();
+  }
   void break_off(std::string_view why) {
     SocketUser* const told = user;
     drop();
@@ -58,9 +68,14 @@ class Sockets::Connection final : public net::Stream, public Socket {
   Instant deadline = kNever;
   bool fresh_client;  // Nothing of its input has been consumed.
   bool lingering = false;
+  bool secure = false;  // Set only on trial.
 
  private:
   std::size_t on_input(std::string_view bytes) override {
+    if (list == &sockets_.on_trial_) {
+      if (net::http::is_request(bytes)) return serve_http(bytes);
+      turn_away();
+    }
     if (user == nullptr) return bytes.size();
     if (fresh_client && net::http::is_request(bytes)) return serve_http(bytes);
     const std::size_t consumed = user->on_input(bytes);
@@ -73,7 +88,7 @@ class Sockets::Connection final : public net::Stream, public Socket {
     send(*response);
     SocketUser* const told = user;
     finish();
-    told->on_broken("it spoke HTTP");
+    if (told != nullptr) told->on_broken("it spoke HTTP");
     return bytes.size();
   }
   void on_end_of_input() override {
@@ -113,6 +128,15 @@ void Sockets::accept(os::Fd socket, std::unique_ptr<net::TlsSession> tls, const 
   connection.user = &adopt(connection);
 }
 
+void Sockets::accept_on_trial(os::Fd socket, std::unique_ptr<net::TlsSession> tls) {
+  if (on_trial_.size() == kMaxOnTrial) on_trial_.front().turn_away();
+  Connection& connection = add(false);
+  connection.secure = tls != nullptr;
+  connection.deadline = os::now() + kLongestTrial;
+  connection.move_to(on_trial_);
+  connection.open(std::move(socket), std::move(tls));
+}
+
 Socket& Sockets::dial(const Address& node, SocketUser& user) {
   Connection& connection = add(true);
   connection.user = &user;
@@ -145,7 +169,8 @@ bool Sockets::finishing() const { return !finishing_.empty(); }
 
 Instant Sockets::tick(Instant now) {
   closed_.clear();
-  Instant due = kNever;
+  while (!on_trial_.empty() && now >= on_trial_.front().deadline) on_trial_.front().turn_away();
+  Instant due = on_trial_.empty() ? kNever : on_trial_.front().deadline;
   // A user that hears of a failure may drop other connections, so each step starts from the list's head.
   for (std::size_t left = undialled_.size(); left > 0 && !undialled_.empty(); --left) {
     Connection& connection = undialled_.front();

@@ -48,8 +48,10 @@ std::optional<std::int64_t> Stream::lag(const ConsumerGroup& group) const {
   const bool counted = group.entries_read && countable_from(group.last_delivered);
   const auto read = counted ? group.entries_read : added_through(group.last_delivered);
   if (!read) return std::nullopt;
-  // XSETID can lower the count of entries below what a group has read.
-  return history_.entries_added - std::min(*read, history_.entries_added);
+  // XSETID and ENTRIESREAD can make the counts say anything, but a group that has had no entry has them
+  // all to read.
+  const std::uint64_t least = group.last_delivered == StreamId{} ? size() : 0;
+  return std::max(least, history_.entries_added - std::min(*read, history_.entries_added));
 }
 
 std::size_t Stream::bytes() const {

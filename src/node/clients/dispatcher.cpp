@@ -205,6 +205,7 @@ void Dispatcher::execute(Connection& client, const Prepared& request, const comm
     if (request.args.size() == 1 && commands::is_word(request.args[0], "reset"))
       client.replies = Connection::Replies::kOn;
     apply_reply_mode(client, mark);
+    client.doubted |= (outcome.out_of_memory || outcome.needed_stopped_slot) && out.size() == mark;
   }
   if (LateAnswer ready = reply_delay_ ? std::exchange(reply_delay_, {}) : nullptr; ready && !barrier.round) {
     withhold_reply(client, out.size() - mark, std::move(ready));
@@ -230,11 +231,12 @@ void Dispatcher::hold_messages(const replication::Barrier& barrier) {
 
 void Dispatcher::refuse(Connection& client, const Prepared& request, const serving::Refusal& refusal) {
   const std::size_t mark = client.out().size();
+  const bool may_write = client.need.write || client.in_multi;
   write_refusal(client, refusal);
   executor_.refused(client, request);
   apply_reply_mode(client, mark);
   // Only WAIT can tell a client that gets no replies.
-  client.doubted |= client.need.write && client.out().size() == mark;
+  client.doubted |= may_write && client.out().size() == mark;
   replies_.pass(client, client.out().size() - mark);
 }
 

@@ -118,6 +118,9 @@ TEST_F(CollectionTest, AResultMayReplaceItsOwnInput) {
 
 TEST_F(CommandTest, AGroupCannotHaveReadMoreEntriesThanWereAdded) {
   for (int i = 1; i <= 8; ++i) run("xadd s " + std::to_string(i) + " f v");
+  run("xgroup create s g 0 entriesread 100");
+  EXPECT_THAT(run("xinfo groups s"), ::testing::EndsWith(R"("entries-read", 8, "lag", 8]])"));
+  run("xgroup destroy s g");
   run("xgroup create s g $ entriesread 100");
   EXPECT_THAT(run("xinfo groups s"), ::testing::EndsWith(R"("entries-read", 8, "lag", 0]])"));
   run("xgroup setid s g $ entriesread 100");

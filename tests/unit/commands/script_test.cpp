@@ -183,5 +183,16 @@ TEST_F(ScriptTest, PackingLibrariesRoundTrip) {
             R"([-2, "ab", "z", 3, 16])");
 }
 
+TEST_F(ScriptTest, AMessageDoesNotLetAScriptGrowAFullShard) {
+  memory_full = true;
+  EXPECT_THAT(run(R"x(eval "redis.call('publish', 'c', 'm') redis.call('set', KEYS[1], 1)" 1 k)x"),
+              HasSubstr("OOM"));
+  run("multi");
+  run("publish c m");
+  run_args({"eval", "#!lua\nredis.call('set', KEYS[1], 1)", "1", "k"});
+  EXPECT_THAT(run("exec"), HasSubstr("OOM"));
+  EXPECT_EQ(run("exists k"), "0");
+}
+
 }  // namespace
 }  // namespace quorate::commands
