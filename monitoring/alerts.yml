@@ -36,6 +36,13 @@ groups:
         annotations:
           summary: "{{ $value }} shards of {{ $labels.job }} are short of copies"
 
+      - alert: QuorateMachineSlow
+        expr: count by (job, host, rack) (max_over_time(quorate_slow_copy[2m])) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Shards of {{ $labels.job }} are routing around host {{ $labels.host }} in rack {{ $labels.rack }}"
+
       - alert: QuorateFailsRecurring
         expr: count_over_time((sum by (job) (increase(quorate_fails_declared_total[5m])) > 0)[1h:5m]) >= 4
         labels: { severity: warning }

@@ -118,14 +118,14 @@ struct Timing {
   Duration echo_every = 4ms;
   Duration unheard_after = 60ms;  // Of an examination in which the stream stays quiet.
   Duration relief_patience = pause_limit * 3 / 2 + 200ms;  // For a slow primary to hand over.
-  Duration replace_slow_after = 20s;                       // Longer than any probation.
-  Duration shun_for = 10min;  // No primary is moved to a host where one was slow.
+  Duration disk_relief_patience = pause_limit / 2;  // The same if only its disk is slow, which may be hung.
+  Duration shun_for = 10min;                        // No primary is moved to a host where one was slow.
 
   // Healing.
   Duration replace_after = 5s;  // A shard that is short of copies, but takes writes, waits so long for them.
   Duration rebalance_after = 10s;   // Primaries and copies are spread again after so long with no failure.
   Duration stalled_after = 3s;      // A node that joins a shard has gained nothing for this long.
-  Duration unadmitted_after = 40s;  // The same for one that has caught up, which outlasts any probation.
+  Duration unadmitted_after = 20s;  // The same for one that has caught up, which outlasts any probation.
   Duration stall_remembered = 30s;  // By a node that is a spare again.
   Duration spread_every = 1s;
   Duration directive_repeat = 250ms;

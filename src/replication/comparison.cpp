@@ -18,7 +18,11 @@ struct Test {
   std::size_t last, over, sample, outliers;
 };
 constexpr Test kAcute{10, 8, 32, 3};
-constexpr Test kChronic{64, 24, 64, 1};
+constexpr Test kFrequent{20, 8, 64, 1};
+constexpr Test kChronic{64, 16, 64, 1};
+
+// Losses on the primary's link strike its followers at about the same time, but seldom in one slice.
+constexpr std::size_t kSlicesOfDoubt = 2;
 
 Duration bar_set_by(const Pace& other, const Test& test, const Timing& timing) {
   return timing.slow_margin + 2 * other.longest(test.sample, test.outliers);
@@ -78,7 +82,8 @@ void Comparison::heard(CopyId copy, const Progress& progress, bool took_bytes, I
   if (follower == nullptr) return;
   const Duration gap = silence(*follower, now);
   const bool was_quiet = std::exchange(follower->quiet_at, kNever) != kNever;
-  if (gap > timing_.silence_limit / kNoiseMargin && (follower->in_record || was_quiet)) {
+  const bool first_word = follower->heard_at == Instant();  // It had yet to learn of this tenure.
+  if (gap > timing_.silence_limit / kNoiseMargin && !first_word && (follower->in_record || was_quiet)) {
     // A much longer one was a fault, and is no reason to be slower to see the next.
     const Duration limit = silence_limit(now);
     if (gap < kNoiseMargin * limit) noise_.add(std::min(gap, limit), now);
@@ -106,7 +111,7 @@ Duration Comparison::silence_limit(Instant now) const {
 
 // A sick primary delays its followers unevenly, and one that it dropped could not help to replace it.
 bool Comparison::may_blame(Instant now) const {
-  return now >= std::max(excused_until_, all_silent_at_ + timing_.wary_for) && !self_doubt_.fresh(now);
+  return now >= std::max(excused_until_, all_silent_at_ + timing_.wary_for);
 }
 
 bool Comparison::is_silent(CopyId copy, Instant now) const {
@@ -154,8 +159,9 @@ void Comparison::look(Follower& follower, std::size_t witnesses, Verdicts& verdi
   }
   follower.quiet_at = std::min(follower.quiet_at, now);
   verdicts.quiet.push_back({follower.member.node, silent_for});
-  const Instant evict_at = std::max({follower.silent_since + limit, follower.quiet_at + limit / 4});
-  follower.look_at = now < evict_at ? evict_at : now + timing_.slice;
+  const Duration allowed = self_doubt_.fresh(now) ? 3 * limit : limit;
+  const Instant evict_at = std::max({follower.silent_since + allowed, follower.quiet_at + limit / 4});
+  follower.look_at = std::min(now < evict_at ? evict_at : kNever, now + timing_.slice);
 
   const auto answers = [&](const Follower& other) {
     return other.in_record && other.heard_at > follower.quiet_at && other.quiet_at == kNever;
@@ -170,15 +176,26 @@ void Comparison::look(Follower& follower, std::size_t witnesses, Verdicts& verdi
        Symptom::kNoAnswers});
 }
 
+// Disks that share a device stall together, and the other may have finished just before. So it must complete
+// a later sync too, or else the stall must be long.
+bool Comparison::disk_hangs(const Pace& pace, const Pace& other, Instant now) const {
+  const Instant since = pace.syncing_since();
+  if (since == kNever) return false;
+  return other.last_sync_began() > since + 4 * timing_.slice ||
+         (!other.owes() && now > since + timing_.timely);
+}
+
 // Why `pace` is slow, if it is in the light of enough followers other than its own.
 std::optional<Verdicts::Eviction> Comparison::slowness(const Pace& pace, const Follower* of,
-                                                       std::size_t witnesses) const {
-  for (const Test& test : {kAcute, kChronic}) {
+                                                       std::size_t witnesses, Instant now) const {
+  for (const Test& test : {kAcute, kFrequent, kChronic}) {
     if (pace.count_over(test.last, timing_.slow_margin) < test.over) continue;
     std::size_t against = 0;
     for (const Follower& other : followers_) {
       if (&other == of || !other.in_record || other.pace.count() < test.sample) continue;
-      if (pace.count_over(test.last, bar_set_by(other.pace, test, timing_)) < test.over) continue;
+      const Duration bar = bar_set_by(other.pace, test, timing_);
+      if (pace.count_over(test.last, bar) < test.over) continue;
+      if (!pace.recurs(test.last, bar) && !disk_hangs(pace, other.pace, now)) continue;
       if (++against < witnesses) continue;
       const bool disk = pace.waits_for_disk(test.last);
       return Verdicts::Eviction{of ? of->member.copy : CopyId(),
@@ -196,18 +213,19 @@ void Comparison::end_slice(std::size_t witnesses, Probation& probation, Verdicts
   slice_ends_ = now + timing_.slice;
   own_disk_.end_slice(now);
   std::optional<Duration> least_wait;
-  bool owed = false;
+  bool owed = own_disk_.owes();
   for (Follower& follower : followers_) {
     if (!follower.in_record) continue;
-    const Pace::Slice* slice = follower.pace.end_slice(now);
-    least_wait = std::min(least_wait.value_or(Duration::max()), slice ? slice->round_wait : Duration::zero());
+    const Duration wait =
+        follower.pace.end_slice(now) ? follower.pace.longest_round(kSlicesOfDoubt) : Duration::zero();
+    least_wait = std::min(least_wait.value_or(Duration::max()), std::max(wait, silence(follower, now)));
     owed |= follower.pace.owes();
   }
   watch_probations(probation, now);
 
-  if (busy_ && may_blame(now)) {
+  if (busy_ && may_blame(now) && !self_doubt_.fresh(now)) {
     for (const Follower& follower : followers_) {
-      auto eviction = follower.in_record ? slowness(follower.pace, &follower, witnesses) : std::nullopt;
+      auto eviction = follower.in_record ? slowness(follower.pace, &follower, witnesses, now) : std::nullopt;
       if (!eviction) continue;
       QUORATE_PROBE("follower_slow");
       verdicts.evictions.push_back(std::move(*eviction));
@@ -238,7 +256,7 @@ void Comparison::watch_probations(Probation& probation, Instant now) {
 std::optional<Symptom> Comparison::own_symptom(std::optional<Duration> least_wait, Instant now) {
   const auto in_record = static_cast<std::size_t>(std::ranges::count(followers_, true, &Follower::in_record));
   if (in_record < 2) return std::nullopt;
-  if (slowness(own_disk_, nullptr, in_record)) return self_doubt_.found(Symptom::kSlowDisk, now);
+  if (slowness(own_disk_, nullptr, in_record, now)) return self_doubt_.found(Symptom::kSlowDisk, now);
   const bool all_quiet =
       now >= excused_until_ && std::ranges::all_of(followers_, [](const Follower& follower) {
         return !follower.in_record || follower.quiet_at != kNever;

@@ -51,8 +51,9 @@ class Comparison {
   void restart_silence(Follower& follower, Instant now) const;
   void look(Follower& follower, std::size_t witnesses, Verdicts& verdicts, Instant now);
   void end_slice(std::size_t witnesses, Probation& probation, Verdicts& verdicts, Instant now);
-  std::optional<Verdicts::Eviction> slowness(const Pace& pace, const Follower* of,
-                                             std::size_t witnesses) const;
+  std::optional<Verdicts::Eviction> slowness(const Pace& pace, const Follower* of, std::size_t witnesses,
+                                             Instant now) const;
+  bool disk_hangs(const Pace& pace, const Pace& other, Instant now) const;
   void watch_probations(Probation& probation, Instant now);
   std::optional<Symptom> own_symptom(std::optional<Duration> least_wait, Instant now);
 

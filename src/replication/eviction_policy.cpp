@@ -42,6 +42,7 @@ void EvictionPolicy::linked(const Member& member, Instant now) {
   follower.hung_up_at = kNever;
   follower.unfit.clear();
   comparison_.watch(member, true, follower.in_record, now);
+  probation_.observe(member.node, false, now);  // Time with no link is not time served.
 }
 
 void EvictionPolicy::unlinked(CopyId copy, bool hung_up, Instant now) {

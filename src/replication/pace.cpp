@@ -19,6 +19,7 @@ void Pace::update(const Goal& newest, const Progress& progress, Instant now) {
     last_completed_.wait = wait;
     open_.wait = std::max(open_.wait, wait);
     open_.progressed = completed_ = true;
+    if (timed_->barrier.durable > last_sync_.barrier.durable) last_sync_ = *timed_;
     round_reached_ = false;
     timed_.reset();
   }
@@ -45,18 +46,27 @@ Duration Pace::longest(std::size_t last, std::size_t skipped) const {
   return waits[skipped];
 }
 
+Duration Pace::longest_round(std::size_t last) const {
+  Duration longest{};
+  for (std::size_t age = 0; age < std::min(last, count_); ++age)
+    longest = std::max(longest, slice(age).round_wait);
+  return longest;
+}
+
 std::size_t Pace::count_over(std::size_t last, Duration bar) const {
   std::size_t over = 0;
-  std::optional<std::size_t> latest_progress;
-  bool recurs = false;
+  for (std::size_t age = 0; age < std::min(last, count_); ++age) over += slice(age).wait > bar;
+  return over;
+}
+
+bool Pace::recurs(std::size_t last, Duration bar) const {
+  std::optional<std::size_t> latest;
   for (std::size_t age = 0; age < std::min(last, count_); ++age) {
-    if (slice(age).wait <= bar) continue;
-    ++over;
-    if (!slice(age).progressed) continue;
-    latest_progress = latest_progress.value_or(age);
-    recurs |= age > *latest_progress + 1;
+    if (slice(age).wait <= bar || !slice(age).progressed) continue;
+    latest = latest.value_or(age);
+    if (age > *latest + 1) return true;
   }
-  return recurs ? over : 0;
+  return false;
 }
 
 bool Pace::waits_for_disk(std::size_t last) const {

@@ -30,6 +30,11 @@ class Pace {
   void took_bytes() { open_.progressed |= timed_ && !round_reached_; }
   bool owes() const { return timed_.has_value(); }
 
+  // When the goal was set for which only its disk is missing, if there is one.
+  Instant syncing_since() const { return timed_ && round_reached_ ? timed_->set_at : kNever; }
+  // When the goal was set for which it last completed a sync.
+  Instant last_sync_began() const { return last_sync_.set_at; }
+
   // Null if the copy had nothing to do in it. Such a slice is not kept.
   const Slice* end_slice(Instant now);
   void forget() { count_ = 0; }
@@ -38,8 +43,10 @@ class Pace {
   std::size_t count() const { return count_; }
   // The longest wait once `skipped` longer ones are set aside.
   Duration longest(std::size_t last, std::size_t skipped) const;
-  // How many are over `bar`. None count if one stall could explain them all.
+  Duration longest_round(std::size_t last) const;
   std::size_t count_over(std::size_t last, Duration bar) const;
+  // More than one stall is needed to explain those.
+  bool recurs(std::size_t last, Duration bar) const;
   bool waits_for_disk(std::size_t last) const;
 
  private:
@@ -47,6 +54,7 @@ class Pace {
 
   std::optional<Goal> timed_;
   bool round_reached_ = false;
+  Goal last_sync_;
   Slice last_completed_;
   Slice open_;
   bool completed_ = false;  // Some goal was, in the open slice.

@@ -36,5 +36,6 @@ def test_publish_resumes_on_a_new_link_when_the_old_one_goes_silent(make_cluster
 
         wait_until(lambda: heard("before"), "a first message")
         (port,) = dialled_ports(nodes[cut])
-        drop_packets(f"tcp sport {port}", f"tcp dport {port}")
+        hub = cluster.primary().port + 10000  # A client's connection may have the same local port.
+        drop_packets(f"tcp sport {port} tcp dport {hub}", f"tcp sport {hub} tcp dport {port}")
         wait_until(lambda: heard("after"), "a message on a new link", timeout=20)

@@ -6,6 +6,7 @@ import json
 import re
 import socket
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -85,6 +86,32 @@ def test_metrics_follow_traffic_and_a_failover(make_cluster):
     assert served == set(re.findall(r"`([a-z_]+)(?:\{[\w,]+\})?`", MANUAL.split("<!-- metrics -->")[1]))
     used = re.findall(r"(?<!:)quorate_(\w+?)(?:_bucket)?\b", ALERTS.read_text())
     assert set(used) <= served
+
+
+def test_status_metrics_and_events_name_a_slow_machine_until_it_is_well(make_cluster, load):
+    cluster = make_cluster(shards=1, node_timeout="60s")
+    traffic = load(cluster)
+    primary, slow, _ = cluster.copies()
+    named = lambda: [key[1:4] for key in scrape(primary.port) if key[0] == "quorate_slow_copy"]  # noqa: E731
+
+    def limp():
+        slow.pause()
+        time.sleep(0.3)
+        slow.resume()
+        return (slow.address, slow.rack, slow.rack) in named()
+
+    wait_until(limp, "the slow replica to be dropped")
+    slow.pause()
+    problems = [problem for problem in primary.admin("STATUS")["problems"] if problem["kind"] == "slow"]
+    assert [problem["node"] for problem in problems] == [slow.id]
+    assert f"on host {slow.rack}" in problems[0]["text"] and "another replica" in problems[0]["text"]
+    assert any(
+        f"host {slow.rack}" in event["text"] for event in primary.admin("EVENTS") if event["kind"] == "evict"
+    )
+
+    slow.resume()
+    wait_until(lambda: slow in cluster.copies() and not named(), "its return")
+    assert traffic.finish()["errors"] == 0
 
 
 def test_http_follows_the_rules_for_clients(make_cluster, folder):
@@ -174,6 +201,7 @@ CASES = {
         {'roll_seated{instance="1"}': "0x60"},
     ),
     "ShardsShort": ({'shards{state="short"}': "0x55 9x5"}, {'shards{state="short"}': "1x60"}),
+    "MachineSlow": ({'slow_copy{host="a"}': "_x58 1 1"}, {'slow_copy{host="a"}': "1x60"}),
     "FailsRecurring": ({"fails_declared_total": "0x40 75x20"}, {"fails_declared_total": "0+1x60"}),
     "WritesInDoubt": ({"requests_in_doubt_total": "5x60"}, {"requests_in_doubt_total": "0x57 1x3"}),
     "NodeDown": ({"up": "1x59 0", 'up{instance="1"}': "1x60"}, {"up": "0x60"}),

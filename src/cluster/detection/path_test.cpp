@@ -11,6 +11,7 @@ namespace {
 constexpr std::size_t kGroup = 6;
 constexpr std::size_t kGroupsToConvict = 6;
 constexpr std::size_t kGroupsToAcquit = 8;
+constexpr std::size_t kOdds = 8;
 
 }  // namespace
 
@@ -51,8 +52,11 @@ PathTest::Finding PathTest::judge(Instant now) const {
   const std::size_t control = late_groups(kControl, limit, {}, now);
   // One stall, however long, is over by the first answer. A node that never answers is for the detector.
   const bool goes_on = late_groups(kSuspect, limit, first_answer_[kSuspect], now) >= 2;
-  if (goes_on && suspect >= kGroupsToConvict * std::max<std::size_t>(control, 1) && suspect * 3 >= groups)
-    return Finding::kWorse;
+  // Slight loss everywhere often gives one path half a dozen late groups by chance, but not nearly all of
+  // them.
+  const bool nearly_all = suspect >= kGroupsToConvict && suspect * 5 >= groups * 4;
+  const bool many = suspect >= 2 * kGroupsToConvict && suspect * 3 >= groups;
+  if (goes_on && (nearly_all || many) && suspect >= kOdds * control) return Finding::kWorse;
   return groups >= kGroupsToAcquit && suspect <= control ? Finding::kNoWorse : Finding::kOpen;
 }
 

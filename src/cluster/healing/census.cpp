@@ -2,8 +2,6 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "cluster/state/sidelining.h"
-
 namespace quorate::cluster {
 
 bool Census::Shard::at_rest() const {
@@ -40,7 +38,6 @@ Census::Census(const Map& map) {
       Shard& shard = shards[*node.shard];
       const bool stalled = node.stalled && shard.led && !shard.synced(&node);
       (stalled ? shard.stalled : shard.holders).push_back(&node);
-      if (!stalled && sidelined(map, node)) shard.slow.push_back(&node);
     } else if (const auto dead = bereaved.find(node.id); dead != bereaved.end()) {
       shards[dead->second].holders.push_back(&node);
     } else if (in_record == recorded.end() && !node.leaving &&

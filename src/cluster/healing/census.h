@@ -25,7 +25,6 @@ struct Census {
     Group holders;            // In sync or joining, and meaning to stay.
     Group stalled;            // Joining, and getting nowhere. They go on trying, but do not count.
     Group departing;          // In sync, but reassigned.
-    Group slow;               // The holders that are out of sync for being slow.
 
     bool synced(const NodeEntry* node) const { return record && record->find(node->copy); }
     bool leads(const NodeEntry* node) const { return record && record->led_by(node->copy); }

@@ -95,8 +95,7 @@ void CopyPlanner::recall_departing(ShardId id, Census::Shard& shard) {
 void CopyPlanner::shed_surplus(Census::Shard& shard) {
   // Until the shard is whole, any of its joiners may be the one that it needs.
   if (!shard.led || shard.holders.size() <= map_.copies() || shard.in_sync < map_.min_copies()) return;
-  if (!shard.slow.empty() && shard.in_sync < map_.copies()) return;
-  const NodeEntry* node = shard.slow.empty() ? surplus_of(shard) : shard.slow.front();
+  const NodeEntry* node = surplus_of(shard);
   if (moved_.contains(node->id) || node->activity == NodeEntry::Activity::kLoading) return;
   if (shard.synced(node) && shard.in_sync - shard.departing.size() <= map_.copies()) return;
   QUORATE_PROBE("surplus_shed");
@@ -137,21 +136,6 @@ void CopyPlanner::restore(const std::set<ShardId>& overdue) {
     shed_surplus(shard);
     shed_stalled(shard);
   }
-}
-
-void CopyPlanner::stand_in_for_slow(ShardId id) {
-  const Census::Shard& shard = census_.shards[id];
-  Group well = shard.holders;
-  for (const NodeEntry* node : shard.slow) std::erase(well, node);
-  if (!shard.led || well.size() >= map_.copies()) return;
-  const NodeEntry* best = nullptr;
-  for (const NodeEntry* spare : census_.spares) {
-    if (!census_.sick_hosts.contains(spare->host) && (!best || clash(*spare, well) < clash(*best, well)))
-      best = spare;
-  }
-  if (best == nullptr) return;
-  QUORATE_PROBE("slow_copy_replaced");
-  assign({best, &census_.spares}, id);
 }
 
 void CopyPlanner::form(ShardId shard) {

@@ -16,8 +16,6 @@ class CopyPlanner {
 
   // `overdue` are the shards that have waited long enough for their own nodes to return.
   void restore(const std::set<ShardId>& overdue);
-  // Gives the shard a spare beside its slow copy, which stays until the spare is in sync.
-  void stand_in_for_slow(ShardId id);
   void untangle();  // For a calm cluster: a step towards distinct racks and hosts.
   void form(ShardId shard);
 

@@ -38,33 +38,17 @@ std::set<ShardId> Rebalancer::overdue_shards(const Census& census) {
 
 // A node that was slow as a primary may keep pace as a replica, which sends far less. So that is remembered.
 void Rebalancer::note_sick_hosts(Census& census) {
-  for (const auto& [id, shard] : census.shards) {
-    for (const NodeEntry* node : shard.slow) {
-      const Duration lasts = sidelined(map_, *node)->led ? timing_.shun_for : timing_.rebalance_after;
-      sick_until_[node->host] = std::max(sick_until_[node->host], timers_.now() + lasts);
-    }
+  for (const NodeEntry& node : map_.nodes()) {
+    const Sidelined* slow = sidelined(map_, node);
+    if (slow == nullptr) continue;
+    const Duration lasts = slow->led ? timing_.shun_for : timing_.rebalance_after;
+    sick_until_[node.host] = std::max(sick_until_[node.host], timers_.now() + lasts);
   }
   std::erase_if(sick_until_, [&](const auto& host) { return timers_.reached(host.second); });
   for (const auto& [host, until] : sick_until_) {
     census.sick_hosts.insert(host);
     plan_at_ = std::min(plan_at_, until);
   }
-}
-
-std::set<ShardId> Rebalancer::long_slow_shards(const Census& census) {
-  std::map<ShardId, Instant> slow_since;
-  std::set<ShardId> overdue;
-  for (const auto& [id, shard] : census.shards) {
-    if (shard.slow.empty()) continue;
-    const Instant since = slow_since[id] = slow_since_.try_emplace(id, timers_.now()).first->second;
-    if (timers_.reached(since + timing_.replace_slow_after)) {
-      overdue.insert(id);
-    } else {
-      plan_at_ = std::min(plan_at_, since + timing_.replace_slow_after);
-    }
-  }
-  slow_since_ = std::move(slow_since);
-  return overdue;
 }
 
 void Rebalancer::grant_rebuilds(std::vector<Directive>& directives) const {
@@ -102,7 +86,6 @@ void Rebalancer::plan() {
   CopyPlanner copies(map_, census, directives);
   note_sick_hosts(census);
   copies.restore(overdue_shards(census));
-  for (const ShardId id : long_slow_shards(census)) copies.stand_in_for_slow(id);
   const bool resharding = plan_resharding(map_, census, copies, directives);
 
   const Instant calm_at = std::max(learner_.last_trouble() + timing_.rebalance_after, next_spread_);
@@ -124,10 +107,7 @@ void Rebalancer::turn() {
       !timers_.reached_or_wake(plan_at_))
     return;
   plan_at_ = kNever;
-  if (map_.rebalancer() != &map_.self() || map_.cluster_stopping()) {
-    short_since_.clear();
-    return slow_since_.clear();
-  }
+  if (map_.rebalancer() != &map_.self() || map_.cluster_stopping()) return short_since_.clear();
   plan();
   timers_.wake_by(plan_at_);
 }

@@ -35,7 +35,6 @@ class Rebalancer {
   void send(const std::vector<Directive>& directives);
   std::set<ShardId> overdue_shards(const Census& census);
   void note_sick_hosts(Census& census);
-  std::set<ShardId> long_slow_shards(const Census& census);
   void grant_rebuilds(std::vector<Directive>& directives) const;
 
   const LocalMap& map_;
@@ -48,7 +47,6 @@ class Rebalancer {
   Instant plan_at_ = kNever;
   Instant next_spread_{};
   std::map<ShardId, Instant> short_since_;
-  std::map<ShardId, Instant> slow_since_;
   std::map<std::string, Instant> sick_until_;  // By host.
   std::map<NodeId, Instant> directed_since_;
   Random detours_{map_.run.value};

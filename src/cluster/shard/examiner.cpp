@@ -121,10 +121,12 @@ bool Examiner::examine(Examination& examination) {
 }
 
 void Examiner::convict(Tenure tenure, Sidelined why) {
+  const Duration patience =
+      why.symptom == Symptom::kSlowDisk ? timing_.disk_relief_patience : timing_.relief_patience;
   controller_.relieve(tenure, std::move(why));
   if (std::exchange(convicted_, tenure) == tenure) return;
   convicted_at_ = timers_.now();
-  press_at_ = convicted_at_ + timing_.relief_patience;
+  press_at_ = convicted_at_ + patience;
 }
 
 // A drain may never end, as when the link is capped below what waits to be sent.

@@ -45,22 +45,21 @@ struct Ward : Story {
   }
 
   LatencyMeter meter{*this, key_of(0)};
-  const Duration calm = meter.p99_over(2s);
+  const Duration calm = meter.p99_over(4s);
 };
 
-void expect_routing_around(const Ailment& sickness, std::size_t rank, double within) {
-  SCOPED_TRACE(sickness.name);
-  Ward ward;
+// Returns the seconds until the copy of that rank was out.
+double route_around(const Ailment& sickness, std::size_t rank, std::uint64_t seed) {
+  SCOPED_TRACE(fmt::format("{}, seed {}", sickness.name, seed));
+  Ward ward({.seed = seed, .shards = 5, .racks = 5});
   const NodeNumber sick = ward.copies(0)[rank];
   const Task cure = sickness.inflict(ward, {sick});
   const double took = ward.seconds_until_out(sick);
-  EXPECT_LT(took, within);
-  ward.run_for(50ms);
-  const Duration p99 = ward.meter.p99_over(5s);
-  fmt::print("{:12} out after {:.3f} s; p99 {} us, and {} us before\n", sickness.name, took, p99.count(),
-             ward.calm.count());
-  EXPECT_LT(p99, 2 * ward.calm);
-  EXPECT_EQ(ward.events("admit"), 0);
+  // After one short silence it gets a second chance, which it may pass by luck.
+  ward.run_for(1s);
+  const unsigned admissions = ward.events("admit");
+  EXPECT_LT(ward.meter.p99_over(3s), 2 * ward.calm);
+  EXPECT_EQ(ward.events("admit"), admissions);
   if (ward.events("fail") == 0) {
     EXPECT_THAT(ward.diagnosis(ward.primary(0)),
                 HasSubstr(fmt::format("host h{},", ward.machine(sick).host)));
@@ -70,10 +69,21 @@ void expect_routing_around(const Ailment& sickness, std::size_t rank, double wit
   EXPECT_TRUE(ward.run_until([&] { return ward.in_sync(sick); }, 5s));
   EXPECT_EQ(ward.diagnosis(ward.primary(0)), "");
   ward.discharge();
+  return took;
+}
+
+// Which packets are lost is chance, so the tight limit is for the median of some runs.
+void expect_routing_around(const Ailment& sickness, std::size_t rank, double usually_within) {
+  std::array<double, 5> took{};
+  for (std::size_t run = 0; run < took.size(); ++run) took[run] = route_around(sickness, rank, run + 1);
+  std::ranges::sort(took);
+  fmt::print("{:12} out after {:.3f} s, and {:.3f} s at worst\n", sickness.name, took[2], took.back());
+  EXPECT_LT(took[2], usually_within) << sickness.name;
+  EXPECT_LT(took.back(), rank == 0 ? 2.5 : 0.5) << sickness.name;
 }
 
 STORY(Sickness, ASickReplicaIsRoutedAroundAndComesBack) {
-  for (const Ailment& sickness : ailments()) expect_routing_around(sickness, 1, 0.5);
+  for (const Ailment& sickness : ailments()) expect_routing_around(sickness, 1, 0.35);
 }
 
 // A hand-over takes three trips over the slow link, and one that cannot drain is given up after a second.
@@ -101,6 +111,23 @@ STORY(Sickness, ASilentReplicaCostsFiftyMillisecondsAndABallot) {
   ward.lose({ward.candidate(0)}, Loss::kPause);
   ward.run_for(1s);
   EXPECT_LT(ward.meter.percentile(100, since, since + 900ms), 50ms + 4 * ward.plan.sync_time + 4ms);
+}
+
+STORY(Sickness, AHungDiskIsFoundBeforeTheDeadline) {
+  for (const std::size_t rank : {0, 1}) {
+    for (const bool lone_writer : {false, true}) {
+      Ward ward;
+      const NodeNumber sick = ward.copies(0)[rank];
+      if (lone_writer) {
+        ward.meter.stop();
+        ward.clients.stop();
+        ward.run_for(10ms);
+      }
+      ward.process(sick)->pause(Process::Part::kDisk);
+      ward.process(ward.primary(0))->submit({ward.key_of(0), true});
+      EXPECT_LT(ward.seconds_until_out(sick), lone_writer ? 1.5 : 0.6) << rank << lone_writer;
+    }
+  }
 }
 
 STORY(Sickness, OnePauseOfThePrimaryIsNoSickness) {
@@ -225,7 +252,7 @@ STORY(Sickness, ASpareTakesThePlaceOfACopyThatStaysSlow) {
   Ward ward({.shards = 5, .spares = 1, .racks = 16});
   const NodeNumber sick = ward.candidate(0);
   ward.inflict("delay", {sick});
-  ward.run_for(ward.plan.cluster.timing.replace_slow_after + 3s);
+  ward.run_for(ward.plan.cluster.timing.unadmitted_after + 6s);
   EXPECT_THAT(ward.copies(0), ElementsAre(ward.primary(0), Not(sick), Not(sick)));
   EXPECT_FALSE(ward.process(sick)->agent().map().self().shard);
   EXPECT_EQ(ward.events("evict"), 1);

@@ -5,6 +5,8 @@
 #include <functional>
 #include <map>
 
+#include "base/random.h"
+
 namespace quorate::cluster {
 namespace {
 
@@ -48,6 +50,12 @@ TEST(PathTest, AcquitsWhenBothPathsAreAlike) {
   EXPECT_EQ(examine(steady(300us), steady(300us)), kNoWorse);
   EXPECT_EQ(examine(steady(40ms), steady(30ms)), kNoWorse);
   EXPECT_EQ(examine(loses_one_in(15), loses_one_in(15)), kNoWorse);
+}
+
+TEST(PathTest, SlightLossEverywhereConvictsNoOne) {
+  Random random(1);
+  const Path lossy = [&](std::size_t) -> Duration { return random.chance(0.02) ? kLost : 300us; };
+  for (int examination = 0; examination < 1000; ++examination) ASSERT_NE(examine(lossy, lossy), kWorse);
 }
 
 TEST(PathTest, NeitherOneStallNorDeathIsSlowness) {

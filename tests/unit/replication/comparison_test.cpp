@@ -102,7 +102,7 @@ TEST_F(ComparisonTest, ASlowDiskIsNamed) {
 
 TEST_F(ComparisonTest, BriefStallsCountOnlyIfTheyKeepComing) {
   sick.link = [this]() -> Duration { return round.value % 50 == 0 ? 10ms : 200us; };
-  EXPECT_GT(run(3s), 500ms);
+  EXPECT_GT(run(3s), 300ms);
   EXPECT_EQ(verdicts.evictions.at(0).early, Symptom::kLateAnswers);
 }
 
