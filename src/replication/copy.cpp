@@ -225,14 +225,16 @@ Offset Copy::synced() {
   return synced_;
 }
 
-// The mark needs no sync when it is set: if it reaches the disk, so has all that was logged before it.
-void Copy::follow_rule(AckAfter rule) {
+// Nothing waits for the mark to be set: if it reaches the disk, so has all that was logged before it.
+bool Copy::follow_rule(AckAfter rule) {
   const bool syncs = rule == AckAfter::kDisk;
-  if (syncs == identity_.syncs) return;
+  if (syncs == identity_.syncs) return false;
   flush(false);
   identity_.syncs = syncs;
   write(log::Syncs{syncs});
-  if (!syncs && !QUORATE_BROKEN("N2_unmark")) unmarked_at_ = flush(true);
+  const LogMark end = flush(true);
+  if (!syncs && !QUORATE_BROKEN("N2_unmark")) unmarked_at_ = end;
+  return true;
 }
 
 LogMark Copy::mark_alone(PauseId id) {

@@ -83,8 +83,8 @@ class Copy {
   // How much of the stream a finished flush has synced.
   Offset synced();
   bool syncing() const { return disk_.synced() < sync_asked_; }
-  // Sets or clears the log's mark of being synced before every acknowledgement (N2).
-  void follow_rule(AckAfter rule);
+  // Sets or clears the log's mark of being synced before every acknowledgement (N2). True if it changed.
+  bool follow_rule(AckAfter rule);
   // How much of the log may be acknowledged with no sync: what is in the ring, once that mark is durably
   // clear.
   LogMark acknowledgeable() const { return disk_.synced() < unmarked_at_ ? LogMark() : disk_.kept(); }

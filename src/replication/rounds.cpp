@@ -18,7 +18,9 @@ Rounds::Rounds(Context& context, Instant now)
 // A follower learns the rule from the latest round that it is sent, so the rounds before must obey it too
 // (N2).
 void Rounds::view_changed() {
-  context_.copy.follow_rule(context_.view->ack_after);
+  quickest_round_ = Duration::max();
+  // Until the followers have marked their logs again, a power cut needs an operator.
+  if (context_.copy.follow_rule(context_.view->ack_after)) wanted_ = urgent_ = true;
   if (context_.view->ack_after != AckAfter::kDisk || uncommitted_.empty()) return;
   for (Sealed& sealed : uncommitted_) sealed.needs_sync = true;
   must_sync_ = sealed_end_;
@@ -48,6 +50,8 @@ bool Rounds::seal(Instant now) {
   Copy& copy = context_.copy;
   if (now < seal_at()) return false;
   const bool empty = copy.end() == sealed_end_;
+  const bool heartbeat =
+      !wanted_ || (committed_ < sealed() && now >= sealed_at_ + context_.timing().heartbeat);
   // Reads go on while a disk hangs, and their rounds must not pile up.
   if (empty && last_empty_ == sealed() && confirmed_ == sealed() && uncommitted_.size() > 1)
     uncommitted_.pop_back();
@@ -55,7 +59,7 @@ bool Rounds::seal(Instant now) {
   uncommitted_.push_back({sealed(), copy.end(), copy.flush(needs_sync()), needs_sync(), now});
   ++context_.counters.rounds;
   if (needs_sync()) must_sync_ = copy.end();
-  if (std::exchange(urgent_, false) || !wanted_ || !needs_sync()) last_urgent_ = sealed();
+  if (std::exchange(urgent_, false) || heartbeat || !needs_sync()) last_urgent_ = sealed();
   if (empty) last_empty_ = sealed();
   if (std::exchange(wanted_, false)) last_wanted_ = sealed();
   crowd_ = 0;
@@ -69,14 +73,21 @@ Instant Rounds::seal_at() const {
   const std::uint64_t in_flight = sealed().value - confirmed_.value;
   // The rounds in flight may be waiting for a sync, and a read must not queue behind them.
   const bool overtakes = last_urgent_ <= confirmed_;
-  // A crowd shows that more commands are on their way. A client that waits for each reply never makes one.
-  if (!wanted_) return overtakes ? sealed_at_ + options.timing.heartbeat : kNever;
+  const Instant heartbeat = overtakes ? sealed_at_ + options.timing.heartbeat : kNever;
+  if (!wanted_) return heartbeat;
   if (context_.pause) return sealed_at_;  // No more commands will join it.
   const std::uint64_t bytes = context_.copy.end() - sealed_end_;
-  const Instant earliest = bytes >= options.frame_bytes ? sealed_at_ : rests_until();
+  const bool full = bytes >= options.frame_bytes;
+  const bool hurried = urgent_ && overtakes;
+  // A disk takes one write at a time. So where followers are near, a round gains nothing by leaving during a
+  // sync.
+  const bool near = quickest_round_ <= 2 * options.round_gap;
+  if (near && needs_sync() && committed_ < sealed() && !full && !hurried) return heartbeat;
+  const Instant earliest = full ? sealed_at_ : rests_until();
+  // A crowd shows that more commands are on their way. A client that waits for each reply never makes one.
   if (in_flight == 0 && crowd_ < options.round_crowd) return earliest;
   const bool enough = in_flight >= options.rounds_in_flight || (bytes == 0 && last_empty_ > confirmed_);
-  if (enough && !(urgent_ && overtakes)) return kNever;
+  if (enough && !hurried) return heartbeat;
   return bytes >= options.step_bytes() / 4 ? earliest : std::max(earliest, sealed_at_ + options.round_gap);
 }
 
@@ -110,6 +121,7 @@ void Rounds::advance_confirmed(Round acknowledged, Instant now) {
   const Sealed& latest =
       uncommitted_.end()[-1 - static_cast<std::ptrdiff_t>(sealed().value - acknowledged.value)];
   confirmed_ = acknowledged;
+  quickest_round_ = std::min(quickest_round_, now - latest.at);
   round_time_ += (now - latest.at - round_time_) / 8;
   if (latest.at >= stalled_at_) readable_until_ = now + context_.timing().fresh_for;
 }

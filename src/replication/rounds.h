@@ -86,7 +86,8 @@ class Rounds {
   Round last_empty_;
   Round confirmed_;
   Round committed_;
-  Duration round_time_{};  // A moving average.
+  Duration round_time_{};                      // A moving average.
+  Duration quickest_round_ = Duration::max();  // Under this record.
   LogMark log_reached_;
   Instant log_moved_at_{};
   Instant stalled_at_;

@@ -60,5 +60,30 @@ TEST(Durability, AShardStopsSyncingOnlyIfAllItsNodesAskForThat) {
   story.heal();
 }
 
+TEST(Durability, AnIdleShardIsSafeFromAPowerCutMomentsAfterItGoesBackToDisk) {
+  Story story(with_memory_acks({.shards = 5}));
+  const Nodes copies = story.copies(0);
+  story.clients.stop();
+  story.run_for(1s);
+  story.ask_for(copies[0], AckAfter::kDisk);
+  ASSERT_TRUE(story.run_until([&] { return story.record(0).ack_after == AckAfter::kDisk; }, 1s, 1ms));
+  story.run_for(20ms);
+  for (const NodeNumber node : copies) story.cut_power(node);
+  story.heal();
+}
+
+TEST(Durability, ReadsGoOnWhileWritesWaitForEveryDisk) {
+  Story story({.shards = 5});
+  story.clients.stop();
+  story.run_for(1s);
+  for (const NodeNumber node : story.copies(0)) story.process(node)->pause(Process::Part::kLog);
+  for (int i = 0; i < 20; ++i) {
+    story.process(story.primary(0))->submit({story.key_of(0), true});
+    story.run_for(1ms);
+  }
+  story.run_for(800ms);
+  EXPECT_LE(time_of(story, {static_cast<Slot>(story.key_of(0) + 1), false}), 2ms);
+}
+
 }  // namespace
 }  // namespace quorate::sim
