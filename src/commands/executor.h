@@ -99,8 +99,8 @@ class Executor {
   ~Executor();
 
   // Replaces all users with the default one, who gets this password (none if empty), and those of an ACL
-  // file's text. It closes the connections of users who are gone. If the text is wrong, it changes nothing
-  // and throws std::runtime_error, naming the line.
+  // file's text (no file if empty). It closes the connections of users who are gone. If the text is wrong, it
+  // changes nothing and throws std::runtime_error, naming the line.
   void load_users(std::string_view default_password, std::string_view acl_file);
   // The same for users that are made already: see Users::adopt.
   void adopt_users(const Users& users, std::optional<std::string_view> only = {});

@@ -24,7 +24,7 @@ Executor::Executor(keyspace::Keyspace& db, Host& host, Options options, std::vec
 Executor::~Executor() = default;
 
 void Executor::load_users(std::string_view default_password, std::string_view acl_file) {
-  parts_->users.load(default_password, acl_file);
+  parts_->users.load(default_password, acl_file.empty() ? std::nullopt : std::optional(acl_file));
   parts_->close_revoked(parts_->current.session);
 }
 

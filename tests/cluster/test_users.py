@@ -79,3 +79,15 @@ def test_the_acl_file_is_reloaded_whole_or_not_at_all_and_refusals_are_logged(ma
     assert [entry["object"] for entry in auditor.acl_log() if entry["reason"] == "key"] == ["(redacted)"]
     assert root.acl_log_reset()
     assert root.acl_log() == []
+
+
+def test_an_acl_file_that_is_empty_for_a_moment_does_not_open_the_node(make_cluster, folder):
+    acl_file = folder / "users.acl"
+    acl_file.write_text("user default on nopass ~* +@all")
+    node = make_cluster(shards=1, replicas=0, acl_file=acl_file).primary()
+    with node.connect() as root:
+        acl_file.write_text("user root on >root +@all")
+        assert root.pipeline([["ACL", "LOAD"], ["AUTH", "root", "root"]]) == ["OK", "OK"]
+        acl_file.write_text("")
+        assert "defines no user" in root.call("ACL", "LOAD")
+    assert node.call("FLUSHALL").code == "NOAUTH"

@@ -51,7 +51,8 @@ class Users {
   // At first there is only the default user, who needs no password and may do everything.
   explicit Users(const Table& table);
 
-  // See Executor::load_users. Sessions see the changes, as after apply() and erase().
+  // See Executor::load_users, but here an empty text is still a file. Sessions see the changes, as after
+  // apply() and erase().
   void load(std::string_view default_password, std::optional<std::string_view> acl_file);
   Users fresh() const { return Users(table_); }
   // Takes the other's users in place of its own, or only the one of that name. Sessions see the changes.

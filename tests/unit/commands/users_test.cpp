@@ -106,7 +106,7 @@ TEST_F(CommandTest, AUserWhoMayNotWriteCannotChangeFunctions) {
 
 TEST_F(UsersTest, AFileThatLostItsLinesDoesNotOpenTheNode) {
   executor.load_users("", "user app on >secret +@all\n");
-  for (const char* text : {"", "\xEF\xBB\xBF", "# Users\n"})
+  for (const char* text : {"\n", "\xEF\xBB\xBF", "# Users\n"})
     EXPECT_THAT([&] { executor.load_users("", text); },
                 testing::ThrowsMessage<std::runtime_error>(HasSubstr("no user")));
   EXPECT_THAT(client().run("flushall"), StartsWith("-NOAUTH"));
