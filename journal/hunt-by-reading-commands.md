@@ -26,6 +26,7 @@ Each has a test. Those marked * were also seen on a running cluster before the f
 | `TAGGED` and late answers * | `WAIT` stored an empty reply, so a repeat hung its link. A cross-slot request stored its reply in a foreign slot. The gateway sends neither | They answer at once, and in the tag's slot |
 | `ENTRIESREAD 100` on eight entries, from id 0 * | The count was clamped, but the lag was then 0. Redis 8.8 says 8 | 8 |
 | A full gateway * | It refused `/live`, `/ready` and `/metrics`, as a node once did | 32 connections get a second to speak HTTP |
+| `quorate create` and an operator with no data rights * | It formed the cluster, and then failed with `NOPERM` on its test write | Rights are checked last, so that error shows that the shard serves |
 
 ### A node that was away
 
@@ -69,4 +70,3 @@ says 0 where `XSETID` has lowered the count. The rule was narrowed to groups at 
 - Any user who can log in can fill a shard's table of stored replies with `TAGGED`. Rights limit no other resource either, and the manual now says so.
 - At a node, reads that are pipelined behind an `OOM` for the same slot get `OOM` too, as in 56c292e. A gateway does not do this.
 - Under an undo log, `LTRIM` and `XTRIM` copy what they remove. The cost for a huge list in a transaction was not measured.
-- `quorate create`, run as a user with no data rights, forms the cluster and then fails with `NOPERM`, since it probes with `PERSIST`.

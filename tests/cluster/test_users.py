@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 import redis
-from harness import Connection
+from harness import Connection, quorate
 
 MANUAL = Path(__file__).parents[2] / "docs" / "security.md"
 
@@ -79,6 +79,18 @@ def test_the_acl_file_is_reloaded_whole_or_not_at_all_and_refusals_are_logged(ma
     assert [entry["object"] for entry in auditor.acl_log() if entry["reason"] == "key"] == ["(redacted)"]
     assert root.acl_log_reset()
     assert root.acl_log() == []
+
+
+def test_the_manuals_operator_can_create_a_cluster(make_cluster, folder):
+    acl_file = folder / "users.acl"
+    acl_file.write_text("\n".join(re.findall("^user .*", MANUAL.read_text(), re.MULTILINE)))
+    cluster = make_cluster(
+        shards=1, start=False, env={"QUORATE_PASSWORD": "LONG-RANDOM-0"}, acl_file=acl_file
+    )
+    cluster.start()
+    env = {"QUORATE_USER": "operator", "QUORATE_PASSWORD": "LONG-RANDOM-2"}
+    quorate("create", "--shards", 1, *(node.address for node in cluster.nodes), env=env)
+    assert cluster.primary().call("SET", "k", 1) == "OK"
 
 
 def test_an_acl_file_that_is_empty_for_a_moment_does_not_open_the_node(make_cluster, folder):

@@ -87,8 +87,11 @@ void wait_until_serving(const std::vector<Address>& nodes, const client::Access&
     const client::SlotMap map = complete_map(nodes.front(), access);
     client::fan_out(map.ranges.size(), [&](std::size_t index) {
       const client::SlotMap::Range& range = map.ranges[index];
-      // It passes a write's checks and changes nothing.
-      client::Client(range.primary, access, kCallTimeout).demand({"PERSIST", key_in(range.slots)});
+      // It passes a write's checks and changes nothing. The user's rights are the last of those checks.
+      client::Client client(range.primary, access, kCallTimeout);
+      const client::Command probe{"PERSIST", key_in(range.slots)};
+      if (const resp::Reply reply = client.call(probe); reply.is_error() && !reply.text.starts_with("NOPERM"))
+        client.demand(probe);
     });
   });
   client::fan_out(nodes.size(), [&](std::size_t index) {
