@@ -62,7 +62,8 @@ outage in seconds, for one seed or the range of three. Other work landed between
 Putting off the news gained nothing here, since the simulator charges no processor time. It was kept for the wake-ups that it saves: on a busy machine, one
 run each, the bus threads used 4.6 s in the half second after a kill, against 5.3.
 
-At 1,500 nodes (`--nodes 1500 --capacity 30000 --latency 1200`, 55b23d4) a killed rack went from 0.145 to 0.120 s, and a paused one from 0.510 to 0.235.
+At 1,500 nodes (`--nodes 1500 --capacity 30000 --latency 1200`) a killed rack went from 0.145 to 0.090 s, and a paused one from 0.510 to 0.225.
+The busiest bus carried 1.3 MB in a second, as before.
 
 ## Measured on 105 machines
 
@@ -80,7 +81,10 @@ had died. From suspicion to take-over took 35 to 74 ms, against three round trip
 
 - **Fewer voters failed when half of them were dead.** A majority and 30% was then too few, and 89 simultaneous take-overs took 0.42 s, waiting for
   their repeats. A fixed short wait before asking the rest would fire on any slow network. They are asked when the answers stop.
-- **Every watcher sent the hint that a rack was silent,** 12,500 datagrams at 1,500 nodes. Each now waits up to 12 ms for another to do so.
+- **Every watcher sends the hint that a rack is silent,** 12,500 datagrams at 1,500 nodes. Each now waits up to 12 ms for another to do so. At that size
+  it saves only a tenth, probably because the first hints queue behind the polls.
+- **The delay for lesser news first grew with the roll without limit.** At 500 seats it outlasted the renewal's wait, so every voter sent the driver every new record. That was
+  7 to 10 MB in a second, and four healthy copies were evicted in the flood. The delay now stops growing at 720 ms.
 - **Evictions waited for FAILs that had been put off.** The rule that drops a silent replica early is more patient on a noisy machine, and the last eviction came after
   450 ms. A primary now drops it on its own finding that the rack is silent.
 - **A real partition came in host by host.** Four doomed primaries lost one path first, and evicted a healthy replica in a reserved epoch. Nothing was lost, but their successors

@@ -2,6 +2,8 @@
 // each. A field that ends in `_per_seat` or `_per_node` is added to the one before it for each seat or node.
 #pragma once
 
+#include <algorithm>
+
 #include "base/time.h"
 #include "base/timeouts.h"
 
@@ -23,7 +25,6 @@ struct Timing {
   // The voters' check of a suspect.
   Duration probe_window = given.node_timeout * 3 / 10;
   Duration check_per_seat = 500us;
-  Duration evicted_check_spread_per_seat = 6ms;
   Duration check_repeat_longest = given.node_timeout / 2;
   Duration reports_last = 2 * given.node_timeout;
   Duration inquiry_lasts = given.node_timeout;
@@ -60,8 +61,7 @@ struct Timing {
   Duration seed_repeat_longest = 1s;
   Duration fail_news_wait = 50ms;  // For the record that usually follows a shard peer's FAIL.
   Duration fail_news_wait_per_seat = 2ms;
-  Duration lesser_news_wait_per_seat = 4ms;  // On a large roll, for other shards' ballots to end.
-  Duration own_news_gap_per_node = 100us;    // Between broadcasts of this node's entry.
+  Duration own_news_gap_per_node = 100us;  // Between broadcasts of this node's entry.
   Duration own_news_spread_per_node = 2ms;
   Duration log_refusals_every = 30s;
 
@@ -84,9 +84,12 @@ struct Timing {
   Duration save_hung_after = 5s;
   Duration resolve_after = given.node_timeout / 2;  // A record in doubt is first left to its own shard.
 
+  // What can wait is put off until a burst of ballots is over. See lull().
+  Duration lull_per_seat = 4ms;
+  Duration lull_longest = 720ms;
+
   // Renewals.
   Duration wait_for_elections = 1500ms;  // A renewal stalls ballots, so it lets them finish first.
-  Duration ballots_over_per_seat = 5ms;  // With no ballot for so long, their news has had time to come.
   Duration pre_vote_for = 1s;
   Duration renewal_stagger = 250ms;  // Between two ranks' turns.
   Duration renewal_stagger_per_seat = 1ms;
@@ -145,6 +148,7 @@ struct Timing {
   Duration recovery_repeat_longest = 200ms;
 
   Duration suspect_after() const { return probe_beat + answer_wait; }
+  Duration lull(std::size_t seats) const { return std::min<Duration>(lull_per_seat * seats, lull_longest); }
   Duration survey_pace(std::size_t nodes) const { return survey_gap + survey_gap_per_node * nodes; }
   Duration first_repeat(std::size_t seats) const { return repeat_first + repeat_first_per_seat * seats; }
   Duration longest_repeat(std::size_t seats) const {

@@ -222,7 +222,7 @@ void Detector::probe_at_random() {
 
 // The FAILs of a rack's evicted replicas are in no hurry, and together would slow the clients' recovery.
 Duration Detector::spread_delay() const {
-  const Duration span = timing_.evicted_check_spread_per_seat * map_.seats();
+  const Duration span = timing_.lull(map_.seats()) * 3 / 2;
   return span / 4 + Duration(map_.run.value % span.count());
 }
 

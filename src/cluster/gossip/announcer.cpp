@@ -27,8 +27,7 @@ void Announcer::chosen(const Record& record) {
     return announce(Reach::kVoters);
   // Only this shard needs it now. In a rack's loss, the network is needed for other shards' ballots.
   outbox_.send(map_.shard_peers(), unannounced_);
-  announce_at_ =
-      std::min<Instant>(announce_at_, timers_.now() + timing_.lesser_news_wait_per_seat * map_.seats());
+  announce_at_ = std::min<Instant>(announce_at_, timers_.now() + timing_.lull(map_.seats()));
 }
 
 void Announcer::announce(Reach reach) {

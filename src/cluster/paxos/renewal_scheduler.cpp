@@ -10,7 +10,8 @@ constexpr std::size_t kStaggeredRanks = 4;
 }  // namespace
 
 bool RenewalScheduler::elections_pending() const {
-  const Instant ballots_over = store_.last_ballot() + timing_.ballots_over_per_seat * map_.seats();
+  // By then their news has come. A driver without it would be sent every new record by every voter.
+  const Instant ballots_over = store_.last_ballot() + timing_.lull(map_.seats()) * 5 / 4;
   return detector_.busy() || !timers_.reached(ballots_over) ||
          std::ranges::any_of(map_.active_records(), [&](const Record& record) {
            const std::size_t live = map_.live_copies(record);
