@@ -35,6 +35,7 @@ class Traffic(Load):
             self._spawn(self._repeat, Client(self.addresses, 5), tag, self._pop, self.pause)
             self._spawn(self._repeat, Client(self.addresses, 1), tag, self._push, 4 * self.pause)
             for gateway in self.gateways:
+                self._spawn(self._repeat, self.through(gateway), tag, self._medley, 10 * self.pause)
                 self._spawn(self._repeat, self.through(gateway), tag, self._act, self.pause)
             if self.gateways:
                 self._spawn(self._repeat, Client(self.gateways, 0.3, "hasty"), tag, self._act, 3 * self.pause)
@@ -113,6 +114,31 @@ class Traffic(Load):
         for index, op in enumerate(ops):
             op.turn = (id(ops), ops[0].start, index)
             self._finish(op, node, replies, index)
+
+    def _medley(self, client, tag, rng):
+        """A pipeline on the list whose parts a gateway must carry in different ways, and yet keep in order."""
+        key, push = f"{{{tag}}}list", "return redis.call('RPUSH', KEYS[1], ARGV[1])"
+        ops, commands, places = [self._begin(tag, "list", True) for _ in range(5)], [], []
+        for op in ops:
+            plain = ("RPUSH", key, op.token)
+            ways = [
+                [plain],
+                [("MULTI",), plain, ("EXEC",)],
+                [("WATCH", f"{key}-idle"), ("MULTI",), plain, ("EXEC",)],
+                [("BLPOP", f"{key}-idle", 0.01), plain],
+                [("UNLINK", *(f"{{{other}}}list-idle" for other in self.tags)), plain],
+                [("EVAL", push, 1, key, op.token, "x" * 1_100_000)],
+            ]
+            commands += rng.choices(ways, [4, 2, 2, 2, 2, 1])[0]
+            places.append(len(commands) - 1)
+        node, replies = client.label, client.send(commands)
+        for index, (op, place) in enumerate(zip(ops, places)):
+            op.turn, reply = (id(ops), ops[0].start, index), replies and replies[place]
+            if replies and reply is None:  # Its WATCH was lost.
+                op.end, op.node, op.outcome = time.monotonic(), node, "refused"
+                self.ops.append(op)
+            else:
+                self._finish(op, node, replies and (reply if isinstance(reply, list) else [reply]))
 
     def _read(self, client, tag, rng):
         if rng.random() < 0.005:
