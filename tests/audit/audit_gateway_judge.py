@@ -28,7 +28,9 @@ def check_gateway_errors(ops, hard_times, stops):
             yield f"gateway: it held a request for longer than its limits: {op}"
         if op.outcome != "unknown" and not isinstance(op.reply, Failure):
             continue
-        if any(a < op.end and op.start < b and op.node.endswith(gateway) for a, b, gateway in stops):
+        # An idle client learns only with its next request that its connection went with the gateway.
+        since = op.start if op.reply else min(op.start, op.node.linked)
+        if any(a < op.end and since < b and op.node.endswith(gateway) for a, b, gateway in stops):
             continue
         if not any(a < op.end and op.start < b for a, b in hard_times):
             yield f"gateway: an error in a fault that the shard survives: {op}"

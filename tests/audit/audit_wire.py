@@ -3,6 +3,7 @@
 import binascii
 import contextlib
 import json
+import math
 import os
 import random
 import socket
@@ -30,6 +31,7 @@ def serves(ranges, tag):
 class Link:
     def __init__(self, address, timeout):
         host, port = address.rsplit(":", 1)
+        self.made = time.monotonic()
         self.socket = socket.create_connection((host, int(port)), timeout)
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self.input = self.socket.makefile("rb")
@@ -81,6 +83,12 @@ def admin(address, verb, **arguments):
     return json.loads(ask(address, "QUORATE", verb, *[json.dumps(arguments)] * bool(arguments)))
 
 
+class Label(str):
+    """The way and address of a request. `linked` is when its connection was made."""
+
+    linked = math.inf
+
+
 class Client:
     """Talks to one slot. It stays with a node until that node redirects, refuses or fails."""
 
@@ -92,7 +100,9 @@ class Client:
 
     @property
     def label(self):
-        return f"{self.way} {self.address}"
+        label = Label(f"{self.way} {self.address}")
+        label.linked = self.link.made if self.link else math.inf
+        return label
 
     def send(self, commands, gap=0):
         """Returns the replies, or None if the connection failed."""

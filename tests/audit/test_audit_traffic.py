@@ -13,7 +13,7 @@ from audit_nodes import Nodes, tool, wait_for
 from audit_queue import check_queue
 from audit_rounds import Rounds
 from audit_service_faults import ServiceFaults, check_eviction
-from audit_wire import Failure, ask
+from audit_wire import Failure, Label, ask
 
 
 def kinds(findings):
@@ -68,8 +68,10 @@ def test_promises_hold_through_gateways_and_replicas(folder, ports):
 def test_a_gateway_may_give_only_the_errors_that_the_manual_lists():
     def verdict(reply, took, hard_times=(), stops=()):
         outcome = "refused" if reply and Failure(reply).refused else "unknown"
-        failed = op("b", 1, 1 + took, outcome, node="gateway g", reply=reply and Failure(reply))
-        return kinds(check_gateway_errors([op("a", 0.9, 0.95, node="gateway g"), failed], hard_times, stops))
+        failed = op("b", 1, 1 + took, outcome, node=Label("gateway g"), reply=reply and Failure(reply))
+        return kinds(
+            check_gateway_errors([op("a", 0.9, 0.95, node=Label("gateway g")), failed], hard_times, stops)
+        )
 
     always = [(0, math.inf)]
     assert not verdict("TRYAGAIN", 2, always) and not verdict("INDOUBT", 30, always)
