@@ -84,3 +84,33 @@ the log, which the peer does not have, were 34%. Removing those altogether would
 
 With 1 KB values, the primary spends as much time in the kernel for each operation as Redis's does, most of it on the clients' sockets. That is 29% of all that
 Redis spends. Twice its rate would leave 21% for running the commands, two replicas and three logs, and they take about 46%.
+
+## A third pass, once every write was a sync
+
+Records now stay in the ring until they are durable, which removed the objection to writing straight from it. A profile with 32 KB values gave the copy into a block 9% of all time.
+
+| Step | The log's threads' share of all time | Operations per CPU-second, on a busy machine |
+| --- | --- | --- |
+| Before | 24% | |
+| A padding block brings the file into step with the ring, and `pwritev` takes whole pages from there (026e143) | about 19% | 1.05 times with 32 KB, 0.95 with 1 MB |
+| The ring moves onto huge pages at its first heavy use (a5a2735) | about 15% | a further 1.08 and 1.05 times |
+
+The first step gained less than the copy had cost, because pinning the ring's small pages took its place.
+
+On an otherwise idle machine with a busy host the gain did not rise above the noise. `bench/compare ROW --keys 300000 --seconds 1.5` with `ack-after memory`, medians
+of three alternating runs with the range, in thousands of operations per CPU-second. The later commit has other work in it too.
+
+| Row | 05bf918 | 19ccbde | Valkey 9.1 | Times Valkey | Target |
+| --- | --- | --- | --- | --- | --- |
+| `values-8k-p8` | 48.8 (46.4-52.5) | 53.0 (47.2-55.6) | 58.7 (58.4-60.6) | 0.90 | 1, missed |
+| `values-32k-p8` | 12.4 (12.2-13.7) | 13.1 (11.2-13.8) | 18.7 (17.8-19.9) | 0.70 | 1, missed |
+| `values-1m` | 0.39 (0.34-0.40) | 0.40 (0.39-0.40) | 0.76 (0.71-0.84) | 0.52 | 1, missed |
+| `values-mixed-p8` | 96 (92-117) | 105 (99-116) | 101 (98-104) | 1.05 | 2, missed |
+
+The steps were kept because they also did away with a buffer of up to 4 MiB and its timer.
+
+The targets are out of this design's reach. With 32 KB values the sockets take 43% of our time, and Valkey needs the same. The ring and the log take about 20%, and
+removing them altogether would give 0.9 times Valkey. With mixed sizes the sockets alone take 40%, where twice Valkey's rate allows 52% for everything.
+
+What is left is a few percent each, and was not built: a replica gathers an entry that spans the backlog's chunks (3% with 1 MB), clients' buffers grow by doubling
+and fault in fresh pages (up to 5%), and a burst that overflows the ring is copied once more (1 to 3%).

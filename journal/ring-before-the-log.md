@@ -37,7 +37,7 @@ Syncing is not the default. It costs a third of the operations per CPU-second an
 that syncs in well under a millisecond, and it ties every reply to the slowest of three disks. `WAITAOF` buys
 the same for the writes that need it.
 
-[Measured again](../docs/durability.md#the-cost-of-syncing-all-writes) at 17db333, on a disk that other work was using, syncing cost 24 to 30% of the operations per
+Measured again at 17db333, on a disk that other work was using, syncing cost 24 to 30% of the operations per
 CPU-second at the customer's rate, and p99 was over 5 ms. So the default stayed.
 
 That was reversed later. A power cut to one site stopped all 180 shards until a person accepted a loss, and with syncs they lost nothing and served again in 4.6 s.

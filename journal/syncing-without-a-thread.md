@@ -73,3 +73,13 @@ One node's ext4 was put on a loop device whose backing file system was then froz
 A serial writer waited 3 s for the primary to be replaced. For the replica to be evicted it waited 4 to 6 s at 7a9b04e, and 2.2 s at 7728578.
 
 ext4 updates a file's time inside the submitting call, which can wait for its journal. That was not seen. If it lasted, `stall-timeout` would end it.
+
+## Votes on the same disk
+
+`bench/failover --shards 180 --racks 7 --keys 100000 --fault kill-rack --repeats 1` put 540 nodes on one disk and asked for 50,000 operations a second. The machine's host was busy, and neither
+build kept up, so this shows little. The later commit has changes to failover in it too.
+
+| | Operations a second | The worst shard's outage, s | Seconds that the processors waited for the host |
+| --- | --- | --- | --- |
+| 05bf918 | 23,700; 29,000; 22,600 | 1.33; 0.57; 1.37 | 99; 11; 141 |
+| 19ccbde | 29,500; 35,100; 14,600 | 0.98; 0.57; 2.41 | 96; 46; 316 |
