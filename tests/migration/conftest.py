@@ -6,6 +6,7 @@ import shutil
 
 import pytest
 from harness import Peer, form_cluster
+from migrations import Following
 
 PROGRAMS = os.environ.get("QUORATE_PEERS", "redis-server").split(":")
 
@@ -36,3 +37,15 @@ def make_peers(request, ports, folder):
             return peers
 
         yield make
+
+
+@pytest.fixture
+def follow(folder):
+    with contextlib.ExitStack() as cleanup:
+
+        def start(source, target, *options, env=None):
+            return cleanup.enter_context(
+                contextlib.closing(Following(source, target, folder, *options, env=env))
+            )
+
+        yield start

@@ -1,10 +1,8 @@
 """quorate migrate between Quorate and real servers, in both directions."""
 
-import contextlib
 import os
 import random
 import re
-import signal
 import subprocess
 import time
 from pathlib import Path
@@ -13,7 +11,6 @@ from types import SimpleNamespace
 import pytest
 from datasets import (
     FAR,
-    LIBRARY,
     Client,
     assert_same,
     filling,
@@ -22,72 +19,10 @@ from datasets import (
     primaries,
     writing,
 )
-from harness import QUORATE, Peer, quorate, wait_until
-from harness.process import Process
+from harness import Peer, wait_until
+from migrations import both_ways, load_library, migrate, sides
 
 MANUAL = (Path(__file__).parents[2] / "docs" / "migration.md").read_text()
-both_ways = pytest.mark.parametrize("inward", [True, False], ids=["in", "out"])
-
-
-def migrate(source, target, *options, **keywords):
-    return quorate("migrate", "--from", source[0].address, "--to", target[0].address, *options, **keywords)
-
-
-class Following(Process):
-    def __init__(self, source, target, folder, *options, env=None):
-        super().__init__(folder / "migrate.log")
-        self.log_path.unlink(missing_ok=True)
-        self.spawn(
-            [
-                QUORATE,
-                "migrate",
-                "--from",
-                source[0].address,
-                "--to",
-                target[0].address,
-                "--follow",
-                *options,
-            ],
-            env,
-        )
-
-    def wait_for(self, pattern, since=0):
-        def found():
-            assert self.running, self.log()
-            return re.search(pattern, self.log()[since:])
-
-        return wait_until(found, pattern)
-
-    def wait_ready(self):
-        """Until it is ready, and current as of some moment after this call."""
-        self.wait_for(r"(?s)Following.*Following[^\n]*lag \d{1,3} ms\n$", since=len(self.log()))
-
-    def finish(self):
-        self.signal(signal.SIGINT)
-        assert self.wait_down() == 0 and "has every change" in self.log(), self.log()
-
-    close = Process.kill
-
-
-@pytest.fixture
-def follow(folder):
-    with contextlib.ExitStack() as cleanup:
-
-        def start(source, target, *options, env=None):
-            return cleanup.enter_context(
-                contextlib.closing(Following(source, target, folder, *options, env=env))
-            )
-
-        yield start
-
-
-def sides(inward, peers, cluster):
-    return (peers, cluster.nodes) if inward else (cluster.nodes, peers)
-
-
-def load_library(servers, number):
-    for server in primaries(servers):
-        assert server.call("FUNCTION", "LOAD", "REPLACE", LIBRARY % number) == "fares"
 
 
 @both_ways

@@ -6,6 +6,7 @@
 
 #include "os/clock.h"
 #include "tools/migrate/comparison.h"
+#include "tools/migrate/survey.h"
 
 namespace quorate::migrate {
 namespace {
@@ -54,27 +55,47 @@ bool ShardMigration::step() {
                            : advance(std::max(os::now() - start, kShortestSlice));
     return false;
   }
-  if (job_.mode != Mode::kFollow) return true;
-  if (finishing) return finish(), progress_.phase == Phase::kDone;
-  std::this_thread::sleep_for(start + kShortestRound - os::now());
-  return false;
+  if (job_.mode == Mode::kFollow && !finishing) {
+    std::this_thread::sleep_for(start + kShortestRound - os::now());
+    return false;
+  }
+  if (finishing) await_quiet();
+  if (progress_.phase != Phase::kDone) return false;
+  check_at_end();
+  return true;
+}
+
+// Looks for the losses that no stream of changes shows.
+void ShardMigration::check_at_end() {
+  source_->confirm_slots();
+  functions_.compare(*source_, target_);
+  if (job_.mode == Mode::kCompare) return;
+  check_nothing_is_dropped(Survey(job_.from, {{source_->client().address(), slots_}}),
+                           Survey(job_.to, target_.shards()));
 }
 
 void ShardMigration::connect() {
   if (!source_) {
     source_.emplace(job_.from, slots_);
-    // A cursor may mean nothing to another process.
+    // A cursor may mean nothing to another process, and the old feed may seem to be ahead of it.
     const std::string run = info(source_->client(), "server")["run_id"];
-    if (std::exchange(source_run_, run) != run) scan_ = {};
+    if (std::exchange(source_run_, run) != run) {
+      scan_ = {};
+      close_feed();
+    }
   }
   source_->check_map();
   if (job_.mode != Mode::kFollow) return;
   const Address& primary = source_->client().address();
-  if (feed_ && feed_->primary() != primary) position_ = std::exchange(feed_, nullptr)->position();
+  if (feed_ && feed_->primary() != primary) close_feed();
   if (feed_) return;
   feed_ = Feed::open(job_.from, primary, position_);
   if (position_ && !feed_->resumed())
     start_again("the source no longer has every change since the last that was read");
+}
+
+void ShardMigration::close_feed() {
+  if (feed_) position_ = std::exchange(feed_, nullptr)->position();
 }
 
 void ShardMigration::after_failure() {
@@ -115,7 +136,7 @@ void ShardMigration::catch_up() {
     try {
       feed_->read_until(end, *this);
     } catch (const client::Error&) {
-      position_ = std::exchange(feed_, nullptr)->position();
+      close_feed();
       throw;
     }
   }
@@ -132,7 +153,7 @@ void ShardMigration::catch_up() {
   progress_.current_as_of = start;
 }
 
-void ShardMigration::finish() {
+void ShardMigration::await_quiet() {
   const std::uint64_t before = writes_;
   std::this_thread::sleep_for(kQuiet);
   catch_up();
@@ -183,10 +204,7 @@ void ShardMigration::advance(Duration slice) {
       break;
     case Phase::kSeekingStrays:
       // The pass ends only in the step after its last, once a round has settled its suspects.
-      if (target_.scan_done()) {
-        if (job_.mode != Mode::kFollow) functions_.compare(*source_, target_);
-        enter(Phase::kDone);
-      }
+      if (target_.scan_done()) enter(Phase::kDone);
       while (!target_.scan_done() && os::now() < until) {
         Keys strays = source_->absent(target_.scan(kStrayBatch));
         compare([&](std::size_t) { return std::exchange(strays, {}); });

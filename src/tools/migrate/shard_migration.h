@@ -30,11 +30,13 @@ class ShardMigration : ChangeListener {
  private:
   bool step();
   void connect();
+  void close_feed();
   void after_failure();
   void start_again(std::string_view why);
   void enter(Phase phase);
   void catch_up();
-  void finish();
+  void await_quiet();
+  void check_at_end();
   void advance(Duration slice);
   void compare(absl::FunctionRef<Keys(std::size_t)> next);
 

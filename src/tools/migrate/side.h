@@ -25,7 +25,8 @@ class Side {
 
   bool is_quorate() const { return product_.starts_with("Quorate"); }
   const std::string& product() const { return product_; }  // "Valkey 9.1.0"
-  unsigned rdb_version() const { return rdb_version_; }    // The latest that its RESTORE reads.
+  bool clustered() const { return clustered_; }
+  unsigned rdb_version() const { return rdb_version_; }  // The latest that its RESTORE reads.
   // It asks a Redis or Valkey server, with a transaction that makes a key and deletes it.
   rdb::Dialect find_dialect() const;
   const Address& seed() const { return seed_; }
@@ -44,6 +45,7 @@ class Side {
   client::Access access_;
   std::string product_;
   unsigned rdb_version_ = 0;
+  bool clustered_ = false;
   std::shared_ptr<client::MapWatcher> watcher_;
 };
 

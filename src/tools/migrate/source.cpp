@@ -1,5 +1,6 @@
 #include "tools/migrate/source.h"
 
+#include <absl/strings/match.h>
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -8,6 +9,7 @@ namespace quorate::migrate {
 namespace {
 
 constexpr std::string_view kWhich = "the source";
+constexpr std::string_view kNoMoves = "Slots must not move on the source during a migration";
 constexpr std::size_t kMaxBatchKeys = 4000;
 // A batch may turn out far larger than the last. It is then passed on in parts.
 constexpr std::size_t kMaxHeldBytes = 32 << 20;
@@ -42,15 +44,25 @@ Address Source::primary() const {
   for (const Shard& shard : map_->shards()) {
     if (shard.slots == slots_) return shard.primary;
   }
-  throw client::RefusedError(fmt::format(
-      "no node of the source serves exactly slots {:.80}. Slots must not move there during a migration",
-      slots_.text()));
+  throw client::RefusedError(
+      fmt::format("no node of the source serves exactly slots {:.80}. {}", slots_.text(), kNoMoves));
 }
 
 void Source::check_map() {
   const auto before = std::exchange(map_, side_.watcher()->map());
   if (before != map_ && primary() != client_.address())
     throw client::RefusedError(client_.address().text() + " is no longer a primary");
+}
+
+void Source::confirm_slots() {
+  if (!side_.clustered()) return;
+  // A node of Redis or Valkey lists an open move on its own line, as [slot->-node] or [slot-<-node].
+  const std::string nodes = side_.is_quorate() ? "" : client_.demand({"CLUSTER", "NODES"}).text;
+  const bool moving = absl::StrContains(nodes, "->-") || absl::StrContains(nodes, "-<-");
+  const std::vector<Shard> shards = client::SlotMap::fetch(client_).shards();
+  if (moving || std::ranges::count(shards, slots_, &Shard::slots) == 0)
+    throw std::runtime_error(
+        fmt::format("the slots of {} have changed. {}", client_.address().text(), kNoMoves));
 }
 
 std::uint64_t Source::offset() { return offset_in(client_.demand({"ROLE"})); }

@@ -44,6 +44,9 @@ class Source {
   client::Client& client() { return client_; }  // It may be used during read().
   // Throws unless the map still gives this node exactly the shard's slots.
   void check_map();
+  // The same by the node's own word, since the map may be a second old. It throws std::runtime_error if
+  // slots have moved or are moving, since their new writes are in no stream that is being read.
+  void confirm_slots();
   std::uint64_t offset();  // The end of the shard's stream.
 
   // Reads what `next` gives, which is asked for about so many keys, until it gives none. The source is kept

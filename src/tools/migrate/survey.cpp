@@ -13,7 +13,7 @@ std::uint64_t number(const std::string& text) { return parse_decimal<std::uint64
 
 }  // namespace
 
-Survey::Survey(const Side& side) : shards(side.shards()) {
+Survey::Survey(const Side& side, std::vector<Shard> some) : shards(std::move(some)) {
   std::mutex mutex;
   client::fan_out(shards.size(), [&](std::size_t index) {
     client::Client primary = side.connect(shards[index].primary);
@@ -27,6 +27,8 @@ Survey::Survey(const Side& side) : shards(side.shards()) {
     used_memory += number(memory["used_memory"]);
     const std::uint64_t limit = number(memory["maxmemory"]);
     maxmemory = maxmemory && limit != 0 ? std::optional(*maxmemory + limit) : std::nullopt;
+    if (limit != 0 && memory["maxmemory_policy"] != "noeviction")
+      eviction_policy = memory["maxmemory_policy"];
     scripts += number(memory["number_of_cached_scripts"]);
     for (const auto& [name, counts] : databases) {
       if (name.starts_with("db") && name != "db0") other_database = name;
@@ -37,6 +39,19 @@ Survey::Survey(const Side& side) : shards(side.shards()) {
   });
 }
 
+void check_nothing_is_dropped(const Survey& from, const Survey& to) {
+  if (!from.other_database.empty()) {
+    throw std::runtime_error(
+        fmt::format("the source has keys in {}, and only database 0 can be carried", from.other_database));
+  }
+  if (!to.eviction_policy.empty()) {
+    throw std::runtime_error(
+        fmt::format("the target may evict keys, since its maxmemory-policy is {}. Turn eviction off until "
+                    "the migration has ended",
+                    to.eviction_policy));
+  }
+}
+
 std::vector<std::string> check_before_copy(const Survey& from, const Survey& to) {
   for (const Shard& shard : from.shards) {
     if (std::ranges::count(to.shards, shard.primary, &Shard::primary) > 0)
@@ -45,10 +60,7 @@ std::vector<std::string> check_before_copy(const Survey& from, const Survey& to)
   if (to.keys != 0)
     throw std::runtime_error(
         fmt::format("the target holds {} keys, and must be empty. Nothing was changed", to.keys));
-  if (!from.other_database.empty()) {
-    throw std::runtime_error(
-        fmt::format("the source has keys in {}, and only database 0 can be carried", from.other_database));
-  }
+  check_nothing_is_dropped(from, to);
   if (!from.disputed_library.empty()) {
     throw std::runtime_error(
         fmt::format("the source's shards have different versions of the library {}; load one on all",

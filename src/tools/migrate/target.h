@@ -17,6 +17,7 @@ class Target {
   std::vector<resp::Reply> run_once(const std::vector<client::Routed>& commands);
   std::vector<Dump> read(const std::vector<Dump>& wanted);  // The same keys.
 
+  std::vector<Shard> shards() const;  // Each with those of its slots that are this one's.
   // Calls `work` with a connection to the primary of each shard.
   void on_each_shard(absl::FunctionRef<void(client::Client&)> work);
 
@@ -29,7 +30,6 @@ class Target {
   bool may_have_lost_writes();
 
  private:
-  std::vector<Shard> shards() const;
   template <typename Work>
   auto guarded(Work work);
 

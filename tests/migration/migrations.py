@@ -1,0 +1,60 @@
+"""Runs quorate migrate for the tests."""
+
+import re
+import signal
+
+import pytest
+from datasets import LIBRARY, primaries
+from harness import QUORATE, quorate, wait_until
+from harness.process import Process
+
+both_ways = pytest.mark.parametrize("inward", [True, False], ids=["in", "out"])
+
+
+def migrate(source, target, *options, **keywords):
+    return quorate("migrate", "--from", source[0].address, "--to", target[0].address, *options, **keywords)
+
+
+class Following(Process):
+    def __init__(self, source, target, folder, *options, env=None):
+        super().__init__(folder / "migrate.log")
+        self.log_path.unlink(missing_ok=True)
+        self.spawn(
+            [
+                QUORATE,
+                "migrate",
+                "--from",
+                source[0].address,
+                "--to",
+                target[0].address,
+                "--follow",
+                *options,
+            ],
+            env,
+        )
+
+    def wait_for(self, pattern, since=0):
+        def found():
+            assert self.running, self.log()
+            return re.search(pattern, self.log()[since:])
+
+        return wait_until(found, pattern)
+
+    def wait_ready(self):
+        """Until it is ready, and current as of some moment after this call."""
+        self.wait_for(r"(?s)Following.*Following[^\n]*lag \d{1,3} ms\n$", since=len(self.log()))
+
+    def finish(self):
+        self.signal(signal.SIGINT)
+        assert self.wait_down() == 0 and "has every change" in self.log(), self.log()
+
+    close = Process.kill
+
+
+def sides(inward, peers, cluster):
+    return (peers, cluster.nodes) if inward else (cluster.nodes, peers)
+
+
+def load_library(servers, number):
+    for server in primaries(servers):
+        assert server.call("FUNCTION", "LOAD", "REPLACE", LIBRARY % number) == "fares"

@@ -1,0 +1,84 @@
+"""quorate migrate does not end with success after a loss that no stream of changes shows."""
+
+import signal
+
+import pytest
+from datasets import assert_same
+from harness import key_in, key_slot, wait_until
+from migrations import both_ways, load_library, migrate, sides
+
+
+def ready(follow, source, target):
+    migration = follow(source, target)
+    migration.wait_for("Ready for the cut-over")
+    return migration
+
+
+def end_after_pause(migration):
+    migration.signal(signal.SIGINT)
+    migration.resume()
+    return migration.wait_down()
+
+
+@pytest.mark.parametrize("finished", [True, False], ids=["moved", "moving"])
+def test_a_slot_that_moves_just_before_the_end(make_peers, make_cluster, follow, finished):
+    peers, ours = make_peers(shards=2), make_cluster(shards=1, replicas=0).nodes
+    giver, taker = peers
+    key = key_in([[0, 100]], "key")
+    slot, (giver_id, taker_id) = key_slot(key), (peer.call("CLUSTER", "MYID") for peer in peers)
+    migration = ready(follow, peers, ours)
+    assert taker.call("CLUSTER", "SETSLOT", slot, "IMPORTING", giver_id) == "OK"
+    assert giver.call("CLUSTER", "SETSLOT", slot, "MIGRATING", taker_id) == "OK"
+    with taker.connect() as connection:
+        assert connection.pipeline([("ASKING",), ("SET", key, "acknowledged")]) == ["OK", "OK"]
+    migration.pause()
+    for peer in (taker, giver) if finished else ():
+        assert peer.call("CLUSTER", "SETSLOT", slot, "NODE", taker_id) == "OK"
+    assert end_after_pause(migration) == 1 and "Slots must not move" in migration.log()
+
+
+def test_a_source_that_restarts_just_before_the_end(make_peers, make_cluster, follow):
+    peers, ours = make_peers(), make_cluster(shards=1, replicas=0).nodes
+    migration = ready(follow, peers, ours)
+    peers[0].call("SET", "old", "x" * 1000)
+    wait_until(lambda: ours[0].call("EXISTS", "old"), "the old key")
+    migration.pause()
+    peers[0].kill()
+    peers[0].start()
+    peers[0].call("SET", "new", 1)
+    if end_after_pause(migration) == 0:
+        assert_same(peers, ours, at_least=1)
+    else:
+        assert "Empty the target" in migration.log()
+
+
+def test_a_copy_into_another_database(make_peers, make_cluster, follow):
+    peers, ours = make_peers(), make_cluster(shards=1, replicas=0).nodes
+    peers[0].call("SET", "key", 1)
+    migration = ready(follow, peers, ours)
+    assert peers[0].call("COPY", "key", "kept", "DB", 3) == 1
+    assert migration.terminate() == 1 and "db3" in migration.log()
+
+
+def test_a_library_that_only_one_shard_of_the_source_deletes(make_peers, make_cluster, follow):
+    peers, ours = make_peers(shards=2), make_cluster(shards=1, replicas=0).nodes
+    load_library(peers, 1)
+    migration = ready(follow, peers, ours)
+    peers[0].call("FUNCTION", "DELETE", "fares")
+    wait_until(lambda: not ours[0].call("FUNCTION", "LIST"), "the library to go")
+    assert migration.terminate() == 1 and '"fares" differs' in migration.log()
+
+
+@both_ways
+def test_a_target_that_may_evict(make_peers, make_cluster, follow, inward):
+    source, target = sides(inward, make_peers(maxmemory="1gb"), make_cluster(shards=1, replicas=0))
+    name, on, off = (
+        ("evictable-keys", "*", "") if inward else ("maxmemory-policy", "allkeys-lru", "noeviction")
+    )
+    source[0].call("SET", "key", 1)
+    assert target[0].call("CONFIG", "SET", name, on) == "OK"
+    assert "may evict" in migrate(source, target, check=False).stderr and target[0].call("DBSIZE") == 0
+    target[0].call("CONFIG", "SET", name, off)
+    migration = ready(follow, source, target)
+    target[0].call("CONFIG", "SET", name, on)
+    assert migration.terminate() == 1 and "may evict" in migration.log()
