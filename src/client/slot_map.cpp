@@ -3,6 +3,16 @@
 #include <algorithm>
 
 namespace quorate::client {
+namespace {
+
+const resp::Reply& field(const resp::Reply& pairs, std::string_view name) {
+  for (std::size_t i = 0; i + 1 < pairs.elements.size(); i += 2) {
+    if (pairs.elements[i].text == name) return pairs.elements[i + 1];
+  }
+  throw RefusedError("CLUSTER SHARDS gave no " + std::string(name));
+}
+
+}  // namespace
 
 SlotMap SlotMap::fetch(Client& client) {
   const auto require = [&](bool condition) {
@@ -28,6 +38,37 @@ SlotMap SlotMap::fetch(Client& client) {
   }
   std::ranges::sort(map.ranges, {}, [](const Range& range) { return range.slots.first; });
   return map;
+}
+
+SlotMap SlotMap::fetch_owners(Client& client) {
+  SlotMap map;
+  const resp::Reply reply = client.demand({"CLUSTER", "SHARDS"});
+  if (reply.elements.empty()) throw RefusedError(client.address().text() + " is in no cluster", true);
+  for (const resp::Reply& shard : reply.elements) {
+    std::optional<Address> primary;
+    std::vector<Address> replicas;
+    for (const resp::Reply& node : field(shard, "nodes").elements) {
+      if (field(node, "health").text == "fail") continue;
+      const Address address{field(node, "endpoint").text,
+                            static_cast<std::uint16_t>(field(node, "port").integer)};
+      field(node, "role").text == "master" ? void(primary = address) : replicas.push_back(address);
+    }
+    const std::vector<resp::Reply>& ends = field(shard, "slots").elements;
+    for (std::size_t i = 0; primary && i + 1 < ends.size(); i += 2) {
+      const std::int64_t first = ends[i].integer, last = ends[i + 1].integer;
+      if (first < 0 || first > last || last >= kSlotCount)
+        throw RefusedError("CLUSTER SHARDS gave a malformed answer");
+      map.ranges.push_back({{static_cast<Slot>(first), static_cast<Slot>(last)}, *primary, replicas});
+    }
+  }
+  std::ranges::sort(map.ranges, {}, [](const Range& range) { return range.slots.first; });
+  return map;
+}
+
+void SlotMap::require_primaries(const SlotSet& wanted) const {
+  SlotSet left = wanted;
+  for (const Range& range : ranges) left = left - SlotSet(range.slots.first, range.slots.last);
+  if (!left.empty()) throw RefusedError("slots " + left.text() + " have no live primary; see quorate status");
 }
 
 std::vector<SlotMap::Shard> SlotMap::shards() const {

@@ -166,6 +166,24 @@ def test_a_restore_that_cannot_succeed_deletes_nothing(make_cluster, folder):
     assert (first.call("DBSIZE"), second.call("DBSIZE")) == (0, 50_000)
 
 
+def test_a_restore_beside_a_shard_that_is_down(make_cluster, folder):
+    cluster, backup = make_cluster(shards=5, replicas=0), folder / "backup"
+    first, key = cluster.primary(0), cluster.key(0)
+    first.call("FUNCTION", "LOAD", library("fares", "hold"))
+    cluster.run("backup", cluster.address, backup)
+    first.call("FUNCTION", "FLUSH")
+    kept = [cluster.key(shard) for shard in (0, 2, 3, 4)]
+    assert all(cluster.call("SET", each, "later") == "OK" for each in kept)
+    cluster.primary(1).kill()
+    wait_until(lambda: first.admin("STATUS")["shards"][1]["state"] == "down", "the shard to be down")
+
+    refused = cluster.run("restore", first.address, backup, "--replace", "--yes", check=False)
+    assert [cluster.call("GET", each) for each in kept] == ["later"] * 4
+    assert "no live primary" in refused.stderr
+    cluster.run("restore", first.address, backup, "--shard", 0, "--replace", "--yes")
+    assert first.call("GET", key) is None and functions(first) == {("fares", "hold")}
+
+
 def many(prefix, count):
     return (f"{prefix}{number}" for number in range(count))
 

@@ -82,3 +82,15 @@ def test_a_target_that_may_evict(make_peers, make_cluster, follow, inward):
     migration = ready(follow, source, target)
     target[0].call("CONFIG", "SET", name, on)
     assert migration.terminate() == 1 and "may evict" in migration.log()
+
+
+def test_a_source_with_a_shard_that_is_down(make_peers, make_cluster):
+    cluster, peers = make_cluster(shards=3, replicas=0), make_peers()
+    gateway, lost, witness = cluster.add_gateway(hold_time=0.1), cluster.primary(1), cluster.primary(0)
+    assert cluster.call("SET", cluster.key(1), "acknowledged") == "OK"
+    lost.kill()
+    wait_until(lambda: witness.admin("STATUS")["shards"][1]["state"] == "down", "the shard to be down")
+    for options in ([], ["--compare"]):
+        done = migrate([witness], peers, *options, check=False)
+        assert done.returncode == 1 and "no live primary" in done.stderr
+    assert migrate([gateway], peers, "--timeout", 1, check=False).returncode == 1

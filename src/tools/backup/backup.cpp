@@ -39,7 +39,7 @@ ArchivePart save_shard(const BackupJob& job, std::vector<Address> nodes, ShardSl
   PartWriter writer(job.folder, name);
   std::optional<client::Client> client;
   const auto begin = [&] {
-    for (const ShardSlots& now : fetch_shards(nodes, job.access)) {
+    for (const ShardSlots& now : fetch_shards(nodes, job.access, shard.slots)) {
       if (now.slots.contains(shard.slots.ranges().front().first)) shard.primary = now.primary;
     }
     return save(client.emplace(shard.primary, job.access, kBackupTimeout).demand(kExport), shard, writer,
@@ -54,8 +54,9 @@ ArchivePart save_shard(const BackupJob& job, std::vector<Address> nodes, ShardSl
 }  // namespace
 
 void back_up(const BackupJob& job, BackupProgress& progress) {
-  std::vector<Address> nodes{job.seed};
-  const std::vector<ShardSlots> shards = fetch_shards(nodes, job.access);
+  std::vector<Address> nodes = fetch_nodes(job);
+  const std::vector<ShardSlots> shards = client::retry_until(
+      os::now() + kFailoverPatience, [&] { return fetch_shards(nodes, job.access, SlotSet::all()); }, 200ms);
   std::filesystem::create_directories(job.folder);
   if (!std::filesystem::is_empty(job.folder)) {
     throw std::runtime_error(fmt::format("{} is not empty: give a new folder", job.folder.string()));

@@ -60,7 +60,7 @@ std::string entries_that_drop(const SlotSet& slots) {
 
 Restore::Restore(BackupJob job, const std::optional<SlotSet>& slots, bool replace)
     : job_(std::move(job)), replace_(replace), contents_(job_, slots) {
-  for (const ShardSlots& shard : shards_) {
+  for (const ShardSlots& shard : fetch_shards(nodes_, job_.access, this->slots())) {
     if (SlotSet restored = shard.slots & this->slots(); !restored.empty())
       targets_.push_back({shard, std::move(restored)});
   }

@@ -33,8 +33,7 @@ class Restore {
 
   const BackupJob job_;
   const bool replace_;
-  std::vector<Address> nodes_{job_.seed};
-  const std::vector<ShardSlots> shards_ = fetch_shards(nodes_, job_.access);
+  std::vector<Address> nodes_ = fetch_nodes(job_);
   const BackupContents contents_;
   std::vector<Target> targets_;
 };

@@ -10,7 +10,11 @@ inline constexpr Duration kBackupTimeout = 30s;
 
 using ShardSlots = client::SlotMap::Shard;
 
-// Asks the first of `nodes` that answers, and then sets `nodes` to all that it lists.
-std::vector<ShardSlots> fetch_shards(std::vector<Address>& nodes, const client::Access& access);
+// Asks the first of `nodes` that answers, and then sets `nodes` to all that it lists. Only shards with a live
+// primary are returned, and it throws unless they have the `needed` slots.
+std::vector<ShardSlots> fetch_shards(std::vector<Address>& nodes, const client::Access& access,
+                                     const SlotSet& needed);
+// The seed, and then those that it lists.
+std::vector<Address> fetch_nodes(const BackupJob& job);
 
 }  // namespace quorate::tools

@@ -63,6 +63,7 @@ Side::Side(const Address& seed, client::Access access) : seed_(seed), access_(st
   if (rdb_version_ < rdb::kRedis70)
     throw std::runtime_error(fmt::format("{} runs {}; it takes Redis 7.0 or later", seed.text(), product_));
   clustered_ = info(client, "cluster")["cluster_enabled"] == "1";
+  if (is_quorate()) client::SlotMap::fetch_owners(client).require_primaries(SlotSet::all());
   watcher_ =
       std::make_shared<client::MapWatcher>(clustered_ ? nodes_of_cluster(client) : std::vector{seed}, access_,
                                            clustered_ ? client::SlotMap::fetch : map_of_lone_server);

@@ -59,7 +59,10 @@ void Source::confirm_slots() {
   // A node of Redis or Valkey lists an open move on its own line, as [slot->-node] or [slot-<-node].
   const std::string nodes = side_.is_quorate() ? "" : client_.demand({"CLUSTER", "NODES"}).text;
   const bool moving = absl::StrContains(nodes, "->-") || absl::StrContains(nodes, "-<-");
-  const std::vector<Shard> shards = client::SlotMap::fetch(client_).shards();
+  const client::SlotMap map =
+      side_.is_quorate() ? client::SlotMap::fetch_owners(client_) : client::SlotMap::fetch(client_);
+  map.require_primaries(slots_);
+  const std::vector<Shard> shards = map.shards();
   if (moving || std::ranges::count(shards, slots_, &Shard::slots) == 0)
     throw std::runtime_error(
         fmt::format("the slots of {} have changed. {}", client_.address().text(), kNoMoves));
