@@ -80,7 +80,7 @@ void Faults::readdress(const Nodes& victims, Duration lasting) {
 
 void Faults::pause(const Nodes& victims, Duration lasting) {
   constexpr std::array kNames{"pause the data thread of", "pause the bus thread of", "hang the disk of",
-                              "pause"};
+                              "hang the log of", "pause"};
   const Part part =
       stage_.pick(std::array{Part::kAll, Part::kAll, Part::kAll, Part::kData, Part::kBus, Part::kDisk});
   note(kNames[static_cast<int>(part)], victims, lasting);
