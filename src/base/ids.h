@@ -29,6 +29,16 @@ struct Strong {
 };
 
 using ClusterId = Strong<struct ClusterTag>;
+// The recovery of a lost roll gives a cluster a new id. It keeps the old one's upper half and counts up the
+// next byte, so that a gateway can tell a successor from a stranger, and from the side that was abandoned.
+constexpr ClusterId successor_of(ClusterId former, std::uint64_t random) {
+  return ClusterId((former.value & 0xffffffff00000000) | ((former.value + (1 << 24)) & 0xff000000) |
+                   (random & 0xffffff) | 1);
+}
+constexpr bool succeeds(ClusterId later, ClusterId former) {
+  return later.value >> 32 == former.value >> 32 &&
+         static_cast<std::int8_t>((later.value >> 24) - (former.value >> 24)) > 0;
+}
 using RunId = Strong<struct RunTag>;
 using CopyId = Strong<struct CopyTag>;
 using Epoch = Strong<struct EpochTag>;

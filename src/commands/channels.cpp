@@ -88,20 +88,31 @@ void Channels::end_shard_channels_outside(const SlotSet& slots) {
   }
 }
 
-void Channels::send(const Subscribers& subscribers, std::initializer_list<std::string_view> message) {
+void Channels::send(const Subscribers& subscribers, std::initializer_list<std::string_view> message,
+                    MessageId id) {
   resp::Buffer encoded;
   resp::Writer(encoded).bulks(message);
+  resp::Buffer with_id;
   for (Session* session : subscribers) {
+    if (session->gateway && id.origin != 0) {
+      if (resp::Writer writer(with_id, resp::Protocol::kResp3); with_id.empty()) {
+        writer.push(message.size() + 1);
+        for (const std::string_view part : message) writer.bulk(part);
+        writer.bulk({reinterpret_cast<const char*>(&id), sizeof id});
+      }
+      outlet_.push(*session, with_id.view());
+      continue;
+    }
     encoded.data()[0] = session->protocol == resp::Protocol::kResp3 ? '>' : '*';  // The only difference.
     outlet_.push(*session, encoded.view());
   }
 }
 
-void Channels::publish(std::string_view channel, std::string_view message) {
+void Channels::publish(std::string_view channel, std::string_view message, MessageId id) {
   const auto found = subscribers_[kPlainChannel].find(channel);
-  if (found != subscribers_[kPlainChannel].end()) send(found->second, {"message", channel, message});
+  if (found != subscribers_[kPlainChannel].end()) send(found->second, {"message", channel, message}, id);
   for (const auto& [pattern, subscribers] : subscribers_[kChannelPattern]) {
-    if (glob_match(pattern, channel)) send(subscribers, {"pmessage", pattern, channel, message});
+    if (glob_match(pattern, channel)) send(subscribers, {"pmessage", pattern, channel, message}, id);
   }
 }
 

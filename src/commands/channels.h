@@ -39,7 +39,7 @@ class Channels {
   // Tells the subscribers of shard channels in other slots that they are unsubscribed.
   void end_shard_channels_outside(const SlotSet& slots);
 
-  void publish(std::string_view channel, std::string_view message);
+  void publish(std::string_view channel, std::string_view message, MessageId id);
   void publish_to_shard(std::string_view channel, std::string_view message);
   // How many subscriptions such a message would reach.
   std::size_t audience(std::string_view channel, bool shard) const;
@@ -49,7 +49,8 @@ class Channels {
  private:
   void announce(ChannelKind kind, std::string_view name, bool wanted);
   void remove(Session& session, ChannelKind kind, std::string_view name);
-  void send(const Subscribers& subscribers, std::initializer_list<std::string_view> message);
+  void send(const Subscribers& subscribers, std::initializer_list<std::string_view> message,
+            MessageId id = {});
 
   Outlet& outlet_;
   Host& host_;

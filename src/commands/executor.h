@@ -156,7 +156,7 @@ class Executor {
   std::vector<Message> take_messages();
   void send(const Message& message);
   // A PUBLISH that came from another node.
-  void deliver(std::string_view channel, std::string_view message);
+  void deliver(std::string_view channel, std::string_view message, MessageId id = {});
 
   // For INFO and metrics.
   struct Counts {
@@ -186,6 +186,7 @@ class Executor {
   Need untagged_need(const Session& session, const Prepared& request);
 
   std::unique_ptr<Parts> parts_;
+  std::uint64_t broadcasts_ = 0;
   std::vector<Message>& messages_;  // Those of the parts.
 };
 

@@ -101,12 +101,14 @@ std::vector<Message> Executor::take_messages() { return std::exchange(messages_,
 void Executor::send(const Message& message) {
   if (message.reach == Message::Reach::kShard)
     return parts_->channels.publish_to_shard(message.channel, message.text);
-  if (message.reach == Message::Reach::kCluster) parts_->host.broadcast(message.channel, message.text);
-  deliver(message.channel, message.text);
+  if (message.reach == Message::Reach::kNode) return deliver(message.channel, message.text);
+  const MessageId id{parts_->options.seed | 1, ++broadcasts_};
+  parts_->host.broadcast(message.channel, message.text, id);
+  deliver(message.channel, message.text, id);
 }
 
-void Executor::deliver(std::string_view channel, std::string_view message) {
-  parts_->channels.publish(channel, message);
+void Executor::deliver(std::string_view channel, std::string_view message, MessageId id) {
+  parts_->channels.publish(channel, message, id);
 }
 
 Executor::Counts Executor::counts() const {

@@ -5,8 +5,10 @@
 
 #include <optional>
 #include <string>
+#include "base/ids.h"
 #include "base/slots.h"
 #include "base/time.h"
+#include "commands/message.h"
 
 namespace quorate::commands {
 
@@ -20,6 +22,8 @@ class Host {
   virtual Instant clock() = 0;
   // How long this thread has run, which bounds scripts. Reading it may cost a system call.
   virtual Duration processor_time() { return clock().time_since_epoch(); }
+  // That this node leads. It is asked only while the gate is open.
+  virtual ShardId shard() { return {}; }
   // Whether commands that grow must be refused. Called for each of them, so it should be cheap.
   virtual bool out_of_memory() = 0;
   virtual bool may_evict(Slot slot) { return is_open(slot, true); }
@@ -31,7 +35,7 @@ class Host {
   // whose command is running.
   virtual void push(Session& session, std::string_view message) = 0;
   // Carries a PUBLISH to the other nodes, each of which passes it to Executor::deliver.
-  virtual void broadcast(std::string_view channel, std::string_view message) = 0;
+  virtual void broadcast(std::string_view channel, std::string_view message, MessageId id) = 0;
   // A classic channel or pattern has got its first subscriber on this node, or lost its last.
   virtual void interest(std::string_view /*name*/, bool /*pattern*/, bool /*wanted*/) {}
   // The client, as CLIENT INFO shows it.

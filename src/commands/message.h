@@ -6,6 +6,12 @@
 
 namespace quorate::commands {
 
+// Tells one PUBLISH from another wherever it arrives, for gateways, which move subscribers from node to node.
+struct MessageId {
+  std::uint64_t origin = 0;  // The run of the node where it was published, or 0 if it goes to no other node.
+  std::uint64_t number = 0;  // Rises with each.
+};
+
 struct Message {
   enum class Reach : std::uint8_t {
     kCluster,  // A channel's subscribers on every node.

@@ -20,6 +20,9 @@ std::optional<std::string> objection(const Executor::Parts& parts, const Session
   if (!session.authenticated) return "NOAUTH Authentication required.";
   const auto latest = std::max<sessions::Stamp>(parts.now_ms, parts.db.sessions().horizon());
   if (!tag.valid() || tag.stamp > latest + kCenturyMillis) return std::string(kBadTag);
+  if (tag.slot >= kSlotCount && tag.slot != Tag::kNoSlot &&
+      tag.slot != Tag::for_shard(parts.host.shard().value))
+    return "TRYAGAIN This node leads another shard";
   if (session.in_multi && (request.command == nullptr || request.command->name != "exec"))
     return "ERR Only EXEC may be tagged inside a transaction";
   return std::nullopt;
@@ -71,7 +74,7 @@ bool stores_reply(const Prepared& request) {
 Need tagged_need(const Session& session, const Prepared& request, Need untagged) {
   const Tag tag = Tag::decode(request.tag);
   if (!session.authenticated || !tag.valid() || tag.sequence == 0) return untagged;
-  if (!untagged.slot && !untagged.confirmed() && tag.slot != Tag::kNoSlot) untagged.slot = tag.slot;
+  if (!untagged.slot && !untagged.confirmed() && tag.slot < kSlotCount) untagged.slot = tag.slot;
   return {Access::kWrite, untagged.slot};
 }
 

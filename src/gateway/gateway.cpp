@@ -14,10 +14,17 @@ Gateway::Gateway(Host& host, Options options, const commands::Table& table)
       forwarder_(dialler_, map_, directory_, random_()),
       clients_({table, dialler_, map_, directory_, logins_, forwarder_, scripts_}) {}
 
+void Gateway::follow_recovery() {
+  dialler_.host.warn("The cluster has been recovered under a new id, which this gateway now follows");
+  while (!dialler_.open_links.empty()) dialler_.open_links.begin()->second->fail("the cluster has a new id");
+  map_.doubt();
+}
+
 // The forwarder goes first, since its answers let clients go on, and again after them, for what they have
 // sent.
 Instant Gateway::turn() {
   dialler_.retired.clear();
+  if (std::exchange(dialler_.recovered, false)) follow_recovery();
   const Instant now = dialler_.host.now();
   forwarder_.turn(now);
   const Instant clients_due = clients_.turn(now);

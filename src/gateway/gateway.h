@@ -26,9 +26,12 @@ class Gateway {
   const Stats& stats() const { return stats_; }
   const ShardMap& map() const { return map_; }
   const Clients& clients() const { return clients_; }
+  std::size_t links() const { return dialler_.open_links.size(); }
   std::size_t waiting_requests() const { return forwarder_.waiting(); }
 
  private:
+  void follow_recovery();
+
   const Options options_;
   Stats stats_;
   Random random_;

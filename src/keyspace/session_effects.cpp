@@ -62,7 +62,11 @@ void describe_sessions(const SessionTable& table, const SlotSet& slots, EntryWri
     out.close();
     record_reply(out, id, session.floor, session.stamp, {.slot = first});
     for (const StoredReply& reply : session.replies) {
-      if (slots.contains(reply.slot)) record_reply(out, id, session.floor, session.stamp, reply);
+      if (slots.contains(reply.slot)) {
+        record_reply(out, id, session.floor, session.stamp, reply);
+      } else if (reply.stray) {
+        record_reply(out, id, session.floor, session.stamp, {reply.sequence, first, true, reply.bytes});
+      }
     }
   }
 }
@@ -71,7 +75,7 @@ void describe_dropped_replies(const SessionTable& table, const SlotSet& slots, E
   std::set<Slot> dropped;
   for (const auto& [id, session] : table.sessions()) {
     for (const StoredReply& reply : session.replies) {
-      if (slots.contains(reply.slot)) dropped.insert(reply.slot);
+      if (slots.contains(reply.slot) && !reply.stray) dropped.insert(reply.slot);
     }
   }
   for (const Slot slot : dropped) out.add_keyless(slot, kDropReplies);

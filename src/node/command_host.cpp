@@ -27,14 +27,18 @@ bool CommandHost::is_open(std::optional<Slot> slot, bool write) {
   return parts_.replica.gate(slot, write, parts_.executor.now()) == Gate::kOpen;
 }
 
+ShardId CommandHost::shard() {
+  return parts_.replica.view() != nullptr ? parts_.replica.view()->shard : ShardId();
+}
+
 bool CommandHost::may_evict(Slot slot) { return !parts_.imports.under_way() && is_open(slot, true); }
 
 void CommandHost::push(commands::Session& session, std::string_view message) {
   parts_.dispatcher.push(static_cast<Connection&>(session), message);
 }
 
-void CommandHost::broadcast(std::string_view channel, std::string_view message) {
-  parts_.broadcaster.publish(channel, message);
+void CommandHost::broadcast(std::string_view channel, std::string_view message, commands::MessageId id) {
+  parts_.broadcaster.publish(channel, message, id);
 }
 
 // A client expects every message that is published after it has seen its subscription confirmed.

@@ -26,9 +26,10 @@ class CommandHost final : public FamilyHost {
   Instant clock() override;
   Duration processor_time() override;
   bool is_open(std::optional<Slot> slot, bool write) override;
+  ShardId shard() override;
   bool may_evict(Slot slot) override;
   void push(commands::Session& session, std::string_view message) override;
-  void broadcast(std::string_view channel, std::string_view message) override;
+  void broadcast(std::string_view channel, std::string_view message, commands::MessageId id) override;
   void interest(std::string_view name, bool pattern, bool wanted) override;
   std::string describe(const commands::Session& session) override;
   void disconnect(commands::Session& session) override;

@@ -64,8 +64,8 @@ Server::Server(Settings initial, std::string version, NodeResources resources)
       links_(loop_, std::move(resources.link_listener), settings_.cluster_secret, trust_.for_links(),
              resolver_, stats_),
       broadcaster_(links_, stats_,
-                   [this](std::string_view channel, std::string_view message) {
-                     executor_.deliver(channel, message);
+                   [this](std::string_view channel, std::string_view message, commands::MessageId id) {
+                     executor_.deliver(channel, message, id);
                    }),
       bus_(settings_, folder_, std::move(resources.bus_socket), resolver_, stats_.bus, news_),
       listener_(std::in_place, loop_, std::move(resources.client_listener),

@@ -80,8 +80,7 @@ void SessionTable::drop_slot(Slot slot) {
   for (auto& entry : sessions_) {
     Session& session = entry.second;
     std::erase_if(session.replies, [&](const StoredReply& reply) {
-      if (reply.slot != slot) return false;
-      if (reply.stray) horizon_ = std::max(horizon_, session.stamp);
+      if (reply.slot != slot || (reply.stray && !QUORATE_BROKEN("N6_stray"))) return false;
       release(session, reply);
       return true;
     });

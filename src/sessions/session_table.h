@@ -18,7 +18,8 @@ namespace quorate::sessions {
 struct StoredReply {
   Sequence sequence = 0;
   Slot slot = 0;  // It is replicated, stored and moved with this slot.
-  // The request was routed by another slot or by none, so a repeat will not follow this slot when it moves.
+  // The request was routed by another slot or by none, so a repeat comes back to this shard. The reply
+  // therefore stays when the slot leaves.
   bool stray = false;
   std::string bytes;
 };

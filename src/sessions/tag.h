@@ -23,7 +23,10 @@ inline constexpr std::string_view kFinalReply = "*1\r\n";
 
 struct Tag {
   static constexpr std::size_t kSize = 42;
+  static constexpr Slot kFirstShard = 0x8000;
   static constexpr Slot kNoSlot = 0xffff;
+  // In place of a slot, for a request with no key. No other shard runs it, since none would know of a repeat.
+  static constexpr Slot for_shard(std::uint16_t shard) { return static_cast<Slot>(kFirstShard + shard); }
 
   SessionId session = 0;
   Sequence sequence = 0;  // 0 for a read, which stores nothing.
@@ -53,7 +56,7 @@ struct Tag {
 
   bool valid() const {
     const bool in_window = sequence == 0 || sequence < floor || sequence - floor < kMaxUnsettled;
-    return session != 0 && in_window && (slot < kSlotCount || slot == kNoSlot);
+    return session != 0 && in_window && (slot < kSlotCount || slot >= kFirstShard);
   }
 };
 

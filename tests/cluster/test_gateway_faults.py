@@ -187,6 +187,36 @@ def test_a_dead_shard_fails_only_its_own_slots(make_cluster):
         assert wait_until(lambda: client.call("GET", lost), "the shard to come back") in ("1", "2")
 
 
+def test_a_gateway_follows_the_recovery_of_a_lost_roll(make_cluster):
+    cluster = make_cluster(shards=1)
+    gateway = cluster.add_gateway()
+    with gateway.connect() as client:
+        assert client.call("INCR", "k") == 1
+        survivor, *others = reversed(cluster.copies())
+        cluster.kill(others)
+        wait_until(
+            lambda: (
+                "The roll is lost" in cluster.run("recover", survivor.address, "--yes", check=False).stdout
+            )
+        )
+        assert wait_until(lambda: client.call("GET", "k"), "the gateway to follow") == "1"
+        wait_until(lambda: "recovered under a new id" in gateway.log(), "the news in the log")
+        cluster.add_node("rack-4")
+        assert wait_until(lambda: client.call("INCR", "k"), "a write") == 2
+
+
+def test_a_pipeline_waits_once_for_a_node_that_holds_each_request(make_cluster):
+    cluster = make_cluster(shards=1, replicas=1, spares=1)
+    gateway = cluster.add_gateway(hold_time=1, doubt_time=1)
+    with gateway.connect() as client:
+        assert client.call("INCR", "k") == 1
+        primary = cluster.primary()
+        cluster.kill([node for node in cluster.nodes if node is not primary])
+        replies = client.pipeline([("INCR", "k"), ("BLPOP", "{k}q", 1), ("GET", "k"), ("DBSIZE",)] * 50)
+        assert {reply.code for reply in replies[::4]} <= {"TRYAGAIN", "INDOUBT", "NOREPLICAS"}
+    assert gateway.metric("requests_resent_total") < 500  # A wait for each takes thousands.
+
+
 def test_a_node_of_another_cluster_at_a_known_address_gets_no_request(make_cluster):
     cluster = make_cluster(shards=1, replicas=0)
     gateway = cluster.add_gateway(hold_time=0.5, doubt_time=0.5)

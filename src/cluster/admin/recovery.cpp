@@ -202,7 +202,7 @@ void Recovery::replace_roll() {
       learner_.learn(entry.with(NodeEntry::Liveness::kFailed));
   }
   former_ = map_.cluster;
-  learner_.join(ClusterId(random_.nonzero()));
+  learner_.join(successor_of(former_, random_()));
   reborn_.assign(call_.present().begin(), call_.present().end());
   std::erase(reborn_, map_.id);
   Roll roll = founding_roll(map_, old.number + kBallotNumbersSkipped, old.replicas);

@@ -46,16 +46,14 @@ void Client::on_answer(Ticket ticket, std::uint32_t part, std::string_view reply
   if (wait != Wait::kNone || closing || socket == nullptr) clients.look_again(*this);
 }
 
-void Client::on_message(std::string_view push) {
+void Client::on_message(std::int64_t count, std::string_view elements) {
   if (socket == nullptr || closing || doomed) return;
   if (socket->unsent_bytes() + replies.bytes() > clients.parts().dialler.options.subscriber_backlog)
     return clients.shed(*this);
-  if (protocol == resp::Protocol::kResp3) {
-    replies.append(push);
-  } else {
-    replies.append("*");
-    replies.append(push.substr(1));
-  }
+  std::string header;
+  resp::append_header(header, protocol == resp::Protocol::kResp3 ? '>' : '*', count);
+  replies.append(header);
+  replies.append(elements);
   clients.count(*this);
 }
 

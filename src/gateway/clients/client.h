@@ -67,7 +67,7 @@ struct Client final : SocketUser, Origin, Subscriber::User {
   void on_end_of_input() override;
   void on_broken(std::string_view why) override;
   void on_answer(Ticket ticket, std::uint32_t part, std::string_view reply) override;
-  void on_message(std::string_view push) override;
+  void on_message(std::int64_t count, std::string_view elements) override;
   void on_subscribed(std::string_view error) override;
   void on_subscription_refused() override;
 

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "base/bytes.h"
+#include "base/testing.h"
+#include "commands/message.h"
 #include "resp/errors.h"
 
 namespace quorate::gateway {
@@ -10,6 +13,7 @@ namespace {
 constexpr std::string_view kSubscribe[] = {"subscribe", "psubscribe", "ssubscribe"};
 constexpr std::string_view kUnsubscribe[] = {"unsubscribe", "punsubscribe", "sunsubscribe"};
 constexpr std::size_t kOverhead = 128;
+constexpr std::size_t kMaxOrigins = 16384;
 constexpr Duration kLongestPause = 250ms;
 
 std::size_t index_of(ChannelKind kind) { return static_cast<std::size_t>(kind); }
@@ -124,8 +128,11 @@ void Subscriber::place(const Key& key, Entry& entry, Instant now) {
     feed->wanted = true;
     if (!feed->ready()) due_ = std::min(due_, now + kLongestPause);
     const auto old = entry.feeds.extract(feed.get());
-    if (kept.try_emplace(feed.get(), Placement{needed, old && old.mapped().confirmed}).second && !old)
+    if (kept.try_emplace(feed.get(), Placement{needed, old && old.mapped().confirmed}).second && !old) {
+      if (!copy_of_heard_) copy_of_heard_ = std::make_shared<Heard>(heard_);
+      entry.heard_before = copy_of_heard_;
       feed->ask(key, true);
+    }
   }
   withdraw(key, entry);
   entry.feeds = std::move(kept);
@@ -172,6 +179,20 @@ void Subscriber::place_all(Instant now) {
   if (subscribed) user_.on_subscribed("");
 }
 
+// The last element is the message's id.
+void Subscriber::take_message(const Entry& entry, std::int64_t count, std::string_view elements) {
+  constexpr std::size_t kEncodedId = sizeof "$16\r\n\r\n" - 1 + sizeof(commands::MessageId);
+  if (elements.size() < kEncodedId) return;
+  const auto id = load<commands::MessageId>(elements.end() - sizeof(commands::MessageId) - 2);
+  const auto before = entry.heard_before->find(id.origin);
+  if (before != entry.heard_before->end() && id.number <= before->second && !QUORATE_BROKEN("late_message"))
+    return;
+  if (heard_.size() > kMaxOrigins) heard_.clear();
+  heard_[id.origin] = std::max(heard_[id.origin], id.number);
+  copy_of_heard_.reset();
+  user_.on_message(count - 1, elements.substr(0, elements.size() - kEncodedId));
+}
+
 void Subscriber::take(Feed& feed, std::string_view reply) {
   std::string_view left = reply;
   std::array<resp::Token, 3> tokens;  // The header, the word and the channel.
@@ -182,7 +203,12 @@ void Subscriber::take(Feed& feed, std::string_view reply) {
                              : tokens[1].text == "smessage" ? ChannelKind::kShard
                                                             : ChannelKind::kPlain;
     const auto entry = entries_.find({kind, std::string(tokens[2].text)});
-    if (entry != entries_.end() && entry->second.feeds.contains(&feed)) user_.on_message(reply);
+    if (entry != entries_.end() && entry->second.feeds.contains(&feed)) {
+      const std::string_view elements = reply.substr(reply.find('\n') + 1);
+      const bool has_id = tokens[0].integer > (kind == ChannelKind::kPattern ? 4 : 3);
+      has_id ? take_message(entry->second, tokens[0].integer, elements)
+             : user_.on_message(tokens[0].integer, elements);
+    }
     return;
   }
 

@@ -23,7 +23,7 @@ class Subscriber {
  public:
   class User {
    public:
-    virtual void on_message(std::string_view push) = 0;  // In RESP3.
+    virtual void on_message(std::int64_t count, std::string_view elements) = 0;  // Encoded.
     // All that add() was given is in force, or else `error` is not empty.
     virtual void on_subscribed(std::string_view error) = 0;
     // A node refuses a subscription that was once allowed.
@@ -62,12 +62,15 @@ class Subscriber {
     bool needed = false;
     bool confirmed = false;
   };
+  using Heard = std::map<std::uint64_t, std::uint64_t>;  // The highest number of a message, by its origin.
   struct Entry {
     void drop(Feed& feed);
 
     std::map<Feed*, Placement> feeds;  // It has been asked for on those that are ready.
     bool placed = false;               // It has every feed that it needs.
     bool awaited = true;
+    // When it last got a new feed. A message can reach that node late, after the old one has delivered it.
+    std::shared_ptr<const Heard> heard_before;
   };
 
   std::vector<Source> sources_of(const Key& key) const;
@@ -76,6 +79,7 @@ class Subscriber {
   void ask_all(Feed& feed);
   // Returns whether the client's wait has just ended.
   bool settle(Entry& entry);
+  void take_message(const Entry& entry, std::int64_t count, std::string_view elements);
   void take(Feed& feed, std::string_view reply);
   void lose(Feed& feed);
   void retry_soon();
@@ -88,6 +92,8 @@ class Subscriber {
   std::map<Key, Entry> entries_;
   std::map<Address, std::unique_ptr<Feed>> feeds_;
   std::array<std::size_t, 3> counts_{};
+  Heard heard_;
+  std::shared_ptr<const Heard> copy_of_heard_;  // Null if it would be out of date.
   std::size_t bytes_ = 0;
   std::size_t awaited_ = 0;
   Instant deadline_ = kNever;  // For those awaited.

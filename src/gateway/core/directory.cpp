@@ -124,6 +124,8 @@ void Directory::take(Watch& link, std::string_view bytes) {
     return;
   }
   if (fields.size() < 3) return lose(link, "its map is malformed", false);
+  if (const std::string_view fault = dialler_.check_cluster(fields[0].text); !fault.empty())
+    return lose(link, fault, false);
   link.asked_at = kNever;
   std::vector<Shard> shards;
   for (const resp::Reply& entry : fields[1].elements) {

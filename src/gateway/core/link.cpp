@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <charconv>
+
 #include "resp/errors.h"
 
 namespace quorate::gateway {
@@ -23,6 +25,15 @@ void Dialler::retire(std::unique_ptr<Link> link) {
   retired.push_back(std::move(link));
 }
 
+std::string_view Dialler::check_cluster(std::string_view id) {
+  ClusterId theirs;
+  std::from_chars(id.begin(), id.end(), theirs.value, 16);
+  if (!theirs) return "it is in no cluster yet";
+  if (cluster && succeeds(theirs, cluster)) recovered = true;
+  if (!cluster || succeeds(theirs, cluster)) cluster = theirs;
+  return theirs == cluster ? "" : "it is in another cluster than this gateway first met";
+}
+
 void Dialler::warn_seldom(std::string_view line) {
   const Instant now = host.now();
   if (now < quiet_until) return;
@@ -36,10 +47,11 @@ void Dialler::complain(const Address& node, std::string_view fault) {
 
 Link::Link(Dialler& dialler, Address node, const Login& login, resp::Protocol protocol, bool watches)
     : dialler_(dialler),
+      number_(++dialler.last_link),
       node_(std::move(node)),
       socket_(&dialler.host.dial(node_, *this)),
       heard_at_(dialler.host.now()) {
-  ++dialler_.stats.links;
+  dialler_.open_links[number_] = this;
   const std::string_view version = protocol == resp::Protocol::kResp3 ? "3" : "2";
   login.user.empty() ? send({"HELLO", version})
                      : send({"HELLO", version, "AUTH", login.user, login.password});
@@ -57,7 +69,7 @@ void Link::send(std::initializer_list<std::string_view> command) {
 void Link::close() {
   if (socket_ == nullptr) return;
   std::exchange(socket_, nullptr)->drop();
-  --dialler_.stats.links;
+  dialler_.open_links.erase(number_);
 }
 
 std::size_t Link::on_input(std::string_view bytes) {
@@ -76,19 +88,16 @@ std::size_t Link::on_input(std::string_view bytes) {
 void Link::take_greeting(std::string_view reply) {
   if (reply.starts_with('-')) return fail(error_text(reply), resp::access_denied(reply));
   if (greetings_left_ > 1) return void(--greetings_left_);
-  resp::Token cluster;
-  resp::read_token(reply, cluster);
-  if (cluster.text.empty()) return fail("it is in no cluster yet");
-  if (dialler_.cluster_id.empty()) dialler_.cluster_id = cluster.text;
-  if (cluster.text != dialler_.cluster_id)
-    return fail("it is in another cluster than this gateway first met");
+  resp::Token id;
+  resp::read_token(reply, id);
+  if (const std::string_view fault = dialler_.check_cluster(id.text); !fault.empty()) return fail(fault);
   greetings_left_ = 0;
   on_ready();
 }
 
 void Link::on_broken(std::string_view why) {
   socket_ = nullptr;
-  --dialler_.stats.links;
+  dialler_.open_links.erase(number_);
   fail(why);
 }
 

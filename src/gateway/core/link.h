@@ -1,10 +1,12 @@
 // A connection to a node. It logs in, checks the node's cluster, and then cuts its input into whole replies.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
 
+#include "base/ids.h"
 #include "base/random.h"
 #include "gateway/core/host.h"
 #include "gateway/core/options.h"
@@ -36,6 +38,8 @@ struct Dialler {
 
   // Closes a link, and keeps its object until the next turn, since it may be in the middle of a callback.
   void retire(std::unique_ptr<Link> link);
+  // Takes a node's word for its cluster's id, and returns why the node must not be used, or nothing.
+  std::string_view check_cluster(std::string_view id);
   // Each logs a line, but only so often.
   void warn_seldom(std::string_view line);
   void complain(const Address& node, std::string_view fault);
@@ -44,7 +48,11 @@ struct Dialler {
   const Options& options;
   Stats& stats;
   const std::string gateway_id;
-  std::string cluster_id;  // Of the first node that answered. Nodes of any other cluster are turned down.
+  // Of the first node that answered, or its successor. Nodes of any other cluster are turned down.
+  ClusterId cluster;
+  bool recovered = false;  // The cluster has a new id, so what its old nodes said is void.
+  std::map<std::uint64_t, Link*> open_links;
+  std::uint64_t last_link = 0;
   std::vector<std::unique_ptr<Link>> retired;
   Instant quiet_until = Instant::min();
 };
@@ -68,6 +76,8 @@ class Link : SocketUser {
   void send(std::initializer_list<std::string_view> command);
   // No callback follows.
   void close();
+  // Closes it as if it had broken.
+  void fail(std::string_view why, bool denied = false);
 
  protected:
   virtual void on_ready() = 0;
@@ -80,9 +90,9 @@ class Link : SocketUser {
   void on_end_of_input() override { fail("the connection was closed"); }
   void on_broken(std::string_view why) override;
   void take_greeting(std::string_view reply);
-  void fail(std::string_view why, bool denied = false);
 
   Dialler& dialler_;
+  const std::uint64_t number_;
   const Address node_;
   Socket* socket_;
   int greetings_left_ = 2;

@@ -55,6 +55,11 @@ void ShardMap::learn_all(const std::vector<Shard>& shards, std::vector<Address> 
   if (changed) derive();
 }
 
+void ShardMap::doubt() {
+  for (Shard& shard : shards_) shard.epoch = 0;
+  known_ = false;
+}
+
 void ShardMap::derive() {
   ++version_;
   std::vector<ShardIndex> oldest_first(shards_.size());

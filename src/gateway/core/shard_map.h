@@ -41,6 +41,8 @@ class ShardMap {
   // Each keeps what it knew of a shard if that has a higher epoch.
   void learn(const Shard& shard);
   void learn_all(const std::vector<Shard>& shards, std::vector<Address> spares);
+  // Lets any news of a shard replace what it knows.
+  void doubt();
 
   // Rises with every change.
   std::uint64_t version() const { return version_; }

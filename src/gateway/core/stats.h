@@ -19,8 +19,6 @@ struct Stats {
   std::uint64_t links_lost = 0;
   std::uint64_t map_fetches = 0;
   std::uint64_t map_pushes = 0;
-
-  std::uint64_t links = 0;  // Open now.
 };
 
 }  // namespace quorate::gateway

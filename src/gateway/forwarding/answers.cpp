@@ -75,6 +75,7 @@ void Forwarder::take_final(Request& request, std::string_view reply) {
     dialler_.stats.delay += now_ - progress.troubled_since;
   }
   Request* const later = progress.later;
+  if (later != nullptr && !later->progress.in_doubt) later->progress.troubled_since = kNever;
   progress.cancelling&& reply.starts_with("-CANCELLED") ? settle_with_null(request) : settle(request, reply);
   advance(later);
 }
@@ -90,6 +91,8 @@ void Forwarder::take_refusal(Request& request, std::string_view error) {
   const bool fit_for_client = !passing || code == "TRYAGAIN" || code == "NOREPLICAS";
   request.trouble = fit_for_client ? std::string(error) : fmt::format("TRYAGAIN A node answered {}", error);
   take_back(request);
+  if (request.carrier != Carrier::kBlocking)
+    progress.troubled_since = std::min(progress.troubled_since, progress.sent_at);
   progress.failures += progress.failures < UINT8_MAX ? 1 : 0;
 
   bool hopeless = !passing && !progress.in_doubt;
@@ -138,8 +141,7 @@ void Forwarder::on_link_lost(DataLink& link, std::string_view why) {
     progress.failures += progress.failures < UINT8_MAX ? 1 : 0;
     const bool was_at_peace =
         request->carrier == Carrier::kBlocking && now_ > link.busy_since + kBlockedInPeace;
-    progress.troubled_since =
-        was_at_peace ? now_ : std::min(progress.troubled_since, std::max(link.busy_since, link.heard_at()));
+    progress.troubled_since = was_at_peace ? now_ : std::min(progress.troubled_since, progress.sent_at);
     request->trouble = trouble;
     take_back(*request);
     if (progress.earlier != nullptr) continue;

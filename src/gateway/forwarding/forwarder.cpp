@@ -118,6 +118,7 @@ bool Forwarder::try_send(Request& request) {
     directory_.refresh();
     return wait_or_give_up(request, false);
   }
+  if (past_hope(request, shard)) return give_up(request), true;
   if (request.publishes && now_ < state_of(shard).publish_from) {
     progress.retry_at = state_of(shard).publish_from;
     return wait_or_give_up(request, false);
@@ -212,6 +213,7 @@ void Forwarder::send(Request& request, ShardIndex shard, DataLink& link) {
   progress.overtaken = false;
   progress.shard = link.shard = shard;
   progress.link = &link;
+  progress.sent_at = now_;
   if (request.carrier == Carrier::kBlocking && !link.shared) {
     link.borrower = request.origin;
     request.origin->blocked_links_.push_back(&link);
@@ -236,6 +238,8 @@ void Forwarder::encode(const Request& request, resp::Buffer& out) const {
       tag = {request.session->id(), progress.sequence, request.session->floor(), after,
              progress.stamp,        request.slot};
     }
+    if (request.slot == kNoSlot && request.session)
+      tag.slot = sessions::Tag::for_shard(map_[progress.shard].id);
     std::array<char, sessions::Tag::kSize> bytes;
     tag.encode(bytes.data());
     writer.array(count + 2);

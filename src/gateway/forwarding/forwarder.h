@@ -44,6 +44,7 @@ class Forwarder final : LinkPool::User {
   struct Outage {
     Instant since = kNever;
     Instant seen_at;
+    std::string error;
   };
   struct ShardState {
     std::shared_ptr<Session> session;
@@ -82,6 +83,9 @@ class Forwarder final : LinkPool::User {
   // In patience.cpp: waiting, and giving up.
   bool wait_or_give_up(Request& request, bool shard_failed);
   bool worth_waiting(const Request& request, bool shard_failed);
+  bool past_hope(Request& request, ShardIndex shard);
+  Duration patience_with(ShardIndex shard) const;
+  bool overdue(const DataLink& link) const;
   void give_up(Request& request);
   void retry_waiting();
   void follow_map();

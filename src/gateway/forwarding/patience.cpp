@@ -1,4 +1,6 @@
 // How long the forwarder waits for a shard or a link, and what it answers when it gives up.
+#include <algorithm>
+
 #include "base/testing.h"
 #include "gateway/forwarding/forwarder.h"
 
@@ -11,6 +13,9 @@ using State = Request::State;
 constexpr Duration kRetryEvery = 20ms;
 // Messages wait this long for a new primary's subscribers, whose gateways heard of it at the same moment.
 constexpr Duration kTimeToResubscribe = 15ms;
+// While a shard is past hope, a request is sent to it this often, and the others are refused unsent.
+constexpr Duration kProbeEvery = 100ms;
+constexpr int kTriesAtRetiredShard = 8;
 constexpr Duration kTendEvery = 100ms;
 constexpr Duration kPatienceAfterEndOfInput = 250ms;
 // A link that owes a reply and is silent makes the gateway fetch the map. It is closed after the hold time,
@@ -62,7 +67,8 @@ void Forwarder::find_silent_links() {
     const Duration allowed = options_.hold_time + (blocking ? options_.longest_block : 0s);
     const bool endless = blocking && first.timeout.offset == 0;
     const bool sick = map_[link->shard].state != Shard::State::kServing;
-    if (sick ? silence > kSilenceOfSickShard : silence > allowed && !endless) {
+    if ((sick ? silence > kSilenceOfSickShard : silence > allowed && !endless) ||
+        (!blocking && overdue(*link))) {
       pool_.drop(*link, "it does not answer");
     } else if (silence > kSuspiciousSilence && !blocking) {
       directory_.refresh();
@@ -94,16 +100,53 @@ bool Forwarder::wait_or_give_up(Request& request, bool shard_failed) {
   return false;
 }
 
+Duration Forwarder::patience_with(ShardIndex shard) const {
+  const bool down = shard != kNoShard && map_[shard].state == Shard::State::kDown;
+  return down ? std::min(options_.down_time, options_.hold_time) : options_.hold_time;
+}
+
+// Before a send. A node may hold each request for a while before it refuses it, so a pipeline must not have
+// each of its requests try in turn.
+bool Forwarder::past_hope(Request& request, ShardIndex shard) {
+  const Request::Progress& progress = request.progress;
+  if (progress.in_doubt) {
+    const bool retired = request.slot == kNoSlot && !std::ranges::binary_search(map_.active(), shard) &&
+                         progress.failures > kTriesAtRetiredShard;
+    return retired || now_ - options_.doubt_time >= progress.troubled_since;
+  }
+  const Outage& outage = state_of(shard).outages[request.kind == Request::Kind::kWrite ? 1 : 0];
+  if (outage.since != kNever && now_ < outage.seen_at + kProbeEvery &&
+      outage.seen_at - outage.since >= patience_with(shard)) {
+    request.trouble = outage.error;
+    request.progress.shard = shard;
+    return true;
+  }
+  return now_ - options_.hold_time >= progress.troubled_since;
+}
+
+// Replies may trickle in while a request far back in the queue waits past every limit.
+bool Forwarder::overdue(const DataLink& link) const {
+  return (link.shared && now_ > link.in_flight.front()->progress.sent_at + options_.hold_time) ||
+         std::ranges::any_of(link.in_flight, [&](const Request* request) {
+           const Request::Progress& progress = request->progress;
+           return now_ - std::max(options_.doubt_time, options_.hold_time) > progress.troubled_since &&
+                  now_ > progress.sent_at + kSuspiciousSilence;
+         });
+}
+
 bool Forwarder::worth_waiting(const Request& request, bool shard_failed) {
   const Request::Progress& progress = request.progress;
-  const bool down = progress.shard != kNoShard && map_[progress.shard].state == Shard::State::kDown;
-  const Duration patience = down ? std::min(options_.down_time, options_.hold_time) : options_.hold_time;
+  const Duration patience = patience_with(progress.shard);
   Instant since = progress.troubled_since;
   if (shard_failed) {
     // Once one request has waited in vain, the next ones do not wait at all.
     Outage& outage = state_of(progress.shard).outages[request.kind == Request::Kind::kWrite ? 1 : 0];
-    if (outage.since == kNever || now_ > outage.seen_at + options_.hold_time) outage.since = now_;
+    // One that has outlasted a request is remembered while that client waits as long for something else.
+    const bool proven = outage.since != kNever && outage.seen_at - outage.since >= patience;
+    const Duration memory = proven ? 2 * (options_.hold_time + options_.doubt_time) : options_.hold_time;
+    if (outage.since == kNever || now_ > outage.seen_at + memory) outage.since = now_;
     outage.seen_at = now_;
+    outage.error = request.trouble;
     since = std::min(since, outage.since);
   }
   if (now_ >= request.origin->patient_until_) return false;

@@ -130,6 +130,7 @@ struct Request {
     DataLink* link = nullptr;  // While it is sent.
     sessions::Sequence sequence = 0;
     sessions::Stamp stamp = 0;
+    Instant sent_at;
     Instant retry_at = Instant::min();
     Instant troubled_since = kNever;
   } progress;

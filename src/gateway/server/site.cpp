@@ -32,7 +32,7 @@ std::string metrics(const Gateway& gateway, const Options& options, std::uint64_
           std::chrono::duration<double>(stats.delay).count());
   out.add("gateway_requests_failed_total", "Requests that the gateway gave up on.", "outcome",
           {{"refused", stats.refused}, {"in-doubt", stats.in_doubt}});
-  out.add("gateway_links", "Connections to nodes.", stats.links);
+  out.add("gateway_links", "Connections to nodes.", gateway.links());
   out.add("gateway_links_lost_total", "Those that ended with requests in flight.", stats.links_lost);
   out.add("gateway_map_updates_total", "Maps fetched, and changes that nodes pushed.", "kind",
           {{"fetch", stats.map_fetches}, {"push", stats.map_pushes}});

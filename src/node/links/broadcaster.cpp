@@ -22,7 +22,9 @@ struct Noted {};
 struct Message {
   std::string_view channel;
   std::string_view text;
-  QUORATE_FIELDS(channel, text)
+  std::uint64_t origin = 0;
+  std::uint64_t number = 0;
+  QUORATE_FIELDS(channel, text, origin, number)
 };
 using Frame = std::variant<Want, Noted, Message>;
 
@@ -78,11 +80,11 @@ void Broadcaster::send(LinkId link, std::string_view frame) {
   links_.send(link, size, frame);
 }
 
-void Broadcaster::publish(std::string_view channel, std::string_view message) {
+void Broadcaster::publish(std::string_view channel, std::string_view message, commands::MessageId id) {
   const Uplink* const uplink = uplink_to(hub_of(channel));
   if (uplink == nullptr) return;
   if (links_.unsent(uplink->link) < kMaxUnsent)
-    return send(uplink->link, encoded(Frame(Message{channel, message})));
+    return send(uplink->link, encoded(Frame(Message{channel, message, id.origin, id.number})));
   ++stats_.broadcasts_dropped;
 }
 
@@ -131,7 +133,7 @@ std::size_t Broadcaster::on_link_input(LinkId link, std::string_view bytes) {
                           },
                           [&](const Message& message) {
                             if (uplink == uplinks_.end()) return forward(link, message.channel, body);
-                            deliver_(message.channel, message.text);
+                            deliver_(message.channel, message.text, {message.origin, message.number});
                           }},
                *frame);
   }

@@ -12,18 +12,20 @@
 #include <string>
 
 #include "cluster/routing.h"
+#include "commands/message.h"
 #include "node/links/links.h"
 
 namespace quorate::node {
 
 class Broadcaster final : LinkUser {
  public:
-  using Deliver = std::function<void(std::string_view channel, std::string_view message)>;
+  using Deliver =
+      std::function<void(std::string_view channel, std::string_view message, commands::MessageId id)>;
 
   Broadcaster(Links& links, Stats& stats, Deliver deliver);
 
   void update(const cluster::Routing& routing);
-  void publish(std::string_view channel, std::string_view message);
+  void publish(std::string_view channel, std::string_view message, commands::MessageId id);
   void set_interest(std::string_view name, bool pattern, bool wanted);
   // Whether every hub that can be reached knows all that this node wants.
   bool settled() const;

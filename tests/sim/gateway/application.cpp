@@ -45,6 +45,8 @@ void Application::send_batch() {
       send({Kind::kPush, 0, key, value}, {"RPUSH", key, value});
     } else if (draw < 70) {
       send({Kind::kLength, 0, key}, {"LLEN", key});
+    } else if (draw < 73) {
+      send({"PUBLISH", "news", value});
     } else if (draw < 77) {
       send_transaction(key, std::nullopt);
     } else if (draw < 83) {
@@ -74,7 +76,9 @@ std::size_t Application::on_input(std::string_view bytes) {
   for (resp::Reply reply; resp::read_reply(left, reply) == resp::ReadStatus::kComplete;) {
     stage_.trace(Detail::kCommands, kNobody, "client {} gets {}", number_, reply.describe());
     if (reply.elements.size() == 3 && reply.elements[0].text.ends_with("message")) {
-      ++messages;
+      shard_messages += reply.elements[0].text == "smessage" ? 1 : 0;
+      if (!heard_.insert(reply.elements[2].text).second)
+        stage_.violate("a message came twice", reply.describe());
       continue;
     }
     if (awaited_.empty()) return stage_.violate("a reply came unasked", reply.describe()), bytes.size();

@@ -1,6 +1,8 @@
 // A client of a gateway. It sends a random batch of commands, waits for the replies, and retries nothing.
 #pragma once
 
+#include <set>
+
 #include "sim/gateway/history.h"
 
 namespace quorate::sim::gateways {
@@ -18,7 +20,7 @@ class Application final : public gateway::SocketUser {
 
   // Outside the batches.
   void send(std::vector<std::string> command) { send({Operation::Kind::kNothing}, std::move(command)); }
-  unsigned messages = 0;
+  unsigned shard_messages = 0;
 
  private:
   Operation& send(Operation operation, std::vector<std::string> command);
@@ -36,6 +38,7 @@ class Application final : public gateway::SocketUser {
   Wire& wire_;
   const std::vector<std::string>& keys_;
   std::deque<Operation*> awaited_;
+  std::set<std::string> heard_;
   Task next_step_;  // In place of a fresh batch.
   bool stopped_ = false;
 };

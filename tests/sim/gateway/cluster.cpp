@@ -15,6 +15,15 @@ Cluster::Cluster(Stage& stage, unsigned shards, Duration latency)
   }
   for (NodeNumber number = 0; number < shards * kCopies; ++number)
     nodes_.push_back(std::make_unique<Node>(stage, number, map, [this](Node& node) { start_round(node); }));
+  for (const auto& origin : nodes_) {
+    origin->carry = [this, &from = *origin](std::string channel, std::string message,
+                                            commands::MessageId id) {
+      for (const auto& node : nodes_) {
+        if (node.get() != &from)
+          stage_.after(stage_.any_scale(10us, 2s), [=, &to = *node] { to.deliver(channel, message, id); });
+      }
+    };
+  }
   for (Truth& truth : shards_) {
     install(truth, truth.shard.id * kCopies);
     for (const auto& node : nodes_) node->hear(truth.shard);

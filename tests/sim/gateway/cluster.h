@@ -40,8 +40,6 @@ class Cluster {
   void move_slots(Truth& from, Truth& to, SlotSet slots);
   void disturb_links(Duration length);
 
-  static constexpr unsigned kCopies = 3;
-
   Stage& stage_;
   const Duration latency_;
   std::deque<Wire> wires_;

@@ -32,13 +32,13 @@ void write_shard(resp::Writer& out, const Shard& shard) {
 void hello(Call& call) {
   call.session.gateway = true;
   if (call.size() == 4) call.session.name = "watcher";
-  call.reply.bulk("cluster");
+  call.reply.bulk("c1");
 }
 
 void whole_map(Call& call) {
   const std::vector<Shard>& map = static_cast<Node&>(call.executor.host()).map;
   call.reply.array(3);
-  call.reply.bulk("cluster");
+  call.reply.bulk("c1");
   call.reply.array(map.size());
   for (const Shard& shard : map) write_shard(call.reply, shard);
   call.reply.array(0);
@@ -79,7 +79,7 @@ Node::Node(Stage& stage, NodeNumber number, std::vector<Shard> map, std::functio
       map(std::move(map)),
       stage_(stage),
       wants_round_(std::move(wants_round)),
-      executor_(db, *this, {}, {kCommands}) {
+      executor_(db, *this, {.seed = 2 * number + 1}, {kCommands}) {
   executor_.load_users("", "");
   executor_.set_served({}, {});
 }
@@ -161,6 +161,7 @@ void Node::step_down() {
     }
   }
   tail.clear();
+  messages_.clear();
   tenure_ = {};
   set_slots({});
 }
@@ -168,6 +169,11 @@ void Node::step_down() {
 void Node::confirm(std::size_t count) {
   tail.erase(tail.begin(), tail.begin() + static_cast<std::ptrdiff_t>(count));
   confirmed_ += count;
+  serve();
+}
+
+void Node::deliver(std::string_view channel, std::string_view message, commands::MessageId id) {
+  executor_.deliver(channel, message, id);
   serve();
 }
 
@@ -220,7 +226,8 @@ bool Node::run(Connection& connection, const commands::Prepared& request) {
     if (!reply.empty())
       connection.held.push_back(
           {std::string(reply.view()), need.confirmed() ? confirmed_ + tail.size() : 0, outcome.wrote});
-    for (const commands::Message& message : executor_.take_messages()) executor_.send(message);
+    for (commands::Message& message : executor_.take_messages())
+      messages_.emplace_back(confirmed_ + tail.size(), std::move(message));
   }
   connection.parked_since = kNever;
   return true;
@@ -261,6 +268,8 @@ void Node::serve() {
     while (commands::Session* const woken = executor_.next_woken())
       again |= !std::exchange(static_cast<Connection*>(woken)->woken, true);
   }
+  for (; !messages_.empty() && messages_.front().first <= confirmed_; messages_.pop_front())
+    executor_.send(messages_.front().second);
   Instant due = executor_.next_timeout();
   for (Connection& connection : connections_) {
     if (connection.closed) continue;

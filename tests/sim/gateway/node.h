@@ -16,6 +16,8 @@ namespace quorate::sim::gateways {
 
 using gateway::Shard;
 
+inline constexpr unsigned kCopies = 3;
+
 class Node final : public commands::Host {
  public:
   Node(Stage& stage, NodeNumber number, std::vector<Shard> map, std::function<void(Node&)> wants_round);
@@ -36,10 +38,13 @@ class Node final : public commands::Host {
   void step_down();
   // The first `count` entries of the tail are on every copy.
   void confirm(std::size_t count);
+  void deliver(std::string_view channel, std::string_view message, commands::MessageId id);
   void forget_sessions();
   void serve();
 
   const NodeNumber number;
+  std::function<void(std::string channel, std::string message, commands::MessageId)>
+      carry;  // To the other nodes.
   bool up = true;
   bool refuses_writes = false;
   bool fickle = false;  // It refuses some requests at random.
@@ -59,10 +64,13 @@ class Node final : public commands::Host {
   void close(Connection& connection);
 
   Instant clock() override { return stage_.now(); }
+  ShardId shard() override { return ShardId(number / kCopies); }
   bool out_of_memory() override { return false; }
   bool is_open(std::optional<Slot> slot, bool write) override;
   void push(commands::Session& session, std::string_view message) override;
-  void broadcast(std::string_view /*channel*/, std::string_view /*message*/) override {}
+  void broadcast(std::string_view channel, std::string_view message, commands::MessageId id) override {
+    carry(std::string(channel), std::string(message), id);
+  }
   void disconnect(commands::Session& /*session*/) override {}
   void log(std::string_view /*line*/) override {}
 
@@ -70,6 +78,7 @@ class Node final : public commands::Host {
   const std::function<void(Node&)> wants_round_;
   commands::Executor executor_;
   std::list<Connection> connections_;
+  std::deque<std::pair<std::uint64_t, commands::Message>> messages_;  // Each waits for that many entries.
   Tenure tenure_;
   SlotSet slots_;
   std::uint64_t confirmed_ = 0;  // How many entries have left the tail.

@@ -75,6 +75,7 @@ class Trial {
     Application& subscriber = add_application(gateways_.front());
     subscriber.stop();
     subscriber.send({"SSUBSCRIBE", keys_.front()});
+    subscriber.send({"SUBSCRIBE", "news"});
     stage_.run_to(stage_.now() + 1s);
     for (int i = 0; i < 6; ++i) add_application(gateways_[i % 2]).start();
     const Duration gap = stage_.any_scale(harsh_ ? 10ms : 100ms, 500ms);
@@ -139,7 +140,7 @@ class Trial {
     publisher.stop();
     publisher.send({"SPUBLISH", keys_.front(), "hello"});
     stage_.run_to(stage_.now() + 1s);
-    if (history.front().done() && subscriber.messages != 1)
+    if (history.front().done() && subscriber.shard_messages != 1)
       throw Violation{"a subscriber was not carried over"};
     for (Application& application : applications_) application.hang_up();
     stage_.run_to(stage_.now() + 2s);

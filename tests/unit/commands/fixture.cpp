@@ -74,7 +74,7 @@ void CommandTest::push(Session& session, std::string_view message) {
   static_cast<Client&>(session).output.append(message);
 }
 
-void CommandTest::broadcast(std::string_view channel, std::string_view message) {
+void CommandTest::broadcast(std::string_view channel, std::string_view message, MessageId /*id*/) {
   broadcasts.push_back(std::string(channel) + ":" + std::string(message));
 }
 

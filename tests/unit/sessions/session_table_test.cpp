@@ -60,12 +60,12 @@ TEST(SessionTable, AnotherShardsForgettingSparesASessionThatIsActiveHere) {
   EXPECT_EQ(table.judge(tag(9)).verdict, kRepeat);
 }
 
-TEST(SessionTable, AStrayReplyThatLeavesWithItsSlotRaisesTheHorizon) {
+TEST(SessionTable, AStrayReplyStaysWhenItsSlotLeaves) {
   SessionTable table;
   table.store(7, 1, 1001, {1, 3, true, ":1\r\n"});
   table.drop_slot(3);
-  EXPECT_EQ(table.bytes(), 0);
-  EXPECT_EQ(table.judge(tag(1)).verdict, kForgotten);
+  EXPECT_EQ(table.judge(tag(1)).verdict, kRepeat);
+  EXPECT_EQ(table.judge(tag(2)).verdict, kRun);
 }
 
 TEST(SessionTable, AFullTableRunsOnlyEachSessionsOldestAndThenForgetsTheLargest) {
