@@ -50,7 +50,7 @@ know that it missed messages. Three remedies were weighed:
 
 | Way | Outcome |
 | --- | --- |
-| Subscribe at two nodes, and drop duplicates | Not built. Messages have no id, so a node that wakes late would deliver old ones again |
+| Subscribe at two nodes, and drop duplicates | Not built. It doubles the traffic, and messages had no id at the time |
 | Route every channel by its slot | Not built. One publisher's messages to different channels would lose their order, which a pattern's subscriber sees |
 | **Route a channel by its slot if it has a hash tag**, and hold its messages for 15 ms after a take-over | Chosen |
 
@@ -59,11 +59,19 @@ and 0. After a crash they lost 1, 3 and 4, against 1, 0 and 0. None came twice. 
 
 ## What the checks found
 
-- The seeds found no fault in the first version: 3,000 seeds and 17 million operations. All 13 broken switches are caught. `N7_after` took 361 seeds until the simulated
+- The seeds found no fault in the first version: 3,000 seeds and 17 million operations. All 13 broken switches of that time were caught. `N7_after` took 361 seeds until the simulated
   node was made to refuse single requests at random, and then 10.
 - The drills did find one, in five scenarios with a dead shard. A `WATCH` that was refused made the connection's next transaction abort, however unrelated. It had been
   written on purpose, as the cautious choice, and the simulated application relied on it by ignoring `WATCH`'s reply. Redis gives a failed `WATCH` no effect. Now it aborts
   only a transaction that was sent before the client could have seen the error, and the simulated application checks the reply.
+- The outside check, `tests/audit`, then found four more, all in what the seeds did not draw. The seeds now publish, run scripts with no key, and lose replies during a move.
+
+| What it saw | Cause | Fix |
+| --- | --- | --- |
+| `INDOUBT` after 2 s, with a horizon minutes in the future | The reply of a write with no key lay in some slot. When that slot moved, the shard dropped the reply and raised its horizon to the session's latest stamp. Gateways then jumped past it, and pushed it further at the next move | Such a reply stays with its shard (`N6_stray`), and its tag names the shard, so that no other runs it |
+| A subscriber heard a message twice | A partition held the message's copy for the node to which the subscriber then moved | Messages carry ids on gateways' links (`late_message`) |
+| A pipeline waited 63 s, against limits of 10 and 30 | Only waiting requests had deadlines, not those in flight. Also, a shard's outage for reads was forgotten while the client waited out the one for writes, and the other way round | Deadlines are checked before each send and in flight, and a proven outage is remembered. A test pipeline went from 102 s to 6 |
+| Gateways refused a cluster after the recovery of its roll | Its id had changed | A successor's id is derived from the old one |
 
 ## Cost
 

@@ -41,7 +41,10 @@ void Application::send_batch() {
     if (random.chance(0.3)) key = stage_.pick(keys_);
     const std::string value = fresh_value();
     const std::uint64_t draw = random.below(100);
-    if (draw < 35) {
+    if (draw < 6) {
+      send({Kind::kPush, 0, key, value, {}, true},
+           {"EVAL", "return redis.call('rpush', ARGV[1], ARGV[2])", "0", key, value});
+    } else if (draw < 35) {
       send({Kind::kPush, 0, key, value}, {"RPUSH", key, value});
     } else if (draw < 70) {
       send({Kind::kLength, 0, key}, {"LLEN", key});

@@ -141,6 +141,15 @@ void Cluster::disturb_links(Duration length) {
   }
 }
 
+// Requests still arrive for a while, but the gateways hear nothing until they find their links broken.
+void Cluster::lose_replies(Duration length) {
+  for (Wire& wire : wires_) {
+    if (!wire.open()) continue;
+    wire.peer().stall_until(stage_.now() + length);
+    stage_.after(length / 2, [&wire] { wire.reset(); });
+  }
+}
+
 void Cluster::strike(Duration longest, bool harsh) {
   Random& random = stage_.random;
   Truth& truth = shards_[random.below(shards_.size())];
@@ -175,7 +184,9 @@ void Cluster::strike(Duration longest, bool harsh) {
   } else if (&truth != &other && !other.busy) {
     const auto first = static_cast<Slot>(random.below(kSlotCount / 2));
     const SlotSet slots = truth.shard.slots & SlotSet(first, first + kSlotCount / 2 - 1);
-    if (!slots.empty() && slots != truth.shard.slots) move_slots(truth, other, slots);
+    if (slots.empty() || slots == truth.shard.slots) return;
+    if (random.chance(0.5)) lose_replies(length);
+    move_slots(truth, other, slots);
   }
 }
 
@@ -185,7 +196,6 @@ resp::Reply Cluster::read(const std::vector<std::string>& command) {
       std::ranges::find_if(shards_, [&](const Truth& truth) { return truth.shard.slots.contains(slot); });
   commands::QuietHost host;
   commands::Executor executor(primary_of(*owner).db, host, {});
-  executor.load_users("", "");
   commands::Session session;
   executor.open(session);
   const std::vector<std::string_view> args(command.begin(), command.end());

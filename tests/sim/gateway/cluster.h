@@ -38,6 +38,7 @@ class Cluster {
   void announce(const Shard& shard);
   void fail_over(Truth& truth, Duration delay, Duration notice);
   void move_slots(Truth& from, Truth& to, SlotSet slots);
+  void lose_replies(Duration length);
   void disturb_links(Duration length);
 
   Stage& stage_;

@@ -26,6 +26,7 @@ struct Operation {
   std::string key;
   std::string value;
   std::optional<std::int64_t> watched_length;  // For a push under WATCH: the length that it read.
+  bool keyless = false;  // A script that names no key. It fails unless it lands on the key's shard.
   Instant sent_at;
   Instant answered_at = kNever;
   resp::Reply reply;

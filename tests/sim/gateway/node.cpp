@@ -80,7 +80,6 @@ Node::Node(Stage& stage, NodeNumber number, std::vector<Shard> map, std::functio
       stage_(stage),
       wants_round_(std::move(wants_round)),
       executor_(db, *this, {.seed = 2 * number + 1}, {kCommands}) {
-  executor_.load_users("", "");
   executor_.set_served({}, {});
 }
 

@@ -133,6 +133,7 @@ class Trial {
     for (const Operation& operation : history) {
       const bool expected = operation.reply.text.starts_with("TRYAGAIN") ||
                             operation.reply.text.starts_with("NOREPLICAS") || operation.in_doubt();
+      if (operation.keyless && !operation.in_doubt()) continue;
       if (operation.reply.is_error() && !(harsh_ && expected))
         throw Violation{"a client got an error", operation.reply.text};
     }
