@@ -136,7 +136,10 @@ Instant Primary::turn(Instant now) {
   if (rounds_.seal(now)) {
     followers_.round_sealed(now);
     // With no follower to wait for, nothing else would bring the turn that confirms it.
+    const Round committed = rounds_.committed();
     release(now);
+    // A move waits for such rounds, and the next heartbeat may come too late to find this one fresh.
+    if (rounds_.committed() != committed && (inbound_ || outbound_ || purge_due_)) next = now;
   }
   // Regular turns are what tells a stall from a quiet spell.
   next = std::min(

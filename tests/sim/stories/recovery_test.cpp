@@ -154,6 +154,17 @@ STORY(Recovery, SyncedCopiesStopWaitingForALaterLogThatIsLost) {
   story.heal();
 }
 
+// An idle primary with no replica confirms its heartbeats at once, and may be stale again by its next turn.
+STORY(Recovery, SlotsMoveToAnIdleLonePrimaryThatIsSeldomFresh) {
+  Plan plan{.shards = 1, .replicas = 0, .spares = 1};
+  plan.replication.timing.fresh_for = 1ms;
+  Story story(plan);
+  story.clients.stop();
+  ASSERT_TRUE(ask(story, 0, "RESHARD", R"({"shards": 2, "confirm": true})").ok);
+  const auto halved = [&] { return story.record(0).slots.size() == kSlotCount / 2; };
+  EXPECT_TRUE(story.run_until(halved, 30s));
+}
+
 // The node's discard meets a full disk, so for a while a restart may find its old shard's data.
 void kill_a_founder(std::uint64_t seed) {
   Story story({.seed = seed, .shards = 4, .replicas = 0});
