@@ -119,6 +119,8 @@ struct Timing {
   Duration examine_repeat = 20ms;
   Duration examine_after_trouble = 1s;
   Duration echo_every = 4ms;
+  Duration unrequested_bar = 20 * given.slow_margin;  // For a late echo, if the primary has not complained.
+  Duration stuck_after = 300ms;   // A link that a catch-up has filled may stall for less, and recover.
   Duration unheard_after = 60ms;  // Of an examination in which the stream stays quiet.
   Duration relief_patience = pause_limit * 3 / 2 + 200ms;  // For a slow primary to hand over.
   Duration disk_relief_patience = pause_limit / 2;  // The same if only its disk is slow, which may be hung.

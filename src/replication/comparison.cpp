@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/testing.h"
+#include "replication/slow_bar.h"
 
 namespace quorate::replication {
 namespace {
@@ -24,8 +25,8 @@ constexpr Test kChronic{64, 16, 64, 1};
 // Losses on the primary's link strike its followers at about the same time, but seldom in one slice.
 constexpr std::size_t kSlicesOfDoubt = 2;
 
-Duration bar_set_by(const Pace& other, const Test& test, const Timing& timing) {
-  return timing.slow_margin + 2 * other.longest(test.sample, test.outliers);
+Duration usual_wait(const Pace& pace, const Test& test) {
+  return std::max(pace.longest(test.sample, test.outliers), pace.tail().value_or(Duration::zero()));
 }
 
 double millis(Duration duration) { return static_cast<double>(duration.count()) / 1000; }
@@ -52,7 +53,7 @@ void Comparison::watch(const Member& member, bool linked, bool in_record, Instan
     follower->pace.update({goal_.barrier, now}, {}, now);
     restart_silence(*follower, now);
   }
-  if (in_record && !follower->in_record) follower->pace.forget();  // It has served its time for those.
+  if (in_record && !follower->in_record) follower->pace.forgive();  // It has served its time for those.
   follower->in_record = in_record;
   if (!linked && !in_record)
     std::erase_if(followers_, [&](const Follower& each) { return &each == follower; });
@@ -104,9 +105,20 @@ Duration Comparison::silence(const Follower& follower, Instant now) const {
   return follower.pace.owes() ? now - follower.silent_since : Duration::zero();
 }
 
+// The least of the followers', since another may be sick.
+std::optional<Duration> Comparison::tail() const {
+  std::optional<Duration> least;
+  for (const Follower& follower : followers_) {
+    const std::optional<Duration> own = follower.in_record ? follower.pace.tail() : std::nullopt;
+    if (own && (!least || own < least)) least = own;
+  }
+  return least;
+}
+
 Duration Comparison::silence_limit(Instant now) const {
   const Duration least = timing_.silence_limit * (now < wary_until_ ? kNoiseMargin : 1);
-  return std::max(least, std::min(kNoiseMargin * noise_.value(now), timing_.evict_after));
+  return std::max(least, std::min(std::max(kNoiseMargin * noise_.value(now), 3 * tail().value_or(0us)),
+                                  timing_.evict_after));
 }
 
 // A sick primary delays its followers unevenly, and one that it dropped could not help to replace it.
@@ -192,8 +204,9 @@ std::optional<Verdicts::Eviction> Comparison::slowness(const Pace& pace, const F
     if (pace.count_over(test.last, timing_.slow_margin) < test.over) continue;
     std::size_t against = 0;
     for (const Follower& other : followers_) {
-      if (&other == of || !other.in_record || other.pace.count() < test.sample) continue;
-      const Duration bar = bar_set_by(other.pace, test, timing_);
+      if (&other == of || !other.in_record || other.pace.count() < test.sample || !other.pace.tail())
+        continue;
+      const Duration bar = slow_bar(usual_wait(other.pace, test), timing_.slow_margin);
       if (pace.count_over(test.last, bar) < test.over) continue;
       if (!pace.recurs(test.last, bar) && !disk_hangs(pace, other.pace, now)) continue;
       if (++against < witnesses) continue;
@@ -211,13 +224,13 @@ std::optional<Verdicts::Eviction> Comparison::slowness(const Pace& pace, const F
 
 void Comparison::end_slice(std::size_t witnesses, Probation& probation, Verdicts& verdicts, Instant now) {
   slice_ends_ = now + timing_.slice;
-  own_disk_.end_slice(now);
+  own_disk_.end_slice(busy_, now);
   std::optional<Duration> least_wait;
   bool owed = own_disk_.owes();
   for (Follower& follower : followers_) {
     if (!follower.in_record) continue;
     const Duration wait =
-        follower.pace.end_slice(now) ? follower.pace.longest_round(kSlicesOfDoubt) : Duration::zero();
+        follower.pace.end_slice(busy_, now) ? follower.pace.longest_round(kSlicesOfDoubt) : Duration::zero();
     least_wait = std::min(least_wait.value_or(Duration::max()), std::max(wait, silence(follower, now)));
     owed |= follower.pace.owes();
   }
@@ -231,7 +244,8 @@ void Comparison::end_slice(std::size_t witnesses, Probation& probation, Verdicts
       verdicts.evictions.push_back(std::move(*eviction));
     }
   }
-  if (busy_) verdicts.symptom = own_symptom(least_wait, now);
+  verdicts.bar = tail() ? slow_bar(*tail(), timing_.slow_margin) : timing_.blind_bar;
+  if (busy_) verdicts.symptom = own_symptom(least_wait, verdicts.bar, now);
   own_lateness_ = {};
   busy_ = std::exchange(commands_in_slice_, false) || (busy_ && owed);
 }
@@ -239,11 +253,12 @@ void Comparison::end_slice(std::size_t witnesses, Probation& probation, Verdicts
 // A copy costs nothing if it is not much slower than the slowest follower in sync.
 void Comparison::watch_probations(Probation& probation, Instant now) {
   for (Follower& follower : followers_) {
-    const Pace::Slice* slice = follower.in_record ? nullptr : follower.pace.end_slice(now);
+    const Pace::Slice* slice = follower.in_record ? nullptr : follower.pace.end_slice(busy_, now);
     if (slice == nullptr || !probation.bars(follower.member.node)) continue;
     std::optional<Duration> bar;
     for (const Follower& other : followers_) {
-      if (other.in_record) bar = std::max(bar, std::optional(bar_set_by(other.pace, kAcute, timing_)));
+      if (other.in_record)
+        bar = std::max(bar, std::optional(timing_.slow_margin + 2 * usual_wait(other.pace, kAcute)));
     }
     bar = bar.value_or(timing_.timely);
     probation.observe(follower.member.node, slice->wait <= bar, now);
@@ -253,7 +268,8 @@ void Comparison::watch_probations(Probation& probation, Instant now) {
 }
 
 // It takes two followers to show that the trouble is not one of theirs.
-std::optional<Symptom> Comparison::own_symptom(std::optional<Duration> least_wait, Instant now) {
+std::optional<Symptom> Comparison::own_symptom(std::optional<Duration> least_wait, Duration bar,
+                                               Instant now) {
   const auto in_record = static_cast<std::size_t>(std::ranges::count(followers_, true, &Follower::in_record));
   if (in_record < 2) return std::nullopt;
   if (slowness(own_disk_, nullptr, in_record, now)) return self_doubt_.found(Symptom::kSlowDisk, now);
@@ -262,7 +278,7 @@ std::optional<Symptom> Comparison::own_symptom(std::optional<Duration> least_wai
         return !follower.in_record || follower.quiet_at != kNever;
       });
   if (all_quiet && *least_wait >= silence_limit(now)) all_silent_at_ = now;
-  return self_doubt_.observe(std::max(*least_wait, own_lateness_), all_quiet, now);
+  return self_doubt_.observe(std::max(*least_wait, own_lateness_), bar, all_quiet, now);
 }
 
 }  // namespace quorate::replication

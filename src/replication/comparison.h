@@ -47,6 +47,7 @@ class Comparison {
 
   Duration silence_limit(Instant now) const;
   Duration silence(const Follower& follower, Instant now) const;
+  std::optional<Duration> tail() const;
   bool may_blame(Instant now) const;
   void restart_silence(Follower& follower, Instant now) const;
   void look(Follower& follower, std::size_t witnesses, Verdicts& verdicts, Instant now);
@@ -55,7 +56,7 @@ class Comparison {
                                              Instant now) const;
   bool disk_hangs(const Pace& pace, const Pace& other, Instant now) const;
   void watch_probations(Probation& probation, Instant now);
-  std::optional<Symptom> own_symptom(std::optional<Duration> least_wait, Instant now);
+  std::optional<Symptom> own_symptom(std::optional<Duration> least_wait, Duration bar, Instant now);
 
   const Timing& timing_;
   std::vector<Follower> followers_;

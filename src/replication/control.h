@@ -196,6 +196,7 @@ struct Heard {
 struct Sluggish {
   Tenure tenure;
   Symptom symptom;
+  Duration bar;  // A shorter round trip is nothing unusual for this shard.
 };
 
 // Every follower is late, or this primary's disk is failing: ask a follower to take over and drop this copy.

@@ -161,7 +161,7 @@ void Followers::judge(Instant now) {
   }
   for (const Heard& heard : verdicts.heard) context_.host.report(heard);
   for (const Quiet& quiet : verdicts.quiet) context_.host.report(quiet);
-  if (verdicts.symptom) context_.host.report(Sluggish{tenure, *verdicts.symptom});
+  if (verdicts.symptom) context_.host.report(Sluggish{tenure, *verdicts.symptom, verdicts.bar});
   if (verdicts.abdicate) context_.host.report(Abdicate{tenure});
   for (auto& [copy, reason, early] : verdicts.evictions) {
     context_.host.report(Evict{tenure, copy, std::move(reason), early});

@@ -25,7 +25,7 @@ void Pace::update(const Goal& newest, const Progress& progress, Instant now) {
   }
 }
 
-const Pace::Slice* Pace::end_slice(Instant now) {
+const Pace::Slice* Pace::end_slice(bool busy, Instant now) {
   Slice ended = std::exchange(open_, {});
   if (!std::exchange(completed_, false)) {
     if (!timed_) return nullptr;
@@ -36,7 +36,18 @@ const Pace::Slice* Pace::end_slice(Instant now) {
     ended.wait = std::max(ended.wait, now - timed_->set_at);
     if (!round_reached_) ended.round_wait = std::max(ended.round_wait, now - timed_->set_at);
   }
+  if (busy) add_to_tail(ended.wait);
   return &(slices_[count_++ % kSlices] = ended);
+}
+
+void Pace::add_to_tail(Duration wait) {
+  Duration& block = blocks_[busy_slices_ / kSlicesInBlock % kBlocks];
+  block = busy_slices_ % kSlicesInBlock == 0 ? wait : std::max(block, wait);
+  if (++busy_slices_ % kSlicesInBlock != 0) return;
+  std::array<Duration, kBlocks> sorted = blocks_;
+  const std::size_t full = std::min(busy_slices_ / kSlicesInBlock, kBlocks);
+  std::nth_element(sorted.begin(), sorted.begin() + full / 2, sorted.begin() + full);
+  tail_ = sorted[full / 2];
 }
 
 Duration Pace::longest(std::size_t last, std::size_t skipped) const {
@@ -55,13 +66,13 @@ Duration Pace::longest_round(std::size_t last) const {
 
 std::size_t Pace::count_over(std::size_t last, Duration bar) const {
   std::size_t over = 0;
-  for (std::size_t age = 0; age < std::min(last, count_); ++age) over += slice(age).wait > bar;
+  for (std::size_t age = 0; age < std::min(last, count_ - forgiven_); ++age) over += slice(age).wait > bar;
   return over;
 }
 
 bool Pace::recurs(std::size_t last, Duration bar) const {
   std::optional<std::size_t> latest;
-  for (std::size_t age = 0; age < std::min(last, count_); ++age) {
+  for (std::size_t age = 0; age < std::min(last, count_ - forgiven_); ++age) {
     if (slice(age).wait <= bar || !slice(age).progressed) continue;
     latest = latest.value_or(age);
     if (age > *latest + 1) return true;

@@ -36,8 +36,15 @@ class Pace {
   Instant last_sync_began() const { return last_sync_.set_at; }
 
   // Null if the copy had nothing to do in it. Such a slice is not kept.
-  const Slice* end_slice(Instant now);
-  void forget() { count_ = 0; }
+  const Slice* end_slice(bool busy, Instant now);
+  // The slices so far no longer count as over any bar.
+  void forgive() { forgiven_ = count_; }
+
+  // The longest wait of a typical second under load, over the last few. One bad second does not move it. None
+  // until the first has passed.
+  std::optional<Duration> tail() const {
+    return busy_slices_ < kSlicesInBlock ? std::nullopt : std::optional(tail_);
+  }
 
   // Each of these looks at the `last` slices, or as many as there are.
   std::size_t count() const { return count_; }
@@ -50,6 +57,10 @@ class Pace {
   bool waits_for_disk(std::size_t last) const;
 
  private:
+  static constexpr std::size_t kSlicesInBlock = 32;
+  static constexpr std::size_t kBlocks = 8;
+
+  void add_to_tail(Duration wait);
   const Slice& slice(std::size_t age) const { return slices_[(count_ - 1 - age) % kSlices]; }
 
   std::optional<Goal> timed_;
@@ -60,6 +71,10 @@ class Pace {
   bool completed_ = false;  // Some goal was, in the open slice.
   std::array<Slice, kSlices> slices_;
   std::size_t count_ = 0;
+  std::size_t forgiven_ = 0;
+  std::array<Duration, kBlocks> blocks_{};  // The longest wait in each.
+  std::size_t busy_slices_ = 0;
+  Duration tail_{};
   Round newest_;
 };
 

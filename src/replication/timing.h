@@ -45,7 +45,8 @@ struct Timing {
   Duration slow_margin = given.slow_margin;  // Beyond twice another copy's time.
   Duration slice = 25ms;                     // Copies are compared by their longest wait in each.
   Duration idle_slice = std::min(judge_every, fresh_for);
-  Duration nudge_after = 4ms;  // Of silence from a follower that owes an answer.
+  Duration blind_bar = 20 * slow_margin;  // For a late round, until it is known what is usual.
+  Duration nudge_after = 4ms;             // Of silence from a follower that owes an answer.
   // The shortest silence for which one follower is evicted while another answers. It is longer after delays
   // that came to nothing, and early in a tenure, when little is known of those. Whoever raises `evict-after`
   // wants silent replicas waited for.

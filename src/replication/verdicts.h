@@ -18,6 +18,7 @@ struct Verdicts {
   std::vector<Eviction> evictions;  // Each is repeated while its reason lasts.
   bool abdicate = false;
   std::optional<Symptom> symptom;  // Of trouble with the primary itself.
+  Duration bar{};                  // As in Sluggish.
   std::vector<CopyId> nudges;      // Ask these for a sign of life.
   std::vector<Quiet> quiet;
   std::vector<Heard> heard;

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "replication/slow_bar.h"
+
 namespace quorate::cluster {
 namespace {
 
@@ -26,12 +28,16 @@ void PathTest::answered(Path path, std::size_t number, Instant now) {
   first_answer_[path] = std::min(first_answer_[path], now);
 }
 
-Duration PathTest::bar(Instant now) const {
+bool PathTest::spotless(Instant now) const {
+  return answers(kSuspect) && late_groups(kSuspect, control_bar(now), {}, now) == 0;
+}
+
+Duration PathTest::control_bar(Instant now) const {
   std::vector<Duration> waits;
   for (const Echo& echo : echoes_) waits.push_back(echo.wait(kControl, now));
   const auto usual = waits.begin() + static_cast<std::ptrdiff_t>(waits.size() * 9 / 10);
   std::ranges::nth_element(waits, usual);
-  return margin_ + 2 * *usual;
+  return replication::slow_bar(*usual, margin_);
 }
 
 std::size_t PathTest::late_groups(Path path, Duration bar, Instant since, Instant now) const {
@@ -45,9 +51,11 @@ std::size_t PathTest::late_groups(Path path, Duration bar, Instant since, Instan
 }
 
 PathTest::Finding PathTest::judge(Instant now) const {
-  const std::size_t groups = echoes_.size() / kGroup;
-  if (groups < kGroupsToConvict) return Finding::kOpen;
+  if (echoes_.size() < kGroupsToConvict * kGroup) return Finding::kOpen;
   const Duration limit = bar(now);
+  // A younger echo cannot be late yet.
+  const auto old_enough = [&](const Echo& echo) { return now - echo.sent > limit; };
+  const auto groups = static_cast<std::size_t>(std::ranges::count_if(echoes_, old_enough)) / kGroup;
   const std::size_t suspect = late_groups(kSuspect, limit, {}, now);
   const std::size_t control = late_groups(kControl, limit, {}, now);
   // One stall, however long, is over by the first answer. A node that never answers is for the detector.

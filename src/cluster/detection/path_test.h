@@ -2,6 +2,7 @@
 // Trouble at this end, or everywhere, spoils both alike.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <optional>
 #include <string>
@@ -17,8 +18,10 @@ class PathTest {
   enum class Finding { kOpen, kWorse, kNoWorse };
   static constexpr std::size_t kMaxEchoes = 192;
 
-  // A round trip is late if it exceeds twice the control's usual by `margin`.
-  explicit PathTest(Duration margin) : margin_(margin) {}
+  // A round trip is late if it stands out from the control's by `margin`, and is over `floor` too.
+  PathTest(Duration margin, Duration floor) : margin_(margin), floor_(floor) {}
+  void set_floor(Duration floor) { floor_ = floor; }
+  Duration floor() const { return floor_; }
 
   // Returns the number of the next echo.
   std::size_t send(Instant now);
@@ -26,10 +29,8 @@ class PathTest {
 
   std::size_t sent() const { return echoes_.size(); }
   bool answers(Path path) const { return first_answer_[path] != kNever; }
-  // The suspect has answered, and nothing so far was late.
-  bool spotless(Instant now) const {
-    return answers(kSuspect) && late_groups(kSuspect, bar(now), {}, now) == 0;
-  }
+  // The suspect has answered, and as promptly as the control.
+  bool spotless(Instant now) const;
   Finding judge(Instant now) const;
   std::string describe(Instant now) const;
 
@@ -41,10 +42,12 @@ class PathTest {
     Duration wait(Path path, Instant now) const { return std::min(answered[path], now) - sent; }
   };
 
-  Duration bar(Instant now) const;
+  Duration control_bar(Instant now) const;
+  Duration bar(Instant now) const { return std::max(control_bar(now), floor_); }
   std::size_t late_groups(Path path, Duration bar, Instant since, Instant now) const;
 
   Duration margin_;
+  Duration floor_;
   std::vector<Echo> echoes_;
   std::array<Instant, 2> first_answer_{kNever, kNever};
 };

@@ -13,9 +13,9 @@ using replication::Symptom;
 
 }  // namespace
 
-bool Examiner::quiet_since(const NodeId& node, Instant since) const {
+bool Examiner::quiet_since(const NodeId& node, Instant since, Duration at_least) const {
   const auto found = quiet_.find(node);
-  return found != quiet_.end() && found->second >= since;
+  return found != quiet_.end() && found->second.reported >= since && found->second.length >= at_least;
 }
 
 // Just after a failure everything is late, and the bus has better things to do.
@@ -27,7 +27,8 @@ void Examiner::on(const replication::Sluggish& sluggish) {
   if (!calm()) return;
   // A link that comes and goes looks better by the time that a request gets through.
   const bool unheard = repeats_left_ > 0 && request_.symptom == Symptom::kNoAnswers;
-  request_ = {sluggish.tenure, request_.serial + 1, unheard ? request_.symptom : sluggish.symptom};
+  request_ = {sluggish.tenure, request_.serial + 1, unheard ? request_.symptom : sluggish.symptom,
+              static_cast<std::uint32_t>(std::min<Duration>(sluggish.bar, 1min).count())};
   repeats_left_ = kRequestRepeats;
   repeat_at_ = timers_.now();
 }
@@ -53,11 +54,13 @@ void Examiner::on(const Sender& from, const Examine& request) {
                    {from.node, request.symptom,
                     "as the primary, its disk was much slower than its replicas' disks", true});
   begin(*record);
-  if (examination_) examination_->symptom = std::max(examination_->symptom, std::optional(request.symptom));
+  if (!examination_) return;
+  examination_->symptom = std::max(examination_->symptom, std::optional(request.symptom));
+  examination_->test.set_floor(Duration(request.bar_us));
 }
 
 void Examiner::on(const replication::Quiet& quiet) {
-  const bool first = quiet_.insert_or_assign(quiet.node, timers_.now()).second;
+  const bool first = quiet_.insert_or_assign(quiet.node, Silence{timers_.now(), quiet.silence}).second;
   const Record* record = map_.home_record();
   if (!first || !record || record->retired() || record->primary().node != quiet.node || !calm()) return;
   const std::vector<const NodeEntry*> candidates = live_candidates(map_, *record);
@@ -76,7 +79,7 @@ void Examiner::begin(const Record& record) {
     examination_.emplace(Examination{record.tenure,
                                      std::nullopt,
                                      {record.primary().node, control->id},
-                                     PathTest(timing_.given.slow_margin),
+                                     PathTest(timing_.given.slow_margin, timing_.unrequested_bar),
                                      timers_.now(),
                                      timers_.now()});
     return;
@@ -102,7 +105,8 @@ bool Examiner::examine(Examination& examination) {
 
   // Both ends of the stream are running, and datagrams pass, yet the stream does not. No drain could end.
   const bool stuck = symptom == Symptom::kNoAnswers;
-  if (stuck && quiet_since(ends[PathTest::kSuspect], began + timing_.unheard_after) &&
+  const Duration patience = std::max(timing_.stuck_after, 5 * test.floor());
+  if (stuck && quiet_since(ends[PathTest::kSuspect], began + timing_.unheard_after, patience) &&
       test.answers(PathTest::kSuspect) && test.answers(PathTest::kControl)) {
     outbox_.send(ends[PathTest::kSuspect], StepDown{tenure, true});
   }
@@ -156,8 +160,9 @@ void Examiner::turn() {
   press_overdue_relief();
   if (examination_ && !examine(*examination_)) examination_.reset();
   // A peer that is never heard again sends no Heard.
-  std::erase_if(quiet_,
-                [&](const auto& quiet) { return timers_.reached(quiet.second + timing_.eviction_lasts); });
+  std::erase_if(quiet_, [&](const auto& quiet) {
+    return timers_.reached(quiet.second.reported + timing_.eviction_lasts);
+  });
 }
 
 }  // namespace quorate::cluster

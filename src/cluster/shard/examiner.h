@@ -48,7 +48,7 @@ class Examiner {
   };
 
   bool calm() const;
-  bool quiet_since(const NodeId& node, Instant since) const;
+  bool quiet_since(const NodeId& node, Instant since, Duration at_least = {}) const;
   void repeat_request();
   void begin(const Record& record);
   void convict(Tenure tenure, Sidelined why);
@@ -63,7 +63,11 @@ class Examiner {
   const Learner& learner_;
   PendingChanges& pending_;
   ShardController& controller_;
-  std::map<NodeId, Instant> quiet_;  // When the copy last said so.
+  struct Silence {
+    Instant reported;
+    Duration length;
+  };
+  std::map<NodeId, Silence> quiet_;
 
   Examine request_;
   unsigned repeats_left_ = 0;

@@ -335,7 +335,8 @@ struct Examine {
   Tenure tenure;
   std::uint32_t serial = 0;
   replication::Symptom symptom{};
-  QUORATE_FIELDS(tenure, serial, symptom)
+  std::uint32_t bar_us = 0;  // As in replication::Sluggish.
+  QUORATE_FIELDS(tenure, serial, symptom, bar_us)
   bool valid() const { return symptom <= replication::Symptom::kSlowDisk; }
 };
 

@@ -90,7 +90,10 @@ STORY(Sickness, ASickReplicaIsRoutedAroundAndComesBack) {
 STORY(Sickness, ASickPrimaryIsReplacedAndComesBack) {
   for (const Ailment& sickness : ailments()) {
     const std::string_view name = sickness.name;
-    expect_routing_around(sickness, 0, name == "cap" ? 1.6 : name == "long-delay" ? 0.7 : 0.5);
+    expect_routing_around(sickness, 0,
+                          name == "cap"                            ? 1.6
+                          : name == "long-delay" || name == "loss" ? 0.7
+                                                                   : 0.5);
   }
 }
 
@@ -157,6 +160,31 @@ STORY(Sickness, TroubleEverywhereCostsNoCopy) {
     troubles[i](ward);
     ward.run_for(20s);
     EXPECT_EQ(ward.events("evict") + ward.events("take-over"), 0) << i;
+  }
+}
+
+// As at a real peak: round trips take several milliseconds, and now and then a machine's queues swell.
+void swell_now_and_then(Story& story) {
+  Stage& stage = story.stage;
+  const Duration by = stage.any_scale(3ms, 40ms);
+  const Nodes host{stage.pick(story.all())};
+  const auto id =
+      story.network.impair(host, story.all(), {.loss = 0, .delay = by / 2, .least_delay = by / 2}, true);
+  stage.after(stage.any_scale(50ms, 800ms), [&story, id] { story.network.mend(id); });
+  stage.after(stage.random.between(0ms, 100ms), [&story] { swell_now_and_then(story); });
+}
+
+STORY(Sickness, BusyMachinesAreLeftAloneButASickOneAmongThemIsNot) {
+  for (const std::size_t rank : {0, 1}) {
+    Plan plan{.seed = rank + 1, .shards = 5, .racks = 5, .latency = 3ms};
+    Ward ward(plan);
+    swell_now_and_then(ward);
+    ward.run_for(60s);
+    EXPECT_LE(ward.events("evict"), 1);
+
+    const NodeNumber sick = ward.copies(0)[rank];
+    ward.inflict("long-delay", {sick});
+    EXPECT_LT(ward.seconds_until_out(sick), 1.6);
   }
 }
 

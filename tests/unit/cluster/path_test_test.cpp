@@ -17,7 +17,7 @@ constexpr Duration kEvery = 4ms;
 constexpr Duration kLost = 1h;
 
 PathTest::Finding examine(const Path& suspect, const Path& control) {
-  PathTest test(5ms);
+  PathTest test(5ms, 0ms);
   std::multimap<Instant, std::pair<PathTest::Path, std::size_t>> answers;
   for (Instant now{1s}; test.sent() < PathTest::kMaxEchoes; now += kEvery) {
     for (; !answers.empty() && answers.begin()->first <= now; answers.erase(answers.begin())) {
@@ -42,7 +42,7 @@ Path loses_one_in(std::size_t count) {
 
 TEST(PathTest, ConvictsAPathThatAloneIsSlowOrLossy) {
   EXPECT_EQ(examine(steady(20ms), steady(300us)), kWorse);
-  EXPECT_EQ(examine(steady(200ms), steady(30ms)), kWorse);
+  EXPECT_EQ(examine(steady(200ms), steady(20ms)), kWorse);
   EXPECT_EQ(examine(loses_one_in(10), steady(300us)), kWorse);
 }
 
