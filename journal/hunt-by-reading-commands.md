@@ -27,6 +27,7 @@ Each has a test. Those marked * were also seen on a running cluster before the f
 | `ENTRIESREAD 100` on eight entries, from id 0 * | The count was clamped, but the lag was then 0. Redis 8.8 says 8 | 8 |
 | A full gateway * | It refused `/live`, `/ready` and `/metrics`, as a node once did | 32 connections get a second to speak HTTP |
 | `quorate create` and an operator with no data rights * | It formed the cluster, and then failed with `NOPERM` on its test write | Rights are checked last, so that error shows that the shard serves |
+| A gateway with no login of its own, and its first client * | `DBSIZE`, `SCRIPT LOAD` and their like got `TRYAGAIN`, since the map had not come yet | They wait for it, up to `--hold-time` |
 
 ### A node that was away
 

@@ -333,3 +333,10 @@ def test_a_full_gateway_turns_clients_away_and_still_answers_health_checks(clust
         assert gateway.metric("clients") == 2
         assert "max number of clients" in stack.enter_context(gateway.connect()).call("PING")
         assert all("max number of clients" in client.read() for client in silent)
+
+
+def test_the_first_command_for_every_shard_waits_for_the_map(make_cluster):
+    cluster = make_cluster(replicas=0, env={"QUORATE_PASSWORD": "secret"})
+    gateway = cluster.add_gateway()
+    with Connection(gateway.host, gateway.port) as client:
+        assert client.pipeline([("AUTH", "secret"), ("DBSIZE",)]) == ["OK", 0]

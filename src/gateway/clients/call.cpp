@@ -84,6 +84,16 @@ bool Call::await_quiet() {
   return false;
 }
 
+bool Call::await_map() {
+  if (!parts.map.active().empty()) return true;
+  client.map_awaited_until = std::min(client.map_awaited_until, now + parts.dialler.options.hold_time);
+  if (now >= client.map_awaited_until) return true;
+  parts.directory.refresh();
+  client.wait = Client::Wait::kMap;
+  put_off = true;
+  return false;
+}
+
 // Leaves the login in client.candidate.
 bool Call::await_verdict(std::string_view user, std::string_view password) {
   if (!client.candidate) {
@@ -110,6 +120,7 @@ void refuse(Call& call) {
 }
 
 void send_to_shards(Call& call, Combine combine) {
+  if (!call.await_map()) return;
   if (call.parts.map.active().empty()) return call.fail("TRYAGAIN The gateway has no map of the cluster yet");
   std::vector<Request*> requests;
   for (const ShardIndex shard : call.parts.map.active())

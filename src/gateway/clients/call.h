@@ -52,6 +52,7 @@ struct Call {
   void send_all(std::span<Request* const> requests, Combine combine) const;
   // Each returns false, having put the call off, if it must wait.
   bool await_quiet();
+  bool await_map();
   bool await_verdict(std::string_view user, std::string_view password);
   // Nothing more of the client's starts until this call is answered.
   void run_alone() const { client.wait = Client::Wait::kQuiet; }

@@ -33,6 +33,7 @@ struct Client final : SocketUser, Origin, Subscriber::User {
     kQuiet,    // Until all that it has sent is answered.
     kReader,   // It has too much output unsent.
     kVerdict,  // On `candidate`.
+    kMap,      // The gateway's first, until `map_awaited_until`.
   };
   struct Gather {
     std::vector<std::string> parts;
@@ -91,6 +92,7 @@ struct Client final : SocketUser, Origin, Subscriber::User {
   std::shared_ptr<Login> login;  // Null until a node has accepted one.
   std::shared_ptr<Login> candidate;
   Instant candidate_since;
+  Instant map_awaited_until = kNever;
   resp::Protocol protocol = resp::Protocol::kResp2;
   std::string name;
   std::string library_name;

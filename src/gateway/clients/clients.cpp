@@ -69,6 +69,8 @@ bool Clients::wait_is_over(Client& client) {
       return client.quiet();
     case Wait::kReader:
       return client.socket->unsent_bytes() <= kMaxUnsent;
+    case Wait::kMap:
+      return !parts_.map.active().empty() || parts_.dialler.host.now() >= client.map_awaited_until;
     case Wait::kVerdict:
       return parts_.logins.judge(client.candidate, client.candidate_since);
     case Wait::kNone:
@@ -111,9 +113,10 @@ void Clients::look_at(Client& client) {
     std::exchange(client.socket, nullptr)->finish();
     close(client);
   }
-  // Nothing reports the end of these two waits, so they are looked at in every turn.
+  // Nothing reports the end of these waits, so they are looked at in every turn.
   const bool polled =
-      client.socket != nullptr && (client.wait == Wait::kReader || client.wait == Wait::kVerdict);
+      client.socket != nullptr &&
+      (client.wait == Wait::kReader || client.wait == Wait::kVerdict || client.wait == Wait::kMap);
   if (polled && !std::exchange(client.listed, true)) listed_.push_back(&client);
   count(client);
   if (client.socket != nullptr || client.requests() > 0 || client.listed) return;
