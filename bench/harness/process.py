@@ -5,6 +5,7 @@ import re
 import signal
 import ssl
 import subprocess
+import time
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any
@@ -73,6 +74,10 @@ class Process:
 
     def resume(self) -> None:
         self.signal(signal.SIGCONT)
+
+    def cpu_seconds(self) -> float:
+        """Of all its threads, in user space and in the kernel."""
+        return time.clock_gettime(~self.pid << 3 | 2)
 
     def heap(self) -> int:
         """Resident anonymous memory, in bytes."""

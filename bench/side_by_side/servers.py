@@ -2,7 +2,6 @@
 
 import shutil
 import subprocess
-import time
 from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -73,7 +72,7 @@ class Shard:
 
     def cpu_seconds(self) -> float:
         """Of all threads of all the processes, in user space and in the kernel."""
-        return sum(time.clock_gettime(~process.pid << 3 | 2) for process in self.running())
+        return sum(process.cpu_seconds() for process in self.running())
 
     def primary_memory(self) -> int:
         """The primary's resident heap, and the pages that a forked child no longer shares with it."""

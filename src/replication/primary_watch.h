@@ -1,5 +1,6 @@
-// Tells a follower's agent when the stream from the primary has stopped. A primary promises no steady flow, so
-// the limit follows the gaps that it has lately left: under load that is far quicker than the bus's probes.
+// Tells a follower's agent when the stream from the primary has stopped. A primary promises no steady flow,
+// so the limit follows the gaps that it has lately left: under load that is far quicker than the bus's
+// probes.
 #pragma once
 
 #include "replication/context.h"

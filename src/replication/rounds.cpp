@@ -118,8 +118,7 @@ void Rounds::confirm(Round acknowledged, Offset synced, Instant now) {
 
 void Rounds::advance_confirmed(Round acknowledged, Instant now) {
   if (acknowledged <= confirmed_) return;
-  const Sealed& latest =
-      uncommitted_.end()[-1 - static_cast<std::ptrdiff_t>(sealed().value - acknowledged.value)];
+  const Sealed& latest = uncommitted_[uncommitted_.size() - 1 - (sealed().value - acknowledged.value)];
   confirmed_ = acknowledged;
   quickest_round_ = std::min(quickest_round_, now - latest.at);
   round_time_ += (now - latest.at - round_time_) / 8;

@@ -81,7 +81,8 @@ std::optional<Network::Passage> Network::pass(NodeNumber from, NodeNumber to, Pa
       Instant& empty_at = rule.queue_empty_at[has(rule.from, from)];
       if (empty_at > now + kLongestQueue) return std::nullopt;
       passage.bytes = kPacketBytes;  // TCP finds the limit, and does not send a whole window into it.
-      empty_at = std::max(empty_at, now) + Duration(1s) * (std::min(bytes, kPacketBytes) + kHeaderBytes) / harm.bytes_per_second;
+      empty_at = std::max(empty_at, now) +
+                 Duration(1s) * (std::min(bytes, kPacketBytes) + kHeaderBytes) / harm.bytes_per_second;
       passage.delay += empty_at - now;
     }
     passage.delay += harm.least_delay + random.between(0us, harm.delay);

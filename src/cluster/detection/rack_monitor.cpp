@@ -47,7 +47,8 @@ void RackMonitor::poll(const std::string& name) {
 
 void RackMonitor::heard_from(const NodeId& node) {
   const NodeEntry* entry = racks_.empty() ? nullptr : map_.node(node);
-  const auto found = entry ? racks_.find(entry->rack) : racks_.end();
+  if (entry == nullptr) return;
+  const auto found = racks_.find(entry->rack);
   if (found == racks_.end() || !found->second.poll) return;
   Rack& rack = found->second;
   const Duration took = timers_.now() - rack.poll->begun;
