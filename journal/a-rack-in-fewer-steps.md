@@ -65,6 +65,26 @@ run each, the bus threads used 4.6 s in the half second after a kill, against 5.
 At 1,500 nodes (`--nodes 1500 --capacity 30000 --latency 1200`) a killed rack went from 0.145 to 0.090 s, and a paused one from 0.510 to 0.225.
 The busiest bus carried 1.3 MB in a second, as before.
 
+## Measured on one machine
+
+`TMPDIR=/dev/shm bench/failover --shards 180 --racks 7 --hosts 10 --keys 100000 --fault kill-rack --fault pause-rack --repeats 2`, three times, on a quiet
+32-core AMD EPYC virtual machine. The load of 50,000 ops/s keeps about 20 of its cores busy. Outages are the median and range of six faults, in ms.
+
+| | Killed: outage | Last take-over | Paused: outage | Last take-over | Stall at the return |
+| --- | --- | --- | --- | --- | --- |
+| 56c292e, with `ack-after memory` | 408 (325-473) | 202-268 | 605 (596-710) | 499-513 | 322-636 |
+| 55b23d4: the short ballots and racks' silence | 382 (296-456) | 182-206 | 450 (430-496) | 227-230 | 327-525 |
+| adb61a1: fewer voters, and other work put off | 211 (170-262) | 118-139 | 309 (266-387) | 208-237 | 237-368 |
+| The same at 25,000 ops/s, three faults | 225 (172-236) | 95-178 | 423 (389-479) | 196-208 | 172-320 |
+
+The aims were 150, 300 and 100 ms, so all three are missed, the second narrowly. The last two rows use the generator's corrected measure, described below, which accounts for
+much of the paused rack's gain between the second and the third. The take-overs' times do not depend on it. The lighter load looks worse because a write that fails still
+counts until the next one falls due. There the last shard's first write came after 240 to 331 ms.
+
+The second row was a surprise: the simulator had promised much more. The machine has about ten cores to spare, and the bus threads used 4.4 s in the half second after a kill.
+So the outage was simply that work divided by those cores. A profile showed 1.6 s of it to be the FAILs of replicas that were already evicted, arriving just as clients reconnected. Of the rest,
+sending datagrams and rebuilding routes were about a seventh each, and no other item stood out. A return costs about 3 s of the bus threads, and was not cut much.
+
 ## Measured on 105 machines
 
 680bbf3, which lacks the last three rows, with 540 nodes at 2,000,000 ops/s. A round trip took 7 ms at the median and 18 at p99. One run of each, in ms from the fault.
