@@ -81,7 +81,8 @@ Address Directory::some_node() {
 
 Instant Directory::turn(Instant now) {
   if (denied_ && spare_login_) change_login();
-  if (now >= next_tending_ || followed_version_ != map_.version()) tend_links(now);
+  // Not at every change, since a rack's loss brings hundreds.
+  if (now >= next_tending_ || std::exchange(had_map_, map_.known()) != map_.known()) tend_links(now);
   if (now >= fetched_at_ + (suspicious_ || !map_.known() ? kFetchWhenSuspicious : kFetchEvery)) fetch(now);
   return next_tending_;
 }

@@ -50,6 +50,7 @@ class Directory {
   bool denied_ = false;
   std::map<Address, Node> nodes_;
   std::uint64_t followed_version_ = 0;
+  bool had_map_ = false;
   bool suspicious_ = false;
   Instant fetched_at_ = Instant::min();
   Instant next_tending_ = Instant::min();

@@ -37,10 +37,12 @@ bool ShardMap::merge(const Shard& shard) {
   if (known == shards_.end()) {
     if (shards_.size() == kNoShard) return false;
     shards_.push_back(shard);
+    versions_.push_back(1);
     return true;
   }
   if (shard.epoch < known->epoch || shard == *known) return false;
   *known = shard;
+  ++versions_[known - shards_.begin()];
   return true;
 }
 

@@ -46,6 +46,7 @@ class ShardMap {
 
   // Rises with every change.
   std::uint64_t version() const { return version_; }
+  std::uint64_t version_of(ShardIndex index) const { return versions_[index]; }
   std::size_t size() const { return shards_.size(); }
   const Shard& operator[](ShardIndex index) const { return shards_[index]; }
   ShardIndex owner(Slot slot) const { return owners_[slot]; }
@@ -63,6 +64,7 @@ class ShardMap {
 
   const std::uint64_t seed_;
   std::vector<Shard> shards_;
+  std::vector<std::uint64_t> versions_;
   std::vector<Address> spares_;
   std::vector<ShardIndex> owners_ = std::vector<ShardIndex>(kSlotCount, kNoShard);
   std::vector<ShardIndex> active_;

@@ -61,7 +61,7 @@ NodeLinks& LinkPool::find_route(Profile& profile, ShardIndex shard) {
   NodeLinks& primary = want(profile, map_[shard].primary, now);
   // A node that has just been made primary is alive, whatever it was before.
   if (profile.routes[shard].primary != &primary && !primary.denied) primary.backoff = {};
-  profile.routes[shard] = {&primary, map_.version(), true};
+  profile.routes[shard] = {&primary, map_.version_of(shard), true};
   return primary;
 }
 

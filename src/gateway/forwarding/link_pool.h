@@ -85,7 +85,7 @@ class LinkPool {
   static void leave(Profile& profile) { --profile.clients; }
 
   NodeLinks& primary_of(Profile& profile, ShardIndex shard) {
-    if (shard < profile.routes.size() && profile.routes[shard].map_version == map_.version())
+    if (shard < profile.routes.size() && profile.routes[shard].map_version == map_.version_of(shard))
       return *profile.routes[shard].primary;
     return find_route(profile, shard);
   }

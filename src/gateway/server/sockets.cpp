@@ -151,6 +151,7 @@ bool Sockets::connect(Connection& connection, Instant now) {
   os::Fd socket = os::start_connect(*endpoint);
   if (!socket) return connection.break_off(std::strerror(errno)), true;
   os::keep_alive(socket.get(), kLinkKeepAlive);
+  os::retransmit_soon(socket.get());  // One lost packet holds up every client of a shared link.
   connection.open(std::move(socket), tls_ != nullptr ? tls_->connect(connection.node.host) : nullptr);
   connection.move_to(open_);
   return false;

@@ -4,6 +4,7 @@
 
 #include "node/commands/families.h"
 #include "node/gateways.h"
+#include "os/socket.h"
 
 namespace quorate::node {
 namespace {
@@ -26,6 +27,7 @@ void hello(Call& call) {
   if (call[2].empty() || call[2].size() > kLongestId || !is_printable_word(call[2]))
     return call.fail("ERR A gateway's id is 1 to 64 printable characters, with no spaces");
   call.session.gateway = true;
+  os::retransmit_soon(client_of(call).fd());
   parts_of(call).gateways.add_link(call.session.id, std::string(call[2]), call.size() == 4);
   call.reply.bulk(cluster_id(call));
 }
