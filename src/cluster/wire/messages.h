@@ -9,6 +9,7 @@
 
 #include "cluster/state/map.h"
 #include "cluster/state/tally.h"
+#include "cluster/wire/shard_messages.h"
 
 namespace quorate::cluster {
 
@@ -90,9 +91,9 @@ struct Fragment {
   bool valid() const { return index < count && !bytes.empty(); }
 };
 
-// A message on its way through a courier.
+// A message on its way through a relay.
 struct RelayedMessage {
-  std::optional<Header> from;  // Left out if it is that of the letter before, or of the datagram.
+  std::optional<Header> from;  // Left out if it is that of the message before, or of the datagram.
   std::vector<NodeId> to;      // Empty if it is for the datagram's addressee alone.
   std::string body;            // An encoded Message.
   QUORATE_FIELDS(from, to, body)
@@ -143,7 +144,7 @@ struct Reject {
   QUORATE_FIELDS(epoch, voted, facts)
 };
 
-// Tells the later heirs that an earlier one is at work on this tenure's succession.
+// Tells the later candidates that an earlier one is at work on this tenure's succession.
 struct Candidacy {
   Tenure tenure;
   QUORATE_FIELDS(tenure)
@@ -173,7 +174,7 @@ struct RackSilent {
   QUORATE_FIELDS(rack)
 };
 
-// What a courier found when it checked a run, so that its neighbours need not cross the network too.
+// What a relay found when it checked a run, so that its neighbours need not cross the network too.
 struct Finding {
   NodeId node;
   RunId run;
@@ -253,107 +254,6 @@ struct RenewalHeartbeat {
 struct RenewalReject {
   RenewalBallot seal;
   QUORATE_FIELDS(seal)
-};
-
-// ---- A planned hand-over ----
-
-// Asks an in-sync replica to succeed the primary of this tenure.
-struct Succeed {
-  Tenure tenure;
-  QUORATE_FIELDS(tenure)
-};
-
-// The heir has its votes, and wants the primary of this record to stop and drain.
-struct YieldRequest {
-  Epoch epoch;
-  QUORATE_FIELDS(epoch)
-};
-
-// The primary executes nothing more until a later record than this is chosen.
-struct Yielded {
-  Epoch epoch;
-  QUORATE_FIELDS(epoch)
-};
-
-// ---- Leaving a shard ----
-
-// Asks the primary to say that it will not admit the sender, whose entry now names another shard or none.
-struct Quit {
-  std::uint64_t nonce = 0;
-  NodeEntry entry;
-  QUORATE_FIELDS(nonce, entry)
-};
-
-// This chosen record leaves the addressee out, and no claim of this tenure can still put it in.
-struct Released {
-  std::uint64_t nonce = 0;
-  Record record;
-  QUORATE_FIELDS(nonce, record)
-};
-
-// ---- Directives from the steward or an operator. The addressee checks each for itself. ----
-
-struct Assign {
-  Version version;  // Of the addressee's entry, as the sender saw it.
-  std::optional<ShardId> shard;
-  bool create = false;  // Start the shard, which has no data.
-  QUORATE_FIELDS(version, shard, create)
-  bool valid() const { return shard ? shard->value < kMaxShards : !create; }
-};
-
-struct MayRebuild {};
-
-struct Drain {
-  RunId run;
-  bool undo = false;
-  QUORATE_FIELDS(run, undo)
-};
-
-// Take over the dead shard of this tenure, with whatever data is at hand.
-struct Revive {
-  Tenure tenure;
-  QUORATE_FIELDS(tenure)
-};
-
-struct BeginMove {
-  Epoch epoch;  // Of the source's record.
-  ShardId target;
-  SlotSet slots;
-  QUORATE_FIELDS(epoch, target, slots)
-  bool valid() const { return target.value < kMaxShards && target != shard_of(epoch) && !slots.empty(); }
-};
-
-struct Retire {
-  Epoch epoch;
-  QUORATE_FIELDS(epoch)
-};
-
-// ---- A primary that may be sick ----
-
-// From a primary to its first candidate.
-struct Examine {
-  Tenure tenure;
-  std::uint32_t serial = 0;
-  replication::Symptom symptom{};
-  std::uint32_t bar_us = 0;  // As in replication::Sluggish.
-  QUORATE_FIELDS(tenure, serial, symptom, bar_us)
-  bool valid() const { return symptom <= replication::Symptom::kSlowDisk; }
-};
-
-// Measures a path. It is answered at once.
-struct Echo {
-  std::uint32_t examination = 0;
-  std::uint32_t number = 0;
-  std::uint32_t request = 0;  // The serial of the last Examine that the sender has had.
-  bool answer = false;
-  QUORATE_FIELDS(examination, number, request, answer)
-};
-
-// From the candidate: a planned hand-over will not do, so ask to be replaced.
-struct StepDown {
-  Tenure tenure;
-  bool unheard = false;  // The stream does not reach the candidate. Otherwise, the hand-over is overdue.
-  QUORATE_FIELDS(tenure, unheard)
 };
 
 // The order is the wire format: add at the end. A node ignores the kinds that it does not know. A Roll or
