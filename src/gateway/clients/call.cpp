@@ -128,6 +128,16 @@ void send_to_shards(Call& call, Combine combine) {
   call.send_all(requests, std::move(combine));
 }
 
+std::vector<std::string_view> elements_of(std::string_view reply) {
+  resp::Token header;
+  resp::read_token(reply, header);
+  std::vector<std::string_view> elements;
+  for (std::string_view before = reply; resp::skip_reply(reply) == resp::ReadStatus::kComplete;
+       before = reply)
+    elements.push_back(before.substr(0, before.size() - reply.size()));
+  return elements;
+}
+
 bool write_first_error(std::span<const std::string> parts, bool writes, resp::Writer& reply) {
   const auto failed =
       std::ranges::find_if(parts, [](const std::string& part) { return part.starts_with('-'); });

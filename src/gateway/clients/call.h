@@ -88,6 +88,7 @@ using Rules = std::span<const Rule>;
 Rules connection_rules();
 Rules server_rules();
 Rules spanning_rules();
+Rules inspection_rules();
 Rules blocking_rules();
 Rules transaction_rules();
 Rules script_rules();
@@ -107,5 +108,7 @@ void send_to_shards(Call& call, Combine combine);
 // INDOUBT.
 bool write_first_error(std::span<const std::string> parts, bool writes, resp::Writer& reply);
 std::int64_t integer_of(std::string_view reply);
+// Splits the elements off an array.
+std::vector<std::string_view> elements_of(std::string_view reply);
 
 }  // namespace quorate::gateway

@@ -33,8 +33,8 @@ Clients::Clients(Parts parts)
   const commands::Table& table = parts_.table;
   for (const Command& command : table.all()) rules_.push_back(default_rule(command));
   for (const bool containers : {true, false}) {
-    for (const Rules rules : {connection_rules(), server_rules(), spanning_rules(), blocking_rules(),
-                              transaction_rules(), script_rules(), subscription_rules()}) {
+    for (const Rules rules : {connection_rules(), server_rules(), spanning_rules(), inspection_rules(),
+                              blocking_rules(), transaction_rules(), script_rules(), subscription_rules()}) {
       for (const Rule& rule : rules) {
         const Command* const command = table.find_full_name(rule.name);
         if (command == nullptr || (command->subcommand_count != 0) != containers) continue;

@@ -9,17 +9,6 @@ namespace {
 
 using PartReplies = std::span<const std::string>;
 
-// Splits the elements off an array.
-std::vector<std::string_view> elements_of(std::string_view reply) {
-  resp::Token header;
-  resp::read_token(reply, header);
-  std::vector<std::string_view> elements;
-  for (std::string_view before = reply; resp::skip_reply(reply) == resp::ReadStatus::kComplete;
-       before = reply)
-    elements.push_back(before.substr(0, before.size() - reply.size()));
-  return elements;
-}
-
 // One request for each slot. `part_of_key` gets the request that each key went to.
 std::vector<Request*> split_by_slot(Call& call, std::vector<std::uint32_t>& part_of_key) {
   std::vector<Request*> requests;
