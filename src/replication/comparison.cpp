@@ -204,9 +204,12 @@ std::optional<Verdicts::Eviction> Comparison::slowness(const Pace& pace, const F
     if (pace.count_over(test.last, timing_.slow_margin) < test.over) continue;
     std::size_t against = 0;
     for (const Follower& other : followers_) {
-      if (&other == of || !other.in_record || other.pace.count() < test.sample || !other.pace.tail())
-        continue;
-      const Duration bar = slow_bar(usual_wait(other.pace, test), timing_.slow_margin);
+      if (&other == of || !other.in_record || other.pace.count() == 0) continue;
+      // A capped follower leaves the others so few rounds that their history is slow to fill.
+      const bool known = other.pace.count() >= test.sample && other.pace.tail();
+      const Duration bar = known ? slow_bar(usual_wait(other.pace, test), timing_.slow_margin)
+                                 : std::max(slow_bar(other.pace.longest(test.sample, 0), timing_.slow_margin),
+                                            2 * timing_.blind_bar);
       if (pace.count_over(test.last, bar) < test.over) continue;
       if (!pace.recurs(test.last, bar) && !disk_hangs(pace, other.pace, now)) continue;
       if (++against < witnesses) continue;
