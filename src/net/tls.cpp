@@ -21,6 +21,21 @@ void require(int result, const std::string& doing) {
   throw std::runtime_error(doing + ": " + (reason != nullptr ? reason : "unknown error"));
 }
 
+// For an encrypted key, OpenSSL would by itself wait for a pass phrase on the terminal or standard input.
+void use_key(SSL_CTX* context, const std::string& path) {
+  bool encrypted = false;
+  SSL_CTX_set_default_passwd_cb_userdata(context, &encrypted);
+  SSL_CTX_set_default_passwd_cb(context, [](char*, int, int, void* flag) {
+    *static_cast<bool*>(flag) = true;
+    return -1;
+  });
+  const int result = SSL_CTX_use_PrivateKey_file(context, path.c_str(), SSL_FILETYPE_PEM);
+  SSL_CTX_set_default_passwd_cb(context, nullptr);
+  SSL_CTX_set_default_passwd_cb_userdata(context, nullptr);
+  if (encrypted) throw std::runtime_error(path + " is encrypted. Give a key with no pass phrase");
+  require(result, "reading " + path);
+}
+
 // Changes when a file is written or replaced.
 std::string stamps_of(const TlsFiles& files) {
   std::string stamps;
@@ -132,7 +147,7 @@ TlsContext::TlsContext(TlsFiles files)
     require(SSL_CTX_load_verify_file(context, authority.c_str()), "reading " + authority);
   if (certificate.empty()) return;
   require(SSL_CTX_use_certificate_chain_file(context, certificate.c_str()), "reading " + certificate);
-  require(SSL_CTX_use_PrivateKey_file(context, key.c_str(), SSL_FILETYPE_PEM), "reading " + key);
+  use_key(context, key);
   require(SSL_CTX_check_private_key(context), "matching " + key + " with " + certificate);
   // Left to itself, OpenSSL would complete and verify the chain in every handshake.
   if (sk_X509_num(chain_of(context)) <= 0) {

@@ -90,7 +90,8 @@ void read_streams(Call& call) {
   block(call, args, timeout_at, true);
 }
 
-// Asks each shard that the client has written to, and gives the least of each count.
+// Asks each shard that the client has written to, and gives the least of each count. A write in doubt makes
+// them 0.
 void wait(Call& call) {
   Client& client = call.client;
   std::vector<Request*> requests;
@@ -101,9 +102,10 @@ void wait(Call& call) {
   if (requests.empty()) requests.push_back(&call.request());
   for (Request* const request : requests) request->carrier = Request::Carrier::kBlocking;
   begin_waiting(call);
-  call.send_all(requests, [two = call.command.name == "waitaof"](PartReplies parts, resp::Writer& reply) {
+  const bool two = call.command.name == "waitaof";
+  call.send_all(requests, [&client, two](PartReplies parts, resp::Writer& reply) {
     if (write_first_error(parts, false, reply)) return;
-    std::vector<std::int64_t> least(two ? 2 : 1, INT64_MAX);
+    std::vector<std::int64_t> least(two ? 2 : 1, std::exchange(client.doubted, false) ? 0 : INT64_MAX);
     for (std::string_view part : parts) {
       resp::Token token;
       if (two) resp::read_token(part, token);

@@ -51,13 +51,6 @@ Request& Call::request() const {
 
 void Call::submit(Request& request) const {
   if (request.slot != kNoSlot) ++client.keyed_requests;
-  if (request.kind == Request::Kind::kWrite) {
-    const ShardIndex shard = request.slot != kNoSlot            ? parts.map.owner(request.slot)
-                             : request.pinned_shard != kNoShard ? request.pinned_shard
-                                                                : parts.map.home();
-    if (client.written_shards.size() < parts.map.size()) client.written_shards.resize(parts.map.size());
-    if (shard != kNoShard) client.written_shards[shard] = true;
-  }
   parts.forwarder.submit(request);
 }
 
@@ -108,6 +101,7 @@ bool Call::await_verdict(std::string_view user, std::string_view password) {
 
 void Call::log_in(std::shared_ptr<Login> login, resp::Protocol protocol) const {
   parts.forwarder.assign(client, login, protocol);
+  if (client.subscriber && login != client.login) client.subscriber->log_in(login);
   client.login = std::move(login);
   client.protocol = protocol;
   reply.set_protocol(protocol);

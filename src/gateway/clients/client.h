@@ -88,6 +88,7 @@ struct Client final : SocketUser, Origin, Subscriber::User {
   std::size_t counted_bytes = 0;
   Instant opened_at;
   Instant active_at;
+  Instant trusted_at;  // When it connected, or was last seen to be logged in.
 
   std::shared_ptr<Login> login;  // Null until a node has accepted one.
   std::shared_ptr<Login> candidate;
@@ -107,7 +108,6 @@ struct Client final : SocketUser, Origin, Subscriber::User {
   std::unique_ptr<Subscriber> subscriber;
   std::unique_ptr<Subscribing> subscribing;
   std::optional<std::vector<std::string>> stream_ids;  // What `$` stands for in the XREAD that comes next.
-  std::vector<bool> written_shards;
 };
 
 }  // namespace quorate::gateway

@@ -21,7 +21,7 @@ constexpr Duration kCheckSubscribersEvery = 20ms;
 SocketUser& Clients::add(Socket& socket, Endpoints endpoints) {
   Client& client = *(clients_[++last_id_] = std::make_unique<Client>(*this, socket, std::move(endpoints)));
   client.id = last_id_;
-  client.opened_at = client.active_at = parts_.dialler.host.now();
+  client.opened_at = client.active_at = client.trusted_at = parts_.dialler.host.now();
   ++open_;
   ++parts_.dialler.stats.connections;
   return client;
@@ -33,6 +33,7 @@ void Clients::drain() {
     if (client->socket == nullptr) continue;
     client->socket->pause_input(true);
     client->input_ended = true;
+    client->active_at = parts_.dialler.host.now();
     parts_.forwarder.unblock(*client);
     look_again(*client);
   }
@@ -180,7 +181,11 @@ void Clients::close_strangers(Instant now) {
     parts_.logins.judge(anonymous_, now);
   for (const auto& [id, client] : clients_) {
     if (client->counted_bytes > 0) count(*client);
-    if (is_stranger(*client) && now > client->opened_at + kTimeToLogIn) close(*client);
+    if (client->login) client->trusted_at = now;
+    if (is_stranger(*client) && now > client->trusted_at + kTimeToLogIn) close(*client);
+    // One that does not read its replies must not keep the gateway from stopping.
+    if (draining_ && client->wait == Wait::kReader && now > client->active_at + options_.hold_time)
+      close(*client);
   }
 }
 

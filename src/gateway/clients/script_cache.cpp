@@ -13,11 +13,11 @@ absl::string_view key_of(std::string_view text) { return {text.data(), text.size
 
 }  // namespace
 
-bool ScriptCache::Script::mark(ShardIndex shard) {
+bool ScriptCache::Sent::mark(ShardIndex shard) {
   if (shard == kNoShard) return true;
-  if (shard >= sent.size()) sent.resize(shard + 1);
-  const bool fresh = !sent[shard];
-  sent[shard] = true;
+  if (shard >= to.size()) to.resize(shard + 1);
+  const bool fresh = !to[shard];
+  to[shard] = true;
   return fresh;
 }
 
@@ -30,15 +30,17 @@ void ScriptCache::note_eval(std::string_view user, std::string_view body, ShardI
     found = by_body_.try_emplace(std::string(body)).first;
     by_sha_[commands::sha1_hex(body)] = &*found;
   }
-  found->second.user = user;
-  found->second.mark(shard);
+  const auto [sent, fresh] = found->second.try_emplace(key_of(user));
+  if (fresh) bytes_ += user.size() + kOverhead;
+  sent->second.mark(shard);
 }
 
 const std::string* ScriptCache::missing_on(std::string_view user, std::string_view sha, ShardIndex shard) {
   const auto found = by_sha_.find(key_of(sha));
   if (found == by_sha_.end()) return nullptr;
   auto& [body, script] = *found->second;
-  return script.user == user && script.mark(shard) ? &body : nullptr;
+  const auto sent = script.find(key_of(user));
+  return sent != script.end() && sent->second.mark(shard) ? &body : nullptr;
 }
 
 }  // namespace quorate::gateway

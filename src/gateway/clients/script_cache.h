@@ -21,12 +21,12 @@ class ScriptCache {
   void clear() { *this = {}; }
 
  private:
-  struct Script {
-    std::string user;
-    std::vector<bool> sent;  // By shard.
+  struct Sent {
+    std::vector<bool> to;  // By shard.
 
     bool mark(ShardIndex shard);  // Returns whether it was new there.
   };
+  using Script = absl::flat_hash_map<std::string, Sent>;  // By user.
   using ByBody = absl::node_hash_map<std::string, Script>;
 
   ByBody by_body_;

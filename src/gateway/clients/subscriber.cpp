@@ -15,6 +15,7 @@ constexpr std::string_view kUnsubscribe[] = {"unsubscribe", "punsubscribe", "sun
 constexpr std::size_t kOverhead = 128;
 constexpr std::size_t kMaxOrigins = 16384;
 constexpr Duration kLongestPause = 250ms;
+constexpr Duration kKeepUnusedFeed = 1s;
 
 std::size_t index_of(ChannelKind kind) { return static_cast<std::size_t>(kind); }
 
@@ -26,11 +27,14 @@ class Subscriber::Feed final : public Link {
   struct Asked {
     Key key;
     bool subscribes;
+    bool logs_in = false;
   };
 
   Feed(Subscriber& subscriber, const Address& node)
       : Link(subscriber.dialler_, node, *subscriber.login_, resp::Protocol::kResp3),
-        subscriber_(subscriber) {}
+        subscriber_(subscriber),
+        count_(++subscriber.dialler_.subscriber_links) {}
+  ~Feed() override { --count_; }
 
   void ask(const Key& key, bool subscribes) {
     if (!ready()) return;
@@ -52,6 +56,7 @@ class Subscriber::Feed final : public Link {
   }
 
   Subscriber& subscriber_;
+  std::size_t& count_;
 };
 
 void Subscriber::Entry::drop(Feed& feed) {
@@ -73,7 +78,11 @@ bool Subscriber::add(ChannelKind kind, std::string_view name) {
   ++counts_[index_of(kind)];
   bytes_ += name.size() + kOverhead;
   const Instant now = dialler_.host.now();
-  if (awaited_++ == 0) deadline_ = now + dialler_.options.hold_time;
+  if (awaited_++ == 0) {
+    deadline_ = now + dialler_.options.hold_time;
+    ++command_;
+  }
+  entry->second.command = command_;
   due_ = std::min(due_, deadline_);
   place(entry->first, entry->second, now);
   return true;
@@ -87,7 +96,21 @@ bool Subscriber::remove(ChannelKind kind, std::string_view name) {
   if (entry->second.awaited && --awaited_ == 0) deadline_ = kNever;
   withdraw(entry->first, entry->second);
   entries_.erase(entry);
+  due_ = std::min(due_, dialler_.host.now() + kKeepUnusedFeed);
   return true;
+}
+
+void Subscriber::log_in(std::shared_ptr<const Login> login) {
+  login_ = std::move(login);
+  for (auto next = feeds_.begin(); next != feeds_.end();) {
+    Feed& feed = *(next++)->second;
+    if (!feed.ready()) {
+      lose(feed);
+      continue;
+    }
+    feed.send({"AUTH", login_->user, login_->password});
+    feed.asked.push_back({.logs_in = true});
+  }
 }
 
 std::vector<std::string> Subscriber::names(ChannelKind kind) const {
@@ -122,7 +145,14 @@ std::vector<Subscriber::Source> Subscriber::sources_of(const Key& key) const {
 
 void Subscriber::place(const Key& key, Entry& entry, Instant now) {
   std::map<Feed*, Placement> kept;
+  bool complete = true;
   for (const auto& [node, needed] : sources_of(key)) {
+    if (!feeds_.contains(*node) && dialler_.subscriber_links >= dialler_.options.max_subscriber_links) {
+      dialler_.warn_seldom("Subscribers have all the links that the descriptor limit allows");
+      complete &= !needed;
+      due_ = std::min(due_, now + kLongestPause);
+      continue;
+    }
     std::unique_ptr<Feed>& feed = feeds_[*node];
     if (!feed) feed = std::make_unique<Feed>(*this, *node);
     feed->wanted = true;
@@ -136,7 +166,7 @@ void Subscriber::place(const Key& key, Entry& entry, Instant now) {
   }
   withdraw(key, entry);
   entry.feeds = std::move(kept);
-  entry.placed = !entry.feeds.empty();
+  entry.placed = complete && !entry.feeds.empty();
   if (!entry.placed) retry_soon();
 }
 
@@ -203,7 +233,9 @@ void Subscriber::take(Feed& feed, std::string_view reply) {
                              : tokens[1].text == "smessage" ? ChannelKind::kShard
                                                             : ChannelKind::kPlain;
     const auto entry = entries_.find({kind, std::string(tokens[2].text)});
-    if (entry != entries_.end() && entry->second.feeds.contains(&feed)) {
+    // Its command may yet fail, and the client would then take the message for a later command's reply.
+    const bool early = entry != entries_.end() && awaited_ > 0 && entry->second.command == command_;
+    if (entry != entries_.end() && !early && entry->second.feeds.contains(&feed)) {
       const std::string_view elements = reply.substr(reply.find('\n') + 1);
       const bool has_id = tokens[0].integer > (kind == ChannelKind::kPattern ? 4 : 3);
       has_id ? take_message(entry->second, tokens[0].integer, elements)
@@ -220,6 +252,7 @@ void Subscriber::take(Feed& feed, std::string_view reply) {
   const Feed::Asked asked = unasked ? Feed::Asked{{ChannelKind::kShard, std::string(tokens[2].text)}, true}
                                     : std::move(feed.asked.front());
   if (!unasked) feed.asked.pop_front();
+  if (asked.logs_in && error) return lose(feed);
   const auto entry = entries_.find(asked.key);
   if (!asked.subscribes || entry == entries_.end() || !entry->second.feeds.contains(&feed)) return;
 

@@ -41,6 +41,9 @@ class Subscriber {
   bool add(ChannelKind kind, std::string_view name);
   bool remove(ChannelKind kind, std::string_view name);
 
+  // Its subscriptions stay, as at a node. Those that are made from now on are this user's.
+  void log_in(std::shared_ptr<const Login> login);
+
   std::vector<std::string> names(ChannelKind kind) const;
   std::size_t count(ChannelKind kind) const { return counts_[static_cast<std::size_t>(kind)]; }
   bool empty() const { return entries_.empty(); }
@@ -69,6 +72,7 @@ class Subscriber {
     std::map<Feed*, Placement> feeds;  // It has been asked for on those that are ready.
     bool placed = false;               // It has every feed that it needs.
     bool awaited = true;
+    std::uint64_t command = 0;  // The one that added it.
     // When it last got a new feed. A message can reach that node late, after the old one has delivered it.
     std::shared_ptr<const Heard> heard_before;
   };
@@ -87,7 +91,7 @@ class Subscriber {
   Dialler& dialler_;
   const ShardMap& map_;
   Directory& directory_;
-  const std::shared_ptr<const Login> login_;
+  std::shared_ptr<const Login> login_;
   User& user_;
   std::map<Key, Entry> entries_;
   std::map<Address, std::unique_ptr<Feed>> feeds_;
@@ -96,6 +100,7 @@ class Subscriber {
   std::shared_ptr<const Heard> copy_of_heard_;  // Null if it would be out of date.
   std::size_t bytes_ = 0;
   std::size_t awaited_ = 0;
+  std::uint64_t command_ = 0;  // Numbers the client's commands that wait.
   Instant deadline_ = kNever;  // For those awaited.
   Instant due_ = kNever;
   Duration pause_{};

@@ -53,6 +53,7 @@ struct Dialler {
   bool recovered = false;  // The cluster has a new id, so what its old nodes said is void.
   std::map<std::uint64_t, Link*> open_links;
   std::uint64_t last_link = 0;
+  std::size_t subscriber_links = 0;
   std::vector<std::unique_ptr<Link>> retired;
   Instant quiet_until = Instant::min();
 };

@@ -10,6 +10,7 @@ constexpr Duration kTrustedFor = 10s;
 constexpr Duration kCheckAgainAfter = 1s;
 constexpr Duration kLongestPause = 400ms;
 constexpr std::size_t kMaxChecksAtOnce = 64;
+constexpr std::string_view kNoNode = "TRYAGAIN The gateway reaches no node";
 
 }  // namespace
 
@@ -67,13 +68,23 @@ void Logins::conclude(Check& check, std::string_view refusal) {
   if (refusal.empty()) directory_.offer(check.login);
 }
 
+// The logins that the directory borrowed are no longer good, and clients that are logged in bring no new one.
+void Logins::search_for_directory(Instant now) {
+  next_search_ = now + kCheckAgainAfter;
+  for (const auto& [key, entry] : known_) {
+    const std::shared_ptr<Login> login = entry.lock();
+    if (login && (login->refusal.empty() || login->refusal == kNoNode)) judge(login, now);
+  }
+}
+
 Instant Logins::turn(Instant now) {
+  if (now >= next_search_ && directory_.locked_out()) search_for_directory(now);
   Instant due = kNever;
   std::size_t running = 0;
   for (Check& check : checks_) {
     if (check.done) continue;
     if (now >= check.deadline) {
-      conclude(check, "TRYAGAIN The gateway reaches no node");
+      conclude(check, kNoNode);
       due = now;
       continue;
     }

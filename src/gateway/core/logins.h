@@ -36,12 +36,14 @@ class Logins {
   };
 
   void conclude(Check& check, std::string_view refusal);
+  void search_for_directory(Instant now);
 
   Dialler& dialler_;
   Directory& directory_;
   absl::flat_hash_map<std::pair<std::string, std::string>, std::weak_ptr<Login>> known_;
   std::size_t known_when_pruned_ = 0;
   std::list<Check> checks_;
+  Instant next_search_ = Instant::min();
 };
 
 }  // namespace quorate::gateway

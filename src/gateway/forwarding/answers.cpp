@@ -70,6 +70,11 @@ void Forwarder::take_final(Request& request, std::string_view reply) {
     progress = {.ordered = progress.ordered, .earlier = progress.earlier, .later = progress.later};
     return advance(&request);
   }
+  if (request.kind == Kind::kWrite) {
+    std::vector<bool>& written = request.origin->written_shards;
+    if (progress.shard >= written.size()) written.resize(map_.size());
+    written[progress.shard] = true;
+  }
   if (progress.failures > 0 && progress.troubled_since != kNever) {
     ++dialler_.stats.delayed;
     dialler_.stats.delay += now_ - progress.troubled_since;

@@ -166,6 +166,7 @@ void Forwarder::give_up(Request& request) {
     error = "TRYAGAIN " + map_[progress.shard].why;
   if (progress.in_doubt) {
     QUORATE_PROBE("a gateway answers INDOUBT");
+    request.origin->doubted = true;
     error = "INDOUBT The command may or may not have run. " + error.substr(error.find(' ') + 1);
   }
   if (!request.origin->gone_) ++(progress.in_doubt ? dialler_.stats.in_doubt : dialler_.stats.refused);

@@ -51,7 +51,9 @@ class Origin {
   std::size_t reply_size() const { return reply_size_; }
 
   std::uint64_t id = 0;
-  Profile* profile = nullptr;  // It may change only while there is no request and no watch.
+  Profile* profile = nullptr;        // It may change only while there is no request and no watch.
+  std::vector<bool> written_shards;  // Those that have answered a write of its own.
+  bool doubted = false;              // A write has been left in doubt since its last WAIT or WAITAOF.
 
  protected:
   ~Origin() = default;

@@ -18,11 +18,12 @@ namespace {
 constexpr auto kClientKeepAlive = 120s;
 constexpr Duration kCheckFilesEvery = 1s;
 
-// A quarter of the descriptors are for private links, and a quarter for the other links.
+// Half of the descriptors are for clients, and a sixth each for private links, subscribers' and the others.
 Settings within_descriptors(Settings settings) {
   const std::size_t descriptors = os::raise_descriptor_limit();
   settings.max_clients = std::min(settings.max_clients, descriptors / 2);
-  settings.core.max_private_links = std::min(settings.max_clients, descriptors / 4);
+  settings.core.max_private_links = std::min(settings.max_clients, descriptors / 6);
+  settings.core.max_subscriber_links = descriptors / 6;
   return settings;
 }
 

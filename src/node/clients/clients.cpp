@@ -81,7 +81,7 @@ void Clients::add(std::unique_ptr<Connection> client, Instant now) {
   }
   ++stats_.connections_accepted;
   client->id = ++last_id_;
-  client->opened_at = client->active_at = now;
+  client->opened_at = client->active_at = client->trusted_at = now;
   client->has_session = true;
   executor_.open(*client);
   open_[last_id_] = std::move(client);
@@ -171,7 +171,8 @@ void Clients::close_idle(Instant now) {
   for (const auto& [id, client] : open_) {
     const bool quiet =
         client->state == Connection::State::kRunning && client->unsent() == 0 && !client->subscriptions;
-    const bool stranger = !client->authenticated && now - client->opened_at > kTimeToAuthenticate;
+    if (client->authenticated) client->trusted_at = now;
+    const bool stranger = !client->authenticated && now - client->trusted_at > kTimeToAuthenticate;
     if (stranger || (limited && quiet && now - client->active_at > settings_.idle_timeout))
       idle.push_back(client.get());
   }

@@ -66,6 +66,7 @@ struct Connection final : net::Stream, commands::Session, serving::Client {
   serving::Need need;  // While parked.
   resp::RequestParser parser;
   Instant opened_at;
+  Instant trusted_at;  // When it connected, or was last seen to be logged in.
   Instant active_at;
   const commands::Command* last_command = nullptr;
   std::size_t counted_bytes = 0;   // Its share of Clients' total.
