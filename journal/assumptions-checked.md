@@ -16,7 +16,7 @@ in `redis/redis-specifications` that defines the simple types, arrays, maps and 
 | The bus thread gets its priority | setpriority(2): without privileges that needs `RLIMIT_NICE` | By reading only. Tests run as root, and the unit has no capabilities | The unit sets `LimitNICE` (systemd.exec(5)). Under systemd 252 the thread has it |
 | The bus gets its 4 MB buffer | socket(7): `rmem_max` bounds it | The development machine's limit is 4 MB, which hid this | The manual says to raise it |
 | A name has one address | getaddrinfo(3): it returns a sorted list, to be tried in turn | With one seed name for four machines, the first of them gone, three nodes on new addresses never found each other | Probes of a seed also go to four of its other addresses, drawn afresh each second |
-| `accept` and `socket` do not block | `expand_fdtable` in Linux's `fs/file.c` waits for an RCU grace period if the process has threads. No manual page says so | 29 to 35 ms at each doubling of the table. See [the planned pause](planned-pause.md) | The table is grown once, at start |
+| `accept` and `socket` do not block | `expand_fdtable` in Linux's `fs/file.c` waits for an RCU grace period if the process has threads. No manual page says so | 29 to 35 ms at each doubling of the table | The table is grown once, at start |
 | `/dev/shm` lasts until power is lost | logind.conf(5): by default a login user's shared memory is removed at logout | Safe, since a missing ring proves nothing, but a cold start would need an operator | The manual says so |
 
 ### The overflow
