@@ -88,7 +88,6 @@ def cause_faults(options, kind_of_nodes, kind_of_faults):
             pause=options.pause,
             ballast=options.ballast,
         )
-        rounds.restart_gateways = nodes.start_gateways
         deadline = time.monotonic() + options.duration
         while time.monotonic() < deadline and not (rounds.stuck if options.keep_going else rounds.findings):
             # Keyspace notifications are off by default, so they are on in every other round.

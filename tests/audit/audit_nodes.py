@@ -86,7 +86,8 @@ class Nodes:
             wait_for(lambda: all(admin(a, "NODE") for a in self.addresses), "start", 60)
             tool("create", "--replicas", 2, "--shards", self.shards, *self.addresses)
             self.settle()
-            self.start_gateways()
+            self.start(*self.gateways)
+            wait_for(lambda: all(ask(gateway, "PING") for gateway in self.gateways), "gateways", 60)
             undo.pop_all()
         self.executable = QUORATE
         return self
@@ -94,12 +95,6 @@ class Nodes:
     def __exit__(self, *_):
         self.signal(signal.SIGCONT, *self.processes)
         self.stop(signal.SIGINT, *self.processes)
-
-    def start_gateways(self):
-        """Or restarts them."""
-        self.stop(signal.SIGKILL, *(gateway for gateway in self.gateways if gateway in self.processes))
-        self.start(*self.gateways)
-        wait_for(lambda: all(ask(gateway, "PING") for gateway in self.gateways), "gateways", 60)
 
     def host(self, index):
         return "127.0.0.1"

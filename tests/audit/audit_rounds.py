@@ -84,7 +84,7 @@ class Rounds:
     """Uses four local ports from `port` on, for a Redis server and a cluster that takes backups."""
 
     def __init__(self, addresses, folder, port, clock_error=0.05, replay=True, **load_options):
-        self.replay, self.restart_gateways, self.stuck = replay, None, False
+        self.replay, self.stuck = replay, False
         self.addresses, self.folder, self.port, self.clock_error = addresses, folder, port, clock_error
         self.load_options, self.load, self.backup_start = load_options, None, None
         self.findings, self.totals, self.kept, self.deleted, self.decisions = [], Counter(), [], [], set()
@@ -124,11 +124,7 @@ class Rounds:
                 found += [] if cost else ["operator: the cluster did not come back by itself"]
                 revived = recover(self.addresses)
                 self.totals["recoveries"] += 1
-                if (
-                    self.restart_gateways
-                    and status["cluster"] != admin(self.addresses[0], "STATUS")["cluster"]
-                ):
-                    self.restart_gateways()
+                found += self._check_gateways_follow()
             final = load.read_back()
             lossy = [tag for tag in load.tags if cost == Cost.UNSYNCED_WRITES and serves(revived, tag)]
             found += self.judge(final, {tag: last_sync(load.ops, tag) for tag in lossy}, synced=True)
@@ -154,6 +150,15 @@ class Rounds:
         self.totals["rounds"] += 1
         load.complaints.clear()
         say(f"round {self.totals['rounds']}: {'FAILED' if found else 'held'}, {len(load.ops)} requests")
+
+    def _check_gateways_follow(self):
+        """A recovery, even of the roll, calls for no restart of the gateways."""
+        for gateway in self.load.gateways:
+            with contextlib.closing(self.load.through(gateway)) as client:
+                try:
+                    client.insist([("SET", f"{{{tag}}}begun", 1) for tag in self.load.tags], patience=15)
+                except AssertionError as error:
+                    yield f"gateway: {gateway} is of no use after the recovery: {error}"
 
     def judge(self, final, cuts, synced=False):
         """For a tag in `cuts`, the contents may be a prefix, with all that was acknowledged by the time given.
