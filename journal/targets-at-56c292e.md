@@ -113,4 +113,4 @@ Two seeds from [earlier sweeps](clusters-that-stayed-down.md) still failed, so t
 
 An unbroken hour of `tests/audit` with `ack-after memory`, 68 minutes in two runs with `disk`, and 114 minutes of
 `quorate drill random` judged 24 million answered requests, and every promise held. The audit also ran on six separate
-machines, with partitions and real power loss. [Another page](independent-check.md) has each run and its commit.
+machines, with partitions and real power loss. [Another page](independent-check-56c292e.md) has each run and its commit.

@@ -1,4 +1,4 @@
-# The independent check
+# The independent check of 56c292e
 
 Testers who had not seen `src/` or the simulator listed what the manual promises, and checked it from outside. The
 drills came from the same project as the server, so a second recorder and judge were written too: `tests/audit`.
