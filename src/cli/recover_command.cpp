@@ -55,15 +55,30 @@ void show_shard(const Json& shard) {
   fmt::print("  At risk: {}\n\n", shown(shard.at("risk")));
 }
 
+const Json* find_shard(const Json& status, const Json& number) {
+  for (const Json& shard : status.at("shards")) {
+    if (shard.at("shard") == number) return &shard;
+  }
+  return nullptr;
+}
+
 // Whether what `report` set out to recover has come back.
 bool recovered(const Json& report, const Json& status) {
   if (report.at("roll_lost")) return status.at("roll").at("live") >= status.at("roll").at("majority");
-  return std::ranges::none_of(report.at("shards"), [&](const Json& dead) {
-    return !dead.at("choice").is_null() && std::ranges::any_of(status.at("shards"), [&](const Json& shard) {
-      return shard.at("shard") == dead.at("shard") &&
-             (shard.at("state") == "down" || shard.at("state") == "electing");
-    });
-  });
+  bool all = true;
+  for (const Json& dead : report.at("shards")) {
+    const Json* const shard = dead.at("choice").is_null() ? nullptr : find_shard(status, dead.at("shard"));
+    if (shard == nullptr) continue;
+    const bool down = shard->at("state") == "down";
+    // Its ballot may have confirmed a take-over from before the disaster, which ends the recovery.
+    if (down && shard->at("tenure") != dead.at("tenure")) {
+      throw std::runtime_error(
+          fmt::format("shard {} has changed since that report, and is still down; run recover again",
+                      shown(dead.at("shard"))));
+    }
+    all &= !down && shard->at("state") != "electing";
+  }
+  return all;
 }
 
 // Nodes that have just restarted renew the roll, which cuts a recovery's roll call short.
@@ -111,6 +126,11 @@ int recover(const Options& options) {
   client::Client client = options.target.connect();
   Json done = recover_step(client, options);
   if (done.is_null()) {
+    const Json status = tools::administer(client, "STATUS"), request = options.request();
+    for (const Json& number : request.at("shards")) {
+      if (find_shard(status, number) == nullptr)
+        throw std::runtime_error("the cluster has no shard " + number.dump());
+    }
     fmt::print("Nothing needs recovery{}.\n", options.shards.empty() ? "" : " in the shards that you named");
     return 0;
   }

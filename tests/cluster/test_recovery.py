@@ -96,3 +96,25 @@ def test_overruled_data_stays_until_it_can_be_saved(disaster):
     assert "cannot save data that a recovery overruled" in node.log()
     cluster.run("restore", witness.address, node.dir / name, "--replace", "--yes")
     assert cluster.call("GET", keys[1]) == "acknowledged"
+
+
+def test_a_shard_that_does_not_exist_is_an_error(make_cluster):
+    cluster = make_cluster(shards=1, replicas=0)
+    assert "no shard 7" in cluster.run("recover", cluster.address, "--shard", 7, check=False).stderr
+
+
+def test_a_recovery_that_only_confirms_an_earlier_take_over_says_so_at_once(make_cluster):
+    cluster = make_cluster(shards=1, replicas=0)
+    (node,) = cluster.nodes
+    for number in range(3):
+        node.restart()
+        assert cluster.call("SET", "key", number) == "OK"
+        node.kill()  # Its votes tell of the take-over, but most likely its saved map does not yet.
+        node.drop_shared_memory()
+        node.start()
+        wait_until(lambda: dead_shards(node) == [0], "a dead shard")
+        done = cluster.run("recover", node.address, "--yes", "--timeout", 20, check=False)
+        assert "not finished" not in done.stderr
+        if done.returncode != 0:
+            recover(cluster, node)
+        assert cluster.call("GET", "key") == str(number)
