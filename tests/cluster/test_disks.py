@@ -37,8 +37,9 @@ def test_a_restarted_replica_fetches_only_what_it_missed(make_cluster):
     assert "full copy" not in primary.log()
 
 
-def test_compaction_bounds_the_folder_and_loses_nothing(make_cluster):
-    cluster = make_cluster(shards=1, compact_after="1mb")
+@pytest.mark.parametrize("ack_after", ["disk", "memory"])
+def test_compaction_bounds_the_folder_and_loses_nothing(make_cluster, ack_after):
+    cluster = make_cluster(shards=1, compact_after="1mb", ack_after=ack_after)
     for _ in range(40):
         write(cluster, 500, 1000)
     for node in cluster.nodes:

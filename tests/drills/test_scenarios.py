@@ -49,6 +49,14 @@ def test_promises_hold(scenario, tmp_path):
     assert int(answered) > int(fenced) > 100
 
 
+@pytest.mark.parametrize("scenario", ["quick-restart", "cold-start", "cold-start-damaged"])
+def test_the_ring_keeps_what_was_acknowledged_from_memory(scenario, tmp_path):
+    result = drill(scenario, "--set", "ack-after=memory", "--seed", "1", "--dir", tmp_path, "--rate", "1500")
+    print(result.stdout, result.stderr)
+    assert result.returncode == 0
+    assert int(re.search(r"Checked (\d+) answered requests", result.stdout)[1]) > 100
+
+
 @pytest.mark.parametrize("scenario", ["rack-loss", "partition", "power-cut", "reshard-faults", "dead-shard"])
 def test_clients_of_a_gateway_get_no_error(scenario, tmp_path):
     if SCENARIOS[scenario] == "*" and not has_test_hosts():

@@ -166,6 +166,21 @@ TEST_F(StoreTest, ATornTailIsNoGap) {
   EXPECT_THAT(records_, ElementsAre("a", "c"));
 }
 
+TEST_F(StoreTest, AFileThatEndsInsideItsLastBlockHasNoGap) {
+  restart();
+  append_synced("a");
+  append_synced("b");
+  lose_rings();
+  fs::resize_file(last_segment(), used_bytes(last_segment()) - 1);
+  restart();
+  EXPECT_THAT(records_, ElementsAre("a"));
+  EXPECT_TRUE(loaded_.gapless);
+  EXPECT_FALSE(loaded_.complete);
+  append_synced("c");
+  restart();
+  EXPECT_THAT(records_, ElementsAre("a", "c"));
+}
+
 TEST_F(StoreTest, AnyFlippedBitBeforeTheTailIsAGap) {
   restart();
   append_synced("first");
