@@ -2,8 +2,8 @@
 
 The simulator runs neither real files nor the tools. So what had changed there since 56c292e was read by someone who had not
 written it: the log's writer, reader and rings, the file path of io_uring, snapshots and repair in the keyspace, `recover`,
-`backup`, `restore`, `reshard`, `migrate` and most of `src/rdb`. TLS, HTTP and the resolver in `src/net` were not read, nor
-the listpack and checksum code in `src/rdb`. The machine was busy throughout.
+`backup`, `restore`, `reshard`, `migrate` and `src/rdb`. The streams, loop, TLS, HTTP and resolver in `src/net` got one quick reading, with
+no finding. Redis's formats were checked against real servers, and not against their documents. The machine was busy throughout.
 
 ## Found
 
