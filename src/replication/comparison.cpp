@@ -248,7 +248,7 @@ void Comparison::end_slice(std::size_t witnesses, Probation& probation, Verdicts
     }
   }
   verdicts.bar = tail() ? slow_bar(*tail(), timing_.slow_margin) : timing_.blind_bar;
-  if (busy_) verdicts.symptom = own_symptom(least_wait, verdicts.bar, now);
+  if (busy_) verdicts.symptom = own_symptom(least_wait, now);
   own_lateness_ = {};
   busy_ = std::exchange(commands_in_slice_, false) || (busy_ && owed);
 }
@@ -271,8 +271,7 @@ void Comparison::watch_probations(Probation& probation, Instant now) {
 }
 
 // It takes two followers to show that the trouble is not one of theirs.
-std::optional<Symptom> Comparison::own_symptom(std::optional<Duration> least_wait, Duration bar,
-                                               Instant now) {
+std::optional<Symptom> Comparison::own_symptom(std::optional<Duration> least_wait, Instant now) {
   const auto in_record = static_cast<std::size_t>(std::ranges::count(followers_, true, &Follower::in_record));
   if (in_record < 2) return std::nullopt;
   if (slowness(own_disk_, nullptr, in_record, now)) return self_doubt_.found(Symptom::kSlowDisk, now);
@@ -281,7 +280,7 @@ std::optional<Symptom> Comparison::own_symptom(std::optional<Duration> least_wai
         return !follower.in_record || follower.quiet_at != kNever;
       });
   if (all_quiet && *least_wait >= silence_limit(now)) all_silent_at_ = now;
-  return self_doubt_.observe(std::max(*least_wait, own_lateness_), bar, all_quiet, now);
+  return self_doubt_.observe(std::max(*least_wait, own_lateness_), all_quiet, now);
 }
 
 }  // namespace quorate::replication

@@ -56,7 +56,7 @@ class Comparison {
                                              Instant now) const;
   bool disk_hangs(const Pace& pace, const Pace& other, Instant now) const;
   void watch_probations(Probation& probation, Instant now);
-  std::optional<Symptom> own_symptom(std::optional<Duration> least_wait, Duration bar, Instant now);
+  std::optional<Symptom> own_symptom(std::optional<Duration> least_wait, Instant now);
 
   const Timing& timing_;
   std::vector<Follower> followers_;

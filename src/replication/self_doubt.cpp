@@ -5,9 +5,9 @@
 
 namespace quorate::replication {
 
-std::optional<Symptom> SelfDoubt::observe(Duration wait, Duration bar, bool all_quiet, Instant now) {
+std::optional<Symptom> SelfDoubt::observe(Duration wait, bool all_quiet, Instant now) {
   const Duration passed = std::min(now - std::exchange(observed_at_, now), wait + timing_.slice);
-  const bool late = wait > std::max(bar / 4, timing_.slow_margin);  // The examination applies the whole bar.
+  const bool late = wait > timing_.slow_margin;
   late_for_ = std::clamp(late_for_ + (late ? passed : -passed), Duration::zero(), timing_.doubt_after);
   if (late_for_ < timing_.doubt_after) return std::nullopt;
   return report(all_quiet ? Symptom::kNoAnswers : Symptom::kLateAnswers, wait, now);

@@ -14,7 +14,7 @@ class SelfDoubt {
   explicit SelfDoubt(const Timing& timing) : timing_(timing) {}
 
   // Takes the wait that every follower showed in a slice. Each returns what to report now, if anything.
-  std::optional<Symptom> observe(Duration wait, Duration bar, bool all_quiet, Instant now);
+  std::optional<Symptom> observe(Duration wait, bool all_quiet, Instant now);
   std::optional<Symptom> found(Symptom symptom, Instant now) { return report(symptom, {}, now); }
   // The trouble is new, and its examination may still be going on.
   bool fresh(Instant now) const { return now < began_at_ + timing_.doubt_again; }

@@ -11,7 +11,7 @@ namespace {
 
 using Obstacle = std::optional<std::string>;
 
-constexpr Duration kCalmLasts = 1500ms;
+constexpr Duration kCalmLasts = 4s;  // The nodes take about as long to learn what is usual.
 constexpr Duration kSicknessLasts = 2500ms;
 constexpr Duration kTimeToRouteAround = 500ms;
 

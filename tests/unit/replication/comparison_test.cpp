@@ -123,10 +123,10 @@ TEST(SelfDoubt, AsksEverMoreSeldomWhileNothingChanges) {
   unsigned requests = 0;
   Instant now{1h};
   for (; now < Instant(1h + 2min); now += timing.slice)
-    requests += doubt.observe(20ms, 5ms, false, now).has_value();
+    requests += doubt.observe(20ms, false, now).has_value();
   EXPECT_GE(requests, 5);
   EXPECT_LE(requests, 10);
-  EXPECT_EQ(doubt.observe(100ms, 5ms, true, now), Symptom::kNoAnswers);
+  EXPECT_EQ(doubt.observe(100ms, true, now), Symptom::kNoAnswers);
 }
 
 TEST_F(ComparisonTest, ProbationPassesOnlyWhileTheCopyKeepsPace) {
