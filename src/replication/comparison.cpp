@@ -253,7 +253,8 @@ void Comparison::end_slice(std::size_t witnesses, Probation& probation, Verdicts
   busy_ = std::exchange(commands_in_slice_, false) || (busy_ && owed);
 }
 
-// A copy costs nothing if it is not much slower than the slowest follower in sync.
+// A copy costs nothing if it is not much slower than the slowest follower in sync or, if there is none,
+// than the primary's own disk.
 void Comparison::watch_probations(Probation& probation, Instant now) {
   for (Follower& follower : followers_) {
     const Pace::Slice* slice = follower.in_record ? nullptr : follower.pace.end_slice(busy_, now);
@@ -263,7 +264,7 @@ void Comparison::watch_probations(Probation& probation, Instant now) {
       if (other.in_record)
         bar = std::max(bar, std::optional(timing_.slow_margin + 2 * usual_wait(other.pace, kAcute)));
     }
-    bar = bar.value_or(timing_.timely);
+    if (!bar) bar = std::max(timing_.timely, timing_.slow_margin + 2 * usual_wait(own_disk_, kAcute));
     probation.observe(follower.member.node, slice->wait <= bar, now);
     if (slice->wait >= *bar + kNoiseMargin * timing_.silence_limit)
       probation.start_over(follower.member.node, now);

@@ -307,5 +307,16 @@ STORY(Sickness, ARackThatReturnsIsEvictedOnlyOnce) {
   }
 }
 
+STORY(Probation, EndsBesideALonePrimaryWhoseOwnDiskIsNoFaster) {
+  Plan plan{.shards = 3, .replicas = 1, .command_gap = 2ms, .sync_time = 25ms};
+  plan.replication.timing = {Timeouts{.evict_after = Timeouts::kShortest}};
+  Story story(plan);
+  const NodeNumber replica = story.candidate(0);
+  story.process(replica)->pause(Process::Part::kData);
+  ASSERT_TRUE(story.run_until([&] { return story.copies(0).size() == 1; }, 5s));
+  story.process(replica)->resume(Process::Part::kData);
+  EXPECT_TRUE(story.run_until([&] { return story.copies(0).size() == 2; }, 10s));
+}
+
 }  // namespace
 }  // namespace quorate::sim
