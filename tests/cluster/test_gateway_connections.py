@@ -130,3 +130,15 @@ def test_an_encrypted_key_is_refused_without_a_wait_for_its_pass_phrase(folder, 
     pipe = subprocess.PIPE
     with subprocess.Popen(command, stdin=pipe, stderr=pipe, text=True, start_new_session=True) as process:
         assert process.wait(20) == 1 and "is encrypted" in process.stderr.read()
+
+
+def test_a_transaction_that_was_sent_behind_a_failed_watch_does_not_run(guarded):
+    assert all(
+        node.call("ACL", "SETUSER", "trips", "resetkeys", "~{a}open") == "OK" for node in guarded.nodes
+    )
+    with stranger(guarded.add_gateway()) as client:
+        transaction = [("MULTI",), ("INCR", "{a}open"), ("EXEC",)]
+        assert client.call("AUTH", "trips", "t") == "OK"
+        watch, *_, result = client.pipeline([("WATCH", "{a}closed"), *transaction])
+        assert watch.code == "NOPERM" and result is None
+        assert client.pipeline(transaction)[-1] == [1]

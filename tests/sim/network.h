@@ -63,6 +63,7 @@ class Network {
     bool twice = false;
     std::size_t bytes = SIZE_MAX;  // The most of a stream that it carries.
   };
+  Duration first_retransmit() const { return plan_.first_retransmit; }
   // The fate of one packet. Empty if it is lost.
   std::optional<Passage> pass(NodeNumber from, NodeNumber to, Packets kind, std::size_t bytes = 0);
 

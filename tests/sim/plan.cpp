@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sim/perturb.h"
+#include "sim/sickness.h"
 #include "sim/stage.h"
 
 namespace quorate::sim {
@@ -63,7 +64,7 @@ void draw_timers(Random& random, Plan& plan) {
   vary(random, plan.thread_lag, {500us, 4ms});
   vary(random, plan.latency, {30us, 1ms, 5ms});
   plan.latency =
-      std::min(plan.latency, timeouts.node_timeout / 100);  // Or healthy nodes are suspected for ever.
+      std::min(plan.latency, timeouts.node_timeout / 80);  // Or healthy nodes are suspected for ever.
   vary(random, plan.sync_time, {100us, 10ms, 20ms});
 }
 
@@ -114,6 +115,7 @@ Plan draw_plan(std::uint64_t seed, unsigned nodes) {
     plan.nodes_per_host = one_of(random, {1U, 2U, 3U, 4U});
   }
   vary(random, plan.queue_stall, {2ms, 40ms, 40ms});
+  if (!suits_sickness(plan)) vary(random, plan.first_retransmit, {200ms});
   return plan;
 }
 

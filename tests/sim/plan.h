@@ -32,6 +32,8 @@ struct Plan {
   unsigned keys_per_shard = 3;
   Duration command_gap = 40ms;  // The mean time between bursts of commands, for each shard.
   Duration latency = 200us;
+  Duration first_retransmit =
+      8ms;                     // It doubles after each loss, up to 200 ms. Before Linux 6.15 it starts there.
   Duration thread_lag = 40us;  // How long the data and bus threads take to wake, and so how much they batch.
   Duration queue_stall{};  // The longest that an order or a report may be held up between those two threads.
   Duration sync_time = 2ms;

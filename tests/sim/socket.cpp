@@ -5,7 +5,6 @@
 namespace quorate::sim {
 namespace {
 
-constexpr Duration kFirstRetransmit = 8ms;  // It doubles after each loss, up to the next.
 constexpr Duration kRetransmitAfter = 200ms;
 constexpr Duration kReconnectAfter = 1s;
 constexpr unsigned kConnectTries = 5;
@@ -47,7 +46,8 @@ void Socket::transmit() {
   if (transmitting_ || peer_ == nullptr || (in_kernel_.empty() && !owes_end_)) return;
   transmitting_ = true;
   const auto passage = network_.pass(node_, peer_->node_, kLinkPackets, in_kernel_.size());
-  retransmit_after_ = passage ? 0us : std::clamp(2 * retransmit_after_, kFirstRetransmit, kRetransmitAfter);
+  retransmit_after_ =
+      passage ? 0us : std::clamp(2 * retransmit_after_, network_.first_retransmit(), kRetransmitAfter);
   if (!passage) {
     return stage_.after(retransmit_after_, [this] {
       transmitting_ = false;
