@@ -67,7 +67,7 @@ def test_each_client_gets_its_own_protocol_and_errors(gateway, client):
     for command in (
         ["TAGGED", "x" * 42, "INCR", "k"],
         ["CLIENT", "REPLY", "OFF"],
-        ["CONFIG", "SET", "a", "b"],
+        ["BGSAVE"],
     ):
         assert "does not carry" in client.call(*command)
     assert client.call("EVAL_RO", "return redis.error_reply('MOVED 1 a:1')", 1, "h") == "MOVED 1 a:1"
