@@ -62,3 +62,22 @@ One in flight wins on throughput in both. It would add half a round trip to each
 
 In a profile of `memory` at this rate, sending replies and waking their clients took two fifths of the time, and reading and running requests a seventh. On loopback that includes the client's side of TCP. The peers pay it
 too, and no number of rounds changes it.
+
+## Against the aims
+
+Measured at 6462d8b; [the manual](../docs/performance.md) has the method and the rows. Rates are thousands of operations per CPU-second.
+
+| Aim | At 56c292e | Now | |
+| --- | --- | --- | --- |
+| `disk` at 1.3 times the asynchronous peer | 6.4 | 12.8, against 9.8: 1.30 | Met, within the noise |
+| Its p50 at 0.9 ms | 1.21 | 0.96 | Missed |
+| `memory` at twice the peer, for 0.3 ms more | 9.6 at 0.38 ms | 19.0 at 0.79 ms: 1.94 | Missed |
+| Three times the peer that syncs | | 1.29 | Missed |
+| A p99 well under that peer's | | 0.17 of it | Met |
+| No mix under the peer | | 0.76 to 0.91 in four mixes of mostly reads | Missed |
+| Reads wait for no disk | 1.19 ms | 0.72 ms, and 0.92 with 5 ms syncs | Met |
+| A serial `SET` no slower, `disk` and `memory` | 0.62 and 0.22 ms | 0.43 and 0.21 ms | Met |
+| Flat out, `disk` at 0.8 of `memory` | | 0.79, and 0.74 pipelined | Missed |
+
+With `memory`, `set-p32` and `get-p32` are 5% and 3% under 56c292e, with ranges that overlap. Redis's run with 5 ms syncs gave a p50 of 3.1 ms, which is less than one sync. That
+was not explained, so the manual's slow-disk rows quote only Valkey.
