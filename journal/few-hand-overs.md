@@ -5,7 +5,7 @@
 When a rack returned to a cluster of 540 nodes, the steward made 47 to 65 hand-overs to give it back about 26 primaries.
 Each one costs that shard's clients a redirect and a reconnect, and each batch costs a renewal of the roll.
 
-`Balance.DISABLED_At540Nodes` in the simulator showed the same thing, and three causes:
+`Balance.At540Nodes` in the simulator showed the same thing, and three causes:
 
 - The planner compared plain counts, and took the best step available at the time. While the returning copies were still
   catching up, the best step was often between two other racks, and had to be undone.
@@ -27,7 +27,7 @@ difference of 40% of a share is acted on. A batch touches each host once, and ba
 
 ## Result
 
-`build/stories --gtest_filter='Balance.*' --gtest_also_run_disabled_tests`. Hand-overs are given as those made while the rack was away plus those after it returned.
+`build/stories --gtest_filter='Balance.*'`. Hand-overs are given as those made while the rack was away plus those after it returned.
 
 | Shards, racks, nodes to a host | Primaries lost | Hand-overs before | Now | Busiest host before | Now |
 | --- | --- | --- | --- | --- | --- |

@@ -76,7 +76,7 @@ STORY(Balance, CopiesComeToRestOnDistinctRacksBesideASpare) {
   EXPECT_THAT(ask(story, 0, "STATUS").text, testing::Not(testing::HasSubstr("share a rack")));
 }
 
-STORY(Balance, DISABLED_At540Nodes) {
+STORY(Balance, At540Nodes) {
   for (const unsigned nodes_per_host : {16, 6}) lose_and_regain_a_rack(180, 7, nodes_per_host);
 }
 

@@ -1,4 +1,4 @@
-// The loss of one rack in seven, in large clusters. Run the largest with --gtest_also_run_disabled_tests.
+// The loss of one rack in seven, in large clusters. `simulate --lose-rack` measures larger ones.
 #include "sim/rack_loss.h"
 #include "sim/stories/story.h"
 
@@ -27,10 +27,6 @@ STORY(RackLoss, ItsReturnStallsNoShard) {
     EXPECT_LT(aftermath.return_stall, 100ms);
     EXPECT_EQ(aftermath.return_evictions, 0);
   }
-}
-
-STORY(RackLoss, DISABLED_At1500Nodes) {
-  for (const Loss loss : {Loss::kKill, Loss::kPause}) expect_prompt_failover({.nodes = 1500, .loss = loss});
 }
 
 }  // namespace
