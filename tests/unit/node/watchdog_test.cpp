@@ -30,9 +30,13 @@ TEST(WatchdogTest, AThreadThatWaitsIsStuckAfterOneTimeout) {
   std::thread([&] {
     // The watched thread computes until it is asleep in join().
     Instant now = start + 3s;
-    for (int tries = 0; tries < 5 && !watchdog.check(now += 6s).stuck; ++tries)
+    watchdog.check(now);  // The first sample has none to be compared with.
+    bool stuck = false;
+    for (int tries = 0; tries < 5 && !stuck; ++tries) {
       std::this_thread::sleep_for(10ms * (1 << 2 * tries));
-    EXPECT_TRUE(watchdog.check(now).stuck);
+      stuck = watchdog.check(now += 6s).stuck;
+    }
+    EXPECT_TRUE(stuck);
   }).join();
 }
 
