@@ -14,8 +14,8 @@ OPTIONS = {
     "calm": ["--duration", "2", "--rate", "20000"],
     "random": ["--duration", "20"],
     "havoc": ["--duration", "10"],
-    "sick-replica": ["--ailment", "delay-20", "--ailment", "mtu-hole"],
-    "sick-primary": ["--ailment", "delay-20", "--ailment", "blocked-tcp"],
+    "sick-replica": ["--ailment", "delay-20", "--ailment", "delay-200", "--ailment", "mtu-hole"],
+    "sick-primary": ["--ailment", "delay-20", "--ailment", "delay-200", "--ailment", "blocked-tcp"],
     "retries": ["--workload", "once"],
 }
 
