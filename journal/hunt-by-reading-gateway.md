@@ -67,8 +67,12 @@ Each change to an existing fault test since 56c292e was read too. Two had weaken
 The first 3,120 seeds with those back had one failure, the probation above. The same ranges had none without them, in 3,040 seeds. Its cause was not the slower
 retransmission, which only led the seed elsewhere. After the fix, 2,080 new seeds passed.
 
-Three gaps remain:
+The drills for sick machines had swapped a delay of 200 ms for one of 20 ms, for which the node may rightly stay. They now have both, and passed twice each on a busy machine.
 
+These gaps remain:
+
+- The tests for sick machines were eased after they failed. The stories judge the median of five seeds, and cap a link at 50 KB/s where it was 20. The drills wait 4 s
+  before the fault where it was 1.5 s, so they do not show how soon a machine is found that falls sick in a shard's first seconds of load.
 - S6 is now broken on purpose in the simulator, and the executable that broke it for a drill is gone. So nothing shows any longer that a drill catches a broken server.
 - Drills with faults of disks turn direct writes off, so that their library can see each write. Only the simulator cuts the power under the default log.
 - `quorate bench` takes a gateway for one shard, so any shard's reply ends an outage. Through gateways, the longest write is the figure to read.
