@@ -51,6 +51,12 @@ No breach of safety was found in these.
 - **N4.** The dirty keys cover both ends of a `RENAME`, and grow with `COPY`. A small value is spelled out in the effect, so it spreads nothing.
 - **Early eviction** only asks for a ballot. The wait set changes when the record does.
 
+## Assumptions about Linux and OpenSSL
+
+- `TCP_RTO_MIN_US` is option 45, as the kernel's patch has it. The kernel refuses less than two ticks, so at 100 ticks a second it refuses the 5 ms that links ask for, and they keep 200 ms. That is not fixed.
+- By tcp(7), `TCP_USER_TIMEOUT` also ends a link whose peer's window stays full. Replication links use keep-alives instead, so a busy replica keeps its link.
+- What OpenSSL does with an encrypted key was tried. Its other calls were read, and not checked against its manual.
+
 ## Left as it is
 
 - `ONCE` around `EVALSHA` does not use the gateway's script cache, so it can get `NOSCRIPT` where a bare `EVALSHA` would not.
