@@ -37,7 +37,12 @@ def at_full_strength(addresses):
     """The cluster's status, if every node is ready and sees every shard whole."""
     views = [admin(address, "STATUS") for address in addresses]
     whole = all(view["state"] == "ok" and not view["reshard"] for view in views)
-    if not whole or not all(admin(address, "NODE")["ready"] for address in addresses):
+    nodes = [admin(address, "NODE") for address in addresses]
+    if not whole or not all(node["ready"] for node in nodes):
+        return None
+    # For a moment after nodes are emptied, every view may still count on their old selves.
+    members = {member for view in views for shard in view["shards"] for member in shard["in_sync"]}
+    if not members <= {node["id"] for node in nodes}:
         return None
     seated = all(view["roll"]["live"] == len(view["roll"]["seats"]) for view in views)
     failed = any(node["failed"] for view in views for node in view["nodes"])
