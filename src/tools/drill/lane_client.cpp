@@ -12,6 +12,7 @@ using check::Operation;
 using check::Outcome;
 
 constexpr Duration kRetryPause = 5ms;
+constexpr Duration kProofLasts = 1s;
 
 constexpr Duration kTimeouts[] = {2s, 100ms, 2s, 3s, 30s, 90s};  // By role.
 
@@ -61,7 +62,9 @@ std::optional<Operation> LaneClient::choose_operation(std::uint64_t tick) {
     failed_at_.reset();
     return lane_.next_prying_read(random_);
   }
-  if (role_ == Role::kHasty || random_.chance(0.15)) return lane_.next_ledger_entry();
+  // Only the ledger shows that a shard takes writes, and slow disks outlast the hasty client's patience.
+  const bool unproven = role_ == Role::kSteady && os::now() > lane_.last_write() + kProofLasts;
+  if (role_ == Role::kHasty || random_.chance(unproven ? 0.75 : 0.15)) return lane_.next_ledger_entry();
   return lane_.next_operation(stale() ? random_() : Random(tick)(), random_);
 }
 
