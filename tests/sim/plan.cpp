@@ -64,7 +64,7 @@ void draw_timers(Random& random, Plan& plan) {
   vary(random, plan.thread_lag, {500us, 4ms});
   vary(random, plan.latency, {30us, 1ms, 5ms});
   plan.latency =
-      std::min(plan.latency, timeouts.node_timeout / 80);  // Or healthy nodes are suspected for ever.
+      std::min(plan.latency, timeouts.node_timeout / 30);  // Or healthy nodes are suspected for ever.
   vary(random, plan.sync_time, {100us, 10ms, 20ms});
 }
 
