@@ -61,6 +61,16 @@ STACK_OF(X509) * chain_of(SSL_CTX* context) {
   return chain;
 }
 
+// OpenSSL would parse their extensions in the first handshake, when other threads may be reading them.
+void parse_authorities(SSL_CTX* context) {
+  const STACK_OF(X509_OBJECT)* const objects = X509_STORE_get0_objects(SSL_CTX_get_cert_store(context));
+  for (int i = 0; i < sk_X509_OBJECT_num(objects); ++i) {
+    if (X509* const authority = X509_OBJECT_get0_X509(sk_X509_OBJECT_value(objects, i)))
+      X509_check_purpose(authority, -1, 0);
+  }
+  ERR_clear_error();
+}
+
 using Verification = std::unique_ptr<X509_STORE_CTX, decltype(&X509_STORE_CTX_free)>;
 
 // Checks the context's own certificate as a peer would.
@@ -145,6 +155,7 @@ TlsContext::TlsContext(TlsFiles files)
   X509_STORE_set_flags(SSL_CTX_get_cert_store(context), X509_V_FLAG_PARTIAL_CHAIN);
   if (!authority.empty())
     require(SSL_CTX_load_verify_file(context, authority.c_str()), "reading " + authority);
+  parse_authorities(context);
   if (certificate.empty()) return;
   require(SSL_CTX_use_certificate_chain_file(context, certificate.c_str()), "reading " + certificate);
   use_key(context, key);
