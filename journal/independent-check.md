@@ -1,0 +1,123 @@
+# The independent check
+
+Testers who had not seen `src/` or the simulator listed what the manual promises, and checked it from outside. The
+drills came from the same project as the server, so a second recorder and judge were written too: `tests/audit`.
+This page has the check of the release after 56c292e. [The check of 56c292e](independent-check-56c292e.md) explains how the judge works, and
+lists the older claims, all of which are still checked in every run.
+
+```sh
+make cluster-test TESTS=tests/audit                                           # 13 faults and the planted violations
+sudo tests/audit/audit.py machines --dir D --duration 3600 --keep-going       # every kind of fault, default settings
+tests/audit/audit.py observe HOST:PORT --gateway HOST:PORT --dir D            # faults caused from outside; needs only Python
+```
+
+A run has twelve nodes in three racks and two gateways. Each has a network namespace, and each node an ext4 image whose power can be cut. The first
+gateway is never stopped, so nothing excuses its errors but a shard that is down. About 100 clients work on six slots: directly, at replicas and through the
+gateways. A subscriber listens at every node and gateway. A seed fixes the order of the faults, but not their timing.
+
+## The claims, and what checks them
+
+| Claim | Page | Check | Aimed at by |
+| --- | --- | --- | --- |
+| 1. No acknowledged write is lost | promises | Each write's token is in the final contents | all |
+| 2. Each key is linearizable, and a transaction or script is one step | promises | Every reply fits the final order and real time, whichever way it came | all |
+| 3. One node for a slot and epoch | promises | `FENCE` in transactions, also through gateways | all |
+| 4. A dead shard fails only its own slots | promises | The other slots take writes, also through a gateway | `dead_shard` |
+| 5. Promotion within 10 s | promises | Every slot takes a write in that time, also through a gateway | all that a shard survives |
+| By default, a power cut loses nothing and needs no operator | durability | As 1, and full strength within 60 s | `blackout`, `shard_blackout`, `blackout_amid_change`, `havoc` |
+| No write is acknowledged or seen before it is synced; other reads wait for no disk | durability | With a shard's three disks frozen, only a read of an idle key is answered | `stuck_disks` |
+| `ack-after` changes live | durability | Back to `disk`, and then a power cut | `back_to_disk`. **Finding 5** |
+| A gateway runs each write once, with its true reply | gateway | As 1 and 2, for plain writes, pipelines, transactions, `WATCH` and scripts | all. **Finding 2** |
+| That covers blocking pops | gateway | A queue that only one gateway's clients use loses, repeats and passes over no job | all |
+| One client's commands for a slot keep their order | gateway | Pipelines, sent at once or bit by bit, with transactions, blocking pops, commands over many slots and 1.1 MB requests among them | all |
+| `TRYAGAIN` means that it did not run | gateway | A refused token is never in the final contents | `shatter`, `dead_shard`, `cut_gateway` |
+| No error through faults | gateway | None at all in a fault that each shard survives. Otherwise `TRYAGAIN` only after 2 s without a write, `INDOUBT` only after 30 s, and no wait over 45 s | all. **Findings 2, 3 and 6** |
+| A gateway that dies, sleeps or is cut off does no harm | gateway | As 1 and 2 | `stop_gateway`, `stop_gateway_in_failover`, `pause_gateway`, `cut_gateway`, `strand_gateway` |
+| Gateways follow `quorate recover` | gateway | They take writes afterwards | `lost_racks`. **Finding 4** |
+| Subscribers move to the new primary | gateway | One that subscribed before a round's faults hears every slot after them | all |
+| Reads at replicas are never stale | clients | As 2, for plain reads, pipelines and `EVAL_RO` | all |
+| A message or notification leaves only once its write is safe | limits, notifications | Its write is in the final contents, and no request that began after it was heard misses that write | all |
+| A message comes at most once, and a node's events in order | promises, notifications | Counts for each subscriber; events are counted over all nodes | all. **Finding 1** |
+| A stopped script leaves no effect | scripting | Neither its writes, nor its transaction's, nor its messages ever show | all, for memory; `endless_script`, for time |
+| Cursors work across failovers and moves | compatibility, gateway | Slow scans of growing collections, by all three ways, and `SCAN` through a gateway, miss nothing | all |
+| A sick copy is dropped, and a sick primary hands over | configuration | A copy that is 40 or 150 ms of round trip away leaves the in-sync set within 15 s, with no error at gateways | `slow_machine`; also `lossy_machine`, `slow_then_dead`, `stuck_disk` |
+| A silent rack is failed over early, and safely | design-detection | As 1 to 3, with silences of about that length. The waits are logged, not judged | `pause_rack`, `stutter_rack`, `vanish`, `flicker` |
+| A deposed primary is repaired | durability | It crashes or loses power meanwhile, and is then asked to lead. Digests must agree | `deposed`, `partition`, `one_way` |
+| Only named keys with an expiry are evicted, and they stay gone | eviction | Keys with an earlier expiry, a named key without one and a named `ONCE` token outlast a full shard and a crash | `eviction` |
+| `quorate set` reaches every node, for good | live-changes | Nodes that answered have it at once; all have it after a crash, also one that was away or emptied | `live_setting` |
+| Restoring one shard touches no other | backups | Its slots equal the backup, and the rest are as before | the end of most rounds |
+
+Not checked here: TLS, ACLs and the rotation of secrets, `quorate migrate`, HyperLogLog, RESP3, limits, clock steps and speed. The audit
+cannot tell a repair from a full copy, and takes the nodes' word for their votes.
+
+## The judges can fail
+
+`test_audit_traffic.py` plants violations, and each must be reported as its own kind. Five go into a real run: a stale read at a replica, a write that
+runs twice, wrong contents after a restore, a subscriber that hears nothing, and a scan that misses keys. The rest are small written histories, each beside a
+correct one that must pass. The checks of live settings, of a slow copy's eviction and of gateways after a recovery are plain comparisons, with no planted case.
+
+One was also tried on real nodes: `stuck_disks` against `ack-after memory` reported both an unsynced acknowledgement and an unsynced read.
+
+## What was found
+
+No run lost an acknowledged write with default settings, ran a write twice, or gave a stale read. Five findings were the gateway's, and one the nodes'.
+
+**1. A subscriber at a gateway heard one message twice** (`7728578`). The message reached the subscriber's node at once, and the other nodes only when a split
+had healed. The gateway had moved the subscriber meanwhile. A rolling restart did the same within 5 ms. Since `9e8dddd` such messages carry ids.
+
+**2. Writes got `INDOUBT` at a healthy gateway after reshardings** (`1645662`). A shard answered `FORGOTTEN` with a horizon two and then four minutes in the
+future, in a cluster that was three minutes old and had one clock. No write ran twice. Fixed in `9e8dddd`.
+
+**3. A gateway held pipelines far past its limits** (`1645662`). With two racks emptied, nodes kept redirecting to nodes that could not serve, and a pipeline got its last
+error after 63 s, and in the hour below after 363 s. It first showed as the audit's own slowness in stopping its clients, and no judge looked for it. One does now. Fixed in `9e8dddd`.
+
+**4. After the recovery of a lost roll, every gateway was useless until restarted** (`1645662`). The cluster had a new id. The audit at first restarted the gateways
+itself. Since `9e8dddd` they follow the recovery, and the audit demands it.
+
+**5. A power cut just after going back to `ack-after disk` needed an operator** (`680bbf3`, three times). Status already said `disk`, but an idle shard had not yet
+marked its logs as synced. Nothing was lost. Over 25 tries with busy shards passed, and the first guess, that an idle shard never marked them, was wrong: the window
+was 350 ms. Since `42d6de3` it is one sync long.
+
+**6. `INDOUBT` came up to 0.6 s before `--doubt-time`** (`653528b`), for shards that were down for good. Its cause was not traced. It has not shown since `9e8dddd`, which reworked those deadlines, in
+runs with over 1,000 such replies.
+
+**The audit's own faults.** Its planted fencing error could pick a read that had no fence, which failed the test before it was landed. And it blamed a restarted gateway
+when an idle client found its old connection closed. It now excuses a lost connection only if that was made before the gateway was stopped.
+
+On the frozen code it took the cluster for whole just after two racks were emptied, when no node had noticed yet. So it skipped the recovery that every node then asked for, and could not read the data back.
+Full strength now also needs every in-sync copy to be a node that is running.
+
+## What was run
+
+All on one 32-core machine that other work kept busy, with load averages of 35 to 87 when sampled. A fault is one episode, of 59 kinds, and may hold several failures.
+Requests are those that were answered and judged.
+
+| Code | Run | Faults | Requests | Result |
+| --- | --- | --- | --- | --- |
+| `7728578` to `653528b` | 18 short runs, 82 minutes | 1,020 | 5.8 million | 12 failed, with findings 1 to 6 |
+| `f0c6d69` | **An unbroken hour**, default settings, seed 100 | 690 | 4.6 million | **Failed** in 11 of 61 rounds, with findings 1 to 3 only. None of 1.9 million writes was lost |
+| `fad84d5` to `ff0cf3e`, after the fixes | 5 runs, 39 minutes; three aimed at the findings | 450 | 2.7 million | Held |
+| `b6095a8`, the freeze | 9 minutes, default settings, seed 201 | 106 | 0.7 million | Eight rounds held. **The ninth failed by the audit's own race**, and was not judged |
+| `b6095a8` | The same seed with that race mended, 16 minutes | 162 | 1.5 million | Held |
+| `f9d2f61` | 17 minutes, default settings | 182 | 1.6 million | Held |
+| `558d83a`, `f9d2f61` | 3 runs of 7 minutes: small logs and backlog; epoll and light load; `ack-after memory` | 282 | 1.0 million | Held |
+| `e384b7a` | 7 minutes, default settings, starting with two shards | 79 | 0.6 million | Held |
+
+The nodes and gateways of the last three rows differ from the freeze by `2323c63`.
+
+The hour began before the gateway's fixes, so **the final code has had no unbroken hour**. Its longest run is 17 minutes. The hour had 18 repeated messages, one early `INDOUBT`, and
+38 requests held for over 45 s. About 14 of its minutes went on waiting for the last clients before its 12 recoveries, mostly through finding 3. It left out `back_to_disk`, and the pipelines that mix
+transactions, blocking pops and large requests came later. In every run, default settings are how the nodes start: notifications are turned on in every other round, and a few episodes change a live setting and reset it.
+
+The longest wait of any write at a gateway, for each episode of the later runs, in seconds. The audit's own clients share one busy core, so these are upper bounds.
+
+| Episode | Count | Median | Worst |
+| --- | --- | --- | --- |
+| `kill` | 32 | 0.16 | 1.1 |
+| `kill_rack` | 18 | 0.18 | 2.2 |
+| `pause` | 30 | 0.45 | 3.5 |
+| `pause_rack` | 18 | 0.26 | 0.46 |
+| `vanish` | 17 | 0.35 | 2.9 |
+| `slow_machine` | 17 | 0.52 | 6.3 |
+| `stuck_disk` | 18 | 0.38 | 0.94 |
+| `blackout` | 15 | 0.95 | 2.3 |
