@@ -102,8 +102,9 @@ Requests are those that were answered and judged.
 | `f9d2f61` | 17 minutes, default settings | 182 | 1.6 million | Held |
 | `558d83a`, `f9d2f61` | 3 runs of 7 minutes: small logs and backlog; epoll and light load; `ack-after memory` | 282 | 1.0 million | Held |
 | `e384b7a` | 7 minutes, default settings, starting with two shards | 79 | 0.6 million | Held |
+| `f7bc652` | 2 minutes, default settings, without `lost_racks` | 31 | 0.3 million | Held |
 
-The nodes and gateways of the last three rows differ from the freeze by `2323c63`.
+The nodes and gateways of the last four rows differ from the freeze by `2323c63`, and those of the last by `0447b7a` too.
 
 The hour began before the gateway's fixes, so **the final code has had no unbroken hour**. Its longest run is 17 minutes. The hour had 18 repeated messages, one early `INDOUBT`, and
 38 requests held for over 45 s. About 14 of its minutes went on waiting for the last clients before its 12 recoveries, mostly through finding 3. It left out `back_to_disk`, and the pipelines that mix
