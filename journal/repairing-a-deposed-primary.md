@@ -31,7 +31,19 @@ Random seeds did not catch the second in 1,500 tries with the rule broken, nor t
 ## Results
 
 `bench/large-shard --gigabytes 1` on a busy machine, at 11,000 operations a second: a primary with 0.2 s of dropped writes that was away for 7 s was in sync
-0.13 s after it woke, three times out of three. A full copy took 3.1 s. No step depends on the data's size, but 17 GB was not run.
+0.13 s after it woke, three times out of three. A full copy took 3.1 s.
+
+At c18e3c0, on a 32-core AMD EPYC virtual machine with `--wipes 0 --restarts 0 --set compact-after=100gb`, and `--set maxmemory=30gb` for the larger two:
+
+| Size | Keys | In sync after | Conditions |
+| --- | --- | --- | --- |
+| 1 GB | 5.5 million | 0.14 s | One deposal, with the machine otherwise idle |
+| 4 GB | 21.9 million | 0.11, 0.13 and 0.11 s | The 17 GB shard was being filled on the same machine and disk |
+| 17 GB | 93 million | Not measured | It was still being filled at the run's limit of 425 s |
+
+At 4 GB the three logs show repairs of 9, 60 and 72 keys, and no full copy. The load's checks found no lost write and no wrong answer, and 443 writes ended in doubt.
+The slowest request of each deposal took 7.2 s, about as long as the primary was paused. The time does not grow from 1 to 4 GB, and no step depends on the data's size, but that is no measurement of 17 GB.
+The 4 GB shard took about 115 s to fill, so allow 17 GB over eight minutes.
 
 Of 6,000 seeds in the four mixes, 879 had a repair, 22 asked again, 13 refused one and 422 read the log on disk. One failed, with neither in it: two older
 folders came back after a change of `ack-after`.
