@@ -56,7 +56,7 @@ More machines arrived between these runs, so the rows do not isolate the changes
 
 The last two rows differ by twice. The second had a sixth more nodes on each machine, and 10 generators in place of 14. That is how near these machines are to saturation.
 
-At 540 nodes on 42 servers and 2,000,000 ops/s, a first kill cost 0.39 s, and [the series of five](../docs/scale.md) 0.47 to 0.55 s.
+At 540 nodes on 42 servers and 2,000,000 ops/s, a first kill cost 0.39 s, and [the series of five](scale-at-56c292e.md) 0.47 to 0.55 s.
 
 ## The history check failed, and was wrong
 

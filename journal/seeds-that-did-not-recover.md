@@ -7,10 +7,25 @@ At e712308, 28 virtual machines of 8 cores ran about 480,000 new seeds. None bro
 | Seeds | What happened | Cause | Outcome |
 | --- | --- | --- | --- |
 | 5 | A slot move was tried again for ever, always between shards of one copy | A lone primary confirms a round in the turn that seals it, after the move has had its step. The move's next step then came with the next heartbeat. With a heartbeat perturbed past `fresh_for`, the primary was stale again by then, so the step never ran. With the product's timers each step only waited 150 ms | Fixed: such a round now brings another turn. All five pass with that change alone, and a story fails without it |
-| 8 | Latency did not recover, seven times from a capped link | Not traced here | The final sweep shows what remains |
+| 8 | Latency did not recover, seven times from a capped link | Not traced here | The judging of capped and lossy nodes was changed. Two of the eight still failed afterwards |
 | 9 | Healthy nodes were suspected every second or so, and never failed | All had a `node-timeout` of 50 ms and 1.7 ms of delay each way. The exact race was not traced | Left. The voters clear each suspicion |
 | 4 | A shard of two copies stayed on one | All had an `evict-after` of 45 to 50 ms, with syncs of 20 ms. A replica cannot answer in half of that, so it is never admitted | Left. The setting asks for more than the disk gives |
 | 1 | No promotion | A shard of two copies had evicted its only replica, with an `evict-after` of 120 ms, just before its primary lost power | Left. Promise 5 needs an in-sync replica |
-| 2 | Emptied nodes stayed outside the cluster | Every one of their `join` seeds was emptied too. A cluster may invite such a node only if it knows all of that node's seeds as its own addresses, and here, by reading, it no longer did | Left. Inviting a node whose seeds are merely in no cluster would let an old cluster take a new one's machines before `create`, which is the fault that the rule prevents |
+| 2 | Emptied nodes stayed outside the cluster | Every one of their `join` seeds was emptied too. A cluster may invite such a node only if it knows all of that node's seeds as its own addresses, and in the simulator seeds are names, which match no address | Left. Inviting a node whose seeds are merely in no cluster would let an old cluster take a new one's machines before `create`, which is the fault that the rule prevents |
 | 2 | The cluster was never heard of again | In the one that was traced, every node was killed 1 ms after `CREATE` answered, before any had saved the map, and the creator's folder was emptied | Left. No write had been acknowledged |
 | 1 | A node did not learn the roll | Not traced | Left |
+
+## The sweep of the frozen code
+
+At b6095a8, 14 machines of 8 cores ran for 26 minutes: 925,160 small seeds from 3,000,000,000 on, and 897 seeds of 540 nodes. That is short of the
+million and the thousand that were wanted. No seed broke a safety rule, and none of 540 nodes failed. 63 small ones missed a deadline:
+
+| Seeds | What happened | Settings | Example |
+| --- | --- | --- | --- |
+| 39 | Latency did not recover from a sick machine. Not traced | Not looked at | 3202004068 |
+| 10 | A shard of two copies stayed on one | `evict-after` of 45 to 64 ms, with syncs of 10 or 20 ms | 3202109831 |
+| 8 | Emptied nodes stayed outside, with all of their seeds emptied too | Defaults among them | 3101023522 |
+| 6 | No promotion, because the primary was the only copy in sync when it died | `evict-after` of 50 to 176 ms | 3206004717 |
+
+The endless suspicions are absent only because that build capped latency at an eightieth of `node-timeout`. That was a loosened test and no fix, so the cap is a
+thirtieth again, and they should be expected in the next sweep. These seeds replay only at b6095a8.

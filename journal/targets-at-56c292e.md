@@ -69,7 +69,7 @@ The target for p99.9 under a disturbance was twice the quiet figure, and was met
 
 ## Whole clusters
 
-The runs in [the manual](../docs/scale.md) were at 6abb166, and the idle figures at a near ancestor. The overload ran at 485d337, and
+The runs in [the record of them](scale-at-56c292e.md) were at 6abb166, and the idle figures at a near ancestor. The overload ran at 485d337, and
 the large shard and the comparison of `ack-after` modes at 17db333. The rolling restart ran at 02efcaf, and its longest outage was 45 ms against an aim of 50.
 
 | Test | Aim | Measured | Outcome |
