@@ -16,9 +16,13 @@ def cluster(make_cluster):
     return make_cluster(compact_after="8mb")
 
 
-@pytest.fixture(params=[100, 40_000])
+# Under a sanitizer the nodes cannot carry 2,000 large values a second, and the backlog would time out.
+@pytest.fixture(
+    params=[(100, 2000), (40_000, 200), pytest.param((40_000, 2000), marks=pytest.mark.slow)], ids=str
+)
 def traffic(request, cluster, load):
-    return load(cluster, value_size=request.param, keys=min(50_000, 40_000_000 // request.param), timeout=30)
+    size, rate = request.param
+    return load(cluster, value_size=size, rate=rate, keys=min(50_000, 40_000_000 // size), timeout=30)
 
 
 def levels(cluster):
