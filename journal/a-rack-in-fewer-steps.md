@@ -111,3 +111,6 @@ had died. From suspicion to take-over took 35 to 74 ms, against three round trip
   were alone, and waited 300 ms before saying so: the outage was 728 ms. They no longer wait when that replica is there to rejoin.
 - **The load generator overstated outages.** A write stranded on a paused primary counted as waiting until its timeout, so any later gap in that shard's traffic passed for an outage.
   With 180 shards those gaps reach several hundred milliseconds. A write that later ones have overtaken no longer counts.
+- **A renewal began in the middle of a rack's elections.** With 1,500 nodes, four kills cost 0.16 to 0.28 s and the fifth 1.16 s. The rebalancer had been handing shards back to the rack before, and
+  had used up the 1.5 s that a renewal waits. So the voters were sealed 0.17 s after the kill, the driver was sent every new record by every voter, and eight shards waited 0.75 s for it. A failure
+  now starts that wait again. A renewal that has already begun when a rack dies still holds the elections up.

@@ -10,14 +10,23 @@ constexpr std::size_t kStaggeredRanks = 4;
 }  // namespace
 
 bool RenewalScheduler::elections_pending() const {
-  // By then their news has come. A driver without it would be sent every new record by every voter.
-  const Instant ballots_over = store_.last_ballot() + timing_.lull(map_.seats()) * 5 / 4;
-  return detector_.busy() || !timers_.reached(ballots_over) ||
-         std::ranges::any_of(map_.active_records(), [&](const Record& record) {
+  return detector_.busy() || std::ranges::any_of(map_.active_records(), [&](const Record& record) {
            const std::size_t live = map_.live_copies(record);
            const NodeEntry* primary = map_.node(record.primary().node);
            return (live > 0 && live < record.in_sync.size()) || (live > 1 && primary && primary->draining);
          });
+}
+
+// Elections get the whole wait, even if hand-overs have used up most of it when a rack dies.
+bool RenewalScheduler::waits_for_ballots() {
+  const Instant now = timers_.now();
+  const bool elections = elections_pending();
+  if (!std::exchange(elections_seen_, elections) && elections) elections_since_ = now;
+  const Instant since =
+      std::clamp(elections_since_, needed_since_, needed_since_ + timing_.wait_for_elections);
+  // By then their news has come. A driver without it would be sent every new record by every voter.
+  const Instant ballots_over = store_.last_ballot() + timing_.lull(map_.seats()) * 5 / 4;
+  return now < since + timing_.wait_for_elections && (elections || !timers_.reached(ballots_over));
 }
 
 // The first few live seats go one by one, and the rest far behind them.
@@ -54,7 +63,7 @@ std::optional<std::vector<Seat>> RenewalScheduler::look() {
     return std::nullopt;
   }
   needed_since_ = std::min(needed_since_, now);
-  if (!sealed && now < needed_since_ + timing_.wait_for_elections && elections_pending()) {
+  if (!sealed && waits_for_ballots()) {
     look_at_ = now + pace();
     return std::nullopt;
   }

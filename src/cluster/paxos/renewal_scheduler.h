@@ -27,6 +27,7 @@ class RenewalScheduler {
 
  private:
   bool elections_pending() const;
+  bool waits_for_ballots();
   std::size_t rank() const;
   Duration pace() const;  // Between looks at a changing map.
   Duration stagger() const;
@@ -41,6 +42,8 @@ class RenewalScheduler {
   Instant look_at_ = kNever;
   Instant needed_since_ = kNever;
   Instant ripe_since_ = kNever;  // Needed, and with no election left to wait for.
+  bool elections_seen_ = false;  // At the last look.
+  Instant elections_since_{};
 };
 
 }  // namespace quorate::cluster

@@ -104,6 +104,22 @@ STORY(SilentRack, CostsLittleMoreIfItsPrimaryHasJustDroppedAHealthyReplica) {
   EXPECT_LT(story.outage(), 0.3);
 }
 
+// Rebalancing keeps a renewal waiting, and the rack goes just before that wait runs out.
+STORY(SilentRack, IsFailedOverBeforeARenewalThatWasAboutToBegin) {
+  Story story(seven_racks());
+  story.run_for(2s);
+  const unsigned renewals = story.events("renewal");
+  for (unsigned shard = 0; shard < 18; ++shard) {
+    story.process(story.candidate(shard))->request("FAILOVER", "", nullptr);
+    story.run_for(76ms);
+  }
+  story.lose(story.rack(3), Loss::kPause);
+  EXPECT_LT(story.outage(), 0.25);
+  EXPECT_EQ(story.events("renewal"), renewals);
+  story.run_for(3s);
+  EXPECT_EQ(story.events("renewal"), renewals + 1);
+}
+
 STORY(ShortBallots, NeedNoPrepareOfTheirOwnWhenARackIsKilled) {
   Story story(seven_racks());
   story.run_for(2s);
