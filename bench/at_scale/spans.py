@@ -82,7 +82,7 @@ def series_in(span: Span, report: Any, name: str) -> list[float]:
 
 
 def show_requests(span: Span, reports: list[Any]) -> float:
-    """What an application sees, which through a gateway is all there is. Returns the longest wait."""
+    """What an application sees. Returns the longest wait."""
     slowest = [max(series_in(span, report, "max_ms"), default=0) for report in reports] or [0]
     failed = sum(sum(series_in(span, report, "errors")) for report in reports)
     settled = Span(span.start + SETTLING, min(span.end, span.start + SETTLING + 3))
@@ -131,14 +131,13 @@ def show(origin: float, faults: list[Any], reports: list[Any], events: list[Any]
     show_requests(Span(origin, starts[0]), reports)
     show_events(Span(origin, starts[0]), events, {})
     worst = collections.defaultdict(list)
-    direct = any(len(report["shards"]) > 1 for report in reports)
     hit: dict[str, str] = {}
     for fault, end in zip(faults, starts[1:], strict=True):
         span, kinds, name = Span(fault["at"], end), {}, fault["what"].partition("=")[0]
         if fault.get("before"):
             hit, kinds = ids_hit(fault), damage(fault)
         print(f"At {span.start - origin:.1f} s: {fault['what']}", f"({len(hit)} nodes)" if kinds else "")
-        worst[f"Outage after {name}"].append(show_shards(span, reports, kinds if direct else {}))
+        worst[f"Outage after {name}"].append(show_shards(span, reports, kinds))
         worst[f"Slowest request after {name}"].append(show_requests(span, reports))
         show_events(span, events, hit)
     for name, times in worst.items():

@@ -1,10 +1,11 @@
 """quorate bench: it must send the mix that it claims, and notice wrong answers."""
 
+import contextlib
 import json
 import time
 
 import pytest
-from harness import quorate
+from harness import Bench, quorate
 
 # Per 100 operations. Three are transactions of an HSET and an HINCRBY, and five SETs are fare holds.
 MIX = {
@@ -75,6 +76,21 @@ def test_an_outage_is_charged_to_its_shard_and_to_latency(make_cluster, load):
     report = traffic.finish()
     assert report["shards"][0]["longest_write_outage_ms"] > 1800
     assert report["writes"]["p99_ms"] > 1000 and report["errors"] == 0
+
+
+def test_an_outage_behind_a_gateway_is_charged_to_its_real_shard(make_cluster, folder):
+    cluster = make_cluster(shards=2, replicas=0, node_timeout="60s")
+    gateway, stalled = cluster.add_gateway(hold_time=60), cluster.primary(1)
+    with contextlib.closing(Bench([gateway.address], folder, cluster.env, timeout=60)) as traffic:
+        traffic.wait_running()
+        traffic.wait_served()
+        stalled.pause()
+        time.sleep(2)
+        stalled.resume()
+        traffic.wait_served()
+        well, ill = traffic.finish()["shards"]
+    assert ill["first_primary"] == stalled.address
+    assert well["longest_write_outage_ms"] < 1800 < ill["longest_write_outage_ms"]
 
 
 @pytest.mark.parametrize(

@@ -107,7 +107,8 @@ void Clients::dispatch(Call& call) {
   Client& client = call.client;
   const Command& command = call.command;
   const Rule& rule = rules_[command.id];
-  if (!client.login && !command.has(commands::kNoAuth)) {
+  // Whatever goes to a node needs a link, and so a login.
+  if (!client.login && (!command.has(commands::kNoAuth) || rule.handler == forward)) {
     if (!call.await_verdict("", "")) return;
     std::shared_ptr<Login> login = std::move(client.candidate);
     if (!login->accepted()) return call.fail(login->refusal);

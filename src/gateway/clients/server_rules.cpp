@@ -131,6 +131,7 @@ constexpr Rule kRules[] = {
     {"role", role},
     {"info", info, Rule::kQueueable},
     {"config|get", forward, Rule::kQueueable},
+    {"gateway|map", forward},
     {"quorate", refuse},
     {"quorate|status", forward_privately},
 };

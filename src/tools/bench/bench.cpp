@@ -63,7 +63,7 @@ void measure(const Options& options, const Workers& workers, Timeline& timeline,
 Result run(const Options& options) {
   client::MapWatcher watcher(options.seeds, options.access);
   const Population population(options);
-  Result result{.shards = Shards(*watcher.map()), .elapsed = Duration(1)};
+  Result result{.shards = Shards(*watcher.map(), options.access), .elapsed = Duration(1)};
   Timeline timeline(options.threads);
   Workers workers;
   for (unsigned thread = 0; thread < options.threads; ++thread) {

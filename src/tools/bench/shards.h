@@ -6,7 +6,8 @@
 namespace quorate::tools::bench {
 
 struct Shards {
-  explicit Shards(const client::SlotMap& map);
+  // If the map is a gateway's, they are the shards behind it.
+  Shards(const client::SlotMap& map, const client::Access& access);
 
   std::vector<std::uint16_t> of_slot;
   std::vector<SlotSet> slots;
