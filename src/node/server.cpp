@@ -151,7 +151,7 @@ void Server::follow_memory_share(Instant now) {
 void Server::run() {
   service_manager_.notify("READY=1");
   for (Instant due = turn(); !shutdown_.done(); due = turn()) {
-    const replication::Rest rest = replica_.rest();
+    const replication::Rest rest = service_.rest();
     loop_.turn(due, {rest.until, rest.awaited ? links_.fd(rest.awaited) : -1});
   }
   store_.reset();

@@ -87,6 +87,7 @@ void Downstream::send_stream(const Rounds& rounds, Offset sync_to, std::size_t w
     if (sent_ >= rounds.sealed_end()) {
       batch.ack_after = context_->view->ack_after;
       batch.urgent = rounds.last_urgent() > sent_round_;
+      batch.leisurely = rounds.leisurely();
       batch.round = sent_round_ = rounds.sealed();
     }
     if (batch.sync) sync_asked_ = sent_;

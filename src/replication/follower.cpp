@@ -103,6 +103,7 @@ bool Follower::take(const wire::Batch& batch) {
   session_.round = std::max(session_.round, batch.round);
   if (batch.round) copy_.follow_rule(batch.ack_after);
   if (batch.urgent) session_.urgent = batch.round;
+  session_.leisurely = batch.leisurely;
   session_.sync |= batch.sync;
   session_.batch_came = true;
   session_.nudged |= batch.bytes.empty() && !batch.round;
@@ -152,6 +153,11 @@ void Follower::stop() {
   if (!session_.link) return;
   context_.host.close(session_.link);
   link_closed(session_.link, heard_at_);
+}
+
+Rest Follower::rest() const {
+  if (!session_.leisurely || !copy_.syncing() || !session_.owed.empty()) return {};
+  return {heard_at_ + context_.timing().report_sync_within, session_.link};
 }
 
 void Follower::spoiled() {

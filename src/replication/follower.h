@@ -23,6 +23,8 @@ class Follower {
   Instant turn(Instant now) { return std::min(watch_.turn(now), tend_link(now)); }
   // The loop did not turn for a while, so silence until now proves nothing.
   void stalled(Instant now, Duration /*length*/) { heard_at_ = now; }
+  // As ShardCopy::rest.
+  Rest rest() const;
   // Acknowledges nothing more.
   void stop();
 
@@ -72,7 +74,8 @@ class Follower {
     } repair;
     bool welcomed = false;
     Round round;
-    Round urgent;  // The latest round that was.
+    Round urgent;            // The latest round that was.
+    bool leisurely = false;  // As the latest batch was.
     bool sync = false;
     bool batch_came = false;
     bool nudged = false;  // The primary wants an answer, even if there is no news.

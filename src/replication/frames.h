@@ -46,12 +46,13 @@ struct Batch {
   Round round;  // The round that these bytes complete, if any.
   Offset commit;
   bool sync = false;  // Sync everything so far, and say when that is done.
-  // These two go with a round.
+  // These three go with a round.
   AckAfter ack_after = AckAfter::kDisk;
-  bool urgent = false;  // Acknowledge it at once, and not along with a sync that is under way.
+  bool urgent = false;     // Acknowledge it at once, and not along with a sync that is under way.
+  bool leisurely = false;  // Another will come soon, and the end of a sync may wait for that.
   std::string_view bytes;
 
-  QUORATE_FIELDS(round, commit, sync, ack_after, urgent)
+  QUORATE_FIELDS(round, commit, sync, ack_after, urgent, leisurely)
 };
 
 // Part of a piece of a snapshot, stamped with the end of the stream sent so far.

@@ -23,7 +23,7 @@ struct Overruled {
   const SlotSet& slots;
 };
 
-// Before `until`, a primary needs no turn but for input from the link that it awaits, if there is one.
+// Before `until`, a copy needs no turn but for input from the link that it awaits, if there is one.
 struct Rest {
   Instant until{};
   LinkId awaited;

@@ -6,6 +6,7 @@
 #include <deque>
 
 #include "replication/context.h"
+#include "replication/gathering.h"
 #include "replication/recent_writes.h"
 
 namespace quorate::replication {
@@ -21,7 +22,9 @@ class Rounds {
   Barrier executed(std::string_view entries, const Footprint& keys);
   // As ShardCopy::awaited.
   void awaited(const Barrier& barrier) {
-    urgent_ |= barrier.round > sealed() && barrier.durable <= sealed_end_;
+    if (barrier.round <= sealed()) return;
+    urgent_ |= barrier.durable <= sealed_end_;
+    gathering_.awaited(barrier.durable > sealed_end_);
   }
   // Applies entries that no command made, and adds them likewise. Empty if they are malformed.
   std::optional<Round> execute(std::string_view entries);
@@ -34,7 +37,9 @@ class Rounds {
   void confirm(Round acknowledged, Offset synced, Instant now);
 
   // Until when it would seal nothing, whatever commands ran.
-  Instant rests_until() const { return sealed_at_ + context_.pace; }
+  Instant rests_until() const { return shared_until_.value_or(sealed_at_ + gathering_.gap(context_.pace)); }
+  // Whether the next round will come soon enough for followers to report their syncs with it.
+  bool leisurely() const { return context_.pace > 0us && gathering_.mostly_reads(); }
   // Whether only this copy's own log keeps the oldest round from being committed.
   bool awaits_only_log(Offset followers_synced) const;
 
@@ -60,20 +65,25 @@ class Rounds {
     Offset end;
     LogMark mark;
     bool needs_sync;
+    bool empty;
     Instant at;
   };
 
   bool needs_sync() const {
     return context_.view->ack_after == AckAfter::kDisk || context_.view->in_sync.size() == 1;
   }
+  bool near() const { return quickest_round_ <= 2 * context_.options.round_gap; }
   Instant seal_at() const;
   LogMark log_reach(const Sealed& sealed) const;
   bool logged(const Sealed& sealed) const;
   void advance_confirmed(Round acknowledged, Instant now);
-  void advance_commit(Offset synced);
+  void advance_commit(Offset synced, Instant now);
 
   Context& context_;
   RecentWrites recent_writes_;
+  Gathering gathering_{context_.options};
+  // While the reads of the one round in flight wait for its sync: when an urgent round is to free them.
+  std::optional<Instant> shared_until_;
   std::deque<Sealed> uncommitted_;  // Their rounds are consecutive, but for confirmed ones that had no bytes.
   bool wanted_ = true;
   bool urgent_ = false;  // As last_urgent(), of the open round.

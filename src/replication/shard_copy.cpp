@@ -18,6 +18,7 @@ class ShardCopy::Roles {
       : context(node, options, dataset, disk, host, seed) {}
 
   Primary* primary() { return std::get_if<Primary>(&role_); }
+  Follower* follower() { return std::get_if<Follower>(&role_); }
 
   void order(Order order, Instant now) {
     notice_time(now);
@@ -342,6 +343,7 @@ std::vector<NodeId> ShardCopy::out_of_reach(Instant now) const {
 void ShardCopy::set_pace(Duration pace) { roles_->context.pace = pace; }
 
 Rest ShardCopy::rest() const {
+  if (const Follower* follower = roles_->follower()) return follower->rest();
   return roles_->context.pace > 0us && leading() ? roles_->primary()->rest() : Rest();
 }
 

@@ -36,9 +36,9 @@ class ShardCopy {
   // Returns when it wants the next turn.
   Instant turn(Instant now);
 
-  // Keeps a primary's rounds at least this far apart. With any pace, rest() says what the loop may sleep
-  // through.
+  // Keeps a primary's rounds at least this far apart.
   void set_pace(Duration pace);
+  // What the loop may sleep through.
   Rest rest() const;
 
   // ---- Commands ----

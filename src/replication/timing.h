@@ -24,8 +24,10 @@ struct Timing {
   Duration bulk_patience = 5 * link_patience;  // The same for a copy that would have to start over.
   Duration first_redial = 1ms;                 // Doubles after each failure.
   Duration longest_redial = 200ms;
-  Duration offer_again = 20ms;        // Between a slot move's tries to reach its target.
-  Duration apply_every = 50ms;        // A follower applies in bulk, which lets the dataset prefetch.
+  Duration offer_again = 20ms;  // Between a slot move's tries to reach its target.
+  Duration apply_every = 50ms;  // A follower applies in bulk, which lets the dataset prefetch.
+  // The longest that a follower sleeps through its sync's end, in wait for the next round.
+  Duration report_sync_within = std::min<Duration>(2ms, given.slow_margin / 2);
   Duration keep_backlog_for = 10min;  // For a copy that left and may come back.
 
   // ---- Leaving the in-sync set ----

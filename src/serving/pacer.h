@@ -22,11 +22,14 @@ class Pacer {
   Duration pace(Duration longest, Instant now) {
     if (const Duration window = now - window_began_; window >= kWindow) {
       pays_ = arrivals_ * longest >= kFewestArrivals * window && eager_ * kArrivalsPerEager < arrivals_;
+      idle_ = arrivals_ == 0;
       window_began_ = now;
       arrivals_ = eager_ = 0;
     }
     return pays_ ? longest : Duration::zero();
   }
+  // No client has sent anything lately.
+  bool idle() const { return idle_ && arrivals_ == 0; }
 
  private:
   static constexpr Duration kWindow = 10ms;
@@ -39,6 +42,7 @@ class Pacer {
   std::int64_t arrivals_ = 0;
   std::int64_t eager_ = 0;
   bool pays_ = false;
+  bool idle_ = true;
 };
 
 }  // namespace quorate::serving

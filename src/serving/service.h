@@ -40,6 +40,10 @@ class Service {
     router.set_cut_off(replica_.out_of_reach(now));
     if (router.cut_off() && !replies.empty()) abandon();
   }
+  // What the loop may sleep through. A follower does not keep clients of its own waiting.
+  replication::Rest rest() const {
+    return replica_.leading() || pacer.idle() ? replica_.rest() : replication::Rest();
+  }
   // Clients and load balancers should look elsewhere. A primary that can still confirm its rounds is of use
   // even if every other node is dead.
   bool out_of_touch() const { return replica_.leading() ? router.cut_off() : router.routing().isolated; }

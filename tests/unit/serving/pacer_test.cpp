@@ -17,7 +17,6 @@ class PacerTest : public testing::Test {
     return pacer_.pace(500us, now_);
   }
 
- private:
   Pacer pacer_;
   Instant now_{1h};
 };
@@ -32,6 +31,16 @@ TEST_F(PacerTest, NeverHoldsUpClientsThatWaitForEachReply) {
   for (const int rate : {100, 1000, 6000, 20'000}) EXPECT_EQ(pace_with(1, rate), 0us);
   EXPECT_EQ(pace_with(8, 20'000), 0us);
   EXPECT_EQ(pace_with(50, 60'000), 0us);
+}
+
+TEST_F(PacerTest, IsIdleOnlyAfterAWholeWindowWithNoRequest) {
+  EXPECT_TRUE(pacer_.idle());
+  pacer_.heard(1s);
+  EXPECT_FALSE(pacer_.idle());
+  pacer_.pace(500us, now_ + 10ms);
+  EXPECT_FALSE(pacer_.idle());
+  pacer_.pace(500us, now_ + 20ms);
+  EXPECT_TRUE(pacer_.idle());
 }
 
 }  // namespace
