@@ -163,8 +163,15 @@ void Uring::exchange(bool sleep) {
   // overflow list. Some kernels post every connection's arrival at once, which is more than the ring holds.
   for (collect(); io_uring_sq_ready(ring_.get()) > 0 || io_uring_cq_has_overflow(ring_.get()); collect())
     enter(false);
-  for (const Write& write : writes_) {
-    if (write.stream->is_open()) write.stream->end_write(write.size, write.result);
+  // The kernel drops a completion only when it is out of memory, and there is no telling which.
+  QUORATE_CHECK(IO_URING_READ_ONCE(*ring_->cq.koverflow) == 0);
+  // Failures go last: an owner that hears of one may send on another stream, which must know what it has
+  // sent.
+  for (const bool failures : {false, true}) {
+    for (const Write& write : writes_) {
+      if ((write.result < 0) == failures && write.stream->is_open())
+        write.stream->end_write(write.size, write.result);
+    }
   }
   writes_.clear();
 }
