@@ -87,7 +87,7 @@ Outcome execute_tagged(Executor& executor, Session& session, const Prepared& req
     return Outcome();
   };
   if (const auto error = objection(parts, session, request, tag)) return refuse(*error);
-  const auto [verdict, stored] = parts.db.sessions().judge(tag);
+  const auto [verdict, stored] = parts.db.sessions().judge(tag, session.user_name());
   if (verdict != Verdict::kRun && verdict != Verdict::kRepeat)
     return refuse(error_for(verdict, parts.db.sessions().horizon()));
 
@@ -115,7 +115,7 @@ Outcome execute_tagged(Executor& executor, Session& session, const Prepared& req
   }
   if (tag.sequence == 0) return {parts.db.end(), parts.current.wrote};
   const std::string_view reply = out.view().substr(start + sessions::kFinalReply.size());
-  parts.db.store_reply(tag, slot_for_reply(parts, tag), reply);
+  parts.db.store_reply(tag, slot_for_reply(parts, tag), reply, session.user_name());
   return {parts.db.end(), true};
 }
 

@@ -198,8 +198,9 @@ void Keyspace::flush_slot(Slot slot) {
   store_.drop(slot);
 }
 
-void Keyspace::store_reply(const sessions::Tag& tag, Slot slot, std::string_view reply) {
-  keyspace::store_reply(store_.sessions(), writer_, tag, slot, reply);
+void Keyspace::store_reply(const sessions::Tag& tag, Slot slot, std::string_view reply,
+                           std::string_view user) {
+  keyspace::store_reply(store_.sessions(), writer_, tag, slot, reply, user);
 }
 
 void Keyspace::sweep_sessions() {

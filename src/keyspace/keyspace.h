@@ -119,7 +119,7 @@ class Keyspace final : public replication::Dataset {
 
   const sessions::SessionTable& sessions() const { return store_.sessions(); }
   // Between begin() and end(), as the last effect.
-  void store_reply(const sessions::Tag& tag, Slot slot, std::string_view reply);
+  void store_reply(const sessions::Tag& tag, Slot slot, std::string_view reply, std::string_view user);
   // On a primary, every ten seconds, between begin() and end(): forgets the sessions that have been idle for
   // five minutes. The entry's slot must be open for writes.
   void sweep_sessions();

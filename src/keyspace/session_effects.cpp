@@ -42,10 +42,11 @@ bool apply_session_effect(SessionTable& table, Slot slot, EffectCode code, ByteR
   return in.ok();
 }
 
-void store_reply(SessionTable& table, EntryWriter& out, const Tag& tag, Slot slot, std::string_view reply) {
+void store_reply(SessionTable& table, EntryWriter& out, const Tag& tag, Slot slot, std::string_view reply,
+                 std::string_view user) {
   StoredReply stored{tag.sequence, slot, slot != tag.slot, std::string(reply)};
   record_reply(out, tag.session, tag.floor, tag.stamp, stored);
-  table.store(tag.session, tag.floor, tag.stamp, std::move(stored));
+  table.store(tag.session, tag.floor, tag.stamp, std::move(stored), user);
 }
 
 void forget_session(SessionTable& table, EntryWriter& out, Slot slot, SessionId id) {

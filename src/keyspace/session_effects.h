@@ -15,7 +15,7 @@ bool apply_session_effect(sessions::SessionTable& table, Slot slot, EffectCode c
 
 // Each of these changes the table, and records that.
 void store_reply(sessions::SessionTable& table, EntryWriter& out, const sessions::Tag& tag, Slot slot,
-                 std::string_view reply);
+                 std::string_view reply, std::string_view user);
 void forget_session(sessions::SessionTable& table, EntryWriter& out, Slot slot, sessions::SessionId id);
 
 // Records the replies of `slots`, with every floor and the horizon.

@@ -23,7 +23,7 @@ const StoredReply* find(const Session* session, Sequence sequence) {
 
 }  // namespace
 
-SessionTable::Judgement SessionTable::judge(const Tag& tag) const {
+SessionTable::Judgement SessionTable::judge(const Tag& tag, std::string_view user) const {
   const auto found = sessions_.find(tag.session);
   const Session* const session = found == sessions_.end() ? nullptr : &found->second;
   const bool remembers_floor = session != nullptr && !QUORATE_BROKEN("N6_floor");
@@ -33,25 +33,48 @@ SessionTable::Judgement SessionTable::judge(const Tag& tag) const {
     const StoredReply* const reply = find(session, tag.sequence);
     if (reply != nullptr && !QUORATE_BROKEN("N5_repeat")) return {Verdict::kRepeat, reply};
     if (tag.stamp <= horizon_ && !QUORATE_BROKEN("N6_horizon")) return {Verdict::kForgotten};
-    if (!has_room(tag, session != nullptr)) return {Verdict::kFull};
+    if (!has_room(tag, session, user)) return {Verdict::kFull};
   }
   const bool in_order = tag.after == 0 || tag.after < floor || find(session, tag.after) != nullptr;
   return {in_order || QUORATE_BROKEN("N7_after") ? Verdict::kRun : Verdict::kOutOfOrder};
 }
 
-bool SessionTable::has_room(const Tag& tag, bool known) const {
-  if (!known && sessions_.size() >= limits_.sessions) return false;
-  return bytes_ <= limits_.bytes ||
-         (bytes_ <= 2 * limits_.bytes && tag.sequence <= std::max<Sequence>(tag.floor, 1));
+bool SessionTable::has_room(const Tag& tag, const Session* session, std::string_view user) const {
+  const bool known = session != nullptr;
+  constexpr std::size_t kReserves = 8;
+  const bool oldest = tag.sequence <= std::max<Sequence>(tag.floor, 1);
+  if ((known || sessions_.size() < limits_.sessions) && bytes_ <= (oldest ? 2 : 1) * limits_.bytes)
+    return true;
+  const auto found = usages_.find(known && !session->user->first.empty() ? session->user->first : user);
+  const Usage usage = found == usages_.end() ? Usage() : found->second;
+  return (known || usage.sessions < limits_.sessions / kReserves) && usage.bytes < limits_.bytes / kReserves;
+}
+
+void SessionTable::enrol(Session& session, std::string_view user) {
+  session.user = usages_.try_emplace(std::string(user)).first;
+  ++session.user->second.sessions;
+  session.user->second.bytes += session.bytes;
+}
+
+void SessionTable::strike_off(Session& session) {
+  session.user->second.bytes -= session.bytes;
+  if (--session.user->second.sessions == 0) usages_.erase(session.user);
 }
 
 void SessionTable::release(Session& session, const StoredReply& reply) {
   session.bytes -= size_of(reply);
+  session.user->second.bytes -= size_of(reply);
   bytes_ -= size_of(reply);
 }
 
-void SessionTable::store(SessionId id, Sequence floor, Stamp stamp, StoredReply reply) {
-  Session& session = sessions_[id];
+void SessionTable::store(SessionId id, Sequence floor, Stamp stamp, StoredReply reply,
+                         std::string_view user) {
+  const auto [entry, fresh] = sessions_.try_emplace(id);
+  Session& session = entry->second;
+  if (fresh || (session.user->first.empty() && !user.empty())) {
+    if (!fresh) strike_off(session);
+    enrol(session, user);
+  }
   session.floor = std::max(session.floor, floor);
   session.stamp = std::max(session.stamp, stamp);
   session.idle_sweeps = 0;
@@ -62,6 +85,7 @@ void SessionTable::store(SessionId id, Sequence floor, Stamp stamp, StoredReply 
   const auto place = place_of(replies, reply.sequence);
   if (place != replies.end() && place->sequence == reply.sequence) return;
   session.bytes += size_of(reply);
+  session.user->second.bytes += size_of(reply);
   bytes_ += size_of(reply);
   // Inserting into an empty deque would allocate a block in front each time.
   place == replies.end() ? replies.push_back(std::move(reply))
@@ -73,6 +97,7 @@ void SessionTable::forget(SessionId id, Stamp stamp) {
   const auto found = sessions_.find(id);
   if (found == sessions_.end() || found->second.stamp > stamp) return;
   bytes_ -= found->second.bytes;
+  strike_off(found->second);
   sessions_.erase(found);
 }
 
@@ -95,7 +120,9 @@ std::vector<SessionId> SessionTable::sweep(int patience) {
     if (++session.idle_sweeps > patience) expired.push_back(id);
   }
   if (expired.empty() && bytes_ > 2 * limits_.bytes) {
-    const auto bytes_of = [](const auto& entry) { return entry.second.bytes; };
+    const auto bytes_of = [](const auto& entry) {
+      return std::pair(entry.second.user->second.bytes, entry.second.bytes);
+    };
     expired.push_back(std::ranges::max_element(sessions_, {}, bytes_of)->first);
   }
   return expired;

@@ -24,14 +24,24 @@ struct StoredReply {
   std::string bytes;
 };
 
+// What one user's sessions take.
+struct Usage {
+  std::size_t sessions = 0;
+  std::size_t bytes = 0;
+};
+using Usages = std::map<std::string, Usage, std::less<>>;
+
 struct Session {
   Sequence floor = 0;
   Stamp stamp = 0;                  // The highest of the requests that have run.
   std::deque<StoredReply> replies;  // By rising sequence number, none below the floor.
   std::size_t bytes = 0;
   int idle_sweeps = 0;
+  // Only the primary that ran its requests knows their user. Elsewhere the name is empty.
+  Usages::iterator user;
 };
 
+// A user who has less than an eighth of each is exempt, so that one user cannot shut out the others.
 struct Limits {
   std::size_t sessions = 100'000;
   // Beyond this, only the oldest unsettled request of each session runs. Beyond twice this, none does.
@@ -54,11 +64,13 @@ class SessionTable {
   };
 
   explicit SessionTable(Limits limits = {}) : limits_(limits) {}
+  SessionTable(SessionTable&&) = default;
+  SessionTable& operator=(SessionTable&&) = default;
 
-  Judgement judge(const Tag& tag) const;
+  Judgement judge(const Tag& tag, std::string_view user = {}) const;
 
   // Raises the session's floor and stamp, and keeps the reply unless its sequence number is 0.
-  void store(SessionId id, Sequence floor, Stamp stamp, StoredReply reply);
+  void store(SessionId id, Sequence floor, Stamp stamp, StoredReply reply, std::string_view user = {});
   // Raises the horizon to `stamp`, and forgets the session unless it has a higher one.
   void forget(SessionId id, Stamp stamp);
   // For a slot that has left the shard, or never quite arrived.
@@ -66,7 +78,8 @@ class SessionTable {
   void clear();
 
   // Counts one more sweep against every session, and returns those that should be forgotten: the ones that
-  // have stored nothing for `patience` sweeps, and the largest if the table has no room for any request.
+  // have stored nothing for `patience` sweeps, and the largest user's largest if the table has no room for
+  // any request.
   std::vector<SessionId> sweep(int patience);
 
   const std::map<SessionId, Session>& sessions() const { return sessions_; }
@@ -74,11 +87,14 @@ class SessionTable {
   std::size_t bytes() const { return bytes_; }
 
  private:
-  bool has_room(const Tag& tag, bool known) const;
+  bool has_room(const Tag& tag, const Session* session, std::string_view user) const;
+  void enrol(Session& session, std::string_view user);
+  void strike_off(Session& session);
   void release(Session& session, const StoredReply& reply);
 
   Limits limits_;
   std::map<SessionId, Session> sessions_;
+  Usages usages_;
   Stamp horizon_ = 0;
   std::size_t bytes_ = 0;
 };

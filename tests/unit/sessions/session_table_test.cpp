@@ -82,5 +82,19 @@ TEST(SessionTable, AFullTableRunsOnlyEachSessionsOldestAndThenForgetsTheLargest)
   EXPECT_EQ(table.judge(tag(5, 5, 9)).verdict, kFull);
 }
 
+TEST(SessionTable, AUserWhoFillsItLeavesRoomForOthersAndLosesItsOwnSessions) {
+  SessionTable table({.sessions = 16, .bytes = 8000});
+  for (SessionId id = 100; id < 116; ++id)
+    table.store(id, 1, 1001, {1, 3, false, std::string(1000, 'x')}, "hog");
+  EXPECT_EQ(table.judge(tag(1), "hog").verdict, kFull);
+  EXPECT_EQ(table.judge(tag(2, 1, 100), "trips").verdict, kFull);
+  ASSERT_EQ(table.judge(tag(2), "trips").verdict, kRun);
+  table.store(7, 1, 1002, {2, 3, false, std::string(2000, 'x')}, "trips");
+  EXPECT_EQ(table.judge(tag(3), "trips").verdict, kFull);
+  EXPECT_THAT(table.sweep(30), testing::ElementsAre(100));
+  table.store(7, 3, 1002, {}, "trips");
+  EXPECT_EQ(table.judge(tag(4, 3), "trips").verdict, kRun);
+}
+
 }  // namespace
 }  // namespace quorate::sessions
