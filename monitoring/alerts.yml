@@ -121,3 +121,19 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} keeps refusing traffic on its bus port"
+
+  # Scrape gateways in a job whose name does not start with "quorate", so that they do not pass for nodes.
+  - name: quorate-gateway
+    rules:
+      - alert: QuorateGatewayFailing
+        expr: sum without (outcome) (increase(quorate_gateway_requests_failed_total[5m])) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "The gateway {{ $labels.instance }} has answered requests with TRYAGAIN or INDOUBT"
+
+      - alert: QuorateGatewayAdrift
+        expr: quorate_gateway_ready == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "The gateway {{ $labels.instance }} reaches no node"

@@ -4,6 +4,8 @@
 #include <cstdint>
 #include <string>
 
+#include "base/slots.h"
+
 namespace quorate::commands {
 
 // Tells one PUBLISH from another wherever it arrives, for gateways, which move subscribers from node to node.
@@ -11,6 +13,10 @@ struct MessageId {
   std::uint64_t origin = 0;  // The run of the node where it was published, or 0 if it goes to no other node.
   std::uint64_t number = 0;  // Rises with each.
 };
+
+// One origin's messages reach every node in order if their channels are in the same lane.
+inline constexpr std::size_t kMessageLanes = 8;
+inline std::size_t lane_of(std::string_view channel) { return key_slot(channel) % kMessageLanes; }
 
 struct Message {
   enum class Reach : std::uint8_t {

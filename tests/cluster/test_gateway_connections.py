@@ -3,10 +3,11 @@
 import contextlib
 import hashlib
 import resource
+import struct
 import subprocess
 
 import pytest
-from harness import QUORATE, Connection, wait_until
+from harness import QUORATE, Connection, key_slot, wait_until
 from test_certificates import issue
 
 
@@ -142,3 +143,107 @@ def test_a_transaction_that_was_sent_behind_a_failed_watch_does_not_run(guarded)
         watch, *_, result = client.pipeline([("WATCH", "{a}closed"), *transaction])
         assert watch.code == "NOPERM" and result is None
         assert client.pipeline(transaction)[-1] == [1]
+
+
+def test_once_runs_a_script_by_its_hash_on_any_shard(make_cluster):
+    cluster = make_cluster(replicas=0)
+    script = "return redis.call('INCR', KEYS[1])"
+    sha = hashlib.sha1(script.encode()).hexdigest()
+    once = lambda shard, *run: ("ONCE", f"{cluster.key(shard)}token", 60000, *run, 1, cluster.key(shard))  # noqa: E731
+    with cluster.add_gateway().connect() as client:
+        assert client.call(*once(0, "EVAL", script)) == 1
+        assert [client.call(*once(1, "EVALSHA", sha)) for _ in range(2)] == [1, 1]
+        assert client.pipeline([("MULTI",), once(2, "EVALSHA", sha), ("EXEC",)])[-1] == [1]
+        assert client.call("ONCE", "token", 60000, "EVALSHA").code == "ERR"
+
+
+def test_wait_follows_a_write_whose_slot_has_moved(make_cluster):
+    cluster = make_cluster(replicas=0)
+    keys = [cluster.key(shard) for shard in (0, 2)]
+    with cluster.add_gateway().connect() as client:
+        assert client.pipeline([("SET", key, 1) for key in keys]) == ["OK", "OK"]
+        cluster.run("reshard", cluster.address, "--shards", 2, "--yes")
+        assert client.call("MGET", *keys) == ["1", "1"] and client.call("WAITAOF", 1, 0, 0) == [1, 0]
+    assert all("cmdstat_waitaof" in cluster.primary(shard).info() for shard in (0, 1))
+
+
+def change_user(cluster, *rules):
+    assert all(node.call("ACL", "SETUSER", "trips", *rules) == "OK" for node in cluster.nodes)
+
+
+def test_a_client_stays_logged_in_through_rotations_of_its_password(guarded):
+    gateway = guarded.add_gateway()
+    with stranger(gateway) as lasting:
+        assert lasting.call("AUTH", "trips", "t") == "OK"
+        for shard, (old, new) in enumerate([("t", "u"), ("u", "v")]):
+            change_user(guarded, f">{new}")
+            with stranger(gateway) as moved:
+                assert moved.call("AUTH", "trips", new) == "OK"
+                wait_until(lambda: gateway.metric("logins_being_checked") == 0, "the comparison")
+            change_user(guarded, f"<{old}")
+            key = guarded.key(shard)
+            assert lasting.pipeline([("RPUSH", key, 1), ("BLPOP", key, 0)]) == [1, [key, "1"]]
+        assert lasting.call("SUBSCRIBE", "trip:1")[0] == "subscribe"
+        with stranger(gateway) as late:
+            wait_until(lambda: late.call("AUTH", "trips", "t") != "OK", "the old password to be refused")
+
+
+def test_a_client_whose_password_was_replaced_outright_is_told_and_closed(guarded):
+    gateway = guarded.add_gateway()
+    with stranger(gateway) as old, stranger(gateway) as new:
+        assert old.call("AUTH", "trips", "t") == "OK"
+        change_user(guarded, "resetpass", ">u")
+        assert new.call("AUTH", "trips", "u") == "OK"
+        wait_until(lambda: gateway.metric("logins_being_checked") == 0, "the comparison")
+        assert old.call("INCR", "k").code == "WRONGPASS" and old.socket.recv(1) == b""
+        assert new.call("INCR", "k") == 1
+
+
+def test_a_user_who_fills_the_stored_replies_does_not_stop_others_writes(guarded):
+    key, node = guarded.key(0), guarded.primary(0)
+    tag = lambda session: struct.pack("<5QH", session, 1, 1, 0, 1, key_slot(key))  # noqa: E731
+    with stranger(node) as hog, stranger(guarded.add_gateway()) as client:
+        assert hog.call("AUTH", "fares", "f") == client.call("AUTH", "trips", "t") == "OK"
+        replies = hog.pipeline([("TAGGED", tag(session), "GET", key) for session in range(1, 100_002)])
+        assert replies[-2] == [None] and replies[-1].code == "TRYAGAIN"
+        assert client.call("INCR", key) == 1
+
+
+@pytest.mark.parametrize("command", ["SUBSCRIBE", "PSUBSCRIBE"])
+def test_a_subscriber_misses_nothing_while_its_node_is_frozen(make_cluster, command):
+    cluster = make_cluster()
+    with cluster.add_gateway().connect() as client:
+        client.call(command, "ready")
+        (home,) = (n for n in range(3) if "cmdstat_" + command.lower() in cluster.primary(n).info())
+        frozen, publisher = cluster.primary(home), cluster.primary((home + 1) % 3)
+        # Its hub is the publisher, which leads the slot for that lane.
+        lane = 3 * ((home + 1) % 3)
+        channel = next(name for n in range(99) if key_slot(name := f"news{n}") % 8 == lane)
+        client.call(command, channel)
+        spares = [node for node in cluster.copies(home) if node is not frozen]
+        wait_until(lambda: any(node.call("PUBLISH", channel, "first") for node in spares), "a spare feed")
+        assert client.read()[-1] == "first"
+        frozen.pause()
+        sent = []
+
+        def publish():
+            sent.append(str(len(sent)))
+            publisher.call("PUBLISH", channel, sent[-1])
+            return any(node.call("ROLE")[0] == "master" for node in spares)
+
+        wait_until(publish, "the take-over")
+        for _ in range(50):
+            publish()
+        assert [client.read()[-1] for _ in sent] == sent
+
+
+def test_a_request_whose_client_hung_up_is_not_counted_as_failed(make_cluster):
+    cluster = make_cluster(shards=1, replicas=0)
+    gateway = cluster.add_gateway(hold_time=60)
+    with gateway.connect() as client:
+        assert client.call("INCR", "k") == 1
+        cluster.primary().kill()
+        client.send(("INCR", "k"))
+        wait_until(lambda: gateway.metric("requests_waiting") == 1, "the request to wait")
+    wait_until(lambda: gateway.metric("requests_waiting") == 0, "it to be given up")
+    assert (gateway.metric("requests_failed_total"), gateway.metric("requests_abandoned_total")) == (0, 1)

@@ -85,7 +85,8 @@ def test_metrics_follow_traffic_and_a_failover(make_cluster):
     served = set(re.findall(r"# TYPE quorate_(\w+)", get(heir.port, "/metrics")[1]))
     assert served == set(re.findall(r"`([a-z_]+)(?:\{[\w,]+\})?`", MANUAL.split("<!-- metrics -->")[1]))
     used = re.findall(r"(?<!:)quorate_(\w+?)(?:_bucket)?\b", ALERTS.read_text())
-    assert set(used) <= served
+    of_gateway = re.findall(r"# TYPE quorate_(\w+)", cluster.add_gateway().http("/metrics"))
+    assert set(used) <= served | set(of_gateway)
 
 
 def test_status_metrics_and_events_name_a_slow_machine_until_it_is_well(make_cluster, load):
@@ -225,6 +226,11 @@ CASES = {
         {'peer_rejections_total{kind="link"}': "0+1x60"},
         {'peer_rejections_total{kind="link"}': "0+999x60"},
     ),
+    "GatewayFailing": (
+        {'gateway_requests_failed_total{outcome="refused"}': "5x60"},
+        {'gateway_requests_failed_total{outcome="in-doubt"}': "0x57 1x3"},
+    ),
+    "GatewayAdrift": ({"gateway_ready": "1x59 0"}, {"gateway_ready": "0x60"}),
 }
 
 

@@ -90,15 +90,13 @@ void read_streams(Call& call) {
   block(call, args, timeout_at, true);
 }
 
-// Asks each shard that the client has written to, and gives the least of each count. A write in doubt makes
-// them 0.
+// Asks each shard that may hold a write of the client's, and gives the least of each count. A write in doubt
+// makes them 0.
 void wait(Call& call) {
   Client& client = call.client;
   std::vector<Request*> requests;
-  for (const ShardIndex shard : call.parts.map.active()) {
-    if (shard < client.written_shards.size() && client.written_shards[shard])
-      requests.emplace_back(&call.request())->pinned_shard = shard;
-  }
+  for (const ShardIndex shard : client.written_shards.list(call.parts.map))
+    requests.emplace_back(&call.request())->pinned_shard = shard;
   if (requests.empty()) requests.push_back(&call.request());
   for (Request* const request : requests) request->carrier = Request::Carrier::kBlocking;
   begin_waiting(call);

@@ -110,7 +110,8 @@ void Call::log_in(std::shared_ptr<Login> login, resp::Protocol protocol) const {
 void forward(Call& call) { call.send(call.request()); }
 
 void refuse(Call& call) {
-  call.fail(fmt::format("ERR A gateway does not carry '{}'. Send it to a node", call.command.name));
+  call.fail(fmt::format("ERR A gateway does not carry '{}'. Send it to a node; quorate status lists them",
+                        call.command.name));
 }
 
 void send_to_shards(Call& call, Combine combine) {

@@ -41,6 +41,8 @@ void Client::on_answer(Ticket ticket, std::uint32_t part, std::string_view reply
       replies.fill(ticket, whole.view());
     }
   }
+  // Its library then connects again, with the password that it has by now.
+  closing |= denied;
   if (requests() == 0) keyed_requests = 0;
   clients.count(*this);
   if (wait != Wait::kNone || closing || socket == nullptr) clients.look_again(*this);

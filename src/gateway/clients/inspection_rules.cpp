@@ -1,4 +1,4 @@
-// Commands that describe one node, answered for the whole cluster from all of its primaries.
+// Commands that describe or set up one node, carried out for the whole cluster.
 #include <fmt/core.h>
 
 #include "gateway/clients/call.h"
@@ -71,19 +71,80 @@ void lastsave(Call& call) {
 // To its clients a gateway is a cluster of one node.
 void no_links(Call& call) { call.reply.array(0); }
 
-void point_to_tool(Call& call) {
-  const bool sets = call.command.name == "config|set";
-  call.fail(fmt::format("ERR '{}' changes one node. To change them all, give this address to quorate {}",
-                        call.command.name, sets ? "set" : "reload"));
+void slowlog_get(Call& call) {
+  send_to_shards(call, merged(count_at(call, 2, 10), [](const resp::Reply& entry) {
+                   return std::pair(-entry.elements.at(1).integer, -entry.elements.at(0).integer);
+                 }));
 }
 
+// The reply is a map of the rates in all, the busiest slots and the busiest keys. Each row starts with two
+// rates.
+void hotkeys(Call& call) {
+  const Combine busiest = merged(count_at(call, 2, 10), [](const resp::Reply& row) {
+    return std::pair(-row.elements.at(0).integer - row.elements.at(1).integer, std::int64_t{0});
+  });
+  send_to_shards(call, [busiest](PartReplies parts, resp::Writer& reply) {
+    if (write_first_error(parts, false, reply)) return;
+    std::array<std::int64_t, 2> rates{};
+    std::vector<std::string> slots, keys;
+    for (const std::string& part : parts) {
+      const std::vector<std::string_view> fields = elements_of(part);
+      for (std::size_t i = 0; i < rates.size(); ++i) rates[i] += integer_of(elements_of(fields.at(1)).at(i));
+      slots.emplace_back(fields.at(3));
+      keys.emplace_back(fields.at(5));
+    }
+    reply.map(3);
+    reply.bulk("node");
+    reply.array(rates.size());
+    for (const std::int64_t rate : rates) reply.integer(rate);
+    reply.bulk("slots");
+    busiest(slots, reply);
+    reply.bulk("keys");
+    busiest(keys, reply);
+  });
+}
+
+// For what is safe to repeat, and must also hold after a failover.
+void send_to_nodes(Call& call) {
+  if (!call.await_map()) return;
+  const ShardMap& map = call.parts.map;
+  if (map.home() == kNoShard) return call.fail("TRYAGAIN The gateway has no map of the cluster yet");
+  std::vector<Request*> requests;
+  for (const Address& node : map.nodes()) {
+    Request& request = *requests.emplace_back(&call.request());
+    request.carrier = Request::Carrier::kPrivate;
+    request.pinned_shard = map.home();
+    request.pinned_node = std::make_unique<Address>(node);
+  }
+  call.send_all(requests, [](PartReplies parts, resp::Writer& reply) {
+    if (!write_first_error(parts, true, reply)) reply.raw(parts.front());
+  });
+}
+
+// A node that is away would miss the change, and keep a user who should be gone.
+void point_to_tool(Call& call) {
+  call.fail(fmt::format("ERR '{}' changes one node. To change them all, give this address to quorate user",
+                        call.command.name));
+}
+
+constexpr std::uint8_t kBarrier = Rule::kAfterOthers | Rule::kAlone;
 constexpr Rule kRules[] = {
     {"cluster|slot-stats", slot_stats, Rule::kAfterOthers},
+    {"quorate|hotkeys", hotkeys, Rule::kAfterOthers},
     {"acl|log", acl_log, Rule::kAfterOthers},
+    {"slowlog|get", slowlog_get, Rule::kAfterOthers},
     {"lastsave", lastsave},
     {"cluster|links", no_links},
-    {"config|set", point_to_tool},
-    {"acl|load", point_to_tool},
+    {"config|set", send_to_nodes, kBarrier},
+    {"config|resetstat", send_to_nodes, kBarrier},
+    {"slowlog|reset", send_to_nodes, kBarrier},
+    {"acl|load", send_to_nodes, kBarrier},
+    {"acl|users", forward},
+    {"acl|list", forward},
+    {"acl|getuser", forward},
+    {"acl|dryrun", forward},
+    {"acl|setuser", point_to_tool},
+    {"acl|deluser", point_to_tool},
 };
 
 }  // namespace

@@ -13,12 +13,10 @@ absl::string_view key_of(std::string_view text) { return {text.data(), text.size
 
 }  // namespace
 
-bool ScriptCache::Sent::mark(ShardIndex shard) {
-  if (shard == kNoShard) return true;
+void ScriptCache::Sent::mark(ShardIndex shard) {
+  if (shard == kNoShard) return;
   if (shard >= to.size()) to.resize(shard + 1);
-  const bool fresh = !to[shard];
   to[shard] = true;
-  return fresh;
 }
 
 void ScriptCache::note_eval(std::string_view user, std::string_view body, ShardIndex shard) {
@@ -35,12 +33,15 @@ void ScriptCache::note_eval(std::string_view user, std::string_view body, ShardI
   sent->second.mark(shard);
 }
 
-const std::string* ScriptCache::missing_on(std::string_view user, std::string_view sha, ShardIndex shard) {
+const std::string* ScriptCache::missing_on(std::string_view user, std::string_view sha, ShardIndex shard,
+                                           bool stores) {
   const auto found = by_sha_.find(key_of(sha));
   if (found == by_sha_.end()) return nullptr;
   auto& [body, script] = *found->second;
   const auto sent = script.find(key_of(user));
-  return sent != script.end() && sent->second.mark(shard) ? &body : nullptr;
+  if (sent == script.end() || sent->second.has(shard)) return nullptr;
+  if (stores) sent->second.mark(shard);
+  return &body;
 }
 
 }  // namespace quorate::gateway

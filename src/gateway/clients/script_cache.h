@@ -16,15 +16,17 @@ namespace quorate::gateway {
 class ScriptCache {
  public:
   void note_eval(std::string_view user, std::string_view body, ShardIndex shard);
-  // The script, if this user has sent it to another shard and not to this one. The caller must send it.
-  const std::string* missing_on(std::string_view user, std::string_view sha, ShardIndex shard);
+  // The script, if this user has sent it to another shard and not to this one. The caller must send it,
+  // and says whether that is sure to store it there.
+  const std::string* missing_on(std::string_view user, std::string_view sha, ShardIndex shard, bool stores);
   void clear() { *this = {}; }
 
  private:
   struct Sent {
     std::vector<bool> to;  // By shard.
 
-    bool mark(ShardIndex shard);  // Returns whether it was new there.
+    bool has(ShardIndex shard) const { return shard < to.size() && to[shard]; }
+    void mark(ShardIndex shard);
   };
   using Script = absl::flat_hash_map<std::string, Sent>;  // By user.
   using ByBody = absl::node_hash_map<std::string, Script>;

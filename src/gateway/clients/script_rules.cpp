@@ -72,6 +72,7 @@ constexpr Rule kRules[] = {
     {"evalsha_ro", run_script, Rule::kQueueable},
     {"fcall", run_script, Rule::kQueueable},
     {"fcall_ro", run_script, Rule::kQueueable},
+    {"once", run_script, Rule::kQueueable},
     {"script|load", load, kBarrier},
     {"script|exists", exists, kBarrier},
     {"script|flush", flush, kBarrier},
@@ -86,18 +87,23 @@ constexpr Rule kRules[] = {
 Rules script_rules() { return kRules; }
 
 Args script_arguments(Call& call, std::vector<std::string_view>& rewritten) {
-  const std::string_view name = call.command.name;
-  if (!name.starts_with("eval")) return call.args;
+  const std::size_t at = call.command.keys.inner_at;  // ONCE has a command inside it.
+  const Args inner = call.args.subspan(at);
+  const commands::Command* const command = at == 0 ? &call.command : call.parts.table.find(inner);
+  if (command == nullptr || !command->name.starts_with("eval") || !command->accepts(inner.size()))
+    return call.args;
+  // A ONCE that is a repeat runs nothing, so it does not count as having brought the script to its shard.
+  const ShardIndex shard = at == 0 ? call.shard() : kNoShard;
   const std::string& user = call.client.login->user;
-  if (!name.starts_with("evalsha")) {
-    call.parts.scripts.note_eval(user, call[1], call.shard());
+  if (!command->name.starts_with("evalsha")) {
+    call.parts.scripts.note_eval(user, inner[1], shard);
     return call.args;
   }
-  const std::string* const body = call.parts.scripts.missing_on(user, call[1], call.shard());
+  const std::string* const body = call.parts.scripts.missing_on(user, inner[1], call.shard(), at == 0);
   if (body == nullptr) return call.args;
   rewritten.assign(call.args.begin(), call.args.end());
-  rewritten[0] = name.ends_with("_ro") ? "EVAL_RO" : "EVAL";
-  rewritten[1] = *body;
+  rewritten[at] = command->name.ends_with("_ro") ? "EVAL_RO" : "EVAL";
+  rewritten[at + 1] = *body;
   return rewritten;
 }
 

@@ -129,6 +129,7 @@ constexpr Rule kRules[] = {
     {"keys", keys, kBarrier},
     {"randomkey", randomkey, kBarrier},
     {"dbsize", sum_over_shards, kBarrier},
+    {"slowlog|len", sum_over_shards, kBarrier},
     {"flushall", flush, kBarrier},
     {"flushdb", flush, kBarrier},
     {"pubsub|channels", union_over_shards, kBarrier},

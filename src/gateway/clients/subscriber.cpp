@@ -19,6 +19,21 @@ constexpr Duration kKeepUnusedFeed = 1s;
 
 std::size_t index_of(ChannelKind kind) { return static_cast<std::size_t>(kind); }
 
+bool is_of_events(ChannelKind kind, std::string_view name) {
+  return kind != ChannelKind::kShard && name.starts_with("__key");
+}
+
+// Any node has its messages.
+bool is_everywhere(const std::pair<ChannelKind, std::string>& key) {
+  const auto& [kind, name] = key;
+  return !is_of_events(kind, name) &&
+         (kind == ChannelKind::kPattern || (kind == ChannelKind::kPlain && !has_hash_tag(name)));
+}
+
+constexpr auto is_pending = [](const auto& placed) {
+  return placed.second.needed && !placed.second.confirmed;
+};
+
 }  // namespace
 
 // Each command on it names one channel, and so has one reply.
@@ -31,7 +46,7 @@ class Subscriber::Feed final : public Link {
   };
 
   Feed(Subscriber& subscriber, const Address& node)
-      : Link(subscriber.dialler_, node, *subscriber.login_, resp::Protocol::kResp3),
+      : Link(subscriber.dialler_, node, subscriber.login_, resp::Protocol::kResp3),
         subscriber_(subscriber),
         count_(++subscriber.dialler_.subscriber_links) {}
   ~Feed() override { --count_; }
@@ -65,7 +80,7 @@ void Subscriber::Entry::drop(Feed& feed) {
 }
 
 Subscriber::Subscriber(Dialler& dialler, const ShardMap& map, Directory& directory,
-                       std::shared_ptr<const Login> login, User& user)
+                       std::shared_ptr<Login> login, User& user)
     : dialler_(dialler), map_(map), directory_(directory), login_(std::move(login)), user_(user) {}
 
 Subscriber::~Subscriber() {
@@ -83,6 +98,8 @@ bool Subscriber::add(ChannelKind kind, std::string_view name) {
     ++command_;
   }
   entry->second.command = command_;
+  if (!copy_of_heard_) copy_of_heard_ = std::make_shared<Heard>(heard_);
+  entry->second.heard_before = copy_of_heard_;
   due_ = std::min(due_, deadline_);
   place(entry->first, entry->second, now);
   return true;
@@ -92,7 +109,7 @@ bool Subscriber::remove(ChannelKind kind, std::string_view name) {
   const auto entry = entries_.find({kind, std::string(name)});
   if (entry == entries_.end()) return false;
   --counts_[index_of(kind)];
-  bytes_ -= name.size() + kOverhead;
+  bytes_ -= name.size() + kOverhead * (1 + entry->second.heard.size());
   if (entry->second.awaited && --awaited_ == 0) deadline_ = kNever;
   withdraw(entry->first, entry->second);
   entries_.erase(entry);
@@ -100,7 +117,7 @@ bool Subscriber::remove(ChannelKind kind, std::string_view name) {
   return true;
 }
 
-void Subscriber::log_in(std::shared_ptr<const Login> login) {
+void Subscriber::log_in(std::shared_ptr<Login> login) {
   login_ = std::move(login);
   for (auto next = feeds_.begin(); next != feeds_.end();) {
     Feed& feed = *(next++)->second;
@@ -125,13 +142,15 @@ std::vector<Subscriber::Source> Subscriber::sources_of(const Key& key) const {
   constexpr std::string_view kOfOneKey = "__keyspace@0__:";
   const auto& [kind, name] = key;
   const bool of_one_key = kind == ChannelKind::kPlain && name.starts_with(kOfOneKey);
-  const bool of_events = kind != ChannelKind::kShard && name.starts_with("__key");
-  const bool by_slot =
-      kind == ChannelKind::kShard || (kind == ChannelKind::kPlain && !of_events && has_hash_tag(name));
+  const bool of_events = is_of_events(kind, name);
+  const bool by_slot = !of_events && !is_everywhere(key);
   const ShardIndex first = by_slot      ? map_.owner(key_slot(name))
                            : of_one_key ? map_.owner(key_slot(name.substr(kOfOneKey.size())))
                                         : map_.home();
   if (first == kNoShard) return {};
+  // The spare is a replica, since PUBLISH and PUBSUB count the subscribers at primaries.
+  if (is_everywhere(key) && !map_[first].replicas.empty())
+    return {{&map_[first].primary, true}, {&map_[first].replicas.front(), false}};
   if (!of_events) return {{&map_[first].primary, true}};
   // Replicas too, so that nothing is missed when one takes over.
   std::vector<Source> sources;
@@ -147,8 +166,10 @@ void Subscriber::place(const Key& key, Entry& entry, Instant now) {
   std::map<Feed*, Placement> kept;
   bool complete = true;
   for (const auto& [node, needed] : sources_of(key)) {
-    if (!feeds_.contains(*node) && dialler_.subscriber_links >= dialler_.options.max_subscriber_links) {
-      dialler_.warn_seldom("Subscribers have all the links that the descriptor limit allows");
+    // Half of the links are kept for feeds that are needed.
+    if (!feeds_.contains(*node) &&
+        dialler_.subscriber_links >= dialler_.options.max_subscriber_links / (needed ? 1 : 2)) {
+      dialler_.warn_seldom("Subscribers are short of links, because of the descriptor limit");
       complete &= !needed;
       due_ = std::min(due_, now + kLongestPause);
       continue;
@@ -158,10 +179,18 @@ void Subscriber::place(const Key& key, Entry& entry, Instant now) {
     feed->wanted = true;
     if (!feed->ready()) due_ = std::min(due_, now + kLongestPause);
     const auto old = entry.feeds.extract(feed.get());
-    if (kept.try_emplace(feed.get(), Placement{needed, old && old.mapped().confirmed}).second && !old) {
-      if (!copy_of_heard_) copy_of_heard_ = std::make_shared<Heard>(heard_);
-      entry.heard_before = copy_of_heard_;
+    if (kept.try_emplace(feed.get(), Placement{needed, old && old.mapped().confirmed}).second && !old)
       feed->ask(key, true);
+  }
+  // Its old feeds stay until the new ones are in force.
+  if (is_everywhere(key) && std::ranges::any_of(kept, is_pending)) {
+    for (auto next = entry.feeds.begin(); next != entry.feeds.end();) {
+      const auto old = next++;
+      if (!old->second.confirmed) continue;
+      old->first->wanted = true;
+      old->second.needed = false;
+      kept.insert(entry.feeds.extract(old));
+      due_ = std::min(due_, now + kLongestPause);
     }
   }
   withdraw(key, entry);
@@ -181,8 +210,7 @@ void Subscriber::ask_all(Feed& feed) {
 }
 
 bool Subscriber::settle(Entry& entry) {
-  const auto pending = [](const auto& placed) { return placed.second.needed && !placed.second.confirmed; };
-  if (!entry.awaited || !entry.placed || std::ranges::any_of(entry.feeds, pending)) return false;
+  if (!entry.awaited || !entry.placed || std::ranges::any_of(entry.feeds, is_pending)) return false;
   entry.awaited = false;
   if (--awaited_ == 0) deadline_ = kNever;
   return awaited_ == 0;
@@ -210,13 +238,18 @@ void Subscriber::place_all(Instant now) {
 }
 
 // The last element is the message's id.
-void Subscriber::take_message(const Entry& entry, std::int64_t count, std::string_view elements) {
+void Subscriber::take_message(Entry& entry, std::string_view channel, std::int64_t count,
+                              std::string_view elements) {
   constexpr std::size_t kEncodedId = sizeof "$16\r\n\r\n" - 1 + sizeof(commands::MessageId);
   if (elements.size() < kEncodedId) return;
   const auto id = load<commands::MessageId>(elements.end() - sizeof(commands::MessageId) - 2);
   const auto before = entry.heard_before->find(id.origin);
-  if (before != entry.heard_before->end() && id.number <= before->second && !QUORATE_BROKEN("late_message"))
-    return;
+  if (before != entry.heard_before->end() && id.number <= before->second) return;
+  if (entry.heard.size() > kMaxOrigins) bytes_ -= kOverhead * std::exchange(entry.heard, {}).size();
+  const auto [latest, fresh] = entry.heard.try_emplace({id.origin, commands::lane_of(channel)});
+  if (fresh) bytes_ += kOverhead;
+  if (id.number <= latest->second && !QUORATE_BROKEN("late_message")) return;
+  latest->second = id.number;
   if (heard_.size() > kMaxOrigins) heard_.clear();
   heard_[id.origin] = std::max(heard_[id.origin], id.number);
   copy_of_heard_.reset();
@@ -238,7 +271,10 @@ void Subscriber::take(Feed& feed, std::string_view reply) {
     if (entry != entries_.end() && !early && entry->second.feeds.contains(&feed)) {
       const std::string_view elements = reply.substr(reply.find('\n') + 1);
       const bool has_id = tokens[0].integer > (kind == ChannelKind::kPattern ? 4 : 3);
-      has_id ? take_message(entry->second, tokens[0].integer, elements)
+      resp::Token channel = tokens[2];
+      if (kind == ChannelKind::kPattern) resp::read_token(left, channel);
+      // Events have no id, and come from the one node where they happen.
+      has_id ? take_message(entry->second, channel.text, tokens[0].integer, elements)
              : user_.on_message(tokens[0].integer, elements);
     }
     return;

@@ -1,5 +1,5 @@
 // One client's subscriptions. It holds them on links of its own, and makes them again wherever their node has
-// been replaced. Messages that are published meanwhile are lost.
+// been replaced. One that any node can serve is held at two, so that it misses nothing while either moves.
 #pragma once
 
 #include <deque>
@@ -33,7 +33,7 @@ class Subscriber {
     ~User() = default;
   };
 
-  Subscriber(Dialler& dialler, const ShardMap& map, Directory& directory, std::shared_ptr<const Login> login,
+  Subscriber(Dialler& dialler, const ShardMap& map, Directory& directory, std::shared_ptr<Login> login,
              User& user);
   ~Subscriber();
 
@@ -42,7 +42,7 @@ class Subscriber {
   bool remove(ChannelKind kind, std::string_view name);
 
   // Its subscriptions stay, as at a node. Those that are made from now on are this user's.
-  void log_in(std::shared_ptr<const Login> login);
+  void log_in(std::shared_ptr<Login> login);
 
   std::vector<std::string> names(ChannelKind kind) const;
   std::size_t count(ChannelKind kind) const { return counts_[static_cast<std::size_t>(kind)]; }
@@ -56,7 +56,7 @@ class Subscriber {
  private:
   class Feed;
   using Key = std::pair<ChannelKind, std::string>;
-  // A node on which a subscription is held. Most need one; keyspace notifications come from many.
+  // A node on which a subscription is held.
   struct Source {
     const Address* node;
     bool needed;  // The client waits for its confirmation.
@@ -73,8 +73,11 @@ class Subscriber {
     bool placed = false;               // It has every feed that it needs.
     bool awaited = true;
     std::uint64_t command = 0;  // The one that added it.
-    // When it last got a new feed. A message can reach that node late, after the old one has delivered it.
+    // When it was added. A message can reach a node late, after an earlier subscription has had it from
+    // another.
     std::shared_ptr<const Heard> heard_before;
+    // The number of its latest message, by origin and lane.
+    std::map<std::pair<std::uint64_t, std::size_t>, std::uint64_t> heard;
   };
 
   std::vector<Source> sources_of(const Key& key) const;
@@ -83,7 +86,7 @@ class Subscriber {
   void ask_all(Feed& feed);
   // Returns whether the client's wait has just ended.
   bool settle(Entry& entry);
-  void take_message(const Entry& entry, std::int64_t count, std::string_view elements);
+  void take_message(Entry& entry, std::string_view channel, std::int64_t count, std::string_view elements);
   void take(Feed& feed, std::string_view reply);
   void lose(Feed& feed);
   void retry_soon();
@@ -91,7 +94,7 @@ class Subscriber {
   Dialler& dialler_;
   const ShardMap& map_;
   Directory& directory_;
-  std::shared_ptr<const Login> login_;
+  std::shared_ptr<Login> login_;
   User& user_;
   std::map<Key, Entry> entries_;
   std::map<Address, std::unique_ptr<Feed>> feeds_;

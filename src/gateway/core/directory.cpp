@@ -18,7 +18,7 @@ constexpr Duration kLongestBackoff = 1s;
 class Directory::Watch final : public Link {
  public:
   Watch(Directory& directory, const Address& node)
-      : Link(directory.dialler_, node, *directory.login_, resp::Protocol::kResp2, true),
+      : Link(directory.dialler_, node, directory.login_, resp::Protocol::kResp2, true),
         directory_(directory) {}
 
   Instant asked_at = kNever;  // For the map, which has not come yet.
@@ -44,7 +44,7 @@ Directory::Directory(Dialler& dialler, ShardMap& map, std::uint64_t seed)
 
 Directory::~Directory() = default;
 
-void Directory::offer(std::shared_ptr<const Login> login) {
+void Directory::offer(std::shared_ptr<Login> login) {
   if (login != login_) spare_login_ = std::move(login);
 }
 

@@ -18,7 +18,7 @@ class Directory {
   // Something suggests that the map is old.
   void refresh() { suspicious_ = true; }
   // A login that a node has accepted, which serves if the present one does not.
-  void offer(std::shared_ptr<const Login> login);
+  void offer(std::shared_ptr<Login> login);
   // A node drawn at random, from those that have answered if there are any.
   Address some_node();
   bool in_touch() const;
@@ -45,8 +45,8 @@ class Directory {
   Dialler& dialler_;
   ShardMap& map_;
   Random random_;
-  std::shared_ptr<const Login> login_;
-  std::shared_ptr<const Login> spare_login_;
+  std::shared_ptr<Login> login_;
+  std::shared_ptr<Login> spare_login_;
   bool denied_ = false;
   std::map<Address, Node> nodes_;
   std::uint64_t followed_version_ = 0;

@@ -45,16 +45,18 @@ void Dialler::complain(const Address& node, std::string_view fault) {
   warn_seldom(fmt::format("Cannot use the node at {}: {}", node.text(), fault));
 }
 
-Link::Link(Dialler& dialler, Address node, const Login& login, resp::Protocol protocol, bool watches)
+Link::Link(Dialler& dialler, Address node, std::shared_ptr<Login> login, resp::Protocol protocol,
+           bool watches)
     : dialler_(dialler),
       number_(++dialler.last_link),
       node_(std::move(node)),
+      login_(std::move(login)),
+      password_(login_->password_for_links()),
       socket_(&dialler.host.dial(node_, *this)),
       heard_at_(dialler.host.now()) {
   dialler_.open_links[number_] = this;
   const std::string_view version = protocol == resp::Protocol::kResp3 ? "3" : "2";
-  login.user.empty() ? send({"HELLO", version})
-                     : send({"HELLO", version, "AUTH", login.user, login.password});
+  login_->user.empty() ? send({"HELLO", version}) : send({"HELLO", version, "AUTH", login_->user, password_});
   watches ? send({"GATEWAY", "HELLO", dialler_.gateway_id, "WATCH"})
           : send({"GATEWAY", "HELLO", dialler_.gateway_id});
 }
@@ -86,7 +88,11 @@ std::size_t Link::on_input(std::string_view bytes) {
 }
 
 void Link::take_greeting(std::string_view reply) {
-  if (reply.starts_with('-')) return fail(error_text(reply), resp::access_denied(reply));
+  if (reply.starts_with('-')) {
+    const bool denied = resp::access_denied(reply);
+    if (denied) std::erase(login_->passwords, password_);
+    return fail(error_text(reply), denied && password_ == login_->password_for_links());
+  }
   if (greetings_left_ > 1) return void(--greetings_left_);
   resp::Token id;
   resp::read_token(reply, id);

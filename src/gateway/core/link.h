@@ -26,6 +26,12 @@ struct Login {
   std::string refusal;  // The error to give, if the last judgement was not an acceptance.
   bool being_checked = false;
 
+  // Once its user is seen to have several passwords at one time, they are all here, its own first. Links try
+  // them in turn, so clients stay logged in when theirs is removed, as they would at a node. One that is
+  // refused is dropped for good.
+  std::vector<std::string> passwords;
+
+  const std::string& password_for_links() const { return passwords.empty() ? password : passwords.front(); }
   bool accepted() const { return judged_at != Instant::min() && refusal.empty(); }
 };
 
@@ -61,7 +67,8 @@ struct Dialler {
 class Link : SocketUser {
  public:
   // With `watches`, the node pushes changes of its shard.
-  Link(Dialler& dialler, Address node, const Login& login, resp::Protocol protocol, bool watches = false);
+  Link(Dialler& dialler, Address node, std::shared_ptr<Login> login, resp::Protocol protocol,
+       bool watches = false);
   Link(const Link&) = delete;
   virtual ~Link() { close(); }
 
@@ -95,6 +102,8 @@ class Link : SocketUser {
   Dialler& dialler_;
   const std::uint64_t number_;
   const Address node_;
+  const std::shared_ptr<Login> login_;
+  const std::string password_;
   Socket* socket_;
   int greetings_left_ = 2;
   Instant heard_at_;

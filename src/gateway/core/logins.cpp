@@ -10,14 +10,26 @@ constexpr Duration kTrustedFor = 10s;
 constexpr Duration kCheckAgainAfter = 1s;
 constexpr Duration kLongestPause = 400ms;
 constexpr std::size_t kMaxChecksAtOnce = 64;
+constexpr std::size_t kMaxLoginsCompared = 8;  // With a new one of the same user.
+constexpr std::size_t kMaxPasswords = 4;
 constexpr std::string_view kNoNode = "TRYAGAIN The gateway reaches no node";
+
+void add_password(Login& login, const std::string& password) {
+  std::vector<std::string>& passwords = login.passwords;
+  if (passwords.empty()) passwords.push_back(login.password);
+  if (std::ranges::count(passwords, password) != 0) return;
+  if (passwords.size() == kMaxPasswords) passwords.erase(passwords.begin() + 1);
+  passwords.push_back(password);
+}
 
 }  // namespace
 
 class Logins::Attempt final : public Link {
  public:
   Attempt(Logins& logins, Check& check)
-      : Link(logins.dialler_, logins.directory_.some_node(), *check.login, resp::Protocol::kResp2),
+      : Link(logins.dialler_, logins.directory_.some_node(),
+             std::make_shared<Login>(Login{check.login->user, check.login->password}),
+             resp::Protocol::kResp2),
         logins_(logins),
         check_(check) {}
 
@@ -39,7 +51,7 @@ Logins::~Logins() = default;
 
 std::shared_ptr<Login> Logins::find(std::string_view user, std::string_view password) {
   if (known_.size() > 2 * known_when_pruned_) {
-    absl::erase_if(known_, [](const auto& entry) { return entry.second.expired(); });
+    std::erase_if(known_, [](const auto& entry) { return entry.second.expired(); });
     known_when_pruned_ = known_.size();
   }
   std::weak_ptr<Login>& entry = known_[{std::string(user), std::string(password)}];
@@ -61,11 +73,37 @@ bool Logins::judge(const std::shared_ptr<Login>& login, Instant since) {
 
 void Logins::conclude(Check& check, std::string_view refusal) {
   check.done = true;
+  if (refusal.empty() && !check.elder && !check.login->accepted()) compare_with_others(check.login);
   check.login->being_checked = false;
   check.login->judged_at = dialler_.host.now();
   check.login->refusal = refusal;
   for (std::unique_ptr<Attempt>& attempt : check.attempts) dialler_.retire(std::move(attempt));
-  if (refusal.empty()) directory_.offer(check.login);
+  if (!refusal.empty()) return;
+  if (!check.elder) return directory_.offer(check.login);
+  add_password(*check.elder, check.newcomer->password);
+  add_password(*check.newcomer, check.login->password);
+}
+
+// If a user's older password still works after a new one has, both are the same user's, and not those of a
+// user who was deleted and a namesake.
+void Logins::compare_with_others(const std::shared_ptr<Login>& newcomer) {
+  const std::string& user = newcomer->user;
+  const Instant deadline = dialler_.host.now() + dialler_.options.hold_time;
+  std::size_t compared = 0;
+  for (auto entry = known_.lower_bound({user, ""});
+       entry != known_.end() && entry->first.first == user && compared < kMaxLoginsCompared; ++entry) {
+    const std::shared_ptr<Login> elder = entry->second.lock();
+    if (!elder || elder == newcomer || (elder->passwords.empty() && !elder->accepted())) continue;
+    ++compared;
+    for (const std::string& password :
+         elder->passwords.empty() ? std::vector{elder->password} : elder->passwords) {
+      if (password == newcomer->password) continue;
+      checks_.push_back({.login = std::make_shared<Login>(Login{user, password}),
+                         .deadline = deadline,
+                         .elder = elder,
+                         .newcomer = newcomer});
+    }
+  }
 }
 
 // The logins that the directory borrowed are no longer good, and clients that are logged in bring no new one.

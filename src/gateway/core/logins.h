@@ -1,9 +1,8 @@
 // Asks the nodes whether a login is good. The gateway itself knows no user.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <list>
+#include <map>
 
 #include "gateway/core/directory.h"
 
@@ -20,6 +19,7 @@ class Logins {
   // one comes in a later turn.
   bool judge(const std::shared_ptr<Login>& login, Instant since);
 
+  std::size_t being_checked() const { return checks_.size(); }
   // Returns when it is next due.
   Instant turn(Instant now);
 
@@ -33,14 +33,18 @@ class Logins {
     Duration pause = 25ms;
     std::vector<std::unique_ptr<Attempt>> attempts;
     bool done = false;
+    // If it is accepted, these two learn each other's password.
+    std::shared_ptr<Login> elder;
+    std::shared_ptr<Login> newcomer;
   };
 
   void conclude(Check& check, std::string_view refusal);
+  void compare_with_others(const std::shared_ptr<Login>& newcomer);
   void search_for_directory(Instant now);
 
   Dialler& dialler_;
   Directory& directory_;
-  absl::flat_hash_map<std::pair<std::string, std::string>, std::weak_ptr<Login>> known_;
+  std::map<std::pair<std::string, std::string>, std::weak_ptr<Login>> known_;
   std::size_t known_when_pruned_ = 0;
   std::list<Check> checks_;
   Instant next_search_ = Instant::min();

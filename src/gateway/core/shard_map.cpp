@@ -72,6 +72,7 @@ void ShardMap::derive() {
     for (const SlotRange range : shards_[index].slots.ranges())
       std::fill(owners_.begin() + range.first, owners_.begin() + range.last + 1, index);
   }
+  if (owners_ != last_owners_) note_moves();
 
   active_.clear();
   std::ranges::unique_copy(owners_, std::back_inserter(active_));
@@ -84,6 +85,21 @@ void ShardMap::derive() {
   if (choices.empty()) choices = active_;
   if (known_ && !choices.empty() && !std::ranges::binary_search(choices, home_))
     home_ = choices[seed_ % choices.size()];
+}
+
+void ShardMap::note_moves() {
+  const std::size_t before = moves_.size();
+  for (std::size_t slot = 0; slot < kSlotCount; ++slot) {
+    if (owners_[slot] == kNoShard) continue;
+    const Move move{std::exchange(last_owners_[slot], owners_[slot]), owners_[slot]};
+    if (move.from != kNoShard && move.from != move.to &&
+        std::find(moves_.begin() + before, moves_.end(), move) == moves_.end())
+      moves_.push_back(move);
+  }
+}
+
+bool ShardMap::retired(ShardIndex index) const {
+  return !std::ranges::binary_search(active_, index) && std::ranges::count(last_owners_, index) == 0;
 }
 
 std::vector<Address> ShardMap::nodes() const {

@@ -35,6 +35,14 @@ inline constexpr ShardIndex kNoShard = UINT16_MAX;
 
 class ShardMap {
  public:
+  // Slots went from one shard to another.
+  struct Move {
+    ShardIndex from;
+    ShardIndex to;
+
+    friend bool operator==(const Move&, const Move&) = default;
+  };
+
   // `seed` spreads the home shards of different gateways.
   explicit ShardMap(std::uint64_t seed) : seed_(seed) {}
 
@@ -52,6 +60,10 @@ class ShardMap {
   ShardIndex owner(Slot slot) const { return owners_[slot]; }
   // The shards that own a slot.
   const std::vector<ShardIndex>& active() const { return active_; }
+  // All that it has seen, oldest first.
+  const std::vector<Move>& moves() const { return moves_; }
+  // Every slot that it had is known to be another's.
+  bool retired(ShardIndex index) const;
   // The shard for commands that any can run. It changes only when it stops serving.
   ShardIndex home() const { return home_; }
   // It has had a whole map.
@@ -61,12 +73,15 @@ class ShardMap {
  private:
   bool merge(const Shard& shard);
   void derive();
+  void note_moves();
 
   const std::uint64_t seed_;
   std::vector<Shard> shards_;
   std::vector<std::uint64_t> versions_;
   std::vector<Address> spares_;
   std::vector<ShardIndex> owners_ = std::vector<ShardIndex>(kSlotCount, kNoShard);
+  std::vector<ShardIndex> last_owners_ = owners_;  // A slot that moves may have no owner for a moment.
+  std::vector<Move> moves_;
   std::vector<ShardIndex> active_;
   ShardIndex home_ = kNoShard;
   std::uint64_t version_ = 1;

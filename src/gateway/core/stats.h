@@ -16,6 +16,7 @@ struct Stats {
   Duration delay{};           // What that cost them in all.
   std::uint64_t refused = 0;
   std::uint64_t in_doubt = 0;
+  std::uint64_t abandoned = 0;  // Given up because their client had closed its connection.
   std::uint64_t links_lost = 0;
   std::uint64_t map_fetches = 0;
   std::uint64_t map_pushes = 0;

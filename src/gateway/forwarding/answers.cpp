@@ -71,9 +71,10 @@ void Forwarder::take_final(Request& request, std::string_view reply) {
     return advance(&request);
   }
   if (request.kind == Kind::kWrite) {
-    std::vector<bool>& written = request.origin->written_shards;
-    if (progress.shard >= written.size()) written.resize(map_.size());
-    written[progress.shard] = true;
+    request.origin->written_shards.add(map_, progress.shard);
+    // The slot may have moved while the reply was on its way.
+    if (request.slot != kNoSlot && map_.owner(request.slot) != progress.shard)
+      request.origin->written_shards.add(map_, map_.owner(request.slot));
   }
   if (progress.failures > 0 && progress.troubled_since != kNever) {
     ++dialler_.stats.delayed;
@@ -114,7 +115,7 @@ void Forwarder::take_refusal(Request& request, std::string_view error) {
   if (progress.earlier != nullptr) return advance(&request);
   progress.retry_at = now_ + 500us * (1 << std::min<int>(progress.failures, 6));
   if (hopeless) give_up(request);
-  if (hopeless || wait_or_give_up(request, !internal)) advance(later);
+  if (hopeless || wait_or_give_up(request, !internal && !request.pinned_node)) advance(later);
 }
 
 // The request is no longer sent, so those behind it have lost their place.

@@ -123,14 +123,18 @@ bool Forwarder::try_send(Request& request) {
     progress.retry_at = state_of(shard).publish_from;
     return wait_or_give_up(request, false);
   }
-  NodeLinks& links = pool_.primary_of(*origin.profile, shard);
+  NodeLinks& links = request.pinned_node ? pool_.want(*origin.profile, *request.pinned_node, now_)
+                                         : pool_.primary_of(*origin.profile, shard);
   if (DataLink* const link = link_for(request, links)) return send(request, shard, *link), true;
   progress.shard = shard;
   if (!links.backoff.failing()) return wait_or_give_up(request, false);
   request.trouble = links.failure;
-  if (links.denied && !progress.in_doubt) return give_up(request), true;
+  if (links.denied && !progress.in_doubt) {
+    origin.denied = !request.pinned_node;
+    return give_up(request), true;
+  }
   directory_.refresh();
-  return wait_or_give_up(request, !links.denied);
+  return wait_or_give_up(request, !links.denied && !request.pinned_node);
 }
 
 // A request may leave before the one ahead of it is answered only if it travels right behind it. A read's
@@ -145,7 +149,9 @@ bool Forwarder::try_to_follow(Request& request, ShardIndex shard) {
   if (request.publishes && now_ < state_of(shard).publish_from) return false;
   if (request.kind == Kind::kWrite) {
     if (earlier.kind != Kind::kWrite && !QUORATE_BROKEN("N7_write_waits")) return false;
-    const bool same_session = earlier.session == (request.session ? request.session : shared_session(shard));
+    const bool same_session =
+        earlier.session ==
+        (request.session ? request.session : shared_session(*request.origin->profile, shard));
     if (earlier.kind == Kind::kWrite && !same_session) return false;
   }
   send(request, shard, *ahead.link);
@@ -177,21 +183,23 @@ Forwarder::ShardState& Forwarder::state_of(ShardIndex shard) {
 }
 
 // One stuck request holds back its session's floor, so the others move on to a new session in good time.
-const std::shared_ptr<Session>& Forwarder::shared_session(ShardIndex shard) {
-  std::shared_ptr<Session>& session = state_of(shard).session;
+const std::shared_ptr<Session>& Forwarder::shared_session(Profile& profile, ShardIndex shard) {
+  if (shard >= profile.sessions.size()) profile.sessions.resize(map_.size());
+  std::shared_ptr<Session>& session = profile.sessions[shard];
   if (!session || session->window() >= options_.session_window)
     session = std::make_shared<Session>(random_.nonzero());
   return session;
 }
 
 void Forwarder::number(Request& request, ShardIndex shard) {
+  Profile& profile = *request.origin->profile;
   if (request.carrier == Carrier::kShared) {
-    request.session = shared_session(shard);
-  } else if (free_sessions_.empty()) {
+    request.session = shared_session(profile, shard);
+  } else if (profile.free_sessions.empty()) {
     request.session = std::make_shared<Session>(random_.nonzero());
   } else {
-    request.session = std::move(free_sessions_.back());
-    free_sessions_.pop_back();
+    request.session = std::move(profile.free_sessions.back());
+    profile.free_sessions.pop_back();
   }
   request.progress.sequence = request.session->take_number();
   request.progress.stamp = stamp();
@@ -200,7 +208,8 @@ void Forwarder::number(Request& request, ShardIndex shard) {
 void Forwarder::unnumber(Request& request) {
   if (!request.session) return;
   request.session->settle(std::exchange(request.progress.sequence, 0));
-  if (request.carrier != Carrier::kShared) free_sessions_.push_back(std::move(request.session));
+  if (request.carrier != Carrier::kShared)
+    request.origin->profile->free_sessions.push_back(std::move(request.session));
   request.session.reset();
 }
 
@@ -280,6 +289,7 @@ void Forwarder::settle(Request& request, std::string_view reply) {
   request.carrier = Carrier::kShared;
   request.slot = kNoSlot;
   request.pinned_shard = kNoShard;
+  request.pinned_node.reset();
   request.part = request.preamble_commands = 0;
   request.publishes = false;
   request.timeout = {};

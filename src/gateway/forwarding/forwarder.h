@@ -47,7 +47,6 @@ class Forwarder final : LinkPool::User {
     std::string error;
   };
   struct ShardState {
-    std::shared_ptr<Session> session;
     std::array<Outage, 2> outages;
     std::int64_t epoch = 0;
     Address primary;
@@ -61,7 +60,7 @@ class Forwarder final : LinkPool::User {
   bool try_to_follow(Request& request, ShardIndex shard);
   ShardIndex shard_for(const Request& request) const;
   DataLink* link_for(Request& request, NodeLinks& links);
-  const std::shared_ptr<Session>& shared_session(ShardIndex shard);
+  const std::shared_ptr<Session>& shared_session(Profile& profile, ShardIndex shard);
   void number(Request& request, ShardIndex shard);
   void send(Request& request, ShardIndex shard, DataLink& link);
   void encode(const Request& request, resp::Buffer& out) const;
@@ -104,7 +103,6 @@ class Forwarder final : LinkPool::User {
   std::vector<Request*> free_requests_;
   absl::flat_hash_map<std::uint64_t, Request*> chain_ends_;  // By client and slot.
   std::vector<ShardState> shards_;
-  std::vector<std::shared_ptr<Session>> free_sessions_;  // For private links.
   std::vector<Request*> submitted_;
   std::vector<Request*> waiting_;
   std::uint64_t followed_version_ = 0;

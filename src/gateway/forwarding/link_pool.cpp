@@ -14,7 +14,7 @@ constexpr Duration kKeepUnwanted = 1s;
 }  // namespace
 
 DataLink::DataLink(LinkPool& pool, Profile& profile, NodeLinks& links, const Address& node, bool shared)
-    : Link(pool.dialler_, node, *profile.login, profile.protocol),
+    : Link(pool.dialler_, node, profile.login, profile.protocol),
       links(links),
       shared(shared),
       pool_(pool),

@@ -63,6 +63,9 @@ struct Profile {
   std::size_t clients = 0;
   Instant used_at;
   std::vector<Route> routes;  // By shard.
+  // By shard too. Users share none, since a shard counts each user's replies apart.
+  std::vector<std::shared_ptr<Session>> sessions;
+  std::vector<std::shared_ptr<Session>> free_sessions;  // For private links.
   std::map<Address, NodeLinks> nodes;
 };
 
@@ -89,6 +92,7 @@ class LinkPool {
       return *profile.routes[shard].primary;
     return find_route(profile, shard);
   }
+  NodeLinks& want(Profile& profile, const Address& node, Instant now);
   // Each gives a link that is ready, or else dials if it may and gives null. `dialled` is the caller's memory
   // of having asked.
   DataLink* shared_link(Profile& profile, NodeLinks& links, Instant now);
@@ -106,7 +110,6 @@ class LinkPool {
   friend class DataLink;
 
   NodeLinks& find_route(Profile& profile, ShardIndex shard);
-  NodeLinks& want(Profile& profile, const Address& node, Instant now);
   void dial(Profile& profile, NodeLinks& links, bool shared);
   void fail_dial(DataLink& link, std::string_view why, bool denied);
   void remove(DataLink& link);

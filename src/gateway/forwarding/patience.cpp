@@ -40,7 +40,8 @@ Instant Forwarder::turn(Instant now) {
 // It never waits for a primary that has been replaced, which may be frozen or gone.
 void Forwarder::follow_map() {
   for (DataLink* const link : pool_.busy_links()) {
-    if (link->node() != map_[link->shard].primary) pool_.drop(*link, "it is no longer the primary");
+    if (link->node() != map_[link->shard].primary && !link->in_flight.front()->pinned_node)
+      pool_.drop(*link, "it is no longer the primary");
   }
   for (const ShardIndex shard : map_.active()) {
     ShardState& state = state_of(shard);
@@ -169,7 +170,10 @@ void Forwarder::give_up(Request& request) {
     request.origin->doubted = true;
     error = "INDOUBT The command may or may not have run. " + error.substr(error.find(' ') + 1);
   }
-  if (!request.origin->gone_) ++(progress.in_doubt ? dialler_.stats.in_doubt : dialler_.stats.refused);
+  Stats& stats = dialler_.stats;
+  ++(now_ >= request.origin->patient_until_ ? stats.abandoned
+     : progress.in_doubt                    ? stats.in_doubt
+                                            : stats.refused);
   resp::Buffer reply;
   resp::Writer(reply).error(error);
   settle(request, reply.view());

@@ -5,7 +5,7 @@
 #include <memory>
 #include <string>
 
-#include "gateway/core/shard_map.h"
+#include "gateway/forwarding/written_shards.h"
 #include "sessions/tag.h"
 
 namespace quorate::gateway {
@@ -51,9 +51,10 @@ class Origin {
   std::size_t reply_size() const { return reply_size_; }
 
   std::uint64_t id = 0;
-  Profile* profile = nullptr;        // It may change only while there is no request and no watch.
-  std::vector<bool> written_shards;  // Those that have answered a write of its own.
-  bool doubted = false;              // A write has been left in doubt since its last WAIT or WAITAOF.
+  Profile* profile = nullptr;  // It may change only while there is no request and no watch.
+  WrittenShards written_shards;
+  bool doubted = false;  // A write has been left in doubt since its last WAIT or WAITAOF.
+  bool denied = false;   // A request has failed because the nodes no longer accept its login.
 
  protected:
   ~Origin() = default;
@@ -102,6 +103,8 @@ struct Request {
   // With no slot it goes to `pinned_shard`, or with none to the map's home.
   Slot slot = kNoSlot;
   ShardIndex pinned_shard = kNoShard;
+  // With `pinned_shard`, a node to take the place of its primary. It must be a read, on a private link.
+  std::unique_ptr<Address> pinned_node;
   // Whole commands to send first, whose replies are dropped, and then the encoded arguments of the one that
   // counts.
   std::uint32_t preamble_commands = 0;

@@ -22,6 +22,8 @@ std::string metrics(const Gateway& gateway, const Options& options, std::uint64_
   out.add("gateway_memory_clients_bytes", "Memory held for clients.", gateway.clients().memory());
   out.add("gateway_clients_closed_for_memory_total", "Clients closed for holding too much.",
           stats.clients_closed_for_memory);
+  out.add("gateway_logins_being_checked", "Logins that wait for a node's verdict.",
+          gateway.logins_being_checked());
   out.add("gateway_commands_total", "Commands read from clients.", stats.commands);
   out.add("gateway_requests_waiting", "Requests that wait for a shard or a link.",
           gateway.waiting_requests());
@@ -32,6 +34,8 @@ std::string metrics(const Gateway& gateway, const Options& options, std::uint64_
           std::chrono::duration<double>(stats.delay).count());
   out.add("gateway_requests_failed_total", "Requests that the gateway gave up on.", "outcome",
           {{"refused", stats.refused}, {"in-doubt", stats.in_doubt}});
+  out.add("gateway_requests_abandoned_total", "Requests that it gave up on because their client had hung up.",
+          stats.abandoned);
   out.add("gateway_links", "Connections to nodes.", gateway.links());
   out.add("gateway_links_lost_total", "Those that ended with requests in flight.", stats.links_lost);
   out.add("gateway_map_updates_total", "Maps fetched, and changes that nodes pushed.", "kind",

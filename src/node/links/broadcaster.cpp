@@ -52,7 +52,7 @@ void Broadcaster::update(const cluster::Routing& routing) {
 }
 
 const Address& Broadcaster::hub_of(std::string_view channel) const {
-  return hubs_[key_slot(channel) % kHubs];
+  return hubs_[commands::lane_of(channel)];
 }
 
 Broadcaster::Uplink* Broadcaster::uplink_to(const Address& hub) {

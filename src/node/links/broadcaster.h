@@ -33,7 +33,7 @@ class Broadcaster final : LinkUser {
   Instant tick(Instant now);
 
  private:
-  static constexpr std::size_t kHubs = 8;
+  static constexpr std::size_t kHubs = commands::kMessageLanes;
   using Names = std::set<std::string, std::less<>>;
   using Audiences = std::map<std::string, std::set<LinkId>, std::less<>>;
   struct Uplink {
