@@ -54,10 +54,33 @@ with 6.8 MB delivered. With the fix the same build sent all of it. One run each;
 | Behaviour | If it changes |
 | --- | --- |
 | `EVP_MAC_init` with no key keeps the last one | The seal's unit tests fail. OpenSSL is linked statically |
-| `SSL_set1_host` takes an IP address too | The tools refuse such a node |
 | jemalloc knows `slab_sizes` | A warning at start, and about 3% more memory |
 | A short io_uring send with `MSG_WAITALL` counts as failed, and posts its count | The test of a value larger than every buffer fails |
 | Direct and cached writes to one file stay coherent. open(2) advises against mixing them, above all where they overlap; here they share no 4 KB page unless a failed write is repeated | A block's checksum fails, and the copy is rebuilt |
 | Each write to an eventfd, and each expiry of a timerfd, is an edge for epoll, though neither is read | Every test hangs |
 | A socket bound to `::` also takes IPv4. ipv6(7): only while `bindv6only` is 0, its default | Such a node must bind an address of the family in use |
 | A buffer ring aligned to 4,096 bytes is page-aligned | With larger pages `io auto` may fall back to epoll |
+
+## io_uring, direct writes, TLS and Redis's formats
+
+A second reading used liburing's manual pages of August 2026, Linux's `io_uring/net.c` and `fs/iomap/direct-io.c`, OpenSSL's manual of August 2026,
+and the sources of Redis and Valkey of October 2024. [What it found](hunt-by-reading-io.md) has a page of its own.
+
+| Assumed | Source | Verdict |
+| --- | --- | --- |
+| A direct write with `RWF_DSYNC` is durable when it completes, also through io_uring | `iomap_dio_rw` and `iomap_dio_complete` | Holds. It uses FUA only on a mapped extent that is neither new, shared nor dirty. Any other write, also to an unwritten extent, ends with a full data sync, after the extent is converted. So preparing zeros buys speed, and safety does not rest on it |
+| Such a write makes nothing else durable | The same | True with FUA, and nothing else needs it: the zeros and the file's size were synced by `fdatasync` first |
+| A direct write may be short, and its sync may fail after its data is written | The same | Either gives a result other than the full size, and the log's thread repeats it. Now tested on the real kernel |
+| Reading the open segment through the cache is safe | The same | A write drops those pages before and after. One that finds them cached is passed to a kernel thread, and is only slower |
+| A send with `MSG_DONTWAIT` is never retried later | `io_sendmsg_prep` sets `REQ_F_NOWAIT` | Holds |
+| A short send with `MSG_WAITALL` posts a completion, though success is skipped | io_uring_enter(2): failure means what breaks a chain of links. io_uring_prep_send(3): with that flag a short send does | Holds, so the manual does promise the completion. Only the count in it is taken from the source |
+| No completion is lost | io_uring_enter(2), `EBADR`: one may be dropped when the kernel has no memory | Did not hold. A short send would have passed for a whole one, so the process now stops. By reading only |
+| Closing a descriptor does not end its read | io_uring_cancelation(7) | Holds, and each close cancels. Late completions are told by a generation, and their buffers are returned |
+| A cancellation finds a read that the kernel has set aside after 32 buffers | liburing's issue 1375 reports a miss on 6.11, with no cause | Held on 7.3, in 114 trials of closing under a flood, some with a read in that state |
+| A multishot read reports the end of input | liburing's issue 1549: on a Unix socket, some kernels miss an end that follows data at once | Not fixed, and no such kernel was at hand. Only a gateway has Unix sockets. It would notice at its next write to that client, and `--io epoll` avoids it |
+| An idle TLS session holds no buffer | BIO_s_mem(3): the buffer is extended as needed, and nothing says that it shrinks | Did not hold. Sessions now have a BIO of their own, which answers `BIO_CTRL_FLUSH` as SSL_set_bio(3) demands |
+| Checking a server's name is enough | SSL_set1_host(3) advises sending the name too | The tools and the gateway now send it |
+| `SSL_set1_host` takes an IP address | SSL_set1_host(3) | The current manual promises it |
+| RDB's type numbers up to 25, the deadlines of types 24 and 25, and the three listpack sizes that older servers end differently | `rdb.h`, `rdb.c`, `listpack.c` | They match. Types 26 to 28 and Valkey's 22 are newer than these sources, and were checked only against real servers |
+| `PSYNC` takes the next offset, `+CONTINUE` names the history, an empty `rdb-filter-only` leaves out all data, and an `ACK` of 0 starts the stream but satisfies no `WAIT` | `replication.c` | They match. The tool does count as a replica for `min-replicas-to-write` |
+| HyperLogLog's seed, index, rank, run codes, stale bit and estimator | `hyperloglog.c` | They match |
