@@ -13,9 +13,11 @@ struct Timing {
   Timeouts given;
 
   // Probes. A silent node is suspected after half of the node timeout, and is FAIL after another 30%.
-  Duration probe_beat = given.node_timeout / 4;         // Between probes that are answered.
-  Duration probe_every = given.node_timeout / 6;        // Between those that are not; half for a shard peer.
-  Duration answer_wait = given.node_timeout / 4;        // After a beat, until the silence is suspicious.
+  Duration probe_beat = given.node_timeout / 4;   // Between probes that are answered.
+  Duration probe_every = given.node_timeout / 6;  // Between those that are not; half for a shard peer.
+  // After a beat, until the silence is suspicious. A probe and its answer wait for a busy scheduler three
+  // times, however short the timeout is.
+  Duration answer_wait = std::max<Duration>(given.node_timeout / 4, 40ms);
   Duration stranger_patience = given.node_timeout / 2;  // Further, for a node of another shard.
   Duration watch_lasts = 3 * given.node_timeout;        // On any node but a shard peer.
   Duration knock_after = 5ms;  // Time for an answer or an ICMP refusal to make a knock needless.
@@ -142,6 +144,7 @@ struct Timing {
   Duration leave_grace_per_node = 1ms;
   Duration leave_hopeless_after = 2s;
   Duration leave_save_within = 2s;
+  Duration create_limit = 3s;  // For the other nodes to save a new cluster's map.
   Duration failover_limit = 5s;
   Duration roll_call_lasts = given.node_timeout;
   Duration doubt_lasts = 10 * given.node_timeout;  // STATUS calls the roll so long after a suspicion.

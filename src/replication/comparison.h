@@ -31,6 +31,7 @@ class Comparison {
   void judge(std::size_t witnesses, Probation& probation, Verdicts& verdicts, Instant now);
   // It has been silent for long enough to be evicted.
   bool is_silent(CopyId copy, Instant now) const;
+  Duration own_sync_time() const { return own_disk_.longest(Pace::kSlices, 0); }  // The longest, lately.
 
  private:
   struct Follower {

@@ -113,7 +113,7 @@ bool EvictionPolicy::may_admit(const Member& member, Instant now) const {
 
 bool EvictionPolicy::stalls_admission(CopyId copy, Instant now) const {
   const Follower* follower = find(followers_, copy);
-  return follower == nullptr || lateness(*follower, now) > timing_.admission_patience;
+  return follower == nullptr || lateness(*follower, now) > allowing_for_syncs(timing_.admission_patience);
 }
 
 std::vector<NodeId> EvictionPolicy::out_of_reach(Instant now) const {
@@ -136,6 +136,11 @@ std::vector<NodeId> EvictionPolicy::out_of_reach(Instant now) const {
 Duration EvictionPolicy::lateness(const Follower& follower, Instant now) const {
   return !follower.reached.passes(sealed_) ? now - std::max(follower.progress_at, excused_until_)
                                            : Duration::zero();
+}
+
+// A follower may have to finish one sync before it begins the one that it owes.
+Duration EvictionPolicy::allowing_for_syncs(Duration deadline) const {
+  return std::max(deadline, std::min(deadline + 2 * comparison_.own_sync_time(), timing_.slowest_sync));
 }
 
 // A closed link is almost always a crash. Evicting on it alone is safe, and spares the shard the wait for a
@@ -178,7 +183,7 @@ void EvictionPolicy::apply_deadlines(Verdicts& verdicts, Instant now) {
     const Duration late = lateness(follower, now);
     if (!follower.unfit.empty()) {
       verdicts.evictions.push_back({follower.member.copy, follower.unfit});
-    } else if (!spare_all && late >= timing_.evict_after) {
+    } else if (!spare_all && late >= allowing_for_syncs(timing_.evict_after)) {
       verdicts.evictions.push_back({follower.member.copy, fmt::format("it is {} ms late", to_millis(late))});
     } else if (has_hung_up(follower, now)) {
       verdicts.evictions.push_back({follower.member.copy, "it closed its link"});

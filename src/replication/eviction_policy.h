@@ -61,6 +61,7 @@ class EvictionPolicy {
 
   Follower& track(const Member& member, Instant now);
   Duration lateness(const Follower& follower, Instant now) const;
+  Duration allowing_for_syncs(Duration deadline) const;
   std::size_t witnesses() const { return std::max(min_copies_, 2U) - 1; }
   void apply_deadlines(Verdicts& verdicts, Instant now);
   bool has_hung_up(const Follower& follower, Instant now) const;

@@ -35,10 +35,14 @@ struct Timing {
   Duration evict_after = given.evict_after;  // With no progress at all.
   Duration judge_every = evict_after / 8;
   Duration timely = evict_after / 2;  // A follower that is less late shows that the primary is not at fault.
-  Duration abdicate_after = evict_after * 3 / 2;   // When all followers, or its own disk, are this late.
+  // A healthy disk may take this long. Shorter deadlines grow towards it with the primary's own syncs.
+  Duration slowest_sync = 500ms;
+  // The next steps have no timely copy to go by, and may leave the shard with one, so they always allow that.
+  Duration last_resort = std::max(evict_after, slowest_sync);
+  Duration abdicate_after = last_resort * 3 / 2;   // When all followers, or its own disk, are this late.
   Duration abdicate_again = abdicate_after / 4;    // Between repeats of that request.
-  Duration evict_all_after = evict_after * 5 / 2;  // When all are late, and none has taken over.
-  Duration cut_off_after = evict_after * 3;  // When one is this late, no ballot has been able to drop it.
+  Duration evict_all_after = last_resort * 5 / 2;  // When all are late, and none has taken over.
+  Duration cut_off_after = last_resort * 3;  // When one is this late, no ballot has been able to drop it.
   Duration call_again = 15ms;                // For a follower that closed its link to open another.
   Duration hang_up_grace = fresh_for;        // After a stall here, a closed link proves nothing.
 
@@ -62,7 +66,7 @@ struct Timing {
 
   // ---- Joining it ----
 
-  Duration admission_patience = evict_after / 4;  // For a copy that holds up replies before it is admitted.
+  Duration admission_patience = last_resort / 4;  // For a copy that holds up replies before it is admitted.
   Duration brief_probation = 150ms;               // Of keeping pace, after what may have been a false alarm.
   Duration first_probation = 500ms;               // It doubles with each relapse.
   Duration longest_probation = 16s;

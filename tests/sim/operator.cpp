@@ -15,7 +15,7 @@ cluster::Answer ask(World& world, NodeNumber node, const std::string& verb, cons
   return **answer;
 }
 
-void create_cluster(World& world) {
+std::string request_to_create(World& world) {
   world.run_for(20 * world.plan.sync_time);
   json nodes = json::array();
   for (const NodeNumber node : world.all()) {
@@ -24,9 +24,13 @@ void create_cluster(World& world) {
   }
   if (!world.run_until([&] { return nodes.size() == world.size(); }, 1s))
     throw Violation{"no answer", "NODE"};
-  const json request{{"replicas", world.plan.replicas}, {"shards", world.plan.shards}, {"nodes", nodes}};
+  return json{{"replicas", world.plan.replicas}, {"shards", world.plan.shards}, {"nodes", nodes}}.dump();
+}
+
+void create_cluster(World& world) {
+  const std::string request = request_to_create(world);
   const auto creator = static_cast<NodeNumber>(world.stage.random.below(world.size()));
-  const cluster::Answer answer = ask(world, creator, "CREATE", request.dump());
+  const cluster::Answer answer = ask(world, creator, "CREATE", request);
   if (!answer.ok) throw Violation{"creation is refused", answer.text};
   if (!world.run_until([&] { return !weakness(world); }, 10s)) {
     const Violation amiss = *weakness(world);

@@ -44,6 +44,18 @@ void AdminApi::on(const Sender& from, const PreVoteReply& present) {
   voters_.on(from, present);
 }
 
+AdminApi::Work AdminApi::start_create(const Json& request) {
+  Json created = fleet_.create(request);
+  founding_.begin();
+  return [this, created = std::move(created)]() mutable -> std::optional<std::string> {
+    if (!founding_.turn() || !(store_.knows_cluster() || store_.failing())) return std::nullopt;
+    if (!store_.knows_cluster()) created["warnings"].push_back(map_.self().name() + " cannot save the map");
+    for (const NodeId& late : founding_.awaited())
+      created["warnings"].push_back(map_.name(late) + " has not yet said that it has saved the map");
+    return text_of(created);
+  };
+}
+
 // A map that shows no trouble may be that of a side which cannot reach the voters. So a node that has reason
 // to doubt calls them first, and one that has none adds nothing to the bus however often it is asked.
 AdminApi::Work AdminApi::start_status() {
@@ -80,11 +92,7 @@ AdminApi::Work AdminApi::start(const std::string& verb, const std::string& json)
   if (verb == "NODE") return answer(describe_node(map_, *assignment_.status(), store_.knows_cluster()));
   if (verb == "STATUS") return start_status();
   if (verb == "EVENTS") return answer(describe_events(log_, request));
-  if (verb == "CREATE") {
-    const auto created = answer(fleet_.create(request));
-    gossip_.introduce();
-    return [this, created] { return store_.knows_cluster() || store_.failing() ? created() : std::nullopt; };
-  }
+  if (verb == "CREATE") return start_create(request);
   if (verb == "LEAVE") {
     departure_.begin();
     return [this]() -> std::optional<std::string> {

@@ -9,6 +9,7 @@
 
 #include "cluster/admin/departure.h"
 #include "cluster/admin/fleet.h"
+#include "cluster/admin/founding.h"
 #include "cluster/admin/recovery.h"
 #include "cluster/detection/detector.h"
 #include "cluster/gossip/gossip.h"
@@ -43,6 +44,7 @@ class AdminApi {
   void request(RequestId id, std::string_view verb, std::string_view json);
 
   void on(const Sender& from, const PreVoteReply& present);
+  void on(const Sender& from, const MapSaved& saved) { founding_.on(from, saved); }
   void turn();
   std::vector<Answer> take_answers() { return std::exchange(answers_, {}); }
 
@@ -57,6 +59,7 @@ class AdminApi {
   };
 
   Work start(const std::string& verb, const std::string& json);
+  Work start_create(const Json& request);
   Work start_status();
   Work start_failover();
   bool finish(Open& open);
@@ -75,6 +78,7 @@ class AdminApi {
   Recovery& recovery_;
   FleetVerbs& fleet_;
   RollCall voters_{map_, timing_, timers_, random_, outbox_, RollCall::Scope::kMajority};
+  Founding founding_{map_, timing_, timers_, outbox_, store_};
   Instant doubtful_until_{};  // This node has lately failed to reach another.
   std::vector<Open> open_;
   std::vector<Answer> answers_;

@@ -163,6 +163,7 @@ std::optional<Sender> Gossip::any_voter() {
 void Gossip::adopt(const Sender& from, Roll roll, std::optional<Renewal> renewal) {
   const bool joining = !map_.formed();
   if (roll.number <= map_.roll().number) return;
+  if (joining && !map_.holds(roll)) early_roll_ = {from, roll};
   if (!learner_.learn(std::move(roll))) {
     QUORATE_PROBE("roll_ahead_of_records");
     // Every new voter is told by the driver at once, and lacks the same records. The old voters have them
@@ -202,7 +203,13 @@ void Gossip::introduce() {
 }
 
 void Gossip::turn() {
-  const bool seeking = !map_.formed() || timers_.now() < seek_until_ || isolated();
+  if (early_roll_ && map_.holds(early_roll_->roll)) {
+    EarlyRoll early = *std::exchange(early_roll_, std::nullopt);
+    if (early.from.cluster == map_.cluster) adopt(early.from, std::move(early.roll), std::nullopt);
+  }
+  // One node keeps in touch with the seeds, since only their names may lead to those that were emptied.
+  const bool seeking =
+      !map_.formed() || timers_.now() < seek_until_ || isolated() || map_.rebalancer() == &map_.self();
   if (seeds_.empty() || !seeking || !seed_timer_.fire(timers_)) return;
   for (const Address& seed : seeds_) outbox_.send_to_address(seed, make_probe(map_, false, false));
 }

@@ -46,9 +46,15 @@ class Gossip {
   void reset_silence() { last_heard_ = timers_.now(); }
 
   void pull_records(const Sender& from);  // It is known to hold records or a roll that this node needs now.
-  void introduce();  // Probes a few nodes, so that news of a new cluster spreads quickly.
 
  private:
+  // It came ahead of its records, while this node was joining that cluster.
+  struct EarlyRoll {
+    Sender from;
+    Roll roll;
+  };
+
+  void introduce();  // Probes a few nodes, so that news of a new cluster spreads quickly.
   void pull(const Sender& from, bool entries);
   std::optional<Sender> any_voter();  // A live one, at random.
   void adopt(const Sender& from, Roll roll, std::optional<Renewal> renewal);
@@ -66,6 +72,7 @@ class Gossip {
   Instant last_heard_ = timers_.now();
   Instant next_pull_{};
   Instant next_urgent_pull_{};
+  std::optional<EarlyRoll> early_roll_;
   std::optional<Renewal> last_renewal_;  // The one that made the present roll.
 };
 

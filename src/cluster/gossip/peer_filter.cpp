@@ -42,17 +42,23 @@ void PeerFilter::refuse_too_old(const Sender& from) {
 // The seeds have the first word, since a node that they do not know must join their cluster and no other.
 NotHere PeerFilter::not_here(std::uint64_t addressee) const {
   const bool willing = !map_.cluster && (seeds_.empty() || timers_.reached(started_ + timing_.seeds_first));
-  return {addressee, willing ? std::optional(seeds_) : std::nullopt};
+  return willing ? NotHere{addressee, seeds_, map_.self().host} : NotHere{addressee};
 }
 
 // The sender is in no cluster, and this one has probed its address.
 bool PeerFilter::may_invite(const Sender& from, const NotHere& answer) const {
   if (map_.node(from.node)) return true;  // It belongs here, and has lost its map.
-  // It has taken a lost node's address, and its seeds have not brought it in. They may be lost too. But
-  // addresses are reused, so it is this cluster's only if they all are.
-  return answer.key != 0 && answer.seeds && std::ranges::all_of(*answer.seeds, [this](std::uint64_t seed) {
-           return std::ranges::any_of(
-               map_.nodes(), [seed](const NodeEntry& node) { return hash_of(node.address) == seed; });
+  if (!answer.seeds) return false;
+  // Its seeds have not brought it in, and may be lost too. It must stand where a node of this cluster stood:
+  // at that node's address or, if it was reached as a seed, on that node's host.
+  const bool took_a_place =
+      answer.key != 0 ||
+      (!answer.seeds->empty() && std::ranges::count(map_.entries(), answer.host, &NodeEntry::host) > 0);
+  // But those are reused, so it is this cluster's only if all of its seeds are.
+  return took_a_place && std::ranges::all_of(*answer.seeds, [this](std::uint64_t seed) {
+           return std::ranges::count(seeds_, seed) > 0 ||
+                  std::ranges::any_of(
+                      map_.nodes(), [seed](const NodeEntry& node) { return hash_of(node.address) == seed; });
          });
 }
 

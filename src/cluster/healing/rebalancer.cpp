@@ -6,6 +6,16 @@
 #include "cluster/state/sidelining.h"
 
 namespace quorate::cluster {
+namespace {
+
+// A node that has just joined may not. Its shards would then seem short of copies.
+bool knows_every_copy(const Map& map) {
+  return std::ranges::all_of(map.active_records(), [&](const Record& record) {
+    return std::ranges::all_of(record.in_sync, [&](const Member& member) { return map.node(member.node); });
+  });
+}
+
+}  // namespace
 
 std::set<ShardId> Rebalancer::overdue_shards(const Census& census) {
   std::map<ShardId, Instant> short_since;
@@ -107,7 +117,8 @@ void Rebalancer::turn() {
       !timers_.reached_or_wake(plan_at_))
     return;
   plan_at_ = kNever;
-  if (map_.rebalancer() != &map_.self() || map_.cluster_stopping()) return short_since_.clear();
+  if (map_.rebalancer() != &map_.self() || map_.cluster_stopping() || !knows_every_copy(map_))
+    return short_since_.clear();
   plan();
   timers_.wake_by(plan_at_);
 }

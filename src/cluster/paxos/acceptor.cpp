@@ -113,7 +113,7 @@ void Acceptor::on(const Sender& from, const Prepare& request) {
 void Acceptor::report(DueReport due) {
   if (!store_.failing() && store_.latency() < timing_.probe_window)
     due.report.promise = promise(due.asker, due.prepare);
-  if (!due.report.promise) return outbox_.reply(due.asker, due.report);
+  if (!due.report.promise || QUORATE_BROKEN("N3_synced")) return outbox_.reply(due.asker, due.report);
   QUORATE_PROBE("report_with_promise");
   store_.answer_once_saved(due.asker, std::move(due.report));
 }

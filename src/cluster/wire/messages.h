@@ -47,7 +47,8 @@ struct NotHere {
   std::uint64_t key = 0;
   // From a node in no cluster that would join the addressee's: a hash of each of its seeds' addresses.
   std::optional<std::vector<std::uint64_t>> seeds;
-  QUORATE_FIELDS(key, seeds)
+  std::string host;  // Its label, with those.
+  QUORATE_FIELDS(key, seeds, host)
 };
 
 // The sender's entry for the addressee does not match what the addressee's header said.
@@ -79,6 +80,12 @@ struct PullAgain {};
 struct Reborn {
   ClusterId cluster;
   QUORATE_FIELDS(cluster)
+};
+
+// Has the addressee saved the map of the sender's cluster? It answers only if so.
+struct MapSaved {
+  bool answer = false;
+  QUORATE_FIELDS(answer)
 };
 
 // A piece of an encoded Message that is too large for a datagram.
@@ -264,6 +271,6 @@ using Message =
                  RenewalPrepare, RenewalPromise, RenewalAccept, RenewalAccepted, RenewalReject, Succeed,
                  YieldRequest, Yielded, Assign, MayRebuild, Drain, Revive, BeginMove, Retire, Candidacy,
                  RenewalChosen, Quit, Released, RelayBatch, Finding, RenewalHeartbeat, Examine, Echo,
-                 StepDown, RackSilent>;
+                 StepDown, RackSilent, MapSaved>;
 
 }  // namespace quorate::cluster

@@ -21,6 +21,62 @@ STORY(Joining, SeedsThatNeverSavedTheMapAreFoundAgain) {
   for (const NodeNumber node : story.all()) ASSERT_TRUE(story.process(node)->agent().map().formed()) << node;
 }
 
+// The seeds are names, which match no node's address.
+STORY(Joining, SeedsThatAreAllEmptiedAreTakenBack) {
+  for (const bool moved : {false, true}) {
+    Story story({.shards = 5});
+    for (unsigned shard = 0; shard < 5; ++shard) {
+      if (story.primary(shard) < 3) ask(story, std::ranges::max(story.copies(shard)), "FAILOVER");
+    }
+    story.run_for(31s);  // No node is seeking its seeds any more.
+    for (const NodeNumber seed : {0, 1, 2}) {
+      story.kill(seed);
+      story.damage(seed, World::Damage::kEmpty);
+      if (moved) story.change_address(seed);
+    }
+    story.heal();
+  }
+}
+
+STORY(Joining, CreateAnswersOnceEveryNodeHasSavedTheMap) {
+  World world({.shards = 2, .sync_time = 20ms}, Detail::kSilent);
+  world.run_for(1s);
+  world.set_disk(4, DiskTrouble::kNone, 300ms);
+  const cluster::Answer answer = ask(world, 0, "CREATE", request_to_create(world));
+  EXPECT_EQ(json::parse(answer.text)["warnings"], json::array());
+  for (const NodeNumber node : world.all()) {
+    world.cut_power(node);
+    world.start(node);
+    EXPECT_TRUE(world.process(node)->agent().map().formed()) << node;
+  }
+}
+
+STORY(Joining, CreateNamesANodeThatDoesNotSaveTheMap) {
+  World world({.shards = 2}, Detail::kSilent);
+  const std::string request = request_to_create(world);
+  world.process(4)->pause(Process::Part::kDisk);
+  EXPECT_THAT(json::parse(ask(world, 0, "CREATE", request).text)["warnings"].get<std::vector<std::string>>(),
+              testing::ElementsAre(testing::HasSubstr(world.machine(4).address.text())));
+}
+
+// Datagrams overtake each other, so the roll often comes ahead of its records.
+STORY(Joining, NoCopyOfANewClusterIsDroppedForHearingOfItLate) {
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    Plan plan{.seed = seed, .shards = 5, .replicas = 1, .sync_time = 20ms};
+    plan.replication.timing = {Timeouts{.evict_after = Timeouts::kShortest}};
+    Story story(plan);
+    EXPECT_LT(story.now(), Instant(1600ms)) << seed;
+    EXPECT_EQ(story.events("evict") + story.events("take-over"), 0) << seed;
+  }
+}
+
+STORY(Joining, NoCopyIsMovedByARebalancerThatHasYetToLearnOfAllNodes) {
+  for (std::uint64_t seed = 1; seed <= 4; ++seed) {
+    Story story({.seed = seed, .shards = 21, .racks = 7, .keys_per_shard = 1});
+    EXPECT_EQ(story.events("heal"), 0) << seed;
+  }
+}
+
 // Another shard has heard from all three copies since the power cut, and they have not heard from each other.
 STORY(Joining, AnyNodeKnowsThatAShardNeedsRecovery) {
   Story story({.shards = 5, .racks = 5});

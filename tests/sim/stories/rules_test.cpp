@@ -92,6 +92,19 @@ void an_eviction_is_known_only_to_the_old_voters() {
   story.heal();
 }
 
+void an_evicted_replica_is_the_first_to_miss_its_primary() {
+  Story story({.shards = 5});
+  const Nodes copies = story.copies(0);
+  keep_records_secret(story);
+  story.network.impair({copies[0]}, {copies[1]}, {kLinkPackets});
+  story.await("evict");
+  story.run_for(500ms);
+  story.network.impair({copies[2]}, story.all(), {Story::kinds<Check, Prepare>()});
+  story.kill(copies[0]);
+  story.run_for(1s);
+  story.heal();
+}
+
 void a_primary_claims_after_its_heir_has_won() {
   Story story({.shards = 5, .replicas = 1});
   const Nodes copies = story.copies(0);
@@ -163,6 +176,24 @@ void the_voters_die_before_they_have_synced() {
   story.network.mend_all();
   for (const NodeNumber node : story.all_but({copies[1], copies[2]})) story.start(node);
   story.run_for(5s);
+  story.heal();
+}
+
+// This checks the rule itself. A seat ends with its run, so no story is known in which a forgotten promise
+// alone loses a write.
+void the_disks_of_voters_hang_as_a_primary_dies() {
+  Story story({});
+  story.run_for(6s);  // No save is under way by then, so the disks still seem quick.
+  for (const unsigned shard : {1, 2}) story.process(story.primary(shard))->pause(Process::Part::kDisk);
+  bool promised = false;
+  story.drop<Unreachable>([&](NodeNumber, NodeNumber, const Unreachable& report) {
+    promised |= report.promise.has_value();
+    return false;
+  });
+  story.kill(story.primary(0));
+  story.run_for(1s);
+  if (promised) throw Violation{"a promise left before it was synced", ""};
+  for (const unsigned shard : {1, 2}) story.process(story.primary(shard))->resume(Process::Part::kDisk);
   story.heal();
 }
 
@@ -473,7 +504,7 @@ const std::map<std::string, Telling> kStories{
     {"N2_unmark", {a_shard_stops_syncing_for_a_moment_while_its_disks_hang, kLostWrite}},
 
     {"S8_highest", {an_eviction_is_known_only_to_the_old_voters, kForked}},
-    {"N3_promise", {an_eviction_is_known_only_to_the_old_voters, kForked}},
+    {"N3_promise", {an_evicted_replica_is_the_first_to_miss_its_primary, kForked}},
     {"S11_merge_record", {an_eviction_is_known_only_to_the_old_voters, kLostWrite}},
     {"S12_empty_table", {an_eviction_is_known_only_to_the_old_voters, kLostWrite}},
     {"S8_refuse",
@@ -483,6 +514,7 @@ const std::map<std::string, Telling> kStories{
     {"S16_doubt", {a_deposed_primary_gets_a_roll_that_began_in_doubt, kForked}},
     {"S7_same_run", {votes_for_an_earlier_run_arrive_late, kForked}},
     {"S10_sync", {the_voters_die_before_they_have_synced, kLostWrite}},
+    {"N3_synced", {the_disks_of_voters_hang_as_a_primary_dies, "a promise left before it was synced"}},
     {"S12_restart", {a_voter_comes_back_with_an_older_table, kForked}},
     {"S11_adopt", {a_renewal_is_known_only_to_its_dead_driver, "two rolls of one number"}},
     {"S14_complete", {one_older_log_comes_back_first, kLostWrite}},
