@@ -98,6 +98,21 @@ def test_an_empty_node_joins_only_its_seeds_cluster(make_cluster):
     assert node.id not in {known["id"] for known in theirs.status()["nodes"]}
 
 
+def test_empty_nodes_whose_seeds_are_names_and_are_all_lost_are_taken_back(cluster):
+    lost = [cluster.replicas(shard)[0] for shard in range(3)]
+    for node in cluster.nodes:
+        node.seeds = [f"localhost:{seed.port}" for seed in lost]
+    witness = cluster.replicas(0)[1]  # One node that stays must have the same seeds.
+    witness.kill()
+    witness.start()
+    cluster.wait_healthy()
+    cluster.kill(lost)
+    for node in lost:
+        node.wipe()
+    cluster.start(lost)
+    cluster.wait_healthy()
+
+
 def test_empty_nodes_whose_seeds_are_all_lost_with_them_are_taken_back(cluster):
     lost = [cluster.replicas(shard)[0] for shard in range(3)]
     cluster.kill(lost)

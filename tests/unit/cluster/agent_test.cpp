@@ -74,7 +74,25 @@ class AgentTest : public testing::Test {
     return request;
   }
 
-  void create() { ASSERT_TRUE(ask("CREATE", creation(3, 0).dump()).ok); }
+  void create(const json& request) {
+    agent_->request(1, "CREATE", request.dump(), now_);
+    turn();
+    sync();
+    for (const json& node : request["nodes"]) {
+      const Header header{.cluster = agent_->map().cluster,
+                          .node = *NodeId::parse(node["id"].get<std::string>()),
+                          .run = RunId(1),
+                          .version = {0, 2},
+                          .roll = 1};
+      if (header.node == id_of(0)) continue;
+      agent_->receive(peer_.address,
+                      make_datagram(key_of(id_of(0)), encoded(header), encoded(Message(MapSaved{true}))),
+                      now_);
+    }
+    turn();
+    ASSERT_TRUE(std::exchange(answers_, {}).at(0).ok);
+  }
+  void create() { create(creation(3, 0)); }
 
   // It still has one of the three seats.
   void create_with_this_node_spare() {
@@ -82,7 +100,7 @@ class AgentTest : public testing::Test {
     std::swap(request["nodes"][0], request["nodes"][2]);
     for (json& node : request["nodes"]) node["rack"] = node["host"] = "same";
     request["shards"] = 2;
-    ASSERT_TRUE(ask("CREATE", request.dump()).ok);
+    create(request);
     ASSERT_FALSE(agent_->map().recorded(id_of(0)));
   }
 
