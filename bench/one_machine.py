@@ -25,6 +25,7 @@ def parser(description: str, repeats: int) -> argparse.ArgumentParser:
         made.add_argument(f"--{name}", type=int, default=default, help=f"default {default}")
     made.add_argument("--connections", type=int, default=0, help="by default, one for every 50 ops/s")
     made.add_argument("--hosts", type=int, default=1, help="host labels in each rack; default 1")
+    made.add_argument("--gateway", action="store_true", help="send the traffic through one")
     made.add_argument("--program", help="another executable for the nodes, such as an earlier release")
     made.add_argument("--dir", help="a new folder in which to leave the nodes' logs")
     return made
@@ -47,7 +48,8 @@ def loaded_cluster(arguments: argparse.Namespace) -> Iterator[tuple[Cluster, Ben
         cluster.create(arguments.shards, replicas=2)
 
         options = {name: getattr(arguments, name) for name in ("rate", "keys", "connections")}
-        traffic = Bench([cluster.address], folder, threads=4, duration=86400, **options)
+        seed = cluster.add_gateway().address if arguments.gateway else cluster.address
+        traffic = Bench([seed], folder, threads=4, duration=86400, **options)
         cleanup.callback(traffic.close)
         traffic.wait_running()
         yield cluster, traffic
