@@ -116,7 +116,9 @@ void Stream::received(std::string_view bytes) {
 void Stream::deliver(std::string_view bytes) {
   if (in_.empty()) {
     bytes.remove_prefix(on_input(bytes));
-    if (!bytes.empty() && socket_) in_.append(bytes);
+    if (bytes.empty() || !socket_) return;
+    if (in_.capacity() == 0) loop_.lend(in_);
+    in_.append(bytes);
   } else {
     in_.append(bytes);
     offer_backlog();

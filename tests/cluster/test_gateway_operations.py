@@ -85,3 +85,12 @@ def test_the_tools_find_every_node_from_a_gateway(make_cluster):
     with gateway.connect() as client:
         client.pipeline([("INCR", "busy")] * 20000)
     assert "busy" in json.dumps(json.loads(cluster.run("hotkeys", gateway.address, "--json").stdout))
+
+
+def test_a_shard_keeps_replies_only_for_the_writes_in_flight(make_cluster):
+    cluster = make_cluster(shards=1, replicas=0)
+    with cluster.add_gateway().connect() as client:
+        client.pipeline([("INCR", "k")] * 20000)
+        client.call("INCR", "k")
+    figures = cluster.primary().info("clients")
+    assert figures["gateway_sessions"] == "1" and 0 < int(figures["gateway_reply_bytes"]) < 100

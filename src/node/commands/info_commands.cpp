@@ -62,6 +62,8 @@ void clients_section(const Figures& node, Page& page) {
   const Executor::Counts& counts = node.counts;
   page.add("connected_clients", node.clients);
   page.add("connected_gateways", node.gateways);
+  page.add("gateway_sessions", node.data.sessions().sessions().size());
+  page.add("gateway_reply_bytes", node.data.sessions().bytes());
   page.add("maxclients", node.clients_limit);
   page.add("blocked_clients", counts.blocked_clients + node.clients_deferred);
   page.add("total_blocking_keys", counts.blocking_keys);
