@@ -188,6 +188,30 @@ def test_a_client_stays_logged_in_through_rotations_of_its_password(guarded):
             wait_until(lambda: late.call("AUTH", "trips", "t") != "OK", "the old password to be refused")
 
 
+@pytest.mark.parametrize("event", ["crash", "kill", "deletion"])
+def test_a_login_with_a_removed_password_outlasts_a_crash_but_can_be_thrown_out(make_cluster, event):
+    cluster = make_cluster(shards=1)
+    change_user(cluster, "on", ">t", ">u", "~*", "+@all")
+    gateway = cluster.add_gateway()
+    with stranger(gateway) as old, stranger(gateway) as new:
+        assert old.pipeline([("AUTH", "trips", "t"), ("INCR", "k")]) == ["OK", 1]
+        assert new.call("AUTH", "trips", "u") == "OK"
+        wait_until(lambda: gateway.metric("logins_being_checked") == 0, "the comparison")
+        wait_until(lambda: all("user=trips" in n.call("CLIENT", "LIST") for n in cluster.nodes), "links")
+        change_user(cluster, "<t")
+        if event == "crash":
+            cluster.primary().kill()
+            assert old.pipeline([("RPUSH", "list", 1), ("BLPOP", "list", 0)]) == [1, ["list", "1"]]
+            return
+        for node in cluster.nodes:
+            node.call(
+                *(("CLIENT", "KILL", "USER", "trips") if event == "kill" else ("ACL", "DELUSER", "trips"))
+            )
+            node.call("ACL", "SETUSER", "trips", "on", ">u", "~*", "+@all")
+        wait_until(lambda: "WRONGPASS" in str(old.call("GET", "k")), "the login to end")
+        assert old.socket.recv(1) == b""
+
+
 def test_a_client_whose_password_was_replaced_outright_is_told_and_closed(guarded):
     gateway = guarded.add_gateway()
     with stranger(gateway) as old, stranger(gateway) as new:
@@ -207,34 +231,6 @@ def test_a_user_who_fills_the_stored_replies_does_not_stop_others_writes(guarded
         replies = hog.pipeline([("TAGGED", tag(session), "GET", key) for session in range(1, 100_002)])
         assert replies[-2] == [None] and replies[-1].code == "TRYAGAIN"
         assert client.call("INCR", key) == 1
-
-
-@pytest.mark.parametrize("command", ["SUBSCRIBE", "PSUBSCRIBE"])
-def test_a_subscriber_misses_nothing_while_its_node_is_frozen(make_cluster, command):
-    cluster = make_cluster()
-    with cluster.add_gateway().connect() as client:
-        client.call(command, "ready")
-        (home,) = (n for n in range(3) if "cmdstat_" + command.lower() in cluster.primary(n).info())
-        frozen, publisher = cluster.primary(home), cluster.primary((home + 1) % 3)
-        # Its hub is the publisher, which leads the slot for that lane.
-        lane = 3 * ((home + 1) % 3)
-        channel = next(name for n in range(99) if key_slot(name := f"news{n}") % 8 == lane)
-        client.call(command, channel)
-        spares = [node for node in cluster.copies(home) if node is not frozen]
-        wait_until(lambda: any(node.call("PUBLISH", channel, "first") for node in spares), "a spare feed")
-        assert client.read()[-1] == "first"
-        frozen.pause()
-        sent = []
-
-        def publish():
-            sent.append(str(len(sent)))
-            publisher.call("PUBLISH", channel, sent[-1])
-            return any(node.call("ROLE")[0] == "master" for node in spares)
-
-        wait_until(publish, "the take-over")
-        for _ in range(50):
-            publish()
-        assert [client.read()[-1] for _ in sent] == sent
 
 
 def test_a_request_whose_client_hung_up_is_not_counted_as_failed(make_cluster):

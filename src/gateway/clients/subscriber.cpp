@@ -2,9 +2,6 @@
 
 #include <algorithm>
 
-#include "base/bytes.h"
-#include "base/testing.h"
-#include "commands/message.h"
 #include "resp/errors.h"
 
 namespace quorate::gateway {
@@ -12,10 +9,9 @@ namespace {
 
 constexpr std::string_view kSubscribe[] = {"subscribe", "psubscribe", "ssubscribe"};
 constexpr std::string_view kUnsubscribe[] = {"unsubscribe", "punsubscribe", "sunsubscribe"};
-constexpr std::size_t kOverhead = 128;
-constexpr std::size_t kMaxOrigins = 16384;
 constexpr Duration kLongestPause = 250ms;
 constexpr Duration kKeepUnusedFeed = 1s;
+constexpr Duration kOverlap = 1s;
 
 std::size_t index_of(ChannelKind kind) { return static_cast<std::size_t>(kind); }
 
@@ -31,7 +27,7 @@ bool is_everywhere(const std::pair<ChannelKind, std::string>& key) {
 }
 
 constexpr auto is_pending = [](const auto& placed) {
-  return placed.second.needed && !placed.second.confirmed;
+  return placed.second.needed && !placed.second.confirmed();
 };
 
 }  // namespace
@@ -110,6 +106,7 @@ bool Subscriber::remove(ChannelKind kind, std::string_view name) {
   if (entry == entries_.end()) return false;
   --counts_[index_of(kind)];
   bytes_ -= name.size() + kOverhead * (1 + entry->second.heard.size());
+  for (const auto& [at, held] : entry->second.held) held_bytes_ -= held.second.size() + kOverhead;
   if (entry->second.awaited && --awaited_ == 0) deadline_ = kNever;
   withdraw(entry->first, entry->second);
   entries_.erase(entry);
@@ -179,14 +176,17 @@ void Subscriber::place(const Key& key, Entry& entry, Instant now) {
     feed->wanted = true;
     if (!feed->ready()) due_ = std::min(due_, now + kLongestPause);
     const auto old = entry.feeds.extract(feed.get());
-    if (kept.try_emplace(feed.get(), Placement{needed, old && old.mapped().confirmed}).second && !old)
+    if (kept.try_emplace(feed.get(), Placement{needed, old ? old.mapped().leads_at : kNever}).second && !old)
       feed->ask(key, true);
   }
-  // Its old feeds stay until the new ones are in force.
-  if (is_everywhere(key) && std::ranges::any_of(kept, is_pending)) {
+  // Its old feeds stay until the new one leads.
+  const auto is_new = [&](const auto& placed) {
+    return placed.second.needed && now < placed.second.leads_at;
+  };
+  if (is_everywhere(key) && std::ranges::any_of(kept, is_new)) {
     for (auto next = entry.feeds.begin(); next != entry.feeds.end();) {
       const auto old = next++;
-      if (!old->second.confirmed) continue;
+      if (!old->second.confirmed()) continue;
       old->first->wanted = true;
       old->second.needed = false;
       kept.insert(entry.feeds.extract(old));
@@ -228,6 +228,7 @@ void Subscriber::place_all(Instant now) {
   bool subscribed = false;
   for (auto& [key, entry] : entries_) {
     place(key, entry, now);
+    release_held(entry, entry.lead(now));
     subscribed |= settle(entry);
   }
   for (auto next = feeds_.begin(); next != feeds_.end();) {
@@ -235,25 +236,6 @@ void Subscriber::place_all(Instant now) {
     if (!each->second->wanted) dialler_.retire(std::move(feeds_.extract(each).mapped()));
   }
   if (subscribed) user_.on_subscribed("");
-}
-
-// The last element is the message's id.
-void Subscriber::take_message(Entry& entry, std::string_view channel, std::int64_t count,
-                              std::string_view elements) {
-  constexpr std::size_t kEncodedId = sizeof "$16\r\n\r\n" - 1 + sizeof(commands::MessageId);
-  if (elements.size() < kEncodedId) return;
-  const auto id = load<commands::MessageId>(elements.end() - sizeof(commands::MessageId) - 2);
-  const auto before = entry.heard_before->find(id.origin);
-  if (before != entry.heard_before->end() && id.number <= before->second) return;
-  if (entry.heard.size() > kMaxOrigins) bytes_ -= kOverhead * std::exchange(entry.heard, {}).size();
-  const auto [latest, fresh] = entry.heard.try_emplace({id.origin, commands::lane_of(channel)});
-  if (fresh) bytes_ += kOverhead;
-  if (id.number <= latest->second && !QUORATE_BROKEN("late_message")) return;
-  latest->second = id.number;
-  if (heard_.size() > kMaxOrigins) heard_.clear();
-  heard_[id.origin] = std::max(heard_[id.origin], id.number);
-  copy_of_heard_.reset();
-  user_.on_message(count - 1, elements.substr(0, elements.size() - kEncodedId));
 }
 
 void Subscriber::take(Feed& feed, std::string_view reply) {
@@ -274,7 +256,7 @@ void Subscriber::take(Feed& feed, std::string_view reply) {
       resp::Token channel = tokens[2];
       if (kind == ChannelKind::kPattern) resp::read_token(left, channel);
       // Events have no id, and come from the one node where they happen.
-      has_id ? take_message(entry->second, channel.text, tokens[0].integer, elements)
+      has_id ? take_message(entry->second, feed, channel.text, tokens[0].integer, elements)
              : user_.on_message(tokens[0].integer, elements);
     }
     return;
@@ -300,7 +282,7 @@ void Subscriber::take(Feed& feed, std::string_view reply) {
     return retry_soon();
   }
   pause_ = {};
-  entry->second.feeds[&feed].confirmed = true;
+  entry->second.feeds[&feed].leads_at = feed.heard_at() + kOverlap;
   if (settle(entry->second)) user_.on_subscribed("");
 }
 

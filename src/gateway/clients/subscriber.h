@@ -5,6 +5,7 @@
 #include <deque>
 #include <map>
 
+#include "commands/message.h"
 #include "gateway/core/directory.h"
 
 namespace quorate::gateway {
@@ -47,13 +48,15 @@ class Subscriber {
   std::vector<std::string> names(ChannelKind kind) const;
   std::size_t count(ChannelKind kind) const { return counts_[static_cast<std::size_t>(kind)]; }
   bool empty() const { return entries_.empty(); }
-  std::size_t bytes() const { return bytes_; }
+  std::size_t bytes() const { return bytes_ + held_bytes_; }
 
   // Call it when the map has changed, and at due().
   void place_all(Instant now);
   Instant due() const { return due_; }
 
  private:
+  static constexpr std::size_t kOverhead = 128;  // Of each thing that it keeps.
+
   class Feed;
   using Key = std::pair<ChannelKind, std::string>;
   // A node on which a subscription is held.
@@ -63,11 +66,22 @@ class Subscriber {
   };
   struct Placement {
     bool needed = false;
-    bool confirmed = false;
+    // A feed joins a stream of messages midway. If it got ahead of an older feed at once, what only that one
+    // has would be dropped as late. So its messages are held until this time, or until it is the oldest.
+    Instant leads_at = kNever;
+
+    bool confirmed() const { return leads_at != kNever; }
+  };
+  struct Message {
+    commands::MessageId id;
+    std::size_t lane;
+    std::int64_t count;
   };
   using Heard = std::map<std::uint64_t, std::uint64_t>;  // The highest number of a message, by its origin.
   struct Entry {
     void drop(Feed& feed);
+    // Feeds whose `leads_at` is no later than this may deliver.
+    Instant lead(Instant now) const;
 
     std::map<Feed*, Placement> feeds;  // It has been asked for on those that are ready.
     bool placed = false;               // It has every feed that it needs.
@@ -78,6 +92,7 @@ class Subscriber {
     std::shared_ptr<const Heard> heard_before;
     // The number of its latest message, by origin and lane.
     std::map<std::pair<std::uint64_t, std::size_t>, std::uint64_t> heard;
+    std::multimap<Instant, std::pair<Message, std::string>> held;  // By their feed's `leads_at`.
   };
 
   std::vector<Source> sources_of(const Key& key) const;
@@ -86,10 +101,15 @@ class Subscriber {
   void ask_all(Feed& feed);
   // Returns whether the client's wait has just ended.
   bool settle(Entry& entry);
-  void take_message(Entry& entry, std::string_view channel, std::int64_t count, std::string_view elements);
   void take(Feed& feed, std::string_view reply);
   void lose(Feed& feed);
   void retry_soon();
+
+  // In messages.cpp.
+  void take_message(Entry& entry, Feed& feed, std::string_view channel, std::int64_t count,
+                    std::string_view elements);
+  void release_held(Entry& entry, Instant lead);
+  void deliver(Entry& entry, const Message& message, std::string_view elements);
 
   Dialler& dialler_;
   const ShardMap& map_;
@@ -102,6 +122,7 @@ class Subscriber {
   Heard heard_;
   std::shared_ptr<const Heard> copy_of_heard_;  // Null if it would be out of date.
   std::size_t bytes_ = 0;
+  std::size_t held_bytes_ = 0;
   std::size_t awaited_ = 0;
   std::uint64_t command_ = 0;  // Numbers the client's commands that wait.
   Instant deadline_ = kNever;  // For those awaited.

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <charconv>
 
 #include "resp/errors.h"
@@ -70,7 +71,13 @@ void Link::send(std::initializer_list<std::string_view> command) {
 
 void Link::close() {
   if (socket_ == nullptr) return;
-  std::exchange(socket_, nullptr)->drop();
+  socket_->drop();
+  forget_socket();
+}
+
+void Link::forget_socket() {
+  if (ready() && --login_->links == 0) login_->passwords.clear();
+  socket_ = nullptr;
   dialler_.open_links.erase(number_);
 }
 
@@ -98,12 +105,24 @@ void Link::take_greeting(std::string_view reply) {
   resp::read_token(reply, id);
   if (const std::string_view fault = dialler_.check_cluster(id.text); !fault.empty()) return fail(fault);
   greetings_left_ = 0;
+  ++login_->links;
   on_ready();
 }
 
+void Link::note_hang_up() {
+  const std::pair hang_up(login_, node_);
+  if (ready() && !login_->passwords.empty() && std::ranges::count(dialler_.hang_ups, hang_up) == 0)
+    dialler_.hang_ups.push_back(hang_up);
+}
+
+void Link::on_end_of_input() {
+  note_hang_up();
+  fail("the connection was closed");
+}
+
 void Link::on_broken(std::string_view why) {
-  socket_ = nullptr;
-  dialler_.open_links.erase(number_);
+  note_hang_up();
+  forget_socket();
   fail(why);
 }
 

@@ -30,6 +30,8 @@ struct Login {
   // them in turn, so clients stay logged in when theirs is removed, as they would at a node. One that is
   // refused is dropped for good.
   std::vector<std::string> passwords;
+  std::size_t links =
+      0;  // That are logged in. With none, it could miss being thrown out, and so loses `passwords`.
 
   const std::string& password_for_links() const { return passwords.empty() ? password : passwords.front(); }
   bool accepted() const { return judged_at != Instant::min() && refusal.empty(); }
@@ -60,6 +62,8 @@ struct Dialler {
   std::map<std::uint64_t, Link*> open_links;
   std::uint64_t last_link = 0;
   std::size_t subscriber_links = 0;
+  // Nodes that have ended a link of a login with several passwords, since the last turn.
+  std::vector<std::pair<std::shared_ptr<Login>, Address>> hang_ups;
   std::vector<std::unique_ptr<Link>> retired;
   Instant quiet_until = Instant::min();
 };
@@ -75,6 +79,7 @@ class Link : SocketUser {
   const Address& node() const { return node_; }
   // Nothing may be sent before this: if the login failed, it would run as the default user.
   bool ready() const { return socket_ != nullptr && greetings_left_ == 0; }
+  bool borrows_for(const Login& login) const { return login_.get() == &login && password_ != login.password; }
   bool slow_to_greet(Instant now) const;
   // When the node last sent anything, or else when the link was dialled.
   Instant heard_at() const { return heard_at_; }
@@ -95,8 +100,10 @@ class Link : SocketUser {
 
  private:
   std::size_t on_input(std::string_view bytes) override;
-  void on_end_of_input() override { fail("the connection was closed"); }
+  void on_end_of_input() override;
   void on_broken(std::string_view why) override;
+  void note_hang_up();
+  void forget_socket();
   void take_greeting(std::string_view reply);
 
   Dialler& dialler_;

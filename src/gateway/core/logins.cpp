@@ -27,7 +27,7 @@ void add_password(Login& login, const std::string& password) {
 class Logins::Attempt final : public Link {
  public:
   Attempt(Logins& logins, Check& check)
-      : Link(logins.dialler_, logins.directory_.some_node(),
+      : Link(logins.dialler_, check.node ? *check.node : logins.directory_.some_node(),
              std::make_shared<Login>(Login{check.login->user, check.login->password}),
              resp::Protocol::kResp2),
         logins_(logins),
@@ -37,8 +37,11 @@ class Logins::Attempt final : public Link {
   void on_ready() override { logins_.conclude(check_, ""); }
   void on_reply(std::string_view /*reply*/) override {}
   void on_lost(std::string_view why, bool denied) override {
-    if (denied)
+    if (denied) {
       logins_.conclude(check_, check_.login->user.empty() ? "NOAUTH Authentication required." : why);
+    } else if (check_.node) {
+      logins_.conclude(check_, kNoNode);
+    }
   }
 
   Logins& logins_;
@@ -78,7 +81,8 @@ void Logins::conclude(Check& check, std::string_view refusal) {
   check.login->judged_at = dialler_.host.now();
   check.login->refusal = refusal;
   for (std::unique_ptr<Attempt>& attempt : check.attempts) dialler_.retire(std::move(attempt));
-  if (!refusal.empty()) return;
+  if (check.node && !refusal.empty() && refusal != kNoNode) throw_out(*check.elder);
+  if (check.node || !refusal.empty()) return;
   if (!check.elder) return directory_.offer(check.login);
   add_password(*check.elder, check.newcomer->password);
   add_password(*check.newcomer, check.login->password);
@@ -106,6 +110,19 @@ void Logins::compare_with_others(const std::shared_ptr<Login>& newcomer) {
   }
 }
 
+// A node that is alive has closed its link, as for CLIENT KILL or a deleted user, and its own password is no
+// longer good. A client of that node would now be out.
+void Logins::throw_out(Login& login) {
+  login.passwords.clear();
+  login.judged_at = Instant::min();
+  const std::map<std::uint64_t, Link*>& links = dialler_.open_links;
+  for (auto next = links.begin(); next != links.end();) {
+    const auto [number, link] = *next;
+    if (link->borrows_for(login)) link->fail("its login was ended");
+    next = links.upper_bound(number);
+  }
+}
+
 // The logins that the directory borrowed are no longer good, and clients that are logged in bring no new one.
 void Logins::search_for_directory(Instant now) {
   next_search_ = now + kCheckAgainAfter;
@@ -117,6 +134,12 @@ void Logins::search_for_directory(Instant now) {
 
 Instant Logins::turn(Instant now) {
   if (now >= next_search_ && directory_.locked_out()) search_for_directory(now);
+  for (const auto& [login, node] : std::exchange(dialler_.hang_ups, {})) {
+    checks_.push_back({.login = std::make_shared<Login>(Login{login->user, login->password}),
+                       .deadline = now + dialler_.options.hold_time,
+                       .elder = login,
+                       .node = node});
+  }
   Instant due = kNever;
   std::size_t running = 0;
   for (Check& check : checks_) {
@@ -131,7 +154,7 @@ Instant Logins::turn(Instant now) {
     if (now >= check.next_attempt) {
       std::erase_if(check.attempts, [&](const auto& attempt) { return attempt->slow_to_greet(now); });
       check.attempts.push_back(std::make_unique<Attempt>(*this, check));
-      check.next_attempt = now + check.pause;
+      check.next_attempt = check.node ? kNever : now + check.pause;
       check.pause = std::min(2 * check.pause, kLongestPause);
     }
     due = std::min(due, check.next_attempt);

@@ -36,10 +36,13 @@ class Logins {
     // If it is accepted, these two learn each other's password.
     std::shared_ptr<Login> elder;
     std::shared_ptr<Login> newcomer;
+    // Only this node is asked, and once. It has hung up on `elder`, which is thrown out if it is refused.
+    std::optional<Address> node;
   };
 
   void conclude(Check& check, std::string_view refusal);
   void compare_with_others(const std::shared_ptr<Login>& newcomer);
+  void throw_out(Login& login);
   void search_for_directory(Instant now);
 
   Dialler& dialler_;

@@ -158,6 +158,9 @@ void LinkPool::tend(Instant now) {
   for (Profile& profile : profiles_) {
     if (profile.clients > 0) profile.used_at = now;
     if (now > profile.used_at + kKeepUnused) profile.routes.clear();
+    // Its links are how it would hear that it has been thrown out.
+    if (profile.clients > 0 && !profile.login->passwords.empty() && map_.home() != kNoShard)
+      find_route(profile, map_.home());
     for (const ShardIndex shard : map_.active()) {
       if (shard < profile.routes.size() && profile.routes[shard].used)
         shared_link(profile, find_route(profile, shard), now);

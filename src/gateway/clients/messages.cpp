@@ -1,0 +1,65 @@
+// How a subscriber makes one stream of the messages that its feeds bring, with no repeat and no gap.
+#include <algorithm>
+
+#include "base/bytes.h"
+#include "base/testing.h"
+#include "gateway/clients/subscriber.h"
+
+namespace quorate::gateway {
+namespace {
+
+constexpr std::size_t kMaxOrigins = 16384;
+constexpr std::size_t kMaxHeldBytes = 8 << 20;
+
+}  // namespace
+
+Instant Subscriber::Entry::lead(Instant now) const {
+  Instant oldest = kNever;
+  for (const auto& [feed, placement] : feeds) oldest = std::min(oldest, placement.leads_at);
+  return std::max(now, oldest);
+}
+
+// The last element is the message's id.
+void Subscriber::take_message(Entry& entry, Feed& feed, std::string_view channel, std::int64_t count,
+                              std::string_view elements) {
+  constexpr std::size_t kEncodedId = sizeof "$16\r\n\r\n" - 1 + sizeof(commands::MessageId);
+  const Placement& placement = entry.feeds.at(&feed);
+  if (elements.size() < kEncodedId || !placement.confirmed()) return;
+  const Message message{load<commands::MessageId>(elements.end() - sizeof(commands::MessageId) - 2),
+                        commands::lane_of(channel), count - 1};
+  elements.remove_suffix(kEncodedId);
+  const Instant lead = held_bytes_ > kMaxHeldBytes ? kNever : entry.lead(dialler_.host.now());
+  release_held(entry, lead);
+  if (placement.leads_at <= lead) return deliver(entry, message, elements);
+  const auto latest = entry.heard.find({message.id.origin, message.lane});
+  if (latest != entry.heard.end() && message.id.number <= latest->second) return;
+  entry.held.emplace(placement.leads_at, std::pair(message, std::string(elements)));
+  held_bytes_ += elements.size() + kOverhead;
+  due_ = std::min(due_, placement.leads_at);
+}
+
+void Subscriber::release_held(Entry& entry, Instant lead) {
+  while (!entry.held.empty() && entry.held.begin()->first <= lead) {
+    const auto [message, elements] = std::move(entry.held.extract(entry.held.begin()).mapped());
+    held_bytes_ -= elements.size() + kOverhead;
+    deliver(entry, message, elements);
+  }
+  if (!entry.held.empty()) due_ = std::min(due_, entry.held.begin()->first);
+}
+
+void Subscriber::deliver(Entry& entry, const Message& message, std::string_view elements) {
+  const commands::MessageId id = message.id;
+  const auto before = entry.heard_before->find(id.origin);
+  if (before != entry.heard_before->end() && id.number <= before->second) return;
+  if (entry.heard.size() > kMaxOrigins) bytes_ -= kOverhead * std::exchange(entry.heard, {}).size();
+  const auto [latest, fresh] = entry.heard.try_emplace({id.origin, message.lane});
+  if (fresh) bytes_ += kOverhead;
+  if (id.number <= latest->second && !QUORATE_BROKEN("late_message")) return;
+  latest->second = id.number;
+  if (heard_.size() > kMaxOrigins) heard_.clear();
+  heard_[id.origin] = std::max(heard_[id.origin], id.number);
+  copy_of_heard_.reset();
+  user_.on_message(message.count, elements);
+}
+
+}  // namespace quorate::gateway

@@ -1,0 +1,77 @@
+"""A gateway hears a channel at two nodes, and must make one stream of them with no gap and no repeat."""
+
+import time
+
+import pytest
+from harness import key_slot, wait_until
+
+
+def home_of(cluster, command):
+    (home,) = (n for n in range(3) if "cmdstat_" + command.lower() in cluster.primary(n).info())
+    return home
+
+
+def channel_with_hub_at(shard):
+    return next(name for n in range(99) if key_slot(name := f"news{n}") % 8 == 3 * shard)
+
+
+@pytest.mark.parametrize("command", ["SUBSCRIBE", "PSUBSCRIBE"])
+def test_a_subscriber_misses_nothing_while_its_node_is_frozen(make_cluster, command):
+    cluster = make_cluster()
+    with cluster.add_gateway().connect() as client:
+        client.call(command, "ready")
+        home = home_of(cluster, command)
+        frozen, publisher = cluster.primary(home), cluster.primary((home + 1) % 3)
+        channel = channel_with_hub_at((home + 1) % 3)
+        client.call(command, channel)
+        spares = [node for node in cluster.copies(home) if node is not frozen]
+        wait_until(lambda: any(node.call("PUBLISH", channel, "first") for node in spares), "a spare feed")
+        assert client.read()[-1] == "first"
+        frozen.pause()
+        sent = []
+
+        def publish():
+            sent.append(str(len(sent)))
+            publisher.call("PUBLISH", channel, sent[-1])
+            return any(node.call("ROLE")[0] == "master" for node in spares)
+
+        wait_until(publish, "the take-over")
+        for _ in range(50):
+            publish()
+        assert [client.read()[-1] for _ in sent] == sent
+
+
+def test_a_feed_that_joins_late_does_not_overtake_one_that_lags(make_cluster):
+    cluster = make_cluster(node_timeout="60s")
+    gateway = cluster.add_gateway()
+    with gateway.connect() as scout:
+        scout.call("SUBSCRIBE", "ready")
+        home = home_of(cluster, "SUBSCRIBE")
+        spare = wait_until(
+            lambda: [n for n in cluster.replicas(home) if n.call("PUBSUB", "NUMSUB", "ready")[1]]
+        )[0]
+    primary, publisher = cluster.primary(home), cluster.primary((home + 1) % 3)
+    channel = channel_with_hub_at((home + 1) % 3)
+
+    def lag_for_under_a_second():
+        with gateway.connect() as client:
+            spare.pause()
+            client.call("SUBSCRIBE", channel)
+            primary.pause()
+            publisher.call("PUBLISH", channel, "only at the primary")
+            began = time.monotonic()
+            spare.resume()
+            wait_until(lambda: spare.call("PUBSUB", "NUMSUB", channel)[1], "the second feed")
+            with spare.connect() as witness:
+                witness.call("SUBSCRIBE", channel)
+                publisher.call("PUBLISH", channel, "at both")
+                while witness.read()[-1] != "at both":
+                    pass
+            primary.resume()
+            first = client.read()[-1]
+            if time.monotonic() - began > 1:
+                return False
+            assert first == "only at the primary" and client.read()[-1] == "at both"
+            return True
+
+    assert any(lag_for_under_a_second() for _ in range(10))
