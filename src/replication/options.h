@@ -14,10 +14,7 @@ struct Options {
   Duration round_gap = 250us;     // While a round is in flight, commands gather this long for the next.
   unsigned round_crowd = 8;       // If this many have gathered, they do so even after that round has ended.
   unsigned rounds_in_flight = 8;  // Further commands share the next batch.
-  // While rounds are paced, and synced everywhere this soon on average, their reads wait for that sync. They
-  // never wait longer for it.
-  Duration quick_commit = 1ms;
-  double few_writes = 0.2;  // Below this share of the requests, paced rounds are timed to suit the reads.
+  double few_writes = 0.4;        // Under this share of requests, a paced round brings news of the last sync.
   std::size_t frame_bytes = 256 << 10;       // The most stream or snapshot in one frame; 512 KiB at most.
   std::size_t unconfirmed_bytes = 32 << 20;  // Past this, writes wait.
   std::size_t backlog_bytes = 256 << 20;     // The most stream kept for a copy that is away or catching up.

@@ -36,7 +36,8 @@ Barrier Rounds::executed(std::string_view entries, const Footprint& keys) {
     recent_writes_.note(keys, copy.end());
     return {sealed().next(), copy.end()};
   }
-  Offset seen = keys ? recent_writes_.last_among(*keys) : copy.end();
+  // Looking a key up costs a cache miss, and gains nothing while every write is durable.
+  Offset seen = keys && copy.stream().commit < copy.end() ? recent_writes_.last_among(*keys) : copy.end();
   if (QUORATE_BROKEN("N1_seen")) seen = recent_writes_.last_among({});
   return {QUORATE_BROKEN("S1_read") ? confirmed_ : sealed().next(), seen};
 }
@@ -48,30 +49,18 @@ std::optional<Round> Rounds::execute(std::string_view entries) {
 
 bool Rounds::seal(Instant now) {
   Copy& copy = context_.copy;
-  if (shared_until_ && now >= *shared_until_) {
-    QUORATE_PROBE("shared_sync_overdue");
-    shared_until_.reset();
-    if (confirmed_ < sealed()) wanted_ = urgent_ = true;
-  }
   if (now < seal_at()) return false;
   const bool empty = copy.end() == sealed_end_;
   const bool heartbeat =
       !wanted_ || (committed_ < sealed() && now >= sealed_at_ + context_.timing().heartbeat);
-  const bool shared = context_.pace > 0us && needs_sync() && !empty && committed_ == sealed() && near() &&
-                      gathering_.reads_share_syncs();
-  if (shared) {
-    QUORATE_PROBE("reads_share_a_sync");
-    shared_until_ = now + context_.options.quick_commit;
-  }
   // Reads go on while a disk hangs, and their rounds must not pile up.
   if (empty && last_empty_ == sealed() && confirmed_ == sealed() && uncommitted_.size() > 1)
     uncommitted_.pop_back();
   context_.last_round = sealed().next();
-  uncommitted_.push_back({sealed(), copy.end(), copy.flush(needs_sync()), needs_sync(), empty, now});
+  uncommitted_.push_back({sealed(), copy.end(), copy.flush(needs_sync()), needs_sync(), now});
   ++context_.counters.rounds;
   if (needs_sync()) must_sync_ = copy.end();
-  if ((std::exchange(urgent_, false) && !shared) || heartbeat || leisurely() || !needs_sync())
-    last_urgent_ = sealed();
+  if (std::exchange(urgent_, false) || heartbeat || leisurely() || !needs_sync()) last_urgent_ = sealed();
   if (empty) last_empty_ = sealed();
   if (std::exchange(wanted_, false)) last_wanted_ = sealed();
   crowd_ = 0;
@@ -81,7 +70,6 @@ bool Rounds::seal(Instant now) {
 }
 
 Instant Rounds::seal_at() const {
-  if (shared_until_) return *shared_until_;
   const Options& options = context_.options;
   const std::uint64_t in_flight = sealed().value - confirmed_.value;
   // The rounds in flight may be waiting for a sync, and a read must not queue behind them.
@@ -94,7 +82,8 @@ Instant Rounds::seal_at() const {
   const bool hurried = (urgent_ || leisurely()) && overtakes;
   // A disk takes one write at a time. So where followers are near, a round gains nothing by leaving during a
   // sync.
-  if (near() && needs_sync() && committed_ < sealed() && !full && !hurried) return heartbeat;
+  const bool near = quickest_round_ <= 2 * options.round_gap;
+  if (near && needs_sync() && committed_ < sealed() && !full && !hurried) return heartbeat;
   const Instant earliest = full ? sealed_at_ : rests_until();
   // A crowd shows that more commands are on their way. A client that waits for each reply never makes one.
   if (in_flight == 0 && crowd_ < options.round_crowd) return earliest;
@@ -104,7 +93,6 @@ Instant Rounds::seal_at() const {
 }
 
 Instant Rounds::due() const {
-  if (shared_until_) return *shared_until_;
   // Where rounds are quick an acknowledgement comes first, and a timer would be set for nothing.
   const bool answer_comes = last_urgent_ > confirmed_ || (confirmed_ < sealed() && wanted_ && !urgent_);
   return answer_comes && context_.pace == 0us && round_time_ <= 2 * context_.options.round_gap ? kNever
@@ -123,7 +111,7 @@ void Rounds::confirm(Round acknowledged, Offset synced, Instant now) {
   const Stream& stream = context_.copy.stream();
   const Progress before{confirmed_, stream.commit};
   advance_confirmed(QUORATE_BROKEN("S1_async") ? sealed() : acknowledged, now);
-  advance_commit(synced, now);
+  advance_commit(synced);
   if (confirmed_ == before.confirmed && stream.commit == before.durable) return;
   context_.copy.apply_committed();  // Only the tenure's opening entry can be waiting.
   context_.host.release({confirmed_, stream.commit});
@@ -138,14 +126,12 @@ void Rounds::advance_confirmed(Round acknowledged, Instant now) {
   if (latest.at >= stalled_at_) readable_until_ = now + context_.timing().fresh_for;
 }
 
-void Rounds::advance_commit(Offset synced, Instant now) {
+void Rounds::advance_commit(Offset synced) {
   for (; !uncommitted_.empty(); uncommitted_.pop_front()) {
     const Sealed& oldest = uncommitted_.front();
     const bool unsynced = oldest.needs_sync && oldest.end > synced && !QUORATE_BROKEN("S14_ack_before_log");
     if (oldest.round > confirmed_ || unsynced || !logged(oldest)) break;
     committed_ = oldest.round;
-    shared_until_.reset();
-    if (oldest.needs_sync && !oldest.empty) gathering_.committed(now - oldest.at);
     context_.copy.commit(oldest.end);
     if (oldest.at >= stalled_at_) writable_until_ = readable_until_;
   }

@@ -6,8 +6,8 @@
 #include <deque>
 
 #include "replication/context.h"
-#include "replication/gathering.h"
 #include "replication/recent_writes.h"
+#include "replication/write_share.h"
 
 namespace quorate::replication {
 
@@ -24,7 +24,7 @@ class Rounds {
   void awaited(const Barrier& barrier) {
     if (barrier.round <= sealed()) return;
     urgent_ |= barrier.durable <= sealed_end_;
-    gathering_.awaited(barrier.durable > sealed_end_);
+    write_share_.note(barrier.durable > sealed_end_);
   }
   // Applies entries that no command made, and adds them likewise. Empty if they are malformed.
   std::optional<Round> execute(std::string_view entries);
@@ -37,9 +37,10 @@ class Rounds {
   void confirm(Round acknowledged, Offset synced, Instant now);
 
   // Until when it would seal nothing, whatever commands ran.
-  Instant rests_until() const { return shared_until_.value_or(sealed_at_ + gathering_.gap(context_.pace)); }
-  // Whether the next round will come soon enough for followers to report their syncs with it.
-  bool leisurely() const { return context_.pace > 0us && gathering_.mostly_reads(); }
+  Instant rests_until() const { return sealed_at_ + write_share_.stretched(context_.pace); }
+  // Each acknowledgement wakes two processes. So while rounds are paced and most clients read, followers
+  // acknowledge each at once, and report its sync with the next.
+  bool leisurely() const { return context_.pace > 0us && write_share_.under(context_.options.few_writes); }
   // Whether only this copy's own log keeps the oldest round from being committed.
   bool awaits_only_log(Offset followers_synced) const;
 
@@ -65,25 +66,21 @@ class Rounds {
     Offset end;
     LogMark mark;
     bool needs_sync;
-    bool empty;
     Instant at;
   };
 
   bool needs_sync() const {
     return context_.view->ack_after == AckAfter::kDisk || context_.view->in_sync.size() == 1;
   }
-  bool near() const { return quickest_round_ <= 2 * context_.options.round_gap; }
   Instant seal_at() const;
   LogMark log_reach(const Sealed& sealed) const;
   bool logged(const Sealed& sealed) const;
   void advance_confirmed(Round acknowledged, Instant now);
-  void advance_commit(Offset synced, Instant now);
+  void advance_commit(Offset synced);
 
   Context& context_;
   RecentWrites recent_writes_;
-  Gathering gathering_{context_.options};
-  // While the reads of the one round in flight wait for its sync: when an urgent round is to free them.
-  std::optional<Instant> shared_until_;
+  WriteShare write_share_;
   std::deque<Sealed> uncommitted_;  // Their rounds are consecutive, but for confirmed ones that had no bytes.
   bool wanted_ = true;
   bool urgent_ = false;  // As last_urgent(), of the open round.

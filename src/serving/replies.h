@@ -29,8 +29,13 @@ class Replies {
     } else if (client.held_.empty()) {
       begin_waiting(client, barrier);
     }
-    client.held_.add() = {barrier, now, static_cast<std::uint32_t>(size), did.slot.value_or(Reply::kNoSlot),
-                          did.write ? Reply::Kind::kWrite : Reply::Kind::kRead};
+    // Field by field, since copying a Reply that has just been built stalls the processor.
+    Reply& reply = client.held_.add();
+    reply.barrier = barrier;
+    reply.since = now;
+    reply.size = static_cast<std::uint32_t>(size);
+    reply.slot = did.slot.value_or(Reply::kNoSlot);
+    reply.kind = did.write ? Reply::Kind::kWrite : Reply::Kind::kRead;
     latest_ = latest_.joined(barrier);
   }
   // For output that depends on no data.

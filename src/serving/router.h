@@ -15,7 +15,7 @@ namespace quorate::serving {
 
 struct Options {
   Duration hold_time = 1500ms;   // How long a request may wait for its slot.
-  Duration gather_time = 450us;  // The time between rounds, when spacing them out pays.
+  Duration gather_time = 650us;  // The time between rounds, when spacing them out pays.
   bool has_seeds = false;        // The node expects to hear of a cluster.
 };
 

@@ -66,9 +66,7 @@ void draw_timers(Random& random, Plan& plan) {
   plan.latency =
       std::min(plan.latency, timeouts.node_timeout / 30);  // Or healthy nodes are suspected for ever.
   vary(random, plan.sync_time, {100us, 10ms, 20ms});
-  // These are among the seeds whose rounds are paced.
-  if (plan.seed % 8 == 0) plan.replication.quick_commit = 2 * plan.sync_time;
-  if (plan.seed % 16 == 4) plan.replication.few_writes = 1;
+  if (plan.seed % 8 == 0) plan.replication.few_writes = 1;  // Half of the seeds whose rounds are paced.
 }
 
 void draw_buffers(Random& random, Plan& plan) {

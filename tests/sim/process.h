@@ -102,6 +102,7 @@ class Process {
   NodeNumber number() const { return machine_.number; }
   const cluster::Agent& agent() const { return *agent_; }
   DataSide& data() { return *data_; }
+  const Clock& clock() const { return clock_; }
 
  private:
   friend class DataSide;

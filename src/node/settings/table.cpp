@@ -53,10 +53,9 @@ constexpr Setting kSettings[] = {
      "site is far from the others."},
     {"hold-time", Time{&S::hold_time, 10ms}, "1500ms",
      "How long a request waits, unexecuted, for its slot to be served.", kLive},
-    {"gather-time", Time{&S::gather_time, 0ms}, "0.45ms",
-     "The time between a primary's rounds while many independent clients use it. It is doubled while most "
-     "requests are reads. A longer one saves "
-     "processor time, and adds half of itself to replies. 0 for none.",
+    {"gather-time", Time{&S::gather_time, 0ms}, "0.65ms",
+     "The time between a primary's rounds while many independent clients use it, or up to 1.4 times this if "
+     "most of them read. A longer one saves processor time, and adds half of itself to replies. 0 for none.",
      kLive},
     {"leave-timeout", Time{&S::leave_timeout, 0ms}, "10s",
      "How long SIGTERM waits for a hand-over before the node stops anyway.", kLive},

@@ -1,7 +1,6 @@
 // What waits for disks, and who decides that.
 #include <gtest/gtest.h>
 
-#include "sim/hooks.h"
 #include "sim/stories/story.h"
 
 namespace quorate::sim {
@@ -28,40 +27,26 @@ TEST(Durability, OnlyAReadOfAnUnsyncedKeyWaitsForTheDisks) {
   EXPECT_LE(time_of(story, {written, false}), 2ms);
 }
 
-// Enough requests, from enough clients, for the primary to pace its rounds.
-void keep_busy(Story& story, unsigned reads_per_write) {
-  for (unsigned i = 0; i < 1000; ++i) {
-    const bool write = i % (reads_per_write + 1) == 0;
-    story.process(story.primary(0))->submit({Slot(story.key_of(0) + (write ? 0 : 1)), write});
-    story.run_for(100us);
-  }
-}
-
-TEST(Durability, AReadThatSharesAQuickSyncIsAnsweredThoughTheDiskThenHangs) {
-  for (const unsigned victim : {0, 1, 2}) {
-    Story story({.seed = 4, .latency = 30us, .sync_time = 100us});
+TEST(Durability, AFollowerMaySleepThroughItsSyncOnlyWhileMostClientsRead) {
+  for (const unsigned reads_per_write : {1, 9}) {
+    Story story({.seed = 4, .latency = 30us, .sync_time = 400us});  // This seed paces its rounds.
     story.clients.stop();
-    probes()["reads_share_a_sync"] = probes()["shared_sync_overdue"] = 0;
-    keep_busy(story, 1);
-    story.run_for(2ms);
-    EXPECT_GT(probes()["reads_share_a_sync"], 100U);
-    story.process(story.copies(0)[victim])->pause(Process::Part::kDisk);
-    story.process(story.primary(0))->submit({story.key_of(0), true});
-    EXPECT_LE(time_of(story, {Slot(story.key_of(0) + 1), false}), 2ms);
-    story.run_for(2ms);
-    EXPECT_EQ(probes()["shared_sync_overdue"], 1U);
-  }
-}
-
-TEST(Durability, ReadsShareNoSyncIfItIsSlowOrWritesAreFew) {
-  for (const auto& [sync_time, reads_per_write] : {std::pair(3000us, 1), {100us, 9}}) {
-    Story story({.seed = 4, .latency = 30us, .sync_time = sync_time});
-    story.clients.stop();
-    keep_busy(story, reads_per_write);
-    probes()["reads_share_a_sync"] = 0;
-    keep_busy(story, reads_per_write);
-    EXPECT_EQ(probes()["reads_share_a_sync"], 0U);
-    EXPECT_LE(time_of(story, {story.key_of(0), true}), 2ms + 3 * sync_time);
+    const NodeNumber primary = story.primary(0), follower = story.candidate(0);
+    const Slot written = story.key_of(0), other = written + 1;
+    unsigned rests = 0;
+    for (unsigned i = 0; i < 1000; ++i) {
+      const bool write = i % (reads_per_write + 1) == 0;
+      story.process(primary)->submit({write ? written : other, write});
+      story.run_for(100us);
+      const replication::Rest rest = story.process(follower)->data().replica().rest();
+      rests += rest.awaited ? 1 : 0;
+      EXPECT_LE(rest.until, story.process(follower)->clock().now() + 2ms);
+    }
+    EXPECT_EQ(rests > 0, reads_per_write == 9);
+    for (const NodeNumber node : story.copies(0)) story.set_disk(node, DiskTrouble::kNone, 100ms);
+    story.process(primary)->submit({written, true});
+    story.run_for(1ms);
+    EXPECT_LE(time_of(story, {other, false}), 2ms);
   }
 }
 
