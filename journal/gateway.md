@@ -43,6 +43,27 @@ replies are under 16 KB.
   again at each re-send.
 - **The gateway keeps to the first cluster that it meets.** Addresses are reused, and a new cluster's epochs start low.
 
+## An overloaded shard
+
+At 2,000,000 operations a second on real machines, the gateways' metrics counted 94 `TRYAGAIN`s and 581 `INDOUBT`s. The first guess was that the hot shard's table of stored replies had filled.
+The raw reports say otherwise. No generator received either error, and the slowest request took 3.9 s, against limits of 10 and 30. Each of the 47 gateways that counted one had a generator with timeouts of its own.
+So those were requests of clients that had hung up, for which the gateway waits only 250 ms. Since 6ed58ef they count as abandoned.
+
+Overloading a shard on purpose then found a real fault. A shared link was closed once its oldest request was 10 s old, even while replies poured in. That put every write on it in doubt and sent them all again, to the
+back of the same queue. The rule was meant for a node that holds each request and then refuses it. It now applies only after a refusal, and never within a second of a final reply.
+
+That rule had also been the only bound on the queue, when clients time out and connect again. So a link whose node is a second behind now takes no new request. Those wait in the gateway, where one can be dropped unsent.
+A fixed window of requests was not built: 1,000 is too few for a pipeline over a long link, and far too many for scripts of 20 ms.
+
+One shard of three copies, 20 gateways, and scripts of 2 ms; one run before and two after, on a busy machine:
+
+| Clients | Before | After |
+| --- | --- | --- |
+| 300, each with one pipeline of 61 requests and no timeout | 7,536 `INDOUBT`s and 232 `TRYAGAIN`s of 18,300; 35,859 re-sends | No error and no re-send. The longest wait was 44 and 47 s |
+| 200 that send 21 requests, and connect again after a timeout of 3 s, for 30 s | 60 links closed, 10,269 re-sends; the queue was gone 0.8 s after the load | No link closed and no re-send; gone after 1.7 and 3.8 s |
+
+In the second row nearly every pipeline timed out, both before and after. The queue is served in order, so at such a load every request waits about as long as its client will.
+
 ## Subscribers
 
 Each subscriber has links of its own, so that `PUBLISH` and `PUBSUB NUMSUB` count clients and not gateways. Its connection stays open through a failover, so it cannot

@@ -43,6 +43,7 @@ void Forwarder::on_reply(DataLink& link, std::string_view reply) {
   const bool tagged = request.kind != Kind::kRead;
   const bool final =
       tagged ? reply.starts_with(sessions::kFinalReply) : !reply.starts_with('-') || !may_pass(reply);
+  (final ? link.served_at : link.refused_at) = now_;
   if (!link.shared) release_link(request, link, final && !reply.starts_with('-'));
   if (!final) return take_refusal(request, error_text(reply));
   take_final(request, reply.substr(tagged ? sessions::kFinalReply.size() : 0));

@@ -125,7 +125,10 @@ bool Forwarder::try_send(Request& request) {
   }
   NodeLinks& links = request.pinned_node ? pool_.want(*origin.profile, *request.pinned_node, now_)
                                          : pool_.primary_of(*origin.profile, shard);
-  if (DataLink* const link = link_for(request, links)) return send(request, shard, *link), true;
+  if (DataLink* const link = link_for(request, links)) {
+    if (must_queue(request, *link)) return queue(request);
+    return send(request, shard, *link), true;
+  }
   progress.shard = shard;
   if (!links.backoff.failing()) return wait_or_give_up(request, false);
   request.trouble = links.failure;
@@ -143,7 +146,7 @@ bool Forwarder::try_to_follow(Request& request, ShardIndex shard) {
   const Request& earlier = *request.progress.earlier;
   const Request::Progress& ahead = earlier.progress;
   if (ahead.state != State::kSent || ahead.overtaken || !ahead.link->shared || ahead.shard != shard ||
-      request.carrier != Carrier::kShared || request.origin->gone_) {
+      request.carrier != Carrier::kShared || request.origin->gone_ || must_queue(request, *ahead.link)) {
     return false;
   }
   if (request.publishes && now_ < state_of(shard).publish_from) return false;

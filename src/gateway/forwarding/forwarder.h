@@ -85,6 +85,8 @@ class Forwarder final : LinkPool::User {
   bool past_hope(Request& request, ShardIndex shard);
   Duration patience_with(ShardIndex shard) const;
   bool overdue(const DataLink& link) const;
+  bool must_queue(const Request& request, const DataLink& link) const;
+  bool queue(Request& request);
   void give_up(Request& request);
   void retry_waiting();
   void follow_map();

@@ -21,11 +21,13 @@ class DataLink final : public Link {
   NodeLinks& links;
   const bool shared;
   std::deque<Request*> in_flight;
-  std::uint32_t preamble_replies = 0;  // Seen so far, for the first request in flight.
-  bool cleaning = false;               // It awaits the reply to UNWATCH.
-  ShardIndex shard = kNoShard;         // That its last request was for.
-  Instant busy_since;                  // Or idle since, if it is.
-  Origin* borrower = nullptr;          // Who keeps it, for a watch or a blocking command.
+  std::uint32_t preamble_replies = 0;   // Seen so far, for the first request in flight.
+  bool cleaning = false;                // It awaits the reply to UNWATCH.
+  ShardIndex shard = kNoShard;          // That its last request was for.
+  Instant busy_since;                   // Or idle since, if it is.
+  Instant served_at = Instant::min();   // When it last brought a final reply,
+  Instant refused_at = Instant::min();  // and any other.
+  Origin* borrower = nullptr;           // Who keeps it, for a watch or a blocking command.
   bool greeted = false;
   std::list<std::unique_ptr<DataLink>>::iterator place;
 

@@ -22,6 +22,10 @@ constexpr Duration kPatienceAfterEndOfInput = 250ms;
 // or much sooner if the shard is said not to be serving.
 constexpr Duration kSuspiciousSilence = 200ms;
 constexpr Duration kSilenceOfSickShard = 1s;
+// While a busy node is this far behind a shared link, new requests stay in the gateway.
+constexpr Duration kLongestQueue = 1s;
+
+bool is_served(const DataLink& link, Instant now) { return now < link.served_at + kSilenceOfSickShard; }
 
 }  // namespace
 
@@ -125,14 +129,37 @@ bool Forwarder::past_hope(Request& request, ShardIndex shard) {
   return now_ - options_.hold_time >= progress.troubled_since;
 }
 
-// Replies may trickle in while a request far back in the queue waits past every limit.
+// Refusals may trickle in while a request far back in the queue waits past every limit. A node that is only
+// busy keeps its link, whose loss would put every write on it in doubt.
 bool Forwarder::overdue(const DataLink& link) const {
-  return (link.shared && now_ > link.in_flight.front()->progress.sent_at + options_.hold_time) ||
+  if (is_served(link, now_)) return false;
+  const Instant oldest = link.in_flight.front()->progress.sent_at;
+  return (link.shared && link.refused_at >= oldest && now_ > oldest + options_.hold_time) ||
          std::ranges::any_of(link.in_flight, [&](const Request* request) {
            const Request::Progress& progress = request->progress;
            return now_ - std::max(options_.doubt_time, options_.hold_time) > progress.troubled_since &&
                   now_ > progress.sent_at + kSuspiciousSilence;
          });
+}
+
+// What has been sent cannot be taken back. Clients that time out and connect again would otherwise lengthen
+// the node's queue without end, with requests that nobody waits for.
+bool Forwarder::must_queue(const Request& request, const DataLink& link) const {
+  return !link.in_flight.empty() && now_ > link.in_flight.front()->progress.sent_at + kLongestQueue &&
+         is_served(link, now_) && !request.progress.ever_sent;
+}
+
+// Returns true if it gave up. This wait counts towards no limit, since the shard is in no trouble.
+bool Forwarder::queue(Request& request) {
+  request.progress.troubled_since = kNever;
+  if (now_ >= request.origin->patient_until_) {
+    request.trouble = "TRYAGAIN The shard is overloaded";
+    return give_up(request), true;
+  }
+  request.progress.state = State::kWaiting;
+  waiting_.push_back(&request);
+  next_retry_ = std::min(next_retry_, now_ + kRetryEvery);
+  return false;
 }
 
 bool Forwarder::worth_waiting(const Request& request, bool shard_failed) {

@@ -1,0 +1,27 @@
+"""An overloaded shard slows the clients of its gateways, and fails none of their requests."""
+
+import contextlib
+
+from harness import wait_until
+
+SLOW_INCR = "local stop = os.clock() + 0.02 while os.clock() < stop do end return redis.call('incr', KEYS[1])"
+
+
+def test_a_queue_that_outlasts_every_limit_only_delays_its_requests(make_cluster):
+    cluster = make_cluster(shards=1, replicas=0)
+    gateways = [cluster.add_gateway(hold_time=2, doubt_time=2) for _ in range(3)]
+    with contextlib.ExitStack() as stack:
+        clients = [stack.enter_context(gateway.connect(90)) for gateway in gateways * 2]
+        for number, client in enumerate(clients):  # Five seconds of work in all.
+            client.send(*[("EVAL", SLOW_INCR, 1, f"k{number}")] * 42, ("GET", f"k{number}"))
+        wait_until(lambda: int(cluster.call("GET", "k0") or 0) >= 25, "the shard to fall behind")
+
+        # The shard is spared a request whose client leaves while it waits.
+        with gateways[0].connect() as impatient:
+            impatient.send(("INCR", "abandoned"))
+        assert gateways[0].call("INCR", "late") == 1
+        for client in clients:
+            assert [client.read() for _ in range(43)] == [*range(1, 43), "42"]
+    assert cluster.call("GET", "abandoned") is None and gateways[0].metric("requests_abandoned_total") == 1
+    for gateway in gateways:
+        assert gateway.metric("requests_resent_total") == gateway.metric("requests_failed_total") == 0
