@@ -39,11 +39,13 @@ At c18e3c0, on a 32-core AMD EPYC virtual machine with `--wipes 0 --restarts 0 -
 | --- | --- | --- | --- |
 | 1 GB | 5.5 million | 0.14 s | One deposal, with the machine otherwise idle |
 | 4 GB | 21.9 million | 0.11, 0.13 and 0.11 s | The 17 GB shard was being filled on the same machine and disk |
-| 17 GB | 93 million | Not measured | It was still being filled at the run's limit of 425 s |
+| 17 GB | 93 million | 0.15, 0.16 and 0.22 s | At 7b4c0d0, with `--calm 10`, on a busy machine (load 50 to 80) |
 
 At 4 GB the three logs show repairs of 9, 60 and 72 keys, and no full copy. The load's checks found no lost write and no wrong answer, and 443 writes ended in doubt.
-The slowest request of each deposal took 7.2 s, about as long as the primary was paused. The time does not grow from 1 to 4 GB, and no step depends on the data's size, but that is no measurement of 17 GB.
-The 4 GB shard took about 115 s to fill, so allow 17 GB over eight minutes.
+The slowest request of each deposal took 7.2 s, about as long as the primary was paused.
+
+At 17 GB each copy had 20 GB resident, and filling took 12 minutes. Two logs show repairs of 13 and 68 keys; the third's line was not kept. The checks again found no lost write and no wrong answer,
+and 523 writes ended in doubt. The disk had no room for three logs of 20 GB, so a script kept only the newest 32 segments of each. A repair reads none of them.
 
 Of 6,000 seeds in the four mixes, 879 had a repair, 22 asked again, 13 refused one and 422 read the log on disk. One failed, with neither in it: two older
 folders came back after a change of `ack-after`.
