@@ -175,8 +175,7 @@ TlsContext::TlsContext(TlsFiles files)
 }
 
 bool TlsContext::reload() {
-  const std::string stamps = stamps_of(files_);
-  if (std::exchange(file_stamps_, stamps) == stamps) return false;
+  if (stamps_of(files_) == file_stamps_) return false;
   *this = TlsContext(files_);
   return true;
 }

@@ -60,7 +60,7 @@ class TlsContext {
   std::unique_ptr<TlsSession> connect(const std::string& host = "") const;
 
   // Loads the files again if any has changed, and returns whether it did. New sessions then use them.
-  // Throws like the constructor, and keeps what it had.
+  // Throws like the constructor, and keeps what it had. The next call then tries again.
   bool reload();
   // Unix seconds at which the first certificate of its chain expires.
   std::int64_t expires_at() const { return expires_at_; }

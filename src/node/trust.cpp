@@ -58,8 +58,8 @@ void Trust::check(Health& health, const Stats& stats, bool in_cluster, Instant n
 }
 
 void Trust::reload() try {
-  if (!tls_->reload()) return;
   reload_failure_.clear();
+  if (!tls_->reload()) return;
   os::log_info("Loaded the changed TLS files. The certificate expires on {}", date_of(tls_->expires_at()));
 } catch (const std::runtime_error& error) {
   reload_failure_ = error.what();

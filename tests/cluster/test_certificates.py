@@ -2,6 +2,7 @@
 
 import datetime
 import re
+import resource
 import shutil
 import socket
 import ssl
@@ -75,6 +76,20 @@ def test_expiry_is_announced_and_a_renewal_needs_no_restart(make_cluster, folder
     assert expiry(node) > time.time() + 80 * 24 * 3600
     cluster.replicas()[0].restart()
     cluster.wait_healthy()
+
+
+def test_a_renewal_that_finds_no_descriptor_is_tried_again(make_cluster, folder, files):
+    cluster = make_cluster(shards=1, replicas=0, tls="replication", **files)
+    node = cluster.primary()
+    renewed = issue(folder, "renewed", "root", hours=(-24, 24 * 30))
+    limits = resource.prlimit(node.pid, resource.RLIMIT_NOFILE)
+    resource.prlimit(node.pid, resource.RLIMIT_NOFILE, (3, limits[1]))
+    for name, path in renewed.items():
+        path.rename(files[name])
+    wait_until(lambda: "keeps the old ones" in node.log(), "the reload to fail")
+    resource.prlimit(node.pid, resource.RLIMIT_NOFILE, limits)
+    wait_until(lambda: expiry(node) < time.time() + 31 * 24 * 3600, "the renewal", timeout=20)
+    wait_until(lambda: not problems(node, "certificate"), "the problem to end")
 
 
 @pytest.mark.parametrize(

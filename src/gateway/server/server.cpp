@@ -107,13 +107,16 @@ class Server {
 
   void reload_certificates(Instant now) {
     next_file_check_ = now + kCheckFilesEvery;
+    std::string failure;
     for (std::optional<net::TlsContext>* tls : {&settings_.tls_for_nodes, &settings_.tls_for_clients}) {
       try {
         if (*tls && (*tls)->reload()) os::log_info("Loaded the changed TLS files");
       } catch (const std::runtime_error& error) {
-        os::log_warning("Cannot use the changed TLS files, and keeps the old ones: {}", error.what());
+        failure = error.what();
       }
     }
+    if (std::exchange(reload_failure_, failure) != failure && !failure.empty())
+      os::log_warning("Cannot use the changed TLS files, and keeps the old ones: {}", failure);
   }
 
   Settings settings_;
@@ -125,6 +128,7 @@ class Server {
   os::ServiceManager service_manager_;
   int signals_seen_ = 0;
   Instant next_file_check_{};
+  std::string reload_failure_;
 };
 
 }  // namespace
