@@ -24,6 +24,9 @@ class Host {
   virtual Duration processor_time() { return clock().time_since_epoch(); }
   // That this node leads. It is asked only while the gate is open.
   virtual ShardId shard() { return {}; }
+  // If clients are told that this node has the slot, or with none any slot, though its shard is down: the
+  // error for that shard. Otherwise it is empty.
+  virtual std::string stand_in_error(std::optional<Slot> /*slot*/) { return {}; }
   // Whether commands that grow must be refused. Called for each of them, so it should be cheap.
   virtual bool out_of_memory() = 0;
   virtual bool may_evict(Slot slot) { return is_open(slot, true); }

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "base/numbers.h"
+#include "commands/executor.h"
 #include "commands/session.h"
 
 namespace quorate::commands {
@@ -108,6 +109,10 @@ void Scan::run_on_keys() {
   if (call_.session.gateway && call_.may_block) return run_for_gateway();
   const SlotSet& served = call_.db.served();
   const std::optional<Slot> only = slot_of_pattern(pattern_);
+  // A client that scans every primary in its map would pass over a shard for which this one stands in. So it
+  // gets this node's keys, and then an error.
+  const std::string unlisted = call_.executor.host().stand_in_error(only);
+  if (!unlisted.empty() && (only || cursor_ == ScanCursor::kBeyondOwnSlots)) return call_.fail(unlisted);
   const SlotSet single = only && served.contains(*only) ? SlotSet(*only, *only) : SlotSet();
   const SlotSet& slots = only ? single : served;
   std::optional<ScanCursor> cursor = read_cursor(slots);
@@ -118,7 +123,7 @@ void Scan::run_on_keys() {
     if (range.first > cursor->slot) cursor = {range.first};
     if (!add_keys_of(*cursor, range.last)) return finish(mark, cursor->encode(slots));
   }
-  finish(mark, 0);
+  finish(mark, unlisted.empty() ? 0 : ScanCursor::kBeyondOwnSlots);
 }
 
 // Returns whether it got past slot `last`. Items are found in batches before they are read, so that their

@@ -1,5 +1,7 @@
 #include "node/command_host.h"
 
+#include <fmt/core.h>
+
 #include "keyspace/keyspace.h"
 #include "os/log.h"
 #include "os/text_file.h"
@@ -29,6 +31,19 @@ bool CommandHost::is_open(std::optional<Slot> slot, bool write) {
 
 ShardId CommandHost::shard() {
   return parts_.replica.view() != nullptr ? parts_.replica.view()->shard : ShardId();
+}
+
+std::string CommandHost::stand_in_error(std::optional<Slot> slot) {
+  using Shard = cluster::Routing::Shard;
+  const cluster::Routing& routing = parts_.service.router.routing();
+  for (const Shard& shard : routing.shards) {
+    const bool stands_in =
+        shard.contact == routing.self && shard.primary != routing.self && shard.replicas.empty();
+    if (stands_in && (slot ? shard.slots.contains(*slot) : !shard.slots.empty()))
+      return fmt::format("TRYAGAIN The keys of shard {} cannot be listed, because it is down",
+                         shard.id.value);
+  }
+  return {};
 }
 
 bool CommandHost::may_evict(Slot slot) { return !parts_.imports.under_way() && is_open(slot, true); }

@@ -12,6 +12,7 @@ class CommandHost final : public FamilyHost {
     const Settings& settings;
     const commands::Executor& executor;
     replication::ShardCopy& replica;
+    const serving::Service& service;
     const Imports& imports;
     Dispatcher& dispatcher;
     Broadcaster& broadcaster;
@@ -27,6 +28,7 @@ class CommandHost final : public FamilyHost {
   Duration processor_time() override;
   bool is_open(std::optional<Slot> slot, bool write) override;
   ShardId shard() override;
+  std::string stand_in_error(std::optional<Slot> slot) override;
   bool may_evict(Slot slot) override;
   void push(commands::Session& session, std::string_view message) override;
   void broadcast(std::string_view channel, std::string_view message, commands::MessageId id) override;

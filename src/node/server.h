@@ -82,7 +82,7 @@ class Server {
   ReplicationHost replication_host_{{replica_, service_, dispatcher_, links_, bus_, overruled_}};
   replication::ShardCopy replica_;
 
-  CommandHost command_host_{{settings_, executor_, replica_, imports_, dispatcher_, broadcaster_},
+  CommandHost command_host_{{settings_, executor_, replica_, service_, imports_, dispatcher_, broadcaster_},
                             family_parts()};
   commands::Executor executor_;
   serving::Service service_;

@@ -194,6 +194,8 @@ void keys(Call& call) {
     ++count;
   };
   const std::optional<Slot> slot = slot_of_pattern(call[1]);
+  if (const std::string error = call.executor.host().stand_in_error(slot); !error.empty())
+    return call.fail(error);
   if (!slot || call.db.served().contains(*slot)) {
     std::uint64_t cursor = 0;
     do {
