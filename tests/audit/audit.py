@@ -4,8 +4,9 @@
 audit.py local --dir D --duration 600                 random faults on a cluster of its own
 audit.py machines --dir D --duration 600              as root: also partitions, bad disks and power cuts
 audit.py observe HOST:PORT --dir D --duration 120     you cause the faults, and end them in time
+audit.py judge --dir D                                judges the record that `observe` saved, with no cluster
 
-`observe` needs only Python. It takes the password from QUORATE_PASSWORD.
+`observe` needs only Python. It takes the password from QUORATE_PASSWORD. SIGTERM makes it judge at once.
 """
 
 import argparse
@@ -19,12 +20,13 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import audit_tls
+from audit_access_faults import AccessFaults
 from audit_gray_faults import AllFaults
-from audit_judge import outages
 from audit_machines import Machines, enter_private_namespaces
 from audit_nodes import Nodes, say, tool
-from audit_rounds import Cost, Rounds, await_operator_or
-from audit_service_faults import ServiceFaults
+from audit_observer import judge_records, observe
+from audit_rounds import Rounds
 from audit_wire import admin
 
 ROUND_SECONDS = 45
@@ -74,6 +76,10 @@ def play_round(rounds, faults, episodes, deadline):
 def cause_faults(options, kind_of_nodes, kind_of_faults):
     rng = random.Random(options.seed)
     say(f"seed {options.seed}")
+    if options.tls:
+        audit_tls.turn_on(Path(f"{options.dir.resolve()}-tls"))
+    else:
+        options.skip.append("rotate_certificates")
     names = [name for name in options.fault or kind_of_faults.episodes() if name not in options.skip]
     episodes = shuffled_for_ever(names, rng)
     with kind_of_nodes(
@@ -100,36 +106,9 @@ def cause_faults(options, kind_of_nodes, kind_of_faults):
     return rounds
 
 
-def observe(options):
-    options.dir.mkdir(parents=True)
-    addresses = [node["address"] for node in admin(options.address, "STATUS")["nodes"]]
-    rounds = Rounds(
-        addresses,
-        options.dir,
-        options.port,
-        clock_error=0.2,
-        replay=False,
-        gateways=options.gateway,
-        tags=options.tags,
-        pause=options.pause,
-    )
-    deadline = time.monotonic() + options.duration
-    while time.monotonic() < deadline:
-        load = rounds.begin()
-        load.hard_times.append((0, math.inf))
-        load.stops += [(0, math.inf, gateway) for gateway in options.gateway[1:]]
-        say("running")
-        stopped = await_operator_or(lambda: time.monotonic() > deadline, addresses, options.duration + 60)
-        for start, length, tag in sorted(outages(load.ops, None if stopped else time.monotonic())):
-            say(f"  {tag} took no write for {length:.2f} s from {start + time.time() - time.monotonic():.1f}")
-            rounds.findings += [f"outage: {length:.1f} s on {tag}"] * (length > options.outage_limit)
-        rounds.end(Cost.UNSYNCED_WRITES if options.recovered else None)
-    return rounds
-
-
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("mode", choices=["local", "machines", "observe"])
+    parser.add_argument("mode", choices=["local", "machines", "observe", "judge"])
     parser.add_argument("address", nargs="?")
     parser.add_argument("--dir", type=Path, required=True, help="a new folder for the evidence")
     parser.add_argument("--duration", type=float, default=60)
@@ -153,6 +132,7 @@ def main():
     )
     parser.add_argument("--skip", action="append", default=[], metavar="EPISODE")
     parser.add_argument("--set", action="append", default=[], metavar="NAME=VALUE")
+    parser.add_argument("--tls", action="store_true", help="on every connection; its files go in DIR-tls")
     parser.add_argument("--upgrade-from", metavar="EXECUTABLE", help="what each node runs until it restarts")
     parser.add_argument(
         "--recovered",
@@ -162,8 +142,10 @@ def main():
     options = parser.parse_args()
     if options.mode == "observe":
         rounds = observe(options)
+    elif options.mode == "judge":
+        rounds = judge_records(options)
     elif options.mode == "local":
-        rounds = cause_faults(options, Nodes, ServiceFaults)
+        rounds = cause_faults(options, Nodes, AccessFaults)
     else:
         enter_private_namespaces()
         rounds = cause_faults(options, Machines, AllFaults)

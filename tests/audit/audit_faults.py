@@ -14,7 +14,7 @@ from audit_wire import Failure, ask, serves
 SURVIVED = """kill kill_rack pause pause_rack stutter stutter_rack old_folder empty_folder corrupt_folder cut_folder
 hand_over terminate drain drain_rack rolling_restart forget reshard partition one_way partial partial_racks power_cut
 full_disk broken_disk stuck_disk vanish flicker slow_machine lossy_machine deposed stop_gateway
-stop_gateway_in_failover endless_script""".split()
+stop_gateway_in_failover endless_script rotate_secret rotate_certificates clock_step""".split()
 
 
 class Faults:
@@ -57,6 +57,15 @@ class Faults:
         node = self.rng.choice([n for n in self.status["nodes"] if n["role"] in roles])
         say(f"  {node['address']}, {node['role']} of shard {node['shard']}")
         return node["address"]
+
+    def _running(self):
+        return self.rng.choice([node for node in self.nodes.addresses if node in self.nodes.processes])
+
+    def _shard_of(self, tag):
+        return next(shard for shard in self.status["shards"] if serves(shard["slots"], tag))
+
+    def _address_of(self, node_id):
+        return next(node["address"] for node in self.status["nodes"] if node["id"] == node_id)
 
     def _crash(self, *victims):
         self.nodes.stop(signal.SIGKILL, *victims)
@@ -252,8 +261,11 @@ class Faults:
     def rolling_restart(self):
         """One rack, as the manual upgrades it."""
         rack = self.nodes.rack(self._pick("primary", "replica"))
+        self._restart_in_turn([node for node in self.nodes.addresses if self.nodes.rack(node) == rack])
+
+    def _restart_in_turn(self, nodes):
         with self._planned():
-            for node in (node for node in self.nodes.addresses if self.nodes.rack(node) == rack):
+            for node in nodes:
                 self.nodes.stop(signal.SIGTERM, node)
                 self.nodes.start(node)
                 tool("wait", node)

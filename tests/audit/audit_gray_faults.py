@@ -1,12 +1,13 @@
 """Machines that are slow, lossy or half gone, and networks that treat gateways differently from nodes."""
 
 import contextlib
+import os
 import signal
 import time
 
+from audit_access_faults import AccessFaults
 from audit_machine_faults import MachineFaults
 from audit_nodes import say, wait_for
-from audit_service_faults import ServiceFaults
 from audit_wire import Failure, Link, admin, ask, serves
 
 
@@ -20,7 +21,7 @@ def check_frozen(idle, write, written):
         yield "unsynced: a read saw a write that no disk had"
 
 
-class AllFaults(MachineFaults, ServiceFaults):
+class AllFaults(MachineFaults, AccessFaults):
     def _everyone_but(self, side):
         return self._others(side) + self.nodes.gateways
 
@@ -114,7 +115,7 @@ class AllFaults(MachineFaults, ServiceFaults):
         """While no copy can sync, no write is acknowledged or seen, and other reads go on."""
         shard, copies = self._copies()
         tag = next((tag for tag in self.load.tags if serves(shard["slots"], tag)), None)
-        primary = next(node["address"] for node in self.status["nodes"] if node["id"] == shard["primary"])
+        primary = self._address_of(shard["primary"])
         if not tag or shard["ack_after"] != "disk":
             return
 
@@ -127,6 +128,28 @@ class AllFaults(MachineFaults, ServiceFaults):
             write, idle = reply(0.2, "SET", key, 1, "EX", 60), reply(2, "EXISTS", f"{{{tag}}}begun")
             written = reply(0.2, "EXISTS", key)
             self.load.complaints += check_frozen(idle, write, written)
+
+    def clock_step(self):
+        """Some machines' clocks jump, the gateways' among them. A primary fails or slots move, and they jump back."""
+        everyone = self.nodes.addresses + self.nodes.gateways
+        self.load.clocks_stepped = min(self.load.clocks_stepped, time.monotonic())
+        try:
+            for _ in range(2):
+                side = self.rng.sample(everyone, self.rng.choice([1, 4, 8]))
+                step = self.rng.choice([-7200, -400, -2, 2, 400, 7200])
+                if "QUORATE_TLS" in os.environ:
+                    step = abs(step)  # The certificates would not be valid yet.
+                say(f"  {side} are {step} s ahead")
+                self.nodes.set_clocks(side, step)
+                if side[0] in self.nodes.addresses:
+                    assert abs(int(ask(side[0], "TIME")[0]) - time.time() - step) < 60, (
+                        "the clock did not step"
+                    )
+                time.sleep(self.rng.choice([0, 1]))
+                self.rng.choice([self.kill, self.pause, self.hand_over, self.reshard, self.vanish])()
+                self.status = self.nodes.settle()
+        finally:
+            self.nodes.set_clocks(everyone, 0)
 
     def back_to_disk(self):
         """Once a shard has gone back from `ack-after memory`, a power cut again loses nothing."""

@@ -12,7 +12,7 @@ ORDERED = ("string", "list", "stream", "mixed")
 FIRST = operator.itemgetter(0)
 
 
-def judge(ops, final, cut=None, clock_error=0.05):
+def judge(ops, final, cut=None, clock_error=0.05, clocks_stepped=math.inf):
     """With `cut`, the final contents are a backup or a recovered copy: a prefix of what happened.
 
     It must then hold the writes for which cut(op) is true.
@@ -25,7 +25,8 @@ def judge(ops, final, cut=None, clock_error=0.05):
         if kind in QUEUES:  # audit_queue.py judges those.
             continue
         if kind == "lease":
-            findings += check_leases(history, clock_error)
+            findings += check_leases([op for op in history if op.end < clocks_stepped], clock_error, history)
+            findings += check_lease_order(history)
             continue
         if kind == "blob":
             findings += check_register(history, final[tag, kind], cut)
@@ -144,10 +145,21 @@ def check_fences(history):
     yield from (f"fence: {b} came after {a}" for a, b in inversions([(op, op.fence[1]) for op in fenced]))
 
 
-def check_leases(history, clock_error):
-    """A key with a lifetime goes neither early nor late, and stays gone."""
-    life, writes = LEASE_MS / 1000, {op.token: op for op in history}
+def check_lease_order(history):
+    """Whatever the clocks do, a holder that has been replaced is never seen again."""
     answered = [op for op in history if op.outcome == "ok"]
+    grants = sorted((op for op in answered if op.reply is None), key=lambda op: op.start)
+    holders = {op.token: op for op in grants}
+    for op in (op for op in answered if op.reply in holders):
+        place = bisect.bisect_right(grants, holders[op.reply].end, key=lambda grant: grant.start)
+        if place < len(grants) and grants[place].end < op.start:
+            yield f"expiry: {op} saw a holder from before {grants[place]}"
+
+
+def check_leases(timed, clock_error, history):
+    """A key with a lifetime goes neither early nor late. `timed` is the part of the history with true clocks."""
+    life, writes = LEASE_MS / 1000, {op.token: op for op in history}
+    answered = [op for op in timed if op.outcome == "ok"]
     grants = sorted((op for op in answered if op.reply is None), key=lambda op: op.start)
     for a, b in zip(grants, grants[1:]):
         if max(a.end, b.end) - a.start < life - clock_error:

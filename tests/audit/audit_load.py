@@ -6,6 +6,7 @@ happened and in what order, so the judge needs no search.
 
 import hashlib
 import itertools
+import math
 import random
 import threading
 import time
@@ -31,7 +32,7 @@ from audit_sequence import Sequence
 from audit_wire import Client, Failure, slot_of
 
 SHA = hashlib.sha1(SCRIPT.encode()).hexdigest()
-ONCE_MS = 600_000
+ONCE_MS = 86_400_000  # longer than any step of a clock
 LEASE_MS = 400
 QUEUES = ("queue", "gateway-queue")
 
@@ -77,7 +78,8 @@ class Load:
         self.addresses, self.tags, self.pause, self.ballast = addresses, spread_tags(tags), pause, ballast
         self.ops, self.complaints, self.last_write = [], [], {}
         self.tokens, self.stopping, self.threads = itertools.count(), threading.Event(), []
-        self.sequences = {tag: Sequence(tag) for tag in self.tags}
+        self.sequences = {tag: Sequence(tag, protocol=2 + i % 2) for i, tag in enumerate(self.tags)}
+        self.clocks_stepped = math.inf  # when they first did
         self.onces = []  # (op, request, first reply or None)
 
     def start(self, load_scripts=True):
@@ -104,9 +106,8 @@ class Load:
         for thread in self.threads:
             thread.join()
 
-    def save(self, path):
-        with open(path, "w") as history:
-            history.writelines(f"{op}\n" for op in self.ops)
+    def __getstate__(self):
+        return vars(self) | dict.fromkeys(["tokens", "stopping", "threads"])
 
     def read_back(self, addresses=None):
         """The final contents: {(tag, kind): tokens, (tag, "state"): the replies to READ_ALL}."""
@@ -136,11 +137,10 @@ class Load:
 
     def check_onces(self, final, addresses=None):
         """A token and its command's effect are both there or both gone, and a late repeat gets the first reply."""
-        since = time.monotonic() - ONCE_MS / 1000 + 60
         for tag in self.tags:
             client = Client(addresses or self.addresses, 30)
             applied = {token for kind in (*GROWING, "mixed") for token in final[tag, kind]}
-            onces = [once for once in self.onces if once[0].tag == tag and once[0].start > since]
+            onces = [once for once in self.onces if once[0].tag == tag]
             repeats = [(op, request, first) for op, request, first in onces if first and op.token in applied]
             commands = [("EXISTS", request[1]) for _, request, _ in onces] + [once[1] for once in repeats]
             replies = client.insist(commands) if commands else []
@@ -165,6 +165,7 @@ class Load:
 
     def _follow(self, tag):
         client, rng = Client(self.addresses, 1), random.Random()
+        client.protocol = self.sequences[tag].protocol
         while not self.stopping.wait(rng.uniform(0, 4 * self.pause)):
             self.sequences[tag].step(client, rng)
             words = {"key": f"{{{tag}}}chance", "n": rng.randrange(1, 60), "m": rng.randrange(1, 200)}
@@ -182,6 +183,7 @@ class Load:
 
     def _repeat(self, client, tag, action, pause):
         rng = random.Random()
+        client.protocol = rng.choice([2, 3])
         try:
             while not self.stopping.wait(rng.uniform(0, 2 * pause)):
                 action(client, tag, rng)

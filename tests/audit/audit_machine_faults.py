@@ -138,7 +138,7 @@ class MachineFaults(Faults):
     def hand_over_past_a_full_disk(self):
         """One replica asks for the shard while the other holds up its writes."""
         shard, copies = self._copies()
-        primary = next(node["address"] for node in self.status["nodes"] if node["id"] == shard["primary"])
+        primary = self._address_of(shard["primary"])
         stuck, heir, *_ = (node for node in copies if node != primary)
         with self._disk_full(stuck):
             time.sleep(self.rng.uniform(0, 2))

@@ -27,12 +27,14 @@ def run(script):
 def enter_private_namespaces():
     """Runs this program afresh where its mounts, links and processes end with it."""
     if os.getpid() != 1:
-        os.environ |= {"QUORATE_CLUSTER_SECRET": os.urandom(16).hex(), "QUORATE_PASSWORD": "audit"}
+        os.environ["QUORATE_PASSWORD"] = "audit"
         unshare = ["unshare", "--net", "--mount", "--pid", "--mount-proc", "--kill-child"]
         os.execvp("unshare", [*unshare, sys.executable, *sys.argv])
 
 
 class Machines(Nodes):
+    own_host = "10.9.0.254"
+
     def __enter__(self):
         run("""mount -t tmpfs tmpfs /run; ip link set lo up
             ip link add name hub type bridge; ip address add 10.9.0.254/24 dev hub; ip link set hub up
@@ -40,8 +42,10 @@ class Machines(Nodes):
         run(
             "ip link add name late type veth peer name late-hub; ip link set late up; ip link set late-hub master hub up"
         )
+        run(f"cc -O2 -shared -fPIC -o {self.folder}/clock.so {Path(__file__).with_name('audit_clock.c')}")
         for node in self.addresses + self.gateways:
             name = self.name(node)
+            self._clock(node).write_bytes(bytes(8))
             run(f"""ip netns add {name}; ip link add name {name} type veth peer name wire netns {name}
                 ip link set {name} master hub up; ip -n {name} link set lo up; ip -n {name} link set wire up
                 ip -n {name} address add {node.split(":")[0]}/24 dev wire""")
@@ -59,7 +63,8 @@ class Machines(Nodes):
         return self.folder / self.name(node) / "data"
 
     def command(self, node):
-        enter = ["nsenter", f"--net=/run/netns/{self.name(node)}"]
+        enter = ["nsenter", f"--net=/run/netns/{self.name(node)}", "env"]
+        enter += [f"LD_PRELOAD={self.folder.resolve()}/clock.so", f"AUDIT_CLOCK={self._clock(node)}"]
         if node in self.gateways:
             return [*enter, *super().command(node)]
         self._rings(node).mkdir(exist_ok=True)
@@ -109,6 +114,12 @@ class Machines(Nodes):
                 thaw.callback(run, f"fsfreeze --unfreeze {disk}")
             yield
 
+    def set_clocks(self, nodes, seconds):
+        """These machines' wall clocks are from now on this far ahead."""
+        for node in nodes:
+            with open(self._clock(node), "r+b") as clock:
+                clock.write(struct.pack("l", seconds))
+
     def cut_power(self, nodes, keep_rings):
         """The machines fall silent together. `start` brings them back."""
         say(f"  {len(nodes)} lose power, and their rings are {'left' if keep_rings else 'gone'}")
@@ -147,6 +158,9 @@ class Machines(Nodes):
     def _mount(self, node):
         disk = self.home(node).parent
         run(f"mount -o loop,discard,commit=300 {disk}.img {disk}")
+
+    def _clock(self, node):
+        return Path("/run") / f"clock-{self.name(node)}"
 
     def _rings(self, node):
         return Path("/run") / f"rings-{self.name(node)}"

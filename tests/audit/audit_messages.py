@@ -5,6 +5,7 @@ Each message carries the token of a write to its tag's list, which was made in t
 
 import contextlib
 import dataclasses
+import random
 import socket
 import threading
 import time
@@ -25,7 +26,6 @@ class Listeners:
     def start(self):
         for address in self.nodes + self.gateways:
             threading.Thread(target=self._listen, args=(address,), daemon=True).start()
-        threading.Thread(target=self._renew, daemon=True).start()
 
     def stop(self):
         self.stopping.set()
@@ -33,22 +33,23 @@ class Listeners:
             with contextlib.suppress(OSError):
                 link.socket.shutdown(socket.SHUT_RDWR)
 
-    def _renew(self):
-        """A node drops the channels of slots that it loses. A gateway must keep them by itself."""
-        while not self.stopping.wait(0.5):
-            for link in filter(None, map(self.links.get, self.nodes)):
-                with contextlib.suppress(OSError):
-                    link.write(self.subscriptions)
+    def __getstate__(self):
+        return vars(self) | dict.fromkeys(["links", "stopping"])
 
     def _listen(self, address):
         channels = self.tags + [f"{{{tag}}}wire" for tag in self.tags]
         patterns = [f"__keyspace@0__:{{{tag}}}note:*" for tag in self.tags]
         while not self.stopping.wait(0.05):
-            with contextlib.suppress(OSError), contextlib.closing(Link(address, 3)) as link:
+            protocol, renewed = random.choice([2, 3]), time.monotonic()
+            with contextlib.suppress(OSError), contextlib.closing(Link(address, 3, protocol)) as link:
                 link.socket.settimeout(None)
                 link.write([("SUBSCRIBE", *channels), ("PSUBSCRIBE", *patterns), *self.subscriptions])
                 self.links[address] = link
                 while not self.stopping.is_set():
+                    # A node drops the channels of slots that it loses. A gateway must keep them by itself.
+                    if address in self.nodes and time.monotonic() > renewed + 0.5:
+                        link.write(self.subscriptions)
+                        renewed = time.monotonic()
                     match link.read():
                         case ["message" | "smessage" as what, _, token]:
                             pass

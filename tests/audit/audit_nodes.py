@@ -23,6 +23,13 @@ def tool(*words):
     assert done.returncode == 0, f"quorate {words} failed: {done.stdout[-1500:]}{done.stderr}"
 
 
+def succeeds(*words):
+    with contextlib.suppress(AssertionError):
+        tool(*words)
+        return True
+    return False
+
+
 def wait_for(condition, what, seconds, pause=0.05):
     deadline = time.monotonic() + seconds
     while True:
@@ -76,13 +83,17 @@ def await_equal_copies(addresses):
 class Nodes:
     """Nodes go by their addresses."""
 
+    own_host = "127.0.0.1"
+
     def __init__(self, folder, first_port, shards, spares, settings=(), first_executable=None, gateways=0):
         self.executable = first_executable or QUORATE
         self.folder, self.shards, self.settings, self.processes = folder, shards, settings, {}
         count = 3 * shards + spares
         everyone = [f"{self.host(i)}:{first_port + i}" for i in range(count + gateways)]
         self.addresses, self.gateways = everyone[:count], everyone[count:]
+        self.first_port, self.secret = first_port, folder / "secret"
         folder.mkdir(parents=True)
+        self.secret.write_text(os.urandom(16).hex())
 
     def __enter__(self):
         with contextlib.ExitStack() as undo:
@@ -126,9 +137,19 @@ class Nodes:
             if password := os.environ.get("QUORATE_PASSWORD"):
                 (self.folder / "password").write_text(password)
                 command += ["--password-file", self.folder / "password"]
+            if certificate := os.environ.get("QUORATE_TLS_CERT_FILE"):
+                command += ["--listen-cert-file", certificate]
+                command += ["--listen-key-file", os.environ["QUORATE_TLS_KEY_FILE"]]
             return command
         command = [self.executable, "node", "--dir", self.home(node), "--bind", host, "--port", port]
-        command += ["--rack", self.rack(node), "--host", self.name(node)]
+        command += [
+            "--rack",
+            self.rack(node),
+            "--host",
+            self.name(node),
+            "--cluster-secret-file",
+            self.secret,
+        ]
         return command + ["--join", ",".join(self.addresses[:3]), *(f"--{s}" for s in self.settings)]
 
     def rack(self, node):

@@ -2,7 +2,9 @@
 
 import contextlib
 import enum
+import gzip
 import math
+import pickle
 import random
 import shutil
 import time
@@ -13,7 +15,7 @@ from audit_judge import check_scan, judge, last_sync
 from audit_load import QUEUES
 from audit_messages import check_messages
 from audit_model import GROWING
-from audit_nodes import Nodes, at_full_strength, await_equal_copies, say, tool, wait_for
+from audit_nodes import Nodes, at_full_strength, await_equal_copies, say, succeeds, tool, wait_for
 from audit_queue import check_queue
 from audit_sequence import reference
 from audit_traffic import Traffic
@@ -32,10 +34,22 @@ class Cost(enum.Enum):
 def wants_operator(addresses):
     """The status, if every node points to `quorate recover`. One that is merely cut off does so alone."""
     with contextlib.suppress(OSError):
-        views = [admin(address, "STATUS") for address in addresses]
-        if all(any("quorate recover" in problem["text"] for problem in view["problems"]) for view in views):
-            return views[0]
+        for address in addresses:
+            view = admin(address, "STATUS")
+            if not any("quorate recover" in problem["text"] for problem in view["problems"]):
+                return None
+        return view
     return None
+
+
+def weaknesses(addresses):
+    texts = set()
+    for address in addresses:
+        try:
+            texts.update(problem["text"] for problem in admin(address, "STATUS", timeout=1)["problems"])
+        except OSError:
+            texts.add(f"{address} does not answer")
+    return sorted(texts)
 
 
 def await_operator_or(condition, addresses, seconds):
@@ -72,8 +86,7 @@ def recover(addresses):
         if report["roll_lost"] or report["shards"]:
             say(f"  recover: {report['roll']}; shards {[shard['shard'] for shard in report['shards']]}")
             revived.extend(slots for shard in report["shards"] for slots in shard["slots"])
-            with contextlib.suppress(AssertionError):  # It refuses if the picture has just changed.
-                tool("recover", addresses[0], "--all", "--yes")
+            succeeds("recover", addresses[0], "--all", "--yes")  # It refuses if the picture has just changed.
         return at_full_strength(addresses)
 
     wait_for(done, "recovery", 60, pause=1)
@@ -84,7 +97,7 @@ class Rounds:
     """Uses four local ports from `port` on, for a Redis server and a cluster that takes backups."""
 
     def __init__(self, addresses, folder, port, clock_error=0.05, replay=True, **load_options):
-        self.replay, self.stuck = replay, False
+        self.replay, self.stuck, self.keep_records = replay, False, False
         self.addresses, self.folder, self.port, self.clock_error = addresses, folder, port, clock_error
         self.load_options, self.load, self.backup_start = load_options, None, None
         self.findings, self.totals, self.kept, self.deleted, self.decisions = [], Counter(), [], [], set()
@@ -112,7 +125,7 @@ class Rounds:
         """Waits for the cluster to mend, with `quorate recover` if it asks for that, and judges the round."""
         load, found, revived = self.load, [], []
         try:
-            status = await_operator_or(lambda: at_full_strength(self.addresses), self.addresses, 60)
+            status = self._await_mending(found)
             if not status:
                 found += load.check_subscribers()
             else:
@@ -127,29 +140,61 @@ class Rounds:
                 found += self._check_gateways_follow()
             final = load.read_back()
             lossy = [tag for tag in load.tags if cost == Cost.UNSYNCED_WRITES and serves(revived, tag)]
-            found += self.judge(final, {tag: last_sync(load.ops, tag) for tag in lossy}, synced=True)
-            found += self.judge_traffic(final, lossy)
             found += load.check_onces(final)
-            self._count(final)
+            if self.keep_records:
+                self.save_record(final, lossy, found)
+            found += self.judge_record(final, lossy)
             found += self._check_backup(final) + self._check_earlier_rounds(final)
-            await_equal_copies(self.addresses)
-            self.count_votes()
-        except AssertionError as error:
+            if not self.stuck:
+                await_equal_copies(self.addresses)
+                self.count_votes()
+        except (AssertionError, OSError) as error:
             load.stop()
             found.append(f"stuck: {error}")
             self.stuck = True
+        self.report(found)
+
+    def save_record(self, final, lossy, found):
+        """All that `judge_saved` needs, so that the cluster may go before the verdict comes."""
+        path = self.folder / f"record-{self.totals['rounds']}.pickle.gz"
+        with gzip.open(path, "wb", compresslevel=3) as file:
+            pickle.dump((self.load, final, lossy, found), file)
+        say(f"saved {path}")
+
+    def judge_saved(self, path):
+        with gzip.open(path) as file:
+            self.load, final, lossy, found = pickle.load(file)
+        self.report(found + self.judge_record(final, lossy))
+
+    def judge_record(self, final, lossy):
+        """The checks that need no cluster."""
+        self._count(final)
+        cuts = {tag: last_sync(self.load.ops, tag) for tag in lossy}
+        return self.judge(final, cuts, synced=True) + self.judge_traffic(final, lossy)
+
+    def report(self, found):
+        load = self.load
         found += load.complaints
         self.findings += found
         for kind in {finding.split(":")[0] for finding in found}:
-            print(*[finding[:900] for finding in found if finding.startswith(kind)][:6], sep="\n")
+            print(*[finding[:900] for finding in found if finding.startswith(kind)][:6], sep="\n", flush=True)
         if found or any(finding.startswith("stuck") for finding in self.findings):
-            load.save(self.folder / f"history-{self.totals['rounds']}.txt")
-            (self.folder / f"heard-{self.totals['rounds']}.txt").write_text(
-                "".join(f"{m}\n" for m in load.listeners.heard)
-            )
+            for name, lines in {"history": load.ops, "heard": load.listeners.heard}.items():
+                with gzip.open(self.folder / f"{name}-{self.totals['rounds']}.txt.gz", "wt", 3) as file:
+                    file.writelines(f"{line}\n" for line in lines)
         self.totals["rounds"] += 1
         load.complaints.clear()
         say(f"round {self.totals['rounds']}: {'FAILED' if found else 'held'}, {len(load.ops)} requests")
+
+    def _await_mending(self, found):
+        """The status, if it calls for an operator. A cluster that stays weak has failed, but its data is still judged."""
+        try:
+            return await_operator_or(lambda: at_full_strength(self.addresses), self.addresses, 60)
+        except AssertionError as error:
+            found.append(f"stuck: {error}: {weaknesses(self.addresses)}")
+            say(found[-1][:900])
+            self.stuck = True
+            return None
 
     def _check_gateways_follow(self):
         """A recovery, even of the roll, calls for no restart of the gateways."""
@@ -174,7 +219,8 @@ class Rounds:
                     if tag in cuts
                     else None
                 )
-                found += judge([op for op in self.load.ops if op.tag == tag], final, cut, self.clock_error)
+                ops = [op for op in self.load.ops if op.tag == tag]
+                found += judge(ops, final, cut, self.clock_error, self.load.clocks_stepped)
                 found += self.load.sequences[tag].check(redis, final[tag, "sequence"], until)
         return found
 

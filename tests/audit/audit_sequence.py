@@ -11,7 +11,7 @@ import time
 
 from audit_model import FAR_FUTURE_MS
 from audit_nodes import wait_for
-from audit_wire import Failure, Link, ask
+from audit_wire import Failure, Link
 
 REDIS = os.environ.get("REDIS_SERVER", "redis-server")
 KEYS_A_TYPE = 12
@@ -33,7 +33,8 @@ SETBIT {S} {n} 1; BITFIELD {S} INCRBY u8 {n} {n}; BITOP XOR {S} {S} {S}; BITCOUN
 HINCRBYFLOAT {H} {m} {n}; LMPOP 2 {L} {L} RIGHT COUNT 3; BLMOVE {L} {L} RIGHT LEFT 1; SORT {E} ALPHA STORE {L}
 SINTERSTORE {E} {E} {E}; ZRANGESTORE {Z} {Z} 1 200; ZDIFFSTORE {Z} 2 {Z} {Z}; ZREMRANGEBYRANK {Z} 2 5; BZPOPMIN {Z} 1
 XACK {X} g {ids}; XDEL {X} {ids}; XTRIM {X} MAXLEN {n}; XAUTOCLAIM {X} g d 0 0 COUNT 2 JUSTID
-XGROUP DELCONSUMER {X} g d; COPY {E} {E} REPLACE; COPY {Z} {Z} REPLACE; RENAMENX {L} {L}"""
+XGROUP DELCONSUMER {X} g d; COPY {E} {E} REPLACE; COPY {Z} {Z} REPLACE; RENAMENX {L} {L}
+PFADD {P} {members}; PFADD {P} {crowd}; PFMERGE {P} {P} {P}; PFCOUNT {P}; PFCOUNT {P} {P}"""
 TEMPLATES = [command.split() for command in COMMANDS.replace("\n", ";").split(";")]
 READS = {
     "S": ("GET",),
@@ -42,19 +43,20 @@ READS = {
     "E": ("SMEMBERS",),
     "Z": ("ZRANGE", 0, -1, "WITHSCORES"),
     "X": ("XRANGE", "-", "+"),
+    "P": ("PFCOUNT",),
 }
 
 
 @contextlib.contextmanager
 def reference(folder, port):
-    """Gives a function that sends commands to an empty Redis."""
+    """Gives a link to an empty Redis."""
     options = ["--bind", "127.0.0.1", "--port", str(port), "--save", "", "--dir", folder]
     options += ["--requirepass", os.environ.get("QUORATE_PASSWORD", "")]
     with subprocess.Popen([REDIS, *options], stdout=subprocess.DEVNULL) as server:
         try:
-            wait_for(lambda: ask(f"127.0.0.1:{port}", "PING"), "Redis", 60)
-            with contextlib.closing(Link(f"127.0.0.1:{port}", 60)) as link:
-                yield link.send
+            link = wait_for(lambda: Link(f"127.0.0.1:{port}", 60, tls=False), "Redis", 60)
+            with contextlib.closing(link):
+                yield link
         finally:
             server.kill()
 
@@ -69,8 +71,8 @@ def comparable(command, reply):
 
 
 class Sequence:
-    def __init__(self, tag):
-        self.prefix, self.counter = f"{{{tag}}}seq", f"{{{tag}}}seq"
+    def __init__(self, tag, protocol):
+        self.prefix, self.counter, self.protocol = f"{{{tag}}}seq", f"{{{tag}}}seq", protocol
         self.sent, self.replies, self.times, self.complaints = [], {}, {}, []
 
     def keys(self):
@@ -110,14 +112,16 @@ class Sequence:
             yield f"lost: {self.counter} is {done}, but {max(self.times) + 1} were acknowledged"
         if not redis:
             return
-        redis([("FLUSHALL",)])
+        redis.send([("FLUSHALL",)])
+        redis.speak(self.protocol)
         for number, commands in enumerate(self.sent[:done]):
-            expected = redis([("MULTI",), ("INCR", self.counter), *commands, ("EXEC",)])[-1][1:]
+            expected = redis.send([("MULTI",), ("INCR", self.counter), *commands, ("EXEC",)])[-1][1:]
             for command, due, got in zip(commands, expected, self.replies.get(number, [])):
                 if comparable(command, due) != comparable(command, got):
                     yield f"wrong: {str(command)[:200]} got {str(got)[:200]}, and from Redis {str(due)[:200]}"
                     return
-        for (command, due), (_, got) in zip(self.contents(redis), contents):
+        redis.speak(2)
+        for (command, due), (_, got) in zip(self.contents(redis.send), contents):
             if due != got:
                 yield f"wrong: {command} ends as {str(got)[:200]}, and in Redis as {str(due)[:200]}"
 
@@ -143,6 +147,8 @@ class Sequence:
                     return [f"{rng.randrange(number + 1)}-{rng.randrange(4)}" for _ in range(200)]
                 case "members":
                     return [member() for _ in range(rng.randrange(1, 80))]
+                case "crowd":
+                    return [rng.getrandbits(32) for _ in range(rng.randrange(1500))]
                 case "pairs":
                     return [w for _ in range(rng.randrange(1, 80)) for w in (rng.randrange(400), member())]
                 case kind:

@@ -84,12 +84,7 @@ class ServiceFaults(Faults):
             script.result()
 
     def _set(self, name, value):
-        tool(
-            "set",
-            self.rng.choice([n for n in self.nodes.addresses if n in self.nodes.processes]),
-            name,
-            value,
-        )
+        tool("set", self._running(), name, value)
 
     def _lacking(self, name, value, nodes):
         return [node for node in nodes if ask(node, "CONFIG", "GET", name) != [name, value]]

@@ -26,6 +26,7 @@ class Traffic(Load):
         self.gateways = list(gateways)
         self.listeners = Listeners(self.addresses, self.gateways, self.tags)
         self.hard_times, self.stops, self.scans, self.key_scans = [], [], [], 0
+        self.rekeyed = 0  # Since then, all nodes have been started with one cluster secret.
 
     def start(self, load_scripts=True):
         self.listeners.start()
@@ -199,7 +200,7 @@ class Traffic(Load):
 
     def _pages(self, client, command, rest):
         """Every page of one slow scan, through whatever faults come, or None if the load ended first."""
-        cursor, found = "0", []
+        cursor, found, since = "0", [], time.monotonic()
         while not self.stopping.wait(rest):
             replies = client.send([command(cursor)])
             if replies and not isinstance(replies[0], Failure):
@@ -207,6 +208,8 @@ class Traffic(Load):
                 found += replies[0][1]
                 if cursor == "0":
                     return found
+            elif replies and "invalid cursor" in replies[0] and since < self.rekeyed:
+                break
             elif replies and not replies[0].refused and not replies[0].startswith("INDOUBT"):
                 self.complaints.append(f"cursor: {command(cursor)} got {replies[0]} from {client.label}")
                 break

@@ -1,13 +1,16 @@
-"""A bare RESP2 client that never sends anything twice by itself."""
+"""A bare client for RESP2 and RESP3 that never sends anything twice by itself."""
 
 import binascii
 import contextlib
+import functools
 import json
 import math
 import os
 import random
 import socket
+import ssl
 import time
+from pathlib import Path
 
 REFUSALS = ("MOVED", "TRYAGAIN", "CLUSTERDOWN", "NOREPLICAS", "LOADING", "OOM", "EXECABORT")
 
@@ -20,6 +23,10 @@ class Failure(str):
         return self.startswith(REFUSALS)
 
 
+class LoginRefused(ConnectionError):
+    """No node could check the login for the moment, so nothing else was sent."""
+
+
 def slot_of(tag):
     return binascii.crc_hqx(tag.encode(), 0) % 16384
 
@@ -28,15 +35,37 @@ def serves(ranges, tag):
     return any(low <= slot_of(tag) <= high for low, high in ranges)
 
 
+@functools.cache
+def trusting(authorities):
+    return ssl.create_default_context(cadata=authorities)
+
+
 class Link:
-    def __init__(self, address, timeout):
+    """It gives RESP3's replies in RESP2's forms, and fails on one that is not in the protocol agreed."""
+
+    def __init__(self, address, timeout, protocol=2, login=True, tls=True):
         host, port = address.rsplit(":", 1)
         self.made = time.monotonic()
         self.socket = socket.create_connection((host, int(port)), timeout)
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        self.input = self.socket.makefile("rb")
-        if password := os.environ.get("QUORATE_PASSWORD"):
-            self.send([("AUTH", password)])
+        if tls and (authorities := os.environ.get("QUORATE_TLS_CA_FILE")):
+            self.socket = trusting(Path(authorities).read_text()).wrap_socket(
+                self.socket, server_hostname=host
+            )
+        self.input, self.protocol = self.socket.makefile("rb"), 2
+        if login and (password := os.environ.get("QUORATE_PASSWORD")):
+            self._greet("AUTH", password)
+        self.speak(protocol)
+
+    def speak(self, protocol):
+        if protocol != self.protocol:
+            self.protocol = protocol
+            self._greet("HELLO", protocol)
+
+    def _greet(self, *command):
+        if isinstance(reply := self.send([command])[0], Failure) and reply.refused:
+            self.close()
+            raise LoginRefused(reply)
 
     def send(self, commands, gap=0):
         """With a `gap`, each command leaves that many seconds after the last."""
@@ -61,10 +90,14 @@ class Link:
         kind, rest = line[0], line[1:-2]
         if kind in "+-:":
             return {"+": str, "-": Failure, ":": int}[kind](rest)
-        if rest == "-1":
+        only_in = 3 if kind not in "*$" else 2 if rest == "-1" else self.protocol
+        assert only_in == self.protocol, f"{line!r} is not RESP{self.protocol}"
+        if kind == ",":
+            return rest
+        if kind == "_" or rest == "-1":
             return None
-        if kind == "*":
-            return [self.read() for _ in range(int(rest))]
+        if kind in "*~>%":
+            return [self.read() for _ in range(int(rest) * (2 if kind == "%" else 1))]
         body = self.input.read(int(rest) + 2)
         if len(body) < int(rest) + 2:
             raise ConnectionError("closed")
@@ -79,8 +112,8 @@ def ask(address, *command, timeout=10):
         link.close()
 
 
-def admin(address, verb, **arguments):
-    return json.loads(ask(address, "QUORATE", verb, *[json.dumps(arguments)] * bool(arguments)))
+def admin(address, verb, timeout=10):
+    return json.loads(ask(address, "QUORATE", verb, timeout=timeout))
 
 
 class Label(str):
@@ -92,7 +125,7 @@ class Label(str):
 class Client:
     """Talks to one slot. It stays with a node until that node redirects, refuses or fails."""
 
-    greeting = ()
+    greeting, protocol = (), 2
 
     def __init__(self, addresses, timeout, way="direct"):
         self.addresses, self.timeout, self.way = addresses, timeout, way
@@ -108,9 +141,11 @@ class Client:
         """Returns the replies, or None if the connection failed."""
         try:
             if not self.link:
-                self.link = Link(self.address, self.timeout)
+                self.link = Link(self.address, self.timeout, self.protocol)
                 self.link.send(self.greeting)
             replies = self.link.send(commands, gap)
+        except LoginRefused as refusal:
+            replies = [refusal.args[0]] * len(commands)
         except OSError:
             self.move()
             return None

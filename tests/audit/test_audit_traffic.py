@@ -56,7 +56,10 @@ def test_promises_hold_through_gateways_and_replicas(folder, ports):
         assert "stale" in kinds(judge(history, final))
         key = f"{{{read.tag}}}list"
         ask(nodes.gateways[0], "RPUSH", key, final[read.tag, "list"][0])
-        assert "twice" in kinds(rounds.judge(load.read_back(), {}))
+        rounds.save_record(load.read_back(), [], [])
+        later = Rounds([], folder, port)
+        later.judge_saved(folder / "record-1.pickle.gz")
+        assert "twice" in kinds(later.findings)
         tool("backup", nodes.addresses[0], folder / "backup")
         assert kinds(rounds.restore_one_shard(folder / "backup", final, dict(final))) == {"restore"}
         # Its subscribers have gone, as if the gateway had forgotten them.
@@ -66,9 +69,10 @@ def test_promises_hold_through_gateways_and_replicas(folder, ports):
 
 
 def test_a_gateway_may_give_only_the_errors_that_the_manual_lists():
-    def verdict(reply, took, hard_times=(), stops=()):
+    def verdict(reply, took, hard_times=(), stops=(), linked=math.inf):
         outcome = "refused" if reply and Failure(reply).refused else "unknown"
         failed = op("b", 1, 1 + took, outcome, node=Label("gateway g"), reply=reply and Failure(reply))
+        failed.node.linked = linked
         return kinds(
             check_gateway_errors([op("a", 0.9, 0.95, node=Label("gateway g")), failed], hard_times, stops)
         )
@@ -77,6 +81,9 @@ def test_a_gateway_may_give_only_the_errors_that_the_manual_lists():
     assert not verdict("TRYAGAIN", 2, always) and not verdict("INDOUBT", 30, always)
     assert not verdict(None, 1, stops=[(1.5, 3, "g")])
     assert verdict("TRYAGAIN", 10) and verdict("TRYAGAIN", 1, always) and verdict("INDOUBT", 20, always)
+    restart = [(0.2, 0.5, "g")]
+    assert not verdict(None, 1, stops=restart, linked=0) and verdict(None, 1, stops=restart, linked=0.6)
+    assert verdict("TRYAGAIN", 10, stops=restart, linked=0)
     assert verdict("TRYAGAIN", 50, always)
     assert verdict("MOVED 1 a:1", 5, always) and verdict(None, 1, always, [(1.5, 3, "h")])
 
