@@ -24,6 +24,23 @@ A reset leaves an entry with no value. Deleting it would let a returning node br
 
 Users go by `ACL SHARE` and not by a `QUORATE` verb. The manual's operator has `+quorate -acl`, and would otherwise have gained the right to make users.
 
+## A revoked password at a node that was away
+
+A node knew that it might be behind only after a start, a partition or a stall of 1.5 s. One that missed a change in a shorter absence kept the old users
+until its next comparison, up to 5 s later. Meanwhile it forwarded `READONLY` reads in a revoked login's name, and could be promoted.
+
+| Option | Verdict |
+| --- | --- |
+| Compare more often, or treat shorter stalls as absences | Only narrows the window, and rests on a clock |
+| Confirm each login with a majority | A round of the cluster for each of 60,000 connections, at the worst moment of a failover |
+| Compare before a promoted replica serves | Adds a link's handshake to every failover |
+| Make the in-sync set carry the change | Chosen. It costs one number in each `Ack` |
+
+A follower's `Ack` has the digest of the users that it has saved. The tool waits until each slot has a primary whose whole wait set shows the primary's own
+digest, and a primary admits only a follower that shows it. So by induction every copy that can serve a slot has the change, for the same reason that it has
+every write. A forwarded read and the offer of a move carry the digest too. The price is that `quorate user` fails while a shard is down. Commands that touch
+no key are not covered, since they pass no primary.
+
 ## The secret
 
 Certificates are reloaded when their files change, and doing the same for the secret was the first idea. But the old manual said to change that file

@@ -16,6 +16,7 @@ bool log_in(Call& call, std::string_view name, std::string_view password) {
     call.fail("WRONGPASS invalid username-password pair or user is disabled.");
     return false;
   }
+  call.session.password = user->tag_of(password);
   call.session.user = std::move(user);
   call.session.authenticated = true;
   return true;

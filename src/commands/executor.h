@@ -105,7 +105,8 @@ class Executor {
   // The same for users that are made already: see Users::adopt.
   void adopt_users(const Users& users, std::optional<std::string_view> only = {});
 
-  void log_out(std::string_view user);  // Closes the connections that are logged in as this user.
+  void log_out(std::string_view user);         // Closes the connections that are logged in as this user.
+  void log_out_lapsed(std::string_view user);  // Only those whose password it no longer accepts.
 
   // The settings notify-keyspace-events, in its canonical form, and evictable-keys.
   void set_event_classes(std::string_view letters);

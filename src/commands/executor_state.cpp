@@ -58,12 +58,21 @@ void Executor::log_out(std::string_view user) {
   }
 }
 
+void Executor::log_out_lapsed(std::string_view user) {
+  for (Session* session : parts_->sessions) {
+    if (session->authenticated && session->user->name == user &&
+        !session->user->accepts_tag(session->password))
+      parts_->host.disconnect(*session);
+  }
+}
+
 void Executor::open(Session& session) {
   parts_->sessions.insert(&session);
   session.name.clear();
   session.protocol = resp::Protocol::kResp2;
   session.readonly = false;
   session.user = parts_->users.find(kDefaultUser);
+  session.password = 0;
   session.authenticated = session.user->enabled && session.user->any_password;
 }
 

@@ -42,6 +42,7 @@ struct Session {
   bool gateway = false;  // It is a link of a gateway, which routes a transaction as a whole.
   bool closing = false;  // It sent QUIT: read no more, and close once its replies have left.
   std::shared_ptr<const User> user;
+  std::uint64_t password = 0;  // User::tag_of the one with which it logged in.
 
   // Each is null unless in use, so that an idle connection stays small.
   std::unique_ptr<Transaction> transaction;

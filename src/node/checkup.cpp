@@ -24,6 +24,16 @@ std::string shard_trouble(const Figures& node) {
   return {};
 }
 
+// A node that outgrows its machine is killed, and so are its replicas, which hold the same data.
+std::string memory_risk(const Settings& settings) {
+  if (settings.maxmemory == 0)
+    return "has no maxmemory, so it may be killed when its machine's memory runs out; set it to auto";
+  if (settings.maxmemory > settings.memory_share)
+    return "has a maxmemory above its share of the machine's memory, so it may be killed before it "
+           "refuses writes; lower it, or set it to auto";
+  return {};
+}
+
 }  // namespace
 
 bool Checkup::Recent::grew(std::uint64_t count, Instant now) {
@@ -45,7 +55,8 @@ void Checkup::publish(const Figures& node) {
   using cluster::Vitals;
   const Settings& settings = node.settings;
   Vitals vitals{.node_timeout_ms = static_cast<std::uint64_t>(to_millis(settings.node_timeout)),
-                .maxmemory = settings.maxmemory};
+                .maxmemory = settings.maxmemory,
+                .memory_sharers = settings.memory_sharers};
   for (const auto& [kind, problem] : health_.problems()) {
     if (problem.reach == Reach::kNode || vitals.problems.size() == Vitals::kMaxProblems) continue;
     const bool refuses_clients = kind == "memory" || kind == "clients";
@@ -60,6 +71,7 @@ void Checkup::check_limits(const Figures& node, Instant now) {
   const bool refusing = out_of_memory_.grew(refused == errors.end() ? 0 : refused->second, now);
   const bool full = refusing || (node.leading && node.out_of_memory);
   health_.set("memory", full ? "has reached maxmemory, and refuses writes with OOM" : "");
+  health_.set("memory-limit", memory_risk(node.settings));
   health_.set("clients", rejected_.grew(node.stats.connections_rejected, now)
                              ? "has reached its limit of connections, and refuses new ones"
                              : "");

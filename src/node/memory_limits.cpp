@@ -1,12 +1,11 @@
 #include "node/memory_limits.h"
 
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <filesystem>
 #include <fstream>
-
-#include "os/socket.h"
 
 namespace quorate::node {
 namespace {
@@ -58,11 +57,6 @@ std::uint64_t within_control_groups(std::uint64_t least, unsigned nodes) {
   return least;
 }
 
-bool on_loopback(const Address& address) {
-  const auto endpoint = os::Endpoint::numeric(address);
-  return endpoint ? endpoint->loopback() : address.host == "localhost";
-}
-
 }  // namespace
 
 std::uint64_t memory_allowed(unsigned nodes) {
@@ -74,13 +68,6 @@ std::uint64_t memory_allowed(unsigned nodes) {
     if (::getrlimit(resource, &limit) == 0) least = std::min(least, limit.rlim_cur / 2);
   }
   return least;
-}
-
-unsigned nodes_on_this_machine(const cluster::Routing& routing) {
-  const cluster::Routing::Node& self = routing.nodes[routing.self];
-  // Only this machine's nodes can reach a node on loopback.
-  if (on_loopback(self.address)) return static_cast<unsigned>(routing.nodes.size());
-  return static_cast<unsigned>(std::ranges::count(routing.nodes, self.host, &cluster::Routing::Node::host));
 }
 
 }  // namespace quorate::node

@@ -1,6 +1,7 @@
 #include "node/server.h"
 
 #include "base/overloaded.h"
+#include "cluster/state/machine.h"
 #include "node/memory.h"
 #include "node/memory_limits.h"
 #include "os/clock.h"
@@ -89,7 +90,7 @@ FamilyParts Server::family_parts() {
           .gateway = {gateways_, service_},
           .info = {[this] { return figures(); }, stats_},
           .latency = {slow_log_, stats_},
-          .live = {live_, reloader_},
+          .live = {live_, reloader_, replica_},
           .size = {settings_},
           .slot_stats = {stats_}};
 }
@@ -141,10 +142,11 @@ void Server::apply_settings() {
 
 // Neighbours in a control group come and go without any news, so this is also looked at now and then.
 void Server::follow_memory_share(Instant now) {
-  const unsigned nodes = nodes_on_this_machine(service_.router.routing());
-  if (nodes == memory_shared_.first && now < memory_shared_.second + kShareMemoryEvery) return;
-  memory_shared_ = {nodes, now};
-  share_memory(settings_, memory_allowed(nodes));
+  const cluster::Routing& routing = service_.router.routing();
+  if (routing.nodes.size() == memory_shared_.first && now < memory_shared_.second + kShareMemoryEvery) return;
+  memory_shared_ = {routing.nodes.size(), now};
+  settings_.memory_sharers = cluster::nodes_on_machine(routing.nodes, routing.nodes[routing.self]);
+  share_memory(settings_, memory_allowed(settings_.memory_sharers));
   apply_settings();
 }
 
@@ -162,7 +164,7 @@ Instant Server::turn() {
   bus_.beat(now);
   read_news(now);
   follow_view();
-  Instant due = std::min(live_.tick(service_.router.routing(), now), upkeep_.tick(now));
+  Instant due = std::min(live_.tick(service_.router.routing(), replica_, now), upkeep_.tick(now));
   Instant replica_due = turn_replica(now);
   // The replica's turn may have opened the gate for waiting clients, whose commands need another.
   const std::uint64_t work = dispatcher_.work_done();

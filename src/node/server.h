@@ -113,7 +113,7 @@ class Server {
   std::pair<Epoch, bool> followed_view_;  // Its epoch, and whether this node leads.
   Instant next_housekeeping_{};
   std::pair<Instant, std::uint64_t> last_rate_sample_;
-  std::pair<unsigned, Instant> memory_shared_;  // Among how many nodes, and when.
+  std::pair<std::size_t, Instant> memory_shared_;  // With how many nodes in the cluster, and when.
   os::Fd heap_keeper_;
 };
 

@@ -38,6 +38,7 @@ struct Context {
   std::optional<Pause> pause;
   std::size_t full_size = 0;  // The most copies that the shard has had in sync.
   Duration pace{};            // The least time between a primary's rounds.
+  std::uint64_t users = 0;    // As ShardCopy::users.
   Round last_round;           // The last one sealed, in any tenure.
 };
 

@@ -233,6 +233,7 @@ bool Follower::acknowledge() {
     ack.end = session_.owed.front().end;
   }
   ack.synced = copy_.synced();
+  ack.users = context_.users;
   ack.whole = copy_.whole() && (!copy_.partial() || QUORATE_BROKEN("N4_whole"));
   if (disk.snapshot_has_room()) ack.piece_frames = session_.piece_frames;
 

@@ -93,6 +93,11 @@ Rest Followers::rest() const {
   return rounds_.awaits_only_log(synced) ? Rest() : rest;
 }
 
+bool Followers::have_same_users() const {
+  return std::ranges::all_of(wait_set_.entries(),
+                             [this](const WaitSet::Entry& entry) { return entry.users == context_.users; });
+}
+
 Offset Followers::request_sync() {
   context_.copy.flush(true);
   return sync_to_ = context_.copy.end();
@@ -127,7 +132,7 @@ void Followers::drop_useless_links(Instant now) {
 // Replies stand still until a copy that joins the wait set has caught up, so it must have little left to do.
 bool Followers::is_near(const wire::Ack& acked, Instant now) const {
   const Options& options = context_.options;
-  return acked.whole && acked.round && acked.synced >= inherited_ &&
+  return acked.whole && acked.users == context_.users && acked.round && acked.synced >= inherited_ &&
          acked.end + 4 * options.frame_bytes >= rounds_.sealed_end() &&
          (acked.round.value + 2 * options.rounds_in_flight + 8 >= rounds_.committed().value ||
           policy_.needs_a_copy(now));
@@ -176,11 +181,13 @@ std::vector<FollowerStats> Followers::stats() const {
   }
   for (const Link& link : links_.all()) {
     const WaitSet::Entry* entry = wait_set_.find(link.member.copy);
-    all.push_back({.member = link.member,
-                   .linked = true,
-                   .in_sync = entry != nullptr && entry->in_record,
-                   .taking_snapshot = link.downstream.taking_snapshot(),
-                   .acknowledged = link.downstream.acked().end});
+    all.push_back(
+        {.member = link.member,
+         .linked = true,
+         .in_sync = entry != nullptr && entry->in_record,
+         .taking_snapshot = link.downstream.taking_snapshot(),
+         .other_users = link.downstream.acked().round && link.downstream.acked().users != context_.users,
+         .acknowledged = link.downstream.acked().end});
   }
   return all;
 }

@@ -28,6 +28,7 @@ class Followers {
   // The latest round that the whole wait set has acknowledged.
   Round acknowledged() const { return wait_set_.acknowledged(rounds_.sealed()); }
   std::vector<NodeId> out_of_reach(Instant now) const { return policy_.out_of_reach(now); }
+  bool have_same_users() const;  // The whole wait set has this copy's.
   // As ShardCopy::rest.
   Rest rest() const;
   // Called just after a round is sealed.

@@ -79,16 +79,18 @@ struct Ack {
   Offset synced;
   std::uint64_t piece_frames = 0;  // How many it has passed on to its disk.
   bool whole = false;              // Its data is complete and on disk, so it may be admitted.
+  std::uint64_t users = 0;         // As ShardCopy::users.
 
-  QUORATE_FIELDS(round, end, synced, piece_frames, whole)
+  QUORATE_FIELDS(round, end, synced, piece_frames, whole, users)
 };
 
 // ---- Moving slots: the source's primary connects and makes an Offer ----
 
 struct Offer {
   MoveId id;
+  std::uint64_t users = 0;  // As ShardCopy::users.
 
-  QUORATE_FIELDS(id)
+  QUORATE_FIELDS(id, users)
 };
 
 // The next bytes of an Export.

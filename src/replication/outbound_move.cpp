@@ -71,7 +71,7 @@ Instant OutboundMove::turn(Instant now) {
     if (link_) return give_up;
     if (now < retry_at_) return retry_at_;
     link_ = context_.host.connect(transfer_.target);
-    wire::send(context_.host, link_, wire::Offer{transfer_.id});
+    wire::send(context_.host, link_, wire::Offer{transfer_.id, context_.users});
     return give_up;
   }
   if (stage_ != Stage::kConfirming) return std::min(give_up, send_chunks(now));

@@ -67,6 +67,14 @@ Gate Primary::admits(bool write, Instant now) const {
   return write && congested ? Gate::kWait : Gate::kOpen;
 }
 
+// A move that is under way may have been offered before the change, so its target has to answer for it.
+SlotSet Primary::slots_with_own_users() const {
+  if (!followers_.have_same_users()) return {};
+  const View& view = *context_.view;
+  const SlotSet staying = view.outgoing ? view.slots - view.outgoing->slots : view.slots;
+  return view.incoming ? staying | view.incoming->slots : staying;
+}
+
 std::shared_ptr<Export> Primary::export_changes(Position from) {
   auto made = std::make_shared<Export>(context_.copy, from);
   exports_.push_back(made);
@@ -101,6 +109,7 @@ bool Primary::receive(LinkId link, const wire::Frame& frame, Instant now) {
 bool Primary::accept(LinkId link, const wire::Offer& offer) {
   const std::optional<Transfer>& incoming = context_.view->incoming;
   if (!incoming || incoming->id != offer.id || last_inbound_ == offer.id) return false;
+  if (offer.users != context_.users || !followers_.have_same_users()) return false;
   if (inbound_ && (inbound_->started() || inbound_->link() == link)) return false;
   close_inbound();
   inbound_.emplace(context_, rounds_, followers_, link);

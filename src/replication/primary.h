@@ -25,6 +25,7 @@ class Primary {
   void awaited(const Barrier& barrier) { rounds_.awaited(barrier); }
   bool drained() const { return rounds_.drained(); }
   std::vector<NodeId> out_of_reach(Instant now) const { return followers_.out_of_reach(now); }
+  SlotSet slots_with_own_users() const;
   Rest rest() const { return followers_.rest(); }
   Offset request_sync() { return followers_.request_sync(); }
   Offset synced() const { return followers_.synced(); }

@@ -365,6 +365,14 @@ void ShardCopy::ask_for(AckAfter rule) { roles_->asks_for = rule; }
 
 void ShardCopy::compact() { roles_->context.copy.compact(); }
 
+std::uint64_t ShardCopy::users() const { return roles_->context.users; }
+
+void ShardCopy::set_users(std::uint64_t digest) { roles_->context.users = digest; }
+
+SlotSet ShardCopy::slots_with_own_users() const {
+  return leading() ? roles_->primary()->slots_with_own_users() : SlotSet();
+}
+
 Stats ShardCopy::stats() const {
   const Copy& copy = roles_->context.copy;
   return {.status = roles_->status(),

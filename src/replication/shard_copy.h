@@ -71,6 +71,16 @@ class ShardCopy {
   void compact();
   Stats stats() const;
 
+  // ---- Users ----
+
+  // A digest of the cluster's users, as a primary uses them or a follower has saved them. A follower is
+  // admitted, and slots are taken in, only with the same as the primary's. So no copy can come to serve a
+  // slot with older users.
+  std::uint64_t users() const;
+  void set_users(std::uint64_t digest);
+  // Those that only copies with this one's users, or later ones, can serve from now on. None unless leading.
+  SlotSet slots_with_own_users() const;
+
   // ---- Stopping ----
 
   // Stops for good and marks the log as complete. Keep turning until stopped().

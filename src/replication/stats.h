@@ -22,6 +22,7 @@ struct FollowerStats {
   bool linked = false;
   bool in_sync = false;
   bool taking_snapshot = false;
+  bool other_users = false;  // Than its primary. See ShardCopy::users.
   Offset acknowledged;
 };
 

@@ -41,6 +41,7 @@ void WaitSet::receive(CopyId copy, const wire::Ack& ack) {
   if (entry == nullptr || !ack.whole) return;
   entry->acknowledged = std::max(entry->acknowledged, ack.round);
   entry->synced = std::max(entry->synced, ack.synced);
+  entry->users = ack.users;
 }
 
 void WaitSet::begin_admission(const Member& member, const wire::Ack& ack) {

@@ -21,6 +21,7 @@ class WaitSet {
     Admission admission = Admission::kNone;
     Round acknowledged;
     Offset synced;
+    std::uint64_t users = 0;
   };
 
   const std::vector<Entry>& entries() const { return entries_; }

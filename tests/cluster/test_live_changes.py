@@ -163,6 +163,47 @@ def test_a_password_that_was_removed_gains_nothing_at_a_node_that_was_away(make_
     assert not any(logs_in(node, "app", "old") for node in cluster.nodes)
 
 
+def test_a_replica_that_missed_a_change_without_knowing_serves_no_removed_password(make_cluster, folder):
+    cluster = make_cluster(shards=1)
+    cluster.run(
+        "user", cluster.address, "app", "on ~* +@all", "--add-password-file", write(folder / "p", "old")
+    )
+    cluster.call("SET", "k", "secret")
+    primary, told, missed = cluster.copies()
+    change = ("ACL", "SHARE", "app", 2, "SET", "on", ">new", "~*", "+@all")
+    with Connection(missed.host, missed.port) as client:
+        assert client.call("AUTH", "app", "old") == client.call("READONLY") == "OK"
+        assert client.call("GET", "k") == "secret"
+        told.call(*change)
+        primary.call(*change)
+        with contextlib.suppress(ConnectionError):
+            assert isinstance(client.call("GET", "k"), Error)
+    wait_until(lambda: primary.call(*change) == [0, 16383], "the primary to answer for its slots")
+    assert not logs_in(missed, "app", "old")
+
+
+def test_a_primary_that_cannot_save_a_user_still_admits_a_replica(make_cluster):
+    cluster = make_cluster(shards=1)
+    primary, away, _ = cluster.copies()
+    for name in "shared.0", "shared.1":
+        (primary.dir / name).unlink(missing_ok=True)
+        (primary.dir / name).mkdir()
+    assert "not saved" in refusal(cluster, "user", cluster.address, "app", "off")
+    away.kill()
+    wait_until(lambda: cluster.status()["state"] == "degraded")
+    away.start()
+    wait_until(lambda: cluster.status()["state"] == "ok", "the replica to be admitted")
+    assert cluster.primary() is primary
+
+
+def test_a_change_to_a_user_is_not_called_done_while_a_shard_may_lack_it(make_cluster):
+    cluster = make_cluster(shards=3, replicas=0)
+    cluster.primary(2).kill()
+    assert "no primary has confirmed it for slots 10922-16383" in refusal(
+        cluster, "user", cluster.primary(0).address, "app", "off"
+    )
+
+
 @pytest.fixture
 def secured(make_cluster, folder):
     """Two shards with TLS, whose nodes each have their own copy of the secret."""

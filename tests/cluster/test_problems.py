@@ -49,6 +49,15 @@ def test_nodes_that_differ(make_cluster, setting):
     expect(cluster, spare, "settings", "nodes differ in " + next(iter(setting)).replace("_", "-"), 0)
 
 
+@pytest.mark.parametrize(("limit", "words"), [("0", "has no maxmemory"), ("60%", "above its share")])
+def test_a_node_that_may_outgrow_its_machine(make_cluster, limit, words):
+    cluster = make_cluster(shards=1)
+    cluster.run("set", cluster.address, "maxmemory", limit)
+    expect(cluster, cluster.primary(), "memory-limit", words, 0)
+    cluster.run("set", cluster.address, "maxmemory", "auto")
+    wait_until(lambda: "Nothing is wrong" in cluster.run("status", cluster.address, check=False).stdout)
+
+
 def test_a_shard_that_takes_no_writes(make_cluster):
     cluster = make_cluster(shards=1)
     primary, first, second = cluster.copies()

@@ -31,6 +31,7 @@ class DataSide final : private replication::Host {
   void begin_export();
   Socket& accept();
   void ask_for(replication::AckAfter rule) { replica_.ask_for(rule); }
+  void set_users(std::uint64_t digest) { replica_.set_users(digest); }
   void shut_down() { replica_.shut_down(); }
   Instant turn();
 

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "cluster/state/machine.h"
 #include "cluster/state/map.h"
 
 namespace quorate::cluster {
@@ -19,6 +20,11 @@ std::pair<const NodeEntry*, const NodeEntry*> extremes(const Map& map, Value val
   return {least, greatest};
 }
 
+// A node's share of memory changes when another joins its machine, and the news takes a while.
+bool share_is_current(const Map& map, const NodeEntry& node) {
+  return node.vitals.memory_sharers == nodes_on_machine(map.nodes(), node);
+}
+
 }  // namespace
 
 std::vector<std::string> differing_settings(const Map& map) {
@@ -28,6 +34,7 @@ std::vector<std::string> differing_settings(const Map& map) {
     if (least == greatest) return;
     const std::uint64_t low = value(*least), high = value(*greatest);
     if (high - low <= high / 100 * percent_allowed) return;
+    if (name == "maxmemory" && !(share_is_current(map, *least) && share_is_current(map, *greatest))) return;
     differences.push_back(fmt::format("nodes differ in {}: it is {} at {}, and {} at {}", name, show(low),
                                       least->address.text(), show(high), greatest->address.text()));
   };

@@ -28,8 +28,9 @@ struct Vitals {
   std::uint64_t node_timeout_ms = 0;
   std::uint64_t maxmemory = 0;
   std::vector<Problem> problems;
+  unsigned memory_sharers = 1;  // The nodes that it then knew of on its machine.
 
-  QUORATE_FIELDS(node_timeout_ms, maxmemory, problems)
+  QUORATE_FIELDS(node_timeout_ms, maxmemory, problems, memory_sharers)
   bool valid() const { return problems.size() <= kMaxProblems; }
   friend bool operator==(const Vitals&, const Vitals&) = default;
 };

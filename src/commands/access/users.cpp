@@ -90,6 +90,14 @@ bool User::accepts(std::string_view password) const {
   return enabled && (any_password || password_hashes.contains(sha256_hex(password)));
 }
 
+std::uint64_t User::tag_of(std::string_view password) const {
+  return any_password ? 0 : std::hash<std::string>()(sha256_hex(password));
+}
+
+bool User::accepts_tag(std::uint64_t tag) const {
+  return enabled && (any_password || std::ranges::count(password_hashes, tag, std::hash<std::string>()) > 0);
+}
+
 std::string User::describe_keys() const {
   std::vector<std::string> rules;
   for (const KeyPattern& key : keys) rules.push_back((key.writable ? "~" : "%R~") + key.glob);

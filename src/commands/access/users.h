@@ -22,6 +22,9 @@ struct User {
   };
 
   bool accepts(std::string_view password) const;
+  // A short name for a password that it accepts, and whether it still accepts the one of that name.
+  std::uint64_t tag_of(std::string_view password) const;
+  bool accepts_tag(std::uint64_t tag) const;
   std::string describe_keys() const;
   std::string describe_channels() const;
   std::string describe() const;  // As a line of an ACL file. It shows passwords' hashes only.

@@ -65,6 +65,7 @@ struct FamilyParts {
   struct Live {
     LiveConfig& live;
     Reloader& reloader;
+    const replication::ShardCopy& replica;
   } live;
   struct Size {
     const Settings& settings;

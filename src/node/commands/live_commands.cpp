@@ -37,6 +37,14 @@ void refuse_lockout(const Call& call, const std::string& rules) {
     throw std::runtime_error("that would lock you out; make the change as another user");
 }
 
+void list_slots(resp::Writer& reply, const SlotSet& slots) {
+  reply.array(2 * slots.ranges().size());
+  for (const SlotRange range : slots.ranges()) {
+    reply.integer(range.first);
+    reply.integer(range.last);
+  }
+}
+
 // A node that is behind may know a user whom the cluster has removed, so it first waits to catch up. That
 // closes such a user's connection.
 struct Sharing {
@@ -53,12 +61,18 @@ struct Sharing {
       return now;  // The next turn starts to save it.
     }
     if (!store.saved() && store.save_failure().empty()) return kNever;
-    store.saved() ? reply.ok()
-                  : reply.error("ERR It is in force here, but not saved: " + store.save_failure());
+    if (!store.saved()) {
+      reply.error("ERR It is in force here, but not saved: " + store.save_failure());
+    } else if (value.kind == Kind::kUser) {
+      list_slots(reply, replica.slots_with_own_users());
+    } else {
+      reply.ok();
+    }
     return std::nullopt;
   }
 
   SharedStore& store;
+  const replication::ShardCopy& replica;
   SharedValue value;
   Instant give_up = os::now() + 1500ms;
   bool merged = false;
@@ -81,7 +95,7 @@ void share(Call& call) try {
   if (*version == 0) return call.reply.bulks(std::array{value.name, outcome});
 
   value.version = *version;
-  answer_when(call, Sharing{live.store, std::move(value)});
+  answer_when(call, Sharing{live.store, parts_of(call).replica, std::move(value)});
 } catch (const std::runtime_error& error) {
   call.fail(fmt::format("ERR {}", error.what()));
 }

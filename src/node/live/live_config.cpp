@@ -10,6 +10,8 @@ namespace {
 
 using Kind = SharedValue::Kind;
 
+constexpr Duration kLookAtFollowersEvery = 250ms;
+constexpr Duration kTimeToCompare = 1s;
 constexpr std::size_t kMaxNames = 2048;
 constexpr std::size_t kMaxNameBytes = 256;
 constexpr std::size_t kMaxValueBytes = 16 << 10;
@@ -41,7 +43,7 @@ LiveConfig::LiveConfig(Settings& settings, commands::Executor& executor, Health&
                        const net::Loop& loop, const Folder& folder, Links& links,
                        std::function<void()> settings_changed)
     : store(loop, folder, links,
-            [this](const SharedValue& shared) {
+            [this](const SharedValue& shared, bool late) {
               os::log_info("The cluster's {} is now {}", title_of(shared),
                            !shared.value                   ? "left to each node"
                            : shared.kind == Kind::kSetting ? *shared.value
@@ -49,8 +51,10 @@ LiveConfig::LiveConfig(Settings& settings, commands::Executor& executor, Health&
                                                            : "changed");
               apply(shared);
               if (shared.kind == Kind::kSetting) settings_changed_();
+              if (shared.kind != Kind::kUser) return;
               // They may have been let in by a password that the cluster had already dropped.
-              if (shared.kind == Kind::kUser && store.behind(os::now())) executor_.log_out(shared.name);
+              if (store.behind(os::now())) executor_.log_out(shared.name);
+              if (late) executor_.log_out_lapsed(shared.name);
             }),
       settings_(settings),
       initial_(settings),
@@ -145,8 +149,29 @@ void LiveConfig::apply(const SharedValue& shared) {
   }
 }
 
-Instant LiveConfig::tick(const cluster::Routing& routing, Instant now) {
+// One with other users is not admitted, and its reads wait. A primary has frequent turns without asking.
+void LiveConfig::update_followers(const cluster::Routing& routing, const replication::ShardCopy& replica,
+                                  Instant now) {
+  if (now < look_at_followers_ || !replica.leading()) return;
+  const std::vector<NodeId> earlier = std::exchange(differing_, {});
+  std::vector<Address> differing;
+  for (const replication::FollowerStats& follower : replica.stats().followers) {
+    if (!follower.other_users) continue;
+    differing_.push_back(follower.member.node);
+    // At first the tool may be about to tell it.
+    if (std::ranges::count(earlier, follower.member.node) == 0) continue;
+    const auto node = std::ranges::find(routing.nodes, follower.member.node, &cluster::Routing::Node::id);
+    if (node != routing.nodes.end()) differing.push_back(node->address);
+  }
+  look_at_followers_ = now + (differing.empty() ? kLookAtFollowersEvery : kTimeToCompare);
+  store.compare_with(differing);
+}
+
+Instant LiveConfig::tick(const cluster::Routing& routing, replication::ShardCopy& replica, Instant now) {
   const Instant due = store.tick(routing, now);
+  // A primary that cannot save them must still admit the copies that will take over from it.
+  replica.set_users(replica.leading() ? store.values().users_digest() : store.saved_users());
+  update_followers(routing, replica, now);
   const std::string& failure = store.save_failure();
   if (!std::exchange(health_stale_, !failure.empty()) && failure.empty()) return due;
   health_.set("shared", !failure.empty() ? "cannot save the cluster's settings and users: " + failure

@@ -10,6 +10,7 @@
 #include "node/health.h"
 #include "node/live/shared_store.h"
 #include "node/settings/settings.h"
+#include "replication/shard_copy.h"
 
 namespace quorate::node {
 
@@ -30,12 +31,14 @@ class LiveConfig {
   // Reads the ACL file again, and replaces all users. A `dry_run` only checks it.
   void load_users(std::string_view password, bool dry_run = false);
 
-  Instant tick(const cluster::Routing& routing, Instant now);
+  // It also keeps the copy's digest of the users true.
+  Instant tick(const cluster::Routing& routing, replication::ShardCopy& replica, Instant now);
 
   SharedStore store;
 
  private:
   commands::Users users_in(std::string_view password, std::string_view acl_text) const;
+  void update_followers(const cluster::Routing& routing, const replication::ShardCopy& replica, Instant now);
   void apply(const SharedValue& shared);
   void apply_setting(const SharedValue& shared);
   void apply_user(const SharedValue& shared);
@@ -47,6 +50,8 @@ class LiveConfig {
   std::function<void()> settings_changed_;
   std::string acl_text_;                         // As last loaded.
   std::map<std::string, std::string> unusable_;  // Why, for each shared value that this node cannot use.
+  std::vector<NodeId> differing_;                // The followers that had other users at the last look.
+  Instant look_at_followers_{};
   bool health_stale_ = true;
 };
 

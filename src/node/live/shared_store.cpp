@@ -43,14 +43,15 @@ SharedStore::SharedStore(const net::Loop& loop, const Folder& folder, Links& lin
   const SharedFile saved = from_stored<SharedFile>(file_.load().value_or("")).value_or(SharedFile());
   for (const SharedValue& value : saved.values) values_.merge(value);
   saved_digest_ = values_.digest();
+  saved_users_ = values_.users_digest();
   links.set_user(Purpose::kShared, *this);
 }
 
-void SharedStore::merge(const SharedValue& value) {
+void SharedStore::merge(const SharedValue& value, bool late) {
   if (!values_.merge(value)) return;
   save_failure_.clear();
   save_again_at_ = {};
-  on_news_(value);
+  on_news_(value, late);
 }
 
 Instant SharedStore::save(Instant now) {
@@ -59,6 +60,7 @@ Instant SharedStore::save(Instant now) {
     save_failure_ = std::move(outcome.failure);
     if (save_failure_.empty()) {
       saved_digest_ = outcome.digest;
+      saved_users_ = outcome.users;
     } else {
       save_again_at_ = now + kSaveAgainAfter;
     }
@@ -67,12 +69,13 @@ Instant SharedStore::save(Instant now) {
   if (now < save_again_at_) return save_again_at_;
   saving_ = true;
   if (!saver_) saver_.emplace("shared");
-  saver_->post([this, digest = values_.digest(), bytes = stored(SharedFile{values_.all()})] {
+  saver_->post([this, digest = values_.digest(), users = values_.users_digest(),
+                bytes = stored(SharedFile{values_.all()})] {
     try {
       file_.save(bytes);
-      outcomes_.post({digest});
+      outcomes_.post({digest, users});
     } catch (const std::system_error& error) {
-      outcomes_.post({digest, error.what()});
+      outcomes_.post({digest, users, error.what()});
     }
   });
   return kNever;
@@ -112,6 +115,12 @@ void SharedStore::compare(const cluster::Routing& routing, Instant now) {
   if (peers.empty()) behind_ = false;
 }
 
+void SharedStore::compare_with(std::span<const Address> nodes) {
+  for (const LinkId link : std::exchange(extra_, {})) links_.close(link);
+  for (const Address& node : nodes)
+    send(extra_.emplace_back(links_.connect(node, Purpose::kShared)), 0, false);
+}
+
 // A majority has each change. So if all the others were asked, half of them include one that knows.
 void SharedStore::end_comparison(LinkId link, bool agreed) {
   if (std::erase(dialled_, link) == 0) return;
@@ -140,7 +149,7 @@ std::size_t SharedStore::on_link_input(LinkId link, std::string_view bytes) {
   const std::string_view body = in.raw(size);
   if (!in.ok() && size <= kMaxFrameBytes) return 0;
   const Exchange theirs = decoded<Exchange>(body).value_or(Exchange{Exchange::kLastStep});
-  for (const SharedValue& value : theirs.values) merge(value);
+  for (const SharedValue& value : theirs.values) merge(value, /*late=*/true);
   const bool differ = theirs.digest != values_.digest();
   end_comparison(link, theirs.step == 1);
   if (theirs.step == 0 || (theirs.step < Exchange::kLastStep && differ)) {

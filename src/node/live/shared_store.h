@@ -18,24 +18,29 @@ namespace quorate::node {
 // For the data thread.
 class SharedStore final : LinkUser {
  public:
-  using OnNews = std::function<void(const SharedValue&)>;
+  // `late`: it came from another node, and so may be of any age.
+  using OnNews = std::function<void(const SharedValue&, bool late)>;
 
   // Throws std::system_error if its files cannot be read. What they hold is not news.
   SharedStore(const net::Loop& loop, const Folder& folder, Links& links, OnNews on_news);
 
   const SharedValues& values() const { return values_; }
-  void merge(const SharedValue& value);
+  void merge(const SharedValue& value, bool late = false);
   bool saved() const { return saved_digest_ == values_.digest(); }
+  std::uint64_t saved_users() const { return saved_users_; }         // A digest of those alone.
   const std::string& save_failure() const { return save_failure_; }  // Of the last try. It keeps trying.
 
   // Whether it may have missed a change: from a start, a stall or a partition until it has compared again.
   bool behind(Instant now) const { return behind_ || now > ticked_at_ + kLongestTickGap; }
 
+  // Compares with these too, and drops any comparisons that the last call left unfinished.
+  void compare_with(std::span<const Address> nodes);
   Instant tick(const cluster::Routing& routing, Instant now);  // Returns when it is next due.
 
  private:
   struct Outcome {
     std::uint64_t digest;
+    std::uint64_t users;
     std::string failure;
   };
 
@@ -54,11 +59,13 @@ class SharedStore final : LinkUser {
   SharedValues values_;
   TwinFile file_;
   std::uint64_t saved_digest_ = 0;
+  std::uint64_t saved_users_ = 0;
   bool saving_ = false;
   std::string save_failure_;
   Instant save_again_at_{};
   Random random_;
   std::vector<LinkId> dialled_;  // The comparisons that are under way.
+  std::vector<LinkId> extra_;    // Those of compare_with.
   std::size_t asked_ = 0;        // Of the latest round of them.
   std::size_t agreed_ = 0;
   bool behind_ = true;

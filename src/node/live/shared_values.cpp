@@ -25,15 +25,17 @@ const SharedValue* SharedValues::find(SharedValue::Kind kind, std::string_view n
 }
 
 bool SharedValues::merge(const SharedValue& value) {
+  std::uint64_t change = hash_of(value);
   const auto place = std::ranges::lower_bound(values_, key_of(value), {}, key_of);
   if (place == values_.end() || key_of(*place) != key_of(value)) {
     values_.insert(place, value);
   } else if (*place < value) {
-    digest_ -= hash_of(std::exchange(*place, value));
+    change -= hash_of(std::exchange(*place, value));
   } else {
     return false;
   }
-  digest_ += hash_of(value);
+  digest_ += change;
+  if (value.kind == SharedValue::Kind::kUser) users_digest_ += change;
   return true;
 }
 

@@ -33,10 +33,12 @@ class SharedValues {
   const SharedValue* find(SharedValue::Kind kind, std::string_view name) const;
   const std::vector<SharedValue>& all() const { return values_; }
   std::uint64_t digest() const { return digest_; }
+  std::uint64_t users_digest() const { return users_digest_; }
 
  private:
   std::vector<SharedValue> values_;  // By kind and name.
   std::uint64_t digest_ = 0;
+  std::uint64_t users_digest_ = 0;
 };
 
 }  // namespace quorate::node

@@ -45,7 +45,9 @@ void Answerer::answer(Replica& replica, const Request& request, std::string_view
   const bool busy =
       began > now + kTimePerDelivery || replica.held_bytes + links_.unsent(replica.link) > kMaxOwedBytes;
   stand_in_.protocol = request.resp3 ? resp::Protocol::kResp3 : resp::Protocol::kResp2;
-  Next next = busy ? Next::kWait : executor_.act_as(stand_in_, request.user) ? Next::kSend : Next::kRedirect;
+  Next next = busy || request.users != copy_.users()      ? Next::kWait
+              : executor_.act_as(stand_in_, request.user) ? Next::kSend
+                                                          : Next::kRedirect;
   replication::Barrier barrier;
   std::string_view rest = input;
   while (next == Next::kSend && !rest.empty()) {

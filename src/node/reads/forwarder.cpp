@@ -58,7 +58,8 @@ LateAnswer Forwarder::forward(Connection& client, std::string_view input, Instan
   follow_view();
   if (!link_) link_ = links_.connect(view->primary_address, Purpose::kReads);
   tenure_ = view->tenure;
-  send(links_, link_, Request{std::string(client.user_name()), client.protocol == resp::Protocol::kResp3},
+  send(links_, link_,
+       Request{std::string(client.user_name()), client.protocol == resp::Protocol::kResp3, replica_.users()},
        input.substr(0, size));
   ++stats_.reads_forwarded;
   return [&client, size, give_up, retry_at = now + kRetryAfter,

@@ -14,8 +14,9 @@ namespace quorate::node::reads {
 struct Request {
   std::string user;
   bool resp3 = false;
+  std::uint64_t users = 0;  // The replica's digest of them. The primary takes its word only if they agree.
 
-  QUORATE_FIELDS(user, resp3)
+  QUORATE_FIELDS(user, resp3, users)
 };
 
 // Its body is the replies to the first `answered` bytes of the requests.

@@ -71,6 +71,7 @@ struct Settings {
   // The sizes that are set to "auto", and so follow this node's share of its machine's memory.
   std::set<std::string_view> automatic;
   std::uint64_t memory_share = 0;
+  unsigned memory_sharers = 1;  // The nodes of this machine, among which that was worked out.
 
   // Redis's tuning settings that CONFIG SET was given, by name. Only CONFIG GET reads them.
   std::map<std::string_view, std::string> ignored;

@@ -6,6 +6,8 @@
 #include <map>
 #include <thread>
 
+#include "base/slots.h"
+#include "os/clock.h"
 #include "tools/admin/table.h"
 
 namespace quorate::tools {
@@ -15,6 +17,8 @@ using client::Command;
 
 // For what was signed before a step of a reload to arrive.
 constexpr Duration kBetweenSteps = 500ms;
+constexpr Duration kTimeToFailOver = 10s;
+constexpr Duration kAskAgainAfter = 50ms;
 
 struct Shared {
   std::int64_t version = 0;
@@ -52,16 +56,49 @@ Command share_command(const std::string& family, const std::string& name, std::i
   return command;
 }
 
-void commit(EveryNode& nodes, const Command& command, const std::string& outcome) {
+std::size_t ask_all(EveryNode& nodes, const Command& command, const std::string& outcome) {
   const std::size_t count = nodes.ask(command);
   require_majority(nodes, count, "The change may yet spread; run the command again");
   if (std::ranges::any_of(nodes.nodes(),
                           [](const EveryNode::Node& node) { return node.client && !node.obeyed(); }))
     throw std::runtime_error(
         fmt::format("{} on {} nodes, but some refused:{}", outcome, count, nodes.troubles()));
+  return count;
+}
+
+void print_outcome(const EveryNode& nodes, std::size_t count, const std::string& outcome) {
   if (count == nodes.nodes().size()) return fmt::print("{} on all {} nodes.\n", outcome, count);
   fmt::print("{} on {} of {} nodes. The others learn of it when they are back:{}\n", outcome, count,
              nodes.nodes().size(), nodes.troubles());
+}
+
+// Each primary answers ACL SHARE with its slots, once all the copies that could succeed it have the change.
+SlotSet slots_confirmed(const EveryNode& nodes) {
+  SlotSet slots;
+  for (const EveryNode::Node& node : nodes.nodes()) {
+    const std::vector<resp::Reply>& ends = node.reply.elements;
+    for (std::size_t i = 0; node.obeyed() && i + 1 < ends.size(); i += 2)
+      slots = slots | SlotSet(static_cast<Slot>(ends[i].integer), static_cast<Slot>(ends[i + 1].integer));
+  }
+  return slots;
+}
+
+// A copy that is out of reach soon leaves its shard's in-sync set, and needs the change to get back in.
+void commit_user(EveryNode& nodes, const Command& command, const std::string& outcome) {
+  std::size_t count = ask_all(nodes, command, outcome);
+  SlotSet open = SlotSet::all() - slots_confirmed(nodes);
+  for (const Instant deadline = os::now() + kTimeToFailOver; !open.empty();
+       open = open - slots_confirmed(nodes)) {
+    if (os::now() > deadline) {
+      throw std::runtime_error(
+          fmt::format("{} on {} nodes, but no primary has confirmed it for slots {:.200}, which may still be "
+                      "served by the old rules. Run this again when their shards are up.{}",
+                      outcome, count, open.text(), nodes.troubles()));
+    }
+    std::this_thread::sleep_for(kAskAgainAfter);
+    count = ask_all(nodes, command, outcome);
+  }
+  print_outcome(nodes, count, outcome);
 }
 
 void list(EveryNode& nodes, const std::string& family, const Row& heading, std::string_view none) {
@@ -134,8 +171,9 @@ void share_setting(EveryNode& nodes, const std::string& typed, const std::option
   const Command action = value ? Command{"SET", *value} : Command{"RESET"};
   const std::string name = nodes.ask_first(share_command("CONFIG", typed, 0, action)).elements.at(0).text;
   const std::int64_t version = read_shared(nodes, "CONFIG")[name].version + 1;
-  commit(nodes, share_command("CONFIG", name, version, action),
-         fmt::format("{} is {}", name, value ? shown(*value) : "back to the node's own value"));
+  const std::string outcome =
+      fmt::format("{} is {}", name, value ? shown(*value) : "back to the node's own value");
+  print_outcome(nodes, ask_all(nodes, share_command("CONFIG", name, version, action), outcome), outcome);
 }
 
 void share_user(EveryNode& nodes, const UserChange& change, const client::Access& access) {
@@ -150,11 +188,11 @@ void share_user(EveryNode& nodes, const UserChange& change, const client::Access
   if (change.name == (access.user.empty() ? "default" : access.user))
     require_own_password(nodes, change.name, rules, access.password);
   if (change.kind == Kind::kApplyRules) action = set_rules(rules);
-  commit(nodes, share_command("ACL", change.name, known.version + 1, action),
-         fmt::format("User {} is {}", shown(change.name),
-                     change.kind == Kind::kDelete  ? "deleted"
-                     : change.kind == Kind::kReset ? "back to what the node's files say"
-                                                   : "set"));
+  commit_user(nodes, share_command("ACL", change.name, known.version + 1, action),
+              fmt::format("User {} is {}", shown(change.name),
+                          change.kind == Kind::kDelete  ? "deleted"
+                          : change.kind == Kind::kReset ? "back to what the node's files say"
+                                                        : "set"));
 }
 
 void reload_files(EveryNode& nodes) {
