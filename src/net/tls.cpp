@@ -10,6 +10,8 @@
 #include <stdexcept>
 #include <utility>
 
+#include "os/socket.h"
+
 namespace quorate::net {
 namespace {
 
@@ -85,23 +87,46 @@ Verification verify_own(SSL_CTX* context, int purpose) {
 
 }  // namespace
 
+// OpenSSL's own memory buffers never shrink, so an idle connection would keep room for its largest message.
+const BIO_METHOD* TlsSession::wire_method() {
+  static const BIO_METHOD* const method = [] {
+    BIO_METHOD* const made = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "session");
+    BIO_meth_set_read(made, [](BIO* wire, char* into, int room) {
+      std::string_view& input = static_cast<TlsSession*>(BIO_get_data(wire))->input_;
+      BIO_clear_retry_flags(wire);
+      if (input.empty()) return BIO_set_retry_read(wire), -1;
+      const std::size_t size = input.copy(into, room);
+      input.remove_prefix(size);
+      return static_cast<int>(size);
+    });
+    BIO_meth_set_write(made, [](BIO* wire, const char* bytes, int size) {
+      static_cast<TlsSession*>(BIO_get_data(wire))->output_.append(bytes, size);
+      return size;
+    });
+    BIO_meth_set_ctrl(made, [](BIO*, int command, long, void*) -> long { return command == BIO_CTRL_FLUSH; });
+    return made;
+  }();
+  return method;
+}
+
 TlsSession::TlsSession(SSL* ssl) : ssl_(ssl) {
-  SSL_set_bio(ssl_, BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
+  BIO* const wire = BIO_new(wire_method());
+  BIO_set_data(wire, this);
+  SSL_set_bio(ssl_, wire, wire);
   SSL_do_handshake(ssl_);
-  collect_output();
 }
 
 TlsSession::~TlsSession() { SSL_free(ssl_); }
 
 bool TlsSession::decrypt(std::string_view bytes, resp::Buffer& plain) {
   ERR_clear_error();
-  BIO_write(SSL_get_rbio(ssl_), bytes.data(), static_cast<int>(bytes.size()));
+  input_ = bytes;
   std::array<char, SSL3_RT_MAX_PLAIN_LENGTH> record;
   int size = 0;
   while ((size = SSL_read(ssl_, record.data(), record.size())) > 0)
     plain.append(std::string_view(record.data(), size));
   const int error = SSL_get_error(ssl_, size);
-  collect_output();
+  input_ = {};
   if (error == SSL_ERROR_WANT_READ || error == SSL_ERROR_ZERO_RETURN) return true;
   const long verdict = SSL_get_verify_result(ssl_);
   failure_ = verdict != X509_V_OK ? X509_verify_cert_error_string(verdict)
@@ -115,8 +140,9 @@ bool TlsSession::established() const { return SSL_is_init_finished(ssl_) != 0; }
 std::size_t TlsSession::encrypt(std::string_view plain) {
   std::size_t taken = 0;
   if (plain.empty() || !established()) return 0;
+  const std::size_t records = plain.size() / SSL3_RT_MAX_PLAIN_LENGTH + 1;
+  output_.reserve(output_.size() + plain.size() + records * SSL3_RT_SEND_MAX_ENCRYPTED_OVERHEAD);
   SSL_write_ex(ssl_, plain.data(), plain.size(), &taken);
-  collect_output();
   return taken;
 }
 
@@ -124,20 +150,11 @@ bool TlsSession::input_ended() const { return (SSL_get_shutdown(ssl_) & SSL_RECE
 
 void TlsSession::end_output() {
   if (established()) SSL_shutdown(ssl_);
-  collect_output();
 }
 
 void TlsSession::discard_output(std::size_t bytes) {
   output_.erase(0, bytes);
   if (output_.empty()) output_.shrink_to_fit();
-}
-
-void TlsSession::collect_output() {
-  BIO* const wire = SSL_get_wbio(ssl_);
-  const std::size_t size = BIO_ctrl_pending(wire);
-  if (size == 0) return;
-  output_.resize(output_.size() + size);
-  BIO_read(wire, output_.data() + output_.size() - size, static_cast<int>(size));
 }
 
 TlsContext::TlsContext(TlsFiles files)
@@ -200,6 +217,8 @@ std::unique_ptr<TlsSession> TlsContext::accept(bool demand_certificate) const {
 std::unique_ptr<TlsSession> TlsContext::connect(const std::string& host) const {
   SSL* const ssl = SSL_new(context_.get());
   if (!host.empty()) SSL_set1_host(ssl, host.c_str());
+  // A proxy in front of several servers chooses by this name. An address may not be given as one.
+  if (!host.empty() && !os::Endpoint::numeric({host})) SSL_set_tlsext_host_name(ssl, host.c_str());
   SSL_set_verify(ssl, SSL_VERIFY_PEER, nullptr);
   SSL_set_connect_state(ssl);
   return std::make_unique<TlsSession>(ssl);

@@ -1,7 +1,7 @@
 // TLS over memory buffers, so that it sits on any way of moving bytes.
 #pragma once
 
-#include <openssl/types.h>
+#include <openssl/bio.h>
 
 #include <cstdint>
 #include <memory>
@@ -35,9 +35,10 @@ class TlsSession {
   void discard_output(std::size_t bytes);
 
  private:
-  void collect_output();
+  static const BIO_METHOD* wire_method();
 
   SSL* ssl_;
+  std::string_view input_;  // Only during decrypt.
   std::string output_;
   const char* failure_ = "";
 };
