@@ -1,4 +1,4 @@
-"""A cluster with default settings on this machine, under Tollgate's traffic."""
+"""Clusters on this machine: a single shard, and one with default settings under Tollgate's traffic."""
 
 import argparse
 import contextlib
@@ -53,6 +53,21 @@ def loaded_cluster(arguments: argparse.Namespace) -> Iterator[tuple[Cluster, Ben
         cleanup.callback(traffic.close)
         traffic.wait_running()
         yield cluster, traffic
+
+
+@contextlib.contextmanager
+def one_shard(ack_after: str) -> Iterator[Cluster]:
+    with tempfile.TemporaryDirectory() as folder, contextlib.ExitStack() as cleanup:
+        cleanup.callback(remove_rings, folder)
+        ports = cleanup.enter_context(contextlib.closing(Ports()))
+        cluster = cleanup.enter_context(
+            contextlib.closing(Cluster(Path(folder, "c"), ports, {"ack_after": ack_after}))
+        )
+        for rack in range(3):
+            cluster.add_node(f"rack-{rack}", start=False)
+        cluster.start()
+        cluster.create(1, 2)
+        yield cluster
 
 
 def worst_outage(report: dict[str, Any], start: float, end: float) -> float:
