@@ -140,9 +140,12 @@ def test_waiters_and_subscribers_are_carried_over_and_a_watch_is_lost(make_clust
         gateway.resume()
         assert popper.read() == ["q", "job"] and reader.read() == [["s", [["1-1", ["f", "v"]]]]]
         assert watcher.pipeline([("MULTI",), ("INCR", "k"), ("EXEC",)])[-1] is None
-        wait_until(lambda: heir.call("PUBLISH", "a", 1) == 1, "the subscription at the new primary")
-        wait_until(lambda: heir.call("SPUBLISH", "b", 2) == 1, "the shard subscription")
-        assert [listener.read(), listener.read()] == [["message", "a", "1"], ["smessage", "b", "2"]]
+        wait_until(lambda: heir.call("PUBSUB", "NUMSUB", "a") == ["a", 1], "the subscription to move")
+        wait_until(lambda: heir.call("PUBSUB", "SHARDNUMSUB", "b") == ["b", 1], "the shard subscription")
+        # Order holds within a channel only. Both of the links for "a" bring each message, which must come once.
+        for text in "12":
+            assert heir.call("PUBLISH", "a", text) == 1 and listener.read() == ["message", "a", text]
+            assert heir.call("SPUBLISH", "b", text) == 1 and listener.read() == ["smessage", "b", text]
 
 
 def test_a_channel_with_a_hash_tag_is_published_where_it_is_heard(cluster):
