@@ -71,12 +71,29 @@ know that it missed messages. Three remedies were weighed:
 
 | Way | Outcome |
 | --- | --- |
-| Subscribe at two nodes, and drop duplicates | Not built. It doubles the traffic, and messages had no id at the time |
+| Subscribe at two nodes, and drop duplicates | Not built at first. It doubles the traffic, and messages had no id at the time. Later chosen for the other channels; see below |
 | Route every channel by its slot | Not built. One publisher's messages to different channels would lose their order, which a pattern's subscriber sees |
 | **Route a channel by its slot if it has a hash tag**, and hold its messages for 15 ms after a take-over | Chosen |
 
 With a message every 1.3 ms or so from another gateway, and the subscriber's node frozen, a plain channel lost 173, 1 and 172 messages in three runs, and a tagged one 1, 1
 and 0. After a crash they lost 1, 3 and 4, against 1, 0 and 0. None came twice. The one that is lost was in flight: its reply is stored, so the repeat publishes nothing.
+
+Once messages had ids, patterns and plain channels got the second link after all, at a replica of the same shard (6ed58ef). Its first version lost messages with no fault at all. A link that joined midway could be
+ahead of the older one, whose messages then looked late: 13 of 450 fresh subscribers to a busy channel had a gap, of up to 90 messages. Since 2d40ee3 a new link's messages wait for a second while an older link exists, and the same
+test gave 0 of 450. The price is that two channels' messages can overtake each other, which a node never ruled out either. One test had relied on that order.
+
+## Logins and users
+
+- **A password's rotation.** A link logs in as its client did, so removing the old password broke clients at their next new link, where a node would have kept them. A login now borrows a newer password of the same user, if the
+  gateway saw both work at once (6ed58ef). That at first let a leaked password outlive `CLIENT KILL USER` and even the user's deletion. So a borrowing login ends when a live node closes one of its links (2d40ee3).
+- **A reserve of stored replies for each user** (82c3e09). Any user who had logged in could fill a shard's table, and so stop every gateway's writes to it. A user with under an eighth of the limits is now exempt from them.
+- **`WAIT` follows moved slots** (6ed58ef). It asked only the shards that the client had written to, which might no longer hold those writes.
+
+## Direct clients
+
+Two kinds of help were weighed for clients that have no gateway. A node already names the first candidate in `CLUSTER SLOTS` and `MOVED` once it knows that the primary is dead, and the candidate holds requests until it has won.
+Holding a request for the map until the election ends was not built. It would add something only when the first candidate loses, which costs one more `MOVED`. It would also delay every client that starts meanwhile, and
+whatever follows the request on its connection, for shards that are healthy. Neither helps before the primary is known to be dead, which is most of the outage of a frozen node.
 
 ## What the checks found
 
