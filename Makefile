@@ -10,7 +10,9 @@ SANITIZE ?=
 
 # A test cluster keeps a few cores busy.
 WORKERS := $(shell echo $$(( ($(JOBS) + 3) / 4 + 1 )))
-PYTEST := QUORATE=$(abspath $(BUILD))/quorate /usr/bin/python3 -m pytest -n $(WORKERS)
+# Tests that break a network make namespaces, which takes root. With SUDO= the other tests run as you.
+SUDO ?= $(if $(filter 0,$(shell id -u)),,sudo -E env PATH="$$PATH:/usr/sbin" PYTHONDONTWRITEBYTECODE=1)
+PYTEST = $(SUDO) env QUORATE=$(abspath $(BUILD))/quorate /usr/bin/python3 -m pytest -n $(WORKERS)
 CONFIGURE := cmake -S . -B $(BUILD) -G Ninja -DQUORATE_SANITIZE=$(SANITIZE) --log-level=WARNING
 
 .PHONY: build install package run test build-tests unit-test cluster-test client-test lint format clean
