@@ -123,6 +123,7 @@ int reshard(const Options& options) {
   if (options.plan_only) return 0;
   confirm("The servers carry this out under load, even if this command is stopped.", options.yes);
   request["confirm"] = true;
+  request["force"] = true;  // The sizes above are better than the server's.
   session.ask("RESHARD", request);
   follow(session, plan.at("shards"));
   return 0;

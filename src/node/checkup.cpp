@@ -56,7 +56,15 @@ void Checkup::publish(const Figures& node) {
   const Settings& settings = node.settings;
   Vitals vitals{.node_timeout_ms = static_cast<std::uint64_t>(to_millis(settings.node_timeout)),
                 .maxmemory = settings.maxmemory,
-                .memory_sharers = settings.memory_sharers};
+                .memory_sharers = settings.memory_sharers,
+                .data_bytes = published_.data_bytes};
+  // Each change is gossiped, so small ones are left out, and so is the growth of a copy that catches up.
+  const cluster::Routing& routing = node.router.routing();
+  const std::uint64_t used = keyspace::Keyspace::used_bytes();
+  const std::uint64_t drift = std::max(used, vitals.data_bytes) - std::min(used, vitals.data_bytes);
+  if (routing.nodes[routing.self].in_sync && settings.maxmemory != 0 &&
+      drift > settings.maxmemory / Vitals::kDataSteps)
+    vitals.data_bytes = used;
   for (const auto& [kind, problem] : health_.problems()) {
     if (problem.reach == Reach::kNode || vitals.problems.size() == Vitals::kMaxProblems) continue;
     const bool refuses_clients = kind == "memory" || kind == "clients";

@@ -137,6 +137,23 @@ def test_reshard_shows_sizes_and_refuses_what_cannot_fit(make_cluster):
     assert cluster.call("SET", "key", "fits") == "OK"
 
 
+def test_the_reshard_verb_refuses_what_cannot_fit(make_cluster):
+    cluster = make_cluster(shards=2, replicas=0, maxmemory="10mb")
+    first, second = cluster.primary(0), cluster.primary(1)
+    for shard in range(2):
+        for number in range(70):
+            assert cluster.call("SET", cluster.key(shard, number), "x" * 100_000) == "OK"
+    # A node's size travels with its maxmemory, so these show when the sizes have arrived.
+    first.call("CONFIG", "SET", "maxmemory", "11mb")
+    second.call("CONFIG", "SET", "maxmemory", "14mb")
+    wait_until(lambda: re.search("maxmemory: it is 11mb .* 14mb", str(first.admin("STATUS")["problems"])))
+    request = {"shards": 1, "confirm": True}
+    refused = first.call("QUORATE", "RESHARD", json.dumps(request))
+    assert isinstance(refused, Error) and "does not fit: shard 0" in refused
+    assert cluster.status()["reshard"] is None
+    assert json.loads(first.call("QUORATE", "RESHARD", json.dumps(request | {"force": True})))["started"]
+
+
 @pytest.mark.parametrize("by", ["data", "load"])
 def test_reshard_evens_out_what_it_is_told_to(make_cluster, load, by):
     cluster = make_cluster(shards=2, replicas=0)

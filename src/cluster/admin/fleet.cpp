@@ -37,6 +37,38 @@ std::vector<double> parse_weights(const Json& request) {
   return weights;
 }
 
+// A rough check, from what the nodes gossip. It takes a shard's data to be spread evenly over its slots.
+void require_room(const Map& map, std::span<const Transfer> transfers) {
+  const auto vitals_of = [&](const Record& record) {
+    const NodeEntry* primary = record.retired() ? nullptr : map.node(record.primary().node);
+    return primary ? primary->vitals : Vitals();
+  };
+  std::map<ShardId, double> growth;
+  for (const Transfer& transfer : transfers) {
+    const Record& source = *map.record(transfer.from);
+    const double bytes = static_cast<double>(vitals_of(source).data_bytes) * transfer.slots.size() /
+                         std::max<std::size_t>(source.slots.size(), 1);
+    growth[transfer.from] -= bytes;
+    growth[transfer.to] += bytes;
+  }
+  std::uint64_t least_of_spares = 0;
+  for (const NodeEntry& node : map.nodes()) {
+    if (node.staying() && !node.shard && node.vitals.maxmemory != 0 &&
+        (least_of_spares == 0 || node.vitals.maxmemory < least_of_spares))
+      least_of_spares = node.vitals.maxmemory;
+  }
+  for (const auto& [shard, bytes] : growth) {
+    const Vitals vitals =
+        map.record(shard) ? vitals_of(*map.record(shard)) : Vitals{.maxmemory = least_of_spares};
+    const double after = static_cast<double>(vitals.data_bytes) + bytes;
+    if (bytes <= 0 || vitals.maxmemory == 0 || after <= static_cast<double>(vitals.maxmemory)) continue;
+    throw Refused(fmt::format(
+        "the data does not fit: shard {} would hold about {:.0f} MB, and its maxmemory is {:.0f} MB. "
+        "Use quorate reshard, which measures each slot, or add \"force\": true",
+        shard.value, after / 1e6, static_cast<double>(vitals.maxmemory) / 1e6));
+  }
+}
+
 }  // namespace
 
 Json FleetVerbs::drain(const Json& request) {
@@ -98,7 +130,8 @@ Json FleetVerbs::reshard(const Json& request) {
   for (const Record& record : map_.active_records() | std::views::drop(shards))
     plan["retire"].push_back(record.shard().value);
   std::size_t moved = 0;
-  for (const Transfer& transfer : transfers_to(map_, goal.shares)) {
+  const std::vector<Transfer> transfers = transfers_to(map_, goal.shares);
+  for (const Transfer& transfer : transfers) {
     plan["moves"].push_back(
         {{"from", transfer.from.value}, {"to", transfer.to.value}, {"slots", json_of(transfer.slots)}});
     moved += transfer.slots.size();
@@ -106,6 +139,7 @@ Json FleetVerbs::reshard(const Json& request) {
   plan["slots_moved"] = moved;
   plan["started"] = request.value("confirm", false);
   if (!plan["started"]) return plan;
+  if (!request.value("force", false)) require_room(map_, transfers);
 
   // The random low bits order two requests that were made at once on different nodes.
   goal.version = (((map_.goal().version >> 24) + 1) << 24) + random_.below(1 << 24);

@@ -13,6 +13,7 @@ namespace quorate::cluster {
 struct Vitals {
   static constexpr std::size_t kMaxProblems = 16;
   static constexpr std::size_t kMaxText = 300;
+  static constexpr std::uint64_t kDataSteps = 16;
 
   struct Problem {
     std::string kind;
@@ -28,9 +29,10 @@ struct Vitals {
   std::uint64_t node_timeout_ms = 0;
   std::uint64_t maxmemory = 0;
   std::vector<Problem> problems;
-  unsigned memory_sharers = 1;  // The nodes that it then knew of on its machine.
+  unsigned memory_sharers = 1;   // The nodes that it then knew of on its machine.
+  std::uint64_t data_bytes = 0;  // Of an in-sync copy, to within maxmemory / kDataSteps.
 
-  QUORATE_FIELDS(node_timeout_ms, maxmemory, problems, memory_sharers)
+  QUORATE_FIELDS(node_timeout_ms, maxmemory, problems, memory_sharers, data_bytes)
   bool valid() const { return problems.size() <= kMaxProblems; }
   friend bool operator==(const Vitals&, const Vitals&) = default;
 };
