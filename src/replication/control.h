@@ -151,8 +151,9 @@ struct Status {
   bool disk_failing = false;  // It cannot write its log, so as a primary it refuses writes.
   bool on_disk = true;        // A restart would find this copy. After a discard, that takes a snapshot.
   AckAfter ack_after = AckAfter::kDisk;  // What this node is set to ask for.
+  bool unmarked = false;                 // After a power cut, its log might prove nothing (N2).
 
-  QUORATE_FIELDS(copy, phase, shard, position, log_proofs, disk_failing, on_disk, ack_after)
+  QUORATE_FIELDS(copy, phase, shard, position, log_proofs, disk_failing, on_disk, ack_after, unmarked)
   friend bool operator==(const Status&, const Status&) = default;
 };
 

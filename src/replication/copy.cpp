@@ -225,7 +225,7 @@ Offset Copy::synced() {
   return synced_;
 }
 
-// Nothing waits for the mark to be set: if it reaches the disk, so has all that was logged before it.
+// No reply waits for the mark to be set: if it reaches the disk, so has all that was logged before it.
 bool Copy::follow_rule(AckAfter rule) {
   const bool syncs = rule == AckAfter::kDisk;
   if (syncs == identity_.syncs) return false;
@@ -233,6 +233,7 @@ bool Copy::follow_rule(AckAfter rule) {
   identity_.syncs = syncs;
   write(log::Syncs{syncs});
   const LogMark end = flush(true);
+  if (syncs) marked_at_ = end;
   if (!syncs && !QUORATE_BROKEN("N2_unmark")) unmarked_at_ = end;
   return true;
 }

@@ -85,6 +85,8 @@ class Copy {
   bool syncing() const { return disk_.synced() < sync_asked_; }
   // Sets or clears the log's mark of being synced before every acknowledgement (N2). True if it changed.
   bool follow_rule(AckAfter rule);
+  // A power cut might leave the log without that mark.
+  bool unmarked() const { return !identity_.syncs || disk_.synced() < marked_at_; }
   // How much of the log may be acknowledged with no sync: what is in the ring, once that mark is durably
   // clear.
   LogMark acknowledgeable() const { return disk_.synced() < unmarked_at_ ? LogMark() : disk_.kept(); }
@@ -119,6 +121,7 @@ class Copy {
   LogMark log_end_;
   std::string head_;
   LogMark sync_asked_;
+  LogMark marked_at_;
   LogMark unmarked_at_;
   std::deque<std::pair<LogMark, Offset>> syncing_;
   Offset synced_;

@@ -176,10 +176,18 @@ Instant Primary::move_slots(Instant now) {
 
 Instant Primary::doubt_own_disk(Instant now) {
   if (now < abdicate_at_) return abdicate_at_;
-  const Duration patience = context_.timing().abdicate_after;
   const Copy& copy = context_.copy;
   const Instant waiting_since = rounds_.waiting_for_log_since(now);
-  const bool stuck = std::max(waiting_since, followers_.excused_until()) <= now - patience;
+  const Instant stuck_since = std::max(waiting_since, followers_.excused_until());
+  const bool stuck = stuck_since <= now - context_.timing().abdicate_after;
+  // No copy has taken over. This is repeated, since reads of the unsynced keys still run, and wait too.
+  if (stuck_since <= now - context_.timing().cut_off_after) {
+    QUORATE_PROBE("own_disk_given_up_on");
+    if (std::exchange(given_up_on_, waiting_since) != waiting_since)
+      context_.note_bad_data("the log is not being synced: the writes that wait for it are in doubt");
+    context_.host.abandon();
+    abdicate_at_ = now + context_.timing().abdicate_again;
+  }
   // A failing disk bars new writes. Those that wait only for the followers are answered first, since a
   // take-over would leave them in doubt.
   const bool confirming = copy.stream().commit < copy.end() && waiting_since == kNever;

@@ -122,7 +122,8 @@ class ShardCopy::Roles {
                   .shard = copy.stream().shard,
                   .disk_failing = copy.disk().failing(),
                   .on_disk = copy.whole(),
-                  .ack_after = asks_for};
+                  .ack_after = asks_for,
+                  .unmarked = copy.unmarked()};
     if (copy.loading()) return status;
     status.position = copy.stream().history.position(copy.end());
     status.log_proofs = copy.log_proofs();
@@ -269,7 +270,7 @@ class ShardCopy::Roles {
     const Copy& copy = context.copy;
     return status.phase == phase() && status.copy == copy.id() && status.shard == copy.stream().shard &&
            status.disk_failing == copy.disk().failing() && status.on_disk == copy.whole() &&
-           status.ack_after == asks_for &&
+           status.ack_after == asks_for && status.unmarked == copy.unmarked() &&
            (copy.loading() || status.log_proofs.size() == copy.log_proofs().size());
   }
 

@@ -123,6 +123,18 @@ def test_ack_after_belongs_to_the_shard_and_changes_while_it_serves(make_cluster
     assert cluster.call("GET", "k") == "kept"
 
 
+def test_a_power_cut_just_after_setting_ack_after_disk_needs_no_operator(make_cluster):
+    cluster = make_cluster(shards=1, ack_after="memory")
+    assert cluster.call("SET", "k", "kept") == "OK"
+    cluster.run("set", cluster.address, "ack-after", "disk")
+    assert cluster.shard()["ack_after"] == "disk"
+    cluster.kill()
+    for node in cluster.nodes:
+        node.drop_shared_memory()
+    cluster.start()
+    assert cluster.call("GET", "k") == "kept"
+
+
 def test_a_replica_that_hears_from_nobody_is_not_ready(make_cluster):
     cluster = make_cluster(shards=1, node_timeout="300ms")
     *others, lonely = cluster.copies()

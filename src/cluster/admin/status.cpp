@@ -17,6 +17,15 @@ constexpr std::array kShardStates = {"ok", "short", "read-only", "electing", "do
 Json json_of(std::optional<ShardId> shard) { return shard ? Json(shard->value) : Json(); }
 Json json_of(std::optional<NodeId> node) { return node ? Json(node->hex()) : Json(); }
 
+// The record goes back to `disk` first, and the logs follow it with their next sync.
+bool survives_power_cut(const Map& map, const Record& record) {
+  return record.ack_after == AckAfter::kDisk &&
+         std::ranges::none_of(record.in_sync, [&](const Member& member) {
+           const NodeEntry* entry = map.node(member.node);
+           return entry && entry->unmarked;
+         });
+}
+
 class Report {
  public:
   Report(const LocalMap& map, bool isolated, const RollCall* failed_call)
@@ -138,7 +147,7 @@ class Report {
             {"in_sync", cluster::json_of(in_sync)},
             {"joining", cluster::json_of(joining)},
             {"move", std::move(move)},
-            {"ack_after", record.ack_after == AckAfter::kDisk ? "disk" : "memory"}};
+            {"ack_after", survives_power_cut(map_, record) ? "disk" : "memory"}};
   }
 
   Json node(const NodeEntry& entry) {

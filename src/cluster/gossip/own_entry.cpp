@@ -43,6 +43,7 @@ NodeEntry OwnEntry::describe(const OwnFacts& facts) const {
   entry.shard = facts.wanted_shard;
   entry.copy = status.copy;
   entry.ack_after = status.ack_after;
+  entry.unmarked = status.unmarked;
   entry.abdicated = facts.abdicated;
   entry.vitals = facts.vitals;
   entry.stalled = facts.stalled;
@@ -82,7 +83,7 @@ void OwnEntry::refresh(const OwnFacts& facts) {
   const bool pressing = entry.leaving != shown.leaving || entry.draining != shown.draining ||
                         entry.abdicated != shown.abdicated || entry.stalled != shown.stalled;
   const bool notable = refuting || entry.copy != shown.copy || entry.can_vote != shown.can_vote ||
-                       entry.vitals.problems != shown.vitals.problems;
+                       entry.unmarked != shown.unmarked || entry.vitals.problems != shown.vitals.problems;
   owed_ = std::max(owed_, pressing  ? Audience::kEveryoneNow
                           : notable ? Audience::kEveryone
                                     : Audience::kConcerned);

@@ -76,7 +76,7 @@ void follow_ack_after(const Map& map, Change& change) {
   record.ack_after = memory ? AckAfter::kMemory : AckAfter::kDisk;
   note(change, EventKind::kDisk, record.primary().node,
        memory ? "ack-after is now memory, as all its nodes ask"
-              : "ack-after is now disk, as one of its nodes asks");
+              : "ack-after is changing to disk, as one of its nodes asks");
 }
 
 void note_move(Change& change, const Move& move, std::string_view step) {

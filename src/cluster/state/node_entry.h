@@ -67,6 +67,7 @@ struct NodeEntry {
   bool stalled = false;
   Tenure can_succeed;  // As far as it can see itself, its disk proves that it may succeed this tenure (S14).
   AckAfter ack_after = AckAfter::kDisk;  // What it asks its shard's record to say.
+  bool unmarked = false;  // After a power cut, its log might prove nothing (N2). Only operators use this.
 
   bool alive() const { return liveness == Liveness::kAlive; }
   bool forgotten() const { return liveness == Liveness::kForgotten; }
@@ -90,7 +91,7 @@ struct NodeEntry {
 
   QUORATE_FIELDS(id, liveness, activity, can_vote, disk_failing, leaving, draining, reassigned, shard,
                  version, run, copy, abdicated, address, host, rack, idle_data, vitals, first_run,
-                 from_create, burial, highest_level, stalled, can_succeed, ack_after)
+                 from_create, burial, highest_level, stalled, can_succeed, ack_after, unmarked)
   static constexpr std::size_t kFormat1Fields = 17;
   void complete_format_1() {
     first_run = run.value == (XXH3_64bits_withSeed(&id, sizeof id, 1) | 1);

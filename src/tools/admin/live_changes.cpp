@@ -1,7 +1,7 @@
 #include "tools/admin/live_changes.h"
 
 #include <absl/strings/str_split.h>
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <map>
 #include <thread>
@@ -19,6 +19,7 @@ using client::Command;
 constexpr Duration kBetweenSteps = 500ms;
 constexpr Duration kTimeToFailOver = 10s;
 constexpr Duration kAskAgainAfter = 50ms;
+constexpr Duration kTimeToSync = 20s;
 
 struct Shared {
   std::int64_t version = 0;
@@ -54,6 +55,24 @@ Command share_command(const std::string& family, const std::string& name, std::i
   Command command{family, "SHARE", name, std::to_string(version)};
   command.insert(command.end(), action.begin(), action.end());
   return command;
+}
+
+// A shard is safe from a power cut only once its record and each of its logs have taken the change.
+void await_syncing_shards(EveryNode& nodes) {
+  if (nodes.ask_first({"CONFIG", "GET", "ack-after"}).elements.at(1).text != "disk") return;
+  for (const Instant deadline = os::now() + kTimeToSync;; std::this_thread::sleep_for(kAskAgainAfter)) {
+    std::vector<unsigned> late;
+    const Json status = Json::parse(nodes.ask_first({"QUORATE", "STATUS"}).text);
+    for (const Json& shard : status.value("shards", Json::array())) {
+      if (shard.at("ack_after") != "disk") late.push_back(shard.at("shard"));
+    }
+    if (late.empty()) return;
+    if (os::now() < deadline) continue;
+    throw std::runtime_error(fmt::format(
+        "the nodes have the setting, but these shards are not yet safe from a power cut: {}. They will be "
+        "once their nodes are up, ask for disk and have synced. Run the command again to wait for that",
+        fmt::join(late, ", ")));
+  }
 }
 
 std::size_t ask_all(EveryNode& nodes, const Command& command, const std::string& outcome) {
@@ -173,7 +192,9 @@ void share_setting(EveryNode& nodes, const std::string& typed, const std::option
   const std::int64_t version = read_shared(nodes, "CONFIG")[name].version + 1;
   const std::string outcome =
       fmt::format("{} is {}", name, value ? shown(*value) : "back to the node's own value");
-  print_outcome(nodes, ask_all(nodes, share_command("CONFIG", name, version, action), outcome), outcome);
+  const std::size_t count = ask_all(nodes, share_command("CONFIG", name, version, action), outcome);
+  if (name == "ack-after") await_syncing_shards(nodes);
+  print_outcome(nodes, count, outcome);
 }
 
 void share_user(EveryNode& nodes, const UserChange& change, const client::Access& access) {

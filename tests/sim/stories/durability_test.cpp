@@ -1,6 +1,8 @@
 // What waits for disks, and who decides that.
 #include <gtest/gtest.h>
 
+#include <nlohmann/json.hpp>
+
 #include "sim/stories/story.h"
 
 namespace quorate::sim {
@@ -92,6 +94,50 @@ TEST(Durability, AnIdleShardIsSafeFromAPowerCutMomentsAfterItGoesBackToDisk) {
   ASSERT_TRUE(story.run_until([&] { return story.record(0).ack_after == AckAfter::kDisk; }, 1s, 1ms));
   story.run_for(20ms);
   for (const NodeNumber node : copies) story.cut_power(node);
+  story.heal();
+}
+
+TEST(Durability, TheStatusSaysDiskOnlyOnceAPowerCutNeedsNoOperator) {
+  for (const unsigned slow : {0, 2}) {
+    Story story(with_memory_acks({.shards = 5}));
+    const Nodes copies = story.copies(0);
+    const auto reported = [&] {
+      return nlohmann::json::parse(ask(story, story.primary(1), "STATUS").text)["shards"][0]["ack_after"];
+    };
+    story.clients.stop();
+    story.run_for(1s);
+    story.process(copies[slow])->pause(Process::Part::kLog);
+    story.ask_for(copies[0], AckAfter::kDisk);
+    story.run_for(300ms);
+    ASSERT_EQ(story.record(0).ack_after, AckAfter::kDisk);
+    ASSERT_EQ(story.copies(0), copies);
+    EXPECT_EQ(reported(), "memory");
+    story.process(copies[slow])->resume(Process::Part::kLog);
+    for (const Instant limit = story.now() + 1s; reported() != "disk"; story.run_for(100us))
+      ASSERT_LT(story.now(), limit);
+    for (const NodeNumber node : copies) story.cut_power(node);
+    story.heal();
+  }
+}
+
+TEST(Durability, ALonePrimaryWhoseDiskHangsAnswersAllThatWaitsForIt) {
+  Story story({.shards = 5, .replicas = 0});
+  story.clients.stop();
+  story.run_for(1s);
+  const NodeNumber node = story.primary(0);
+  const auto outcome_of = [&](bool write) {
+    std::optional<Outcome> outcome;
+    story.process(node)->submit(
+        {.slot = story.key_of(0), .write = write, .reply = [&](Outcome came) { outcome = came; }});
+    story.run_until([&] { return outcome.has_value(); }, 7s, 10ms);
+    return outcome;
+  };
+  story.process(node)->pause(Process::Part::kDisk);
+  ASSERT_EQ(outcome_of(true), Outcome::kInDoubt);
+  ASSERT_EQ(outcome_of(false), Outcome::kRefused);
+  ASSERT_EQ(outcome_of(true), Outcome::kRefused);
+  EXPECT_LE(time_of(story, {static_cast<Slot>(story.key_of(0) + 1), false}), 2ms);
+  story.process(node)->resume(Process::Part::kDisk);
   story.heal();
 }
 
