@@ -487,7 +487,8 @@ constexpr const char* kLostWrite = "a stale read|an acknowledged write was lost"
 
 // Two sides have each chosen a record, and clients may notice before the check of records does.
 constexpr const char* kForked =
-    "two records in one epoch|chosen records form no chain|a stale read|an acknowledged write was lost";
+    "two records in one epoch|chosen records form no chain|a stale read|an acknowledged write was lost|"
+    "an older epoch was not refused";
 
 struct Telling {
   void (*story)();
