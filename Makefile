@@ -43,7 +43,7 @@ unit-test: build-tests
 
 cluster-test: build
 	@scripts/install-packages test
-	cmake --build $(BUILD) -j $(JOBS) --target quorate_next
+	cmake --build $(BUILD) -j $(JOBS) --target quorate_next quorate_broken
 	$(PYTEST) $(TESTS)
 
 # It also needs micromamba, and Node.js 20 or later with npm.

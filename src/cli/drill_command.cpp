@@ -77,6 +77,7 @@ bool run(const Arguments& arguments, Options& options) {
         options.scenario == "random" ? "; or choose others, as in --fault kill --fault pause" : ""));
   }
   drill.fleet.machines = (scenario.needs & Scenario::kMachines) != 0;
+  drill.fleet.bad_disks = (scenario.needs & Scenario::kBadDisks) == Scenario::kBadDisks;
   return drill::run_scenario(scenario, drill, evidence);
 }
 

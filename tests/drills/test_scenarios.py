@@ -26,8 +26,8 @@ def has_test_hosts():
     return subprocess.run(["unshare", "--net", "true"], capture_output=True, check=False).returncode == 0
 
 
-def drill(*arguments):
-    return quorate("drill", *arguments, check=False, timeout=600)
+def drill(*arguments, **options):
+    return quorate("drill", *arguments, check=False, timeout=600, **options)
 
 
 def test_help_lists_the_scenarios():
@@ -65,6 +65,28 @@ def test_clients_of_a_gateway_get_no_error(scenario, tmp_path):
     print(result.stdout, result.stderr)
     assert result.returncode == 0
     assert int(re.search(r"the gateway answered (\d+)", result.stdout)[1]) > 100
+
+
+@pytest.mark.parametrize(
+    "scenario, rules, promises",
+    [
+        ("one-way", "S6_redirect", "refused writes|linearizable keys"),
+        ("partition", "S1_async S14_ack_before_log", "acknowledged writes"),
+        ("power-cut", "S1_async S14_ack_before_log", "acknowledged writes|linearizable keys"),
+    ],
+)
+def test_a_server_that_breaks_a_rule_is_caught(scenario, rules, promises, tmp_path):
+    """tests/broken builds the server. It does harm only if a fault meets a write, so it gets several seeds."""
+    if SCENARIOS[scenario] == "*" and not has_test_hosts():
+        pytest.skip("needs root, for network namespaces and /dev/net/tun")
+    for seed in range(1, 13):
+        options = ["--seed", seed, "--dir", tmp_path / str(seed), "--rate", 10_000, "--clients", 8]
+        result = drill(scenario, *options, program=QUORATE + "_broken", env={"BROKEN_RULES": rules})
+        print(result.stdout, result.stderr)
+        if re.search(rf"BROKEN \(({promises})\)", result.stdout):
+            assert result.returncode == 1
+            return
+    pytest.fail("no drill noticed")
 
 
 def test_a_slow_promotion_fails_the_drill_and_leaves_evidence(tmp_path):

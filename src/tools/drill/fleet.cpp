@@ -7,6 +7,7 @@
 #include <csignal>
 #include <deque>
 
+#include "base/check.h"
 #include "os/entropy.h"
 #include "tools/drill/folders.h"
 #include "tools/drill/machine.h"
@@ -64,7 +65,7 @@ Fleet::Fleet(FleetOptions options, std::uint64_t seed, Timeline& timeline)
   }
   cluster_ = std::make_unique<tools::LocalCluster>(plan);
   for (const std::size_t index : all()) {
-    if (options.machines) machines_.push_back(rig_machine(node(index)));
+    if (options.machines) machines_.push_back(rig_machine(node(index), !options.bad_disks));
     if (!network_) continue;
     node(index).address.host = Network::address(index);
     node(index).settings = {"bind=" + node(index).address.host};
@@ -238,12 +239,14 @@ void Fleet::cut_power(const Nodes& nodes, bool rings_survive) {
 
 void Fleet::slow_disks(const Nodes& nodes, Duration sync_time) {
   timeline_.note("make each sync take {} ms on {}", to_millis(sync_time), names(nodes));
+  QUORATE_CHECK(!machines_.at(0)->direct_io);
   for (const std::size_t index : nodes) machines_.at(index)->sync_delay_ms = to_millis(sync_time);
   machines_damaged_ = true;
 }
 
 void Fleet::fill_disks(const Nodes& nodes) {
   timeline_.note("fill the disk of {}", names(nodes));
+  QUORATE_CHECK(!machines_.at(0)->direct_io);
   for (const std::size_t index : nodes) machines_.at(index)->disk_full = true;
   machines_damaged_ = true;
   touch(nodes);

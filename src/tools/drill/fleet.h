@@ -16,9 +16,10 @@ namespace quorate::drill {
 
 struct FleetOptions {
   tools::LocalPlan plan;
-  bool network = false;   // Each node gets a host of its own. Needed for damage(), cut() and isolate().
-  bool machines = false;  // Needed for faults of disks and clocks.
-  bool gateway = false;   // One runs on the clients' host.
+  bool network = false;    // Each node gets a host of its own. Needed for damage(), cut() and isolate().
+  bool machines = false;   // Needed for cut_power() and step_clocks().
+  bool bad_disks = false;  // Needed, with `machines`, for slow_disks() and fill_disks().
+  bool gateway = false;    // One runs on the clients' host.
 };
 
 enum class Folder { kSame, kOlder, kCorrupt, kEmpty };

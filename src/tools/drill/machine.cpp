@@ -10,6 +10,11 @@
 
 #include "base/bytes.h"
 #include "os/fd.h"
+#include "storage/block.h"
+#include "storage/posix_file_system.h"
+#include "storage/posix_shared_memory.h"
+#include "storage/ring.h"
+#include "storage/segments.h"
 
 // The library travels inside the executable.
 asm(".pushsection .rodata\n"
@@ -45,6 +50,28 @@ std::size_t undo_writes(const fs::path& path, const fs::path& undo_path, Random&
   return writes.size() - kept;
 }
 
+// The library does not see what goes through io_uring, and such a write ends even if its process is killed.
+// So the log also loses the end of any block that the node had not yet noted as synced in its ring.
+std::size_t tear_unsynced_block(const tools::LocalNode& node, Random& random) {
+  storage::PosixFileSystem files(node.dir, storage::PosixFileSystem::Mode::kReadOnly);
+  const std::vector<storage::Segment> segments = storage::list_segments(files);
+  if (segments.empty()) return 0;
+  const storage::Segment& last = segments.back();
+  std::string ring = storage::PosixSharedMemory("/dev/shm", node.dir, {}).read(last.ring);
+  if (ring.empty()) return 0;
+  const std::uint64_t synced = storage::Ring(ring).synced();
+  storage::BlockReader blocks(files, last.name(), last.ring.value);
+  while (const std::optional<storage::Block> block = blocks.next_in_log()) {
+    if (block->position < synced) continue;
+    const fs::path path = node.dir / last.name();
+    const std::uint64_t size = fs::file_size(path);
+    fs::resize_file(path, blocks.at() - 1 - random.below(storage::kBlockHeaderBytes + block->payload.size()));
+    fs::resize_file(path, size);
+    return 1;
+  }
+  return 0;
+}
+
 }  // namespace
 
 std::size_t drop_unsynced_writes(const tools::LocalNode& node, Random& random) {
@@ -56,7 +83,7 @@ std::size_t drop_unsynced_writes(const tools::LocalNode& node, Random& random) {
     if (entry.is_regular_file() && fs::exists(undo)) dropped += undo_writes(entry.path(), undo, random);
   }
   forget_unsynced_writes(node);
-  return dropped;
+  return dropped + tear_unsynced_block(node, random);
 }
 
 void forget_unsynced_writes(const tools::LocalNode& node) {
@@ -73,7 +100,7 @@ void remove_rings(const tools::LocalNode& node) {
   }
 }
 
-std::shared_ptr<MachineFaults> rig_machine(tools::LocalNode& node) {
+std::shared_ptr<MachineFaults> rig_machine(tools::LocalNode& node, bool direct_io) {
   const std::filesystem::path library = node.dir.parent_path() / "preload.so";
   std::ofstream(library, std::ios::binary)
       .write(drill_preload_begin, drill_preload_end - drill_preload_begin);
@@ -85,6 +112,7 @@ std::shared_ptr<MachineFaults> rig_machine(tools::LocalNode& node) {
   os::checked(mapped == MAP_FAILED ? -1 : 0, "mapping " + path);
   std::shared_ptr<MachineFaults> faults(
       new (mapped) MachineFaults{}, [](MachineFaults* switches) { ::munmap(switches, sizeof *switches); });
+  faults->direct_io = direct_io;
   node.dir.string().copy(faults->folder, sizeof faults->folder - 1);
 
   forget_unsynced_writes(node);

@@ -10,7 +10,7 @@
 namespace quorate::drill {
 
 // Makes `node` start with the preloaded library from now on, and returns its switches.
-std::shared_ptr<MachineFaults> rig_machine(tools::LocalNode& node);
+std::shared_ptr<MachineFaults> rig_machine(tools::LocalNode& node, bool direct_io);
 
 // What losing power does to a dead node's files: each loses some or all of the writes since it was last
 // synced. Returns how many writes were undone.

@@ -13,6 +13,7 @@ struct MachineFaults {
   std::atomic<std::int64_t> clock_offset_ms;
   std::atomic<std::int64_t> sync_delay_ms;
   std::atomic<bool> disk_full;  // Every write, allocation and sync under `folder` fails with ENOSPC.
+  bool direct_io;  // If set, the log may be written through io_uring, which the two above do not reach.
   char folder[2048];
 };
 

@@ -119,18 +119,18 @@ ssize_t pwritev(int fd, const iovec* parts, int count, off_t at) {
 int fallocate(int fd, int mode, off_t at, off_t size) {
   return static_cast<int>(store(SYS_fallocate, fd, at, 0, mode, at, size));
 }
-// The folder passes for a disk without direct I/O. Otherwise the log would be written through io_uring, or on
-// tmpfs with no sync, and this library would see neither.
+// Without direct I/O the log is not written through io_uring, which this library cannot slow or fail.
 int fcntl(int fd, int command, ...) {
   va_list arguments;
   va_start(arguments, command);
   const long argument = va_arg(arguments, long);
   va_end(arguments);
-  if (command != F_SETFL || (argument & O_DIRECT) == 0 || !in_folder(fd))
+  if (command != F_SETFL || (argument & O_DIRECT) == 0 || !in_folder(fd) || faults->direct_io)
     return static_cast<int>(syscall(SYS_fcntl, fd, command, argument));
   errno = EINVAL;
   return -1;
 }
+// The folder passes for a disk, since on tmpfs the log is written with no sync.
 int fstatfs(int fd, struct statfs* status) {
   const int result = static_cast<int>(syscall(SYS_fstatfs, fd, status));
   if (result == 0 && in_folder(fd)) status->f_type = 0;

@@ -6,7 +6,8 @@
 namespace quorate::drill {
 
 struct Scenario {
-  enum Needs { kProcesses = 0, kNetwork = 1, kMachines = 2 };
+  // kMachines has clocks and power cuts. kBadDisks has slow and full disks too.
+  enum Needs { kProcesses = 0, kNetwork = 1, kMachines = 2, kBadDisks = kMachines | 4 };
 
   const char* name;
   const char* summary;

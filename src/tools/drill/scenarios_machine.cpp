@@ -111,7 +111,7 @@ void hang(Drill& drill) {
 Scenarios machine_scenarios() {
   return {
       {"bad-disks", "lose a rack while syncs take 500 ms, then a primary while a voter's disk is full",
-       bad_disks, Scenario::kMachines, 6},
+       bad_disks, Scenario::kBadDisks, 6},
       {"clock-steps", "step clocks by an hour each way, and fail over between them", clock_steps,
        Scenario::kMachines},
       {"power-cut", "cut the power to every machine", power_cuts, Scenario::kMachines},

@@ -129,7 +129,7 @@ std::vector<std::string> ailment_names() {
 }
 
 Scenarios sick_scenarios() {
-  constexpr int kNeeds = Scenario::kNetwork | Scenario::kMachines;
+  constexpr int kNeeds = Scenario::kNetwork | Scenario::kBadDisks;
   return {
       {"sick-replica", "make a replica slow in each of a dozen ways, and measure its shard's latency",
        [](Drill& drill) { treat_all(drill, false); }, kNeeds},
