@@ -241,7 +241,13 @@ class Rounds:
     def restore_one_shard(self, backup, saved, final):
         """That shard's slots become as they were `saved`, and no other changes. `final` is brought up to date."""
         shard = random.choice([s for s in admin(self.addresses[0], "STATUS")["shards"] if s["slot_count"]])
-        tool("restore", self.addresses[0], backup, "--shard", shard["shard"], "--replace", "--yes")
+        command = ("restore", self.addresses[0], backup, "--shard", shard["shard"], "--replace", "--yes")
+        try:
+            tool(*command)
+        except AssertionError as error:
+            # That is a finding, since no node has failed. A second try lets the later rounds be judged.
+            self.load.complaints.append(f"restore: {error}")
+            tool(*command)
         final.update({name: value for name, value in saved.items() if serves(shard["slots"], name[0])})
         self.totals["restores"] += 1
         wrong = [name for name, now in self.load.read_back().items() if now != final[name]]
