@@ -13,6 +13,8 @@ since those get the least testing.
 | Outgoing TLS did not send the server's name | By reading. A proxy in front of several servers chooses by that name | The tools and the gateway send it, unless the host is an address |
 | A gateway's subscriber lost messages with no fault | In 6ed58ef, a second feed that joined ahead of the first made the first one's messages look late. 13 of 450 new subscribers of a busy channel had a gap, of up to 90 messages | A new feed leads only once it has overlapped (2d40ee3). The same run gave 0 of 450 |
 | A revoked password went on working at a gateway | In 6ed58ef, it outlived `CLIENT KILL USER` and `ACL DELUSER` | Nodes can end such a login (2d40ee3) |
+| Through a gateway, a shard that refused writes refused some reads too | A node refuses what lies right behind a refused request for its slot, and a gateway's clients share a link. Both requests were retried after the same pause, so the read stayed behind the write until `--hold-time` ended. With 30 writers and 30 readers of one slot, 26 to 29 readers got an error in each of four runs | Reads retry after three quarters of a write's pause. No read failed in four runs |
+| A lone primary that could not save a changed user would admit no replica | By reading, before it landed | The primary compares the users that it has in force (58a6b8d) |
 
 ### Idle TLS connections
 
@@ -22,3 +24,23 @@ That is one run each, on a busy machine.
 Replacing the memory buffers whenever they were large and empty would have been a smaller change, and was not built. The session's own BIO reads straight from the
 bytes that arrived and appends straight to its output, so there is no buffer to shrink, and one copy fewer each way. `tests/unit/net/tls_test.cpp` counts OpenSSL's allocations:
 after 256 KB each way, a pair of sessions kept 1.3 MB, and must now keep under 4 KB.
+
+### A read behind another client's write
+
+The node could instead have exempted gateways' links from that rule, since tags keep their order. That would change a safety rule at the last minute to save a retry, so it was not built.
+
+## Suspicions that were wrong
+
+**Delay might pass for loss.** A primary counts a link's losses as its retransmissions less the duplicates that the far end reports, and links retransmit after 5 ms. So spikes of delay
+might have convicted a sound replica. One TCP connection was run through a tun device that lost nothing, for 18 s at a time, with a batch every 2 ms and spikes of 15 to 68 ms.
+
+| The path | Runs | Most packets counted as lost | Most slices with losses that came to 3%; eviction takes 12 |
+| --- | --- | --- | --- |
+| Keeps order, batches of 300 B or 6 KB | 8 | 2 of 7,626 | 1 |
+| Reorders heavily, 300 B | 1 | 8 of 7,887 | 2 |
+| Reorders heavily, 6 KB | 1 | 348 of 39,980 | 10 |
+
+So only heavy reordering comes near it.
+
+**A gateway's queue for an overloaded shard might starve or reorder requests.** 250 clients kept a shard 2.7 s behind, each checking its own counter. The longest wait was 2.9 s, or 3.7 s with
+the primary killed or paused midway, and no reply was wrong or an error. One run each.

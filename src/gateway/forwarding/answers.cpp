@@ -120,7 +120,10 @@ void Forwarder::take_refusal(Request& request, std::string_view error) {
 
   Request* const later = progress.later;
   if (progress.earlier != nullptr) return advance(&request);
-  progress.retry_at = now_ + 500us * (1 << std::min<int>(progress.failures, 6));
+  // A node also refuses what lies right behind a refused write for its slot, whichever client sent it. So a
+  // read must not come back in step with that write.
+  const Duration step = request.kind == Kind::kWrite ? 500us : 375us;
+  progress.retry_at = now_ + step * (1 << std::min<int>(progress.failures, 6));
   if (hopeless) give_up(request);
   if (hopeless || wait_or_give_up(request, !internal && !request.pinned_node)) advance(later);
 }
