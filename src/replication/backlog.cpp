@@ -1,6 +1,7 @@
 #include "replication/backlog.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/check.h"
 #include "base/entry.h"
@@ -16,7 +17,7 @@ constexpr std::size_t kWalkAhead = 2048;
 }  // namespace
 
 Backlog::Chunk Backlog::new_chunk() {
-  if (spare_.empty()) return std::make_unique_for_overwrite<char[]>(chunk_bytes_);
+  if (spare_.empty()) return Chunk(new char[chunk_bytes_]);
   Chunk chunk = std::move(spare_.back());
   spare_.pop_back();
   return chunk;
@@ -39,7 +40,7 @@ std::string_view Backlog::read(Offset from, Offset to) const {
   QUORATE_CHECK(start_ <= from && from <= to && to <= end_);
   if (from == to) return {};
   const std::size_t within = (from - start_) % chunk_bytes_;
-  return {chunks_[(from - start_) / chunk_bytes_].get() + within, std::min(chunk_bytes_ - within, to - from)};
+  return {chunk(from).get() + within, std::min(chunk_bytes_ - within, to - from)};
 }
 
 void Backlog::copy(Offset from, Offset to, std::string& out) const {
@@ -71,11 +72,15 @@ void Backlog::cut(Offset end) {
   QUORATE_CHECK(start_ <= end && end <= end_);
   end_ = end;
   chunks_.resize((end_ - start_ + chunk_bytes_ - 1) / chunk_bytes_);
+  if (chunks_.empty() || chunks_.back().use_count() == 1) return;
+  const Chunk shared = std::exchange(chunks_.back(), new_chunk());
+  std::copy_n(shared.get(), chunk_bytes_, chunks_.back().get());
 }
 
 void Backlog::trim(Offset offset) {
   while (start_ + chunk_bytes_ <= std::min(offset, end_)) {
-    if (spare_.size() < kMaxSpareChunks) spare_.push_back(std::move(chunks_.front()));
+    if (spare_.size() < kMaxSpareChunks && chunks_.front().use_count() == 1)
+      spare_.push_back(std::move(chunks_.front()));
     chunks_.pop_front();
     start_ = start_ + chunk_bytes_;
   }

@@ -13,6 +13,8 @@ namespace quorate::replication {
 
 class Backlog {
  public:
+  using Chunk = std::shared_ptr<char[]>;
+
   explicit Backlog(std::size_t chunk_bytes) : chunk_bytes_(chunk_bytes) {}
 
   Offset start() const { return start_; }
@@ -21,6 +23,8 @@ class Backlog {
   void append(std::string_view bytes);
   // The bytes at `from` that lie together, up to `to`. Valid until the next cut, trim or restart.
   std::string_view read(Offset from, Offset to) const;
+  // What holds the byte at `at`. Whoever shares it keeps what read() returned from it valid and unchanged.
+  const Chunk& chunk(Offset at) const { return chunks_[(at - start_) / chunk_bytes_]; }
   // Appends all of [from, to) to `out`.
   void copy(Offset from, Offset to, std::string& out) const;
   // The longest run of whole entries at `from` that lies together before `to`. An entry that spans chunks is
@@ -33,8 +37,6 @@ class Backlog {
   void restart(Offset at);
 
  private:
-  using Chunk = std::unique_ptr<char[]>;
-
   Chunk new_chunk();
 
   std::size_t chunk_bytes_;

@@ -196,9 +196,9 @@ void Copy::executed(std::string_view entries) {
 
 bool Copy::apply_committed() { return stream_.apply_through(stream_.commit); }
 
-void Copy::write(const log::Record& record, std::string_view bytes) {
+void Copy::write(const log::Record& record, std::string_view bytes, const Backlog::Chunk& owner) {
   log::encode_head(head_, record, bytes.size());
-  log_end_ = disk_.append(head_, bytes);
+  log_end_ = disk_.append(head_, bytes, owner);
 }
 
 LogMark Copy::flush(bool sync) {
@@ -206,7 +206,7 @@ LogMark Copy::flush(bool sync) {
     const std::string_view bytes = stream_.backlog.read(logged_, end());
     const Offset from = std::exchange(logged_, logged_ + bytes.size());
     const LogMark log_from = log_end_;
-    write(log::Appended{std::min(stream_.commit, logged_)}, bytes);
+    write(log::Appended{std::min(stream_.commit, logged_)}, bytes, stream_.backlog.chunk(from));
     log_index_.appended(from, logged_, log_from, log_end_);
   }
   if (sync && sync_asked_ < log_end_) {

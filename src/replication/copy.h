@@ -96,7 +96,7 @@ class Copy {
 
  private:
   void load(Instant now);
-  void write(const log::Record& record, std::string_view bytes = {});
+  void write(const log::Record& record, std::string_view bytes = {}, const Backlog::Chunk& owner = {});
   void begin_snapshot(bool walk);
   bool snapshot_due(Instant now) const;
 

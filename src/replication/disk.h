@@ -54,8 +54,11 @@ class Disk {
   // asks for a turn. The other starts the next write if it is due, and returns when to call again.
   virtual void begin_turn() = 0;
   virtual Instant end_turn(Instant now) = 0;
-  // Adds one record, made of `head` and `body`, and returns the log's new end.
-  virtual LogMark append(std::string_view head, std::string_view body) = 0;
+  // Adds one record, made of `head` and `body`, and returns the log's new end. While it shares `owner`, the
+  // body must stay as it is. That spares a copy of a record that has to wait for room.
+  virtual LogMark append(std::string_view head, std::string_view body,
+                         const std::shared_ptr<char[]>& owner) = 0;
+  LogMark append(std::string_view head, std::string_view body) { return append(head, body, nullptr); }
   // Records up to here outlive the process. It trails the end only while some wait for room in the ring.
   virtual LogMark kept() const = 0;
   // Records up to here outlive the machine's power.

@@ -92,6 +92,12 @@ Instant Rounds::seal_at() const {
   return bytes >= options.step_bytes() / 4 ? earliest : std::max(earliest, sealed_at_ + options.round_gap);
 }
 
+// Where writes wait for two rounds, those may come sooner than the pace.
+Instant Rounds::rests_until() const {
+  const Duration gap = write_share_.scaled(context_.pace);
+  return sealed_at_ + (leisurely() && needs_sync() ? gap : std::max(gap, context_.pace));
+}
+
 Instant Rounds::due() const {
   // Where rounds are quick an acknowledgement comes first, and a timer would be set for nothing.
   const bool answer_comes = last_urgent_ > confirmed_ || (confirmed_ < sealed() && wanted_ && !urgent_);

@@ -37,7 +37,7 @@ class Rounds {
   void confirm(Round acknowledged, Offset synced, Instant now);
 
   // Until when it would seal nothing, whatever commands ran.
-  Instant rests_until() const { return sealed_at_ + write_share_.stretched(context_.pace); }
+  Instant rests_until() const;
   // Each acknowledgement wakes two processes. So while rounds are paced and most clients read, followers
   // acknowledge each at once, and report its sync with the next.
   bool leisurely() const { return context_.pace > 0us && write_share_.under(context_.options.few_writes); }

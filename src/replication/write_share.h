@@ -2,8 +2,6 @@
 // to suit them. None of this bears on safety.
 #pragma once
 
-#include <algorithm>
-
 #include "base/time.h"
 
 namespace quorate::replication {
@@ -14,13 +12,14 @@ class WriteShare {
 
   bool under(double few) const { return share_ < few; }
   // Reads wait for no disk, so they can gather for longer and still be answered as soon as writes would be.
-  Duration stretched(Duration pace) const {
-    return std::chrono::duration_cast<Duration>(pace * (1 + std::max(0.0, kLongestStretch - share_)));
+  // With many writes, this is less than `pace`.
+  Duration scaled(Duration pace) const {
+    return std::chrono::duration_cast<Duration>(pace * kLongestStretch * (1 - share_));
   }
 
  private:
   static constexpr double kClientsRemembered = 256;
-  static constexpr double kLongestStretch = 0.4;
+  static constexpr double kLongestStretch = 1.4;
 
   double share_ = 0.5;
 };

@@ -25,7 +25,8 @@ void LogWriter::start(const LogResumption& resumption) {
   ring_.start_at(end_);
 }
 
-std::uint64_t LogWriter::append(std::string_view head, std::string_view body) {
+std::uint64_t LogWriter::append(std::string_view head, std::string_view body,
+                                const std::shared_ptr<char[]>& owner) {
   const auto size = static_cast<std::uint32_t>(head.size() + body.size());
   const std::string_view prefix(reinterpret_cast<const char*>(&size), sizeof size);
   QUORATE_CHECK(prefix.size() + size <= ring_.capacity() * 3 / 4);
@@ -33,14 +34,16 @@ std::uint64_t LogWriter::append(std::string_view head, std::string_view body) {
   refill_ring();
   if (!overflow_.empty() || !ring_.push({prefix, head, body})) {
     QUORATE_PROBE("ring_full");
-    overflow_.emplace_back(prefix).append(head).append(body);
+    const std::string_view copied = owner ? "" : body;
+    overflow_.push_back({std::string(prefix).append(head).append(copied), body.substr(copied.size()), owner});
   }
   if (writer_ == Writer::kNone && filling() && !failing()) hand_to_thread();
   return end_;
 }
 
 void LogWriter::refill_ring() {
-  while (!overflow_.empty() && ring_.push({overflow_.front()})) overflow_.pop_front();
+  while (!overflow_.empty() && ring_.push({overflow_.front().copied, overflow_.front().shared}))
+    overflow_.pop_front();
 }
 
 // Other writes wait for the turn's end, by when more may have gathered.

@@ -22,7 +22,7 @@ class LogWriter {
   // ---- The data thread ----
 
   void start(const LogResumption& resumption);
-  std::uint64_t append(std::string_view head, std::string_view body);
+  std::uint64_t append(std::string_view head, std::string_view body, const std::shared_ptr<char[]>& owner);
   std::uint64_t end() const { return end_; }
   std::uint64_t kept() const { return overflow_.empty() ? end_ : ring_.head(); }
   void request_sync();
@@ -46,6 +46,12 @@ class LogWriter {
  private:
   // Who is writing. The log's thread may use `segments_` only as kThread, and the data thread otherwise.
   enum class Writer { kNone, kKernel, kThread };
+  // A record in two parts, of which the second lies in `owner`.
+  struct Waiting {
+    std::string copied;
+    std::string_view shared;
+    std::shared_ptr<char[]> owner;
+  };
 
   void refill_ring();
   bool filling() const { return ring_.head() - ring_.tail() >= ring_.capacity() / 4; }
@@ -66,7 +72,7 @@ class LogWriter {
 
   // The data thread's.
   std::uint64_t end_ = 0;
-  std::deque<std::string> overflow_;  // Records that wait for room in the ring.
+  std::deque<Waiting> overflow_;  // Records that wait for room in the ring.
   std::uint64_t sync_wanted_ = 0;
   std::uint64_t writing_to_ = 0;  // As kKernel.
   Instant write_at_ = kNever;

@@ -32,8 +32,9 @@ class Store::Parts final : public replication::Disk {
     return loaded;
   }
 
-  LogMark append(std::string_view head, std::string_view body) override {
-    return LogMark(log.append(head, body));
+  LogMark append(std::string_view head, std::string_view body,
+                 const std::shared_ptr<char[]>& owner) override {
+    return LogMark(log.append(head, body, owner));
   }
   LogMark kept() const override { return LogMark(log.kept()); }
   void begin_turn() override { log.begin_turn(); }

@@ -31,6 +31,19 @@ TEST(Backlog, BehavesAsAString) {
   }
 }
 
+TEST(Backlog, ASharedChunkKeepsWhatWasReadFromIt) {
+  for (const bool cut : {false, true}) {
+    Backlog backlog(4);
+    backlog.append("abcd");
+    const Backlog::Chunk owner = backlog.chunk({0});
+    const std::string_view read = backlog.read({0}, {4});
+    cut ? backlog.cut({2}) : backlog.trim({4});
+    backlog.append("XY");
+    EXPECT_EQ(read, "abcd");
+    EXPECT_EQ(backlog.read(backlog.start(), backlog.end()), cut ? "abXY" : "XY");
+  }
+}
+
 TEST(Backlog, GivesWholeEntriesOnly) {
   std::string stream;
   for (std::size_t size = 0; size < 70; ++size) {

@@ -236,6 +236,18 @@ TEST_F(StoreTest, RecordsWaitForRoomInTheRing) {
   EXPECT_EQ(records_[19], std::string(1000, 'a' + 19));
 }
 
+TEST_F(StoreTest, AWaitingRecordSharesItsBodyUntilItIsInTheRing) {
+  restart();
+  const auto owner = std::make_shared<char[]>(1000, 'b');
+  for (int i = 0; i < 20; ++i) disk().append("head", {owner.get(), 1000}, owner);
+  EXPECT_GT(owner.use_count(), 1);
+  append_synced("last");
+  EXPECT_EQ(owner.use_count(), 1);
+  restart();
+  ASSERT_EQ(records_.size(), 21);
+  EXPECT_EQ(records_[19], "head" + std::string(1000, 'b'));
+}
+
 TEST_F(StoreTest, ASnapshotReplacesTheLogBeforeIt) {
   restart();
   for (int i = 0; i < 10; ++i) append_synced(std::string(600, 'x'));
