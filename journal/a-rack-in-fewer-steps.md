@@ -85,6 +85,18 @@ The second row was a surprise: the simulator had promised much more. The machine
 So the outage was simply that work divided by those cores. A profile showed 1.6 s of it to be the FAILs of replicas that were already evicted, arriving just as clients reconnected. Of the rest,
 sending datagrams and rebuilding routes were about a seventh each, and no other item stood out. A return costs about 3 s of the bus threads, and was not cut much.
 
+### The stall at a rack's return
+
+It is the machine's processor time, and not a wait in the protocol:
+
+- The simulator charges no processor time. There a return stalls no shard for over 10 ms, killed or paused (`--lose-rack kill --nodes 210 --return 15`).
+- With 126 real nodes on a busy machine, stalls began in 37 of the 42 shards within 70 ms of each other, as a killed rack returned.
+  Only 18 of them had a copy on that rack.
+- A profile of 540 nodes at a return, on an overloaded machine, was flat. Receiving and sending datagrams took about a quarter of the bus threads' time
+  each, and rebuilding routes an eighth. Each of 77 returning nodes tells every other node, and all of that lands on one machine's cores.
+
+No single cut would bring 368 ms to 100, so nothing was changed, and the aim stays missed on one machine.
+
 ## Measured on 105 machines
 
 680bbf3, which lacks the last three rows, with 540 nodes at 2,000,000 ops/s. A round trip took 7 ms at the median and 18 at p99. One run of each, in ms from the fault.

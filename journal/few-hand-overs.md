@@ -35,3 +35,9 @@ difference of 40% of a share is acted on. A batch touches each host once, and ba
 | 60, 7, 9 | 9 | 4 + 12 | 0 + 8 | 4 | 4 |
 | 180, 7, 6 | 26 | 2 + 39 | 0 + 26 | 4 | 3 |
 | 180, 7, 16 | 25 | 0 + 46 | 0 + 25 | 8 | 6 |
+
+## A step that came too soon
+
+In about one run of four at 540 nodes, one more hand-over followed between two other racks. While only some copies had caught up, the best step
+available took a primary from a host that had none to spare, and that host had to be mended afterwards. So until every copy is back, a step between
+racks must also suit both hosts. With six nodes to a host, 2 of 8 seeds had the extra hand-over before, and none of 12 after.

@@ -52,7 +52,11 @@ class Balance {
     count(*step.to, 1);
   }
 
+  // A step that upsets a host can wait, since a copy that is catching up may soon offer a better one.
   bool evens_racks(const HandOver& step) {
+    const bool suits_hosts =
+        hosts_[step.from->host].excess() > kRounding && hosts_[step.to->host].excess() < -kRounding;
+    if (!settled_ && !suits_hosts) return false;
     return gain(racks_[step.from->rack], racks_[step.to->rack], settled_ ? kRackSlack : kUnsettledSlack) > 0;
   }
 
