@@ -86,7 +86,7 @@ void show_plan(const tools::Restore& restore) {
 
 int restore(const Arguments& arguments, const Settings& settings) {
   fmt::print(stderr, "Checking the backup\n");
-  const tools::Restore restore(settings.job(), chosen_slots(arguments, settings), settings.replace);
+  tools::Restore restore(settings.job(), chosen_slots(arguments, settings), settings.replace);
   show_plan(restore);
   restore.check();
   if (settings.plan_only) return 0;

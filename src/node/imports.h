@@ -4,6 +4,8 @@
 
 #include <cstddef>
 
+#include "base/ids.h"
+
 namespace quorate::node {
 
 class Imports {
@@ -11,9 +13,11 @@ class Imports {
   // One import, for as long as it lives.
   class Guard {
    public:
-    explicit Guard(Imports& imports) : imports_(imports) { ++imports_.count_; }
+    Guard(Imports& imports, Tenure began_in) : tenure(began_in), imports_(imports) { ++imports_.count_; }
     Guard(const Guard&) = delete;
     ~Guard() { --imports_.count_; }
+
+    const Tenure tenure;
 
    private:
     Imports& imports_;

@@ -5,6 +5,7 @@ import threading
 
 import pytest
 from harness import QUORATE, key_in, quorate, wait_until
+from harness.process import Process
 
 
 def fill(cluster):
@@ -229,3 +230,51 @@ def test_a_restore_fails_watches_and_wakes_blocked_clients(make_cluster, folder)
         cluster.run("restore", cluster.address, folder / "backup")
         assert watcher.pipeline([["MULTI"], ["SET", "balance", 0], ["EXEC"]])[2] is None
         assert worker.read() == ["jobs", "one"]
+
+
+@pytest.mark.parametrize("hand_overs, replace", [(1, True), (2, True), (1, False)])
+def test_a_shard_is_handed_over_in_the_middle_of_a_restore(make_cluster, folder, hand_overs, replace):
+    cluster = make_cluster(shards=1)
+    script, reads = fill(cluster)
+    for number in range(200):
+        assert cluster.call("RPUSH", f"list:{number}", number, "x" * 100_000) == 2
+    reads += [("DBSIZE",), *(("LLEN", f"list:{number}") for number in range(200))]
+    expected = [cluster.primary().call(*read) for read in reads]
+    cluster.run("backup", cluster.address, folder / "backup")
+    first = cluster.primary()
+    assert first.call("SCRIPT", "FLUSH") == "OK"
+    restore = Process(folder / "restore.log")
+    options = ["--replace", "--yes"] if replace else []
+
+    def paused_half_way():
+        if restore.running:  # It was paused too late.
+            restore.resume()
+            restore.wait_down()
+        assert first.call("FLUSHALL") == "OK"
+        restore.spawn([QUORATE, "restore", cluster.address, str(folder / "backup"), *options])
+        while restore.running and first.call("DBSIZE") == 0:
+            pass
+        if restore.running:
+            restore.pause()
+        return 0 < first.call("DBSIZE") < 150
+
+    try:
+        wait_until(paused_half_way)
+        # After two, the first primary is back, but the other may have expired a half-restored key.
+        for heir in [cluster.replicas()[0], first][:hand_overs]:
+            cluster.wait_healthy()
+            assert heir.call("CLUSTER", "FAILOVER") == "OK"
+            wait_until(lambda heir=heir: cluster.primary() is heir, "the hand-over")
+        assert cluster.call("SET", "meanwhile", "written") == "OK"
+        restore.resume()
+        assert restore.wait_down() == (0 if replace else 1), restore.log()
+    finally:
+        restore.kill()
+    if not replace:
+        assert "handed its shard over; the restore is incomplete" in restore.log()
+        assert cluster.call("GET", "meanwhile") == "written"
+        return
+    assert "restored again from its start" in restore.log()
+    assert [cluster.primary().call(*read) for read in reads] == expected
+    assert cluster.call("EVALSHA", script, 1, "hold") == "12.50"
+    cluster.wait_identical()

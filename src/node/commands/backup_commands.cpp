@@ -62,6 +62,11 @@ void import_entries(Call& call) {
   const auto& parts = parts_of(call);
   const std::string_view entries = call[2];
   if (entries.size() > kLargestImport) return call.fail("ERR Too many entries at once");
+  // Another primary knew of no import, and may have expired keys that were half restored.
+  auto& extras = client_of(call).extras();
+  const Tenure tenure = parts.replica.view()->tenure;
+  if (extras.importing && extras.importing->tenure != tenure)
+    return call.fail("READONLY The shard has changed its primary since this import began");
   std::string_view rest = entries;
   std::vector<Slot> dropped;
   std::bitset<kLibrarySlot + 1> touched;
@@ -88,7 +93,7 @@ void import_entries(Call& call) {
   parts.replica.executed(entries);
   call.executor.parts().slots_rewritten([&](Slot slot) { return touched[slot]; });
   call.executor.parts().current.wrote = true;
-  client_of(call).extras().importing.emplace(parts.imports);
+  extras.importing.emplace(parts.imports, tenure);
   call.reply.ok();
 }
 

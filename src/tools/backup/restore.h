@@ -1,6 +1,8 @@
 // Loads a backup, or some of its slots, into a cluster of any size.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "tools/backup/contents.h"
 #include "tools/backup/shards.h"
 
@@ -25,11 +27,15 @@ class Restore {
   const SlotSet& slots() const { return contents_.slots(); }
   const std::vector<Target>& targets() const { return targets_; }
   // Throws unless the data fits, every target takes writes, and no key is in the way without `replace`.
-  void check() const;
-  void run(BackupProgress& progress) const;
+  void check();
+  void run(BackupProgress& progress);
 
  private:
-  void load(BackupProgress& progress) const;
+  // Repeats `step` at the shard's next primary for as long as the one that it asks has handed over.
+  void at_primary(Target& target, absl::FunctionRef<void()> step);
+  void check(const Target& target) const;
+  // Returns those that changed their primary meanwhile, and so hold only some of their data.
+  std::vector<Target*> load(const std::vector<Target*>& targets, BackupProgress& progress) const;
 
   const BackupJob job_;
   const bool replace_;
