@@ -126,5 +126,43 @@ Thousands of operations per CPU-second, in each of three runs of `bench/gateway 
 The aim was twice nutcracker when pipelined. Small values give 2.6 to 4.0 times, but mixed sizes only 1.5: there the kernel takes 58% of the time, and copying most of the rest.
 At 11,000 a second each operation costs two wake-ups in either proxy, so the lead is only 1.15.
 
-The shard's cost for stored replies is bounded, not isolated, because each proxy batches differently. It was between 14% worse and 32% better than behind nutcracker, run by run.
-At c0f9d24, pipelines were 9 to 15% worse in all three runs.
+Larger spare buffers and a prefetch of the next request (b484508) were meant to close that gap, since a profile on a busy machine put a tenth of the time in growing buffers. They gained nothing that a quiet machine could show, and
+were removed. These are alternate runs of 2 s on mixed sizes:
+
+| Build | Gateway | nutcracker, in the same run | Ratio |
+| --- | --- | --- | --- |
+| 17b638a, without them | 224, 218, 153 | 137, 141, 102 | 1.63, 1.55, 1.49 |
+| 798b4d8, with them | 205, 203, 164 | 122, 133, 128 | 1.68, 1.52, 1.29 |
+
+So the aim stays missed for mixed sizes. The manual has the first row, and 798b4d8's figures for the other loads. There, pipelines of small values gave 2.6 to 2.7 times nutcracker, and 200 connections flat out 1.5 to 1.9.
+What is left is copying: 14% of the time in the kernel, and 11% in the gateway. Even with none of the second, the ratio would be 1.8.
+
+## What exactly-once costs a shard
+
+Comparing the shard behind the two proxies seemed to show no cost: it was between 14% worse and 32% better behind the gateway, run by run. But each proxy batches differently, and that hid it. `bench/stored-replies` sends identical batches with
+and without tags, in alternate slices of 250 ms. These are three runs at 798b4d8, on a quiet machine:
+
+| In flight | Extra processor time | Stored bytes |
+| --- | --- | --- |
+| 16 | 3.0, 3.3, 0.3% | 840 |
+| 256 | 15.6, 13.7, 18.2% | 8,000 |
+| 4,096 | 30.5, 22.9, 25.5% | 130,000 |
+
+Memory follows the requests in flight, as intended. The aim of under 10% of processor time holds for shallow batches, such as those of 100 gateways that bring a shard 11,000 operations a second, and is missed for deep ones. A profile on a busy machine
+showed no single cause. `SessionTable::store` was the largest part, at 3% of all samples, half of it in cache misses on the old replies that it drops. The rest is spread over parsing the tag, and writing, sending and applying one more effect on three copies.
+
+## The wait after a take-over, in a large cluster
+
+The aim was 20 ms and a round trip. `bench/failover --gateway --racks 7 --keys 100000 --repeats 2` ran once for each row at 798b4d8, on a quiet machine with the folders on tmpfs. The figures are the median, p90 and worst of all
+the shards that were taken over, in ms.
+
+| Options | Killed rack | Paused rack |
+| --- | --- | --- |
+| `--shards 30 --hosts 3 --rate 10000 --connections 1000` | Not timed, but the whole outage was 29 at worst | 3, 5, 5 |
+| `--shards 180 --hosts 10 --rate 20000 --connections 3000` | 47, 72, 124 | 51, 63, 67 |
+| The same with `--rate 50000` | 98, 108, 185 | 100, 114, 193 |
+
+It is met at 90 nodes and missed at 540. There the middle shard's first write came 30 ms after the middle take-over, against 2 or 3 at 90 nodes. The one lone primary whose loss could be timed took 9 ms. So the cost comes with a rack's loss, when 460
+nodes handle the news on the cores that the gateway uses too; how much of it separate machines would remove is not known. The last row was an overload. The one gateway carried 38,000 operations a second, and 521,000 requests timed out.
+
+The guess that the gateway spends that time on its map of 180 shards found no support. In a profile at that size, on a machine too busy for the run to finish, the map and the upkeep of links took 3% of its time, and the kernel 74%. Nothing was changed.

@@ -18,6 +18,7 @@ namespace {
 
 constexpr int kEventsPerTurn = 256;
 constexpr std::size_t kFreshBufferBytes = 512;
+constexpr std::size_t kLargestSpareBuffer = 16 << 10;
 constexpr std::size_t kMaxSpareBuffers = 256;
 
 void control(const os::Fd& epoll, int operation, int fd, std::uint32_t events) {
@@ -157,8 +158,7 @@ void Loop::lend(resp::Buffer& buffer) {
 
 void Loop::take_back(resp::Buffer& buffer) {
   resp::Buffer taken = std::move(buffer);
-  const bool worth_keeping =
-      taken.capacity() >= kFreshBufferBytes && taken.capacity() <= largest_spare_buffer_;
+  const bool worth_keeping = taken.capacity() >= kFreshBufferBytes && taken.capacity() <= kLargestSpareBuffer;
   if (!worth_keeping || spare_buffers_.size() >= kMaxSpareBuffers) return;
   taken.clear();
   spare_buffers_.push_back(std::move(taken));

@@ -42,8 +42,6 @@ class Loop final : public os::AsyncWriter {
   // opens. Throws std::system_error if the system does not allow it.
   void use_uring();
   void choose_io(Io io);
-  // For a loop that relays large values, whose buffers would otherwise grow afresh in every turn.
-  void keep_spare_buffers_up_to(std::size_t bytes) { largest_spare_buffer_ = bytes; }
   // Memory whose mapping keeps the streams' sockets open, even after their descriptors have closed.
   std::array<std::span<std::byte>, 2> socket_holders() const;
   bool uses_uring() const { return uring_ != nullptr; }
@@ -95,7 +93,6 @@ class Loop final : public os::AsyncWriter {
   // Links go before clients: their peers' answers are what the next replies wait for.
   std::array<std::vector<Stream*>, 2> with_output_;
   std::vector<resp::Buffer> spare_buffers_;
-  std::size_t largest_spare_buffer_ = 16 << 10;
   std::unique_ptr<char[]> read_buffer_;
   bool turn_again_ = false;  // A stream's owner may have been waiting for output that has now gone.
   std::uint64_t turns_ = 0;

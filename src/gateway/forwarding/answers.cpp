@@ -2,7 +2,6 @@
 #include <fmt/core.h>
 
 #include "base/numbers.h"
-#include "base/prefetch.h"
 #include "base/testing.h"
 #include "gateway/forwarding/forwarder.h"
 #include "resp/errors.h"
@@ -34,11 +33,6 @@ void Forwarder::on_reply(DataLink& link, std::string_view reply) {
   link.preamble_replies = 0;
   link.in_flight.pop_front();
   request.progress.link = nullptr;
-  if (!link.in_flight.empty()) {
-    // Large replies have pushed it out of the cache since it was sent.
-    const auto* const next = reinterpret_cast<const char*>(link.in_flight.front());
-    for (std::size_t offset = 0; offset < sizeof(Request); offset += 64) prefetch(next + offset);
-  }
 
   const bool tagged = request.kind != Kind::kRead;
   const bool final =

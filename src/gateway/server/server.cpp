@@ -16,7 +16,6 @@ namespace quorate::gateway {
 namespace {
 
 constexpr auto kClientKeepAlive = 120s;
-constexpr std::size_t kLargestSpareBuffer = 128 << 10;
 constexpr Duration kCheckFilesEvery = 1s;
 
 // Half of the descriptors are for clients, and a sixth each for private links, subscribers' and the others.
@@ -39,7 +38,6 @@ class Server {
                  }),
         gateway_(sockets_, settings_.core, table) {
     loop_.choose_io(settings_.io);
-    loop_.keep_spare_buffers_up_to(kLargestSpareBuffer);
     if (settings_.address) {
       os::Fd socket = os::listen_tcp(os::Endpoint::resolve(*settings_.address));
       os::keep_alive(socket.get(), kClientKeepAlive);
