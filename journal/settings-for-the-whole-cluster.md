@@ -39,7 +39,8 @@ until its next comparison, up to 5 s later. Meanwhile it forwarded `READONLY` re
 A follower's `Ack` has the digest of the users that it has saved. The tool waits until each slot has a primary whose whole wait set shows the primary's own
 digest, and a primary admits only a follower that shows it. So by induction every copy that can serve a slot has the change, for the same reason that it has
 every write. A forwarded read and the offer of a move carry the digest too. The price is that `quorate user` fails while a shard is down. Commands that touch
-no key are not covered, since they pass no primary.
+no key pass no primary, so they only wait for a returning node's first comparison, for a second at most. Refusing them until it succeeds would lock
+operators out of a cluster that needs `quorate recover`.
 
 ## The secret
 

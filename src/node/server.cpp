@@ -78,6 +78,7 @@ Server::Server(Settings initial, std::string version, NodeResources resources)
   executor_.set_served({}, {});
   links_.set_user(Purpose::kReplication, replication_host_);
   dispatcher_.serve_http = std::bind_front(&http::Site::serve, &site_);
+  dispatcher_.doubts_logins = std::bind_front(&SharedStore::catching_up, &live_.store);
 }
 
 FamilyParts Server::family_parts() {

@@ -151,6 +151,8 @@ def test_a_password_that_was_removed_gains_nothing_at_a_node_that_was_away(make_
         away.start()
 
     attempts = [("GET", "k"), ("ACL", "SHARE", "app", 99, "SET", "on", ">old", "~*", "+@all")]
+    if fault == "pause":  # These do not wait long for nodes that are frozen.
+        attempts += [("ACL", "SETUSER", "backdoor", "on", "nopass", "+@all"), ("CONFIG", "GET", "dir")]
     clients = [Connection(away.host, away.port) for _ in attempts]
     for client, attempt in zip(clients, attempts):
         client.send(("AUTH", "app", "old"), ("READONLY",), attempt)
@@ -161,6 +163,19 @@ def test_a_password_that_was_removed_gains_nothing_at_a_node_that_was_away(make_
             assert isinstance([client.read() for _ in range(3)][2], Error)
     wait_until(lambda: all(logs_in(node, "app", "new") for node in cluster.nodes), "the new password")
     assert not any(logs_in(node, "app", "old") for node in cluster.nodes)
+    assert "backdoor" not in away.call("ACL", "USERS")
+
+
+def test_an_operator_gets_into_a_node_that_comes_back_alone(make_cluster, folder):
+    cluster = make_cluster(shards=1)
+    password = write(folder / "p", "ops")
+    cluster.run("user", cluster.address, "ops", "on +@all", "--add-password-file", password)
+    for node in cluster.nodes:
+        node.kill()
+    node.start()
+    with node.connect() as client:
+        assert client.call("AUTH", "ops", "ops") == "OK"
+        assert client.call("ACL", "WHOAMI") == "ops"
 
 
 def test_a_replica_that_missed_a_change_without_knowing_serves_no_removed_password(make_cluster, folder):

@@ -28,6 +28,7 @@ struct Connection final : net::Stream, commands::Session, serving::Client {
     kYielded,    // It has had its share of this turn.
     kQueued,     // Its next request is for a large value, and others were waiting.
     kCongested,  // It has too much output unsent.
+    kDoubted,    // Its next request waits for this node to learn whether its login still stands.
     kParked,     // Its next request waits, unexecuted, for the gate.
     kBlocked,    // In a blocking command.
     kDeferred,   // Waiting for a LateAnswer.

@@ -167,6 +167,9 @@ bool Dispatcher::run(Connection& client, const Prepared& request) {
       refuse(client, request, *refusal);
       return true;
     }
+  } else if ((client.password != 0 || !client.authenticated) && !client.blocked && doubts_logins(now_)) {
+    wait(client, State::kDoubted);
+    return false;
   }
   execute(client, request, need);
   return true;

@@ -30,6 +30,8 @@ class Dispatcher {
   std::function<std::size_t(Connection&, std::string_view)> serve_http;
   // Takes the input of a READONLY client at a replica. Empty unless the primary is to answer its start.
   std::function<LateAnswer(Connection&, std::string_view, Instant)> forward_reads;
+  // Whether the node is about to learn of changes to users that it may have missed.
+  std::function<bool(Instant)> doubts_logins;
 
   // Sends what the executor has published once the barrier is passed.
   void hold_messages(const replication::Barrier& barrier);

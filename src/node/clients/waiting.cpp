@@ -7,6 +7,7 @@ namespace quorate::node {
 namespace {
 
 constexpr Duration kLinger = 1s;
+constexpr Duration kAskAboutLoginsEvery = 5ms;
 // With many clients waiting, passes over them are spaced out to take a small share of the thread's time.
 constexpr std::size_t kClientsPerMicrosecond = 4;
 constexpr std::size_t kFewClients = 256;
@@ -118,6 +119,8 @@ std::optional<Instant> Dispatcher::poll(Connection& client) {
   switch (client.state) {
     case State::kCongested:
       return is_congested(client) ? std::optional(kNever) : std::nullopt;
+    case State::kDoubted:
+      return doubts_logins(now_) ? std::optional(now_ + kAskAboutLoginsEvery) : std::nullopt;
     case State::kParked:
       return poll_parked(client);
     case State::kDeferred:

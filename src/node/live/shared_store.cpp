@@ -9,6 +9,7 @@ namespace {
 constexpr Duration kShortestGap = 100ms;
 constexpr Duration kLongestGap = 5s;
 constexpr std::size_t kPeersWhenBehind = 8;
+constexpr Duration kTimeToCatchUp = 1s;
 constexpr Duration kSaveAgainAfter = 1s;
 constexpr std::size_t kMaxFrameBytes = 64 << 20;
 
@@ -87,6 +88,7 @@ void SharedStore::note_absence(const cluster::Routing& routing, Instant now) {
   const bool stalled = now > std::exchange(ticked_at_, now) + kLongestTickGap;
   if (!dropped && !stalled && !routing.isolated) return;
   behind_ = true;
+  catch_up_by_.reset();
   asked_ = agreed_ = 0;
   for (const LinkId link : std::exchange(dialled_, {})) links_.close(link);
   compare_gap_ = kShortestGap;
@@ -131,6 +133,7 @@ void SharedStore::end_comparison(LinkId link, bool agreed) {
 Instant SharedStore::tick(const cluster::Routing& routing, Instant now) {
   note_absence(routing, now);
   if (routing.shards.empty() || routing.isolated) return save(now);
+  if (!catch_up_by_) catch_up_by_ = now + kTimeToCatchUp;
   if (now >= compare_at_) compare(routing, now);
   return std::min(save(now), compare_at_);
 }

@@ -32,6 +32,10 @@ class SharedStore final : LinkUser {
 
   // Whether it may have missed a change: from a start, a stall or a partition until it has compared again.
   bool behind(Instant now) const { return behind_ || now > ticked_at_ + kLongestTickGap; }
+  // The first moments of that, unless no other node is in reach: an operator must still be able to get in.
+  bool catching_up(Instant now) const {
+    return (behind_ && now < catch_up_by_) || now > ticked_at_ + kLongestTickGap;
+  }
 
   // Compares with these too, and drops any comparisons that the last call left unfinished.
   void compare_with(std::span<const Address> nodes);
@@ -71,6 +75,7 @@ class SharedStore final : LinkUser {
   bool behind_ = true;
   bool in_sync_ = false;
   Instant ticked_at_{};
+  std::optional<Instant> catch_up_by_;  // Set once it can begin.
   Instant compare_at_{};
   Duration compare_gap_;
   net::Mailbox<Outcome> outcomes_;
