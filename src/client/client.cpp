@@ -63,7 +63,7 @@ void Client::flush() {
 
 resp::Reply Client::receive() {
   flush();
-  for (const Instant deadline = os::now() + timeout_;; read_some(deadline)) {
+  for (Instant deadline = kNever;; read_some(deadline)) {
     std::string_view left = unread();
     resp::Reply reply;
     const resp::ReadStatus status = resp::read_reply(left, reply);
@@ -73,6 +73,7 @@ resp::Reply Client::receive() {
       return reply;
     }
     if (consumed_ > 0) input_.erase_front(std::exchange(consumed_, 0));
+    if (deadline == kNever) deadline = os::now() + timeout_;  // Most replies of a pipeline need no clock.
   }
 }
 

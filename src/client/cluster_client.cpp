@@ -11,6 +11,8 @@ namespace quorate::client {
 namespace {
 
 constexpr Duration kPause = 20ms;
+// A node works on the start of a long pipeline while the rest is encoded.
+constexpr std::size_t kCommandsPerWrite = 256;
 
 }  // namespace
 
@@ -44,12 +46,13 @@ std::vector<std::size_t> ClusterClient::attempt(const std::vector<Routed>& comma
                                                 std::vector<resp::Reply>& replies) try {
   if (const std::uint64_t fetches = watcher_->fetches(); std::exchange(fetches_seen_, fetches) != fetches)
     redirects_.clear();
-  std::map<Slot, Address> owners;  // One for each slot, though the map may change meanwhile.
   std::map<Address, std::vector<std::size_t>> by_node;
+  // One node for each slot, though the map may change meanwhile.
+  std::map<Slot, std::vector<std::size_t>*> by_slot;
   for (const std::size_t index : pending) {
-    const auto [owner, fresh] = owners.try_emplace(commands[index].slot);
-    if (fresh) owner->second = owner_of(owner->first);
-    by_node[owner->second].push_back(index);
+    std::vector<std::size_t>*& indices = by_slot[commands[index].slot];
+    if (indices == nullptr) indices = &by_node[owner_of(commands[index].slot)];
+    indices->push_back(index);
   }
   std::vector<std::size_t> again;
   for (auto& [node, indices] : by_node) {
@@ -62,8 +65,12 @@ std::vector<std::size_t> ClusterClient::attempt(const std::vector<Routed>& comma
       indices.clear();
       continue;
     }
-    for (const std::size_t index : indices) client_at(node).queue(commands[index].command);
-    client_at(node).flush();
+    Client& client = client_at(node);
+    for (std::size_t queued = 0; const std::size_t index : indices) {
+      client.queue(commands[index].command);
+      if (++queued % kCommandsPerWrite == 0) client.flush();
+    }
+    client.flush();
   }
   for (const auto& [node, indices] : by_node) {
     for (const std::size_t index : indices) {

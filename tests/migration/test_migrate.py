@@ -37,6 +37,31 @@ def test_copies_everything_between_any_shapes(make_peers, make_cluster, inward, 
     assert all(server.call("FCALL", "fare", 0) == 1 for server in target)
 
 
+@pytest.mark.parametrize("peer_shards", [0, 1])
+def test_small_strings_are_read_together_and_other_types_among_them_are_not_lost(
+    make_peers, make_cluster, peer_shards
+):
+    (peer,), cluster = make_peers(peer_shards), make_cluster(shards=2, replicas=0)
+    keys = [f"{{{number % 50}}}{number}" for number in range(30_000)]
+    writes = [
+        ("RPUSH", key, n) if n % 11 == 0 else ("SET", key, n * (n % 3) or "", *("PXAT", FAR + n) * (n % 2))
+        for n, key in enumerate(keys)
+    ]
+    with peer.connect() as connection:
+        connection.pipeline(writes)
+    assert "The two sides match" in migrate([peer], cluster.nodes).stdout
+    gets = int(re.search(r"calls=(\d+)", peer.info("commandstats")["cmdstat_mget"])[1])
+    assert peer_shards or gets < len(keys)  # The copy and the comparison each read them all.
+
+    reads = [
+        read
+        for n, key in enumerate(keys)
+        for read in (("LPOP" if n % 11 == 0 else "GET", key), ("PEXPIRETIME", key))
+    ]
+    with peer.connect() as connection, cluster.add_gateway().connect() as copy:
+        assert copy.pipeline(reads) == connection.pipeline(reads)
+
+
 def fail_over(servers):
     """Kills a primary, one with a large key if there is one, and has a replica take its place."""
     old = max(primaries(servers), key=lambda each: each.call("EXISTS", "large stream") == 1)

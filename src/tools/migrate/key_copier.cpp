@@ -10,6 +10,22 @@ namespace {
 
 // A server closes the connection that sends it more.
 constexpr std::size_t kMaxPayloadBytes = (512 << 20) - (64 << 10);
+constexpr std::size_t kLongestSetPayload = 1024;
+
+// Redis and Valkey take a short string faster by SET than by RESTORE.
+Command write_command(Dump& dump) {
+  if (dump.payload.size() <= kLongestSetPayload && rdb::holds_string(dump.payload) &&
+      rdb::version_of(dump.payload)) {
+    Command command{"SET", dump.key, ""};
+    command[2] = rdb::read_payload(dump.payload).strings[0];
+    if (dump.deadline > 0) command.insert(command.end(), {"PXAT", std::to_string(dump.deadline)});
+    return command;
+  }
+  Command command{"RESTORE", dump.key,  std::to_string(std::max<std::int64_t>(dump.deadline, 0)),
+                  "",        "REPLACE", "ABSTTL"};
+  command[3] = std::move(dump.payload);
+  return command;
+}
 
 }  // namespace
 
@@ -81,13 +97,8 @@ std::vector<client::Routed> KeyCopier::commands_for(std::vector<Dump>& dumps, bo
     Command& command = commands.emplace_back(key_slot(dump.key)).command;
     bytes += dump.key.size() + dump.payload.size();
     large_.copied(dump, changed);
-    if (dump.deadline == Dump::kAbsent || !dump.error.empty()) {
-      command = {"UNLINK", dump.key};
-    } else {
-      command = {"RESTORE", dump.key,  std::to_string(std::max<std::int64_t>(dump.deadline, 0)),
-                 "",        "REPLACE", "ABSTTL"};
-      command[3] = std::move(dump.payload);
-    }
+    const bool absent = dump.deadline == Dump::kAbsent || !dump.error.empty();
+    command = absent ? Command{"UNLINK", dump.key} : write_command(dump);
   }
   progress_.bytes_copied += bytes;
   if (!changed) progress_.keys_copied += dumps.size();

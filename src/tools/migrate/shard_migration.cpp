@@ -13,6 +13,8 @@ namespace {
 
 constexpr Duration kShortestRound = 10ms;
 constexpr Duration kShortestSlice = 100ms;  // Of a pass over the keys, between two rounds.
+// Both sides are idle for a moment between slices, so those are longer when no changes or rate wait on them.
+constexpr Duration kUnhurriedSlice = 500ms;
 constexpr Duration kComplainEvery = 5s;
 constexpr Duration kRetryAfter = 20ms;
 constexpr Duration kQuiet = 50ms;  // The source must take no write for this long at the end.
@@ -51,8 +53,9 @@ bool ShardMigration::step() {
   catch_up();
   if (progress_.phase != Phase::kDone) {
     if (finishing) throw std::runtime_error("a shard had to be copied again at the last moment");
+    const Duration slice = feed_ || job_.max_rate != 0 ? kShortestSlice : kUnhurriedSlice;
     os::now() < rested_at_ ? std::this_thread::sleep_for(std::min(kShortestRound, rested_at_ - os::now()))
-                           : advance(std::max(os::now() - start, kShortestSlice));
+                           : advance(std::max(os::now() - start, slice));
     return false;
   }
   if (job_.mode == Mode::kFollow && !finishing) {

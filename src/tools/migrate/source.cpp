@@ -11,6 +11,7 @@ namespace {
 constexpr std::string_view kWhich = "the source";
 constexpr std::string_view kNoMoves = "Slots must not move on the source during a migration";
 constexpr std::size_t kMaxBatchKeys = 4000;
+constexpr std::size_t kMaxKeysPerGet = 16;
 // A batch may turn out far larger than the last. It is then passed on in parts.
 constexpr std::size_t kMaxHeldBytes = 32 << 20;
 
@@ -81,7 +82,7 @@ void Source::read(absl::FunctionRef<Keys(std::size_t)> next, rdb::Dialect dialec
                   absl::FunctionRef<void(std::vector<Dump>)> take) {
   Keys not_strings;
   for (Batch following;;) {
-    // Redis's DUMP tries to compress each string, which takes several times as long as GET.
+    // Redis's DUMP tries to compress each string, which takes several times as long as MGET.
     const Way usual = mostly_strings_ && !side_.is_quorate() ? Way::kGet : Way::kDump;
     Batch batch;
     for (std::string& key : std::exchange(not_strings, {})) batch.emplace_back(std::move(key), Way::kDump);
@@ -95,10 +96,12 @@ void Source::read(absl::FunctionRef<Keys(std::size_t)> next, rdb::Dialect dialec
   }
 }
 
-void Source::request(const Batch& batch, rdb::Dialect dialect) {
-  for (const auto& [key, way] : batch) {
+void Source::request(Batch& batch, rdb::Dialect dialect) {
+  for (std::size_t i = 0; i < batch.size(); ++i) {
+    const auto& [key, way, shares_get] = batch[i];
     if (way == Way::kDumpWithOffset) reader_.queue({"MULTI"});
-    reader_.queue(way == Way::kGet ? Command{"GET", key} : side_.dump(key, dialect));
+    if (way != Way::kGet) reader_.queue(side_.dump(key, dialect));
+    if (way == Way::kGet && !shares_get) request_strings(std::span(batch).subspan(i));
     reader_.queue({"PEXPIRETIME", key});
     if (way == Way::kDumpWithOffset) {
       reader_.queue({"ROLE"});
@@ -108,15 +111,29 @@ void Source::request(const Batch& batch, rdb::Dialect dialect) {
   reader_.flush();
 }
 
-// Returns the keys for which GET was the wrong guess.
+// Asks for the first key and those right after it that may share its MGET. Newer servers scan slot by slot.
+// A reply is held whole, so keys share one only while values are small enough to fill a batch by number.
+void Source::request_strings(std::span<Wanted> rest) {
+  Command command{"MGET", rest[0].key};
+  const Slot slot = key_slot(rest[0].key);
+  const std::size_t most = batch_keys_ == kMaxBatchKeys ? kMaxKeysPerGet : 1;
+  for (Wanted& next : rest.subspan(1, std::min(rest.size(), most) - 1)) {
+    if (next.way != Way::kGet || (side_.clustered() && key_slot(next.key) != slot)) break;
+    next.shares_get = true;
+    command.push_back(next.key);
+  }
+  reader_.queue(command);
+}
+
+// Returns the keys for which MGET was the wrong guess.
 Keys Source::collect(Batch batch, absl::FunctionRef<void(std::vector<Dump>)> take) {
   Keys not_strings;
   std::vector<Dump> held;
   std::size_t bytes = 0, string_bytes = 0, passed_on = 0;
-  for (auto& [key, way] : batch) {
-    std::optional<Dump> dump = receive(key, way);
+  for (Wanted& wanted : batch) {
+    std::optional<Dump> dump = wanted.way == Way::kGet ? receive_string(wanted) : receive(wanted);
     if (!dump) {
-      not_strings.push_back(std::move(key));
+      not_strings.push_back(std::move(wanted.key));
       continue;
     }
     const std::size_t size = dump->key.size() + dump->payload.size();
@@ -139,22 +156,35 @@ Keys Source::collect(Batch batch, absl::FunctionRef<void(std::vector<Dump>)> tak
   return not_strings;
 }
 
-std::optional<Dump> Source::receive(std::string& key, Way way) {
-  resp::Reply first = reader_.receive();
-  if (way != Way::kDumpWithOffset) {
-    const resp::Reply deadline = reader_.receive();
-    if (way == Way::kGet && first.is_error() && first.text.starts_with("WRONGTYPE")) return std::nullopt;
-    if (way == Way::kGet && first.type == resp::Type::kBulk) {
-      rdb::Value value;
-      value.strings.push_back(first.text);
-      first.text = rdb::write_payload(value, {});
-    }
-    return Dump(std::move(key), std::move(first), deadline, kWhich);
+// Nothing, if the key has another type or MGET was refused. DUMP then tells which.
+std::optional<Dump> Source::receive_string(Wanted& wanted) {
+  if (!wanted.shares_get) {
+    resp::Reply all = reader_.receive();
+    check_server(all, kWhich);
+    strings_ = std::move(all.elements);
+    std::ranges::reverse(strings_);
   }
+  const resp::Reply deadline = reader_.receive();
+  if (strings_.empty()) return std::nullopt;
+  resp::Reply string = std::move(strings_.back());
+  strings_.pop_back();
+  if (string.is_null() && deadline.integer != Dump::kAbsent) return std::nullopt;
+  if (!string.is_null()) {
+    rdb::Value value;
+    value.strings.push_back(string.text);
+    string.text = rdb::write_payload(value, {});
+  }
+  return Dump(std::move(wanted.key), std::move(string), deadline, kWhich);
+}
+
+Dump Source::receive(Wanted& wanted) {
+  resp::Reply first = reader_.receive();
+  if (wanted.way == Way::kDump)
+    return Dump(std::move(wanted.key), std::move(first), reader_.receive(), kWhich);
   for (int queued = 0; queued < 3; ++queued) check_server(reader_.receive(), kWhich);
   resp::Reply all = reader_.receive();
   if (all.elements.size() != 3) throw client::RefusedError("the source: " + all.describe());
-  Dump dump(std::move(key), std::move(all.elements[0]), all.elements[1], kWhich);
+  Dump dump(std::move(wanted.key), std::move(all.elements[0]), all.elements[1], kWhich);
   dump.offset = offset_in(all.elements[2]);
   return dump;
 }

@@ -3,6 +3,8 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <span>
+
 #include "tools/migrate/side.h"
 
 namespace quorate::migrate {
@@ -59,12 +61,19 @@ class Source {
 
  private:
   enum class Way { kDump, kDumpWithOffset, kGet };
-  using Batch = std::vector<std::pair<std::string, Way>>;
+  struct Wanted {
+    std::string key;
+    Way way;
+    bool shares_get = false;  // Its value comes in the same MGET as that of the key before.
+  };
+  using Batch = std::vector<Wanted>;
 
   Address primary() const;
-  void request(const Batch& batch, rdb::Dialect dialect);
+  void request(Batch& batch, rdb::Dialect dialect);
+  void request_strings(std::span<Wanted> rest);
   Keys collect(Batch batch, absl::FunctionRef<void(std::vector<Dump>)> take);
-  std::optional<Dump> receive(std::string& key, Way way);
+  Dump receive(Wanted& wanted);
+  std::optional<Dump> receive_string(Wanted& wanted);
   std::uint64_t offset_in(const resp::Reply& role) const;
 
   const Side& side_;
@@ -72,6 +81,7 @@ class Source {
   std::shared_ptr<const client::SlotMap> map_;
   client::Client client_;
   client::Client reader_;
+  std::vector<resp::Reply> strings_;  // What is left of the last MGET's reply, the next value last.
   std::size_t batch_keys_ = 8;
   bool mostly_strings_ = false;  // Of the last batch's bytes.
   std::uint64_t bytes_read_ = 0;
