@@ -26,6 +26,7 @@ Agent::Parts::Parts(Boot start, const Options& settings, Instant now)
 }
 
 void Agent::Parts::refresh_entry() {
+  controller.heed_own_fail();
   own_entry.refresh({.status = *assignment.status(),
                      .wanted_shard = assignment.wanted_shard(),
                      .reassigned = assignment.reassigned(),

@@ -125,6 +125,8 @@ struct Timing {
   Duration stuck_after = 300ms;   // A link that a catch-up has filled may stall for less, and recover.
   Duration unheard_after = 60ms;  // Of an examination in which the stream stays quiet.
   Duration relief_patience = pause_limit * 3 / 2 + 200ms;  // For a slow primary to hand over.
+  Duration lossy_relief_patience =
+      pause_limit / 3 + 200ms;                      // The same if its link drops much, and may be full.
   Duration disk_relief_patience = pause_limit / 2;  // The same if only its disk is slow, which may be hung.
   Duration shun_for = 10min;                        // No primary is moved to a host where one was slow.
 

@@ -5,6 +5,7 @@
 #include "node/clients/dispatcher.h"
 #include "node/links/links.h"
 #include "node/overruled.h"
+#include "os/tcp_info.h"
 
 namespace quorate::node {
 
@@ -28,6 +29,10 @@ class ReplicationHost final : public replication::Host, public LinkUser {
     parts_.links.send(link, head, body);
   }
   std::size_t unsent(LinkId link) const override { return parts_.links.unsent(link); }
+  replication::PacketCounts packets(LinkId link) const override {
+    const os::SegmentCounts counts = os::segment_counts(parts_.links.fd(link));
+    return {counts.sent, counts.lost};
+  }
   void close(LinkId link) override { parts_.links.close(link); }
   void report(replication::Report report) override { parts_.bus.report(std::move(report)); }
   bool set_aside(const replication::Overruled& copy) override {

@@ -25,6 +25,12 @@ constexpr Test kChronic{64, 16, 64, 1};
 // Losses on the primary's link strike its followers at about the same time, but seldom in one slice.
 constexpr std::size_t kSlicesOfDoubt = 2;
 
+// In how many slices a link must have lost packets.
+constexpr unsigned kLossesToEvict = 16;
+constexpr unsigned kLossesToDoubt = 3;
+constexpr unsigned kLossesToKeepOut = 2;
+constexpr std::uint64_t kCleanPacketsToReturn = 100;
+
 Duration usual_wait(const Pace& pace, const Test& test) {
   return std::max(pace.longest(test.sample, test.outliers), pace.tail().value_or(Duration::zero()));
 }
@@ -42,6 +48,7 @@ Comparison::Comparison(const Timing& timing, Instant now)
     : timing_(timing),
       noise_(timing.noise_half_life),
       self_doubt_(timing),
+      link_doubt_(timing),
       wary_until_(now + timing.wary_for),
       slice_ends_(now),
       expected_(now + timing.idle_slice) {}
@@ -53,7 +60,10 @@ void Comparison::watch(const Member& member, bool linked, bool in_record, Instan
     follower->pace.update({goal_.barrier, now}, {}, now);
     restart_silence(*follower, now);
   }
-  if (in_record && !follower->in_record) follower->pace.forgive();  // It has served its time for those.
+  if (in_record && !follower->in_record) {  // It has served its time.
+    follower->pace.forgive();
+    follower->losses.forgive();
+  }
   follower->in_record = in_record;
   if (!linked && !in_record)
     std::erase_if(followers_, [&](const Follower& each) { return &each == follower; });
@@ -101,6 +111,10 @@ void Comparison::heard(CopyId copy, const Progress& progress, bool took_bytes, I
   restart_silence(*follower, now);
 }
 
+void Comparison::counted(CopyId copy, PacketCounts counts) {
+  if (Follower* follower = find(followers_, copy)) follower->losses.end_slice(counts);
+}
+
 Duration Comparison::silence(const Follower& follower, Instant now) const {
   return follower.pace.owes() ? now - follower.silent_since : Duration::zero();
 }
@@ -128,7 +142,9 @@ bool Comparison::may_blame(Instant now) const {
 
 bool Comparison::is_silent(CopyId copy, Instant now) const {
   const Follower* follower = find(followers_, copy);
-  return follower != nullptr && silence(*follower, now) >= silence_limit(now);
+  // A link that trickles raises the limit with its own gaps, and may be declared FAIL before it is reached.
+  const Duration limit = std::min(silence_limit(now), kNoiseMargin * timing_.silence_limit);
+  return follower != nullptr && silence(*follower, now) >= limit;
 }
 
 Instant Comparison::due() const {
@@ -171,7 +187,11 @@ void Comparison::look(Follower& follower, std::size_t witnesses, Verdicts& verdi
   }
   follower.quiet_at = std::min(follower.quiet_at, now);
   verdicts.quiet.push_back({follower.member.node, silent_for});
-  const Duration allowed = self_doubt_.fresh(now) ? 3 * limit : limit;
+  // A few losses in a row look like silence, and they may be on this machine's own link.
+  const bool others_lose = std::ranges::any_of(followers_, [&](const Follower& other) {
+    return &other != &follower && other.in_record && other.losses.bad_spell(1).lost > 0;
+  });
+  const Duration allowed = doubts_itself(now) || others_lose ? 3 * limit : limit;
   const Instant evict_at = std::max({follower.silent_since + allowed, follower.quiet_at + limit / 4});
   follower.look_at = std::min(now < evict_at ? evict_at : kNever, now + timing_.slice);
 
@@ -225,63 +245,91 @@ std::optional<Verdicts::Eviction> Comparison::slowness(const Pace& pace, const F
   return std::nullopt;
 }
 
+// Its recent losses, if they stand out from those of enough others. Otherwise none.
+PacketCounts Comparison::lossiness(const Follower& follower, unsigned lossy_slices,
+                                   std::size_t witnesses) const {
+  const PacketCounts spell = follower.losses.bad_spell(lossy_slices);
+  if (spell.lost == 0) return {};
+  const auto better = [&](const Follower& other) {
+    return &other != &follower && other.in_record && other.losses.far_better_than(spell);
+  };
+  return std::cmp_less(std::ranges::count_if(followers_, better), witnesses) ? PacketCounts() : spell;
+}
+
+std::optional<Verdicts::Eviction> Comparison::sickness(const Follower& follower, std::size_t witnesses,
+                                                       Instant now) const {
+  const PacketCounts spell = lossiness(follower, kLossesToEvict, witnesses);
+  if (spell.lost == 0)
+    return doubts_itself(now) ? std::nullopt : slowness(follower.pace, &follower, witnesses, now);
+  QUORATE_PROBE("follower_lossy");
+  return Verdicts::Eviction{follower.member.copy,
+                            fmt::format("{} of {} packets to it were lost, and far fewer to another replica",
+                                        spell.lost, spell.sent),
+                            Symptom::kLateAnswers};
+}
+
 void Comparison::end_slice(std::size_t witnesses, Probation& probation, Verdicts& verdicts, Instant now) {
   slice_ends_ = now + timing_.slice;
   own_disk_.end_slice(busy_, now);
-  std::optional<Duration> least_wait;
   bool owed = own_disk_.owes();
   for (Follower& follower : followers_) {
-    if (!follower.in_record) continue;
-    const Duration wait =
-        follower.pace.end_slice(busy_, now) ? follower.pace.longest_round(kSlicesOfDoubt) : Duration::zero();
-    least_wait = std::min(least_wait.value_or(Duration::max()), std::max(wait, silence(follower, now)));
-    owed |= follower.pace.owes();
+    // What a sick copy takes must not become the measure of the others when it is back.
+    const bool on_probation = !follower.in_record && probation.bars(follower.member.node);
+    const Pace::Slice* slice = follower.pace.end_slice(busy_ && !on_probation, now);
+    follower.lag =
+        std::max(slice ? follower.pace.longest_round(kSlicesOfDoubt) : 0us, silence(follower, now));
+    owed |= follower.in_record && follower.pace.owes();
+    if (slice && on_probation) watch_probation(follower, slice->wait, probation, now);
   }
-  watch_probations(probation, now);
 
-  if (busy_ && may_blame(now) && !self_doubt_.fresh(now)) {
+  if (busy_ && may_blame(now)) {
     for (const Follower& follower : followers_) {
-      auto eviction = follower.in_record ? slowness(follower.pace, &follower, witnesses, now) : std::nullopt;
+      auto eviction = follower.in_record ? sickness(follower, witnesses, now) : std::nullopt;
       if (!eviction) continue;
       QUORATE_PROBE("follower_slow");
       verdicts.evictions.push_back(std::move(*eviction));
     }
   }
   verdicts.bar = tail() ? slow_bar(*tail(), timing_.slow_margin) : timing_.blind_bar;
-  if (busy_) verdicts.symptom = own_symptom(least_wait, now);
+  if (busy_) verdicts.symptom = own_symptom(now);
   own_lateness_ = {};
   busy_ = std::exchange(commands_in_slice_, false) || (busy_ && owed);
 }
 
 // A copy costs nothing if it is not much slower than the slowest follower in sync or, if there is none,
 // than the primary's own disk.
-void Comparison::watch_probations(Probation& probation, Instant now) {
-  for (Follower& follower : followers_) {
-    const Pace::Slice* slice = follower.in_record ? nullptr : follower.pace.end_slice(busy_, now);
-    if (slice == nullptr || !probation.bars(follower.member.node)) continue;
-    std::optional<Duration> bar;
-    for (const Follower& other : followers_) {
-      if (other.in_record)
-        bar = std::max(bar, std::optional(timing_.slow_margin + 2 * usual_wait(other.pace, kAcute)));
-    }
-    if (!bar) bar = std::max(timing_.timely, timing_.slow_margin + 2 * usual_wait(own_disk_, kAcute));
-    probation.observe(follower.member.node, slice->wait <= bar, now);
-    if (slice->wait >= *bar + kNoiseMargin * timing_.silence_limit)
-      probation.start_over(follower.member.node, now);
+void Comparison::watch_probation(const Follower& follower, Duration wait, Probation& probation, Instant now) {
+  std::optional<Duration> bar;
+  for (const Follower& other : followers_) {
+    if (other.in_record)
+      bar = std::max(bar, std::optional(timing_.slow_margin + 2 * usual_wait(other.pace, kAcute)));
   }
+  if (!bar) bar = std::max(timing_.last_resort / 2, timing_.slow_margin + 2 * usual_wait(own_disk_, kAcute));
+  const bool lossy = follower.losses.lost_among_last(kCleanPacketsToReturn) &&
+                     lossiness(follower, kLossesToKeepOut, 1).lost > 0;
+  probation.observe(follower.member.node, wait <= bar && !lossy, now);
+  if (wait >= *bar + kNoiseMargin * timing_.silence_limit) probation.start_over(follower.member.node, now);
 }
 
-// It takes two followers to show that the trouble is not one of theirs.
-std::optional<Symptom> Comparison::own_symptom(std::optional<Duration> least_wait, Instant now) {
+// It takes two followers to show that the trouble is not one of theirs. A sick primary may have blamed one of
+// them already, so that one counts too.
+std::optional<Symptom> Comparison::own_symptom(Instant now) {
   const auto in_record = static_cast<std::size_t>(std::ranges::count(followers_, true, &Follower::in_record));
-  if (in_record < 2) return std::nullopt;
-  if (slowness(own_disk_, nullptr, in_record, now)) return self_doubt_.found(Symptom::kSlowDisk, now);
-  const bool all_quiet =
-      now >= excused_until_ && std::ranges::all_of(followers_, [](const Follower& follower) {
-        return !follower.in_record || follower.quiet_at != kNever;
-      });
-  if (all_quiet && *least_wait >= silence_limit(now)) all_silent_at_ = now;
-  return self_doubt_.observe(std::max(*least_wait, own_lateness_), all_quiet, now);
+  if (in_record == 0 || followers_.size() < 2) return std::nullopt;
+  if (in_record > 1 && slowness(own_disk_, nullptr, in_record, now))
+    return self_doubt_.found(Symptom::kSlowDisk, now);
+  Duration least_lag = Duration::max();
+  bool all_quiet = now >= excused_until_;
+  bool all_lossy = true;
+  for (const Follower& follower : followers_) {
+    if (!follower.in_record && in_record > 1) continue;
+    least_lag = std::min(least_lag, follower.lag);
+    all_quiet &= follower.quiet_at != kNever;
+    all_lossy = all_lossy && follower.losses.bad_spell(kLossesToDoubt).lost > 0;
+  }
+  if (all_quiet && least_lag >= silence_limit(now)) all_silent_at_ = now;
+  const auto symptom = self_doubt_.observe(std::max(least_lag, own_lateness_), all_quiet, now);
+  return symptom || !all_lossy ? symptom : link_doubt_.found(Symptom::kLateAnswers, now);
 }
 
 }  // namespace quorate::replication

@@ -2,6 +2,7 @@
 // late together, and so convicts none. Every limit also rises with the delays that healthy copies have shown.
 #pragma once
 
+#include "replication/losses.h"
 #include "replication/pace.h"
 #include "replication/probation.h"
 #include "replication/recent_worst.h"
@@ -22,6 +23,8 @@ class Comparison {
   void sealed(const Barrier& barrier, Instant now);
   void heard(CopyId copy, const Progress& progress, bool took_bytes, Instant now);
   void own_disk_synced(Offset end, Instant now);
+  bool slice_is_over(Instant now) const { return now >= slice_ends_; }
+  void counted(CopyId copy, PacketCounts counts);  // Once for each slice.
   void excuse_until(Instant until) { excused_until_ = std::max(excused_until_, until); }
 
   // ---- Verdicts ----
@@ -29,7 +32,7 @@ class Comparison {
   Instant due() const;
   // `witnesses` followers must be well, and stay, for another to be evicted.
   void judge(std::size_t witnesses, Probation& probation, Verdicts& verdicts, Instant now);
-  // It has been silent for long enough to be evicted.
+  // It has been silent for so long that the shard cannot count on it.
   bool is_silent(CopyId copy, Instant now) const;
   Duration own_sync_time() const { return own_disk_.longest(Pace::kSlices, 0); }  // The longest, lately.
 
@@ -39,6 +42,8 @@ class Comparison {
     bool in_record = false;
     Progress progress;
     Pace pace;
+    Losses losses;
+    Duration lag{};  // Of its rounds, in the last slices.
     Instant heard_at{};
     Instant silent_since{};     // It has owed something, and said nothing, since then.
     Instant look_at = kNever;   // When to do something about that.
@@ -49,15 +54,19 @@ class Comparison {
   Duration silence_limit(Instant now) const;
   Duration silence(const Follower& follower, Instant now) const;
   std::optional<Duration> tail() const;
+  bool doubts_itself(Instant now) const { return self_doubt_.fresh(now) || link_doubt_.fresh(now); }
   bool may_blame(Instant now) const;
   void restart_silence(Follower& follower, Instant now) const;
   void look(Follower& follower, std::size_t witnesses, Verdicts& verdicts, Instant now);
   void end_slice(std::size_t witnesses, Probation& probation, Verdicts& verdicts, Instant now);
   std::optional<Verdicts::Eviction> slowness(const Pace& pace, const Follower* of, std::size_t witnesses,
                                              Instant now) const;
+  PacketCounts lossiness(const Follower& follower, unsigned lossy_slices, std::size_t witnesses) const;
+  std::optional<Verdicts::Eviction> sickness(const Follower& follower, std::size_t witnesses,
+                                             Instant now) const;
   bool disk_hangs(const Pace& pace, const Pace& other, Instant now) const;
-  void watch_probations(Probation& probation, Instant now);
-  std::optional<Symptom> own_symptom(std::optional<Duration> least_wait, Instant now);
+  void watch_probation(const Follower& follower, Duration wait, Probation& probation, Instant now);
+  std::optional<Symptom> own_symptom(Instant now);
 
   const Timing& timing_;
   std::vector<Follower> followers_;
@@ -66,6 +75,7 @@ class Comparison {
   Offset own_synced_;
   RecentWorst noise_;  // Silences that came to nothing, and this thread's own lateness.
   SelfDoubt self_doubt_;
+  SelfDoubt link_doubt_;  // For losses, which must not wait for the long pauses that plain load brings.
   const Instant wary_until_;
   Instant excused_until_{};
   Instant all_silent_at_{};

@@ -94,6 +94,7 @@ void EvictionPolicy::began_admission(CopyId copy, Instant now) {
 
 void EvictionPolicy::left(CopyId copy, Instant now) {
   Follower* follower = find(followers_, copy);
+  if (follower != nullptr) follower->overdue_until = {};
   // A copy that ended is no reason to keep its successor waiting.
   if (follower != nullptr && follower->linked)
     probation_.begin(follower->member.node, std::exchange(follower->proven_slow, false), now);
@@ -172,19 +173,22 @@ void EvictionPolicy::apply_deadlines(Verdicts& verdicts, Instant now) {
   std::optional<Duration> least_late;
   for (const Follower& follower : followers_) {
     if (!follower.in_record || !follower.unfit.empty()) continue;
-    least_late = std::min(least_late.value_or(Duration::max()), lateness(follower, now));
+    // Over a link that trickles they are late by turns, so one that is on its way out speaks for no other.
+    const Duration at_least = now < follower.overdue_until ? timing_.timely : Duration::zero();
+    least_late = std::min(least_late.value_or(Duration::max()), std::max(lateness(follower, now), at_least));
   }
   const bool spare_all = least_late >= timing_.timely && least_late < timing_.evict_all_after;
   verdicts.abdicate = spare_all && least_late >= timing_.abdicate_after;
   if (verdicts.abdicate) QUORATE_PROBE("all_followers_late");
 
-  for (const Follower& follower : followers_) {
+  for (Follower& follower : followers_) {
     if (!follower.in_record) continue;
     const Duration late = lateness(follower, now);
     if (!follower.unfit.empty()) {
       verdicts.evictions.push_back({follower.member.copy, follower.unfit});
     } else if (!spare_all && late >= allowing_for_syncs(timing_.evict_after)) {
       verdicts.evictions.push_back({follower.member.copy, fmt::format("it is {} ms late", to_millis(late))});
+      follower.overdue_until = now + timing_.cut_off_after;
     } else if (has_hung_up(follower, now)) {
       verdicts.evictions.push_back({follower.member.copy, "it closed its link"});
     } else if (follower.hung_up_at != kNever && now < follower.hung_up_at + timing_.call_again) {

@@ -26,6 +26,8 @@ class EvictionPolicy {
   // `end` is how much of the stream it has.
   void acknowledged(CopyId copy, const Progress& progress, Offset end, Instant now);
   void own_disk_synced(Offset end, Instant now) { comparison_.own_disk_synced(end, now); }
+  bool wants_packet_counts(Instant now) const { return comparison_.slice_is_over(now); }
+  void counted(CopyId copy, PacketCounts counts) { comparison_.counted(copy, counts); }
   // The copy must leave the record, however timely it is.
   void unfit(CopyId copy, std::string reason, Instant now);
   // No copy counts as late or silent before then.
@@ -55,6 +57,7 @@ class EvictionPolicy {
     Offset end;
     Instant progress_at;          // When it last acknowledged more, or was given a round while it owed none.
     Instant hung_up_at = kNever;  // When its end closed the link, if it has made no other since.
+    Instant overdue_until{};      // Its eviction for lateness may yet be chosen.
     std::string unfit;
     bool proven_slow = false;  // By more than one silence.
   };

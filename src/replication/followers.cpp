@@ -160,6 +160,10 @@ void Followers::admit(const Link& link, Instant now) {
 void Followers::judge(Instant now) {
   links_.close_lingering(now);
   const Tenure tenure = context_.view->tenure;
+  if (policy_.wants_packet_counts(now)) {
+    for (const Link& link : links_.all())
+      policy_.counted(link.member.copy, context_.host.packets(link.downstream.link()));
+  }
   Verdicts verdicts = policy_.judge(now);
   for (Link& link : links_.all()) {
     if (std::ranges::count(verdicts.nudges, link.member.copy) > 0) link.downstream.nudge(now);

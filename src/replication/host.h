@@ -7,6 +7,7 @@
 #include "base/ids.h"
 #include "base/time.h"
 #include "replication/control.h"
+#include "replication/losses.h"
 #include "replication/progress.h"
 
 namespace quorate::replication {
@@ -40,6 +41,8 @@ class Host {
   virtual void send(LinkId link, std::string_view head, std::string_view body) = 0;
   // Bytes queued on the link that the kernel has not taken yet.
   virtual std::size_t unsent(LinkId link) const = 0;
+  // What the kernel has sent on the link, and had to send again.
+  virtual PacketCounts packets(LinkId) const { return {}; }
   // Drops the link and whatever is queued on it. No event follows for it.
   virtual void close(LinkId link) = 0;
 

@@ -77,6 +77,20 @@ bool Clients::await_writes(Instant since, Duration limit, Duration step, const S
   return world_.run_until(written, limit, step);
 }
 
+Duration Clients::longest_outage(Duration span) {
+  constexpr Duration kStep = 20ms;
+  const Instant since = world_.stage.now();
+  Duration longest{};
+  for (Instant now = since; now < since + span; now = world_.stage.now()) {
+    for (const Slot slot : slots_) {
+      longest = std::max(longest, now - std::max(since, world_.history.last_write(slot)));
+      if (Process* process = world_.process(primary(slot))) process->submit({slot, true});
+    }
+    world_.run_for(kStep);
+  }
+  return longest;
+}
+
 Outcome Clients::call(NodeNumber node, Command command) {
   if (world_.process(node) == nullptr) return Outcome::kRefused;
   const auto outcome = std::make_shared<std::optional<Outcome>>();

@@ -19,6 +19,9 @@ class Clients {
   // Runs the world until the node replies. A node that is silent for five seconds leaves it in doubt.
   Outcome call(NodeNumber node, Command command);
 
+  // Writes steadily to every slot for that long. Returns the longest that any of them took no write.
+  Duration longest_outage(Duration span);
+
  private:
   void send_burst();
   NodeNumber target(std::size_t key);

@@ -133,6 +133,8 @@ std::size_t DataSide::unsent(LinkId link) const {
   return links_.at(link).socket->unsent();
 }
 
+replication::PacketCounts DataSide::packets(LinkId link) const { return links_.at(link).socket->packets(); }
+
 void DataSide::close(LinkId link) {
   auto closed = links_.extract(link);
   if (closed.empty()) return;

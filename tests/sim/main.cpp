@@ -29,6 +29,7 @@ constexpr const char* kUsage = R"(usage: simulate [OPTION...]
   --capacity N     packets a second that a host can send, and receive (default: no limit)
   --queue N        packets that may wait at a host, each way (default 10000)
   --latency N      microseconds one way, at most (default 200)
+  --stagger N      a cut reaches the other hosts one by one, over N milliseconds
   --return N       then bring the rack back, and watch for N seconds
 )";
 
@@ -58,7 +59,7 @@ Loss loss_named(const std::string& name) {
 }
 
 Arguments parse(int count, char** words) {
-  constexpr std::array<option, 16> kOptions{{{"seed", required_argument, nullptr, 's'},
+  constexpr std::array<option, 17> kOptions{{{"seed", required_argument, nullptr, 's'},
                                              {"seeds", required_argument, nullptr, 'n'},
                                              {"nodes", required_argument, nullptr, 'N'},
                                              {"jobs", required_argument, nullptr, 'j'},
@@ -71,6 +72,7 @@ Arguments parse(int count, char** words) {
                                              {"capacity", required_argument, nullptr, 'c'},
                                              {"queue", required_argument, nullptr, 'q'},
                                              {"latency", required_argument, nullptr, 'l'},
+                                             {"stagger", required_argument, nullptr, 'g'},
                                              {"return", required_argument, nullptr, 'R'},
                                              {"break", required_argument, nullptr, 'b'}}};
   Arguments arguments;
@@ -91,6 +93,7 @@ Arguments parse(int count, char** words) {
     if (key == 'c') arguments.rack.capacity.packets_per_second = std::max(0, std::stoi(optarg));
     if (key == 'q') arguments.rack.capacity.queue = std::max(1, std::stoi(optarg));
     if (key == 'l') arguments.rack.latency = Duration(std::max(2, std::stoi(optarg)));
+    if (key == 'g') arguments.rack.stagger = std::chrono::milliseconds(std::stoi(optarg));
     if (key == 'R') arguments.rack.watch_return = std::chrono::seconds(std::stoi(optarg));
     if (key == '?') throw std::invalid_argument("bad option");
   }

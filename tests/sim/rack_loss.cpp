@@ -33,7 +33,7 @@ class Observer {
     world_.run_for(3s);
   }
 
-  Aftermath lose_a_rack(Loss loss, Duration watch_return) {
+  Aftermath lose_a_rack(Loss loss, Duration stagger, Duration watch_return) {
     const Nodes rack = world_.rack(0);
     const auto before = world_.records.newest();
     const unsigned take_overs = world_.events("take-over");
@@ -49,9 +49,7 @@ class Observer {
     suspicions_before_ = world_.events("suspect");
     result_.timeline = "     s  shards down  suspicions  datagrams  link packets  overflowed  longest wait\n";
     world_.stage.after(kRow, [this] { add_row(); });
-    world_.lose(rack, loss);
-    const bool recovered = clients_.await_writes(lost_at_, kPatience, 5ms);
-    result_.outage = world_.stage.now() - lost_at_;
+    const bool recovered = stagger > 0s ? cut_host_by_host(rack, stagger) : lose_at_once(rack, loss);
     if (recovered) world_.run_for(kAfterwards);
 
     result_.shards_down = shards_down();
@@ -70,6 +68,20 @@ class Observer {
     std::string name;
     std::uint64_t sent = 0;
   };
+
+  bool lose_at_once(const Nodes& rack, Loss loss) {
+    world_.lose(rack, loss);
+    const bool recovered = clients_.await_writes(lost_at_, kPatience, 5ms);
+    result_.outage = world_.stage.now() - lost_at_;
+    return recovered;
+  }
+
+  // Shards stop at different times, so the outage is the longest gap between the writes of any one.
+  bool cut_host_by_host(const Nodes& rack, Duration stagger) {
+    cut_off_gradually(world_, rack, stagger);
+    result_.outage = clients_.longest_outage(stagger + 1500ms);
+    return true;
+  }
 
   void regain(const Nodes& rack, Loss loss, Duration lasting, Aftermath& result) {
     const unsigned evictions = world_.events("evict");
@@ -130,6 +142,17 @@ class Observer {
 
 }  // namespace
 
+void cut_off_gradually(World& world, const Nodes& nodes, Duration stagger) {
+  std::map<unsigned, Nodes> hosts;
+  for (const NodeNumber node : world.all_but(nodes)) hosts[world.machine(node).host].push_back(node);
+  // As on real machines, where each host gets its firewall rule in turn: most at once, and the last few late.
+  for (const auto& [number, host] : hosts) {
+    const Duration delay =
+        world.stage.random.between(0us, world.stage.random.chance(0.15) ? stagger : stagger / 5);
+    world.stage.after(delay, [&world, nodes, host] { world.network.impair(nodes, host, {}); });
+  }
+}
+
 std::string Aftermath::summary() const {
   return fmt::format(
       "worst outage {:.3f} s{}; {} take-overs for {} primaries, {} renewals, {} suspicions, {} live copies "
@@ -143,7 +166,7 @@ std::string Aftermath::summary() const {
 }
 
 Aftermath lose_a_rack(const RackLoss& setting, Detail detail) {
-  return Observer(setting, detail).lose_a_rack(setting.loss, setting.watch_return);
+  return Observer(setting, detail).lose_a_rack(setting.loss, setting.stagger, setting.watch_return);
 }
 
 }  // namespace quorate::sim

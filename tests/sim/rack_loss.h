@@ -11,6 +11,7 @@ struct RackLoss {
   Capacity capacity;
   unsigned nodes_per_host = 0;  // Zero spreads the nodes over 35 hosts.
   Duration latency = 200us;
+  Duration stagger{};  // Of a partition.
   std::uint64_t seed = 1;
   Duration watch_return{};  // If set, the rack comes back and is watched for so long.
 };
@@ -32,6 +33,9 @@ struct Aftermath {
 
   std::string summary() const;
 };
+
+// Partitions the nodes from one other host after another.
+void cut_off_gradually(World& world, const Nodes& nodes, Duration stagger);
 
 // Throws the first Violation.
 Aftermath lose_a_rack(const RackLoss& setting, Detail detail = Detail::kSilent);

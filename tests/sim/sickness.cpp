@@ -20,8 +20,7 @@ bool suits_sickness(const Plan& plan) {
                      options.backlog_bytes >= 1 << 20;
   return plan.mix == Mix::kGeneral && plan.replicas >= 2 && plan.racks >= 3 && roomy && plan.latency <= 1ms &&
          plan.thread_lag <= 500us && plan.sync_time <= 2ms && options.timing.given.slow_margin <= 5ms &&
-         options.timing.given.evict_after <= Timeouts().evict_after &&
-         options.timing.link_patience > plan.cluster.timing.stuck_after * 2;
+         options.timing.given.evict_after <= Timeouts().evict_after;
 }
 
 void demand_routing_around(World& world, Slot slot) {

@@ -46,6 +46,8 @@ void Socket::transmit() {
   if (transmitting_ || peer_ == nullptr || (in_kernel_.empty() && !owes_end_)) return;
   transmitting_ = true;
   const auto passage = network_.pass(node_, peer_->node_, kLinkPackets, in_kernel_.size());
+  ++packets_.sent;
+  packets_.lost += !passage;
   retransmit_after_ =
       passage ? 0us : std::clamp(2 * retransmit_after_, network_.first_retransmit(), kRetransmitAfter);
   if (!passage) {

@@ -5,6 +5,7 @@
 #include <functional>
 #include <string>
 
+#include "replication/losses.h"
 #include "sim/network.h"
 
 namespace quorate::sim {
@@ -30,6 +31,7 @@ class Socket {
 
   void queue(std::string_view bytes) { unsent_ += bytes; }
   std::size_t unsent() const { return unsent_.size(); }
+  replication::PacketCounts packets() const { return packets_; }
   // Hands queued bytes to the kernel, as far as the window allows.
   void flush();
   // Moves what has come to the end of `bytes`. Returns false at the end of the stream.
@@ -58,6 +60,7 @@ class Socket {
   std::string unsent_;
   std::string in_kernel_;
   std::string arrived_;
+  replication::PacketCounts packets_;
   Duration retransmit_after_{};
   bool transmitting_ = false;
   bool closed_ = false;    // Its owner is done with it.

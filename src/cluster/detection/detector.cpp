@@ -238,7 +238,7 @@ Duration Detector::patience(const Watch& watch) const {
   if (outbox_.large_roll() && map_.leading()) {
     const Member* member = record.find(suspect);
     if (!member) return one_check + spread_delay();
-    if (watch.contact.refused() || (quick && can_spare(map_, record, *member))) return one_check;
+    if (watch.contact.refused() || (quick && has_enough_without(map_, record, *member))) return one_check;
   }
   for (const Member& member : record.in_sync) {
     if (member.node == map_.id) return {};

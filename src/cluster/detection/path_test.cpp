@@ -32,12 +32,51 @@ bool PathTest::spotless(Instant now) const {
   return answers(kSuspect) && late_groups(kSuspect, control_bar(now), {}, now) == 0;
 }
 
-Duration PathTest::control_bar(Instant now) const {
+bool PathTest::drops() const {
+  const auto lost = [](const Echo& echo) { return echo.answered[kSuspect] == kNever; };
+  return 10 * std::ranges::count_if(echoes_, lost) > std::ssize(echoes_);
+}
+
+Duration PathTest::quickest() const {
+  if (!answers(kSuspect)) return {};
+  Duration least = Duration::max();
+  for (const Echo& echo : echoes_) {
+    if (echo.answered[kSuspect] != kNever) least = std::min(least, echo.answered[kSuspect] - echo.sent);
+  }
+  return least;
+}
+
+Duration PathTest::percentile(Path path, std::size_t percent, Instant now) const {
   std::vector<Duration> waits;
-  for (const Echo& echo : echoes_) waits.push_back(echo.wait(kControl, now));
-  const auto usual = waits.begin() + static_cast<std::ptrdiff_t>(waits.size() * 9 / 10);
-  std::ranges::nth_element(waits, usual);
-  return replication::slow_bar(*usual, margin_);
+  for (const Echo& echo : echoes_) waits.push_back(echo.wait(path, now));
+  const auto wanted = waits.begin() + static_cast<std::ptrdiff_t>(waits.size() * percent / 100);
+  std::ranges::nth_element(waits, wanted);
+  return *wanted;
+}
+
+Duration PathTest::control_bar(Instant now) const {
+  return replication::slow_bar(percentile(kControl, 90, now), margin_);
+}
+
+// The floor comes from the shard's recent delays, so a sickness that has lasted raises it above itself. But a
+// sound machine's queues empty now and then, and over seconds it is never so much slower.
+bool PathTest::steadily_slow(Instant now) const {
+  return echoes_.size() >= kMaxEchoes &&
+         percentile(kSuspect, 40, now) > std::max(control_bar(now), 4 * percentile(kControl, 90, now));
+}
+
+Duration PathTest::bar(Instant now) const {
+  return steadily_slow(now) ? control_bar(now) : std::max(control_bar(now), floor_);
+}
+
+bool PathTest::looks_worse(Instant now) const {
+  const Duration limit = control_bar(now);
+  const std::size_t suspect = late_groups(kSuspect, limit, {}, now);
+  return suspect * 4 * kGroup >= echoes_.size() && suspect >= kOdds * late_groups(kControl, limit, {}, now);
+}
+
+bool PathTest::exhausted(Instant now) const {
+  return echoes_.size() >= kMaxEchoes || (echoes_.size() >= kUsualEchoes && !looks_worse(now));
 }
 
 std::size_t PathTest::late_groups(Path path, Duration bar, Instant since, Instant now) const {
@@ -64,8 +103,10 @@ PathTest::Finding PathTest::judge(Instant now) const {
   // them.
   const bool nearly_all = suspect >= kGroupsToConvict && suspect * 5 >= groups * 4;
   const bool many = suspect >= 2 * kGroupsToConvict && suspect * 3 >= groups;
-  if (goes_on && (nearly_all || many) && suspect >= kOdds * control) return Finding::kWorse;
-  return groups >= kGroupsToAcquit && suspect <= control ? Finding::kNoWorse : Finding::kOpen;
+  if (goes_on && (((nearly_all || many) && suspect >= kOdds * control) || steadily_slow(now)))
+    return Finding::kWorse;
+  const bool acquitted = groups >= kGroupsToAcquit && suspect <= control && !looks_worse(now);
+  return acquitted ? Finding::kNoWorse : Finding::kOpen;
 }
 
 std::string PathTest::describe(Instant now) const {

@@ -16,7 +16,8 @@ class PathTest {
  public:
   enum Path { kSuspect, kControl };
   enum class Finding { kOpen, kWorse, kNoWorse };
-  static constexpr std::size_t kMaxEchoes = 192;
+  static constexpr std::size_t kUsualEchoes = 192;
+  static constexpr std::size_t kMaxEchoes = 3 * kUsualEchoes;  // While the suspect looks much the worse.
 
   // A round trip is late if it stands out from the control's by `margin`, and is over `floor` too.
   PathTest(Duration margin, Duration floor) : margin_(margin), floor_(floor) {}
@@ -31,7 +32,10 @@ class PathTest {
   bool answers(Path path) const { return first_answer_[path] != kNever; }
   // The suspect has answered, and as promptly as the control.
   bool spotless(Instant now) const;
+  Duration quickest() const;  // The suspect's shortest round trip, or zero.
+  bool drops() const;         // It has left over a tenth of the echoes unanswered.
   Finding judge(Instant now) const;
+  bool exhausted(Instant now) const;  // More echoes would be of no use.
   std::string describe(Instant now) const;
 
  private:
@@ -42,8 +46,11 @@ class PathTest {
     Duration wait(Path path, Instant now) const { return std::min(answered[path], now) - sent; }
   };
 
+  Duration percentile(Path path, std::size_t percent, Instant now) const;
   Duration control_bar(Instant now) const;
-  Duration bar(Instant now) const { return std::max(control_bar(now), floor_); }
+  Duration bar(Instant now) const;
+  bool steadily_slow(Instant now) const;
+  bool looks_worse(Instant now) const;
   std::size_t late_groups(Path path, Duration bar, Instant since, Instant now) const;
 
   Duration margin_;

@@ -18,8 +18,11 @@ void Announcer::failed(const NodeEntry& entry) {
 void Announcer::chosen(const Record& record) {
   unannounced_.records = {record};
   const Record* last = map_.home_record();
-  if (!last || last->tenure != record.tenure || last->slots != record.slots)
+  if (!last || last->tenure != record.tenure || last->slots != record.slots) {
+    // A new primary may need these at once, and relays would keep the news from them for a while.
+    for (const Sidelined& dropped : record.sidelined) outbox_.send(dropped.node, unannounced_);
     return announce(Reach::kEveryone);
+  }
   for (const Member& member : record.in_sync) {
     if (!last->find(member.node)) outbox_.send(member.node, unannounced_);
   }

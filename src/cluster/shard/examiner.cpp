@@ -38,7 +38,7 @@ void Examiner::repeat_request() {
   --repeats_left_;
   timers_.wake_by(repeat_at_ = timers_.now() + timing_.examine_repeat);
   const Record* record = map_.led_record();
-  if (!record || record->tenure != request_.tenure || !can_spare(map_, *record, record->primary())) return;
+  if (!record || record->tenure != request_.tenure || !can_replace_primary(map_, *record)) return;
   const std::vector<const NodeEntry*> candidates = live_candidates(map_, *record);
   if (!candidates.empty()) outbox_.send(candidates.front()->id, request_);
 }
@@ -52,7 +52,8 @@ void Examiner::on(const Sender& from, const Examine& request) {
   if (request.symptom == Symptom::kSlowDisk)
     return convict(request.tenure,
                    {from.node, request.symptom,
-                    "as the primary, its disk was much slower than its replicas' disks", true});
+                    "as the primary, its disk was much slower than its replicas' disks", true},
+                   timing_.disk_relief_patience);
   begin(*record);
   if (!examination_) return;
   examination_->symptom = std::max(examination_->symptom, std::optional(request.symptom));
@@ -72,7 +73,9 @@ void Examiner::on(const replication::Quiet& quiet) {
 void Examiner::begin(const Record& record) {
   if (examination_ && examination_->tenure == record.tenure) return;
   examination_.reset();
-  for (const NodeEntry* control : live_candidates(map_, record)) {
+  std::vector<const NodeEntry*> controls = live_candidates(map_, record);
+  std::ranges::copy(returning_nodes(map_, record), std::back_inserter(controls));
+  for (const NodeEntry* control : controls) {
     if (control == &map_.self()) continue;
     QUORATE_PROBE("primary_examined");
     ++examinations_;
@@ -97,15 +100,20 @@ void Examiner::on(const Sender& from, const Echo& echo) {
 }
 
 bool Examiner::examine(Examination& examination) {
-  auto& [tenure, symptom, ends, test, began, next_echo] = examination;
+  auto& [tenure, symptom, ends, test, began, next_echo, convicted] = examination;
   const Record* record = map_.home_record();
   if (!record || record->tenure != tenure) return false;
   if (!timers_.reached_or_wake(next_echo)) return true;
   const Instant now = timers_.now();
+  // By now a link that merely delays has brought back every echo, and one that is full has not.
+  if (convicted) {
+    if (test.drops()) press_at_ = now;
+    return false;
+  }
 
   // Both ends of the stream are running, and datagrams pass, yet the stream does not. No drain could end.
   const bool stuck = symptom == Symptom::kNoAnswers;
-  const Duration patience = std::max(timing_.stuck_after, 5 * test.floor());
+  const Duration patience = std::max({timing_.stuck_after, 5 * test.floor(), 3 * test.quickest()});
   if (stuck && quiet_since(ends[PathTest::kSuspect], began + timing_.unheard_after, patience) &&
       test.answers(PathTest::kSuspect) && test.answers(PathTest::kControl)) {
     outbox_.send(ends[PathTest::kSuspect], StepDown{tenure, true});
@@ -115,18 +123,19 @@ bool Examiner::examine(Examination& examination) {
   if (finding == PathTest::Finding::kWorse) {
     QUORATE_PROBE("primary_found_slow");
     convict(tenure,
-            {ends[PathTest::kSuspect], Symptom::kLateAnswers, "as the primary, " + test.describe(now), true});
-    return false;
+            {ends[PathTest::kSuspect], Symptom::kLateAnswers, "as the primary, " + test.describe(now), true},
+            timing_.relief_patience);
+    convicted = true;
+    timers_.wake_by(next_echo = now + timing_.lossy_relief_patience);
+    return true;
   }
-  if ((finding == PathTest::Finding::kNoWorse && !stuck) || test.sent() == PathTest::kMaxEchoes) return false;
+  if ((finding == PathTest::Finding::kNoWorse && !stuck) || test.exhausted(now)) return false;
   outbox_.send(ends, Echo{examinations_, static_cast<std::uint32_t>(test.send(now)), last_examined_.serial});
   timers_.wake_by(next_echo = now + timing_.echo_every);
   return true;
 }
 
-void Examiner::convict(Tenure tenure, Sidelined why) {
-  const Duration patience =
-      why.symptom == Symptom::kSlowDisk ? timing_.disk_relief_patience : timing_.relief_patience;
+void Examiner::convict(Tenure tenure, Sidelined why, Duration patience) {
   controller_.relieve(tenure, std::move(why));
   if (std::exchange(convicted_, tenure) == tenure) return;
   convicted_at_ = timers_.now();
@@ -144,9 +153,13 @@ void Examiner::press_overdue_relief() {
   timers_.wake_by(press_at_ = timers_.now() + timing_.ask_again);
 }
 
-void Examiner::on(const Sender&, const StepDown& request) {
+void Examiner::on(const Sender& from, const StepDown& request) {
   const Record* record = map_.led_record();
-  if (!record || record->tenure != request.tenure || !can_spare(map_, *record, record->primary())) return;
+  if (!record || record->tenure != request.tenure) return;
+  // It has said so once already, but over a link that drops much.
+  if (map_.self().abdicated == request.tenure) outbox_.reply(from, News{.nodes = {map_.self()}});
+  if (request.unheard ? !can_spare(map_, *record, record->primary()) : !can_replace_primary(map_, *record))
+    return;
   const auto still_quiet = [&](const Member& member) {
     return quiet_since(member.node, timers_.now() - timing_.unheard_after);
   };
@@ -157,8 +170,8 @@ void Examiner::on(const Sender&, const StepDown& request) {
 
 void Examiner::turn() {
   repeat_request();
-  press_overdue_relief();
   if (examination_ && !examine(*examination_)) examination_.reset();
+  press_overdue_relief();
   // A peer that is never heard again sends no Heard.
   std::erase_if(quiet_, [&](const auto& quiet) {
     return timers_.reached(quiet.second.reported + timing_.eviction_lasts);

@@ -45,13 +45,14 @@ class Examiner {
     PathTest test;
     Instant began;
     Instant next_echo;
+    bool convicted = false;  // Then it only waits for the last answers.
   };
 
   bool calm() const;
   bool quiet_since(const NodeId& node, Instant since, Duration at_least = {}) const;
   void repeat_request();
   void begin(const Record& record);
-  void convict(Tenure tenure, Sidelined why);
+  void convict(Tenure tenure, Sidelined why, Duration patience);
   void press_overdue_relief();
   // False once it is over.
   bool examine(Examination& examination);

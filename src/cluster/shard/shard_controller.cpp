@@ -41,6 +41,20 @@ void ShardController::on(const Sender&, const Candidacy& candidacy) {
   if (vacancy_ && candidacy.tenure == vacancy_->tenure()) vacancy_->rival_at_work(timers_.now());
 }
 
+// A primary that most voters cannot reach may hear of its FAIL through one that still can. If it merely
+// refuted that, it would call off each take-over, and its shard would wait until the last path was cut.
+void ShardController::heed_own_fail() {
+  const Record* record = map_.led_record();
+  if (!record || map_.self().alive() || map_.self().run != map_.run) return;
+  const bool whole = record->in_sync.size() >= map_.copies() &&
+                     std::ranges::none_of(record->in_sync, [this](const Member& member) {
+                       return detector_.misses(member.node);
+                     });
+  if (whole || live_candidates(map_, *record).empty()) return;
+  QUORATE_PROBE("failed_primary_abdicated");
+  pending_.on(replication::Abdicate{record->tenure});
+}
+
 bool ShardController::invited(const Invitation& invitation, const Record& record) const {
   return invitation.tenure == record.tenure && !timers_.reached(invitation.until);
 }
@@ -48,12 +62,11 @@ bool ShardController::invited(const Invitation& invitation, const Record& record
 // A replica whose whole rack is silent goes with no wait for its FAIL, if the shard can spare it.
 WantedChanges ShardController::wanted_changes() const {
   WantedChanges wanted = pending_.wanted_changes();
-  const Record& record = *map_.led_record();
-  const auto lost = std::ranges::find_if(record.in_sync, [&](const Member& member) {
-    return detector_.lost_with_its_rack(member.node) && can_spare(map_, record, member);
-  });
-  if (lost != record.in_sync.end() && wanted.evict.empty())
-    wanted.evict.push_back({lost->copy, "it is silent, and so are other hosts of its rack"});
+  for (const Member& member : map_.led_record()->in_sync) {
+    if (detector_.lost_with_its_rack(member.node))
+      wanted.evict.push_back({member.copy, "it is silent, and so are other hosts of its rack",
+                              replication::Symptom::kNoAnswers, true});
+  }
   return wanted;
 }
 

@@ -50,6 +50,8 @@ class ShardController {
   // Takes over from the primary of that tenure by a planned hand-over, and drops it as slow.
   void relieve(Tenure tenure, Sidelined why);
 
+  // Call it before this node's entry is refreshed, which refutes a FAIL.
+  void heed_own_fail();
   void finish_ballot();
   void turn();
   std::optional<Prepare> speculative_request() const;  // To go with the detector's checks.

@@ -189,7 +189,8 @@ std::optional<Change> change_as_primary(const Map& map, const Record& base,
   release_replicas(map, change);
   for (const WantedChanges::Eviction& eviction : wanted_changes.evict) {
     const Member* member = change.record.find(eviction.copy);
-    if (member && !base.led_by(eviction.copy) && eviction.early && can_spare(map, change.record, *member))
+    if (!member || base.led_by(eviction.copy) || !eviction.early) continue;
+    if ((eviction.with_its_rack ? has_enough_without : can_spare)(map, change.record, *member))
       drop_slow(map, change, *member, {member->node, *eviction.early, eviction.reason});
   }
   for (const Sidelined& slow : base.sidelined) {
@@ -235,9 +236,9 @@ std::optional<Change> succeed(const Map& map, const Record& base, const NodeEntr
 std::optional<Change> relieve(const Map& map, const Record& base, const NodeEntry& self, Epoch epoch,
                               const Sidelined& why) {
   std::optional<Change> change = succeed(map, base, self, epoch);
-  if (!change || why.node != base.primary().node || !can_spare(map, change->record, base.primary()))
-    return std::nullopt;
-  drop_slow(map, *change, base.primary(), why);
+  if (!change || why.node != base.primary().node || !can_replace_primary(map, base)) return std::nullopt;
+  // Otherwise it stays as a replica, until the copy that it dropped is back and shows it up.
+  if (can_spare(map, change->record, base.primary())) drop_slow(map, *change, base.primary(), why);
   return change;
 }
 

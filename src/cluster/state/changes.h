@@ -23,6 +23,7 @@ struct WantedChanges {
     CopyId copy;
     std::string reason;
     std::optional<replication::Symptom> early;  // As in replication::Evict.
+    bool with_its_rack = false;                 // Then it does not matter how many hosts are slow elsewhere.
   };
   std::vector<Member> admit;
   std::vector<Eviction> evict;

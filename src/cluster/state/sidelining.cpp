@@ -30,7 +30,7 @@ bool too_many_are_slow(const Map& map, const NodeEntry& node) {
 
 }  // namespace
 
-bool can_spare(const Map& map, const Record& record, const Member& member) {
+bool has_enough_without(const Map& map, const Record& record, const Member& member) {
   const NodeEntry* node = map.node(member.node);
   if (node == nullptr) return false;
   std::size_t left = 0;
@@ -45,7 +45,26 @@ bool can_spare(const Map& map, const Record& record, const Member& member) {
   }
   // Copies that all share a rack already have no spread to lose.
   const bool racks_suffice = racks.size() > 1 || racks.contains(node->rack);
-  return left >= map.min_copies() && hosts.size() > 1 && racks_suffice && !too_many_are_slow(map, *node);
+  return left >= map.min_copies() && hosts.size() > 1 && racks_suffice;
+}
+
+bool can_spare(const Map& map, const Record& record, const Member& member) {
+  return has_enough_without(map, record, member) && !too_many_are_slow(map, *map.node(member.node));
+}
+
+std::vector<const NodeEntry*> returning_nodes(const Map& map, const Record& record) {
+  std::vector<const NodeEntry*> nodes;
+  for (const NodeEntry& node : map.nodes()) {
+    const bool follows = node.shard == record.shard() && node.activity == NodeEntry::Activity::kRunning;
+    if (follows && node.staying() && !record.find(node.id)) nodes.push_back(&node);
+  }
+  return nodes;
+}
+
+bool can_replace_primary(const Map& map, const Record& record) {
+  Record restored = record;
+  for (const NodeEntry* node : returning_nodes(map, record)) restored.in_sync.push_back(node->member());
+  return can_spare(map, restored, record.primary());
 }
 
 const Sidelined* sidelined(const Map& map, const NodeEntry& node) {

@@ -7,8 +7,15 @@
 
 namespace quorate::cluster {
 
+// Whether the other members are enough, and would survive the loss of a host or a rack as well as before.
+bool has_enough_without(const Map& map, const Record& record, const Member& member);
 // Whether the shard and the cluster can do without a member that is slow, but still makes progress.
 bool can_spare(const Map& map, const Record& record, const Member& member);
+
+// The shard's nodes that have its data and follow it, but are not in sync.
+std::vector<const NodeEntry*> returning_nodes(const Map& map, const Record& record);
+// The primary could be spared once those are back. If it is sick, it may have dropped them by mistake.
+bool can_replace_primary(const Map& map, const Record& record);
 
 // Why the node is out of its shard's in-sync set, if that is for being slow and it is still trying to return.
 const Sidelined* sidelined(const Map& map, const NodeEntry& node);

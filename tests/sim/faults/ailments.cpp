@@ -44,7 +44,7 @@ std::span<const Ailment> ailments() {
       {"loss", on_network({.loss = 0.2})},
       {"delay", on_network({.loss = 0, .least_delay = 20ms}, true)},
       {"long-delay", on_network({.loss = 0, .least_delay = 200ms}, true)},
-      {"cap", on_network({.loss = 0, .bytes_per_second = 50'000})},
+      {"cap", on_network({.loss = 0, .bytes_per_second = 20'000})},
       {"flapping", on_network({.flap = 300ms})},
       {"mtu-hole", on_network({.larger_than = 1400})},
       {"blocked-tcp", on_network({.packets = kLinkPackets})},

@@ -1,4 +1,5 @@
 // A rack's silence is acted on early, and nothing less is. Its ballots take the short ways.
+#include "sim/rack_loss.h"
 #include "sim/stories/story.h"
 
 namespace quorate::sim {
@@ -118,6 +119,48 @@ STORY(SilentRack, IsFailedOverBeforeARenewalThatWasAboutToBegin) {
   EXPECT_EQ(story.events("renewal"), renewals);
   story.run_for(3s);
   EXPECT_EQ(story.events("renewal"), renewals + 1);
+}
+
+// It hears of its FAIL through the host that is cut last, and could refute it for as long as that takes.
+STORY(SilentRack, IsFailedOverThoughItsPrimaryStillReachesItsSuccessor) {
+  Story story(seven_racks());
+  story.run_for(2s);
+  const NodeNumber primary = story.primary(0);
+  const Nodes rack = story.rack(story.machine(primary).rack);
+  const auto is_cut_early = [&](NodeNumber node) {
+    return story.machine(node).rack != story.machine(primary).rack &&
+           story.machine(node).host != story.machine(story.candidate(0)).host;
+  };
+  story.network.impair(rack, story.nodes(is_cut_early), {});
+  // Its refutation outruns the successor's ballot.
+  story.network.impair({story.candidate(0)}, story.nodes(is_cut_early), {.loss = 0, .least_delay = 5ms});
+  EXPECT_TRUE(story.run_until([&] { return story.primary(0) != primary; }, 500ms, 1ms));
+}
+
+STORY(SilentRack, IsFailedOverBeforeAGradualCutIsComplete) {
+  for (const std::uint64_t seed : {1, 2, 3}) {
+    Plan plan = seven_racks();
+    plan.seed = seed;
+    plan.latency = 7ms;
+    Story story(plan);
+    story.clients.longest_outage(2s);
+    cut_off_gradually(story, story.rack(0), 1500ms);
+    EXPECT_LT(story.clients.longest_outage(2500ms), 1s) << seed;
+  }
+}
+
+// It loses one replica's rack and then the other's, while it can still reach most voters.
+STORY(SilentRack, NeverCostsAPrimaryItsLastReplica) {
+  for (const Duration gap : {0ms, 30ms, 55ms, 70ms, 300ms}) {
+    Story story(seven_racks());
+    story.run_for(1500ms);
+    const Nodes copies = story.copies(0);
+    for (const NodeNumber replica : {copies[2], copies[1]}) {
+      story.network.impair({copies[0]}, story.rack(story.machine(replica).rack), {});
+      story.run_for(gap);
+    }
+    EXPECT_FALSE(story.run_until([&] { return story.copies(0).size() < 2; }, 1s, 1ms)) << gap.count();
+  }
 }
 
 STORY(ShortBallots, NeedNoPrepareOfTheirOwnWhenARackIsKilled) {

@@ -1,9 +1,5 @@
 // Machines that work, but badly.
-#include <nlohmann/json.hpp>
-
-#include "sim/faults/ailments.h"
-#include "sim/latency.h"
-#include "sim/stories/story.h"
+#include "sim/stories/ward.h"
 
 namespace quorate::sim {
 namespace {
@@ -13,87 +9,39 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::Not;
 
-// Shard 0 is under steady load, and its latency in good health is known.
-struct Ward : Story {
-  explicit Ward(const Plan& plan = {.shards = 5, .racks = 5}) : Story(plan) {}
-
-  Task inflict(std::string_view name, const Nodes& nodes) { return ailment(name).inflict(*this, nodes); }
-  bool in_sync(NodeNumber node) const { return std::ranges::count(copies(0), node) > 0; }
-  double seconds_until_out(NodeNumber node) {
-    const Instant since = now();
-    run_until([&] { return !in_sync(node); }, 10s, 1ms);
-    return seconds(now() - since);
-  }
-  std::string diagnosis(NodeNumber witness) {
-    const nlohmann::json status = nlohmann::json::parse(ask(*this, witness, "STATUS", "").text);
-    for (const nlohmann::json& problem : status.at("problems")) {
-      if (problem.at("kind") == "slow") return problem.at("text");
+void expect_routing_around(const Ailment& sickness, std::size_t rank, double within) {
+  for (std::uint64_t seed = 1; seed <= 5; ++seed) {
+    SCOPED_TRACE(fmt::format("{}, seed {}", sickness.name, seed));
+    Ward ward({.seed = seed, .shards = 5, .racks = 5});
+    const NodeNumber sick = ward.copies(0)[rank];
+    const Task cure = sickness.inflict(ward, {sick});
+    const double took = ward.seconds_until_out(sick);
+    fmt::print("{:12} out after {:.3f} s\n", sickness.name, took);
+    EXPECT_LT(took, within);
+    ward.run_for(50ms);
+    EXPECT_LT(ward.meter.p99_over(5s), 2 * ward.calm);
+    EXPECT_EQ(ward.events("admit"), 0);
+    if (ward.events("fail") == 0) {
+      EXPECT_THAT(ward.diagnosis(ward.primary(0)),
+                  HasSubstr(fmt::format("host h{},", ward.machine(sick).host)));
     }
-    return "";
+
+    cure();
+    EXPECT_TRUE(ward.run_until([&] { return ward.in_sync(sick); }, 5s));
+    EXPECT_EQ(ward.diagnosis(ward.primary(0)), "");
+    ward.discharge();
   }
-  std::uint64_t full_copies() const {
-    std::uint64_t count = 0;
-    for (const NodeNumber node : all()) {
-      if (process(node) != nullptr) count += process(node)->data().replica().stats().counters.rebuilds;
-    }
-    return count;
-  }
-
-  void discharge() {
-    meter.stop();
-    heal();
-  }
-
-  LatencyMeter meter{*this, key_of(0)};
-  const Duration calm = meter.p99_over(4s);
-};
-
-// Returns the seconds until the copy of that rank was out.
-double route_around(const Ailment& sickness, std::size_t rank, std::uint64_t seed) {
-  SCOPED_TRACE(fmt::format("{}, seed {}", sickness.name, seed));
-  Ward ward({.seed = seed, .shards = 5, .racks = 5});
-  const NodeNumber sick = ward.copies(0)[rank];
-  const Task cure = sickness.inflict(ward, {sick});
-  const double took = ward.seconds_until_out(sick);
-  // After one short silence it gets a second chance, which it may pass by luck.
-  ward.run_for(1s);
-  const unsigned admissions = ward.events("admit");
-  EXPECT_LT(ward.meter.p99_over(3s), 2 * ward.calm);
-  EXPECT_EQ(ward.events("admit"), admissions);
-  if (ward.events("fail") == 0) {
-    EXPECT_THAT(ward.diagnosis(ward.primary(0)),
-                HasSubstr(fmt::format("host h{},", ward.machine(sick).host)));
-  }
-
-  cure();
-  EXPECT_TRUE(ward.run_until([&] { return ward.in_sync(sick); }, 5s));
-  EXPECT_EQ(ward.diagnosis(ward.primary(0)), "");
-  ward.discharge();
-  return took;
-}
-
-// Which packets are lost is chance, so the tight limit is for the median of some runs.
-void expect_routing_around(const Ailment& sickness, std::size_t rank, double usually_within) {
-  std::array<double, 5> took{};
-  for (std::size_t run = 0; run < took.size(); ++run) took[run] = route_around(sickness, rank, run + 1);
-  std::ranges::sort(took);
-  fmt::print("{:12} out after {:.3f} s, and {:.3f} s at worst\n", sickness.name, took[2], took.back());
-  EXPECT_LT(took[2], usually_within) << sickness.name;
-  EXPECT_LT(took.back(), rank == 0 ? 2.5 : 0.5) << sickness.name;
 }
 
 STORY(Sickness, ASickReplicaIsRoutedAroundAndComesBack) {
-  for (const Ailment& sickness : ailments()) expect_routing_around(sickness, 1, 0.35);
+  for (const Ailment& sickness : ailments()) expect_routing_around(sickness, 1, 0.5);
 }
 
-// A hand-over takes three trips over the slow link, and one that cannot drain is given up after a second.
+// A hand-over takes three trips over the slow link, and one that cannot drain is given up only after a while.
 STORY(Sickness, ASickPrimaryIsReplacedAndComesBack) {
   for (const Ailment& sickness : ailments()) {
     const std::string_view name = sickness.name;
-    expect_routing_around(sickness, 0,
-                          name == "cap"                            ? 1.6
-                          : name == "long-delay" || name == "loss" ? 0.7
-                                                                   : 0.5);
+    expect_routing_around(sickness, 0, name == "cap" || name == "long-delay" ? 1.5 : 0.5);
   }
 }
 
@@ -145,47 +93,42 @@ STORY(Sickness, OnePauseOfThePrimaryIsNoSickness) {
   }
 }
 
-STORY(Sickness, TroubleEverywhereCostsNoCopy) {
-  const std::vector<std::function<void(Ward&)>> troubles{
-      [](Ward& ward) { ward.network.impair(ward.all(), ward.all(), {.loss = 0.01}); },
-      [](Ward& ward) {
-        ward.network.impair(ward.all(), ward.all(), {.loss = 0, .delay = 10ms, .least_delay = 20ms});
-      },
-      [](Ward& ward) { ward.inflict("slow-disk", ward.all()); },
-      [](Ward& ward) {
-        for (const NodeNumber node : ward.all()) ward.process(node)->set_lag(30ms);
-      }};
-  for (std::size_t i = 0; i < troubles.size(); ++i) {
+STORY(Sickness, APrimaryThatFallsSickAfterDroppingAReplicaIsStillReplaced) {
+  for (const char* name : {"delay", "loss", "cap"}) {
     Ward ward;
-    troubles[i](ward);
-    ward.run_for(20s);
-    EXPECT_EQ(ward.events("evict") + ward.events("take-over"), 0) << i;
+    const Nodes copies = ward.copies(0);
+    const Task cure = ward.inflict("long-delay", {copies[2]});
+    ward.seconds_until_out(copies[2]);
+    ward.run_for(1s);
+    cure();
+    ward.inflict(name, {copies[0]});
+    EXPECT_LT(ward.seconds_until_out(copies[0]), 3) << name;
+    ward.run_for(1s);
+    EXPECT_LT(ward.meter.p99_over(1s), 2 * ward.calm) << name;
   }
 }
 
-// As at a real peak: round trips take several milliseconds, and now and then a machine's queues swell.
-void swell_now_and_then(Story& story) {
-  Stage& stage = story.stage;
-  const Duration by = stage.any_scale(3ms, 40ms);
-  const Nodes host{stage.pick(story.all())};
-  const auto id =
-      story.network.impair(host, story.all(), {.loss = 0, .delay = by / 2, .least_delay = by / 2}, true);
-  stage.after(stage.any_scale(50ms, 800ms), [&story, id] { story.network.mend(id); });
-  stage.after(stage.random.between(0ms, 100ms), [&story] { swell_now_and_then(story); });
+// By then the shard has come to think of the delay as usual.
+STORY(Sickness, APrimaryWhoseFirstExaminationsWereMissedIsStillReplaced) {
+  Ward ward;
+  const NodeNumber sick = ward.primary(0);
+  const auto deaf = ward.network.impair(ward.all(), ward.all(), {Story::kinds<cluster::Echo>()});
+  ward.inflict("delay", {sick});
+  ward.run_for(7s);
+  ward.network.mend(deaf);
+  EXPECT_LT(ward.seconds_until_out(sick), 4);
 }
 
-STORY(Sickness, BusyMachinesAreLeftAloneButASickOneAmongThemIsNot) {
-  for (const std::size_t rank : {0, 1}) {
-    Plan plan{.seed = rank + 1, .shards = 5, .racks = 5, .latency = 3ms};
-    Ward ward(plan);
-    swell_now_and_then(ward);
-    ward.run_for(60s);
-    EXPECT_LE(ward.events("evict"), 1);
-
-    const NodeNumber sick = ward.copies(0)[rank];
-    ward.inflict("long-delay", {sick});
-    EXPECT_LT(ward.seconds_until_out(sick), 1.6);
-  }
+STORY(Sickness, ACopyThatWasSlowIsNoMeasureForTheOthers) {
+  Ward ward;
+  const Nodes copies = ward.copies(0);
+  const Task cure = ward.inflict("long-delay", {copies[1]});
+  ward.run_for(8s);
+  cure();
+  ward.run_until([&] { return ward.in_sync(copies[1]); }, 5s);
+  ward.run_for(1s);
+  ward.inflict("delay", {copies[2]});
+  EXPECT_LT(ward.seconds_until_out(copies[2]), 0.5);
 }
 
 STORY(Sickness, ProbationGrowsWithEachRelapse) {

@@ -37,6 +37,15 @@ class Changes : public testing::Test, public Fleet {
   const WantedChanges kBegin{.begin_move = Move{MoveId(7), {0, 99}, ShardId(1)}};
 };
 
+TEST_F(Changes, ReplicasThatAreLostWithTheirRacksNeverAllGo) {
+  WantedChanges wanted;
+  for (const unsigned number : {1, 2})
+    wanted.evict.push_back({node(number).copy, "it is silent", replication::Symptom::kNoAnswers, true});
+  EXPECT_TRUE(step(0, wanted));
+  EXPECT_FALSE(step(0, wanted));
+  EXPECT_THAT(numbers_in(record(0)), ElementsAre(0, 2));
+}
+
 TEST_F(Changes, OnlyAnInSyncCopyTakesOverAndOnlyFromAPrimaryThatIsGone) {
   EXPECT_FALSE(stand(1));
   fail(0);

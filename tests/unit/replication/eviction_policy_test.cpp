@@ -36,6 +36,15 @@ TEST_F(EvictionPolicyTest, BlamesThePrimaryFirstWhenAllAreLate) {
   EXPECT_EQ(policy.judge(now + timing.evict_all_after).evictions.size(), 2);
 }
 
+TEST_F(EvictionPolicyTest, DoesNotEvictAllWhenTheyAreLateByTurns) {
+  policy.acknowledged(kA.copy, {Round(1)}, {}, now);
+  now += timing.evict_after;
+  ASSERT_EQ(policy.judge(now).evictions.at(0).copy, kB.copy);
+  policy.sealed({Round(2)}, now);
+  policy.acknowledged(kB.copy, {Round(2)}, {}, now);
+  EXPECT_TRUE(policy.judge(now + timing.evict_after).evictions.empty());
+}
+
 TEST_F(EvictionPolicyTest, GivesOneThatHungUpTimeToCallAgain) {
   policy.unlinked(kB.copy, true, now);
   EXPECT_TRUE(policy.judge(now).evictions.empty());

@@ -1,0 +1,19 @@
+#include "os/tcp_info.h"
+
+#include <linux/tcp.h>  // The C library's header lacks the later fields, and clashes with this one.
+#include <netinet/in.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+
+namespace quorate::os {
+
+SegmentCounts segment_counts(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  if (::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return {};
+  return {info.tcpi_data_segs_out,
+          info.tcpi_total_retrans - std::min(info.tcpi_total_retrans, info.tcpi_dsack_dups)};
+}
+
+}  // namespace quorate::os

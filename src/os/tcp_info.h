@@ -1,0 +1,16 @@
+// What the kernel knows about a TCP connection.
+#pragma once
+
+#include <cstdint>
+
+namespace quorate::os {
+
+struct SegmentCounts {
+  std::uint32_t sent = 0;  // With data in them.
+  std::uint32_t lost = 0;  // Sent again, less those that the far end has said that it got twice.
+};
+
+// Zeros if the socket is no TCP connection.
+SegmentCounts segment_counts(int socket);
+
+}  // namespace quorate::os

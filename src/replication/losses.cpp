@@ -1,0 +1,45 @@
+#include "replication/losses.h"
+
+#include <algorithm>
+
+namespace quorate::replication {
+namespace {
+
+constexpr std::uint64_t kBadPercent = 3;
+constexpr std::uint64_t kOdds = 8;
+
+}  // namespace
+
+void Losses::end_slice(PacketCounts counts) {
+  if (counts.sent < counted_.sent) counted_ = {};
+  if (counts.sent == counted_.sent) return;
+  // Packets that were counted in error are set against the next ones that are lost.
+  counts.lost = std::max(counts.lost, counted_.lost);
+  if (counts.lost > counted_.lost) last_loss_at_ = counts.sent;
+  slices_[count_++ % kSlices] = {counts.sent - counted_.sent, counts.lost - counted_.lost};
+  counted_ = counts;
+}
+
+PacketCounts Losses::bad_spell(unsigned lossy_slices) const {
+  PacketCounts spell;
+  unsigned lossy = 0;
+  for (std::size_t age = 0; age < std::min(count_, kSlices); ++age) {
+    spell.sent += slice(age).sent;
+    spell.lost += slice(age).lost;
+    lossy += slice(age).lost > 0;
+    if (lossy >= lossy_slices && spell.lost * 100 >= spell.sent * kBadPercent) return spell;
+  }
+  return {};
+}
+
+bool Losses::far_better_than(PacketCounts spell) const {
+  PacketCounts own;
+  for (std::size_t age = 0; age < std::min(count_, kSlices); ++age) {
+    own.sent += slice(age).sent;
+    own.lost += slice(age).lost;
+  }
+  return spell.lost > 0 && 2 * own.sent >= spell.sent &&
+         kOdds * own.lost * spell.sent <= spell.lost * own.sent;
+}
+
+}  // namespace quorate::replication
