@@ -6,9 +6,10 @@ This page has the check of the release after 56c292e. [The check of 56c292e](ind
 lists the older claims, all of which are still checked in every run.
 
 ```sh
-make cluster-test TESTS=tests/audit                                           # 13 faults and the planted violations
+make cluster-test TESTS=tests/audit                                           # 15 faults and the planted violations
 sudo tests/audit/audit.py machines --dir D --duration 3600 --keep-going       # every kind of fault, default settings
 tests/audit/audit.py observe HOST:PORT --gateway HOST:PORT --dir D            # faults caused from outside; needs only Python
+tests/audit/audit.py judge --dir D                                            # judges the record that observe saved
 ```
 
 A run has twelve nodes in three racks and two gateways. Each has a network namespace, and each node an ext4 image whose power can be cut. The first
@@ -45,9 +46,15 @@ gateways. A subscriber listens at every node and gateway. A seed fixes the order
 | A deposed primary is repaired | durability | It crashes or loses power meanwhile, and is then asked to lead. Digests must agree | `deposed`, `partition`, `one_way` |
 | Only named keys with an expiry are evicted, and they stay gone | eviction | Keys with an earlier expiry, a named key without one and a named `ONCE` token outlast a full shard and a crash | `eviction` |
 | `quorate set` reaches every node, for good | live-changes | Nodes that answered have it at once; all have it after a crash, also one that was away or emptied | `live_setting` |
-| Restoring one shard touches no other | backups | Its slots equal the backup, and the rest are as before | the end of most rounds |
+| Restoring one shard touches no other | backups | Its slots equal the backup, and the rest are as before | the end of most rounds. **Finding 7** |
+| RESP3 gives the same answers | compatibility | Half of the clients speak it, and each reply must be in the protocol agreed | all |
+| No promise depends on a clock | promises | As 1 to 3, with some nodes' and gateways' wall clocks 2 s to 2 h ahead or behind. A key that was seen gone never returns | `clock_step` |
+| A removed password stays removed | live-changes | A node that was down during the change never serves it, also after a further crash. The user's rights hold at every node and gateway | `revoke_password` |
+| The cluster secret rotates with no error | live-changes | A node crashes or sleeps in the midst of it. Afterwards a node with the old secret cannot join | `rotate_secret` |
+| The authority changes with no restart | live-changes | At the end no one trusts the old one, and a rack's loss is still survived | `rotate_certificates`, with `--tls` |
+| A migration's cut-over has every acknowledged write | migration | Into Quorate and out of it, while each primary is killed. The target must equal a replay on Redis | `test_audit_migrate.py` |
 
-Not checked here: TLS, ACLs and the rotation of secrets, `quorate migrate`, HyperLogLog, RESP3, limits, clock steps and speed. The audit
+Not checked here: HyperLogLog, limits and speed. The audit
 cannot tell a repair from a full copy, and takes the nodes' word for their votes.
 
 ## The judges can fail
@@ -60,7 +67,7 @@ One was also tried on real nodes: `stuck_disks` against `ack-after memory` repor
 
 ## What was found
 
-No run lost an acknowledged write with default settings, ran a write twice, or gave a stale read. Five findings were the gateway's, and one the nodes'.
+No run lost an acknowledged write with default settings, ran a write twice, or gave a stale read. Five findings were the gateway's, one the nodes' and one a tool's.
 
 **1. A subscriber at a gateway heard one message twice** (`7728578`). The message reached the subscriber's node at once, and the other nodes only when a split
 had healed. The gateway had moved the subscriber meanwhile. A rolling restart did the same within 5 ms. Since `9e8dddd` such messages carry ids.
@@ -81,11 +88,31 @@ was 350 ms. Since `42d6de3` it is one sync long.
 **6. `INDOUBT` came up to 0.6 s before `--doubt-time`** (`653528b`), for shards that were down for good. Its cause was not traced. It has not shown since `9e8dddd`, which reworked those deadlines, in
 runs with over 1,000 such replies.
 
+**7. `quorate restore` stopped half done when the cluster moved a primary of its own accord** (`66d2f46`). It had deleted the shard's keys, and then got `READONLY` because the
+rebalancer had handed the shard over. No node had failed, and a second run restored everything. But the rebalancer acts 10 s after a failure, which is just when people restore.
+A `CLUSTER FAILOVER` during a restore reproduced it in five tries of seven.
+
 **The audit's own faults.** Its planted fencing error could pick a read that had no fence, which failed the test before it was landed. And it blamed a restarted gateway
 when an idle client found its old connection closed. It now excuses a lost connection only if that was made before the gateway was stopped.
 
 On the frozen code it took the cluster for whole just after two racks were emptied, when no node had noticed yet. So it skipped the recovery that every node then asked for, and could not read the data back.
 Full strength now also needs every in-sync copy to be a node that is running.
+
+An observer once blamed a gateway for closing a connection in a blackout. Its clients had ignored the answer to `AUTH`, which is `TRYAGAIN` once a gateway has reached no node for 10 s, and a
+connection that is not logged in is closed for a large request. A trial showed such closings only behind a refused login, though that one request was not traced. Clients now
+stop at a refused login, and the manual now tells of that answer.
+
+## A clean machine
+
+The README and the deployment guide were followed on a fresh Debian 12 from `debootstrap`, as a user with `sudo`. That covered `make run`, the drill, the package, three machines' worth of
+nodes with TLS, and the procedures for users, settings, rotation, draining and backup. It had no systemd, so nodes were started by hand. Four things went wrong, and are mended:
+
+- `make run PORT=8000` refused the folder that an earlier `make run` had left.
+- `sudo make install` did the whole build as root.
+- `make` and `openssl` were taken for granted.
+- `make test` passed only for root, since some tests make network namespaces. The cluster tests now run under `sudo`.
+
+For lack of processor time, `make test` was not run whole there. Its packages were installed, its build was configured, and about 100 of the tests that need outside programs were run.
 
 ## What was run
 
@@ -122,3 +149,12 @@ The longest wait of any write at a gateway, for each episode of the later runs, 
 | `slow_machine` | 17 | 0.52 | 6.3 |
 | `stuck_disk` | 18 | 0.38 | 0.94 |
 | `blackout` | 15 | 0.95 | 2.3 |
+
+## On separate machines
+
+Two earlier attempts [gave no verdict](the-peak-on-real-machines.md): the observer was still judging when the machines were needed for something else. It now saves its record first, and stops on SIGTERM.
+The commands were then rehearsed in network namespaces before any machine was used.
+
+Nine one-core virtual machines in three racks ran 18 nodes with default settings, as five shards and three spares. Two further machines each ran a gateway and an observer, which
+tested eight slots directly, at replicas, through that gateway, and through another on the first server. A power loss drops unsynced writes, and the rings were deleted before each restart.
+Both records were judged on the spot, and again later with the replay on Redis.
