@@ -61,7 +61,7 @@ No breach of safety was found in these.
 
 - `ONCE` around `EVALSHA` does not use the gateway's script cache, so it can get `NOSCRIPT` where a bare `EVALSHA` would not.
 - `WAIT` and `WAITAOF` leave out a shard that has since given away all of its slots.
-- If reading changed TLS files fails for a passing reason, they are not read again until they change once more.
+- If reading changed TLS files fails for a passing reason, they are not read again until they change once more. That was fixed later.
 
 ## The fault tests that changed
 
@@ -80,5 +80,6 @@ These gaps remain:
 - The tests for sick machines were eased after they failed. The stories judge the median of five seeds, and cap a link at 50 KB/s where it was 20. The drills wait 4 s
   before the fault where it was 1.5 s, so they do not show how soon a machine is found that falls sick in a shard's first seconds of load.
 - S6 is now broken on purpose in the simulator, and the executable that broke it for a drill is gone. So nothing shows any longer that a drill catches a broken server.
+  That and the next gap were [closed later](drills-that-can-fail.md).
 - Drills with faults of disks turn direct writes off, so that their library can see each write. Only the simulator cuts the power under the default log.
 - `quorate bench` takes a gateway for one shard, so any shard's reply ends an outage. Through gateways, the longest write is the figure to read.

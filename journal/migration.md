@@ -55,6 +55,16 @@ The source was then the limit on the way in, since `DUMP` tries to compress each
 `GET` is tried only while the last batch was mostly strings, so a mix costs no more CPU; its last two runs had a load average of 65. It was kept.
 The runs in `docs/migration.md` had load averages of 40 to 87, and are lower.
 
+Three more changes went in together (0a41aa7). Neighbouring keys of one slot share an `MGET`, up to 16. A short string is written with `SET`. And without `--follow` or `--max-rate`, a slice of
+work lasts 500 ms in place of 100, since both sides idle between slices. With 800,000 strings of 100 bytes and Valkey 9.1, at load averages of 35 to 65:
+
+| Version | In: MB/s | Valkey's CPU | Out: MB/s | Valkey's CPU |
+| --- | --- | --- | --- | --- |
+| `SET` alone | 35, 35 | 2.61, 2.63 | 49, 48 | 1.46, 1.35 |
+| With `MGET` and longer slices | 43, 41 | 2.29, 2.13 | 57, 60 | 1.46, 1.31 |
+
+On the way in Valkey is then busy for 85 to 90% of the copy. Leaving out `PEXPIRETIME` when the source has no deadlines at all would help only such data, so it was not built.
+
 **The aim of 100 MB/s a shard is met from about 1,000 bytes a value, and missed below.** At 100 bytes it would take 750,000 keys a second, and Valkey gives 380,000 to
 `SCAN`, `GET` and `PEXPIRETIME`. Only reading an RDB file would pass that, at the price of a fork, a second way to copy, and a stream that piles up at the source meanwhile.
 

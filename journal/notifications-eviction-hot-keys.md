@@ -16,6 +16,10 @@ because overdue keys expire in a new primary's first moments.
 
 The expiry sweep slows down when few keys are due, which would leave a fare hold unreported for minutes. While someone listens, it runs at its top rate.
 
+Steps of 2,048 keys in place of 128, taken a sixteenth as often, were tried, since each step that deletes costs a round of replication. In three runs of `expiry-notice` on a very busy machine, the
+median delay fell from 25 to 13 ms, and CPU from 12 to 9% of a core. They were not kept. By the sweep's cost for each key, such a step would hold up all clients for about half a millisecond,
+a tenth of the time. That would show in their p99, which matters more.
+
 ## Eviction samples, and lends room while it searches
 
 An index of deadlines, or a clock in each item, would cost every key memory for a feature that is off by default. So it samples with the sweep's cursor,
