@@ -1,7 +1,9 @@
 """Machines that are slow, lossy or half gone, and networks that treat gateways differently from nodes."""
 
+import base64
 import contextlib
 import os
+import re
 import signal
 import time
 
@@ -19,6 +21,16 @@ def check_frozen(idle, write, written):
         yield f"unsynced: a write got {write} while the disks were stuck"
     if written == 1:
         yield "unsynced: a read saw a write that no disk had"
+
+
+def slow_confirmations(address):
+    """How many replies have waited over 8 ms for this primary's replicas."""
+    login = base64.b64encode(f"default:{os.environ['QUORATE_PASSWORD']}".encode()).decode()
+    with contextlib.closing(Link(address, 3, login=False)) as link:
+        link.socket.sendall(f"GET /metrics HTTP/1.0\r\nAuthorization: Basic {login}\r\n\r\n".encode())
+        page = link.input.read().decode()
+    counts = dict(re.findall(r'confirmation_wait_seconds_bucket{le="(.*)"} (\d+)', page))
+    return int(counts["+Inf"]) - int(counts["0.008192"])
 
 
 class AllFaults(MachineFaults, AccessFaults):
@@ -58,18 +70,38 @@ class AllFaults(MachineFaults, AccessFaults):
         self.nodes.heal()
 
     def slow_machine(self):
-        """A copy whose every packet is late is routed around."""
+        """A copy whose every packet is late is routed around.
+
+        The manual lets a small delay pass where replicas often take 10 ms anyway. A larger one must then do.
+        """
         node = self._pick("primary", "replica")
-        sick, since = admin(node, "NODE")["id"], time.monotonic()
-        guide = self._others([node])[0]
-        with self.nodes.delayed(node, self.rng.choice([0.02, 0.075])):
-            wait_for(
-                lambda: all(sick not in shard["in_sync"] for shard in admin(guide, "STATUS")["shards"]),
-                "eviction of the slow copy",
-                15,
-            )
-            say(f"  out after {time.monotonic() - since:.2f} s")
-            self._expect_writes()
+        for delay in self.rng.choice([[0.02, 0.075], [0.075]]):
+            with self.nodes.delayed(node, delay):
+                if not (noisy := self._await_eviction(node, may_stay=delay < 0.05)):
+                    return self._expect_writes()
+            say(f"  it may stay, since another shard had waits of over 8 ms in {noisy} s of 15")
+
+    def _await_eviction(self, node, may_stay):
+        """Returns 0 once it is out. If it rightly stays, the number of seconds in which a sound shard was slow too."""
+        sick = next(n["id"] for n in self.status["nodes"] if n["address"] == node)
+        shards = [shard for shard in self.status["shards"] if sick not in shard["in_sync"]]
+        sound = self._address_of(max(shards, key=lambda shard: shard["slot_count"])["primary"])
+        counts, since = {}, time.monotonic()
+
+        def out():
+            counts[int(time.monotonic() - since)] = slow_confirmations(sound)
+            return all(sick not in shard["in_sync"] for shard in admin(sound, "STATUS")["shards"])
+
+        try:
+            wait_for(out, "eviction of the slow copy", 15)
+        except AssertionError:
+            if may_stay and (noisy := len(set(counts.values())) - 1) >= 8:
+                return noisy
+            raise
+        say(
+            f"  out after {time.monotonic() - since:.2f} s, with {len(set(counts.values())) - 1} noisy seconds"
+        )
+        return 0
 
     def lossy_machine(self):
         side, percent = [self._pick("primary", "replica")], self.rng.choice([3, 10, 30])
