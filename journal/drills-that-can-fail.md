@@ -10,6 +10,8 @@ no power cut met the default way of writing. And the executable with a broken ru
 A write that the kernel has accepted ends even if its process is killed, so killing a node tears nothing. But a node notes in its ring how much of the log it has seen synced, before it acknowledges
 any of that. So after the kill the drill reads that figure, and cuts the log at a random place in the first block beyond it. Slow and full disks still need the library, so scenarios with those keep direct I/O off.
 
+The real server then held every promise in 42 runs at 3,000 to 10,000 requests a second: 12 of `power-cut`, and 6 each of `older-folders`, `stays-dark`, `havoc`, `blackout`, and `random` with power cuts and kills.
+
 ## A broken server
 
 `quorate_broken` is the same objects with three files compiled with their switches. These are the runs in which a drill reported a broken promise, on a busy machine:
