@@ -29,3 +29,24 @@ million and the thousand that were wanted. No seed broke a safety rule, and none
 
 The endless suspicions are absent only because that build capped latency at an eightieth of `node-timeout`. That was a loosened test and no fix, so the cap is a
 thirtieth again, and they should be expected in the next sweep. These seeds replay only at b6095a8.
+
+## After the fixes of ef86ee4
+
+That commit addressed the kinds that were left, apart from latency. Two more seeds, which replay at 7b4c0d0, were traced to the same causes:
+
+| Seed | What happened | Cause |
+| --- | --- | --- |
+| 4100002058 | The roll stayed lost | Every node was killed 2 ms after `CREATE` answered. Only the creator had saved the map, and its file was then corrupted. `CREATE` now waits for other nodes' saves |
+| 4000044822 | Healthy nodes were suspected for ever | With a `node-timeout` of 50 ms and perturbed timers, 18 to 22 ms of silence was suspicious. The wait for an answer is now 40 ms at least |
+
+These kinds came once in 40,000 seeds or less, so a small sweep of ordinary seeds says little about them. A temporary patch therefore drew the settings that had
+failed far more often, and left out the seeds that only test sickness. No seed failed in either kind of sweep:
+
+| Seeds | Code | Drawn |
+| --- | --- | --- |
+| 12,000 | Just before 58a6b8d | As usual, 3,000 of each mix |
+| 13,000 | 58a6b8d | General mix; odd timers always, and mostly the shortest `evict-after` or `node-timeout`; most seeds test promotion. 6,500 had one replica and slow links |
+| 13,000 | 58a6b8d | Restarts or congestion on up to three shards; in most, faults begin within 10 ms of `CREATE` |
+| 500 | 7c69abe | As usual, with 45 or 60 nodes |
+| 8,000 | d96e01c | Older folders or congestion, with odd timers always |
+| 8,000 | c6525e2 | As usual, general and restarts |
