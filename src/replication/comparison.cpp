@@ -71,7 +71,7 @@ void Comparison::watch(const Member& member, bool linked, bool in_record, Instan
 
 void Comparison::restart_silence(Follower& follower, Instant now) const {
   follower.silent_since = now;
-  follower.look_at = follower.pace.owes() ? now + timing_.nudge_after : kNever;
+  follower.look_at = follower.owes() ? now + timing_.nudge_after : kNever;
 }
 
 void Comparison::sealed(const Barrier& barrier, Instant now) {
@@ -80,7 +80,7 @@ void Comparison::sealed(const Barrier& barrier, Instant now) {
   for (Follower& follower : followers_) {
     if (follower.pace.owes()) continue;
     follower.pace.update(goal_, follower.progress, now);
-    restart_silence(follower, now);
+    if (!follower.asked) restart_silence(follower, now);
   }
 }
 
@@ -105,6 +105,7 @@ void Comparison::heard(CopyId copy, const Progress& progress, bool took_bytes, I
   }
   follower->heard_again |= was_quiet;
   follower->heard_at = now;
+  follower->asked = false;
   follower->progress = progress;
   if (took_bytes) follower->pace.took_bytes();
   follower->pace.update(goal_, progress, now);
@@ -116,7 +117,7 @@ void Comparison::counted(CopyId copy, PacketCounts counts) {
 }
 
 Duration Comparison::silence(const Follower& follower, Instant now) const {
-  return follower.pace.owes() ? now - follower.silent_since : Duration::zero();
+  return follower.owes() ? now - follower.silent_since : Duration::zero();
 }
 
 // The least of the followers', since another may be sick.
@@ -177,9 +178,12 @@ void Comparison::look(Follower& follower, std::size_t witnesses, Verdicts& verdi
   const Duration silent_for = silence(follower, now);
   const Duration limit = silence_limit(now);
   const bool quiet = silent_for >= limit / 2;
-  for (const Follower& each : followers_) {
-    if (&each == &follower || (quiet && each.in_record && !each.pace.owes()))
-      verdicts.nudges.push_back(each.member.copy);
+  verdicts.nudges.push_back(follower.member.copy);
+  for (Follower& other : followers_) {
+    if (!quiet || !other.in_record || other.owes()) continue;
+    verdicts.nudges.push_back(other.member.copy);
+    other.asked = true;
+    restart_silence(other, now);
   }
   if (!quiet) {
     follower.look_at = follower.silent_since + std::min(2 * silent_for, limit / 2);

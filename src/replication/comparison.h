@@ -49,6 +49,9 @@ class Comparison {
     Instant look_at = kNever;   // When to do something about that.
     Instant quiet_at = kNever;  // When that was first reported.
     bool heard_again = false;   // And the end of it has yet to be.
+    bool asked = false;         // For a sign of life, while it owed no round.
+
+    bool owes() const { return asked || pace.owes(); }
   };
 
   Duration silence_limit(Instant now) const;

@@ -43,9 +43,10 @@ STORY(Sickness, TheOnsetOfNoiseCostsFewCopies) {
     Ward ward({.seed = seed, .shards = 5, .racks = 5, .latency = 3ms});
     swell_now_and_then(ward);
     ward.run_for(kOnset);
+    EXPECT_LE(ward.events("evict"), 2) << seed;
     evictions += ward.events("evict");
   }
-  EXPECT_LE(evictions, kRuns);
+  EXPECT_LE(evictions, kRuns / 2);
 }
 
 STORY(Sickness, BusyMachinesAreLeftAloneButASickOneAmongThemIsNot) {

@@ -9,7 +9,9 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::Not;
 
-void expect_routing_around(const Ailment& sickness, std::size_t rank, double within) {
+// Returns the median of the seconds that it took.
+double expect_routing_around(const Ailment& sickness, std::size_t rank, double within) {
+  std::vector<double> times;
   for (std::uint64_t seed = 1; seed <= 5; ++seed) {
     SCOPED_TRACE(fmt::format("{}, seed {}", sickness.name, seed));
     Ward ward({.seed = seed, .shards = 5, .racks = 5});
@@ -18,6 +20,7 @@ void expect_routing_around(const Ailment& sickness, std::size_t rank, double wit
     const double took = ward.seconds_until_out(sick);
     fmt::print("{:12} out after {:.3f} s\n", sickness.name, took);
     EXPECT_LT(took, within);
+    times.push_back(took);
     ward.run_for(50ms);
     EXPECT_LT(ward.meter.p99_over(5s), 2 * ward.calm);
     EXPECT_EQ(ward.events("admit"), 0);
@@ -31,10 +34,13 @@ void expect_routing_around(const Ailment& sickness, std::size_t rank, double wit
     EXPECT_EQ(ward.diagnosis(ward.primary(0)), "");
     ward.discharge();
   }
+  std::ranges::sort(times);
+  return times[times.size() / 2];
 }
 
 STORY(Sickness, ASickReplicaIsRoutedAroundAndComesBack) {
-  for (const Ailment& sickness : ailments()) expect_routing_around(sickness, 1, 0.5);
+  for (const Ailment& sickness : ailments())
+    EXPECT_LT(expect_routing_around(sickness, 1, 0.5), 0.35) << sickness.name;
 }
 
 // A hand-over takes three trips over the slow link, and one that cannot drain is given up only after a while.
@@ -106,6 +112,19 @@ STORY(Sickness, APrimaryThatFallsSickAfterDroppingAReplicaIsStillReplaced) {
     ward.run_for(1s);
     EXPECT_LT(ward.meter.p99_over(1s), 2 * ward.calm) << name;
   }
+}
+
+// One replica has answered every round, and no more can be sealed until the other has.
+STORY(Sickness, APrimaryWhoseLinksAreBlockedOneAfterTheOtherIsStillReplaced) {
+  Plan plan{.shards = 5, .racks = 5};
+  plan.replication.rounds_in_flight = 1;
+  plan.replication.ack_after = replication::AckAfter::kMemory;
+  Ward ward(plan);
+  const Nodes copies = ward.copies(0);
+  ward.network.impair({copies[0]}, {copies[2]}, {.packets = kLinkPackets});
+  ward.run_for(20ms);
+  ward.inflict("blocked-tcp", {copies[0]});
+  EXPECT_LT(ward.seconds_until_out(copies[0]), 0.5);
 }
 
 // By then the shard has come to think of the delay as usual.
