@@ -44,3 +44,33 @@ So only heavy reordering comes near it.
 
 **A gateway's queue for an overloaded shard might starve or reorder requests.** 250 clients kept a shard 2.7 s behind, each checking its own counter. The longest wait was 2.9 s, or 3.7 s with
 the primary killed or paused midway, and no reply was wrong or an error. One run each.
+
+**Tools might go wrong while shards are handed over.** Two shards were handed over 94 times in 17 s. Meanwhile `user`, `set`, `reload`, `hotkeys` and `reshard` each succeeded 8 times of 8, and
+a gateway's `SCAN` and `DBSIZE` found all 60,000 keys each time. One `backup` of 8 failed with an error, after its four tries. After 43d1101, 20 of 20 restores of three saved shards into two
+were right, through 42 hand-overs.
+
+**Holding a returning node's keyless commands might lengthen an outage.** With a password set, a rack of three was killed or paused for 4 s. `CLUSTER SLOTS` on a new connection never took over 20 ms at any
+running node, before or after the rack returned. One run each.
+
+## What was read
+
+- Every change to `src` from 7b4c0d0 to the round's last, most of them before they landed.
+- What the earlier hunts had left: the table of stored replies, `CLIENT` and `CLUSTER`, and the tools' sizes and hot spots. The renewal's driver, which the simulator runs, is still unread.
+- Once more, with no finding: the gateway's forwarder, logins, subscribers and rules for commands, reading the log for a lagging copy, eviction, notifications and undo.
+
+## The tests that changed
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `BusyMachinesAreLeftAlone` | It allowed one eviction in 60 s. It now allows none after the first 6 s, and another story judges those 6 s over ten seeds | **Looser in one way.** Two evictions at the onset of one run used to fail, and now pass. The new story first allowed 10 in all, and now allows 5, and 2 in a run. The measured mean is 0.2 a run |
+| `ASickReplicaIsRoutedAround` | It lost its limit on the median | Restored |
+| The other stories of sickness | Every seed must meet the limit, links are capped at 20 KB/s again, and more plans are drawn | Stricter |
+| `S12_one_roll` and the other forks | "An older epoch was not refused" also counts as catching the broken rule | As strict, since that is a breach of promise 3 |
+| A gateway's subscriber across a failover | It demanded an order between two channels, which no page promises, and which 2d40ee3 no longer keeps | The test was wrong. It now demands each message once, in order within its channel |
+| The stories of reads that share a sync | Removed with that feature (ed0af75) | Right. A new story bounds a follower's sleep |
+| The audit's slow machine | A copy 40 ms away may stay if another shard is noisy too, and must then go at 150 ms | The test contradicted the manual. Its bar for noise, 8 ms, is a little under the manual's 9.2 |
+
+## Left as it is
+
+- A `SCAN` that began while a node stood in for a down shard ends normally if that shard returns midway, though the client's map may lack the shard. By reading only.
+- A gateway may send a read as a write, when a write of the same client and slot follows it closely. A shard that refuses writes then refuses that read too. By reading only.
