@@ -77,8 +77,8 @@ The drills for sick machines had swapped a delay of 200 ms for one of 20 ms, for
 
 These gaps remain:
 
-- The tests for sick machines were eased after they failed. The stories judge the median of five seeds, and cap a link at 50 KB/s where it was 20. The drills wait 4 s
-  before the fault where it was 1.5 s, so they do not show how soon a machine is found that falls sick in a shard's first seconds of load.
+- The tests for sick machines were eased after they failed. The stories have since [got their first limits back](slow-is-the-new-dead.md#tests-that-were-eased). The drills still wait 4 s
+  before the fault where it was 1.5 s, so only the stories show how soon a machine is found that falls sick in a shard's first seconds of load.
 - S6 is now broken on purpose in the simulator, and the executable that broke it for a drill is gone. So nothing shows any longer that a drill catches a broken server.
   That and the next gap were [closed later](drills-that-can-fail.md).
 - Drills with faults of disks turn direct writes off, so that their library can see each write. Only the simulator cuts the power under the default log.

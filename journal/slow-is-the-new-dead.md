@@ -72,10 +72,75 @@ and silence took 100 to 300 ms. Tying the primary's request for an examination t
 
 A planner that gave a spare to a shard with a slow copy (f321293) was removed in 327f881, since the rule for stalled joiners does the same.
 
+## Counting lost packets
+
+At the real peak, a machine that lost 10% of its packets was never dropped, because a retransmission takes no longer than the usual noise. Since 705acfa the primary reads
+each link's retransmissions from the kernel, less those that the far end got twice. A story imitates that peak, with round trips of 5 to 10 ms and hosts that lag by 15 to 68 ms
+now and then. Seconds until a lossy replica was out, in ten seeds:
+
+| Loss | Before | With the count, and losses in 12 slices |
+| --- | --- | --- |
+| 5% | not within 10 | 1.5 to 2.8 |
+| 10% | not within 10 | 0.8 to 1.3 |
+| 20% | not within 10 | 0.5 to 1.1 |
+
+With 12 slices, 1% loss everywhere gave one false verdict in ten minutes of that story. On a real kernel, heavy reordering with no loss reached 10 slices, and delay spikes in order reached one.
+So the rule asks for 16, which gave none in thirty minutes and takes about a third longer. In drills, 5% loss now ends in 0.7 to 0.8 s for a replica, and in 0.65, 0.67 and 2.3 s for a primary.
+The count has not run on the real fleet.
+
+## Seeds whose latency did not recover
+
+About one seed in 20,000 failed that check. Most seeds never inflict a sickness, so these sweeps used a build in which every suitable plan does, with the cap back at 20 KB/s.
+
+| Cause | Now |
+| --- | --- |
+| The first examinations of a sick primary were missed or undecided, and by the next the sickness had raised the shard's own bar | An examination goes on for 2.3 s while the primary looks worse, and then ignores that bar |
+| A sick primary dropped a sound replica, and then could not be spared | It hands over and stays in sync. The dropped replica serves as the control |
+| A copy came back from probation with its slow past as its tail, which excused the next sick one | Probation adds nothing to the tail |
+| Over a link that trickled, the followers were late by turns, and the primary dropped them all | One that is on its way out no longer counts as timely |
+| With TCP blocked, one follower had answered every round and so looked well. The shard stalled for 5.8 s | An unanswered request for a sign of life counts as silence (196638c) |
+
+| Code | Seeds | Failed |
+| --- | --- | --- |
+| Before | 8,000 | 7 |
+| 705acfa | 80,000 | 2 |
+| 196638c | 75,000 | SWEEP |
+
+One of those two was the last row above. The other is not fixed. With a `node-timeout` of 50 ms, a stuttering primary was declared FAIL, and came straight back as a replica of a new primary that had no tail yet.
+It was dropped after 5.2 s.
+
+Two changes that shortened that blindness were built and taken out again: forgetting a follower's wait for its first word, and ignoring the second block of the tail. With both, the start of noise in a young
+tenure cost 58 healthy copies in 60 runs, against 31. Without them, 196638c lost 27, and 26 against 36 in an old tenure.
+
+## A primary on a full link
+
+A hand-over over a link capped at 20 KB/s cannot drain, so what counts is how soon it is given up.
+
+| Patience | The capped primary was out after | A primary with 200 ms of delay |
+| --- | --- | --- |
+| 1.1 s | 0.7 to 2.3 s, in ten seeds | |
+| 0.4 s always | 0.7 to 1.5 s, in ten | has barely time for its three trips |
+| 0.4 s if echoes had been skipped by the time of the verdict | 0.6 to 2.6 s, in twenty: the queue was still filling then | |
+| 0.4 s if a tenth of the echoes are still unanswered by then (kept) | 0.6 to 1.3 s, in twenty | keeps its 1.1 s |
+
+The same runs showed that a sudden delay of 200 ms could pass for a stuck stream, which left 59 writes in doubt. The stream must now stand still for three of the primary's round trips too.
+
+## Tests that were eased
+
+Several stories were eased when they first failed. Since 705acfa:
+
+| Story | Was eased to | Now |
+| --- | --- | --- |
+| A sick replica or primary is routed around | The median of five seeds, and 2.5 s at worst; a second chance to return; a cap of 50 KB/s; 4 s of calm first | Each of five seeds within the first limits: 0.5 s, or 1.5 s for a primary with a cap or 200 ms of delay. No return while sick, 20 KB/s, and 1.5 s of calm. Twenty seeds passed too |
+| The seeds' check of latency | Left out plans whose links give up quickly, and those with tiny buffers | Leaves out only the tiny buffers |
+| Two sick replicas | | With 20 KB/s again, 8 of 30 seeds left the primary alone for a moment, since the capped replica became FAIL before it counted as silent. Probation now ends after 200 ms of silence, and none do |
+
+One story was replaced, because it failed by chance whenever the random draws changed. It allowed one eviction in a minute of noise, and 1 seed in 30 had two, all in the first 6 s.
+It now allows none after 6 s. For the first 6 s, another allows five in ten seeds and two in any one, so two in one run no longer fail.
+
 ## What is left
 
-- Loss of 1 to 5% costs 7 to 31 ms at p99, and is mostly not routed around. The kernel's count of retransmissions would tell it from a busy processor.
-- A sick primary may drop a sound replica before it doubts itself. With 20% loss it then took up to 1.9 s to leave, in 30 simulations with a median of 0.3 s. With a capped link
-  the replica may never get back, and the shard stays slow. Of 480,000 seeds, 8 failed the check of latency. Two still fail: one for this, and one with a flapping primary that was
-  not convicted. The cure for the first is a hand-over that keeps the old primary in sync.
+- A machine with 1% loss stays, at a p99 of 10 to 22 ms against 8. Slight loss everywhere must cost no copy, and half a second holds too few packets to tell the two apart.
+- 5% loss, a capped primary (0.42, 0.45 and 0.69 s) and a primary with 200 ms of delay (0.70 s) miss the aim of 0.5 s.
+- A request once waited 6.3 s at a gateway in the audit's `slow_machine`, and its cause was not traced. In 68 more episodes at 705acfa, on a busy machine, the longest wait was 1.64 s and the next 0.83 s.
 - Each shard judges alone. What other shards have found about a host only limits evictions and guides the rebalancer.
