@@ -94,9 +94,10 @@ void EvictionPolicy::began_admission(CopyId copy, Instant now) {
 
 void EvictionPolicy::left(CopyId copy, Instant now) {
   Follower* follower = find(followers_, copy);
-  if (follower != nullptr) follower->overdue_until = {};
-  // A copy that ended is no reason to keep its successor waiting.
-  if (follower != nullptr && follower->linked)
+  if (follower == nullptr) return;
+  const bool was_late = now < std::exchange(follower->overdue_until, {});
+  // A copy that ended is no reason to keep its successor waiting. A late one's link may have been given up.
+  if (follower->linked || was_late)
     probation_.begin(follower->member.node, std::exchange(follower->proven_slow, false), now);
 }
 

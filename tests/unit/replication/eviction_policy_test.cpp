@@ -45,6 +45,15 @@ TEST_F(EvictionPolicyTest, DoesNotEvictAllWhenTheyAreLateByTurns) {
   EXPECT_TRUE(policy.judge(now + timing.evict_after).evictions.empty());
 }
 
+TEST_F(EvictionPolicyTest, PutsALateOneOnProbationThoughItsLinkWasGivenUpFirst) {
+  policy.acknowledged(kA.copy, {Round(1)}, {}, now);
+  now += timing.evict_after;
+  policy.unlinked(kB.copy, false, now);
+  ASSERT_EQ(policy.judge(now).evictions.at(0).copy, kB.copy);
+  policy.left(kB.copy, now);
+  EXPECT_FALSE(policy.may_admit(kB, now));
+}
+
 TEST_F(EvictionPolicyTest, GivesOneThatHungUpTimeToCallAgain) {
   policy.unlinked(kB.copy, true, now);
   EXPECT_TRUE(policy.judge(now).evictions.empty());
