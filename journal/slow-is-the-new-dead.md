@@ -99,14 +99,15 @@ About one seed in 20,000 failed that check. Most seeds never inflict a sickness,
 | A copy came back from probation with its slow past as its tail, which excused the next sick one | Probation adds nothing to the tail |
 | Over a link that trickled, the followers were late by turns, and the primary dropped them all | One that is on its way out no longer counts as timely |
 | With TCP blocked, one follower had answered every round and so looked well. The shard stalled for 5.8 s | An unanswered request for a sign of life counts as silence (196638c) |
+| With an `evict-after` of 50 ms, a flapping replica's link was given up just before its eviction, so it served no probation | A copy that was late always serves one |
 
 | Code | Seeds | Failed |
 | --- | --- | --- |
 | Before | 8,000 | 7 |
 | 705acfa | 80,000 | 2 |
-| 196638c | 75,000 | SWEEP |
+| 196638c | 75,000 | 1 |
 
-One of those two was the last row above. The other is not fixed. With a `node-timeout` of 50 ms, a stuttering primary was declared FAIL, and came straight back as a replica of a new primary that had no tail yet.
+Two of those last three are the last two causes above, and pass now. The third is not fixed. With a `node-timeout` of 50 ms, a stuttering primary was declared FAIL, and came straight back as a replica of a new primary that had no tail yet.
 It was dropped after 5.2 s.
 
 Two changes that shortened that blindness were built and taken out again: forgetting a follower's wait for its first word, and ignoring the second block of the tail. With both, the start of noise in a young
