@@ -114,3 +114,38 @@ removing them altogether would give 0.9 times Valkey. With mixed sizes the socke
 
 What is left is a few percent each, and was not built: a replica gathers an entry that spans the backlog's chunks (3% with 1 MB), clients' buffers grow by doubling
 and fault in fresh pages (up to 5%), and a burst that overflows the ring is copied once more (1 to 3%).
+
+## A fourth pass
+
+A profile on a busy machine, as percentages of the three nodes' time:
+
+| Where | 32 KB | 1 MB |
+| --- | --- | --- |
+| Sockets | 43 | 40 |
+| The log's writes and syncs | 9 | 10 |
+| Its checksum | 4 | 4 |
+| Copies in user space, none over 3.5 | 20 | 22 |
+| Page faults and giving pages back | 2 | 4 |
+
+Flat out, the disk is the limit and the ring is often full. A record that waited for room was copied into a fresh string, which with its faults took about 2%. It now shares the backlog's
+chunk (6995e65). A cut of the backlog copies a shared chunk first, and a trim does not reuse one.
+
+`bench/compare ROW --keys 300000 --seconds 1.5 --lanes 2` with `ack-after memory`, on an otherwise idle machine. Medians of six alternating runs with the range, in thousands of operations per CPU-second.
+
+| Row | d9f4e73 | f9c7bcc | That with jemalloc's `thp:always` | Valkey 9.1 | f9c7bcc, times Valkey |
+| --- | --- | --- | --- | --- | --- |
+| `values-8k-p8` | 46.5 (43.7-49.7) | 47.9 (45.8-49.6) | 49.3 | 56.8 | 0.84 |
+| `values-32k-p8` | 12.3 (11.4-13.3) | 13.1 (12.2-14.6) | 13.4 | 19.8 | 0.66 |
+| `values-1m` | 0.379 (0.362-0.385) | 0.396 (0.382-0.468) | 0.424 | 0.833 | 0.48 |
+| `values-mixed-p8` | 94.8 (82.6-113) | 94.1 (84.4-109) | 95.3 | 94.1 | 1.00 |
+
+It won all six pairs with 32 KB and five with 1 MB, but the ranges overlap. The ratios are lower than in the third pass, and were lower still before this change. All four targets are still missed.
+
+These were tried through the environment, and none was kept:
+
+| Setting | Result |
+| --- | --- |
+| jemalloc's `thp:always` | 1% to 7% more, as above. The kernel would fill freed gaps again, and a data thread would wait for each huge page to be cleared |
+| That and `dirty_decay_ms:10000`, at ed0af75 in four lanes | 6% to 10% more. Freed memory would also stay for ten seconds |
+| `tcache_max:2097152`, so that large buffers are reused while hot, in the same runs | 2% to 4% less |
+| glibc's `memcpy` without `rep movsb`, in two runs on a busy machine | A tenth less |

@@ -35,3 +35,34 @@ Each cell has thousands of operations per CPU-second, and p50 in milliseconds. T
 
 All four mixes reach the peer, for 0.15 to 0.18 ms of p50. Part of the gain is only the longer rest: for `steady-gets`, all of it. The rest shows in the third column, which for
 0.06 or 0.07 ms has 15% to 21% more than the first in the three mixes with writes.
+
+## Keeping p50 under 1 ms
+
+With a third of the requests writes, p50 had passed 1 ms while the rate had a fifth to spare. So 6995e65 made the time between rounds 1.4 times `gather-time` times the share of reads, which
+is under `gather-time` there. Medians of six alternating runs as above, but with one row at a time:
+
+| Row | d9f4e73 | f9c7bcc | Valkey 9.1 |
+| --- | --- | --- | --- |
+| `steady-sizes-writes` | 15.9 (14.2-17.5), 1.06 | 15.5 (13.1-16.3), 0.96 | 13.5, 0.20 |
+| `steady-sizes` | 18.6 (17.3-19.6), 1.01 | 18.1 (16.2-20.2), 1.00 | 19.7, 0.16 |
+
+The 2% or 3% that it costs is within the noise. With the machine to itself, `steady-sizes` did not reach the peer before or after.
+
+## What is left
+
+In a profile of `steady-gets` on a busy machine, sending took 55% of the time, and waking the clients was a third of that. Sleeping and waking took 13%, and all of user space 16%.
+A longer rest is the only lever that was found, and p50 is already at 1 ms. The bus threads took 0.6% of `steady`, and up to 8% of other rows while the machine was overloaded.
+
+## Against the aims
+
+Measured at c6525e2; [the manual](../docs/performance.md) has the method and the rows. The earlier figures are from another run, so only the ratios compare, and those to about a tenth.
+
+| Aim | At 6462d8b | Now | |
+| --- | --- | --- | --- |
+| `disk` at 1.3 times the asynchronous peer | 1.30 | 1.27 | Missed, within the noise |
+| No mix under the peer | 0.76, 0.80, 0.82, 0.91 | 0.92, 0.96, 1.02, 1.03 | Missed in two mixes |
+| p50 at 0.9 ms | 0.96 | 0.96 | Missed |
+| Three times the peer that syncs, at half its p99 | 1.29, at 0.17 | 1.36, at 0.2 | The rate is missed |
+| `memory` at twice the peer, for 0.3 ms more | 1.94 | 1.86, for 0.57 ms more than the peer | Missed |
+| Flat out, `disk` at 0.8 of `memory` | 0.79, and 0.74 pipelined | 0.77, and 0.82 | Missed: the pipelined runs, pair by pair, gave 0.77, 0.82 and 0.77 |
+| A serial `SET` no slower than 56c292e's 0.62 and 0.22 ms | 0.43 and 0.21 | 0.51 and 0.20 | Met. The rise with `disk` was not traced; a serial client's rounds are not paced |
