@@ -106,9 +106,15 @@ About one seed in 20,000 failed that check. Most seeds never inflict a sickness,
 | Before | 8,000 | 7 |
 | 705acfa | 80,000 | 2 |
 | 196638c | 75,000 | 1 |
+| db0f221 | 40,000 | 2 |
 
-Two of those last three are the last two causes above, and pass now. The third is not fixed. With a `node-timeout` of 50 ms, a stuttering primary was declared FAIL, and came straight back as a replica of a new primary that had no tail yet.
-It was dropped after 5.2 s.
+An ordinary sweep inflicts a sickness in a quarter of the suitable plans, so about 1 seed in 200,000 should still fail. Of those last five, two were the last two causes above, and pass now. Three are not fixed:
+
+- With a `node-timeout` of 50 ms, a stuttering primary was declared FAIL, and came straight back as a replica of a new primary that had no tail yet. It was dropped after 5.2 s.
+- A replica with 20 ms of delay, in a shard whose sound replica took 5 ms, was dropped only after 5.3 s.
+- With an `evict-after` of 50 ms and a `node-timeout` of 2 s, a primary whose TCP was blocked dropped one replica and then asked to be replaced. Its successor must wait half a `node-timeout` before it leads alone.
+  The primary gave up on it after 0.2 s, and dropped it too. The shard lost nothing, but took no write in the remaining 3.7 s of the run, and seems unable to until the block ends.
+  With default settings the successor waits 0.3 s, and the primary gives it 2 s.
 
 Two changes that shortened that blindness were built and taken out again: forgetting a follower's wait for its first word, and ignoring the second block of the tail. With both, the start of noise in a young
 tenure cost 58 healthy copies in 60 runs, against 31. Without them, 196638c lost 27, and 26 against 36 in an old tenure.
