@@ -54,7 +54,7 @@ running node, before or after the rack returned. One run each.
 
 ## What was read
 
-- Every change to `src` from 7b4c0d0 to the round's last, most of them before they landed.
+- Every change to `src` from 7b4c0d0 to f9080fb, where the code was frozen, most of them before they landed.
 - What the earlier hunts had left: the table of stored replies, `CLIENT` and `CLUSTER`, and the tools' sizes and hot spots. The renewal's driver, which the simulator runs, is still unread.
 - Once more, with no finding: the gateway's forwarder, logins, subscribers and rules for commands, reading the log for a lagging copy, eviction, notifications and undo.
 
@@ -69,8 +69,10 @@ running node, before or after the rack returned. One run each.
 | A gateway's subscriber across a failover | It demanded an order between two channels, which no page promises, and which 2d40ee3 no longer keeps | The test was wrong. It now demands each message once, in order within its channel |
 | The stories of reads that share a sync | Removed with that feature (ed0af75) | Right. A new story bounds a follower's sleep |
 | The audit's slow machine | A copy 40 ms away may stay if another shard is noisy too, and must then go at 150 ms | The test contradicted the manual. Its bar for noise, 8 ms, is a little under the manual's 9.2 |
+| The audit's judges (99bc825) | Leases are timed only until a clock is stepped, and a scan may get `invalid cursor` across a change of secret. A connection from before a gateway's restart may break after it | The first two come with new faults, and the order of leases is checked throughout. The third excuses a connection that was already dead |
 
 ## Left as it is
 
 - A `SCAN` that began while a node stood in for a down shard ends normally if that shard returns midway, though the client's map may lack the shard. By reading only.
 - A gateway may send a read as a write, when a write of the same client and slot follows it closely. A shard that refuses writes then refuses that read too. By reading only.
+- A follower that cannot save the cluster's users is not admitted until it can. By reading only.
