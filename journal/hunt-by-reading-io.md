@@ -34,13 +34,13 @@ The node could instead have exempted gateways' links from that rule, since tags 
 **Delay might pass for loss.** A primary counts a link's losses as its retransmissions less the duplicates that the far end reports, and links retransmit after 5 ms. So spikes of delay
 might have convicted a sound replica. One TCP connection was run through a tun device that lost nothing, for 18 s at a time, with a batch every 2 ms and spikes of 15 to 68 ms.
 
-| The path | Runs | Most packets counted as lost | Most slices with losses that came to 3%; eviction takes 12 |
+| The path | Runs | Most packets counted as lost | Most slices with losses that came to 3%; eviction takes 16 |
 | --- | --- | --- | --- |
 | Keeps order, batches of 300 B or 6 KB | 8 | 2 of 7,626 | 1 |
 | Reorders heavily, 300 B | 1 | 8 of 7,887 | 2 |
 | Reorders heavily, 6 KB | 1 | 348 of 39,980 | 10 |
 
-So only heavy reordering comes near it.
+So only heavy reordering comes near it. The limit was 12 when this was run.
 
 **A gateway's queue for an overloaded shard might starve or reorder requests.** 250 clients kept a shard 2.7 s behind, each checking its own counter. The longest wait was 2.9 s, or 3.7 s with
 the primary killed or paused midway, and no reply was wrong or an error. One run each.
