@@ -63,10 +63,21 @@ work lasts 500 ms in place of 100, since both sides idle between slices. With 80
 | `SET` alone | 35, 35 | 2.61, 2.63 | 49, 48 | 1.46, 1.35 |
 | With `MGET` and longer slices | 43, 41 | 2.29, 2.13 | 57, 60 | 1.46, 1.31 |
 
+On an otherwise idle machine, `bench/migrate --megabytes 100 --keys 100000 --seconds 4` ran three times each at d96e01c and dfac7d1, alternately. These are MB/s:
+
+| Data | In, before | In, after | Out, before | Out, after |
+| --- | --- | --- | --- | --- |
+| 100 bytes | 33 (32-40) | 49 (48-64) | 32 (32-36) | 51 (51-55) |
+| 1,000 bytes | 134 (99-140) | 152 (121-179) | 124 (109-128) | 149 (146-181) |
+| 32,000 bytes | 145 (139-164) | 162 (160-162) | 250 (248-279) | 278 (236-305) |
+| Tollgate's, under load | 18 (17-18) | 15 (12-20) | 30 (25-34) | 32 (24-34) |
+
+The gain is clear at 100 bytes, and at 1,000 on the way out. Elsewhere the ranges overlap; Tollgate's median on the way in is lower.
+
 On the way in Valkey is then busy for 85 to 90% of the copy. Leaving out `PEXPIRETIME` when the source has no deadlines at all would help only such data, so it was not built.
 
-**The aim of 100 MB/s a shard is met from about 1,000 bytes a value, and missed below.** At 100 bytes it would take 750,000 keys a second, and Valkey gives 380,000 to
-`SCAN`, `GET` and `PEXPIRETIME`. Only reading an RDB file would pass that, at the price of a fork, a second way to copy, and a stream that piles up at the source meanwhile.
+**The aim of 100 MB/s a shard is met from about 1,000 bytes a value, and missed below.** At 100 bytes it would take 750,000 keys a second, and Valkey gave 360,000 to 480,000 to
+`SCAN`, `MGET` and `PEXPIRETIME`. Only reading an RDB file would pass that, at the price of a fork, a second way to copy, and a stream that piles up at the source meanwhile.
 
 With `quorate bench` flat out on the source, the lag was 72 ms going in and 39 ms going out, and the cut-over took 0.10 and 0.12 s.
 

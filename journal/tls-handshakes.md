@@ -21,6 +21,15 @@ So with TLS the node is level with its peers under the same settings, and not ah
 one key exchange on P-384, which this machine's `openssl.cnf` prefers and for which OpenSSL 3.0 has no fast code. The node could choose its own curves, but they are the administrator's
 policy, so it does not.
 
+Later runs on an idle machine still showed the node at a quarter of the peers' rate, so `bench/connections` got `--curve`, with which the client offers only one. At dfac7d1, in three runs on an idle machine:
+
+| Curve | Quorate: first reply, ms | Valkey 9.1 | Quorate: connections per CPU-second | Valkey 9.1 |
+| --- | --- | --- | --- | --- |
+| P-256 | 1.8 (1.7-2.3) | 2.1 (2.0-2.5) | 1,690 (1,560-1,910) | 1,200 (1,170-1,380) |
+| P-384 | 8.5 (8.5-9.9) | 8.0 (7.3-8.6) | 270 (240-300) | 330 (330-330) |
+
+So the curve is nearly all of the gap. On the same one, the node has 1.4 times Valkey's rate at P-256, and 0.8 times at P-384. Neither is the aim of twice.
+
 ## Certificates
 
 A node whose certificate had expired, or lacked `clientAuth`, never got in sync, and nothing said why. Refusing to start was turned down: such a node can still vote, and its certificate
