@@ -25,7 +25,10 @@ def test_a_full_node_keeps_connections_for_health_checks_and_tools(make_cluster)
             crowd = [stack.enter_context(node.connect()) for _ in range(100)]
             for path in ["/live", "/ready", "/metrics"]:
                 assert urllib.request.urlopen(f"http://{node.address}{path}", timeout=30).status == 200
-            cluster.run("status", node.address)
+            wait_until(
+                lambda: "limit of connections" in cluster.run("status", node.address, check=False).stdout,
+                "status to name the limit",
+            )
             assert node.call("SET", "k", 1) == FULL
             assert {client.read() for client in crowd} == {FULL}
             assert operator.call("CONFIG", "SET", "maxclients", 20) == "OK"
