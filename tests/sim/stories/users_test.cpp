@@ -26,7 +26,7 @@ STORY(Users, ACopyThatMissedAChangeIsNotAdmitted) {
   story.await("evict");
   change_users(story, story.all_but({away}));
   story.regain({away}, Loss::kPartition);
-  story.run_for(2s);
+  story.run_for(10s);  // Long past its probation, so that only its users keep it out.
   EXPECT_EQ(story.copies(0).size(), 2);
   change_users(story, {away});
   EXPECT_TRUE(story.run_until([&] { return story.copies(0).size() == 3; }, 2s));
