@@ -80,6 +80,7 @@ struct Timing {
   Duration repeat_longest_per_seat = 2ms;
   Duration follow_up_after = 15ms;  // With no further answer, the voters that were spared are asked too.
   Duration reject_backoff = 10ms;   // Doubles with each rejection in a row.
+  Duration give_way_longest = 3s;   // For a rival that has outbid this node, and goes before it.
   Duration favour_for = 120ms;      // An acceptor gives its last proposer this long, and three saves.
   Duration lazy_save_after = 4s;
   Duration save_retry_after = 500ms;
@@ -120,7 +121,8 @@ struct Timing {
   Duration early_eviction_lasts = 100ms;  // A copy that has recovered meanwhile stays.
   Duration examine_repeat = 20ms;
   Duration examine_after_trouble = 1s;
-  Duration echo_every = 4ms;
+  Duration echo_every = 4ms;          // Or half of the control's round trip, if that is longer.
+  Duration echo_gap_longest = 100ms;  // Beyond `echo_every`. An examination that would go slower ends.
   Duration unrequested_bar = 20 * given.slow_margin;  // For a late echo, if the primary has not complained.
   Duration stuck_after = 300ms;   // A link that a catch-up has filled may stall for less, and recover.
   Duration unheard_after = 60ms;  // Of an examination in which the stream stays quiet.

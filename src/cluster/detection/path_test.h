@@ -33,7 +33,8 @@ class PathTest {
   // The suspect has answered, and as promptly as the control.
   bool spotless(Instant now) const;
   Duration quickest() const;  // The suspect's shortest round trip, or zero.
-  bool drops() const;         // It has left over a tenth of the echoes unanswered.
+  Duration usual(Instant now) const { return percentile(kControl, 50, now); }  // The control's round trip.
+  bool drops() const;  // It has left over a tenth of the echoes unanswered.
   Finding judge(Instant now) const;
   bool exhausted(Instant now) const;  // More echoes would be of no use.
   std::string describe(Instant now) const;

@@ -35,7 +35,8 @@ void InDoubtResolver::turn() {
       proposer_.end();
     }
   }
-  if (timers_.reached_or_wake(begin_at_) && proposer_.may_begin()) begin_next();
+  if (timers_.reached_or_wake(std::max(begin_at_, proposer_.rival_due())) && proposer_.may_begin())
+    begin_next();
   proposer_.repeat();
 }
 

@@ -4,6 +4,12 @@
 #include "base/testing.h"
 
 namespace quorate::cluster {
+namespace {
+
+// A rival may have to begin again, and then needs two phases, each of which waits for a majority.
+constexpr unsigned kRoundTripsForRival = 6;
+
+}  // namespace
 
 std::vector<NodeId> silent_seats(const Map& map, const Tally& tally, bool failed_too) {
   const Roll& roll = map.roll();
@@ -17,6 +23,9 @@ std::vector<NodeId> silent_seats(const Map& map, const Tally& tally, bool failed
 
 void Proposer::open(Epoch epoch, Step step) {
   QUORATE_CHECK(step_ == Step::kIdle && map_.formed() && epoch > epoch_);
+  if (map_.epoch(shard_of(epoch)) != known_) rival_needs_ = {};
+  rival_due_ = {};
+  opened_at_ = timers_.now();
   epoch_ = epoch;
   known_ = map_.epoch(shard_of(epoch));
   roll_ = map_.roll().number;
@@ -135,6 +144,10 @@ void Proposer::on(const Sender& from, const Reject& refusal) {
   step_ = Step::kIdle;
   not_before_ =
       timers_.now() + random_.between(0ms, timing_.reject_backoff * (1 << std::min(refusals_++, 6U)));
+  if (refusal.voted < epoch_) return;
+  rival_needs_ = std::min(std::max(2 * rival_needs_, kRoundTripsForRival * (timers_.now() - opened_at_)),
+                          timing_.give_way_longest);
+  rival_due_ = timers_.now() + rival_needs_;
 }
 
 void Proposer::end_if_overtaken() {

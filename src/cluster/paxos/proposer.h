@@ -55,6 +55,8 @@ class Proposer {
         numbers_(numbers) {}
 
   bool may_begin() const { return step_ == Step::kIdle && timers_.reached(not_before_); }
+  // When a rival that has outbid this proposer should have finished. One that goes after it waits until then.
+  Instant rival_due() const { return map_.epoch(shard_of(epoch_)) == known_ ? rival_due_ : Instant{}; }
   void begin(ShardId shard, std::optional<Evidence> evidence);
   // Sends nothing until ask_now(). Meanwhile its request() may go with a check, and promises come with
   // reports.
@@ -110,6 +112,9 @@ class Proposer {
   Canvass canvass_{map_, timing_, timers_, outbox_};
   Instant not_before_{};
   unsigned refusals_ = 0;  // In a row.
+  Instant opened_at_{};
+  Duration rival_needs_{};
+  Instant rival_due_{};
 };
 
 }  // namespace quorate::cluster

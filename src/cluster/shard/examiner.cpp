@@ -118,6 +118,7 @@ bool Examiner::examine(Examination& examination) {
       test.answers(PathTest::kSuspect) && test.answers(PathTest::kControl)) {
     outbox_.send(ends[PathTest::kSuspect], StepDown{tenure, true});
   }
+  if (!calm()) return false;
   if (!symptom && test.spotless(now)) return false;  // The load has merely paused.
   const PathTest::Finding finding = test.judge(now);
   if (finding == PathTest::Finding::kWorse) {
@@ -131,7 +132,10 @@ bool Examiner::examine(Examination& examination) {
   }
   if ((finding == PathTest::Finding::kNoWorse && !stuck) || test.exhausted(now)) return false;
   outbox_.send(ends, Echo{examinations_, static_cast<std::uint32_t>(test.send(now)), last_examined_.serial});
-  timers_.wake_by(next_echo = now + timing_.echo_every);
+  // On a congested network every shard's stream stalls, and their echoes together would keep it congested.
+  const Duration gap = std::max(timing_.echo_every, test.usual(now) / 2);
+  if (gap > timing_.echo_every + timing_.echo_gap_longest) return false;  // The control is no measure.
+  timers_.wake_by(next_echo = now + gap);
   return true;
 }
 

@@ -93,7 +93,8 @@ std::optional<Change> ShardController::change_to(const Record* base, Epoch epoch
 }
 
 Instant ShardController::turn_to_stand() const {
-  return vacancy_->turn_to_stand(map_, *map_.home_record(), proposer_.step() != Step::kIdle);
+  return vacancy_->turn_to_stand(map_, *map_.home_record(), proposer_.step() != Step::kIdle,
+                                 proposer_.rival_due());
 }
 
 bool ShardController::should_settle() const {

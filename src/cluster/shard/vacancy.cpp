@@ -14,15 +14,17 @@ Vacancy::Vacancy(const Timing& timing, Tenure tenure, Instant now, Random& rando
 // Believed only for a while, since the rival may be one that can send but not hear.
 void Vacancy::rival_at_work(Instant now) { rival_seen_ = std::min(now, since_ + timing_.live_copies_first); }
 
-Instant Vacancy::turn_to_stand(const LocalMap& map, const Record& record, bool under_way) const {
+Instant Vacancy::turn_to_stand(const LocalMap& map, const Record& record, bool under_way,
+                               Instant rival_due) const {
   const auto turn_among = [&](const std::vector<const NodeEntry*>& candidates) -> Instant {
     const auto rank = std::ranges::find(candidates, &map.self()) - candidates.begin();
-    return (under_way ? since_ : std::max(since_, rival_seen_)) + timing_.stand_stagger * rank;
+    const Instant turn = (under_way ? since_ : std::max(since_, rival_seen_)) + timing_.stand_stagger * rank;
+    return rank > 0 ? std::max(turn, rival_due) : turn;
   };
   const std::vector<const NodeEntry*> live = live_candidates(map, record);
   if (record.find(map.self().copy)) return turn_among(live);
   const Instant turn = turn_among(restarted_candidates(map, record));
-  return live.empty() ? turn : std::max(turn, since_ + timing_.live_copies_first);
+  return live.empty() ? turn : std::max({turn, since_ + timing_.live_copies_first, rival_due});
 }
 
 Instant Vacancy::turn_to_settle() const { return std::max(settle_at_, rival_seen_ + timing_.stand_stagger); }

@@ -14,8 +14,9 @@ class Vacancy {
 
   Tenure tenure() const { return tenure_; }
   void rival_at_work(Instant now);
-  // Once this node's ballot is `under_way`, no rival puts it off.
-  Instant turn_to_stand(const LocalMap& map, const Record& record, bool under_way) const;
+  // Once this node's ballot is `under_way`, no rival puts it off. Only the first candidate stands before
+  // `rival_due`.
+  Instant turn_to_stand(const LocalMap& map, const Record& record, bool under_way, Instant rival_due) const;
 
   // A node that cannot fill the vacancy asks the voters now and then whether another has done so.
   Instant turn_to_settle() const;
