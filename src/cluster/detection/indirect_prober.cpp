@@ -109,9 +109,7 @@ bool IndirectProber::tend(Inquiry& inquiry, Instant punctual_since) {
   if (inquiry.refused) inquiry.next_probe = std::max(inquiry.next_probe, inquiry.since + window);
   if (timers_.reached_or_wake(inquiry.next_probe)) {
     outbox_.send(entry.id, make_probe(map_, false, false));
-    // A longer window gets no more probes, since they may be what slows the answers.
-    inquiry.next_probe =
-        timers_.now() + (lost || !inquiry.first_hand ? window : timing_.probe_every) + slack() / 2;
+    inquiry.next_probe = timers_.now() + (lost || !inquiry.first_hand ? window : timing_.probe_every);
     timers_.wake_by(inquiry.next_probe);
   }
   return true;

@@ -118,7 +118,6 @@ bool Examiner::examine(Examination& examination) {
       test.answers(PathTest::kSuspect) && test.answers(PathTest::kControl)) {
     outbox_.send(ends[PathTest::kSuspect], StepDown{tenure, true});
   }
-  if (!calm()) return false;
   if (!symptom && test.spotless(now)) return false;  // The load has merely paused.
   const PathTest::Finding finding = test.judge(now);
   if (finding == PathTest::Finding::kWorse) {
