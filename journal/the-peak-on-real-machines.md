@@ -1,6 +1,7 @@
 # The peak on real machines
 
-[The manual](../docs/scale.md) has the final figures, which are from b6095a8. This page has the runs before them, the mistakes, and the comparison with the targets.
+[The manual](../docs/scale.md) has the figures. Those on 135 servers are from b6095a8, and those on 42 from f9080fb. The final code, 7b4fd1e, has run on nine machines and no more,
+since the allowance for real machines was spent. This page has the runs before them, the mistakes, and the comparison with the targets.
 
 ## What the rehearsals changed
 
@@ -21,7 +22,7 @@ its packets is no longer noticed on that network, and one with 150 ms of delay t
 - `quorate bench` sees a gateway as one shard, so its outage means nothing there. The slowest request stands in for it, and includes the time to drain the backlog.
 - The first independent observer on these machines ended as the next run began its preload and its faults. It reported only that the cluster was not at full strength within 60 s. The second,
   beside 1,500 nodes, had not finished judging when the machines were given back. So neither gave a verdict.
-- The generators of the run with 1,500 nodes left no report, and the nodes were idle. Only the nodes' own events say what happened.
+- The generators of the run with 1,500 nodes had started before `create` ended, so they left no report, and the nodes were idle. Only the nodes' own events say what happened.
 
 ## Against the targets, and the releases before
 
@@ -31,7 +32,7 @@ its packets is no longer noticed on that network, and one with 150 ms of delay t
 | A rack is paused | 0.97 s | 0.64 s | 0.6 s | missed |
 | A rack is cut off | 1.10 s | 1.94 s; median 0.73 against 0.93 | 0.6 s | missed, and the worst run is worse |
 | The last first write after a kill; after a pause | take-overs by 0.30; 0.62 s | 0.33; 0.45 s | 0.15; 0.3 s | missed |
-| 1,500 nodes, a rack killed | 1.58 s | last take-over 1.16 s, median 0.28, with no load | 0.5 s | missed, and not shown under load |
+| 1,500 nodes on 42 servers, a rack killed | 1.58 s | 13.6 s at f9080fb; [two causes fixed since](a-failover-on-a-full-network.md) | 0.5 s | missed, and far worse |
 | A returning rack's longest stall | 0.57 s | 0.56 s, where calm stalls reach 0.28 | 0.1 s | missed |
 | A sick machine is routed around | never | 0.9 s to never | 0.5 s | missed |
 | The busiest bus in a rack's loss | 537 KB | 383 KB, but 3.1 MB in one partition | 1 MB | missed once in fifteen |
@@ -40,5 +41,10 @@ its packets is no longer noticed on that network, and one with 150 ms of delay t
 
 56c292e ran with `ack-after memory` on 42 servers and 20 generators, so the columns differ in more than the code. The outage's definition also changed a little, in 9221e6f. The first version, 8e8a720, was never run at this size.
 
-The take-over itself is no longer most of the outage. The last one came 0.16 to 0.26 s after a kill, and the rest is the new primary's first synced round and the client's reconnection, each of
+On 42 servers at 200,000 ops/s (f9080fb), with a `PING` p99 of 18 ms, the last first write came at worst 0.54 s after a kill and 0.67 s after a pause, against 0.15 and 0.3. Through gateways it was 0.34 and 0.56 s,
+and no request failed. Five partitions cost 1.07 s at worst, but the tool cuts 53 machines off far faster than 237, so that does not test [the fix for a gradual cut](a-cut-that-spreads.md). One generator had up to 44% of its
+processor stolen, and the outage is the unluckiest generator's. No healthy node was declared FAIL, and 17 healthy copies were dropped in the 204 s of the direct run. Four of those were blamed by primaries on the machine
+that lost 10% of its packets, which handed over 0.3 to 0.9 s later.
+
+At the peak the take-over itself is no longer most of the outage. The last one came 0.16 to 0.26 s after a kill, and the rest is the new primary's first synced round and the client's reconnection, each of
 which takes round trips of 7 to 24 ms on this network.

@@ -138,6 +138,21 @@ STORY(Sickness, APrimaryWhoseFirstExaminationsWereMissedIsStillReplaced) {
   EXPECT_LT(ward.seconds_until_out(sick), 4);
 }
 
+STORY(Sickness, ARestartElsewhereDoesNotEndAnExamination) {
+  for (std::uint64_t seed = 1; seed <= 3; ++seed) {
+    Ward ward({.seed = seed, .shards = 5, .spares = 1, .racks = 16});
+    const NodeNumber spare =
+        ward.nodes([&](NodeNumber node) { return !ward.process(node)->agent().map().self().shard; }).at(0);
+    const NodeNumber sick = ward.primary(0);
+    ward.inflict("delay", {sick});
+    ward.run_for(150ms);
+    ASSERT_TRUE(ward.in_sync(sick));
+    ward.kill(spare);
+    ward.start(spare);
+    EXPECT_LT(ward.seconds_until_out(sick), 0.5);
+  }
+}
+
 STORY(Sickness, ACopyThatWasSlowIsNoMeasureForTheOthers) {
   Ward ward;
   const Nodes copies = ward.copies(0);
