@@ -96,6 +96,8 @@ def load(make_cluster, folder):
     with contextlib.ExitStack() as cleanup:
 
         def start(cluster, **options):
+            if (limit := os.environ.get("QUORATE_TEST_RATE")) and "duration" not in options:
+                options["rate"] = min(options.get("rate", Bench.RATE), int(limit))
             bench = Bench([node.address for node in cluster.awake()[:3]], folder, cluster.env, **options)
             cleanup.callback(bench.close)
             bench.wait_running()

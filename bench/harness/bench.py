@@ -60,11 +60,13 @@ class BenchRun(Process):
 class Bench(BenchRun):
     """A light load that goes on until it is stopped. An option such as value_size=500 gives --value-size 500."""
 
+    RATE = 2000
+
     def __init__(
         self, addresses: Iterable[str], folder: Path, env: Mapping[str, str] | None = None, **options: object
     ) -> None:
         light: dict[str, object] = {
-            "rate": 2000,
+            "rate": self.RATE,
             "keys": 5000,
             "threads": 1,
             "connections": 24,
