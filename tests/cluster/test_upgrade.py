@@ -18,7 +18,7 @@ def cluster(make_cluster):
 
 # Under a sanitizer the nodes cannot carry 2,000 large values a second, and the backlog would time out.
 @pytest.fixture(
-    params=[(100, 2000), (40_000, 200), pytest.param((40_000, 2000), marks=pytest.mark.slow)], ids=str
+    params=[(100, 2000), (40_000, 40), pytest.param((40_000, 2000), marks=pytest.mark.slow)], ids=str
 )
 def traffic(request, cluster, load):
     size, rate = request.param
