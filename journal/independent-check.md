@@ -148,11 +148,47 @@ Requests are those that were judged.
 | `f9080fb` | 12 minutes with `ack-after memory` and small logs | 83 | 1.0 million | Held. Its recoveries lost 204 writes, as that setting allows, and none that `WAITAOF` covered |
 | `dfbd7c8` | 9 minutes, default settings; stopped because the code changed | about 85 | 0.9 million | Held |
 | `7b4fd1e`, the final code | 6 minutes with TLS: users, secrets, certificates and clocks | 8 | 0.4 million | Held |
+| `7b4fd1e`, the final code | **An unbroken hour**, default settings, seed 70946 | 664 | 5.8 million | **Held** in all 67 rounds |
 
 The first hour began before the gateway's fixes. It had 18 repeated messages, one early `INDOUBT`, and 38 requests held for over 45 s. About 14 of its minutes went on waiting for the last clients before its 12 recoveries,
 mostly through finding 3. It left out `back_to_disk`, and the pipelines that mix transactions, blocking pops and large requests came later.
 
 In every run, default settings are how the nodes start: notifications are turned on in every other round, and a few episodes change a live setting and reset it. A few trials of under five minutes, made while writing the audit, are left out.
+
+## The hour on the final code
+
+`audit.py machines --duration 3600 --seed 70946 --keep-going` ran once on `7b4fd1e`, with load averages of 35 to 75 from other work. It played 62 kinds of fault, each 10 times or more. The 63rd,
+`rotate_certificates`, needs TLS and held in its own run. Migration is checked by a test of `make test`, not by the hour.
+
+| Claim | Judged | Verdict |
+| --- | --- | --- |
+| 1. No acknowledged write is lost | 2,662,642 writes | Held: none lost |
+| 2. Each key is linearizable | 5,652,398 answers, of which 818,718 at replicas and 2,259,671 at gateways; 192,320 transactions replayed on Redis | Held |
+| 3. One node for a slot and epoch; each decision has a majority | The fences in those answers; 893 take-overs, 734 FAILs and 822 renewals | Held |
+| 4. A dead shard fails only its own slots | Each `dead_shard` | Held |
+| 5. Promotion within 10 s | Each fault that a shard survives. Writes took over 3 s to resume three times, and 4.4 s at worst | Held |
+| A power cut needs no operator | `quorate recover` ran 11 times, all in episodes that destroy more than the design survives | Held |
+| A refused write never runs, and none runs twice | 103,955 refusals, 80,000 unknown outcomes, 179,215 `ONCE` tokens, 329,184 jobs | Held |
+| A gateway gives no error in a fault that the shard survives | Its 8,877 `TRYAGAIN` and 354 `INDOUBT` all came in harder faults, or at the gateway that was being stopped | Held |
+| Messages and notifications | 2.1 million heard | Held |
+| Cursors; stopped scripts | 24,513 scans; 1,844 scripts | Held |
+| Backups, and restoring one shard | 35 of each | Held |
+| A slow copy is dropped within 15 s | 10 copies, none excused. Eight went within a second, one after 2.6 s and one after 14.4 s | Held, once narrowly |
+| Clocks, users, the secret, live settings and eviction | Their episodes | Held |
+
+These are the longest waits of any write at a gateway, for each episode, in seconds. They are upper bounds: the audit's own clients share one busy core, and a wait that began in one episode
+also counts in the next. The longest of all was 6.4 s. Those near 6 s resemble the late blocking pops above, but were not traced one by one.
+
+| Episode | Count | Median | Worst |
+| --- | --- | --- | --- |
+| `kill` | 22 | 0.19 | 5.8 |
+| `kill_rack` | 10 | 0.20 | 0.23 |
+| `pause` | 21 | 0.45 | 1.1 |
+| `pause_rack` | 10 | 0.30 | 3.7 |
+| `vanish` | 11 | 0.34 | 1.4 |
+| `slow_machine` | 10 | 0.60 | 6.4 |
+| `stuck_disk` | 11 | 0.32 | 2.1 |
+| `blackout` | 10 | 1.6 | 6.1 |
 
 ## On separate machines
 
