@@ -50,3 +50,18 @@ failed far more often, and left out the seeds that only test sickness. No seed f
 | 500 | 7c69abe | As usual, with 45 or 60 nodes |
 | 8,000 | d96e01c | Older folders or congestion, with odd timers always |
 | 8,000 | c6525e2 | As usual, general and restarts |
+
+## The sweep of the final code
+
+At 7b4fd1e, 1,000,600 new small seeds ran, from 5,200,000,000 on, in all four mixes. So did 206 seeds of 540 nodes, where 1,000 were wanted: each takes about 85 s of processor time, and
+there was no more. No seed lost a write, gave a wrong answer or missed a deadline for recovery. One small seed failed a check on redundancy, and it is **not fixed**.
+
+In seed 5501007510, "an in-sync copy discards its data":
+
+1. The rebalancer sends n3 from shard 0 to shard 1. Shard 0 evicts and releases it, and n3's bus thread orders its data thread to follow shard 1.
+2. That order is held up for about 0.45 s. The data thread still follows shard 0, so shard 0's primary wants to admit it again, but may not while n3 asks for shard 1.
+3. The rebalancer changes its mind, and n3 asks for shard 0. The admission goes ahead.
+4. The order arrives. 1.6 ms after the admission is chosen, n3 begins a full copy of shard 1 and discards its data.
+
+Shard 0's record then names three copies, of which two hold the data. That is the state after one disk is lost, and n3's new copy id keeps it from being promoted. `Assignment` already ignores a new wish until an order
+to discard has been obeyed. The likely fix is to do the same for an order to follow another shard, without blocking the return of a copy that a recovery needs. The seed came too late for a change to be checked again, so it is not in `failed_seeds.inc`.
