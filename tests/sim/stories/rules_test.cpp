@@ -75,13 +75,19 @@ void a_follower_still_hears_its_deposed_primary() {
   story.heal();
 }
 
-void an_eviction_is_known_only_to_the_old_voters() {
-  Story story({.shards = 5});
+// Shard 0 drops its first replica, and no news says so. Returns its copies from before.
+Nodes evict_in_secret(Story& story) {
   const Nodes copies = story.copies(0);
   keep_records_secret(story);
   story.network.impair({copies[0]}, {copies[1]}, {kLinkPackets});
   story.await("evict");
   story.run_for(500ms);
+  return copies;
+}
+
+void an_eviction_is_known_only_to_the_old_voters() {
+  Story story({.shards = 5});
+  const Nodes copies = evict_in_secret(story);
 
   const auto no_votes = story.network.impair(story.all(), story.all(), {Story::kinds<Prepare>()});
   story.kill(copies[0]);
@@ -94,11 +100,7 @@ void an_eviction_is_known_only_to_the_old_voters() {
 
 void an_evicted_replica_is_the_first_to_miss_its_primary() {
   Story story({.shards = 5});
-  const Nodes copies = story.copies(0);
-  keep_records_secret(story);
-  story.network.impair({copies[0]}, {copies[1]}, {kLinkPackets});
-  story.await("evict");
-  story.run_for(500ms);
+  const Nodes copies = evict_in_secret(story);
   story.network.impair({copies[2]}, story.all(), {Story::kinds<Check, Prepare>()});
   story.kill(copies[0]);
   story.run_for(1s);
