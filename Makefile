@@ -17,7 +17,7 @@ RATE_LIMIT := $(if $(filter thread,$(SANITIZE)),QUORATE_TEST_RATE=$(JOBS)00)
 PYTEST = $(SUDO) env QUORATE=$(abspath $(BUILD))/quorate $(RATE_LIMIT) /usr/bin/python3 -m pytest -n $(WORKERS)
 CONFIGURE := cmake -S . -B $(BUILD) -G Ninja -DQUORATE_SANITIZE=$(SANITIZE) --log-level=WARNING
 
-.PHONY: build install package run test build-tests unit-test cluster-test client-test lint format clean
+.PHONY: build install package run test build-tests unit-test cluster-test clients client-test known-test lint format clean
 
 build:
 	@scripts/install-packages build
@@ -49,12 +49,19 @@ cluster-test: build
 	$(PYTEST) $(TESTS)
 
 # It also needs micromamba, and Node.js 20 or later with npm.
-client-test: build
+clients:
 	@scripts/install-packages test clients
 	test -x build-clients/bin/celery || micromamba create -qy -p $(abspath build-clients) -c conda-forge celery=5.6 redis-py=7.4 valkey-server=9.1
 	test -d build-redis || micromamba create -qy -p $(abspath build-redis) -c conda-forge redis-server=8.8
 	npm ci --prefix tests/clients --ignore-scripts --no-audit --no-fund
+
+client-test: build clients
 	QUORATE_PEERS=build-clients/bin/valkey-server:build-redis/bin/redis-server $(PYTEST) tests/clients tests/migration
+
+# Tries each open bug of the README's known issues. Some load the machine on purpose, so run it alone.
+known-test: WORKERS := $(shell echo $$(( ($(JOBS) + 3) / 4 )))
+known-test: build clients
+	$(PYTEST) -rxX tests/known $(TESTS)
 
 lint:
 	@scripts/install-packages lint

@@ -16,7 +16,8 @@ os.environ["PATH"] += f":{Path(__file__).parents[1]}/build-servers/usr/bin"
 
 
 def forbid_skip(report):
-    if report.skipped and os.environ.get("QUORATE_NO_SKIPS"):
+    """pytest counts an expected failure as skipped too, though it has run."""
+    if report.skipped and not hasattr(report, "wasxfail") and os.environ.get("QUORATE_NO_SKIPS"):
         report.outcome = "failed"
         report.longrepr = f"QUORATE_NO_SKIPS is set, and this was skipped: {report.longrepr}"
     return report

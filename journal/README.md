@@ -1,0 +1,135 @@
+# The journal
+
+Each entry gives one design decision: the problem, the options that were tried, their figures, and the reason for the choice. An entry describes the code of its day,
+and [the design pages](../docs/design.md) describe today's. [Records of runs](#records-of-runs) and [bugs](#bugs) come last.
+
+## Failure detection and failover
+
+| Entry | Decision |
+| --- | --- |
+| [a-rack-in-fewer-steps](a-rack-in-fewer-steps.md) | Treat a silent rack as one event, and cut the steps before its ballots |
+| [couriers](couriers.md) | Send a host's checks and votes through one of its nodes |
+| [processor-time-in-a-rack-loss](processor-time-in-a-rack-loss.md) | Cut the work that every node does for every failover |
+| [bus-in-a-rack-loss](bus-in-a-rack-loss.md) | Cut the bus's traffic, in health and in a rack's loss |
+| [knocking-once](knocking-once.md) | Try a suspect's port only once in each window |
+| [jury-before-the-roll](jury-before-the-roll.md) | Ask eight voters about a doubtful suspicion before asking all |
+| [a-failover-on-a-full-network](a-failover-on-a-full-network.md) | Keep candidates from outbidding each other, and probes from starving ballots |
+| [a-cut-that-spreads](a-cut-that-spreads.md) | Do not let a primary that is being cut off delay its own replacement |
+| [node-timeout](node-timeout.md) | Choose how long to wait for a silent node |
+| [sockets-of-a-killed-node](sockets-of-a-killed-node.md) | Leave the freeing of memory to a second process |
+| [a-primary-that-is-cut-off](a-primary-that-is-cut-off.md) | Have a primary that is cut off redirect its clients |
+| [hand-over-votes-first](hand-over-votes-first.md) | Collect the votes before the primary drains |
+
+## Slow machines
+
+| Entry | Decision |
+| --- | --- |
+| [slow-is-the-new-dead](slow-is-the-new-dead.md) | Judge a copy against its peers |
+| [one-lost-packet](one-lost-packet.md) | Shorten TCP's wait before it sends again |
+| [joiners-that-stall](joiners-that-stall.md) | Replace a joiner that makes no progress |
+
+## The cluster's state
+
+| Entry | Decision |
+| --- | --- |
+| [roll-as-differences](roll-as-differences.md) | Send a new roll's table as differences |
+| [steward-without-authority](steward-without-authority.md) | Plan healing on one node that safety does not depend on |
+| [few-hand-overs](few-hand-overs.md) | Spread primaries with the fewest hand-overs |
+| [move-model](move-model.md) | Keep a staged move in the target's record |
+| [discard-model](discard-model.md) | Model the discarding of a copy |
+| [bus-replay-protection](bus-replay-protection.md) | Refuse replayed datagrams without a clock |
+| [messages-that-grow](messages-that-grow.md) | Let messages and records gain fields |
+| [settings-for-the-whole-cluster](settings-for-the-whole-cluster.md) | Spread settings, users and secrets to every node |
+| [parts-of-the-agent](parts-of-the-agent.md) | Give each part of the agent only what it uses |
+
+## Replication and the request's path
+
+| Entry | Decision |
+| --- | --- |
+| [stream-of-effects](stream-of-effects.md) | Replicate single-key effects, with snapshots woven in |
+| [confirmed-and-durable](confirmed-and-durable.md) | Keep separate marks for confirmed and durable |
+| [reads-take-a-round](reads-take-a-round.md) | Confirm reads by a round, not by a lease |
+| [reads-at-replicas](reads-at-replicas.md) | Have replicas forward reads to the primary |
+| [forming-batches](forming-batches.md) | Seal a round at once, or soon after the one in flight |
+| [resting-between-rounds](resting-between-rounds.md) | Rest between rounds when clients are many |
+| [one-acknowledgement-a-round](one-acknowledgement-a-round.md) | Report a sync with the next round where most clients read |
+| [held-requests](held-requests.md) | Hold replies until confirmed, and requests until their slot is served |
+| [repairing-a-deposed-primary](repairing-a-deposed-primary.md) | Fetch only the keys that its lost writes touched |
+| [dispatch-path](dispatch-path.md) | Prepare a whole pipeline before running it |
+| [large-requests-take-turns](large-requests-take-turns.md) | Let requests for large values take turns |
+| [io-uring-and-epoll](io-uring-and-epoll.md) | Keep both ways of moving bytes |
+| [tls-handshakes](tls-handshakes.md) | Acknowledge the end of a handshake at once |
+
+## Storage and restarts
+
+| Entry | Decision |
+| --- | --- |
+| [ring-before-the-log](ring-before-the-log.md) | Write each batch to shared memory first |
+| [syncing-without-a-thread](syncing-without-a-thread.md) | Sync from the data thread, through io_uring |
+| [bytes-past-the-cache](bytes-past-the-cache.md) | Let large reads and writes skip the page cache |
+| [when-to-compact](when-to-compact.md) | Keep the log short only when that is cheap |
+| [log-that-is-never-cut](log-that-is-never-cut.md) | Never truncate the log |
+| [snapshots-that-end](snapshots-that-end.md) | Make a snapshot end whatever is renamed meanwhile |
+| [loading-a-large-shard](loading-a-large-shard.md) | Load on one thread, and move the waiting off it |
+| [restart-model](restart-model.md) | Model the rule for restarted copies first |
+| [every-log-not-two](every-log-not-two.md) | Hear every copy after a power loss |
+| [recovery-sets-aside](recovery-sets-aside.md) | Save what a recovery overrules |
+| [sharing-a-machine](sharing-a-machine.md) | Assume little about a node's neighbours |
+
+## Keys, memory and commands
+
+| Entry | Decision |
+| --- | --- |
+| [keyspace-table](keyspace-table.md) | Use linear hashing over buckets of one cache line |
+| [bytes-per-key](bytes-per-key.md) | Use one allocation a key, and no index of expiry |
+| [heap-that-moves-keys](heap-that-moves-keys.md) | Give the keyspace a heap that closes its gaps |
+| [keyspace-globals](keyspace-globals.md) | Keep that heap thread-local |
+| [sorted-set-order](sorted-set-order.md) | Keep the order in a B+tree, only while it is read |
+| [geo-nearest-first](geo-nearest-first.md) | Search outward from the centre |
+| [cursors](cursors.md) | Make cursors valid on every copy |
+| [lua-sandbox](lua-sandbox.md) | Use stock Lua, in an interpreter that can be thrown away |
+| [undo-log](undo-log.md) | Undo a request that the server stops |
+| [libraries-in-a-move](libraries-in-a-move.md) | Let a move add libraries and overwrite none |
+| [once-tokens](once-tokens.md) | Store a token as an ordinary key |
+| [notifications-eviction-hot-keys](notifications-eviction-hot-keys.md) | Derive notifications from effects, and evict only named keys |
+
+## Gateways and clients
+
+| Entry | Decision |
+| --- | --- |
+| [stuck-clients](stuck-clients.md) | Advise settings, and restart frozen nodes |
+| [gateway](gateway.md) | Run a process beside the application that sends again |
+| [stored-replies](stored-replies.md) | Store each write's reply in its shard |
+
+## Tools and operations
+
+| Entry | Decision |
+| --- | --- |
+| [migration](migration.md) | Copy changed keys afresh, and replay only large ones |
+| [restore-and-hand-overs](restore-and-hand-overs.md) | Send whole keys, so that they can be sent again |
+| [http-on-the-client-port](http-on-the-client-port.md) | Serve HTTP on the client port |
+| [service-unit](service-unit.md) | Report READY on listening, and wait by a separate command |
+
+## How it is tested
+
+| Entry | Decision |
+| --- | --- |
+| [simulator](simulator.md) | Run the real protocol under seeded faults |
+| [checking-from-outside](checking-from-outside.md) | Search each object's history |
+| [load-generator](load-generator.md) | Check answers while generating load |
+| [drills-that-can-fail](drills-that-can-fail.md) | Run the drills against broken servers |
+
+## Records of runs
+
+These say what was measured or found at one commit.
+
+| Kind | Entries |
+| --- | --- |
+| Measurements | [first-version](first-version.md), [targets-at-56c292e](targets-at-56c292e.md), [scale-at-56c292e](scale-at-56c292e.md), [the-peak-on-real-machines](the-peak-on-real-machines.md), [figures-in-the-manual](figures-in-the-manual.md) |
+| Checks from outside | [independent-check-56c292e](independent-check-56c292e.md), [independent-check](independent-check.md) |
+| Sweeps of the simulator | [clusters-that-stayed-down](clusters-that-stayed-down.md), [seeds-that-did-not-recover](seeds-that-did-not-recover.md) |
+| Readings of the code | [assumptions-checked](assumptions-checked.md), [hunt-by-reading-commands](hunt-by-reading-commands.md), [hunt-by-reading-gateway](hunt-by-reading-gateway.md), [hunt-by-reading-io](hunt-by-reading-io.md), [hunt-by-reading-storage](hunt-by-reading-storage.md) |
+
+## Bugs
+
+Each entry says who found the bug, how it showed, its cause, its fix and its test. The open ones are in the README's [known issues](../README.md#known-issues).
