@@ -105,6 +105,7 @@ void AcceptorStore::saved(bool ok) {
   last_latency_ = std::min(timers_.now() - flight.began, timing_.save_hung_after);
   set_failing(!ok);
   if (ok) {
+    run_saved_ = true;
     saved_cluster_ = written_cluster_;
     for (const Held& held : flight.answers) outbox_.reply(held.to, held.message, held.header);
   } else {
@@ -115,7 +116,6 @@ void AcceptorStore::saved(bool ok) {
 }
 
 void AcceptorStore::set_failing(bool failing) {
-  can_vote_ = !failing;
   if (std::exchange(failing_, failing) == failing) return;
   log_.add({.kind = EventKind::kDisk,
             .text = failing ? "cannot save the vote table, so this node does not vote"

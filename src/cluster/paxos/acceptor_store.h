@@ -42,7 +42,9 @@ class AcceptorStore {
   bool used_by(RunId run) const { return std::ranges::find(runs_, run) != runs_.end(); }
   bool knows_cluster() const { return map_.cluster && saved_cluster_ == map_.cluster; }
   bool idle() const { return !flight_ && !map_owed_ && !table_owed_; }
-  bool can_vote() const { return can_vote_; }  // Some save has succeeded, and so has the latest.
+  // Its saves do not fail, and the folder names this run. CREATE may seat a run before that, and it then
+  // keeps the seat while its first save is under way.
+  bool can_vote() const { return !failing_ && (run_saved_ || map_.roll().seats_run(map_.id, map_.run)); }
   bool failing() const { return failing_; }
   Instant last_ballot() const { return last_ballot_; }  // That this seat took part in, for any shard.
   Duration latency() const;                             // Of a save, lately.
@@ -76,7 +78,7 @@ class AcceptorStore {
   bool map_owed_ = true;
   bool table_owed_ = true;
   bool failing_ = false;
-  bool can_vote_ = false;
+  bool run_saved_ = false;
   std::optional<Files> save_;
   std::vector<Held> waiting_;
   std::optional<Flight> flight_;

@@ -51,6 +51,18 @@ STORY(Joining, CreateAnswersOnceEveryNodeHasSavedTheMap) {
   }
 }
 
+STORY(Joining, PrimariesKeepTheirSeatsWhileTheirFirstSavesAreUnderWay) {
+  for (NodeNumber slow = 0; slow < 9; ++slow) {
+    World world({.shards = 3}, Detail::kSilent);
+    world.process(slow)->pause(Process::Part::kDisk);
+    const std::string request = request_to_create(world);
+    world.process((slow + 1) % 9)->request("CREATE", request, [](const auto&) {});
+    world.run_for(3s);
+    for (const NodeNumber node : world.all())
+      EXPECT_EQ(world.process(node)->agent().map().roll().number, 1) << slow;
+  }
+}
+
 STORY(Joining, CreateNamesANodeThatDoesNotSaveTheMap) {
   World world({.shards = 2}, Detail::kSilent);
   const std::string request = request_to_create(world);
