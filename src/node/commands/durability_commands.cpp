@@ -59,9 +59,11 @@ void waitaof(Call& call) {
   const Offset target = call.may_block ? replica.request_sync() : Offset{UINT64_MAX};
   answer_when(call,
               [&replica, &client = client_of(call), target, tenure = replica.view()->tenure, wanted = *wanted,
-               deadline = *deadline](resp::Writer& reply, Instant now) -> std::optional<Instant> {
-                const bool lost = has_doubts(client, true).value_or(false) || !replica.leading() ||
-                                  replica.view()->tenure != tenure;
+               deadline = *deadline,
+               may_block = call.may_block](resp::Writer& reply, Instant now) -> std::optional<Instant> {
+                const std::optional<bool> doubts = has_doubts(client, may_block);
+                if (!doubts) return kNever;
+                const bool lost = *doubts || !replica.leading() || replica.view()->tenure != tenure;
                 const bool synced = !lost && replica.synced() >= target;
                 if (!lost && (!synced || replicas_in_sync(replica) < wanted) && now < deadline)
                   return deadline;
