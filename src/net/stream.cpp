@@ -80,8 +80,9 @@ void Stream::pause_reading(bool paused) {
 }
 
 std::size_t Stream::unread() const {
-  int bytes = 0;
-  return ::ioctl(socket_.get(), FIONREAD, &bytes) < 0 ? 0 : bytes;
+  int in_kernel = 0;
+  if (::ioctl(socket_.get(), FIONREAD, &in_kernel) < 0) return 0;
+  return in_kernel + (loop_.uring_ ? loop_.uring_->undelivered(*this) : 0) + (tls_ ? tls_->undecrypted() : 0);
 }
 
 void Stream::read_now() {

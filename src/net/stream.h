@@ -44,7 +44,7 @@ class Stream : Watcher {
 
   // Input that on_input has not consumed.
   std::size_t backlog() const { return in_.size() - consumed_; }
-  // Bytes that have reached this machine but not this stream.
+  // Bytes that have reached this machine, but not the backlog. With TLS they include its framing.
   std::size_t unread() const;
   void offer_backlog();
   void pause_reading(bool paused);

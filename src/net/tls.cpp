@@ -123,8 +123,11 @@ bool TlsSession::decrypt(std::string_view bytes, resp::Buffer& plain) {
   input_ = bytes;
   std::array<char, SSL3_RT_MAX_PLAIN_LENGTH> record;
   int size = 0;
-  while ((size = SSL_read(ssl_, record.data(), record.size())) > 0)
+  undecrypted_ += bytes.size();
+  while ((size = SSL_read(ssl_, record.data(), record.size())) > 0) {
     plain.append(std::string_view(record.data(), size));
+    undecrypted_ = input_.size();
+  }
   const int error = SSL_get_error(ssl_, size);
   input_ = {};
   if (error == SSL_ERROR_WANT_READ || error == SSL_ERROR_ZERO_RETURN) return true;

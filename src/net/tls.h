@@ -20,6 +20,8 @@ class TlsSession {
 
   // Appends what `bytes` completes to `plain`. False if the peer does not speak TLS or is not trusted.
   bool decrypt(std::string_view bytes, resp::Buffer& plain);
+  // How much it has taken since the last record that held any plain text.
+  std::size_t undecrypted() const { return undecrypted_; }
   // After decrypt has failed: why, in OpenSSL's words. The text is static.
   const char* failure() const { return failure_; }
   bool established() const;
@@ -39,6 +41,7 @@ class TlsSession {
 
   SSL* ssl_;
   std::string_view input_;  // Only during decrypt.
+  std::size_t undecrypted_ = 0;
   std::string output_;
   const char* failure_ = "";
 };

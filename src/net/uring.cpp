@@ -94,6 +94,14 @@ void Uring::set_reading(Stream& stream, bool reading) {
   reading ? to_arm_.push_back(fd) : cancel_read(fd);
 }
 
+std::size_t Uring::undelivered(const Stream& stream) const { return readers_[stream.fd()].undelivered; }
+
+Uring::Reader* Uring::reader_of(const Arrival& arrival) {
+  if (kind_of(arrival.tag) != kRead) return nullptr;
+  const int fd = index_of(arrival.tag);
+  return make_tag(kRead, fd, readers_[fd].generation) == arrival.tag ? &readers_[fd] : nullptr;
+}
+
 void Uring::cancel_read(int fd) {
   if (readers_[fd].armed) to_cancel_.push_back(make_tag(kRead, fd, readers_[fd].generation));
 }
@@ -196,6 +204,7 @@ void Uring::collect() {
     } else if (kind_of(completion->user_data) != kCancel) {
       if (kind_of(completion->user_data) == kFile) file_result_ = completion->res;
       arrivals_.push_back({completion->user_data, completion->res, completion->flags});
+      if (Reader* reader = reader_of(arrivals_.back())) reader->undelivered += std::max(completion->res, 0);
     }
   }
   io_uring_cq_advance(ring_.get(), count);
@@ -226,11 +235,8 @@ bool Uring::dispatch() {
 }
 
 void Uring::preview(const Arrival& arrival) {
-  const int fd = index_of(arrival.tag);
-  if ((arrival.flags & IORING_CQE_F_BUFFER) == 0 ||
-      make_tag(kRead, fd, readers_[fd].generation) != arrival.tag)
-    return;
-  readers_[fd].stream->preview(bytes_of(arrival));
+  const Reader* const reader = reader_of(arrival);
+  if (reader && (arrival.flags & IORING_CQE_F_BUFFER) != 0) reader->stream->preview(bytes_of(arrival));
 }
 
 std::string_view Uring::bytes_of(const Arrival& arrival) const {
@@ -239,16 +245,16 @@ std::string_view Uring::bytes_of(const Arrival& arrival) const {
 }
 
 void Uring::deliver(const Arrival& arrival) {
-  const int fd = index_of(arrival.tag);
-  if (Reader& reader = readers_[fd]; make_tag(kRead, fd, reader.generation) == arrival.tag) {
+  if (Reader* const reader = reader_of(arrival)) {
     if ((arrival.flags & IORING_CQE_F_MORE) == 0) {
-      reader.armed = false;
-      to_arm_.push_back(fd);
+      reader->armed = false;
+      to_arm_.push_back(index_of(arrival.tag));
     }
     if (arrival.result >= 0) {
-      reader.stream->received(bytes_of(arrival));
+      reader->undelivered -= arrival.result;
+      reader->stream->received(bytes_of(arrival));
     } else if (arrival.result != -ENOBUFS && arrival.result != -ECANCELED && arrival.result != -EINTR) {
-      reader.stream->fail(-arrival.result);
+      reader->stream->fail(-arrival.result);
     }
   }
   if ((arrival.flags & IORING_CQE_F_BUFFER) != 0) offer_buffer(arrival.flags >> IORING_CQE_BUFFER_SHIFT);

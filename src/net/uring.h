@@ -33,6 +33,8 @@ class Uring {
   std::array<std::span<std::byte>, 2> mappings() const;
 
   void set_reading(Stream& stream, bool reading);
+  // What it has taken from the stream's socket, and not yet begun to hand over.
+  std::size_t undelivered(const Stream& stream) const;
   // Precedes closing the stream's socket.
   void forget(Stream& stream);
 
@@ -57,6 +59,7 @@ class Uring {
   struct Reader {
     Stream* stream = nullptr;
     std::uint32_t generation = 0;  // Tells a descriptor's earlier streams from its present one.
+    std::uint32_t undelivered = 0;
     bool wanted = false;
     bool armed = false;
   };
@@ -79,6 +82,7 @@ class Uring {
 
   io_uring_sqe* next_entry();
   void queue_requests();
+  Reader* reader_of(const Arrival& arrival);  // None unless it is for a stream that is still open.
   void cancel_read(int fd);
   void enter(bool sleep);
   void collect();

@@ -77,6 +77,11 @@ std::size_t Dispatcher::on_input(Connection& client, std::string_view input) {
     replies_.end_pipeline();
     if (browses && consumed > 0 && client.seat == Connection::Seat::kOnTrial)
       client.seat = Connection::Seat::kReserved;
+    if (consumed == input.size()) {
+      read_end_ = client.position;
+      unread_counted_ = false;
+      serving::Admission::input_used_up(client);
+    }
     reading_ = nullptr;
     stats_.client_bytes_in += consumed;
   }

@@ -1,0 +1,63 @@
+"""What follows a refused write neither overtakes it nor vouches for it."""
+
+import fcntl
+import ssl
+import termios
+
+import pytest
+from harness import wait_until
+from test_node_security import certificate
+
+
+def fill(node):
+    assert node.call("SET", "{k}ballast", "x" * (12 << 20)) == "OK"
+    assert node.call("SET", "{k}probe", 1).code == "OOM"
+
+
+def send_whole(node, client, requests):
+    """All of the requests reach the node's kernel before it reads the first."""
+    node.pause()
+    client.send(*requests)
+    wait_until(lambda: not any(fcntl.ioctl(client.socket, termios.TIOCOUTQ, bytes(4))), "them to arrive")
+    node.resume()
+
+
+@pytest.mark.parametrize("io", ["epoll", "auto"])
+@pytest.mark.parametrize("tls", [False, True])
+def test_a_long_pipeline_keeps_its_order_through_a_refusal(make_cluster, folder, io, tls):
+    cert, key = certificate(folder, "node")
+    files = {"tls": "clients", "tls_cert_file": cert, "tls_key_file": key, "tls_ca_file": cert} if tls else {}
+    cluster = make_cluster(shards=1, replicas=0, start=False, io=io, maxmemory="8mb", **files)
+    cluster.tls = ssl.create_default_context(cafile=cert) if tls else None
+    cluster.start()
+    node = cluster.nodes[0]
+    node.admin("CREATE", replicas=0, nodes=[node.admin("NODE")])
+    cluster.wait_healthy()
+    writes = [("RPUSH", "q", "first"), ("RPUSH", "q", "second")]
+    with node.connect() as client:
+        # A large upload widens the connection's window.
+        assert client.call("SET", "{k}ballast", "x" * (4 << 20)) == "OK"
+        for reads in [1, 400, 700]:
+            fill(node)
+            between = [*[("GET", "{other}" + "k" * 80)] * reads, ("DEL", "{k}ballast", "{k}probe")]
+            send_whole(node, client, [writes[0], *between, writes[1]])
+            replies = [client.read() for _ in range(len(between) + 2)]
+            assert [str(reply)[:3] for reply in (replies[0], replies[-1])] == ["OOM", "OOM"], reads
+            assert [client.call(*write) for write in writes] == [1, 2], reads
+            assert client.call("DEL", "q") == 1
+
+
+@pytest.mark.parametrize("refusal", ["redirect", "memory"])
+def test_waitaof_behind_a_held_reply_does_not_confirm_a_refused_write(make_cluster, refusal):
+    cluster = make_cluster(shards=2, ack_after="memory", maxmemory="8mb")
+    shard = cluster.shard_of("k")
+    node = cluster.primary(shard)
+    if refusal == "memory":
+        fill(node)
+    key = "{k}hold" if refusal == "memory" else cluster.key(1 - shard)
+    assert node.call("WAITAOF", 1, 2, 0) == [1, 2]
+    with node.connect() as client:
+        client.send(("CLIENT", "REPLY", "OFF"), ("SET", key, 1), ("CLIENT", "REPLY", "ON"))
+        assert client.read() == "OK"
+        assert client.pipeline([("GET", "{k}none"), ("WAITAOF", 1, 2, 0)]) == [None, [0, 0]]
+        assert client.pipeline([("GET", "{k}none"), ("WAITAOF", 1, 2, 0)]) == [None, [1, 2]]
