@@ -3,7 +3,8 @@
  * Each shard is one reliable store (shard.pml) with an atomic register (roll.pml). A primary judges a
  * ballot by its own newest record and by any record that the other shard has ever had, because a new
  * primary's map may be older than its predecessor's. A proposed drop takes effect late or never, and so
- * does a transfer's data. With THIRD defined, a shard may also add a range of some third shard's between
+ * does a transfer's data. The source learns of its chosen drop later still.
+ * With THIRD defined, a shard may also add a range of some third shard's between
  * moves, which raises the `added` of its record.
  *
  * BREAK_* breaks a rule. DRAFT_* is a looser reading that fails; FIX marks what the code does. */
@@ -29,6 +30,7 @@ typedef Shard {
   byte newest;
   bool stopped;                 /* its primary has stopped executing for the range */
   bool dropping;                /* it has proposed the drop */
+  bool unheard;                 /* the drop is chosen, and it has not learned so */
   byte since;                   /* the epoch in which it last added this range */
   byte data                     /* the last write that it holds, 0 for no data */
 }
@@ -43,7 +45,7 @@ hidden byte x, one_owner, no_lost_write, one_order;
 #define OWN     S.rec[S.newest]
 #define OTHER   shard[1 - me].rec[shard[1 - me].newest]
 #define SEEN(k) shard[1 - me].rec[k]
-#define MAY_VOTE(k) (S.newest < RECORDS - 1 && k <= shard[1 - me].newest)
+#define MAY_VOTE(k) (!S.unheard && S.newest < RECORDS - 1 && k <= shard[1 - me].newest)
 
 inline next_record(k) {         /* under an epoch of this shard's, above all that the proposer has seen */
   x = S.newest; S.newest++;
@@ -126,14 +128,16 @@ inline commit(m) {
 
 #ifdef DRAFT_S15_TAKE_BACK      /* the source's successor abandons a move after the drop */
 #define MAY_ABANDON true
+#define KEPT S.data
 #else                           /* FIX: only before it */
 #define MAY_ABANDON !OWN.dropped
+#define KEPT 0
 #endif
 
 proctype Primary(byte me) {
   do
   :: d_step {
-       OWN.owns && !S.stopped && latest < WRITES;
+       (OWN.owns || S.unheard) && !S.stopped && latest < WRITES;
        printf("> shard %d serves a write\n", me);
        CHECK(one_owner, !OTHER.owns);
        CHECK(no_lost_write, S.data == latest);
@@ -149,10 +153,7 @@ proctype Primary(byte me) {
   :: d_step {
        MAY_VOTE(0) && S.dropping;
        printf("> shard %d drops the range, for move %d\n", me, OWN.leaving);
-       next_record(0); OWN.owns = false; OWN.dropped = true; S.dropping = false;
-#ifndef DRAFT_S15_TAKE_BACK
-       S.data = 0
-#endif
+       next_record(0); OWN.owns = false; OWN.dropped = true; S.dropping = false; S.unheard = true
      }
   :: d_step {                   /* a take-over does this too */
        MAY_VOTE(0) && OWN.leaving != 0 && MAY_ABANDON;
@@ -162,6 +163,10 @@ proctype Primary(byte me) {
 #ifdef BREAK_S15_RESUME         /* the source gives up on its drop and serves again */
   :: d_step { S.dropping && S.stopped; S.stopped = false }
 #endif
+#ifdef DRAFT_S15_TARGET_NEWS    /* it takes the move for ended once the target's record no longer stages it */
+  :: d_step { S.stopped && IN(OWN.leaving, committed) && OTHER.staged != OWN.leaving; S.stopped = false }
+#endif                          /* FIX: only news of its own record reopens the range */
+  :: d_step { S.unheard; S.unheard = false; S.data = KEPT }
   :: d_step {                   /* a range between owners must still have its data at the target */
        !OWN.owns && !OTHER.owns;
        CHECK(no_lost_write, OWN.staged != 0 && S.data == latest || OTHER.staged != 0 && shard[1 - me].data == latest)

@@ -37,7 +37,8 @@ struct Member {
 struct Transfer {
   MoveId id;
   SlotSet slots;
-  Address target;  // The client address of the target's primary; set for an outgoing transfer only.
+  // For an outgoing one: the client address of the target's primary, while that is known to have it staged.
+  std::optional<Address> target;
 
   friend bool operator==(const Transfer&, const Transfer&) = default;
 };
@@ -58,9 +59,8 @@ struct View {
   SlotSet slots;
   unsigned min_copies = 1;
   AckAfter ack_after = AckAfter::kDisk;
-  bool may_rebuild = true;  // False while the cluster's pacing keeps this node from a full catch-up.
-  std::optional<Transfer>
-      outgoing;  // From when the target's record has staged it until it is dropped or abandoned.
+  bool may_rebuild = true;           // False while the cluster's pacing keeps this node from a full catch-up.
+  std::optional<Transfer> outgoing;  // Until this shard's own record drops the slots or abandons the move.
   std::optional<Transfer> incoming;  // While this shard's record has it staged.
   std::vector<NodeId> sidelined;     // Dropped for being slow, perhaps in an earlier tenure.
 

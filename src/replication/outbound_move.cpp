@@ -25,7 +25,7 @@ bool OutboundMove::stops(std::optional<Slot> slot) const {
 
 bool OutboundMove::over() const {
   const View& view = *context_.view;
-  return (!view.outgoing || view.outgoing->id != transfer_.id) && view.epoch > ended_in_;
+  return !view.outgoing || view.outgoing->id != transfer_.id;
 }
 
 bool OutboundMove::receive(const wire::Receipt& receipt, Instant now) {
@@ -50,11 +50,7 @@ void OutboundMove::end(Stage stage, std::string_view why) {
   stage_ = stage;
   close_link();
   source_->lose();
-  if (stage == Stage::kCopied) {
-    ended_in_ = context_.view->epoch;
-  } else {
-    QUORATE_PROBE("move_failed");
-  }
+  if (stage == Stage::kFailed) QUORATE_PROBE("move_failed");
   context_.note("moving slots {}: {}, after {} bytes", transfer_.slots.text(), why, bytes_sent_);
   context_.host.report(TransferEnded{context_.view->tenure, transfer_.id, stage == Stage::kCopied});
 }
@@ -70,7 +66,7 @@ Instant OutboundMove::turn(Instant now) {
   if (stage_ == Stage::kOffering) {
     if (link_) return give_up;
     if (now < retry_at_) return retry_at_;
-    link_ = context_.host.connect(transfer_.target);
+    link_ = context_.host.connect(*transfer_.target);
     wire::send(context_.host, link_, wire::Offer{transfer_.id, context_.users});
     return give_up;
   }

@@ -14,7 +14,7 @@ class OutboundMove {
 
   // Whether commands on `slot`, or on the whole shard if it is empty, must wait.
   bool stops(std::optional<Slot> slot) const;
-  // A chosen record has dropped the slots or abandoned the move.
+  // A chosen record of this shard has dropped the slots or abandoned the move.
   bool over() const;
   LinkId link() const { return link_; }
 
@@ -51,7 +51,6 @@ class OutboundMove {
   std::uint64_t frames_confirmed_ = 0;
   std::uint64_t bytes_sent_ = 0;
   Round last_round_;
-  Epoch ended_in_;
 };
 
 }  // namespace quorate::replication

@@ -168,7 +168,7 @@ Instant Primary::move_slots(Instant now) {
     if (!drop.empty()) QUORATE_CHECK(rounds_.execute(drop));
   }
   if (inbound_ && !inbound_->turn(may_write)) close_inbound();
-  if (view.outgoing && !outbound_) {
+  if (view.outgoing && view.outgoing->target && !outbound_) {
     outbound_.emplace(context_, rounds_, *view.outgoing, begin_export(view.outgoing->slots), now);
   }
   return outbound_ ? outbound_->turn(now) : kNever;

@@ -172,7 +172,8 @@ void Assignment::order_view(const Record& record) {
     const NodeEntry* peer = target && target->incoming && target->incoming->id == move->id
                                 ? map_.node(target->primary().node)
                                 : nullptr;
-    if (peer) view.outgoing = replication::Transfer{move->id, move->slots, peer->address};
+    if (peer || !QUORATE_BROKEN("S15_own_record"))
+      view.outgoing = {move->id, move->slots, peer ? std::optional(peer->address) : std::nullopt};
   }
   if (view == view_) return;
   view_ = view;

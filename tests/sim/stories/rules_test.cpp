@@ -2,6 +2,7 @@
 // Random faults catch most. The rest need so exact a sequence that they get a story, which must also pass
 // with the rule intact. If a change to the protocol blunts a story, the random search still has its chance.
 #include "sim/hooks.h"
+#include "sim/stories/moves.h"
 #include "sim/stories/repairs.h"
 #include "sim/trial.h"
 
@@ -524,6 +525,7 @@ const std::map<std::string, Telling> kStories{
     {"S14_later_of_two", {one_older_log_comes_back_first, kLostWrite}},
     {"S14_every_log", {two_older_logs_come_back_first, kLostWrite}},
     {"S15_drop_is_final", {a_source_dies_just_after_its_drop, kLostWrite}},
+    {"S15_own_record", {a_source_hears_of_the_targets_addition_first, kForked}},
     {"S14_opening_entry",
      {an_older_log_ends_in_a_write_that_a_silent_tenure_cut,
       "an older folder beat an intact one, and brought back a dead write"}},

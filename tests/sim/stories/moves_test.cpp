@@ -1,0 +1,67 @@
+#include "sim/stories/moves.h"
+
+namespace quorate::sim {
+namespace {
+
+using namespace cluster;  // NOLINT(google-build-using-namespace)
+
+void expect(Story& story, const char* what, const std::function<bool()>& done) {
+  if (!story.run_until(done, 20s, 20us)) throw Violation{"the story takes another course", what};
+}
+
+// Begins a resharding, and returns the first move out of shard 0 as soon as its target has staged it.
+Move stage_a_move(Story& story, unsigned shards) {
+  ask(story, 0, "RESHARD", fmt::format(R"({{"shards": {}, "confirm": true}})", shards));
+  expect(story, "no move is staged", [&] {
+    const std::optional<Move>& move = story.record(0).outgoing;
+    return move && story.record(move->peer.value).incoming &&
+           story.record(move->peer.value).incoming->id == move->id;
+  });
+  return *story.record(0).outgoing;
+}
+
+Slot key_in(Story& story, const Move& move) {
+  return *std::ranges::find_if(story.clients.slots(), [&](Slot slot) { return move.slots.contains(slot); });
+}
+
+}  // namespace
+
+// Another ballot of the source's is out when the copy ends. Its drop is then chosen unbeknown to it.
+void a_source_hears_of_the_targets_addition_first() {
+  Story story({.shards = 5, .spares = 3, .keys_per_shard = 20, .command_gap = 5ms});
+  const Move move = stage_a_move(story, 6);
+  const Slot moved = key_in(story, move);
+  const NodeNumber source = story.primary(0);
+  const NodeNumber target = story.primary(move.peer.value);
+  const auto no_cargo = story.network.impair({source}, {target}, {kLinkPackets});
+
+  Epoch release;
+  bool released = false;
+  story.filter = [&](NodeNumber from, NodeNumber to, std::string_view bytes) {
+    const Message message = message_in(bytes);
+    if (const auto* claim = std::get_if<Accept>(&message); claim && from == source && !release)
+      release = claim->record.epoch;
+    if (to != source) return true;
+    if (const auto* answer = std::get_if<Accepted>(&message)) return released && answer->epoch == release;
+    if (const auto* refusal = std::get_if<Reject>(&message)) return refusal->facts.records.empty();
+    const auto* news = std::get_if<News>(&message);
+    return !news || std::ranges::count(news->records, ShardId(0), &Record::shard) == 0;
+  };
+  story.process(story.candidate(0))->stop(true);
+  expect(story, "no replica is released", [&] { return bool(release); });
+  story.network.mend(no_cargo);
+  const auto& copy = story.process(source)->data().replica();
+  story.await("transferred", source);
+  released = true;
+  expect(story, "the release is not chosen", [&] { return copy.view()->epoch == release; });
+
+  ask(story, story.candidate(2), "FAILOVER");  // The renewal that follows finds the drop.
+  expect(story, "the source does not hear of the addition",
+         [&] { return story.process(source)->agent().map().record(move.peer)->slots.contains(moved); });
+  story.run_for(20ms);
+  for (const NodeNumber node : {target, source}) story.clients.call(node, {moved, true});
+  story.filter = {};
+  story.heal();
+}
+
+}  // namespace quorate::sim
