@@ -78,7 +78,7 @@ std::optional<std::string> objection(Parts& parts, const Session& session, const
   if (session.gateway && command.name == "multi") return std::nullopt;
   if (auto denial = parts.deny(session, command, request.args)) return denial;
   if (request.fault == Fault::kCrossSlot) return fault_error(request);
-  if (would_exceed_memory(parts, command)) return std::string(kOutOfMemory);
+  if (would_exceed_memory(parts, command)) return std::string(parts.refuse_for_memory());
   if (session.subscriptions && session.protocol == resp::Protocol::kResp2 && !command.has(kSubscribed)) {
     return fmt::format(
         "ERR Can't execute '{}': only (P|S)SUBSCRIBE / (P|S)UNSUBSCRIBE / PING / QUIT / RESET are allowed in "
@@ -105,7 +105,7 @@ Prepared Parts::resolve(Args args) const {
 
 void Parts::run(Call& call) {
   const std::size_t mark = call.reply.mark();
-  if (call.command.has(kUndoable) && !db.undoable()) begin_undo();
+  if (call.command.has(kUndoable) && !db.undoable()) begin_undo(call);
   try {
     call.command.handler(call);
   } catch (const keyspace::TooManyEffects&) {
@@ -173,11 +173,14 @@ bool Executor::act_as(Session& session, std::string_view user) {
 Outcome Executor::execute(Session& session, const Prepared& request, resp::Buffer& out) {
   if (request.tag != nullptr) return execute_tagged(*this, session, request, out);
   const std::size_t start = out.size();
-  const bool ran = answer(session, request, out);
-  const bool out_of_memory = out.view().substr(start).starts_with("-OOM");
-  if (!ran) return {.out_of_memory = out_of_memory};
-  return {parts_->db.end(), parts_->current.wrote, parts_->current.blocked, out_of_memory,
-          parts_->must_retry()};
+  Parts::Current& current = parts_->current;
+  current.out_of_memory = false;
+  if (!answer(session, request, out)) return {.out_of_memory = current.out_of_memory};
+  // A script may have caught the refusal and gone on.
+  const bool out_of_memory =
+      current.out_of_memory && !current.wrote && out.view().substr(start).starts_with('-');
+  return {parts_->db.end(), current.wrote,        current.blocked,
+          out_of_memory,    parts_->must_retry(), current.stopped};
 }
 
 bool Executor::answer(Session& session, const Prepared& request, resp::Buffer& out) {
@@ -192,10 +195,7 @@ bool Executor::answer(Session& session, const Prepared& request, resp::Buffer& o
                         !session.blocked;
   if (!ordinary || would_exceed_memory(parts, *request.command)) {
     if (const auto error = objection(parts, session, request)) {
-      reply.error(
-          session.in_multi && is_exec(request)
-              ? fmt::format("{}{}", kDiscardedBecause, error->substr(error->starts_with("ERR ") ? 4 : 0))
-              : *error);
+      reply.error(session.in_multi && is_exec(request) ? discarded_error(*error) : *error);
       count_error(parts, reply.since(start));
       refused(session, request);
       return false;

@@ -83,6 +83,7 @@ struct Outcome {
   bool blocked = false;
   bool out_of_memory = false;        // That is why it was refused.
   bool needed_stopped_slot = false;  // It was rolled back, and got TRYAGAIN.
+  bool undone = false;               // It was given up as it ran, for any reason, and changed nothing.
 };
 
 struct CommandStats {

@@ -96,7 +96,7 @@ void run_and_store(Call& call, const Command& inner, std::int64_t ttl_ms, std::s
   const bool full = parts.out_of_memory();
   // Inside EXEC it may follow an effect, and EXEC has made this check before any.
   if (full && !call.session.in_multi && !(may_free(inner) && parts.token_reserve.has_room(call.now_ms)))
-    return call.fail(kOutOfMemory);
+    return call.fail(parts.refuse_for_memory());
   const std::size_t mark = call.reply.mark();
   const bool wrote_before = std::exchange(parts.current.wrote, false);
   parts.current.refused = false;

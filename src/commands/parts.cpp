@@ -28,6 +28,11 @@ std::string fault_error(const Prepared& request) {
                      request.args[0].substr(0, kShown), shown);
 }
 
+std::string discarded_error(std::string_view why) {
+  return fmt::format("EXECABORT Transaction discarded because of: {}",
+                     why.substr(why.starts_with("ERR ") ? 4 : 0));
+}
+
 bool is_refusal(std::string_view reply) {
   return reply.starts_with('-') && resp::did_not_happen(reply.substr(1, reply.find('\r') - 1));
 }
@@ -74,6 +79,22 @@ void Executor::Parts::close_revoked(Session* own) {
   }
 }
 
+std::string_view Executor::Parts::refuse_for_memory() {
+  current.out_of_memory = true;
+  if (current.session != nullptr && current.session->in_multi) stop(std::string(kOutOfMemory));
+  return kOutOfMemory;
+}
+
+// A request may store what it brought and a little more, which a shard that evicts makes room for later.
+void Executor::Parts::begin_undo(const Call& call) {
+  constexpr std::size_t kLeeway = 32 << 20;
+  std::size_t brought = call.session.in_multi ? call.session.transaction->bytes() : 0;
+  for (const std::string_view argument : call.args) brought += argument.size();
+  current.far_bytes = db.used_bytes() + 2 * brought + kLeeway;
+  db.begin_undo(options.max_effect_bytes);
+  messages_before_undo = messages.size();
+}
+
 void Executor::Parts::run_inside(const Call& outer, const Command& command, Args args, resp::Writer& reply) {
   // The request's gate was that of one slot, and others may be stopped for a move.
   const bool whole_shard = command.has(kRead | kWrite) && !command.has(kRunsOthers) &&
@@ -81,6 +102,8 @@ void Executor::Parts::run_inside(const Call& outer, const Command& command, Args
   if (whole_shard && current.slot && !host.is_open(std::nullopt, command.has(kWrite))) {
     stop("TRYAGAIN Some of this shard's slots cannot be served at the moment");
   }
+  if (command.has(kGrows) && db.used_bytes() > current.far_bytes && host.out_of_memory())
+    stop(std::string(refuse_for_memory()));
   if (current.stopped) return reply.error(stop_error);
   Call call{command, args, db.slot(), db, reply, outer.now_ms, outer.session, outer.executor, false};
   run(call);
@@ -105,9 +128,8 @@ void Executor::Parts::conclude(const Call& call, resp::Buffer& out, std::size_t 
   std::erase_if(messages, [](const Message& message) { return message.reach != Message::Reach::kNode; });
   current.wrote = false;
   out.truncate(start);
-  const bool discarded = call.command.name == "exec" && stop_error.starts_with("ERR ");
-  resp::Writer(out).error(discarded ? fmt::format("{}{}", kDiscardedBecause, stop_error.substr(4))
-                                    : stop_error);
+  resp::Writer(out).error(call.command.name == "exec" && !must_retry() ? discarded_error(stop_error)
+                                                                       : stop_error);
 }
 
 void Executor::Parts::listen() {

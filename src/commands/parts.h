@@ -26,7 +26,6 @@ class Engine;
 
 inline constexpr std::string_view kOutOfMemory = "OOM command not allowed when used memory > 'maxmemory'.";
 inline constexpr std::string_view kCrossSlot = "CROSSSLOT Keys in request don't hash to the same slot";
-inline constexpr std::string_view kDiscardedBecause = "EXECABORT Transaction discarded because of: ";
 
 constexpr Access access_for(std::uint32_t flags) {
   if ((flags & kWrite) != 0) return Access::kWrite;
@@ -35,6 +34,8 @@ constexpr Access access_for(std::uint32_t flags) {
 }
 
 std::string fault_error(const Prepared& request);
+// What EXEC answers when it meets this error.
+std::string discarded_error(std::string_view why);
 // Whether an encoded reply is an error that clients take to mean "this did not happen", and so retry.
 bool is_refusal(std::string_view reply);
 
@@ -54,14 +55,13 @@ struct Executor::Parts final : keyspace::Listener, Channels::Outlet {
   // After users have changed: closes the connections that may not go on. `own` is the one that asked, if any.
   void close_revoked(Session* own);
   bool out_of_memory() const { return host.out_of_memory() && !evictor.lends_room(); }
+  // Returns the error for the running command. A transaction that has begun is given up with it.
+  std::string_view refuse_for_memory();
 
   void run(Call& call);
   // Runs a command as part of `outer`. The caller has checked its arity, slot and permissions.
   void run_inside(const Call& outer, const Command& command, Args args, resp::Writer& reply);
-  void begin_undo() {
-    db.begin_undo(options.max_effect_bytes);
-    messages_before_undo = messages.size();
-  }
+  void begin_undo(const Call& call);
   // Gives the request up. It must run no further command. It is then rolled back, and gets this error.
   void stop(std::string error);
   void stop_for_long_reply();
@@ -95,6 +95,9 @@ struct Executor::Parts final : keyspace::Listener, Channels::Outlet {
     bool flushed = false;
     int logged_lines = 0;
     bool stopped = false;
+    bool out_of_memory = false;  // Something in it was refused for that reason.
+    // Once the data has grown to this, the limit of memory stops even a request that has written.
+    std::size_t far_bytes = SIZE_MAX;
     lua::TimeBudget script_budget;
     std::size_t published_bytes = 0;
   };

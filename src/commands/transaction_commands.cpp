@@ -1,7 +1,4 @@
-// MULTI, EXEC and WATCH. A transaction is one entry, and whatever refuses it does so before its first
-// command.
-#include <fmt/core.h>
-
+// MULTI, EXEC and WATCH. Whatever refuses a transaction does so before its first command, or undoes it.
 #include "commands/families.h"
 #include "commands/parts.h"
 
@@ -91,16 +88,14 @@ void run_queued(Call& call, const Transaction& transaction) {
   if (transaction.cross_slot) return call.fail(kCrossSlot);
   const bool grows = (transaction.flags & kGrows) != 0 ||
                      (transaction.has_freeing_once && !parts.token_reserve.has_room(call.now_ms));
-  if (grows && parts.out_of_memory()) {
-    return call.fail(fmt::format("{}{}", kDiscardedBecause, kOutOfMemory));
-  }
+  if (grows && parts.out_of_memory()) return call.fail(parts.refuse_for_memory());
   parts.current.slot = transaction.slot;
   call.slot = transaction.slot.value_or(0);
   call.db.begin(call.slot, call.now_ms);
   if (!watches_hold(call, transaction)) return call.reply.null_array();
 
   parts.transactions.unwatch(call.session);
-  if ((transaction.flags & kWrite) != 0) parts.begin_undo();
+  if ((transaction.flags & kWrite) != 0) parts.begin_undo(call);
   call.reply.array(transaction.queued.size());
   for_each_queued(transaction, parts.queued_args, [&](const Command& command, Args args) {
     // Permissions may have changed since it was queued.

@@ -64,7 +64,9 @@ void Writer::big_number(std::string_view digits) { resp3() ? line('(', digits) :
 void Writer::verbatim(std::string_view text, std::string_view format) {
   if (!resp3()) return bulk(text);
   header('=', text.size() + 4);
-  raw(fmt::format("{:<3.3}:", format));
+  std::string label = "   :";
+  format.copy(label.data(), 3);
+  raw(label);
   raw(text);
   raw("\r\n");
 }

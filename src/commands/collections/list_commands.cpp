@@ -86,10 +86,11 @@ void move_element(Call& call, End from, End to) {
   Collection<List> destination(call, call[2]);
   if (destination.refused()) return;
   const std::string element(*source->elements().at(from));
+  call.reply.bulk(element);
+  if (call.reply_is_too_long()) return;
   source->pop(from, 1, source.recorder());
   destination.or_create().push(to, element, destination.recorder());
   source.erase_if_empty();
-  call.reply.bulk(element);
 }
 
 void rpoplpush(Call& call) { move_element(call, kRight, kLeft); }

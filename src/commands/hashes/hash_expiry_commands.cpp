@@ -164,7 +164,7 @@ constexpr Command kCommands[] = {
     {"hpersist", -5, kChanges, kGroup, kOneKey, hpersist, kFieldsUsage, "Removes fields' deadlines."},
     {"hgetdel", -5, kChanges | kUndoable, kGroup, kOneKey, hgetdel, kFieldsUsage,
      "Returns fields and deletes them."},
-    {"hgetex", -5, kChanges, kGroup, kOneKey, hgetex,
+    {"hgetex", -5, kChanges | kUndoable, kGroup, kOneKey, hgetex,
      "key [EX seconds | PX ms | EXAT seconds | PXAT ms | PERSIST] FIELDS numfields field [field ...]",
      "Returns fields and changes their expiry."},
     {"hsetex", -6, kChanges | kGrows, kGroup, kOneKey, hsetex,

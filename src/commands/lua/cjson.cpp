@@ -1,5 +1,6 @@
 // lua-cjson, with guards: it allocates outside the interpreter, so its work is measured before it starts.
 #include <algorithm>
+#include <cmath>
 
 #include "commands/lua/libraries.h"
 
@@ -10,27 +11,55 @@ namespace {
 
 constexpr int kMaxDepth = 1000;
 
-// Adds roughly the encoded size of the value on top of the stack. A table counts each time it is mentioned.
-void measure(lua_State* lua, int depth, std::size_t& bytes) {
-  constexpr std::size_t kPerValue = 32;
-  constexpr std::size_t kPerCharacter = 2;
-  bytes += kPerValue + (lua_type(lua, -1) == LUA_TSTRING ? kPerCharacter * lua_objlen(lua, -1) : 0);
-  if (!lua_istable(lua, -1)) return;
-  if (depth > kMaxDepth) luaL_error(lua, "Cannot serialise, excessive nesting (%d)", depth);
-  luaL_checkstack(lua, 3, "nested too deeply");
-  for (lua_pushnil(lua); lua_next(lua, -2) != 0;) {
-    measure(lua, depth + 1, bytes);
-    lua_pop(lua, 1);
-    if (!lua_istable(lua, -1)) measure(lua, depth + 1, bytes);
-  }
-  Sandbox::of(lua).check_room(lua, bytes);
-}
+// Adds up roughly the memory that encoding a value takes. A table counts each time it is mentioned.
+struct Measure {
+  static constexpr std::size_t kPerValue = 32;
+  static constexpr std::size_t kPerGap = 2 * (sizeof "null," - 1);
 
+  // For the value on top of the stack.
+  void add(int depth) {
+    bytes += kPerValue;
+    if (lua_type(lua, -1) == LUA_TSTRING) add_string(to_text(lua, -1));
+    if (lua_istable(lua, -1)) add_table(depth);
+  }
+
+  void add_string(std::string_view text) {
+    constexpr std::size_t kLong = 1 << 10;
+    const auto is_control = [](unsigned char c) { return c < ' ' || c == 0x7f; };
+    bytes += 2 * text.size() + 4 * std::ranges::count_if(text, is_control);
+    if (text.size() >= kLong) Sandbox::of(lua).check_room(lua, bytes);
+  }
+
+  void add_table(int depth) {
+    if (depth > kMaxDepth) luaL_error(lua, "Cannot serialise, excessive nesting (%d)", depth);
+    luaL_checkstack(lua, 3, "nested too deeply");
+    double count = 0, highest = 0;
+    for (lua_pushnil(lua); lua_next(lua, -2) != 0; ++count) {
+      add(depth + 1);
+      lua_pop(lua, 1);
+      if (!lua_istable(lua, -1)) add(depth + 1);
+      highest = std::max(highest, lua_type(lua, -1) == LUA_TNUMBER ? lua_tonumber(lua, -1) : INFINITY);
+    }
+    if (highest > count && highest <= std::max(count * sparse_ratio, safe_index))
+      bytes += kPerGap * static_cast<std::size_t>(highest - count);
+    Sandbox::of(lua).check_room(lua, bytes);
+  }
+
+  lua_State* lua;
+  // An array within either of these two has its gaps filled.
+  double sparse_ratio, safe_index;
+  std::size_t bytes = 0;
+};
+
+// Its second upvalue is the library's encode_sparse_array.
 int guard_encode(lua_State* lua) {
   constexpr std::size_t kLargestKeptBuffer = 4 << 20;
-  std::size_t bytes = 0;
-  if (lua_gettop(lua) == 1) measure(lua, 1, bytes);
-  if (bytes > kLargestKeptBuffer) Sandbox::of(lua).spoil();
+  lua_pushvalue(lua, lua_upvalueindex(2));
+  lua_call(lua, 0, 3);
+  Measure measure{lua, lua_tonumber(lua, -2), lua_tonumber(lua, -1)};
+  lua_pop(lua, 3);
+  if (lua_gettop(lua) == 1) measure.add(1);
+  if (measure.bytes > kLargestKeptBuffer) Sandbox::of(lua).spoil();
   return call_original(lua);
 }
 
@@ -73,7 +102,10 @@ int guard_sparse_setting(lua_State* lua) {
 void push_cjson(lua_State* lua) {
   lua_pushcfunction(lua, luaopen_cjson);
   lua_call(lua, 0, 1);
-  guard_function(lua, "encode", guard_encode);
+  lua_getfield(lua, -1, "encode");
+  lua_getfield(lua, -2, "encode_sparse_array");
+  lua_pushcclosure(lua, guard_encode, 2);
+  lua_setfield(lua, -2, "encode");
   guard_function(lua, "decode", guard_decode);
   guard_function(lua, "encode_keep_buffer", ignore_setting);
   guard_function(lua, "encode_sparse_array", guard_sparse_setting);

@@ -74,7 +74,7 @@ std::string_view objection(const Call& call, const Program& program, bool read_o
   if (read_only) return "ERR Can not execute a script with write flag using *_ro command.";
   const bool full = (program.flags & kAllowOom) == 0 && !call.executor.parts().current.changed_data &&
                     call.executor.parts().out_of_memory();
-  return full ? kOutOfMemory : "";
+  return full ? call.executor.parts().refuse_for_memory() : "";
 }
 
 }  // namespace

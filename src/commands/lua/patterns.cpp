@@ -337,8 +337,8 @@ int gsub(lua_State* lua) {
 }  // namespace
 
 void add_pattern_functions(lua_State* lua) {
-  constexpr luaL_Reg kFunctions[] = {
-      {"find", find}, {"match", match}, {"gmatch", gmatch}, {"gsub", gsub}, {}};
+  constexpr luaL_Reg kFunctions[] = {{"find", find},    {"match", match}, {"gmatch", gmatch},
+                                     {"gfind", gmatch}, {"gsub", gsub},   {}};
   luaL_register(lua, nullptr, kFunctions);
 }
 

@@ -1,5 +1,8 @@
 #include "commands/lua/sandbox.h"
 
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
 #include <cstdlib>
 
 #include "base/check.h"
@@ -8,11 +11,11 @@
 namespace quorate::commands::lua {
 namespace {
 
-// Few, because one instruction can compare or scan strings of many megabytes.
-constexpr int kInstructionsPerCheck = 100;
-constexpr const char* kFrozenMark = "__frozen";
+// Its address is the key that marks the metatable of a read-only view. No script can make such a key.
+char frozen_mark;
 
-void on_instructions(lua_State* lua, lua_Debug* /*where*/) { Sandbox::of(lua).check_time(lua); }
+// Lua would exit without a word.
+int on_unhandled_error(lua_State* /*lua*/) { check_failed("a Lua error has a handler", __FILE__, __LINE__); }
 
 int refuse_assignment(lua_State* lua) { return luaL_error(lua, "Attempt to modify a readonly table"); }
 
@@ -26,6 +29,13 @@ int refuse_missing_field(lua_State* lua) {
 Sandbox::Sandbox(Host& host, std::size_t memory_limit)
     : host_(host), memory_limit_(memory_limit), lua_(lua_newstate(allocate, this)) {
   QUORATE_CHECK(lua_ != nullptr);
+  lua_atpanic(lua_, on_unhandled_error);
+  // Lua makes these strings for a coroutine while it has no error handler. They take no memory if they exist.
+  for (const char* error :
+       {"cannot resume non-suspended coroutine", "C stack overflow", "error in error handling"}) {
+    lua_pushstring(lua_, error);
+    luaL_ref(lua_, LUA_REGISTRYINDEX);
+  }
   lua_newtable(lua_);
   forbid_missing_fields();
   globals_ = luaL_ref(lua_, LUA_REGISTRYINDEX);
@@ -43,16 +53,71 @@ Sandbox::Sandbox(Host& host, std::size_t memory_limit)
   lua_pushvalue(lua_, -1);
   set_global("_G");
   lua_replace(lua_, LUA_GLOBALSINDEX);
-  lua_sethook(lua_, on_instructions, LUA_MASKCOUNT, kInstructionsPerCheck);
+  running_ = lua_;
+  set_hook();
 }
 
-Sandbox::~Sandbox() { lua_close(lua_); }
+Sandbox::~Sandbox() {
+  running_ = nullptr;
+  lua_close(lua_);
+}
 
 void Sandbox::start(TimeBudget& budget, Duration limit) {
   budget.start(host_);
   budget_ = &budget;
   time_limit_ = limit;
   limited_ = true;
+}
+
+bool Sandbox::reusable() const {
+  return stop_ == Stop::kNone && !spoiled_ && used_ <= memory_limit_ / 2 &&
+         instructions_per_check_ >= kInstructionsPerCheck / 4;
+}
+
+// Lua cannot collect garbage within an allocation, so that is done before the next instruction.
+void Sandbox::set_hook() {
+  const bool urgent = stop_ != Stop::kNone || used_ > collect_at_;
+  lua_sethook(running_, on_instructions, LUA_MASKCOUNT, urgent ? 1 : instructions_per_check_);
+}
+
+void Sandbox::on_instructions(lua_State* lua, lua_Debug* /*where*/) {
+  Sandbox& sandbox = of(lua);
+  sandbox.check_time(lua);
+  if (sandbox.used_ > sandbox.collect_at_) sandbox.collect(lua);
+  sandbox.set_hook();
+}
+
+// Garbage may take half of the room that is left.
+void Sandbox::collect(lua_State* lua) {
+  const bool limited = set_limited(false);
+  lua_gc(lua, LUA_GCCOLLECT, 0);
+  set_limited(limited);
+  collect_at_ = used_ + std::max((memory_limit_ - std::min(used_, memory_limit_)) / 2, memory_limit_ / 64);
+}
+
+// It may be a string, which a single instruction can compare or scan from end to end.
+void Sandbox::note_new_block(std::size_t bytes) {
+  constexpr std::size_t kScannedPerCheck = 64 << 20;
+  constexpr int kFewest = 3;
+  if (bytes * instructions_per_check_ <= kScannedPerCheck) return;
+  instructions_per_check_ = std::max(static_cast<int>(kScannedPerCheck / bytes), kFewest);
+  set_hook();
+}
+
+// Lua grows the coroutine's stack for the arguments before it has an error handler, so that must not fail.
+int Sandbox::resume(lua_State* lua, lua_State* coroutine, lua_CFunction original) {
+  const bool limited = set_limited(false);
+  const bool fits = lua_checkstack(coroutine, lua_gettop(lua)) != 0;
+  set_limited(limited);
+  if (!fits) return luaL_error(lua, "too many arguments to resume");
+  const absl::Cleanup come_back = [&] {
+    running_ = lua;
+    set_hook();
+  };
+  check_room(lua, 0);
+  running_ = coroutine;
+  set_hook();
+  return original(lua);
 }
 
 void Sandbox::note_time() {
@@ -66,6 +131,7 @@ void Sandbox::check_time(lua_State* lua) {
 }
 
 void Sandbox::check_room(lua_State* lua, std::size_t bytes) {
+  if (stop_ == Stop::kNone && bytes <= memory_limit_ && used_ + bytes > memory_limit_) collect(lua);
   may_grow(bytes);
   check_running(lua);
 }
@@ -89,6 +155,10 @@ void* Sandbox::allocate(void* self, void* block, std::size_t old_size, std::size
   auto& sandbox = *static_cast<Sandbox*>(self);
   if (new_size > old_size && sandbox.limited_ && !sandbox.may_grow(new_size - old_size)) return nullptr;
   sandbox.used_ += new_size - old_size;
+  if (new_size > old_size && sandbox.running_ != nullptr) {
+    if (block == nullptr) sandbox.note_new_block(new_size);
+    if (sandbox.used_ > sandbox.collect_at_) sandbox.set_hook();
+  }
   if (new_size != 0) return block == nullptr ? std::malloc(new_size) : std::realloc(block, new_size);
   std::free(block);
   return nullptr;
@@ -108,8 +178,9 @@ void Sandbox::freeze() {
   lua_setfield(lua_, -2, "__index");
   lua_pushcfunction(lua_, refuse_assignment);
   lua_setfield(lua_, -2, "__newindex");
+  lua_pushlightuserdata(lua_, &frozen_mark);
   lua_pushboolean(lua_, 1);
-  lua_setfield(lua_, -2, kFrozenMark);
+  lua_rawset(lua_, -3);
   // What getmetatable returns in place of the real one: the view itself, which is just as read-only.
   lua_pushvalue(lua_, -2);
   lua_setfield(lua_, -2, "__metatable");
@@ -125,9 +196,12 @@ void Sandbox::forbid_missing_fields() {
 }
 
 bool Sandbox::is_frozen(lua_State* lua, int index) {
-  if (luaL_getmetafield(lua, index, kFrozenMark) == 0) return false;
-  lua_pop(lua, 1);
-  return true;
+  if (lua_getmetatable(lua, index) == 0) return false;
+  lua_pushlightuserdata(lua, &frozen_mark);
+  lua_rawget(lua, -2);
+  const bool marked = lua_toboolean(lua, -1) != 0;
+  lua_pop(lua, 2);
+  return marked;
 }
 
 int load_source(lua_State* lua, std::string_view source, const char* chunk_name) {

@@ -33,7 +33,7 @@ class Sandbox {
   void halt() { stop_ = stop_ == Stop::kNone ? Stop::kByServer : stop_; }
   // Marks it for replacement after this script, which has changed something that the next would see.
   void spoil() { spoiled_ = true; }
-  bool reusable() const { return stop_ == Stop::kNone && !spoiled_ && used_ <= memory_limit_ / 2; }
+  bool reusable() const;
   std::size_t used_bytes() const { return used_; }
 
   // For library functions, whose loops Lua cannot interrupt. Each raises an error if the script must stop.
@@ -45,6 +45,8 @@ class Sandbox {
   void check_room(lua_State* lua, std::size_t bytes);
   // For code that would leak if an allocation failed, once check_room has passed. Returns the old setting.
   bool set_limited(bool limited) { return std::exchange(limited_, limited); }
+  // Calls one of Lua's two functions that resume a coroutine with the arguments on the stack.
+  int resume(lua_State* lua, lua_State* coroutine, lua_CFunction original);
 
   // Pops a value into a global, which scripts can read but not assign.
   void set_global(const char* name);
@@ -57,20 +59,28 @@ class Sandbox {
 
  private:
   static constexpr std::size_t kStepsPerCheck = 100'000;
+  static constexpr int kInstructionsPerCheck = 100;
 
+  static void on_instructions(lua_State* lua, lua_Debug* where);
   static void* allocate(void* self, void* block, std::size_t old_size, std::size_t new_size);
   bool may_grow(std::size_t bytes);
   void note_time();
+  void note_new_block(std::size_t bytes);
+  void collect(lua_State* lua);
+  void set_hook();
 
   Host& host_;
   std::size_t memory_limit_;
   std::size_t used_ = 0;
+  std::size_t collect_at_ = memory_limit_ / 2;
   std::size_t steps_ = 0;
+  int instructions_per_check_ = kInstructionsPerCheck;
   TimeBudget* budget_ = nullptr;
   Duration time_limit_{};
   Stop stop_ = Stop::kNone;
   bool limited_ = false;
   bool spoiled_ = false;
+  lua_State* running_ = nullptr;  // The main thread or a coroutine.
   lua_State* lua_;
   int globals_ = LUA_NOREF;  // The real table. Scripts run in a read-only view of it.
 };

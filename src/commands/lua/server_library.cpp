@@ -79,7 +79,7 @@ void dispatch(lua_State* lua, Context& context, resp::Writer& reply) {
     return reject("ERR Write commands are not allowed from read-only scripts.");
   }
   if (command.has(kGrows) && context.checks_memory && !parts.current.changed_data && parts.out_of_memory()) {
-    return reject(kOutOfMemory);
+    return reject(parts.refuse_for_memory());
   }
   if (request.slot) {
     if (const std::string_view error = enter_slot(context, *request.slot); !error.empty())

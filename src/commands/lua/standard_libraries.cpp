@@ -109,6 +109,37 @@ int guard_getmetatable(lua_State* lua) {
   return 1;
 }
 
+int guard_resume(lua_State* lua) {
+  luaL_argcheck(lua, lua_isthread(lua, 1), 1, "coroutine expected");
+  return Sandbox::of(lua).resume(lua, lua_tothread(lua, 1), lua_tocfunction(lua, lua_upvalueindex(1)));
+}
+
+// Its upvalues are the coroutine, where Lua's own function looks for it, and that function.
+int resume_wrapped(lua_State* lua) {
+  return Sandbox::of(lua).resume(lua, lua_tothread(lua, lua_upvalueindex(1)),
+                                 lua_tocfunction(lua, lua_upvalueindex(2)));
+}
+
+int guard_wrap(lua_State* lua) {
+  run_original(lua);
+  lua_getupvalue(lua, -1, 1);
+  lua_insert(lua, -2);
+  lua_pushcclosure(lua, resume_wrapped, 2);
+  return 1;
+}
+
+int call_within_limits(lua_State* lua) {
+  Sandbox::of(lua).check_time(lua);
+  return call_original(lua);
+}
+
+// No instruction runs between two calls of a library function.
+int guard_foreach(lua_State* lua) {
+  lua_settop(lua, 2);
+  if (lua_iscfunction(lua, 2) != 0) lua_pushcclosure(lua, call_within_limits, 1);
+  return run_original(lua);
+}
+
 int load_string(lua_State* lua) {
   if (load_source(lua, check_text(lua, 1), luaL_optstring(lua, 2, lua_tostring(lua, 1))) == 0) return 1;
   lua_pushnil(lua);
@@ -119,7 +150,7 @@ int load_string(lua_State* lua) {
 struct Guard {
   const char* library;
   const char* function;
-  lua_CFunction guard;  // Null removes the function.
+  lua_CFunction guard;
 };
 
 constexpr Guard kGuards[] = {
@@ -131,15 +162,16 @@ constexpr Guard kGuards[] = {
     {"_G", "pcall", guard_pcall},
     {"_G", "collectgarbage", guard_collectgarbage},
     {"_G", "loadstring", load_string},
+    {"coroutine", "resume", guard_resume},
+    {"coroutine", "wrap", guard_wrap},
     {"table", "insert", guard_insert},
     {"table", "remove", guard_table_walk},
     {"table", "concat", guard_table_walk},
     {"table", "maxn", guard_table_walk},
     {"table", "sort", guard_sort},
-    {"table", "foreach", nullptr},
-    {"table", "foreachi", nullptr},
+    {"table", "foreach", guard_foreach},
+    {"table", "foreachi", guard_foreach},
     {"string", "rep", guard_rep},
-    {"string", "gfind", nullptr},
     {"bit", "tohex", guard_tohex},
 };
 
@@ -172,12 +204,7 @@ void open_standard_libraries(Sandbox& sandbox) {
   }
   for (const auto& [library, function, guard] : kGuards) {
     lua_getglobal(lua, library);
-    if (guard != nullptr) {
-      guard_function(lua, function, guard);
-    } else {
-      lua_pushnil(lua);
-      lua_setfield(lua, -2, function);
-    }
+    guard_function(lua, function, guard);
     lua_pop(lua, 1);
   }
   lua_getglobal(lua, "string");

@@ -69,7 +69,7 @@ void getex(Call& call) {
   StringKey key(call, 1);
   if (key.refuse_other_type()) return;
   key.reply_value();
-  if (!key.exists() || options->given == 0 || *deadline == key.deadline()) return;
+  if (!key.exists() || options->given == 0 || *deadline == key.deadline() || call.reply_is_too_long()) return;
   options->is_past(call, *deadline) ? key.erase() : call.db.set_deadline(call[1], *deadline);
 }
 

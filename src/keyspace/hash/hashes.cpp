@@ -43,20 +43,25 @@ LargeHash& unpack(Store& store, Handle& handle, std::string_view name) {
   return hash;
 }
 
+// The only way in which a packed hash grows. Returns false if it would outgrow its form.
+bool splice_packed(Store& store, Handle& handle, std::size_t offset, std::size_t removed,
+                   std::string_view bytes) {
+  if (handle.item->payload().size() - removed + bytes.size() > PackedHash::kMaxBytes) return false;
+  copy_bytes(store.splice(handle, offset, removed, bytes.size()), bytes);
+  return true;
+}
+
 bool set_field(Store& store, Handle& handle, const Field& field) {
   if (handle.item == nullptr) store.put(handle, Type::kHash, kNoDeadline, PackedHash::kEmpty);
   if (!handle.item->boxed() && PackedHash::can_hold(field)) {
     const PackedHash packed(handle.item->payload());
+    char bytes[PackedHash::kMaxFieldBytes];
     if (const auto old = packed.locate(field.name)) {
       const std::size_t old_size = 1 + old->field.value.size();
-      PackedHash::write(store.splice(handle, old->end - old_size, old_size, 1 + field.value.size()),
-                        field.value);
-      return false;
-    }
-    if (packed.has_room()) {
-      char bytes[PackedHash::kMaxFieldBytes];
-      const std::size_t size = PackedHash::write(bytes, field) - bytes;
-      std::memcpy(store.splice(handle, handle.item->payload().size(), 0, size), bytes, size);
+      const std::string_view value(bytes, PackedHash::write(bytes, field.value));
+      if (splice_packed(store, handle, old->end - old_size, old_size, value)) return false;
+    } else if (packed.has_room() && splice_packed(store, handle, handle.item->payload().size(), 0,
+                                                  {bytes, PackedHash::write(bytes, field)})) {
       ++*handle.item->payload_data();
       return true;
     }

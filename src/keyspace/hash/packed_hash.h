@@ -9,6 +9,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/check.h"
 #include "keyspace/hash/field.h"
 #include "keyspace/hash/field_names.h"
 
@@ -102,17 +103,15 @@ class PackedHash {
 class SpelledHash {
  public:
   SpelledHash() { bytes_[0] = 0; }
-  explicit SpelledHash(PackedHash hash) {
-    char* end = end_;
-    hash.for_each([&](const Field& field) { end = spell(end, field); });
-    end_ = end;
-    bytes_[0] = static_cast<char>(hash.size());
+  explicit SpelledHash(PackedHash hash) : SpelledHash() {
+    hash.for_each([&](const Field& field) { add(field); });
   }
   SpelledHash(const SpelledHash&) = delete;
 
   // The fields must be those of a packed hash.
   void add(const Field& field) {
-    end_ = spell(end_, field);
+    QUORATE_CHECK(bytes().size() + 2 + field.name.size() + field.value.size() <= bytes_.size());
+    end_ = PackedHash::write(PackedHash::write(end_, field.name), field.value);
     ++bytes_[0];
   }
   std::string_view bytes() const { return {bytes_.data(), end_}; }
@@ -129,10 +128,6 @@ class SpelledHash {
   }
 
  private:
-  static char* spell(char* at, const Field& field) {
-    return PackedHash::write(PackedHash::write(at, field.name), field.value);
-  }
-
   std::array<char, PackedHash::kMaxBytes + PackedHash::kMaxFields * PackedHash::kLongestName> bytes_;
   char* end_ = bytes_.data() + 1;
 };

@@ -1,0 +1,89 @@
+// A request runs whole or not at all, and one that is refused has changed nothing.
+#include <fmt/core.h>
+
+#include "unit/commands/fixture.h"
+
+namespace quorate::commands {
+namespace {
+
+using ::testing::HasSubstr;
+using ::testing::StartsWith;
+
+class RefusalTest : public CommandTest {
+ protected:
+  std::string transact(const std::vector<std::string>& lines) {
+    run("multi");
+    for (const std::string& line : lines) EXPECT_EQ(run(line), "QUEUED") << line;
+    return run("exec");
+  }
+
+  static constexpr std::string_view kAbortedForMemory = "-EXECABORT Transaction discarded because of: OOM";
+};
+
+TEST_F(RefusalTest, AScriptThatAFullShardRefusesTakesItsTransactionWithIt) {
+  run_args({"function", "load",
+            "#!lua name=l\nredis.register_function('credit', function(k) redis.call('incr', k[1]) end)"});
+  run("set {r}hold 250");
+  memory_full = true;
+  const std::uint64_t digest = db.digest();
+  for (const char* credit : {"fcall credit 1 {r}sum", R"x(eval "redis.call('incr', KEYS[1])" 1 {r}sum)x",
+                             R"x(eval "#!lua\nredis.call('incr', KEYS[1])" 1 {r}sum)x",
+                             "once {r}token 1000 fcall credit 1 {r}sum"}) {
+    EXPECT_THAT(transact({credit, "del {r}hold"}), StartsWith(std::string(kAbortedForMemory))) << credit;
+    ASSERT_EQ(db.digest(), digest) << credit;
+  }
+  EXPECT_EQ(transact({R"x(eval "return redis.call('del', KEYS[1])" 1 {r}hold)x"}), "[1]");
+}
+
+TEST_F(RefusalTest, NoRequestGoesFarPastTheLimitOfMemory) {
+  memory_limit = db.used_bytes() + (8 << 20);
+  std::vector<std::string> lines;
+  for (int i = 0; i < 8; ++i) lines.push_back(fmt::format("setbit {{r}}{} 100000000 1", i));
+  EXPECT_THAT(transact(lines), StartsWith(std::string(kAbortedForMemory)));
+  while (db.free_step()) continue;
+  EXPECT_THAT(
+      run(R"x(eval "for i = 1, 8 do redis.pcall('setrange', KEYS[1] .. i, 12500000, 'x') end" 1 {r})x"),
+      StartsWith("-OOM"));
+  while (db.free_step()) continue;
+  EXPECT_EQ(run("dbsize"), "0");
+  EXPECT_EQ(transact({lines[0], "incr {r}count"}), "[0, 1]");
+}
+
+TEST_F(RefusalTest, AValueThatCannotBeDeliveredStays) {
+  const std::string large(20'000, 'x');
+  run_args({"zadd", "z", "1", large});
+  run_args({"hset", "h", "a", large});
+  run_args({"set", "s", large});
+  run_args({"rpush", "l", large});
+  executor.options().max_reply_bytes = 10'000;
+  const std::uint64_t digest = db.digest();
+  for (const char* line :
+       {"bzpopmin z 0", "bzpopmax z 0", "once {z}t 1000 bzpopmin z 0", "getex s exat 1", "getex s px 1",
+        "hgetex h pxat 1 fields 1 a", "lmove l {l}2 left left", "brpoplpush l {l}2 0"}) {
+    EXPECT_THAT(client().run(line), HasSubstr("nothing was changed")) << line;
+    EXPECT_EQ(db.digest(), digest) << line;
+  }
+}
+
+TEST_F(RefusalTest, TheOutcomeTellsOfARefusalWhateverItsText) {
+  Client& sender = client();
+  const auto outcome_of = [&](const std::vector<std::string_view>& args) {
+    const Outcome outcome = executor.execute(sender, executor.prepare(args), sender.output);
+    EXPECT_TRUE(follower.apply(outcome.entries));
+    sender.take_reply();
+    return outcome;
+  };
+  EXPECT_FALSE(outcome_of({"eval", "return {err = 'OOM of my own'}", "1", "k"}).out_of_memory);
+  sender.run("multi");
+  sender.run("set k 1");
+  memory_full = true;
+  EXPECT_TRUE(outcome_of({"exec"}).out_of_memory);
+  EXPECT_TRUE(outcome_of({"set", "k", "1"}).out_of_memory);
+  EXPECT_TRUE(outcome_of({"once", "{k}t", "1000", "set", "k", "1"}).out_of_memory);
+  EXPECT_TRUE(outcome_of({"eval", "redis.call('set', KEYS[1], 1)", "1", "k"}).out_of_memory);
+  EXPECT_FALSE(outcome_of({"eval", "redis.pcall('incr', KEYS[1]) return 1", "1", "k"}).out_of_memory);
+  EXPECT_FALSE(outcome_of({"get", "k"}).out_of_memory);
+}
+
+}  // namespace
+}  // namespace quorate::commands
