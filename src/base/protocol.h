@@ -8,6 +8,7 @@ namespace quorate {
 // Level 0 stands for the releases before there were levels, with which no later one can talk.
 using ProtocolLevel = unsigned;
 inline constexpr ProtocolLevel kFirstProtocolLevel = 1;
+inline constexpr ProtocolLevel kSecondProtocolLevel = 2;
 
 ProtocolLevel highest_protocol_level();  // That this program knows.
 
