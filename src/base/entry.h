@@ -15,6 +15,13 @@ namespace quorate {
 
 inline constexpr std::size_t kEntryHeaderSize = 6;
 
+// The entries of a request that has several lie between these two, and a copy applies none until it has all.
+// Both change nothing, and belong to the library's slot, whose entries no move or restore passes on. The
+// first drops that slot's stored replies, which are none. The second also opens every tenure.
+inline constexpr std::string_view kGroupOpening{"\x02\0\0\0\0\x40\x72\0", kEntryHeaderSize + 2};
+inline constexpr std::string_view kGroupClosing{"\0\0\0\0\0\x40", kEntryHeaderSize};
+static_assert(kLibrarySlot == 0x4000);
+
 struct Entry {
   Slot slot;
   std::string_view effects;

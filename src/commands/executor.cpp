@@ -107,7 +107,9 @@ void Parts::run(Call& call) {
   const std::size_t mark = call.reply.mark();
   if (call.command.has(kUndoable) && !db.undoable()) begin_undo(call);
   try {
-    call.command.handler(call);
+    // A wait that has run out has had nothing to take, whatever its keys hold by now.
+    const bool timed_out = call.session.blocked && call.session.blocked->end == Blocked::End::kTimeout;
+    timed_out ? call.reply.null_array() : call.command.handler(call);
   } catch (const keyspace::TooManyEffects&) {
     stop(fmt::format("ERR One request may write {} bytes at most, so nothing was changed",
                      options.max_effect_bytes));
@@ -201,7 +203,7 @@ bool Executor::answer(Session& session, const Prepared& request, resp::Buffer& o
       return false;
     }
     if (is_queued(session, *request.command)) {
-      if (!session.transaction->rejected) session.transaction->add(request, is_freeing_once(*this, request));
+      if (!session.transaction->rejected) session.transaction->add(request);
       reply.raw("+QUEUED\r\n");
       return false;
     }

@@ -7,6 +7,7 @@
 #include "commands/keys/digest.h"
 #include "commands/once.h"
 #include "commands/parts.h"
+#include "commands/replay.h"
 #include "keyspace/strings.h"
 #include "resp/reply.h"
 
@@ -38,43 +39,7 @@ std::string token_header(const Command& command, Args args) {
   return header;
 }
 
-// Writes a stored reply in the protocol of the client that asks now.
-void replay(std::string_view stored, resp::Writer& reply) {
-  using resp::Type;
-  for (resp::Token token; !stored.empty();) {
-    const std::string_view before = stored;
-    resp::read_token(stored, token);
-    const auto count = static_cast<std::size_t>(token.integer);
-    switch (token.type) {
-      case Type::kNull:
-        before.front() == '*' ? reply.null_array() : reply.null();
-        break;
-      case Type::kDouble:
-        reply.real_text(token.text);
-        break;
-      case Type::kBoolean:
-        reply.boolean(count != 0);
-        break;
-      case Type::kBigNumber:
-        reply.big_number(token.text);
-        break;
-      case Type::kVerbatim:
-        reply.verbatim(token.text.substr(std::min<std::size_t>(4, token.text.size())),
-                       token.text.substr(0, 3));
-        break;
-      case Type::kMap:
-        reply.map(count / 2);
-        break;
-      case Type::kSet:
-        reply.set(count);
-        break;
-      default:
-        reply.raw(before.substr(0, before.size() - stored.size()));
-    }
-  }
-}
-
-void repeat(Call& call, const keyspace::Item& token, std::string_view header) {
+void repeat(Call& call, const Command& inner, const keyspace::Item& token, std::string_view header) {
   const std::string_view value = token.type() == keyspace::Type::kString ? keyspace::string_value(token) : "";
   const std::string_view stored = value.substr(std::min(header.size(), value.size()));
   std::string_view rest = stored;
@@ -85,7 +50,7 @@ void repeat(Call& call, const keyspace::Item& token, std::string_view header) {
   if (!value.starts_with(header)) {
     return call.fail("ERR This ONCE token was used with another command or other arguments");
   }
-  replay(stored, call.reply);
+  replay(inner, call.args.subspan(kInnerAt), stored, call.reply);
 }
 
 // A script counts, since it is refused at its first write if that would grow.
@@ -132,14 +97,18 @@ void once(Call& call) {
   if (uses_token) return call.fail("ERR The ONCE token key must differ from the command's keys");
 
   std::string header = token_header(command, inner.args);
-  if (const keyspace::Item* token = call.db.find(call[1])) return repeat(call, *token, header);
+  if (const keyspace::Item* token = call.db.find(call[1])) return repeat(call, command, *token, header);
   run_and_store(call, command, *ttl_ms, std::move(header));
+}
+
+bool is_repeat(const Executor::Parts& parts, Slot slot, Args args) {
+  const keyspace::Item* token = parts.db.peek(slot, args[1]);
+  return token != nullptr && !token->expired(parts.now_ms);
 }
 
 // A repeat changes nothing, so a shard that refuses writes still answers it.
 void refine_once(Executor& executor, const Session& /*session*/, Args args, Need& need) {
-  const keyspace::Item* token = executor.parts().db.peek(*need.slot, args[1]);
-  if (token != nullptr && !token->expired(executor.parts().now_ms)) need.access = Access::kRead;
+  if (is_repeat(executor.parts(), *need.slot, args)) need.access = Access::kRead;
 }
 
 constexpr Command kCommands[] = {
@@ -160,10 +129,14 @@ bool is_once_token(const keyspace::Item& item) {
   return item.type() == keyspace::Type::kString && keyspace::string_value(item).starts_with(kTokenMark);
 }
 
-bool is_freeing_once(Executor& executor, const Prepared& request) {
-  if (request.command->handler != once) return false;
-  const Command* const inner = executor.parts().table.find(request.args.subspan(kInnerAt));
-  return inner != nullptr && may_free(*inner);
+bool is_once(const Command& command) { return command.handler == once; }
+
+std::uint32_t flags_of_once(Executor& executor, Slot slot, Args args) {
+  const Executor::Parts& parts = executor.parts();
+  if (is_repeat(parts, slot, args)) return kRead;
+  const Command* const inner = parts.table.find(args.subspan(kInnerAt));
+  const bool frees = inner != nullptr && may_free(*inner) && parts.token_reserve.has_room(parts.now_ms);
+  return frees ? kWrite : kWrite | kGrows;
 }
 
 Family once_commands() { return kCommands; }

@@ -161,7 +161,9 @@ bool Scan::add_keys_of(ScanCursor& cursor, Slot last) {
       if (cursor.position == 0) ++cursor.slot;
     }
     for (const keyspace::Item* item : found) {
-      item->expired(call_.now_ms) || (type_ && item->type() != type_) ? void(++seen_) : add(item->key());
+      const bool expired = item->expired(call_.now_ms);
+      expired || (type_ && item->type() != type_) ? void(++seen_) : add(item->key());
+      if (expired) call_.db.expire(*item);
     }
     found.clear();
   }

@@ -2,16 +2,29 @@
 
 #include <algorithm>
 
-namespace quorate::commands {
+#include "commands/once.h"
 
-void Transaction::add(const Prepared& request, bool freeing_once) {
+namespace quorate::commands {
+namespace {
+
+bool is_lasting(const Command& command) {
+  constexpr std::string_view kNames[] = {"config|set", "acl|setuser", "acl|deluser",
+                                         "acl|load",   "client|kill", "client|unblock"};
+  return command.has(kAdmin) && std::ranges::count(kNames, command.name) != 0;
+}
+
+}  // namespace
+
+void Transaction::add(const Prepared& request) {
+  const Command& command = *request.command;
   queued.push_back({request.command, static_cast<std::uint32_t>(request.args.size())});
   for (const std::string_view argument : request.args) {
     sizes.push_back(static_cast<std::uint32_t>(argument.size()));
     text.append(argument);
   }
-  flags |= request.command->flags & ~(freeing_once ? kGrows : 0U);
-  has_freeing_once |= freeing_once;
+  is_once(command) ? void(has_once = true) : void(flags |= command.flags);
+  data_after_lasting |= lasting != nullptr && command.has(kRead | kWrite | kRouted);
+  if (lasting == nullptr && is_lasting(command)) lasting = &command;
   if (!request.slot) return;
   cross_slot |= slot && slot != request.slot;
   slot = request.slot;
@@ -40,7 +53,8 @@ void Transactions::end(Session& session) {
   ended->text.clear();
   ended->flags = 0;
   ended->slot.reset();
-  ended->cross_slot = ended->rejected = ended->has_freeing_once = false;
+  ended->cross_slot = ended->rejected = ended->has_once = ended->data_after_lasting = false;
+  ended->lasting = nullptr;
   spare_.push_back(std::move(ended));
 }
 

@@ -24,17 +24,21 @@ struct Transaction {
     std::string key;
   };
 
-  void add(const Prepared& request, bool freeing_once);
+  void add(const Prepared& request);
   std::size_t bytes() const { return text.size() + sizes.size() * sizeof sizes[0] + watch_bytes; }
 
   std::vector<Queued> queued;
   std::vector<std::uint32_t> sizes;  // Of every queued argument,
   resp::Buffer text;                 // and their bytes.
-  std::uint32_t flags = 0;           // Of all the queued commands together.
+  std::uint32_t flags = 0;           // Of all the queued commands together, but for ONCE.
   std::optional<Slot> slot;
   bool cross_slot = false;
-  bool rejected = false;          // A command could not be queued.
-  bool has_freeing_once = false;  // Its token does not count as kGrows, while the reserve has room.
+  bool rejected = false;  // A command could not be queued.
+  bool has_once = false;  // What it needs depends on its token.
+  // The first command that changes the server in a way that cannot be undone, and whether one on data
+  // follows.
+  const Command* lasting = nullptr;
+  bool data_after_lasting = false;
 
   std::vector<Watch> watches;
   std::size_t watch_bytes = 0;

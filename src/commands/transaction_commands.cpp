@@ -1,4 +1,6 @@
 // MULTI, EXEC and WATCH. Whatever refuses a transaction does so before its first command, or undoes it.
+#include <fmt/core.h>
+
 #include "commands/families.h"
 #include "commands/parts.h"
 
@@ -50,11 +52,32 @@ void unwatch(Call& call) {
   call.reply.ok();
 }
 
-void refine_exec(Executor& /*executor*/, const Session& session, Args /*args*/, Need& need) {
+// Calls visit(command, args) for each queued command.
+template <typename Visit>
+void for_each_queued(const Transaction& transaction, std::vector<std::string_view>& args, Visit visit) {
+  const char* text = transaction.text.data();
+  const std::uint32_t* size = transaction.sizes.data();
+  for (const Transaction::Queued& queued : transaction.queued) {
+    args.clear();
+    for (; args.size() < queued.argument_count; text += *size++) args.emplace_back(text, *size);
+    visit(*queued.command, Args(args));
+  }
+}
+
+std::uint32_t flags_of(Executor& executor, const Transaction& transaction) {
+  std::uint32_t flags = transaction.flags;
+  if (!transaction.has_once) return flags;
+  for_each_queued(transaction, executor.parts().queued_args, [&](const Command& command, Args args) {
+    if (is_once(command)) flags |= flags_of_once(executor, *transaction.slot, args);
+  });
+  return flags;
+}
+
+void refine_exec(Executor& executor, const Session& session, Args /*args*/, Need& need) {
   if (!session.in_multi) return;
   const Transaction& transaction = *session.transaction;
   if (transaction.rejected || transaction.cross_slot) return;
-  need = {access_for(transaction.flags), transaction.slot};
+  need = {access_for(flags_of(executor, transaction)), transaction.slot};
   if (!transaction.watches.empty()) need.access = std::max(need.access, Access::kRead);
 }
 
@@ -70,34 +93,27 @@ bool watches_hold(Call& call, const Transaction& transaction) {
   return !transaction.watch_failed;
 }
 
-// Calls visit(command, args) for each queued command.
-template <typename Visit>
-void for_each_queued(const Transaction& transaction, std::vector<std::string_view>& args, Visit visit) {
-  const char* text = transaction.text.data();
-  const std::uint32_t* size = transaction.sizes.data();
-  for (const Transaction::Queued& queued : transaction.queued) {
-    args.clear();
-    for (; args.size() < queued.argument_count; text += *size++) args.emplace_back(text, *size);
-    visit(*queued.command, Args(args));
-  }
-}
-
 void run_queued(Call& call, const Transaction& transaction) {
   Executor::Parts& parts = call.executor.parts();
   if (transaction.rejected) return call.fail("EXECABORT Transaction discarded because of previous errors.");
   if (transaction.cross_slot) return call.fail(kCrossSlot);
-  const bool grows = (transaction.flags & kGrows) != 0 ||
-                     (transaction.has_freeing_once && !parts.token_reserve.has_room(call.now_ms));
-  if (grows && parts.out_of_memory()) return call.fail(parts.refuse_for_memory());
+  const std::uint32_t flags = flags_of(call.executor, transaction);
+  const bool may_be_given_up = transaction.slot || (flags & (kWrite | kRunsOthers)) != 0;
+  if (transaction.data_after_lasting && may_be_given_up) {
+    return call.fail(discarded_error(fmt::format(
+        "'{}' cannot be undone, so it must come after the commands on data", transaction.lasting->name)));
+  }
+  if ((flags & kGrows) != 0 && parts.out_of_memory()) return call.fail(parts.refuse_for_memory());
   parts.current.slot = transaction.slot;
   call.slot = transaction.slot.value_or(0);
   call.db.begin(call.slot, call.now_ms);
   if (!watches_hold(call, transaction)) return call.reply.null_array();
 
   parts.transactions.unwatch(call.session);
-  if ((transaction.flags & kWrite) != 0) parts.begin_undo(call);
+  if ((flags & kWrite) != 0) parts.begin_undo(call);
   call.reply.array(transaction.queued.size());
   for_each_queued(transaction, parts.queued_args, [&](const Command& command, Args args) {
+    if (call.reply.overflowed() && call.db.undoable()) parts.stop_for_long_reply();
     // Permissions may have changed since it was queued.
     if (const auto denial = parts.deny(call.session, command, args)) return call.fail(*denial);
     parts.run_inside(call, command, args, call.reply);

@@ -1,6 +1,7 @@
 #include "keyspace/keyspace.h"
 
 #include "base/check.h"
+#include "base/entry.h"
 #include "keyspace/apply.h"
 #include "keyspace/dirty_keys.h"
 #include "keyspace/hash/hashes.h"
@@ -52,9 +53,12 @@ bool Keyspace::free_in_pace() {
 
 std::string_view Keyspace::close_entries() {
   writer_.close();
-  if (side_entries_.empty()) return entry_;
   side_writer_.close();
-  side_entries_ += entry_;
+  const std::string& first = side_entries_.empty() ? entry_ : side_entries_;
+  if (entry_size(first.data()) == recorded_bytes()) return first;
+  if (side_entries_.starts_with(kGroupOpening)) return side_entries_;
+  side_entries_.reserve(kGroupOpening.size() + recorded_bytes() + kGroupClosing.size());
+  side_entries_.insert(0, kGroupOpening).append(entry_).append(kGroupClosing);
   entry_.clear();
   return side_entries_;
 }
@@ -178,10 +182,13 @@ const Item* Keyspace::random_item() {
     if (!found->expired(now_)) return found;
   }
   found = nullptr;
+  std::vector<const Item*> due;
   std::uint64_t cursor = 0;
   do {
-    cursor = scan(cursor, [&](const Item& item) { found = item.expired(now_) ? found : &item; });
+    cursor = scan(cursor,
+                  [&](const Item& item) { item.expired(now_) ? due.push_back(&item) : void(found = &item); });
   } while (found == nullptr && cursor != 0);
+  for (const Item* item : due) expire(*item);
   return found;
 }
 

@@ -52,6 +52,8 @@ class Keyspace final : public replication::Dataset {
   // Looks for keys in another slot, such as the library's, and returns the slot that was in use. Effects
   // there form entries of their own, ahead of the one that begin() started.
   Slot use_slot(Slot slot) { return std::exchange(slot_, slot); }
+  // For a request that began with no key: settles its slot, and keeps what it has recorded.
+  void settle_slot(Slot slot) { entry_slot_ = slot_ = slot; }
   Slot slot() const { return slot_; }
   UnixMillis now() const { return now_; }
   Random& random() { return random_; }
@@ -105,6 +107,9 @@ class Keyspace final : public replication::Dataset {
   using Visit = std::function<void(const Item&)>;
   std::uint64_t scan(std::uint64_t cursor, const Visit& visit) const;
   const Item* random_item();
+  // Deletes an item that is past its deadline. No reply may leave one out without this, since the next
+  // primary's clock may be behind. Other items stay where they are.
+  void expire(const Item& item) { evict(key_slot(item.key()), item); }
   // Deletes every key of the served slots.
   void flush();
 

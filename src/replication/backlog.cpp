@@ -51,11 +51,25 @@ void Backlog::copy(Offset from, Offset to, std::string& out) const {
   }
 }
 
+bool Backlog::opens_unfinished_group(Offset at, std::string& scratch) const {
+  const auto holds = [&](std::string_view entry) {
+    scratch.clear();
+    copy(at, std::min(at + entry.size(), end_), scratch);
+    return scratch == entry;
+  };
+  if (!holds(kGroupOpening)) return false;
+  while (at < end_ && !holds(kGroupClosing) && scratch.size() == kEntryHeaderSize)
+    at = at + entry_size(scratch.data());
+  return scratch != kGroupClosing;
+}
+
 std::string_view Backlog::entries(Offset from, Offset to, std::string& scratch) const {
+  if (opens_unfinished_group(from, scratch)) return {};
   const std::string_view together = read(from, to);
   std::string_view rest = together;
   // Each header is found through the one before, so unaided the walk would take its cache misses one by one.
-  while (take_entry(rest)) prefetch_bytes(rest.data() + std::min(rest.size(), kWalkAhead), 128);
+  while (take_entry(rest) && !rest.starts_with(kGroupOpening))
+    prefetch_bytes(rest.data() + std::min(rest.size(), kWalkAhead), 128);
   if (rest.size() < together.size()) return together.substr(0, together.size() - rest.size());
 
   if (to - from < kEntryHeaderSize) return {};

@@ -28,7 +28,8 @@ class Backlog {
   // Appends all of [from, to) to `out`.
   void copy(Offset from, Offset to, std::string& out) const;
   // The longest run of whole entries at `from` that lies together before `to`. An entry that spans chunks is
-  // returned alone, through `scratch`. Empty if the first entry does not end by `to`.
+  // returned alone, through `scratch`. Empty if the first entry does not end by `to`, or opens a group
+  // that has yet to arrive whole.
   std::string_view entries(Offset from, Offset to, std::string& scratch) const;
 
   void cut(Offset end);
@@ -38,6 +39,7 @@ class Backlog {
 
  private:
   Chunk new_chunk();
+  bool opens_unfinished_group(Offset at, std::string& scratch) const;
 
   std::size_t chunk_bytes_;
   std::deque<Chunk> chunks_;  // The first begins at start_.

@@ -80,8 +80,7 @@ void move_element(Call& call, End from, End to) {
   if (source.refused()) return;
   if (!source) {
     if (timeout && call.block({call.args.subspan(1, 1), List::kType, *timeout})) return;
-    const bool timed_out = call.session.blocked != nullptr;
-    return timed_out ? call.reply.null_array() : call.reply.null();
+    return call.reply.null();
   }
   Collection<List> destination(call, call[2]);
   if (destination.refused()) return;

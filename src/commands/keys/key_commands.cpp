@@ -188,8 +188,10 @@ void scan(Call& call) {
 void keys(Call& call) {
   const std::size_t mark = call.reply.mark();
   std::size_t count = 0;
+  std::vector<const Item*> expired;
   const keyspace::Keyspace::Visit visit = [&](const Item& item) {
-    if (item.expired(call.now_ms) || (call[1] != "*" && !glob_match(call[1], item.key()))) return;
+    if (call[1] != "*" && !glob_match(call[1], item.key())) return;
+    if (item.expired(call.now_ms)) return expired.push_back(&item);
     call.reply.bulk(item.key());
     ++count;
   };
@@ -202,6 +204,7 @@ void keys(Call& call) {
       cursor = slot ? call.db.scan_slot(*slot, cursor, visit) : call.db.scan(cursor, visit);
     } while (cursor != 0 && !call.reply.overflowed());
   }
+  for (const Item* item : expired) call.db.expire(*item);
   call.reply.array_at(mark, count);
 }
 

@@ -38,9 +38,7 @@ std::string_view collect_arguments(lua_State* lua, Context& context) {
 std::string_view enter_slot(const Context& context, Slot slot) {
   Executor::Parts& parts = context.call->executor.parts();
   if (parts.current.slot == slot) return {};
-  if (parts.current.slot || parts.db.recorded()) {
-    return "ERR Script attempted to access keys that do not hash to the same slot";
-  }
+  if (parts.current.slot) return "ERR Script attempted to access keys that do not hash to the same slot";
   if (!parts.db.served().contains(slot))
     return "ERR Script attempted to access a non local key in a cluster node";
   if (!parts.host.is_open(slot, !context.read_only)) {
@@ -48,7 +46,7 @@ std::string_view enter_slot(const Context& context, Slot slot) {
     return parts.stop_error;
   }
   parts.current.slot = slot;
-  parts.db.begin(slot, parts.now_ms);
+  parts.db.settle_slot(slot);
   return {};
 }
 

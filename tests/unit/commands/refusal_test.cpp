@@ -35,6 +35,35 @@ TEST_F(RefusalTest, AScriptThatAFullShardRefusesTakesItsTransactionWithIt) {
   EXPECT_EQ(transact({R"x(eval "return redis.call('del', KEYS[1])" 1 {r}hold)x"}), "[1]");
 }
 
+TEST_F(RefusalTest, ARepeatInATransactionIsAnsweredByAShardThatRefusesWrites) {
+  const std::string charge = "once {r}trip 1000 decrby {r}sum 250";
+  EXPECT_EQ(transact({charge}), "[-250]");
+  memory_full = true;
+  EXPECT_EQ(transact({charge, "get {r}sum"}), R"([-250, "-250"])");
+  EXPECT_EQ(last_need.access, Access::kRead);
+  EXPECT_THAT(transact({charge, "once {r}next 1000 incr {r}sum"}),
+              StartsWith(std::string(kAbortedForMemory)));
+  advance(1001);
+  EXPECT_THAT(transact({charge}), StartsWith(std::string(kAbortedForMemory)));
+}
+
+TEST_F(RefusalTest, WhatCannotBeUndoneNeverPrecedesWhatMayBeGivenUp) {
+  clock_step = 400ms;
+  for (const std::vector<std::string>& lines :
+       {std::vector<std::string>{"acl setuser u", "eval 'while true do end' 0"},
+        {"eval 'while true do end' 0", "acl setuser u"},
+        {"acl setuser u", "set k 1"}}) {
+    EXPECT_THAT(transact(lines), StartsWith("-EXECABORT"));
+    EXPECT_EQ(run("acl users"), R"(["default"])");
+  }
+  run_args({"set", "k", std::string(100'000, 'x')});
+  executor.options().max_reply_bytes = 10'000;
+  EXPECT_THAT(transact({"getdel k", "acl setuser u"}), StartsWith("-EXECABORT"));
+  EXPECT_EQ(run("acl users"), R"(["default"])");
+  EXPECT_EQ(transact({"set k 1", "acl setuser u", "acl deluser u", "ping"}), "[OK, OK, 1, PONG]");
+  EXPECT_EQ(transact({"acl setuser u", "dbsize"}), "[OK, 1]");
+}
+
 TEST_F(RefusalTest, NoRequestGoesFarPastTheLimitOfMemory) {
   memory_limit = db.used_bytes() + (8 << 20);
   std::vector<std::string> lines;

@@ -218,9 +218,10 @@ TEST_F(KeyspaceTest, WorkInAnotherSlotDoesNotSplitTheEntry) {
     db.use_slot(used);
     set_string(db, "b", "2");
   });
+  EXPECT_EQ(take_entry(entries)->whole, kGroupOpening);
   EXPECT_EQ(take_entry(entries)->slot, kLibrarySlot);
   EXPECT_EQ(take_entry(entries)->slot, 7);
-  EXPECT_EQ(entries, "");
+  EXPECT_EQ(entries, kGroupClosing);
 }
 
 TEST_F(KeyspaceTest, LargeValuesAreFreedInStepsAndEntirely) {
