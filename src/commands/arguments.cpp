@@ -7,13 +7,13 @@
 #include <cerrno>
 #include <cmath>
 #include <cstdio>
+#include <cstring>
 #include "base/numbers.h"
 
 namespace quorate::commands {
 namespace {
 
 constexpr std::size_t kMaxNumberText = 5 << 10;
-constexpr std::size_t kGlobStepsPerByte = 256;
 
 template <typename Real>
 std::optional<Real> parse_with(Real (*convert)(const char*, char**), std::string_view text) {
@@ -60,6 +60,47 @@ bool match_element(std::string_view pattern, std::size_t& at, char character, bo
   return found != negated;
 }
 
+// The part of a pattern up to its next star.
+struct Run {
+  // It stops early once it is too long for a text of `most` characters.
+  Run(std::string_view& pattern, std::size_t most, bool folded) : ignore_case(folded), plain(!folded) {
+    std::size_t end = 0;
+    for (; end < pattern.size() && pattern[end] != '*' && length <= most; ++length) {
+      const bool special = pattern[end] == '?' || pattern[end] == '[' || pattern[end] == '\\';
+      plain &= !special;
+      special ? void(match_element(pattern, end, 0, false)) : void(++end);
+    }
+    elements = pattern.substr(0, end);
+    pattern.remove_prefix(end);
+  }
+
+  bool begins(std::string_view text) const {
+    if (text.size() < length) return false;
+    for (std::size_t at = 0, position = 0; position < length; ++position) {
+      if (!match_element(elements, at, text[position], ignore_case)) return false;
+    }
+    return true;
+  }
+
+  // Removes the text up to the end of the first match, if there is one.
+  bool pass(std::string_view& text) const {
+    if (plain && length != 0 && length <= text.size()) {
+      const void* found = memmem(text.data(), text.size(), elements.data(), length);
+      if (found == nullptr) return false;
+      text.remove_prefix(static_cast<const char*>(found) - text.data());
+    }
+    while (text.size() >= length && !begins(text)) text.remove_prefix(1);
+    if (text.size() < length) return false;
+    text.remove_prefix(length);
+    return true;
+  }
+
+  bool ignore_case;
+  bool plain;
+  std::string_view elements;
+  std::size_t length = 0;  // Of the text that it matches.
+};
+
 }  // namespace
 
 std::string lower(std::string_view text) { return absl::AsciiStrToLower(std::string(text)); }
@@ -88,27 +129,29 @@ std::string format_long_double(long double value) {
   return std::string(text == "-0" ? "0" : text);
 }
 
+// The first run must begin the text and the last must end it. Each of the others takes its first match.
 bool glob_match(std::string_view pattern, std::string_view text, bool ignore_case) {
-  // Only the last star ever needs to take more, since it can absorb whatever an earlier one could.
-  std::size_t after_star = std::string_view::npos;
-  std::size_t star_took_until = 0;
-  std::size_t at = 0;
-  const std::size_t allowed = kGlobStepsPerByte * (pattern.size() + text.size());
-  for (std::size_t position = 0, steps = 0; position < text.size();) {
-    if (at < pattern.size() && pattern[at] == '*') {
-      after_star = ++at;
-      star_took_until = position;
-      if (at == pattern.size()) return true;
-    } else if (at < pattern.size() && match_element(pattern, at, text[position], ignore_case)) {
-      ++position;
-    } else if (after_star != std::string_view::npos && (steps += at - after_star) <= allowed) {
-      at = after_star;
-      position = ++star_took_until;
-    } else {
-      return false;
-    }
+  const Run first(pattern, text.size(), ignore_case);
+  if (!first.begins(text)) return false;
+  text.remove_prefix(first.length);
+  while (!pattern.empty()) {
+    pattern.remove_prefix(1);
+    const Run run(pattern, text.size(), ignore_case);
+    if (pattern.empty()) return run.begins(text.substr(text.size() - std::min(run.length, text.size())));
+    if (!run.pass(text)) return false;
   }
-  return pattern.find_first_not_of('*', at) == std::string_view::npos;
+  return text.empty();
+}
+
+bool is_costly_glob(std::string_view pattern, bool ignore_case) {
+  constexpr std::size_t kLongestRun = 256;
+  for (bool first = true; !pattern.empty(); first = false) {
+    const Run run(pattern, SIZE_MAX, ignore_case);
+    if (pattern.empty()) break;
+    if (!first && !run.plain && run.elements.size() > kLongestRun) return true;
+    pattern.remove_prefix(1);
+  }
+  return false;
 }
 
 }  // namespace quorate::commands

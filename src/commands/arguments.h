@@ -36,8 +36,13 @@ std::optional<long double> parse_long_double(std::string_view text);
 // As INCRBYFLOAT stores and GEOPOS shows: 17 decimals, less trailing zeros.
 std::string format_long_double(long double value);
 
-// Glob matching with *, ?, [a-z], [^a] and backslash, in linear time. It is exact for patterns of up to 256
-// bytes; a longer one that needs endless backtracking is taken not to match.
+// Glob matching with *, ?, [a-z], [^a] and backslash. It is exact, and takes linear time unless the pattern
+// is costly.
 bool glob_match(std::string_view pattern, std::string_view text, bool ignore_case = false);
+// Whether matching could take the product of the two lengths. Commands that search data refuse such a
+// pattern.
+bool is_costly_glob(std::string_view pattern, bool ignore_case = false);
+inline constexpr std::string_view kCostlyGlob =
+    "ERR The pattern has a part between two stars that is over 256 bytes long and is not plain text";
 
 }  // namespace quorate::commands

@@ -49,11 +49,28 @@ constexpr std::pair<std::string_view, std::string_view> kRenamed[] = {
     {"xgroup|delconsumer", "xgroup-delconsumer"},
 };
 
-// Whether the word is among the few arguments from `first` on.
-bool has_option(const Call& call, std::size_t first, std::size_t count, std::string_view word) {
-  const Args rest = call.args.subspan(std::min(first, call.size()));
-  return std::ranges::any_of(rest.first(std::min(count, rest.size())),
-                             [&](auto given) { return is_word(given, word); });
+// Whether one of these words is among the options from `first` on. They end at the first word that is none,
+// so that a member or value which is spelled like one is not taken for it.
+bool has_option(const Call& call, std::size_t first, std::initializer_list<std::string_view> wanted) {
+  for (std::size_t i = first; i < call.size(); ++i) {
+    const auto is = [&](std::string_view word) { return call.is(i, word); };
+    if (std::ranges::any_of(wanted, is)) return true;
+    if (is("ifeq")) {
+      ++i;
+    } else if (std::ranges::none_of(std::array{"nx", "xx", "gt", "lt", "ch", "get", "fnx", "fxx"}, is)) {
+      break;
+    }
+  }
+  return false;
+}
+
+// Whether the command that has just stored a string or field gave it a deadline, and did not merely keep one.
+bool gives_deadline(const Call& call) {
+  const std::string_view name = call.command.name;
+  if (name == "setex" || name == "psetex") return true;
+  if (name != "set" && name != "msetex" && name != "hsetex") return false;
+  const std::size_t first = name == "set" ? 3 : name == "hsetex" ? 2 : 2 + 2 * *parse_integer(call[1]);
+  return has_option(call, first, {"ex", "px", "exat", "pxat"});
 }
 
 char class_of(const Command& command) {
@@ -84,8 +101,7 @@ KeyEvent own_event(const Call& call, std::string_view key) {
   const char event_class = class_of(call.command);
   if (const auto found = renamed.find(name); found != renamed.end()) return {event_class, found->second};
   if (name == "smove") return {event_class, key == call[1] ? "srem" : "sadd"};
-  // The options of these come before, or after, anything that a user names.
-  if (name == "zadd" && has_option(call, 2, call.size() - 4, "incr")) return {event_class, "zincr"};
+  if (name == "zadd" && has_option(call, 2, {"incr"})) return {event_class, "zincr"};
   if (name.ends_with("mpop")) {
     const std::size_t end_at = call.size() - (parse_integer(call.args.back()) ? 3 : 1);
     if (event_class == 'l') return {event_class, call.is(end_at, "left") ? "lpop" : "rpop"};
@@ -117,9 +133,7 @@ KeyEvents hash_events(const Call& call, std::string_view key, EffectCode code) {
       call.command.name == "hpersist" || (call.command.name == "hgetex" && call.is(2, "persist"));
   if (code == kSetFieldDeadline) return {{'h', persists ? "hpersist" : "hexpire"}};
   if (code == kEraseField) return {{'h', "hdel"}};
-  const auto timed = [&](std::string_view word) { return has_option(call, 2, 2, word); };
-  if (call.command.name == "hsetex" && (timed("ex") || timed("px") || timed("exat") || timed("pxat")))
-    return {{'h', "hset"}, {'h', "hexpire"}};
+  if (gives_deadline(call)) return {{'h', "hset"}, {'h', "hexpire"}};
   return {own_event(call, key)};
 }
 
@@ -134,6 +148,15 @@ KeyEvents stream_events(const Call& call, std::string_view key, EffectCode code)
 
 }  // namespace
 
+int place_of(std::string_view event) {
+  return event == "new" ? 0 : event == "rename_from" || event.ends_with("push") ? 1 : event == "del" ? 3 : 2;
+}
+
+bool moves_between_keys(const Command& command) {
+  return command.name.starts_with("rename") || command.name.ends_with("lmove") ||
+         command.name.ends_with("rpoplpush");
+}
+
 KeyEvents events_for(const Call& call, std::string_view key, EffectCode code, bool first) {
   const Item* const item = call.db.peek(call.db.slot(), key);
   if (code == kDeleteKey) return item == nullptr ? deletion_events(call, key, first) : KeyEvents();
@@ -143,8 +166,7 @@ KeyEvents events_for(const Call& call, std::string_view key, EffectCode code, bo
   if (call.command.group == Group::kHash) return hash_events(call, key, code);
   if (call.command.group == Group::kStream) return stream_events(call, key, code);
   const KeyEvent event = own_event(call, key);
-  if (event.name == "set" && expires && !has_option(call, 3, SIZE_MAX, "keepttl"))
-    return {event, {'g', "expire"}};
+  if (expires && gives_deadline(call)) return {event, {'g', "expire"}};
   return {event};
 }
 

@@ -14,6 +14,10 @@ struct KeyEvent {
 };
 using KeyEvents = absl::InlinedVector<KeyEvent, 2>;
 
+// Redis sends the events of such a command in another order than that of its effects: by place_of().
+bool moves_between_keys(const Command& command);
+int place_of(std::string_view event);
+
 // The events for one effect of a command that has just run. `first` says that the key has had none yet.
 KeyEvents events_for(const Call& call, std::string_view key, keyspace::EffectCode code, bool first);
 

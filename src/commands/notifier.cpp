@@ -64,7 +64,8 @@ void Notifier::effect_added(std::string_view key, keyspace::EffectCode code) {
     case Cause::kCommand:
       break;
   }
-  if (!changes_.empty() && changes_.back().code == code && changes_.back().key == key) return;
+  const bool repeats = !changes_.empty() && changes_.back().code == code && changes_.back().key == key;
+  if (repeats && code != keyspace::kPutString) return;
   const keyspace::Item* const item =
       has('n') || may_create_consumer(code) ? db_.peek(db_.slot(), key) : nullptr;
   changes_.push_back(
@@ -74,26 +75,31 @@ void Notifier::effect_added(std::string_view key, keyspace::EffectCode code) {
 void Notifier::report_changes(const Call& call) {
   // What is left after the commands that another one ran is its own bookkeeping, such as a ONCE token.
   if (call.command.has(kRunsOthers)) changes_.clear();
-  absl::InlinedVector<std::string_view, 4> reported;  // Of the key in hand.
+  absl::InlinedVector<std::string_view, 4> reported;                     // Of the key in hand.
+  absl::InlinedVector<std::pair<KeyEvent, std::string_view>, 4> events;  // Each with its key.
+  const bool sets_many = call.command.name.starts_with("mset");          // It may name a key twice.
   for (std::size_t i = 0; i < changes_.size(); ++i) {
     const auto& [key, code, existed, consumers] = changes_[i];
-    if (i == 0 || key != changes_[i - 1].key) {
+    if (i == 0 || key != changes_[i - 1].key || sets_many) {
       reported.clear();
-      if (!existed && code != keyspace::kDeleteKey) publish('n', "new", key);
+      if (!existed && code != keyspace::kDeleteKey) events.push_back({{'n', "new"}, key});
     }
     if (may_create_consumer(code)) {
       constexpr std::string_view kCreated = "xgroup-createconsumer";
       if (std::ranges::count(reported, kCreated) == 0 &&
           count_consumers(db_.peek(db_.slot(), key)) > consumers)
-        publish('t', reported.emplace_back(kCreated), key);
+        events.push_back({{'t', reported.emplace_back(kCreated)}, key});
       continue;
     }
     for (const KeyEvent event : events_for(call, key, code, reported.empty())) {
       if (std::ranges::count(reported, event.name) != 0) continue;
       reported.push_back(event.name);
-      publish(event.event_class, event.name, key);
+      events.push_back({event, key});
     }
   }
+  if (moves_between_keys(call.command))
+    std::ranges::stable_sort(events, {}, [](const auto& pair) { return place_of(pair.first.name); });
+  for (const auto& [event, key] : events) publish(event.event_class, event.name, key);
   changes_.clear();
 }
 

@@ -12,6 +12,9 @@ Channels& channels_of(const Call& call) { return call.executor.parts().channels;
 
 template <ChannelKind kKind>
 void subscribe(Call& call) {
+  for (const std::string_view name : call.args.subspan(1)) {
+    if (kKind == kChannelPattern && is_costly_glob(name)) return call.fail(kCostlyGlob);
+  }
   if (call.session.subscriptions && call.session.subscriptions->bytes > kMaxSubscriptionBytes) {
     return call.fail("ERR too many subscriptions on this connection");
   }
@@ -45,6 +48,7 @@ void publish(Call& call) {
 template <ChannelKind kKind>
 void list_channels(Call& call) {
   if (call.size() > 3) return call.fail_arity();
+  if (call.size() == 3 && is_costly_glob(call[2])) return call.fail(kCostlyGlob);
   std::vector<std::string_view> names;
   for (const auto& [name, subscribers] : channels_of(call).all(kKind)) {
     if (call.size() == 2 || glob_match(call[2], name)) names.push_back(name);

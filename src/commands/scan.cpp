@@ -65,6 +65,7 @@ bool Scan::read_options() {
       count_ = *count;
     } else if (has_value && call_.is(i, "match")) {
       pattern_ = call_[++i];
+      if (is_costly_glob(pattern_)) return refuse(kCostlyGlob);
     } else if (has_value && command == "scan" && call_.is(i, "type")) {
       type_ = type_named(call_[++i]);
       if (!type_) return refuse("ERR unknown type name '" + std::string(call_[i].substr(0, 128)) + "'");

@@ -139,7 +139,8 @@ bool apply_entries(Store& store, std::string_view entries) {
   return true;
 }
 
-// Only applying an effect tells where its operands end.
+// An effect is tried on an empty store, to learn where its operands end. One on a string is only read,
+// because it alone can make a value that is far larger than itself.
 bool visit_effects(std::string_view entries,
                    const std::function<void(Slot, std::string_view key, EffectCode)>& visit) {
   Store scratch;
@@ -151,7 +152,12 @@ bool visit_effects(std::string_view entries,
       if ((byte & kSameKey) == 0) key = in.string();
       const EffectCode code = byte & ~kSameKey;
       Handle handle = scratch.locate(entry->slot, key);
-      if (!in.ok() || !apply_effect(scratch, handle, code, in) || !in.ok()) return false;
+      if (type_of(code) == Type::kString) {
+        StringEffect(code, in);
+      } else if (!in.ok() || !apply_effect(scratch, handle, code, in)) {
+        return false;
+      }
+      if (!in.ok()) return false;
       visit(entry->slot, key, code);
       scratch.erase(handle);
     }

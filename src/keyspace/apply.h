@@ -11,7 +11,7 @@ namespace quorate::keyspace {
 
 // Returns false at the first malformed effect, with those before it applied.
 bool apply_entries(Store& store, std::string_view entries);
-// Names each effect, which takes as long as applying it. Returns false if one is malformed.
+// Names each effect, in time that follows its size. Returns false if one is malformed.
 bool visit_effects(std::string_view entries,
                    const std::function<void(Slot, std::string_view key, EffectCode)>& visit);
 

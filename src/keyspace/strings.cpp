@@ -9,14 +9,6 @@ void record_write(Recorder out, std::size_t offset, std::string_view bytes) {
   operands.string(bytes);
 }
 
-struct Write {
-  explicit Write(ByteReader& operands) : offset(operands.varint()), bytes(operands.string()) {
-    if (offset > kMaxStringSize || bytes.size() > kMaxStringSize - offset) operands.fail();
-  }
-  std::size_t offset;
-  std::string_view bytes;
-};
-
 class LongString final : public Object {
  public:
   explicit LongString(std::string_view value) : value_(value) {}
@@ -44,13 +36,10 @@ class LongString final : public Object {
   std::unique_ptr<Walk> walk() const override { return std::make_unique<Ranges>(*this); }
 
   bool apply(EffectCode code, ByteReader& operands) override {
-    if (code == kReserveString) {
-      value_.reserve(std::min<std::size_t>(operands.varint(), kMaxStringSize));
-      return true;
-    }
-    const Write effect(operands);
-    if (code != kWriteString || !operands.ok()) return false;
-    write(effect.offset, effect.bytes);
+    const StringEffect effect(code, operands);
+    if (code == kSpliceString || !operands.ok()) return false;
+    code == kReserveString ? value_.reserve(std::min(effect.offset, kMaxStringSize))
+                           : write(effect.offset, effect.bytes);
     return true;
   }
 
@@ -157,18 +146,20 @@ void splice_string(Keyspace& keyspace, Handle& handle, std::size_t offset, std::
   splice(keyspace.store(), handle, offset, count, bytes);
 }
 
+StringEffect::StringEffect(EffectCode code, ByteReader& operands) : offset(operands.varint()) {
+  if (code == kSpliceString) count = operands.varint();
+  if (code != kReserveString) bytes = operands.string();
+  const bool too_long = offset > kMaxStringSize || bytes.size() > kMaxStringSize - offset;
+  if (code > kSpliceString || (code == kWriteString && too_long)) operands.fail();
+}
+
 bool apply_string_effect(Store& store, Handle& handle, EffectCode code, ByteReader& operands) {
-  if (code == kSpliceString) {
-    const std::size_t offset = operands.varint();
-    const std::size_t count = operands.varint();
-    const std::string_view bytes = operands.string();
-    if (operands.ok()) splice(store, handle, offset, count, bytes);
-    return operands.ok();
-  }
-  if (code != kWriteString) return box(store, handle).apply(code, operands);
-  const Write effect(operands);
-  if (operands.ok()) overwrite(store, handle, effect.offset, effect.bytes);
-  return operands.ok();
+  if (code == kReserveString) return box(store, handle).apply(code, operands);
+  const StringEffect effect(code, operands);
+  if (!operands.ok()) return false;
+  code == kSpliceString ? splice(store, handle, effect.offset, effect.count, effect.bytes)
+                        : overwrite(store, handle, effect.offset, effect.bytes);
+  return true;
 }
 
 }  // namespace quorate::keyspace

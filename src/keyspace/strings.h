@@ -15,6 +15,15 @@ inline constexpr EffectCode kWriteString = 0x10;    // offset, bytes
 inline constexpr EffectCode kReserveString = 0x11;  // size; changes no value
 inline constexpr EffectCode kSpliceString = 0x12;   // offset, count, bytes
 
+// Reads the operands of one of those, and fails the reader if they are malformed.
+struct StringEffect {
+  StringEffect(EffectCode code, ByteReader& operands);
+
+  std::size_t offset;  // Or the size to reserve.
+  std::size_t count = 0;
+  std::string_view bytes;
+};
+
 std::unique_ptr<Object> make_long_string();
 std::string_view long_string_value(const Object& object);
 

@@ -76,6 +76,7 @@ void Undo::close() {
   if (steps_.capacity() > kMaxKeptSteps) steps_.shrink_to_fit();
   if (!arrived_.empty()) arrived_.clear();
   left_.clear();
+  for (Object* bin : std::exchange(bins_, {})) store_.discard(*bin);
   dropped_.clear();
   arena_.release();
 }

@@ -31,6 +31,11 @@ class Undo {
   bool covers(const Object& object) const { return !arrived_.contains(&object); }
   // A copy that lasts until the log closes.
   std::string_view keep(std::string_view bytes);
+  // An empty value that lasts as long, to which a value can pass the parts that it drops.
+  template <typename T>
+  T& make_bin() {
+    return static_cast<T&>(*bins_.emplace_back(new T()));
+  }
   // Add a step right beside the change that it reverses, with no effect recorded between the two.
   template <typename Reverse>
   void add(Reverse reverse) {
@@ -72,6 +77,7 @@ class Undo {
   std::array<HashTable<Saved>, 2> saved_;  // Only a key of the library slot can have another key's name.
   absl::flat_hash_set<const Object*> arrived_;
   std::vector<Object*> left_;
+  std::vector<Object*> bins_;
   std::map<Slot, SlotItems> dropped_;
 };
 

@@ -14,7 +14,6 @@ using keyspace::List;
 
 constexpr End kLeft = End::kFront;
 constexpr End kRight = End::kBack;
-constexpr End opposite(End end) { return end == kLeft ? kRight : kLeft; }
 
 template <End kEnd, bool kCreate>
 void push(Call& call) {

@@ -186,6 +186,7 @@ void scan(Call& call) {
 }
 
 void keys(Call& call) {
+  if (is_costly_glob(call[1])) return call.fail(kCostlyGlob);
   const std::size_t mark = call.reply.mark();
   std::size_t count = 0;
   std::vector<const Item*> expired;

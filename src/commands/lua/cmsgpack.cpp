@@ -2,7 +2,6 @@
 #include <msgpack.h>
 
 #include <cmath>
-#include <memory>
 #include <string>
 
 #include "commands/lua/libraries.h"
@@ -11,6 +10,7 @@ namespace quorate::commands::lua {
 namespace {
 
 constexpr int kMaxNesting = 16;  // A table deeper than this is packed as nil.
+constexpr int kMaxUnpackedNesting = 1000;
 
 class Packer {
  public:
@@ -98,7 +98,6 @@ int pack(lua_State* lua) {
 }
 
 void push_object(lua_State* lua, const msgpack_object& object) {
-  luaL_checkstack(lua, 3, "too many return values at once; use unpack_one or unpack_limit instead.");
   const auto& value = object.via;
   switch (object.type) {
     case MSGPACK_OBJECT_NIL:
@@ -116,41 +115,71 @@ void push_object(lua_State* lua, const msgpack_object& object) {
       return push_text(lua, {value.str.ptr, value.str.size});
     case MSGPACK_OBJECT_BIN:
       return push_text(lua, {value.bin.ptr, value.bin.size});
-    case MSGPACK_OBJECT_ARRAY:
-      lua_createtable(lua, static_cast<int>(value.array.size), 0);
-      for (std::uint32_t i = 0; i < value.array.size; ++i) {
-        push_object(lua, value.array.ptr[i]);
-        lua_rawseti(lua, -2, static_cast<int>(i + 1));
-      }
-      return;
-    case MSGPACK_OBJECT_MAP:
-      lua_createtable(lua, 0, static_cast<int>(value.map.size));
-      for (std::uint32_t i = 0; i < value.map.size; ++i) {
-        push_object(lua, value.map.ptr[i].key);
-        push_object(lua, value.map.ptr[i].val);
-        lua_rawset(lua, -3);
-      }
-      return;
     default:
       luaL_error(lua, "Bad data format in input.");
   }
 }
 
+// The library would build a whole tree in its own memory, 32 levels deep at most. So it reads only the
+// leaves.
+class Unpacker {
+ public:
+  Unpacker(lua_State* lua, std::string_view bytes) : lua_(lua), rest_(bytes) {
+    msgpack_unpacked_init(&leaf_);
+  }
+  Unpacker(const Unpacker&) = delete;
+  ~Unpacker() { msgpack_unpacked_destroy(&leaf_); }
+
+  std::size_t left() const { return rest_.size(); }
+
+  void push(int depth) {
+    if (depth > kMaxUnpackedNesting) luaL_error(lua_, "Input is nested too deeply.");
+    luaL_checkstack(lua_, 3, "too many return values at once; use unpack_one or unpack_limit instead.");
+    Sandbox::of(lua_).spend(lua_, 16);
+    require(1);
+    const auto mark = static_cast<std::uint8_t>(rest_.front());
+    const bool short_table = mark >= 0x80 && mark <= 0x9f;
+    if (!short_table && (mark < 0xdc || mark > 0xdf)) return push_leaf();
+
+    const bool map = short_table ? mark < 0x90 : mark >= 0xde;
+    const std::size_t header = short_table ? 1 : mark % 2 == 0 ? 3 : 5;
+    require(header);
+    std::size_t count = short_table ? mark & 0xf : 0;
+    for (const std::uint8_t byte : rest_.substr(1, header - 1)) count = count << 8 | byte;
+    rest_.remove_prefix(header);
+    require(count);
+    lua_createtable(lua_, map ? 0 : static_cast<int>(count), map ? static_cast<int>(count) : 0);
+    for (std::size_t index = 1; index <= count; ++index) {
+      map ? push(depth + 1) : lua_pushnumber(lua_, static_cast<double>(index));
+      push(depth + 1);
+      lua_rawset(lua_, -3);
+    }
+  }
+
+ private:
+  void require(std::size_t bytes) const {
+    if (bytes > rest_.size()) luaL_error(lua_, "Missing bytes in input.");
+  }
+
+  void push_leaf() {
+    std::size_t used = 0;
+    const msgpack_unpack_return status = msgpack_unpack_next(&leaf_, rest_.data(), rest_.size(), &used);
+    if (status == MSGPACK_UNPACK_CONTINUE) require(SIZE_MAX);
+    if (status != MSGPACK_UNPACK_SUCCESS) luaL_error(lua_, "Bad data format in input.");
+    rest_.remove_prefix(used);
+    push_object(lua_, leaf_.data);
+  }
+
+  lua_State* lua_;
+  std::string_view rest_;
+  msgpack_unpacked leaf_;
+};
+
 // Pushes up to `limit` values from `offset`, and returns the offset after them.
 std::size_t push_values(lua_State* lua, std::string_view bytes, std::size_t offset, int limit) {
-  // One byte can become a whole object in the library's own memory.
-  Sandbox::of(lua).check_room(lua, (bytes.size() - offset) * sizeof(msgpack_object));
-  msgpack_unpacked unpacked;
-  msgpack_unpacked_init(&unpacked);
-  const std::unique_ptr<msgpack_unpacked, void (*)(msgpack_unpacked*)> owner(&unpacked,
-                                                                             msgpack_unpacked_destroy);
-  for (; offset < bytes.size() && limit > 0; --limit) {
-    const msgpack_unpack_return status = msgpack_unpack_next(&unpacked, bytes.data(), bytes.size(), &offset);
-    if (status == MSGPACK_UNPACK_CONTINUE) luaL_error(lua, "Missing bytes in input.");
-    if (status != MSGPACK_UNPACK_SUCCESS) luaL_error(lua, "Bad data format in input.");
-    push_object(lua, unpacked.data);
-  }
-  return offset;
+  Unpacker unpacker(lua, bytes.substr(offset));
+  for (; unpacker.left() > 0 && limit > 0; --limit) unpacker.push(0);
+  return bytes.size() - unpacker.left();
 }
 
 int unpack(lua_State* lua) {

@@ -87,6 +87,7 @@ void list(Call& call) {
     } else if (!pattern && call.is(i, "libraryname")) {
       if (++i == call.size()) return call.fail("ERR library name argument was not given");
       pattern = call[i];
+      if (is_costly_glob(*pattern, true)) return call.fail(kCostlyGlob);
     } else {
       return call.fail(fmt::format("ERR Unknown argument {}", call[i].substr(0, 128)));
     }

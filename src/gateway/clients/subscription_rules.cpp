@@ -20,6 +20,10 @@ void confirm(const Call& call, ChannelKind kind, std::optional<std::string_view>
 
 template <ChannelKind kKind>
 void subscribe(Call& call) {
+  for (const std::string_view name : call.args.subspan(1)) {
+    if (kKind == ChannelKind::kPattern && commands::is_costly_glob(name))
+      return call.fail(commands::kCostlyGlob);
+  }
   Client& client = call.client;
   if (client.subscribed() && client.subscriber->bytes() > kMaxSubscriptionBytes)
     return call.fail("ERR too many subscriptions on this connection");

@@ -47,6 +47,25 @@ void ChunkList::pop(End end, std::size_t count) {
   bytes_ -= to - from;
 }
 
+void ChunkList::pass(End end, std::size_t count, ChunkList& to) {
+  while (count > 0) {
+    const Chunk& chunk = slots_[slot_at(end)];
+    const std::size_t taken = std::min<std::size_t>(count, chunk.count());
+    if (taken == chunk.count() && chunk.size() > kChunkSize / 2) {
+      to.add_chunk(opposite(end));
+      to.slots_[to.slot_at(opposite(end))] = chunk;
+      to.size_ += taken;
+      to.bytes_ += chunk.size();
+    } else {
+      Iterator element = at(end);
+      for (std::size_t left = taken; left > 0; --left, element.step_towards(opposite(end)))
+        to.push(opposite(end), *element);
+    }
+    pop(end, taken);
+    count -= taken;
+  }
+}
+
 void ChunkList::insert(std::size_t index, std::string_view element) {
   if (index == size_) return push(End::kBack, element);
   const Iterator place = at(index);
@@ -93,7 +112,7 @@ std::size_t ChunkList::remove(std::string_view element, End from, std::size_t li
       if (chunk.element_at(offset) == element) {
         chunk.erase(offset, chunk.after(offset), 1);
         ++removed;
-        removing(forward ? passed : size_ - removed - passed);
+        removing(passed);
         first_changed = std::min(first_changed, slot);
         last_changed = std::max(last_changed, slot);
       } else {

@@ -14,6 +14,7 @@
 namespace quorate::keyspace {
 
 enum class End : std::uint8_t { kFront = 0, kBack = 1 };
+constexpr End opposite(End end) { return end == End::kFront ? End::kBack : End::kFront; }
 
 // A copy shares the chunks, so it costs one step a chunk and freezes the contents.
 // Indexes must be in range, and no new element may point into the list.
@@ -65,8 +66,10 @@ class ChunkList {
   void insert(std::size_t index, std::string_view element);  // Before the element at `index`.
   void replace(std::size_t index, std::string_view element);
   void erase(std::size_t index);
+  // Moves elements from that end to the opposite end of `to`, in order. Full chunks go as they are.
+  void pass(End end, std::size_t count, ChunkList& to);
   // Removes the `limit` matches nearest to `from`, or all there are, and returns how many. `removing` gets
-  // the index that each has as it goes.
+  // the number of elements that stay between each and that end.
   std::size_t remove(
       std::string_view element, End from, std::size_t limit,
       absl::FunctionRef<void(std::size_t)> removing = [](std::size_t) {});

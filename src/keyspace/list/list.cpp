@@ -48,14 +48,11 @@ void List::push(End end, std::string_view element, Recorder out) {
 void List::pop(End end, std::size_t count, Recorder out) {
   if (count == 0) return;
   out.add(for_end(kPop, end)).varint(count);
-  if (Undo* undo = out.undo_for(*this)) {
-    auto element = elements_.at(end);
-    for (std::size_t left = count; left > 0; --left) {
-      undo->add([this, end, old = undo->keep(*element)] { elements_.push(end, old); });
-      element.step_towards(end == End::kFront ? End::kBack : End::kFront);
-    }
-  }
-  elements_.pop(end, count);
+  Undo* const undo = out.undo_for(*this);
+  if (undo == nullptr) return elements_.pop(end, count);
+  ChunkList* const popped = &undo->make_bin<List>().elements_;
+  elements_.pass(end, count, *popped);
+  undo->add([this, end, popped] { popped->pass(opposite(end), popped->size(), elements_); });
 }
 
 void List::insert(std::size_t index, std::string_view element, Recorder out) {
@@ -73,10 +70,21 @@ void List::replace(std::size_t index, std::string_view element, Recorder out) {
 
 std::size_t List::remove(std::string_view element, End from, std::size_t limit, Recorder out) {
   Undo* const undo = out.undo_for(*this);
-  if (undo != nullptr) element = undo->keep(element);
-  const std::size_t removed = elements_.remove(element, from, limit, [&](std::size_t index) {
-    if (undo != nullptr) undo->add([this, index, element] { elements_.insert(index, element); });
+  std::string gaps;  // Before each match, the number of elements that stay since the last.
+  std::size_t last = 0;
+  const std::size_t removed = elements_.remove(element, from, limit, [&](std::size_t passed) {
+    if (undo != nullptr) ByteWriter(gaps).varint(passed - std::exchange(last, passed));
   });
+  if (undo != nullptr && removed > 0) {
+    undo->add([this, from, element = undo->keep(element), gaps = undo->keep(gaps)] {
+      ChunkList mended;
+      for (ByteReader in(gaps); in.left() > 0;) {
+        elements_.pass(from, in.varint(), mended);
+        mended.push(opposite(from), element);
+      }
+      mended.pass(opposite(from), mended.size(), elements_);
+    });
+  }
   if (removed > 0) record(out, for_end(kRemove, from), removed, element);
   return removed;
 }

@@ -77,7 +77,7 @@ std::size_t SortedSet::bytes() const {
   if (!large()) return sizeof *this + packed().bytes();
   const std::size_t in_tree =
       large()->order.built() ? sizeof(ScoreTree::Leaf) * 3 / 2 / ScoreTree::kWidth : 0;
-  return sizeof *this + large()->members.bytes() + size() * (16 * large()->member_size + in_tree);
+  return sizeof *this + large()->members.bytes() + large()->member_bytes + size() * in_tree;
 }
 
 bool SortedSet::warm(unsigned step, std::uint64_t name_hash) const {
@@ -151,7 +151,7 @@ void SortedSet::set(const Lookup& lookup, double score) {
 void SortedSet::insert_large(std::string_view name, std::uint64_t hash, double score) {
   ScoredMember* member = ScoredMember::make(name, score);
   large()->members.insert(member, hash);
-  large()->member_size = std::min<std::size_t>(member->bytes() / 16, UINT16_MAX);
+  large()->member_bytes += member->bytes();
   if (ScoreTree* order = order_to_update()) {
     order->insert(member);
   } else if (size() > kMaxUnordered) {
@@ -168,6 +168,7 @@ bool SortedSet::remove(std::string_view name) {
   ScoredMember* member = large()->members.erase(name);
   if (member == nullptr) return false;
   if (ScoreTree* order = order_to_update()) order->erase(member);
+  large()->member_bytes -= member->bytes();
   ScoredMember::destroy(member);
   return true;
 }

@@ -136,7 +136,7 @@ class SortedSet final : public Object {
     HashTable<ScoredMember> members;
     [[no_unique_address]] mutable ScoreTree order;
     mutable std::uint16_t unread_changes = 0;  // Since the order was last read.
-    std::uint16_t member_size = 0;             // Of the newest, in 16 bytes. It stands for all in bytes().
+    std::uint64_t member_bytes : 48 = 0;
   };
 
   // Null in a small set.

@@ -127,9 +127,20 @@ bool EntryLog::erase(StreamId id) { return size_ > 0 && erase_in(block_for(block
 
 std::size_t EntryLog::erase_through(StreamId id) {
   const std::size_t before = size_;
-  while (size_ > 0 && blocks_.begin()->second.last <= id) drop(blocks_.begin());
+  while (has_block_through(id)) drop(blocks_.begin());
   if (size_ > 0) erase_in(blocks_.begin(), {}, id);
   return before - size_;
+}
+
+void EntryLog::pass_blocks_through(StreamId id, EntryLog& to) {
+  for (; has_block_through(id); blocks_.erase(blocks_.begin())) {
+    const Block& block =
+        to.blocks_.emplace(blocks_.begin()->first, std::move(blocks_.begin()->second)).first->second;
+    size_ -= block.count;
+    to.size_ += block.count;
+    bytes_ -= block.bytes.size();
+    to.bytes_ += block.bytes.size();
+  }
 }
 
 bool EntryLog::dismantle(std::size_t& budget) {

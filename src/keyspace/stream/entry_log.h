@@ -60,6 +60,9 @@ class EntryLog {
   void add(const StreamEntry& entry);
   bool erase(StreamId id);
   std::size_t erase_through(StreamId id);
+  // Moves the blocks that end by `id` to a log that has no entry among theirs.
+  void pass_blocks_through(StreamId id, EntryLog& to);
+  bool has_block_through(StreamId id) const { return size_ > 0 && blocks_.begin()->second.last <= id; }
   // Frees blocks as Object::free_step does.
   bool dismantle(std::size_t& budget);
 

@@ -105,6 +105,13 @@ void Stream::save(std::string_view inverse, Undo& undo) {
   });
 }
 
+void Stream::save_blocks_through(StreamId id, Undo& undo) {
+  if (!entries_.has_block_through(id)) return;
+  EntryLog* const trimmed = &undo.make_bin<Stream>().entries_;
+  entries_.pass_blocks_through(id, *trimmed);
+  undo.add([this, trimmed] { trimmed->pass_blocks_through(StreamId::max(), entries_); });
+}
+
 void Stream::perform(const Append& effect) {
   entries_.add(effect.entry);
   history_.last_id = effect.entry.id;

@@ -57,7 +57,11 @@ class Stream final : public Object {
   template <typename Effect>
   void change(const Effect& effect, Recorder out) {
     stream_effects::record(out, effect);
-    if (Undo* undo = out.undo_for(*this)) save(inverse(*this, effect), *undo);
+    if (Undo* undo = out.undo_for(*this)) {
+      if constexpr (Effect::kCode == stream_effects::EraseThrough::kCode)
+        save_blocks_through(effect.id, *undo);
+      save(inverse(*this, effect), *undo);
+    }
     perform(effect);
   }
 
@@ -80,6 +84,8 @@ class Stream final : public Object {
 
  private:
   void save(std::string_view inverse, Undo& undo);
+  // Hands them to the undo log, so that a long trim needs no copy.
+  void save_blocks_through(StreamId id, Undo& undo);
   void perform(const stream_effects::Append& effect);
   void perform(const stream_effects::Restore& effect) { entries_.add(effect.entry); }
   void perform(const stream_effects::Erase& effect) { entries_.erase(effect.id); }

@@ -40,6 +40,41 @@ TEST_F(AnswersTest, AWaitEndsWithNilWhateverTheKeyHasBecome) {
   }
 }
 
+TEST_F(AnswersTest, APatternMatchesOrIsRefused) {
+  const std::string many(1000, 'a');
+  run_args({"set", std::string(100'000, 'a') + "bc", "1"});
+  for (const std::string& pattern :
+       {"*" + many + "bc", "*" + many + "b*", "*" + many + "?[c]", std::string("*a?b*")})
+    EXPECT_EQ(reply_to({"keys", pattern}).elements.size(), 1) << pattern.substr(pattern.size() - 5);
+  EXPECT_EQ(run_args({"keys", "*" + many + "c*"}), "[]");
+  const std::string costly = "*" + many + "?c*";
+  for (const std::vector<std::string>& args : {std::vector<std::string>{"keys", costly},
+                                               {"scan", "0", "match", costly},
+                                               {"psubscribe", "fine", costly},
+                                               {"pubsub", "channels", costly},
+                                               {"function", "list", "libraryname", costly}}) {
+    EXPECT_THAT(run_args(args).substr(0, 99), ::testing::StartsWith("-ERR The pattern")) << args[0];
+  }
+}
+
+TEST_F(AnswersTest, LuaLibrariesTakeWhatRedisTakes) {
+  executor.options().script_memory = 8 << 20;
+  const auto eval = [&](const std::string& body) { return run_args({"eval", body, "0"}); };
+  EXPECT_EQ(eval("return #cmsgpack.unpack(cmsgpack.pack(string.rep('x', 1e6)))"), "1000000");
+  EXPECT_EQ(eval("local t = cmsgpack.unpack(string.rep('\\145', 40) .. '\\7') for i = 1, 40 do t = t[1] end "
+                 "return t"),
+            "7");
+  EXPECT_EQ(eval("local t = {} for i = 1, 20 do t[i] = {[-i] = i} end t = cmsgpack.unpack(cmsgpack.pack({a = "
+                 "t})) return t.a[20][-20]"),
+            "20");
+  for (const char* bad :
+       {"string.rep('\\145', 1e5)", "'\\221\\255\\255\\255\\255'", "'\\222\\1'", "'\\129\\192\\1'"})
+    EXPECT_THAT(eval(fmt::format("return cmsgpack.unpack({})", bad)), ::testing::StartsWith("-ERR")) << bad;
+  EXPECT_EQ(eval("return {table.foreach({a = 5}, function(k) return k end), table.foreachi({7}, math.max), "
+                 "string.gfind('ab', '.')()}"),
+            R"(["a", 7, "a"])");
+}
+
 TEST_F(AnswersTest, AScriptFindsItsSlotAfterAnotherWasStored) {
   run("multi");
   run("eval 'return 1' 0");
