@@ -47,6 +47,7 @@ struct Routing {
     };
     State state = State::kServing;
     std::string why;
+    Tenure recovery;  // That an operator's latest recovery began, or zero.
   };
 
   ClusterId cluster;  // Zero until the node is in a cluster. Until then it lists itself alone, and no shard.

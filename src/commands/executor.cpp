@@ -143,7 +143,7 @@ Prepared Executor::prepare(Args args) {
 
 Need Executor::need(const Session& session, const Prepared& request) {
   const Need need = untagged_need(session, request);
-  return request.tag == nullptr ? need : tagged_need(session, request, need);
+  return request.tag == nullptr ? need : tagged_need(*this, session, request, need);
 }
 
 Need Executor::untagged_need(const Session& session, const Prepared& request) {
@@ -154,8 +154,10 @@ Need Executor::untagged_need(const Session& session, const Prepared& request) {
     const bool routed = access != Access::kNone && request.slot && !session.gateway;
     return {routed ? Access::kRoute : Access::kNone, request.slot};
   }
-  // READONLY asks for the primary's answers, and a replica's own copy may be behind.
-  if (command.has(kOnReplicas) && !parts_->tenure && !(session.readonly && access == Access::kRead))
+  // A replica's own copy may be behind, and a primary's is not whole until it leads. So neither will do for a
+  // client that asks for the primary's answers by READONLY, or that takes this node for a primary.
+  if (command.has(kOnReplicas) && !parts_->tenure && !session.gateway &&
+      !(session.readonly && access == Access::kRead) && !parts_->host.is_listed_as_primary())
     return {};
   if (command.refine == nullptr) return {access, request.slot};
   Need need{access, request.slot};

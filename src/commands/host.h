@@ -24,6 +24,10 @@ class Host {
   virtual Duration processor_time() { return clock().time_since_epoch(); }
   // That this node leads. It is asked only while the gate is open.
   virtual ShardId shard() { return {}; }
+  // The tenure that the latest recovery of that shard began, or zero, or nothing if it is not known yet.
+  virtual std::optional<Tenure> latest_recovery() { return Tenure(); }
+  // Whether clients are told that this node is a primary, though it may not lead yet.
+  virtual bool is_listed_as_primary() { return false; }
   // If clients are told that this node has the slot, or with none any slot, though its shard is down: the
   // error for that shard. Otherwise it is empty.
   virtual std::string stand_in_error(std::optional<Slot> /*slot*/) { return {}; }

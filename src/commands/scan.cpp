@@ -5,6 +5,7 @@
 
 #include "base/numbers.h"
 #include "commands/executor.h"
+#include "commands/expectation.h"
 #include "commands/session.h"
 
 namespace quorate::commands {
@@ -110,6 +111,7 @@ void Scan::run_on_keys() {
   if (call_.session.gateway && call_.may_block) return run_for_gateway();
   const SlotSet& served = call_.db.served();
   const std::optional<Slot> only = slot_of_pattern(pattern_);
+  if (!slots_to_cover(call_, only)) return;
   // A client that scans every primary in its map would pass over a shard for which this one stands in. So it
   // gets this node's keys, and then an error.
   const std::string unlisted = call_.executor.host().stand_in_error(only);

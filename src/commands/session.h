@@ -4,8 +4,12 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
+#include <vector>
 
+#include "base/ids.h"
+#include "base/slots.h"
 #include "resp/writer.h"
 
 namespace quorate::commands {
@@ -14,6 +18,15 @@ struct Blocked;
 struct Subscriptions;
 struct Transaction;
 struct User;
+
+// What a gateway takes for granted about the shard that gets one of its tagged requests.
+struct Expectation {
+  std::string tag;
+  SlotSet slots;                     // The shard serves them, and a command on all keys covers only them.
+  std::optional<Tenure> recovery;    // Its latest recovery.
+  std::vector<std::string> scripts;  // It has them.
+  bool in_force = false;             // The request is running.
+};
 
 struct Session {
   Session();
@@ -48,6 +61,7 @@ struct Session {
   std::unique_ptr<Transaction> transaction;
   std::unique_ptr<Blocked> blocked;
   std::unique_ptr<Subscriptions> subscriptions;
+  std::unique_ptr<Expectation> expectation;
 };
 
 // Whether CLIENT SETNAME and SETINFO may take this value.

@@ -1,9 +1,12 @@
 #include "commands/tagged.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/core.h>
 
+#include "commands/expectation.h"
 #include "commands/families.h"
 #include "commands/parts.h"
+#include "commands/scripts/library_slot.h"
 
 namespace quorate::commands {
 namespace {
@@ -49,6 +52,20 @@ Slot slot_for_reply(const Executor::Parts& parts, const Tag& tag) {
   return served.empty() ? 0 : served.ranges().front().first;
 }
 
+bool has_expected_slots(const Executor::Parts& parts, const Session& session) {
+  const Expectation* const expected = session.expectation.get();
+  if (expected == nullptr || expected->slots.empty()) return true;
+  return parts.tenure && (expected->slots - parts.db.served()).empty() &&
+         (!expected->recovery || expected->recovery == parts.host.latest_recovery());
+}
+
+bool has_expected_scripts(const Executor::Parts& parts, const Session& session) {
+  return !session.expectation ||
+         std::ranges::all_of(session.expectation->scripts, [&](const std::string& sha) {
+           return LibrarySlot(parts.db).get(LibrarySlot::Kind::kScript, sha).has_value();
+         });
+}
+
 // Reached only if the tag has the wrong size, or lies inside another.
 void reject(Call& call) { call.fail(kBadTag); }
 
@@ -61,6 +78,9 @@ constexpr Command kCommands[] = {
      "For gateways: runs a command at most once, and gives every repeat the first reply."},
     {"gateway|cancel", 2, kFlags, Group::kConnection, kNoKeys, cancel, "",
      "For gateways: under a request's tag, gives that request's reply or else keeps it from running."},
+    {"gateway|expect", -5, kFlags, Group::kConnection, kNoKeys, expect,
+     "tag SLOTS ranges [recovery] | SCRIPTS sha1 [sha1 ...]",
+     "For gateways: lets the request with this tag run only if the shard has these slots or scripts."},
 };
 
 }  // namespace
@@ -71,9 +91,15 @@ bool stores_reply(const Prepared& request) {
   return request.tag != nullptr && Tag::decode(request.tag).sequence != 0;
 }
 
-Need tagged_need(const Session& session, const Prepared& request, Need untagged) {
+Need tagged_need(Executor& executor, const Session& session, const Prepared& request, Need untagged) {
   const Tag tag = Tag::decode(request.tag);
   if (!session.authenticated || !tag.valid() || tag.sequence == 0) return untagged;
+  // A shard that refuses writes still answers what only reads, and stores nothing for it.
+  Executor::Parts& parts = executor.parts();
+  if (untagged.access == Access::kRead && !parts.host.is_open(untagged.slot, true) &&
+      parts.host.is_open(untagged.slot, false) &&
+      parts.db.sessions().judge(tag, session.user_name()).verdict != Verdict::kRepeat)
+    return untagged;
   if (!untagged.slot && !untagged.confirmed() && tag.slot < kSlotCount) untagged.slot = tag.slot;
   return {Access::kWrite, untagged.slot};
 }
@@ -86,11 +112,18 @@ Outcome execute_tagged(Executor& executor, Session& session, const Prepared& req
     executor.refused(session, request);
     return Outcome();
   };
+  if (session.expectation && session.expectation->tag != std::string_view(request.tag, Tag::kSize))
+    session.expectation.reset();
+  if (session.expectation) session.expectation->in_force = true;
+  const absl::Cleanup spend = [&] { session.expectation.reset(); };
   if (const auto error = objection(parts, session, request, tag)) return refuse(*error);
   const auto [verdict, stored] = parts.db.sessions().judge(tag, session.user_name());
   if (verdict != Verdict::kRun && verdict != Verdict::kRepeat)
     return refuse(error_for(verdict, parts.db.sessions().horizon()));
+  if (verdict == Verdict::kRun && !has_expected_slots(parts, session))
+    return refuse("OTHERSLOTS This node does not serve the slots as the gateway expects");
 
+  const bool stores = tag.sequence != 0 && executor.need(session, request).access == Access::kWrite;
   const std::size_t start = out.size();
   out.append(sessions::kFinalReply);
   const bool was_blocked = session.blocked != nullptr;
@@ -100,6 +133,9 @@ Outcome execute_tagged(Executor& executor, Session& session, const Prepared& req
   if (verdict == Verdict::kRepeat) {
     // It is stored anew, so that it leaves only once it is as safe as a write.
     out.append(stored->bytes);
+    executor.refused(session, request);
+  } else if (!has_expected_scripts(parts, session)) {
+    resp::Writer(out).error(discarded_error("NOSCRIPT No matching script. Please use EVAL."));
     executor.refused(session, request);
   } else {
     executor.answer(session, request, out);
@@ -113,7 +149,7 @@ Outcome execute_tagged(Executor& executor, Session& session, const Prepared& req
     out.replace(start, sessions::kFinalReply.size(), {});
     return {.entries = parts.db.end(), .needed_stopped_slot = true};
   }
-  if (tag.sequence == 0) return {parts.db.end(), parts.current.wrote};
+  if (!stores) return {parts.db.end(), parts.current.wrote};
   const std::string_view reply = out.view().substr(start + sessions::kFinalReply.size());
   parts.db.store_reply(tag, slot_for_reply(parts, tag), reply, session.user_name());
   return {parts.db.end(), true};

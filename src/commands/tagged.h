@@ -8,7 +8,7 @@ namespace quorate::commands {
 inline constexpr std::size_t kTaggedCommandAt = 2;
 
 // What the request needs from the gate, given what it would need without its tag.
-Need tagged_need(const Session& session, const Prepared& request, Need untagged);
+Need tagged_need(Executor& executor, const Session& session, const Prepared& request, Need untagged);
 // Whether its reply is stored, and so must be whole when its command returns or stops blocking.
 bool stores_reply(const Prepared& request);
 // Executor::execute, for a request with a tag.

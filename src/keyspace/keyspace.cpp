@@ -192,8 +192,8 @@ const Item* Keyspace::random_item() {
   return found;
 }
 
-void Keyspace::flush() {
-  served_.for_each([&](Slot slot) { flush_slot(slot); });
+void Keyspace::flush(const SlotSet& slots) {
+  (served_ & slots).for_each([&](Slot slot) { flush_slot(slot); });
 }
 
 void Keyspace::flush_slot(Slot slot) {

@@ -111,7 +111,7 @@ class Keyspace final : public replication::Dataset {
   // primary's clock may be behind. Other items stay where they are.
   void expire(const Item& item) { evict(key_slot(item.key()), item); }
   // Deletes every key of the served slots.
-  void flush();
+  void flush(const SlotSet& slots = SlotSet::all());  // Those of them that are served.
 
   // Any one slot, served or not. Expired keys count until they are deleted.
 

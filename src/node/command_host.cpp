@@ -33,6 +33,23 @@ ShardId CommandHost::shard() {
   return parts_.replica.view() != nullptr ? parts_.replica.view()->shard : ShardId();
 }
 
+std::optional<Tenure> CommandHost::latest_recovery() {
+  const cluster::Routing& routing = parts_.service.router.routing();
+  const replication::View* const view = parts_.replica.view();
+  for (const cluster::Routing::Shard& shard : routing.shards) {
+    if (view != nullptr && shard.id == view->shard && shard.epoch.value >= view->tenure.value)
+      return shard.recovery;
+  }
+  return std::nullopt;
+}
+
+bool CommandHost::is_listed_as_primary() {
+  const cluster::Routing& routing = parts_.service.router.routing();
+  const auto own = routing.nodes[routing.self].shard;
+  return own &&
+         (routing.shards[*own].contact == routing.self || routing.shards[*own].primary == routing.self);
+}
+
 std::string CommandHost::stand_in_error(std::optional<Slot> slot) {
   using Shard = cluster::Routing::Shard;
   const cluster::Routing& routing = parts_.service.router.routing();

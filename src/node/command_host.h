@@ -28,6 +28,8 @@ class CommandHost final : public FamilyHost {
   Duration processor_time() override;
   bool is_open(std::optional<Slot> slot, bool write) override;
   ShardId shard() override;
+  std::optional<Tenure> latest_recovery() override;
+  bool is_listed_as_primary() override;
   std::string stand_in_error(std::optional<Slot> slot) override;
   bool may_evict(Slot slot) override;
   void push(commands::Session& session, std::string_view message) override;

@@ -10,7 +10,7 @@ using cluster::Routing;
 
 void write_shard(resp::Writer& out, const Routing& routing, const Routing::Shard& shard) {
   using enum Routing::Shard::State;
-  out.array(7);
+  out.array(8);
   out.integer(shard.id.value);
   out.integer(static_cast<std::int64_t>(shard.epoch.value));
   out.bulk(shard.state == kServing ? "serving" : shard.state == kElecting ? "electing" : "down");
@@ -23,6 +23,7 @@ void write_shard(resp::Writer& out, const Routing& routing, const Routing::Shard
   out.bulk(routing.nodes[shard.primary].address.text());
   out.array(shard.replicas.size());
   for (const Routing::NodeIndex replica : shard.replicas) out.bulk(routing.nodes[replica].address.text());
+  out.integer(static_cast<std::int64_t>(shard.recovery.value));
 }
 
 void Gateways::forget_closed() {

@@ -2,6 +2,7 @@
 
 #include "commands/deadlines.h"
 #include "commands/executor.h"
+#include "commands/expectation.h"
 #include "commands/families.h"
 #include "commands/keys/sort.h"
 #include "commands/scan.h"
@@ -199,28 +200,43 @@ void keys(Call& call) {
   const std::optional<Slot> slot = slot_of_pattern(call[1]);
   if (const std::string error = call.executor.host().stand_in_error(slot); !error.empty())
     return call.fail(error);
-  if (!slot || call.db.served().contains(*slot)) {
-    std::uint64_t cursor = 0;
-    do {
-      cursor = slot ? call.db.scan_slot(*slot, cursor, visit) : call.db.scan(cursor, visit);
-    } while (cursor != 0 && !call.reply.overflowed());
-  }
+  const std::optional<SlotSet> slots = slots_to_cover(call, slot);
+  if (!slots) return;
+  slots->for_each([&](Slot each) {
+    for (std::uint64_t cursor = 0; call.db.count(each) != 0 && !call.reply.overflowed();) {
+      cursor = call.db.scan_slot(each, cursor, visit);
+      if (cursor == 0) break;
+    }
+  });
   for (const Item* item : expired) call.db.expire(*item);
   call.reply.array_at(mark, count);
 }
 
+void refine_keys(Executor& /*executor*/, const Session& session, Args args, Need& need) {
+  if (session.gateway) need.slot = slot_of_pattern(args[1]);
+}
+
 void randomkey(Call& call) {
+  if (!slots_to_cover(call)) return;
   const Item* item = call.db.random_item();
   item == nullptr ? call.reply.null() : call.reply.bulk(item->key());
 }
 
-void dbsize(Call& call) { call.reply.integer(static_cast<std::int64_t>(call.db.counts().keys)); }
+void dbsize(Call& call) {
+  const std::optional<SlotSet> slots = slots_to_cover(call);
+  if (!slots) return;
+  std::size_t count = 0;
+  slots->for_each([&](Slot slot) { count += call.db.count(slot); });
+  call.reply.integer(static_cast<std::int64_t>(count));
+}
 
 void flush(Call& call) {
   if (call.size() > 2 || (call.size() == 2 && !call.is(1, "sync") && !call.is(1, "async"))) {
     return call.fail(kSyntaxError);
   }
-  call.db.flush();
+  const std::optional<SlotSet> slots = slots_to_cover(call);
+  if (!slots) return;
+  call.db.flush(*slots);
   call.reply.ok();
 }
 
@@ -312,7 +328,7 @@ constexpr Command kCommands[] = {
     {"scan", -2, kRead, kGroup, kNoKeys, scan, "cursor [MATCH pattern] [COUNT count] [TYPE type]",
      "Lists this shard's keys, a few at a time.", refine_scan},
     {"keys", 2, kRead | kDangerous, kGroup, kNoKeys, keys, "pattern",
-     "Lists all of this shard's keys that match."},
+     "Lists all of this shard's keys that match.", refine_keys},
     {"randomkey", 1, kRead, kGroup, kNoKeys, randomkey, "", "Returns one of this shard's keys at random."},
     {"dbsize", 1, kRead | kFast | kOnReplicas, kGroup, kNoKeys, dbsize, "", "Counts this shard's keys."},
     {"flushall", -1, kWrite | kDangerous, kGroup, kNoKeys, flush, "[ASYNC | SYNC]",

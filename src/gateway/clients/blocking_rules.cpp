@@ -10,11 +10,6 @@ namespace {
 
 using PartReplies = std::span<const std::string>;
 
-void begin_waiting(Call& call) {
-  call.client.blocking = true;
-  call.run_alone();
-}
-
 // Sends `args`, in which the timeout is at `index`.
 void block(Call& call, Args args, std::size_t index, bool in_millis) {
   constexpr double kForeverMillis = 1e15;
@@ -27,7 +22,7 @@ void block(Call& call, Args args, std::size_t index, bool in_millis) {
   if (millis < 0 || millis > 9e18) {
     Request& request = call.request(args);
     request.carrier = Request::Carrier::kBlocking;
-    begin_waiting(call);
+    call.begin_waiting();
     return call.send(request);
   }
   Request& request = call.request(args.first(index));
@@ -38,7 +33,7 @@ void block(Call& call, Args args, std::size_t index, bool in_millis) {
   append_bulks(request.arguments, args.subspan(index + 1));
   request.argument_count = args.size();
   request.carrier = Request::Carrier::kBlocking;
-  begin_waiting(call);
+  call.begin_waiting();
   call.send(request);
 }
 
@@ -90,41 +85,12 @@ void read_streams(Call& call) {
   block(call, args, timeout_at, true);
 }
 
-// Asks each shard that may hold a write of the client's, and gives the least of each count. A write in doubt
-// makes them 0.
-void wait(Call& call) {
-  Client& client = call.client;
-  std::vector<Request*> requests;
-  for (const ShardIndex shard : client.written_shards.list(call.parts.map))
-    requests.emplace_back(&call.request())->pinned_shard = shard;
-  if (requests.empty()) requests.push_back(&call.request());
-  for (Request* const request : requests) request->carrier = Request::Carrier::kBlocking;
-  begin_waiting(call);
-  const bool two = call.command.name == "waitaof";
-  call.send_all(requests, [&client, two](PartReplies parts, resp::Writer& reply) {
-    if (write_first_error(parts, false, reply)) return;
-    std::vector<std::int64_t> least(two ? 2 : 1, std::exchange(client.doubted, false) ? 0 : INT64_MAX);
-    for (std::string_view part : parts) {
-      resp::Token token;
-      if (two) resp::read_token(part, token);
-      // A wait that was ended early has a null for its reply, which counts as none.
-      for (std::int64_t& count : least) {
-        resp::read_token(part, token);
-        count = std::min(count, token.integer);
-      }
-    }
-    if (two) reply.array(2);
-    for (const std::int64_t count : least) reply.integer(count);
-  });
-}
-
 constexpr Rule kRules[] = {
     {"blpop", timeout_last, Rule::kQueueable},    {"brpop", timeout_last, Rule::kQueueable},
     {"blmove", timeout_last, Rule::kQueueable},   {"brpoplpush", timeout_last, Rule::kQueueable},
     {"bzpopmin", timeout_last, Rule::kQueueable}, {"bzpopmax", timeout_last, Rule::kQueueable},
     {"blmpop", timeout_first, Rule::kQueueable},  {"bzmpop", timeout_first, Rule::kQueueable},
     {"xread", read_streams, Rule::kQueueable},    {"xreadgroup", read_streams, Rule::kQueueable},
-    {"wait", wait, Rule::kAfterOthers},           {"waitaof", wait, Rule::kAfterOthers},
 };
 
 }  // namespace

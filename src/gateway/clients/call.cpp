@@ -28,6 +28,8 @@ Request& Call::blank() const {
   request.slot = slot;
   const bool publishes = command.group == commands::Group::kPubSub && command.name.ends_with("publish");
   request.publishes = publishes;
+  request.runs_others = command.has(commands::kRunsOthers);
+  request.may_only_read = command.keys.inner_at != 0;
   request.kind = command.has(commands::kWrite) || publishes ? kWrite
                  : command.has(commands::kRunsOthers)       ? kScriptedRead
                                                             : kRead;
@@ -77,10 +79,14 @@ bool Call::await_quiet() {
   return false;
 }
 
-bool Call::await_map() {
-  if (!parts.map.active().empty()) return true;
+bool Call::await_map(bool good_enough) {
   client.map_awaited_until = std::min(client.map_awaited_until, now + parts.dialler.options.hold_time);
-  if (now >= client.map_awaited_until) return true;
+  if (good_enough || now >= client.map_awaited_until) {
+    // Until a gateway has had a map, a pipeline waits for it only once.
+    if (!parts.map.active().empty()) client.map_awaited_until = kNever;
+    return true;
+  }
+  client.map_seen = parts.map.version();
   parts.directory.refresh();
   client.wait = Client::Wait::kMap;
   put_off = true;
@@ -99,6 +105,16 @@ bool Call::await_verdict(std::string_view user, std::string_view password) {
   return false;
 }
 
+bool Call::admits(const Login& login) const {
+  if (!login.accepted()) return fail(login.refusal), false;
+  if (!client.endpoints.remote || !(login.user.empty() || login.needs_no_password)) return true;
+  parts.dialler.warn_seldom(
+      fmt::format("Refused the client at {}, since the cluster demands no password", client.endpoints.peer));
+  fail(
+      "DENIED The cluster's default user has no password, so this gateway serves that user only on loopback");
+  return false;
+}
+
 void Call::log_in(std::shared_ptr<Login> login, resp::Protocol protocol) const {
   parts.forwarder.assign(client, login, protocol);
   if (client.subscriber && login != client.login) client.subscriber->log_in(login);
@@ -112,15 +128,6 @@ void forward(Call& call) { call.send(call.request()); }
 void refuse(Call& call) {
   call.fail(fmt::format("ERR A gateway does not carry '{}'. Send it to a node; quorate status lists them",
                         call.command.name));
-}
-
-void send_to_shards(Call& call, Combine combine) {
-  if (!call.await_map()) return;
-  if (call.parts.map.active().empty()) return call.fail("TRYAGAIN The gateway has no map of the cluster yet");
-  std::vector<Request*> requests;
-  for (const ShardIndex shard : call.parts.map.active())
-    requests.emplace_back(&call.request())->pinned_shard = shard;
-  call.send_all(requests, std::move(combine));
 }
 
 std::vector<std::string_view> elements_of(std::string_view reply) {

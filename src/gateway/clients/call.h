@@ -52,10 +52,17 @@ struct Call {
   void send_all(std::span<Request* const> requests, Combine combine) const;
   // Each returns false, having put the call off, if it must wait.
   bool await_quiet();
-  bool await_map();
+  bool await_map(bool good_enough);  // It waits for the hold time at most.
   bool await_verdict(std::string_view user, std::string_view password);
+  // Whether this client may use a login that has been judged. If not, the call has failed.
+  bool admits(const Login& login) const;
   // Nothing more of the client's starts until this call is answered.
   void run_alone() const { client.wait = Client::Wait::kQuiet; }
+  // The same, for a call that may wait at a node.
+  void begin_waiting() const {
+    client.blocking = true;
+    run_alone();
+  }
   void log_in(std::shared_ptr<Login> login, resp::Protocol protocol) const;
 
  private:
@@ -64,6 +71,7 @@ struct Call {
 };
 
 inline constexpr std::string_view kCrossSlot = "CROSSSLOT Keys in request don't hash to the same slot";
+inline constexpr std::string_view kNoOwner = "TRYAGAIN The gateway knows of no shard for some slots";
 
 void append_bulks(std::string& out, Args args);
 
@@ -90,6 +98,7 @@ Rules server_rules();
 Rules spanning_rules();
 Rules inspection_rules();
 Rules blocking_rules();
+Rules durability_rules();
 Rules transaction_rules();
 Rules script_rules();
 Rules subscription_rules();
@@ -100,10 +109,15 @@ void refuse(Call& call);
 // Inside MULTI.
 void enqueue(Call& call);
 void end_transaction(Call& call);
-// The call's arguments, or for an EVALSHA that its shard would not know, an EVAL's, kept in `rewritten`.
-Args script_arguments(Call& call, std::vector<std::string_view>& rewritten);
-// Sends the call to every shard.
-void send_to_shards(Call& call, Combine combine);
+// Adds the call to the client's transaction, in a form that its shard can run.
+void append_to_transaction(Call& call);
+
+enum class Cover : std::uint8_t {
+  kShards,  // The command is about a shard, so each runs it once.
+  kSlots,   // It is about keys, so a shard runs it for each set of slots that it is asked about.
+};
+// Sends the call to every shard. `combine` runs inside a later run of the same handler.
+void send_to_shards(Call& call, Combine combine, Cover cover = Cover::kShards);
 // The first error among a command's parts. If the command writes and another part may have run, it is
 // INDOUBT.
 bool write_first_error(std::span<const std::string> parts, bool writes, resp::Writer& reply);

@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <functional>
+#include <map>
 #include <optional>
 #include <span>
 
@@ -23,6 +24,7 @@ using Combine = std::function<void(std::span<const std::string> parts, resp::Wri
 struct Endpoints {
   std::string peer;
   Address local;
+  bool remote = false;  // The peer is beyond loopback.
 };
 
 struct Client final : SocketUser, Origin, Subscriber::User {
@@ -33,7 +35,7 @@ struct Client final : SocketUser, Origin, Subscriber::User {
     kQuiet,    // Until all that it has sent is answered.
     kReader,   // It has too much output unsent.
     kVerdict,  // On `candidate`.
-    kMap,      // The gateway's first, until `map_awaited_until`.
+    kMap,      // A newer one than `map_seen`, until `map_awaited_until`.
   };
   struct Gather {
     std::vector<std::string> parts;
@@ -45,9 +47,22 @@ struct Client final : SocketUser, Origin, Subscriber::User {
     std::uint32_t count = 1;
     Slot slot = kNoSlot;
     bool writes = false;
+    bool surely_writes = false;  // A ONCE may turn out to be a repeat.
     bool publishes = false;
     bool rejected = false;
     bool cross_slot = false;
+    std::map<std::string, bool> scripts;  // By hash: whether the shard must have it beforehand.
+  };
+  // A command for every shard.
+  struct FanOut {
+    SlotSet left = SlotSet::all();  // No part has answered for them yet.
+    std::vector<std::string> parts;
+    std::vector<ShardIndex> shards;  // Beside `parts`.
+  };
+  // A WAIT or WAITAOF.
+  struct Confirming {
+    Instant deadline;
+    std::optional<std::vector<std::string>> parts;  // Of the latest round of questions.
   };
   // A SUBSCRIBE that the nodes have yet to confirm.
   struct Subscribing {
@@ -94,6 +109,7 @@ struct Client final : SocketUser, Origin, Subscriber::User {
   std::shared_ptr<Login> candidate;
   Instant candidate_since;
   Instant map_awaited_until = kNever;
+  std::uint64_t map_seen = 0;
   resp::Protocol protocol = resp::Protocol::kResp2;
   std::string name;
   std::string library_name;
@@ -101,6 +117,8 @@ struct Client final : SocketUser, Origin, Subscriber::User {
 
   absl::flat_hash_map<Ticket, Gather> gathers;
   std::size_t gathered_bytes = 0;
+  std::unique_ptr<FanOut> fan_out;
+  std::unique_ptr<Confirming> confirming;
   std::unique_ptr<Transaction> transaction;
   std::optional<Slot> watched_slot;
   std::size_t watches = 0;  // WATCH commands that have not failed.

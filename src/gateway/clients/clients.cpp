@@ -71,7 +71,7 @@ bool Clients::wait_is_over(Client& client) {
     case Wait::kReader:
       return client.socket->unsent_bytes() <= kMaxUnsent;
     case Wait::kMap:
-      return !parts_.map.active().empty() || parts_.dialler.host.now() >= client.map_awaited_until;
+      return parts_.map.version() != client.map_seen || parts_.dialler.host.now() >= client.map_awaited_until;
     case Wait::kVerdict:
       return parts_.logins.judge(client.candidate, client.candidate_since);
     case Wait::kNone:

@@ -22,8 +22,7 @@ std::shared_ptr<Login> check_login(Call& call, std::string_view user, std::strin
     return call.fail("WRONGPASS invalid username-password pair or user is disabled."), nullptr;
   if (!call.await_verdict(user, password)) return nullptr;
   std::shared_ptr<Login> login = std::move(call.client.candidate);
-  if (login->accepted()) return login;
-  return call.fail(login->refusal), nullptr;
+  return call.admits(*login) ? login : nullptr;
 }
 
 void auth(Call& call) {

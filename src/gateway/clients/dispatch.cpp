@@ -33,8 +33,9 @@ Clients::Clients(Parts parts)
   const commands::Table& table = parts_.table;
   for (const Command& command : table.all()) rules_.push_back(default_rule(command));
   for (const bool containers : {true, false}) {
-    for (const Rules rules : {connection_rules(), server_rules(), spanning_rules(), inspection_rules(),
-                              blocking_rules(), transaction_rules(), script_rules(), subscription_rules()}) {
+    for (const Rules rules :
+         {connection_rules(), server_rules(), spanning_rules(), inspection_rules(), blocking_rules(),
+          durability_rules(), transaction_rules(), script_rules(), subscription_rules()}) {
       for (const Rule& rule : rules) {
         const Command* const command = table.find_full_name(rule.name);
         if (command == nullptr || (command->subcommand_count != 0) != containers) continue;
@@ -71,7 +72,9 @@ std::size_t Clients::read(Client& client, std::string_view input) {
   if (client.closing || client.doomed) left = {};
   if (client.wait != Wait::kNone || client.closing) look_again(client);
   // One that does not read is still read, since many write a whole pipeline before they read any reply.
-  if (client.wait != Wait::kNone && client.wait != Wait::kReader && left.size() > kReadAhead)
+  // So is one that is blocked, or the end of its input would stay unseen, and it could take an element.
+  if (client.wait != Wait::kNone && client.wait != Wait::kReader && !client.blocking &&
+      left.size() > kReadAhead)
     client.socket->pause_input(true);
   count(client, client.socket->backlog_bytes() == 0 ? left.size() : 0);
   return input.size() - left.size();
@@ -111,8 +114,16 @@ void Clients::dispatch(Call& call) {
   if (!client.login && (!command.has(commands::kNoAuth) || rule.handler == forward)) {
     if (!call.await_verdict("", "")) return;
     std::shared_ptr<Login> login = std::move(client.candidate);
-    if (!login->accepted()) return call.fail(login->refusal);
+    if (!call.admits(*login)) return;
     call.log_in(std::move(login), client.protocol);
+  }
+  // What ONCE holds reaches a node as it is, so it must be fit for a transaction.
+  if (const std::size_t at = command.keys.inner_at; at != 0) {
+    const Command* const inner = parts_.table.find(call.args.subspan(at));
+    if (inner != nullptr && (rules_[inner->id].flags & Rule::kQueueable) == 0) {
+      if (client.transaction) client.transaction->rejected = true;
+      return call.fail("ERR This command is not allowed in ONCE");
+    }
   }
   if (client.transaction && !command.has(commands::kUnqueued)) {
     if ((rule.flags & Rule::kQueueable) != 0 && !command.has(commands::kNoMulti) && !call.cross_slot)

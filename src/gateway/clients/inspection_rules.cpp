@@ -106,8 +106,8 @@ void hotkeys(Call& call) {
 
 // For what is safe to repeat, and must also hold after a failover.
 void send_to_nodes(Call& call) {
-  if (!call.await_map()) return;
   const ShardMap& map = call.parts.map;
+  if (!call.await_map(map.home() != kNoShard)) return;
   if (map.home() == kNoShard) return call.fail("TRYAGAIN The gateway has no map of the cluster yet");
   std::vector<Request*> requests;
   for (const Address& node : map.nodes()) {

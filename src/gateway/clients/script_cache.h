@@ -1,13 +1,13 @@
 // Each shard stores only the scripts that it has been sent, but a client that takes the gateway for one
-// server sends a script once with EVAL and then uses EVALSHA on any key. This remembers such scripts, so that
-// a shard's first EVALSHA can go as an EVAL.
+// server sends a script once and then uses EVALSHA on any key. This remembers such scripts, so that an
+// EVALSHA can go as an EVAL until its shard has shown that it has the script.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/container/node_hash_map.h>
 
 #include <string>
-#include <vector>
 
 #include "gateway/core/shard_map.h"
 
@@ -15,24 +15,28 @@ namespace quorate::gateway {
 
 class ScriptCache {
  public:
-  void note_eval(std::string_view user, std::string_view body, ShardIndex shard);
-  // The script, if this user has sent it to another shard and not to this one. The caller must send it,
-  // and says whether that is sure to store it there.
-  const std::string* missing_on(std::string_view user, std::string_view sha, ShardIndex shard, bool stores);
+  // What one user has done with a script.
+  struct Use {
+    std::string_view body;
+    std::string_view sha;
+    bool evaluated = false;                  // It has sent the body with EVAL.
+    absl::flat_hash_set<ShardIndex> ran_on;  // As their last replies say.
+    absl::flat_hash_set<ShardIndex> missed;  // They were down when it sent SCRIPT LOAD.
+  };
+
+  // Each result lasts until the next call. It is null for a script that is too large, or unknown.
+  Use* add(std::string_view user, std::string_view body);
+  Use* find(std::string_view user, std::string_view sha);
   void clear() { *this = {}; }
 
  private:
-  struct Sent {
-    std::vector<bool> to;  // By shard.
-
-    bool has(ShardIndex shard) const { return shard < to.size() && to[shard]; }
-    void mark(ShardIndex shard);
+  struct Script {
+    std::string sha;
+    absl::flat_hash_map<std::string, Use> by_user;
   };
-  using Script = absl::flat_hash_map<std::string, Sent>;  // By user.
-  using ByBody = absl::node_hash_map<std::string, Script>;
 
-  ByBody by_body_;
-  absl::flat_hash_map<std::string, ByBody::value_type*> by_sha_;
+  absl::node_hash_map<std::string, Script> by_body_;
+  absl::flat_hash_map<std::string, Script*> by_sha_;
   std::size_t bytes_ = 0;
 };
 

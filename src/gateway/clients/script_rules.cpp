@@ -1,6 +1,7 @@
 // Scripts and functions. Each shard has its own, so what manages them goes to every shard.
 #include <algorithm>
 
+#include "commands/keys/digest.h"
 #include "gateway/clients/call.h"
 #include "resp/errors.h"
 
@@ -9,37 +10,100 @@ namespace {
 
 using PartReplies = std::span<const std::string>;
 
+constexpr std::size_t kShaSize = 40;
+
+// The script that a call runs, also from inside ONCE.
+struct ScriptCall {
+  bool by_hash = false;
+  std::string_view given;                 // Its hash or its body, or empty if the call runs no script.
+  ScriptCache::Use* use = nullptr;        // If the gateway knows it.
+  std::vector<std::string_view> as_eval;  // The call's arguments, if its shard may lack the script.
+};
+
+// A transaction takes no chance, since its script's reply cannot be acted on.
+ScriptCall find_script(Call& call) {
+  const std::size_t at = call.command.keys.inner_at;
+  const Args inner = call.args.subspan(at);
+  const commands::Command* const command = at == 0 ? &call.command : call.parts.table.find(inner);
+  if (command == nullptr || !command->name.starts_with("eval") || !command->accepts(inner.size())) return {};
+  ScriptCall script{command->name.starts_with("evalsha"), inner[1]};
+  const std::string& user = call.client.login->user;
+  ScriptCache& cache = call.parts.scripts;
+  ScriptCache::Use* const use = script.use =
+      script.by_hash ? cache.find(user, inner[1]) : cache.add(user, inner[1]);
+  if (use == nullptr) return script;
+  use->evaluated |= !script.by_hash;
+  const bool sure = !call.client.transaction && call.slot != kNoSlot && use->ran_on.contains(call.shard());
+  if (!script.by_hash || !(use->missed.contains(call.shard()) || (use->evaluated && !sure))) return script;
+  script.as_eval.assign(call.args.begin(), call.args.end());
+  script.as_eval[at] = command->name.ends_with("_ro") ? "EVAL_RO" : "EVAL";
+  script.as_eval[at + 1] = use->body;
+  return script;
+}
+
 void run_script(Call& call) {
   // With no key to order it by, it keeps its place among all of the client's commands.
   if (call.slot == kNoSlot && !call.await_quiet()) return;
   if (call.slot == kNoSlot) call.run_alone();
-  std::vector<std::string_view> rewritten;
-  const Args args = script_arguments(call, rewritten);
-  call.send(rewritten.empty() ? call.request() : call.request(args));
+  const ScriptCall script = find_script(call);
+  Request& request = script.as_eval.empty() ? call.request() : call.request(script.as_eval);
+  if (script.use == nullptr) {
+    // The gateway keeps no copy of so large a script, so an EVALSHA must not overtake it.
+    if (!script.by_hash && !script.given.empty()) call.run_alone();
+    return call.send(request);
+  }
+  call.send_all(
+      std::array{&request},
+      [&cache = call.parts.scripts, login = call.client.login, sha = std::string(script.use->sha),
+       shard = call.shard(), once = call.command.keys.inner_at != 0](PartReplies parts, resp::Writer& reply) {
+        reply.raw(parts.front());
+        ScriptCache::Use* const use = cache.find(login->user, sha);
+        if (use == nullptr) return;
+        const bool failed = parts.front().starts_with('-');
+        // A ONCE that is a repeat runs nothing, so it shows nothing about its shard.
+        const bool ran = !failed && !once;
+        if (failed) use->ran_on.erase(shard);
+        if (ran) use->ran_on.insert(shard);
+        // A user who may not send EVAL is left to get NOSCRIPT, and to load the script again.
+        if (ran || parts.front().starts_with("-NOPERM")) use->missed.erase(shard);
+      });
 }
 
-// A shard that is down must not keep clients from running scripts on the others. Once it is back it answers
-// NOSCRIPT, and they load the script again.
+bool is_down(const std::string& part) {
+  return part.starts_with('-') && (resp::worth_retrying(part) || part.starts_with("-INDOUBT"));
+}
+
+// A shard that is down must not keep clients from running scripts on the others.
 std::vector<std::string> from_live_shards(PartReplies parts) {
   std::vector<std::string> answers;
-  std::ranges::copy_if(parts, std::back_inserter(answers), [](const std::string& part) {
-    return !part.starts_with('-') || !(resp::worth_retrying(part) || part.starts_with("-INDOUBT"));
-  });
+  std::ranges::remove_copy_if(parts, std::back_inserter(answers), is_down);
   return answers.empty() ? std::vector{parts.front()} : answers;
 }
 
+// It fails unless every shard has the script, or will get it from the gateway with its first EVALSHA.
 void load(Call& call) {
-  send_to_shards(call, [](PartReplies parts, resp::Writer& reply) {
+  send_to_shards(call, [&call](PartReplies parts, resp::Writer& reply) {
     const std::vector<std::string> answers = from_live_shards(parts);
-    if (!write_first_error(answers, false, reply)) reply.raw(answers.front());
+    if (write_first_error(answers, false, reply)) return;
+    const Client::FanOut& fan_out = *call.client.fan_out;
+    ScriptCache::Use* const use = call.parts.scripts.add(call.client.login->user, call[2]);
+    if ((use == nullptr || !fan_out.left.empty()) && write_first_error(parts, false, reply)) return;
+    for (std::size_t i = 0; use != nullptr && i < parts.size(); ++i)
+      is_down(parts[i]) ? void(use->missed.insert(fan_out.shards[i]))
+                        : void(use->missed.erase(fan_out.shards[i]));
+    reply.raw(answers.front());
   });
 }
 
+// For a shard that is down, it counts the scripts that the gateway has loaded there or would bring there.
 void exists(Call& call) {
-  send_to_shards(call, [count = call.size() - 2](PartReplies parts, resp::Writer& reply) {
+  send_to_shards(call, [&call](PartReplies parts, resp::Writer& reply) {
     const std::vector<std::string> answers = from_live_shards(parts);
     if (write_first_error(answers, false, reply)) return;
-    std::vector<bool> everywhere(count, true);
+    std::vector<bool> everywhere;
+    for (const std::string_view sha : call.args.subspan(2))
+      everywhere.push_back(answers.size() == parts.size() ||
+                           call.parts.scripts.find(call.client.login->user, sha) != nullptr);
     for (std::string_view answer : answers) {
       resp::Token token;
       resp::read_token(answer, token);
@@ -48,7 +112,7 @@ void exists(Call& call) {
         each = each && token.integer != 0;
       }
     }
-    reply.array(count);
+    reply.array(everywhere.size());
     for (const bool each : everywhere) reply.integer(each ? 1 : 0);
   });
 }
@@ -86,25 +150,16 @@ constexpr Rule kRules[] = {
 
 Rules script_rules() { return kRules; }
 
-Args script_arguments(Call& call, std::vector<std::string_view>& rewritten) {
-  const std::size_t at = call.command.keys.inner_at;  // ONCE has a command inside it.
-  const Args inner = call.args.subspan(at);
-  const commands::Command* const command = at == 0 ? &call.command : call.parts.table.find(inner);
-  if (command == nullptr || !command->name.starts_with("eval") || !command->accepts(inner.size()))
-    return call.args;
-  // A ONCE that is a repeat runs nothing, so it does not count as having brought the script to its shard.
-  const ShardIndex shard = at == 0 ? call.shard() : kNoShard;
-  const std::string& user = call.client.login->user;
-  if (!command->name.starts_with("evalsha")) {
-    call.parts.scripts.note_eval(user, inner[1], shard);
-    return call.args;
+void append_to_transaction(Call& call) {
+  Client::Transaction& transaction = *call.client.transaction;
+  const ScriptCall script = find_script(call);
+  resp::append_request(transaction.commands, script.as_eval.empty() ? call.args : Args(script.as_eval));
+  if (script.given.empty() || !script.as_eval.empty()) return;
+  if (!script.by_hash) {
+    if (script.use == nullptr) transaction.scripts.try_emplace(commands::sha1_hex(script.given), false);
+  } else if (script.given.size() == kShaSize) {
+    transaction.scripts.try_emplace(commands::lower(script.given), true);
   }
-  const std::string* const body = call.parts.scripts.missing_on(user, inner[1], call.shard(), at == 0);
-  if (body == nullptr) return call.args;
-  rewritten.assign(call.args.begin(), call.args.end());
-  rewritten[at] = command->name.ends_with("_ro") ? "EVAL_RO" : "EVAL";
-  rewritten[at + 1] = *body;
-  return rewritten;
 }
 
 }  // namespace quorate::gateway

@@ -58,27 +58,29 @@ void count_keys(Call& call) {
 
 void sum_over_shards(Call& call) { send_to_shards(call, sum(call)); }
 
-void flush(Call& call) {
-  send_to_shards(call, [](PartReplies parts, resp::Writer& reply) {
-    if (!write_first_error(parts, true, reply)) reply.raw(parts.front());
-  });
+void dbsize(Call& call) { send_to_shards(call, sum(call), Cover::kSlots); }
+
+void write_flushed(PartReplies parts, resp::Writer& reply) {
+  if (!write_first_error(parts, true, reply)) reply.raw(parts.front());
 }
 
-void union_over_shards(Call& call) {
-  send_to_shards(call, [](PartReplies parts, resp::Writer& reply) {
-    if (write_first_error(parts, false, reply)) return;
-    std::set<std::string_view> all;
-    for (const std::string& part : parts) {
-      for (const std::string_view element : elements_of(part)) all.insert(element);
-    }
-    reply.array(all.size());
-    for (const std::string_view element : all) reply.raw(element);
-  });
+void flush(Call& call) { send_to_shards(call, write_flushed, Cover::kSlots); }
+
+void write_union(PartReplies parts, resp::Writer& reply) {
+  if (write_first_error(parts, false, reply)) return;
+  std::set<std::string_view> all;
+  for (const std::string& part : parts) {
+    for (const std::string_view element : elements_of(part)) all.insert(element);
+  }
+  reply.array(all.size());
+  for (const std::string_view element : all) reply.raw(element);
 }
+
+void union_over_shards(Call& call) { send_to_shards(call, write_union); }
 
 void keys(Call& call) {
   const std::optional<Slot> only = commands::slot_of_pattern(call[1]);
-  if (!only) return union_over_shards(call);
+  if (!only) return send_to_shards(call, write_union, Cover::kSlots);
   call.slot = *only;
   forward(call);
 }
@@ -91,13 +93,14 @@ void scan(Call& call) {
 }
 
 void randomkey(Call& call) {
-  send_to_shards(call, [draw = call.now.time_since_epoch().count()](PartReplies parts, resp::Writer& reply) {
+  const auto pick = [draw = call.now.time_since_epoch().count()](PartReplies parts, resp::Writer& reply) {
     for (std::size_t i = 0; i < parts.size(); ++i) {
       const std::string& part = parts[(draw + i) % parts.size()];
       if (part.starts_with('$') && !part.starts_with("$-1")) return reply.raw(part);
     }
     if (!write_first_error(parts, false, reply)) reply.null();
-  });
+  };
+  send_to_shards(call, pick, Cover::kSlots);
 }
 
 // Gateways subscribe at primaries, so this counts the subscribers of all of them.
@@ -128,7 +131,7 @@ constexpr Rule kRules[] = {
     {"scan", scan, kBarrier},
     {"keys", keys, kBarrier},
     {"randomkey", randomkey, kBarrier},
-    {"dbsize", sum_over_shards, kBarrier},
+    {"dbsize", dbsize, kBarrier},
     {"slowlog|len", sum_over_shards, kBarrier},
     {"flushall", flush, kBarrier},
     {"flushdb", flush, kBarrier},

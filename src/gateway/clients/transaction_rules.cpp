@@ -70,9 +70,14 @@ void exec(Call& call) {
     call.slot = slot;
     Request& request = call.request();
     request.kind = transaction.writes ? Request::Kind::kWrite : Request::Kind::kScriptedRead;
+    request.may_only_read = !transaction.surely_writes;
     request.publishes = transaction.publishes;
     request.preamble = std::move(transaction.commands);
     request.preamble_commands = transaction.count;
+    for (const auto& [sha, needed] : transaction.scripts) {
+      if (needed) request.expectation.push_back(sha);
+    }
+    if (!request.expectation.empty()) request.expectation.insert(request.expectation.begin(), "SCRIPTS");
     if (client.watched_slot) request.carrier = Request::Carrier::kWatched;
     // The next WATCH needs this one's link to be free, and a script with no key may touch any.
     if (client.watched_slot || slot == kNoSlot) call.run_alone();
@@ -108,8 +113,8 @@ void enqueue(Call& call) {
   }
   transaction.publishes |= call.command.group == commands::Group::kPubSub;
   transaction.writes |= call.command.has(commands::kWrite) || transaction.publishes;
-  std::vector<std::string_view> rewritten;
-  resp::append_request(transaction.commands, script_arguments(call, rewritten));
+  transaction.surely_writes |= call.command.has(commands::kWrite) && call.command.keys.inner_at == 0;
+  append_to_transaction(call);
   ++transaction.count;
   call.reply.simple("QUEUED");
 }

@@ -87,7 +87,7 @@ std::size_t Link::on_input(std::string_view bytes) {
   while (!left.empty() && socket_ != nullptr) {
     std::string_view reply;
     const resp::ReadStatus status = scanner_.next(left, reply);
-    if (status == resp::ReadStatus::kMalformed) fail("its answer is not RESP");
+    if (status == resp::ReadStatus::kMalformed) fail_garbled();
     if (status != resp::ReadStatus::kComplete) break;
     greetings_left_ == 0 ? on_reply(reply) : take_greeting(reply);
   }
@@ -124,6 +124,11 @@ void Link::on_broken(std::string_view why) {
   note_hang_up();
   forget_socket();
   fail(why);
+}
+
+void Link::fail_garbled() {
+  garbled_ = true;
+  fail("its answer is malformed");
 }
 
 void Link::fail(std::string_view why, bool denied) {

@@ -25,6 +25,7 @@ struct Login {
   Instant judged_at = Instant::min();
   std::string refusal;  // The error to give, if the last judgement was not an acceptance.
   bool being_checked = false;
+  bool needs_no_password = false;  // It is the default user's, and any other password would do as well.
 
   // Once its user is seen to have several passwords at one time, they are all here, its own first. Links try
   // them in turn, so clients stay logged in when theirs is removed, as they would at a node. One that is
@@ -81,6 +82,7 @@ class Link : SocketUser {
   bool ready() const { return socket_ != nullptr && greetings_left_ == 0; }
   bool borrows_for(const Login& login) const { return login_.get() == &login && password_ != login.password; }
   bool slow_to_greet(Instant now) const;
+  bool garbled() const { return garbled_; }
   // When the node last sent anything, or else when the link was dialled.
   Instant heard_at() const { return heard_at_; }
 
@@ -91,6 +93,8 @@ class Link : SocketUser {
   void close();
   // Closes it as if it had broken.
   void fail(std::string_view why, bool denied = false);
+  // The same, because what the node sent cannot be the reply that is due.
+  void fail_garbled();
 
  protected:
   virtual void on_ready() = 0;
@@ -113,6 +117,7 @@ class Link : SocketUser {
   const std::string password_;
   Socket* socket_;
   int greetings_left_ = 2;
+  bool garbled_ = false;
   Instant heard_at_;
   resp::ReplyScanner scanner_;
 };

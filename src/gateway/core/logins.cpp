@@ -34,8 +34,17 @@ class Logins::Attempt final : public Link {
         check_(check) {}
 
  private:
-  void on_ready() override { logins_.conclude(check_, ""); }
-  void on_reply(std::string_view /*reply*/) override {}
+  // A default user who has no password accepts every one. RESET logs the link out unless that is so.
+  void on_ready() override {
+    if (check_.login->user != "default") return logins_.conclude(check_, "");
+    send({"RESET"});
+    send({"HELLO"});
+  }
+  void on_reply(std::string_view reply) override {
+    if (!std::exchange(was_reset_, true)) return;
+    check_.login->needs_no_password = !reply.starts_with('-');
+    logins_.conclude(check_, "");
+  }
   void on_lost(std::string_view why, bool denied) override {
     if (denied) {
       logins_.conclude(check_, check_.login->user.empty() ? "NOAUTH Authentication required." : why);
@@ -46,6 +55,7 @@ class Logins::Attempt final : public Link {
 
   Logins& logins_;
   Check& check_;
+  bool was_reset_ = false;
 };
 
 Logins::Logins(Dialler& dialler, Directory& directory) : dialler_(dialler), directory_(directory) {}

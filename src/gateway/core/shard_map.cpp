@@ -29,6 +29,7 @@ std::optional<Shard> Shard::parse(const resp::Reply& reply) {
   for (const resp::Reply& replica : fields[6].elements) {
     if (const auto address = Address::parse(replica.text)) shard.replicas.push_back(*address);
   }
+  if (fields.size() > 7) shard.recovery = fields[7].integer;
   return shard;
 }
 
@@ -54,12 +55,30 @@ void ShardMap::learn_all(const std::vector<Shard>& shards, std::vector<Address> 
   bool changed = !std::exchange(known_, true) || spares != spares_;
   spares_ = std::move(spares);
   for (const Shard& shard : shards) changed |= merge(shard);
+  changed |= dissolve_unlisted(shards);
   if (changed) derive();
+}
+
+// A shard that has been removed is described no more. One that a node has yet to hear of has the higher
+// epoch.
+bool ShardMap::dissolve_unlisted(const std::vector<Shard>& listed) {
+  bool changed = false;
+  for (Shard& known : shards_) {
+    if (known.slots.empty() || std::ranges::count(listed, known.id, &Shard::id) != 0) continue;
+    for (const Shard& heir : listed) {
+      if (heir.epoch <= known.epoch || (known.slots & heir.slots).empty()) continue;
+      known.slots = known.slots - heir.slots;
+      known.recovery = heir.epoch;  // Its last days went unseen.
+      changed = true;
+    }
+  }
+  return changed;
 }
 
 void ShardMap::doubt() {
   for (Shard& shard : shards_) shard.epoch = 0;
   known_ = false;
+  ++era_;
 }
 
 void ShardMap::derive() {
@@ -74,11 +93,16 @@ void ShardMap::derive() {
   }
   if (owners_ != last_owners_) note_moves();
 
+  owned_.assign(shards_.size(), {});
+  for (unsigned first = 0, last = 0; first < kSlotCount; first = ++last) {
+    const ShardIndex owner = owners_[first];
+    while (last + 1 < kSlotCount && owners_[last + 1] == owner) ++last;
+    if (owner != kNoShard) owned_[owner] = owned_[owner] | SlotSet(first, last);
+  }
   active_.clear();
-  std::ranges::unique_copy(owners_, std::back_inserter(active_));
-  std::ranges::sort(active_);
-  active_.erase(std::unique(active_.begin(), active_.end()), active_.end());
-  std::erase(active_, kNoShard);
+  for (ShardIndex index = 0; index < shards_.size(); ++index) {
+    if (!owned_[index].empty()) active_.push_back(index);
+  }
 
   std::vector<ShardIndex> choices = active_;
   std::erase_if(choices, [&](ShardIndex index) { return shards_[index].state != Shard::State::kServing; });

@@ -25,6 +25,7 @@ struct Shard {
   SlotSet slots;
   Address primary;
   std::vector<Address> replicas;
+  std::int64_t recovery = 0;  // The epoch of its latest recovery, which may have lost writes.
 
   friend bool operator==(const Shard&, const Shard&) = default;
 };
@@ -54,10 +55,13 @@ class ShardMap {
 
   // Rises with every change.
   std::uint64_t version() const { return version_; }
+  // Rises when the whole cluster has been recovered, after which older epochs mean nothing.
+  std::uint64_t era() const { return era_; }
   std::uint64_t version_of(ShardIndex index) const { return versions_[index]; }
   std::size_t size() const { return shards_.size(); }
   const Shard& operator[](ShardIndex index) const { return shards_[index]; }
   ShardIndex owner(Slot slot) const { return owners_[slot]; }
+  const SlotSet& slots_of(ShardIndex index) const { return owned_[index]; }
   // The shards that own a slot.
   const std::vector<ShardIndex>& active() const { return active_; }
   // All that it has seen, oldest first.
@@ -72,6 +76,7 @@ class ShardMap {
 
  private:
   bool merge(const Shard& shard);
+  bool dissolve_unlisted(const std::vector<Shard>& listed);
   void derive();
   void note_moves();
 
@@ -81,10 +86,12 @@ class ShardMap {
   std::vector<Address> spares_;
   std::vector<ShardIndex> owners_ = std::vector<ShardIndex>(kSlotCount, kNoShard);
   std::vector<ShardIndex> last_owners_ = owners_;  // A slot that moves may have no owner for a moment.
+  std::vector<SlotSet> owned_;                     // By shard.
   std::vector<Move> moves_;
   std::vector<ShardIndex> active_;
   ShardIndex home_ = kNoShard;
   std::uint64_t version_ = 1;
+  std::uint64_t era_ = 0;
   bool known_ = false;
 };
 

@@ -29,18 +29,27 @@ bool may_pass(std::string_view error) {
 void Forwarder::on_reply(DataLink& link, std::string_view reply) {
   now_ = link.heard_at();
   Request& request = *link.in_flight.front();
-  if (!request.progress.cancelling && link.preamble_replies++ < request.preamble_commands) return;
+  const bool tagged = request.kind != Kind::kRead;
+  const bool dropped = link.preamble_replies < request.dropped_replies();
+  // Replies are matched by their order alone, so one of the wrong shape puts all that follow in question.
+  const bool fits = dropped  ? reply.starts_with('+')
+                    : tagged ? reply.starts_with(sessions::kFinalReply)
+                             : !reply.starts_with('>');
+  if (!fits && !reply.starts_with('-')) return link.fail_garbled();
+  const bool queued = dropped && (link.preamble_replies > 0 || request.expectation.empty());
+  link.queue_error = queued && !fits ? error_text(reply) : "";
+  if (dropped) return void(++link.preamble_replies);
   link.preamble_replies = 0;
   link.in_flight.pop_front();
   request.progress.link = nullptr;
 
-  const bool tagged = request.kind != Kind::kRead;
   const bool final =
       tagged ? reply.starts_with(sessions::kFinalReply) : !reply.starts_with('-') || !may_pass(reply);
+  if (final && link.refused_at > link.served_at) link.held_up_at = link.refused_at;
   (final ? link.served_at : link.refused_at) = now_;
   if (!link.shared) release_link(request, link, final && !reply.starts_with('-'));
-  if (!final) return take_refusal(request, error_text(reply));
-  take_final(request, reply.substr(tagged ? sessions::kFinalReply.size() : 0));
+  if (final) return take_final(request, reply.substr(tagged ? sessions::kFinalReply.size() : 0));
+  take_refusal(request, link, error_text(reply));
 }
 
 void Forwarder::release_link(Request& request, DataLink& link, bool answered) {
@@ -59,7 +68,8 @@ void Forwarder::release_link(Request& request, DataLink& link, bool answered) {
 
 void Forwarder::take_final(Request& request, std::string_view reply) {
   Request::Progress& progress = request.progress;
-  state_of(progress.shard).outages[request.kind == Kind::kWrite ? 1 : 0].since = kNever;
+  state_of(progress.shard).outages[request.kind == Kind::kWrite && !progress.stored_read ? 1 : 0].since =
+      kNever;
   if (progress.overtaken && request.kind != Kind::kWrite && !QUORATE_BROKEN("N7_overtaken")) {
     QUORATE_PROBE("a gateway drops the reply of a read that was overtaken");
     take_back(request);
@@ -71,11 +81,12 @@ void Forwarder::take_final(Request& request, std::string_view reply) {
     progress = {.ordered = progress.ordered, .earlier = progress.earlier, .later = progress.later};
     return advance(&request);
   }
-  if (request.kind == Kind::kWrite) {
-    request.origin->written_shards.add(map_, progress.shard);
+  if (request.kind == Kind::kWrite && !progress.stored_read) {
+    WrittenShards& written = request.origin->written_shards;
+    written.add(map_, progress.shard, progress.era, progress.epoch);
     // The slot may have moved while the reply was on its way.
     if (request.slot != kNoSlot && map_.owner(request.slot) != progress.shard)
-      request.origin->written_shards.add(map_, map_.owner(request.slot));
+      written.add(map_, map_.owner(request.slot), progress.era, progress.epoch);
   }
   if (progress.failures > 0 && progress.troubled_since != kNever) {
     ++dialler_.stats.delayed;
@@ -83,23 +94,24 @@ void Forwarder::take_final(Request& request, std::string_view reply) {
   }
   Request* const later = progress.later;
   if (later != nullptr && !later->progress.in_doubt) later->progress.troubled_since = kNever;
-  progress.cancelling&& reply.starts_with("-CANCELLED") ? settle_with_null(request) : settle(request, reply);
+  progress.cancelling&& reply.starts_with("-CANCELLED") ? settle_as_not_run(request) : settle(request, reply);
   advance(later);
 }
 
-void Forwarder::take_refusal(Request& request, std::string_view error) {
+void Forwarder::take_refusal(Request& request, const DataLink& link, std::string_view error) {
   Request::Progress& progress = request.progress;
   const std::string_view code = resp::error_code(error);
   if (code == "INDOUBT" && request.kind == Kind::kWrite && !QUORATE_BROKEN("N8_indoubt"))
     progress.in_doubt = true;
-  const bool internal = code == "OUTOFORDER" || code == "FORGOTTEN";
+  const bool internal = code == "OUTOFORDER" || code == "FORGOTTEN" || code == "OTHERSLOTS";
   const bool passing = may_pass(error) || internal;
   // Clients would follow MOVED, and some repeat a whole pipeline after other codes.
   const bool fit_for_client = !passing || code == "TRYAGAIN" || code == "NOREPLICAS";
   request.trouble = fit_for_client ? std::string(error) : fmt::format("TRYAGAIN A node answered {}", error);
   take_back(request);
+  // A node may hold a request before it refuses it. One that it ran was in no trouble until now.
   if (request.carrier != Carrier::kBlocking)
-    progress.troubled_since = std::min(progress.troubled_since, progress.sent_at);
+    date_trouble(request, link, code == "INDOUBT" ? now_ : std::max(progress.sent_at, link.served_at));
   progress.failures += progress.failures < UINT8_MAX ? 1 : 0;
 
   bool hopeless = !passing && !progress.in_doubt;
@@ -110,13 +122,13 @@ void Forwarder::take_refusal(Request& request, std::string_view error) {
     hopeless = progress.in_doubt && !QUORATE_BROKEN("N6_restamp");
     if (!hopeless) progress.stamp = stamp();
   }
-  if (code == "MOVED" || code == "READONLY") directory_.refresh();
+  if (code == "MOVED" || code == "READONLY" || code == "OTHERSLOTS") directory_.refresh();
 
   Request* const later = progress.later;
   if (progress.earlier != nullptr) return advance(&request);
   // A node also refuses what lies right behind a refused write for its slot, whichever client sent it. So a
   // read must not come back in step with that write.
-  const Duration step = request.kind == Kind::kWrite ? 500us : 375us;
+  const Duration step = request.surely_writes() ? 500us : 375us;
   progress.retry_at = now_ + step * (1 << std::min<int>(progress.failures, 6));
   if (hopeless) give_up(request);
   if (hopeless || wait_or_give_up(request, !internal && !request.pinned_node)) advance(later);
@@ -147,11 +159,16 @@ void Forwarder::on_link_lost(DataLink& link, std::string_view why) {
   for (Request* const request : link.in_flight) {
     Request::Progress& progress = request->progress;
     progress.link = nullptr;
-    progress.in_doubt |= request->kind == Kind::kWrite && !QUORATE_BROKEN("N8_lost_link");
+    const bool refused = request == link.in_flight.front() && !link.queue_error.empty();
+    progress.in_doubt |= request->kind == Kind::kWrite && !refused && !QUORATE_BROKEN("N8_lost_link");
+    if (link.broken && request->carrier != Carrier::kBlocking)
+      progress.broken_by = std::make_unique<Address>(link.node());
     progress.failures += progress.failures < UINT8_MAX ? 1 : 0;
     const bool was_at_peace =
         request->carrier == Carrier::kBlocking && now_ > link.busy_since + kBlockedInPeace;
-    progress.troubled_since = was_at_peace ? now_ : std::min(progress.troubled_since, progress.sent_at);
+    if (was_at_peace) progress.troubled_since = now_;
+    date_trouble(*request, link,
+                 link.stalled && !was_at_peace ? std::max(progress.sent_at, link.served_at) : now_);
     request->trouble = trouble;
     take_back(*request);
     if (progress.earlier != nullptr) continue;
@@ -160,10 +177,47 @@ void Forwarder::on_link_lost(DataLink& link, std::string_view why) {
     progress.retry_at = progress.failures > 1 ? now_ + 10ms : now_;
     waiting_.push_back(request);
   }
+  blame_first(link);
   link.in_flight.clear();
 }
 
-void Forwarder::settle_with_null(Request& request) {
+// The request whose reply was due is not sent again if it would only cost its neighbours another link.
+void Forwarder::blame_first(DataLink& link) {
+  Request& request = *link.in_flight.front();
+  if (!link.queue_error.empty()) {
+    request.progress.hopeless = true;
+    request.trouble = "EXECABORT Transaction discarded because of: " + link.queue_error;
+  } else if (link.garbled() && ++request.progress.garbled > 1) {
+    request.progress.hopeless = true;
+    request.trouble = "ERR The node's reply is malformed";
+  }
+}
+
+// A node has died if it closed the link, and its shard has then gone on without it.
+void Forwarder::count_death(Request& request) const {
+  Request::Progress& progress = request.progress;
+  if (!progress.broken_by || request.pinned_node) return;
+  const Shard& shard = map_[progress.shard];
+  if (shard.primary == *progress.broken_by || std::ranges::count(shard.replicas, *progress.broken_by) != 0)
+    return;
+  progress.broken_by.reset();
+  ++progress.deaths;
+}
+
+// The gateway cannot tell which of the requests that a node had in hand has ended it, if any has.
+bool Forwarder::ends_nodes(const Request& request) {
+  return request.progress.deaths >= (request.runs_others ? 2 : 3);
+}
+
+void Forwarder::settle_as_not_run(Request& request) {
+  if (ends_nodes(request)) {
+    ++dialler_.stats.refused;
+    return settle(request, fmt::format("-ERR The command did not run. It is not sent again, since {} "
+                                       "primaries failed while they had it\r\n",
+                                       request.progress.deaths));
+  }
+  const bool unblocked = request.carrier == Carrier::kBlocking && request.origin->unblocked_;
+  if (request.pinned_shard != kNoShard && !unblocked) return settle(request, kShardLostSlots);
   settle(request, request.origin->profile->protocol == resp::Protocol::kResp3 ? "_\r\n" : "*-1\r\n");
 }
 

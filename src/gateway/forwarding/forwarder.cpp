@@ -31,6 +31,7 @@ void store_reads_before(const Request& write) {
     if (read->kind == Kind::kWrite || read->progress.ever_sent || read->carrier != Carrier::kShared) return;
     QUORATE_PROBE("a gateway has a read's reply stored");
     read->kind = Kind::kWrite;
+    read->progress.stored_read = true;
   }
 }
 
@@ -98,7 +99,8 @@ bool Forwarder::try_send(Request& request) {
   Origin& origin = *request.origin;
   const ShardIndex shard = shard_for(request);
   if (progress.earlier != nullptr) return try_to_follow(request, shard);
-  if (origin.gone_) return give_up(request), true;
+  if (origin.gone_ || progress.hopeless) return give_up(request), true;
+  count_death(request);
 
   const bool watched = request.carrier == Carrier::kWatched;
   if (watched && origin.watch_link_ != nullptr &&
@@ -106,8 +108,9 @@ bool Forwarder::try_send(Request& request) {
     pool_.drop(*origin.watch_link_, "it no longer serves the slot");
   const bool watch_lost = watched && (origin.watch_lost_ || origin.watch_link_ == nullptr);
   if ((watch_lost && !QUORATE_BROKEN("N7_watch")) ||
-      (request.carrier == Carrier::kBlocking && origin.unblocked_)) {
-    if (!progress.in_doubt || QUORATE_BROKEN("N8_cancel")) return settle_with_null(request), true;
+      (request.carrier == Carrier::kBlocking && origin.unblocked_) || lost_its_slots(request) ||
+      ends_nodes(request)) {
+    if (!progress.in_doubt || QUORATE_BROKEN("N8_cancel")) return settle_as_not_run(request), true;
     QUORATE_PROBE("a gateway cancels a request that may have run");
     progress.cancelling = true;
   }
@@ -143,10 +146,12 @@ bool Forwarder::try_send(Request& request) {
 // A request may leave before the one ahead of it is answered only if it travels right behind it. A read's
 // reply is then dropped if that one must go again, and the node runs a write only if that one has run.
 bool Forwarder::try_to_follow(Request& request, ShardIndex shard) {
+  count_death(request);
   const Request& earlier = *request.progress.earlier;
   const Request::Progress& ahead = earlier.progress;
   if (ahead.state != State::kSent || ahead.overtaken || !ahead.link->shared || ahead.shard != shard ||
-      request.carrier != Carrier::kShared || request.origin->gone_ || must_queue(request, *ahead.link)) {
+      request.carrier != Carrier::kShared || request.origin->gone_ || request.progress.hopeless ||
+      ends_nodes(request) || must_queue(request, *ahead.link)) {
     return false;
   }
   if (request.publishes && now_ < state_of(shard).publish_from) return false;
@@ -166,6 +171,12 @@ ShardIndex Forwarder::shard_for(const Request& request) const {
   if (request.pinned_shard != kNoShard) return request.pinned_shard;
   // Only the shard that may have run it can say so.
   return request.progress.in_doubt ? request.progress.shard : map_.home();
+}
+
+bool Forwarder::lost_its_slots(const Request& request) const {
+  if (request.pinned_shard == kNoShard || request.pinned_node) return false;
+  if (request.recovery && request.recovery != map_[request.pinned_shard].recovery) return true;
+  return map_.retired(request.pinned_shard) || !(request.slots - map_.slots_of(request.pinned_shard)).empty();
 }
 
 DataLink* Forwarder::link_for(Request& request, NodeLinks& links) {
@@ -225,6 +236,9 @@ void Forwarder::send(Request& request, ShardIndex shard, DataLink& link) {
   progress.overtaken = false;
   progress.shard = link.shard = shard;
   progress.link = &link;
+  progress.era = map_.era();
+  progress.epoch = map_[shard].epoch;
+  progress.broken_by.reset();
   progress.sent_at = now_;
   if (request.carrier == Carrier::kBlocking && !link.shared) {
     link.borrower = request.origin;
@@ -236,27 +250,39 @@ void Forwarder::send(Request& request, ShardIndex shard, DataLink& link) {
   link.flush();
 }
 
+// A read's stamp only sets its tag apart from those of reads that have no expectation.
+sessions::Tag Forwarder::tag_of(const Request& request) const {
+  const Request::Progress& progress = request.progress;
+  if (!request.session)
+    return {.session = 1, .stamp = request.expectation.empty() ? 0U : 1U, .slot = request.slot};
+  return {request.session->id(),
+          progress.sequence,
+          request.session->floor(),
+          progress.earlier != nullptr ? progress.earlier->progress.sequence : 0,
+          progress.stamp,
+          request.slot == kNoSlot ? sessions::Tag::for_shard(map_[progress.shard].id) : request.slot};
+}
+
 void Forwarder::encode(const Request& request, resp::Buffer& out) const {
   const Request::Progress& progress = request.progress;
   resp::Writer writer(out);
+  std::array<char, sessions::Tag::kSize> bytes;
+  const std::string_view tag(bytes.data(), bytes.size());
+  if (request.kind != Kind::kRead) tag_of(request).encode(bytes.data());
+  if (!progress.cancelling && !request.expectation.empty()) {
+    writer.array(request.expectation.size() + 3);
+    writer.raw("$7\r\nGATEWAY\r\n$6\r\nEXPECT\r\n");
+    writer.bulk(tag);
+    for (const std::string& word : request.expectation) writer.bulk(word);
+  }
   if (!progress.cancelling) out.append(request.preamble);
   const std::size_t count = progress.cancelling ? 2 : request.argument_count;
   if (request.kind == Kind::kRead) {
     writer.array(count);
   } else {
-    sessions::Tag tag{.session = 1, .slot = request.slot};
-    if (request.session) {
-      const sessions::Sequence after = progress.earlier != nullptr ? progress.earlier->progress.sequence : 0;
-      tag = {request.session->id(), progress.sequence, request.session->floor(), after,
-             progress.stamp,        request.slot};
-    }
-    if (request.slot == kNoSlot && request.session)
-      tag.slot = sessions::Tag::for_shard(map_[progress.shard].id);
-    std::array<char, sessions::Tag::kSize> bytes;
-    tag.encode(bytes.data());
     writer.array(count + 2);
     writer.raw("$6\r\nTAGGED\r\n");
-    writer.bulk({bytes.data(), bytes.size()});
+    writer.bulk(tag);
   }
   if (progress.cancelling) return writer.raw("$7\r\nGATEWAY\r\n$6\r\nCANCEL\r\n");
   const std::string_view arguments = request.arguments;
@@ -293,8 +319,11 @@ void Forwarder::settle(Request& request, std::string_view reply) {
   request.slot = kNoSlot;
   request.pinned_shard = kNoShard;
   request.pinned_node.reset();
+  request.slots = {};
+  request.recovery.reset();
+  request.expectation.clear();
   request.part = request.preamble_commands = 0;
-  request.publishes = false;
+  request.publishes = request.runs_others = request.may_only_read = false;
   request.timeout = {};
   request.progress = {};
   empty_out(request.preamble);

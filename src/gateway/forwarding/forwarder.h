@@ -51,6 +51,7 @@ class Forwarder final : LinkPool::User {
     std::int64_t epoch = 0;
     Address primary;
     SlotSet slots;
+    Instant down_since = kNever;  // When the gateway heard of it.
     Instant publish_from = Instant::min();
   };
 
@@ -59,10 +60,12 @@ class Forwarder final : LinkPool::User {
   bool try_send(Request& request);
   bool try_to_follow(Request& request, ShardIndex shard);
   ShardIndex shard_for(const Request& request) const;
+  bool lost_its_slots(const Request& request) const;
   DataLink* link_for(Request& request, NodeLinks& links);
   const std::shared_ptr<Session>& shared_session(Profile& profile, ShardIndex shard);
   void number(Request& request, ShardIndex shard);
   void send(Request& request, ShardIndex shard, DataLink& link);
+  sessions::Tag tag_of(const Request& request) const;
   void encode(const Request& request, resp::Buffer& out) const;
   void unnumber(Request& request);
   void settle(Request& request, std::string_view reply);
@@ -75,15 +78,19 @@ class Forwarder final : LinkPool::User {
   void on_link_lost(DataLink& link, std::string_view why) override;
   void release_link(Request& request, DataLink& link, bool answered);
   void take_final(Request& request, std::string_view reply);
-  void take_refusal(Request& request, std::string_view error);
+  void take_refusal(Request& request, const DataLink& link, std::string_view error);
+  void blame_first(DataLink& link);
+  void count_death(Request& request) const;
+  static bool ends_nodes(const Request& request);
   void take_back(Request& request);
-  void settle_with_null(Request& request);
+  void settle_as_not_run(Request& request);
 
   // In patience.cpp: waiting, and giving up.
+  void date_trouble(Request& request, const DataLink& link, Instant began);
   bool wait_or_give_up(Request& request, bool shard_failed);
   bool worth_waiting(const Request& request, bool shard_failed);
   bool past_hope(Request& request, ShardIndex shard);
-  Duration patience_with(ShardIndex shard) const;
+  Instant end_of_patience(ShardIndex shard, Instant since);
   bool overdue(const DataLink& link) const;
   bool must_queue(const Request& request, const DataLink& link) const;
   bool queue(Request& request);

@@ -39,6 +39,7 @@ void DataLink::on_reply(std::string_view reply) {
 }
 
 void DataLink::on_lost(std::string_view why, bool denied) {
+  broken = true;
   if (denied) profile_.login->judged_at = Instant::min();
   if (!greeted) pool_.fail_dial(*this, why, denied);
   pool_.drop(*this, why);

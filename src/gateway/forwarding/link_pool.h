@@ -22,11 +22,15 @@ class DataLink final : public Link {
   const bool shared;
   std::deque<Request*> in_flight;
   std::uint32_t preamble_replies = 0;   // Seen so far, for the first request in flight.
+  std::string queue_error;              // The last of them, if it refused a command of a transaction.
+  bool stalled = false;                 // The gateway gives it up, since it has long brought no final reply.
+  bool broken = false;                  // It was not the gateway that closed it.
   bool cleaning = false;                // It awaits the reply to UNWATCH.
   ShardIndex shard = kNoShard;          // That its last request was for.
   Instant busy_since;                   // Or idle since, if it is.
   Instant served_at = Instant::min();   // When it last brought a final reply,
   Instant refused_at = Instant::min();  // and any other.
+  Instant held_up_at = Instant::min();  // The last refusal before that final reply.
   Origin* borrower = nullptr;           // Who keeps it, for a watch or a blocking command.
   bool greeted = false;
   std::list<std::unique_ptr<DataLink>>::iterator place;

@@ -50,6 +50,7 @@ void Forwarder::follow_map() {
   for (const ShardIndex shard : map_.active()) {
     ShardState& state = state_of(shard);
     const Shard& latest = map_[shard];
+    state.down_since = latest.state == Shard::State::kDown ? std::min(state.down_since, now_) : kNever;
     if (std::exchange(state.epoch, latest.epoch) == latest.epoch) continue;
     state.outages = {};
     const bool moved = state.primary != latest.primary || state.slots != latest.slots;
@@ -74,6 +75,7 @@ void Forwarder::find_silent_links() {
     const bool sick = map_[link->shard].state != Shard::State::kServing;
     if ((sick ? silence > kSilenceOfSickShard : silence > allowed && !endless) ||
         (!blocking && overdue(*link))) {
+      link->stalled = true;
       pool_.drop(*link, "it does not answer");
     } else if (silence > kSuspiciousSilence && !blocking) {
       directory_.refresh();
@@ -94,6 +96,15 @@ void Forwarder::retry_waiting() {
   }
 }
 
+// Time that it has spent in the queue of a node which went on answering is no trouble, and ends any before
+// it.
+void Forwarder::date_trouble(Request& request, const DataLink& link, Instant began) {
+  Request::Progress& progress = request.progress;
+  const bool queued =
+      link.served_at > progress.sent_at + kLongestQueue && link.held_up_at <= progress.sent_at;
+  progress.troubled_since = queued ? began : std::min(progress.troubled_since, began);
+}
+
 // Returns true if it gave up. `shard_failed` says that the shard has just refused it or cannot be reached.
 bool Forwarder::wait_or_give_up(Request& request, bool shard_failed) {
   Request::Progress& progress = request.progress;
@@ -105,9 +116,11 @@ bool Forwarder::wait_or_give_up(Request& request, bool shard_failed) {
   return false;
 }
 
-Duration Forwarder::patience_with(ShardIndex shard) const {
-  const bool down = shard != kNoShard && map_[shard].state == Shard::State::kDown;
-  return down ? std::min(options_.down_time, options_.hold_time) : options_.hold_time;
+// For trouble that began at `since`. The shorter wait for a shard that is down starts with that news.
+Instant Forwarder::end_of_patience(ShardIndex shard, Instant since) {
+  const Instant down_since = shard == kNoShard ? kNever : state_of(shard).down_since;
+  const Instant end = since + options_.hold_time;
+  return down_since == kNever ? end : std::min(end, std::max(since, down_since) + options_.down_time);
 }
 
 // Before a send. A node may hold each request for a while before it refuses it, so a pipeline must not have
@@ -119,9 +132,9 @@ bool Forwarder::past_hope(Request& request, ShardIndex shard) {
                          progress.failures > kTriesAtRetiredShard;
     return retired || now_ - options_.doubt_time >= progress.troubled_since;
   }
-  const Outage& outage = state_of(shard).outages[request.kind == Request::Kind::kWrite ? 1 : 0];
+  const Outage& outage = state_of(shard).outages[request.surely_writes() ? 1 : 0];
   if (outage.since != kNever && now_ < outage.seen_at + kProbeEvery &&
-      outage.seen_at - outage.since >= patience_with(shard)) {
+      outage.seen_at >= end_of_patience(shard, outage.since)) {
     request.trouble = outage.error;
     request.progress.shard = shard;
     return true;
@@ -164,13 +177,14 @@ bool Forwarder::queue(Request& request) {
 
 bool Forwarder::worth_waiting(const Request& request, bool shard_failed) {
   const Request::Progress& progress = request.progress;
-  const Duration patience = patience_with(progress.shard);
   Instant since = progress.troubled_since;
   if (shard_failed) {
     // Once one request has waited in vain, the next ones do not wait at all.
-    Outage& outage = state_of(progress.shard).outages[request.kind == Request::Kind::kWrite ? 1 : 0];
+    Outage& outage = state_of(progress.shard)
+                         .outages[request.kind == Request::Kind::kWrite && !progress.stored_read ? 1 : 0];
     // One that has outlasted a request is remembered while that client waits as long for something else.
-    const bool proven = outage.since != kNever && outage.seen_at - outage.since >= patience;
+    const bool proven =
+        outage.since != kNever && outage.seen_at >= end_of_patience(progress.shard, outage.since);
     const Duration memory = proven ? 2 * (options_.hold_time + options_.doubt_time) : options_.hold_time;
     if (outage.since == kNever || now_ > outage.seen_at + memory) outage.since = now_;
     outage.seen_at = now_;
@@ -178,14 +192,17 @@ bool Forwarder::worth_waiting(const Request& request, bool shard_failed) {
     since = std::min(since, outage.since);
   }
   if (now_ >= request.origin->patient_until_) return false;
-  return progress.in_doubt ? now_ < progress.troubled_since + options_.doubt_time : now_ < since + patience;
+  return progress.in_doubt ? now_ < progress.troubled_since + options_.doubt_time
+                           : now_ < end_of_patience(progress.shard, since);
 }
 
 void Forwarder::give_up(Request& request) {
   const Request::Progress& progress = request.progress;
   if (progress.later != nullptr) {
     Instant& since = progress.later->progress.troubled_since;
-    if (!progress.later->progress.in_doubt) since = std::min(since, progress.troubled_since);
+    const bool may_pass = request.trouble.starts_with("NOREPLICAS") && !progress.later->surely_writes();
+    if (!progress.later->progress.in_doubt)
+      since = may_pass ? kNever : std::min(since, progress.troubled_since);
   }
   std::string error =
       request.trouble.empty() ? "TRYAGAIN The gateway could get no link to the shard" : request.trouble;

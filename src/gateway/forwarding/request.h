@@ -3,6 +3,7 @@
 
 #include <deque>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "gateway/forwarding/written_shards.h"
@@ -14,6 +15,9 @@ class DataLink;
 struct Profile;
 
 inline constexpr Slot kNoSlot = sessions::Tag::kNoSlot;
+
+// The answer to a request that has not run, because its pinned shard no longer has the slots that it is for.
+inline constexpr std::string_view kShardLostSlots = "-TRYAGAIN The shard's slots have moved\r\n";
 
 // Numbers writes, and knows below which number all are settled, so that the shard may drop their replies.
 class Session {
@@ -100,9 +104,15 @@ struct Request {
   Kind kind = Kind::kRead;
   Carrier carrier = Carrier::kShared;
   bool publishes = false;
+  bool runs_others = false;    // It is a script or a transaction, whose size says nothing of its work.
+  bool may_only_read = false;  // Though it is a write, a shard that refuses writes may answer it.
   // With no slot it goes to `pinned_shard`, or with none to the map's home.
   Slot slot = kNoSlot;
   ShardIndex pinned_shard = kNoShard;
+  SlotSet slots;  // With `pinned_shard`, those that it is for, if it is not for any that the shard has.
+  std::optional<std::int64_t> recovery;  // And that shard's latest recovery, if it matters.
+  std::vector<std::string>
+      expectation;  // What follows the tag in a GATEWAY EXPECT that goes first, if any does.
   // With `pinned_shard`, a node to take the place of its primary. It must be a read, on a private link.
   std::unique_ptr<Address> pinned_node;
   // Whole commands to send first, whose replies are dropped, and then the encoded arguments of the one that
@@ -127,7 +137,11 @@ struct Request {
     bool cancelling = false;  // It is sent as GATEWAY CANCEL.
     bool dialled = false;     // It has asked for a private link.
     bool ordered = false;
+    bool stored_read = false;  // It is a read that goes as a write.
+    bool hopeless = false;     // It is not to be sent again.
     std::uint8_t failures = 0;
+    std::uint8_t deaths = 0;      // Of primaries that had it in hand.
+    std::uint8_t garbled = 0;     // Replies that could not be read.
     ShardIndex shard = kNoShard;  // Of the last send.
     // Its neighbours among the client's unanswered requests for the slot.
     Request* earlier = nullptr;
@@ -135,6 +149,9 @@ struct Request {
     DataLink* link = nullptr;  // While it is sent.
     sessions::Sequence sequence = 0;
     sessions::Stamp stamp = 0;
+    std::uint64_t era = 0;               // Of the map at the last send,
+    std::int64_t epoch = 0;              // and of its shard.
+    std::unique_ptr<Address> broken_by;  // The node that closed the link of the last send.
     Instant sent_at;
     Instant retry_at = Instant::min();
     Instant troubled_since = kNever;
@@ -142,6 +159,11 @@ struct Request {
   std::shared_ptr<Session> session;
   std::string trouble;  // The last refusal, as an error's text.
 
+  // The replies that come before the one that counts.
+  std::uint32_t dropped_replies() const {
+    return progress.cancelling ? 0 : preamble_commands + (expectation.empty() ? 0 : 1);
+  }
+  bool surely_writes() const { return kind == Kind::kWrite && !may_only_read && !progress.stored_read; }
   std::size_t size() const { return preamble.size() + arguments.size(); }
 };
 

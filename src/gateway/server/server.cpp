@@ -37,7 +37,10 @@ class Server {
                    return serve_http(input, gateway_, settings_.core, sockets_.turned_away());
                  }),
         gateway_(sockets_, settings_.core, table) {
-    loop_.choose_io(settings_.io);
+    // On a Unix socket, some kernels' io_uring misses an end of input that follows data at once. A client
+    // that has gone would then stay blocked, and take an element.
+    const bool local = settings_.io == net::Io::kAuto && !settings_.unix_socket.empty();
+    loop_.choose_io(local ? net::Io::kEpoll : settings_.io);
     if (settings_.address) {
       os::Fd socket = os::listen_tcp(os::Endpoint::resolve(*settings_.address));
       os::keep_alive(socket.get(), kClientKeepAlive);
@@ -66,9 +69,10 @@ class Server {
     if (gateway_.clients().open() >= settings_.max_clients)
       return sockets_.accept_on_trial(std::move(socket), std::move(tls));
     Endpoints endpoints{settings_.unix_socket + ":0", settings_.address.value_or(Address{"127.0.0.1"})};
-    if (tcp)
-      endpoints = {os::Endpoint::peer_of(socket.get()).address().text(),
-                   os::Endpoint::local_of(socket.get()).address()};
+    if (tcp) {
+      const os::Endpoint peer = os::Endpoint::peer_of(socket.get());
+      endpoints = {peer.address().text(), os::Endpoint::local_of(socket.get()).address(), !peer.loopback()};
+    }
     if (settings_.announce) endpoints.local = *settings_.announce;
     sockets_.accept(std::move(socket), std::move(tls), [&](Socket& adopted) -> SocketUser& {
       return gateway_.accept(adopted, std::move(endpoints));

@@ -70,6 +70,12 @@ void replicas(Call& call) {
   for (const Routing::NodeIndex index : shard.replicas) call.reply.bulk(describe_node(routing, index));
 }
 
+// A gateway's client is to get the answer of the slot's owner.
+void refine_by_slot(Executor& /*executor*/, const Session& session, Args args, Need& need) {
+  const auto slot = parse_integer(args[2]);
+  if (session.gateway && slot && *slot >= 0 && *slot < kSlotCount) need.slot = static_cast<Slot>(*slot);
+}
+
 void countkeysinslot(Call& call) {
   const auto slot = call.integer_between(2, 0, kSlotCount - 1, "ERR Invalid slot");
   if (slot) call.reply.integer(call.db.served().contains(*slot) ? call.db.count(*slot) : 0);
@@ -173,9 +179,9 @@ constexpr Command kCommands[] = {
     {"cluster|slaves", 3, kAdmin, kGroup, kNoKeys, replicas, "node-id",
      "An older name for CLUSTER REPLICAS."},
     {"cluster|countkeysinslot", 3, kRead | kOnReplicas, kGroup, kNoKeys, countkeysinslot, "slot",
-     "Counts a slot's keys on this node."},
+     "Counts a slot's keys on this node.", refine_by_slot},
     {"cluster|getkeysinslot", 4, kRead | kOnReplicas | kDangerous, kGroup, kNoKeys, getkeysinslot,
-     "slot count", "Lists a slot's keys on this node."},
+     "slot count", "Lists a slot's keys on this node.", refine_by_slot},
     {"cluster|failover", -2, kAdmin | kNoMulti, kGroup, kNoKeys, failover, "",
      "Makes this replica its shard's primary, with no errors, and answers when it is."},
     {"role", 1, kFast | kAdmin, Group::kServer, kNoKeys, role, "",

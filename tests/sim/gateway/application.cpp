@@ -46,6 +46,8 @@ void Application::send_batch() {
            {"EVAL", "return redis.call('rpush', ARGV[1], ARGV[2])", "0", key, value});
     } else if (draw < 35) {
       send({Kind::kPush, 0, key, value}, {"RPUSH", key, value});
+    } else if (draw < 37) {
+      send({Kind::kCount, 0, "", std::to_string(kSettledKeys)}, {"KEYS", "settled*"});
     } else if (draw < 70) {
       send({Kind::kLength, 0, key}, {"LLEN", key});
     } else if (draw < 73) {

@@ -7,6 +7,9 @@
 
 namespace quorate::sim::gateways {
 
+// So many keys are written once, before any fault.
+inline constexpr unsigned kSettledKeys = 12;
+
 class Application final : public gateway::SocketUser {
  public:
   Application(Stage& stage, History& history, unsigned number, Wire& wire,

@@ -77,6 +77,9 @@ void check(const History& history, Cluster& cluster, Stage& stage) {
       lists[operation.key].push_back(&operation);
     if (operation.kind == Kind::kOffer || operation.kind == Kind::kTake)
       queues[operation.key].push_back(&operation);
+    if (operation.kind == Kind::kCount && operation.done() &&
+        std::to_string(operation.reply.elements.size()) != operation.value)
+      stage.violate("an answer for every shard left keys out", operation.reply.describe());
     if (operation.kind != Kind::kDelete) continue;
     const std::int64_t left =
         cluster.read({"EXISTS", operation.key}).integer + cluster.read({"EXISTS", operation.value}).integer;

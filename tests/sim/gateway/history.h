@@ -18,6 +18,7 @@ struct Operation {
     kOffer,    // Adds `value` to the key's queue.
     kTake,     // Waits for a value from that queue, and moves it to a second list.
     kDelete,   // Deletes `key` and `value`, which are keys in different slots that it has just written.
+    kCount,    // Lists the keys that were written before the faults began, of which there are `value`.
     kNothing,  // A step whose reply says nothing about data.
   };
 

@@ -76,6 +76,10 @@ class Trial {
     subscriber.stop();
     subscriber.send({"SSUBSCRIBE", keys_.front()});
     subscriber.send({"SUBSCRIBE", "news"});
+    Application& settler = add_application(gateways_.back());
+    settler.stop();
+    for (unsigned i = 0; i < kSettledKeys; ++i)
+      settler.send({"SET", fmt::format("settled{}", stage_.random()), "1"});
     stage_.run_to(stage_.now() + 1s);
     for (int i = 0; i < 6; ++i) add_application(gateways_[i % 2]).start();
     const Duration gap = stage_.any_scale(harsh_ ? 10ms : 100ms, 500ms);

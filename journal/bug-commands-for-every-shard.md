@@ -1,0 +1,21 @@
+# A command for every shard missed slots
+
+Bugs: J4, 10, 25, history-function-load-misses-new-shard, history-shrink-leaves-function-load-in-doubt, gateway-removed-shard-haunts-reshards,
+suspects-once-flushall-reaches-one-shard and suspects-script-load-at-candidate. Model testers found them.
+
+**How it showed.** During a resharding, `DBSIZE` and `KEYS` were short, `FLUSHALL` said OK and left keys, and a new shard kept an old function for good. A shrink left
+`FUNCTION LOAD` in doubt after 10 s. `DBSIZE` left out a shard that was loading. `ONCE ... FLUSHALL` emptied one shard. A candidate answered `SCRIPT LOAD` and stored nothing.
+
+**Cause.** The gateway fixed its list of shards when the command arrived, and added up whatever they said. Nothing showed which slots an answer covered. It never forgot a
+shard that had been removed. A node that did not lead answered some commands from its own copy, though clients took it for the primary.
+
+**Fix.** Each part names its slots in `GATEWAY EXPECT`, and the node checks them in the step in which it runs the part. The slots of a part that did not run are asked for again
+at their new owners. `KEYS`, `DBSIZE` and `FLUSHALL` cover only the named slots, so no slot is flushed twice and a move leaves no doubt. A shard that a map no longer lists loses
+its slots. Inside a script, a command on all keys fails unless the shard has them all, and `ONCE` holds only what a transaction may. A node that is listed as a primary passes the gate for these commands.
+A stand-in's error for `KEYS` is now a final reply, so it no longer counts as an outage of the healthy shard (25).
+
+The refused draft checked that the sets were equal, which made a read start again and could leave `FLUSHALL` in doubt.
+
+**Cost.** One more small command for each part. A script that scanned one shard through a gateway now gets an error.
+
+**Tests.** `tests/cluster/test_gateway_whole_answers.py`. The gateway's simulator lists keys while slots move, and catches the rule when it is broken (`N9_expect`).

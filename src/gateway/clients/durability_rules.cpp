@@ -1,0 +1,108 @@
+// WAIT and WAITAOF. They ask each shard that may hold a write of the client's, and give the least of each
+// count. A write that is in doubt, or that a recovery may have taken, makes the counts 0.
+#include <algorithm>
+
+#include "gateway/clients/call.h"
+
+namespace quorate::gateway {
+namespace {
+
+using Counts = std::vector<std::int64_t>;
+
+// A wait that was ended early has a null for its reply, which counts as none.
+Counts counts_in(std::string_view reply, std::size_t size) {
+  resp::Token token;
+  if (size > 1) resp::read_token(reply, token);
+  Counts counts(size);
+  for (std::int64_t& count : counts) {
+    if (resp::read_token(reply, token) == resp::ReadStatus::kComplete && token.type == resp::Type::kInteger)
+      count = token.integer;
+  }
+  return counts;
+}
+
+// Nothing for a timeout that the node is to refuse.
+std::optional<Instant> deadline_of(const Call& call) {
+  constexpr std::int64_t kForeverMillis = std::int64_t{1} << 40;
+  const auto millis = commands::parse_integer(call.args.back());
+  if (!millis || *millis < 0) return std::nullopt;
+  return *millis == 0 || *millis > kForeverMillis ? kNever : call.now + std::chrono::milliseconds(*millis);
+}
+
+// Returns false if the shards are to be asked again. One that changes its primary answers early.
+bool answer(Call& call, std::span<const std::string> parts, Instant deadline) {
+  Client& client = call.client;
+  if (std::ranges::count(parts, kShardLostSlots) != 0) return false;
+  if (write_first_error(parts, false, call.reply)) return true;
+  Counts least(call.size() - 2, INT64_MAX);
+  for (const std::string& part : parts)
+    std::ranges::transform(least, counts_in(part, least.size()), least.begin(), std::ranges::min);
+  bool enough = true;
+  for (std::size_t i = 0; i < least.size(); ++i) enough &= least[i] >= commands::parse_integer(call[i + 1]);
+  const bool lost = client.written_shards.tell_of_loss(call.parts.map);
+  if (std::exchange(client.doubted, false) || lost) {
+    std::ranges::fill(least, 0);
+  } else if (!enough && call.now < deadline && !client.input_ended) {
+    return false;
+  }
+  if (least.size() > 1) call.reply.array(least.size());
+  for (const std::int64_t count : least) call.reply.integer(count);
+  return true;
+}
+
+// Only a primary that has the slots and the history which the map shows will answer.
+void ask(Call& call, std::vector<ShardIndex> shards) {
+  Client& client = call.client;
+  const ShardMap& map = call.parts.map;
+  const bool valid = deadline_of(call).has_value();
+  std::vector<Request*> requests;
+  for (const ShardIndex shard : shards) {
+    Request& request =
+        *requests.emplace_back(valid ? &call.request(call.args.first(call.size() - 1)) : &call.request());
+    if (valid)
+      request.timeout = {client.confirming->deadline, static_cast<std::uint32_t>(request.arguments.size()),
+                         true};
+    request.argument_count = call.size();
+    request.kind = Request::Kind::kScriptedRead;
+    request.carrier = Request::Carrier::kBlocking;
+    request.pinned_shard = shard;
+    request.slots = map.slots_of(shard);
+    request.recovery = map[shard].recovery;
+    request.expectation = {"SLOTS", request.slots.text(), std::to_string(*request.recovery)};
+  }
+  call.send_all(requests, [&client, &map, shards = std::move(shards), syncs = call.command.name == "waitaof"](
+                              std::span<const std::string> parts, resp::Writer& /*reply*/) {
+    client.confirming->parts.emplace(parts.begin(), parts.end());
+    const auto synced = [](const std::string& part) { return counts_in(part, 2).front() > 0; };
+    if (syncs && std::ranges::all_of(parts, synced)) client.written_shards.note_synced(map, shards);
+  });
+  call.begin_waiting();
+  call.put_off = true;
+}
+
+void wait(Call& call) {
+  Client& client = call.client;
+  const ShardMap& map = call.parts.map;
+  if (!client.confirming)
+    client.confirming =
+        std::make_unique<Client::Confirming>(Client::Confirming{deadline_of(call).value_or(call.now)});
+  const auto parts = std::exchange(client.confirming->parts, std::nullopt);
+  if (parts && answer(call, *parts, client.confirming->deadline)) return client.confirming.reset();
+
+  std::vector<ShardIndex> shards = client.written_shards.list(map);
+  if (shards.empty()) shards.push_back(map.home());
+  const bool placed = std::ranges::none_of(
+      shards, [&](ShardIndex shard) { return shard == kNoShard || map.slots_of(shard).empty(); });
+  if (!call.await_map(placed)) return;
+  if (placed) return ask(call, std::move(shards));
+  client.confirming.reset();
+  call.fail(kNoOwner);
+}
+
+constexpr Rule kRules[] = {{"wait", wait, Rule::kAfterOthers}, {"waitaof", wait, Rule::kAfterOthers}};
+
+}  // namespace
+
+Rules durability_rules() { return kRules; }
+
+}  // namespace quorate::gateway

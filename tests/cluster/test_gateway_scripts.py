@@ -1,0 +1,55 @@
+"""A script that a gateway has seen runs on every shard, and no transaction runs in part for lack of one."""
+
+import hashlib
+
+from harness import wait_until
+
+ADD = "return redis.call('incr', KEYS[1])"
+SHA = hashlib.sha1(ADD.encode()).hexdigest()
+
+
+def charge(client, key):
+    return client.pipeline([("MULTI",), ("EVALSHA", SHA, 1, key), ("INCR", f"{key}:log"), ("EXEC",)])[-1]
+
+
+def test_a_transaction_that_did_not_run_brings_no_script(make_cluster):
+    cluster = make_cluster(replicas=0)
+    gateway, (first, aborted, discarded) = cluster.add_gateway(), map(cluster.key, range(3))
+    with gateway.connect() as client:
+        assert client.call("EVAL", ADD, 1, first) == 1
+        assert client.call("WATCH", aborted) == gateway.call("SET", aborted, 0) == "OK"
+        assert charge(client, aborted) is None and charge(client, aborted) == [1, 1]
+        client.pipeline([("MULTI",), ("EVALSHA", SHA, 1, discarded), ("DISCARD",)])
+        assert client.call("EVALSHA", SHA.upper(), 1, discarded) == 1
+
+
+def test_a_transaction_whose_script_is_missing_does_not_run(make_cluster):
+    cluster = make_cluster(replicas=0)
+    key = cluster.key(1)
+    with cluster.add_gateway().connect() as client:
+        refusal = charge(client, key)
+        assert refusal.code == "EXECABORT" and "NOSCRIPT" in refusal
+        assert client.call("GET", f"{key}:log") is None
+        assert cluster.primary(1).call("SCRIPT", "LOAD", ADD) == SHA and charge(client, key) == [1, 1]
+
+
+def test_a_pipelined_evalsha_does_not_depend_on_its_eval(make_cluster):
+    cluster = make_cluster(shards=1, replicas=0)
+    with cluster.add_gateway().connect() as client:
+        large = ("SET", "a", "x" * 5_000_000)
+        assert client.pipeline([large, ("EVAL", ADD, 1, "{a}n"), ("EVALSHA", SHA, 1, "b")]) == ["OK", 1, 1]
+
+
+def test_a_script_that_was_loaded_while_a_shard_was_down_runs_there_later(make_cluster):
+    cluster = make_cluster(replicas=0)
+    gateway, node, key = cluster.add_gateway(hold_time=1), cluster.primary(1), cluster.key(1)
+    other = hashlib.sha1(b"return 8").hexdigest()
+    assert cluster.primary(0).call("SCRIPT", "LOAD", "return 8") == other
+    assert cluster.primary(2).call("SCRIPT", "LOAD", "return 8") == other
+    cluster.stop([node])
+    with gateway.connect() as client:
+        sha = client.call("SCRIPT", "LOAD", "return 7")
+        assert client.call("SCRIPT", "EXISTS", sha, other) == [1, 0]
+        node.start()
+        wait_until(lambda: client.call("SET", key, 1) == "OK", "the shard to be back")
+        assert client.pipeline([("MULTI",), ("EVALSHA", sha, 1, key), ("EXEC",)])[-1] == [7]
