@@ -63,6 +63,12 @@ bool Call::reply_is_too_long() const {
   return reply.overflowed();
 }
 
+void Call::check_time() const {
+  steps = 0;
+  executor.parts().check_time();
+  if (executor.parts().current.stopped) throw Stopped();
+}
+
 bool Call::block(const Wait& wait) const {
   if (!may_block) return false;
   Executor::Parts& parts = executor.parts();

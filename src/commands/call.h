@@ -31,6 +31,9 @@ struct Wait {
   bool or_deleted = false;  // or, with this set, when a key is deleted or changes type.
 };
 
+// Thrown out of a command whose request has been given up.
+struct Stopped {};
+
 struct Call {
   const Command& command;
   Args args;  // args[0] is the name. Valid only during the call.
@@ -41,6 +44,7 @@ struct Call {
   Session& session;
   Executor& executor;
   bool may_block;  // False in a transaction, a script or ONCE, and once the timeout has passed.
+  mutable std::size_t steps = 0;
 
   std::size_t size() const { return args.size(); }
   std::string_view operator[](std::size_t index) const { return args[index]; }
@@ -66,6 +70,18 @@ struct Call {
   void fail_arity() const;
   // Ask after writing a value and before removing it. If so, change nothing; the client gets an error.
   bool reply_is_too_long() const;
+
+  // For each step of work that may take seconds. It throws if the request has run for too long, so a command
+  // that has changed something by then must be kUndoable.
+  void spend(std::size_t more = 1) const {
+    constexpr std::size_t kStepsPerCheck = 10'000;
+    if ((steps += more) >= kStepsPerCheck) check_time();
+  }
+  void check_time() const;
+  // An order for sorting that spends a step on each comparison.
+  auto less() const {
+    return [this](const auto& left, const auto& right) { return spend(), left < right; };
+  }
 
   // Parks the client. The whole command then runs again, in order of arrival, whenever `wait` is met, and may
   // block again under its first deadline. On false, reply as for a timeout:

@@ -114,6 +114,8 @@ void Parts::run(Call& call) {
     stop(fmt::format("ERR One request may write {} bytes at most, so nothing was changed",
                      options.max_effect_bytes));
     call.fail(stop_error);
+  } catch (const Stopped&) {
+    call.fail(stop_error);
   }
   notifier.command_ended(call);
   CommandStats& counted = stats[call.command.id];

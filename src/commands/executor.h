@@ -46,6 +46,7 @@ struct Options {
   std::size_t max_transaction_bytes = 512 << 20;  // Of the commands queued by one MULTI.
   std::size_t max_effect_bytes = 1 << 30;         // Of one request. Past it, the request is rolled back.
   Duration script_time = 1s;                      // Of processor time. Keep it well under the stall timeout.
+  Duration request_time = 7s;                     // The same for commands and transactions outside scripts.
   std::size_t script_memory = 128 << 20;          // Of the Lua interpreter.
   std::uint64_t seed = 1;
 };

@@ -117,6 +117,23 @@ void Executor::Parts::stop_for_long_reply() {
   stop(fmt::format("ERR The reply would exceed {} bytes, so nothing was changed", options.max_reply_bytes));
 }
 
+void Executor::Parts::stop_script_at(std::string_view limit) {
+  stop(fmt::format("ERR The script was stopped at its limit of {}, so nothing was changed", limit));
+}
+
+void Executor::Parts::check_time() {
+  if (current.in_script) {
+    if (current.script_budget.exceeds(options.script_time, host))
+      stop_script_at(fmt::format("{} ms", to_millis(options.script_time)));
+    return;
+  }
+  current.request_budget.start(host);
+  if (current.request_budget.exceeds(options.request_time, host)) {
+    stop(fmt::format("ERR The request was stopped after {} ms of work, so nothing was changed",
+                     to_millis(options.request_time)));
+  }
+}
+
 void Executor::Parts::conclude(const Call& call, resp::Buffer& out, std::size_t start) {
   if (call.reply.overflowed()) stop_for_long_reply();
   if (!current.stopped) return db.commit();

@@ -65,6 +65,9 @@ struct Executor::Parts final : keyspace::Listener, Channels::Outlet {
   // Gives the request up. It must run no further command. It is then rolled back, and gets this error.
   void stop(std::string error);
   void stop_for_long_reply();
+  void stop_script_at(std::string_view limit);
+  // Stops the request, or the script that is running, if it has used up its processor time.
+  void check_time();
   bool must_retry() const { return current.stopped && stop_error.starts_with("TRYAGAIN"); }
   // Commits the request or rolls it back, if it is undoable or stopped. Its reply begins at `start` of `out`.
   void conclude(const Call& call, resp::Buffer& out, std::size_t start);
@@ -98,7 +101,9 @@ struct Executor::Parts final : keyspace::Listener, Channels::Outlet {
     bool out_of_memory = false;  // Something in it was refused for that reason.
     // Once the data has grown to this, the limit of memory stops even a request that has written.
     std::size_t far_bytes = SIZE_MAX;
+    bool in_script = false;
     lua::TimeBudget script_budget;
+    lua::TimeBudget request_budget;
     std::size_t published_bytes = 0;
   };
 

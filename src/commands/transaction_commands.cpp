@@ -114,6 +114,9 @@ void run_queued(Call& call, const Transaction& transaction) {
   call.reply.array(transaction.queued.size());
   for_each_queued(transaction, parts.queued_args, [&](const Command& command, Args args) {
     if (call.reply.overflowed() && call.db.undoable()) parts.stop_for_long_reply();
+    const bool may_be_slow =
+        command.has(kRead | kWrite) && !command.has(kFast) && command.group != Group::kScripting;
+    if (may_be_slow && !transaction.data_after_lasting) parts.check_time();
     // Permissions may have changed since it was queued.
     if (const auto denial = parts.deny(call.session, command, args)) return call.fail(*denial);
     parts.run_inside(call, command, args, call.reply);

@@ -104,6 +104,7 @@ std::optional<Names> combine(Call& call, Args keys, Operation operation, std::si
     sets[0]->for_each([&](std::string_view name) { names.push_back(name); });
     absl::flat_hash_set<std::string_view, StringHash> seen;
     const auto add = [&](std::string_view name) {
+      call.spend();
       if (!sets[0]->contains(name) && (sets.size() == 2 || seen.insert(name).second)) names.push_back(name);
     };
     for (const auto& set : std::span(sets).subspan(1)) {
@@ -115,6 +116,7 @@ std::optional<Names> combine(Call& call, Args keys, Operation operation, std::si
   if (wanted_in_others) std::ranges::sort(sets, {}, &Collection<Set>::size);
   if (!sets[0]) return names;
   const auto test = [&](std::string_view name) {
+    call.spend(sets.size());
     const auto agrees = [&](const auto& other) {
       return (other && other->contains(name)) == wanted_in_others;
     };
@@ -143,7 +145,10 @@ void store_combined(Call& call) {
   if (names->empty()) return static_cast<void>(call.db.erase(call[1]));
   const auto copies = detach(*names);
   Set& set = call.db.create<Set>(call[1]);
-  for (const std::string_view name : *names) set.insert(name, call.db.recorder(call[1]));
+  for (const std::string_view name : *names) {
+    call.spend();
+    set.insert(name, call.db.recorder(call[1]));
+  }
 }
 
 void sintercard(Call& call) {

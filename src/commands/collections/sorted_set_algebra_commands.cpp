@@ -103,13 +103,14 @@ struct Combination {
     return aggregate == Aggregate::kMin ? std::min(total, score) : std::max(total, score);
   }
 
-  std::vector<Scored> unite() const {
+  std::vector<Scored> unite(const Call& call) const {
     std::vector<Scored> members;
     absl::flat_hash_map<std::string_view, std::size_t, StringHash> places;
     places.reserve(inputs.back().size());
     members.reserve(inputs.back().size());
     for (const Input& input : inputs) {
       const auto add = [&](std::string_view name, double score) {
+        call.spend();
         score = or_zero(score * input.weight);
         const auto [place, added] = places.try_emplace(name, members.size());
         if (added) return members.push_back({name, score});
@@ -121,9 +122,10 @@ struct Combination {
   }
 
   // The members of the first input that are in all the others, or in none.
-  std::vector<Scored> filter() const {
+  std::vector<Scored> filter(const Call& call) const {
     std::vector<Scored> members;
     const auto test = [&](std::string_view name, double score) {
+      call.spend(inputs.size());
       score = or_zero(score * inputs[0].weight);
       for (const Input& other : std::span(inputs).subspan(1)) {
         const auto found = other.score(name);
@@ -140,12 +142,12 @@ struct Combination {
     if (!parse(call)) return;
     // Smallest first, which also fixes the order in which sums are rounded.
     if (operation != Operation::kDifference) std::ranges::stable_sort(inputs, {}, &Input::size);
-    std::vector<Scored> members = operation == Operation::kUnion ? unite() : filter();
+    std::vector<Scored> members = operation == Operation::kUnion ? unite(call) : filter(call);
     if (output == Output::kCount) return call.reply.integer(std::min(members.size(), limit));
     // A set that will not keep its order gains nothing from getting its members in order.
     const bool ordered = output == Output::kReply || members.size() > SortedSet::kMaxUnordered;
     if (ordered)
-      std::ranges::sort(members, {},
+      std::ranges::sort(members, call.less(),
                         [](const Scored& member) { return std::tie(member.score, member.name); });
     if (output == Output::kStore) return store_members(call, call[1], std::move(members));
     const MemberReply reply(call.reply, members.size(), with_scores);

@@ -223,7 +223,10 @@ void store_members(Call& call, std::string_view key, std::vector<Scored> members
   if (members.empty()) return static_cast<void>(call.db.erase(key));
   const auto names = detach(members, &Scored::name);
   auto& set = call.db.create<SortedSet>(key);
-  for (const auto& [name, score] : members) set.put(set.look_up(name), score, call.db.recorder(key));
+  for (const auto& [name, score] : members) {
+    call.spend();
+    set.put(set.look_up(name), score, call.db.recorder(key));
+  }
 }
 
 Family sorted_set_commands() { return kCommands; }

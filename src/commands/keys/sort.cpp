@@ -87,6 +87,7 @@ std::optional<Options> read_options(const Call& call) {
 
 // The value at "prefix*suffix" or "prefix*suffix->field", with the element in place of the star.
 std::optional<std::string_view> follow(const Call& call, std::string_view pattern, std::string_view element) {
+  call.spend();
   if (pattern == "#") return element;
   const std::size_t star = pattern.find('*');
   if (star == std::string_view::npos) return std::nullopt;
@@ -125,7 +126,7 @@ bool order(const Call& call, const Options& options, std::vector<Element>& eleme
     if (!score) return false;
     element.score = *score;
   }
-  std::ranges::sort(elements, {}, [](const Element& element) {
+  std::ranges::sort(elements, call.less(), [](const Element& element) {
     return std::tie(element.score, element.weight, element.text);
   });
   return true;
@@ -158,7 +159,7 @@ void sort(Call& call) {
   if (item != nullptr && !gather(*item, elements)) return call.fail(kWrongType);
   // A set has no order of its own to keep.
   if (options->unsorted && item != nullptr && item->type() == Type::kSet)
-    std::ranges::sort(elements, {}, &Element::text);
+    std::ranges::sort(elements, call.less(), &Element::text);
   if (!options->unsorted && !order(call, *options, elements)) {
     return call.fail("ERR One or more scores can't be converted into double");
   }

@@ -109,7 +109,9 @@ std::optional<std::string> Engine::protect(Call& call, Body body) {
   lua_pushvalue(lua_, kEntryPoint);
   lua_pushlightuserdata(lua_, &erased);
   sandbox_.start(parts.current.script_budget, parts.options.script_time);
+  parts.current.in_script = true;
   const int status = lua_pcall(lua_, 1, 0, kErrorHandler);
+  parts.current.in_script = false;
   sandbox_.finish();
   if (status == 0 && sandbox_.stop() == Sandbox::Stop::kNone) return std::nullopt;
   std::string error = describe_failure(call);
@@ -121,10 +123,9 @@ std::string Engine::describe_failure(const Call& call) {
   constexpr std::size_t kMaxErrorBytes = 64 << 10;
   const Options& options = call.executor.options();
   if (sandbox_.stop() != Sandbox::Stop::kNone) {
-    call.executor.parts().stop(fmt::format(
-        "ERR The script was stopped at its limit of {}, so nothing was changed",
-        sandbox_.stop() == Sandbox::Stop::kTime ? fmt::format("{} ms", to_millis(options.script_time))
-                                                : fmt::format("{} bytes of memory", options.script_memory)));
+    call.executor.parts().stop_script_at(sandbox_.stop() == Sandbox::Stop::kTime
+                                             ? fmt::format("{} ms", to_millis(options.script_time))
+                                             : fmt::format("{} bytes of memory", options.script_memory));
     return call.executor.parts().stop_error;
   }
   if (lua_istable(lua_, -1) && push_field(lua_, "err", LUA_TSTRING)) {

@@ -1,4 +1,4 @@
-// The processor time that one request's scripts may use. Time for which the thread does not run is not
+// The processor time that one request, or its scripts, may use. Time for which the thread does not run is not
 // counted, so a stall of the process or the machine stops no script.
 #pragma once
 

@@ -42,6 +42,7 @@ std::string CommandTest::Client::take_reply() {
 }
 
 CommandTest::CommandTest() {
+  executor.options().request_time = 24h;  // Tests set clock_step to stop scripts, and nothing else.
   advance(0);
   serve(Tenure(1), SlotSet::all());
 }

@@ -8,6 +8,9 @@
 namespace quorate::commands {
 namespace {
 
+using ::testing::HasSubstr;
+using ::testing::StartsWith;
+
 class LargeValueTest : public CommandTest {
  protected:
   // In the command, # is each number in turn.
@@ -94,6 +97,29 @@ TEST_F(LargeValueTest, RemovedElementsGoBackWhereTheyWereInOnePass) {
     EXPECT_LT(processor_time_of({"exec"}), 2 * whole_list) << count;
     EXPECT_EQ(db.digest(), digest) << count;
   }
+}
+
+TEST_F(LargeValueTest, ARequestThatComputesForTooLongIsGivenUp) {
+  repeat({"zadd", "{k}z", "#", "#"}, 40'000);
+  repeat({"sadd", "{k}s", "#"}, 40'000);
+  const std::uint64_t digest = db.digest();
+  executor.options().request_time = Options().request_time;
+  clock_step = 5s;
+  for (const char* line :
+       {"zunionstore {k}z 3 {k}z {k}z {k}s", "zinter 3 {k}z {k}z {k}s", "zintercard 3 {k}z {k}z {k}s",
+        "sunionstore {k}s {k}s {k}s {k}s", "sinter {k}s {k}s {k}s {k}s", "sort {k}s store {k}z",
+        "sort_ro {k}s", "once {k}t 1000 zunionstore {k}z 3 {k}z {k}z {k}s"}) {
+    EXPECT_THAT(run(line), StartsWith("-ERR The request was stopped after")) << line;
+    ASSERT_EQ(db.digest(), digest) << line;
+  }
+  run("multi");
+  for (int i = 0; i < 100; ++i) run("copy {k}z {k}copy replace");
+  EXPECT_THAT(run("exec"), HasSubstr("EXECABORT"));
+  EXPECT_EQ(db.digest(), digest);
+  EXPECT_EQ(run("zunionstore {k}small 1 {k}none"), "0");
+
+  clock_step = 50ms;
+  EXPECT_THAT(run(R"x(eval "return redis.call('sort', KEYS[1])" 1 {k}s)x"), HasSubstr("limit of 1000 ms"));
 }
 
 }  // namespace
