@@ -6,6 +6,7 @@
 
 #include "commands/collections/streams.h"
 #include "commands/families.h"
+#include "commands/session.h"
 
 namespace quorate::commands {
 namespace {
@@ -20,6 +21,7 @@ class Read {
 
   void run() {
     if (!read_options()) return;
+    if (call_.session.gateway && !grouped_ && call_.args.back() == "LAST-ID") return tell_last_ids();
     for (std::size_t i = 0; i < keys_.size(); ++i) {
       if (!add_source(keys_[i], call_[ids_at() + i])) return;
     }
@@ -45,6 +47,15 @@ class Read {
 
   std::size_t ids_at() const { return call_.size() - keys_.size(); }
   bool fail(std::string_view error) const { return call_.fail(error), false; }
+
+  // A gateway asks what "$" stands for under its client's login, which may have no other right than XREAD.
+  void tell_last_ids() {
+    for (const std::string_view key : keys_) {
+      if (!add_source(key, "$")) return;
+    }
+    call_.reply.array(sources_.size());
+    for (const Source& source : sources_) write_id(call_.reply, source.after);
+  }
 
   bool read_options() {
     for (std::size_t i = 1; i < call_.size() && keys_.empty(); ++i) {

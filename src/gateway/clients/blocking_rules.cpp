@@ -44,20 +44,12 @@ void timeout_first(Call& call) { block(call, call.args, 1, false); }
 // `$` means the stream's end at the time that a node first sees the command, so a command that was sent again
 // would skip what came in between. This asks for each stream's last id, and has the call run again.
 void find_stream_ends(Call& call, Args keys) {
-  std::vector<Request*> requests;
-  for (const std::string_view key : keys)
-    requests.push_back(
-        &call.request(std::array<std::string_view, 6>{"XREVRANGE", key, "+", "-", "COUNT", "1"}));
-  call.send_all(requests, [&client = call.client](PartReplies parts, resp::Writer& /*reply*/) {
-    client.stream_ids.emplace();
-    for (std::string_view part : parts) {
-      std::array<resp::Token, 3> tokens;  // The list, its entry and that entry's id.
-      for (resp::Token& token : tokens) resp::read_token(part, token);
-      client.stream_ids->emplace_back(tokens[0].type == resp::Type::kError ? "$"
-                                      : tokens[0].integer == 0             ? "0-0"
-                                                                           : tokens[2].text);
-    }
-  });
+  std::vector<std::string_view> args = {"XREAD", "STREAMS"};
+  args.insert(args.end(), keys.begin(), keys.end());
+  args.insert(args.end(), keys.size(), "LAST-ID");
+  call.send_all(
+      std::array{&call.request(args)},
+      [&client = call.client](PartReplies parts, resp::Writer& /*reply*/) { client.stream_ids = parts[0]; });
   call.run_alone();
   call.put_off = true;
 }
@@ -77,10 +69,15 @@ void read_streams(Call& call) {
   if (!open_ended) return block(call, call.args, timeout_at, true);
   if (!call.client.stream_ids) return find_stream_ends(call, streams.first(count));
 
-  const std::vector<std::string> ids = *std::exchange(call.client.stream_ids, std::nullopt);
+  const std::string ids = *std::exchange(call.client.stream_ids, std::nullopt);
+  std::string_view unread = ids;
+  resp::Token token;
+  resp::read_token(unread, token);
+  if (token.type != resp::Type::kArray) return call.reply.raw(ids);
   std::vector<std::string_view> args(call.args.begin(), call.args.end());
   for (std::size_t i = 0; i < count; ++i) {
-    if (std::string_view& id = args[args.size() - count + i]; id == "$") id = ids[i];
+    resp::read_token(unread, token);
+    if (std::string_view& id = args[args.size() - count + i]; id == "$") id = token.text;
   }
   block(call, args, timeout_at, true);
 }

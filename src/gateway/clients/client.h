@@ -125,7 +125,7 @@ struct Client final : SocketUser, Origin, Subscriber::User {
   bool watch_failed = false;
   std::unique_ptr<Subscriber> subscriber;
   std::unique_ptr<Subscribing> subscribing;
-  std::optional<std::vector<std::string>> stream_ids;  // What `$` stands for in the XREAD that comes next.
+  std::optional<std::string> stream_ids;  // A reply that says what `$` stands for in the next XREAD.
 };
 
 }  // namespace quorate::gateway
