@@ -44,6 +44,9 @@ int drain(const Options& options) {
     if (answer.at("done")) {
       fmt::print("{}: {}.\n", nodes == 1 ? "1 node" : fmt::format("{} nodes", nodes),
                  options.undo ? "back in service" : "drained, and safe to stop");
+      if (const std::size_t failed = answer.at("failed").size(); failed > 0 && !options.undo)
+        fmt::print("{} of them are FAIL and were not told. Stop those before they return, or drain again.\n",
+                   failed);
       return 0;
     }
     if (std::exchange(last_shown, remaining) != remaining)
@@ -51,7 +54,7 @@ int drain(const Options& options) {
     if (os::now() > deadline) {
       throw std::runtime_error(
           "the drain has not finished, and goes on until --undo. A copy stays while its shard "
-          "needs it to take writes, so add a node or see quorate status");
+          "needs it, also on a node that is FAIL, so add a node, bring that one back, or see quorate status");
     }
   }
 }

@@ -41,17 +41,14 @@ void show_shard(const Json& shard) {
   }
   if (rows.size() > 1) fmt::print("{}", tools::table(rows));
   for (const Json& copy : shard.at("missing")) {
-    fmt::print("  The in-sync copy at {} is {}.\n", shown(copy.at("address")),
+    fmt::print("  The {} copy at {} is {}.\n", copy.value("was_in_sync", true) ? "in-sync" : "older",
+               shown(copy.at("address")),
                copy.at("state") == "gone"
                    ? "gone: what runs there now has none of its data"
                    : "out of reach: its node does not answer, and its folder may be whole");
   }
-  if (shard.at("left_alone")) {
-    fmt::print("  This shard is left alone. Start its nodes, or give --shard {} to bring it back empty.\n\n",
-               shown(shard.at("shard")));
-    return;
-  }
-  if (shard.at("choice").is_null()) fmt::print("  No node is free to take it. Start one with --join.\n");
+  if (shard.at("choice").is_null() && !shard.at("left_alone"))
+    fmt::print("  No node is free to take it. Start one with --join.\n");
   fmt::print("  At risk: {}\n\n", shown(shard.at("risk")));
 }
 

@@ -17,6 +17,7 @@
 #include "base/ids.h"
 #include "base/slots.h"
 #include "base/time.h"
+#include "replication/holding.h"
 
 namespace quorate::replication {
 
@@ -115,7 +116,10 @@ struct Revived {
   friend bool operator==(const Revived&, const Revived&) = default;
 };
 
-using Order = std::variant<Revived, View, Unassign, Settled, Pause, Resume>;
+// The data that the copy has shelved may be the last of its shard: load it again.
+struct Reread {};
+
+using Order = std::variant<Revived, View, Unassign, Settled, Pause, Resume, Reread>;
 
 // ---- Reports: from the copy to the agent ----
 
@@ -144,16 +148,18 @@ struct Status {
   };
   CopyId copy;
   Phase phase = Phase::kLoading;
-  std::optional<ShardId> shard;  // Whose data it holds.
-  Position position;             // The end of its stream. Exact while kIdle.
-  std::vector<LogProof>
-      log_proofs;             // Emptied once it follows or leads. Its new id is synced before it reports any.
-  bool disk_failing = false;  // It cannot write its log, so as a primary it refuses writes.
-  bool on_disk = true;        // A restart would find this copy. After a discard, that takes a snapshot.
+  std::optional<ShardId> shard;      // Whose data it holds.
+  Position position;                 // The end of its stream. Exact while kIdle.
+  std::vector<LogProof> log_proofs;  // Emptied once it follows or leads. Unless its disk is failing, its new
+                                     // id is synced by now.
+  bool disk_failing = false;         // It cannot write its log, so as a primary it refuses writes.
+  bool on_disk = true;  // A restart would find this copy. After a discard, that takes a snapshot.
   AckAfter ack_after = AckAfter::kDisk;  // What this node is set to ask for.
   bool unmarked = false;                 // After a power cut, its log might prove nothing (N2).
+  Holding holding;
 
-  QUORATE_FIELDS(copy, phase, shard, position, log_proofs, disk_failing, on_disk, ack_after, unmarked)
+  QUORATE_FIELDS(copy, phase, shard, position, log_proofs, disk_failing, on_disk, ack_after, unmarked,
+                 holding)
   friend bool operator==(const Status&, const Status&) = default;
 };
 

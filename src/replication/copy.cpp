@@ -34,8 +34,14 @@ Copy::Copy(const Options& options, Dataset& dataset, Disk& disk, Random& random,
       compact_slack_(1 + random.fraction() / 2) {}
 
 Instant Copy::turn(Instant now) {
+  if (reread_after_ && !loader_) {
+    if (disk_.synced() < reread_after_) return kNever;
+    disk_.rewind();
+    loader_.emplace(options_, stream_, disk_);
+  }
   if (loader_) load(now);
   if (loader_) return now;
+  began_failed_ |= began_ && disk_.failing();
   if (began_ && disk_.synced() < began_) return kNever;
   began_ = {};
 
@@ -43,6 +49,7 @@ Instant Copy::turn(Instant now) {
     case Snapshotter::Outcome::kPublished:
       ++counters_.snapshots;
       whole_ = true;
+      on_disk_.reset();
       log_index_.trim(LogMark(log_end_.value - disk_.log_bytes()));
       compacted_at_ = now;
       compact_slack_ = 1 + random_.fraction() / 2;
@@ -69,6 +76,7 @@ void Copy::load(Instant now) {
   if (!loaded) return;
   loader_.reset();
   compacted_at_ = now;
+  if (reread_after_) return end_rereading();
   identity_.log_proofs = std::move(loaded->log_proofs);
   found_damage_ = loaded->damaged;
   logged_ = end();
@@ -78,6 +86,24 @@ void Copy::load(Instant now) {
   }
   write(log::Began{identity_});
   began_ = flush(true);
+}
+
+// The log cannot go on from the old files, so the copy is not whole until it has written a snapshot.
+void Copy::end_rereading() {
+  reread_after_ = {};
+  logged_ = end();
+  if (!stream_.shard) on_disk_.reset();
+}
+
+void Copy::reread() {
+  QUORATE_CHECK(!loading() && !partial_ && shelved());
+  QUORATE_PROBE("old_files_reread");
+  reread_after_ = flush(true);
+}
+
+std::optional<Holding> Copy::shelved() const {
+  if (partial_ && whole_) return Holding{Holding::State::kShelved, stream_.shard, stream_.position()};
+  return partial_ || !stream_.shard || reread_after_ ? on_disk_ : std::nullopt;
 }
 
 bool Copy::snapshot_due(Instant now) const {
@@ -136,6 +162,9 @@ bool Copy::lead(ShardId shard, Tenure tenure) {
 }
 
 void Copy::discard(CopyId id, bool free_disk) {
+  if (whole_ && stream_.position().tenure)
+    on_disk_ = {Holding::State::kShelved, stream_.shard, stream_.position()};
+  if (free_disk) on_disk_.reset();
   snapshotter_.cancel();
   write(log::Discarded{});
   dirty_keys_.reset();

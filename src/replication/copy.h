@@ -24,7 +24,12 @@ class Copy {
   const std::vector<LogProof>& log_proofs() const { return identity_.log_proofs; }
 
   // Reading its disk, or syncing its new id. Until this ends, only turn() may change it.
-  bool loading() const { return loader_ || began_; }
+  bool loading() const { return loader_ || began_ || reread_after_; }
+  // Loading has read all, and waits only for a log that cannot be written.
+  bool stuck_loading() const { return began_ && began_failed_; }
+  bool rereading() const { return bool(reread_after_); }
+  // What a restart would find on its disk, while its memory holds nothing or only part of something else.
+  std::optional<Holding> shelved() const;
   bool found_damage() const { return found_damage_; }
   // Taking a primary's snapshot or being repaired, so its dataset is not a state that the shard ever had.
   bool partial() const { return partial_; }
@@ -45,6 +50,8 @@ class Copy {
   // Becomes an empty copy. The disk keeps the old data until a snapshot replaces it, which happens at once
   // with `free_disk` and otherwise when the copy next follows or leads.
   void discard(CopyId id, bool free_disk);
+  // Loads what it has shelved, in place of nothing.
+  void reread();
   // Becomes an empty copy whose stream starts at `from`, and which takes pieces until end_rebuild().
   void begin_rebuild(CopyId id, ShardId shard, const History& history, Offset from);
   // Cuts the stream at `from`, which lies before what it has applied, and becomes a new copy that lacks the
@@ -96,6 +103,7 @@ class Copy {
 
  private:
   void load(Instant now);
+  void end_rereading();
   void write(const log::Record& record, std::string_view bytes = {}, const Backlog::Chunk& owner = {});
   void begin_snapshot(bool walk);
   bool snapshot_due(Instant now) const;
@@ -109,6 +117,9 @@ class Copy {
   log::Identity identity_;
   std::optional<Loader> loader_;
   LogMark began_;  // Set while the Began record is not synced.
+  bool began_failed_ = false;
+  std::optional<Holding> on_disk_;  // Since a discard, until a snapshot replaces it.
+  LogMark reread_after_;            // Set while it rereads.
   bool found_damage_ = false;
   bool partial_ = false;
   bool whole_ = true;

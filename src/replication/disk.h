@@ -37,7 +37,7 @@ class Disk {
 
   virtual ~Disk() = default;
 
-  // ---- Loading, once, before anything else. A result is valid until the same call is made again. ----
+  // ---- Loading, before anything else. A result is valid until the same call is made again. ----
 
   // The snapshot's next piece. A young folder has none.
   virtual std::optional<std::string_view> load_piece() = 0;
@@ -47,6 +47,8 @@ class Disk {
   virtual bool snapshot_damaged() const = 0;
   // Opens the log for appending after the last record loaded, or before it if `drop_last` is set.
   virtual Loaded finish_loading(bool drop_last) = 0;
+  // Makes ready to load once more, as far as the log is synced. Appending goes on where it was.
+  virtual void rewind() = 0;
 
   // ---- The log ----
 

@@ -1,8 +1,22 @@
 #include "replication/stream.h"
 
 #include <algorithm>
+#include <map>
+#include <span>
+
+#include "base/entry.h"
 
 namespace quorate::replication {
+namespace {
+
+// By halves, since each union copies both sides.
+SlotSet set_of(std::span<const Slot> slots) {
+  if (slots.empty()) return {};
+  if (slots.back() - slots.front() + 1U == slots.size()) return {slots.front(), slots.back()};
+  return set_of(slots.first(slots.size() / 2)) | set_of(slots.subspan(slots.size() / 2));
+}
+
+}  // namespace
 
 Stream::Stream(const Options& options, Dataset& data)
     : dataset(data), backlog(options.frame_bytes), spare_bytes_(options.idle_backlog_bytes) {}
@@ -17,6 +31,32 @@ bool Stream::apply_through(Offset limit) {
     applied = applied + entries.size();
   }
   return true;
+}
+
+SlotSet Stream::slots_with_keys() const {
+  struct Use {
+    std::string_view drop;  // The entry that would empty it.
+    bool has_keys = true;
+  };
+  std::map<Slot, Use> uses;
+  std::string drops, scratch;
+  dataset.describe_drop(SlotSet::all(), drops);
+  for (std::string_view rest = drops; const std::optional<Entry> entry = take_entry(rest);)
+    uses.try_emplace(entry->slot, Use{entry->whole});
+  for (Offset at = applied; at < end();) {
+    std::string_view rest = backlog.entries(at, end(), scratch);
+    if (rest.empty()) break;
+    at = at + rest.size();
+    while (const std::optional<Entry> entry = take_entry(rest)) {
+      Use& use = uses[entry->slot];
+      use.has_keys = entry->whole != use.drop;
+    }
+  }
+  std::vector<Slot> slots;
+  for (const auto& [slot, use] : uses) {
+    if (use.has_keys && slot < kSlotCount) slots.push_back(slot);
+  }
+  return set_of(slots);
 }
 
 void Stream::trim(Offset needed) {

@@ -14,6 +14,9 @@ struct Stream {
   Stream(const Options& options, Dataset& data);
 
   Offset end() const { return backlog.end(); }
+  Position position() const { return history.position(end()); }
+  // As they will be once all is applied. It takes time in proportion to the slots and to what is not.
+  SlotSet slots_with_keys() const;
   // Applies the whole entries that end by `limit`. False if one was malformed, which spoils the dataset.
   bool apply_through(Offset limit);
   // Forgets the part that no reader needs, keeping from `needed` on and a little for copies that come back.

@@ -11,7 +11,9 @@ using replication::LogMark;
 class Store::Parts final : public replication::Disk {
  public:
   Parts(FileSystem& files, SharedMemory& memory, Options options, Signals signals, RingId ring)
-      : options_(std::move(options)),
+      : files_(files),
+        memory_(memory),
+        options_(std::move(options)),
         signals_(std::move(signals)),
         snapshot_reader_(files),
         log_reader_(std::in_place, files, memory, snapshot_reader_->log_start()),
@@ -26,10 +28,14 @@ class Store::Parts final : public replication::Disk {
   }
   Loaded finish_loading(bool drop_last) override {
     const Loaded loaded{log_reader_->gapless(), log_reader_->complete()};
-    log.start(log_reader_->resumption(drop_last));
+    if (!std::exchange(appending_, true)) log.start(log_reader_->resumption(drop_last));
     snapshot_reader_.reset();
     log_reader_.reset();
     return loaded;
+  }
+  void rewind() override {
+    snapshot_reader_.emplace(files_);
+    log_reader_.emplace(files_, memory_, snapshot_reader_->log_start());
   }
 
   LogMark append(std::string_view head, std::string_view body,
@@ -55,10 +61,13 @@ class Store::Parts final : public replication::Disk {
   Snapshot snapshot() const override { return snapshots.fate(); }
 
  private:
+  FileSystem& files_;
+  SharedMemory& memory_;
   const Options options_;
   const Signals signals_;
   std::optional<SnapshotReader> snapshot_reader_;
   std::optional<LogReader> log_reader_;
+  bool appending_ = false;
 
  public:
   LogWriter log;

@@ -79,6 +79,11 @@ void DataSide::read_export() {
   }
 }
 
+bool DataSide::set_aside(const replication::Overruled&) {
+  world_.reach("set-aside", process_.number());
+  return true;
+}
+
 void DataSide::report(replication::Report report) {
   world_.reported(process_.number(), report);
   process_.reports_.post([process = &process_, report = std::move(report)] {

@@ -47,6 +47,7 @@ bool recover(World& world, NodeNumber node) {
   if (!ask(world, node, "RECOVER", json{{"all", true}, {"confirm", report["token"]}}.dump()).ok) return false;
   if (roll_lost) return true;
   for (const json& shard : report["shards"]) {
+    if (shard["choice"].is_null()) continue;
     const auto found = world.records.newest().find(ShardId(shard["shard"].get<std::uint16_t>()));
     if (found == world.records.newest().end()) continue;  // It has retired, unbeknown to that node.
     const cluster::Record& record = found->second;

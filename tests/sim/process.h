@@ -51,6 +51,7 @@ class DataSide final : private replication::Host {
   replication::PacketCounts packets(replication::LinkId link) const override;
   void close(replication::LinkId link) override;
   void report(replication::Report report) override;
+  bool set_aside(const replication::Overruled&) override;
   void release(const replication::Progress& progress) override;
   void abandon() override { front_.abandon(); }
 

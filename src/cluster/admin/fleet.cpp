@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "cluster/healing/resharding.h"
+#include "cluster/state/dead_shards.h"
 
 namespace quorate::cluster {
 namespace {
@@ -22,6 +23,12 @@ Group drained_nodes(const Map& map, const Json& request) {
   if (nodes.empty())
     throw Refused(fmt::format("no node is on {} '{:.300}'", by_host ? "host" : "rack", label));
   return nodes;
+}
+
+// Whether it answers or not.
+bool is_counted_on(const Map& map, const NodeEntry& node) {
+  return map.recorded(node.id) || (node.shard && is_dead(map, *node.shard)) ||
+         (node.idle_data && is_dead(map, node.idle_data->shard));
 }
 
 // Every slot weighs something, so that empty ones are shared out too.
@@ -85,16 +92,20 @@ Json FleetVerbs::drain(const Json& request) {
 
   std::vector<NodeId> all;
   std::vector<NodeId> remaining;
+  std::vector<NodeId> failed;
   for (const NodeEntry* node : nodes) {
     all.push_back(node->id);
-    if (!node->alive()) continue;
-    if (node->draining == undo) outbox_.send(node->id, Drain{node->run, undo});
-    const bool seated =
-        map_.roll().seat_of(node->id) && others >= 3;  // A roll keeps three seats if it has them.
-    if (node->draining == undo || (!undo && (map_.recorded(node->id) || seated)))
-      remaining.push_back(node->id);
+    const bool untold = node->alive() && node->draining == undo;
+    if (untold) outbox_.send(node->id, Drain{node->run, undo});
+    if (!node->alive()) failed.push_back(node->id);
+    // A roll keeps three seats if it has them.
+    const bool seated = node->alive() && map_.roll().seat_of(node->id) && others >= 3;
+    if (untold || (!undo && (seated || is_counted_on(map_, *node)))) remaining.push_back(node->id);
   }
-  return {{"nodes", json_of(all)}, {"remaining", json_of(remaining)}, {"done", remaining.empty()}};
+  return {{"nodes", json_of(all)},
+          {"remaining", json_of(remaining)},
+          {"failed", json_of(failed)},
+          {"done", remaining.empty()}};
 }
 
 Json FleetVerbs::forget(const Json& request) {

@@ -1,11 +1,11 @@
 // RECOVER: the one way past what the protocol can prove, for a dead shard or a lost roll.
 #pragma once
 
-#include <set>
+#include <map>
 #include <string>
 #include <vector>
 
-#include "cluster/admin/json.h"
+#include "cluster/admin/revival_plan.h"
 #include "cluster/admin/roll_call.h"
 #include "cluster/gossip/learner.h"
 #include "cluster/runtime/event_log.h"
@@ -15,15 +15,6 @@
 #include "cluster/transport/outbox.h"
 
 namespace quorate::cluster {
-
-// The dead shards that a RECOVER is about. By default, all but those that would come back empty although a
-// copy of theirs is only out of reach.
-struct RecoveryScope {
-  static RecoveryScope parse(const Json& request);
-
-  bool all = false;
-  std::set<ShardId> named;
-};
 
 class Recovery {
  public:
@@ -47,19 +38,9 @@ class Recovery {
   void turn();
 
  private:
-  struct Revival {
-    const Record* record;
-    Tenure tenure;
-    const NodeEntry* choice;
-    bool spared = false;  // Left alone, with no choice.
-  };
-
-  std::vector<Revival> dead_shards(const RecoveryScope& scope) const;
-  bool out_of_reach(const Member& member) const;
-  Json describe(const Revival& revival) const;
-  std::string risk_of(const Revival& revival) const;
-  std::vector<const NodeEntry*> survivors_of(const Record& record) const;
-  void replace_roll();
+  std::map<ShardId, Record> latest_records() const;
+  std::string describe_lost_roll(bool slots_in_question) const;
+  void replace_roll(const std::map<ShardId, Record>& records);
   void repeat_orders();
 
   const LocalMap& map_;
@@ -70,7 +51,7 @@ class Recovery {
   Learner& learner_;
   EventLog& log_;
   RollCall call_{map_, timing_, timers_, random_, outbox_, RollCall::Scope::kEveryone};
-  std::vector<Revival> revivals_;
+  std::vector<RevivalPlan> revivals_;
   ClusterId former_;
   std::vector<NodeId> reborn_;
   Instant orders_until_{};

@@ -1,6 +1,18 @@
 #include "cluster/admin/roll_call.h"
 
 namespace quorate::cluster {
+namespace {
+
+// During an upgrade, a node of the release before says no more than its entry does.
+replication::Holding holding_in(const NodeEntry* entry) {
+  using State = replication::Holding::State;
+  if (entry && entry->idle_data) return {State::kAtRest, entry->idle_data->shard, entry->idle_data->position};
+  if (!entry || entry->activity == NodeEntry::Activity::kLoading) return {State::kUnread};
+  if (entry->activity == NodeEntry::Activity::kRunning) return {State::kAtRest};
+  return {State::kShelved, entry->shard};
+}
+
+}  // namespace
 
 void RollCall::begin() {
   if (calling()) return;
@@ -9,6 +21,7 @@ void RollCall::begin() {
   tally_ = Tally(map_.roll());
   present_.clear();
   accepted_.clear();
+  holdings_.clear();
   until_ = timers_.now() + timing_.roll_call_lasts;
   timer_.start(timers_.now(), timing_.probe_every, timing_.probe_window / 2);
   turn();
@@ -19,6 +32,8 @@ void RollCall::on(const Sender& from, const PreVoteReply& present) {
   present_.insert(from.node);
   if (const auto seat = map_.roll().seat_of(from.node)) tally_.count(*seat, present.voice);
   for (const Record& record : present.accepted) keep_latest(accepted_, record);
+  if (scope_ == Scope::kEveryone)
+    holdings_[from.node] = present.holding ? *present.holding : holding_in(map_.node(from.node));
 }
 
 std::size_t RollCall::seats_present() const {

@@ -12,11 +12,13 @@
 
 namespace quorate::cluster {
 
+using Holdings = std::map<NodeId, replication::Holding>;  // Of the nodes that answer.
+
 class RollCall {
  public:
   enum class Scope {
     kMajority,  // Of the seated runs.
-    kEveryone,  // With the records that each has accepted.
+    kEveryone,  // With the records that each has accepted, and what it holds.
   };
 
   RollCall(const LocalMap& map, const Timing& timing, Timers& timers, Random& random, Outbox& outbox,
@@ -36,6 +38,7 @@ class RollCall {
   const std::set<NodeId>& present() const { return present_; }
   std::size_t seats_present() const;  // Whether or not they can vote.
   const std::map<ShardId, Record>& accepted() const { return accepted_; }
+  const Holdings& holdings() const { return holdings_; }
 
  private:
   std::vector<NodeId> awaited() const;
@@ -55,6 +58,7 @@ class RollCall {
   Tally tally_;
   std::set<NodeId> present_;
   std::map<ShardId, Record> accepted_;
+  Holdings holdings_;
 };
 
 }  // namespace quorate::cluster

@@ -51,7 +51,8 @@ NodeEntry OwnEntry::describe(const OwnFacts& facts) const {
   // A copy that stopped before its first batch has log proofs and no shard. Its empty log is a log like any
   // other.
   const std::optional<ShardId> shard = status.shard || status.log_proofs.empty() ? status.shard : map_.home;
-  if (status.phase == replication::Status::Phase::kIdle && shard) {
+  using Phase = replication::Status::Phase;
+  if ((status.phase == Phase::kIdle || status.phase == Phase::kWaiting) && shard) {
     const std::size_t kept = std::min(status.log_proofs.size(), kMaxLogProofs);
     entry.idle_data =
         IdleData{*shard, status.position, {status.log_proofs.end() - kept, status.log_proofs.end()}};

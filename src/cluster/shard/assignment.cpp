@@ -4,6 +4,7 @@
 
 #include "base/overloaded.h"
 #include "base/testing.h"
+#include "cluster/state/dead_shards.h"
 
 namespace quorate::cluster {
 
@@ -84,6 +85,11 @@ const Record* Assignment::naming_record() const {
   return nullptr;
 }
 
+// Whatever else it was told, it then goes back to that shard, and takes no full copy of another.
+bool Assignment::holds_last_data() const {
+  return status_->holding.position.tenure && is_dead(map_, *status_->holding.shard);
+}
+
 // A node that wants to go elsewhere waits for its primary's word, unless there is no primary to give it.
 void Assignment::review_bond() {
   if (!bound_ || wanted_shard_ == bound_) return;
@@ -93,7 +99,7 @@ void Assignment::review_bond() {
   founding_ = false;
   if (!map_.gone(record->primary())) return;
   // It has nothing of that shard's yet, and its own needs it back, as for a recovery.
-  if (wanted_shard_ && wanted_shard_ == status_->shard) return bound_.reset();
+  if (wanted_shard_ && wanted_shard_ == status_->holding.shard) return bound_.reset();
   wanted_shard_ = bound_;  // The shard is in trouble, and may need this copy after all.
 }
 
@@ -124,6 +130,7 @@ void Assignment::choose_home() {
     return enter(Recorded{record->shard()});
   }
   reassigned_ = false;
+  if (holds_last_data()) wanted_shard_ = status_->holding.shard;
   review_bond();
   if (bound_ && wanted_shard_ != bound_) {
     const auto* already = std::get_if<Quitting>(&state_);
@@ -141,11 +148,20 @@ void Assignment::choose_home() {
 // To lead a shard with no primary to copy from, a node first gives up the data of its last one.
 bool Assignment::must_empty() const {
   const Record* record = map_.home_record();
-  return map_.home && holds_other_data() && (founding_ || (record && record->tenure == reviving_));
+  return map_.home && holds_other_data() && !holds_last_data() &&
+         (founding_ || (record && record->tenure == reviving_));
+}
+
+// Once for each full copy that was broken off.
+void Assignment::order_reread() {
+  if (status_->holding.state != replication::Holding::State::kShelved || !holds_last_data()) return;
+  if (status_->phase == replication::Status::Phase::kRebuilding) return;
+  if (std::exchange(reread_, status_->copy) != status_->copy) orders_.add(replication::Reread{});
 }
 
 void Assignment::order_revived() {
-  const Record* held = status_->shard ? map_.record(*status_->shard) : nullptr;
+  const std::optional<ShardId> shard = status_->holding.shard ? status_->holding.shard : status_->shard;
+  const Record* held = shard ? map_.record(*shard) : nullptr;
   if (!held || held->revivals.empty() || held->led_by(status_->copy)) return;
   replication::Revived revived{held->shard(), held->revivals};
   if (std::exchange(revived_, revived) != revived) orders_.add(std::move(revived));
@@ -164,6 +180,7 @@ void Assignment::order_view(const Record& record) {
       .min_copies = map_.min_copies(),
       .ack_after = record.ack_after,
       .may_rebuild = may_rebuild_ || record.in_sync.size() < map_.min_copies() || record.has_no_slots()};
+  if (holds_last_data() && status_->holding.shard != view.shard) view.may_rebuild = false;
   for (const Member& member : record.in_sync) view.in_sync.push_back({member.copy, member.node});
   for (const Sidelined& slow : record.sidelined) view.sidelined.push_back(slow.node);
   if (record.incoming) view.incoming = replication::Transfer{record.incoming->id, record.incoming->slots};
@@ -200,6 +217,7 @@ void Assignment::turn() {
     stale_ = false;
     choose_home();
     order_revived();
+    order_reread();
     const Record* record = map_.home_record();
     if (record && !founding_ && !must_empty()) {
       order_view(*record);

@@ -69,12 +69,14 @@ class Assignment {
 
   bool holds_other_data() const { return status_->shard && status_->shard != map_.home; }
   const Record* naming_record() const;
+  bool holds_last_data() const;  // Of a dead shard.
   bool must_empty() const;
   void review_bond();
   void enter(State state);
   void ask_to_quit(Quitting& quitting);
   void choose_home();
   void order_revived();
+  void order_reread();
   void order_view(const Record& record);
   void order_unassign();
 
@@ -103,6 +105,7 @@ class Assignment {
   std::optional<replication::View> view_;  // The last sent.
   replication::Revived revived_;           // Likewise.
   bool discarded_ = false;
+  CopyId reread_;  // The last that was told to.
 };
 
 }  // namespace quorate::cluster

@@ -16,6 +16,7 @@ class Orders {
   void add(replication::Revived revived) { orders_.emplace_back(std::move(revived)); }
   void add(replication::Pause pause) { orders_.emplace_back(pause); }
   void add(replication::Resume resume) { orders_.emplace_back(resume); }
+  void add(replication::Reread reread) { orders_.emplace_back(reread); }
   std::vector<replication::Order> take() { return std::exchange(orders_, {}); }
 
  private:

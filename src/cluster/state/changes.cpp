@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/testing.h"
+#include "cluster/state/dead_shards.h"
 #include "cluster/state/sidelining.h"
 #include "cluster/state/succession.h"
 
@@ -246,16 +247,16 @@ std::optional<Change> revive(const Map& map, const Record& base, const NodeEntry
   if (base.retired() || map.live_copies(base) > 0) return std::nullopt;
   // The operator's choice may have lost its data since. It must not then wipe out another survivor's.
   const auto survives = [&](const NodeEntry& node) {
-    return node.staying() && !node.disk_failing && node.holds_data_of(base.shard());
+    return node.alive() && node.holds_data_of(base.shard());
   };
-  if (!self.holds_data_of(base.shard()) && std::ranges::any_of(map.nodes(), survives)) return std::nullopt;
+  const bool has_data = self.holds_data_of(base.shard());
+  if (!has_data && std::ranges::any_of(map.nodes(), survives)) return std::nullopt;
+  // Only an in-sync copy has all that the source believes the shard to have taken in.
+  if (awaits_source(map, base) && !(has_data && base.find(self.id))) return std::nullopt;
   QUORATE_PROBE("shard_revived");
   Change change = new_tenure(map, base, self, epoch, "an operator accepted the possible loss of writes");
-  std::vector<replication::Revival>& revivals = change.record.revivals;
-  // The oldest stays, since it speaks to the nodes that have been away longest.
-  if (revivals.size() == kMaxRevivals) revivals.erase(revivals.begin() + 1);
-  revivals.push_back({change.record.tenure,
-                      self.holds_data_of(base.shard()) ? self.idle_data->position : Position(), base.slots});
+  add_revival(change.record, {change.record.tenure, has_data ? self.idle_data->position : Position(),
+                              slots_at_stake(map, base)});
   return change;
 }
 

@@ -1,0 +1,41 @@
+#include "cluster/state/dead_shards.h"
+
+namespace quorate::cluster {
+namespace {
+
+// The incoming move, as its source's record has it.
+const Move* at_source(const Map& map, const Record& record) {
+  if (!record.incoming) return nullptr;
+  const Record* source = map.record(record.incoming->peer);
+  if (!source || source->epoch < record.incoming->begun) return &*record.incoming;
+  return source->outgoing && source->outgoing->id == record.incoming->id ? &*source->outgoing : nullptr;
+}
+
+}  // namespace
+
+bool is_dead(const Map& map, ShardId shard) {
+  const Record* record = map.record(shard);
+  return record && !record->retired() && !record->has_no_slots() && map.live_copies(*record) == 0;
+}
+
+SlotSet slots_at_stake(const Map& map, const Record& record) {
+  const Move* move = at_source(map, record);
+  return move && move->dropped ? record.slots | move->slots : record.slots;
+}
+
+bool awaits_source(const Map& map, const Record& record) {
+  const Move* move = at_source(map, record);
+  return move && !move->dropped;
+}
+
+void add_revival(Record& record, replication::Revival revival) {
+  std::vector<replication::Revival>& revivals = record.revivals;
+  if (revivals.size() == kMaxRevivals) {
+    revivals[1].kept = std::min(revivals[0].kept, revivals[1].kept);
+    revivals[1].slots = revivals[0].slots | revivals[1].slots;
+    revivals.erase(revivals.begin());
+  }
+  revivals.push_back(std::move(revival));
+}
+
+}  // namespace quorate::cluster

@@ -1,0 +1,18 @@
+// What is at stake in a shard that has no live copy.
+#pragma once
+
+#include "cluster/state/map.h"
+
+namespace quorate::cluster {
+
+// Any data of such a shard may be the last, however old it is.
+bool is_dead(const Map& map, ShardId shard);
+// Its own slots, and those that the source of a move has given up to it.
+SlotSet slots_at_stake(const Map& map, const Record& record);
+// Slots are on their way in, and their source may yet keep them or give them up.
+bool awaits_source(const Map& map, const Record& record);
+// Appends to the record's list. A full list speaks of its two oldest as one, which overrules all that either
+// did.
+void add_revival(Record& record, replication::Revival revival);
+
+}  // namespace quorate::cluster
