@@ -11,9 +11,10 @@
 namespace quorate::commands::lua {
 namespace {
 
-// Lua's own conversion keeps only 14 digits of a number.
+// Lua's own conversion keeps only 14 digits of a number. Negative zero would be no integer to a command.
 void replace_number_with_text(lua_State* lua, int index) {
-  push_text(lua, resp::DoubleText(lua_tonumber(lua, index)).view());
+  const double number = lua_tonumber(lua, index);
+  push_text(lua, resp::DoubleText(number == 0 ? 0 : number).view());
   lua_replace(lua, index);
 }
 

@@ -75,6 +75,12 @@ TEST_F(AnswersTest, LuaLibrariesTakeWhatRedisTakes) {
             R"(["a", 7, "a"])");
 }
 
+TEST_F(AnswersTest, AScriptsZeroHasNoSign) {
+  EXPECT_EQ(run(R"x(eval "return redis.call('hincrby', KEYS[1], 'balance', -tonumber(ARGV[1]))" 1 k 0)x"),
+            "0");
+  EXPECT_EQ(run(R"x(eval "return redis.call('echo', math.ceil(-0.5))" 0)x"), R"("0")");
+}
+
 TEST_F(AnswersTest, AScriptFindsItsSlotAfterAnotherWasStored) {
   run("multi");
   run("eval 'return 1' 0");
