@@ -25,7 +25,10 @@ client::Client Target::connect(Duration timeout) const {
   return {client::parse_address(address), client::Access::load(access), timeout};
 }
 
-tools::Session Target::open() const { return {client::parse_address(address), client::Access::load(access)}; }
+tools::Session Target::open() const {
+  const Address first = client::parse_address(address);
+  return {first, client::Access::load(access, first)};
+}
 
 void confirm(const std::string& question, bool assumed) {
   if (assumed) return;

@@ -1,8 +1,35 @@
 #include "client/access.h"
 
+#include <poll.h>
+
+#include "os/socket.h"
 #include "os/text_file.h"
 
 namespace quorate::client {
+namespace {
+
+// A gateway gives its metrics to anyone, so this takes no password.
+bool is_plain_gateway_here(const Address& address) try {
+  constexpr Duration kPatience = 2s;
+  constexpr std::string_view kRequest = "GET /metrics HTTP/1.0\r\n\r\n";
+  if (!os::Endpoint::resolve(address).loopback()) return false;
+  const os::Fd socket = os::connect_tcp(address, kPatience);
+  ::send(socket.get(), kRequest.data(), kRequest.size(), MSG_NOSIGNAL);
+  char answer[1024];
+  const ssize_t size =
+      os::wait_for(socket.get(), POLLIN, kPatience) ? ::recv(socket.get(), answer, sizeof answer, 0) : 0;
+  return size > 0 && std::string_view(answer, size).find("quorate_gateway_") != std::string_view::npos;
+} catch (const std::runtime_error&) {
+  return false;
+}
+
+}  // namespace
+
+Access Access::load(const AccessSettings& settings, const Address& first) {
+  Access access = load(settings);
+  if (access.tls && is_plain_gateway_here(first)) access.plain_gateway = first;
+  return access;
+}
 
 Access Access::load(const AccessSettings& settings) {
   const auto or_environment = [&](const std::string& given, const char* name) -> std::string {

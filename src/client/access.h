@@ -26,14 +26,19 @@ struct Access {
   // Throws std::runtime_error if a file cannot be used.
   static Access load(const AccessSettings& settings = {});
 
+  // The same for a tool that is given `first` to find the cluster by.
+  static Access load(const AccessSettings& settings, const Address& first);
+
   // A session for a new connection, whose certificate must name the node's host. Null without TLS.
   std::unique_ptr<net::TlsSession> secure(const Address& node) const {
-    return tls ? tls->connect(node.host) : nullptr;
+    return tls && node != plain_gateway ? tls->connect(node.host) : nullptr;
   }
 
   std::string user;
   std::string password;
   std::optional<net::TlsContext> tls;
+  // One on this machine that speaks TLS only to the nodes. What is sent to it does not leave the machine.
+  std::optional<Address> plain_gateway;
   std::string variable_prefix = "QUORATE_";  // For hints.
 };
 

@@ -32,7 +32,10 @@ Client::Client(const Address& address, const Access& access, Duration timeout)
       timeout_(timeout),
       socket_(connect(address, timeout)),
       tls_(access.secure(address)) {
-  if (append_login(output_, access) == 0) return;
+  if (access.password.empty()) return;
+  // A server that wants TLS hangs up on this, and so the password is never sent to it in the clear.
+  if (!tls_) call({"HELLO"});
+  append_login(output_, access);
   if (const resp::Reply reply = receive(); reply.is_error()) refuse(reply.text);
 }
 
@@ -102,7 +105,13 @@ void Client::read_some(Instant deadline) {
   ssize_t size = 0;
   while ((size = ::recv(socket_.get(), buffer, sizeof buffer, 0)) < 0 && errno == EAGAIN)
     await(POLLIN, deadline);
-  if (size <= 0) fail(size == 0 ? "the connection was closed" : std::generic_category().message(errno));
+  if (size <= 0) {
+    const std::string cause =
+        size == 0 ? "the connection was closed" : std::generic_category().message(errno);
+    fail(tls_ || heard_ ? cause
+                        : fmt::format("{} (if it wants TLS, set {}TLS_CA_FILE)", cause, variable_prefix_));
+  }
+  heard_ = true;
   const std::string_view bytes(buffer, size);
   if (!tls_) return input_.append(bytes);
   if (!tls_->decrypt(bytes, input_)) fail(fmt::format("TLS: {}", tls_->failure()), true);

@@ -77,6 +77,7 @@ class Client {
   std::string output_;
   resp::Buffer input_;
   std::size_t consumed_ = 0;
+  bool heard_ = false;
 };
 
 // Parses HOST:PORT as typed by a user, or throws std::invalid_argument.

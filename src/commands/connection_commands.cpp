@@ -138,9 +138,9 @@ constexpr Command kCommands[] = {
      "Makes the connection as it was when it opened."},
     {"select", 2, kFast, kGroup, kNoKeys, select, "0", "Chooses the only database."},
     {"asking", 1, kFast, kGroup, kNoKeys, asking, "", "Does nothing: slots move without an ASK phase."},
-    {"readonly", 1, kFast, kGroup, kNoKeys, set_readonly<true>, "",
+    {"readonly", 1, kFast | kNoScript, kGroup, kNoKeys, set_readonly<true>, "",
      "Lets a replica answer reads, which are as fresh as the primary's."},
-    {"readwrite", 1, kFast, kGroup, kNoKeys, set_readonly<false>, "", "Undoes READONLY."},
+    {"readwrite", 1, kFast | kNoScript, kGroup, kNoKeys, set_readonly<false>, "", "Undoes READONLY."},
     {"time", 1, kFast, Group::kServer, kNoKeys, time, "",
      "Returns the node's clock in seconds and microseconds."},
 };

@@ -50,6 +50,11 @@ bool Executor::can_make_room() const { return parts_->evictor.has_hope(); }
 void Executor::adopt_users(const Users& users, std::optional<std::string_view> only) {
   parts_->users.adopt(users, only);
   parts_->close_revoked(parts_->current.session);
+  for (Session* session : parts_->sessions) {
+    const User& user = *session->user;
+    if (!session->authenticated || user.enabled || only.value_or(user.name) != user.name) continue;
+    if (session != parts_->current.session) parts_->host.disconnect(*session);
+  }
 }
 
 void Executor::log_out(std::string_view user) {

@@ -27,7 +27,8 @@ std::size_t Session::held_bytes() const {
 }
 
 bool is_printable_word(std::string_view text) {
-  return std::ranges::all_of(text, [](char c) { return c >= '!' && c <= '~'; });
+  constexpr std::size_t kLongest = 1024;
+  return text.size() <= kLongest && std::ranges::all_of(text, [](char c) { return c >= '!' && c <= '~'; });
 }
 
 }  // namespace quorate::commands

@@ -39,6 +39,8 @@ std::string error_for(Verdict verdict, sessions::Stamp horizon) {
       return fmt::format("FORGOTTEN {}", horizon);
     case Verdict::kOutOfOrder:
       return "OUTOFORDER The write that this request follows has not run";
+    case Verdict::kForeign:
+      return "NOPERM This session belongs to another user";
     default:
       return "TRYAGAIN This shard holds too many replies for gateways";
   }
@@ -117,7 +119,7 @@ Outcome execute_tagged(Executor& executor, Session& session, const Prepared& req
   if (session.expectation) session.expectation->in_force = true;
   const absl::Cleanup spend = [&] { session.expectation.reset(); };
   if (const auto error = objection(parts, session, request, tag)) return refuse(*error);
-  const auto [verdict, stored] = parts.db.sessions().judge(tag, session.user_name());
+  const auto [verdict, stored] = parts.db.sessions().judge(tag, session.user_name(), session.user->powerless);
   if (verdict != Verdict::kRun && verdict != Verdict::kRepeat)
     return refuse(error_for(verdict, parts.db.sessions().horizon()));
   if (verdict == Verdict::kRun && !has_expected_slots(parts, session))

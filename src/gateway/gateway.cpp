@@ -10,8 +10,8 @@ Gateway::Gateway(Host& host, Options options, const commands::Table& table)
       dialler_(host, options_, stats_, fmt::format("{:016x}", random_())),
       map_(random_()),
       directory_(dialler_, map_, random_()),
-      logins_(dialler_, directory_),
-      forwarder_(dialler_, map_, directory_, random_()),
+      logins_(dialler_, map_, directory_),
+      forwarder_(dialler_, map_, directory_),
       clients_({table, dialler_, map_, directory_, logins_, forwarder_, scripts_}) {}
 
 void Gateway::follow_recovery() {

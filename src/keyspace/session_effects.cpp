@@ -17,6 +17,13 @@ void record_reply(EntryWriter& out, SessionId id, Sequence floor, Stamp stamp, c
   operands.string(reply.bytes);
 }
 
+// Release 0.2.0 takes this for a stray reply, and so keeps it and passes it on.
+void record_owner(EntryWriter& out, SessionId id, Sequence floor, Stamp stamp, Slot slot,
+                  std::string_view user) {
+  record_reply(out, id, floor, stamp,
+               {user.empty() ? 0 : kOwnerSequence, slot, !user.empty(), std::string(user)});
+}
+
 void record_forgetting(EntryWriter& out, Slot slot, SessionId id, Stamp stamp) {
   ByteWriter operands = out.add_keyless(slot, kForgetSession);
   operands.fixed(id);
@@ -38,13 +45,16 @@ bool apply_session_effect(SessionTable& table, Slot slot, EffectCode code, ByteR
     return in.ok();
   }
   StoredReply reply{in.varint(), slot, in.varint() != 0, std::string(in.string())};
-  if (in.ok()) table.store(id, floor, stamp, std::move(reply));
-  return in.ok();
+  if (!in.ok()) return false;
+  reply.sequence == kOwnerSequence ? table.store(id, floor, stamp, {}, reply.bytes)
+                                   : table.store(id, floor, stamp, std::move(reply));
+  return true;
 }
 
 void store_reply(SessionTable& table, EntryWriter& out, const Tag& tag, Slot slot, std::string_view reply,
                  std::string_view user) {
   StoredReply stored{tag.sequence, slot, slot != tag.slot, std::string(reply)};
+  if (!table.has_owner(tag.session)) record_owner(out, tag.session, tag.floor, tag.stamp, slot, user);
   record_reply(out, tag.session, tag.floor, tag.stamp, stored);
   table.store(tag.session, tag.floor, tag.stamp, std::move(stored), user);
 }
@@ -61,7 +71,7 @@ void describe_sessions(const SessionTable& table, const SlotSet& slots, EntryWri
   if (table.horizon() != 0) record_forgetting(out, first, 0, table.horizon());
   for (const auto& [id, session] : table.sessions()) {
     out.close();
-    record_reply(out, id, session.floor, session.stamp, {.slot = first});
+    record_owner(out, id, session.floor, session.stamp, first, session.user->first);
     for (const StoredReply& reply : session.replies) {
       if (slots.contains(reply.slot)) {
         record_reply(out, id, session.floor, session.stamp, reply);

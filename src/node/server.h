@@ -102,6 +102,7 @@ class Server {
   LiveConfig live_{settings_, executor_, health_, loop_, folder_, links_, [this] { apply_settings(); }};
   Reloader reloader_{settings_, live_, [this](const std::vector<std::string>& secrets) {
                        links_.use_secrets(secrets);
+                       links_.close_lapsed(service_.router.routing());
                        bus_.use_secrets(secrets);
                      }};
   os::ServiceManager service_manager_;

@@ -7,6 +7,8 @@
 namespace quorate::sessions {
 namespace {
 
+constexpr std::string_view kNobody = " ";  // No user's name has a space.
+
 std::size_t size_of(const StoredReply& reply) { return sizeof reply + reply.bytes.size(); }
 
 template <typename Replies>
@@ -23,9 +25,12 @@ const StoredReply* find(const Session* session, Sequence sequence) {
 
 }  // namespace
 
-SessionTable::Judgement SessionTable::judge(const Tag& tag, std::string_view user) const {
+SessionTable::Judgement SessionTable::judge(const Tag& tag, std::string_view user, bool powerless) const {
   const auto found = sessions_.find(tag.session);
   const Session* const session = found == sessions_.end() ? nullptr : &found->second;
+  const bool named = session != nullptr && !session->user->first.empty();
+  if (named && session->user->first != user && (tag.sequence != 0 || tag.after != 0))
+    return {Verdict::kForeign};
   const bool remembers_floor = session != nullptr && !QUORATE_BROKEN("N6_floor");
   const Sequence floor = std::max(tag.floor, remembers_floor ? session->floor : 0);
   if (tag.sequence != 0) {
@@ -33,21 +38,28 @@ SessionTable::Judgement SessionTable::judge(const Tag& tag, std::string_view use
     const StoredReply* const reply = find(session, tag.sequence);
     if (reply != nullptr && !QUORATE_BROKEN("N5_repeat")) return {Verdict::kRepeat, reply};
     if (tag.stamp <= horizon_ && !QUORATE_BROKEN("N6_horizon")) return {Verdict::kForgotten};
-    if (!has_room(tag, session, user)) return {Verdict::kFull};
+    if (!has_room(tag, session, user, powerless)) return {Verdict::kFull};
   }
   const bool in_order = tag.after == 0 || tag.after < floor || find(session, tag.after) != nullptr;
   return {in_order || QUORATE_BROKEN("N7_after") ? Verdict::kRun : Verdict::kOutOfOrder};
 }
 
-bool SessionTable::has_room(const Tag& tag, const Session* session, std::string_view user) const {
+bool SessionTable::has_room(const Tag& tag, const Session* session, std::string_view user,
+                            bool powerless) const {
   const bool known = session != nullptr;
-  constexpr std::size_t kReserves = 8;
   const bool oldest = tag.sequence <= std::max<Sequence>(tag.floor, 1);
-  if ((known || sessions_.size() < limits_.sessions) && bytes_ <= (oldest ? 2 : 1) * limits_.bytes)
+  if (!powerless && (known || sessions_.size() < limits_.sessions) &&
+      bytes_ <= (oldest ? 2 : 1) * limits_.bytes)
     return true;
-  const auto found = usages_.find(known && !session->user->first.empty() ? session->user->first : user);
+  const std::size_t shares = powerless ? 256 : 8;
+  const auto found = usages_.find(user);
   const Usage usage = found == usages_.end() ? Usage() : found->second;
-  return (known || usage.sessions < limits_.sessions / kReserves) && usage.bytes < limits_.bytes / kReserves;
+  return (known || usage.sessions < limits_.sessions / shares) && usage.bytes < limits_.bytes / shares;
+}
+
+bool SessionTable::has_owner(SessionId id) const {
+  const auto found = sessions_.find(id);
+  return found != sessions_.end() && !found->second.user->first.empty();
 }
 
 void SessionTable::enrol(Session& session, std::string_view user) {
@@ -71,9 +83,12 @@ void SessionTable::store(SessionId id, Sequence floor, Stamp stamp, StoredReply 
                          std::string_view user) {
   const auto [entry, fresh] = sessions_.try_emplace(id);
   Session& session = entry->second;
-  if (fresh || (session.user->first.empty() && !user.empty())) {
-    if (!fresh) strike_off(session);
+  if (fresh) {
     enrol(session, user);
+  } else if (!user.empty() && user != session.user->first) {
+    const bool disputed = !session.user->first.empty();
+    strike_off(session);
+    enrol(session, disputed ? kNobody : user);
   }
   session.floor = std::max(session.floor, floor);
   session.stamp = std::max(session.stamp, stamp);

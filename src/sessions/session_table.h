@@ -37,7 +37,7 @@ struct Session {
   std::deque<StoredReply> replies;  // By rising sequence number, none below the floor.
   std::size_t bytes = 0;
   int idle_sweeps = 0;
-  // Only the primary that ran its requests knows their user. Elsewhere the name is empty.
+  // Whose it is. The name is empty only if release 0.2.0 began it, until its next write.
   Usages::iterator user;
 };
 
@@ -57,6 +57,7 @@ class SessionTable {
     kForgotten,   // It may have run.
     kOutOfOrder,  // The write that it must follow has not run.
     kFull,
+    kForeign,  // The session is another user's.
   };
   struct Judgement {
     Verdict verdict;
@@ -67,9 +68,11 @@ class SessionTable {
   SessionTable(SessionTable&&) = default;
   SessionTable& operator=(SessionTable&&) = default;
 
-  Judgement judge(const Tag& tag, std::string_view user = {}) const;
+  // A `powerless` user can store only errors, and gets little room for them.
+  Judgement judge(const Tag& tag, std::string_view user = {}, bool powerless = false) const;
 
-  // Raises the session's floor and stamp, and keeps the reply unless its sequence number is 0.
+  // Raises the session's floor and stamp, and keeps the reply unless its sequence number is 0. A session that
+  // two users claim, as on two shards whose tables merge, is of no use to either.
   void store(SessionId id, Sequence floor, Stamp stamp, StoredReply reply, std::string_view user = {});
   // Raises the horizon to `stamp`, and forgets the session unless it has a higher one.
   void forget(SessionId id, Stamp stamp);
@@ -83,11 +86,12 @@ class SessionTable {
   std::vector<SessionId> sweep(int patience);
 
   const std::map<SessionId, Session>& sessions() const { return sessions_; }
+  bool has_owner(SessionId id) const;
   Stamp horizon() const { return horizon_; }
   std::size_t bytes() const { return bytes_; }
 
  private:
-  bool has_room(const Tag& tag, const Session* session, std::string_view user) const;
+  bool has_room(const Tag& tag, const Session* session, std::string_view user, bool powerless) const;
   void enrol(Session& session, std::string_view user);
   void strike_off(Session& session);
   void release(Session& session, const StoredReply& reply);

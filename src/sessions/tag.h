@@ -18,6 +18,8 @@ using Stamp = std::uint64_t;
 
 // A request's sequence number is less than this far above its session's floor.
 inline constexpr Sequence kMaxUnsettled = 65536;
+// No request has this sequence number. In the stream, the "reply" under it is the name of the session's user.
+inline constexpr Sequence kOwnerSequence = UINT64_MAX;
 // What a shard's answer begins with when it is the request's own reply, and so final.
 inline constexpr std::string_view kFinalReply = "*1\r\n";
 
@@ -56,7 +58,8 @@ struct Tag {
 
   bool valid() const {
     const bool in_window = sequence == 0 || sequence < floor || sequence - floor < kMaxUnsettled;
-    return session != 0 && in_window && (slot < kSlotCount || slot >= kFirstShard);
+    return session != 0 && sequence != kOwnerSequence && in_window &&
+           (slot < kSlotCount || slot >= kFirstShard);
   }
 };
 

@@ -138,7 +138,8 @@ def test_whoever_may_not_change_one_node_may_not_change_them_all(make_cluster):
 
 @pytest.mark.parametrize("fault", ["pause", "kill"])
 def test_a_password_that_was_removed_gains_nothing_at_a_node_that_was_away(make_cluster, folder, fault):
-    cluster = make_cluster(shards=1)
+    # With no password for `default`, a client whose login is refused would go on with every right.
+    cluster = make_cluster(shards=1, env={"QUORATE_PASSWORD": "root"})
     old, new = write(folder / "old", "old"), write(folder / "fresh", "new")
     cluster.run("user", cluster.address, "app", "on ~* +@all", "--add-password-file", old)
     cluster.call("SET", "k", "secret")
@@ -178,14 +179,14 @@ def test_an_operator_gets_into_a_node_that_comes_back_alone(make_cluster, folder
         assert client.call("ACL", "WHOAMI") == "ops"
 
 
-def test_a_replica_that_missed_a_change_without_knowing_serves_no_removed_password(make_cluster, folder):
+def test_a_replica_that_missed_a_change_without_knowing_serves_no_key_by_the_old_rules(make_cluster, folder):
     cluster = make_cluster(shards=1)
     cluster.run(
         "user", cluster.address, "app", "on ~* +@all", "--add-password-file", write(folder / "p", "old")
     )
     cluster.call("SET", "k", "secret")
     primary, told, missed = cluster.copies()
-    change = ("ACL", "SHARE", "app", 2, "SET", "on", ">new", "~*", "+@all")
+    change = ("ACL", "SHARE", "app", 2, "SET", "on", ">new", "~other", "+@all")
     with Connection(missed.host, missed.port) as client:
         assert client.call("AUTH", "app", "old") == client.call("READONLY") == "OK"
         assert client.call("GET", "k") == "secret"

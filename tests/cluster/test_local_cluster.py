@@ -96,6 +96,23 @@ def test_supervisor_restarts_crashed_and_frozen_nodes(home, port):
     assert not any(answers(port + index) for index in range(3))
 
 
+def test_supervisor_restarts_a_frozen_node_after_the_password_has_changed(folder, home, port):
+    password = folder / "password"
+    password.write_text("old")
+    up_one_shard(home, port, "--supervise", f"--set=password-file={password}")
+    password.write_text("new")
+    quorate("reload", f"127.0.0.1:{port}", env={"QUORATE_PASSWORD": "old"})
+    for fault in signal.SIGKILL, signal.SIGSTOP:
+        old = nodes(home)[1]
+        os.kill(old["pid"], fault)
+        wait_until(lambda old=old: nodes(home)[1]["pid"] != old["pid"])
+        quorate("wait", f"127.0.0.1:{old['port']}", env={"QUORATE_PASSWORD": "new"})
+        with Connection("127.0.0.1", old["port"], 30, "new") as client:
+            wait_until(
+                lambda client=client: "NOAUTH" in client.call("INFO", "errorstats"), "the supervisor's ping"
+            )
+
+
 def test_a_failed_start_says_why_and_leaves_nothing_running(home, port):
     with socket.create_server(("127.0.0.1", port + 1)):
         failed = up_one_shard(home, port, check=False)

@@ -35,6 +35,14 @@ def test_pytest(tmp_path, source):
     assert developer == 0 and ci != 0
 
 
+def test_an_expected_failure_is_no_skip(tmp_path):
+    shutil.copy(ROOT / "tests" / "conftest.py", tmp_path)
+    (tmp_path / "test_open.py").write_text("import pytest\n@pytest.mark.xfail\ndef test_x(): assert False\n")
+    command = [sys.executable, "-m", "pytest", "-c", ROOT / "pyproject.toml", tmp_path]
+    done = subprocess.run(command, env=os.environ | {"QUORATE_NO_SKIPS": "1"}, capture_output=True, text=True)
+    assert done.returncode == 0 and "1 xfailed" in done.stdout
+
+
 @pytest.mark.parametrize(
     ("script", "in_ci"),
     [("true", 0), ("exit 77", 1), ("echo '[  SKIPPED ] A.B'", 1), ("echo YOU HAVE 1 DISABLED TEST", 1)],

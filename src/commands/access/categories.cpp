@@ -53,7 +53,8 @@ constexpr Category kCategories[] = {
     {"blocking", data_with<kBlocking>},
     {"dangerous", [](const Command& c) { return c.has(kAdmin | kDangerous); }},
     {"connection", in_group<Group::kConnection>},
-    {"transaction", in_group<Group::kTransactions>},
+    // Rules from Redis grant this to users who only read, so it leaves out ONCE, which writes a key.
+    {"transaction", [](const Command& c) { return in_group<Group::kTransactions>(c) && !c.has(kWrite); }},
     {"scripting", in_group<Group::kScripting>},
 };
 

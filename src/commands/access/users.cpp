@@ -202,6 +202,7 @@ std::optional<std::string> Users::apply(std::string_view name, Args rules) {
                         : fmt::format("Error in ACL SETUSER modifier {}: {}", &rule - rules.data() + 1, why);
   }
   user.unrestricted = is_unrestricted(user);
+  user.powerless = std::ranges::count(user.commands, true) == 0;
   *users_.emplace(name, std::make_shared<User>()).first->second = std::move(user);
   return std::nullopt;
 }
@@ -294,6 +295,13 @@ std::optional<Denial> Users::check(const User& user, const Command& command, Arg
     }
   }
   if (command.group == Group::kPubSub) return check_channels(user, command, args);
+  if (const std::size_t at = command.keys.inner_at; at != 0 && at < args.size()) {
+    // The inner command's "keys" may be channels.
+    const Command* const inner = table_.find(args.subspan(at));
+    if (inner != nullptr && inner->has(kChannels) && inner->accepts(args.size() - at))
+      return may_use_key(user, args[1], true) ? check(user, *inner, args.subspan(at))
+                                              : Denial{"key", args[1]};
+  }
   std::optional<Denial> denial;
   table_.for_each_key(command, args, [&](std::string_view key) {
     if (!denial && !may_use_key(user, key, command.has(kWrite))) denial = {"key", key};

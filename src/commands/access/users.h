@@ -38,6 +38,7 @@ struct User {
   std::vector<KeyPattern> keys;
   std::vector<std::string> channels;
   bool unrestricted = false;  // Follows from the rest, and spares the checks.
+  bool powerless = true;      // Likewise: it may run no command.
   bool erased = false;
 };
 

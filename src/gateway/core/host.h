@@ -51,6 +51,7 @@ class Host {
   virtual Instant now() = 0;
   // Output may be queued at once. A failure comes later, as on_broken().
   virtual Socket& dial(const Address& node, SocketUser& user) = 0;
+  virtual std::uint64_t entropy() = 0;  // No one can guess it from earlier ones.
   virtual void warn(std::string_view line) = 0;
 
  protected:

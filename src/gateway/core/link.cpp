@@ -11,6 +11,7 @@ namespace quorate::gateway {
 namespace {
 
 constexpr Duration kGreetingTime = 2s;
+constexpr int kProbeAndGreetings = 3;
 constexpr Duration kComplainEvery = 5s;
 
 }  // namespace
@@ -53,13 +54,22 @@ Link::Link(Dialler& dialler, Address node, std::shared_ptr<Login> login, resp::P
       node_(std::move(node)),
       login_(std::move(login)),
       password_(login_->password_for_links()),
+      protocol_(protocol),
+      watches_(watches),
       socket_(&dialler.host.dial(node_, *this)),
       heard_at_(dialler.host.now()) {
   dialler_.open_links[number_] = this;
-  const std::string_view version = protocol == resp::Protocol::kResp3 ? "3" : "2";
+  // A node that wants TLS hangs up on this, and so the password is never sent to it in the clear.
+  const bool probes = !dialler_.cluster && !login_->user.empty();
+  greetings_left_ = probes ? kProbeAndGreetings : kProbeAndGreetings - 1;
+  probes ? send({"HELLO"}) : greet();
+}
+
+void Link::greet() {
+  const std::string_view version = protocol_ == resp::Protocol::kResp3 ? "3" : "2";
   login_->user.empty() ? send({"HELLO", version}) : send({"HELLO", version, "AUTH", login_->user, password_});
-  watches ? send({"GATEWAY", "HELLO", dialler_.gateway_id, "WATCH"})
-          : send({"GATEWAY", "HELLO", dialler_.gateway_id});
+  watches_ ? send({"GATEWAY", "HELLO", dialler_.gateway_id, "WATCH"})
+           : send({"GATEWAY", "HELLO", dialler_.gateway_id});
 }
 
 bool Link::slow_to_greet(Instant now) const { return !ready() && now > heard_at_ + kGreetingTime; }
@@ -95,6 +105,7 @@ std::size_t Link::on_input(std::string_view bytes) {
 }
 
 void Link::take_greeting(std::string_view reply) {
+  if (greetings_left_ == kProbeAndGreetings) return --greetings_left_, greet();
   if (reply.starts_with('-')) {
     const bool denied = resp::access_denied(reply);
     if (denied) std::erase(login_->passwords, password_);

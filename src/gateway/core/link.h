@@ -108,6 +108,7 @@ class Link : SocketUser {
   void on_broken(std::string_view why) override;
   void note_hang_up();
   void forget_socket();
+  void greet();
   void take_greeting(std::string_view reply);
 
   Dialler& dialler_;
@@ -115,8 +116,10 @@ class Link : SocketUser {
   const Address node_;
   const std::shared_ptr<Login> login_;
   const std::string password_;
+  const resp::Protocol protocol_;
+  const bool watches_;
   Socket* socket_;
-  int greetings_left_ = 2;
+  int greetings_left_;
   bool garbled_ = false;
   Instant heard_at_;
   resp::ReplyScanner scanner_;

@@ -2,13 +2,18 @@
 
 #include <algorithm>
 
+#include "resp/errors.h"
+
 namespace quorate::gateway {
 namespace {
 
-// An acceptance spares later clients the wait, and one of them has it checked again in the background.
+// That the nodes need no password spares later clients the wait, and one of them has it checked again in the
+// background.
 constexpr Duration kTrustedFor = 10s;
 constexpr Duration kCheckAgainAfter = 1s;
 constexpr Duration kLongestPause = 400ms;
+constexpr Duration kKeepIdle = 1s;
+constexpr std::size_t kMaxIdle = 8;
 constexpr std::size_t kMaxChecksAtOnce = 64;
 constexpr std::size_t kMaxLoginsCompared = 8;  // With a new one of the same user.
 constexpr std::size_t kMaxPasswords = 4;
@@ -27,38 +32,56 @@ void add_password(Login& login, const std::string& password) {
 class Logins::Attempt final : public Link {
  public:
   Attempt(Logins& logins, Check& check)
-      : Link(logins.dialler_, check.node ? *check.node : logins.directory_.some_node(),
+      : Link(logins.dialler_, logins.node_to_ask(check),
              std::make_shared<Login>(Login{check.login->user, check.login->password}),
              resp::Protocol::kResp2),
         logins_(logins),
-        check_(check) {}
+        check_(&check) {}
+
+  void ask_again(Check& check) {
+    check_ = &check;
+    send({"AUTH", check.login->user, check.login->password});
+  }
 
  private:
+  void conclude(std::string_view refusal) {
+    logins_.conclude(*std::exchange(check_, nullptr), refusal, this);
+  }
+
   // A default user who has no password accepts every one. RESET logs the link out unless that is so.
   void on_ready() override {
-    if (check_.login->user != "default") return logins_.conclude(check_, "");
+    if (check_->login->user != "default") return conclude("");
     send({"RESET"});
     send({"HELLO"});
+    replies_to_reset_ = 2;
   }
   void on_reply(std::string_view reply) override {
-    if (!std::exchange(was_reset_, true)) return;
-    check_.login->needs_no_password = !reply.starts_with('-');
-    logins_.conclude(check_, "");
+    const bool accepted = !reply.starts_with('-');
+    if (check_ == nullptr) return close();
+    if (replies_to_reset_ > 0) {
+      if (--replies_to_reset_ > 0) return;
+      check_->login->needs_no_password = accepted;
+      return conclude("");
+    }
+    if (accepted) return on_ready();
+    resp::access_denied(reply) ? conclude(error_text(reply)) : close();
   }
   void on_lost(std::string_view why, bool denied) override {
+    if (check_ == nullptr) return;
     if (denied) {
-      logins_.conclude(check_, check_.login->user.empty() ? "NOAUTH Authentication required." : why);
-    } else if (check_.node) {
-      logins_.conclude(check_, kNoNode);
+      conclude(check_->login->user.empty() ? "NOAUTH Authentication required." : why);
+    } else if (check_->node) {
+      conclude(kNoNode);
     }
   }
 
   Logins& logins_;
-  Check& check_;
-  bool was_reset_ = false;
+  Check* check_;  // Null while it is idle.
+  int replies_to_reset_ = 0;
 };
 
-Logins::Logins(Dialler& dialler, Directory& directory) : dialler_(dialler), directory_(directory) {}
+Logins::Logins(Dialler& dialler, const ShardMap& map, Directory& directory)
+    : dialler_(dialler), map_(map), directory_(directory) {}
 
 Logins::~Logins() = default;
 
@@ -76,21 +99,47 @@ std::shared_ptr<Login> Logins::find(std::string_view user, std::string_view pass
 bool Logins::judge(const std::shared_ptr<Login>& login, Instant since) {
   if (login->judged_at >= since) return true;
   const Instant now = dialler_.host.now();
-  const bool fresh = login->accepted() && now < login->judged_at + kCheckAgainAfter;
+  const bool open_door = login->user.empty() && login->accepted();
+  const bool fresh = open_door && now < login->judged_at + kCheckAgainAfter;
   if (!fresh && !login->being_checked) {
     login->being_checked = true;
     checks_.push_back({login, now + dialler_.options.hold_time});
   }
-  return login->accepted() && now < login->judged_at + kTrustedFor;
+  return open_door && now < login->judged_at + kTrustedFor;
 }
 
-void Logins::conclude(Check& check, std::string_view refusal) {
+bool Logins::leads(const Address& node) const {
+  return std::ranges::any_of(map_.active(), [&](ShardIndex shard) { return map_[shard].primary == node; });
+}
+
+// A change of users is complete only when every primary has it, while another node may have been away.
+Address Logins::node_to_ask(const Check& check) {
+  if (check.node) return *check.node;
+  const auto& shards = map_.active();
+  if (shards.empty() || check.pause == kLongestPause) return directory_.some_node();
+  return map_[check.began == kNever ? map_.home() : shards[asked_++ % shards.size()]].primary;
+}
+
+std::unique_ptr<Logins::Attempt> Logins::attempt(Check& check) {
+  if (idle_.empty() || check.began != kNever || check.node || check.login->user.empty())
+    return std::make_unique<Attempt>(*this, check);
+  std::unique_ptr<Attempt> link = std::move(idle_.back());
+  idle_.pop_back();
+  link->ask_again(check);
+  return link;
+}
+
+void Logins::conclude(Check& check, std::string_view refusal, const Attempt* answered) {
   check.done = true;
   if (refusal.empty() && !check.elder && !check.login->accepted()) compare_with_others(check.login);
   check.login->being_checked = false;
-  check.login->judged_at = dialler_.host.now();
+  check.login->judged_at = answered != nullptr ? check.began : dialler_.host.now();
   check.login->refusal = refusal;
-  for (std::unique_ptr<Attempt>& attempt : check.attempts) dialler_.retire(std::move(attempt));
+  for (std::unique_ptr<Attempt>& attempt : check.attempts) {
+    const bool keep = attempt.get() == answered && attempt->ready() && idle_.size() < kMaxIdle &&
+                      !check.login->user.empty();
+    keep ? idle_.push_back(std::move(attempt)) : dialler_.retire(std::move(attempt));
+  }
   if (check.node && !refusal.empty() && refusal != kNoNode) throw_out(*check.elder);
   if (check.node || !refusal.empty()) return;
   if (!check.elder) return directory_.offer(check.login);
@@ -150,6 +199,9 @@ Instant Logins::turn(Instant now) {
                        .elder = login,
                        .node = node});
   }
+  std::erase_if(idle_, [&](const std::unique_ptr<Attempt>& link) {
+    return !link->ready() || now > link->heard_at() + kKeepIdle || !leads(link->node());
+  });
   Instant due = kNever;
   std::size_t running = 0;
   for (Check& check : checks_) {
@@ -163,7 +215,9 @@ Instant Logins::turn(Instant now) {
     if (++running > kMaxChecksAtOnce) continue;
     if (now >= check.next_attempt) {
       std::erase_if(check.attempts, [&](const auto& attempt) { return attempt->slow_to_greet(now); });
-      check.attempts.push_back(std::make_unique<Attempt>(*this, check));
+      check.attempts.push_back(attempt(check));
+      // Whoever has asked by this microsecond is served.
+      check.began = std::min(check.began, dialler_.host.now() + 1us);
       check.next_attempt = check.node ? kNever : now + check.pause;
       check.pause = std::min(2 * check.pause, kLongestPause);
     }

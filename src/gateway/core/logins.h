@@ -10,13 +10,13 @@ namespace quorate::gateway {
 
 class Logins {
  public:
-  Logins(Dialler& dialler, Directory& directory);
+  Logins(Dialler& dialler, const ShardMap& map, Directory& directory);
   ~Logins();
 
   // Clients with the same name and password share one.
   std::shared_ptr<Login> find(std::string_view user, std::string_view password);
   // Whether the login has a judgement that is good enough for a client that first asked at `since`. If not,
-  // one comes in a later turn.
+  // one comes in a later turn. A password may have just been removed, so a node must be asked after that.
   bool judge(const std::shared_ptr<Login>& login, Instant since);
 
   std::size_t being_checked() const { return checks_.size(); }
@@ -29,6 +29,7 @@ class Logins {
   struct Check {
     std::shared_ptr<Login> login;
     Instant deadline;
+    Instant began = kNever;
     Instant next_attempt = Instant::min();
     Duration pause = 25ms;
     std::vector<std::unique_ptr<Attempt>> attempts;
@@ -40,16 +41,23 @@ class Logins {
     std::optional<Address> node;
   };
 
-  void conclude(Check& check, std::string_view refusal);
+  Address node_to_ask(const Check& check);
+  bool leads(const Address& node) const;
+  std::unique_ptr<Attempt> attempt(Check& check);
+  void conclude(Check& check, std::string_view refusal, const Attempt* answered = nullptr);
   void compare_with_others(const std::shared_ptr<Login>& newcomer);
   void throw_out(Login& login);
   void search_for_directory(Instant now);
 
   Dialler& dialler_;
+  const ShardMap& map_;
   Directory& directory_;
   std::map<std::pair<std::string, std::string>, std::weak_ptr<Login>> known_;
   std::size_t known_when_pruned_ = 0;
   std::list<Check> checks_;
+  // Links that have lately answered, so that clients which come and go do not cost a connection each.
+  std::vector<std::unique_ptr<Attempt>> idle_;
+  std::size_t asked_ = 0;
   Instant next_search_ = Instant::min();
 };
 

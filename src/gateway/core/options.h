@@ -15,7 +15,7 @@ struct Options {
   // Its own login, for reading the map. Without one it borrows a client's.
   std::string user;
   std::string password;
-  std::uint64_t seed = 1;         // Of its id and its sessions' ids, so it must differ in each run.
+  std::uint64_t seed = 1;         // Of its id, so it must differ in each run.
   std::uint64_t unix_millis = 0;  // When the core is made.
   std::string version;
 

@@ -37,13 +37,12 @@ void store_reads_before(const Request& write) {
 
 }  // namespace
 
-Forwarder::Forwarder(Dialler& dialler, const ShardMap& map, Directory& directory, std::uint64_t seed)
+Forwarder::Forwarder(Dialler& dialler, const ShardMap& map, Directory& directory)
     : dialler_(dialler),
       options_(dialler.options),
       map_(map),
       directory_(directory),
       pool_(dialler, map, *this),
-      random_(seed),
       now_(dialler.host.now()),
       stamp_offset_(options_.unix_millis - to_millis(now_.time_since_epoch())) {}
 
@@ -135,7 +134,8 @@ bool Forwarder::try_send(Request& request) {
   progress.shard = shard;
   if (!links.backoff.failing()) return wait_or_give_up(request, false);
   request.trouble = links.failure;
-  if (links.denied && !progress.in_doubt) {
+  // A blocked command is in doubt whenever its link ends, and its client would take the silence for the wait.
+  if (links.denied && (!progress.in_doubt || request.carrier == Carrier::kBlocking)) {
     origin.denied = !request.pinned_node;
     return give_up(request), true;
   }
@@ -201,7 +201,7 @@ const std::shared_ptr<Session>& Forwarder::shared_session(Profile& profile, Shar
   if (shard >= profile.sessions.size()) profile.sessions.resize(map_.size());
   std::shared_ptr<Session>& session = profile.sessions[shard];
   if (!session || session->window() >= options_.session_window)
-    session = std::make_shared<Session>(random_.nonzero());
+    session = std::make_shared<Session>(dialler_.host.entropy() | 1);
   return session;
 }
 
@@ -210,7 +210,7 @@ void Forwarder::number(Request& request, ShardIndex shard) {
   if (request.carrier == Carrier::kShared) {
     request.session = shared_session(profile, shard);
   } else if (profile.free_sessions.empty()) {
-    request.session = std::make_shared<Session>(random_.nonzero());
+    request.session = std::make_shared<Session>(dialler_.host.entropy() | 1);
   } else {
     request.session = std::move(profile.free_sessions.back());
     profile.free_sessions.pop_back();

@@ -16,7 +16,7 @@ namespace quorate::gateway {
 
 class Forwarder final : LinkPool::User {
  public:
-  Forwarder(Dialler& dialler, const ShardMap& map, Directory& directory, std::uint64_t seed);
+  Forwarder(Dialler& dialler, const ShardMap& map, Directory& directory);
 
   // Gives the origin the links of this login and protocol, or with null takes them away. Its watch is lost.
   void assign(Origin& origin, const std::shared_ptr<Login>& login, resp::Protocol protocol);
@@ -104,7 +104,6 @@ class Forwarder final : LinkPool::User {
   const ShardMap& map_;
   Directory& directory_;
   LinkPool pool_;
-  Random random_;
   Instant now_;
   sessions::Stamp stamp_offset_;
 

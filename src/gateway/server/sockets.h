@@ -8,6 +8,7 @@
 #include "net/resolver.h"
 #include "net/stream.h"
 #include "net/tls.h"
+#include "os/entropy.h"
 
 namespace quorate::gateway {
 
@@ -33,6 +34,7 @@ class Sockets final : public Host {
 
   Instant now() override;
   Socket& dial(const Address& node, SocketUser& user) override;
+  std::uint64_t entropy() override { return os::entropy(); }
   void warn(std::string_view line) override;
 
  private:

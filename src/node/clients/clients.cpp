@@ -3,7 +3,9 @@
 #include <sys/socket.h>
 
 #include <algorithm>
+#include <ranges>
 
+#include "commands/access/users.h"
 #include "os/clock.h"
 #include "os/log.h"
 #include "os/socket.h"
@@ -60,16 +62,35 @@ Instant Clients::end_long_trials(Instant now) {
   return kNever;
 }
 
-bool Clients::may_run(Connection& client, const commands::Command* command) {
+// Users who may run nothing must not keep out those who may.
+void Clients::free_a_powerless_seat() {
+  const Instant now = os::now();
+  if (now < next_search_for_powerless_) return;
+  const auto found = std::ranges::find_if(open_, [](const auto& entry) {
+    const Connection& client = *entry.second;
+    return client.seat == Connection::Seat::kOrdinary && client.authenticated && client.user->powerless;
+  });
+  if (found != open_.end()) return drop(*found->second);
+  next_search_for_powerless_ = now + 1s;
+}
+
+bool Clients::may_run(Connection& client, const commands::Prepared* request) {
   using enum commands::Group;
+  if (!has_ordinary_seat() && client.authenticated && !client.user->powerless) free_a_powerless_seat();
   if (has_ordinary_seat()) {
     client.seat = Connection::Seat::kOrdinary;
     std::erase(past_limit_, &client);
     return true;
   }
+  if (request == nullptr) return false;
+  if (client.seat == Connection::Seat::kReserved)
+    return !request->slot || request->command->has(commands::kAdmin);
+  const commands::Command* const command = request->command;
   if (command == nullptr) return false;
   const bool operates = command->has(commands::kAdmin) || command->name.starts_with("quorate");
-  if (operates && client.authenticated) client.seat = Connection::Seat::kReserved;
+  if (operates && client.authenticated && request->fault == commands::Prepared::Fault::kNone &&
+      executor_.permits(client, *request))
+    client.seat = Connection::Seat::kReserved;
   return operates || command->has(commands::kNoAuth) || command->group == kCluster ||
          command->group == kServer;
 }
@@ -112,9 +133,18 @@ void Clients::shed(const Connection* spared) {
   std::vector<Connection*> largest_first;
   for (const auto& [id, client] : open_) largest_first.push_back(client.get());
   std::ranges::sort(largest_first, std::greater(), &Connection::counted_bytes);
+  // Those who have not logged in keep a small share at most, so that they cannot push out the others.
+  std::size_t strangers_bytes = 0;
+  for (Connection* client : largest_first | std::views::reverse) {
+    if (client->authenticated || client == spared) continue;
+    strangers_bytes += client->counted_bytes;
+    if (strangers_bytes > settings_.client_memory / 20)
+      close_for_memory(*client, "had not logged in, and client-memory is full");
+  }
   for (Connection* client : largest_first) {
     if (counted_bytes_ <= goal) break;
-    if (client != spared) close_for_memory(*client, "the most of any, and client-memory is full");
+    if (client != spared && client->state != Connection::State::kClosed)
+      close_for_memory(*client, "the most of any, and client-memory is full");
   }
 }
 

@@ -24,8 +24,9 @@ class Clients {
   // Whether add() may follow. Past the limit, this closes the connection that has been on trial longest.
   bool make_room();
   void add(std::unique_ptr<Connection> client, Instant now);
-  // For a client on trial. It gets a lasting seat if one is free or the command is an operator's.
-  bool may_run(Connection& client, const commands::Command* command);
+  // For a client past the limit. It gets an ordinary seat if one is free, and a reserved one for an
+  // operator's command that it has the right to run. A reserved seat serves no keys.
+  bool may_run(Connection& client, const commands::Prepared* request);
   // Counts a connection that is about to be closed because the node is full, and tells it so.
   void turn_away(int socket, bool silently);
   const ById& all() const { return open_; }
@@ -54,6 +55,7 @@ class Clients {
 
  private:
   bool has_ordinary_seat() const { return open_.size() - past_limit_.size() < limit(); }
+  void free_a_powerless_seat();
   Connection* longest_on_trial() const;
   void end_trial(Connection& client);
   Instant end_long_trials(Instant now);
@@ -74,6 +76,7 @@ class Clients {
   std::size_t counted_bytes_ = 0;  // Too high for clients whose output has left since they were counted.
   Instant next_idle_check_{};
   Instant next_stranger_check_{};
+  Instant next_search_for_powerless_{};
   Instant quiet_until_{};  // Limits the log of clients closed for memory.
 };
 

@@ -10,6 +10,7 @@
 #include "commands/session.h"
 #include "net/stream.h"
 #include "node/imports.h"
+#include "node/live/login_guard.h"
 #include "replication/export.h"
 #include "resp/request_parser.h"
 #include "serving/client.h"
@@ -64,7 +65,8 @@ struct Connection final : net::Stream, commands::Session, serving::Client {
   bool listed = false;       // On the dispatcher's list of those that wait.
   bool has_session = false;  // The executor knows it.
   Seat seat = Seat::kOrdinary;
-  serving::Need need;  // While parked.
+  LoginStake stake = LoginStake::kNone;  // Of its next request while doubted, and of its open transaction.
+  serving::Need need;                    // While parked.
   resp::RequestParser parser;
   Instant opened_at;
   Instant trusted_at;  // When it connected, or was last seen to be logged in.

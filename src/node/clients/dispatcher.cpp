@@ -21,6 +21,8 @@ constexpr Duration kTimePerClient = 1ms;
 constexpr Duration kTimePerTurn = 10ms;
 // With this much input waiting on the node, the socket is left unread, which slows the client down.
 constexpr std::size_t kReadAhead = 1 << 20;
+constexpr std::string_view kUnconfirmed =
+    "TRYAGAIN This node is out of touch with the cluster, and cannot tell whether your login still stands";
 
 // A web page can make a browser post commands to a node on its machine.
 bool is_http(const Prepared& request) {
@@ -86,9 +88,11 @@ std::size_t Dispatcher::on_input(Connection& client, std::string_view input) {
     stats_.client_bytes_in += consumed;
   }
   if (client.ending()) consumed = input.size();
-  // A congested client is still read, since many write a whole pipeline before they read any reply.
-  const bool stalled = client.state != State::kRunning && client.state != State::kCongested;
-  client.pause_reading(stalled && input.size() - consumed > kReadAhead);
+  // A congested client is still read, since many write a whole pipeline before they read any reply. A
+  // stranger has no such claim on memory.
+  const bool stalled =
+      client.state != State::kRunning && (client.state != State::kCongested || !client.authenticated);
+  client.pause_reading(stalled && input.size() - consumed > (client.authenticated ? kReadAhead : 0));
   if (client.is_open()) clients_.count(client, client.backlog() == 0 ? input.size() - consumed : 0);
   return consumed;
 }
@@ -153,7 +157,7 @@ bool Dispatcher::run(Connection& client, const Prepared& request) {
     fail(client, "ERR This port speaks the Redis protocol, and not HTTP beyond GET and HEAD");
     return true;
   }
-  if (client.seat == Connection::Seat::kOnTrial && !clients_.may_run(client, request.command)) [[unlikely]] {
+  if (client.seat != Connection::Seat::kOrdinary && !clients_.may_run(client, &request)) [[unlikely]] {
     ++stats_.connections_rejected;
     fail(client, Clients::kFull);
     return true;
@@ -161,6 +165,16 @@ bool Dispatcher::run(Connection& client, const Prepared& request) {
   commands::Need need = executor_.need(client, request);
   // A client that only ever picks replicas would never get as far as the primary's NOPERM.
   if (client.readonly && need.access == Access::kRead && !executor_.permits(client, request)) need = {};
+  if (!client.in_multi) client.stake = LoginStake::kNone;
+  if (const LoginStake stake = stake_in(client, request, need); stake != LoginStake::kNone) [[unlikely]] {
+    client.stake = std::max(client.stake, stake);
+    const LoginVerdict verdict = judge_login(client.stake, now_);
+    if (verdict == LoginVerdict::kWait) return wait(client, State::kDoubted), false;
+    if (verdict == LoginVerdict::kRefuse) {
+      client.need = {need.slot, need.access == Access::kWrite};
+      return refuse(client, request, kUnconfirmed), true;
+    }
+  }
   if (need.access != Access::kNone) {
     client.need = {need.slot, need.access == Access::kWrite};
     const serving::Decision decision = service_.admit(client, client.need, now_);
@@ -169,15 +183,20 @@ bool Dispatcher::run(Connection& client, const Prepared& request) {
       return false;
     }
     if (const auto* refusal = std::get_if<serving::Refusal>(&decision)) {
-      refuse(client, request, *refusal);
+      refuse(client, request, service_.router.error(*refusal));
       return true;
     }
-  } else if ((client.password != 0 || !client.authenticated) && !client.blocked && doubts_logins(now_)) {
-    wait(client, State::kDoubted);
-    return false;
   }
   execute(client, request, need);
   return true;
+}
+
+// EXEC has the stake of the commands that it runs, which may have been queued long before.
+LoginStake Dispatcher::stake_in(const Connection& client, const Prepared& request,
+                                const commands::Need& need) const {
+  if (client.blocked) return LoginStake::kNone;
+  if (client.in_multi && request.command != nullptr && request.command->name == "exec") return client.stake;
+  return stake_of(client, request, need.access != Access::kNone);
 }
 
 void Dispatcher::execute(Connection& client, const Prepared& request, const commands::Need& need) {
@@ -237,10 +256,10 @@ void Dispatcher::hold_messages(const replication::Barrier& barrier) {
   });
 }
 
-void Dispatcher::refuse(Connection& client, const Prepared& request, const serving::Refusal& refusal) {
+void Dispatcher::refuse(Connection& client, const Prepared& request, std::string_view error) {
   const std::size_t mark = client.out().size();
   const bool may_write = client.need.write || client.in_multi;
-  write_refusal(client, refusal);
+  write_error(client, error);
   executor_.refused(client, request);
   apply_reply_mode(client, mark);
   // Only WAIT can tell a client that gets no replies.
@@ -249,8 +268,11 @@ void Dispatcher::refuse(Connection& client, const Prepared& request, const servi
 }
 
 void Dispatcher::write_refusal(Connection& client, const serving::Refusal& refusal) {
-  const std::string error = service_.router.error(refusal);
-  ++executor_.errors()[error.substr(0, error.find(' '))];
+  write_error(client, service_.router.error(refusal));
+}
+
+void Dispatcher::write_error(Connection& client, std::string_view error) {
+  ++executor_.errors()[std::string(error.substr(0, error.find(' ')))];
   resp::Writer(client.out()).error(error);
 }
 

@@ -30,8 +30,8 @@ class Dispatcher {
   std::function<std::size_t(Connection&, std::string_view)> serve_http;
   // Takes the input of a READONLY client at a replica. Empty unless the primary is to answer its start.
   std::function<LateAnswer(Connection&, std::string_view, Instant)> forward_reads;
-  // Whether the node is about to learn of changes to users that it may have missed.
-  std::function<bool(Instant)> doubts_logins;
+  // What becomes of a request, given that the node may have missed changes to users.
+  std::function<LoginVerdict(LoginStake, Instant)> judge_login;
 
   // Sends what the executor has published once the barrier is passed.
   void hold_messages(const replication::Barrier& barrier);
@@ -60,6 +60,7 @@ class Dispatcher {
   static constexpr std::size_t kBatch = 32;
   // A client with this much output unsent runs nothing more until some has left.
   static constexpr std::size_t kMaxUnsent = 1 << 20;
+  static constexpr std::size_t kMaxUnsentToStranger = 4 << 10;
   // With this much of all clients' messages held, so does a client that has replies held.
   static constexpr std::size_t kMaxHeldMessages = 32 << 20;
 
@@ -72,10 +73,13 @@ class Dispatcher {
   void execute(Connection& client, const commands::Prepared& request, const commands::Need& need);
   void run_woken();
   bool is_congested(const Connection& client) const {
-    return client.unsent() > kMaxUnsent ||
+    return client.unsent() > (client.authenticated ? kMaxUnsent : kMaxUnsentToStranger) ||
            (replies_.message_bytes() > kMaxHeldMessages && client.has_held_replies());
   }
-  void refuse(Connection& client, const commands::Prepared& request, const serving::Refusal& refusal);
+  LoginStake stake_in(const Connection& client, const commands::Prepared& request,
+                      const commands::Need& need) const;
+  void refuse(Connection& client, const commands::Prepared& request, std::string_view error);
+  void write_error(Connection& client, std::string_view error);
   void record_time(const Connection& client, const commands::Prepared& request, bool did_little);
   void apply_reply_mode(Connection& client, std::size_t mark);
   void withhold_reply(Connection& client, std::size_t size, LateAnswer ready);

@@ -120,7 +120,9 @@ std::optional<Instant> Dispatcher::poll(Connection& client) {
     case State::kCongested:
       return is_congested(client) ? std::optional(kNever) : std::nullopt;
     case State::kDoubted:
-      return doubts_logins(now_) ? std::optional(now_ + kAskAboutLoginsEvery) : std::nullopt;
+      return judge_login(client.stake, now_) == LoginVerdict::kWait
+                 ? std::optional(now_ + kAskAboutLoginsEvery)
+                 : std::nullopt;
     case State::kParked:
       return poll_parked(client);
     case State::kDeferred:

@@ -142,10 +142,8 @@ void getname(Call& call) {
   call.session.name.empty() ? call.reply.null() : call.reply.bulk(call.session.name);
 }
 
-bool is_label(std::string_view text) { return text.size() <= 1024 && is_printable_word(text); }
-
 void setname(Call& call) {
-  if (!is_label(call[2]))
+  if (!is_printable_word(call[2]))
     return call.fail("ERR Client names cannot contain spaces, newlines or special characters.");
   call.session.name = call[2];
   call.reply.ok();
@@ -155,7 +153,7 @@ void setinfo(Call& call) {
   const bool name = call.is(2, "lib-name");
   if (!name && !call.is(2, "lib-ver"))
     return call.fail(fmt::format("ERR Unrecognized option '{}'", call[2].substr(0, 64)));
-  if (!is_label(call[3]))
+  if (!is_printable_word(call[3]))
     return call.fail(fmt::format("ERR {} cannot contain spaces, newlines or special characters.", call[2]));
   Connection::Extras& extras = client_of(call).extras();
   (name ? extras.library_name : extras.library_version) = call[3];

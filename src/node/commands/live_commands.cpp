@@ -2,6 +2,7 @@
 // of ACL, so that whoever may not use ACL cannot change a user.
 #include <fmt/core.h>
 
+#include "commands/parts.h"
 #include "node/commands/families.h"
 #include "node/live/reloader.h"
 
@@ -33,7 +34,11 @@ void refuse_lockout(const Call& call, const std::string& rules) {
   Users trial = call.executor.users().fresh();
   trial.define(call[2], rules);
   const auto user = trial.find(call[2]);
-  if (!user || !user->enabled || trial.check(*user, call.command, call.args))
+  const auto denied = [&](std::string_view name) {
+    return trial.check(*user, *call.executor.parts().table.find_full_name(name), call.args).has_value();
+  };
+  constexpr std::string_view kToolSends[] = {"quorate|status", "quorate|node", "acl|shared", "acl|share"};
+  if (!user || !user->enabled || std::ranges::any_of(kToolSends, denied))
     throw std::runtime_error("that would lock you out; make the change as another user");
 }
 

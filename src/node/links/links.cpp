@@ -1,5 +1,7 @@
 #include "node/links/links.h"
 
+#include <set>
+
 #include "net/stream.h"
 #include "net/tls.h"
 #include "os/clock.h"
@@ -148,6 +150,27 @@ void Links::set_cluster(ClusterId cluster, ProtocolLevel level, const NodeId& se
   if (std::exchange(cluster_, cluster) == cluster) return;
   for (const LinkId id : std::vector(unproven_)) {
     if (Link* link = find(id)) link->offer_backlog();
+  }
+}
+
+void Links::use_secrets(std::span<const std::string> secrets) {
+  signer_.use_secrets(secrets);
+  if (std::exchange(secrets_accepted_, secrets.size()) <= secrets.size()) return;
+  lapsed_.clear();
+  for (const auto& [id, link] : links_) {
+    if (link->stage == Link::Stage::kProven) lapsed_.push_back(id);
+  }
+}
+
+void Links::close_lapsed(const cluster::Routing& routing) {
+  std::erase_if(lapsed_, [&](LinkId id) { return find(id) == nullptr; });
+  if (lapsed_.empty()) return;
+  std::set<NodeId> live;
+  for (const cluster::Routing::Node& node : routing.nodes) {
+    if (!node.failed) live.insert(node.id);
+  }
+  for (const LinkId id : lapsed_) {
+    if (Link* const link = find(id); link != nullptr && !live.contains(link->peer_id)) lose(*link);
   }
 }
 

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/protocol.h"
+#include "cluster/routing.h"
 #include "net/listener.h"
 #include "net/resolver.h"
 #include "net/signer.h"
@@ -44,7 +45,10 @@ class Links {
 
   void set_user(Purpose purpose, LinkUser& user) { users_[static_cast<std::size_t>(purpose)] = &user; }
   void set_cluster(ClusterId cluster, ProtocolLevel level, const NodeId& self);
-  void use_secrets(std::span<const std::string> secrets) { signer_.use_secrets(secrets); }
+  void use_secrets(std::span<const std::string> secrets);
+  // Closes each link that may have been opened with a secret which is now dropped, unless its peer is a live
+  // node. One that lacks the new secret cannot stay so.
+  void close_lapsed(const cluster::Routing& routing);
   // Keeps an idle replication link to each of these nodes, so that connect() need not wait for a handshake.
   void stand_by(const std::vector<Address>& nodes);
 
@@ -99,6 +103,8 @@ class Links {
   NodeId self_;
   ProtocolLevel level_ = kFirstProtocolLevel;  // In force.
   std::array<LinkUser*, kPurposeNames.size()> users_{};
+  std::size_t secrets_accepted_ = 1;
+  std::vector<LinkId> lapsed_;
   LinkId last_id_;
   absl::flat_hash_map<LinkId, std::unique_ptr<Link>> links_;
   std::vector<LinkId> unproven_;

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "base/login_lease.h"
+#include "commands/keys/digest.h"
 #include "os/log.h"
 #include "os/text_file.h"
 
@@ -12,7 +14,11 @@ using Kind = SharedValue::Kind;
 
 constexpr Duration kLookAtFollowersEvery = 250ms;
 constexpr Duration kTimeToCompare = 1s;
+constexpr Duration kLongestDelay = 1s;  // Of a request that runs whether or not the users are confirmed.
+constexpr Duration kRefuseAfter = 3s;
 constexpr std::size_t kMaxNames = 2048;
+// A name that was deleted or reset is kept too, so that no node can bring it back.
+constexpr std::size_t kMaxNamesEver = 100'000;
 constexpr std::size_t kMaxNameBytes = 256;
 constexpr std::size_t kMaxValueBytes = 16 << 10;
 
@@ -33,6 +39,19 @@ std::string rules_of(const commands::Users& users, std::string_view name) {
   return user ? user->describe().substr(fmt::format("user {} ", name).size()) : "";
 }
 
+// The passwords that a change removes stay in its value as pairs of rules that cancel out, "#hash !hash". By
+// them `quorate user` tells a repeat of that change from a mistyped password.
+std::string removals_among(commands::Args rules, const commands::User* outcome) {
+  std::string pairs;
+  for (const std::string_view rule : rules) {
+    if (!rule.starts_with('<') && !rule.starts_with('!')) continue;
+    const std::string hash =
+        rule[0] == '<' ? commands::sha256_hex(rule.substr(1)) : std::string(rule.substr(1));
+    if (!outcome->password_hashes.contains(hash)) pairs += fmt::format("#{0} !{0} ", hash);
+  }
+  return pairs;
+}
+
 std::string title_of(const SharedValue& shared) {
   return fmt::format("{} {}", shared.kind == Kind::kUser ? "user" : "setting", shared.name);
 }
@@ -43,7 +62,7 @@ LiveConfig::LiveConfig(Settings& settings, commands::Executor& executor, Health&
                        const net::Loop& loop, const Folder& folder, Links& links,
                        std::function<void()> settings_changed)
     : store(loop, folder, links,
-            [this](const SharedValue& shared, bool late) {
+            [this](const SharedValue& shared, bool doubtful) {
               os::log_info("The cluster's {} is now {}", title_of(shared),
                            !shared.value                   ? "left to each node"
                            : shared.kind == Kind::kSetting ? *shared.value
@@ -54,7 +73,7 @@ LiveConfig::LiveConfig(Settings& settings, commands::Executor& executor, Health&
               if (shared.kind != Kind::kUser) return;
               // They may have been let in by a password that the cluster had already dropped.
               if (store.behind(os::now())) executor_.log_out(shared.name);
-              if (late) executor_.log_out_lapsed(shared.name);
+              if (doubtful) executor_.log_out_lapsed(shared.name);
             }),
       settings_(settings),
       initial_(settings),
@@ -92,14 +111,30 @@ SharedValue LiveConfig::checked(Kind kind, std::string_view name, std::optional<
     require(std::ranges::none_of(*words, spaced), "a pattern cannot hold a space");
     commands::Users trial = executor_.users().fresh();
     trial.define(name, *words);
-    shared.value = rules_of(trial, name);
+    shared.value = removals_among(*words, trial.find(name).get()) + rules_of(trial, name);
   }
   require(shared.value.value_or("").size() <= kMaxValueBytes,
           fmt::format("a value has {} bytes at most", kMaxValueBytes));
+  const std::vector<SharedValue>& all = store.values().all();
+  const SharedValue* const known = store.values().find(kind, shared.name);
+  require(!shared.in_use() || (known != nullptr && known->in_use()) ||
+              std::cmp_less(std::ranges::count_if(all, &SharedValue::in_use), kMaxNames),
+          fmt::format("the cluster keeps {} settings and users at most; delete some, or use the acl-file",
+                      kMaxNames));
   require(
-      store.values().all().size() < kMaxNames || store.values().find(kind, shared.name) != nullptr,
-      fmt::format("the cluster keeps {} settings and users at most; use the acl-file for more", kMaxNames));
+      known != nullptr || all.size() < kMaxNamesEver,
+      fmt::format("the cluster has had {} names, which is the most; use one of them again", kMaxNamesEver));
   return shared;
+}
+
+LoginVerdict LiveConfig::judge(LoginStake stake, Instant now) {
+  if (store.confirm(now - kLoginLease, now)) return LoginVerdict::kRun;
+  const Duration waited = store.unconfirmed_for(now);
+  if (stake == LoginStake::kSecrecy)
+    return waited < kRefuseAfter ? LoginVerdict::kWait : LoginVerdict::kRefuse;
+  if (waited < kLongestDelay && !store.isolated()) return LoginVerdict::kWait;
+  if (stake == LoginStake::kLogin) store.note_unconfirmed_login(now);
+  return LoginVerdict::kRun;
 }
 
 void LiveConfig::load_users(std::string_view password, bool dry_run) {

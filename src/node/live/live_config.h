@@ -8,6 +8,7 @@
 #include "commands/access/users.h"
 #include "commands/executor.h"
 #include "node/health.h"
+#include "node/live/login_guard.h"
 #include "node/live/shared_store.h"
 #include "node/settings/settings.h"
 #include "replication/shard_copy.h"
@@ -27,6 +28,8 @@ class LiveConfig {
   SharedValue checked(SharedValue::Kind kind, std::string_view name,
                       std::optional<commands::Args> words) const;
   std::string rules_in_files(std::string_view user) const;  // Empty if they have no such user.
+
+  LoginVerdict judge(LoginStake stake, Instant now);
 
   // Reads the ACL file again, and replaces all users. A `dry_run` only checks it.
   void load_users(std::string_view password, bool dry_run = false);

@@ -1,5 +1,7 @@
 #include "node/live/shared_store.h"
 
+#include <map>
+
 #include "os/entropy.h"
 
 namespace quorate::node {
@@ -9,7 +11,9 @@ namespace {
 constexpr Duration kShortestGap = 100ms;
 constexpr Duration kLongestGap = 5s;
 constexpr std::size_t kPeersWhenBehind = 8;
-constexpr Duration kTimeToCatchUp = 1s;
+constexpr Duration kTimeToConfirm = 1s;
+// A caller whose `since` moves with the clock finds the next confirmation ready.
+constexpr Duration kConfirmAheadBy = 500ms;
 constexpr Duration kSaveAgainAfter = 1s;
 constexpr std::size_t kMaxFrameBytes = 64 << 20;
 
@@ -32,6 +36,17 @@ struct SharedFile {
   QUORATE_FIELDS(values)
 };
 
+using Peer = cluster::Routing::Node;
+
+// So that a rack which is cut off does not hear mostly from itself.
+void deal_by_rack(std::vector<const Peer*>& peers, std::string_view own_rack) {
+  std::map<std::string_view, std::size_t> dealt{{own_rack, 1}};
+  std::vector<std::pair<std::size_t, const Peer*>> turns;
+  for (const Peer* peer : peers) turns.emplace_back(dealt[peer->rack]++, peer);
+  std::ranges::stable_sort(turns, {}, &decltype(turns)::value_type::first);
+  std::ranges::transform(turns, peers.begin(), &decltype(turns)::value_type::second);
+}
+
 }  // namespace
 
 SharedStore::SharedStore(const net::Loop& loop, const Folder& folder, Links& links, OnNews on_news)
@@ -48,11 +63,14 @@ SharedStore::SharedStore(const net::Loop& loop, const Folder& folder, Links& lin
   links.set_user(Purpose::kShared, *this);
 }
 
-void SharedStore::merge(const SharedValue& value, bool late) {
+void SharedStore::merge(const SharedValue& value) {
+  // A version that it has missed may have been a user's deletion.
+  const SharedValue* const known = values_.find(value.kind, value.name);
+  const bool skipped = value.version > (known == nullptr ? 0 : known->version) + 1;
   if (!values_.merge(value)) return;
   save_failure_.clear();
   save_again_at_ = {};
-  on_news_(value, late);
+  on_news_(value, skipped || doubts_logins());
 }
 
 Instant SharedStore::save(Instant now) {
@@ -86,9 +104,10 @@ void SharedStore::note_absence(const cluster::Routing& routing, Instant now) {
   const cluster::Routing::Node& self = routing.nodes[routing.self];
   const bool dropped = std::exchange(in_sync_, self.in_sync) && !self.in_sync;
   const bool stalled = now > std::exchange(ticked_at_, now) + kLongestTickGap;
-  if (!dropped && !stalled && !routing.isolated) return;
+  const bool moved = std::exchange(isolated_, routing.isolated) != routing.isolated;
+  if (!dropped && !stalled && !moved) return;
   behind_ = true;
-  catch_up_by_.reset();
+  wide_round_.reset();
   asked_ = agreed_ = 0;
   for (const LinkId link : std::exchange(dialled_, {})) links_.close(link);
   compare_gap_ = kShortestGap;
@@ -99,22 +118,57 @@ void SharedStore::note_absence(const cluster::Routing& routing, Instant now) {
 void SharedStore::compare(const cluster::Routing& routing, Instant now) {
   if (agreed_ > 0) behind_ = false;  // The others have had their time.
   for (const LinkId link : std::exchange(dialled_, {})) links_.close(link);
-  compare_at_ = now + random_.between(compare_gap_ / 2, compare_gap_);
+  const bool wide = behind_ || wants_confirmation(now);
+  compare_at_ = now + (behind_ || !wide ? random_.between(compare_gap_ / 2, compare_gap_) : kTimeToConfirm);
   compare_gap_ = std::min(2 * compare_gap_, kLongestGap);
 
-  std::vector<const cluster::Routing::Node*> peers;
-  for (const cluster::Routing::Node& node : routing.nodes) {
-    if (&node == &routing.nodes[routing.self] || node.failed) continue;
+  const Peer& self = routing.nodes[routing.self];
+  const auto is_mate = [&](const Peer* node) {
+    return self.in_sync && node->in_sync && node->shard == self.shard;
+  };
+  std::vector<const Peer*> peers;
+  for (const Peer& node : routing.nodes) {
+    if (&node == &self || (node.failed && !(wide && is_mate(&node)))) continue;
     peers.push_back(&node);
     std::swap(peers.back(), peers[random_.below(peers.size())]);
   }
-  if (!behind_ && !random_.chance(0.25)) std::ranges::partition(peers, &cluster::Routing::Node::in_sync);
-  peers.resize(std::min(peers.size(), behind_ ? kPeersWhenBehind : 1));
-  for (const cluster::Routing::Node* peer : peers)
+  if (wide) {
+    deal_by_rack(peers, self.rack);
+    std::ranges::stable_partition(peers, is_mate);
+  } else if (!random_.chance(0.25)) {
+    std::ranges::partition(peers, &Peer::in_sync);
+  }
+  peers.resize(std::min(peers.size(), wide ? kPeersWhenBehind : 1));
+  mates_awaited_.clear();
+  for (const Peer* peer : peers) {
     send(dialled_.emplace_back(links_.connect(peer->address, Purpose::kShared)), 0, false);
+    if (is_mate(peer)) mates_awaited_.push_back(dialled_.back());
+  }
   asked_ = peers.size();
   agreed_ = 0;
+  wide_round_ = wide ? std::optional(now) : std::nullopt;
   if (peers.empty()) behind_ = false;
+  if (wide && (peers.empty() || (self.in_sync && mates_awaited_.empty()))) note_confirmation(now);
+}
+
+bool SharedStore::confirm(Instant since, Instant now) {
+  if (indispensable_) return true;
+  const bool confirmed = confirmed_at_ >= since;
+  if (confirmed || now > wanted_until_) unconfirmed_since_ = kNever;
+  if (!confirmed) unconfirmed_since_ = std::min(unconfirmed_since_, now);
+  wanted_since_ = std::max(wanted_since_, std::min(now, since + kConfirmAheadBy));
+  wanted_until_ = now + kTimeToConfirm;
+  return confirmed;
+}
+
+bool SharedStore::wants_confirmation(Instant now) const {
+  return doubts_logins() || (confirmed_at_ < wanted_since_ && now < wanted_until_);
+}
+
+void SharedStore::note_confirmation(Instant since) {
+  confirmed_at_ = since;
+  unconfirmed_since_ = kNever;
+  wide_round_.reset();
 }
 
 void SharedStore::compare_with(std::span<const Address> nodes) {
@@ -123,17 +177,25 @@ void SharedStore::compare_with(std::span<const Address> nodes) {
     send(extra_.emplace_back(links_.connect(node, Purpose::kShared)), 0, false);
 }
 
-// A majority has each change. So if all the others were asked, half of them include one that knows.
+// A majority has each change. So if all the others were asked, half of them include one that knows. Every
+// in-sync copy of every shard has a change of users too, so a shard that is cut off whole can vouch for
+// itself.
 void SharedStore::end_comparison(LinkId link, bool agreed) {
   if (std::erase(dialled_, link) == 0) return;
   agreed_ += agreed ? 1 : 0;
-  if (agreed_ > 0 && (2 * agreed_ >= asked_ || dialled_.empty())) behind_ = false;
+  const bool half = 2 * agreed_ >= asked_;
+  if (agreed_ > 0 && (half || dialled_.empty())) behind_ = false;
+  const bool whole_shard = agreed && std::erase(mates_awaited_, link) > 0 && mates_awaited_.empty();
+  if (wide_round_ && (half || whole_shard)) note_confirmation(*wide_round_);
 }
 
 Instant SharedStore::tick(const cluster::Routing& routing, Instant now) {
   note_absence(routing, now);
-  if (routing.shards.empty() || routing.isolated) return save(now);
-  if (!catch_up_by_) catch_up_by_ = now + kTimeToCatchUp;
+  indispensable_ = routing.shards.empty() || routing.nodes.size() <= 2;
+  const bool wanted = wants_confirmation(now);
+  if (routing.shards.empty() || (isolated_ && !wanted)) return save(now);
+  if (wanted && (!wide_round_ || dialled_.empty()))
+    compare_at_ = std::min(compare_at_, wide_round_ ? *wide_round_ + kShortestGap : now);
   if (now >= compare_at_) compare(routing, now);
   return std::min(save(now), compare_at_);
 }
@@ -152,7 +214,7 @@ std::size_t SharedStore::on_link_input(LinkId link, std::string_view bytes) {
   const std::string_view body = in.raw(size);
   if (!in.ok() && size <= kMaxFrameBytes) return 0;
   const Exchange theirs = decoded<Exchange>(body).value_or(Exchange{Exchange::kLastStep});
-  for (const SharedValue& value : theirs.values) merge(value, /*late=*/true);
+  for (const SharedValue& value : theirs.values) merge(value);
   const bool differ = theirs.digest != values_.digest();
   end_comparison(link, theirs.step == 1);
   if (theirs.step == 0 || (theirs.step < Exchange::kLastStep && differ)) {

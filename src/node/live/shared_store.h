@@ -18,24 +18,28 @@ namespace quorate::node {
 // For the data thread.
 class SharedStore final : LinkUser {
  public:
-  // `late`: it came from another node, and so may be of any age.
-  using OnNews = std::function<void(const SharedValue&, bool late)>;
+  // `doubtful`: this node may have let in logins that the cluster had revoked by then.
+  using OnNews = std::function<void(const SharedValue&, bool doubtful)>;
 
   // Throws std::system_error if its files cannot be read. What they hold is not news.
   SharedStore(const net::Loop& loop, const Folder& folder, Links& links, OnNews on_news);
 
   const SharedValues& values() const { return values_; }
-  void merge(const SharedValue& value, bool late = false);
+  void merge(const SharedValue& value);
   bool saved() const { return saved_digest_ == values_.digest(); }
   std::uint64_t saved_users() const { return saved_users_; }         // A digest of those alone.
   const std::string& save_failure() const { return save_failure_; }  // Of the last try. It keeps trying.
 
   // Whether it may have missed a change: from a start, a stall or a partition until it has compared again.
-  bool behind(Instant now) const { return behind_ || now > ticked_at_ + kLongestTickGap; }
-  // The first moments of that, unless no other node is in reach: an operator must still be able to get in.
-  bool catching_up(Instant now) const {
-    return (behind_ && now < catch_up_by_) || now > ticked_at_ + kLongestTickGap;
-  }
+  bool behind(Instant now) const { return behind_ || isolated_ || now > ticked_at_ + kLongestTickGap; }
+
+  // Whether it has every change that was complete at `since`. If not, or if it is asked for long enough, it
+  // sets out to make sure, by comparing with several nodes.
+  bool confirm(Instant since, Instant now);
+  // For how long it has been asked that in vain.
+  Duration unconfirmed_for(Instant now) const { return now - std::min(now, unconfirmed_since_); }
+  bool isolated() const { return isolated_; }
+  void note_unconfirmed_login(Instant now) { unconfirmed_login_at_ = now; }
 
   // Compares with these too, and drops any comparisons that the last call left unfinished.
   void compare_with(std::span<const Address> nodes);
@@ -52,6 +56,9 @@ class SharedStore final : LinkUser {
 
   Instant save(Instant now);
   void note_absence(const cluster::Routing& routing, Instant now);
+  bool doubts_logins() const { return unconfirmed_login_at_ > confirmed_at_; }
+  bool wants_confirmation(Instant now) const;
+  void note_confirmation(Instant since);
   void compare(const cluster::Routing& routing, Instant now);
   void end_comparison(LinkId link, bool agreed);
   void send(LinkId link, unsigned step, bool with_values);
@@ -72,10 +79,18 @@ class SharedStore final : LinkUser {
   std::vector<LinkId> extra_;    // Those of compare_with.
   std::size_t asked_ = 0;        // Of the latest round of them.
   std::size_t agreed_ = 0;
+  std::vector<LinkId> mates_awaited_;      // Its links to the other in-sync copies of this node's shard.
+  std::optional<Instant> wide_round_;      // When it began, if it asked several and may yet confirm.
+  Instant confirmed_at_ = Instant::min();  // When the last round that confirmed began.
+  Instant wanted_since_ = Instant::min();
+  Instant wanted_until_ = Instant::min();
+  Instant unconfirmed_since_ = kNever;
+  Instant unconfirmed_login_at_ = Instant::min();
+  bool isolated_ = false;
+  bool indispensable_ = false;  // It is in no cluster, or no majority can leave it out.
   bool behind_ = true;
   bool in_sync_ = false;
   Instant ticked_at_{};
-  std::optional<Instant> catch_up_by_;  // Set once it can begin.
   Instant compare_at_{};
   Duration compare_gap_;
   net::Mailbox<Outcome> outcomes_;

@@ -22,6 +22,8 @@ struct SharedValue {
   // its own files again; the entry stays, so that a node which was away cannot bring the old value back.
   std::optional<std::string> value;
 
+  bool in_use() const { return value && !value->empty(); }
+
   QUORATE_FIELDS(kind, name, version, value)
   friend auto operator<=>(const SharedValue&, const SharedValue&) = default;
 };

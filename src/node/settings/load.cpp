@@ -40,6 +40,12 @@ bool is_service_link(std::string_view value) {
   return value.starts_with("tcp://") || value.starts_with("udp://");
 }
 
+// Templates leave variables empty where they have no value. That must not take away a folder or a guard, so
+// an empty variable counts only where it turns a feature off.
+bool can_be_emptied(const Setting& setting) {
+  return std::holds_alternative<Setting::Text>(setting.kind) && setting.change == Setting::Change::kLive;
+}
+
 template <typename Action>
 void blaming(std::string_view place, Action action) {
   try {
@@ -118,6 +124,8 @@ void complete(Settings& settings) {
       settings.tls == TlsFor::kNobody || (!settings.tls_cert_file.empty() && !settings.tls_key_file.empty() &&
                                           !settings.tls_ca_file.empty()),
       "tls needs tls-cert-file, tls-key-file and tls-ca-file");
+  require(!settings.tls_auth_clients || settings.tls_for_clients(),
+          "tls-auth-clients needs tls to be clients or all");
 }
 
 }  // namespace
@@ -145,9 +153,14 @@ Settings load_settings(const std::string& file, const Flags& flags) {
   for (const Setting& setting : all_settings()) {
     const std::string variable = setting.environment_name();
     const char* value = std::getenv(variable.c_str());
-    if (value == nullptr || *value == '\0' || is_service_link(value) || !given.insert(&setting).second)
-      continue;
+    if (value == nullptr || is_service_link(value) || (*value == '\0' && !can_be_emptied(setting))) continue;
+    if (!given.insert(&setting).second) continue;
     blaming(variable, [&] { setting.assign(settings, trimmed(value)); });
+  }
+  for (const auto& [name, variable] :
+       {std::pair{"password-file", "QUORATE_PASSWORD"}, {"cluster-secret-file", "QUORATE_CLUSTER_SECRET"}}) {
+    const char* value = std::getenv(variable);
+    if (value != nullptr && *value != '\0') given.insert(&require_setting(name));
   }
   if (!file.empty()) apply_file(settings, os::read_text_file(file), file, given);
   complete(settings);

@@ -31,7 +31,9 @@ std::optional<std::uint64_t> scaled(std::string_view text, std::initializer_list
   if (suffix.starts_with(' ')) suffix.remove_prefix(1);
   for (const Unit& unit : units) {
     const double value = number * unit.factor;
-    if (is_word(suffix, unit.name) && value >= 0 && value < 0x1p62) return static_cast<std::uint64_t>(value);
+    // A fraction must not round to 0, which often means no limit.
+    if (is_word(suffix, unit.name) && (value == 0 || value >= 1) && value < 0x1p62)
+      return static_cast<std::uint64_t>(value);
   }
   return std::nullopt;
 }

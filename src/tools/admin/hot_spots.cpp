@@ -49,14 +49,17 @@ Json find_hot_spots(const Session& session, unsigned count) {
     if (!node.at("failed") && !node.at("shard").is_null()) nodes.push_back(node);
   }
   std::vector<std::optional<resp::Reply>> replies(nodes.size());
+  std::vector<std::string> troubles(nodes.size());
   client::fan_out(nodes.size(), [&](std::size_t index) {
     try {
       client::Client client(client::parse_address(nodes[index].at("address")), session.access(), 2s);
       replies[index] = client.demand({"QUORATE", "HOTKEYS", std::to_string(count)});
-    } catch (const client::ConnectionError&) {
-      // It is listed as unreachable.
+    } catch (const client::ConnectionError& error) {
+      troubles[index] = error.what();
     }
   });
+  if (!nodes.empty() && std::ranges::count(troubles, "") == 0)
+    throw std::runtime_error("no node answered. " + troubles.front());
 
   Spots shards, slots, keys;
   Rates cluster;

@@ -6,6 +6,7 @@
 #include <map>
 #include <thread>
 
+#include "base/login_lease.h"
 #include "base/slots.h"
 #include "os/clock.h"
 #include "tools/admin/table.h"
@@ -24,8 +25,8 @@ constexpr Duration kTimeToSync = 20s;
 struct Shared {
   std::int64_t version = 0;
   std::optional<std::string> value;
-
-  friend auto operator<=>(const Shared&, const Shared&) = default;
+  std::size_t holders = 0;  // Of that version.
+  bool all_answered = false;
 };
 
 void require_majority(const EveryNode& nodes, std::size_t count, std::string_view outcome) {
@@ -43,8 +44,11 @@ std::map<std::string, Shared> read_shared(EveryNode& nodes, const std::string& f
     for (const resp::Reply& entry : node.reply.elements) {
       const resp::Reply& value = entry.elements.at(2);
       Shared& known = latest[entry.elements[0].text];
-      known = std::max(known, {entry.elements[1].integer,
-                               value.type == resp::Type::kNull ? std::nullopt : std::optional(value.text)});
+      const std::int64_t version = entry.elements[1].integer;
+      if (version > known.version) known = {version};
+      if (version < known.version) continue;
+      ++known.holders;
+      if (value.type != resp::Type::kNull) known.value = std::max(known.value, std::optional(value.text));
     }
   }
   return latest;
@@ -85,6 +89,31 @@ std::size_t ask_all(EveryNode& nodes, const Command& command, const std::string&
   return count;
 }
 
+// A change that failed may lie on a node that is away, and must not outrank this one when it returns. So no
+// version is written anywhere until the one below it is on a majority. A hidden change is then one version
+// above the latest that was read, at most, and this one goes two above. Returns the last command to send.
+Command climb(EveryNode& nodes, const std::string& family, const std::string& name, const Shared& latest,
+              const Command& action) {
+  const auto reached = [](const EveryNode::Node& node) {
+    return node.obeyed() || (node.client && node.reply.text.starts_with("ERR A later change"));
+  };
+  const bool settled = latest.version == 0 || latest.holders > nodes.nodes().size() / 2;
+  const std::int64_t last = latest.version + (latest.all_answered ? 1 : 2);
+  for (std::int64_t version = latest.version + (settled ? 1 : 0); version < last; ++version) {
+    nodes.ask(share_command(family, name, version, action));
+    require_majority(nodes, std::ranges::count_if(nodes.nodes(), reached),
+                     "The change may yet spread; run the command again");
+  }
+  return share_command(family, name, last, action);
+}
+
+// The latest value of one name.
+Shared read_one(EveryNode& nodes, const std::string& family, const std::string& name) {
+  Shared latest = read_shared(nodes, family)[name];
+  latest.all_answered = std::ranges::all_of(nodes.nodes(), &EveryNode::Node::obeyed);
+  return latest;
+}
+
 void print_outcome(const EveryNode& nodes, std::size_t count, const std::string& outcome) {
   if (count == nodes.nodes().size()) return fmt::print("{} on all {} nodes.\n", outcome, count);
   fmt::print("{} on {} of {} nodes. The others learn of it when they are back:{}\n", outcome, count,
@@ -117,15 +146,26 @@ void commit_user(EveryNode& nodes, const Command& command, const std::string& ou
     std::this_thread::sleep_for(kAskAgainAfter);
     count = ask_all(nodes, command, outcome);
   }
+  if (count < nodes.nodes().size()) std::this_thread::sleep_for(kLoginLease);
   print_outcome(nodes, count, outcome);
+}
+
+// A stored user begins with "#hash !hash" for each password that its last change removed. Returns the rules
+// that add those, and the user's present rules.
+std::pair<std::string, std::string> split_removals(std::string_view rules) {
+  constexpr std::size_t kRuleSize = 66;  // With its space.
+  std::string removed;
+  for (; rules.starts_with('#') && rules.size() > 2 * kRuleSize; rules.remove_prefix(2 * kRuleSize))
+    removed += rules.substr(0, kRuleSize);
+  return {removed, std::string(rules)};
 }
 
 void list(EveryNode& nodes, const std::string& family, const Row& heading, std::string_view none) {
   std::vector<Row> rows{heading};
   for (const auto& [name, shared] : read_shared(nodes, family)) {
-    if (shared.value)
-      rows.push_back(
-          {shown(name), shared.value->empty() && family == "ACL" ? "(deleted)" : shown(*shared.value)});
+    if (!shared.value) continue;
+    const std::string value = family == "ACL" ? split_removals(*shared.value).second : *shared.value;
+    rows.push_back({shown(name), value.empty() && family == "ACL" ? "(deleted)" : shown(value)});
   }
   fmt::print("{}", rows.size() > 1 ? table(rows) : std::string(none));
 }
@@ -141,6 +181,38 @@ std::string present_rules(EveryNode& nodes, const std::string& name) {
     if (line.text.starts_with(start)) return line.text.substr(start.size());
   }
   return "";
+}
+
+void require_user(EveryNode& nodes, const std::string& name) {
+  nodes.ask({"ACL", "LIST"});
+  const std::string start = fmt::format("user {} ", name);
+  for (const EveryNode::Node& node : nodes.nodes()) {
+    for (const resp::Reply& line : node.reply.elements) {
+      if (line.text.starts_with(start)) return;
+    }
+  }
+  throw std::runtime_error(fmt::format("no node has a user named {}, so nothing was changed", shown(name)));
+}
+
+// The user's rules as nodes would store them after this action.
+std::string try_action(EveryNode& nodes, const std::string& name, const Command& action) {
+  return nodes.ask_first(share_command("ACL", name, 0, action)).elements.at(1).text;
+}
+
+// A password that is gone cannot be removed again, except by a repeat of the very change that removed it.
+std::string try_rules(EveryNode& nodes, const UserChange& change, const std::string& stored) {
+  const auto applied_to = [&](const std::string& rules) {
+    Command action = set_rules(rules);
+    action.insert(action.end(), change.rules.begin(), change.rules.end());
+    return try_action(nodes, change.name, action);
+  };
+  const auto [removed, present] = split_removals(stored);
+  try {
+    return applied_to(present);
+  } catch (const client::RefusedError&) {
+    if (removed.empty() || applied_to(present + ' ' + removed) != stored) throw;
+    return stored;
+  }
 }
 
 // A trial that removes the password fails if the rules lack it.
@@ -189,30 +261,30 @@ void list_shared_users(EveryNode& nodes) {
 void share_setting(EveryNode& nodes, const std::string& typed, const std::optional<std::string>& value) {
   const Command action = value ? Command{"SET", *value} : Command{"RESET"};
   const std::string name = nodes.ask_first(share_command("CONFIG", typed, 0, action)).elements.at(0).text;
-  const std::int64_t version = read_shared(nodes, "CONFIG")[name].version + 1;
+  const Shared latest = read_one(nodes, "CONFIG", name);
   const std::string outcome =
       fmt::format("{} is {}", name, value ? shown(*value) : "back to the node's own value");
-  const std::size_t count = ask_all(nodes, share_command("CONFIG", name, version, action), outcome);
+  const std::size_t count = ask_all(nodes, climb(nodes, "CONFIG", name, latest, action), outcome);
   if (name == "ack-after") await_syncing_shards(nodes);
   print_outcome(nodes, count, outcome);
 }
 
 void share_user(EveryNode& nodes, const UserChange& change, const client::Access& access) {
   using Kind = UserChange::Kind;
-  const Shared known = read_shared(nodes, "ACL")[change.name];
+  const Shared known = read_one(nodes, "ACL", change.name);
+  if (change.kind != Kind::kApplyRules && known.version == 0) require_user(nodes, change.name);
   Command action{change.kind == Kind::kDelete ? "DELETE" : "RESET"};
-  if (change.kind == Kind::kApplyRules) {
-    action = set_rules(known.value ? *known.value : present_rules(nodes, change.name));
-    action.insert(action.end(), change.rules.begin(), change.rules.end());
-  }
-  const std::string rules = nodes.ask_first(share_command("ACL", change.name, 0, action)).elements.at(1).text;
+  const std::string before = known.value ? *known.value : present_rules(nodes, change.name);
+  const std::string rules = change.kind == Kind::kApplyRules ? try_rules(nodes, change, before)
+                                                             : try_action(nodes, change.name, action);
   if (change.name == (access.user.empty() ? "default" : access.user))
     require_own_password(nodes, change.name, rules, access.password);
   if (change.kind == Kind::kApplyRules) action = set_rules(rules);
-  commit_user(nodes, share_command("ACL", change.name, known.version + 1, action),
+  commit_user(nodes, climb(nodes, "ACL", change.name, known, action),
               fmt::format("User {} is {}", shown(change.name),
                           change.kind == Kind::kDelete  ? "deleted"
                           : change.kind == Kind::kReset ? "back to what the node's files say"
+                          : before.empty()              ? "new, and is set"
                                                         : "set"));
 }
 

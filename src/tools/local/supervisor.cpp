@@ -37,7 +37,8 @@ class Pulse {
         heard_ = true;
         misses_ = 0;
       } else {
-        client_.emplace(node.address, access, 100ms).set_timeout(0s);
+        // NOAUTH is an answer too, and the password may have changed since the cluster started.
+        client_.emplace(node.address, client::Access{.tls = access.tls}, 100ms).set_timeout(0s);
       }
       client_->queue({"PING"});
       client_->flush();

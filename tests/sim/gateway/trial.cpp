@@ -13,7 +13,11 @@ constexpr Duration kLongestHarshFault = 5s;
 class GatewayProcess final : gateway::Host {
  public:
   GatewayProcess(Stage& stage, Cluster& cluster, Duration latency, const gateway::Options& options)
-      : stage_(stage), cluster_(cluster), latency_(latency), core(*this, options, Node::table()) {
+      : stage_(stage),
+        cluster_(cluster),
+        latency_(latency),
+        random_(options.seed),
+        core(*this, options, Node::table()) {
     turn();
   }
 
@@ -46,11 +50,13 @@ class GatewayProcess final : gateway::Host {
     cluster_.dial(wire, node);
     return wire;
   }
+  std::uint64_t entropy() override { return random_(); }
   void warn(std::string_view line) override { stage_.trace(Detail::kSteps, kNobody, "{}", line); }
 
   Stage& stage_;
   Cluster& cluster_;
   const Duration latency_;
+  Random random_;
   std::deque<Wire> wires_;
   Instant wakes_at_ = kNever;
 

@@ -1,0 +1,35 @@
+#include "node/live/login_guard.h"
+
+#include "commands/access/users.h"
+
+namespace quorate::node {
+namespace {
+
+using namespace commands;  // NOLINT(google-build-using-namespace)
+
+constexpr std::size_t kShortestHelloWithLogin = 5;
+constexpr std::string_view kSecretOperations[] = {"config|set", "config|share", "quorate|hotkeys",
+                                                  "slowlog|get"};
+
+}  // namespace
+
+LoginStake stake_of(const Session& session, const Prepared& request, bool gated) {
+  using enum LoginStake;
+  if (request.command == nullptr) return kNone;
+  const Command& command = *request.command;
+  if (command.has(kNoAuth)) {
+    const bool greets = command.name == "hello" && request.args.size() >= kShortestHelloWithLogin;
+    return greets || command.name == "auth" ? kLogin : kNone;
+  }
+  // Where anyone may come in, there is no login to revoke.
+  if (!session.authenticated || (session.password == 0 && session.user->name == kDefaultUser)) return kNone;
+  if (command.group == Group::kPubSub) return command.name.ends_with("unsubscribe") ? kNone : kSecrecy;
+  if (gated) return kNone;
+  if (command.has(kOnReplicas) && command.has(kRead)) return kSecrecy;
+  if (!command.has(kAdmin | kDangerous)) return kNone;
+  const bool secret =
+      container_name(command) == "acl" || std::ranges::count(kSecretOperations, command.name) > 0;
+  return secret ? kSecrecy : kOperation;
+}
+
+}  // namespace quorate::node

@@ -1,0 +1,24 @@
+// Keeps a login that the cluster has revoked from working at a node which has not heard of that. Commands on
+// keys need no guard, since they pass a primary, and a change of users is complete only when every copy that
+// could lead has it.
+#pragma once
+
+#include "commands/executor.h"
+
+namespace quorate::node {
+
+// How much a request depends on the node having confirmed its users with other nodes.
+enum class LoginStake : std::uint8_t {
+  kNone,
+  // These two wait for a moment and then run all the same, since an operator must be able to get into a node
+  // that is cut off, to see its status and to recover the cluster.
+  kLogin,
+  kOperation,
+  kSecrecy,  // It shows keys, users or messages, or changes users or settings. It is refused in the end.
+};
+enum class LoginVerdict { kRun, kWait, kRefuse };
+
+// `gated`: a primary must confirm its reply.
+LoginStake stake_of(const commands::Session& session, const commands::Prepared& request, bool gated);
+
+}  // namespace quorate::node
