@@ -19,7 +19,7 @@ class Tagged : public CommandTest {
   }
   std::string send(const Tag& tag, std::vector<std::string> args) { return send(link, tag, std::move(args)); }
   sessions::SessionTable::Verdict verdict_of(const keyspace::Keyspace& copy, const Tag& tag) {
-    return copy.sessions().judge(tag).verdict;
+    return copy.sessions().judge(tag, "default").verdict;
   }
 
   Client& link = client();
@@ -155,7 +155,7 @@ TEST_F(Tagged, AReplyIsStoredOnlyInASlotThatThisShardServes) {
   const Slot own = key_slot("k");
   serve(Tenure(1), SlotSet(own, own));
   EXPECT_THAT(send(tag(1), {"DEL", "k", "elsewhere"}), StartsWith("[-CROSSSLOT"));
-  EXPECT_EQ(db.sessions().judge(tag(1)).reply->slot, own);
+  EXPECT_EQ(db.sessions().judge(tag(1), "default").reply->slot, own);
 }
 
 }  // namespace

@@ -60,6 +60,16 @@ TEST(SessionTable, AnotherShardsForgettingSparesASessionThatIsActiveHere) {
   EXPECT_EQ(table.judge(tag(9)).verdict, kRepeat);
 }
 
+TEST(SessionTable, ASessionServesOnlyItsOwnUser) {
+  SessionTable table;
+  table.store(7, 1, 1001, {1, 3, false, "secret"}, "trips");
+  EXPECT_EQ(table.judge(tag(1), "trips").verdict, kRepeat);
+  EXPECT_EQ(table.judge(tag(1), "other").verdict, kForeign);
+  EXPECT_EQ(table.judge(tag(2), "other").verdict, kForeign);
+  table.store(7, 1, 1001, {}, "other");  // As from another shard's table.
+  for (const char* user : {"trips", "other"}) EXPECT_EQ(table.judge(tag(1), user).verdict, kForeign);
+}
+
 TEST(SessionTable, AStrayReplyStaysWhenItsSlotLeaves) {
   SessionTable table;
   table.store(7, 1, 1001, {1, 3, true, ":1\r\n"});
@@ -87,7 +97,7 @@ TEST(SessionTable, AUserWhoFillsItLeavesRoomForOthersAndLosesItsOwnSessions) {
   for (SessionId id = 100; id < 116; ++id)
     table.store(id, 1, 1001, {1, 3, false, std::string(1000, 'x')}, "hog");
   EXPECT_EQ(table.judge(tag(1), "hog").verdict, kFull);
-  EXPECT_EQ(table.judge(tag(2, 1, 100), "trips").verdict, kFull);
+  EXPECT_EQ(table.judge(tag(2, 1, 100), "hog").verdict, kFull);
   ASSERT_EQ(table.judge(tag(2), "trips").verdict, kRun);
   table.store(7, 1, 1002, {2, 3, false, std::string(2000, 'x')}, "trips");
   EXPECT_EQ(table.judge(tag(3), "trips").verdict, kFull);
