@@ -49,7 +49,9 @@ def test_hello_takes_no_longer_name_than_client_setname(make_cluster):
 def test_strangers_push_out_no_client_that_has_logged_in(make_cluster, sent):
     node = make_cluster(shards=1, replicas=0, env=ROOT, client_memory="8mb").primary()
     with contextlib.ExitStack() as stack:
-        strangers = [stack.enter_context(socket.socket()) for _ in range(60)]
+        strangers = [
+            stack.enter_context(socket.socket()) for _ in range(60 if sent.startswith(b"PING") else 200)
+        ]
         for stranger in strangers:
             stranger.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
             stranger.connect((node.host, node.port))
@@ -127,3 +129,19 @@ def test_a_change_may_not_take_from_its_caller_what_the_tool_needs(make_cluster)
         assert "lock you out" in refusal(cluster, "user", cluster.address, "default", "--", rules)
     cluster.run("user", cluster.address, "default", "--", "-flushall")
     cluster.run("user", cluster.address, "default", "--reset")
+
+
+@pytest.mark.parametrize("first", [("MULTI",), ("WATCH", "k")])
+def test_a_gateway_that_refuses_multi_runs_nothing_behind_it(make_cluster, first):
+    cluster = make_cluster(shards=1, replicas=0)
+    node, gateway = cluster.primary(), cluster.add_gateway(start=False, hold_time=1)
+    node.pause()
+    gateway.start(wait=False)
+    wait_until(lambda: "quorate_gateway" in gateway.http("/metrics"), "the gateway to listen")
+    with gateway.connect() as client:
+        client.send(first, *[("INCR", "k")] * 50)
+        assert client.read().code == "TRYAGAIN"
+        node.resume()
+        with pytest.raises(ConnectionError):
+            client.read()
+    assert cluster.call("GET", "k") is None

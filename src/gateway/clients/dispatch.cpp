@@ -114,7 +114,12 @@ void Clients::dispatch(Call& call) {
   if (!client.login && (!command.has(commands::kNoAuth) || rule.handler == forward)) {
     if (!call.await_verdict("", "")) return;
     std::shared_ptr<Login> login = std::move(client.candidate);
-    if (!call.admits(*login)) return;
+    if (!call.admits(*login)) {
+      // The next try may succeed, and then what follows would run outside its transaction, or unwatched.
+      client.closing |=
+          command.group == commands::Group::kTransactions && login->refusal.starts_with("TRYAGAIN");
+      return;
+    }
     call.log_in(std::move(login), client.protocol);
   }
   // What ONCE holds reaches a node as it is, so it must be fit for a transaction.
