@@ -44,6 +44,7 @@ bool Checkup::Recent::grew(std::uint64_t count, Instant now) {
 void Checkup::run(const Figures& node, Instant now) {
   check_limits(node, now);
   check_copy(node, now);
+  if (node.copy.status.phase != replication::Status::Phase::kLoading) damage_.check(node.settings.dir);
   const std::vector<std::string>& differences = node.router.routing().differing_settings;
   health_.set("settings",
               differences.empty() ? "" : fmt::format("sees that {}", fmt::join(differences, "; ")),

@@ -6,6 +6,7 @@
 #include "base/time.h"
 #include "cluster/state/vitals.h"
 #include "node/bus/bus.h"
+#include "node/damage_alarm.h"
 #include "node/figures.h"
 
 namespace quorate::node {
@@ -33,6 +34,7 @@ class Checkup {
 
   Health& health_;
   Bus& bus_;
+  DamageAlarm damage_{health_};
   cluster::Vitals published_;
   Recent out_of_memory_;
   Recent rejected_;

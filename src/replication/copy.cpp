@@ -78,9 +78,9 @@ void Copy::load(Instant now) {
   compacted_at_ = now;
   if (reread_after_) return end_rereading();
   identity_.log_proofs = std::move(loaded->log_proofs);
-  found_damage_ = loaded->damaged;
+  loaded_ = std::move(loaded->files);
   logged_ = end();
-  if (found_damage_) {
+  if (loaded->damaged) {
     whole_ = false;
     write(log::Discarded{});
   }
@@ -110,7 +110,7 @@ bool Copy::snapshot_due(Instant now) const {
   if (!snapshotter_.idle() || partial_ || now < snapshot_after_) return false;
   if (!whole_) return stream_.shard || free_disk_;
   if (compaction_asked_) return true;
-  const auto log = static_cast<std::uint64_t>(static_cast<double>(disk_.log_bytes()) / compact_slack_);
+  const auto log = static_cast<std::uint64_t>(static_cast<double>(disk_.log_space()) / compact_slack_);
   if (log <= options_.compact_after_bytes) return false;
   const std::uint64_t data = stream_.dataset.snapshot_bytes();
   if (now >= compacted_at_ + Duration(data / kCompactedBytesPerMicrosecond)) return log > data / kShortLog;

@@ -30,7 +30,7 @@ class Copy {
   bool rereading() const { return bool(reread_after_); }
   // What a restart would find on its disk, while its memory holds nothing or only part of something else.
   std::optional<Holding> shelved() const;
-  bool found_damage() const { return found_damage_; }
+  const Disk::Loaded& loaded() const { return loaded_; }
   // Taking a primary's snapshot or being repaired, so its dataset is not a state that the shard ever had.
   bool partial() const { return partial_; }
   // Its disk holds a snapshot from which its log goes on.
@@ -120,7 +120,7 @@ class Copy {
   bool began_failed_ = false;
   std::optional<Holding> on_disk_;  // Since a discard, until a snapshot replaces it.
   LogMark reread_after_;            // Set while it rereads.
-  bool found_damage_ = false;
+  Disk::Loaded loaded_;
   bool partial_ = false;
   bool whole_ = true;
   bool free_disk_ = false;

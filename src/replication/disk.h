@@ -30,8 +30,15 @@ class LogCursor {
 class Disk {
  public:
   struct Loaded {
-    bool gapless = false;   // The log ended at its true end or at a tail that was never synced.
-    bool complete = false;  // Every record that the last run kept was read: its ring survived.
+    bool gapless = false;    // The log ended at its true end or at a tail that was never synced.
+    bool complete = false;   // Every record that the last run kept was read: its ring survived.
+    std::string damage;      // What could not be loaded, and where the files have been set aside.
+    std::string torn_block;  // Where the log ends in a block that is not whole, if it does.
+  };
+  enum class Ending {
+    kAfterLastRecord,
+    kBeforeLastRecord,
+    kUnusable,  // The same as the first, but what was loaded has been thrown away.
   };
   enum class Snapshot { kNone, kWriting, kPublished, kFailed };
 
@@ -45,8 +52,8 @@ class Disk {
   virtual std::optional<std::string_view> load_record() = 0;
   // Whether the snapshot has turned out to be damaged or missing.
   virtual bool snapshot_damaged() const = 0;
-  // Opens the log for appending after the last record loaded, or before it if `drop_last` is set.
-  virtual Loaded finish_loading(bool drop_last) = 0;
+  // The first call sets aside any files that are damaged, and opens the log for appending.
+  virtual Loaded finish_loading(Ending ending) = 0;
   // Makes ready to load once more, as far as the log is synced. Appending goes on where it was.
   virtual void rewind() = 0;
 
@@ -71,6 +78,8 @@ class Disk {
   virtual bool failing() const = 0;
   // How much log follows the published snapshot's start.
   virtual std::uint64_t log_bytes() const = 0;
+  // The same, with the headers and padding that its files have besides.
+  virtual std::uint64_t log_space() const = 0;
   virtual std::unique_ptr<LogCursor> open_cursor() = 0;
   // No earlier copy of this node is in sync any more, so rings that it left can go.
   virtual void forget_earlier_rings() = 0;

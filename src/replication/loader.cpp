@@ -99,11 +99,14 @@ Loader::Progress Loader::replay(const log::Record& record) {
 
 Loader::Result Loader::finish(Progress progress) {
   const bool damaged = progress == Progress::kDamaged || stamp_ || disk_.snapshot_damaged();
-  const Disk::Loaded loaded = disk_.finish_loading(progress == Progress::kDiscarded);
+  const Disk::Loaded loaded =
+      disk_.finish_loading(damaged                            ? Disk::Ending::kUnusable
+                           : progress == Progress::kDiscarded ? Disk::Ending::kBeforeLastRecord
+                                                              : Disk::Ending::kAfterLastRecord);
   if (damaged) {
     QUORATE_PROBE("load_damaged");
     stream_.clear({});
-    return {.damaged = true};
+    return {.damaged = true, .files = loaded};
   }
   if (progress == Progress::kDiscarded) {
     QUORATE_PROBE("load_before_unfinished_rebuild");
@@ -122,7 +125,7 @@ Loader::Result Loader::finish(Progress progress) {
                                        [](const LogProof& log_proof) { return log_proof.alone.empty(); });
     log_proofs.erase(unmarked != log_proofs.end() - 1 ? unmarked : log_proofs.begin() + 1);
   }
-  return {.log_proofs = std::move(log_proofs)};
+  return {.log_proofs = std::move(log_proofs), .files = loaded};
 }
 
 }  // namespace quorate::replication

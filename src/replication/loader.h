@@ -12,6 +12,7 @@ class Loader {
   struct Result {
     std::vector<LogProof> log_proofs;
     bool damaged = false;  // Nothing could be loaded, and the disk needs a new snapshot.
+    Disk::Loaded files;
   };
 
   Loader(const Options& options, Stream& stream, Disk& disk);

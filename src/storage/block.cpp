@@ -101,6 +101,11 @@ std::string_view BlockReader::peek(std::size_t size) {
   return bytes.size() == size ? bytes : std::string_view();
 }
 
+bool BlockReader::at_block(std::uint64_t position) {
+  const std::string_view head = peek(sizeof(Header));
+  return head.starts_with(kMagic) && load<Header>(head.data()).position == position;
+}
+
 std::optional<Block> BlockReader::next() {
   const std::string_view head = peek(sizeof(Header));
   if (!head.starts_with(kMagic)) return std::nullopt;

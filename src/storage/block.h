@@ -68,8 +68,11 @@ class BlockReader {
   std::optional<Block> next_in_log();
   // Where in the file the next block begins.
   std::uint64_t at() const { return at_; }
+  // Whether a log's block for that position begins here, sound or not.
+  bool at_block(std::uint64_t position);
   // Skips damage to the next sound block, if there is one.
   std::optional<Block> next_after_damage();
+  std::uint64_t size() const { return size_; }
   bool missing() const { return missing_; }
 
  private:

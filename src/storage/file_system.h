@@ -31,6 +31,8 @@ class File {
   // Makes the file's bytes durable, though not its name. After a failure, unsynced bytes must be written
   // again.
   virtual void sync() = 0;
+  // Its errors use this name from now on.
+  virtual void renamed(const std::string& /*name*/) {}
 
   // A power of two, which is 1 for a file that is held in memory.
   virtual std::size_t sector_bytes() const = 0;
@@ -53,6 +55,9 @@ class FileSystem {
   // An empty file, replacing any of that name.
   virtual std::unique_ptr<File> create(const std::string& name) = 0;
   virtual void rename(const std::string& from, const std::string& to) = 0;
+  // Keeps these files as they are now under other names, out of this folder's sight, beside a report that
+  // says why. It takes no new space for their contents. Returns where they are.
+  virtual std::string set_aside(const std::vector<std::string>& names, const std::string& report) = 0;
   // A missing file is no error.
   virtual void remove(const std::string& name) = 0;
   // Makes earlier creations, renames and removals durable.
@@ -75,7 +80,8 @@ class SharedMemory {
   virtual std::string read(RingId ring) = 0;
   // The regions that this node's dead runs have left.
   virtual std::vector<RingId> list() = 0;
-  // Spares the region of a run that is alive. It never throws, and may be called from any thread.
+  // Spares the region of a run that is alive, or of another folder. It never throws, and may be called from
+  // any thread.
   virtual void remove(RingId ring) = 0;
 };
 

@@ -1,5 +1,7 @@
 #include "storage/log_reader.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 
 #include "base/bytes.h"
@@ -13,14 +15,27 @@ LogReader::LogReader(FileSystem& files, SharedMemory& memory, std::uint64_t star
   const std::vector<Segment> all = list_segments(files);
   live_ = live_segments(all, start);
   if (!all.empty()) last_number_ = all.back().number;
-  const std::vector<RingId> listed = memory.list();
-  earlier_rings_.insert(listed.begin(), listed.end());
   for (const Segment& segment : all) earlier_rings_.insert(segment.ring);
+  for (const RingId ring : memory.list()) {
+    if (earlier_rings_.contains(ring)) continue;
+    // A run that died before it had synced anything has acknowledged nothing.
+    std::string region = memory.read(ring);
+    if (Ring(region).synced() == 0) {
+      memory.remove(ring);
+    } else {
+      earlier_rings_.insert(ring);
+    }
+  }
   for (const Segment& segment : live_) BlockReader(files, segment.name(), segment.ring.value).next();
-  if (live_.empty() || start_is_missing()) {
-    stage_ = Stage::kEnded;
-  } else {
+  if (!live_.empty() && !start_is_missing()) {
     open_segment(0);
+    return;
+  }
+  stage_ = Stage::kEnded;
+  if (start_is_missing()) {
+    note_damage(fmt::format("the log before {} is missing", live_.front().name()), live_.front().start);
+  } else if (start > 0) {
+    damage_ = {"every log file is missing, and with them all writes since the snapshot"};
   }
 }
 
@@ -42,6 +57,8 @@ std::optional<std::string_view> LogReader::next() {
     if (!records_.empty()) {
       gapless_ = false;
       old_ring_ = {};
+      note_damage(place() + " holds a malformed record", position_ + records_.size());
+      tail_.resize(tail_.size() - records_.size());
     }
     stage_ = Stage::kEnded;
     records_ = {};
@@ -56,27 +73,61 @@ std::optional<std::string_view> LogReader::next() {
 bool LogReader::read_block() {
   const auto limit = [&] { return index_ + 1 < live_.size() ? live_[index_ + 1].start : UINT64_MAX; };
   if (files_end_ == limit()) open_segment(index_ + 1);
-  const std::uint64_t block_at = blocks_->at();
+  const std::uint64_t padding_at = blocks_->at();
   const std::optional<Block> block = blocks_->next_in_log();
+  block_at_ = blocks_->at() - (block ? kBlockHeaderBytes + block->payload.size() : 0);
   if (!block || block->position != files_end_) return false;
-  if (block_at == 0 || block->mark >= block->position) tail_ = {live_[index_].name(), block_at};
-  tail_->to = blocks_->at();
+  if (padding_at == 0 || block->mark >= block->position) tail_.clear();
   const std::string_view payload = block->payload.substr(0, limit() - files_end_);
   records_ = payload.substr(std::min(payload.size(), position_ - files_end_));
+  tail_ += records_;
+  if (!records_.empty()) overhead_ += block_at_ + kBlockHeaderBytes - padding_at;
   files_end_ += payload.size();
   return true;
 }
 
-void LogReader::reach_end_of_files() {
-  // A later block that calls this part synced shows that the damage is no torn tail.
-  gapless_ = index_ + 1 == live_.size() && files_end_ >= start_;
-  while (gapless_) {
-    const std::optional<Block> later = blocks_->next_after_damage();
-    if (!later) break;
-    gapless_ = later->mark <= files_end_;
+std::string LogReader::place() const {
+  return stage_ == Stage::kFiles ? fmt::format("{} at byte {}", live_[index_].name(), block_at_)
+                                 : "the end of the log";
+}
+
+// As far as the snapshot, the last segment's name and later blocks tell.
+std::uint64_t LogReader::furthest_synced() {
+  std::uint64_t synced = std::max(start_, live_.back().start);
+  while (const std::optional<Block> later = blocks_->next_after_damage())
+    synced = std::max(synced, later->mark);
+  return synced;
+}
+
+// `end` is as far as the log is known to have reached.
+void LogReader::note_damage(std::string_view what, std::uint64_t end) {
+  BlockReader last(files_, live_.back().name(), live_.back().ring.value);
+  while (const std::optional<Block> block = last.next_after_damage()) {
+    if (block->position != kPaddingBlock) end = std::max(end, block->position + block->payload.size());
   }
-  if (blocks_->missing()) gapless_ = false;
-  // So does a surviving ring, which also exposes a folder that was put back from an older copy.
+  damage_ = {fmt::format("{}, so the last {} bytes of the log were not loaded", what,
+                         std::max({end, live_.back().start, position_}) - position_)};
+  for (std::size_t i = index_; i < live_.size(); ++i) damage_->files.push_back(live_[i].name());
+}
+
+void LogReader::reach_end_of_files() {
+  const bool at_block = blocks_->at_block(files_end_);
+  // Whatever calls this part synced shows that the damage is no torn tail.
+  const std::uint64_t synced = furthest_synced();
+  std::string own_ring = memory_.read(live_.back().ring);
+  const std::uint64_t ring_synced = Ring(own_ring).synced();
+  gapless_ = synced <= files_end_ && !blocks_->missing();
+  if (!gapless_) {
+    note_damage(fmt::format("{} is damaged or cut short at byte {}", live_[index_].name(), block_at_),
+                std::max(synced, ring_synced));
+  } else if (ring_synced > position_) {
+    note_damage(fmt::format("{} is an older copy, or is damaged or cut short at byte {}",
+                            live_[index_].name(), block_at_),
+                ring_synced);
+  } else if (at_block) {
+    torn_block_ = place();
+  }
+  // Any surviving ring exposes a folder that was put back from an older copy.
   for (const RingId ring : earlier_rings_) {
     std::string region = memory_.read(ring);
     if (Ring(region).synced() > position_) gapless_ = false;
@@ -85,22 +136,24 @@ void LogReader::reach_end_of_files() {
 
   // A run that died before its first block was written has left the run before it in charge.
   const bool segment_is_empty = files_end_ == live_[index_].start && index_ > 0;
-  files_end_ = position_;
   stage_ = Stage::kRing;
   for (const RingId ring : {live_[index_].ring, segment_is_empty ? live_[index_ - 1].ring : RingId()}) {
     std::optional<std::string> rest = ring ? Ring::remainder(memory_.read(ring), position_) : std::nullopt;
     if (!rest) continue;
     if (!rest->empty()) QUORATE_PROBE("log_completed_from_ring");
     old_ring_ = ring;
-    records_ = from_ring_ = std::move(*rest);
+    tail_ += *rest;
+    records_ = std::string_view(tail_).substr(tail_.size() - rest->size());
     return;
   }
 }
 
+// A run that crashed may have left its last block in a cache alone. If its sync failed, the kernel counts the
+// block as written, so another sync is not enough.
 LogResumption LogReader::resumption(bool drop_last) const {
   const std::uint64_t end = drop_last ? last_position_ : position_;
-  const std::uint64_t start = from_ring_.empty() ? end : std::min(end, files_end_);
-  return {{last_number_ + 1, start}, from_ring_.substr(0, end - start), tail_, old_ring_, earlier_rings_};
+  const std::uint64_t start = std::min(end, position_ + records_.size() - tail_.size());
+  return {{last_number_ + 1, start}, tail_.substr(0, end - start), overhead_, old_ring_, earlier_rings_};
 }
 
 }  // namespace quorate::storage

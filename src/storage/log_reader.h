@@ -10,18 +10,19 @@ namespace quorate::storage {
 
 // Where a new run takes the log up.
 struct LogResumption {
-  // The part of a file that was loaded, but may never have been synced.
-  struct Tail {
-    std::string file;
-    std::uint64_t from = 0;
-    std::uint64_t to = 0;
-  };
-
-  Segment segment;      // Its first one, which names no ring yet.
-  std::string carried;  // Records from the old ring, which begin that segment.
-  std::optional<Tail> tail;
+  Segment segment;  // Its first one, which names no ring yet.
+  // The records that begin that segment: those of the files that may never have been synced, and the old
+  // ring's.
+  std::string carried;
+  std::uint64_t overhead = 0;      // The headers and padding that were read.
   RingId old_ring;                 // Set if it survived.
   std::set<RingId> earlier_rings;  // All that earlier runs may have left.
+};
+
+// Where reading the log stopped, if that was not at its end.
+struct LogDamage {
+  std::string what;                // A sentence without its full stop, which names the file and the offset.
+  std::vector<std::string> files;  // Those that hold the part that was not loaded.
 };
 
 class LogReader {
@@ -37,6 +38,11 @@ class LogReader {
   // These hold once next() has returned nothing.
   bool gapless() const { return stage_ == Stage::kEnded && gapless_; }
   bool complete() const { return stage_ == Stage::kEnded && old_ring_; }
+  const std::optional<LogDamage>& damage() const { return damage_; }
+  // Where the log ends in a block that is not whole, as a write that was cut short leaves it. Else empty.
+  const std::string& torn_block() const { return torn_block_; }
+  // The file and the offset of the last record's block.
+  std::string place() const;
   // After the last record returned, or before it.
   LogResumption resumption(bool drop_last) const;
 
@@ -46,6 +52,8 @@ class LogReader {
   bool read_block();
   void open_segment(std::size_t index);
   void reach_end_of_files();
+  std::uint64_t furthest_synced();
+  void note_damage(std::string_view what, std::uint64_t end);
 
   FileSystem& files_;
   SharedMemory& memory_;
@@ -57,14 +65,18 @@ class LogReader {
   Stage stage_ = Stage::kFiles;
   std::size_t index_ = 0;
   std::optional<BlockReader> blocks_;
+  std::uint64_t block_at_ = 0;  // Where in its file the latest block that it tried to read begins.
+  std::uint64_t overhead_ = 0;
   std::uint64_t files_end_ = 0;  // Of the blocks read so far.
   std::string_view records_;     // Not yet returned.
   std::uint64_t position_;       // Of records_.
   std::uint64_t last_position_;
-  std::optional<LogResumption::Tail> tail_;
+  // The last records read, from the latest place that a block calls synced. It ends with records_.
+  std::string tail_;
   bool gapless_ = false;
+  std::optional<LogDamage> damage_;
+  std::string torn_block_;
   RingId old_ring_;
-  std::string from_ring_;
 };
 
 }  // namespace quorate::storage

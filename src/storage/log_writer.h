@@ -25,6 +25,7 @@ class LogWriter {
   std::uint64_t append(std::string_view head, std::string_view body, const std::shared_ptr<char[]>& owner);
   std::uint64_t end() const { return end_; }
   std::uint64_t kept() const { return overflow_.empty() ? end_ : ring_.head(); }
+  std::uint64_t overhead() const { return segments_ ? segments_->overhead() : 0; }
   void request_sync();
   void begin_turn();
   Instant end_turn(Instant now);

@@ -73,6 +73,10 @@ class PosixFile final : public File {
 
   void sync() override { os::checked(::fdatasync(fd_.get()), name_); }
 
+  void renamed(const std::string& name) override {
+    name_ = std::filesystem::path(name_).replace_filename(name);
+  }
+
   std::size_t sector_bytes() const override { return in_memory_ ? 1 : kPageBytes; }
 
   // The kernel would give a cached write to a thread of its own, which is no better than the log's.
@@ -159,7 +163,7 @@ class PosixFile final : public File {
   }
 
   const os::Fd fd_;
-  const std::string name_;
+  std::string name_;
   const bool in_memory_;
   std::atomic<bool> direct_ = false;
   os::AsyncWriter* const writer_;

@@ -2,7 +2,41 @@
 
 #include <fcntl.h>
 
+#include "base/numbers.h"
+#include "os/text_file.h"
+#include "os/whole_file.h"
+
 namespace quorate::storage {
+namespace {
+
+const std::string kDamagedPrefix = "damaged-";
+const std::string kReportName = "report.txt";
+
+// Empty if a crash came before it was written.
+std::string report_in(const std::filesystem::path& folder) {
+  return std::string(os::trimmed(os::read_file_if_present(folder / kReportName).value_or("")));
+}
+
+unsigned latest_damaged_number(const std::filesystem::path& folder) {
+  unsigned latest = 0;
+  for (const auto& entry : std::filesystem::directory_iterator(folder)) {
+    const std::string name = entry.path().filename();
+    if (name.starts_with(kDamagedPrefix) && entry.is_directory())
+      latest = std::max(
+          latest, unsigned{parse_decimal<std::uint16_t>(name.substr(kDamagedPrefix.size())).value_or(0)});
+  }
+  return latest;
+}
+
+}  // namespace
+
+std::optional<DamagedFiles> latest_damaged_files(const std::filesystem::path& folder) {
+  for (unsigned number = latest_damaged_number(folder); number > 0; --number) {
+    const auto path = std::filesystem::absolute(folder / (kDamagedPrefix + std::to_string(number)));
+    if (std::string report = report_in(path); !report.empty()) return DamagedFiles{path, std::move(report)};
+  }
+  return std::nullopt;
+}
 
 void sync_names_above(const std::filesystem::path& folder) {
   for (auto path = std::filesystem::canonical(folder); path.has_relative_path();) {
@@ -34,6 +68,23 @@ std::unique_ptr<File> PosixFileSystem::create(const std::string& name) {
 
 void PosixFileSystem::rename(const std::string& from, const std::string& to) {
   std::filesystem::rename(folder_ / from, folder_ / to);
+}
+
+// Each restart finds the same damage again, until new files have replaced the damaged ones.
+std::string PosixFileSystem::set_aside(const std::vector<std::string>& names, const std::string& report) {
+  const std::optional<DamagedFiles> latest = latest_damaged_files(folder_);
+  if (latest && latest->report == report) return latest->folder;
+  const auto path = std::filesystem::absolute(
+      folder_ / (kDamagedPrefix + std::to_string(latest_damaged_number(folder_) + 1)));
+  std::filesystem::create_directory(path);
+  for (const std::string& name : names) std::filesystem::create_hard_link(folder_ / name, path / name);
+  PosixFileSystem aside(path);
+  const std::unique_ptr<File> file = aside.create(kReportName);
+  file->write(0, report + '\n');
+  file->sync();
+  aside.sync_names();
+  sync_names();
+  return path;
 }
 
 void PosixFileSystem::remove(const std::string& name) { std::filesystem::remove(folder_ / name); }

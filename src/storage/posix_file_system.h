@@ -19,6 +19,7 @@ class PosixFileSystem final : public FileSystem {
   std::unique_ptr<File> open(const std::string& name) override;
   std::unique_ptr<File> create(const std::string& name) override;
   void rename(const std::string& from, const std::string& to) override;
+  std::string set_aside(const std::vector<std::string>& names, const std::string& report) override;
   void remove(const std::string& name) override;
   void sync_names() override;
 
@@ -28,6 +29,13 @@ class PosixFileSystem final : public FileSystem {
   const os::Fd fd_;
   os::AsyncWriter* const writer_;
 };
+
+// What set_aside() has left in a node's folder.
+struct DamagedFiles {
+  std::filesystem::path folder;
+  std::string report;
+};
+std::optional<DamagedFiles> latest_damaged_files(const std::filesystem::path& folder);
 
 // Makes a new folder's own name durable, and those of the folders above it, which may be new too. It skips
 // any that it cannot read or sync.

@@ -28,6 +28,12 @@ os::Fd open_own(const std::filesystem::path& path) {
 
 bool run_is_dead(const os::Fd& fd) { return ::flock(fd.get(), LOCK_SH | LOCK_NB) == 0; }
 
+std::string owner_of(const os::Fd& ring) {
+  std::string owner(kOwnerBytes, '\0');
+  if (::pread(ring.get(), owner.data(), owner.size(), 0) < 0) owner.clear();
+  return owner;
+}
+
 void* map(void* at, std::size_t size, int access, int flags, int fd, const std::string& doing) {
   void* const start = ::mmap(at, size, access, flags, fd, 0);
   os::checked(start == MAP_FAILED ? -1 : 0, doing);
@@ -99,7 +105,10 @@ std::string PosixSharedMemory::read(RingId ring) {
 
 void PosixSharedMemory::remove(RingId ring) {
   const os::Fd fd(::open(path_of(ring).c_str(), O_RDONLY | O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK));
-  if (ring == ring_ || (fd && run_is_dead(fd))) ::unlink(path_of(ring).c_str());
+  // A copy of a folder names the original's rings.
+  const std::string_view path(owner_.data(), owner_.find('\0') + 1);
+  if (ring == ring_ || (fd && owner_of(fd).starts_with(path) && run_is_dead(fd)))
+    ::unlink(path_of(ring).c_str());
 }
 
 std::vector<RingId> PosixSharedMemory::list() {
@@ -108,9 +117,7 @@ std::vector<RingId> PosixSharedMemory::list() {
     const std::string name = entry.path().filename();
     const os::Fd fd = name.starts_with(kPrefix) ? open_own(entry.path()) : os::Fd();
     if (!fd) continue;
-    std::string owner(owner_.size(), '\0');
-    os::checked(::pread(fd.get(), owner.data(), owner.size(), 0), "reading " + entry.path().string());
-    if (owner == owner_ && run_is_dead(fd))
+    if (owner_of(fd).starts_with(owner_) && run_is_dead(fd))
       rings.emplace_back(std::strtoull(&name[kPrefix.size()], nullptr, 16));
   }
   return rings;

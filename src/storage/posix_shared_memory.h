@@ -1,6 +1,7 @@
 // Rings as files on tmpfs. Each is locked while its run lives, and begins with its owner: the path of the
 // node's folder and the node's id. Nodes in different containers may share a ring folder and even a path, so
-// a node takes for its own only a ring that has both, or that its log names.
+// a node takes for its own only a ring that has both, or that its log names. It removes none that has another
+// path.
 #pragma once
 
 #include <filesystem>

@@ -20,10 +20,10 @@ SegmentWriter::SegmentWriter(FileSystem& files, const Options& options, const Lo
                              RingId ring)
     : files_(files),
       options_(options),
-      earlier_tail_(resumption.tail),
       carried_(resumption.carried),
       segment_{resumption.segment.number, resumption.segment.start, ring},
-      durable_{.in_log = segment_.start} {}
+      durable_{.in_log = segment_.start},
+      overhead_(resumption.overhead) {}
 
 void SegmentWriter::write(const Ring::Slice& payload) {
   if (durable_.in_file >= options_.segment_bytes) {
@@ -32,8 +32,11 @@ void SegmentWriter::write(const Ring::Slice& payload) {
     durable_ = {.in_log = durable_.in_log};
     segment_ = {segment_.number + 1, durable_.in_log, segment_.ring};
   }
-  if (earlier_tail_) save_earlier_tail();
-  if (!file_) file_ = files_.create(segment_.name());
+  const bool first = durable_.in_file == 0;
+  if (first) {
+    if (!carried_.empty()) files_.remove(kUnfinishedSnapshotName);  // The last run's.
+    file_ = files_.create(kUnfinishedSegmentName);
+  }
   if (payload.size() > options_.small_block_bytes && carried_.empty()) {
     const std::vector<std::string_view> parts = lay_out_in_place(payload);
     file_->write_sectors(buffer_.at(), parts);
@@ -43,15 +46,20 @@ void SegmentWriter::write(const Ring::Slice& payload) {
   }
   const std::uint64_t written = pending_.in_file > prepared_ ? prepare() : prepared_;
   file_->sync();
-  if (durable_.in_file == 0) files_.sync_names();
+  if (first) {
+    files_.rename(kUnfinishedSegmentName, segment_.name());
+    files_.sync_names();
+    file_->renamed(segment_.name());
+  }
   prepared_ = written;
   advance();
 }
 
 bool SegmentWriter::begin_write(const Ring::Slice& payload) {
   const std::size_t size = kBlockHeaderBytes + payload.size();
+  const std::uint64_t reach = durable_.in_file + size + kBlockHeaderBytes;  // With its padding.
   if (durable_.in_file == 0 || durable_.in_file >= options_.segment_bytes) return false;
-  if (size > options_.small_block_bytes || (!instant() && durable_.in_file + size > prepared_)) return false;
+  if (size > options_.small_block_bytes || (!instant() && reach > prepared_)) return false;
   if (!file_->writes_without_blocking()) return false;
   lay_out(payload);
   file_->begin_durable_write(buffer_.at(), buffer_.bytes());
@@ -65,7 +73,7 @@ std::optional<bool> SegmentWriter::poll_write() {
 }
 
 void SegmentWriter::lay_out(const Ring::Slice& payload) {
-  begin_layout();
+  buffer_.restart(durable_.in_file);
   buffer_.add(durable_.in_log, durable_.in_log, {{carried_, payload.parts[0], payload.parts[1]}},
               segment_.ring.value);
   end_layout(payload, 0);
@@ -76,11 +84,10 @@ void SegmentWriter::lay_out(const Ring::Slice& payload) {
 std::vector<std::string_view> SegmentWriter::lay_out_in_place(const Ring::Slice& payload) {
   QUORATE_PROBE("log_written_from_the_ring");
   const std::size_t sector = file_->sector_bytes();
-  begin_layout();
-  if (const std::uint64_t lag = payload.offset - (buffer_.end() + kBlockHeaderBytes); lag % sector != 0) {
-    const std::string_view zeros = zero_pages().substr(0, (lag - kBlockHeaderBytes) % sector);
-    buffer_.add(kPaddingBlock, durable_.in_log, {{zeros}}, segment_.ring.value);
-  }
+  buffer_.restart(durable_.in_file);
+  // The format has no two padding blocks in a row.
+  if (sector > 1) buffer_.add(durable_.in_log, durable_.in_log, {}, segment_.ring.value);
+  add_padding(payload.offset - kBlockHeaderBytes);
   buffer_.append(block_header(durable_.in_log, durable_.in_log, payload.parts, segment_.ring.value));
 
   std::vector<std::pair<std::size_t, std::string_view>> in_place;  // Each with its place in the buffer.
@@ -107,23 +114,25 @@ std::vector<std::string_view> SegmentWriter::lay_out_in_place(const Ring::Slice&
   return parts;
 }
 
-void SegmentWriter::begin_layout() {
-  buffer_.restart(durable_.in_file - durable_.last_sector.size());
-  buffer_.append(durable_.last_sector);
+// Makes the buffer end as far into a sector as `to` is.
+void SegmentWriter::add_padding(std::uint64_t to) {
+  const std::size_t sector = file_->sector_bytes();
+  const std::uint64_t lag = to - buffer_.end();
+  if (lag % sector == 0) return;
+  const std::string_view zeros = zero_pages().substr(0, (lag - kBlockHeaderBytes) % sector);
+  buffer_.add(kPaddingBlock, durable_.in_log, {{zeros}}, segment_.ring.value);
 }
 
 // `skipped` bytes of the block are not in the buffer.
 void SegmentWriter::end_layout(const Ring::Slice& payload, std::uint64_t skipped) {
-  const std::size_t sector = file_->sector_bytes();
+  add_padding(0);
   pending_.in_log = durable_.in_log + carried_.size() + payload.size();
   pending_.in_file = buffer_.end() + skipped;
-  pending_.last_sector = buffer_.bytes().substr(buffer_.bytes().size() - buffer_.end() % sector);
-  buffer_.append(zero_pages().substr(0, -buffer_.end() % sector));
 }
 
 // Returns how far the file is then written.
 std::uint64_t SegmentWriter::prepare() {
-  const std::uint64_t from = round_up(pending_.in_file, file_->sector_bytes());
+  const std::uint64_t from = pending_.in_file;
   const std::uint64_t block = pending_.in_file - durable_.in_file;
   if (instant() || block > options_.small_block_bytes || from >= options_.segment_bytes) return from;
   QUORATE_PROBE("log_space_prepared");
@@ -136,23 +145,11 @@ std::uint64_t SegmentWriter::prepare() {
 }
 
 void SegmentWriter::advance() {
-  std::swap(durable_, pending_);
+  overhead_ += (pending_.in_file - durable_.in_file) - (pending_.in_log - durable_.in_log);
+  durable_ = pending_;
   if (carried_.empty()) return;
   std::string().swap(carried_);
   buffer_ = {};
-}
-
-// A run that crashed may have left its last bytes in a cache alone. If its sync of them failed, the kernel
-// counts them as written, so another sync is not enough.
-void SegmentWriter::save_earlier_tail() {
-  const LogResumption::Tail& tail = *earlier_tail_;
-  const std::unique_ptr<File> file = files_.open(tail.file);
-  std::string bytes(tail.to - tail.from, '\0');
-  bytes.resize(file->read(tail.from, bytes));
-  file->write(tail.from, bytes);
-  file->sync();
-  files_.remove(kUnfinishedSnapshotName);
-  earlier_tail_.reset();
 }
 
 }  // namespace quorate::storage

@@ -1,12 +1,16 @@
 // Adds blocks to the log's segments, each with one write that ends only when the block is durable.
 //
 // A write into space that a file has written before changes none of its metadata, so it needs no journal
-// commit. Small blocks therefore go into zeros that an earlier write has put after the file's end. Each write
-// covers whole sectors, and so repeats the end of the block before it. A large block goes to the disk
-// straight from the ring.
+// commit. Small blocks therefore go into zeros that an earlier write has put after the file's end. A large
+// block goes to the disk straight from the ring.
+//
+// A power cut may garble any sector that is being written, so none that is durable is ever written again.
+// Each write is padded to whole sectors, and a segment gets its name only once its first block is durable.
 //
 // It is for one thread at a time.
 #pragma once
+
+#include <atomic>
 
 #include "storage/log_reader.h"
 #include "storage/options.h"
@@ -28,19 +32,19 @@ class SegmentWriter {
 
   // Whether begin_write() ends at once, as it does in a folder that is held in memory.
   bool instant() const { return file_ && file_->sector_bytes() == 1; }
+  // How many bytes it has written besides the log's own, with those that were loaded. Any thread may ask.
+  std::uint64_t overhead() const { return overhead_.load(std::memory_order_relaxed); }
 
  private:
-  void save_earlier_tail();
   void lay_out(const Ring::Slice& payload);
   std::vector<std::string_view> lay_out_in_place(const Ring::Slice& payload);
-  void begin_layout();
+  void add_padding(std::uint64_t to);
   void end_layout(const Ring::Slice& payload, std::uint64_t skipped);
   std::uint64_t prepare();
   void advance();
 
   FileSystem& files_;
   const Options& options_;
-  std::optional<LogResumption::Tail> earlier_tail_;
   std::string carried_;  // Goes before the first payload.
   Segment segment_;
 
@@ -48,11 +52,11 @@ class SegmentWriter {
   struct End {
     std::uint64_t in_log = 0;
     std::uint64_t in_file = 0;
-    std::string last_sector;  // As far as it is filled.
   };
   End durable_;
   End pending_;
   std::uint64_t prepared_ = 0;  // The file has been written, and synced, up to here.
+  std::atomic<std::uint64_t> overhead_;
   BlockBuffer buffer_;
   std::unique_ptr<File> file_;  // Last, since its destructor waits for a write from the buffer.
 };

@@ -11,6 +11,7 @@ namespace quorate::storage {
 
 inline const std::string kSnapshotName = "snapshot";
 inline const std::string kUnfinishedSnapshotName = "snapshot.new";
+inline const std::string kUnfinishedSegmentName = "log.new";
 
 struct Segment {
   std::uint64_t number = 0;  // Higher is newer.

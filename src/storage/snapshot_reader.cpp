@@ -17,6 +17,7 @@ SnapshotReader::SnapshotReader(FileSystem& files) {
 
 std::optional<std::string_view> SnapshotReader::next() {
   if (!exists() || ended_ || damaged_) return std::nullopt;
+  if (!first_) at_ = blocks_->at();
   const std::optional<Block> block = first_ ? std::exchange(first_, std::nullopt) : blocks_->next();
   damaged_ = !block || block->position != count_++ || block->mark != log_start_;
   ended_ = !damaged_ && block->payload.empty();

@@ -11,7 +11,7 @@ SnapshotWriter::SnapshotWriter(FileSystem& files, LogWriter& log, const Options&
 
 void SnapshotWriter::replace_job(Fate fate) {
   const std::lock_guard lock(mutex_);
-  job_ = {.number = job_.number + 1, .log_start = log_.end()};
+  job_ = {.number = job_.number + 1, .log_start = log_.end(), .overhead = log_.overhead()};
   queued_bytes_ = 0;
   fate_ = fate;
 }
@@ -57,6 +57,7 @@ void SnapshotWriter::step() {
     }
     if (fate_ != Fate::kWriting) return;
     const std::uint64_t log_start = job_.log_start;
+    const std::uint64_t overhead = job_.overhead;
     std::string piece;
     bool made_room = false;
     if (!job_.pieces.empty()) {
@@ -74,7 +75,7 @@ void SnapshotWriter::step() {
     if (made_room) signals_.wake_data();
     try {
       write(piece, log_start);
-      if (piece.empty()) finish(log_start);
+      if (piece.empty()) finish(log_start, overhead);
     } catch (const std::system_error&) {
       abandon_file();
       conclude(Fate::kFailed);
@@ -99,12 +100,13 @@ void SnapshotWriter::write(std::string_view piece, std::uint64_t log_start) {
   }
 }
 
-void SnapshotWriter::finish(std::uint64_t log_start) {
+void SnapshotWriter::finish(std::uint64_t log_start, std::uint64_t overhead) {
   files_.rename(kUnfinishedSnapshotName, kSnapshotName);
   files_.sync_names();
   file_.reset();
   unwritten_ = {};
   published_start_ = log_start;
+  overhead_before_ = overhead;
   conclude(Fate::kPublished);
 
   const std::vector<Segment> all = list_segments(files_);

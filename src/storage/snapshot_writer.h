@@ -27,6 +27,8 @@ class SnapshotWriter {
   Fate fate() const { return fate_.load(); }
   // Of the published snapshot.
   std::uint64_t log_start() const { return published_start_.load(std::memory_order_relaxed); }
+  // The log's overhead when the published snapshot began.
+  std::uint64_t overhead_before() const { return overhead_before_.load(std::memory_order_relaxed); }
 
   // ---- The snapshot's thread ----
 
@@ -37,6 +39,7 @@ class SnapshotWriter {
   struct Job {
     std::uint64_t number = 0;
     std::uint64_t log_start = 0;
+    std::uint64_t overhead = 0;
     std::optional<std::uint64_t> publish_after;  // Once the log is synced to here.
     std::deque<std::string> pieces;
   };
@@ -45,7 +48,7 @@ class SnapshotWriter {
   // The snapshot's thread is woken for this much, and writes this much at a time.
   std::size_t batch_bytes() const { return options_.queued_piece_bytes / 4 + 1; }
   void write(std::string_view piece, std::uint64_t log_start);
-  void finish(std::uint64_t log_start);
+  void finish(std::uint64_t log_start, std::uint64_t overhead);
   void conclude(Fate fate);
   void abandon_file();
 
@@ -59,6 +62,7 @@ class SnapshotWriter {
   std::atomic<Fate> fate_ = Fate::kNone;
   std::atomic<std::size_t> queued_bytes_ = 0;
   std::atomic<std::uint64_t> published_start_;
+  std::atomic<std::uint64_t> overhead_before_ = 0;
 
   // The snapshot thread's.
   std::uint64_t number_ = 0;

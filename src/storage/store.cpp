@@ -1,5 +1,7 @@
 #include "storage/store.h"
 
+#include <fmt/core.h>
+
 #include "storage/log_fetcher.h"
 #include "storage/snapshot_reader.h"
 #include "storage/snapshot_writer.h"
@@ -26,9 +28,13 @@ class Store::Parts final : public replication::Disk {
   bool snapshot_damaged() const override {
     return snapshot_reader_->damaged() || (!snapshot_reader_->exists() && log_reader_->start_is_missing());
   }
-  Loaded finish_loading(bool drop_last) override {
-    const Loaded loaded{log_reader_->gapless(), log_reader_->complete()};
-    if (!std::exchange(appending_, true)) log.start(log_reader_->resumption(drop_last));
+  Loaded finish_loading(Ending ending) override {
+    Loaded loaded{log_reader_->gapless(), log_reader_->complete()};
+    if (!std::exchange(appending_, true)) {
+      loaded.damage = set_damage_aside(ending);
+      loaded.torn_block = log_reader_->torn_block();
+      log.start(log_reader_->resumption(ending == Ending::kBeforeLastRecord));
+    }
     snapshot_reader_.reset();
     log_reader_.reset();
     return loaded;
@@ -50,6 +56,9 @@ class Store::Parts final : public replication::Disk {
   std::string failure() const override { return log.failure(); }
   bool failing() const override { return log.failing(); }
   std::uint64_t log_bytes() const override { return log.end() - std::min(log.end(), snapshots.log_start()); }
+  std::uint64_t log_space() const override {
+    return log_bytes() + log.overhead() - snapshots.overhead_before();
+  }
   std::unique_ptr<replication::LogCursor> open_cursor() override { return fetcher.open_cursor(); }
   void forget_earlier_rings() override { log.forget_earlier_rings(); }
 
@@ -61,6 +70,33 @@ class Store::Parts final : public replication::Disk {
   Snapshot snapshot() const override { return snapshots.fate(); }
 
  private:
+  std::string why_unusable() const {
+    const std::optional<LogDamage>& damage = log_reader_->damage();
+    if (snapshot_reader_->damaged()) {
+      return fmt::format("snapshot is damaged or cut short at byte {} of {}", snapshot_reader_->at(),
+                         snapshot_reader_->size());
+    }
+    if (snapshot_damaged()) return "the snapshot is missing";
+    if (damage) return damage->what;
+    return fmt::format(
+        "the entries in {}{} make no sense", log_reader_->place(),
+        snapshot_reader_->exists() ? fmt::format(" or in snapshot at byte {}", snapshot_reader_->at()) : "");
+  }
+
+  // New files are about to hide or replace what could not be loaded.
+  std::string set_damage_aside(Ending ending) {
+    const bool unusable = ending == Ending::kUnusable;
+    if (!unusable && !log_reader_->damage()) return {};
+    LogDamage damage = unusable ? LogDamage{why_unusable() + ". None of the copy's data was loaded"}
+                                : *log_reader_->damage();
+    if (unusable) {
+      for (const Segment& segment : list_segments(files_)) damage.files.push_back(segment.name());
+      if (snapshot_reader_->exists()) damage.files.push_back(kSnapshotName);
+    }
+    return fmt::format("{}. The files are kept in {}", damage.what,
+                       files_.set_aside(damage.files, damage.what));
+  }
+
   FileSystem& files_;
   SharedMemory& memory_;
   const Options options_;

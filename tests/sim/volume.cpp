@@ -36,6 +36,8 @@ void lose_cache(Volume::Inode& inode, Random& random) {
     for (const std::size_t end = at + size; at < end; at = (at / kSector + 1) * kSector) {
       if (kept == kAPrefix || random.chance(0.8))
         persist(inode, at, std::min(end - at, kSector - at % kSector));
+      else if (random.chance(0.3))
+        overwrite(inode.durable, at - at % kSector, std::string(kSector, '\xa5'));  // It was being written.
     }
   }
   inode.unsynced.clear();

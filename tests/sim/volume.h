@@ -31,7 +31,7 @@ class Volume {
   }
   void sync_names() { earlier_names_.clear(); }
 
-  // Keeps any part of what was not synced.
+  // Keeps any part of what was not synced, and may garble the sectors that it lies in.
   void lose_power(Random& random);
   // Flips a bit, cuts a file short or removes one. Returns what it did, in words.
   std::string corrupt(Random& random);
@@ -71,6 +71,7 @@ class Mount final : public storage::FileSystem {
   std::unique_ptr<storage::File> open(const std::string& name) override;
   std::unique_ptr<storage::File> create(const std::string& name) override;
   void rename(const std::string& from, const std::string& to) override;
+  std::string set_aside(const std::vector<std::string>&, const std::string&) override { return "no folder"; }
   void remove(const std::string& name) override;
   void sync_names() override;
 

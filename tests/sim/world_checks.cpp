@@ -53,9 +53,11 @@ void World::reported(NodeNumber node, const replication::Report& report) {
     if (!status->log_proofs.empty()) reach("remnants", node);
   }
   const auto* note = std::get_if<replication::Note>(&report);
-  if (note != nullptr && note->text.find("is damaged") != std::string::npos &&
-      !machines_[node].ever_corrupted) {
-    stage.violate("a sound folder does not load", fmt::format("n{}", node));
+  if (note != nullptr && note->text.starts_with("found damage") && !machines_[node].ever_corrupted) {
+    const bool says_older =
+        note->text.find("older copy") != std::string::npos && note->text.find("None of") == std::string::npos;
+    if (!says_older || machines_[node].spoiled_runs == 0)
+      stage.violate("a sound folder does not load", fmt::format("n{}: {}", node, note->text));
   }
   if (const auto* admit = std::get_if<replication::Admit>(&report)) {
     Process* joiner = holder({admit->member.node, admit->member.copy});

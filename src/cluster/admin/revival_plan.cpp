@@ -173,14 +173,25 @@ std::string RevivalPlanner::risk_of(const RevivalPlan& plan) const {
   const Record& record = *plan.record;
   if (!plan.left_alone.empty()) return "nothing, since it is left alone. " + plan.left_alone;
   if (!plan.choice) return "no node is free to take the shard; join a spare";
+  std::string damage;
+  for (const Member& member : record.in_sync) {
+    const NodeEntry* node = map_.node(member.node);
+    if (!node) continue;
+    for (const Vitals::Problem& problem : node->vitals.problems) {
+      if (problem.kind == Vitals::kDamaged) damage += fmt::format(". {} {}", node->name(), problem.text);
+    }
+  }
   std::string risk =
       !holding_of(plan.choice).has_data_of(record.shard())
           ? "no node in reach holds its data: its slots come back empty"
       : !record.find(plan.choice->id)
           ? "the best survivor had fallen out of sync: every write since then is lost" +
                 risk_of_moves(record, plan.choice)
+      : !damage.empty()
+          ? "writes acknowledged after the end of this node's log are lost, even those followed by WAITAOF"
           : "writes acknowledged after the end of this node's log are lost; those followed by WAITAOF are "
-            "kept, unless its disk was rolled back";
+            "kept, unless its disk was rolled back or damaged";
+  risk += damage;
   if (plan.choice->draining) risk += ". Its drain ends";
   if (!out_of_reach_of(record).empty()) risk += ". A node that returns with more sets that aside as a backup";
   return risk;

@@ -14,6 +14,7 @@ struct Vitals {
   static constexpr std::size_t kMaxProblems = 16;
   static constexpr std::size_t kMaxText = 300;
   static constexpr std::uint64_t kDataSteps = 16;
+  static constexpr std::string_view kDamaged = "damaged";  // The kind of problem that a recovery shows.
 
   struct Problem {
     std::string kind;

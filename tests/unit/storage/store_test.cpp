@@ -36,7 +36,7 @@ class StoreTest : public testing::Test {
     fs::remove_all(root_);
   }
 
-  fs::path folder() const { return root_ / "node"; }
+  fs::path folder() const { return root_ / name_; }
   fs::path rings() const { return "/dev/shm" / root_.filename(); }
   Disk& disk() { return store_->disk(); }
 
@@ -55,7 +55,7 @@ class StoreTest : public testing::Test {
     while (const auto piece = disk().load_piece()) pieces_.emplace_back(*piece);
     while (const auto record = disk().load_record()) records_.emplace_back(*record);
     damaged_ = disk().snapshot_damaged();
-    loaded_ = disk().finish_loading(false);
+    loaded_ = disk().finish_loading(Disk::Ending::kAfterLastRecord);
   }
 
   void append_synced(const std::string& record) {
@@ -70,9 +70,10 @@ class StoreTest : public testing::Test {
     store_->write_log();
   }
 
-  // Where the segment's blocks end and its prepared zeros begin, if the last record ends in no zero.
-  static std::streamoff used_bytes(const fs::path& segment) {
-    return static_cast<std::streamoff>(os::read_file_if_present(segment)->find_last_not_of('\0') + 1);
+  // Where in the last segment this record ends.
+  std::streamoff end_of(const std::string& record) {
+    const std::string sized = static_cast<char>(record.size()) + std::string(3, '\0') + record;
+    return static_cast<std::streamoff>(os::read_file_if_present(last_segment())->rfind(sized) + sized.size());
   }
 
   void publish(const std::string& piece) {
@@ -98,6 +99,7 @@ class StoreTest : public testing::Test {
   }
 
   fs::path root_;
+  std::string name_ = "node";
   NodeId node_;
   Options options_;
   std::uint64_t runs_ = 0;
@@ -156,7 +158,7 @@ TEST_F(StoreTest, ATornTailIsNoGap) {
   append_synced("a");
   append_synced("b");
   lose_rings();
-  flip(last_segment(), used_bytes(last_segment()) - 1);
+  flip(last_segment(), end_of("b") - 1);
   restart();
   EXPECT_THAT(records_, ElementsAre("a"));
   EXPECT_TRUE(loaded_.gapless);
@@ -166,12 +168,57 @@ TEST_F(StoreTest, ATornTailIsNoGap) {
   EXPECT_THAT(records_, ElementsAre("a", "c"));
 }
 
+// A power cut may garble any page that is being written.
+TEST_F(StoreTest, NoWriteTouchesAPageThatHoldsSyncedRecords) {
+  options_ = {};
+  std::vector<std::string> synced;
+  for (const std::size_t size : {1, 4000, 4020, 4052, 4053, 1, 200'000, 200'000, 1}) {
+    restart();
+    append_synced(synced.emplace_back(size, 'a'));
+    const std::string before = *os::read_file_if_present(last_segment());
+    append_synced(std::string(size, 'b'));
+    lose_rings();
+    std::string after = *os::read_file_if_present(last_segment());
+    for (std::size_t page = 0; page < after.size(); page += kPageBytes) {
+      if (page >= before.size() || before.compare(page, kPageBytes, after, page, kPageBytes) != 0)
+        after.replace(page, kPageBytes, kPageBytes, '?');
+    }
+    std::ofstream(last_segment(), std::ios::binary) << after;
+    restart();
+    ASSERT_TRUE(records_ == synced) << size;
+    EXPECT_TRUE(loaded_.gapless);
+  }
+}
+
+TEST_F(StoreTest, ARunWritesToNoFileOfAnEarlierOne) {
+  restart();
+  append_synced("a");
+  const fs::path earlier = last_segment();
+  fs::last_write_time(earlier, {});
+  restart();
+  append_synced("b");
+  EXPECT_EQ(fs::last_write_time(earlier), fs::file_time_type());
+}
+
+TEST_F(StoreTest, PaddingCountsAsSpaceThatTheLogTakes) {
+  options_ = {};
+  restart();
+  for (int i = 0; i < 10; ++i) append_synced("a");
+  EXPECT_EQ(disk().log_space(), 10 * kPageBytes);
+  restart();
+  EXPECT_GE(disk().log_space(), 9 * kPageBytes);
+  append_synced("b");
+  publish("piece");
+  append_synced("c");
+  EXPECT_EQ(disk().log_space(), kPageBytes);
+}
+
 TEST_F(StoreTest, AFileThatEndsInsideItsLastBlockHasNoGap) {
   restart();
   append_synced("a");
   append_synced("b");
   lose_rings();
-  fs::resize_file(last_segment(), used_bytes(last_segment()) - 1);
+  fs::resize_file(last_segment(), end_of("b") - 1);
   restart();
   EXPECT_THAT(records_, ElementsAre("a"));
   EXPECT_TRUE(loaded_.gapless);
@@ -182,9 +229,10 @@ TEST_F(StoreTest, AFileThatEndsInsideItsLastBlockHasNoGap) {
 }
 
 TEST_F(StoreTest, AnyFlippedBitBeforeTheTailIsAGap) {
+  options_.segment_bytes = 1 << 20;
   restart();
   append_synced("first");
-  const auto size = used_bytes(last_segment());
+  const auto size = end_of("first");
   append_synced("second");
   const fs::path segment = last_segment();
   for (std::streamoff at = 0; at < size; ++at) {
@@ -209,7 +257,7 @@ TEST_F(StoreTest, ZerosBeforeASyncedBlockAreAGapAndAfterTheLastAreNot) {
   std::fstream(segment, std::ios::in | std::ios::out | std::ios::binary).seekp(8192)
       << std::string(8192, '\0');
   restart();
-  EXPECT_EQ(records_.size(), 8192 / 344);
+  EXPECT_EQ(records_.size(), 8192 / kPageBytes);
   EXPECT_FALSE(loaded_.gapless);
 }
 
@@ -302,6 +350,33 @@ TEST_F(StoreTest, RingsDoNotPileUp) {
     append_synced("a");
     EXPECT_EQ(count(), 1);
   }
+}
+
+TEST_F(StoreTest, RunsThatDieWhileLoadingLeaveOneRingBetweenThem) {
+  restart();
+  append_synced("a");
+  disk().append("b", {});
+  for (int run = 0; run < 5; ++run) open();
+  EXPECT_EQ(std::distance(fs::directory_iterator(rings()), {}), 2);
+  restart();
+  EXPECT_THAT(records_, ElementsAre("a", "b"));
+}
+
+TEST_F(StoreTest, ACopyOfAFolderLeavesTheOriginalsRingAlone) {
+  restart();
+  append_synced("a");
+  disk().append("b", {});
+  fs::create_directory(root_ / "copy");
+  fs::copy(folder(), root_ / "copy/node");
+  name_ = "copy/node";
+  restart();
+  disk().forget_earlier_rings();
+  append_synced("other");
+
+  name_ = "node";
+  restart();
+  EXPECT_THAT(records_, ElementsAre("a", "b"));
+  EXPECT_TRUE(loaded_.complete);
 }
 
 // As in containers that share a ring folder, and each have their folder at the same path.
