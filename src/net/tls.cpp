@@ -194,10 +194,21 @@ TlsContext::TlsContext(TlsFiles files)
   }
 }
 
-bool TlsContext::reload() {
+bool TlsContext::reload(bool among_peers) {
   if (stamps_of(files_) == file_stamps_) return false;
-  *this = TlsContext(files_);
+  TlsContext changed(files_);
+  if (const std::string why = changed.flaw(among_peers); !why.empty() && flaw(among_peers).empty())
+    throw std::runtime_error(files_.certificate + ": " + why);
+  *this = std::move(changed);
   return true;
+}
+
+// Clients may trust another authority than this one does, so for them only the dates can be judged.
+std::string TlsContext::flaw(bool among_peers) const {
+  const std::int64_t now = std::time(nullptr);
+  if (now > expires_at_) return "certificate has expired";
+  if (now < valid_from_) return "certificate is not yet valid";
+  return among_peers ? flaw_among_peers() : "";
 }
 
 std::string TlsContext::flaw_among_peers() const {

@@ -64,8 +64,9 @@ class TlsContext {
   std::unique_ptr<TlsSession> connect(const std::string& host = "") const;
 
   // Loads the files again if any has changed, and returns whether it did. New sessions then use them.
-  // Throws like the constructor, and keeps what it had. The next call then tries again.
-  bool reload();
+  // Throws like the constructor, or if a sound certificate would give way to a flawed one, and keeps what it
+  // had. The next call then tries again.
+  bool reload(bool among_peers = false);
   // Unix seconds at which the first certificate of its chain expires.
   std::int64_t expires_at() const { return expires_at_; }
   std::int64_t valid_from() const { return valid_from_; }
@@ -73,6 +74,8 @@ class TlsContext {
   std::string flaw_among_peers() const;
 
  private:
+  std::string flaw(bool among_peers) const;
+
   TlsFiles files_;
   std::string file_stamps_;
   std::shared_ptr<SSL_CTX> context_;

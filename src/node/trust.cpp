@@ -59,7 +59,7 @@ void Trust::check(Health& health, const Stats& stats, bool in_cluster, Instant n
 
 void Trust::reload() try {
   reload_failure_.clear();
-  if (!tls_->reload()) return;
+  if (!tls_->reload(for_links_)) return;
   os::log_info("Loaded the changed TLS files. The certificate expires on {}", date_of(tls_->expires_at()));
 } catch (const std::runtime_error& error) {
   reload_failure_ = error.what();

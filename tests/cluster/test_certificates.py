@@ -114,6 +114,27 @@ def test_a_certificate_that_peers_refuse_is_named(make_cluster, folder, files, f
     assert own in node.log() and re.search(link, primary.log())
 
 
+@pytest.mark.parametrize(
+    "fault",
+    [{"hours": (-48, -24)}, {"hours": (24, 48)}, {"use": "serverAuth"}, {"issuer": "other"}],
+    ids=["expired", "early", "server-only", "another authority"],
+)
+def test_a_sound_certificate_does_not_give_way_to_a_flawed_one(make_cluster, folder, files, fault):
+    issue(folder, "other", authority=True)
+    cluster = make_cluster(shards=1, tls="replication", **files)
+    primary, replica = cluster.copies()[:2]
+    sound = expiry(primary)
+    replica.settings |= issue(folder, "own", "root")
+    for name, path in issue(folder, "bad", **{"issuer": "root"} | fault).items():
+        path.rename(files[name])
+    kept = f"keeps the old ones: {files['tls_cert_file']}: "
+    wait_until(lambda: kept in problems(primary, "certificate"), "the refusal")
+    assert expiry(primary) == sound
+    replica.restart()
+    wait_until(lambda: replica in cluster.replicas(), "a new link to the primary")
+    cluster.wait_identical()
+
+
 def test_another_cluster_secret_is_named(make_cluster):
     cluster = make_cluster(shards=1, env={"QUORATE_CLUSTER_SECRET": "the-cluster-secret-value"})
     primary, node = cluster.copies()[:2]

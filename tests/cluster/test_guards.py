@@ -43,7 +43,7 @@ def test_hello_takes_no_longer_name_than_client_setname(make_cluster):
 
 @pytest.mark.parametrize(
     "sent",
-    [b"PING\r\n" * 500_000, b"*10\r\n" + (b"$16000\r\n" + b"x" * 16000 + b"\r\n") * 9],
+    [b"PING\r\n" * 500_000, b"*10\r\n" + (b"$16000\r\n" + b"x" * 16000 + b"\r\n") * 3],
     ids=["unread", "half"],
 )
 def test_strangers_push_out_no_client_that_has_logged_in(make_cluster, sent):
@@ -62,7 +62,7 @@ def test_strangers_push_out_no_client_that_has_logged_in(make_cluster, sent):
             for stranger in strangers:
                 with contextlib.suppress(OSError):
                     left[stranger] = left[stranger][stranger.send(left[stranger][:100_000]) :]
-            assert client.call("SET", "k", "x" * 1_500_000) == "OK"
+            assert client.call("SET", "k", "x" * 3_000_000) == "OK"
 
 
 def fill_seats(stack, count, connect):
@@ -119,7 +119,7 @@ def test_the_environment_outranks_the_file(make_cluster, folder):
     [(["--tls-auth-clients", "yes"], "needs tls"), (["--maxmemory", "0.5"], "must be a size")],
 )
 def test_a_setting_that_would_guard_nothing_stops_the_node(folder, ports, flags, said):
-    done = quorate("node", "--dir", folder, "--port", ports.take(), *flags, check=False)
+    done = quorate("node", "--dir", folder, "--port", ports.take(), *flags, check=False, timeout=30)
     assert done.returncode != 0 and said in done.stderr
 
 
@@ -145,3 +145,15 @@ def test_a_gateway_that_refuses_multi_runs_nothing_behind_it(make_cluster, first
         with pytest.raises(ConnectionError):
             client.read()
     assert cluster.call("GET", "k") is None
+
+
+def test_an_acl_file_does_not_open_a_node_that_listens_beyond_loopback(folder, ports):
+    acl = write(folder / "acl", "user default on nopass ~* &* +@all\n")
+    flags = ["--dir", folder / "node", "--port", ports.take(), "--bind", "0.0.0.0", "--acl-file", acl]
+    done = quorate("node", *flags, env=ROOT | {"QUORATE_CLUSTER_SECRET": "s" * 20}, check=False, timeout=30)
+    assert done.returncode == 1 and "may not be nopass" in done.stderr
+
+
+def test_a_list_of_evictable_keys_may_have_commas(make_cluster):
+    node = make_cluster(shards=1, replicas=0, evictable_keys="a:*, b,c:*").primary()
+    assert setting(node, "evictable-keys") == "a:* b,c:*"

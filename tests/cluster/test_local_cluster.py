@@ -111,6 +111,7 @@ def test_supervisor_restarts_a_frozen_node_after_the_password_has_changed(folder
             wait_until(
                 lambda client=client: "NOAUTH" in client.call("INFO", "errorstats"), "the supervisor's ping"
             )
+    quorate("down", "--dir", home, env={"QUORATE_PASSWORD": "new"})
 
 
 def test_a_failed_start_says_why_and_leaves_nothing_running(home, port):

@@ -5,6 +5,7 @@
 #include "base/login_lease.h"
 #include "commands/keys/digest.h"
 #include "os/log.h"
+#include "os/socket.h"
 #include "os/text_file.h"
 
 namespace quorate::node {
@@ -77,6 +78,7 @@ LiveConfig::LiveConfig(Settings& settings, commands::Executor& executor, Health&
             }),
       settings_(settings),
       initial_(settings),
+      exposed_(!os::Endpoint::resolve(settings.bound()).loopback()),
       executor_(executor),
       health_(health),
       settings_changed_(std::move(settings_changed)) {
@@ -86,9 +88,16 @@ LiveConfig::LiveConfig(Settings& settings, commands::Executor& executor, Health&
   }
 }
 
+void LiveConfig::require_closed(const commands::Users& users) const {
+  const auto user = users.find(commands::kDefaultUser);
+  require(!exposed_ || !user->enabled || !user->any_password,
+          "the user default may not be nopass, since this node listens beyond loopback");
+}
+
 commands::Users LiveConfig::users_in(std::string_view password, std::string_view acl_text) const {
   commands::Users users = executor_.users().fresh();
   users.load(password, settings_.acl_file.empty() ? std::nullopt : std::optional(acl_text));
+  require_closed(users);
   return users;
 }
 
@@ -111,6 +120,7 @@ SharedValue LiveConfig::checked(Kind kind, std::string_view name, std::optional<
     require(std::ranges::none_of(*words, spaced), "a pattern cannot hold a space");
     commands::Users trial = executor_.users().fresh();
     trial.define(name, *words);
+    if (name == commands::kDefaultUser) require_closed(trial);
     shared.value = removals_among(*words, trial.find(name).get()) + rules_of(trial, name);
   }
   require(shared.value.value_or("").size() <= kMaxValueBytes,

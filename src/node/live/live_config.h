@@ -40,6 +40,7 @@ class LiveConfig {
   SharedStore store;
 
  private:
+  void require_closed(const commands::Users& users) const;
   commands::Users users_in(std::string_view password, std::string_view acl_text) const;
   void update_followers(const cluster::Routing& routing, const replication::ShardCopy& replica, Instant now);
   void apply(const SharedValue& shared);
@@ -48,6 +49,7 @@ class LiveConfig {
 
   Settings& settings_;
   const Settings initial_;
+  const bool exposed_;  // It listens beyond loopback.
   commands::Executor& executor_;
   Health& health_;
   std::function<void()> settings_changed_;

@@ -1,4 +1,5 @@
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -13,6 +14,11 @@ namespace quorate::node {
 namespace {
 
 using S = Settings;
+
+// People write a list as "a:*, b:*". A comma inside a pattern is part of it.
+std::string without_list_commas(std::string_view list) {
+  return absl::StrReplaceAll(std::string(list), {{", ", " "}});
+}
 using Addresses = Setting::Addresses;
 using Bytes = Setting::Bytes;
 using Choice = Setting::Choice;
@@ -76,7 +82,7 @@ constexpr Setting kSettings[] = {
      "With this much data, commands that add more get OOM. `auto` is half of the node's share of the memory, "
      "and 0 is no limit.",
      kLive},
-    {"evictable-keys", Text{&S::evictable_keys}, "",
+    {"evictable-keys", Text{&S::evictable_keys, without_list_commas}, "",
      "Patterns, separated by spaces, of keys that a full shard may delete to make room, if they have an "
      "expiry.",
      kLive},
