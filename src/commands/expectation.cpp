@@ -1,11 +1,35 @@
 #include "commands/expectation.h"
 
-#include "commands/session.h"
+#include "commands/families.h"
+#include "commands/parts.h"
 
 namespace quorate::commands {
 
+namespace {
+
+constexpr std::string_view kNotGateway = "ERR This connection is not a gateway's link";
+
+// A gateway sends a blocking command anew now and then, which must not put it at the back of the queue.
+void place(Call& call) {
+  if (!call.session.gateway) return call.fail(kNotGateway);
+  const auto earlier = call.integer_between(2, 0, INT64_MAX / 2);
+  if (!earlier) return;
+  call.session.place = *earlier != 0 ? *earlier : call.executor.parts().waiters.last_place(call.now_ms);
+  call.reply.integer(static_cast<std::int64_t>(call.session.place));
+}
+
+constexpr Command kCommands[] = {
+    {"gateway|place", 3, kNoAuth | kNoScript | kNoMulti, Group::kConnection, kNoKeys, place, "place",
+     "For gateways: gives the next blocking command this place in the queue, or with 0 the last, and returns "
+     "it."},
+};
+
+}  // namespace
+
+Family expectation_commands() { return kCommands; }
+
 void expect(Call& call) {
-  if (!call.session.gateway) return call.fail("ERR This connection is not a gateway's link");
+  if (!call.session.gateway) return call.fail(kNotGateway);
   Expectation expectation{std::string(call[2])};
   if (call.is(3, "scripts")) {
     for (const std::string_view sha : call.args.subspan(4)) expectation.scripts.push_back(lower(sha));

@@ -34,6 +34,7 @@ Family acl_commands();
 Family transaction_commands();
 Family once_commands();
 Family tagged_commands();
+Family expectation_commands();
 Family pubsub_commands();
 Family script_commands();
 Family function_commands();
@@ -69,6 +70,7 @@ inline std::vector<Family> builtin_families() {
       transaction_commands(),
       once_commands(),
       tagged_commands(),
+      expectation_commands(),
       pubsub_commands(),
       script_commands(),
       function_commands(),

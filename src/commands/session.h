@@ -52,8 +52,9 @@ struct Session {
   bool authenticated = false;
   bool readonly = false;  // It sent READONLY, so a replica answers its reads.
   bool in_multi = false;
-  bool gateway = false;  // It is a link of a gateway, which routes a transaction as a whole.
-  bool closing = false;  // It sent QUIT: read no more, and close once its replies have left.
+  bool gateway = false;     // It is a link of a gateway, which routes a transaction as a whole.
+  bool closing = false;     // It sent QUIT: read no more, and close once its replies have left.
+  std::uint64_t place = 0;  // Among blocked clients, for its next wait, if GATEWAY PLACE has set one.
   std::shared_ptr<const User> user;
   std::uint64_t password = 0;  // User::tag_of the one with which it logged in.
 

@@ -18,8 +18,8 @@ void Waiters::block(const Call& call, const Wait& wait, Instant now) {
   blocked.slot = call.slot;
   blocked.type = wait.type;
   blocked.or_deleted = wait.or_deleted;
-  blocked.arrival = ++arrivals_;
-  sessions_.emplace(blocked.arrival, &session);
+  blocked.arrival = session.place != 0 ? std::exchange(session.place, 0) : last_place(call.now_ms);
+  while (!sessions_.emplace(blocked.arrival, &session).second) ++blocked.arrival;
   for (const std::string_view key : wait.keys) {
     Queue& queue = queues_[key];
     if (!queue.sessions.emplace(blocked.arrival, &session).second) continue;
@@ -31,6 +31,11 @@ void Waiters::block(const Call& call, const Wait& wait, Instant now) {
     blocked.deadline = now + std::chrono::milliseconds(wait.timeout_ms);
     deadlines_.emplace(blocked.deadline, blocked.arrival);
   }
+}
+
+// It is near the time, so that a place also holds at the next primary.
+std::uint64_t Waiters::last_place(std::int64_t now_ms) {
+  return arrivals_ = std::max<std::uint64_t>(arrivals_ + 1, now_ms * 1000);
 }
 
 void Waiters::remove(Session& session) {

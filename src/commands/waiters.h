@@ -35,6 +35,7 @@ class Waiters {
   explicit Waiters(const keyspace::Keyspace& db) : db_(db) {}
 
   // A session that is blocked already keeps its place and its deadline.
+  std::uint64_t last_place(std::int64_t now_ms);
   void block(const Call& call, const Wait& wait, Instant now);
   void remove(Session& session);
   void wake(Session& session);

@@ -6,8 +6,9 @@ namespace quorate::gateway {
 
 Gateway::Gateway(Host& host, Options options, const commands::Table& table)
     : options_(std::move(options)),
+      clock_(host),
       random_(options_.seed),
-      dialler_(host, options_, stats_, fmt::format("{:016x}", random_())),
+      dialler_(clock_, options_, stats_, fmt::format("{:016x}", random_())),
       map_(random_()),
       directory_(dialler_, map_, random_()),
       logins_(dialler_, map_, directory_),
@@ -29,7 +30,7 @@ Instant Gateway::turn() {
   forwarder_.turn(now);
   const Instant clients_due = clients_.turn(now);
   const Instant due = std::min({clients_due, logins_.turn(now), forwarder_.turn(now), directory_.turn(now)});
-  return clients_.has_work() ? now : due;
+  return (clients_.has_work() ? now : due) + clock_.stalled();
 }
 
 }  // namespace quorate::gateway

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "gateway/clients/clients.h"
+#include "gateway/core/running_clock.h"
 
 namespace quorate::gateway {
 
@@ -34,6 +35,7 @@ class Gateway {
   void follow_recovery();
 
   const Options options_;
+  RunningClock clock_;
   Stats stats_;
   Random random_;
   Dialler dialler_;

@@ -8,6 +8,8 @@ namespace quorate::node {
 
 using cluster::Routing;
 
+constexpr Duration kProgressEvery = 500ms;
+
 void write_shard(resp::Writer& out, const Routing& routing, const Routing::Shard& shard) {
   using enum Routing::Shard::State;
   out.array(8);
@@ -24,6 +26,11 @@ void write_shard(resp::Writer& out, const Routing& routing, const Routing::Shard
   out.array(shard.replicas.size());
   for (const Routing::NodeIndex replica : shard.replicas) out.bulk(routing.nodes[replica].address.text());
   out.integer(static_cast<std::int64_t>(shard.recovery.value));
+}
+
+Gateways::Gateways(const Clients& clients, Dispatcher& dispatcher)
+    : clients_(clients), dispatcher_(dispatcher) {
+  dispatcher_.on_backlog = std::bind_front(&Gateways::tell_of_progress, this);
 }
 
 void Gateways::forget_closed() {
@@ -44,10 +51,23 @@ void Gateways::update(const Routing& routing) {
   out.push(2);
   out.bulk("shard");
   write_shard(out, routing, routing.shards[*own]);
-  if (std::exchange(last_push_, push.view()) == push.view()) return;
+  if (std::exchange(last_push_, push.view()) != push.view()) tell_watchers(last_push_);
+  // A subscriber to events must be at a new node before that takes slots. One messenger is enough.
+  const bool grew = std::exchange(nodes_, routing.nodes.size()) < routing.nodes.size();
+  if (grew && routing.shards.front().primary == routing.self) tell_watchers(">1\r\n$5\r\nnodes\r\n");
+}
+
+// A link may wait long for its turn, and must not pass for one to a node that hangs.
+void Gateways::tell_of_progress(Instant now) {
+  if (now < next_progress_) return;
+  next_progress_ = now + kProgressEvery;
+  tell_watchers(">1\r\n$4\r\nbusy\r\n");
+}
+
+void Gateways::tell_watchers(std::string_view push) {
   for (const auto& [client, link] : links_) {
     const auto open = clients_.all().find(client);
-    if (link.watches && open != clients_.all().end()) dispatcher_.push(*open->second, last_push_);
+    if (link.watches && open != clients_.all().end()) dispatcher_.push(*open->second, push);
   }
 }
 

@@ -5,6 +5,7 @@
 #include <map>
 #include <string>
 
+#include "base/time.h"
 #include "cluster/routing.h"
 #include "resp/writer.h"
 
@@ -18,7 +19,7 @@ void write_shard(resp::Writer& out, const cluster::Routing& routing, const clust
 
 class Gateways {
  public:
-  Gateways(const Clients& clients, Dispatcher& dispatcher) : clients_(clients), dispatcher_(dispatcher) {}
+  Gateways(const Clients& clients, Dispatcher& dispatcher);
 
   void add_link(std::uint64_t client, std::string gateway, bool watches);
   void update(const cluster::Routing& routing);
@@ -32,12 +33,16 @@ class Gateways {
   };
 
   void forget_closed();
+  void tell_of_progress(Instant now);
+  void tell_watchers(std::string_view push);
 
   const Clients& clients_;
   Dispatcher& dispatcher_;
   std::map<std::uint64_t, Link> links_;  // By client id. Some may have closed.
   std::size_t links_when_pruned_ = 0;
   std::string last_push_;
+  std::size_t nodes_ = 0;
+  Instant next_progress_ = Instant::min();
 };
 
 }  // namespace quorate::node

@@ -25,3 +25,15 @@ def test_a_queue_that_outlasts_every_limit_only_delays_its_requests(make_cluster
     assert cluster.call("GET", "abandoned") is None and gateways[0].metric("requests_abandoned_total") == 1
     for gateway in gateways:
         assert gateway.metric("requests_resent_total") == gateway.metric("requests_failed_total") == 0
+
+
+def test_a_link_that_waits_long_for_its_turn_at_a_busy_node_is_kept(make_cluster):
+    cluster = make_cluster(shards=1, replicas=0)
+    gateway, node = cluster.add_gateway(hold_time=1.5, doubt_time=1.5), cluster.primary()
+    with contextlib.ExitStack() as stack:
+        client = stack.enter_context(gateway.connect(120))
+        assert client.call("INCR", "n") == 1
+        for direct in [stack.enter_context(node.connect()) for _ in range(150)]:  # A round takes 3 s.
+            direct.send(*[("EVAL", SLOW_INCR, 1, "crowd")] * 3)
+        assert [client.call("INCR", "n") for _ in range(2)] == [2, 3]
+    assert gateway.metric("links_lost_total") == 0

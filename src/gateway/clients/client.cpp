@@ -43,9 +43,13 @@ void Client::on_answer(Ticket ticket, std::uint32_t part, std::string_view reply
   }
   // Its library then connects again, with the password that it has by now.
   closing |= denied;
-  if (requests() == 0) keyed_requests = 0;
   clients.count(*this);
   if (wait != Wait::kNone || closing || socket == nullptr) clients.look_again(*this);
+}
+
+void Client::on_write_failed(bool in_doubt) {
+  unaware_of_doubt = in_doubt || (unaware_of_doubt && position < unaware_until);
+  unaware_until = received;
 }
 
 void Client::on_message(std::int64_t count, std::string_view elements) {
@@ -60,7 +64,7 @@ void Client::on_message(std::int64_t count, std::string_view elements) {
 }
 
 // It would otherwise listen in vain.
-void Client::on_subscription_refused() {
+void Client::on_subscription_broken() {
   doomed = true;
   clients.look_again(*this);
 }

@@ -20,6 +20,12 @@ class Clients;
 // Writes one reply from those to a command's parts, which are in the order of the parts.
 using Combine = std::function<void(std::span<const std::string> parts, resp::Writer& reply)>;
 
+enum class Publishes : std::uint8_t {
+  kNo,
+  kPerhaps,  // It runs a script or function whose text the gateway does not have.
+  kYes,
+};
+
 // Where a client connected from, and the address at which it knows the gateway.
 struct Endpoints {
   std::string peer;
@@ -48,7 +54,7 @@ struct Client final : SocketUser, Origin, Subscriber::User {
     Slot slot = kNoSlot;
     bool writes = false;
     bool surely_writes = false;  // A ONCE may turn out to be a repeat.
-    bool publishes = false;
+    Publishes publishes = Publishes::kNo;
     bool rejected = false;
     bool cross_slot = false;
     std::map<std::string, bool> scripts;  // By hash: whether the shard must have it beforehand.
@@ -83,9 +89,10 @@ struct Client final : SocketUser, Origin, Subscriber::User {
   void on_end_of_input() override;
   void on_broken(std::string_view why) override;
   void on_answer(Ticket ticket, std::uint32_t part, std::string_view reply) override;
+  void on_write_failed(bool in_doubt) override;
   void on_message(std::int64_t count, std::string_view elements) override;
   void on_subscribed(std::string_view error) override;
-  void on_subscription_refused() override;
+  void on_subscription_broken() override;
 
   Clients& clients;
   Socket* socket;  // Null once it is closed.
@@ -97,9 +104,16 @@ struct Client final : SocketUser, Origin, Subscriber::User {
   bool closing = false;      // It is closed once it has its replies.
   bool input_ended = false;  // It is closing once it has no whole request left.
   bool closed = false;
-  bool doomed = false;    // It is closed in the next turn.
-  bool blocking = false;  // Its last request was a blocking command.
-  std::size_t keyed_requests = 0;
+  bool doomed = false;            // It is closed in the next turn.
+  bool blocking = false;          // Its last request was a blocking command.
+  std::optional<Slot> sole_slot;  // Of its requests in flight, if they all have the same.
+  bool only_publishing = false;   // None of them is a write that publishes nothing.
+  // Places in its input: of the request that is next, and of the end.
+  std::uint64_t position = 0;
+  std::uint64_t received = 0;
+  // What lies before this place was sent before it could know that a write had failed.
+  std::uint64_t unaware_until = 0;
+  bool unaware_of_doubt = false;
   std::size_t counted_bytes = 0;
   Instant opened_at;
   Instant active_at;

@@ -25,7 +25,10 @@ ScriptCache::Use* ScriptCache::add(std::string_view user, std::string_view body)
   }
   const auto [use, fresh] =
       found->second.by_user.try_emplace(key_of(user), Use{found->first, found->second.sha});
-  if (fresh) bytes_ += user.size() + kOverhead;
+  if (fresh) {
+    bytes_ += user.size() + kOverhead;
+    use->second.publishes = commands::lower(body).find("publish") != std::string::npos;
+  }
   return &use->second;
 }
 

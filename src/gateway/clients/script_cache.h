@@ -19,6 +19,7 @@ class ScriptCache {
   struct Use {
     std::string_view body;
     std::string_view sha;
+    bool publishes = false;                  // Its text has that word.
     bool evaluated = false;                  // It has sent the body with EVAL.
     absl::flat_hash_set<ShardIndex> ran_on;  // As their last replies say.
     absl::flat_hash_set<ShardIndex> missed;  // They were down when it sent SCRIPT LOAD.

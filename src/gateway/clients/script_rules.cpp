@@ -41,12 +41,28 @@ ScriptCall find_script(Call& call) {
   return script;
 }
 
+// A script could spell the command's name in other ways, but none has a reason to.
+Publishes publishes(const Call& call, const ScriptCall& script) {
+  const auto names_it = [](std::string_view word) {
+    return commands::is_word(word, "publish") || commands::is_word(word, "spublish");
+  };
+  if (!call.command.has(commands::kRunsOthers)) return Publishes::kNo;
+  if (std::ranges::any_of(call.args, names_it)) return Publishes::kYes;
+  if (script.use != nullptr) return script.use->publishes ? Publishes::kYes : Publishes::kNo;
+  const commands::Command* const command =
+      call.parts.table.find(call.args.subspan(call.command.keys.inner_at));
+  return command != nullptr && command->has(commands::kRunsOthers) ? Publishes::kPerhaps : Publishes::kNo;
+}
+
 void run_script(Call& call) {
   // With no key to order it by, it keeps its place among all of the client's commands.
   if (call.slot == kNoSlot && !call.await_quiet()) return;
-  if (call.slot == kNoSlot) call.run_alone();
   const ScriptCall script = find_script(call);
+  const Publishes messages = publishes(call, script);
+  if (!call.may_publish(messages)) return;
+  if (call.slot == kNoSlot) call.run_alone();
   Request& request = script.as_eval.empty() ? call.request() : call.request(script.as_eval);
+  request.publishes = messages == Publishes::kYes;
   if (script.use == nullptr) {
     // The gateway keeps no copy of so large a script, so an EVALSHA must not overtake it.
     if (!script.by_hash && !script.given.empty()) call.run_alone();
@@ -154,6 +170,7 @@ void append_to_transaction(Call& call) {
   Client::Transaction& transaction = *call.client.transaction;
   const ScriptCall script = find_script(call);
   resp::append_request(transaction.commands, script.as_eval.empty() ? call.args : Args(script.as_eval));
+  transaction.publishes = std::max(transaction.publishes, publishes(call, script));
   if (script.given.empty() || !script.as_eval.empty()) return;
   if (!script.by_hash) {
     if (script.use == nullptr) transaction.scripts.try_emplace(commands::sha1_hex(script.given), false);

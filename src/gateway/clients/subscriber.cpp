@@ -57,13 +57,14 @@ class Subscriber::Feed final : public Link {
   bool wanted = true;
 
  private:
-  void on_ready() override { subscriber_.ask_all(*this); }
+  void on_ready() override { subscriber_.take_up(*this); }
   void on_reply(std::string_view reply) override { subscriber_.take(*this, reply); }
   void on_lost(std::string_view why, bool denied) override {
+    subscriber_.note_break(*this);
     subscriber_.lose(*this);
     if (denied)
       subscriber_.awaited_ > 0 ? subscriber_.user_.on_subscribed(why)
-                               : subscriber_.user_.on_subscription_refused();
+                               : subscriber_.user_.on_subscription_broken();
   }
 
   Subscriber& subscriber_;
@@ -147,46 +148,52 @@ std::vector<Subscriber::Source> Subscriber::sources_of(const Key& key) const {
   if (first == kNoShard) return {};
   // The spare is a replica, since PUBLISH and PUBSUB count the subscribers at primaries.
   if (is_everywhere(key) && !map_[first].replicas.empty())
-    return {{&map_[first].primary, true}, {&map_[first].replicas.front(), false}};
-  if (!of_events) return {{&map_[first].primary, true}};
-  // Replicas too, so that nothing is missed when one takes over.
+    return {{map_[first].primary, true}, {map_[first].replicas.front(), false}};
+  if (!of_events) return {{map_[first].primary, true}};
+  // Every other node too, so that nothing is missed when one takes over or is given slots.
   std::vector<Source> sources;
-  for (const ShardIndex index : of_one_key ? std::vector{first} : map_.active()) {
-    const Shard& shard = map_[index];
-    sources.push_back({&shard.primary, index == first || shard.state == Shard::State::kServing});
-    for (const Address& replica : shard.replicas) sources.push_back({&replica, false});
-  }
+  for (const ShardIndex index : of_one_key ? std::vector{first} : map_.active())
+    sources.push_back({map_[index].primary, index == first || map_[index].state == Shard::State::kServing});
+  for (const Address& node : map_.nodes()) sources.push_back({node, false});
   return sources;
 }
 
 void Subscriber::place(const Key& key, Entry& entry, Instant now) {
+  const std::vector<Source> sources = sources_of(key);
+  if (sources.empty()) {  // Its slot is on its way to another shard.
+    for (const auto& [feed, placement] : entry.feeds) feed->wanted = true;
+    entry.placed = false;
+    return retry_soon();
+  }
   std::map<Feed*, Placement> kept;
   bool complete = true;
-  for (const auto& [node, needed] : sources_of(key)) {
+  for (const auto& [node, needed] : sources) {
     // Half of the links are kept for feeds that are needed.
-    if (!feeds_.contains(*node) &&
+    if (!feeds_.contains(node) &&
         dialler_.subscriber_links >= dialler_.options.max_subscriber_links / (needed ? 1 : 2)) {
       dialler_.warn_seldom("Subscribers are short of links, because of the descriptor limit");
       complete &= !needed;
       due_ = std::min(due_, now + kLongestPause);
       continue;
     }
-    std::unique_ptr<Feed>& feed = feeds_[*node];
-    if (!feed) feed = std::make_unique<Feed>(*this, *node);
+    std::unique_ptr<Feed>& feed = feeds_[node];
+    if (!feed) feed = std::make_unique<Feed>(*this, node);
     feed->wanted = true;
     if (!feed->ready()) due_ = std::min(due_, now + kLongestPause);
+    if (kept.contains(feed.get())) continue;
     const auto old = entry.feeds.extract(feed.get());
     if (kept.try_emplace(feed.get(), Placement{needed, old ? old.mapped().leads_at : kNever}).second && !old)
       feed->ask(key, true);
   }
-  // Its old feeds stay until the new one leads.
+  // Its old feeds stay until the new one leads, but not at a node that has failed: that would bring its last
+  // messages late if it woke.
   const auto is_new = [&](const auto& placed) {
     return placed.second.needed && now < placed.second.leads_at;
   };
   if (is_everywhere(key) && std::ranges::any_of(kept, is_new)) {
     for (auto next = entry.feeds.begin(); next != entry.feeds.end();) {
       const auto old = next++;
-      if (!old->second.confirmed()) continue;
+      if (!old->second.confirmed() || !std::ranges::binary_search(map_.nodes(), old->first->node())) continue;
       old->first->wanted = true;
       old->second.needed = false;
       kept.insert(entry.feeds.extract(old));
@@ -203,7 +210,25 @@ void Subscriber::withdraw(const Key& key, Entry& entry) {
   for (const auto& [feed, placement] : std::exchange(entry.feeds, {})) feed->ask(key, false);
 }
 
-void Subscriber::ask_all(Feed& feed) {
+// A node that has failed publishes nothing until its subscribers have moved. One that answers the very next
+// dial has gone on, and what it sent meanwhile is lost, unless an older feed has brought that too.
+void Subscriber::note_break(Feed& feed) {
+  broken_at_.erase(feed.node());
+  const Instant now = dialler_.host.now();
+  for (const auto& [key, entry] : entries_) {
+    const auto placement = entry.feeds.find(&feed);
+    if (placement == entry.feeds.end() || !placement->second.confirmed()) continue;
+    const auto covers = [&](const auto& other) {
+      return other.first != &feed && other.second.confirmed() &&
+             (other.second.needed || other.second.leads_at <= std::max(now, placement->second.leads_at));
+    };
+    if (is_everywhere(key) ? std::ranges::none_of(entry.feeds, covers) : placement->second.needed)
+      broken_at_.insert(feed.node());
+  }
+}
+
+void Subscriber::take_up(Feed& feed) {
+  if (broken_at_.erase(feed.node()) != 0) return user_.on_subscription_broken();
   for (const auto& [key, entry] : entries_) {
     if (entry.feeds.contains(&feed)) feed.ask(key, true);
   }
@@ -217,6 +242,8 @@ bool Subscriber::settle(Entry& entry) {
 }
 
 void Subscriber::place_all(Instant now) {
+  const auto is_busy = [&](const auto& feed) { return dialler_.is_busy(feed.first); };
+  if (now >= deadline_ && std::ranges::any_of(feeds_, is_busy)) deadline_ = now + dialler_.options.hold_time;
   if (now >= deadline_)
     return user_.on_subscribed("TRYAGAIN The gateway reaches no node for the subscription");
   due_ = deadline_;
@@ -235,6 +262,7 @@ void Subscriber::place_all(Instant now) {
     const auto each = next++;
     if (!each->second->wanted) dialler_.retire(std::move(feeds_.extract(each).mapped()));
   }
+  std::erase_if(broken_at_, [&](const Address& node) { return !feeds_.contains(node); });
   if (subscribed) user_.on_subscribed("");
 }
 
@@ -275,7 +303,7 @@ void Subscriber::take(Feed& feed, std::string_view reply) {
   if (!asked.subscribes || entry == entries_.end() || !entry->second.feeds.contains(&feed)) return;
 
   if (error && !resp::worth_retrying(reply))
-    return entry->second.awaited ? user_.on_subscribed(tokens[0].text) : user_.on_subscription_refused();
+    return entry->second.awaited ? user_.on_subscribed(tokens[0].text) : user_.on_subscription_broken();
   if (error || unasked) {
     entry->second.drop(feed);
     directory_.refresh();

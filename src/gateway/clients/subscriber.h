@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include "commands/message.h"
 #include "gateway/core/directory.h"
@@ -27,8 +28,8 @@ class Subscriber {
     virtual void on_message(std::int64_t count, std::string_view elements) = 0;  // Encoded.
     // All that add() was given is in force, or else `error` is not empty.
     virtual void on_subscribed(std::string_view error) = 0;
-    // A node refuses a subscription that was once allowed.
-    virtual void on_subscription_refused() = 0;
+    // A node refuses a subscription that was once allowed, or messages may have been lost with a link.
+    virtual void on_subscription_broken() = 0;
 
    protected:
     ~User() = default;
@@ -61,7 +62,7 @@ class Subscriber {
   using Key = std::pair<ChannelKind, std::string>;
   // A node on which a subscription is held.
   struct Source {
-    const Address* node;
+    Address node;
     bool needed;  // The client waits for its confirmation.
   };
   struct Placement {
@@ -98,7 +99,8 @@ class Subscriber {
   std::vector<Source> sources_of(const Key& key) const;
   void place(const Key& key, Entry& entry, Instant now);
   void withdraw(const Key& key, Entry& entry);
-  void ask_all(Feed& feed);
+  void note_break(Feed& feed);
+  void take_up(Feed& feed);
   // Returns whether the client's wait has just ended.
   bool settle(Entry& entry);
   void take(Feed& feed, std::string_view reply);
@@ -118,6 +120,7 @@ class Subscriber {
   User& user_;
   std::map<Key, Entry> entries_;
   std::map<Address, std::unique_ptr<Feed>> feeds_;
+  std::set<Address> broken_at_;  // Nodes whose last feed broke, and which have not been dialled since.
   std::array<std::size_t, 3> counts_{};
   Heard heard_;
   std::shared_ptr<const Heard> copy_of_heard_;  // Null if it would be out of date.

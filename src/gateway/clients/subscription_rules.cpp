@@ -57,11 +57,9 @@ void unsubscribe(Call& call) {
   if (subscriber && subscriber->empty()) subscriber.reset();
 }
 
-// A subscriber may go on to read what the client wrote before it published. With a slot, the chain sees to
-// that.
 void publish(Call& call) {
   if (has_hash_tag(call[1])) call.slot = key_slot(call[1]);
-  if (call.slot != kNoSlot || call.client.keyed_requests == 0 || call.await_quiet()) forward(call);
+  if (call.may_publish(Publishes::kYes)) forward(call);
 }
 
 constexpr std::uint8_t kBarrier = Rule::kAfterOthers | Rule::kAlone | Rule::kSpansSlots;
@@ -73,6 +71,7 @@ constexpr Rule kRules[] = {
     {"punsubscribe", unsubscribe<ChannelKind::kPattern>},
     {"sunsubscribe", unsubscribe<ChannelKind::kShard>, Rule::kSpansSlots},
     {"publish", publish, Rule::kQueueable},
+    {"spublish", publish, Rule::kQueueable},
 };
 
 }  // namespace

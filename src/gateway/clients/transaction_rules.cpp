@@ -60,18 +60,20 @@ void exec(Call& call) {
   Client::Transaction& transaction = *client.transaction;
   const Slot slot = client.watched_slot.value_or(transaction.slot);
   if ((client.watched_slot || slot == kNoSlot) && !call.await_quiet()) return;
+  call.slot = slot;
   if (transaction.rejected) {
     call.fail("EXECABORT Transaction discarded because of previous errors.");
   } else if (transaction.cross_slot || (transaction.slot != kNoSlot && transaction.slot != slot)) {
     call.fail(kCrossSlot);
   } else if (client.watch_failed) {
     call.reply.null_array();
+  } else if (!call.may_publish(transaction.publishes)) {
+    if (call.put_off) return;
   } else {
-    call.slot = slot;
     Request& request = call.request();
     request.kind = transaction.writes ? Request::Kind::kWrite : Request::Kind::kScriptedRead;
     request.may_only_read = !transaction.surely_writes;
-    request.publishes = transaction.publishes;
+    request.publishes = transaction.publishes == Publishes::kYes;
     request.preamble = std::move(transaction.commands);
     request.preamble_commands = transaction.count;
     for (const auto& [sha, needed] : transaction.scripts) {
@@ -111,8 +113,9 @@ void enqueue(Call& call) {
     transaction.cross_slot |= transaction.slot != kNoSlot && transaction.slot != call.slot;
     transaction.slot = call.slot;
   }
-  transaction.publishes |= call.command.group == commands::Group::kPubSub;
-  transaction.writes |= call.command.has(commands::kWrite) || transaction.publishes;
+  const bool publishes = call.command.group == commands::Group::kPubSub;
+  if (publishes) transaction.publishes = Publishes::kYes;
+  transaction.writes |= call.command.has(commands::kWrite) || publishes;
   transaction.surely_writes |= call.command.has(commands::kWrite) && call.command.keys.inner_at == 0;
   append_to_transaction(call);
   ++transaction.count;

@@ -10,6 +10,7 @@ constexpr Duration kFetchEvery = 2s;
 // Pushes bring the news. These fetches only cover for a lost one, and must not flood a cluster in trouble.
 constexpr Duration kFetchWhenSuspicious = 200ms;
 constexpr Duration kFetchPatience = 2s;
+constexpr Duration kBusyFor = 3s;
 constexpr Duration kTendEvery = 100ms;
 constexpr Duration kLongestBackoff = 1s;
 
@@ -98,10 +99,27 @@ void Directory::tend_links(Instant now) {
     for (const Address& address : wanted) nodes_.try_emplace(address);
   }
   for (auto& [address, node] : nodes_) {
-    if (node.link && (node.link->slow_to_greet(now) || now - kFetchPatience > node.link->asked_at))
+    if (node.link && (node.link->slow_to_greet(now) || now - kFetchPatience > node.link->asked_at) &&
+        !dialler_.is_busy(address))
       lose(*node.link, "it does not answer", false);
     if (!node.link && node.backoff.allows(now)) node.link = std::make_unique<Watch>(*this, address);
   }
+  std::erase_if(dialler_.busy_until, [&](const auto& entry) { return now >= entry.second; });
+  // Without a majority, or behind a blocked path, no map says that the home has failed.
+  const auto home = map_.home() == kNoShard ? nodes_.end() : nodes_.find(map_[map_.home()].primary);
+  if (home == nodes_.end() || !home->second.backoff.failing()) return;
+  for (const ShardIndex shard : map_.active()) {
+    if (move_home(shard)) break;
+  }
+}
+
+bool Directory::move_home(ShardIndex shard) {
+  const auto node = nodes_.find(map_[shard].primary);
+  if (map_[shard].state != Shard::State::kServing || node == nodes_.end() || !node->second.link ||
+      !node->second.link->ready())
+    return false;
+  map_.move_home(shard);
+  return true;
 }
 
 void Directory::fetch(Instant now) {
@@ -119,6 +137,9 @@ void Directory::take(Watch& link, std::string_view bytes) {
   resp::read_reply(bytes, reply);
   const std::vector<resp::Reply>& fields = reply.elements;
   if (reply.type == resp::Type::kPush) {
+    if (fields.empty()) return;
+    if (fields[0].text == "busy") dialler_.busy_until[link.node()] = link.heard_at() + kBusyFor;
+    if (fields[0].text == "nodes") refresh();
     if (fields.size() < 2 || fields[0].text != "shard") return;
     ++dialler_.stats.map_pushes;
     if (const auto shard = Shard::parse(fields[1])) map_.learn(*shard);

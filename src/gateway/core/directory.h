@@ -22,6 +22,8 @@ class Directory {
   // A node drawn at random, from those that have answered if there are any.
   Address some_node();
   bool in_touch() const;
+  // Makes it the map's home, if it serves and its primary can be reached.
+  bool move_home(ShardIndex shard);
   // No node accepts its login, so it must wait for a client's.
   bool locked_out() const { return denied_ && !in_touch(); }
 

@@ -36,6 +36,19 @@ std::string_view Dialler::check_cluster(std::string_view id) {
   return theirs == cluster ? "" : "it is in another cluster than this gateway first met";
 }
 
+bool Dialler::is_busy(const Address& node) const {
+  const auto found = busy_until.find(node);
+  return found != busy_until.end() && host.now() < found->second;
+}
+
+void Dialler::feel_links_to(const Address& node) {
+  for (const auto& [number, link] : open_links) {
+    if (!link->ready() || link->node() != node) continue;
+    link->output().append("\r\n");
+    link->flush();
+  }
+}
+
 void Dialler::warn_seldom(std::string_view line) {
   const Instant now = host.now();
   if (now < quiet_until) return;
@@ -72,7 +85,9 @@ void Link::greet() {
            : send({"GATEWAY", "HELLO", dialler_.gateway_id});
 }
 
-bool Link::slow_to_greet(Instant now) const { return !ready() && now > heard_at_ + kGreetingTime; }
+bool Link::slow_to_greet(Instant now) const {
+  return !ready() && now > heard_at_ + kGreetingTime && !dialler_.is_busy(node_);
+}
 
 void Link::send(std::initializer_list<std::string_view> command) {
   resp::Writer(output()).bulks(command);

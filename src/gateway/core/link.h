@@ -49,6 +49,12 @@ struct Dialler {
   void retire(std::unique_ptr<Link> link);
   // Takes a node's word for its cluster's id, and returns why the node must not be used, or nothing.
   std::string_view check_cluster(std::string_view id);
+  // Whether the node has lately said that its clients queue, so that it may be long in getting to any one
+  // link.
+  bool is_busy(const Address& node) const;
+  // Sends a blank line, which a node ignores. A link to a run that ended with its machine's power is thereby
+  // reset.
+  void feel_links_to(const Address& node);
   // Each logs a line, but only so often.
   void warn_seldom(std::string_view line);
   void complain(const Address& node, std::string_view fault);
@@ -61,6 +67,7 @@ struct Dialler {
   ClusterId cluster;
   bool recovered = false;  // The cluster has a new id, so what its old nodes said is void.
   std::map<std::uint64_t, Link*> open_links;
+  std::map<Address, Instant> busy_until;
   std::uint64_t last_link = 0;
   std::size_t subscriber_links = 0;
   // Nodes that have ended a link of a login with several passwords, since the last turn.
@@ -87,6 +94,7 @@ class Link : SocketUser {
   Instant heard_at() const { return heard_at_; }
 
   resp::Buffer& output() { return socket_->output(); }
+  std::size_t unsent_bytes() const { return socket_->unsent_bytes(); }
   void flush() { socket_->flush(); }
   void send(std::initializer_list<std::string_view> command);
   // No callback follows.

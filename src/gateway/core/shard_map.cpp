@@ -30,6 +30,7 @@ std::optional<Shard> Shard::parse(const resp::Reply& reply) {
     if (const auto address = Address::parse(replica.text)) shard.replicas.push_back(*address);
   }
   if (fields.size() > 7) shard.recovery = fields[7].integer;
+  if (fields.size() > 8) shard.loading = fields[8].integer != 0;
   return shard;
 }
 
@@ -39,6 +40,7 @@ bool ShardMap::merge(const Shard& shard) {
     if (shards_.size() == kNoShard) return false;
     shards_.push_back(shard);
     versions_.push_back(1);
+    listed_.push_back(true);
     return true;
   }
   if (shard.epoch < known->epoch || shard == *known) return false;
@@ -64,7 +66,10 @@ void ShardMap::learn_all(const std::vector<Shard>& shards, std::vector<Address> 
 bool ShardMap::dissolve_unlisted(const std::vector<Shard>& listed) {
   bool changed = false;
   for (Shard& known : shards_) {
-    if (known.slots.empty() || std::ranges::count(listed, known.id, &Shard::id) != 0) continue;
+    const bool exists = std::ranges::count(listed, known.id, &Shard::id) != 0;
+    changed |= listed_[&known - shards_.data()] != exists;
+    listed_[&known - shards_.data()] = exists;
+    if (exists) continue;
     for (const Shard& heir : listed) {
       if (heir.epoch <= known.epoch || (known.slots & heir.slots).empty()) continue;
       known.slots = known.slots - heir.slots;
@@ -128,10 +133,13 @@ bool ShardMap::retired(ShardIndex index) const {
 
 std::vector<Address> ShardMap::nodes() const {
   std::vector<Address> nodes = spares_;
-  for (const ShardIndex index : active_) {
+  for (ShardIndex index = 0; index < shards_.size(); ++index) {
+    if (!listed_[index] && owned_[index].empty()) continue;
     nodes.push_back(shards_[index].primary);
     nodes.insert(nodes.end(), shards_[index].replicas.begin(), shards_[index].replicas.end());
   }
+  std::ranges::sort(nodes);
+  nodes.erase(std::unique(nodes.begin(), nodes.end()), nodes.end());
   return nodes;
 }
 

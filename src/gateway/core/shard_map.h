@@ -26,6 +26,7 @@ struct Shard {
   Address primary;
   std::vector<Address> replicas;
   std::int64_t recovery = 0;  // The epoch of its latest recovery, which may have lost writes.
+  bool loading = false;       // It is down only until a copy has read its disk.
 
   friend bool operator==(const Shard&, const Shard&) = default;
 };
@@ -68,11 +69,15 @@ class ShardMap {
   const std::vector<Move>& moves() const { return moves_; }
   // Every slot that it had is known to be another's.
   bool retired(ShardIndex index) const;
-  // The shard for commands that any can run. It changes only when it stops serving.
+  // The shard for commands that any can run. It changes only when it fails.
   ShardIndex home() const { return home_; }
+  void move_home(ShardIndex index) {
+    home_ = index;
+    ++version_;
+  }
   // It has had a whole map.
   bool known() const { return known_; }
-  std::vector<Address> nodes() const;
+  std::vector<Address> nodes() const;  // Also those that have no slots at present.
 
  private:
   bool merge(const Shard& shard);
@@ -83,6 +88,7 @@ class ShardMap {
   const std::uint64_t seed_;
   std::vector<Shard> shards_;
   std::vector<std::uint64_t> versions_;
+  std::vector<bool> listed_;  // By shard: it still exists, as far as is known.
   std::vector<Address> spares_;
   std::vector<ShardIndex> owners_ = std::vector<ShardIndex>(kSlotCount, kNoShard);
   std::vector<ShardIndex> last_owners_ = owners_;  // A slot that moves may have no owner for a moment.

@@ -32,13 +32,20 @@ void Forwarder::on_reply(DataLink& link, std::string_view reply) {
   const bool tagged = request.kind != Kind::kRead;
   const bool dropped = link.preamble_replies < request.dropped_replies();
   // Replies are matched by their order alone, so one of the wrong shape puts all that follow in question.
-  const bool fits = dropped  ? reply.starts_with('+')
+  const bool fits = dropped  ? reply.starts_with(request.keeps_place() ? ':' : '+')
                     : tagged ? reply.starts_with(sessions::kFinalReply)
                              : !reply.starts_with('>');
   if (!fits && !reply.starts_with('-')) return link.fail_garbled();
-  const bool queued = dropped && (link.preamble_replies > 0 || request.expectation.empty());
+  const bool queued =
+      dropped && request.preamble_commands > 0 && (link.preamble_replies > 0 || request.expectation.empty());
   link.queue_error = queued && !fits ? error_text(reply) : "";
-  if (dropped) return void(++link.preamble_replies);
+  if (dropped) {
+    ++link.preamble_replies;
+    if (request.keeps_place() && fits)
+      request.place = parse_decimal<std::int64_t>(error_text(reply)).value_or(0);
+    if (request.keeps_place() && request.origin->unblocked_) end_wait(link);
+    return;
+  }
   link.preamble_replies = 0;
   link.in_flight.pop_front();
   request.progress.link = nullptr;
@@ -75,6 +82,7 @@ void Forwarder::take_final(Request& request, std::string_view reply) {
     take_back(request);
     return advance(&request);
   }
+  if (request.session) note_delivery(request, reply.size());
   if (request.timeout.offset != 0 && is_null(reply) && now_ < request.timeout.at) {
     QUORATE_PROBE("a gateway sends a blocking command anew");
     unnumber(request);
@@ -91,6 +99,10 @@ void Forwarder::take_final(Request& request, std::string_view reply) {
   if (progress.failures > 0 && progress.troubled_since != kNever) {
     ++dialler_.stats.delayed;
     dialler_.stats.delay += now_ - progress.troubled_since;
+  }
+  if (Origin& origin = *request.origin; request.ticket >= origin.answered_through_) {
+    origin.answered_through_ = request.ticket + 1;
+    origin.answered_by_ = progress.shard;
   }
   Request* const later = progress.later;
   if (later != nullptr && !later->progress.in_doubt) later->progress.troubled_since = kNever;
@@ -217,6 +229,7 @@ void Forwarder::settle_as_not_run(Request& request) {
                                        request.progress.deaths));
   }
   const bool unblocked = request.carrier == Carrier::kBlocking && request.origin->unblocked_;
+  request.origin->wait_ended_ |= unblocked;
   if (request.pinned_shard != kNoShard && !unblocked) return settle(request, kShardLostSlots);
   settle(request, request.origin->profile->protocol == resp::Protocol::kResp3 ? "_\r\n" : "*-1\r\n");
 }

@@ -107,8 +107,9 @@ bool Forwarder::try_send(Request& request) {
     pool_.drop(*origin.watch_link_, "it no longer serves the slot");
   const bool watch_lost = watched && (origin.watch_lost_ || origin.watch_link_ == nullptr);
   if ((watch_lost && !QUORATE_BROKEN("N7_watch")) ||
-      (request.carrier == Carrier::kBlocking && origin.unblocked_) || lost_its_slots(request) ||
-      ends_nodes(request)) {
+      (request.carrier == Carrier::kBlocking && origin.unblocked_ &&
+       (origin.wait_ended_ || progress.ever_sent || !request.keeps_place())) ||
+      lost_its_slots(request) || ends_nodes(request)) {
     if (!progress.in_doubt || QUORATE_BROKEN("N8_cancel")) return settle_as_not_run(request), true;
     QUORATE_PROBE("a gateway cancels a request that may have run");
     progress.cancelling = true;
@@ -132,6 +133,7 @@ bool Forwarder::try_send(Request& request) {
     return send(request, shard, *link), true;
   }
   progress.shard = shard;
+  if (dialler_.is_busy(links.node) && !links.denied && !progress.in_doubt) return queue(request);
   if (!links.backoff.failing()) return wait_or_give_up(request, false);
   request.trouble = links.failure;
   // A blocked command is in doubt whenever its link ends, and its client would take the silence for the wait.
@@ -239,6 +241,7 @@ void Forwarder::send(Request& request, ShardIndex shard, DataLink& link) {
   progress.era = map_.era();
   progress.epoch = map_[shard].epoch;
   progress.broken_by.reset();
+  progress.floor = request.session ? request.session->floor() : 0;
   progress.sent_at = now_;
   if (request.carrier == Carrier::kBlocking && !link.shared) {
     link.borrower = request.origin;
@@ -275,6 +278,8 @@ void Forwarder::encode(const Request& request, resp::Buffer& out) const {
     writer.bulk(tag);
     for (const std::string& word : request.expectation) writer.bulk(word);
   }
+  if (!progress.cancelling && request.keeps_place())
+    writer.bulks(std::array<std::string_view, 3>{"GATEWAY", "PLACE", std::to_string(request.place)});
   if (!progress.cancelling) out.append(request.preamble);
   const std::size_t count = progress.cancelling ? 2 : request.argument_count;
   if (request.kind == Kind::kRead) {
@@ -325,6 +330,7 @@ void Forwarder::settle(Request& request, std::string_view reply) {
   request.part = request.preamble_commands = 0;
   request.publishes = request.runs_others = request.may_only_read = false;
   request.timeout = {};
+  request.place = 0;
   request.progress = {};
   empty_out(request.preamble);
   empty_out(request.arguments);

@@ -46,6 +46,12 @@ class Forwarder final : LinkPool::User {
     Instant seen_at;
     std::string error;
   };
+  struct Receipt final : Origin {
+    Receipt() { is_internal = true; }
+    void on_answer(std::uint64_t /*ticket*/, std::uint32_t /*part*/, std::string_view /*reply*/) override {}
+
+    std::shared_ptr<Session> session;
+  };
   struct ShardState {
     std::array<Outage, 2> outages;
     std::int64_t epoch = 0;
@@ -85,12 +91,19 @@ class Forwarder final : LinkPool::User {
   void take_back(Request& request);
   void settle_as_not_run(Request& request);
 
+  // In receipts.cpp.
+  void note_delivery(const Request& request, std::size_t bytes);
+  void send_receipts();
+
   // In patience.cpp: waiting, and giving up.
   void date_trouble(Request& request, const DataLink& link, Instant began);
   bool wait_or_give_up(Request& request, bool shard_failed);
   bool worth_waiting(const Request& request, bool shard_failed);
+  Instant end_of_doubt(const Request& request);
+  bool holds_up_others(const Request& request) const;
+  void leave_failing_home(std::size_t kind);
   bool past_hope(Request& request, ShardIndex shard);
-  Instant end_of_patience(ShardIndex shard, Instant since);
+  Instant end_of_patience(ShardIndex shard, Instant since, bool holds_up_others = false);
   bool overdue(const DataLink& link) const;
   bool must_queue(const Request& request, const DataLink& link) const;
   bool queue(Request& request);
@@ -98,6 +111,7 @@ class Forwarder final : LinkPool::User {
   void retry_waiting();
   void follow_map();
   void find_silent_links();
+  void end_wait(DataLink& link);
 
   Dialler& dialler_;
   const Options& options_;
@@ -110,6 +124,7 @@ class Forwarder final : LinkPool::User {
   std::deque<Request> requests_;
   std::vector<Request*> free_requests_;
   absl::flat_hash_map<std::uint64_t, Request*> chain_ends_;  // By client and slot.
+  std::map<std::pair<sessions::SessionId, ShardIndex>, Receipt> receipts_;
   std::vector<ShardState> shards_;
   std::vector<Request*> submitted_;
   std::vector<Request*> waiting_;

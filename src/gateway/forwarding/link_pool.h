@@ -31,6 +31,7 @@ class DataLink final : public Link {
   Instant served_at = Instant::min();   // When it last brought a final reply,
   Instant refused_at = Instant::min();  // and any other.
   Instant held_up_at = Instant::min();  // The last refusal before that final reply.
+  std::size_t unsent_seen = 0;          // At the last tending.
   Origin* borrower = nullptr;           // Who keeps it, for a watch or a blocking command.
   bool greeted = false;
   std::list<std::unique_ptr<DataLink>>::iterator place;

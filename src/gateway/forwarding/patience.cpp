@@ -15,6 +15,7 @@ constexpr Duration kRetryEvery = 20ms;
 constexpr Duration kTimeToResubscribe = 15ms;
 // While a shard is past hope, a request is sent to it this often, and the others are refused unsent.
 constexpr Duration kProbeEvery = 100ms;
+constexpr Duration kTroubleAtHome = 250ms;
 constexpr int kTriesAtRetiredShard = 8;
 constexpr Duration kTendEvery = 100ms;
 constexpr Duration kPatienceAfterEndOfInput = 250ms;
@@ -35,6 +36,7 @@ Instant Forwarder::turn(Instant now) {
   if (now >= next_tending_) {
     next_tending_ = now + kTendEvery;
     find_silent_links();
+    send_receipts();
     pool_.tend(now);
   }
   if (now >= next_retry_) retry_waiting();
@@ -53,6 +55,7 @@ void Forwarder::follow_map() {
     state.down_since = latest.state == Shard::State::kDown ? std::min(state.down_since, now_) : kNever;
     if (std::exchange(state.epoch, latest.epoch) == latest.epoch) continue;
     state.outages = {};
+    if (state.primary.port != 0) dialler_.feel_links_to(latest.primary);
     const bool moved = state.primary != latest.primary || state.slots != latest.slots;
     if (moved && state.primary.port != 0) state.publish_from = now_ + kTimeToResubscribe;
     state.primary = latest.primary;
@@ -69,7 +72,16 @@ void Forwarder::find_silent_links() {
   for (DataLink* const link : pool_.busy_links()) {
     const Request& first = *link->in_flight.front();
     const bool blocking = first.carrier == Carrier::kBlocking && !link->shared;
-    const Duration silence = now_ - std::max(link->busy_since, link->heard_at());
+    // A node that takes a long request's bytes, or says that it is working through its clients, is not
+    // silent.
+    const std::size_t unsent = link->unsent_bytes();
+    const bool uploading = unsent < std::exchange(link->unsent_seen, unsent) && !link->shared;
+    if (uploading || dialler_.is_busy(link->node())) link->served_at = now_;
+    const Duration silence = now_ - std::max({link->busy_since, link->heard_at(), link->served_at});
+    if (blocking && first.origin->unblocked_ && silence > kPatienceAfterEndOfInput) {
+      end_wait(*link);
+      continue;
+    }
     const Duration allowed = options_.hold_time + (blocking ? options_.longest_block : 0s);
     const bool endless = blocking && first.timeout.offset == 0;
     const bool sick = map_[link->shard].state != Shard::State::kServing;
@@ -116,11 +128,40 @@ bool Forwarder::wait_or_give_up(Request& request, bool shard_failed) {
   return false;
 }
 
-// For trouble that began at `since`. The shorter wait for a shard that is down starts with that news.
-Instant Forwarder::end_of_patience(ShardIndex shard, Instant since) {
-  const Instant down_since = shard == kNoShard ? kNever : state_of(shard).down_since;
+// For trouble that began at `since`. The shorter wait for a shard that is down starts with that news, and one
+// that is loading is waited for as usual, unless the wait holds up other shards' replies.
+Instant Forwarder::end_of_patience(ShardIndex shard, Instant since, bool holds_up_others) {
   const Instant end = since + options_.hold_time;
-  return down_since == kNever ? end : std::min(end, std::max(since, down_since) + options_.down_time);
+  if (shard == kNoShard || state_of(shard).down_since == kNever || (map_[shard].loading && !holds_up_others))
+    return end;
+  return std::min(
+      end, (holds_up_others ? since : std::max(since, state_of(shard).down_since)) + options_.down_time);
+}
+
+// A write is worth a longer wait for its true reply, but not at the cost of the healthy shards.
+Instant Forwarder::end_of_doubt(const Request& request) {
+  const Request::Progress& progress = request.progress;
+  const bool costly = map_[progress.shard].state == Shard::State::kDown && holds_up_others(request);
+  return progress.troubled_since +
+         (costly ? std::min(options_.down_time, options_.doubt_time) : options_.doubt_time);
+}
+
+bool Forwarder::holds_up_others(const Request& request) const {
+  const Origin& origin = *request.origin;
+  const ShardIndex shard = request.progress.shard;
+  if (origin.answered_through_ > request.ticket + 1 && origin.answered_by_ != shard) return true;
+  if (!origin.held_back) return false;
+  const ShardIndex next = *origin.held_back == kNoSlot ? map_.home() : map_.owner(*origin.held_back);
+  return next != kNoShard && next != shard && map_[next].state == Shard::State::kServing;
+}
+
+// Commands that any shard can run must not share the fate of one.
+void Forwarder::leave_failing_home(std::size_t kind) {
+  for (const ShardIndex shard : map_.active()) {
+    const Outage& outage = state_of(shard).outages[kind];
+    const bool failing = outage.since != kNever && now_ < outage.seen_at + options_.hold_time;
+    if (!failing && directory_.move_home(shard)) return;
+  }
 }
 
 // Before a send. A node may hold each request for a while before it refuses it, so a pipeline must not have
@@ -130,7 +171,7 @@ bool Forwarder::past_hope(Request& request, ShardIndex shard) {
   if (progress.in_doubt) {
     const bool retired = request.slot == kNoSlot && !std::ranges::binary_search(map_.active(), shard) &&
                          progress.failures > kTriesAtRetiredShard;
-    return retired || now_ - options_.doubt_time >= progress.troubled_since;
+    return retired || (progress.troubled_since != kNever && now_ >= end_of_doubt(request));
   }
   const Outage& outage = state_of(shard).outages[request.surely_writes() ? 1 : 0];
   if (outage.since != kNever && now_ < outage.seen_at + kProbeEvery &&
@@ -180,8 +221,8 @@ bool Forwarder::worth_waiting(const Request& request, bool shard_failed) {
   Instant since = progress.troubled_since;
   if (shard_failed) {
     // Once one request has waited in vain, the next ones do not wait at all.
-    Outage& outage = state_of(progress.shard)
-                         .outages[request.kind == Request::Kind::kWrite && !progress.stored_read ? 1 : 0];
+    const std::size_t kind = request.kind == Request::Kind::kWrite && !progress.stored_read ? 1 : 0;
+    Outage& outage = state_of(progress.shard).outages[kind];
     // One that has outlasted a request is remembered while that client waits as long for something else.
     const bool proven =
         outage.since != kNever && outage.seen_at >= end_of_patience(progress.shard, outage.since);
@@ -189,11 +230,14 @@ bool Forwarder::worth_waiting(const Request& request, bool shard_failed) {
     if (outage.since == kNever || now_ > outage.seen_at + memory) outage.since = now_;
     outage.seen_at = now_;
     outage.error = request.trouble;
-    since = std::min(since, outage.since);
+    if (progress.shard == map_.home() && now_ > outage.since + kTroubleAtHome) leave_failing_home(kind);
+    if (shard_for(request) == progress.shard) since = std::min(since, outage.since);
   }
-  if (now_ >= request.origin->patient_until_) return false;
-  return progress.in_doubt ? now_ < progress.troubled_since + options_.doubt_time
-                           : now_ < end_of_patience(progress.shard, since);
+  // The first dial of a link is no wait for the shard.
+  const bool dialling = !shard_failed && !request.origin->gone_ && now_ < since + kPatienceAfterEndOfInput;
+  if (now_ >= request.origin->patient_until_ && !dialling) return false;
+  return progress.in_doubt ? now_ < end_of_doubt(request)
+                           : now_ < end_of_patience(progress.shard, since, holds_up_others(request));
 }
 
 void Forwarder::give_up(Request& request) {
@@ -214,10 +258,14 @@ void Forwarder::give_up(Request& request) {
     request.origin->doubted = true;
     error = "INDOUBT The command may or may not have run. " + error.substr(error.find(' ') + 1);
   }
+  if (request.kind == Request::Kind::kWrite && !progress.stored_read &&
+      (request.runs_others || !request.publishes))
+    request.origin->on_write_failed(progress.in_doubt);
   Stats& stats = dialler_.stats;
-  ++(now_ >= request.origin->patient_until_ ? stats.abandoned
-     : progress.in_doubt                    ? stats.in_doubt
-                                            : stats.refused);
+  if (!request.origin->is_internal)
+    ++(now_ >= request.origin->patient_until_ ? stats.abandoned
+       : progress.in_doubt                    ? stats.in_doubt
+                                              : stats.refused);
   resp::Buffer reply;
   resp::Writer(reply).error(error);
   settle(request, reply.view());
@@ -227,10 +275,16 @@ void Forwarder::hurry(Origin& origin) {
   origin.patient_until_ = dialler_.host.now() + kPatienceAfterEndOfInput;
 }
 
+// A node that has yet to read a pop may have an element for it, as it would for a client of its own.
 void Forwarder::unblock(Origin& origin) {
   origin.unblocked_ = true;
-  while (!origin.blocked_links_.empty()) pool_.drop(*origin.blocked_links_.back(), "the wait was ended");
+  for (DataLink* const link : std::vector(origin.blocked_links_)) {
+    if (origin.gone_ || link->preamble_replies > 0 || !link->in_flight.front()->keeps_place())
+      end_wait(*link);
+  }
 }
+
+void Forwarder::end_wait(DataLink& link) { pool_.drop(link, "the wait was ended"); }
 
 void Forwarder::abandon(Origin& origin) {
   origin.gone_ = true;

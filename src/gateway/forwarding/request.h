@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -37,6 +38,13 @@ class Session {
     for (; !settled_.empty() && settled_.front(); settled_.pop_front()) ++floor_;
   }
 
+  // Replies that have been delivered, and that a shard has not been told to drop.
+  struct Kept {
+    sessions::Sequence through = 0;
+    std::size_t bytes = 0;
+  };
+  std::map<ShardIndex, Kept> kept;
+
  private:
   const sessions::SessionId id_;
   sessions::Sequence floor_ = 1;
@@ -49,6 +57,9 @@ class Origin {
   // Called once for each request, perhaps from inside send_submitted(). It must not call the forwarder.
   virtual void on_answer(std::uint64_t ticket, std::uint32_t part, std::string_view reply) = 0;
 
+  // A write of its own has failed without a reply. on_answer() follows.
+  virtual void on_write_failed(bool /*in_doubt*/) {}
+
   std::size_t requests() const { return requests_; }
   std::size_t request_bytes() const { return request_bytes_; }
   // A guess at the size of its next replies, which falls slowly and rises at once.
@@ -57,8 +68,10 @@ class Origin {
   std::uint64_t id = 0;
   Profile* profile = nullptr;  // It may change only while there is no request and no watch.
   WrittenShards written_shards;
-  bool doubted = false;  // A write has been left in doubt since its last WAIT or WAITAOF.
-  bool denied = false;   // A request has failed because the nodes no longer accept its login.
+  bool doubted = false;           // A write has been left in doubt since its last WAIT or WAITAOF.
+  bool denied = false;            // A request has failed because the nodes no longer accept its login.
+  std::optional<Slot> held_back;  // The slot of a request that waits for these to end.
+  bool is_internal = false;       // It is no client.
 
  protected:
   ~Origin() = default;
@@ -69,9 +82,12 @@ class Origin {
   std::size_t requests_ = 0;
   std::size_t request_bytes_ = 0;
   std::size_t reply_size_ = 256 << 10;
-  Instant patient_until_ = kNever;  // After this, nothing of its own waits for a shard.
-  bool gone_ = false;               // Nothing more is sent for it.
-  bool unblocked_ = false;          // Its blocking commands are to end.
+  Instant patient_until_ = kNever;      // After this, nothing of its own waits for a shard.
+  bool gone_ = false;                   // Nothing more is sent for it.
+  bool unblocked_ = false;              // Its blocking commands are to end.
+  bool wait_ended_ = false;             // One of them has been ended, so no later one starts.
+  std::uint64_t answered_through_ = 0;  // The highest ticket that a node has answered, plus 1,
+  ShardIndex answered_by_ = kNoShard;   // and at which shard.
   std::vector<DataLink*> blocked_links_;
   DataLink* watch_link_ = nullptr;
   bool watch_lost_ = false;
@@ -148,6 +164,7 @@ struct Request {
     Request* later = nullptr;
     DataLink* link = nullptr;  // While it is sent.
     sessions::Sequence sequence = 0;
+    sessions::Sequence floor = 0;  // Of its session at the last send.
     sessions::Stamp stamp = 0;
     std::uint64_t era = 0;               // Of the map at the last send,
     std::int64_t epoch = 0;              // and of its shard.
@@ -156,12 +173,15 @@ struct Request {
     Instant retry_at = Instant::min();
     Instant troubled_since = kNever;
   } progress;
+  std::int64_t place = 0;  // Among the clients that are blocked at its shard, once a node has given it one.
   std::shared_ptr<Session> session;
   std::string trouble;  // The last refusal, as an error's text.
 
+  // Whether GATEWAY PLACE goes first. Its reply also shows that the node has read the command.
+  bool keeps_place() const { return carrier == Carrier::kBlocking && slot != kNoSlot; }
   // The replies that come before the one that counts.
   std::uint32_t dropped_replies() const {
-    return progress.cancelling ? 0 : preamble_commands + (expectation.empty() ? 0 : 1);
+    return progress.cancelling ? 0 : preamble_commands + (expectation.empty() && !keeps_place() ? 0 : 1);
   }
   bool surely_writes() const { return kind == Kind::kWrite && !may_only_read && !progress.stored_read; }
   std::size_t size() const { return preamble.size() + arguments.size(); }

@@ -33,6 +33,7 @@ class Server {
       : settings_(within_descriptors(std::move(settings))),
         signals_(loop_, os::take_stop_signals(), [this](std::uint32_t) { on_signal(); }),
         sockets_(loop_, settings_.tls_for_nodes ? &*settings_.tls_for_nodes : nullptr,
+                 settings_.core.hold_time,
                  [this](std::string_view input) {
                    return serve_http(input, gateway_, settings_.core, sockets_.turned_away());
                  }),

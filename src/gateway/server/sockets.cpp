@@ -1,5 +1,7 @@
 #include "gateway/server/sockets.h"
 
+#include <linux/sockios.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <cstring>
@@ -15,7 +17,7 @@ namespace {
 constexpr auto kLinkKeepAlive = 6s;
 // Closing on unread input would reset the connection and lose replies, so it is read for this long first.
 constexpr Duration kLinger = 1s;
-constexpr Duration kLongestFinish = 30s;
+constexpr Duration kLookAtFinishingEvery = 20ms;
 constexpr Duration kLongestTrial = 1s;
 constexpr std::size_t kMaxOnTrial = 32;
 
@@ -35,12 +37,12 @@ class Sockets::Connection final : public net::Stream, public Socket {
   void pause_input(bool paused) override { pause_reading(paused); }
   void finish() override {
     user = nullptr;
-    deadline = os::now() + kLongestFinish;
     turn_after_writes();
     pause_reading(false);
     move_to(sockets_.finishing_);
   }
   void drop() override {
+    if (turn && !answered) sockets_.turns_[node] = *turn + 1;
     user = nullptr;
     close();
     move_to(sockets_.closed_);
@@ -65,9 +67,12 @@ class Sockets::Connection final : public net::Stream, public Socket {
   std::list<Connection>* list = nullptr;
   std::list<Connection>::iterator place;
   Address node;
+  std::optional<std::size_t> turn;  // Which of its name's addresses was dialled, if there are several.
+  bool answered = false;
   Instant deadline = kNever;
-  bool fresh_client;  // Nothing of its input has been consumed.
-  bool lingering = false;
+  bool fresh_client;                   // Nothing of its input has been consumed.
+  std::size_t undelivered = SIZE_MAX;  // While it is finishing.
+  bool output_ended = false;
   bool secure = false;  // Set only on trial.
 
  private:
@@ -76,6 +81,7 @@ class Sockets::Connection final : public net::Stream, public Socket {
       if (net::http::is_request(bytes)) return serve_http(bytes);
       turn_away();
     }
+    answered = true;
     if (user == nullptr) return bytes.size();
     if (fresh_client && net::http::is_request(bytes)) return serve_http(bytes);
     const std::size_t consumed = user->on_input(bytes);
@@ -105,8 +111,10 @@ class Sockets::Connection final : public net::Stream, public Socket {
   std::string_view tls_failure_;
 };
 
-Sockets::Sockets(net::Loop& loop, const net::TlsContext* tls, ServeHttp serve_http)
-    : loop_(loop), tls_(tls), serve_http_(std::move(serve_http)), resolver_([&loop] { loop.wake(); }) {}
+Sockets::Sockets(net::Loop& loop, const net::TlsContext* tls, Duration patience, ServeHttp serve_http)
+    : loop_(loop), tls_(tls), patience_(patience), serve_http_(std::move(serve_http)), resolver_([&loop] {
+        loop.wake();
+      }) {}
 
 Sockets::~Sockets() = default;
 
@@ -146,8 +154,14 @@ Socket& Sockets::dial(const Address& node, SocketUser& user) {
 
 // Returns true if it has told the user of a failure.
 bool Sockets::connect(Connection& connection, Instant now) {
-  const std::optional<os::Endpoint> endpoint = resolver_.find(connection.node, now);
+  std::optional<os::Endpoint> endpoint = resolver_.find(connection.node, now);
   if (!endpoint) return false;
+  // A name may stand for several nodes, some of them dead.
+  if (const auto others = resolver_.others(connection.node); !others.empty()) {
+    const std::size_t turn = turns_[connection.node];
+    if (turn % (others.size() + 1) != 0) endpoint = others[turn % (others.size() + 1) - 1];
+    connection.turn = turn;
+  }
   os::Fd socket = os::start_connect(*endpoint);
   if (!socket) return connection.break_off(std::strerror(errno)), true;
   os::keep_alive(socket.get(), kLinkKeepAlive);
@@ -157,13 +171,15 @@ bool Sockets::connect(Connection& connection, Instant now) {
   return false;
 }
 
-// Returns true once it may close.
+// Returns true once it may close. What the peer has not acknowledged would be lost to a reset.
 bool Sockets::finish(Connection& connection, Instant now) {
-  if (connection.unsent() == 0 && !std::exchange(connection.lingering, true)) {
-    connection.end_output();
-    connection.deadline = now + kLinger;
-  }
-  return now >= connection.deadline || (connection.lingering && connection.input_ended());
+  if (connection.unsent() == 0 && !std::exchange(connection.output_ended, true)) connection.end_output();
+  int in_kernel = 0;
+  ::ioctl(connection.fd(), SIOCOUTQ, &in_kernel);
+  const std::size_t undelivered = connection.unsent() + in_kernel;
+  if (std::exchange(connection.undelivered, undelivered) != undelivered)
+    connection.deadline = now + (undelivered == 0 ? kLinger : patience_);
+  return now >= connection.deadline || (connection.output_ended && connection.input_ended());
 }
 
 bool Sockets::finishing() const { return !finishing_.empty(); }
@@ -180,7 +196,7 @@ Instant Sockets::tick(Instant now) {
   }
   for (auto next = finishing_.begin(); next != finishing_.end();) {
     Connection& connection = *next++;
-    finish(connection, now) ? connection.drop() : void(due = std::min(due, connection.deadline));
+    finish(connection, now) ? connection.drop() : void(due = std::min(due, now + kLookAtFinishingEvery));
   }
   return due;
 }

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <list>
+#include <map>
 
 #include "gateway/core/host.h"
 #include "net/resolver.h"
@@ -18,8 +19,9 @@ class Sockets final : public Host {
   using ServeHttp = std::function<std::optional<std::string>(std::string_view input)>;
   using Adopt = std::function<SocketUser&(Socket&)>;
 
-  // `tls` is for links to nodes, and may be null.
-  Sockets(net::Loop& loop, const net::TlsContext* tls, ServeHttp serve_http);
+  // `tls` is for links to nodes, and may be null. `patience` is with a client that does not read its last
+  // replies.
+  Sockets(net::Loop& loop, const net::TlsContext* tls, Duration patience, ServeHttp serve_http);
   ~Sockets();
 
   void accept(os::Fd socket, std::unique_ptr<net::TlsSession> tls, const Adopt& adopt);
@@ -46,8 +48,10 @@ class Sockets final : public Host {
 
   net::Loop& loop_;
   const net::TlsContext* tls_;
+  const Duration patience_;
   ServeHttp serve_http_;
   net::Resolver resolver_;
+  std::map<Address, std::size_t> turns_;  // Among a name's addresses. It moves on when one does not answer.
   // A connection moves from list to list, and is freed in the turn after it closes.
   std::list<Connection> open_;
   std::list<Connection> undialled_;

@@ -28,6 +28,8 @@ class Dispatcher {
   void count_output(std::size_t bytes) { stats_.client_bytes_out += bytes; }
   // Takes the input of a connection that begins with an HTTP request, and returns how much it consumed.
   std::function<std::size_t(Connection&, std::string_view)> serve_http;
+  // Called when clients have used up a turn's time, and others still wait for theirs.
+  std::function<void(Instant)> on_backlog;
   // Takes the input of a READONLY client at a replica. Empty unless the primary is to answer its start.
   std::function<LateAnswer(Connection&, std::string_view, Instant)> forward_reads;
   // What becomes of a request, given that the node may have missed changes to users.

@@ -65,6 +65,7 @@ Instant Dispatcher::resume(Instant now) {
   Instant due = waiting_.empty() ? kNever : now < next_pass_ ? next_pass_ : pass_over_waiting();
   if (!queued_.empty()) {
     run_queued();
+    if (!queued_.empty()) on_backlog(now_);
     due = now;
   }
   turn_ends_at_ = kNever;
@@ -108,6 +109,7 @@ Instant Dispatcher::pass_over_waiting() {
       go_on(client);
     }
   }
+  if (next != polled_.end()) on_backlog(now_);
   waiting_.insert(waiting_.begin(), next, polled_.end());
   polled_.clear();
   run_woken();

@@ -63,7 +63,7 @@ void Application::send_batch() {
     } else if (draw < 96) {
       const Operation& watch = send({Kind::kNothing}, {"WATCH", key});
       next_step_ = [this, key, &watch, &read = send({Kind::kLength, 0, key}, {"LLEN", key})] {
-        watch.done() && read.done() ? send_transaction(key, read.reply.integer) : send({"UNWATCH"});
+        watch.done() && read.done() ? send_transaction(key, read.reply.integer) : void(send({"UNWATCH"}));
       };
     } else {
       const Operation& first = send({Kind::kNothing, 0, "a" + value}, {"SET", "a" + value, "1"});

@@ -22,7 +22,9 @@ class Application final : public gateway::SocketUser {
   bool waiting() const { return connected() && !awaited_.empty(); }
 
   // Outside the batches.
-  void send(std::vector<std::string> command) { send({Operation::Kind::kNothing}, std::move(command)); }
+  const Operation& send(std::vector<std::string> command) {
+    return send({Operation::Kind::kNothing}, std::move(command));
+  }
   unsigned shard_messages = 0;
 
  private:

@@ -138,11 +138,13 @@ void Cluster::disturb_links(Duration length) {
     if (stage_.random.chance(0.6)) wire.stall_until(stage_.now() + length);
     if (stage_.random.chance(0.6)) wire.peer().stall_until(stage_.now() + length);
     if (resets) wire.reset();
+    has_broken_links_ |= resets;
   }
 }
 
 // Requests still arrive for a while, but the gateways hear nothing until they find their links broken.
 void Cluster::lose_replies(Duration length) {
+  has_broken_links_ = true;
   for (Wire& wire : wires_) {
     if (!wire.open()) continue;
     wire.peer().stall_until(stage_.now() + length);
@@ -165,6 +167,7 @@ void Cluster::strike(Duration longest, bool harsh) {
   if (kind == 2) {
     fail_over(truth, length / 2, length / 2);
     primary.crash();
+    has_broken_links_ = true;
   } else if (kind == 3) {
     primary.freeze_until(stage_.now() + length);
     fail_over(truth, length / 2, length);

@@ -22,6 +22,8 @@ class Cluster {
   // Runs a read on the data that the key's shard has confirmed.
   resp::Reply read(const std::vector<std::string>& command);
 
+  bool has_broken_links() const { return has_broken_links_; }
+
  private:
   struct Truth {
     Shard shard;
@@ -42,6 +44,7 @@ class Cluster {
   void disturb_links(Duration length);
 
   Stage& stage_;
+  bool has_broken_links_ = false;
   const Duration latency_;
   std::deque<Wire> wires_;
   std::vector<Truth> shards_;

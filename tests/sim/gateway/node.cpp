@@ -239,7 +239,7 @@ void Node::serve(Connection& connection) {
   while (!connection.blocked && !connection.input.empty() &&
          resp::RequestParser().parse(connection.input, {}, request) ==
              resp::RequestParser::Status::kComplete &&
-         run(connection, executor_.prepare(request.args))) {
+         (request.args.empty() || run(connection, executor_.prepare(request.args)))) {
     connection.input.erase(0, request.size);
   }
   if (!connection.ended || (connection.parked_since != kNever && !connection.blocked)) return;

@@ -78,10 +78,7 @@ class Trial {
   }
 
   void run() {
-    Application& subscriber = add_application(gateways_.front());
-    subscriber.stop();
-    subscriber.send({"SSUBSCRIBE", keys_.front()});
-    subscriber.send({"SUBSCRIBE", "news"});
+    subscribe();
     Application& settler = add_application(gateways_.back());
     settler.stop();
     for (unsigned i = 0; i < kSettledKeys; ++i)
@@ -91,6 +88,7 @@ class Trial {
     const Duration gap = stage_.any_scale(harsh_ ? 10ms : 100ms, 500ms);
     for (const Instant end = stage_.now() + kFaultTime; stage_.now() < end;) {
       stage_.run_to(stage_.now() + stage_.random.between(1us, 2 * gap));
+      subscribe();
       strike();
     }
     if (stage_.random.chance(0.3)) {
@@ -101,7 +99,7 @@ class Trial {
     for (Application& application : applications_) application.stop();
     stage_.run_to(stage_.now() + 4 * kLongestHarshFault);
     check(history, cluster_, stage_);
-    check_at_rest(subscriber);
+    check_at_rest();
   }
 
   History history;
@@ -115,6 +113,7 @@ class Trial {
     options.longest_block = stage_.any_scale(10ms, 20s);
     options.requests_per_client = random.chance(0.3) ? 1 + random.below(8) : 512;
     options.session_window = random.chance(0.5) ? 1 + random.below(16) : 32768;
+    options.receipt_after_bytes = random.chance(0.3) ? 8 : 8 << 10;
     options.down_time = options.hold_time;
     if (!harsh_) return options;
     options.hold_time = stage_.any_scale(50ms, 3s);
@@ -128,14 +127,27 @@ class Trial {
     return applications_.emplace_back(stage_, history, applications_.size(), gateway.accept(), keys_);
   }
 
+  // A gateway closes a subscriber that may have missed messages, which takes a link that broke.
+  void subscribe() {
+    if (subscriber_ != nullptr && subscriber_->connected()) return;
+    if (subscriber_ != nullptr && !cluster_.has_broken_links())
+      throw Violation{"a subscriber was closed for nothing"};
+    subscriber_ = &add_application(gateways_.front());
+    subscriber_->stop();
+    subscription_ = &subscriber_->send({"SSUBSCRIBE", keys_.front()});
+    subscriber_->send({"SUBSCRIBE", "news"});
+  }
+
   void strike() {
     if (!stage_.random.chance(0.1))
       return cluster_.strike(harsh_ ? kLongestHarshFault : kLongestMildFault, harsh_);
-    applications_[1 + stage_.random.below(applications_.size() - 1)].hang_up();
+    if (Application& application = applications_[stage_.random.below(applications_.size())];
+        &application != subscriber_)
+      application.hang_up();
     add_application(gateways_[stage_.random.below(2)]).start();
   }
 
-  void check_at_rest(Application& subscriber) {
+  void check_at_rest() {
     stage_.run_to(stage_.now() + 1us);  // Throws what the checks of safety have found.
     for (const Application& application : applications_) {
       if (application.waiting()) throw Violation{"a request was never answered"};
@@ -147,11 +159,13 @@ class Trial {
       if (operation.reply.is_error() && !(harsh_ && expected))
         throw Violation{"a client got an error", operation.reply.text};
     }
+    subscribe();
+    stage_.run_to(stage_.now() + 1s);
     Application& publisher = add_application(gateways_.front());
     publisher.stop();
     publisher.send({"SPUBLISH", keys_.front(), "hello"});
     stage_.run_to(stage_.now() + 1s);
-    if (history.front().done() && subscriber.shard_messages != 1)
+    if (subscription_->done() && subscriber_->shard_messages != 1)
       throw Violation{"a subscriber was not carried over"};
     for (Application& application : applications_) application.hang_up();
     stage_.run_to(stage_.now() + 2s);
@@ -168,6 +182,8 @@ class Trial {
   std::vector<std::string> keys_;
   std::deque<GatewayProcess> gateways_;
   std::deque<Application> applications_;
+  Application* subscriber_ = nullptr;
+  const Operation* subscription_ = nullptr;
 };
 
 }  // namespace

@@ -1,0 +1,84 @@
+"""Through a gateway, trouble with one request, shard or client stays with it."""
+
+import contextlib
+import time
+
+import pytest
+from harness import wait_until
+
+
+def home_of(cluster, gateway):
+    return next(node for node in cluster.nodes if gateway.info("server")["process_id"] == str(node.pid))
+
+
+@pytest.mark.parametrize("between", [[], [("PUBLISH", "news", 1)]], ids=["read", "unread"])
+def test_a_write_in_doubt_makes_way_for_other_shards(make_cluster, between):
+    cluster = make_cluster(replicas=0, spares=2)
+    gateway = cluster.add_gateway(hold_time=60, doubt_time=60)
+    lost, kept, primary = cluster.key(0), cluster.key(1), cluster.primary(0)
+    with gateway.connect(20) as client, gateway.connect(90) as alone:
+        assert client.pipeline([("INCR", lost), ("INCR", kept)]) == [1, 1]
+        primary.pause()
+        alone.send(("INCR", lost + "alone"))
+        client.send(("INCR", lost), *between, ("INCR", kept))
+        assert client.read().code == "INDOUBT"
+        assert [client.read() for _ in range(len(between) + 1)][-1] == 2
+        primary.resume()
+        assert alone.read() == 1  # It holds nothing up, so it waits for its true reply.
+
+
+def test_commands_with_no_key_leave_a_shard_that_cannot_be_reached(make_cluster):
+    cluster = make_cluster()
+    gateway = cluster.add_gateway()
+    home = home_of(cluster, gateway)
+    spared = next(copies for shard in range(3) if home not in (copies := cluster.copies(shard)))
+    doomed = [node for node in cluster.nodes if node not in spared]  # With the majority, so no map says so.
+    for node in doomed:
+        node.pause()
+    cluster.kill(doomed)
+    assert len(gateway.call("TIME")) == 2
+
+
+def test_messages_leave_a_shard_that_refuses_writes(make_cluster):
+    cluster = make_cluster()
+    gateway = cluster.add_gateway()
+    home = home_of(cluster, gateway)
+    copies = [cluster.copies(shard) for shard in range(3)]
+    for shard, (_, replica, _) in enumerate(copies):  # So that no shard has a copy to lend.
+        replica.kill()
+        assert cluster.call("SET", cluster.key(shard), 1) == "OK"
+    cluster.kill(next(replicas for primary, *replicas in copies if primary is home))
+    key = cluster.key(next(shard for shard in range(3) if copies[shard][0] is home))
+    wait_until(lambda: "NOREPLICAS" in home.call("SET", key, 1), "the shard to refuse writes")
+    assert gateway.call("PUBLISH", "news", 1) == 0
+
+
+def test_a_shard_drops_the_replies_of_idle_clients(make_cluster):
+    cluster = make_cluster(shards=1, replicas=0)
+    gateway, node = cluster.add_gateway(), cluster.primary()
+    with contextlib.ExitStack() as stack:
+        workers = [stack.enter_context(gateway.connect()) for _ in range(20)]
+        for worker in workers:
+            worker.send(("BLPOP", "jobs", 0))
+        wait_until(lambda: node.info()["blocked_clients"] == "20", "the workers")
+        assert node.call("RPUSH", "jobs", *["x" * 100_000] * 21) == 21
+        assert all(worker.read() for worker in workers) and gateway.call("LPOP", "jobs")
+        wait_until(lambda: int(node.info()["gateway_reply_bytes"]) < 50_000, "the replies to go", 15)
+
+
+def test_a_gateway_does_not_count_its_own_stall(make_cluster):
+    cluster = make_cluster(shards=1, replicas=0)
+    gateway, node = cluster.add_gateway(hold_time=2, doubt_time=2), cluster.primary()
+    with gateway.connect() as in_doubt, gateway.connect() as unsent:
+        assert in_doubt.call("INCR", "a") == unsent.call("INCR", "b") == 1
+        node.pause()
+        in_doubt.send(("INCR", "a"))
+        assert gateway.call("PING") == "PONG"
+        node.kill()
+        unsent.send(("INCR", "b"))
+        wait_until(lambda: gateway.metric("requests_waiting") == 2, "both to wait")
+        gateway.pause()
+        cluster.start()
+        time.sleep(2.5)
+        gateway.resume()
+        assert in_doubt.read() == unsent.read() == 2

@@ -1,0 +1,67 @@
+"""Small things that a gateway must do as a node does."""
+
+import contextlib
+import signal
+import socket
+import time
+
+from harness import wait_until
+
+
+def test_a_blocking_pop_that_need_not_wait_is_answered_after_a_half_close(make_cluster):
+    cluster = make_cluster(shards=1, replicas=0)
+    gateway = cluster.add_gateway()
+    assert gateway.call("RPUSH", "q", *range(20)) == 20
+    for n in range(0, 20, 2):
+        with gateway.connect() as client:
+            client.send(*[("BLPOP", "q", 0)] * 2, ("BLPOP", "{q}empty", 0), ("BLPOP", "q", 0))
+            client.socket.shutdown(socket.SHUT_WR)
+            assert [client.read() for _ in range(4)] == [["q", str(n)], ["q", str(n + 1)], None, None]
+
+
+def test_blocked_clients_keep_their_order_when_their_commands_are_sent_again(make_cluster):
+    cluster = make_cluster(shards=1)
+    gateways, primary = [cluster.add_gateway() for _ in range(2)], cluster.primary()
+
+    def await_blocked(node, count):
+        wait_until(lambda: node.info()["blocked_clients"] == str(count), f"{count} blocked clients")
+
+    with contextlib.ExitStack() as stack:
+        clients = [stack.enter_context(gateways[n % 2].connect()) for n in range(4)]
+        for count, client in enumerate(clients, 1):
+            client.send(("BLPOP", "q", 0))
+            await_blocked(primary, count)
+        # The node times the first one out, as it does every 20 s.
+        blocked = [line for line in primary.call("CLIENT", "LIST").splitlines() if "flags=b" in line]
+        assert primary.call("CLIENT", "UNBLOCK", blocked[0].split()[0].removeprefix("id=")) == 1
+        await_blocked(primary, 4)
+        heir = cluster.replicas()[0]
+        assert heir.call("CLUSTER", "FAILOVER") == "OK"
+        await_blocked(heir, 4)
+        assert heir.call("RPUSH", "q", *range(4)) == 4
+        assert [client.read()[1] for client in clients] == ["0", "1", "2", "3"]
+
+
+def test_a_request_that_needs_a_new_link_is_served_long_after_a_half_close(make_cluster):
+    cluster = make_cluster(shards=1, replicas=0)
+    with cluster.add_gateway(hold_time=60).connect() as client:
+        assert client.call("SET", "k", 0) == "OK"
+        cluster.nodes[0].pause()
+        client.send(("EVAL", "return 1", 0), ("WATCH", "k"), ("MULTI",), ("INCR", "k"), ("EXEC",))
+        client.socket.shutdown(socket.SHUT_WR)
+        time.sleep(0.4)
+        cluster.nodes[0].resume()
+        assert [client.read() for _ in range(5)][1:] == ["OK", "OK", "QUEUED", [1]]
+
+
+def test_a_stopping_gateway_waits_for_replies_that_are_still_in_the_kernel(make_cluster):
+    gateway = make_cluster(shards=1, replicas=0).add_gateway(hold_time=60)
+    with gateway.connect() as client:
+        assert client.call("SET", "large", "x" * 2000) == "OK"
+        client.send(*[("GET", "large"), ("INCR", "n")] * 200)
+        wait_until(lambda: gateway.call("GET", "n") == "200", "the writes")
+        gateway.signal(signal.SIGTERM)
+        time.sleep(1.5)  # Longer than it lingers.
+        client.send(("PING",))
+        assert [client.read() for _ in range(400)][-1] == 200
+    assert gateway.wait_down() == 0

@@ -1,0 +1,93 @@
+"""Messages through a gateway follow their publisher's earlier commands, and are not lost in silence."""
+
+import itertools
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from harness import wait_until
+
+PUBLISH = "return redis.call(ARGV[1], ARGV[2], ARGV[3])"
+
+
+def texts(subscriber, count):
+    return [subscriber.read()[-1] for _ in range(count)]
+
+
+@pytest.mark.parametrize("way", ["PUBLISH", "SPUBLISH", "transaction", "script"])
+def test_a_message_follows_its_connections_writes_and_shares_their_fate(make_cluster, way):
+    cluster = make_cluster(replicas=0, node_timeout="60s")
+    gateway, slow, hub = (
+        cluster.add_gateway(hold_time=1, doubt_time=1),
+        cluster.primary(0),
+        cluster.primary(1),
+    )
+    written, channel = cluster.key(0), cluster.key(1)
+    verb = "SPUBLISH" if way == "SPUBLISH" else "PUBLISH"
+    commands = {
+        "transaction": [("MULTI",), ("DEL", channel), (verb, channel, "changed"), ("EXEC",)],
+        "script": [("EVAL", PUBLISH, 1, channel, verb, channel, "changed")],
+    }.get(way, [(verb, channel, "changed")])
+    with gateway.connect() as client, hub.connect() as subscriber:
+        assert subscriber.call(verb.replace("PUBLISH", "SUBSCRIBE"), channel)
+        wait_until(lambda: client.call("SET", written, 0) == "OK", "a link")
+        slow.pause()
+        assert client.pipeline([("SET", written, 1), *commands, *commands])[-1].code == "INDOUBT"
+        assert hub.call(verb, channel, "nothing") == 1 and texts(subscriber, 1) == ["nothing"]
+        wait_until(lambda: client.pipeline(commands)[-1] in (1, [0, 1]), "a message that is sent knowingly")
+        assert texts(subscriber, 1) == ["changed"]
+
+
+def test_a_publishing_script_waits_for_the_one_before_it(make_cluster):
+    cluster = make_cluster(replicas=0, node_timeout="60s")
+    keys, gateway = [cluster.key(shard) for shard in range(2)], cluster.add_gateway()
+    script = "return redis.call('Publish', 'news', ARGV[1])"
+    with gateway.connect() as client, cluster.primary(1).connect() as subscriber:
+        assert subscriber.call("SUBSCRIBE", "news") and client.call("MGET", *keys) == [None, None]
+        cluster.primary(0).pause()
+        client.send(*(("EVAL", script, 1, key, key) for key in keys))
+        assert gateway.call("EVAL", script, 1, keys[1], "first") == 1 and texts(subscriber, 1) == ["first"]
+        cluster.primary(0).resume()
+        assert sorted(texts(subscriber, 2)) == sorted(keys)
+
+
+def test_no_event_is_lost_while_the_cluster_grows_and_shrinks(make_cluster):
+    cluster = make_cluster(shards=1, replicas=0, spares=3, notify_keyspace_events="KE$")
+    gateway, keys = cluster.add_gateway(), [f"k{n}" for n in range(8)]
+
+    def change():
+        for shards in (4, 2):
+            cluster.run("reshard", cluster.address, "--shards", shards, "--yes")
+
+    with gateway.connect() as subscriber, gateway.connect() as client, ThreadPoolExecutor() as pool:
+        channels = ["__keyevent@0__:set", *(f"__keyspace@0__:{key}" for key in keys)]
+        subscriber.send(("SUBSCRIBE", *channels))
+        assert texts(subscriber, len(channels))[-1] == len(channels)
+        expected = [[channels[0], key] for key in keys] + [[name, "set"] for name in channels[1:]]
+        changing = pool.submit(change)
+        for n in itertools.takewhile(lambda _: not changing.done(), itertools.count()):
+            assert set(client.pipeline([("SET", key, n) for key in keys] * 30)) == {"OK"}
+            assert sorted(subscriber.read()[1:] for _ in expected * 30) == sorted(expected * 30)
+        changing.result()
+
+
+@pytest.mark.parametrize("subscribe", [("SUBSCRIBE", "a"), ("SSUBSCRIBE", "a"), ("PSUBSCRIBE", "__key*")])
+def test_a_subscriber_whose_links_are_cut_is_closed(make_cluster, subscribe):
+    cluster = make_cluster(shards=1)
+    gateway, copies = cluster.add_gateway(), cluster.copies()
+    with gateway.connect() as subscriber:
+        assert subscriber.call(*subscribe)
+        gateway.pause()
+        assert sum(node.call("CLIENT", "KILL", "TYPE", "pubsub") for node in copies) >= 1
+        gateway.resume()
+        with pytest.raises(ConnectionError):
+            subscriber.read()
+
+
+def test_a_subscriber_that_keeps_one_of_two_links_stays(make_cluster):
+    cluster = make_cluster(shards=1, replicas=1, spares=1)
+    gateway, (primary, replica) = cluster.add_gateway(), cluster.copies()
+    with gateway.connect() as subscriber:
+        assert subscriber.call("SUBSCRIBE", "a")
+        wait_until(lambda: replica.call("CLIENT", "KILL", "TYPE", "pubsub"), "the second link")
+        wait_until(lambda: replica.call("PUBSUB", "NUMSUB", "a")[1], "that link to be back")
+        assert primary.call("PUBLISH", "a", "still here") == 1 and texts(subscriber, 1) == ["still here"]
