@@ -18,6 +18,7 @@
 #include "base/time.h"
 #include "keyspace/store.h"
 #include "keyspace/undo.h"
+#include "keyspace/work.h"
 #include "replication/dataset.h"
 
 namespace quorate::keyspace {
@@ -166,6 +167,7 @@ class Keyspace final : public replication::Dataset {
   void describe_drop(const SlotSet& slots, std::string& entries) const override;
   std::unique_ptr<replication::LibraryImport> import_library() const override;
   std::uint64_t snapshot_bytes() const override { return used_bytes(); }
+  std::uint64_t hidden_work() const override { return keyspace::hidden_work; }
 
  private:
   static constexpr std::size_t kFreeStep = 512;

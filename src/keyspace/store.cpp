@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "keyspace/apply.h"
 #include "keyspace/undo.h"
+#include "keyspace/work.h"
 
 namespace quorate::keyspace {
 namespace {
@@ -149,6 +150,7 @@ void Store::copy(Slot slot, std::string_view from, std::string_view to) {
   if (source == nullptr) {
     erase(target);
   } else if (source->boxed()) {
+    hidden_work += source->object().bytes();
     put(target, source->deadline(), clone(source->object()));
   } else {
     put(target, source->type(), source->deadline(), source->payload());

@@ -25,7 +25,10 @@ class LongString final : public Object {
     // One allocation: growing to the offset first would make the bytes after it double the string.
     if (const std::size_t end = offset + bytes.size(); end > value_.capacity())
       reserve(std::max(end, value_.size() + std::min(value_.size(), value_.size() / 8 + kSpareBytes)));
-    if (value_.size() < offset) value_.resize(offset);
+    if (value_.size() < offset) {
+      hidden_work += (offset - value_.size()) / 8;
+      value_.resize(offset);
+    }
     value_.replace(offset, bytes.size(), bytes);
   }
 

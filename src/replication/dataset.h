@@ -77,6 +77,8 @@ class Dataset {
 
   // Roughly how many bytes a snapshot would take. Cheap.
   virtual std::uint64_t snapshot_bytes() const = 0;
+  // Grows when an entry takes long for its size, by the bytes of ordinary entries that would take as long.
+  virtual std::uint64_t hidden_work() const { return 0; }
 };
 
 }  // namespace quorate::replication

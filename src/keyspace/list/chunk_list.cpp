@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "keyspace/work.h"
+
 namespace quorate::keyspace {
 
 ChunkList::Iterator ChunkList::at(std::size_t index) const {
@@ -68,6 +70,7 @@ void ChunkList::pass(End end, std::size_t count, ChunkList& to) {
 
 void ChunkList::insert(std::size_t index, std::string_view element) {
   if (index == size_) return push(End::kBack, element);
+  hidden_work += chunks().size() / 8;
   const Iterator place = at(index);
   const std::size_t slot = place.chunk_ - slots_.data();
   slots_[slot].insert(place.offset_, element);
@@ -77,6 +80,7 @@ void ChunkList::insert(std::size_t index, std::string_view element) {
 }
 
 void ChunkList::replace(std::size_t index, std::string_view element) {
+  hidden_work += std::min({index, size_ - index, chunks().size()}) / 8;
   const Iterator place = at(index);
   const std::size_t slot = place.chunk_ - slots_.data();
   Chunk& chunk = slots_[slot];
@@ -123,7 +127,9 @@ std::size_t ChunkList::remove(std::string_view element, End from, std::size_t li
   }
   size_ -= removed;
   bytes_ -= removed * Chunk::framed_size(element.size());
-  if (removed > 0) merge_small_chunks(first_changed, last_changed);
+  if (removed == 0) return 0;
+  hidden_work += passed + removed;
+  merge_small_chunks(first_changed, last_changed);
   return removed;
 }
 
