@@ -12,3 +12,5 @@ Skipping the bad block was rejected, since effects build on each other, and the 
 **Tests.** `tests/cluster/test_damage.py` fails on 1ca9f06, and the tester's script now passes. The simulator checks the other direction: no crash or power cut may make a node report damage.
 
 The test first asked for `recover` before the node had published the problem, a moment after loading. It now waits for status to show it, and the report's promise names damage as an exception in any case.
+
+The drills count any problem as a cluster that has not healed, so `cold-start-damaged` then failed whenever the alarm came before its last look. They now remove the files as an operator would, but only from folders that they spoiled themselves.

@@ -171,6 +171,7 @@ void Drill::heal() {
   const Instant from = os::now();
   std::optional<View> view;
   expect("recovery", "full strength", kHealingLimit, [&]() -> Obstacle {
+    fleet.remove_damaged_files();
     if (Obstacle weakness = inspector.weakness(fleet.all())) return weakness;
     for (const Lane& lane : load_->lanes()) {
       if (lane.last_write() < from) return fmt::format("slot {} takes no writes", lane.slot());

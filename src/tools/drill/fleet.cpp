@@ -9,6 +9,7 @@
 
 #include "base/check.h"
 #include "os/entropy.h"
+#include "storage/posix_file_system.h"
 #include "tools/drill/folders.h"
 #include "tools/drill/machine.h"
 #include "tools/local/process.h"
@@ -148,6 +149,7 @@ void Fleet::start(const Nodes& nodes, Folder folder) {
     launch(index);
   }
   down_ = down_ - starting;
+  if (folder == Folder::kOlder || folder == Folder::kCorrupt) spoiled_ = spoiled_ | starting;
   static constexpr const char* kFolders[] = {"the same", "an older", "a corrupt", "an empty"};
   timeline_.note("start {} with {} folder{}", names(starting), kFolders[static_cast<int>(folder)],
                  fmt::join(harm, ""));
@@ -271,6 +273,15 @@ void Fleet::repair() {
   unhang();
   resume(paused_);
   start(down_);
+}
+
+void Fleet::remove_damaged_files() {
+  for (const std::size_t index : spoiled_) {
+    const std::optional<storage::DamagedFiles> files = storage::latest_damaged_files(node(index).dir);
+    if (!files) continue;
+    timeline_.note("remove the files that {} has set aside: {}", names({index}), files->report);
+    fs::remove_all(files->folder);
+  }
 }
 
 bool Fleet::check_alive() {

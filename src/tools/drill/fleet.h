@@ -67,6 +67,8 @@ class Fleet {
 
   // Undoes every fault. Nodes that are down start with the folders they have.
   void repair();
+  // As an operator would, but only where a folder was spoiled. Any other report of damage stays a problem.
+  void remove_damaged_files();
 
   // Reports a violation for each node that has ended by itself. False if there was one.
   bool check_alive();
@@ -89,7 +91,7 @@ class Fleet {
   std::optional<Address> gateway_address_;
   std::optional<tools::LocalGateway> gateway_;
   std::vector<std::shared_ptr<MachineFaults>> machines_;
-  Nodes down_, paused_, hung_, touched_;
+  Nodes down_, paused_, hung_, touched_, spoiled_;
   std::vector<std::jthread> stutters_;
   bool network_damaged_ = false;
   bool machines_damaged_ = false;
