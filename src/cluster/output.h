@@ -26,11 +26,19 @@ struct Datagram {
   RunId run;  // The one that is thought to be there, if any.
 };
 
+// Kept in memory that outlives the process but not the machine's power, so no backup has it. It shows that a
+// folder has the last table that the node saved (R1).
+struct Receipt {
+  std::uint64_t table = 0;  // A hash of it.
+  RunId since;              // The first of the runs whose tables have followed one another with no doubt.
+};
+
 // The agent keeps two files, and replaces each whole. After a crash each must read as its last synced
 // contents, or as a later Save's.
 struct Files {
   std::optional<std::string> map;    // About 200 bytes a node. Written seldom.
   std::optional<std::string> table;  // Votes since the map was saved: small, and on the path of a failover.
+  std::optional<Receipt> receipt;
 };
 
 using RequestId = std::uint64_t;
@@ -51,8 +59,8 @@ struct Output {
   // Open a TCP connection to each one's bus port and close it again. If it is refused, call Agent::refused.
   // Linux limits the rate of ICMP refusals, so datagrams alone find a crashed machine's processes slowly.
   std::vector<Address> knocks;
-  // Write and sync `map`, if set, and then `table`, if set; then call Agent::saved. One is out at a time.
-  // Votes wait inside the agent until then (S10), so all of `datagrams` may leave at once.
+  // Write and sync `map`, if set, and then `table`, if set; then keep `receipt`, and call Agent::saved. One
+  // is out at a time. Votes wait inside the agent until then (S10), so all of `datagrams` may leave at once.
   std::optional<Files> save;
   std::vector<replication::Order> orders;
   std::vector<Event> events;

@@ -105,7 +105,9 @@ bool OverruledStore::step(const replication::Overruled& data, Instant now) {
     find_backups();
   } else {
     health_.set("overruled",
-                "cannot save data that a recovery overruled, and stays idle until it can: " + failure);
+                "cannot save data that a recovery overruled, or that older folders lack, and stays idle "
+                "until it can: " +
+                    failure);
     saved_.reset();
     retry_at_ = now + kRetryAfter;
   }
@@ -124,11 +126,14 @@ void OverruledStore::find_backups() {
         fs::exists(entry.path() / storage::kManifestName, error))
       saved_ = fs::absolute(entry.path());
   }
-  health_.set("overruled",
-              saved_ ? fmt::format("holds writes that a recovery overruled. Restore, move or delete "
-                                   "the backup {}",
-                                   saved_->string())
-                     : "");
+  health_.set(
+      "overruled",
+      saved_
+          ? fmt::format(
+                "holds writes that a recovery overruled, or that older folders lack. Restore, move or delete "
+                "the backup {}",
+                saved_->string())
+          : "");
 }
 
 }  // namespace quorate::node

@@ -36,6 +36,10 @@ struct Context {
   Copy copy;
   std::optional<View> view;  // Always set while there is a Follower or a Primary.
   std::optional<Pause> pause;
+  // The slots of data that must be set aside before the copy takes any role (R4), and the end of the last
+  // that was.
+  std::optional<SlotSet> overruled;
+  Position set_aside_at;
   std::size_t full_size = 0;  // The most copies that the shard has had in sync.
   Duration pace{};            // The least time between a primary's rounds.
   std::uint64_t users = 0;    // As ShardCopy::users.

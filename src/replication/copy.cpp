@@ -10,6 +10,7 @@ namespace quorate::replication {
 namespace {
 
 constexpr Duration kRetrySnapshotAfter = 2s;
+constexpr Duration kLogCommitAfter = 50ms;
 // A short log makes for a quick restart, and a long one for cheap writes. It is kept to this fraction of the
 // data while snapshots then average no more than this rate. Under faster writes it grows to the data's size
 // or, where that is little disk, to this multiple.
@@ -44,6 +45,7 @@ Instant Copy::turn(Instant now) {
   began_failed_ |= began_ && disk_.failing();
   if (began_ && disk_.synced() < began_) return kNever;
   began_ = {};
+  log_commit(now);
 
   switch (snapshotter_.poll()) {
     case Snapshotter::Outcome::kPublished:
@@ -80,6 +82,7 @@ void Copy::load(Instant now) {
   identity_.log_proofs = std::move(loaded->log_proofs);
   loaded_ = std::move(loaded->files);
   logged_ = end();
+  logged_commit_ = stream_.commit;
   if (loaded->damaged) {
     whole_ = false;
     write(log::Discarded{});
@@ -173,7 +176,7 @@ void Copy::discard(CopyId id, bool free_disk) {
   identity_ = {.copy = id, .syncs = identity_.syncs};
   partial_ = whole_ = false;
   free_disk_ = free_disk;
-  logged_ = synced_ = {};
+  logged_ = logged_commit_ = synced_ = {};
   syncing_.clear();
 }
 
@@ -224,6 +227,18 @@ void Copy::executed(std::string_view entries) {
 }
 
 bool Copy::apply_committed() { return stream_.apply_through(stream_.commit); }
+
+// R4 goes by the log's commit mark, and no later entry may come to carry it. No one waits for this record,
+// and the empty entry that opens a tenure is not worth one.
+void Copy::log_commit(Instant now) {
+  if (std::exchange(resting_at_, end()) != end()) resting_since_ = now;
+  if (stream_.commit <= logged_commit_ + kEntryHeaderSize || stream_.commit != logged_ ||
+      now < resting_since_ + kLogCommitAfter)
+    return;
+  logged_commit_ = stream_.commit;
+  log::encode_head(head_, log::Appended{logged_commit_}, 0);
+  disk_.append(head_, {});
+}
 
 void Copy::write(const log::Record& record, std::string_view bytes, const Backlog::Chunk& owner) {
   log::encode_head(head_, record, bytes.size());

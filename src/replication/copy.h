@@ -104,6 +104,7 @@ class Copy {
  private:
   void load(Instant now);
   void end_rereading();
+  void log_commit(Instant now);
   void write(const log::Record& record, std::string_view bytes = {}, const Backlog::Chunk& owner = {});
   void begin_snapshot(bool walk);
   bool snapshot_due(Instant now) const;
@@ -128,6 +129,9 @@ class Copy {
   std::unique_ptr<DirtyKeys> dirty_keys_;
 
   Offset logged_;
+  Offset logged_commit_;  // By log_commit().
+  Offset resting_at_;
+  Instant resting_since_{};
   LogIndex log_index_;
   LogMark log_end_;
   std::string head_;

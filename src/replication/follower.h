@@ -38,6 +38,7 @@ class Follower {
 
   Instant tend_link(Instant now);
   Instant connect(Instant now);
+  bool is_overruled(const History& history, Offset end);
   bool welcomed(const wire::Welcome& welcome);
   bool take(const wire::Batch& batch);
   bool take(const wire::Piece& piece);

@@ -41,7 +41,7 @@ FollowerLinks::Greeting FollowerLinks::greet(LinkId link, const wire::Hello& hel
     return Greeting::kCannotFollow;
   }
   if (rebuild && !hello.next_copy) {
-    wire::send(context_.host, link, wire::NeedsRebuild{});
+    wire::send(context_.host, link, wire::NeedsRebuild{stream.history, stream.end()});
     told_to_wait_.emplace_back(link, now + context_.timing().link_patience);
     return Greeting::kToldToWait;
   }

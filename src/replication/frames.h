@@ -40,7 +40,13 @@ struct Welcome {
 };
 
 // Only a rebuild would do, and the Hello did not allow one.
-struct NeedsRebuild {};
+// With the primary's stream, against which the follower holds its own before it gives that up (R4).
+struct NeedsRebuild {
+  History history;
+  Offset end;
+
+  QUORATE_FIELDS(history, end)
+};
 
 struct Batch {
   Round round;  // The round that these bytes complete, if any.

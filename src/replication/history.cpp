@@ -18,6 +18,10 @@ Position History::position(Offset end) const {
   return position;
 }
 
+std::size_t History::openings(Offset from, Offset to) const {
+  return std::ranges::count_if(eras_, [&](const Era& era) { return from <= era.start && era.start < to; });
+}
+
 Offset History::end_of(std::size_t era, Offset end) const {
   return era + 1 < eras_.size() ? std::min(eras_[era + 1].start, end) : end;
 }

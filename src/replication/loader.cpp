@@ -8,8 +8,8 @@
 namespace quorate::replication {
 namespace {
 
-// Each restart that neither follows nor leads adds a log proof. A record most likely names the oldest, or one
-// that marked its log for a claim, so the others are forgotten first.
+// Each restart that neither follows nor leads adds a log proof. A record can name only the oldest, or one
+// that marked its log for a claim. Those are all kept, and of the others the latest few.
 constexpr std::size_t kMaxLogProofs = 16;
 
 }  // namespace
@@ -123,7 +123,7 @@ Loader::Result Loader::finish(Progress progress) {
   if (log_proofs.size() > kMaxLogProofs) {
     const auto unmarked = std::find_if(log_proofs.begin() + 1, log_proofs.end() - 1,
                                        [](const LogProof& log_proof) { return log_proof.alone.empty(); });
-    log_proofs.erase(unmarked != log_proofs.end() - 1 ? unmarked : log_proofs.begin() + 1);
+    if (unmarked != log_proofs.end() - 1) log_proofs.erase(unmarked);
   }
   return {.log_proofs = std::move(log_proofs), .files = loaded};
 }

@@ -99,7 +99,7 @@ def test_rings_do_not_outlast_their_use(rings, make_cluster):
             segment.unlink()
         node.start()
         cluster.wait_healthy()
-        wait_until(lambda: len(list(rings.iterdir())) == 3, "the old ring to go")
+        wait_until(lambda: len(list(rings.iterdir())) == 6, "one ring and one receipt for each node")
     cluster.stop()
     assert not list(rings.iterdir())
 

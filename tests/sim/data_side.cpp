@@ -1,5 +1,6 @@
 #include "base/check.h"
 #include "base/testing.h"
+#include "replication/stream.h"
 #include "sim/process.h"
 #include "sim/words.h"
 #include "sim/world.h"
@@ -59,6 +60,16 @@ void DataSide::release(const replication::Progress& progress) {
   front_.service().replies.release(progress, process_.clock_.now());
 }
 
+bool DataSide::set_aside(const replication::Overruled& data) {
+  for (const Slot slot : lists_.slots()) {
+    if (data.slots.contains(slot)) process_.machine_.set_aside[slot] = lists_.read(slot);
+  }
+  if (!world_.history.has_accepted_loss() && !world_.records.has_been_bare(*data.stream.shard))
+    world_.stage.violate("committed data is overruled", fmt::format("n{}", process_.number()));
+  world_.reach("set-aside", process_.number());
+  return true;
+}
+
 void DataSide::begin_export() {
   export_ = replica_.begin_export();
   exported_.clear();
@@ -77,11 +88,6 @@ void DataSide::read_export() {
       world_.stage.violate("an export differs from its source", fmt::format("slot {}", slot));
     }
   }
-}
-
-bool DataSide::set_aside(const replication::Overruled&) {
-  world_.reach("set-aside", process_.number());
-  return true;
 }
 
 void DataSide::report(replication::Report report) {

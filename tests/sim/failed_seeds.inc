@@ -57,3 +57,7 @@
 192201658, 390600371,
 // The simulator's own mistakes.
 1275, 214372, 13299, 101000650, 221402248,
+// A node outside the record took over with a full copy that was not on its disk yet.
+1470,
+// The simulator did not forget a lost node, or took a proof for synced that was not.
+2464, 100001766, 100001924, 100001956, 200000029,

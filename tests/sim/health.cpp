@@ -68,26 +68,56 @@ std::optional<Violation> misrouting(const World& world, NodeNumber node) {
   return std::nullopt;
 }
 
-// S13, from what was done to each seat's folder: a majority and a margin must answer, and those whose folders
-// are sound must meet every majority. A node with an empty folder has a new id, and cannot answer.
-bool disks_can_renew(const World& world, const std::vector<cluster::Seat>& seats) {
+// Of an emptied folder, the only word is a node that was born at the old address.
+bool is_heard_of(const World& world, const cluster::Member& member) {
+  const Machine& machine = world.machine(world.number_of(member.node));
+  if (machine.folder.id == member.node || machine.process == nullptr) return true;
+  if (!world.records.copy(member.copy).moved && machine.starts == 1) return true;
+  const cluster::NodeEntry* former = machine.process->agent().map().node(member.node);
+  return former == nullptr ||
+         (former->address == machine.address && machine.process->agent().map().self().first_run);
+}
+
+// R1, S13 and R2, from what was done to each folder and machine. A node with an empty folder has a new id,
+// and cannot answer for a seat.
+bool disks_can_renew(const World& world, const cluster::Map& map, bool any_seated) {
+  const std::vector<cluster::Seat>& seats = map.roll().seats;
   std::size_t answering = 0;
   std::size_t sound = 0;
+  std::size_t receipts = 0;
   for (const cluster::Seat& seat : seats) {
     const Machine& machine = world.machine(world.number_of(seat.node));
     if (machine.folder.id != seat.node) continue;
+    const std::size_t run = std::ranges::find(machine.past_runs, seat.run) - machine.past_runs.begin();
     ++answering;
-    if (std::ranges::count(machine.past_runs | std::views::take(machine.spoiled_runs), seat.run) == 0)
-      ++sound;
+    sound += run >= machine.spoiled_runs;
+    receipts += run >= std::max(machine.spoiled_runs, machine.runs_without_receipt);
   }
   const std::size_t majority = seats.size() / 2 + 1;
-  return answering >= std::min(seats.size(), majority + world.due_margin(seats)) &&
-         sound + majority > seats.size();
+  const bool with_margin = sound >= std::min(seats.size(), majority + world.due_margin(seats));
+  if (receipts >= majority && (any_seated || with_margin)) return true;
+
+  std::size_t copies = 0;
+  std::size_t heard = 0;
+  bool any_live = false;
+  bool whole_shard = false;
+  for (const Record& record : map.active_records()) {
+    const std::size_t present = std::ranges::count_if(
+        record.in_sync, [&](const cluster::Member& member) { return is_heard_of(world, member); });
+    copies += record.in_sync.size();
+    heard += present;
+    any_live |= std::ranges::any_of(record.in_sync, [&](const auto& member) { return world.holder(member); });
+    whole_shard |= present == record.in_sync.size() && !record.slots.empty() &&
+                   record.in_sync.size() >= cluster::min_copies_for(world.plan.replicas);
+  }
+  if (heard == copies && !any_live) return answering >= majority;
+  return with_margin && 2 * heard > copies && (any_live || whole_shard);
 }
 
 }  // namespace
 
 RollHealth roll_health(const World& world) {
+  const cluster::Map* map = nullptr;
   const cluster::Roll* newest = nullptr;
   RollHealth health;
   for (NodeNumber node = 0; node < world.size(); ++node) {
@@ -96,6 +126,7 @@ RollHealth roll_health(const World& world) {
     const cluster::Roll& roll = agent.map().roll();
     if (newest != nullptr && roll.number != newest->number) health.known_to_all = false;
     if (newest == nullptr || roll.number > newest->number) {
+      map = &agent.map();
       newest = &roll;
       health.live = 0;
     }
@@ -103,8 +134,23 @@ RollHealth roll_health(const World& world) {
   }
   if (newest == nullptr || newest->seats.empty()) return health;
   health.seats = static_cast<unsigned>(newest->seats.size());
-  health.past_proof = !health.has_majority() && !disks_can_renew(world, newest->seats);
+  health.past_proof = !health.has_majority() && !disks_can_renew(world, *map, health.live > 0);
   return health;
+}
+
+bool a_shard_is_past_proof(const World& world) {
+  return std::ranges::any_of(world.records.newest(), [&](const auto& shard) {
+    const Record& record = shard.second;
+    if (world.holder(record.primary()) != nullptr) return false;
+    const bool all_heard =
+        std::ranges::all_of(record.in_sync, [&](const auto& member) { return is_heard_of(world, member); });
+    const auto stands_alone = [&](const cluster::Member& member) {
+      const Process* process = world.process(world.number_of(member.node));
+      return world.holder(member) || (process && process->agent().map().roll().vouches_for(record.tenure));
+    };
+    return !world.records.can_come_back(record, world.always_synced() && all_heard) ||
+           !(all_heard || std::ranges::any_of(record.in_sync, stands_alone));
+  });
 }
 
 std::optional<Violation> weakness(const World& world) {

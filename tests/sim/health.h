@@ -21,6 +21,8 @@ struct RollHealth {
   bool has_majority() const { return 2 * live > seats; }
 };
 RollHealth roll_health(const World& world);
+// Some shard has no primary, and S14 and R3 excuse it from coming back with no operator.
+bool a_shard_is_past_proof(const World& world);
 
 // What a cluster that has come to rest has left undone.
 std::optional<Violation> loose_end(const World& world);

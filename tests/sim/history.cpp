@@ -70,6 +70,7 @@ void History::make_durable(const Execution& command) {
 }
 
 void History::accept_loss(const SlotSet& slots, bool keep_durable) {
+  accepted_loss_ = true;
   for (auto& [slot, key] : keys_) {
     if (!slots.contains(slot)) continue;
     if (!keep_durable) key.durable = 0;

@@ -40,6 +40,7 @@ class History {
   void make_durable(const Execution& command);
   // An operator has accepted that the slots may go back. The next reply of each says to where.
   void accept_loss(const SlotSet& slots, bool keep_durable);
+  bool has_accepted_loss() const { return accepted_loss_; }
 
   std::size_t length(Slot slot) { return keys_[slot].branch.size(); }
   // When the last acknowledged write to the slot ran.
@@ -68,6 +69,7 @@ class History {
   std::map<Slot, Key> keys_;
   std::uint64_t answers_ = 0;
   std::uint64_t writes_in_doubt_ = 0;
+  bool accepted_loss_ = false;
 };
 
 }  // namespace quorate::sim

@@ -1,12 +1,14 @@
 // What outlasts a node's process: its labels, its folder and its shared memory.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 
 #include "base/address.h"
 #include "base/protocol.h"
 #include "cluster/output.h"
+#include "sim/lists.h"
 #include "sim/stage.h"
 #include "sim/volume.h"
 
@@ -34,8 +36,11 @@ struct Machine {
   unsigned starts = 0;  // Since its folder was empty.
   bool seated_since_backup = false;
   std::vector<RunId> past_runs;
-  std::size_t spoiled_runs = 0;  // So many of them had ended when its folder was last damaged.
+  std::size_t spoiled_runs = 0;          // So many of them had ended when its folder was last damaged.
+  std::size_t runs_without_receipt = 0;  // And so many when it last lost its receipt.
   Rings rings;
+  std::optional<cluster::Receipt> receipt;
+  std::map<Slot, Value> set_aside;  // What its copies have saved for the operator.
   bool ever_corrupted = false;
   bool powered = true;
   std::optional<replication::AckAfter> ack_after;  // If it is no longer the plan's.
@@ -43,6 +48,11 @@ struct Machine {
   Duration sync_time{};
 
   Process* process = nullptr;  // Null while it is down.
+
+  void lose_receipt() {
+    receipt.reset();
+    runs_without_receipt = past_runs.size();
+  }
 };
 
 }  // namespace quorate::sim

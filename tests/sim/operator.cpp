@@ -45,6 +45,7 @@ bool recover(World& world, NodeNumber node) {
   const bool roll_lost = report["roll_lost"];
   if (!roll_lost && report["shards"].empty()) return false;
   if (!ask(world, node, "RECOVER", json{{"all", true}, {"confirm", report["token"]}}.dump()).ok) return false;
+  world.history.accept_loss({}, true);  // Whatever it keeps, a recovery may have copies set data aside.
   if (roll_lost) return true;
   for (const json& shard : report["shards"]) {
     if (shard["choice"].is_null()) continue;

@@ -55,6 +55,7 @@ Process::Process(World& world, Machine& machine)
                      .unix_us = world.stage.now().time_since_epoch().count(),
                      .new_id = machine.starts == 1,
                      .highest_level = machine.highest_level};
+  boot.files.receipt = machine.receipt;
   agent_ = std::make_unique<cluster::Agent>(std::move(boot), world.plan.cluster, clock_.now());
   data_ = std::make_unique<DataSide>(world, *this, store_->disk());
   for (Thread* thread : threads(Part::kAll)) thread->wake();
@@ -221,6 +222,7 @@ void Process::finish_save() {
   cluster::Files& stored = machine_.folder.agent_files;
   if (files.map && (ok || world_.stage.random.chance(0.3))) stored.map = files.map;
   if (files.table && ok) stored.table = files.table;
+  if (ok) machine_.receipt = files.receipt;
   bus_thread_.post([this, ok] { agent_->saved(ok, clock_.now()); });
 }
 

@@ -1,7 +1,5 @@
 #include "sim/records.h"
 
-#include <set>
-
 namespace quorate::sim {
 
 using cluster::Record;
@@ -37,6 +35,10 @@ const Record* Records::unnoticed_base(const Record& record) const {
 // An operator's recovery may lie between the two.
 void Records::check_order(const Record& earlier, const Record& later) {
   if (later.retired()) return;
+  const auto cold_starts = [](Epoch epoch) {
+    return cluster::cold_starts_before(cluster::ballot_number_of(epoch));
+  };
+  if (forgettable_.contains(earlier.epoch) && cold_starts(later.epoch) > cold_starts(earlier.epoch)) return;
   const bool new_tenure = later.tenure != earlier.tenure;
   const bool follows = !earlier.retired() && (new_tenure ? later.tenure.value > earlier.epoch.value
                                                          : later.led_by(earlier.primary().copy));
@@ -96,7 +98,7 @@ void Records::saw(NodeNumber node, const replication::Status& status) {
   copies_[status.copy].node = node;
   live_copies_[node] = status.copy;
   for (const replication::LogProof& log_proof : status.log_proofs) {
-    if (log_proof.complete) copies_[log_proof.copy].proved = true;
+    if (log_proof.complete && !status.disk_failing) copies_[log_proof.copy].proved = true;
   }
 }
 
@@ -110,6 +112,10 @@ void Records::moved(NodeNumber node) {
 
 void Records::damaged(NodeNumber node) {
   for (auto& [id, copy] : copies_) copy.damaged = copy.damaged || copy.node == node;
+}
+
+void Records::voters_may_forget() {
+  for (const auto& [shard, record] : newest_) forgettable_.insert(record.epoch);
 }
 
 bool Records::can_come_back(const Record& record, bool by_synced_logs) const {
@@ -131,6 +137,23 @@ bool Records::ever_dropped(const Record& since, CopyId copy) const {
   const auto& chain = chosen_.at(since.shard());
   return std::any_of(chain.upper_bound(since.epoch), chain.end(),
                      [&](const auto& later) { return later.second.find(copy) == nullptr; });
+}
+
+std::pair<std::set<NodeId>, std::set<NodeId>> Records::nodes_since(ShardId shard, Epoch since) const {
+  const auto& chain = chosen_.at(shard);
+  const auto records = std::ranges::subrange(chain.lower_bound(since), chain.end()) | std::views::values;
+  std::set<NodeId> ever;
+  for (const Record& record : records) {
+    for (const cluster::Member& member : record.in_sync) ever.insert(member.node);
+  }
+  std::set<NodeId> always = ever;
+  for (const Record& record : records)
+    std::erase_if(always, [&](const NodeId& node) { return !record.find(node); });
+  return {always, ever};
+}
+
+bool Records::has_been_bare(ShardId shard) const {
+  return std::ranges::any_of(chosen_.at(shard) | std::views::values, &Record::has_no_slots);
 }
 
 const Record* Records::owner(Slot slot) const {

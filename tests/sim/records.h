@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "cluster/output.h"
@@ -40,6 +41,8 @@ class Records {
   void lost_power(NodeNumber node);
   void moved(NodeNumber node);
   void damaged(NodeNumber node);
+  // So many voters have older folders that the next renewal may forget the latest records (R3).
+  void voters_may_forget();
   const Copy& copy(CopyId id) const { return copies_.at(id); }
   bool all_damaged(const cluster::Record& record) const;
   // Whether S14, or a live copy, obliges the shard to serve again with no operator. Synced logs count
@@ -50,6 +53,10 @@ class Records {
   const cluster::Record* unnoticed_base(const cluster::Record& record) const;
   // Whether any record of that shard since this one has left the copy out.
   bool ever_dropped(const cluster::Record& since, CopyId copy) const;
+  // The nodes that every record of that shard since this one has named, and those that any has.
+  std::pair<std::set<NodeId>, std::set<NodeId>> nodes_since(ShardId shard, Epoch since) const;
+  // The shard has had no slots at some time, so it may have been formed again with no data.
+  bool has_been_bare(ShardId shard) const;
   // The newest of each shard that has not retired.
   const std::map<ShardId, cluster::Record>& newest() const { return newest_; }
   // Null while the slot is between owners.
@@ -61,6 +68,7 @@ class Records {
 
   Stage& stage_;
   unsigned full_size_;
+  std::set<Epoch> forgettable_;
   std::map<Epoch, cluster::Proposal> claims_;
   std::map<ShardId, std::map<Epoch, cluster::Record>> chosen_;
   std::map<ShardId, cluster::Record> newest_;

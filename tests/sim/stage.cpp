@@ -33,7 +33,7 @@ void Stage::run_to(Instant limit) {
 }
 
 void Stage::violate(std::string kind, std::string detail) {
-  if (!violation_) violation_ = Violation{std::move(kind), std::move(detail), true};
+  if (!violation_ && !overlooks_) violation_ = Violation{std::move(kind), std::move(detail), true};
 }
 
 // In integers, because libm's results differ between machines and a seed must not.

@@ -40,6 +40,8 @@ class Stage {
 
   // Reports a breach of safety, which ends the simulation once the present task returns.
   void violate(std::string kind, std::string detail);
+  // For a story that goes on past what the promises cover, and has checks of its own.
+  void overlook_violations() { overlooks_ = true; }
 
   bool tracing(Detail detail) const { return detail <= detail_; }
   template <typename... Args>
@@ -77,6 +79,7 @@ class Stage {
   std::uint32_t scheduled_ = 0;
   std::uint64_t fingerprint_ = 0;
   std::optional<Violation> violation_;
+  bool overlooks_ = false;
 };
 
 inline double seconds(Duration duration) { return static_cast<double>(duration.count()) / 1e6; }

@@ -1,6 +1,7 @@
 #include "sim/trial.h"
 
 #include "base/testing.h"
+#include "cluster/state/succession.h"
 #include "sim/clients.h"
 #include "sim/faults/faults.h"
 #include "sim/health.h"
@@ -103,30 +104,26 @@ class Trial {
     return "";
   }
 
-  // S14 waits for word of each in-sync copy. Of an emptied folder, the only word is a node in its first run
-  // at the old address.
-  bool is_never_heard_of(const cluster::Member& member) const {
-    const Machine& machine = world_.machine(world_.number_of(member.node));
-    if (machine.folder.id == member.node || machine.process == nullptr) return false;
-    if (!world_.records.copy(member.copy).moved && machine.starts == 1) return false;
-    const cluster::NodeEntry* former = machine.process->agent().map().node(member.node);
-    return former != nullptr && (former->address != machine.address || machine.starts > 1);
-  }
-
-  bool a_shard_is_past_proof() const {
-    return std::ranges::any_of(world_.records.newest(), [&](const auto& shard) {
-      const cluster::Record& record = shard.second;
-      const bool by_synced_logs =
-          world_.always_synced() &&
-          std::ranges::none_of(record.in_sync, [&](const auto& member) { return is_never_heard_of(member); });
-      return !world_.records.can_come_back(record, by_synced_logs) &&
-             world_.holder(record.primary()) == nullptr;
-    });
+  // A shard may wait for a node that it had dropped, and whose folder has been emptied and moved since (R3).
+  bool forget_a_lost_node() {
+    for (const NodeNumber node : world_.all()) {
+      const Process* process = world_.process(node);
+      if (process == nullptr) continue;
+      const cluster::Map& map = process->agent().map();
+      const cluster::Record* record = map.self().shard ? map.record(*map.self().shard) : nullptr;
+      if (record == nullptr || record->retired() || map.live_copies(*record) > 0) continue;
+      for (const NodeId& id : cluster::awaited_logs(map, *record)) {
+        if (record->find(id) == nullptr && world_.machine(world_.number_of(id)).folder.id != id)
+          return ask(world_, node, "FORGET", fmt::format(R"({{"node": "{}"}})", id.hex())).ok;
+      }
+    }
+    return false;
   }
 
   bool call_operator_if_allowed() {
+    if (forget_a_lost_node()) return true;
     const RollHealth roll = roll_health(world_);
-    if (!roll.past_proof && !(roll.has_majority() && a_shard_is_past_proof())) return false;
+    if (!roll.past_proof && !(roll.has_majority() && a_shard_is_past_proof(world_))) return false;
     const Nodes staying = world_.nodes([&](NodeNumber node) {
       return world_.process(node) != nullptr && !world_.process(node)->stopping();
     });

@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "base/overloaded.h"
+#include "cluster/state/succession.h"
 #include "cluster/wire/datagram.h"
 #include "sim/world.h"
 
@@ -66,12 +67,15 @@ std::string words(Process& process) {
   const cluster::Map& map = process.agent().map();
   const cluster::NodeEntry& self = map.nodes().front();
   const auto flag = [](bool set, const char* text) { return set ? text : ""; };
-  return fmt::format(
-      "{}; {}{}{}{}{}; roll {}{}, map {:04x} of cluster {}", words(process.data().replica().stats().status),
-      self.shard ? fmt::format("wants shard {}", self.shard->value) : "a spare",
-      flag(self.reassigned, ", reassigned"), flag(self.draining, ", draining"),
-      flag(self.leaving, ", leaving"), flag(!self.can_vote, ", cannot vote"), map.roll().number,
-      flag(process.agent().stats().seated, " (seated)"), map.digest() & 0xffff, brief(map.cluster));
+  const cluster::Record* own = self.shard ? map.record(*self.shard) : nullptr;
+  return fmt::format("{}; {}{}{}{}{}; roll {}{}, map {:04x} of cluster {}. {}",
+                     words(process.data().replica().stats().status),
+                     self.shard ? fmt::format("wants shard {}", self.shard->value) : "a spare",
+                     flag(self.reassigned, ", reassigned"), flag(self.draining, ", draining"),
+                     flag(self.leaving, ", leaving"), flag(!self.can_vote, ", cannot vote"),
+                     map.roll().number, flag(process.agent().stats().seated, " (seated)"),
+                     map.digest() & 0xffff, brief(map.cluster),
+                     own != nullptr && !own->retired() ? condition_of(map, *own).why : "");
 }
 
 std::string words(CopyId copy) { return brief(copy); }

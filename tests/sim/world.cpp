@@ -46,6 +46,7 @@ bool World::run_until(const std::function<bool()>& done, Duration limit, Duratio
 void World::new_folder(Machine& machine) {
   machine.folder = {};
   machine.backup.reset();
+  machine.lose_receipt();
   machine.starts = 0;
   auto& id = machine.folder.id.bytes;
   std::ranges::generate(id, [&] { return static_cast<std::uint8_t>(stage.random()); });
@@ -78,7 +79,9 @@ void World::kill(NodeNumber node) {
 
 void World::exited(NodeNumber node) {
   stage.trace(Detail::kSteps, node, "* exits cleanly");
+  const bool keeps_receipt = process(node) != nullptr && process(node)->agent().stats().seat_is_needed;
   end_process(machines_[node]);
+  if (!keeps_receipt) machines_[node].lose_receipt();
 }
 
 void World::cut_power(NodeNumber node, bool rings_left) {
@@ -87,7 +90,10 @@ void World::cut_power(NodeNumber node, bool rings_left) {
   machine.powered = false;
   end_process(machine);
   machine.folder.volume.lose_power(stage.random);
-  if (!rings_left) machine.rings.clear();
+  if (!rings_left) {
+    machine.rings.clear();
+    machine.lose_receipt();
+  }
   records.lost_power(node);
 }
 

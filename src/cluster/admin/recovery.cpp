@@ -6,6 +6,7 @@
 #include "cluster/admin/json.h"
 #include "cluster/admin/slot_owners.h"
 #include "cluster/state/seating.h"
+#include "cluster/state/witnesses.h"
 
 namespace quorate::cluster {
 namespace {
@@ -36,7 +37,7 @@ std::string Recovery::describe_lost_roll(bool slots_in_question) const {
 
 std::string Recovery::conclude(const RecoveryScope& scope, const std::string& token) {
   if (call_.overtaken()) throw Refused("the roll has just been renewed; ask again");
-  const bool lost = !call_.tally().renewal_quorum();
+  const bool lost = !may_renew(map_, call_.tally(), call_.present());
   const RevivalPlanner planner(map_, call_.holdings());
   const std::vector<RevivalPlan> dead = lost ? std::vector<RevivalPlan>() : planner.plan(scope);
 
@@ -95,6 +96,7 @@ void Recovery::replace_roll(const std::map<ShardId, Record>& records) {
   std::erase(reborn_, map_.id);
   Roll roll = founding_roll(map_, old.number + kBallotNumbersSkipped, old.replicas);
   roll.level = std::max(roll.level, old.level);
+  roll.recovered = true;
   learner_.learn(std::move(roll));
   log_.add({.kind = EventKind::kRecover,
             .text = fmt::format("an operator replaced the lost roll: {} nodes go on as cluster {}",

@@ -95,6 +95,9 @@ std::string RevivalPlanner::why_leave_alone(const Record& record, const Recovery
                          map_.name(id), why_unknown(holding.state));
     }
   }
+  if (const Record* rival = rival_for_slots(map_, record);
+      rival && is_dead(map_, rival->shard()) && rival->added < record.added)
+    return fmt::format("Shard {} first gives up the slots that both have", rival->shard().value);
   const Nodes survivors = survivors_of(record);
   const NodeEntry* best = survivors.empty() ? nullptr : survivors.front();
   if (best && !can_lead(best)) {
@@ -173,6 +176,12 @@ std::string RevivalPlanner::risk_of(const RevivalPlan& plan) const {
   const Record& record = *plan.record;
   if (!plan.left_alone.empty()) return "nothing, since it is left alone. " + plan.left_alone;
   if (!plan.choice) return "no node is free to take the shard; join a spare";
+  if (const Record* rival = rival_for_slots(map_, record)) {
+    return fmt::format(
+        "it gives up the slots that shard {} has too, with their keys. Its other copies, if it has any, "
+        "first set their data aside as backups",
+        rival->shard().value);
+  }
   std::string damage;
   for (const Member& member : record.in_sync) {
     const NodeEntry* node = map_.node(member.node);

@@ -30,7 +30,7 @@ void RollCall::begin() {
 void RollCall::on(const Sender& from, const PreVoteReply& present) {
   if (!calling() || present.nonce != nonce_ || overtaken()) return;
   present_.insert(from.node);
-  if (const auto seat = map_.roll().seat_of(from.node)) tally_.count(*seat, present.voice);
+  if (const auto seat = map_.roll().seat_of(from.node)) tally_.count(*seat, present.voice, present.receipt);
   for (const Record& record : present.accepted) keep_latest(accepted_, record);
   if (scope_ == Scope::kEveryone)
     holdings_[from.node] = present.holding ? *present.holding : holding_in(map_.node(from.node));

@@ -24,6 +24,18 @@ NodeEntry::Activity activity_of(replication::Status::Phase phase) {
   }
 }
 
+// A crash loop leaves more than an entry holds. The first is of the copy that last wrote to the log, and the
+// voters most likely name that one, the one that `record` names, or a recent one.
+std::vector<replication::LogProof> proofs_to_show(const replication::Status& status, const Record* record) {
+  std::vector<replication::LogProof> shown;
+  for (std::size_t place = 0; place < status.log_proofs.size(); ++place) {
+    const replication::LogProof& log_proof = status.log_proofs[place];
+    const bool recent = status.log_proofs.size() - place <= kMaxLogProofs - 2;
+    if (place == 0 || recent || (record && record->find(log_proof.copy))) shown.push_back(log_proof);
+  }
+  return shown;
+}
+
 }  // namespace
 
 void OwnEntry::begin(Version saved_version) {
@@ -53,9 +65,9 @@ NodeEntry OwnEntry::describe(const OwnFacts& facts) const {
   const std::optional<ShardId> shard = status.shard || status.log_proofs.empty() ? status.shard : map_.home;
   using Phase = replication::Status::Phase;
   if ((status.phase == Phase::kIdle || status.phase == Phase::kWaiting) && shard) {
-    const std::size_t kept = std::min(status.log_proofs.size(), kMaxLogProofs);
-    entry.idle_data =
-        IdleData{*shard, status.position, {status.log_proofs.end() - kept, status.log_proofs.end()}};
+    entry.idle_data = IdleData{*shard, status.position, proofs_to_show(status, map_.record(*shard)),
+                               status.log_proofs.empty() ? Epoch() : map_.epoch(*shard),
+                               !status.on_disk && status.position.tenure};
   }
   const Record* record = map_.home_record();
   const bool proven = record && !record->retired() && !proof_of_log(map_, *record, entry).empty();

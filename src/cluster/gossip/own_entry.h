@@ -31,6 +31,7 @@ class OwnEntry {
       : map_(map), timing_(timing), timers_(timers), outbox_(outbox), learner_(learner), log_(log) {}
 
   // Starts above every version that the folder's earlier runs are likely to have used.
+  void born_here() { published_.first_run = true; }
   void begin(Version saved_version);
   // Publishes again if a fact has changed, or if news has put anything else in the entry's place.
   void refresh(const OwnFacts& facts);

@@ -52,8 +52,10 @@ struct TableFile {
   std::uint8_t format = kFileFormat;
   std::uint64_t generation = 0;  // It is complete only beside a MapFile at least this new.
   AcceptorState table;
+  // Receipt::table, while this was being saved. Zero from a release that keeps no receipts.
+  std::uint64_t previous = 0;
 
-  QUORATE_FIELDS(format, generation, table)
+  QUORATE_FIELDS(format, generation, table, previous)
   static constexpr std::size_t kFormat1Fields = 3;
   bool valid() const { return format <= kFileFormat; }
 };

@@ -1,5 +1,7 @@
 #include "cluster/paxos/acceptor_store.h"
 
+#include <xxhash.h>
+
 #include <stdexcept>
 
 #include "base/check.h"
@@ -13,10 +15,13 @@ namespace {
 constexpr std::size_t kRunsKept = 1024;
 constexpr std::size_t kMaxWaiting = 4096;  // Further answers are dropped, and asked for again.
 
+std::uint64_t hash_of_table(std::string_view bytes) { return XXH3_64bits(bytes.data(), bytes.size()) | 1; }
+
 }  // namespace
 
 std::optional<NodeEntry> AcceptorStore::load(const Files& files) {
   runs_ = {map_.run};
+  receipt_ = {map_.run.value, map_.run};
   const auto saved = files.map ? from_stored<MapFile>(*files.map) : std::nullopt;
   if (!saved || saved->nodes.front().id != map_.id) return std::nullopt;
 
@@ -34,8 +39,9 @@ std::optional<NodeEntry> AcceptorStore::load(const Files& files) {
   }
 
   const auto votes = files.table ? from_stored<TableFile>(*files.table) : std::nullopt;
-  if (votes && votes->generation <= generation_) {
-    table_ = votes->table;
+  const bool complete = votes && votes->generation <= generation_;
+  if (complete) table_ = votes->table;
+  if (complete && check_receipt(files, *votes)) {
     runs_.insert(runs_.end(), saved->runs.begin(), saved->runs.end());
     // The oldest go, but never the one that holds the seat.
     while (runs_.size() > kRunsKept)
@@ -46,6 +52,20 @@ std::optional<NodeEntry> AcceptorStore::load(const Files& files) {
   return own;
 }
 
+// False if the receipt shows that the folder is an older one. A run may end between a save and its receipt.
+bool AcceptorStore::check_receipt(const Files& files, const TableFile& votes) {
+  if (!files.receipt || votes.previous == 0) return true;
+  const std::uint64_t last = files.receipt->table;
+  if (last != hash_of_table(*files.table) && last != votes.previous && !QUORATE_BROKEN("R1_receipt")) {
+    log_.add({.kind = EventKind::kDisk,
+              .text = "this folder is older than the one that this node last used",
+              .node = map_.id});
+    return false;
+  }
+  receipt_ = *files.receipt;
+  return true;
+}
+
 const AcceptorState& AcceptorStore::table() const {
   static const AcceptorState kUnused;
   return table_.roll == map_.roll().number ? table_ : kUnused;
@@ -54,8 +74,10 @@ const AcceptorState& AcceptorStore::table() const {
 void AcceptorStore::follow_roll() {
   const Roll& roll = map_.roll();
   if (table_.roll == roll.number) return;
+  // The old roll's map beside an empty table would pass for a seat that has answered nothing.
+  const bool had_answers = !table_.rows.empty() || table_.sealed();
   table_ = {.roll = roll.number};
-  if (roll.seat_of(map_.id)) map_owed_ = true;
+  if (roll.seat_of(map_.id) || had_answers) map_owed_ = true;
 }
 
 AcceptorState& AcceptorStore::edit() {
@@ -93,9 +115,10 @@ std::string AcceptorStore::encode_map() {
 void AcceptorStore::begin_save() {
   Files files;
   if (map_owed_) files.map = encode_map();
-  files.table = stored(TableFile{.generation = generation_, .table = table_});
+  files.table = stored(TableFile{.generation = generation_, .table = table_, .previous = receipt_.table});
+  files.receipt = {hash_of_table(*files.table), receipt_.since};
+  flight_ = Flight{timers_.now(), std::exchange(waiting_, {}), *files.receipt};
   save_ = std::move(files);
-  flight_ = Flight{timers_.now(), std::exchange(waiting_, {})};
   map_owed_ = table_owed_ = false;
 }
 
@@ -107,6 +130,7 @@ void AcceptorStore::saved(bool ok) {
   if (ok) {
     run_saved_ = true;
     saved_cluster_ = written_cluster_;
+    receipt_ = flight.receipt;
     for (const Held& held : flight.answers) outbox_.reply(held.to, held.message, held.header);
   } else {
     QUORATE_PROBE("save_failed");

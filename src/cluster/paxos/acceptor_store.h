@@ -40,6 +40,10 @@ class AcceptorStore {
   std::optional<Files> take_save() { return std::exchange(save_, std::nullopt); }
 
   bool used_by(RunId run) const { return std::ranges::find(runs_, run) != runs_.end(); }
+  // The folder is sure to hold all that this run, and every later one, has answered (R1).
+  bool has_receipt_for(RunId run) const {
+    return used_by(run) && std::ranges::find(runs_, run) <= std::ranges::find(runs_, receipt_.since);
+  }
   bool knows_cluster() const { return map_.cluster && saved_cluster_ == map_.cluster; }
   bool idle() const { return !flight_ && !map_owed_ && !table_owed_; }
   // Its saves do not fail, and the folder names this run. CREATE may seat a run before that, and it then
@@ -58,8 +62,10 @@ class AcceptorStore {
   struct Flight {
     Instant began;
     std::vector<Held> answers;
+    Receipt receipt;
   };
 
+  bool check_receipt(const Files& files, const TableFile& votes);
   void follow_roll();
   void begin_save();
   std::string encode_map();
@@ -73,7 +79,8 @@ class AcceptorStore {
   Learner& learner_;
   EventLog& log_;
   AcceptorState table_;
-  std::vector<RunId> runs_;
+  std::vector<RunId> runs_;  // The latest first.
+  Receipt receipt_;          // Of the last save.
   std::uint64_t generation_ = 0;
   bool map_owed_ = true;
   bool table_owed_ = true;

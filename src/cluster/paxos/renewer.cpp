@@ -6,6 +6,7 @@
 #include "base/testing.h"
 #include "cluster/paxos/proposer.h"
 #include "cluster/state/seating.h"
+#include "cluster/state/witnesses.h"
 
 namespace quorate::cluster {
 namespace {
@@ -22,11 +23,11 @@ void Renewer::enter(Step step) {
   timer_.start(timers_.now(), timing_.first_repeat(map_.seats()), timing_.longest_repeat(map_.seats()));
 }
 
-bool Renewer::count(const Sender& from, Tally::Voice voice) {
+bool Renewer::count(const Sender& from, Tally::Voice voice, bool receipt) {
   const Roll& roll = map_.roll();
   if (roll.number != roll_ || from.roll != roll_) return false;
   const auto seat = roll.seat_of(from.node);
-  if (seat) tally_.count(*seat, voice);
+  if (seat) tally_.count(*seat, voice, receipt);
   return seat && voice != Tally::Voice::kNone;
 }
 
@@ -41,11 +42,14 @@ bool Renewer::wanted_roll_is_viable() const {
 }
 
 void Renewer::on(const Sender& from, const PreVoteReply& present) {
+  witnesses_.on(from, present);
   if (step_ != Step::kPreVote || present.nonce != nonce_) return;
-  count(from, present.voice);
+  count(from, present.voice, present.receipt);
   if (std::ranges::binary_search(wanted_, Seat{from.node, from.run})) present_.insert(from.node);
   ballot_.ballot_number = std::max(ballot_.ballot_number, present.seal.ballot_number);
-  if (!tally_.renewal_quorum() || !wanted_roll_is_viable()) return;
+}
+
+void Renewer::seal() {
   ballot_ = {ballot_.ballot_number + 1, map_.run};
   top_ballot_number_ = 0;
   accepted_.clear();
@@ -54,15 +58,17 @@ void Renewer::on(const Sender& from, const PreVoteReply& present) {
 }
 
 void Renewer::on(const Sender& from, const RenewalPromise& sealed) {
-  if (step_ != Step::kSealing || sealed.ballot != ballot_ || !count(from, sealed.voice)) return;
+  if (step_ != Step::kSealing || sealed.ballot != ballot_ || !count(from, sealed.voice, sealed.receipt))
+    return;
   for (const Record& record : sealed.chosen) learner_.learn(record);
   if (!QUORATE_BROKEN("S11_merge_vote"))
     top_ballot_number_ = std::max(top_ballot_number_, sealed.ballot_number);
   for (const Record& record : sealed.accepted) keep_latest(accepted_, record);
   if (sealed.claim && (!claim_ || sealed.claim->ballot > claim_->ballot) && !QUORATE_BROKEN("S11_adopt"))
     claim_ = sealed.claim;
-  if (!tally_.renewal_quorum()) return;
+}
 
+void Renewer::claim() {
   if (claim_) QUORATE_PROBE("renewal_adopted");
   if (!tally_.majority()) QUORATE_PROBE("renewal_cold");
   claim_ = RenewalAccept{ballot_, claim_ ? claim_->renewal : merged_renewal()};
@@ -75,14 +81,13 @@ Renewal Renewer::merged_renewal() const {
   Renewal renewal{.number = roll.number + 1,
                   .margin = cold_margin(map_, wanted_),
                   .ballot_number = next_open_number(std::max(top_ballot_number_, map_.top_ballot_number())),
+                  .floors = epochs_above_floors(map_),
                   .level = map_.common_level()};
+  if (!tally_.remembers()) start_afresh(renewal);
   for (std::uint16_t seat = 0; seat < roll.seats.size(); ++seat) {
     if (!std::ranges::binary_search(wanted_, roll.seats[seat])) renewal.unseated.push_back(seat);
   }
   std::ranges::set_difference(wanted_, roll.seats, std::back_inserter(renewal.seated));
-  for (const Record& record : map_.records()) {
-    if (record.epoch > roll.floor(record.shard())) renewal.floors.push_back(record.epoch);
-  }
   std::map<ShardId, Record> highest = accepted_;
   for (const Record& record : roll.pending) keep_latest(highest, record);
   for (const auto& [shard, record] : highest) {
@@ -93,19 +98,40 @@ Renewal Renewer::merged_renewal() const {
   return renewal;
 }
 
+// R2. If every node that has answered has an older folder, this roll had a successor already. The two must
+// share no number and no epoch, and the one that is running should replace the one that has stopped.
+void Renewer::start_afresh(Renewal& renewal) const {
+  const std::uint64_t million = cold_starts_before(renewal.ballot_number) + 1;
+  renewal.ballot_number =
+      next_open_number(million * kBallotsPerColdStart + random_.below(kBallotsPerColdStart / 2));
+  if (renewal.level < kSecondProtocolLevel || QUORATE_BROKEN("R2_number")) return;
+  const auto millis = static_cast<std::uint64_t>(std::max<std::int64_t>(log_.unix_us(), 0)) / 1000;
+  renewal.skipped = millis > renewal.number ? millis - renewal.number : random_.below(kBallotsPerColdStart);
+}
+
 void Renewer::on(const Sender& from, const RenewalAccepted& accepted) {
-  if (step_ == Step::kClaiming && accepted.ballot == ballot_ && count(from, accepted.voice) &&
-      tally_.renewal_quorum())
+  if (step_ == Step::kClaiming && accepted.ballot == ballot_) count(from, accepted.voice, accepted.receipt);
+}
+
+void Renewer::advance() {
+  if (!may_renew(map_, tally_, witnesses_.present())) {
+    if (tally_.most_answer()) witnesses_.repeat();
+  } else if (step_ == Step::kClaiming) {
     finish();
+  } else if (step_ == Step::kSealing) {
+    claim();
+  } else if (wanted_roll_is_viable()) {
+    seal();
+  }
 }
 
 void Renewer::finish() {
   const Roll& roll = map_.roll();
   const Renewal& renewal = claim_->renewal;
-  QUORATE_CHECK(renewal.number == roll.number + 1 && tally_.renewal_quorum());
+  QUORATE_CHECK(renewal.number == roll.number + 1);
   log_.add(
       {.kind = EventKind::kRenewal,
-       .text = fmt::format("chose roll {} with {} of {} voters{}: {} seats out, {} in", renewal.number,
+       .text = fmt::format("chose roll {} with {} of {} voters{}: {} seats out, {} in", renewal.next_roll(),
                            tally_.total(), roll.seats.size(), tally_.majority() ? "" : ", from their disks",
                            renewal.unseated.size(), renewal.seated.size()),
        .node = map_.id,
@@ -159,11 +185,7 @@ void Renewer::repeat() {
     }
     outbox_.send(nodes, PreVote{nonce_});
   } else if (step_ == Step::kSealing) {
-    RenewalPrepare request{ballot_};
-    for (const Record& record : map_.records()) {
-      if (record.epoch > map_.roll().floor(record.shard())) request.known.push_back(record.epoch);
-    }
-    outbox_.ask(nodes, request, timer_);
+    outbox_.ask(nodes, RenewalPrepare{ballot_, epochs_above_floors(map_)}, timer_);
   } else {
     outbox_.ask(nodes, *claim_, timer_);
   }
@@ -177,6 +199,7 @@ void Renewer::turn() {
   }
   const RenewalBallot seal = store_.table().seal;
   if (std::exchange(seal_seen_, seal) != seal && seal.driver != map_.run) give_way(timing_.renewal_stagger);
+  if (step_ != Step::kIdle) advance();
   // No quorum is in reach. The first ranks go on trying; the rest would only add noise.
   if (step_ == Step::kPreVote && timers_.reached_or_wake(step_began_ + timing_.pre_vote_for)) give_way({});
 
@@ -184,6 +207,7 @@ void Renewer::turn() {
     wanted_ = std::move(*wanted);
     nonce_ = random_.nonzero();
     present_.clear();
+    witnesses_.begin();
     enter(Step::kPreVote);
   }
   if (step_ != Step::kIdle) repeat();

@@ -9,6 +9,7 @@
 #include "cluster/gossip/learner.h"
 #include "cluster/paxos/acceptor_store.h"
 #include "cluster/paxos/renewal_scheduler.h"
+#include "cluster/paxos/witness_call.h"
 #include "cluster/runtime/event_log.h"
 #include "cluster/runtime/timers.h"
 #include "cluster/state/local_map.h"
@@ -44,9 +45,13 @@ class Renewer {
   enum class Step { kIdle, kPreVote, kSealing, kClaiming };
 
   void enter(Step step);
-  bool count(const Sender& from, Tally::Voice voice);
+  bool count(const Sender& from, Tally::Voice voice, bool receipt);
   bool wanted_roll_is_viable() const;
   Renewal merged_renewal() const;
+  void start_afresh(Renewal& renewal) const;
+  void advance();
+  void seal();
+  void claim();
   void report_progress();
   void give_way(Duration time);
   void repeat();
@@ -63,6 +68,7 @@ class Renewer {
   Gossip& gossip_;
   const Detector& detector_;
   RenewalScheduler scheduler_{map_, timing_, timers_, store_, detector_};
+  WitnessCall witnesses_{map_, timing_, timers_, random_, outbox_, learner_};
   RenewalBallot seal_seen_;
 
   std::vector<Seat> wanted_;

@@ -20,6 +20,8 @@ class EventLog {
   EventLog(const Timers& timers, std::int64_t unix_us)
       : timers_(timers), unix_offset_us_(unix_us - timers.now().time_since_epoch().count()) {}
 
+  std::int64_t unix_us() const { return unix_offset_us_ + timers_.now().time_since_epoch().count(); }
+
   void add(Event event);
   void claimed(Proposal proposal) { claimed_.push_back(std::move(proposal)); }
   void chosen(const Record& record) { chosen_.push_back(record); }

@@ -112,6 +112,11 @@ void Assignment::enter(State state) {
 
 void Assignment::ask_to_quit(Quitting& quitting) {
   const Record* record = map_.home_record();
+  // Data of another tenure is first held against the primary's history, which may lack some of it (R4).
+  if (record && status_->phase == replication::Status::Phase::kIdle && status_->shard == record->shard() &&
+      status_->position.tenure && status_->position.tenure != record->tenure &&
+      !QUORATE_BROKEN("R4_greet_first"))
+    return;
   if (record && !record->retired() && map_.self().shard == wanted_shard_ && quitting.timer.fire(timers_))
     outbox_.send(record->primary().node, Quit{quitting.nonce, map_.self()});
 }

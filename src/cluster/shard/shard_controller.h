@@ -102,6 +102,7 @@ class ShardController {
   void decide();
   bool prepare_claim(Change& change, const Record* base);
   void tell_shard_peers();
+  void ask_for_logs();
   void wake_for_deadlines();
 
   const LocalMap& map_;
@@ -125,6 +126,7 @@ class ShardController {
   Revision revision_;
   std::optional<Vacancy> vacancy_;
   Instant next_candidacy_{};
+  Instant next_log_request_{};
 
   Invitation succeed_;
   Invitation relieve_;

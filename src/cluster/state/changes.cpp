@@ -253,10 +253,16 @@ std::optional<Change> revive(const Map& map, const Record& base, const NodeEntry
   if (!has_data && std::ranges::any_of(map.nodes(), survives)) return std::nullopt;
   // Only an in-sync copy has all that the source believes the shard to have taken in.
   if (awaits_source(map, base) && !(has_data && base.find(self.id))) return std::nullopt;
+  const Record* rival = rival_for_slots(map, base);
+  if (rival && rival->epoch < base.added) return std::nullopt;  // This map may lack its drop of those slots.
   QUORATE_PROBE("shard_revived");
   Change change = new_tenure(map, base, self, epoch, "an operator accepted the possible loss of writes");
-  add_revival(change.record, {change.record.tenure, has_data ? self.idle_data->position : Position(),
-                              slots_at_stake(map, base)});
+  // Slots that another shard has too are given up, so the other copies set all their data aside.
+  add_revival(change.record,
+              {change.record.tenure, has_data && !rival ? self.idle_data->position : Position(),
+               slots_at_stake(map, base)});
+  for (; rival; rival = rival_for_slots(map, change.record))
+    change.record.slots = change.record.slots - rival->slots;
   return change;
 }
 

@@ -28,8 +28,10 @@ struct IdleData {
   ShardId shard;
   Position position;
   std::vector<replication::LogProof> log_proofs;
+  Epoch known;                  // With log proofs: of the shard's newest record in this node's map (R3).
+  bool in_memory_only = false;  // A full copy that its disk does not hold yet, so it was never in sync.
 
-  QUORATE_FIELDS(shard, position, log_proofs)
+  QUORATE_FIELDS(shard, position, log_proofs, known, in_memory_only)
   static constexpr std::size_t kFormat1Fields = 3;
   bool valid() const { return shard.value < kMaxShards && log_proofs.size() <= kMaxLogProofs; }
   friend bool operator==(const IdleData&, const IdleData&) = default;
@@ -59,7 +61,7 @@ struct NodeEntry {
   std::string rack;
   std::optional<IdleData> idle_data;
   Vitals vitals;
-  bool first_run = false;    // This run made the node's id, so the node has never restarted.
+  bool first_run = false;  // The node was born at this address: in this run, or while S14 has needed to know.
   bool from_create = false;  // CREATE wrote this entry on the node's behalf, to give it its place.
   std::uint64_t burial = 0;  // In a tombstone: it is the cluster's n-th.
   ProtocolLevel highest_level = kFirstProtocolLevel;

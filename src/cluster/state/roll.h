@@ -20,9 +20,16 @@ struct Seat {
   friend auto operator<=>(const Seat&, const Seat&) = default;
 };
 
+// A renewal that may rest on older folders goes on to the next million of ballot numbers (R2). So a tenure
+// shows whether it began before one.
+inline constexpr std::uint64_t kBallotsPerColdStart = 1'000'000;
+constexpr std::uint64_t cold_starts_before(std::uint64_t ballot_number) {
+  return ballot_number / kBallotsPerColdStart;
+}
+
 // The value that a renewal chooses: the next roll, as its differences from this one.
 struct Renewal {
-  std::uint64_t number = 0;  // Of the next roll.
+  std::uint64_t number = 0;  // One above this roll's.
   std::vector<std::uint16_t> unseated;
   std::vector<Seat> seated;
   unsigned margin = 0;
@@ -30,8 +37,11 @@ struct Renewal {
   std::vector<Epoch> floors;  // Those that rose.
   std::vector<Record> pending;
   ProtocolLevel level = kFirstProtocolLevel;
+  std::uint64_t skipped = 0;  // Numbers that the next roll passes over (R2). Zero below level 2.
 
-  QUORATE_FIELDS(number, unseated, seated, margin, ballot_number, floors, pending, level)
+  std::uint64_t next_roll() const { return number + skipped; }
+
+  QUORATE_FIELDS(number, unseated, seated, margin, ballot_number, floors, pending, level, skipped)
   static constexpr std::size_t kFormat1Fields = 7;
 };
 
@@ -46,15 +56,20 @@ struct Roll {
   std::vector<std::uint64_t> floors;  // By shard: whoever holds the roll knows a chosen record of this round.
   std::vector<Record> pending;        // Accepted above a floor, and perhaps chosen.
   ProtocolLevel level = kFirstProtocolLevel;  // In force: every node knows it. It never falls.
+  bool recovered = false;  // Since the last cold renewal, an operator has given up the nodes that were away.
 
   std::size_t majority() const { return seats.size() / 2 + 1; }
   std::optional<std::size_t> seat_of(const NodeId& node) const;
   bool seats_run(const NodeId& node, RunId run) const;
   Epoch floor(ShardId shard) const;
   const Record* pending_for(ShardId shard) const;
+  // Since that tenure began, the voters cannot have forgotten a record.
+  bool vouches_for(Tenure tenure) const {
+    return cold_starts_before(ballot_number_of(Epoch(tenure.value))) >= cold_starts_before(ballot_number);
+  }
   Roll after(const Renewal& renewal) const;
 
-  QUORATE_FIELDS(number, replicas, seats, margin, ballot_number, floors, pending, level)
+  QUORATE_FIELDS(number, replicas, seats, margin, ballot_number, floors, pending, level, recovered)
   static constexpr std::size_t kFormat1Fields = 7;
   bool valid() const;
 };

@@ -7,68 +7,145 @@
 namespace quorate::cluster {
 namespace {
 
-// What the member's node has on disk of the member's copy.
-const replication::LogProof* log_proof_of(const NodeEntry* entry, const Record& record,
-                                          const Member& member) {
-  if (!entry || !entry->idle_data || entry->idle_data->shard != record.shard()) return nullptr;
-  const auto& log_proofs = entry->idle_data->log_proofs;
-  const auto found = std::ranges::find(log_proofs, member.copy, &replication::LogProof::copy);
-  return found == log_proofs.end() ? nullptr : &*found;
+using replication::LogProof;
+
+enum class Assurance { kNone, kSynced, kComplete };
+
+const IdleData* log_of(const NodeEntry& entry, const Record& record) {
+  const std::optional<IdleData>& data = entry.idle_data;
+  return data && data->shard == record.shard() && !data->in_memory_only ? &*data : nullptr;
+}
+
+// What the log proves about the copy that the record names on its node.
+const LogProof* named_proof(const NodeEntry& entry, const Record& record) {
+  const Member* member = record.find(entry.id);
+  const IdleData* log = log_of(entry, record);
+  if (!member || !log) return nullptr;
+  const auto found = std::ranges::find(log->log_proofs, member->copy, &LogProof::copy);
+  return found == log->log_proofs.end() ? nullptr : &*found;
+}
+
+// The shard has refused writes since the copy was left alone, and its log reaches the mark of that.
+bool reaches_mark(const Record& record, const LogProof& log_proof) {
+  return record.in_sync.size() == 1 && record.alone &&
+         (std::ranges::count(log_proof.alone, record.alone) > 0 || QUORATE_BROKEN("S14_mark"));
+}
+
+// The record's nodes, and the others that hold its shard: they may have been in sync later than it shows, or
+// have been dropped later than anyone saw.
+auto holders(const Map& map, const Record& record) {
+  return map.nodes() | std::views::filter([&record](const NodeEntry& entry) {
+           return record.find(entry.id) ||
+                  (entry.shard == record.shard() && !entry.draining && !QUORATE_BROKEN("R3_outsiders"));
+         });
 }
 
 // Saved maps are rolled back with the logs beside them, and gossip spreads them. So the next two believe only
 // a run that has spoken to this one.
 
-// A node was born at the member's address. One that only moved there says nothing of the folder.
-bool replaced(const Map& map, const Member& member) {
-  const NodeEntry* entry = map.node(member.node);
-  if (!entry || entry->alive() || entry->version.incarnation < member.since.incarnation) return false;
-  return std::ranges::any_of(map.nodes(), [&](const NodeEntry& other) {
-    return other.alive() && other.address.text() == entry->address.text() && other.first_run &&
+// Another node was born at its address. One that only moved there says nothing of the folder.
+bool replaced(const Map& map, const NodeEntry& entry) {
+  return !entry.alive() && std::ranges::any_of(map.nodes(), [&](const NodeEntry& other) {
+    return other.alive() && other.address.text() == entry.address.text() && other.first_run &&
            map.has_heard(other);
   });
+}
+
+bool has_read_its_disk(const Map& map, const NodeEntry& entry) {
+  return !entry.forgotten() && entry.activity != NodeEntry::Activity::kLoading && map.has_heard(entry);
 }
 
 // The map shows all that is left of the member's copy.
 bool accounted_for(const Map& map, const Member& member) {
   const NodeEntry* entry = map.node(member.node);
-  const bool has_read_its_disk = entry && !entry->forgotten() && entry->supersedes(member) &&
-                                 entry->activity != NodeEntry::Activity::kLoading && map.has_heard(*entry);
-  return has_read_its_disk || replaced(map, member);
+  return entry && ((entry->supersedes(member) && has_read_its_disk(map, *entry)) ||
+                   (entry->version.incarnation >= member.since.incarnation && replaced(map, *entry)));
 }
 
-const Member* unaccounted_for(const Map& map, const Record& record) {
-  const auto found = std::ranges::find_if_not(
-      record.in_sync, [&](const Member& member) { return accounted_for(map, member); });
-  return found == record.in_sync.end() ? nullptr : &*found;
+// The voters have forgotten nothing, and some log was written after the last copy was dropped.
+bool has_outlasted_the_dropped(const Map& map, const Record& record) {
+  return map.roll().vouches_for(record.tenure) && record.epoch.value == record.tenure.value &&
+         std::ranges::any_of(record.in_sync, [&](const Member& member) {
+           const NodeEntry* entry = map.node(member.node);
+           const IdleData* log = entry ? log_of(*entry, record) : nullptr;
+           return log && log->position.tenure == record.tenure;
+         });
 }
 
-// Any number of folders may be older ones, so only the latest of all is sure to be intact if any is. A second
-// synced log keeps a lone older folder from passing for the latest.
-bool is_latest_synced_log(const Map& map, const Record& record, const NodeEntry& entry) {
-  if (QUORATE_BROKEN("S14_later_of_two")) return true;
-  // Folders from before a change of the rule still bear the mark, so any sign of one rules this proof out.
-  if (record.ack_after != AckAfter::kDisk) return false;
-  if (unaccounted_for(map, record) && !QUORATE_BROKEN("S14_every_log")) return false;
+// Any number of folders may be older ones, so only the latest of all is sure to be intact if any is.
+bool is_latest_log(const Map& map, const Record& record, const IdleData& own, Assurance assurance) {
+  const auto given_up = [&](const NodeId& id) {
+    const NodeEntry* entry = map.node(id);
+    return map.roll().recovered && entry && !entry->alive() &&
+           (assurance == Assurance::kComplete || !record.find(id));
+  };
+  if (!std::ranges::all_of(awaited_logs(map, record), given_up) && !QUORATE_BROKEN("S14_every_log"))
+    return false;
+  for (const NodeEntry& other : holders(map, record)) {
+    const IdleData* log = log_of(other, record);
+    if (!log || replaced(map, other) || given_up(other.id) ||
+        !(record.find(other.id) || (other.alive() && map.has_heard(other))))
+      continue;
+    if (log->position > own.position || log->known > record.epoch) return false;
+  }
+  // Any other node may show that the voters have forgotten a whole tenure.
+  return std::ranges::none_of(map.nodes(), [&](const NodeEntry& other) {
+    const IdleData* log = log_of(other, record);
+    return log && log->position.tenure > std::max(record.tenure, own.position.tenure) && other.alive() &&
+           map.has_heard(other) && !QUORATE_BROKEN("R3_outsiders");
+  });
+}
+
+// That some log that is no later than `latest` lacks nothing: a complete one, or one of two that were
+// synced. The second of those keeps a lone older folder from passing for the latest.
+Assurance assurance_of(const Map& map, const Record& record, Position latest) {
+  // Then the voters have forgotten a record, and each log speaks for the copy that last wrote to it (R3).
+  const bool outrun = latest.tenure > record.tenure;
+  if (outrun) QUORATE_PROBE("log_outruns_record");
+  // Folders from before a change of the rule still bear the mark, so any sign of one rules synced logs out.
+  bool unmarked = record.ack_after != AckAfter::kDisk;
   unsigned synced = 0;
-  for (const Member& member : record.in_sync) {
-    const NodeEntry* peer = map.node(member.node);
-    const replication::LogProof* log_proof = log_proof_of(peer, record, member);
-    if (log_proof && log_proof->unmarked && !log_proof->complete && !QUORATE_BROKEN("N2_unmarked_peer"))
-      return false;
-    if (!log_proof || !(log_proof->synced || log_proof->complete) || replaced(map, member)) continue;
-    if (peer->idle_data->position > entry.idle_data->position) return false;
+  for (const NodeEntry& holder : holders(map, record)) {
+    const IdleData* log = log_of(holder, record);
+    if (!log || log->log_proofs.empty()) continue;
+    const LogProof* log_proof = outrun ? &log->log_proofs.front() : named_proof(holder, record);
+    if (!log_proof) continue;
+    unmarked |= log_proof->unmarked && !log_proof->complete && !QUORATE_BROKEN("N2_unmarked_peer");
+    if (replaced(map, holder)) continue;
+    if (outrun ? log_proof->complete && log->position.tenure == latest.tenure
+               : log_proof->complete || reaches_mark(record, *log_proof))
+      return Assurance::kComplete;
     synced += log_proof->synced;
   }
-  return synced >= 2;
+  return synced >= 2 && !unmarked ? Assurance::kSynced : Assurance::kNone;
+}
+
+std::string_view proof_from_logs(const Map& map, const Record& record, const NodeEntry& entry) {
+  const bool named = record.find(entry.id) != nullptr;
+  if (record.find(entry.copy) || !(named || (entry.shard == record.shard() && !entry.draining))) return {};
+  if (QUORATE_BROKEN("S14_any_disk") && named && entry.activity == NodeEntry::Activity::kRunning)
+    return "nothing";
+  const IdleData* log = log_of(entry, record);
+  if (!log) return {};
+  // A proof is about one copy. Only voters that have forgotten nothing can say that it is still in sync (R3).
+  const LogProof* log_proof = named_proof(entry, record);
+  if (log_proof && (map.roll().vouches_for(record.tenure) || QUORATE_BROKEN("R3_alone"))) {
+    if (log_proof->complete || QUORATE_BROKEN("S14_complete")) return "its log is complete";
+    if (reaches_mark(record, *log_proof)) return "its log reaches the mark from when it was left alone";
+    if (log_proof->synced && QUORATE_BROKEN("S14_later_of_two")) return "its log was synced";
+  }
+  if (map.live_copies(record) > 0) return {};
+  const Assurance assurance = assurance_of(map, record, log->position);
+  if (assurance != Assurance::kNone && is_latest_log(map, record, *log, assurance))
+    return "its log is the latest of the shard's logs";
+  return {};
 }
 
 // Whom a node has heard from differs from one to the next, so only the node itself knows whether it will
 // stand.
 bool restarted_node_will_stand(const Map& map, const Record& record) {
-  return std::ranges::any_of(record.in_sync, [&](const Member& member) {
-    const NodeEntry* entry = map.node(member.node);
-    return entry && entry->alive() && !entry->disk_failing && entry->can_succeed == record.tenure;
+  return std::ranges::any_of(holders(map, record), [&](const NodeEntry& entry) {
+    return entry.alive() && !entry.disk_failing && entry.can_succeed == record.tenure;
   });
 }
 
@@ -95,29 +172,51 @@ std::vector<const NodeEntry*> live_candidates(const Map& map, const Record& reco
   return candidates;
 }
 
-std::string_view proof_of_log(const Map& map, const Record& record, const NodeEntry& entry) {
-  const Member* member = record.find(entry.id);
-  if (!member || member->copy == entry.copy) return {};
-  if (QUORATE_BROKEN("S14_any_disk") && entry.activity == NodeEntry::Activity::kRunning) return "nothing";
-  const replication::LogProof* log_proof = log_proof_of(&entry, record, *member);
-  if (!log_proof) return {};
-  if (log_proof->complete || QUORATE_BROKEN("S14_complete")) return "its log is complete";
-  if (log_proof->synced && is_latest_synced_log(map, record, entry))
-    return "its log was synced, and is the latest of the in-sync copies' logs";
-  const bool marked = std::ranges::find(log_proof->alone, record.alone) != log_proof->alone.end();
-  if (record.in_sync.size() == 1 && record.alone && (marked || QUORATE_BROKEN("S14_mark"))) {
-    return "its log reaches the mark from when it was left alone";
+std::vector<NodeId> awaited_logs(const Map& map, const Record& record) {
+  std::vector<NodeId> awaited;
+  for (const Member& member : record.in_sync) {
+    if (!accounted_for(map, member)) awaited.push_back(member.node);
   }
-  return {};
+  if (record.in_sync.size() >= map.copies() || has_outlasted_the_dropped(map, record)) return awaited;
+  for (const NodeEntry& other : holders(map, record)) {
+    if (!record.find(other.id) && !has_read_its_disk(map, other) && !replaced(map, other))
+      awaited.push_back(other.id);
+  }
+  return awaited;
+}
+
+const Record* rival_for_slots(const Map& map, const Record& record) {
+  for (const Record& other : map.active_records()) {
+    if (other.shard() != record.shard() && !(other.slots & record.slots).empty()) return &other;
+  }
+  return nullptr;
+}
+
+bool stands_for_emptied_folder(const Map& map, const NodeEntry& saved) {
+  const std::string address = map.self().address.text();
+  if (!saved.first_run || saved.address.text() != address) return false;
+  return !map.formed() || std::ranges::any_of(map.entries(), [&](const NodeEntry& former) {
+    return former.id != saved.id && former.address.text() == address && map.recorded(former.id);
+  });
+}
+
+std::string_view proof_of_log(const Map& map, const Record& record, const NodeEntry& entry) {
+  const std::string_view proof = proof_from_logs(map, record, entry);
+  return proof.empty() || (rival_for_slots(map, record) && !QUORATE_BROKEN("R3_slots")) ? "" : proof;
 }
 
 std::vector<const NodeEntry*> restarted_candidates(const Map& map, const Record& record) {
   std::vector<const NodeEntry*> candidates;
-  for (const Member& member : record.in_sync) {
-    const NodeEntry* entry = map.node(member.node);
+  const auto consider = [&](const NodeEntry* entry) {
     if (entry && entry->alive() && !entry->disk_failing && !proof_of_log(map, record, *entry).empty())
       candidates.push_back(entry);
+  };
+  for (const Member& member : record.in_sync) consider(map.node(member.node));
+  const std::size_t named = candidates.size();
+  for (const NodeEntry& other : holders(map, record)) {
+    if (!record.find(other.id)) consider(&other);
   }
+  std::ranges::sort(candidates | std::views::drop(named), {}, &NodeEntry::id);
   std::ranges::stable_sort(candidates, std::greater{}, [](const NodeEntry* entry) {
     return entry->idle_data.value_or(IdleData{}).position;
   });
@@ -152,11 +251,23 @@ Condition condition_of(const Map& map, const Record& record) {
         fmt::format("shard {} is down: every in-sync copy has failed; restart one, or see quorate recover",
                     shard)};
   }
-  const Member* missing = unaccounted_for(map, record);
+  if (const Record* rival = rival_for_slots(map, record)) {
+    return {
+        State::kDown,
+        fmt::format("shard {} is down: shard {} has its slots too, so one of them has come back from older "
+                    "folders; put the latest folders back, or see quorate recover",
+                    shard, rival->shard().value)};
+  }
+  const std::vector<NodeId> awaited = awaited_logs(map, record);
+  std::string advice;
+  if (!awaited.empty()) {
+    advice = fmt::format("start {}, whose log may be later, {}or ", map.name(awaited.front()),
+                         record.find(awaited.front()) ? "" : "or forget it if it is gone for good, ");
+  }
   return {State::kDown,
           fmt::format("shard {} is down: no restarted copy can prove that its disk holds every acknowledged "
                       "write; {}see quorate recover",
-                      shard, missing ? fmt::format("start {}, or ", map.name(missing->node)) : "")};
+                      shard, advice)};
 }
 
 }  // namespace quorate::cluster

@@ -1,14 +1,17 @@
 #include "cluster/state/tally.h"
 
+#include <utility>
+
 #include "base/testing.h"
 
 namespace quorate::cluster {
 
-void Tally::count(std::size_t seat, Voice voice) {
+void Tally::count(std::size_t seat, Voice voice, bool receipt) {
   if (QUORATE_BROKEN("S13_by_seat") && has(seat) && voice != Voice::kSeated) {
     seat = (std::ranges::find(voices_, Voice::kNone) - voices_.begin()) % voices_.size();
   }
   voices_[seat] = std::max(voices_[seat], voice);
+  if (voice == Voice::kSeated || (voice == Voice::kRestarted && receipt)) sure_[seat] = true;
 }
 
 std::size_t Tally::at_least(Voice voice) const {
@@ -21,14 +24,12 @@ bool Tally::majority() const {
   return at_least(Voice::kSeated) > voices_.size() / 2;
 }
 
-bool Tally::renewal_quorum() const {
-  if (majority()) return true;
-  if (QUORATE_BROKEN("S13_margin")) return total() > voices_.size() / 2;
-  if (QUORATE_BROKEN("S13_doubtful")) return total() >= cold_quorum(voices_.size(), margin_);
-  // The margin is for disks that are old unawares. Those known to be old must not be needed to meet every
-  // majority.
-  return total() >= cold_quorum(voices_.size(), margin_) &&
-         at_least(Voice::kRestarted) >= (voices_.size() + 1) / 2;
+bool Tally::remembers() const { return std::cmp_greater(2 * std::ranges::count(sure_, true), sure_.size()); }
+
+// The margin is for folders that are old unawares, so those that are known to be bad do not count.
+bool Tally::has_cold_quorum() const {
+  return at_least(QUORATE_BROKEN("S13_doubtful") ? Voice::kDoubtful : Voice::kRestarted) >=
+         cold_quorum(voices_.size(), QUORATE_BROKEN("S13_margin") ? 0 : margin_);
 }
 
 std::vector<NodeId> Tally::voters(const Roll& roll) const {

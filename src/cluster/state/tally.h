@@ -25,20 +25,24 @@ class Tally {
   };
 
   Tally() = default;
-  explicit Tally(const Roll& roll) : voices_(roll.seats.size()), margin_(roll.margin) {}
+  explicit Tally(const Roll& roll)
+      : voices_(roll.seats.size()), sure_(roll.seats.size()), margin_(roll.margin) {}
 
-  void count(std::size_t seat, Voice voice = Voice::kSeated);
+  void count(std::size_t seat, Voice voice = Voice::kSeated, bool receipt = false);
   bool has(std::size_t seat) const { return voices_[seat] != Voice::kNone; }
   std::size_t total() const { return at_least(Voice::kDoubtful); }
   std::size_t seated() const { return at_least(Voice::kSeated); }
-  bool majority() const;        // Of seated runs.
-  bool renewal_quorum() const;  // S13.
+  bool majority() const;   // Of seated runs.
+  bool remembers() const;  // A majority are seated runs, or have receipts for their tables (R1).
+  bool most_answer() const { return total() > voices_.size() / 2; }  // Whatever their folders are worth.
+  bool has_cold_quorum() const;                                      // S13.
   std::vector<NodeId> voters(const Roll& roll) const;
 
  private:
   std::size_t at_least(Voice voice) const;
 
   std::vector<Voice> voices_;
+  std::vector<bool> sure_;
   unsigned margin_ = 0;
 };
 

@@ -35,6 +35,8 @@ class Faults {
   void start_once_stopped(NodeNumber node);
   void back_up(NodeNumber node);
   void spoil(NodeNumber node);
+  void stop_all(Task then);
+  void restore_any(const std::map<ShardId, cluster::Record>& copied, Duration lasting);
   Nodes choose_older(ShardId shard, const Nodes& stopped);
   void note(const char* what, const Nodes& victims, Duration lasting);
   void for_processes(const Nodes& victims, const std::function<void(Process&)>& act);
@@ -48,6 +50,7 @@ class Faults {
   void cold_start(const Nodes& victims, Duration lasting);
   void restart_all(const Nodes& victims, Duration lasting);
   void roll_back_a_shard(const Nodes& victims, Duration lasting);
+  void restore_folders(const Nodes& victims, Duration lasting);
   void readdress(const Nodes& victims, Duration lasting);
   void pause(const Nodes& victims, Duration lasting);
   void sicken(const Nodes& victims, Duration lasting);
@@ -76,6 +79,7 @@ class Faults {
   std::string_view aimed_at_;
   std::map<unsigned, Task> undos_;
   unsigned last_undo_ = 0;
+  bool backups_kept_ = false;  // They are about to be put back.
   bool folder_spoiled_ = false;
   std::vector<bool> backed_up_with_seat_;
 };

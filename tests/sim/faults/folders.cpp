@@ -19,6 +19,7 @@ void Faults::trouble_disk(const Nodes& victims, Duration lasting) {
 }
 
 void Faults::back_up(NodeNumber node) {
+  if (backups_kept_) return;
   const Process* process = world_.process(node);
   backed_up_with_seat_[node] = process == nullptr || process->agent().stats().seated || weakness(world_);
   world_.back_up(node);
@@ -101,6 +102,73 @@ Nodes Faults::choose_older(ShardId shard, const Nodes& stopped) {
     if (!machine.seated_since_backup || seats++ == 0) older.push_back(node);
   }
   return older;
+}
+
+// Cleanly, by a kill or by a loss of power.
+void Faults::stop_all(Task then) {
+  const bool cleanly = stage_.random.chance(0.4);
+  if (cleanly) for_processes(world_.all(), [](Process& process) { process.stop(false); });
+  undo_after(cleanly ? 300ms : 0ms, [this, then = std::move(then)] {
+    const bool power_fails = running_ && stage_.random.chance(0.4);
+    for (const NodeNumber node : world_.all()) power_fails ? world_.cut_power(node) : world_.kill(node);
+    then();
+  });
+}
+
+// Every folder is copied, as the nodes run or while they are stopped. The cluster goes on, and mostly stops.
+// Then any of the copies are put back, the voters' too.
+void Faults::restore_folders(const Nodes& /*victims*/, Duration lasting) {
+  if (folder_spoiled_ || backups_kept_) return;
+  const auto copy_and_go_on = [=, this] {
+    for (const NodeNumber node : world_.all()) back_up(node);
+    backups_kept_ = true;
+    for (const NodeNumber node : world_.all()) world_.start(node);
+    const Duration later = stage_.any_scale(20ms, 8s);
+    for (std::uint64_t left = stage_.random.below(2 * world_.plan.shards); left > 0; --left) {
+      stage_.after(stage_.random.between(0us, later), [this] {
+        if (running_) hand_over({}, {});
+      });
+    }
+    undo_after(later, [=, this, copied = world_.records.newest()] {
+      if (running_ && stage_.random.chance(0.3)) return restore_any(copied, lasting);
+      if (running_) return stop_all([=, this] { restore_any(copied, lasting); });
+      backups_kept_ = false;
+    });
+  };
+  if (weakness(world_)) return;
+  stage_.random.chance(0.5) ? stop_all(copy_and_go_on) : copy_and_go_on();
+}
+
+// Each shard keeps a witness: a copy that has been in sync since the folders were `copied`, or else all that
+// it has had. The older folders mostly start first, and may be restarted a few times before the others come.
+void Faults::restore_any(const std::map<ShardId, cluster::Record>& copied, Duration lasting) {
+  backups_kept_ = false;
+  std::map<ShardId, cluster::Record> shards = copied;
+  for (const auto& [shard, record] : world_.records.newest()) shards.try_emplace(shard);
+  std::set<NodeId> intact;
+  for (const auto& [shard, record] : shards) {
+    const auto [always, ever] = world_.records.nodes_since(shard, record.epoch);
+    if (always.empty()) intact.insert(ever.begin(), ever.end());
+    if (!always.empty()) intact.insert(stage_.pick(std::vector(always.begin(), always.end())));
+  }
+  const double share = stage_.pick(std::array{0.4, 0.8, 1.0});
+  const Nodes older = world_.nodes([&](NodeNumber node) {
+    const Machine& machine = world_.machine(node);
+    return running_ && !folder_spoiled_ && machine.backup && !intact.contains(machine.folder.id) &&
+           stage_.random.chance(share);
+  });
+  const bool reboot = stage_.random.chance(0.7);
+  for (const NodeNumber node : older) {
+    if (world_.process(node) != nullptr) reboot ? world_.cut_power(node) : world_.kill(node);
+    world_.damage(node, Damage::kOlder);
+  }
+  folder_spoiled_ = folder_spoiled_ || !older.empty();
+  if (older.size() > 1) world_.records.voters_may_forget();
+  for (const NodeNumber node : world_.all()) {
+    const bool first = stage_.random.chance(std::ranges::count(older, node) > 0 ? 0.9 : 0.3);
+    restart_after(node, first ? lasting / 8 : lasting / 8 + stage_.any_scale(100ms, 10s));
+  }
+  if (running_ && stage_.random.chance(0.3)) crash_loop(older, lasting);
 }
 
 // Every node stops, in one way or in several, and perhaps again while the cluster is starting.

@@ -23,7 +23,7 @@ Faults::Faults(World& world)
       aims_(stage_.random.chance(0.6)),
       backed_up_with_seat_(world.size()) {
   // The weights are for each Mix in turn.
-  constexpr std::array<Kind, 25> kAll{{{&Faults::kill, {5, 5, 2, 5}},
+  constexpr std::array<Kind, 26> kAll{{{&Faults::kill, {5, 5, 2, 5}},
                                        {&Faults::kill_during_disk_work, {2, 1, 1, 0}},
                                        {&Faults::terminate, {2, 2, 1, 2}},
                                        {&Faults::cut_power, {2, 2, 2, 2}},
@@ -47,6 +47,7 @@ Faults::Faults(World& world)
                                        {&Faults::restart_all, {0, 6, 0, 0}},
                                        {&Faults::crash_loop, {0, 3, 0, 0}},
                                        {&Faults::roll_back_a_shard, {0, 0, 10, 0}},
+                                       {&Faults::restore_folders, {0, 0, 10, 0}},
                                        {&Faults::congest, {0, 0, 0, 6}}}};
   const auto mix = static_cast<std::size_t>(world.plan.mix);
   const double share = stage_.pick(std::array{0.15, 0.4, 0.4, 0.8});

@@ -3,6 +3,7 @@
 // with the rule intact. If a change to the protocol blunts a story, the random search still has its chance.
 #include "sim/hooks.h"
 #include "sim/stories/moves.h"
+#include "sim/stories/older_folders.h"
 #include "sim/stories/repairs.h"
 #include "sim/trial.h"
 
@@ -276,13 +277,15 @@ void two_sides_hold_different_rolls() {
 
 void an_older_folder_meets_a_voter_that_missed_a_renewal() {
   Story story({});
-  const Nodes side{story.primary(0), story.primary(2)};
+  Nodes side = story.copies(2);  // With most of the nodes, so that it has witnesses too.
+  side.push_back(story.candidate(1));
+  const auto away = story.network.impair(side, story.all_but(side), {});
+  side.insert(side.begin(), story.primary(0));
   story.back_up(side[0]);
-  const auto away = story.network.impair({side[1]}, story.all(), {});
   story.await("renewal");
-  story.run_for(100ms);
+  story.run_for(3s);
 
-  story.kill(side[0]);
+  story.cut_power(side[0]);
   story.damage(side[0], Damage::kOlder);
   story.network.impair(side, story.all_but(side), {});
   story.network.impair(side, side, {.loss = 0, .duplication = 1});
@@ -302,11 +305,11 @@ void both_voters_of_an_eviction_lose_their_tables() {
   story.await("evict", copies[0]);
   story.write(copies[0], 0);
 
-  for (const NodeNumber node : story.all()) story.kill(node);
+  for (const NodeNumber node : {voters[0], voters[1], copies[2]}) story.cut_power(node);
   for (const NodeNumber node : voters) story.damage(node, Damage::kNoTable);
   story.network.mend_all();
   story.network.impair({copies[0]}, story.all(), {Story::kinds<Prepare>()}, true);
-  for (const NodeNumber node : story.all_but({copies[2]})) story.start(node);
+  for (const NodeNumber node : voters) story.start(node);
   story.run_for(10s);
 }
 
@@ -376,6 +379,7 @@ void two_folders_come_back_from_before_a_spell_without_syncs() {
   for (const NodeNumber node : copies) story.ask_for(node, kMemory);
   story.run_for(1s);
   story.process(copies[2])->pause(Process::Part::kLog);
+  story.write(copies[0], 0);
   story.ask_for(copies[0], kDisk);
   story.run_until([&] { return story.record(0).ack_after == kDisk; }, 1s, 100us);
   for (const NodeNumber node : copies) story.cut_power(node);
@@ -429,6 +433,7 @@ void an_older_log_ends_in_a_write_that_a_silent_tenure_cut() {
   for (const NodeNumber node : {copies[1], copies[2]}) story.cut_power(node);
   story.damage(copies[2], Damage::kOlder);
   for (const NodeNumber node : {copies[1], copies[2]}) story.start(node);
+  story.stage.after(3s, [&story, first = copies[0]] { story.start(first); });
   const NodeNumber winner = story.await("take-over");
   story.run_for(1s);
   if (story.read(winner, 0) != Outcome::kDone) throw Violation{"a shard stays down", ""};
@@ -485,13 +490,13 @@ void a_source_dies_just_after_its_drop() {
   story.heal();
 }
 
-// A read or a write may be the first to show it.
-constexpr const char* kLostWrite = "a stale read|an acknowledged write was lost";
+// A read, a write or a follower may be the first to show it.
+constexpr const char* kLostWrite = "a stale read|an acknowledged write was lost|committed data is overruled";
 
 // Two sides have each chosen a record, and clients may notice before the check of records does.
 constexpr const char* kForked =
     "two records in one epoch|chosen records form no chain|a stale read|an acknowledged write was lost|"
-    "an older epoch was not refused";
+    "an older epoch was not refused|committed data is overruled";
 
 struct Telling {
   void (*story)();
@@ -506,6 +511,17 @@ const std::map<std::string, Telling> kStories{
     {"N1_inherited", {an_unsynced_write_is_read_from_the_next_primary, kLostWrite}},
     {"N2_unmarked_peer", {two_folders_come_back_from_before_a_spell_without_syncs, kLostWrite}},
     {"N2_unmark", {a_shard_stops_syncing_for_a_moment_while_its_disks_hang, kLostWrite}},
+
+    {"R1_receipt", {[] { the_voters_forget_that_a_stopped_replica_was_dropped(false); }, kLostWrite}},
+    {"R2_witnesses", {the_primaries_come_back_first_from_a_clean_stop, "older folders vote"}},
+    {"R2_number", {two_cold_starts_begin_from_one_roll, "two rolls of one number"}},
+    {"R3_alone", {[] { the_voters_forget_that_a_stopped_replica_was_dropped(true); }, kLostWrite}},
+    {"R3_outsiders", {a_short_shard_comes_back_before_its_missing_copy, "older folders answer"}},
+    {"R3_slots", {a_shard_is_added_after_the_folders_are_copied, "two shards serve one slot"}},
+    {"R4_set_aside",
+     {[] { a_spare_outlives_the_older_folders_of_its_shard(false); }, "committed data is overwritten"}},
+    {"R4_greet_first",
+     {[] { a_spare_outlives_the_older_folders_of_its_shard(true); }, "committed data is overwritten"}},
 
     {"S8_highest", {an_eviction_is_known_only_to_the_old_voters, kForked}},
     {"N3_promise", {an_evicted_replica_is_the_first_to_miss_its_primary, kForked}},
@@ -529,15 +545,17 @@ const std::map<std::string, Telling> kStories{
     {"S14_opening_entry",
      {an_older_log_ends_in_a_write_that_a_silent_tenure_cut,
       "an older folder beat an intact one, and brought back a dead write"}},
-    {"S2_tenure", {a_deposed_primary_hears_of_a_record_with_none_of_its_followers, kLostWrite}},
+    {"S2_tenure",
+     {a_deposed_primary_hears_of_a_record_with_none_of_its_followers,
+      "a stale read|an acknowledged write was lost|a command ran under no chosen record"}},
     {"S4_highest", {a_follower_still_hears_its_deposed_primary, "a shard stays short of copies"}},
     {"S2_newer", {an_admission_outlasts_another_ballot, "an in-sync copy lacks an answered command"}},
     {"S9_drained", {a_hand_over_under_load_drops_no_copy, "a hand-over dropped a copy"}},
     {"S11_seal", {a_ballot_races_a_stalled_renewal, kLostWrite}},
     {"S12_one_roll", {two_sides_hold_different_rolls, kForked}},
-    {"S13_margin", {an_older_folder_meets_a_voter_that_missed_a_renewal, "two rolls of one number"}},
+    {"S13_margin", {an_older_folder_meets_a_voter_that_missed_a_renewal, kForked}},
     {"S13_doubtful", {both_voters_of_an_eviction_lose_their_tables, kLostWrite}},
-    {"S13_by_seat", {an_older_folder_meets_a_voter_that_missed_a_renewal, "two rolls of one number"}},
+    {"S13_by_seat", {an_older_folder_meets_a_voter_that_missed_a_renewal, kForked}},
     {"S14_ack_before_log", {power_fails_while_every_disk_hangs, kLostWrite}},
     {"S14_hold", {the_last_copy_loses_power_before_its_mark_is_synced, "a shard stays down"}},
     {"S14_mark", {the_last_copy_comes_back_from_before_its_mark, kLostWrite}}};

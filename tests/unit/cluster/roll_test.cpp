@@ -15,7 +15,7 @@ bool quorum(unsigned seats, unsigned margin, unsigned seated, unsigned restarted
   while (seated-- > 0) tally.count(seat++, Voice::kSeated);
   while (restarted-- > 0) tally.count(seat++, Voice::kRestarted);
   while (doubtful-- > 0) tally.count(seat++, Voice::kDoubtful);
-  return tally.renewal_quorum();
+  return tally.majority() || tally.has_cold_quorum();
 }
 
 std::vector<unsigned> wanted(const Fleet& fleet) {
@@ -33,8 +33,9 @@ TEST(Tally, RestartedRunsNeedAMargin) {
   EXPECT_TRUE(quorum(1, 1, 0, 1, 0));
 }
 
-TEST(Tally, FoldersKnownToBeOldAreOutvoted) {
-  EXPECT_TRUE(quorum(3, 1, 0, 2, 1));
+TEST(Tally, FoldersKnownToBeOldDoNotCount) {
+  EXPECT_TRUE(quorum(7, 1, 0, 5, 2));
+  EXPECT_FALSE(quorum(3, 1, 0, 2, 1));
   EXPECT_FALSE(quorum(3, 1, 0, 1, 2));
   EXPECT_FALSE(quorum(1, 1, 0, 0, 1));
 }
@@ -43,7 +44,7 @@ TEST(Tally, ASeatCountsOnce) {
   Tally tally(Roll{.seats = std::vector<Seat>(3), .margin = 1});
   for (const Voice voice : {Voice::kSeated, Voice::kSeated, Voice::kRestarted}) tally.count(0, voice);
   EXPECT_EQ(tally.total(), 1);
-  EXPECT_FALSE(tally.renewal_quorum());
+  EXPECT_FALSE(tally.most_answer());
 }
 
 TEST(Roll, IsHeldOnlyWithTheRecordsBehindItsFloors) {

@@ -1,0 +1,57 @@
+#include "cluster/state/witnesses.h"
+
+#include "base/testing.h"
+
+namespace quorate::cluster {
+namespace {
+
+// Of the in-sync copies of all shards.
+struct Attendance {
+  std::size_t copies = 0;
+  std::size_t heard = 0;
+  bool any_live = false;     // One has not restarted, so it is no older folder.
+  bool whole_shard = false;  // So if that shard has an intact copy, it has spoken.
+};
+
+Attendance attendance_of(const Map& map, const std::set<NodeId>& present) {
+  std::set<std::string> births;  // A node that was born at an address speaks for the folder that was there.
+  for (const NodeId& id : present) {
+    const NodeEntry* entry = map.node(id);
+    if (entry && entry->first_run && map.has_heard(*entry)) births.insert(entry->address.text());
+  }
+  Attendance attendance;
+  for (const Record& record : map.active_records()) {
+    std::size_t heard = 0;
+    for (const Member& member : record.in_sync) {
+      const NodeEntry* entry = map.node(member.node);
+      if (!entry) continue;
+      if (!present.contains(entry->id)) {
+        heard += births.contains(entry->address.text());
+      } else if (map.has_heard(*entry)) {
+        ++heard;
+        attendance.any_live |= entry->copy == member.copy;
+      }
+    }
+    attendance.copies += record.in_sync.size();
+    attendance.heard += heard;
+    attendance.whole_shard |=
+        heard == record.in_sync.size() && heard >= map.min_copies() && !record.slots.empty();
+  }
+  return attendance;
+}
+
+}  // namespace
+
+bool may_renew(const Map& map, const Tally& voters, const std::set<NodeId>& present) {
+  if (voters.majority()) return true;
+  // With no seated run, the margin keeps a few nodes that a recovery left out from starting by themselves.
+  if (voters.remembers() && (voters.seated() > 0 || voters.has_cold_quorum())) return true;
+  if (!voters.most_answer()) return false;
+  if (QUORATE_BROKEN("R2_witnesses") && voters.has_cold_quorum()) return true;
+  const auto [copies, heard, any_live, whole_shard] = attendance_of(map, present);
+  // Then each shard compares its logs (R3), so it does no harm if the voters have forgotten a record.
+  if (heard == copies && !any_live) return true;
+  return voters.has_cold_quorum() && 2 * heard > copies && (any_live || whole_shard);
+}
+
+}  // namespace quorate::cluster

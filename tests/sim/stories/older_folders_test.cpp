@@ -1,0 +1,379 @@
+#include "sim/stories/older_folders.h"
+
+namespace quorate::sim {
+namespace {
+
+using Damage = World::Damage;
+
+void stop_cleanly(Story& story) {
+  for (const NodeNumber node : story.all()) story.process(node)->stop(false);
+  story.run_for(1s);
+}
+
+void start_nodes(Story& story, const Nodes& nodes) {
+  for (const NodeNumber node : nodes) story.start(node);
+}
+
+void copy_folders(Story& story) {
+  for (const NodeNumber node : story.all()) story.back_up(node);
+}
+
+void stop_and_put_back(Story& story, const Nodes& older, bool power_fails) {
+  for (const NodeNumber node : story.all()) power_fails ? story.cut_power(node) : story.kill(node);
+  for (const NodeNumber node : older) story.damage(node, Damage::kOlder);
+  story.records.voters_may_forget();
+}
+
+Nodes voters(Story& story) {
+  return story.nodes([&](NodeNumber node) { return story.process(node)->agent().stats().seated; });
+}
+
+// By the nodes' own account, for when the cluster has had two histories.
+bool serves_in_full(Story& story) {
+  const cluster::Map& map = story.process(0)->agent().map();
+  const auto agrees = [&](NodeNumber node) {
+    const cluster::Map& other = story.process(node)->agent().map();
+    return other.digest() == map.digest() && encoded(other.roll()) == encoded(map.roll());
+  };
+  const auto full = [&](const cluster::Record& record) {
+    return map.live_copies(record) == map.copies() && story.holder(record.primary()) != nullptr &&
+           story.holder(record.primary())->data().replica().leading();
+  };
+  return std::ranges::all_of(story.all(), agrees) && std::ranges::all_of(map.active_records(), full);
+}
+
+}  // namespace
+
+void the_primaries_come_back_first_from_a_clean_stop() {
+  Story story({});
+  const Nodes older = voters(story);
+  stop_cleanly(story);
+  copy_folders(story);
+  story.heal();
+  for (unsigned shard = 0; shard < 3; ++shard) {
+    while (std::ranges::count(older, story.primary(shard)) > 0)
+      ask(story, story.candidate(shard), "FAILOVER");
+  }
+  story.run_for(10s);
+
+  stop_and_put_back(story, older, true);
+  for (int life = 0; life < 4; ++life) {
+    for (const NodeNumber node : older) story.kill(node);
+    start_nodes(story, older);
+    story.run_for(3s);
+    if (story.process(older[0])->agent().stats().seated) throw Violation{"older folders vote", ""};
+  }
+  story.heal();
+}
+
+// The other shards' replicas are witnesses of the roll, but have not saved the record that dropped the
+// replica.
+void the_voters_forget_that_a_stopped_replica_was_dropped(bool power_fails) {
+  Story story({});
+  story.run_for(7s);
+  const Nodes copies = story.copies(0);
+  const Nodes older = voters(story);
+  copy_folders(story);
+  story.kill(copies[1]);
+  story.run_for(500ms);
+
+  for (const NodeNumber node : power_fails ? older : Nodes()) story.cut_power(node);
+  stop_and_put_back(story, older, false);
+  start_nodes(story, story.all_but({copies[2]}));
+  story.run_for(8s);
+  story.heal();
+}
+
+// No older folder knows of the spare's part, so the shard goes back. The spare must keep what it has.
+void a_spare_outlives_the_older_folders_of_its_shard(bool sent_away) {
+  Story story({.shards = 1, .spares = 1});
+  const Nodes older = story.copies(0);
+  const NodeNumber spare = story.all_but(older).front();
+  stop_cleanly(story);
+  copy_folders(story);
+  story.heal();
+  story.kill(story.candidate(0));
+  story.run_until([&] { return std::ranges::count(story.copies(0), spare) > 0; }, 20s);
+  story.run_for(1s);
+
+  story.stage.overlook_violations();
+  stop_and_put_back(story, older, false);
+  start_nodes(story, older);
+  story.run_for(5s);
+  for (int life = 0; life < 2; ++life) {  // So that their records are the later ones.
+    stop_and_put_back(story, {}, true);
+    start_nodes(story, older);
+    story.run_for(5s);
+  }
+  const auto no_links = story.network.impair({spare}, sent_away ? older : Nodes(), {kLinkPackets});
+  story.start(spare);
+  story.run_for(30s);
+  story.network.mend(no_links);
+  if (!story.run_until([&] { return serves_in_full(story); }, 30s)) throw Violation{"a shard stays down", ""};
+  story.run_for(10s);
+  if (story.machine(spare).set_aside.empty()) throw Violation{"committed data is overwritten", ""};
+}
+
+void a_shard_is_added_after_the_folders_are_copied() {
+  Story story({.shards = 1, .spares = 3});
+  const Nodes older = story.copies(0);
+  copy_folders(story);
+  ask(story, 0, "RESHARD", R"({"shards": 2, "confirm": true})");
+  story.run_for(20s);
+  const Nodes added = story.copies(1);
+
+  story.stage.overlook_violations();
+  stop_and_put_back(story, older, true);
+  start_nodes(story, older);
+  story.run_for(5s);
+  start_nodes(story, added);
+  story.run_for(20s);
+  const auto leads = [&](NodeNumber node) { return story.process(node)->data().replica().leading(); };
+  if (std::ranges::any_of(added, leads)) throw Violation{"two shards serve one slot", ""};
+  EXPECT_THAT(ask(story, added[0], "STATUS").text, testing::HasSubstr("shard 0 has its slots too"));
+  for (const NodeNumber node : added) EXPECT_FALSE(story.process(node)->data().lists().slots().empty());
+
+  ASSERT_TRUE(recover(story, older[0]));
+  EXPECT_TRUE(story.run_until([&] { return !loose_end(story); }, 60s));
+  EXPECT_EQ(
+      std::ranges::count_if(added, [&](NodeNumber node) { return !story.machine(node).set_aside.empty(); }),
+      2);
+}
+
+// The folders are copied while a shard is short of a copy. That one comes back, and keeps its folder.
+void a_short_shard_comes_back_before_its_missing_copy() {
+  Story story({});
+  const NodeNumber missing = story.candidate(0);
+  story.kill(missing);
+  story.run_for(7s);
+  copy_folders(story);
+  story.heal();
+  story.run_for(1s);
+
+  const Nodes older = story.all_but({missing});
+  stop_and_put_back(story, older, true);
+  story.stage.overlook_violations();  // The other shards go back whole.
+  start_nodes(story, older);
+  story.run_for(10s);
+  const auto leads = [&](NodeNumber node) { return story.process(node)->data().replica().leading(); };
+  const auto served = [&](NodeNumber node) {
+    return leads(node) && story.process(node)->agent().map().self().shard == ShardId(0);
+  };
+  if (std::ranges::any_of(older, served)) throw Violation{"older folders answer", ""};
+  EXPECT_THAT(ask(story, older[0], "STATUS").text, testing::HasSubstr("or forget it if it is gone for good"));
+  story.start(missing);
+  if (!story.run_until([&] { return leads(missing); }, 10s, 1ms)) throw Violation{"a shard stays down", ""};
+}
+
+void two_cold_starts_begin_from_one_roll() {
+  Story story({.shards = 1});
+  stop_cleanly(story);
+  copy_folders(story);
+  story.heal();
+  story.clients.stop();
+  const std::uint64_t first = story.process(0)->agent().map().roll().number;
+
+  story.stage.overlook_violations();
+  stop_and_put_back(story, story.all(), true);
+  start_nodes(story, story.all());
+  story.run_for(5s);
+  if (story.process(0)->agent().map().roll().number <= first) throw Violation{"two rolls of one number", ""};
+}
+
+namespace {
+
+STORY(OlderFolders, AnEmptiedNodeSpeaksForItsLostFolderAfterAnyRestarts) {
+  Story story({});
+  const NodeNumber emptied = story.candidate(0);
+  const Nodes others = story.all_but(story.copies(0));
+  stop_cleanly(story);
+  story.damage(emptied, Damage::kEmpty);
+  for (const Nodes& running : {Nodes(), others, others}) {
+    start_nodes(story, running);
+    story.start(emptied);
+    story.run_for(2s);
+    story.kill(emptied);
+  }
+  story.heal();
+}
+
+// A replica is dropped unbeknown to any node, and has the only folder that is not put back.
+STORY(OlderFolders, TheCopyThatWasDroppedLastHasTheLatestLog) {
+  Story story({.shards = 7});
+  const Nodes copies = story.copies(0);
+  copy_folders(story);
+  story.run_for(1s);
+  bool accepted = false;
+  story.drop<cluster::Accepted>(
+      [&](NodeNumber, NodeNumber to, const auto&) { return to == copies[0] && (accepted = true); });
+  story.process(copies[1])->pause(Process::Part::kAll);
+  ASSERT_TRUE(story.run_until([&] { return accepted; }, 5s));
+  story.run_for(20ms);
+  for (const NodeNumber node : copies) story.cut_power(node);
+  story.filter = {};
+  for (const NodeNumber node : {copies[0], copies[2]}) {
+    story.damage(node, Damage::kOlder);
+    story.start(node);
+  }
+  story.run_for(8s);
+  story.heal();
+}
+
+// Of the two that went on without the primary, one gets an older folder and the other loses its map.
+STORY(OlderFolders, AnOlderVoterAndADamagedOneDoNotBringBackADeposedPrimary) {
+  for (const Loss loss : {Loss::kKill, Loss::kPause}) {
+    Story story({.shards = 1});
+    const Nodes copies = story.copies(0);
+    copy_folders(story);
+    story.lose({copies[0]}, loss);
+    story.run_for(3s);
+    for (const NodeNumber node : {copies[1], copies[2]}) story.cut_power(node);
+    story.damage(copies[1], Damage::kOlder);
+    story.lose_map(copies[2]);
+    story.records.voters_may_forget();
+    story.regain({copies[0]}, loss);
+    start_nodes(story, copies);
+    story.process(copies[2])->pause(Process::Part::kDisk);
+    story.run_for(4s);
+    story.process(copies[2])->resume(Process::Part::kDisk);
+    story.run_for(4s);
+    story.kill(copies[0]);
+    story.heal();
+  }
+}
+
+// Each shard then compares its logs, so the seat that can no longer answer is not needed.
+STORY(OlderFolders, AStoppedClusterDoesWithoutOneEmptiedMachine) {
+  for (const unsigned shards : {1, 3, 5}) {
+    Story story({.shards = shards, .racks = 3});
+    stop_cleanly(story);
+    for (const NodeNumber node : story.rack(0)) story.damage(node, Damage::kEmpty);
+    story.heal();
+  }
+}
+
+STORY(OlderFolders, ALogOfTheNextTenureDoesWithoutTheDeadPrimary) {
+  Story story({.shards = 5});
+  const Nodes copies = story.copies(0);
+  story.kill(copies[0]);
+  story.run_for(1s);
+  for (const NodeNumber node : {copies[1], copies[2]}) story.cut_power(node);
+  start_nodes(story, {copies[1], copies[2]});
+  EXPECT_LT(story.outage(), 10);
+}
+
+STORY(OlderFolders, ABlackoutFollowsTheEmptyingOfAVoter) {
+  Story story({});
+  const NodeNumber emptied = story.primary(0);
+  story.kill(emptied);
+  story.damage(emptied, Damage::kEmpty);
+  story.start(emptied);
+  story.run_for(1ms);
+  stop_and_put_back(story, {}, true);
+  story.heal();
+}
+
+STORY(OlderFolders, AReceiptLetsTwoOfThreeVotersGoOnWhenOneRestarts) {
+  for (const bool cleanly : {false, true}) {
+    Story story({.shards = 1});
+    story.kill(story.candidate(0));
+    story.run_for(10s);
+    const NodeNumber restarted = story.primary(0);
+    if (cleanly) story.process(restarted)->stop(true);
+    story.run_until([&] { return !cleanly || story.process(restarted) == nullptr; }, 30s);
+    story.kill(restarted);
+    story.start(restarted);
+    EXPECT_LT(story.outage(), 10) << cleanly;
+  }
+}
+
+// The first claim is accepted unbeknown to its proposer, and the later ones are lost.
+STORY(OlderFolders, ACrashLoopOfCandidatesForgetsNoClaim) {
+  Story story({.shards = 5});
+  const Nodes copies = story.copies(0);
+  for (const NodeNumber node : copies) story.kill(node);
+  story.run_for(4s);
+  for (int life = 0; life < 40; ++life) {
+    bool claimed = false;
+    story.filter = [&](NodeNumber from, NodeNumber to, std::string_view bytes) {
+      const cluster::Message message = message_in(bytes);
+      const bool lost = life == 0 ? to == copies[1] && std::holds_alternative<cluster::Accepted>(message)
+                                  : from == copies[1] && std::holds_alternative<cluster::Accept>(message);
+      claimed |= lost;
+      return !lost;
+    };
+    story.start(copies[1]);
+    ASSERT_TRUE(story.run_until([&] { return claimed; }, 10s)) << life;
+    story.kill(copies[1]);
+  }
+  story.filter = {};
+  story.heal();
+}
+
+// Whole shards may go back here. The cluster must come together all the same, and no intact folder's
+// committed writes may vanish: each is in its shard, or has been set aside.
+void restore_anything(std::uint64_t seed) {
+  Random random(seed);
+  Story story({.seed = seed,
+               .shards = 1 + static_cast<unsigned>(random.below(4)),
+               .spares = static_cast<unsigned>(random.below(4)),
+               .racks = 4});
+  if (random.chance(0.5)) stop_cleanly(story);
+  copy_folders(story);
+  story.heal();
+  for (std::uint64_t changes = random.below(4); changes > 0; --changes) {
+    story.kill(story.stage.pick(story.all()));
+    story.run_for(random.between(1s, 8s));
+    story.heal();
+  }
+  story.clients.stop();
+  story.run_for(random.between(300ms, 6s));
+  std::map<NodeNumber, std::map<Slot, Value>> committed;
+  for (const auto& [shard, record] : story.records.newest()) {
+    for (const NodeNumber node : story.members(shard)) {
+      const Lists& lists = story.process(node)->data().lists();
+      for (const Slot slot : lists.slots()) committed[node][slot] = lists.read(slot);
+    }
+  }
+
+  story.stage.overlook_violations();
+  const double share = random.fraction();
+  const Nodes older = story.nodes([&](NodeNumber) { return random.chance(share); });
+  stop_and_put_back(story, older, random.chance(0.5));
+  for (const NodeNumber node : story.all()) {
+    const bool first = random.chance(std::ranges::count(older, node) > 0 ? 0.9 : 0.4);
+    story.stage.after(random.between(0s, first ? 100ms : 15s), [&story, node] { story.start(node); });
+  }
+  story.run_for(16s);
+  for (int tries = 0; !story.run_until([&] { return serves_in_full(story); }, 30s, 200ms); ++tries) {
+    if (tries == 3) throw Violation{"the cluster does not come together", ""};
+    recover(story, 0);
+  }
+  story.run_for(5s);
+
+  const auto routing = story.process(0)->agent().routing();
+  for (const auto& [node, values] : committed) {
+    if (std::ranges::count(older, node) > 0) continue;
+    for (const auto& [slot, value] : values) {
+      const NodeNumber primary = story.number_of(routing->nodes[routing->owner(slot)->primary].id);
+      const auto& saved = story.machine(node).set_aside;
+      if (story.process(primary)->data().lists().read(slot) != value &&
+          !(saved.contains(slot) && saved.at(slot) == value))
+        throw Violation{"committed data is overwritten", fmt::format("n{}, slot {}", node, slot)};
+    }
+  }
+}
+
+TEST(OlderFolders, AnyMayComeBackInAnyOrder) {
+  const char* more = std::getenv("SEEDS");
+  for (std::uint64_t seed = 1; seed <= (more == nullptr ? 60 : std::stoull(more)); ++seed) {
+    try {
+      restore_anything(seed);
+    } catch (const Violation& violation) {
+      ADD_FAILURE() << "seed " << seed << ": " << violation.kind << ": " << violation.detail;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace quorate::sim
