@@ -4,6 +4,7 @@
 
 #include <CLI/CLI.hpp>
 #include <map>
+#include <nlohmann/json.hpp>
 
 namespace quorate::cli {
 namespace {
@@ -123,6 +124,13 @@ int run(int argc, char** argv) {
     return 2;
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : 2;
+  } catch (const nlohmann::json::exception& error) {
+    const std::string_view detail = error.what();
+    fmt::print(stderr,
+               "quorate: an answer or a file is not what this release expects ({}). If the node runs "
+               "another release, use that release's quorate\n",
+               detail.substr(detail.find("] ") + 2));
+    return 1;
   } catch (const std::exception& error) {
     fmt::print(stderr, "quorate: {}\n", error.what());
     return 1;

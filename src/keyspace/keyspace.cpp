@@ -228,16 +228,18 @@ std::uint64_t Keyspace::digest() const {
   return sum;
 }
 
-bool Keyspace::well_formed(std::string_view entries) {
-  Store scratch;
-  return apply_entries(scratch, entries);
+bool Keyspace::apply(std::string_view entries) {
+  const bool applied = apply_entries(store_, entries);
+  const Item* const item = peek(kLibrarySlot, Restores::kKey);
+  const std::string_view value = item != nullptr && item->type() == Type::kString ? string_value(*item) : "";
+  if (value != restores_.value()) restores_ = Restores(value);
+  return applied;
 }
-
-bool Keyspace::apply(std::string_view entries) { return apply_entries(store_, entries); }
 
 void Keyspace::clear() {
   for (Slot slot = 0; slot <= kLibrarySlot; ++slot) store_.drop(slot);
   store_.sessions().clear();
+  restores_ = Restores();
 }
 
 std::unique_ptr<replication::SnapshotCursor> Keyspace::snapshot(const SlotSet& slots) {

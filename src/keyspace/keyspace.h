@@ -16,6 +16,7 @@
 
 #include "base/random.h"
 #include "base/time.h"
+#include "keyspace/restores.h"
 #include "keyspace/store.h"
 #include "keyspace/undo.h"
 #include "keyspace/work.h"
@@ -156,14 +157,16 @@ class Keyspace final : public replication::Dataset {
   std::uint64_t digest() const;
   // The digests of all the slots, the library's too, add up to that.
   std::uint64_t digest(Slot slot) const;
-  // Whether apply() would accept these entries, whatever the data. It takes as long as applying them.
-  static bool well_formed(std::string_view entries);
+  const Restores& restores() const { return restores_; }
 
   bool apply(std::string_view entries) override;
   void clear() override;
   std::unique_ptr<replication::SnapshotCursor> snapshot(const SlotSet& slots) override;
   std::unique_ptr<replication::DirtyKeys> forget(std::string_view entries) override;
   std::unique_ptr<replication::SnapshotCursor> snapshot_of(std::string_view names) override;
+  const SlotSet* withheld() const override {
+    return restores_.slots().empty() ? nullptr : &restores_.slots();
+  }
   void describe_drop(const SlotSet& slots, std::string& entries) const override;
   std::unique_ptr<replication::LibraryImport> import_library() const override;
   std::uint64_t snapshot_bytes() const override { return used_bytes(); }
@@ -179,6 +182,7 @@ class Keyspace final : public replication::Dataset {
   void transfer(std::string_view from, std::string_view to, EffectCode code);
 
   Store store_;
+  Restores restores_;  // Only apply() changes their key.
   Undo undo_{store_};
   SlotSet served_ = SlotSet::all();
   Slot slot_ = 0;

@@ -12,6 +12,7 @@ enum class LibraryKey : char {
   kLibrary = 'l',   // By name: the SHA-1 of its code, then its encoded description.
   kFunction = 'f',  // By lower-case name: the name of its library.
   kDeleted = 'd',   // By name, and empty: a library that was deleted here, which no move may bring back.
+  // 'r' alone is the list of restores.h.
 };
 
 // How a script arrived. Only those of EVAL are ever evicted: their clients know what to do on NOSCRIPT.

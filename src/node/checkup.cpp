@@ -68,7 +68,7 @@ void Checkup::publish(const Figures& node) {
     vitals.data_bytes = used;
   for (const auto& [kind, problem] : health_.problems()) {
     if (problem.reach == Reach::kNode || vitals.problems.size() == Vitals::kMaxProblems) continue;
-    const bool refuses_clients = kind == "memory" || kind == "clients";
+    const bool refuses_clients = kind == "memory" || kind == "clients" || kind == "restore";
     vitals.problems.push_back({kind, problem.text.substr(0, Vitals::kMaxText), refuses_clients});
   }
   if (std::exchange(published_, vitals) != vitals) bus_.set_vitals(std::move(vitals));
@@ -95,6 +95,12 @@ void Checkup::check_copy(const Figures& node, Instant now) {
   health_.set("snapshot", failed_snapshots_.grew(node.copy.counters.snapshot_failures, now)
                               ? "cannot write a snapshot, so its log keeps growing"
                               : "");
+  const SlotSet* const withheld = node.leading ? node.data.withheld() : nullptr;
+  health_.set("restore", withheld == nullptr
+                             ? ""
+                             : fmt::format("refuses slots {:.100} until their restore ends. If it has "
+                                           "stopped, run it again with --replace",
+                                           withheld->text()));
   health_.set("shard", shard_trouble(node), Reach::kNode);
 }
 

@@ -1,8 +1,9 @@
-// Counts the connections that are restoring a backup. A later entry of theirs may lift a key's deadline, so
+// Counts the connections that are importing entries. A later entry of theirs may lift a key's deadline, so
 // meanwhile no key expires in the background or is evicted.
 #pragma once
 
 #include <cstddef>
+#include <string>
 
 #include "base/ids.h"
 
@@ -18,6 +19,7 @@ class Imports {
     ~Guard() { --imports_.count_; }
 
     const Tenure tenure;
+    std::string begun;  // The start of entries that take more than one request.
 
    private:
     Imports& imports_;
@@ -25,7 +27,18 @@ class Imports {
 
   bool under_way() const { return count_ > 0; }
 
+  // A restore's BEGIN may linger in the network until a later one has ended. So each takes a ticket first,
+  // and one is good only once, and only until a later one has been used.
+  std::uint64_t issue_ticket() { return ++issued_; }
+  bool use_ticket(std::uint64_t ticket) {
+    if (ticket <= used_ || ticket > issued_) return false;
+    used_ = ticket;
+    return true;
+  }
+
  private:
+  std::uint64_t issued_ = 0;
+  std::uint64_t used_ = 0;
   std::size_t count_ = 0;
 };
 

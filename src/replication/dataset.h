@@ -72,6 +72,8 @@ class Dataset {
   virtual std::unique_ptr<SnapshotCursor> snapshot_of(std::string_view names) = 0;
   // Appends entries that empty those of `slots` that hold keys. Applies nothing.
   virtual void describe_drop(const SlotSet& slots, std::string& entries) const = 0;
+  // The slots that are only partly restored, and so must be neither served nor moved. Null if there are none.
+  virtual const SlotSet* withheld() const { return nullptr; }
   // The result must not outlive the dataset.
   virtual std::unique_ptr<LibraryImport> import_library() const { return std::make_unique<LibraryImport>(); }
 

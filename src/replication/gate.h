@@ -9,6 +9,7 @@ enum class Gate {
   kNotMine,       // This copy does not lead the slot's shard.
   kTooFewCopies,  // A write, with fewer than min-copies in sync.
   kDiskFailing,   // A write, while the log cannot be written.
+  kRestoring,     // It would be open, but the slot, or one of the shard's, is only partly restored.
 };
 
 }  // namespace quorate::replication

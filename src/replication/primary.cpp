@@ -54,7 +54,9 @@ void Primary::view_changed(Instant now) {
 Gate Primary::gate(std::optional<Slot> slot, bool write, Instant now) const {
   if (slot && *slot != kLibrarySlot && !context_.view->slots.contains(*slot)) return Gate::kNotMine;
   if (outbound_ && outbound_->stops(slot)) return Gate::kWait;
-  return admits(write, now);
+  const Gate gate = admits(write, now);
+  const SlotSet* withheld = context_.copy.stream().dataset.withheld();
+  return gate == Gate::kOpen && withheld && (!slot || withheld->contains(*slot)) ? Gate::kRestoring : gate;
 }
 
 Gate Primary::admits(bool write, Instant now) const {
@@ -168,7 +170,10 @@ Instant Primary::move_slots(Instant now) {
     if (!drop.empty()) QUORATE_CHECK(rounds_.execute(drop));
   }
   if (inbound_ && !inbound_->turn(may_write)) close_inbound();
-  if (view.outgoing && view.outgoing->target && !outbound_) {
+  // The target would serve a partly restored slot.
+  const SlotSet* withheld = context_.copy.stream().dataset.withheld();
+  if (view.outgoing && view.outgoing->target && !outbound_ &&
+      (!withheld || (*withheld & view.outgoing->slots).empty())) {
     outbound_.emplace(context_, rounds_, *view.outgoing, begin_export(view.outgoing->slots), now);
   }
   return outbound_ ? outbound_->turn(now) : kNever;

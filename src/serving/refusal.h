@@ -12,6 +12,7 @@ namespace quorate::serving {
 struct Need {
   std::optional<Slot> slot;  // None for a command on this node's whole shard.
   bool write = false;
+  bool during_restore = false;  // It has no slot, and may run while some are being restored.
 };
 
 struct Refusal {
@@ -24,6 +25,7 @@ struct Refusal {
     kTooFewCopies,
     kDiskFailing,
     kOutOfMemory,
+    kRestoring,
     kUnconfirmed,  // This node leads, but cannot prove it.
     kNoCluster,
     kReadOnly,    // A write with no key, at a node that leads nothing.

@@ -64,7 +64,7 @@ bool Router::served_elsewhere(const Shard* shard) const {
 bool Router::has_moved(Slot slot) const { return slot < kSlotCount && served_elsewhere(owner(slot)); }
 
 Instant Router::hold_until(Gate gate, const Need& need, Instant now) {
-  if (!holding_ || cut_off()) return now;
+  if (!holding_ || cut_off() || gate == Gate::kRestoring) return now;
   if (gate == Gate::kWait) return kNever;
   if (gate != Gate::kNotMine) {
     writes_barred_since_ = std::min(writes_barred_since_, now);
@@ -84,6 +84,7 @@ Reason Router::reason(Gate gate, const Need& need) const {
   if (need.slot && has_moved(*need.slot)) return Reason::kMoved;
   if (gate == Gate::kTooFewCopies) return Reason::kTooFewCopies;
   if (gate == Gate::kDiskFailing) return Reason::kDiskFailing;
+  if (gate == Gate::kRestoring) return Reason::kRestoring;
   if (gate == Gate::kWait) return Reason::kUnconfirmed;
   if (!shown_->cluster) return Reason::kNoCluster;
   const Shard* const shard = owner(need.slot);
@@ -113,6 +114,8 @@ std::string Router::error(const Refusal& refusal) const {
       return "TRYAGAIN This node cannot write its log, so it refuses writes";
     case Reason::kOutOfMemory:
       return "OOM command not allowed when used memory > 'maxmemory'.";
+    case Reason::kRestoring:
+      return "TRYAGAIN A restore has not ended here. If it has stopped, run it again with --replace";
     case Reason::kUnconfirmed:
       return "TRYAGAIN This node cannot confirm that it still leads the shard";
     case Reason::kNoCluster:

@@ -26,7 +26,8 @@ class Service {
 
   replication::Gate gate(const Need& need, Instant now) const {
     using enum replication::Gate;
-    const replication::Gate gate = stopped_ ? kNotMine : replica_.gate(need.slot, need.write, now);
+    replication::Gate gate = stopped_ ? kNotMine : replica_.gate(need.slot, need.write, now);
+    if (gate == kRestoring && need.during_restore) gate = kOpen;
     return gate == kOpen && router.cut_off() ? kWait : gate;
   }
   Decision admit(Client& client, const Need& need, Instant now) {

@@ -1,6 +1,7 @@
 #include "storage/archive.h"
 
 #include <fmt/core.h>
+#include <xxhash.h>
 
 #include <fstream>
 #include <nlohmann/json.hpp>
@@ -12,6 +13,14 @@ namespace quorate::storage {
 namespace {
 
 using Json = nlohmann::ordered_json;
+
+// Of what the list says, however it is laid out.
+std::string checksum_of(const std::vector<ArchivePart>& parts) {
+  std::string text;
+  for (const ArchivePart& part : parts)
+    text += fmt::format("{} {} {}\n", part.file, part.slots.text(), part.bytes);
+  return fmt::format("{:016x}", XXH3_64bits(text.data(), text.size()));
+}
 
 }  // namespace
 
@@ -58,6 +67,7 @@ void write_manifest(const std::filesystem::path& folder, const std::vector<Archi
   for (const ArchivePart& part : parts) {
     manifest["shards"].push_back({{"file", part.file}, {"slots", part.slots.text()}, {"bytes", part.bytes}});
   }
+  manifest["checksum"] = checksum_of(parts);
   PosixFileSystem files(folder);
   const std::unique_ptr<File> file = files.create(kManifestName + ".new");
   file->write(0, manifest.dump(1) + '\n');
@@ -74,14 +84,19 @@ std::vector<ArchivePart> read_manifest(const std::filesystem::path& folder) {
         fmt::format("{} is no finished backup: it has no {}", folder.string(), kManifestName));
   try {
     const Json manifest = Json::parse(file);
+    if (manifest.at("version") > kFormatVersion)
+      throw std::runtime_error(fmt::format("its format is {}, and this release reads up to {}",
+                                           manifest.at("version").dump(), kFormatVersion));
     std::vector<ArchivePart> parts;
     for (const Json& shard : manifest.at("shards"))
       parts.push_back(
           {shard.at("file"), parse_slots(shard.at("slots").get<std::string>()), shard.at("bytes")});
+    if (manifest.contains("checksum") && manifest["checksum"] != checksum_of(parts))
+      throw std::runtime_error("its checksum does not match");
     return parts;
   } catch (const std::exception& error) {
-    throw std::runtime_error(
-        fmt::format("{} is damaged: {}", (folder / kManifestName).string(), error.what()));
+    throw std::runtime_error(fmt::format("{} is damaged, or of a later release: {}",
+                                         (folder / kManifestName).string(), error.what()));
   }
 }
 

@@ -1,10 +1,12 @@
 """quorate backup and quorate restore."""
 
+import json
 import subprocess
 import threading
 
 import pytest
 from harness import QUORATE, key_in, quorate, wait_until
+from harness.network import drop_packets, private_network
 from harness.process import Process
 
 
@@ -85,6 +87,20 @@ def test_a_backup_outlasts_a_failover_and_shows_its_progress(make_cluster, folde
     target = make_cluster(shards=1, replicas=0)
     target.run("restore", target.address, folder / "backup")
     assert [target.call(*read) for read in reads] == [source.call(*read) for read in reads]
+
+
+@pytest.fixture
+def network():
+    with private_network():
+        yield
+
+
+def test_a_backup_turns_from_a_primary_that_is_cut_off(network, make_cluster, folder):
+    cluster = make_cluster(shards=1)
+    old, witness = cluster.primary(), cluster.replicas()[0]
+    drop_packets(f"th dport {old.port + 10000}", f"th sport {old.port + 10000}")
+    wait_until(lambda: witness.admin("STATUS")["shards"][0]["primary"] != old.id, "a failover")
+    assert "Saved 1 shards" in cluster.run("backup", old.address, folder / "backup").stdout
 
 
 def library(name, *functions):
@@ -232,49 +248,175 @@ def test_a_restore_fails_watches_and_wakes_blocked_clients(make_cluster, folder)
         assert worker.read() == ["jobs", "one"]
 
 
-@pytest.mark.parametrize("hand_overs, replace", [(1, True), (2, True), (1, False)])
-def test_a_shard_is_handed_over_in_the_middle_of_a_restore(make_cluster, folder, hand_overs, replace):
-    cluster = make_cluster(shards=1)
-    script, reads = fill(cluster)
-    for number in range(200):
-        assert cluster.call("RPUSH", f"list:{number}", number, "x" * 100_000) == 2
-    reads += [("DBSIZE",), *(("LLEN", f"list:{number}") for number in range(200))]
-    expected = [cluster.primary().call(*read) for read in reads]
-    cluster.run("backup", cluster.address, folder / "backup")
-    first = cluster.primary()
-    assert first.call("SCRIPT", "FLUSH") == "OK"
+@pytest.fixture
+def half_restored(make_cluster, folder):
+    """Pauses a restore half way. Gives the cluster, that process, and a check that all is back."""
     restore = Process(folder / "restore.log")
-    options = ["--replace", "--yes"] if replace else []
 
-    def paused_half_way():
-        if restore.running:  # It was paused too late.
-            restore.resume()
-            restore.wait_down()
-        assert first.call("FLUSHALL") == "OK"
-        restore.spawn([QUORATE, "restore", cluster.address, str(folder / "backup"), *options])
-        while restore.running and first.call("DBSIZE") == 0:
-            pass
-        if restore.running:
-            restore.pause()
-        return 0 < first.call("DBSIZE") < 150
+    def begin(*options):
+        cluster = make_cluster(shards=1)
+        script, reads = fill(cluster)
+        for number in range(200):
+            assert cluster.call("RPUSH", f"list:{number}", number, "x" * 100_000) == 2
+        reads += [("DBSIZE",), *(("LLEN", f"list:{number}") for number in range(200))]
+        first = cluster.primary()
+        expected = [first.call(*read) for read in reads]
+        cluster.run("backup", cluster.address, folder / "backup")
 
-    try:
+        def paused_half_way():
+            if restore.running:  # It was paused too late.
+                restore.resume()
+                restore.wait_down()
+            assert first.call("FLUSHALL") == first.call("SCRIPT", "FLUSH") == "OK"
+            restore.spawn([QUORATE, "restore", cluster.address, str(folder / "backup"), *options])
+            while restore.running and first.call("DBSIZE") == 0:
+                pass
+            if restore.running:
+                restore.pause()
+            return 0 < first.call("DBSIZE") < 150
+
+        def check_whole():
+            assert [cluster.primary().call(*read) for read in reads] == expected
+            assert cluster.call("EVALSHA", script, 1, "hold") == "12.50"
+            cluster.wait_identical()
+
         wait_until(paused_half_way)
-        # After two, the first primary is back, but the other may have expired a half-restored key.
-        for heir in [cluster.replicas()[0], first][:hand_overs]:
-            cluster.wait_healthy()
-            assert heir.call("CLUSTER", "FAILOVER") == "OK"
-            wait_until(lambda heir=heir: cluster.primary() is heir, "the hand-over")
-        assert cluster.call("SET", "meanwhile", "written") == "OK"
-        restore.resume()
-        assert restore.wait_down() == (0 if replace else 1), restore.log()
-    finally:
-        restore.kill()
-    if not replace:
-        assert "handed its shard over; the restore is incomplete" in restore.log()
-        assert cluster.call("GET", "meanwhile") == "written"
-        return
-    assert "restored again from its start" in restore.log()
-    assert [cluster.primary().call(*read) for read in reads] == expected
-    assert cluster.call("EVALSHA", script, 1, "hold") == "12.50"
-    cluster.wait_identical()
+        return cluster, restore, check_whole
+
+    yield begin
+    restore.kill()
+
+
+def assert_refuses_clients(node):
+    for request in [("EXISTS", "list:0"), ("SET", "meanwhile", 1), ("SCAN", 0), ("QUORATE", "EXPORT")]:
+        wait_until(lambda request=request: "restore has not ended" in str(node.call(*request)), "a refusal")
+
+
+@pytest.mark.parametrize(
+    "hand_overs, options", [(1, ["--replace", "--yes"]), (2, ["--replace", "--yes"]), (1, [])]
+)
+def test_a_shard_is_handed_over_in_the_middle_of_a_restore(half_restored, hand_overs, options):
+    cluster, restore, check_whole = half_restored(*options)
+    for heir in [cluster.replicas()[0], cluster.primary()][:hand_overs]:
+        cluster.wait_healthy()
+        assert heir.call("CLUSTER", "FAILOVER") == "OK"
+        wait_until(lambda heir=heir: cluster.primary() is heir, "the hand-over")
+    assert_refuses_clients(cluster.primary())
+    restore.resume()
+    assert restore.wait_down() == 0, restore.log()
+    check_whole()
+
+
+def test_a_restore_outlasts_its_primary(half_restored):
+    cluster, restore, check_whole = half_restored()
+    old = cluster.primary()
+    old.kill()
+    assert_refuses_clients(cluster.wait_for_heir(0, old))
+    restore.resume()
+    assert restore.wait_down() == 0, restore.log()
+    check_whole()
+
+
+def test_a_restore_that_stops_leaves_its_slots_refused_until_it_is_run_again(half_restored, folder):
+    cluster, restore, check_whole = half_restored("--replace", "--yes")
+    restore.kill()
+    cluster.stop()
+    cluster.start()
+    wait_until(
+        lambda: "restore" in [problem["kind"] for problem in cluster.status()["problems"]], "a problem"
+    )
+    assert_refuses_clients(cluster.primary())
+    cluster.wait_healthy()
+    cluster.run("restore", cluster.address, folder / "backup", "--replace", "--yes")
+    check_whole()
+
+
+def test_late_requests_of_an_earlier_restore_change_nothing(make_cluster, folder):
+    cluster = make_cluster(shards=1, replicas=0)
+    node = cluster.primary()
+    node.call("SET", "hold", "saved")
+    cluster.run("backup", cluster.address, folder / "backup")
+    begun, late = (node.call("QUORATE", "IMPORT", "OPEN")[0] for _ in range(2))
+    assert node.call("QUORATE", "IMPORT", "BEGIN", begun, "0-16383", "REPLACE") == "OK"
+    cluster.run("restore", cluster.address, folder / "backup", "--replace", "--yes")
+
+    assert node.call("QUORATE", "IMPORT", "BEGIN", late, "0-16383", "REPLACE").code == "TRYAGAIN"
+    assert node.call("QUORATE", "IMPORT", "LOAD", begun, "").code == "NORESTORE"
+    assert node.call("GET", "hold") == "saved"
+
+
+def test_slots_that_are_partly_restored_do_not_move(make_cluster, folder):
+    cluster = make_cluster(shards=2, replicas=0)
+    cluster.run("backup", cluster.address, folder / "backup")
+    first, second = cluster.primary(0), cluster.primary(1)
+    token = second.call("QUORATE", "IMPORT", "OPEN")[0]
+    assert second.call("QUORATE", "IMPORT", "BEGIN", token, "8192-16383") == "OK"
+    first.admin("RESHARD", shards=1, confirm=True)
+    wait_until(lambda: cluster.shard(1)["move"], "a move to begin")
+    wait_until(lambda: "restore" in str(first.admin("STATUS")["problems"]), "a problem")
+    assert second.call("GET", cluster.key(1)).code == "TRYAGAIN"
+    assert cluster.shard(1)["slot_count"] == 8192
+
+    cluster.run("restore", cluster.address, folder / "backup", "--replace", "--yes")
+    wait_until(lambda: cluster.status()["reshard"] is None, "the resharding")
+
+
+def test_values_that_outgrow_the_limit_on_a_request(make_cluster, folder):
+    cluster = make_cluster(shards=1, replicas=0)
+    node, value = cluster.primary(), "x" * 300_000
+    assert node.call("RPUSH", "queue", value, value) == 2
+    cluster.run("backup", cluster.address, folder / "backup")
+    assert node.call("CONFIG", "SET", "max-request-size", "64kb") == "OK"
+    cluster.run("restore", cluster.address, folder / "backup", "--replace", "--yes")
+    assert node.call("CONFIG", "SET", "max-request-size", "1mb") == "OK"
+    assert node.call("LRANGE", "queue", 0, -1) == [value, value]
+
+
+@pytest.mark.slow
+def test_a_long_string_counts_once(make_cluster, folder):
+    cluster = make_cluster(shards=1, replicas=0, maxmemory="200mb")
+    assert cluster.call("SETBIT", "seen", 640_000_000, 1) == 0
+    cluster.run("backup", cluster.address, folder / "backup")
+    cluster.run("restore", cluster.address, folder / "backup", "--replace", "--yes")
+    assert [cluster.call("STRLEN", "seen"), cluster.call("BITCOUNT", "seen")] == [80_000_001, 1]
+
+
+def test_keys_that_expired_since_the_backup_are_left_out(make_cluster, folder):
+    cluster = make_cluster(shards=1, replicas=0)
+    node = cluster.primary()
+    assert node.call("SET", "kept", 1) == node.call("SET", "hold", 1, "PX", 1500) == "OK"
+    cluster.run("backup", cluster.address, folder / "backup")
+    now = int(node.call("TIME")[0])
+    wait_until(lambda: int(node.call("TIME")[0]) > now + 2, "the next seconds")
+    assert node.call("GET", "hold") is None
+    cluster.run("restore", cluster.address, folder / "backup", "--replace", "--yes")
+    assert [node.call("GET", "hold"), node.call("GET", "kept"), node.info()["expired_keys"]] == [
+        None,
+        "1",
+        "1",
+    ]
+
+
+def test_a_gateway_s_address_will_do(make_cluster, folder):
+    cluster = make_cluster(shards=2, replicas=0)
+    gateway, key = cluster.add_gateway(), cluster.key(1)
+    assert cluster.call("SET", key, "saved") == "OK"
+    cluster.run("backup", gateway.address, folder / "backup")
+    assert cluster.call("SET", key, "later") == "OK"
+    cluster.run("restore", gateway.address, folder / "backup", "--replace", "--yes")
+    assert cluster.call("GET", key) == "saved"
+
+
+def test_a_damaged_manifest_is_refused(make_cluster, folder):
+    cluster, backup = make_cluster(shards=1, replicas=0), folder / "backup"
+    assert cluster.call("SET", key_in([[16000, 16000]]), 1) == "OK"
+    cluster.run("backup", cluster.address, backup)
+    sound = json.loads((backup / "manifest.json").read_text())
+    narrowed = {**sound, "shards": [{**sound["shards"][0], "slots": "0-14383"}]}
+    unchecked = {name: value for name, value in narrowed.items() if name != "checksum"}
+    for manifest in (narrowed, unchecked, {**sound, "version": 99}):
+        (backup / "manifest.json").write_text(json.dumps(manifest))
+        assert (
+            "damaged"
+            in cluster.run("restore", cluster.address, backup, "--replace", "--yes", check=False).stderr
+        )

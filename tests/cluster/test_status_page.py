@@ -77,6 +77,8 @@ def test_the_page_tells_a_failover_from_suspicion_to_the_first_write(make_cluste
     assert successor.call("CLUSTER", "FAILOVER") == "OK"
     page.wait_for("#hand-overs summary", f"shard 2 to {successor.address}.*handed over in")
     assert not any("shard 2" in text for text in page.texts("#failovers summary"))
+    layout = "return getComputedStyle(document.querySelector('#hand-overs summary > span')).display"
+    assert page.browser.execute_script(layout) == "inline-block"
 
     bystander.kill()
     page.wait_for("#stale", "This node does not answer")

@@ -1,5 +1,6 @@
 """Tools wait for what will pass, and fail at once on what will not."""
 
+import socket
 import subprocess
 
 from harness import QUORATE, quorate
@@ -25,3 +26,16 @@ def test_a_missing_right_is_not_retried(make_cluster, folder):
     done = quorate("backup", cluster.address, folder / "backup", *login, check=False)
     assert done.returncode == 1 and "NOPERM" in done.stderr
     assert int(cluster.primary().info("errorstats")["errorstat_NOPERM"].split("=")[1]) <= 4
+
+
+def test_an_answer_of_another_release_is_explained():
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        command = [QUORATE, "status", f"127.0.0.1:{server.getsockname()[1]}"]
+        with (
+            subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as status,
+            server.accept()[0] as node,
+        ):
+            assert b"STATUS" in node.recv(1000)
+            node.sendall(b"$2\r\n{}\r\n")
+            error = status.stderr.read()
+    assert status.returncode == 1 and "another release" in error and "json.exception" not in error

@@ -23,6 +23,13 @@ Json parse_request(const std::string& text) {
   return request;
 }
 
+// All that it knows is then what it had saved.
+bool has_heard_no_one(const Map& map) {
+  return map.nodes().size() > 1 &&
+         std::ranges::none_of(map.nodes() | std::views::drop(1),
+                              [&](const NodeEntry& node) { return map.has_heard(node); });
+}
+
 auto answer(const Json& json) {
   return [text = text_of(json)] { return std::optional(text); };
 }
@@ -59,8 +66,9 @@ AdminApi::Work AdminApi::start_create(const Json& request) {
 // A map that shows no trouble may be that of a side which cannot reach the voters. So a node that has reason
 // to doubt calls them first, and one that has none adds nothing to the bus however often it is asked.
 AdminApi::Work AdminApi::start_status() {
-  if (!map_.formed() || gossip_.isolated() || timers_.now() >= doubtful_until_)
-    return answer(describe_cluster(map_, gossip_.isolated()));
+  const bool isolated = gossip_.isolated() || has_heard_no_one(map_);
+  if (!map_.formed() || isolated || timers_.now() >= doubtful_until_)
+    return answer(describe_cluster(map_, isolated));
   if (timers_.now() >= voters_.ended() + timing_.roll_call_lasts) voters_.begin();
   return [this]() -> std::optional<std::string> {
     if (voters_.calling()) return std::nullopt;
@@ -89,7 +97,9 @@ AdminApi::Work AdminApi::start_failover() {
 
 AdminApi::Work AdminApi::start(const std::string& verb, const std::string& json) {
   const Json request = parse_request(json);
-  if (verb == "NODE") return answer(describe_node(map_, *assignment_.status(), store_.knows_cluster()));
+  if (verb == "NODE")
+    return answer(
+        describe_node(map_, *assignment_.status(), store_.knows_cluster() && !has_heard_no_one(map_)));
   if (verb == "STATUS") return start_status();
   if (verb == "EVENTS") return answer(describe_events(log_, request));
   if (verb == "CREATE") return start_create(request);

@@ -90,6 +90,16 @@ Json FleetVerbs::drain(const Json& request) {
         fmt::format("that would leave {} nodes, and the shards need {} to take writes", others, needed));
   }
 
+  // A roll keeps three seats if it has them, so with fewer nodes left some of these keep theirs.
+  const std::vector<Seat>& seats = map_.roll().seats;
+  if (!undo && others < 2 && seats.size() >= 3)
+    throw Refused("that would leave one node, and a majority of the voters takes two; join another first");
+  const auto stays = [&](const Seat& seat) {
+    const NodeEntry* node = map_.node(seat.node);
+    return node && node->staying() && std::ranges::find(nodes, node) == nodes.end();
+  };
+  const bool seats_matter = others >= 3 || (others == 2 && std::ranges::count_if(seats, stays) < 2);
+
   std::vector<NodeId> all;
   std::vector<NodeId> remaining;
   std::vector<NodeId> failed;
@@ -98,8 +108,7 @@ Json FleetVerbs::drain(const Json& request) {
     const bool untold = node->alive() && node->draining == undo;
     if (untold) outbox_.send(node->id, Drain{node->run, undo});
     if (!node->alive()) failed.push_back(node->id);
-    // A roll keeps three seats if it has them.
-    const bool seated = node->alive() && map_.roll().seat_of(node->id) && others >= 3;
+    const bool seated = node->alive() && map_.roll().seat_of(node->id) && seats_matter;
     if (untold || (!undo && (seated || is_counted_on(map_, *node)))) remaining.push_back(node->id);
   }
   return {{"nodes", json_of(all)},

@@ -29,6 +29,13 @@ bool is_http(const Prepared& request) {
   return commands::is_word(request.args[0], "post") || commands::is_word(request.args[0], "host:");
 }
 
+// Of the requests with no key, those that neither show nor change any. DBSIZE lets an operator watch it.
+bool runs_during_restore(const Prepared& request) {
+  using namespace commands;  // NOLINT(google-build-using-namespace)
+  return request.command == nullptr || !request.command->has(kRead | kWrite | kRunsOthers) ||
+         request.command->name == "dbsize";
+}
+
 }  // namespace
 
 Dispatcher::Dispatcher(const Settings& settings, commands::Executor& executor,
@@ -176,7 +183,7 @@ bool Dispatcher::run(Connection& client, const Prepared& request) {
     }
   }
   if (need.access != Access::kNone) {
-    client.need = {need.slot, need.access == Access::kWrite};
+    client.need = {need.slot, need.access == Access::kWrite, !need.slot && runs_during_restore(request)};
     const serving::Decision decision = service_.admit(client, client.need, now_);
     if (std::holds_alternative<serving::Wait>(decision)) {
       wait(client, State::kParked);

@@ -1,10 +1,13 @@
 // QUORATE EXPORT and QUORATE IMPORT, on which quorate backup, restore and migrate are built.
+#include <fmt/core.h>
+
 #include <bitset>
 
 #include "base/check.h"
 #include "base/entry.h"
 #include "base/numbers.h"
 #include "commands/parts.h"
+#include "keyspace/apply.h"
 #include "keyspace/keyspace.h"
 #include "node/commands/families.h"
 
@@ -17,6 +20,11 @@ using Step = replication::Export::Step;
 const FamilyParts::Backup& parts_of(const Call& call) { return families_of(call).backup; }
 
 constexpr std::size_t kLargestImport = 600 << 20;
+constexpr std::size_t kLargestInParts = 1100 << 20;  // An entry may be as long as the longest request.
+constexpr std::string_view kRestoring = "TRYAGAIN A restore has not ended here";
+constexpr std::string_view kNotServed = "ERR An entry is for a slot that this node does not serve";
+constexpr std::string_view kMalformed = "ERR The entries are malformed";
+constexpr std::string_view kOutOfMemory = "OOM command not allowed when used memory > 'maxmemory'.";
 // A full node takes entries that hold only this, which empties a slot.
 constexpr std::string_view kDropEffect("\x01\0", 2);
 
@@ -36,6 +44,7 @@ std::optional<Position> read_start(Call& call, Position end) {
 
 // The reply waits for its round like any read, so what it carries is confirmed.
 void export_entries(Call& call) {
+  if (call.db.withheld() != nullptr) return call.fail(kRestoring);
   replication::ShardCopy& replica = parts_of(call).replica;
   std::shared_ptr<replication::Export>& source = client_of(call).extras().export_source;
   if (call.size() > 2) {
@@ -58,8 +67,118 @@ void export_entries(Call& call) {
   call.reply.integer(static_cast<std::int64_t>(source->position().offset.value));
 }
 
+// Entries cannot be taken back, so they are read through first.
+bool well_formed(std::string_view entries) {
+  return keyspace::visit_effects(entries, [](Slot, std::string_view, keyspace::EffectCode) {});
+}
+
+void execute(Call& call, std::string_view entries) {
+  QUORATE_CHECK(call.db.apply(entries));
+  parts_of(call).replica.executed(entries);
+  call.executor.parts().current.wrote = true;
+}
+
+// One entry, which has those effects of the library slot and then gives the restore its slots.
+std::string entry_for_restore(const Call& call, std::string_view effects, const SlotSet& slots) {
+  const std::string value = call.db.restores().value_with(call[3], slots);
+  std::string mark, entry;
+  keyspace::EntryWriter writer(mark);
+  ByteWriter operands = writer.add(kLibrarySlot, keyspace::Restores::kKey,
+                                   value.empty() ? keyspace::kDeleteKey : keyspace::kPutString);
+  if (!value.empty()) {
+    operands.varint(keyspace::kNoDeadline);
+    operands.string(value);
+  }
+  writer.close();
+  begin_entry(entry, kLibrarySlot);
+  entry.append(effects).append(mark, kEntryHeaderSize);
+  end_entry(entry, 0);
+  return entry;
+}
+
+// A token is the tenure and a ticket, so no two of a shard are alike.
+std::string token_prefix(const Call& call) {
+  return fmt::format("{}-", parts_of(call).replica.view()->tenure.value);
+}
+
+bool use_token(const Call& call) {
+  const std::string prefix = token_prefix(call);
+  const auto ticket = call[3].starts_with(prefix)
+                          ? parse_decimal<std::uint64_t>(call[3].substr(prefix.size()))
+                          : std::nullopt;
+  return ticket && parts_of(call).imports.use_ticket(*ticket);
+}
+
+void begin_restore(Call& call) {
+  const bool replace = call.size() == 6 && call.is(5, "replace");
+  if (call.size() != (replace ? 6 : 5)) return call.fail(kSyntaxError);
+  SlotSet slots;
+  try {
+    slots = parse_slots(call[4]);
+  } catch (const std::invalid_argument&) {
+    return call.fail(kSyntaxError);
+  }
+  const replication::View& view = *parts_of(call).replica.view();
+  const SlotSet served = slots - call.db.restores().slots();
+  if (slots.empty() || !(slots - view.slots).empty())
+    return call.fail("ERR This node does not serve those slots");
+  if (view.outgoing && !(view.outgoing->slots & served).empty())
+    return call.fail("ERR Those slots are moving");
+  std::size_t keys = 0;
+  served.for_each([&](Slot slot) { keys += call.db.count(slot); });
+  if (keys != 0 && !replace) return call.fail(fmt::format("ERR Those slots hold {} keys", keys));
+  if (!use_token(call)) return call.fail("TRYAGAIN That token is out of date");
+
+  execute(call, entry_for_restore(call, {}, slots));
+  slots.for_each([&](Slot slot) { call.db.flush_slot(slot); });
+  call.reply.ok();
+}
+
+void open_restore(Call& call) {
+  call.reply.array(2);
+  call.reply.bulk(token_prefix(call) + std::to_string(parts_of(call).imports.issue_ticket()));
+  call.reply.integer(static_cast<std::int64_t>(families_of(call).size.settings.largest_request()));
+}
+
+void take_part(Call& call) {
+  auto& importing = client_of(call).extras().importing;
+  if (!importing) importing.emplace(parts_of(call).imports, parts_of(call).replica.view()->tenure);
+  if (importing->begun.size() + call[3].size() > kLargestInParts) {
+    importing.reset();
+    return call.fail("ERR Too many entries at once");
+  }
+  importing->begun.append(call[3]);
+  call.reply.ok();
+}
+
+// LOAD takes entries of the restore's slots, and END those of the library.
+void go_on_with_restore(Call& call, bool end) {
+  auto& importing = client_of(call).extras().importing;
+  const std::string entries = (importing ? std::move(importing->begun) : std::string()).append(call[4]);
+  importing.reset();
+  const SlotSet* const own = call.db.restores().slots_of(call[3]);
+  if (own == nullptr) return call.fail("NORESTORE That restore has ended, or another has taken its slots");
+  if (!well_formed(entries)) return call.fail(kMalformed);
+  std::string effects;
+  for (std::string_view rest = entries; const std::optional<Entry> entry = take_entry(rest);) {
+    if (end ? entry->slot != kLibrarySlot : !own->contains(entry->slot)) return call.fail(kNotServed);
+    if (end) effects += entry->effects;
+  }
+  if (end) {
+    const SlotSet slots = *own;
+    execute(call, entry_for_restore(call, effects, {}));
+    call.executor.parts().slots_rewritten([&](Slot slot) { return slots.contains(slot); });
+  } else if (call.executor.host().out_of_memory()) {
+    return call.fail(kOutOfMemory);
+  } else {
+    execute(call, entries);
+  }
+  call.reply.ok();
+}
+
 void import_entries(Call& call) {
   const auto& parts = parts_of(call);
+  if (call.db.withheld() != nullptr) return call.fail(kRestoring);
   const std::string_view entries = call[2];
   if (entries.size() > kLargestImport) return call.fail("ERR Too many entries at once");
   // Another primary knew of no import, and may have expired keys that were half restored.
@@ -73,7 +192,7 @@ void import_entries(Call& call) {
   bool only_drops = true;
   while (const std::optional<Entry> entry = take_entry(rest)) {
     if (entry->slot != kLibrarySlot && !parts.replica.view()->slots.contains(entry->slot)) {
-      return call.fail("ERR An entry is for a slot that this node does not serve");
+      return call.fail(kNotServed);
     }
     touched.set(entry->slot);
     only_drops &= entry->effects == kDropEffect && entry->slot != kLibrarySlot;
@@ -83,18 +202,22 @@ void import_entries(Call& call) {
     for (const Slot slot : dropped) call.db.flush_slot(slot);
     return call.reply.ok();
   }
-  if (call.executor.host().out_of_memory())
-    return call.fail("OOM command not allowed when used memory > 'maxmemory'.");
-  // A trial on an empty keyspace first, since entries cannot be taken back.
-  if (!rest.empty() || !keyspace::Keyspace().apply(entries))
-    return call.fail("ERR The entries are malformed");
+  if (call.executor.host().out_of_memory()) return call.fail(kOutOfMemory);
+  if (!well_formed(entries)) return call.fail(kMalformed);
 
-  QUORATE_CHECK(call.db.apply(entries));
-  parts.replica.executed(entries);
+  execute(call, entries);
   call.executor.parts().slots_rewritten([&](Slot slot) { return touched[slot]; });
-  call.executor.parts().current.wrote = true;
   extras.importing.emplace(parts.imports, tenure);
   call.reply.ok();
+}
+
+void import(Call& call) {
+  if (call.size() == 3) return call.is(2, "open") ? open_restore(call) : import_entries(call);
+  if (call.is(2, "begin")) return begin_restore(call);
+  if (call.is(2, "more") && call.size() == 4) return take_part(call);
+  if ((call.is(2, "load") || call.is(2, "end")) && call.size() == 5)
+    return go_on_with_restore(call, call.is(2, "end"));
+  call.fail(kSyntaxError);
 }
 
 constexpr std::uint32_t kFlags = kNoMulti | kAdmin;
@@ -102,8 +225,8 @@ constexpr Command kCommands[] = {
     {"quorate|export", -2, kFlags, Group::kCluster, kNoKeys, export_entries, "[CHANGES [tenure offset]]",
      "Returns the next part of a backup of this primary's slots, or of its stream of changes.",
      needs<Access::kRead>},
-    {"quorate|import", 3, kFlags, Group::kCluster, kNoKeys, import_entries, "entries",
-     "Applies part of a backup.", needs<Access::kWrite>},
+    {"quorate|import", -3, kFlags, Group::kCluster, kNoKeys, import, "entries", "Applies part of a backup.",
+     needs<Access::kWrite>},
 };
 
 }  // namespace

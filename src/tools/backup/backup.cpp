@@ -34,14 +34,13 @@ bool save(const resp::Reply& reply, const ShardSlots& shard, PartWriter& writer,
   return reply.elements[0].integer != 0;
 }
 
-ArchivePart save_shard(const BackupJob& job, std::vector<Address> nodes, ShardSlots shard,
+ArchivePart save_shard(const BackupJob& job, const std::vector<Address>& nodes, ShardSlots shard,
                        const std::string& name, BackupProgress& progress) {
   PartWriter writer(job.folder, name);
   std::optional<client::Client> client;
+  std::size_t attempts = 0;
   const auto begin = [&] {
-    for (const ShardSlots& now : fetch_shards(nodes, job.access, shard.slots)) {
-      if (now.slots.contains(shard.slots.ranges().front().first)) shard.primary = now.primary;
-    }
+    shard.primary = fetch_primary(nodes, job.access, shard.slots.ranges().front().first, attempts++);
     return save(client.emplace(shard.primary, job.access, kBackupTimeout).demand(kExport), shard, writer,
                 progress);
   };

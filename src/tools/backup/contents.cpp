@@ -1,44 +1,28 @@
 #include "tools/backup/contents.h"
 
 #include <fmt/core.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <set>
 
-#include "base/entry.h"
 #include "client/fan_out.h"
 #include "keyspace/library.h"
-#include "keyspace/strings.h"
+#include "keyspace/restores.h"
+#include "keyspace/snapshot.h"
 
 namespace quorate::tools {
 namespace {
 
 using keyspace::Keyspace;
 
-// Each thread forgets what it has loaded at this size. A key that is overwritten later then counts twice.
-constexpr std::size_t kScratchBytes = 64 << 20;
+// The share of the machine's memory that all threads together may fill with scratch keys.
+constexpr std::uint64_t kScratchShare = 8;
+constexpr std::size_t kPieceOfValueBytes = 64 << 10;
 
 constexpr auto kLibrary = static_cast<char>(keyspace::LibraryKey::kLibrary);
 constexpr auto kFunction = static_cast<char>(keyspace::LibraryKey::kFunction);
 constexpr auto kDeletedLibrary = static_cast<char>(keyspace::LibraryKey::kDeleted);
-
-std::int64_t settled_bytes(Keyspace& scratch) {
-  while (scratch.free_step()) {
-  }
-  return static_cast<std::int64_t>(Keyspace::used_bytes());
-}
-
-// Removes the leading entries that are for one slot.
-std::optional<Entry> take_run(std::string_view& entries) {
-  std::optional<Entry> run = take_entry(entries);
-  for (std::string_view rest = entries; run;) {
-    const std::optional<Entry> next = take_entry(rest);
-    if (!next || next->slot != run->slot) break;
-    run->whole = {run->whole.begin(), next->whole.end()};
-    entries = rest;
-  }
-  return run;
-}
 
 // Adds what `chosen` lacks. A library comes with all of its functions, or not at all.
 void merge_library(const std::map<std::string, std::string>& offered,
@@ -60,51 +44,93 @@ void merge_library(const std::map<std::string, std::string>& offered,
 
 }  // namespace
 
-BackupContents::BackupContents(const BackupJob& job, const std::optional<SlotSet>& wanted) {
+BackupContents::BackupContents(const BackupJob& job, const std::optional<SlotSet>& wanted,
+                               keyspace::UnixMillis now)
+    : now_(now) {
+  std::vector<storage::ArchivePart> needed;
   for (storage::ArchivePart& part : storage::read_manifest(job.folder)) {
     const SlotSet used = part.slots & wanted.value_or(SlotSet::all());
     if (!(used & slots_).empty())
       throw std::runtime_error(fmt::format("{} holds slots {} twice", job.folder.string(), used.text()));
     slots_ = slots_ | used;
-    if (!used.empty()) parts_.push_back({std::move(part)});
+    if (!used.empty()) needed.push_back(std::move(part));
   }
   if (wanted && slots_ != *wanted) {
     throw std::runtime_error(
         fmt::format("{} does not hold slots {}", job.folder.string(), (*wanted - slots_).text()));
   }
-  client::fan_out(
-      parts_.size(), [&](std::size_t index) { load(job.folder, parts_[index]); }, job.parallel);
+  const auto machine = static_cast<std::uint64_t>(::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE));
+  memory_per_part_ = machine / kScratchShare / std::clamp<std::size_t>(needed.size(), 1, job.parallel);
+
+  std::vector<std::optional<Part>> parts(needed.size());
+  const auto examine = [&](std::size_t index) {
+    Part& part = parts[index].emplace(Part{SavedPart(job.folder, needed[index])});
+    if (const std::optional<Slot> slot = part.saved.unlisted_slot(); slot && !wanted) {
+      throw std::runtime_error(fmt::format(
+          "{} has keys of slot {}, which {} does not list, so that may be damaged. To restore only "
+          "what it lists, give --slots {:.200}",
+          part.saved.name(), *slot, storage::kManifestName, slots_.text()));
+    }
+    measure(part);
+  };
+  client::fan_out(parts.size(), examine, job.parallel);
+  for (std::optional<Part>& part : parts) parts_.push_back(std::move(*part));
 }
 
-void BackupContents::load(const std::filesystem::path& folder, Part& part) {
-  Keyspace scratch;
-  std::int64_t used = settled_bytes(scratch);
-  std::size_t floor = Keyspace::used_bytes();
-  storage::read_part(folder, part.stored, [&](std::string_view entries) {
-    while (!entries.empty()) {
-      const std::optional<Entry> run = take_run(entries);
-      if (!run || !scratch.apply(run->whole))
-        throw std::runtime_error((folder / part.stored.file).string() + " holds malformed entries");
-      const std::int64_t before = std::exchange(used, settled_bytes(scratch));
-      if (part.stored.slots.contains(run->slot)) bytes_[run->slot] += used - before;
-    }
-    if (Keyspace::used_bytes() < floor + kScratchBytes) return;
-    for (Slot slot = 0; slot < kSlotCount; ++slot) scratch.store().drop(slot);
-    used = settled_bytes(scratch);
-    floor = Keyspace::used_bytes();
+void BackupContents::measure(Part& part) {
+  const SlotSet slots = part.saved.slots() & slots_;
+  part.library = part.saved.replay(slots, memory_per_part_, [&](Keyspace& scratch, Slot slot) {
+    drop_expired(scratch, slot);
+    const std::uint64_t before = settled_bytes(scratch);
+    scratch.store().drop(slot);
+    bytes_[slot] = before - std::min(before, settled_bytes(scratch));
   });
-  std::uint64_t cursor = 0;
-  do {
-    cursor = scratch.scan_slot(kLibrarySlot, cursor, [&](const keyspace::Item& item) {
-      if (item.type() == keyspace::Type::kString)
-        part.library.emplace(item.key(), keyspace::string_value(item));
+  const auto mark = part.library.extract(std::string(keyspace::Restores::kKey));
+  if (const SlotSet partial = mark ? keyspace::Restores(mark.mapped()).slots() & slots : SlotSet();
+      !partial.empty()) {
+    throw std::runtime_error(fmt::format("{} holds only part of slots {:.200}, which were being restored",
+                                         part.saved.name(), partial.text()));
+  }
+}
+
+void BackupContents::drop_expired(Keyspace& scratch, Slot slot) const {
+  std::vector<std::string> due;
+  for_each_item(scratch, slot, [&](const keyspace::Item& item) {
+    if (item.next_deadline() != keyspace::kNoDeadline && item.next_deadline() < now_)
+      due.emplace_back(item.key());
+  });
+  for (const std::string& key : due) {
+    scratch.begin(slot, now_);
+    scratch.find(key);
+    scratch.end();
+  }
+}
+
+void BackupContents::describe(const Part& part, const SlotSet& slots,
+                              absl::FunctionRef<void(Slot, std::string_view)> visit) const {
+  std::string entries;
+  keyspace::EntryWriter out(entries);
+  const auto pass_on = [&](Slot slot) {
+    out.close();
+    visit(slot, entries);
+    entries.clear();
+  };
+  part.saved.replay(part.saved.slots() & slots, memory_per_part_, [&](Keyspace& scratch, Slot slot) {
+    drop_expired(scratch, slot);
+    for_each_item(scratch, slot, [&](const keyspace::Item& item) {
+      const keyspace::Recorder key(out, slot, item.key());
+      keyspace::describe(item, key);
+      if (item.boxed()) {
+        for (const auto walk = item.object().walk(); !walk->next(key, kPieceOfValueBytes);) pass_on(slot);
+      }
+      pass_on(slot);
     });
-  } while (cursor != 0);
+  });
 }
 
 std::uint64_t BackupContents::bytes_in(const SlotSet& slots) const {
   std::uint64_t bytes = 0;
-  slots.for_each([&](Slot slot) { bytes += std::max<std::int64_t>(bytes_[slot], 0); });
+  slots.for_each([&](Slot slot) { bytes += bytes_[slot]; });
   return bytes;
 }
 
@@ -117,7 +143,7 @@ bool BackupContents::has_functions() const {
 
 std::string BackupContents::library_for(const SlotSet& slots) const {
   std::multimap<std::size_t, const Part*, std::greater<>> nearest;
-  for (const Part& part : parts_) nearest.emplace((part.stored.slots & slots).size(), &part);
+  for (const Part& part : parts_) nearest.emplace((part.saved.slots() & slots).size(), &part);
   std::map<std::string, std::string> chosen;
   for (const auto& [shared, part] : nearest) merge_library(part->library, chosen);
 

@@ -1,22 +1,21 @@
-// What a backup holds, found by loading it bit by bit into memory that is then thrown away. So nothing is
-// deleted for the sake of a backup that is damaged or too large.
+// What a backup holds. All of it is tried out first, so that nothing is deleted for the sake of a backup that
+// is damaged or too large.
 #pragma once
 
-#include <map>
-
-#include "storage/archive.h"
 #include "tools/backup/backup.h"
+#include "tools/backup/saved_part.h"
 
 namespace quorate::tools {
 
 class BackupContents {
  public:
   // Throws std::runtime_error, naming the file, unless every one that holds some of `wanted` is sound.
-  BackupContents(const BackupJob& job, const std::optional<SlotSet>& wanted);
+  // What has expired by `now` is left out, or the cluster would announce it once more.
+  BackupContents(const BackupJob& job, const std::optional<SlotSet>& wanted, keyspace::UnixMillis now);
 
   struct Part {
-    storage::ArchivePart stored;
-    std::map<std::string, std::string> library;  // The keys and values of its library slot.
+    SavedPart saved;
+    SavedPart::Library library;
   };
 
   const std::vector<Part>& parts() const { return parts_; }
@@ -27,12 +26,19 @@ class BackupContents {
   // libraries clash, that of the part with most of its slots.
   std::string library_for(const SlotSet& slots) const;
 
- private:
-  void load(const std::filesystem::path& folder, Part& part);
+  // Gives entries that make those of the part's keys that lie in `slots`, a large value in several.
+  void describe(const Part& part, const SlotSet& slots,
+                absl::FunctionRef<void(Slot, std::string_view entries)> visit) const;
 
+ private:
+  void measure(Part& part);
+  void drop_expired(keyspace::Keyspace& scratch, Slot slot) const;
+
+  const keyspace::UnixMillis now_;
+  std::uint64_t memory_per_part_ = 0;
   std::vector<Part> parts_;
   SlotSet slots_;
-  std::vector<std::int64_t> bytes_ = std::vector<std::int64_t>(kSlotCount);
+  std::vector<std::uint64_t> bytes_ = std::vector<std::uint64_t>(kSlotCount);
 };
 
 }  // namespace quorate::tools

@@ -4,73 +4,37 @@
 
 #include <deque>
 
-#include "base/entry.h"
 #include "client/fan_out.h"
-#include "client/retry.h"
 #include "keyspace/effects.h"
+#include "os/clock.h"
+#include "tools/admin/session.h"
 #include "tools/admin/sizes.h"
 
 namespace quorate::tools {
 namespace {
 
-constexpr std::size_t kImportBytes = 128 << 10;
 constexpr int kMaxLoads = 4;
 
-// The request did not take effect, because the shard has had another primary.
-struct HandedOver : client::RefusedError {
-  using RefusedError::RefusedError;
-};
-
-[[noreturn]] void throw_refusal(const Address& primary, const std::string& error) {
-  if (error.starts_with("READONLY")) throw HandedOver(primary.text() + " has handed its shard over");
-  throw client::RefusedError(primary.text() + ": " + error);
+// One clock that runs ahead must not expire keys, so the tool takes the earlier of this and its own.
+keyspace::UnixMillis cluster_time(const BackupJob& job) {
+  const resp::Reply time = client::Client(job.seed, job.access, kBackupTimeout).demand({"TIME"});
+  return std::stoll(time.elements.at(0).text) * 1000;
 }
 
-// Sends entries to one primary, in order. An entry is not safe to apply twice, so only a refusal is retried.
-// The connection stays open to the end, which keeps the node from expiring half-restored keys.
-class Importer {
- public:
-  Importer(const Address& primary, const client::Access& access) : primary_(primary), access_(access) {}
-
-  void add(std::string_view entry) {
-    if (entries_.append(entry).size() >= kImportBytes) send();
-  }
-  void flush() {
-    if (!entries_.empty()) send();
-  }
-
- private:
-  void send() {
-    if (!client_) client_.emplace(primary_, access_, kBackupTimeout);
-    const client::Command request{"QUORATE", "IMPORT", std::exchange(entries_, {})};
-    for (const Instant deadline = os::now() + kBackupTimeout;; std::this_thread::sleep_for(100ms)) {
-      const resp::Reply reply = client_->call(request);
-      if (!reply.is_error()) return;
-      // The keys that were replaced hold their memory until they have been freed.
-      const bool passing = reply.text.starts_with("TRYAGAIN") || reply.text.starts_with("NOREPLICAS") ||
-                           reply.text.starts_with("OOM");
-      if (!passing || os::now() > deadline) throw_refusal(primary_, reply.text);
-    }
-  }
-
-  const Address& primary_;
-  const client::Access& access_;
-  std::optional<client::Client> client_;
-  std::string entries_;
-};
-
-std::string entries_that_drop(const SlotSet& slots) {
-  std::string entries;
-  keyspace::EntryWriter writer(entries);
-  slots.for_each([&](Slot slot) { writer.add(slot, {}, keyspace::kDropSlot); });
+std::string entry_that_drops_the_library() {
+  std::string entry;
+  keyspace::EntryWriter writer(entry);
+  writer.add(kLibrarySlot, {}, keyspace::kDropSlot);
   writer.close();
-  return entries;
+  return entry;
 }
 
 }  // namespace
 
 Restore::Restore(BackupJob job, const std::optional<SlotSet>& slots, bool replace)
-    : job_(std::move(job)), replace_(replace), contents_(job_, slots) {
+    : job_(std::move(job)),
+      replace_(replace),
+      contents_(job_, slots, std::min(cluster_time(job_), os::unix_micros() / 1000)) {
   for (const ShardSlots& shard : fetch_shards(nodes_, job_.access, this->slots())) {
     if (SlotSet restored = shard.slots & this->slots(); !restored.empty())
       targets_.push_back({shard, std::move(restored)});
@@ -86,26 +50,26 @@ Restore::Restore(BackupJob job, const std::optional<SlotSet>& slots, bool replac
   });
 }
 
-void Restore::at_primary(Target& target, absl::FunctionRef<void()> step) {
-  for (const Instant deadline = os::now() + kBackupTimeout;; std::this_thread::sleep_for(20ms)) {
-    try {
-      return step();
-    } catch (const HandedOver&) {
-      if (os::now() > deadline) throw;
-    }
-    std::vector<Address> nodes = nodes_;
-    for (const ShardSlots& shard : fetch_shards(nodes, job_.access, {})) {
-      if (shard.slots == target.shard.slots) target.shard.primary = shard.primary;
-    }
-  }
+Importer Restore::importer_for(const Target& target) const {
+  return {nodes_, job_.access, target.shard.primary, target.restored.ranges().front().first};
 }
 
 void Restore::check() {
-  client::fan_out(targets_.size(),
-                  [&](std::size_t index) { at_primary(targets_[index], [&] { check(targets_[index]); }); });
+  client::fan_out(targets_.size(), [&](std::size_t index) { check(targets_[index]); });
+  // A restore that stopped may be what holds the resharding up, and its slots do not move.
+  const Json status = Session(job_.seed, job_.access).status();
+  const auto of_a_restore = [](const Json& problem) { return problem.at("kind") == "restore"; };
+  if (!status.at("reshard").is_null() && std::ranges::none_of(status.at("problems"), of_a_restore))
+    throw std::runtime_error("a resharding is under way, so nothing was changed. Restore once it has ended");
+  std::vector<Address> nodes = nodes_;
+  const std::vector<ShardSlots> shards = fetch_shards(nodes, job_.access, {});
+  for (const Target& target : targets_) {
+    if (std::ranges::count(shards, target.shard.slots, &ShardSlots::slots) == 0)
+      throw std::runtime_error("the shards have changed since that plan, so nothing was changed");
+  }
 }
 
-void Restore::check(const Target& target) const {
+void Restore::check(Target& target) const {
   const std::string name = target.shard.primary.text();
   if (target.keys_deleted != 0 && !replace_) {
     throw std::runtime_error(
@@ -118,89 +82,86 @@ void Restore::check(const Target& target) const {
                     "changed. Raise maxmemory, or add shards",
                     name, shown_bytes(target.bytes_after), kPlannedPercent, shown_bytes(target.maxmemory)));
   }
+  Importer importer = importer_for(target);
+  importer.probe();
+  target.shard.primary = importer.primary();
+  if (replace_ || target.restored != target.shard.slots || !contents_.has_functions()) return;
   client::Client primary(target.shard.primary, job_.access, kBackupTimeout);
-  if (const resp::Reply reply = primary.call({"QUORATE", "IMPORT", ""}); reply.is_error())
-    throw_refusal(target.shard.primary, reply.text);
-  const bool brings_functions = target.restored == target.shard.slots && contents_.has_functions();
-  if (!replace_ && brings_functions && !primary.demand({"FUNCTION", "LIST"}).elements.empty())
+  if (!primary.demand({"FUNCTION", "LIST"}).elements.empty())
     throw std::runtime_error(name + " holds functions, and so does the backup: give --replace");
+}
+
+void Restore::begin(Target& target) const {
+  Importer importer = importer_for(target);
+  target.token = importer.begin(target.restored, replace_);
+  target.shard.primary = importer.primary();
+}
+
+// A shard's scripts and functions serve all of its slots, so they stay if any slot does.
+void Restore::end(const Target& target) const {
+  std::string library;
+  if (target.restored == target.shard.slots)
+    library = (replace_ ? entry_that_drops_the_library() : "") + contents_.library_for(target.restored);
+  importer_for(target).end(target.token, library);
 }
 
 void Restore::run(BackupProgress& progress) {
   check();  // The operator may have taken a while to agree.
   progress.shards = contents_.parts().size();
-  const auto import_at_once = [&](Target& target, const std::string& entries) {
-    at_primary(target, [&] {
-      Importer importer(target.shard.primary, job_.access);
-      importer.add(entries);
-      importer.flush();
-    });
-  };
   try {
     std::vector<Target*> left;
     for (Target& target : targets_) left.push_back(&target);
-    // A new primary may expire a key that is half restored, so its shard cannot go on from where it was.
     for (int loads = 1; !left.empty(); ++loads) {
-      client::fan_out(left.size(), [&](std::size_t index) {
-        if (replace_) import_at_once(*left[index], entries_that_drop(left[index]->restored));
-      });
+      client::fan_out(left.size(), [&](std::size_t index) { begin(*left[index]); });
       left = load(left, progress);
       for (const Target* target : left) {
-        const std::string news = target->shard.primary.text() + " has handed its shard over";
-        if (!replace_ || loads == kMaxLoads) throw std::runtime_error(news);
-        fmt::print(stderr, "{}, so that shard is restored again from its start\n", news);
+        const std::string news = target->shard.primary.text() + " has left a request in doubt";
+        if (loads == kMaxLoads) throw std::runtime_error(news);
+        fmt::print(stderr, "{}, so its shard is restored again from its start\n", news);
       }
     }
-    client::fan_out(targets_.size(), [&](std::size_t index) {
-      Target& target = targets_[index];
-      // A shard's scripts and functions serve all of its slots, so they stay if any slot does.
-      if (target.restored != target.shard.slots) return;
-      import_at_once(target, entries_that_drop(replace_ ? SlotSet(kLibrarySlot, kLibrarySlot) : SlotSet()) +
-                                 contents_.library_for(target.restored));
-    });
+    client::fan_out(targets_.size(), [&](std::size_t index) { end(targets_[index]); });
   } catch (const std::runtime_error& error) {
     throw std::runtime_error(
-        fmt::format("{}; the restore is incomplete, so run it again with --replace", error.what()));
+        fmt::format("{}; the restore is incomplete, so run it again with --replace. Until then, the slots "
+                    "that it has emptied refuse clients",
+                    error.what()));
   }
 }
 
 std::vector<Restore::Target*> Restore::load(const std::vector<Target*>& targets,
                                             BackupProgress& progress) const {
   struct Outcome {
-    std::atomic<bool> handed_over = false;
+    std::atomic<bool> in_doubt = false;
     std::atomic<std::uint64_t> bytes = 0;
   };
   std::vector<Outcome> outcomes(targets.size());
-  const auto unless_handed_over = [&](std::size_t target, const auto& step) {
+  std::vector<std::size_t> by_slot(kSlotCount);
+  SlotSet slots;
+  for (std::size_t target = 0; target < targets.size(); ++target) {
+    targets[target]->restored.for_each([&](Slot slot) { by_slot[slot] = target; });
+    slots = slots | targets[target]->restored;
+  }
+  const auto unless_in_doubt = [&](std::size_t target, const auto& step) {
     try {
-      if (!outcomes[target].handed_over) step();
-    } catch (const HandedOver&) {
-      outcomes[target].handed_over = true;
+      if (!outcomes[target].in_doubt) step();
+    } catch (const InDoubt&) {
+      outcomes[target].in_doubt = true;
     }
   };
   const auto load_part = [&](std::size_t index) {
-    const storage::ArchivePart& part = contents_.parts()[index].stored;
+    const BackupContents::Part& part = contents_.parts()[index];
     std::deque<Importer> importers;
-    std::vector<std::optional<std::size_t>> by_slot(kLibrarySlot + 1);
-    bool wanted = false;
-    for (const Target* target : targets) {
-      const SlotSet slots = target->restored & part.slots;
-      slots.for_each([&](Slot slot) { by_slot[slot] = importers.size(); });
-      wanted |= !slots.empty();
-      importers.emplace_back(target->shard.primary, job_.access);
-    }
-    const auto add = [&](std::string_view entries) {
-      while (const std::optional<Entry> entry = take_entry(entries)) {
-        const std::optional<std::size_t> target = by_slot.at(entry->slot);
-        if (!target) continue;
-        unless_handed_over(*target, [&] { importers[*target].add(entry->whole); });
-        outcomes[*target].bytes += entry->whole.size();
-        progress.bytes += entry->whole.size();
-      }
+    for (const Target* target : targets) importers.push_back(importer_for(*target));
+    const auto add = [&](Slot slot, std::string_view entries) {
+      const std::size_t target = by_slot[slot];
+      unless_in_doubt(target, [&] { importers[target].add(targets[target]->token, entries); });
+      outcomes[target].bytes += entries.size();
+      progress.bytes += entries.size();
     };
-    if (wanted) storage::read_part(job_.folder, part, add);
+    if (!(part.saved.slots() & slots).empty()) contents_.describe(part, slots, add);
     for (std::size_t target = 0; target < targets.size(); ++target)
-      unless_handed_over(target, [&] { importers[target].flush(); });
+      unless_in_doubt(target, [&] { importers[target].flush(targets[target]->token); });
     ++progress.shards_done;
   };
   progress.shards_done = 0;
@@ -208,7 +169,7 @@ std::vector<Restore::Target*> Restore::load(const std::vector<Target*>& targets,
 
   std::vector<Target*> unfinished;
   for (std::size_t target = 0; target < targets.size(); ++target) {
-    if (!outcomes[target].handed_over) continue;
+    if (!outcomes[target].in_doubt) continue;
     unfinished.push_back(targets[target]);
     progress.bytes -= outcomes[target].bytes;
   }

@@ -1,10 +1,9 @@
-// Loads a backup, or some of its slots, into a cluster of any size.
+// Loads a backup, or some of its slots, into a cluster of any size. Each shard refuses those slots from when
+// it empties them until it has all of their keys.
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include "tools/backup/contents.h"
-#include "tools/backup/shards.h"
+#include "tools/backup/importer.h"
 
 namespace quorate::tools {
 
@@ -18,6 +17,7 @@ class Restore {
     std::uint64_t bytes_now = 0;
     std::uint64_t bytes_after = 0;
     std::uint64_t maxmemory = 0;
+    std::string token;  // Of the present try to load it.
   };
 
   // Checks the files and measures the cluster, and changes nothing. With no `slots`, it takes all of the
@@ -26,15 +26,17 @@ class Restore {
 
   const SlotSet& slots() const { return contents_.slots(); }
   const std::vector<Target>& targets() const { return targets_; }
-  // Throws unless the data fits, every target takes writes, and no key is in the way without `replace`.
+  // Throws unless the data fits, every target takes writes, no slots are moving, and no key is in the way
+  // without `replace`.
   void check();
   void run(BackupProgress& progress);
 
  private:
-  // Repeats `step` at the shard's next primary for as long as the one that it asks has handed over.
-  void at_primary(Target& target, absl::FunctionRef<void()> step);
-  void check(const Target& target) const;
-  // Returns those that changed their primary meanwhile, and so hold only some of their data.
+  Importer importer_for(const Target& target) const;
+  void check(Target& target) const;
+  void begin(Target& target) const;
+  void end(const Target& target) const;
+  // Returns those that may lack some of their data.
   std::vector<Target*> load(const std::vector<Target*>& targets, BackupProgress& progress) const;
 
   const BackupJob job_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "client/slot_map.h"
+#include "tools/admin/session.h"
 
 namespace quorate::tools {
 namespace {
@@ -33,10 +34,21 @@ std::vector<ShardSlots> fetch_shards(std::vector<Address>& nodes, const client::
   return map.shards();
 }
 
+Address fetch_primary(std::vector<Address> nodes, const client::Access& access, Slot slot,
+                      std::size_t attempt) {
+  std::ranges::rotate(nodes, nodes.begin() + static_cast<std::ptrdiff_t>(attempt % nodes.size()));
+  const std::vector<ShardSlots> shards = fetch_shards(nodes, access, SlotSet(slot, slot));
+  return std::ranges::find_if(shards, [&](const ShardSlots& shard) { return shard.slots.contains(slot); })
+      ->primary;
+}
+
 std::vector<Address> fetch_nodes(const BackupJob& job) {
-  std::vector<Address> nodes{job.seed};
-  fetch_shards(nodes, job.access, {});
-  nodes.insert(nodes.begin(), job.seed);
+  const Session session(job.seed, job.access);
+  std::vector<Address> nodes = session.nodes();
+  for (const Json& node : session.status().value("nodes", Json::array())) {
+    if (node.at("id") == session.status().at("self"))
+      nodes.insert(nodes.begin(), client::parse_address(node.at("address")));
+  }
   return nodes;
 }
 

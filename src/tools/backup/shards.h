@@ -14,7 +14,10 @@ using ShardSlots = client::SlotMap::Shard;
 // primary are returned, and it throws unless they have the `needed` slots.
 std::vector<ShardSlots> fetch_shards(std::vector<Address>& nodes, const client::Access& access,
                                      const SlotSet& needed);
-// The seed, and then those that it lists.
+// Asks another node on each `attempt`, since one that is cut off goes on naming a deposed primary.
+Address fetch_primary(std::vector<Address> nodes, const client::Access& access, Slot slot,
+                      std::size_t attempt);
+// The node that answers for the seed, which may be a gateway, and then those that it lists.
 std::vector<Address> fetch_nodes(const BackupJob& job);
 
 }  // namespace quorate::tools

@@ -199,6 +199,26 @@ STORY(Survivors, AnOnlyCopyThatIsFailIsNotDrained) {
   EXPECT_FALSE(json::parse(ask(story, story.primary(1), "DRAIN", drain).text)["done"]);
 }
 
+STORY(Survivors, ADrainLeavesAMajorityOfTheVoters) {
+  Story story({.shards = 1, .replicas = 1, .spares = 1, .racks = 2});
+  EXPECT_THAT(ask(story, 1, "DRAIN", json{{"rack", story.process(0)->agent().map().self().rack}}.dump()).text,
+              HasSubstr("majority of the voters"));
+}
+
+STORY(Status, ASpareThatHasHeardFromNoOneIsNotReady) {
+  Story story({.shards = 1, .spares = 1});
+  const NodeNumber spare = story.all_but(story.copies(0)).front();
+  const auto ready = [&] { return json::parse(ask(story, spare, "NODE").text)["ready"]; };
+  story.kill(spare);
+  story.network.impair(story.copies(0), {spare}, {});
+  story.start(spare);
+  story.run_for(100ms);
+  EXPECT_FALSE(ready());
+  EXPECT_THAT(ask(story, spare, "STATUS").text, HasSubstr("hears from no other"));
+  story.heal();
+  EXPECT_TRUE(ready());
+}
+
 STORY(Survivors, TheReportNamesSlotsThatMovedInAfterTheSurvivorLeft) {
   Story story({.shards = 5, .racks = 5});
   fall_quiet(story);

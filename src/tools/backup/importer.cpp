@@ -1,0 +1,115 @@
+#include "tools/backup/importer.h"
+
+#include "client/retry.h"
+
+namespace quorate::tools {
+namespace {
+
+constexpr std::size_t kBatchBytes = 128 << 10;
+// A node may close a connection that is idle for longer, and a request that finds that out is in doubt.
+constexpr Duration kBriefPause = 20ms;
+
+}  // namespace
+
+void Importer::probe() {
+  request([&] { return open(); }, false);
+}
+
+// It starts afresh, so it is safe to repeat.
+std::string Importer::begin(const SlotSet& slots, bool replace) {
+  std::string token;
+  const auto exchange = [&] {
+    resp::Reply opened = open();
+    if (opened.is_error()) return opened;
+    token = opened.elements.at(0).text;
+    client::Command command{"QUORATE", "IMPORT", "BEGIN", token, slots.text()};
+    if (replace) command.emplace_back("REPLACE");
+    return client_->call(command);
+  };
+  for (const Instant deadline = os::now() + kBackupTimeout;;) {
+    try {
+      request(exchange);
+      return token;
+    } catch (const InDoubt&) {
+      if (os::now() > deadline) throw;
+    }
+  }
+}
+
+void Importer::add(const std::string& token, std::string_view entries) {
+  if (entries_.append(entries).size() >= kBatchBytes) flush(token);
+}
+
+void Importer::flush(const std::string& token) {
+  if (!entries_.empty()) request([&] { return send("LOAD", token, entries_); });
+  entries_.clear();
+}
+
+// If the shard no longer knows the token, a try that was in doubt has ended the restore.
+void Importer::end(const std::string& token, std::string_view library) {
+  bool doubted = false;
+  for (const Instant deadline = os::now() + kBackupTimeout;; doubted = true) {
+    try {
+      return request([&] { return send("END", token, library); });
+    } catch (const InDoubt&) {
+      if (os::now() > deadline) throw;
+    } catch (const client::RefusedError& error) {
+      if (doubted && std::string_view(error.what()).find("NORESTORE") != std::string_view::npos) return;
+      throw;
+    }
+  }
+}
+
+void Importer::request(absl::FunctionRef<resp::Reply()> exchange, bool patient) {
+  const auto attempt = [&] {
+    try {
+      if (!client_) client_.emplace(primary_, access_, kBackupTimeout);
+      const resp::Reply reply = exchange();
+      if (!reply.is_error()) return;
+      const std::string error = primary_.text() + ": " + reply.text;
+      const std::string_view code = std::string_view(reply.text).substr(0, reply.text.find(' '));
+      if (code == "INDOUBT") throw InDoubt(error);
+      // The keys that were replaced hold their memory until they have been freed.
+      const bool passing = code == "TRYAGAIN" || code == "NOREPLICAS" || code == "OOM";
+      throw client::RefusedError(error, code != "READONLY" && !(patient && passing));
+    } catch (const std::runtime_error&) {
+      client_.reset();
+      trusted_until_ = {};
+      find_primary();
+      throw;
+    }
+  };
+  client::retry_until(os::now() + kBackupTimeout, attempt, 50ms);
+}
+
+// Changes nothing. Half of the node's limit on a request leaves ample room for the other arguments.
+resp::Reply Importer::open() {
+  resp::Reply reply = client_->call({"QUORATE", "IMPORT", "OPEN"});
+  if (!reply.is_error())
+    request_bytes_ = std::clamp<std::size_t>(reply.elements.at(1).integer / 2, 1, 2 * kBatchBytes);
+  return reply;
+}
+
+resp::Reply Importer::send(const char* step, const std::string& token, std::string_view entries) {
+  resp::Reply reply = os::now() < trusted_until_ ? resp::Reply() : open();
+  for (; !reply.is_error() && entries.size() > request_bytes_; entries.remove_prefix(request_bytes_))
+    reply = client_->call({"QUORATE", "IMPORT", "MORE", std::string(entries.substr(0, request_bytes_))});
+  if (reply.is_error()) return reply;
+  try {
+    reply = client_->call({"QUORATE", "IMPORT", step, token, std::string(entries)});
+  } catch (const client::ConnectionError& error) {
+    throw InDoubt(error.what());
+  }
+  trusted_until_ = os::now() + kBriefPause;
+  return reply;
+}
+
+void Importer::find_primary() {
+  try {
+    primary_ = fetch_primary(nodes_, access_, slot_, failures_++);
+  } catch (const client::Error&) {
+    // The next try asks again, and the shard's own error says more.
+  }
+}
+
+}  // namespace quorate::tools

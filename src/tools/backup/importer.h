@@ -1,0 +1,49 @@
+// Sends QUORATE IMPORT to whichever node leads a shard.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "tools/backup/shards.h"
+
+namespace quorate::tools {
+
+// The request may or may not have taken effect.
+struct InDoubt : std::runtime_error {
+  using runtime_error::runtime_error;
+};
+
+// A request that is refused for the moment is repeated, also at the next primary. All else is thrown.
+class Importer {
+ public:
+  // The shard is the one that has `slot`.
+  Importer(const std::vector<Address>& nodes, const client::Access& access, Address primary, Slot slot)
+      : nodes_(nodes), access_(access), primary_(std::move(primary)), slot_(slot) {}
+
+  const Address& primary() const { return primary_; }
+
+  // Throws unless the shard takes a restore now.
+  void probe();
+  // Returns the restore's token. Whatever is still on its way with an earlier one will be refused.
+  std::string begin(const SlotSet& slots, bool replace);
+  void add(const std::string& token, std::string_view entries);
+  void flush(const std::string& token);
+  void end(const std::string& token, std::string_view library);
+
+ private:
+  void request(absl::FunctionRef<resp::Reply()> exchange, bool patient = true);
+  resp::Reply open();
+  resp::Reply send(const char* step, const std::string& token, std::string_view entries);
+  void find_primary();
+
+  const std::vector<Address>& nodes_;
+  const client::Access& access_;
+  Address primary_;
+  const Slot slot_;
+  std::size_t failures_ = 0;
+  std::optional<client::Client> client_;
+  std::size_t request_bytes_ = 0;  // Of entries.
+  Instant trusted_until_{};        // That the connection is still open.
+  std::string entries_;
+};
+
+}  // namespace quorate::tools

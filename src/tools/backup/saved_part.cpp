@@ -1,0 +1,99 @@
+#include "tools/backup/saved_part.h"
+
+#include <set>
+
+#include "base/entry.h"
+#include "keyspace/strings.h"
+
+namespace quorate::tools {
+
+using keyspace::Keyspace;
+
+std::uint64_t settled_bytes(Keyspace& scratch) {
+  while (scratch.free_step()) {
+  }
+  return Keyspace::used_bytes();
+}
+
+void for_each_item(const Keyspace& scratch, Slot slot, const Keyspace::Visit& visit) {
+  std::uint64_t cursor = 0;
+  do {
+    cursor = scratch.scan_slot(slot, cursor, visit);
+  } while (cursor != 0);
+}
+
+SavedPart::SavedPart(std::filesystem::path folder, storage::ArchivePart stored)
+    : folder_(std::move(folder)), stored_(std::move(stored)) {
+  std::vector<std::uint64_t> last(kLibrarySlot + 1);
+  std::uint64_t block = 0;
+  storage::read_part(folder_, stored_, [&](std::string_view entries) {
+    for (++block; !entries.empty();) {
+      const std::optional<Entry> entry = take_entry(entries);
+      if (!entry || entry->slot > kLibrarySlot) throw std::runtime_error(name() + " holds malformed entries");
+      last[entry->slot] = block;
+    }
+  });
+  for (Slot slot = 0; slot < kSlotCount; ++slot) {
+    if (last[slot] != 0) last_blocks_.emplace(slot, last[slot]);
+  }
+}
+
+std::optional<Slot> SavedPart::unlisted_slot() const {
+  for (const auto& [slot, block] : last_blocks_) {
+    if (!slots().contains(slot)) return slot;
+  }
+  return std::nullopt;
+}
+
+void SavedPart::apply(Keyspace& scratch, std::string_view entries, const std::vector<bool>& held) const {
+  const auto apply_run = [&](const char* from, const char* to) {
+    if (from != to && !scratch.apply({from, to}))
+      throw std::runtime_error(name() + " holds malformed entries");
+  };
+  const char* run = entries.data();
+  while (const std::optional<Entry> entry = take_entry(entries)) {
+    if (!held.at(entry->slot)) apply_run(std::exchange(run, entries.data()), entry->whole.data());
+  }
+  apply_run(run, entries.data());
+}
+
+SavedPart::Library SavedPart::replay(const SlotSet& slots, std::uint64_t memory, Visit visit) const {
+  std::set<Slot> left;
+  for (const auto& [slot, block] : last_blocks_) {
+    if (slots.contains(slot)) left.insert(slot);
+  }
+  Library library;
+  do {
+    Keyspace scratch;
+    const std::uint64_t limit = Keyspace::used_bytes() + memory;
+    std::set<Slot> open = std::exchange(left, {});
+    std::vector<bool> held(kLibrarySlot + 1);
+    std::multimap<std::uint64_t, Slot> ending;
+    held[kLibrarySlot] = true;
+    for (const Slot slot : open) {
+      held[slot] = true;
+      ending.emplace(last_blocks_.at(slot), slot);
+    }
+    const auto close = [&](Slot slot) {
+      scratch.store().drop(slot);
+      held[slot] = false;
+      open.erase(slot);
+    };
+    std::uint64_t block = 0;
+    storage::read_part(folder_, stored_, [&](std::string_view entries) {
+      apply(scratch, entries, held);
+      for (auto [next, end] = ending.equal_range(++block); next != end; ++next) {
+        if (!held[next->second]) continue;
+        visit(scratch, next->second);
+        close(next->second);
+      }
+      while (settled_bytes(scratch) > limit && open.size() > 1) close(*left.insert(*open.rbegin()).first);
+    });
+    for_each_item(scratch, kLibrarySlot, [&](const keyspace::Item& item) {
+      if (item.type() == keyspace::Type::kString) library.emplace(item.key(), keyspace::string_value(item));
+    });
+  } while (!left.empty());
+  return library;
+}
+
+}  // namespace quorate::tools
