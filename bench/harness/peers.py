@@ -63,3 +63,6 @@ def form_cluster(peers: Sequence[Peer], shards: int) -> None:
         peer.replicate(peers[index % shards])
     whole = lambda peer: peer.in_sync() and "cluster_state:ok" in peer.call("CLUSTER", "INFO")  # noqa: E731
     wait_until(lambda: all(map(whole, peers)), "the peers' cluster")
+    # Valkey never accepts the take-over of a node that it has not yet seen as a replica.
+    seen = lambda peer: peer.call("CLUSTER", "NODES").count("slave ") == len(peers) - shards  # noqa: E731
+    wait_until(lambda: all(map(seen, peers)), "every peer to know the replicas")

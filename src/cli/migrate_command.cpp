@@ -3,52 +3,56 @@
 #include <fmt/core.h>
 
 #include "cli/target.h"
+#include "tools/migrate/fence.h"
 #include "tools/migrate/migration.h"
 
 namespace quorate::cli {
 namespace {
 
 // Each side has options and variables of its own, so that neither is sent the other's password.
-struct End {
+struct End : Target {
   void declare(Arguments& arguments, const std::string& word, const std::string& help) {
     arguments.required("--" + word, address, help);
     access.variable_prefix = "QUORATE_" + absl::AsciiStrToUpper(word) + '_';
     declare_access(arguments, access, "--" + word + '-');
   }
-  migrate::Side open() const { return {client::parse_address(address), client::Access::load(access)}; }
-
-  std::string address;
-  client::AccessSettings access;
+  migrate::Side side() const { return {client::parse_address(address), client::Access::load(access)}; }
 };
 
-struct Options {
+struct MigrateOptions {
   End from;
   End to;
   bool follow = false;
   bool compare = false;
+  bool no_fence = false;
   unsigned timeout_seconds = 120;
   double max_rate = 0;
 };
 
-int run_migration(const Options& options) {
+int run_migration(const MigrateOptions& options) {
   using migrate::Mode;
   if (options.follow && options.compare)
     throw std::invalid_argument("give only one of --follow and --compare");
-  const migrate::Side from = options.from.open(), to = options.to.open();
-  migrate::Job job{from, to,
+  const migrate::Side from = options.from.side(), to = options.to.side();
+  migrate::Job job{from,
+                   to,
                    options.follow    ? Mode::kFollow
                    : options.compare ? Mode::kCompare
                                      : Mode::kCopy,
-                   std::chrono::seconds(options.timeout_seconds), options.max_rate};
+                   std::chrono::seconds(options.timeout_seconds),
+                   options.max_rate,
+                   !options.no_fence};
   migrate::run(job);
   return 0;
 }
 
-Action define(Arguments& arguments) {
-  auto options = std::make_shared<Options>();
+Action define_migrate(Arguments& arguments) {
+  auto options = std::make_shared<MigrateOptions>();
   options->from.declare(arguments, "from", "HOST:PORT of any node of the source");
   options->to.declare(arguments, "to", "HOST:PORT of any node of the target, which must hold no keys");
-  arguments.flag("--follow", options->follow, "Go on carrying changes until Ctrl-C");
+  arguments.flag("--follow", options->follow, "Go on carrying changes until Ctrl-C, which cuts over");
+  arguments.flag("--no-fence", options->no_fence,
+                 "Leave it to you to stop the source's writes for good before the cut-over");
   arguments.flag("--compare", options->compare, "Only compare the two sides, and change nothing");
   arguments
       .optional("--max-rate", options->max_rate,
@@ -61,8 +65,23 @@ Action define(Arguments& arguments) {
   return [options] { return run_migration(*options); };
 }
 
+Action define_unfence(Arguments& arguments) {
+  auto target = std::make_shared<Target>();
+  target->declare(arguments);
+  arguments.footer(
+      "Name any node of a Quorate, Redis or Valkey cluster, or the primary of a server that is in none.");
+  return [target] {
+    const migrate::Side side(client::parse_address(target->address), client::Access::load(target->access));
+    migrate::Fence::around(side)->remove();
+    fmt::print("{} at {} takes writes.\n", side.product(), target->address);
+    return 0;
+  };
+}
+
+const Subcommand kUnfence("unfence", "Let the source of a migration take writes again", define_unfence);
 const Subcommand kMigrate("migrate",
-                          "Copy a Redis or Valkey server or cluster into Quorate, or the other way", define);
+                          "Copy a Redis or Valkey server or cluster into Quorate, or the other way",
+                          define_migrate);
 
 }  // namespace
 }  // namespace quorate::cli

@@ -32,6 +32,10 @@ Client::Client(const Address& address, const Access& access, Duration timeout)
       timeout_(timeout),
       socket_(connect(address, timeout)),
       tls_(access.secure(address)) {
+  // Otherwise the kernel would go on sending a request that was given up on, and it could run after later
+  // ones.
+  constexpr linger kDiscardAtClose{.l_onoff = 1, .l_linger = 0};
+  ::setsockopt(socket_.get(), SOL_SOCKET, SO_LINGER, &kDiscardAtClose, sizeof kDiscardAtClose);
   if (access.password.empty()) return;
   // A server that wants TLS hangs up on this, and so the password is never sent to it in the clear.
   if (!tls_) call({"HELLO"});

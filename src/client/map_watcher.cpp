@@ -13,7 +13,7 @@ constexpr Duration kPatience = 200ms;  // For one node. It grows when several in
 constexpr Duration kSameSource = 1s;   // A node that answers may still be cut off, with an old map.
 constexpr Duration kShunFor = 250ms;   // Users name a node again at each tick while its trouble lasts.
 
-SlotMap first_map(const std::vector<Address>& seeds, const Access& access, MapWatcher::Fetch fetch) {
+SlotMap first_map(const std::vector<Address>& seeds, const Access& access, const MapWatcher::Fetch& fetch) {
   for (const Address& seed : seeds) try {
       Client client(seed, access, 10s);
       SlotMap map = fetch(client);
@@ -30,8 +30,8 @@ SlotMap first_map(const std::vector<Address>& seeds, const Access& access, MapWa
 MapWatcher::MapWatcher(std::vector<Address> seeds, Access access, Fetch fetch)
     : seeds_(std::move(seeds)),
       access_(std::move(access)),
-      fetch_(fetch),
-      map_(std::make_shared<SlotMap>(first_map(seeds_, access_, fetch))),
+      fetch_(std::move(fetch)),
+      map_(std::make_shared<SlotMap>(first_map(seeds_, access_, fetch_))),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
 void MapWatcher::refresh() {

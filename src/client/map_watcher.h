@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <condition_variable>
+#include <functional>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -15,7 +16,7 @@ namespace quorate::client {
 // Safe from any thread.
 class MapWatcher {
  public:
-  using Fetch = SlotMap (*)(Client&);
+  using Fetch = std::function<SlotMap(Client&)>;
 
   // Fetches the first map from a seed, or throws std::runtime_error.
   MapWatcher(std::vector<Address> seeds, Access access, Fetch fetch = SlotMap::fetch);

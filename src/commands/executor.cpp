@@ -105,6 +105,10 @@ Prepared Parts::resolve(Args args) const {
 
 void Parts::run(Call& call) {
   const std::size_t mark = call.reply.mark();
+  if (options.read_only && (call.command.flags & (kWrite | kRunsOthers)) == kWrite) [[unlikely]] {
+    stop("ERR This cluster is set to read-only, and refuses every write; see quorate unfence");
+    return call.fail(stop_error);
+  }
   if (call.command.has(kUndoable) && !db.undoable()) begin_undo(call);
   try {
     // A wait that has run out has had nothing to take, whatever its keys hold by now.

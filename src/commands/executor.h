@@ -44,10 +44,11 @@ struct Options {
   std::string version;                            // Quorate's own.
   std::size_t max_reply_bytes = 1 << 30;          // A longer reply is replaced by an error.
   std::size_t max_transaction_bytes = 512 << 20;  // Of the commands queued by one MULTI.
-  std::size_t max_effect_bytes = 1 << 30;         // Of one request. Past it, the request is rolled back.
-  Duration script_time = 1s;                      // Of processor time. Keep it well under the stall timeout.
-  Duration request_time = 7s;                     // The same for commands and transactions outside scripts.
-  std::size_t script_memory = 128 << 20;          // Of the Lua interpreter.
+  bool read_only = false;                  // A request that would write is rolled back, and gets an error.
+  std::size_t max_effect_bytes = 1 << 30;  // Of one request. Past it, the request is rolled back.
+  Duration script_time = 1s;               // Of processor time. Keep it well under the stall timeout.
+  Duration request_time = 7s;              // The same for commands and transactions outside scripts.
+  std::size_t script_memory = 128 << 20;   // Of the Lua interpreter.
   std::uint64_t seed = 1;
 };
 

@@ -6,13 +6,16 @@
 
 namespace quorate::os {
 
-inline std::atomic<bool> interrupt_seen = false;
+inline std::atomic<int> interrupt_seen = 0;  // The signal's number.
 
 // From now on SIGINT, SIGTERM and SIGHUP only make interrupted() true.
 inline void catch_interrupts() {
-  for (const int signal : {SIGINT, SIGTERM, SIGHUP}) std::signal(signal, [](int) { interrupt_seen = true; });
+  for (const int signal : {SIGINT, SIGTERM, SIGHUP})
+    std::signal(signal, [](int number) { interrupt_seen = number; });
 }
 
-inline bool interrupted() { return interrupt_seen.load(std::memory_order_relaxed); }
+inline bool interrupted() { return interrupt_seen.load(std::memory_order_relaxed) != 0; }
+// The last signal since the previous call, or 0.
+inline int take_interrupt() { return interrupt_seen.exchange(0); }
 
 }  // namespace quorate::os

@@ -1,5 +1,5 @@
 // The payloads of Redis's and Valkey's DUMP: a value as their RDB files hold it, a version and a checksum.
-// docs/effects.md lists the encodings.
+// docs/dev/effects.md lists the encodings.
 #pragma once
 
 #include <stdexcept>
@@ -47,7 +47,7 @@ Value read_payload(std::string_view payload);
 Value read_libraries(std::string_view payload);
 // These look at the type alone.
 bool holds_string(std::string_view payload);
-bool has_field_deadlines(std::string_view payload);
+bool holds_hash(std::string_view payload);
 // Throws Unsupported.
 std::string write_payload(const Value& value, Dialect dialect);
 

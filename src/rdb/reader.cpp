@@ -160,9 +160,11 @@ Value read_libraries(std::string_view payload) {
 
 bool holds_string(std::string_view payload) { return payload.starts_with(static_cast<char>(Type::kString)); }
 
-bool has_field_deadlines(std::string_view payload) {
+bool holds_hash(std::string_view payload) {
+  if (payload.empty()) return false;
   const auto type = static_cast<Type>(payload.front());
-  return type >= Type::kValkeyHashWithDeadlines && type <= Type::kHashListpackWithDeadlines;
+  return type == Type::kHash || type == Type::kHashZiplist || type == Type::kHashListpack ||
+         (type >= Type::kValkeyHashWithDeadlines && type <= Type::kHashListpackWithDeadlines);
 }
 
 Value read_payload(std::string_view payload) {

@@ -149,8 +149,22 @@ def primaries(servers):
 
 
 def contents(servers):
+    """Reads again if a primary changes meanwhile, as one does when Quorate spreads them after a failover."""
+    while True:
+        before = primaries(servers)
+        try:
+            found = contents_of(before)
+        except Exception:
+            if primaries(servers) == before:
+                raise
+        else:
+            if primaries(servers) == before:
+                return found
+
+
+def contents_of(leading):
     found = {}
-    for server in primaries(servers):
+    for server in leading:
         with server.connect() as connection:
             for key in connection.call("KEYS", "*"):
                 found[key] = read_key(connection.call, key)

@@ -51,6 +51,12 @@ class Following(Process):
     close = Process.kill
 
 
+def ready(follow, source, target, *options):
+    migration = follow(source, target, *options)
+    migration.wait_for("Ready for the cut-over")
+    return migration
+
+
 def sides(inward, peers, cluster):
     return (peers, cluster.nodes) if inward else (cluster.nodes, peers)
 

@@ -1,21 +1,16 @@
 """quorate migrate does not end with success after a loss that no stream of changes shows."""
 
 import signal
+import time
 
 import pytest
-from datasets import assert_same
+from datasets import Client, assert_same
 from harness import key_in, key_slot, wait_until
-from migrations import both_ways, load_library, migrate, sides
-
-
-def ready(follow, source, target):
-    migration = follow(source, target)
-    migration.wait_for("Ready for the cut-over")
-    return migration
+from migrations import both_ways, load_library, migrate, ready, sides
 
 
 def end_after_pause(migration):
-    migration.signal(signal.SIGINT)
+    migration.signal(signal.SIGTERM)
     migration.resume()
     return migration.wait_down()
 
@@ -94,3 +89,73 @@ def test_a_source_with_a_shard_that_is_down(make_peers, make_cluster):
         done = migrate([witness], peers, *options, check=False)
         assert done.returncode == 1 and "no live primary" in done.stderr
     assert migrate([gateway], peers, "--timeout", 1, check=False).returncode == 1
+
+
+def open_move(peers):
+    giver, taker = peers
+    assert giver.call("CLUSTER", "SETSLOT", 5, "MIGRATING", taker.call("CLUSTER", "MYID")) == "OK"
+    return "Slots must not move", lambda: giver.call("CLUSTER", "SETSLOT", 5, "STABLE")
+
+
+def key_in_another_database(peers):
+    peers[0].call("SET", "key", 1)
+    assert peers[0].call("COPY", "key", "kept", "DB", 3) == 1
+
+    def cure():
+        with peers[0].connect() as connection:
+            connection.pipeline([("SELECT", 3), ("FLUSHDB",)])
+
+    return "db3", cure
+
+
+def library_on_one_shard(peers):
+    load_library(peers, 1)
+    peers[0].call("FUNCTION", "DELETE", "fares")
+    time.sleep(0.2)  # So that the other shard's copy of it has come and gone.
+    load_library(peers[:1], 1)
+    time.sleep(0.2)
+    peers[0].call("FUNCTION", "DELETE", "fares")
+    return '"fares" differs', lambda: load_library(peers, 1)
+
+
+@pytest.mark.parametrize(
+    "shards, spoil", [(2, open_move), (0, key_in_another_database), (2, library_on_one_shard)]
+)
+def test_what_would_fail_the_cut_over_is_named_and_can_be_mended(
+    make_peers, make_cluster, follow, shards, spoil
+):
+    peers, ours = make_peers(shards), make_cluster(shards=1, replicas=0).nodes
+    migration = ready(follow, peers, ours)
+    words, cure = spoil(peers)
+    migration.wait_for(f"(?s)No longer ready.*Problem: [^\n]*{words}")
+    migration.signal(signal.SIGINT)
+    migration.wait_for("Still following")
+    Client(peers).fill([("SET", "later", 1)])
+    cure()
+    migration.wait_ready()
+    migration.finish()
+    assert_same(peers, ours, at_least=1)
+
+
+def test_a_second_ctrl_c_gives_up(make_peers, make_cluster, follow):
+    peers, ours = make_peers(), make_cluster(shards=1, replicas=0).nodes
+    migration = ready(follow, peers, ours)
+    key_in_another_database(peers)
+
+    def insisted():
+        migration.signal(signal.SIGINT)
+        time.sleep(0.1)
+        return not migration.running
+
+    wait_until(insisted, "it to give up")
+    assert migration.wait_down() == 1 and "Still following" in migration.log()
+    assert peers[0].call("SET", "key", 2) == "OK"
+
+
+def test_notifications_and_eviction_that_the_target_lacks_are_named(make_peers, make_cluster):
+    peers = make_peers(notify_keyspace_events="Ex", maxmemory="1gb", maxmemory_policy="volatile-lru")
+    ours = make_cluster(shards=1, replicas=0).nodes
+    output = migrate(peers, ours).stdout
+    assert "notify-keyspace-events to xE" in output and "volatile-lru" in output
+    ours[0].call("CONFIG", "SET", "notify-keyspace-events", "AKE")
+    assert "notify-keyspace-events" not in migrate(peers, ours).stdout

@@ -44,6 +44,7 @@ struct Settings {
   std::uint64_t compact_after = 0;
   std::uint64_t backlog_memory = 0;
 
+  bool read_only = false;
   std::uint64_t maxmemory = 0;
   std::string evictable_keys;
   std::uint64_t client_memory = 0;

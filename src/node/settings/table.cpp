@@ -78,6 +78,8 @@ constexpr Setting kSettings[] = {
      "The most stream kept for a replica that is away or catching up. An eighth of the memory allowed bounds "
      "it too."},
 
+    {"read-only", Switch{&S::read_only}, "no",
+     "Whether every write is refused, as after a migration's cut-over.", kLive},
     {"maxmemory", Bytes{&S::maxmemory, 0, 50}, "auto",
      "With this much data, commands that add more get OOM. `auto` is half of the node's share of the memory, "
      "and 0 is no limit.",

@@ -17,55 +17,40 @@ bool among(std::string_view name, std::initializer_list<std::string_view> names)
 
 // These change their one key in the same way on every server, in the form in which they are replicated.
 bool is_replayable(std::string_view name) {
-  return among(name, {"hset",
-                      "hmset",
-                      "hsetnx",
-                      "hdel",
-                      "hincrby",
-                      "sadd",
-                      "srem",
-                      "zadd",
-                      "zrem",
-                      "zincrby",
-                      "zpopmin",
-                      "zpopmax",
-                      "geoadd",
-                      "zremrangebyrank",
-                      "zremrangebyscore",
-                      "zremrangebylex",
-                      "lpush",
-                      "rpush",
-                      "lpushx",
-                      "rpushx",
-                      "lpop",
-                      "rpop",
-                      "lset",
-                      "lrem",
-                      "ltrim",
-                      "linsert",
-                      "append",
-                      "setrange",
-                      "setbit",
-                      "bitfield",
-                      "xadd",
-                      "xdel",
-                      "xtrim",
-                      "xack",
-                      "xclaim",
-                      "xgroup",
-                      "xsetid",
-                      "pexpireat",
-                      "persist"});
+  // clang-format off
+  return among(name, {"sadd", "srem", "zadd", "zrem", "zincrby", "zpopmin", "zpopmax", "geoadd", "zremrangebyrank",
+                      "zremrangebyscore", "zremrangebylex", "lpush", "rpush", "lpushx", "rpushx", "lpop", "rpop", "lset",
+                      "lrem", "ltrim", "linsert", "append", "setrange", "setbit", "xadd", "xdel", "xtrim",
+                      "xack", "xclaim", "xgroup", "xsetid", "pexpireat", "persist"});
+  // clang-format on
+}
+
+std::optional<std::vector<std::string>> fields_of(std::string_view name, CommandChanges::Words words) {
+  std::size_t first = 2;
+  if (among(name, {"hsetex", "hgetex", "hgetdel", "hpexpireat", "hpersist"})) {
+    while (first < words.size() && lower(words[first]) != "fields") ++first;
+    first += 2;
+  } else if (among(name, {"pexpireat", "persist"})) {
+    first = words.size();
+  } else if (!among(name, {"hset", "hmset", "hsetnx", "hincrby", "hdel"})) {
+    return std::nullopt;
+  }
+  const bool with_values = among(name, {"hsetex", "hset", "hmset", "hsetnx", "hincrby"});
+  std::vector<std::string> fields;
+  for (std::size_t at = first; at < words.size(); at += with_values ? 2 : 1) fields.emplace_back(words[at]);
+  return fields;
 }
 
 }  // namespace
 
-CommandChanges::CommandChanges(const Side& side, const Address& primary)
-    : client_(side.connect(primary)), tells_entries_read_(side.rdb_version() >= rdb::kRedis72) {}
+CommandChanges::CommandChanges(const Side& side, client::Client& client)
+    : side_(side), client_(client), tells_entries_read_(side.rdb_version() >= rdb::kRedis72) {}
 
 void CommandChanges::report(Words words, std::uint64_t offset, ChangeListener& listener) {
   if (words.empty()) return;
   const std::string name = lower(words[0]);
+  if (name == "publish" && words.size() == 3 && words[1] == kSentinelChannel)
+    side_.known().sentinel_said(words[2]);
   if (among(name, {"ping", "multi", "exec", "replconf", "publish", "spublish", "script"})) return;
   if (name == "select") return void(database_ = words.back());
   if (name == "function") return listener.functions_changed();
@@ -75,10 +60,10 @@ void CommandChanges::report(Words words, std::uint64_t offset, ChangeListener& l
 
   const std::vector<std::string> keys = keys_of(name, words);
   if (keys.empty()) return listener.anything_changed();
-  const bool removal = among(name, {"del", "unlink", "hdel"});
   for (const std::string& key : keys) {
-    listener.key_changed({key, offset, removal,
-                          listener.wants_replay(key) ? replay_of(name, words, key) : std::vector<Command>()});
+    listener.key_changed(listener.wants_replay(key)
+                             ? Change{key, offset, replay_of(name, words, key), fields_of(name, words)}
+                             : Change{key, offset});
   }
 }
 

@@ -14,7 +14,8 @@ class CommandChanges {
  public:
   using Words = std::span<const std::string_view>;
 
-  CommandChanges(const Side& side, const Address& primary);
+  // It asks its questions through `client`.
+  CommandChanges(const Side& side, client::Client& client);
 
   // Throws std::runtime_error for a write to a database other than 0.
   void report(Words words, std::uint64_t offset, ChangeListener& listener);
@@ -33,7 +34,8 @@ class CommandChanges {
   std::vector<std::string> keys_of(const std::string& name, Words words);
   std::vector<Command> replay_of(const std::string& name, Words words, std::string_view key) const;
 
-  client::Client client_;
+  const Side& side_;
+  client::Client& client_;
   const bool tells_entries_read_;
   absl::flat_hash_map<std::string, KeyPlaces> places_;
   std::string database_ = "0";

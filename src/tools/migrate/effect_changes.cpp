@@ -26,7 +26,7 @@ class Translator {
       case Type::kString:
         return read_string(code);
       case Type::kHash:
-        return read_hash(code, Field::read(code, in_));
+        return read_hash(Field::read(code, in_));
       case Type::kSortedSet:
         return read_sorted_set(code, in_.string());
       case Type::kList:
@@ -40,6 +40,7 @@ class Translator {
   }
 
   std::vector<Command> replay;
+  std::optional<std::vector<std::string>> fields;
 
  private:
   template <typename... Words>
@@ -53,8 +54,10 @@ class Translator {
     if (code == kDeleteKey) return;
     if (code < kSetDeadline || code > kPutObject) return in_.fail();
     const UnixMillis deadline = read_deadline(in_);
-    if (code == kSetDeadline)
+    if (code == kSetDeadline) {
+      fields.emplace();
       return deadline == kNoDeadline ? make("PERSIST", key_) : make("PEXPIREAT", key_, deadline);
+    }
     code == kPutObject ? in_.raw(1) : in_.string();
   }
 
@@ -67,9 +70,8 @@ class Translator {
     in_.string();
   }
 
-  void read_hash(EffectCode code, const Field& field) {
-    if (code == kEraseField) return make("HDEL", key_, field.name);
-    if (code == kSetField && field.deadline == kNoDeadline) make("HSET", key_, field.name, field.value);
+  void read_hash(const Field& field) {
+    if (wanted_) fields.emplace(1, std::string(field.name));
   }
 
   void read_sorted_set(EffectCode code, std::string_view name) {
@@ -159,8 +161,7 @@ void report_effects(const Entry& entry, std::uint64_t offset, ChangeListener& li
       translator.read(code);
       // The effect has emptied a slot, or is of a later release.
       if (!in.ok()) return listener.anything_changed();
-      listener.key_changed(
-          {key, offset, code == kDeleteKey || code == kEraseField, std::move(translator.replay)});
+      listener.key_changed({key, offset, std::move(translator.replay), std::move(translator.fields)});
     }
   }
 }

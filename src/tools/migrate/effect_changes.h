@@ -1,4 +1,4 @@
-// Works out what an entry of a Quorate primary's stream changes. docs/effects.md gives the format.
+// Works out what an entry of a Quorate primary's stream changes. docs/dev/effects.md gives the format.
 #pragma once
 
 #include "base/entry.h"

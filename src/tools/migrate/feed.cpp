@@ -1,5 +1,7 @@
 #include "tools/migrate/feed.h"
 
+#include <absl/strings/match.h>
+
 #include <algorithm>
 
 #include "base/entry.h"
@@ -57,7 +59,8 @@ class QuorateFeed final : public Feed {
 class RedisFeed final : public Feed {
  public:
   RedisFeed(const Side& side, const Address& primary, const std::optional<FeedPosition>& earlier)
-      : Feed(side, primary), commands_(side, primary) {
+      : Feed(side, primary), asker_(side.connect(primary)), commands_(side, asker_) {
+    keep_out_of_the_way();
     auto replication = info(client_, "replication");
     if (replication["role"] != "master")
       throw client::RefusedError(primary.text() + " is no longer a primary");
@@ -100,10 +103,31 @@ class RedisFeed final : public Feed {
       position_.offset += size;
       client_.consume(size);
     }
+    if (os::now() > looked_at_ + kLookAtServerEvery) keep_out_of_the_way();
   }
 
  private:
   static constexpr Duration kAcknowledgeEvery = 100ms;
+  static constexpr Duration kLookAtServerEvery = 100ms;
+
+  // The primary takes the feed for a replica. This ends the feed when that would change what it does.
+  void keep_out_of_the_way() {
+    looked_at_ = os::now();
+    // It would pause its writes for shutdown-timeout, waiting for an offset that is never acknowledged.
+    if (info(asker_, "server").contains("shutdown_in_milliseconds"))
+      throw client::RefusedError(primary().text() + " is shutting down");
+    auto replication = info(asker_, "replication");
+    if (!replication.contains("min_slaves_good_slaves")) return;
+    const auto feeds = std::ranges::count_if(replication, [](const auto& field) {
+      return absl::StrContains(field.second, ",port=0,state=online");
+    });
+    const std::string name = "min-replicas-to-write";
+    const std::uint64_t needed = number_in(settings_of(asker_, {name})[name]);
+    if (needed != 0 && number_in(replication["min_slaves_good_slaves"]) - feeds == needed - 1) {
+      throw client::RefusedError(
+          primary().text() + " is a replica short of its min-replicas-to-write, and would count this as one");
+    }
+  }
 
   // After a snapshot the primary sends nothing until it gets one of these, and it may miss the first. The
   // offset is zero, so that WAIT never counts this as a replica.
@@ -162,9 +186,11 @@ class RedisFeed final : public Feed {
     return true;
   }
 
+  client::Client asker_;
   CommandChanges commands_;
   std::vector<std::string_view> words_;
   Instant acknowledged_at_{};
+  Instant looked_at_{};
 };
 
 }  // namespace

@@ -11,8 +11,9 @@ namespace quorate::migrate {
 struct Change {
   std::string_view key;
   std::uint64_t offset = 0;     // Where the stream stands after it, as ROLE counts.
-  bool removal = false;         // It may be the source's own doing, because something expired.
   std::vector<Command> replay;  // Commands that make the same change to this key alone. There may be none.
+  // If it changes only these fields of a hash, and perhaps the key's deadline. It comes with `replay`.
+  std::optional<std::vector<std::string>> fields;
 };
 
 class ChangeListener {

@@ -36,16 +36,4 @@ void FunctionCopier::copy(Source& source, Target& target) {
   copied_ = wanted;
 }
 
-void FunctionCopier::compare(Source& source, Target& target) {
-  const Libraries wanted = libraries_of(source.client());
-  target.on_each_shard([&](client::Client& primary) {
-    Libraries present = libraries_of(primary);
-    for (const auto& [name, code] : wanted) {
-      if (present[name] != code && !findings_.contains(name))
-        findings_.add(
-            name, fmt::format("the library {} differs at {}", shown_name(name), primary.address().text()));
-    }
-  });
-}
-
 }  // namespace quorate::migrate

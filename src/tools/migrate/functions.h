@@ -17,7 +17,6 @@ class FunctionCopier {
   // Gives the source's libraries to every shard of the target, and removes those that the source no longer
   // has.
   void copy(Source& source, Target& target);
-  void compare(Source& source, Target& target);
 
  private:
   Findings& findings_;

@@ -5,12 +5,16 @@
 #include <algorithm>
 #include <future>
 
+#include "os/clock.h"
+
 namespace quorate::migrate {
 namespace {
 
 // A server closes the connection that sends it more.
 constexpr std::size_t kMaxPayloadBytes = (512 << 20) - (64 << 10);
 constexpr std::size_t kLongestSetPayload = 1024;
+// Megabytes a second for copying huge keys again. That takes about a tenth of the source's time.
+constexpr double kHugeKeysRate = 2;
 
 // Redis and Valkey take a short string faster by SET than by RESTORE.
 Command write_command(Dump& dump) {
@@ -29,12 +33,18 @@ Command write_command(Dump& dump) {
 
 }  // namespace
 
+KeyCopier::KeyCopier(Target& target, rdb::Dialect dialect, double max_rate, Progress& progress)
+    : target_(target),
+      dialect_(dialect),
+      huge_rate_(max_rate == 0 ? kHugeKeysRate : std::min(max_rate, kHugeKeysRate)),
+      progress_(progress) {}
+
 void KeyCopier::copy_scanned(Source& source, absl::FunctionRef<Keys(std::size_t)> next) {
   copy(source, next, false);
 }
 
 void KeyCopier::changed(Change change) {
-  const bool replayed = !change.replay.empty();
+  const bool replayed = !change.replay.empty() || change.fields;
   if (!large_.take(change)) {
     changed_.emplace(change.key);
   } else if (replayed) {
@@ -42,10 +52,20 @@ void KeyCopier::changed(Change change) {
   }
 }
 
-void KeyCopier::copy_changed(Source& source) {
-  for (std::string& key : large_.replay(target_)) changed_.insert(std::move(key));
-  Keys keys(changed_.begin(), changed_.end());
-  changed_.clear();
+void KeyCopier::copy_changed(Source& source, Instant since, bool hurry) {
+  for (std::string& key : large_.carry(source, target_)) changed_.insert(std::move(key));
+  Keys keys;
+  for (const std::string& key : std::exchange(changed_, {})) {
+    if (!large_.is_huge(key) && !postpones(key)) {
+      keys.push_back(key);
+    } else if (postponed_.insert(key).second) {
+      turns_.emplace_back(key, since);
+    }
+  }
+  for (bool due = os::now() >= next_turn_; !turns_.empty() && (due || hurry); due = false) {
+    postponed_.erase(keys.emplace_back(std::move(turns_.front().first)));
+    turns_.pop_front();
+  }
   in_doubt_.insert(in_doubt_.end(), keys.begin(), keys.end());
   const auto next = [&](std::size_t count) {
     const auto first = keys.end() - std::min(count, keys.size());
@@ -63,7 +83,7 @@ void KeyCopier::feed_caught_up() {
 void KeyCopier::after_failure() {
   for (std::string& key : std::exchange(in_doubt_, {})) changed_.insert(std::move(key));
   earlier_ = 0;
-  large_.clear();
+  large_.doubt_all();
 }
 
 // The target writes each batch, on another thread, while the next is read.
@@ -97,6 +117,9 @@ std::vector<client::Routed> KeyCopier::commands_for(std::vector<Dump>& dumps, bo
     Command& command = commands.emplace_back(key_slot(dump.key)).command;
     bytes += dump.key.size() + dump.payload.size();
     large_.copied(dump, changed);
+    if (changed && large_.is_huge(dump.key))
+      next_turn_ = os::now() +
+                   Duration(static_cast<std::int64_t>(static_cast<double>(dump.payload.size()) / huge_rate_));
     const bool absent = dump.deadline == Dump::kAbsent || !dump.error.empty();
     command = absent ? Command{"UNLINK", dump.key} : write_command(dump);
   }
@@ -112,7 +135,7 @@ void KeyCopier::note_outcomes(const std::vector<Dump>& dumps, const std::vector<
     if (error.empty()) {
       progress_.keys.clear(key);
     } else {
-      large_.forget(key);
+      large_.doubt(key);
       progress_.keys.add(key, fmt::format("the key {} cannot be carried: {}", shown_name(key), error));
     }
   }

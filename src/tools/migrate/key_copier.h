@@ -3,6 +3,8 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <deque>
+
 #include "tools/migrate/large_keys.h"
 #include "tools/migrate/progress.h"
 
@@ -11,15 +13,18 @@ namespace quorate::migrate {
 // A key's copy must never overtake a later one, so each method finishes all that it begins.
 class KeyCopier {
  public:
-  KeyCopier(Target& target, rdb::Dialect dialect, Progress& progress)
-      : target_(target), dialect_(dialect), progress_(progress) {}
+  KeyCopier(Target& target, rdb::Dialect dialect, double max_rate, Progress& progress);
 
   // Copies what `next` gives, which is asked for about so many keys, until it gives none.
   void copy_scanned(Source& source, absl::FunctionRef<Keys(std::size_t count)> next);
 
   bool wants_replay(std::string_view key) const { return large_.contains(key); }
   void changed(Change change);
-  void copy_changed(Source& source);
+  // A huge key waits for its turn, unless there is a `hurry`. The changes were made after `since`.
+  void copy_changed(Source& source, Instant since, bool hurry);
+  bool postpones(const std::string& key) const { return postponed_.contains(key); }
+  // The target has every change up to then, apart from those that it has not been told of.
+  Instant postponed_since() const { return turns_.empty() ? kNever : turns_.front().second; }
 
   // Redis and Valkey may show a write and then lose it in a failover, and a write to the target may fail. So
   // a key stays in doubt until its copy is done and the feed has passed the moment at which it was read.
@@ -34,9 +39,13 @@ class KeyCopier {
 
   Target& target_;
   const rdb::Dialect dialect_;
+  const double huge_rate_;  // Megabytes a second.
   Progress& progress_;
   LargeKeys large_;
   absl::flat_hash_set<std::string> changed_;
+  absl::flat_hash_set<std::string> postponed_;
+  std::deque<std::pair<std::string, Instant>> turns_;  // The same keys, with since when.
+  Instant next_turn_{};
   Keys in_doubt_;
   std::size_t earlier_ = 0;  // Of those, from before this round.
 };

@@ -9,6 +9,7 @@
 #include "os/clock.h"
 #include "os/interrupt.h"
 #include "tools/admin/sizes.h"
+#include "tools/migrate/cut_over.h"
 #include "tools/migrate/survey.h"
 
 namespace quorate::migrate {
@@ -16,12 +17,22 @@ namespace {
 
 constexpr Duration kLookEvery = 5ms;
 constexpr Duration kReportEvery = 1s;
+// A shorter obstacle, such as a library that is on its way, is not worth a line.
+constexpr Duration kNameObstacleAfter = 2500ms;
+constexpr Duration kTimeToInsist = 3s;
 
 double seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 
+std::vector<SlotSet> slots_by_shard(const Survey& survey) {
+  std::vector<SlotSet> slots;
+  for (const Shard& shard : survey.shards) slots.push_back(shard.slots);
+  return slots;
+}
+
 class Migration {
  public:
-  Migration(Job& job, const Survey& source) : job_(job), keys_(source.keys) {
+  Migration(Job& job, const Survey& source)
+      : job_(job), keys_(source.keys), cut_over_(job, slots_by_shard(source), shards_) {
     for (const Shard& shard : source.shards) {
       ShardProgress& progress = shards_.emplace_back();
       progress.current_as_of = start_;
@@ -29,51 +40,86 @@ class Migration {
         try {
           ShardMigration(job, slots, progress).run();
         } catch (...) {
-          job.order = Order::kStop;
-          progress.ended = true;
+          job.stopping = true;
           throw;
         }
-        progress.ended = true;
       }));
     }
   }
-  ~Migration() { job_.order = Order::kStop; }
+  ~Migration() { job_.stopping = true; }
 
-  void watch() {
-    for (Instant next_report = start_ + kReportEvery; !std::ranges::all_of(shards_, &ShardProgress::ended);) {
+  void run() {
+    for (Instant next_report = start_ + kReportEvery; !job_.stopping;) {
       std::this_thread::sleep_for(kLookEvery);
-      const Phase phase = slowest_phase();
+      if (const int signal = os::take_interrupt(); signal != 0 && cut_over(signal)) return;
+      const Phase phase = cut_over_.slowest_phase();
+      if (job_.mode == Mode::kFollow &&
+          (os::now() >= next_inspection_ || (phase == Phase::kDone && inspected_in_ != phase)))
+        inspect(phase);
       announce(phase);
-      if (Order going = Order::kGoOn; os::interrupted())
-        job_.order.compare_exchange_strong(going, phase == Phase::kDone ? Order::kFinish : Order::kStop);
+      if (job_.mode != Mode::kFollow && phase == Phase::kDone && conclude_copy()) return;
       if (os::now() < next_report) continue;
       next_report = os::now() + kReportEvery;
       report(phase);
       job_.from.watcher()->refresh();
       job_.to.watcher()->refresh();
     }
-    announce(slowest_phase());
     for (std::future<void>& thread : threads_) thread.get();
   }
 
-  void conclude() {
+ private:
+  bool conclude_copy() {
+    const Obstacles obstacles = cut_over_.inspect();
+    if (!cut_over_.stays_complete()) return false;
     name_findings();
-    if (job_.order == Order::kStop) throw std::runtime_error("it was stopped before its end");
-    if (findings() != 0)
-      throw std::runtime_error(fmt::format("the two sides differ in {} keys and libraries", findings()));
-    if (const std::uint64_t writes = job_.progress.late_writes; writes != 0) {
-      throw std::runtime_error(
-          fmt::format("the source was still being written to: {} changes came at the very end", writes));
-    }
-    fmt::print("{}\n", job_.mode == Mode::kFollow ? "The target has every change. Send the clients there now."
-                                                  : "The two sides match.");
+    for (const std::string& obstacle : obstacles) fmt::print("Problem: {}\n", obstacle);
+    if (const std::size_t count = findings() + obstacles.size(); count != 0)
+      throw std::runtime_error(fmt::format("the two sides differ in {} ways", count));
+    fmt::print("The two sides match.\n");
+    return true;
   }
 
- private:
-  Phase slowest_phase() const {
-    Phase slowest = Phase::kDone;
-    for (const ShardProgress& shard : shards_) slowest = std::min(slowest, shard.phase.load());
-    return slowest;
+  // Only a person's Ctrl-C stops the source's writes. A machine that shuts down sends SIGTERM, and a closed
+  // terminal SIGHUP, and neither may take a source out of service.
+  bool cut_over(int signal) {
+    const bool insists = os::now() < refused_at_ + kTimeToInsist;
+    if (job_.mode != Mode::kFollow || signal == SIGHUP)
+      throw std::runtime_error("it was stopped before its end");
+    const Obstacles obstacles = cut_over_.make(signal != SIGINT);
+    if (obstacles.empty()) return announce_success(), true;
+    name_findings();
+    for (const std::string& obstacle : obstacles) fmt::print("No cut-over: {}\n", obstacle);
+    if (signal != SIGINT || insists) throw std::runtime_error("it was stopped before its end");
+    fmt::print("Still following, with the source as it was. To give up, press Ctrl-C again within {} s.\n",
+               to_millis(kTimeToInsist) / 1000);
+    refused_at_ = os::now();
+    ready_ = false;
+    next_inspection_ = {};
+    return false;
+  }
+
+  void announce_success() {
+    fmt::print("The target has every change. Send the clients there now.\n");
+    if (!job_.fences) return;
+    fmt::print("The source refuses writes from now on. To undo that, run: quorate unfence {}\n",
+               job_.from.shards().front().primary.text());
+    for (const std::string& gap : cut_over_.keep_fence()) fmt::print("But {}\n", gap);
+  }
+
+  // A large side is inspected less often.
+  void inspect(Phase phase) {
+    const Instant start = os::now();
+    const std::map<std::string, Instant> earlier = std::exchange(obstacles_, {});
+    for (std::string& obstacle : cut_over_.inspect()) {
+      const auto found = earlier.find(obstacle);
+      const Instant since = found != earlier.end() ? found->second : start;
+      if (since + kNameObstacleAfter > inspected_at_ && since + kNameObstacleAfter <= start)
+        fmt::print("Problem: {}\n", obstacle);
+      obstacles_.emplace(std::move(obstacle), since);
+    }
+    inspected_in_ = phase;
+    inspected_at_ = start;
+    next_inspection_ = start + std::clamp<Duration>(10 * (os::now() - start), kReportEvery, 10s);
   }
 
   std::size_t findings() const { return job_.progress.keys.size() + job_.progress.libraries.size(); }
@@ -95,13 +141,16 @@ class Migration {
                  tools::shown_bytes(progress.bytes_copied), took,
                  static_cast<double>(progress.bytes_copied) / 1e6 / took);
     }
-    const bool ready = phase == Phase::kDone && findings() == 0;
-    if (job_.mode != Mode::kFollow || job_.order != Order::kGoOn || std::exchange(ready_, ready) == ready)
-      return;
-    fmt::print("{}\n",
-               ready ? "Ready for the cut-over: the two sides match. Stop the writes to the source, and then "
-                       "press Ctrl-C here."
-                     : "No longer ready for the cut-over.");
+    const bool ready = phase == Phase::kDone && findings() == 0 && obstacles_.empty();
+    if (job_.mode != Mode::kFollow || std::exchange(ready_, ready) == ready) return;
+    fmt::print(
+        "{}\n",
+        !ready ? "No longer ready for the cut-over."
+        : job_.fences
+            ? "Ready for the cut-over: the two sides match. Ctrl-C here makes the source refuse writes for "
+              "good."
+            : "Ready for the cut-over: the two sides match. Stop the writes to the source for good, and then "
+              "press Ctrl-C here.");
   }
 
   void report(Phase phase) {
@@ -125,7 +174,8 @@ class Migration {
       for (const ShardProgress& shard : shards_) oldest = std::min(oldest, shard.current_as_of.load());
       line += fmt::format(", lag {} ms", to_millis(now - oldest));
     }
-    if (findings() != 0) line += fmt::format(", {} problems", findings());
+    if (const std::size_t count = findings() + obstacles_.size(); count != 0)
+      line += fmt::format(", {} problems", count);
     fmt::print("{}\n", line);
   }
 
@@ -135,7 +185,13 @@ class Migration {
   const std::uint64_t keys_;
   const Instant start_ = os::now();
   std::deque<ShardProgress> shards_;
+  CutOver cut_over_;
   std::vector<std::future<void>> threads_;
+  std::map<std::string, Instant> obstacles_;  // With when each was first seen.
+  Phase inspected_in_ = Phase::kCopying;
+  Instant inspected_at_{};
+  Instant next_inspection_{};
+  Instant refused_at_ = start_ - kTimeToInsist;
   std::set<std::string> named_;
   bool copied_ = false;
   bool ready_ = false;
@@ -145,8 +201,8 @@ class Migration {
 };
 
 void describe(const char* word, const Side& side, const Survey& survey) {
-  fmt::print("{} {} at {}: {} keys in {} {}\n", word, side.product(), side.seed().text(), survey.keys,
-             survey.shards.size(), survey.shards.size() == 1 ? "shard" : "shards");
+  fmt::print("{} {} at {}: {} keys in {} shards\n", word, side.product(), side.seed().text(), survey.keys,
+             survey.shards.size());
 }
 
 }  // namespace
@@ -154,7 +210,8 @@ void describe(const char* word, const Side& side, const Survey& survey) {
 void run(Job& job) {
   if (!job.from.is_quorate() && !job.to.is_quorate())
     throw std::runtime_error("one of the two sides must be Quorate");
-  const Survey source(job.from), target(job.to);
+  const Survey source(job.from, job.from.shards(), kRequestTimeout),
+      target(job.to, job.to.shards(), kRequestTimeout);
   describe("From", job.from, source);
   describe("To", job.to, target);
   if (job.mode != Mode::kCompare) {
@@ -164,8 +221,7 @@ void run(Job& job) {
   os::catch_interrupts();
   Migration migration(job, source);
   try {
-    migration.watch();
-    migration.conclude();
+    migration.run();
   } catch (const std::runtime_error& error) {
     if (job.mode == Mode::kCompare) throw;
     throw std::runtime_error(

@@ -6,7 +6,7 @@
 namespace quorate::migrate {
 
 // Returns if the two sides hold the same, and otherwise throws std::runtime_error. In Mode::kFollow it runs
-// until os::interrupted().
+// until a signal has brought the cut-over.
 void run(Job& job);
 
 }  // namespace quorate::migrate

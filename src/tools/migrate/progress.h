@@ -18,7 +18,6 @@ enum class Phase { kSweeping, kCopying, kComparing, kSeekingStrays, kDone };
 struct ShardProgress {
   std::atomic<Phase> phase = Phase::kCopying;
   std::atomic<Instant> current_as_of{};  // The target has every change that the source had made by then.
-  std::atomic<bool> ended = false;
 };
 
 // The keys and libraries that cannot be carried or that differ, each with why.
@@ -42,7 +41,6 @@ struct Progress {
   std::atomic<std::uint64_t> bytes_copied = 0;
   std::atomic<std::uint64_t> keys_compared = 0;
   std::atomic<std::uint64_t> changes = 0;
-  std::atomic<std::uint64_t> late_writes = 0;  // Made at the source after the end was asked for.
   Findings keys;
   Findings libraries;
 };

@@ -6,7 +6,6 @@
 
 #include "os/clock.h"
 #include "tools/migrate/comparison.h"
-#include "tools/migrate/survey.h"
 
 namespace quorate::migrate {
 namespace {
@@ -17,7 +16,6 @@ constexpr Duration kShortestSlice = 100ms;  // Of a pass over the keys, between 
 constexpr Duration kUnhurriedSlice = 500ms;
 constexpr Duration kComplainEvery = 5s;
 constexpr Duration kRetryAfter = 20ms;
-constexpr Duration kQuiet = 50ms;  // The source must take no write for this long at the end.
 constexpr std::size_t kStrayBatch = 2000;
 
 }  // namespace
@@ -28,9 +26,9 @@ ShardMigration::ShardMigration(Job& job, SlotSet slots, ShardProgress& progress)
 }
 
 void ShardMigration::run() {
-  for (Instant failing_since = kNever, next_complaint{}; job_.order != Order::kStop;) {
+  for (Instant failing_since = kNever, next_complaint{}; !job_.stopping;) {
     try {
-      if (step()) return;
+      step();
       failing_since = kNever;
     } catch (const client::Error& error) {
       failing_since = std::min(failing_since, os::now());
@@ -45,36 +43,18 @@ void ShardMigration::run() {
   }
 }
 
-// A round of changes, and then as long again for the present pass. Returns true at the end.
-bool ShardMigration::step() {
-  const bool finishing = job_.order == Order::kFinish;
+// A round of changes, and then as long again for the present pass.
+void ShardMigration::step() {
   const Instant start = os::now();
   connect();
   catch_up();
   if (progress_.phase != Phase::kDone) {
-    if (finishing) throw std::runtime_error("a shard had to be copied again at the last moment");
     const Duration slice = feed_ || job_.max_rate != 0 ? kShortestSlice : kUnhurriedSlice;
     os::now() < rested_at_ ? std::this_thread::sleep_for(std::min(kShortestRound, rested_at_ - os::now()))
                            : advance(std::max(os::now() - start, slice));
-    return false;
+    return;
   }
-  if (job_.mode == Mode::kFollow && !finishing) {
-    std::this_thread::sleep_for(start + kShortestRound - os::now());
-    return false;
-  }
-  if (finishing) await_quiet();
-  if (progress_.phase != Phase::kDone) return false;
-  check_at_end();
-  return true;
-}
-
-// Looks for the losses that no stream of changes shows.
-void ShardMigration::check_at_end() {
-  source_->confirm_slots();
-  functions_.compare(*source_, target_);
-  if (job_.mode == Mode::kCompare) return;
-  check_nothing_is_dropped(Survey(job_.from, {{source_->client().address(), slots_}}),
-                           Survey(job_.to, target_.shards()));
+  std::this_thread::sleep_for(start + kShortestRound - os::now());
 }
 
 void ShardMigration::connect() {
@@ -147,26 +127,18 @@ void ShardMigration::catch_up() {
   if (job_.mode != Mode::kCompare) {
     if (functions_due_) functions_.copy(*source_, target_);
     functions_due_ = false;
-    copier_.copy_changed(*source_);
+    copier_.copy_changed(*source_, progress_.current_as_of, job_.cutting_over);
     if (target_.may_have_lost_writes())
       start_again("a primary of the target has failed, and may have lost writes");
   }
   for (const auto& [key, how] : std::exchange(suspects_, {}))
     job_.progress.keys.add(key, fmt::format("the key {} {}", shown_name(key), how));
-  progress_.current_as_of = start;
-}
-
-void ShardMigration::await_quiet() {
-  const std::uint64_t before = writes_;
-  std::this_thread::sleep_for(kQuiet);
-  catch_up();
-  job_.progress.late_writes += writes_ - before;
+  progress_.current_as_of = std::min(start, copier_.postponed_since());
 }
 
 void ShardMigration::key_changed(Change change) {
   if (!slots_.contains(key_slot(change.key))) return;
   ++job_.progress.changes;
-  writes_ += !change.removal;
   if (!suspects_.empty()) suspects_.erase(std::string(change.key));
   copier_.changed(std::move(change));
 }
@@ -226,7 +198,8 @@ void ShardMigration::compare(absl::FunctionRef<Keys(std::size_t)> next) {
     const std::int64_t now_ms = os::unix_micros() / 1000;
     for (std::size_t i = 0; i < ours.size(); ++i) {
       std::string how = difference(ours[i], theirs[i], now_ms);
-      if (!how.empty() && !job_.progress.keys.contains(ours[i].key)) suspects_[ours[i].key] = std::move(how);
+      if (!how.empty() && !job_.progress.keys.contains(ours[i].key) && !copier_.postpones(ours[i].key))
+        suspects_[ours[i].key] = std::move(how);
     }
   });
 }

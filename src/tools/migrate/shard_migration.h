@@ -7,7 +7,6 @@
 namespace quorate::migrate {
 
 enum class Mode { kCopy, kFollow, kCompare };
-enum class Order { kGoOn, kFinish, kStop };
 
 struct Job {
   const Side& from;
@@ -15,8 +14,10 @@ struct Job {
   Mode mode;
   Duration patience;     // For a side that fails or refuses.
   double max_rate;       // Megabytes a second that a pass may read from a shard, or 0 for any.
+  bool fences;           // The cut-over makes the source refuse writes.
   rdb::Dialect dialect;  // The target's.
-  std::atomic<Order> order = Order::kGoOn;
+  std::atomic<bool> cutting_over = false;
+  std::atomic<bool> stopping = false;
   Progress progress;
 };
 
@@ -24,19 +25,18 @@ class ShardMigration : ChangeListener {
  public:
   ShardMigration(Job& job, SlotSet slots, ShardProgress& progress);
 
-  // Returns when the shard is done or the job says so. Throws std::runtime_error.
+  // Returns when the job is stopping. Until then a shard that is done watches for a target that loses its
+  // keys. Throws std::runtime_error.
   void run();
 
  private:
-  bool step();
+  void step();
   void connect();
   void close_feed();
   void after_failure();
   void start_again(std::string_view why);
   void enter(Phase phase);
   void catch_up();
-  void await_quiet();
-  void check_at_end();
   void advance(Duration slice);
   void compare(absl::FunctionRef<Keys(std::size_t)> next);
 
@@ -53,14 +53,13 @@ class ShardMigration : ChangeListener {
   Target target_{job_.to, slots_};
   std::unique_ptr<Feed> feed_;
   std::optional<FeedPosition> position_;  // Of a feed that was lost.
-  KeyCopier copier_{target_, job_.dialect, job_.progress};
+  KeyCopier copier_{target_, job_.dialect, job_.max_rate, job_.progress};
   FunctionCopier functions_{job_.progress.libraries};
   bool functions_due_ = true;
   Scan scan_;
   Instant rested_at_{};  // The passes wait until then, to keep to the job's rate.
   // Keys that differed, with how. One that the next round finds changed has been explained.
   absl::flat_hash_map<std::string, std::string> suspects_;
-  std::uint64_t writes_ = 0;
 };
 
 }  // namespace quorate::migrate

@@ -6,37 +6,82 @@
 #include "base/numbers.h"
 #include "base/random.h"
 #include "client/cluster_client.h"
+#include "os/clock.h"
 #include "resp/errors.h"
 
 namespace quorate::migrate {
 namespace {
 
-// After a failover the map's watcher asks the replicas in turn, and finds the one that was promoted.
-client::SlotMap map_of_lone_server(client::Client& client) {
-  const std::vector<resp::Reply> role = client.demand({"ROLE"}).elements;
-  if (role.size() != 3 || role[0].text != "master")
-    throw client::RefusedError(client.address().text() + " is a replica; name its primary");
-  client::SlotMap::Range range{{0, kSlotCount - 1}, client.address()};
-  for (const resp::Reply& replica : role[2].elements) {
-    // A migration's own feed has no port.
-    if (const auto port = parse_decimal<std::uint16_t>(replica.elements.at(1).text); port.value_or(0) != 0)
-      range.replicas.push_back({replica.elements[0].text, *port});
-  }
-  return {{std::move(range)}};
+std::optional<Address> address_from(const std::string& host, std::string_view port) {
+  const std::uint16_t number = parse_decimal<std::uint16_t>(port).value_or(0);
+  return number == 0 ? std::nullopt : std::optional(Address{host, number});
 }
 
-// CLUSTER SLOTS leaves out a replica that has yet to get a write, and that one may be promoted.
-std::vector<Address> nodes_of_cluster(client::Client& client) {
-  std::vector<Address> nodes{client.address()};
+}  // namespace
+
+Role::Role(client::Client& client) {
+  const std::vector<resp::Reply> role = client.demand({"ROLE"}).elements;
+  if (role.size() < 3)
+    throw client::RefusedError(client.address().text() + " holds no data; name the primary", true);
+  if (role[0].text != "master") {
+    primary = {role[1].text, static_cast<std::uint16_t>(role[2].integer)};
+    return;
+  }
+  for (const resp::Reply& replica : role[2].elements) {
+    if (const auto address = address_from(replica.elements.at(0).text, replica.elements.at(1).text))
+      replicas.push_back(*address);
+  }
+}
+
+std::vector<ClusterNode> nodes_of_cluster(client::Client& client) {
+  constexpr std::size_t kFirstSlotWord = 8;
+  std::vector<ClusterNode> nodes;
   const std::string lines = client.demand({"CLUSTER", "NODES"}).text;
   for (const absl::string_view line : absl::StrSplit(lines, '\n')) {
-    const std::vector<std::string> words = absl::StrSplit(line, absl::ByAnyChar(" @"));
-    if (const auto node = words.size() > 1 ? Address::parse(words[1]) : std::nullopt) nodes.push_back(*node);
+    const std::vector<std::string> words = absl::StrSplit(line, ' ', absl::SkipWhitespace());
+    if (words.size() < kFirstSlotWord) continue;
+    const std::set<std::string> flags = absl::StrSplit(words[2], ',');
+    const bool self = flags.contains("myself");
+    const auto address = self ? client.address() : Address::parse(words[1].substr(0, words[1].find('@')));
+    if (!address || address->port == 0 || flags.contains("handshake")) continue;
+    const bool failed = flags.contains("fail") || flags.contains("fail?") || words[7] != "connected";
+    // An open move is listed after the slots, as [slot->-node] or [slot-<-node].
+    nodes.push_back({*address, self, failed, words.size() > kFirstSlotWord, words.back().starts_with('[')});
   }
   return nodes;
 }
 
-}  // namespace
+void KnownServers::add(const std::vector<Address>& servers) {
+  const std::lock_guard lock(mutex_);
+  servers_.insert(servers.begin(), servers.end());
+}
+
+std::vector<Address> KnownServers::all() const {
+  const std::lock_guard lock(mutex_);
+  return {servers_.begin(), servers_.end()};
+}
+
+// Its sixth and seventh fields are where that sentinel takes the primary to be.
+void KnownServers::sentinel_said(std::string_view message) {
+  const std::vector<std::string> fields = absl::StrSplit(std::string(message), ',');
+  const std::optional<Address> primary =
+      fields.size() == 8 ? address_from(fields[5], fields[6]) : std::nullopt;
+  if (!primary) return;
+  add({*primary});
+  sentinel_heard_at_ = os::now();
+}
+
+std::uint64_t number_in(std::string_view text) { return parse_decimal<std::uint64_t>(text).value_or(0); }
+
+std::map<std::string, std::string> settings_of(client::Client& client,
+                                               const std::vector<std::string>& names) {
+  Command request{"CONFIG", "GET"};
+  request.insert(request.end(), names.begin(), names.end());
+  const std::vector<resp::Reply> pairs = client.call(request).elements;
+  std::map<std::string, std::string> settings;
+  for (std::size_t i = 0; i + 1 < pairs.size(); i += 2) settings[pairs[i].text] = pairs[i + 1].text;
+  return settings;
+}
 
 std::map<std::string, std::string> info(client::Client& client, const std::string& section) {
   std::map<std::string, std::string> fields;
@@ -64,9 +109,30 @@ Side::Side(const Address& seed, client::Access access) : seed_(seed), access_(st
     throw std::runtime_error(fmt::format("{} runs {}; it takes Redis 7.0 or later", seed.text(), product_));
   clustered_ = info(client, "cluster")["cluster_enabled"] == "1";
   if (is_quorate()) client::SlotMap::fetch_owners(client).require_primaries(SlotSet::all());
-  watcher_ =
-      std::make_shared<client::MapWatcher>(clustered_ ? nodes_of_cluster(client) : std::vector{seed}, access_,
-                                           clustered_ ? client::SlotMap::fetch : map_of_lone_server);
+  known_.add({seed});
+  if (clustered_) {
+    // CLUSTER SLOTS leaves out a replica that has yet to get a write, and that one may be promoted.
+    std::vector<Address> seeds{seed};
+    for (const ClusterNode& node : nodes_of_cluster(client)) seeds.push_back(node.address);
+    known_.add(seeds);
+    watcher_ = std::make_shared<client::MapWatcher>(seeds, access_);
+    return;
+  }
+  if (Role(client).primary) throw client::RefusedError(seed.text() + " is a replica; name its primary");
+  watcher_ = std::make_shared<client::MapWatcher>(
+      std::vector{seed}, access_, [this](client::Client& asked) { return map_of_lone_server(asked); });
+}
+
+// The watcher asks the primary, and the other servers in turn if that fails. A primary that has been made a
+// replica names its successor.
+client::SlotMap Side::map_of_lone_server(client::Client& client) {
+  const Role role(client);
+  if (role.primary && client.address() != lone_primary_)
+    throw client::RefusedError(client.address().text() + " is a replica");
+  lone_primary_ = role.primary.value_or(client.address());
+  known_.add({lone_primary_});
+  known_.add(role.replicas);
+  return {{{{0, kSlotCount - 1}, lone_primary_, known_.all()}}};
 }
 
 rdb::Dialect Side::find_dialect() const {

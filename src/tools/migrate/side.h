@@ -3,6 +3,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 
 #include "client/map_watcher.h"
 #include "rdb/payload.h"
@@ -14,9 +15,56 @@ using Shard = client::SlotMap::Shard;
 
 // For one request, which may carry a large value.
 inline constexpr Duration kRequestTimeout = 20s;
+// For the small questions that decide whether the cut-over may go ahead.
+inline constexpr Duration kInspectionTimeout = 3s;
+// A fence adds this to a server's min-replicas-to-write.
+inline constexpr std::uint64_t kFenceReplicas = 1'000'000;
+inline constexpr std::string_view kSentinelChannel = "__sentinel__:hello";
+
+// Reasons why the cut-over would fail now.
+using Obstacles = std::vector<std::string>;
 
 // The fields of one section of INFO.
 std::map<std::string, std::string> info(client::Client& client, const std::string& section);
+// Those of the settings that the server has and will show.
+std::map<std::string, std::string> settings_of(client::Client& client, const std::vector<std::string>& names);
+// Zero for text that is none.
+std::uint64_t number_in(std::string_view text);
+
+// What ROLE says. A migration's own feed is not among the replicas.
+struct Role {
+  explicit Role(client::Client& client);
+
+  std::optional<Address> primary;  // Of a replica.
+  std::vector<Address> replicas;
+};
+
+// A line of CLUSTER NODES.
+struct ClusterNode {
+  Address address;
+  bool self;
+  bool failed;
+  bool has_slots;
+  bool moves_slots;
+};
+std::vector<ClusterNode> nodes_of_cluster(client::Client& client);
+
+// The servers that a Redis or Valkey side has been seen to have. None is forgotten, since a replica that its
+// primary no longer lists may have been promoted.
+class KnownServers {
+ public:
+  void add(const std::vector<Address>& servers);
+  std::vector<Address> all() const;
+  void sentinel_said(std::string_view message);
+  Instant sentinel_heard_at() const { return sentinel_heard_at_; }
+
+  std::atomic<bool> unwatched = false;  // No sentinel was connected to the primary at the last look.
+
+ private:
+  mutable std::mutex mutex_;
+  std::set<Address> servers_;
+  std::atomic<Instant> sentinel_heard_at_ = Instant::min();
+};
 
 class Side {
  public:
@@ -36,16 +84,21 @@ class Side {
   // A server that is in no cluster counts as one shard with every slot.
   const std::shared_ptr<client::MapWatcher>& watcher() const { return watcher_; }
   std::vector<Shard> shards() const { return watcher_->map()->shards(); }
+  KnownServers& known() const { return known_; }
 
   // The request for a key's value, in this dialect if the server can choose.
   Command dump(const std::string& key, rdb::Dialect dialect) const;
 
  private:
+  client::SlotMap map_of_lone_server(client::Client& client);
+
   Address seed_;
   client::Access access_;
   std::string product_;
   unsigned rdb_version_ = 0;
   bool clustered_ = false;
+  mutable KnownServers known_;
+  Address lone_primary_ = seed_;  // The watcher's thread has it.
   std::shared_ptr<client::MapWatcher> watcher_;
 };
 

@@ -1,6 +1,5 @@
 #include "tools/migrate/source.h"
 
-#include <absl/strings/match.h>
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -8,8 +7,7 @@
 namespace quorate::migrate {
 namespace {
 
-constexpr std::string_view kWhich = "the source";
-constexpr std::string_view kNoMoves = "Slots must not move on the source during a migration";
+constexpr std::string_view kSource = "the source";
 constexpr std::size_t kMaxBatchKeys = 4000;
 constexpr std::size_t kMaxKeysPerGet = 16;
 // A batch may turn out far larger than the last. It is then passed on in parts.
@@ -53,20 +51,6 @@ void Source::check_map() {
   const auto before = std::exchange(map_, side_.watcher()->map());
   if (before != map_ && primary() != client_.address())
     throw client::RefusedError(client_.address().text() + " is no longer a primary");
-}
-
-void Source::confirm_slots() {
-  if (!side_.clustered()) return;
-  // A node of Redis or Valkey lists an open move on its own line, as [slot->-node] or [slot-<-node].
-  const std::string nodes = side_.is_quorate() ? "" : client_.demand({"CLUSTER", "NODES"}).text;
-  const bool moving = absl::StrContains(nodes, "->-") || absl::StrContains(nodes, "-<-");
-  const client::SlotMap map =
-      side_.is_quorate() ? client::SlotMap::fetch_owners(client_) : client::SlotMap::fetch(client_);
-  map.require_primaries(slots_);
-  const std::vector<Shard> shards = map.shards();
-  if (moving || std::ranges::count(shards, slots_, &Shard::slots) == 0)
-    throw std::runtime_error(
-        fmt::format("the slots of {} have changed. {}", client_.address().text(), kNoMoves));
 }
 
 std::uint64_t Source::offset() { return offset_in(client_.demand({"ROLE"})); }
@@ -160,7 +144,7 @@ Keys Source::collect(Batch batch, absl::FunctionRef<void(std::vector<Dump>)> tak
 std::optional<Dump> Source::receive_string(Wanted& wanted) {
   if (!wanted.shares_get) {
     resp::Reply all = reader_.receive();
-    check_server(all, kWhich);
+    check_server(all, kSource);
     strings_ = std::move(all.elements);
     std::ranges::reverse(strings_);
   }
@@ -174,19 +158,48 @@ std::optional<Dump> Source::receive_string(Wanted& wanted) {
     value.strings.push_back(string.text);
     string.text = rdb::write_payload(value, {});
   }
-  return Dump(std::move(wanted.key), std::move(string), deadline, kWhich);
+  return Dump(std::move(wanted.key), std::move(string), deadline, kSource);
 }
 
 Dump Source::receive(Wanted& wanted) {
   resp::Reply first = reader_.receive();
   if (wanted.way == Way::kDump)
-    return Dump(std::move(wanted.key), std::move(first), reader_.receive(), kWhich);
-  for (int queued = 0; queued < 3; ++queued) check_server(reader_.receive(), kWhich);
+    return Dump(std::move(wanted.key), std::move(first), reader_.receive(), kSource);
+  for (int queued = 0; queued < 3; ++queued) check_server(reader_.receive(), kSource);
   resp::Reply all = reader_.receive();
   if (all.elements.size() != 3) throw client::RefusedError("the source: " + all.describe());
-  Dump dump(std::move(wanted.key), std::move(all.elements[0]), all.elements[1], kWhich);
+  Dump dump(std::move(wanted.key), std::move(all.elements[0]), all.elements[1], kSource);
   dump.offset = offset_in(all.elements[2]);
   return dump;
+}
+
+void Source::read_fields(std::vector<HashPart>& parts) {
+  const bool fields_expire = side_.rdb_version() >= rdb::kRedis74;
+  for (const HashPart& part : parts) {
+    for (const HashPart::Field& field : part.fields) {
+      client_.queue({"HGET", part.key, field.name});
+      if (fields_expire) client_.queue({"HPEXPIRETIME", part.key, "FIELDS", "1", field.name});
+    }
+    client_.queue({"PEXPIRETIME", part.key});
+  }
+  for (HashPart& part : parts) {
+    bool refused = false;
+    const auto receive = [&] {
+      resp::Reply reply = client_.receive();
+      check_server(reply, kSource);
+      refused |= reply.is_error();
+      return reply;
+    };
+    for (HashPart::Field& field : part.fields) {
+      resp::Reply value = receive();
+      const std::vector<resp::Reply> deadlines =
+          fields_expire ? receive().elements : std::vector<resp::Reply>();
+      if (!deadlines.empty()) field.deadline = deadlines[0].integer;
+      if (!value.is_null() && field.deadline != Dump::kAbsent) field.value = std::move(value.text);
+    }
+    const std::int64_t deadline = receive().integer;
+    if (!refused) part.deadline = deadline;
+  }
 }
 
 Keys Source::absent(Keys keys) {
@@ -194,7 +207,7 @@ Keys Source::absent(Keys keys) {
   Keys missing;
   for (std::string& key : keys) {
     const resp::Reply reply = client_.receive();
-    check_server(reply, kWhich);
+    check_server(reply, kSource);
     if (reply.integer == 0) missing.push_back(std::move(key));
   }
   return missing;

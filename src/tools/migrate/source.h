@@ -11,6 +11,8 @@ namespace quorate::migrate {
 
 using Keys = std::vector<std::string>;
 
+inline constexpr std::string_view kNoMoves = "Slots must not move on the source during a migration";
+
 // A key as one side has it.
 struct Dump {
   static constexpr std::int64_t kPermanent = -1;
@@ -24,6 +26,19 @@ struct Dump {
   std::int64_t deadline;
   std::string error;                    // Why the server would not give the value.
   std::optional<std::uint64_t> offset;  // Where the shard's stream stood, if that was asked for.
+};
+
+// Some fields of a hash.
+struct HashPart {
+  struct Field {
+    std::string name;
+    std::optional<std::string> value;
+    std::int64_t deadline = Dump::kPermanent;
+  };
+
+  std::string key;
+  std::vector<Field> fields;
+  std::int64_t deadline = Dump::kAbsent;  // Also if the key is no hash.
 };
 
 // A pass over one server's keys.
@@ -46,9 +61,6 @@ class Source {
   client::Client& client() { return client_; }  // It may be used during read().
   // Throws unless the map still gives this node exactly the shard's slots.
   void check_map();
-  // The same by the node's own word, since the map may be a second old. It throws std::runtime_error if
-  // slots have moved or are moving, since their new writes are in no stream that is being read.
-  void confirm_slots();
   std::uint64_t offset();  // The end of the shard's stream.
 
   // Reads what `next` gives, which is asked for about so many keys, until it gives none. The source is kept
@@ -58,6 +70,8 @@ class Source {
             absl::FunctionRef<void(std::vector<Dump>)> take);
   std::uint64_t bytes_read() const { return bytes_read_; }
   Keys absent(Keys keys);
+  // Fills in all but the names.
+  void read_fields(std::vector<HashPart>& parts);
 
  private:
   enum class Way { kDump, kDumpWithOffset, kGet };

@@ -1,35 +1,62 @@
 #include "tools/migrate/survey.h"
 
+#include <absl/strings/str_replace.h>
 #include <fmt/core.h>
 
-#include "base/numbers.h"
 #include "client/fan_out.h"
 #include "tools/admin/sizes.h"
 
 namespace quorate::migrate {
 namespace {
 
-std::uint64_t number(const std::string& text) { return parse_decimal<std::uint64_t>(text).value_or(0); }
+// By the node's own word, since a map may be a second old. New writes to a slot that is moving are in no
+// stream that is being read.
+bool keeps_slots(const Side& side, client::Client& primary, const SlotSet& slots) {
+  if (!side.clustered()) return true;
+  if (!side.is_quorate() && std::ranges::any_of(nodes_of_cluster(primary), &ClusterNode::moves_slots))
+    return false;
+  const client::SlotMap map =
+      side.is_quorate() ? client::SlotMap::fetch_owners(primary) : client::SlotMap::fetch(primary);
+  map.require_primaries(slots);
+  return std::ranges::count(map.shards(), slots, &Shard::slots) > 0;
+}
+
+// The letters that `wanted` has and `given` lacks. Without K or E nothing is sent.
+std::string missing_notifications(std::string wanted, std::string given) {
+  if (wanted.find_first_of("KE") == std::string::npos) return "";
+  for (std::string* letters : {&wanted, &given}) absl::StrReplaceAll({{"A", "g$lshzxet"}}, letters);
+  std::erase_if(wanted, [&](char letter) { return given.find(letter) != std::string::npos; });
+  return wanted;
+}
 
 }  // namespace
 
-Survey::Survey(const Side& side, std::vector<Shard> some) : shards(std::move(some)) {
+Survey::Survey(const Side& side, std::vector<Shard> some, Duration timeout)
+    : shards(std::move(some)), libraries_by_shard(shards.size()) {
   std::mutex mutex;
   client::fan_out(shards.size(), [&](std::size_t index) {
-    client::Client primary = side.connect(shards[index].primary);
+    client::Client primary(shards[index].primary, side.access(), timeout);
     const std::int64_t count = primary.demand({"DBSIZE"}).integer;
     auto memory = info(primary, "memory");
     const auto databases = info(primary, "keyspace");
-    const Libraries own = libraries_of(primary);
+    auto settings = settings_of(primary, {"notify-keyspace-events", "min-replicas-to-write", "read-only"});
+    const bool same_slots = keeps_slots(side, primary, shards[index].slots);
+    const Libraries& own = libraries_by_shard[index] = libraries_of(primary);
 
     const std::lock_guard lock(mutex);
     keys += count;
-    used_memory += number(memory["used_memory"]);
-    const std::uint64_t limit = number(memory["maxmemory"]);
+    used_memory += number_in(memory["used_memory"]);
+    const std::uint64_t limit = number_in(memory["maxmemory"]);
     maxmemory = maxmemory && limit != 0 ? std::optional(*maxmemory + limit) : std::nullopt;
     if (limit != 0 && memory["maxmemory_policy"] != "noeviction")
       eviction_policy = memory["maxmemory_policy"];
-    scripts += number(memory["number_of_cached_scripts"]);
+    scripts += number_in(memory["number_of_cached_scripts"]);
+    for (const char letter : settings["notify-keyspace-events"]) {
+      if (notifications.find(letter) == std::string::npos) notifications += letter;
+    }
+    fenced |=
+        settings["read-only"] == "yes" || number_in(settings["min-replicas-to-write"]) >= kFenceReplicas;
+    if (!same_slots) with_other_slots = primary.address();
     for (const auto& [name, counts] : databases) {
       if (name.starts_with("db") && name != "db0") other_database = name;
     }
@@ -39,17 +66,74 @@ Survey::Survey(const Side& side, std::vector<Shard> some) : shards(std::move(som
   });
 }
 
-void check_nothing_is_dropped(const Survey& from, const Survey& to) {
+std::uint64_t writes_run(const Side& side) {
+  const std::vector<Shard> shards = side.shards();
+  std::atomic<std::uint64_t> writes = 0;
+  client::fan_out(shards.size(), [&](std::size_t index) {
+    constexpr std::string_view kName = "cmdstat_", kCalls = "calls=";
+    client::Client primary(shards[index].primary, side.access(), kInspectionTimeout);
+    Command about{"COMMAND", "INFO"};
+    std::vector<std::uint64_t> calls;
+    for (const auto& [field, counts] : info(primary, "commandstats")) {
+      if (!field.starts_with(kName)) continue;
+      about.push_back(field.substr(kName.size()));
+      calls.push_back(number_in(counts.substr(kCalls.size(), counts.find(',') - kCalls.size())));
+    }
+    const std::vector<resp::Reply> commands = primary.demand(about).elements;
+    for (std::size_t i = 0; i < calls.size(); ++i) {
+      const std::vector<resp::Reply>& command = commands.at(i).elements;
+      if (command.size() > 2 && std::ranges::count(command[2].elements, "write", &resp::Reply::text) > 0)
+        writes += calls[i];
+    }
+  });
+  return writes;
+}
+
+Obstacles unseen_losses(const Survey& from, const Survey& to) {
+  Obstacles found;
+  if (from.with_other_slots)
+    found.push_back(fmt::format("the slots of {} are changing. {}", from.with_other_slots->text(), kNoMoves));
   if (!from.other_database.empty()) {
-    throw std::runtime_error(
+    found.push_back(
         fmt::format("the source has keys in {}, and only database 0 can be carried", from.other_database));
   }
   if (!to.eviction_policy.empty()) {
-    throw std::runtime_error(
+    found.push_back(
         fmt::format("the target may evict keys, since its maxmemory-policy is {}. Turn eviction off until "
                     "the migration has ended",
                     to.eviction_policy));
   }
+  if (to.fenced) found.push_back("the target refuses writes. Run quorate unfence on it");
+  return found;
+}
+
+Obstacles differing_libraries(const Survey& from, const Survey& to) {
+  Obstacles found;
+  for (std::size_t theirs = 0; theirs < to.shards.size(); ++theirs) {
+    const Libraries& present = to.libraries_by_shard[theirs];
+    for (std::size_t ours = 0; ours < from.shards.size(); ++ours) {
+      if ((from.shards[ours].slots & to.shards[theirs].slots).empty()) continue;
+      for (const auto& [name, code] : from.libraries_by_shard[ours]) {
+        if (const auto copy = present.find(name); copy == present.end() || copy->second != code)
+          found.push_back(fmt::format("the library {} differs at {}", shown_name(name),
+                                      to.shards[theirs].primary.text()));
+      }
+    }
+  }
+  return found;
+}
+
+Obstacles unseen_differences(const Survey& from, const Survey& to) {
+  Obstacles found;
+  for (const auto& [side, survey] : {std::pair{"source", &from}, {"target", &to}}) {
+    if (!survey->other_database.empty())
+      found.push_back(fmt::format("the {} has keys in {}", side, survey->other_database));
+  }
+  for (const auto& [name, code] : to.libraries) {
+    if (!from.libraries.contains(name))
+      found.push_back(fmt::format("only the target has the library {}", shown_name(name)));
+  }
+  return found;
 }
 
 std::vector<std::string> check_before_copy(const Survey& from, const Survey& to) {
@@ -60,7 +144,8 @@ std::vector<std::string> check_before_copy(const Survey& from, const Survey& to)
   if (to.keys != 0)
     throw std::runtime_error(
         fmt::format("the target holds {} keys, and must be empty. Nothing was changed", to.keys));
-  check_nothing_is_dropped(from, to);
+  if (const Obstacles losses = unseen_losses(from, to); !losses.empty())
+    throw std::runtime_error(losses.front());
   if (!from.disputed_library.empty()) {
     throw std::runtime_error(
         fmt::format("the source's shards have different versions of the library {}; load one on all",
@@ -80,6 +165,19 @@ std::vector<std::string> check_before_copy(const Survey& from, const Survey& to)
   if (to.maxmemory && from.used_memory > *to.maxmemory) {
     warnings.push_back(fmt::format("The source uses {} and the target allows {}, so the data may not fit.",
                                    tools::shown_bytes(from.used_memory), tools::shown_bytes(*to.maxmemory)));
+  }
+  if (const std::string letters = missing_notifications(from.notifications, to.notifications);
+      !letters.empty()) {
+    warnings.push_back(
+        fmt::format("The source sends keyspace notifications that the target does not. If clients listen to "
+                    "them, set the target's notify-keyspace-events to {} before the cut-over.",
+                    from.notifications));
+  }
+  if (!from.eviction_policy.empty()) {
+    warnings.push_back(
+        fmt::format("The source evicts keys when it is full ({}), and the target refuses writes instead. To "
+                    "evict there too, set its evictable-keys or maxmemory-policy after the cut-over.",
+                    from.eviction_policy));
   }
   return warnings;
 }

@@ -1,4 +1,4 @@
-// Looks at both sides before anything is copied, and again at the end.
+// Looks at both sides before anything is copied, and again and again until the end.
 #pragma once
 
 #include "tools/migrate/functions.h"
@@ -7,8 +7,7 @@ namespace quorate::migrate {
 
 // What a side's primaries hold, in all.
 struct Survey {
-  explicit Survey(const Side& side) : Survey(side, side.shards()) {}
-  Survey(const Side& side, std::vector<Shard> some);
+  Survey(const Side& side, std::vector<Shard> shards, Duration timeout);
 
   std::vector<Shard> shards;
   std::uint64_t keys = 0;
@@ -17,13 +16,23 @@ struct Survey {
   std::uint64_t scripts = 0;
   std::string other_database;   // One that holds keys, as "db3".
   std::string eviction_policy;  // That of a shard which may evict keys, if any may.
+  std::string notifications;    // The letters of notify-keyspace-events that any shard has.
+  bool fenced = false;
+  std::optional<Address> with_other_slots;  // A primary that says it has others, or is moving some.
+  std::vector<Libraries> libraries_by_shard;
   Libraries libraries;
   std::string disputed_library;  // One of which two shards have different versions.
 };
 
+// How many commands that may write its primaries have run. In a stream, a deletion looks like an expiry.
+std::uint64_t writes_run(const Side& side);
+
 // Throws std::runtime_error for what would make the copy wrong, and returns warnings about the rest.
 std::vector<std::string> check_before_copy(const Survey& from, const Survey& to);
-// The part of that which must still hold at the end.
-void check_nothing_is_dropped(const Survey& from, const Survey& to);
+// The losses that no stream of changes shows.
+Obstacles unseen_losses(const Survey& from, const Survey& to);
+// What a comparison of database 0, and of the source's libraries, passes over.
+Obstacles unseen_differences(const Survey& from, const Survey& to);
+Obstacles differing_libraries(const Survey& from, const Survey& to);
 
 }  // namespace quorate::migrate

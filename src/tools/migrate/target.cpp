@@ -5,7 +5,7 @@
 namespace quorate::migrate {
 namespace {
 
-constexpr std::string_view kWhich = "the target";
+constexpr std::string_view kTarget = "the target";
 
 Slot first_slot(const Shard& shard) { return shard.slots.ranges().front().first; }
 
@@ -35,7 +35,7 @@ auto Target::guarded(Work work) {
 std::vector<resp::Reply> Target::run(const std::vector<client::Routed>& commands) {
   return guarded([&] {
     std::vector<resp::Reply> replies = client_->pipeline(commands);
-    for (const resp::Reply& reply : replies) check_server(reply, kWhich);
+    for (const resp::Reply& reply : replies) check_server(reply, kTarget);
     return replies;
   });
 }
@@ -65,7 +65,7 @@ std::vector<Dump> Target::read(const std::vector<Dump>& wanted) {
   std::vector<resp::Reply> replies = run(commands);
   std::vector<Dump> dumps;
   for (std::size_t i = 0; i < wanted.size(); ++i)
-    dumps.emplace_back(wanted[i].key, std::move(replies[2 * i]), replies[2 * i + 1], kWhich);
+    dumps.emplace_back(wanted[i].key, std::move(replies[2 * i]), replies[2 * i + 1], kTarget);
   return dumps;
 }
 

@@ -1,0 +1,118 @@
+#include "tools/migrate/cut_over.h"
+
+#include <fmt/core.h>
+
+#include "os/clock.h"
+#include "tools/migrate/survey.h"
+
+namespace quorate::migrate {
+namespace {
+
+constexpr Duration kLongestLastRound = 10s;  // The source refuses writes meanwhile.
+constexpr Duration kQuiet = 50ms;
+
+void append(Obstacles& all, const Obstacles& more) { all.insert(all.end(), more.begin(), more.end()); }
+
+// An error while looking is an obstacle like any other.
+Obstacles or_error(std::string_view what, absl::FunctionRef<Obstacles()> look) try {
+  return look();
+} catch (const std::runtime_error& error) {
+  return {fmt::format("{}: {}", what, error.what())};
+}
+
+}  // namespace
+
+Phase CutOver::slowest_phase() const {
+  Phase slowest = Phase::kDone;
+  for (const ShardProgress& shard : shards_) slowest = std::min(slowest, shard.phase.load());
+  return slowest;
+}
+
+Obstacles CutOver::inspect_sides() {
+  return or_error("a side cannot be inspected", [&] {
+    const std::vector<Shard> sources = job_.from.shards();
+    if (!std::ranges::equal(sources, slots_, {}, &Shard::slots))
+      return Obstacles{fmt::format("the source's shards have changed. {}", kNoMoves)};
+    const Survey from(job_.from, sources, kInspectionTimeout),
+        to(job_.to, job_.to.shards(), kInspectionTimeout);
+    Obstacles found = job_.mode == Mode::kCompare ? unseen_differences(from, to) : unseen_losses(from, to);
+    // One that cannot be carried has been named, with the reason.
+    if (slowest_phase() == Phase::kDone && job_.progress.libraries.size() == 0)
+      append(found, differing_libraries(from, to));
+    const bool inward = !job_.from.is_quorate();
+    const Side& other = inward ? job_.from : job_.to;
+    if (job_.mode == Mode::kCompare || other.is_quorate() || (inward && job_.mode != Mode::kFollow))
+      return found;
+    append(found, sentinel_obstacles(other, /*followed=*/inward));
+    other_side_.look();
+    append(found, other_side_.obstacles((inward ? from : to).shards.size()));
+    if (!inward) append(found, other_side_.await_replicas());
+    return found;
+  });
+}
+
+Obstacles CutOver::inspect() {
+  Obstacles found = inspect_sides();
+  if (job_.mode == Mode::kFollow && job_.fences) {
+    append(found, or_error("the source cannot be made to refuse writes (see --no-fence)",
+                           [&] { return fence_->check(), Obstacles(); }));
+  }
+  return found;
+}
+
+bool CutOver::stays_complete() {
+  const Instant start = os::now();
+  const auto current = [&](const ShardProgress& shard) { return shard.current_as_of.load() >= start; };
+  for (;; std::this_thread::sleep_for(1ms)) {
+    const bool all_current = std::ranges::all_of(shards_, current);
+    if (slowest_phase() != Phase::kDone || job_.stopping) return false;
+    if (all_current || os::now() > start + kLongestLastRound) return all_current;
+  }
+}
+
+Obstacles CutOver::await_round() {
+  if (!stays_complete())
+    return {slowest_phase() != Phase::kDone ? "the copy is not complete"
+                                            : "a shard's last changes did not arrive"};
+  if (job_.progress.keys.size() + job_.progress.libraries.size() != 0)
+    return {"some keys or libraries differ, or cannot be carried"};
+  return {};
+}
+
+Obstacles CutOver::await_quiet() {
+  const std::uint64_t before = writes_run(job_.from);
+  std::this_thread::sleep_for(kQuiet);
+  Obstacles found = await_round();
+  if (writes_run(job_.from) != before) found.emplace_back("the source is still being written to");
+  return found;
+}
+
+// A shard's round shows that the server that it reads is still a primary, and the inspection that no other
+// is. So a round must come last.
+Obstacles CutOver::carry_last_changes() {
+  if (job_.fences) fence_->raise();
+  Obstacles found = await_round();
+  if (found.empty()) found = inspect_sides();
+  if (found.empty()) found = job_.fences ? await_round() : await_quiet();
+  return found;
+}
+
+Obstacles CutOver::make(bool only_if_quiet) {
+  // Whatever can fail does so here, before the source's clients notice anything.
+  Obstacles found = inspect();
+  job_.cutting_over = found.empty();
+  if (found.empty()) found = await_round();
+  if (found.empty() && only_if_quiet)
+    found = or_error("the source cannot be inspected", [&] { return await_quiet(); });
+  if (found.empty()) {
+    found = or_error("the source could not be made to refuse writes", [&] { return carry_last_changes(); });
+    if (!found.empty() && job_.fences) {
+      append(found, or_error("part of the source may still refuse writes; run quorate unfence on it",
+                             [&] { return fence_->lower(), Obstacles(); }));
+    }
+  }
+  job_.cutting_over = false;
+  return found;
+}
+
+}  // namespace quorate::migrate

@@ -1,0 +1,44 @@
+// The end of a migration: what stands in its way, and the steps that make it.
+#pragma once
+
+#include <deque>
+
+#include "tools/migrate/fence.h"
+#include "tools/migrate/servers.h"
+#include "tools/migrate/shard_migration.h"
+
+namespace quorate::migrate {
+
+// For the thread that talks to the user.
+class CutOver {
+ public:
+  // `slots` are those of the source's shards when the migration began.
+  CutOver(Job& job, std::vector<SlotSet> slots, const std::deque<ShardProgress>& shards)
+      : job_(job), slots_(std::move(slots)), shards_(shards) {}
+
+  Phase slowest_phase() const;
+  // Waits for a round of every shard, and says whether the target then has all that the source had at the
+  // call.
+  bool stays_complete();
+  // Looks at both sides for all that could fail the cut-over, apart from the job's findings.
+  Obstacles inspect();
+  // With none returned, the target has every change, and the source takes no more. Otherwise the source is as
+  // it was. With `only_if_quiet` it gives up if the source still takes writes.
+  Obstacles make(bool only_if_quiet);
+  // After that has succeeded: where the fence may not last.
+  std::vector<std::string> keep_fence() { return fence_->keep(); }
+
+ private:
+  Obstacles inspect_sides();
+  Obstacles await_round();
+  Obstacles await_quiet();
+  Obstacles carry_last_changes();
+
+  Job& job_;
+  const std::vector<SlotSet> slots_;
+  const std::deque<ShardProgress>& shards_;
+  Servers other_side_{job_.from.is_quorate() ? job_.to : job_.from};
+  const std::unique_ptr<Fence> fence_ = Fence::around(job_.from);
+};
+
+}  // namespace quorate::migrate

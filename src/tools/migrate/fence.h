@@ -1,0 +1,25 @@
+// Makes a side refuse writes, at its replicas too, so that a failover does not end that. Reads go on.
+#pragma once
+
+#include "tools/migrate/side.h"
+
+namespace quorate::migrate {
+
+// Its methods throw std::runtime_error if some server that is up did not do as asked.
+class Fence {
+ public:
+  static std::unique_ptr<Fence> around(const Side& side);
+  virtual ~Fence() = default;
+
+  // Finds out whether raise() would work, and changes nothing.
+  virtual void check() = 0;
+  virtual void raise() = 0;
+  // Takes back what raise() did, also if that failed.
+  virtual void lower() = 0;
+  // Makes a raised fence outlast restarts, and says where it could not.
+  virtual std::vector<std::string> keep() = 0;
+  // Ends a fence that an earlier run has left.
+  virtual void remove() = 0;
+};
+
+}  // namespace quorate::migrate
