@@ -1,5 +1,6 @@
 """Redis and Valkey servers, to compare with and to migrate from."""
 
+import re
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -45,6 +46,11 @@ class Peer(Server):
         self.call("REPLICAOF", primary.host, primary.port)
         wait_until(lambda: self.in_sync() and primary.call("ROLE")[2], f"{self} to follow")
 
+    def shard_ids(self) -> frozenset[str]:
+        """Those of the nodes that it knows. Redis 7.0 has none."""
+        self.call("CLUSTER", "SAVECONFIG")
+        return frozenset(re.findall(r"shard-id=(\w+)", (self.dir / "nodes.conf").read_text()))
+
     def in_sync(self) -> bool:
         return self.info("replication").get("master_link_status", "up") == "up"
 
@@ -59,10 +65,9 @@ def form_cluster(peers: Sequence[Peer], shards: int) -> None:
     for index, peer in enumerate(peers):
         for other in peers[:index]:
             peer.call("CLUSTER", "MEET", other.host, other.port)
+    # A Valkey node that hears of a replica before it knows its primary's shard never accepts its take-over.
+    wait_until(lambda: len({peer.shard_ids() for peer in peers}) == 1, "the peers to know each other")
     for index, peer in enumerate(peers[shards:]):
         peer.replicate(peers[index % shards])
     whole = lambda peer: peer.in_sync() and "cluster_state:ok" in peer.call("CLUSTER", "INFO")  # noqa: E731
     wait_until(lambda: all(map(whole, peers)), "the peers' cluster")
-    # Valkey never accepts the take-over of a node that it has not yet seen as a replica.
-    seen = lambda peer: peer.call("CLUSTER", "NODES").count("slave ") == len(peers) - shards  # noqa: E731
-    wait_until(lambda: all(map(seen, peers)), "every peer to know the replicas")

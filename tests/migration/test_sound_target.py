@@ -16,7 +16,7 @@ from migrations import both_ways, load_library, migrate, ready, sides
 def test_a_target_that_restarts_gets_again_the_shards_that_were_done(make_peers, make_cluster, folder):
     cluster, (peer,) = make_cluster(shards=2, replicas=0), make_peers()
     small, large = (key_in(cluster.shard(number)["slots"]) for number in range(2))
-    keys = [("SET", f"{large}{n}", "x" * 10_000) for n in range(300)]
+    keys = [("SET", f"{large}{n}", os.urandom(10_000)) for n in range(300)]
     Client(cluster.nodes).fill([("SET", small, 1), *keys])
     migration = Process(folder / "migrate.log")
     migration.spawn(
