@@ -133,3 +133,48 @@ These say what was measured or found at one commit.
 ## Bugs
 
 Each entry says who found the bug, how it showed, its cause, its fix and its test. The open ones are in the README's [known issues](../README.md#known-issues).
+
+- [A command for every shard missed slots](bug-commands-for-every-shard.md)
+- [A migration ended with success while writes were missing](bug-cut-over-leaves-writes-behind.md)
+- [Damage to the log was not named, and what lay behind it was deleted](bug-damage-is-not-named.md)
+- [A failover kept half of a request that changed several slots](bug-failover-splits-a-request.md)
+- [A gateway's confirmations and refusals did not fit the writes](bug-gateway-confirms-lost-write.md)
+- [Messages through a gateway overtook writes, or vanished](bug-gateway-messages.md)
+- [A gateway popped a job for a client that had gone](bug-gateway-misses-end-of-input.md)
+- [A gateway that was given a password admitted anyone](bug-gateway-opens-cluster.md)
+- [A gateway blamed healthy shards, and let one shard's trouble spread](bug-gateway-patience.md)
+- [A gateway sent a harmful request again and again](bug-gateway-resends-poison.md)
+- [A gateway treated closing and blocked clients worse than a node does](bug-gateway-unlike-a-node.md)
+- [Good backups were refused, and a damaged one was not](bug-good-backup-refused.md)
+- [A small hash whose values grew crashed every copy](bug-grown-hash.md)
+- [Guards that tested something else](bug-guards-that-tested-something-else.md)
+- [Requests that ran in part, or far past the limit of memory](bug-half-run-requests.md)
+- [A key that a listing showed gone came back](bug-key-seen-gone-comes-back.md)
+- [Work on large values that was out of proportion](bug-large-values.md)
+- [A write ran behind a refused one in a long pipeline](bug-long-pipeline-passes-refusal.md)
+- [A move's source served a range again after the target had taken it](bug-move-two-owners.md)
+- [A new cluster changed its voters with no fault](bug-new-cluster-moves-its-seats.md)
+- [Older folders served old data, and overwrote intact copies](bug-older-folders.md)
+- [Tools sent the password in the clear to nodes that want TLS](bug-password-in-the-clear.md)
+- [`recover` ignored slot moves, and forgot earlier recoveries](bug-recover-ignores-moves.md)
+- [`recover` took nodes for empty whose data it did not know](bug-recover-misses-survivors.md)
+- [A gateway that refused MULTI ran the transaction's commands one by one](bug-refused-multi-lets-its-commands-run.md)
+- [A restore served half of its data, or deleted and then could not load](bug-restore-serves-half.md)
+- [Revocations that did not hold](bug-revocations-that-did-not-hold.md)
+- [A ring outlives its deleted folder (open)](bug-ring-outlives-its-folder.md)
+- [A node removed another's ring, and let its own pile up](bug-rings-of-other-runs.md)
+- [A script that subtracted an amount of 0 failed half way](bug-script-negative-zero.md)
+- [Scripts that ended or held their node](bug-scripts-end-their-node.md)
+- [Small wrong answers](bug-small-wrong-answers.md)
+- [One user could read and forge another's stored replies](bug-stored-replies-are-not-private.md)
+- [Small ways in which the tools misled](bug-tools-mislead.md)
+- [A torn write took back acknowledged writes that shared its page](bug-torn-write-harms-synced-ones.md)
+- [Half a transaction ran for lack of its script](bug-transaction-without-its-script.md)
+- [WAITAOF confirmed a write that had been refused](bug-waitaof-covers-refused-write.md)
+- [A user with no right but XREAD missed entries at a gateway](bug-xread-only-user-misses-entries.md)
+
+## Prototypes
+
+These fixes were not finished. Each patch names the commit that it applies to.
+
+- [draft-0.3.0](prototypes/draft-0.3.0.patch)
