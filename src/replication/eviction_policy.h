@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "replication/comparison.h"
+#include "replication/wait_clock.h"
 
 namespace quorate::replication {
 
@@ -30,8 +31,8 @@ class EvictionPolicy {
   void counted(CopyId copy, PacketCounts counts) { comparison_.counted(copy, counts); }
   // The copy must leave the record, however timely it is.
   void unfit(CopyId copy, std::string reason, Instant now);
-  // No copy counts as late or silent before then.
-  void excuse_until(Instant until);
+  // That time makes no copy late, and none counts as silent before its end.
+  void excuse(Instant from, Instant until);
   void began_admission(CopyId copy, Instant now);
   // Replies no longer wait for it: it was evicted, or its admission came to nothing.
   void left(CopyId copy, Instant now);
@@ -46,7 +47,7 @@ class EvictionPolicy {
   bool stalls_admission(CopyId copy, Instant now) const;
   // As ShardCopy::out_of_reach.
   std::vector<NodeId> out_of_reach(Instant now) const;
-  Instant excused_until() const { return excused_until_; }
+  const WaitClock& clock() const { return clock_; }
 
  private:
   struct Follower {
@@ -55,7 +56,7 @@ class EvictionPolicy {
     bool linked = false;
     Progress reached;
     Offset end;
-    Instant progress_at;          // When it last acknowledged more, or was given a round while it owed none.
+    Duration progress_at;         // When it last acknowledged more, or was given a round while it owed none.
     Instant hung_up_at = kNever;  // When its end closed the link, if it has made no other since.
     Instant overdue_until{};      // Its eviction for lateness may yet be chosen.
     std::string unfit;
@@ -76,7 +77,7 @@ class EvictionPolicy {
   unsigned min_copies_ = 1;
   Barrier sealed_;
   Instant judge_at_{};
-  Instant excused_until_{};
+  WaitClock clock_;
 };
 
 }  // namespace quorate::replication

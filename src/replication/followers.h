@@ -21,8 +21,8 @@ class Followers {
   bool receive(LinkId link, const wire::Wanted& wanted);
   void link_closed(LinkId link, Instant now) { unlink(link, true, now); }
   // No copy counts as late or silent before then.
-  Instant excused_until() const { return policy_.excused_until(); }
-  void excuse_until(Instant until) { policy_.excuse_until(until); }
+  const WaitClock& clock() const { return policy_.clock(); }
+  void excuse(Instant from, Instant until) { policy_.excuse(from, until); }
   void close_links() { links_.close_all(); }
 
   // The latest round that the whole wait set has acknowledged.

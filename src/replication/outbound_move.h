@@ -21,7 +21,7 @@ class OutboundMove {
   bool receive(const wire::Receipt& receipt, Instant now);
   void link_closed(Instant now);
   Instant turn(Instant now);
-  void stalled(Instant now) { progress_at_ = now; }
+  void stalled(Instant now, Duration length) { progress_at_ = std::min(now, progress_at_ + length); }
   void close_link();
 
  private:

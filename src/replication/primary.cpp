@@ -180,13 +180,16 @@ Instant Primary::move_slots(Instant now) {
 }
 
 Instant Primary::doubt_own_disk(Instant now) {
-  if (now < abdicate_at_) return abdicate_at_;
   const Copy& copy = context_.copy;
   const Instant waiting_since = rounds_.waiting_for_log_since(now);
-  const Instant stuck_since = std::max(waiting_since, followers_.excused_until());
-  const bool stuck = stuck_since <= now - context_.timing().abdicate_after;
+  const Duration clock = followers_.clock().read(now);
+  if (std::exchange(log_wait_, waiting_since) != waiting_since || waiting_since == kNever)
+    log_wait_began_ = clock;
+  if (now < abdicate_at_) return abdicate_at_;
+  const Duration waited = clock - log_wait_began_;
+  const bool stuck = waited >= context_.timing().abdicate_after;
   // No copy has taken over. This is repeated, since reads of the unsynced keys still run, and wait too.
-  if (stuck_since <= now - context_.timing().cut_off_after) {
+  if (waited >= context_.timing().cut_off_after) {
     QUORATE_PROBE("own_disk_given_up_on");
     if (std::exchange(given_up_on_, waiting_since) != waiting_since)
       context_.note_bad_data("the log is not being synced: the writes that wait for it are in doubt");
@@ -232,8 +235,10 @@ void Primary::stalled(Instant now, Duration length) {
   // effects.
   const std::uint64_t unconfirmed = context_.copy.end() - context_.copy.stream().commit;
   const Duration to_apply(unconfirmed / kSlowestBytesPerMicrosecond);
-  followers_.excuse_until(unconfirmed > 0 ? now + 2 * length + to_apply : now);
-  if (outbound_) outbound_->stalled(now);
+  const bool wrote =
+      std::exchange(end_at_stall_, context_.copy.end()) != context_.copy.end() && unconfirmed > 0;
+  followers_.excuse(now - length, wrote ? now + 2 * length + to_apply : now);
+  if (outbound_) outbound_->stalled(now, length);
 }
 
 void Primary::stop() {

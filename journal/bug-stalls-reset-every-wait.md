@@ -1,0 +1,10 @@
+# A recurring slow read hid a hung disk, and kept a moving range stopped
+
+**Found by** a model tester, as two bugs. With one copy's disk hung and a read of 0.25 s twice a second, a shard took no write for as long as the reads went on, and status said that nothing was wrong.
+With a move's target frozen and one such read a second, the range stayed refused.
+
+**Cause.** When a primary's loop stalls, it may not blame others for that time. But each stall set the waits for followers, for its own disk and for a move's target back to zero. Any unconfirmed write also added twice the stall, which is meant for a command that the followers have yet to apply.
+
+**Fix.** A stall takes its own length off those waits: they are timed by a clock that stands still meanwhile. The extra time is given only if the stream has grown since the last stall. A follower that is really late is now dropped on a busy primary too, which is the only cost.
+
+**Tests.** `Stalls.DoNotHideAHungDisk` and `Stalls.DoNotKeepAMoveWaitingForASilentTarget` fail without the fix. In the tester's scripts, writes now stop for 1.0 s, and the range for 2.6 s.
