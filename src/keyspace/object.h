@@ -22,10 +22,11 @@ class Walk {
 
   // Records roughly `budget` bytes of effects, and always makes progress. Returns true after the last.
   virtual bool next(Recorder out, std::size_t budget) = 0;
-  // A frozen walk describes the value as it was when the walk began, and may outlive the object. Any other
-  // reads the live object, which changes between steps, and is destroyed before it. That is sound if the
-  // type's effects set or remove elements outright, and the walk meets each element that stays throughout.
-  virtual bool frozen() const { return false; }
+  // A walk reads the live object, which changes between steps, and is destroyed before it. That is sound if
+  // the type's effects set or remove elements outright, and the walk meets each element that stays
+  // throughout. If they go by position, the walk passes changes on itself, and its reader must keep the
+  // stream's away.
+  virtual bool positional() const { return false; }
 };
 
 class Object : public Counted {

@@ -15,6 +15,11 @@ constexpr std::size_t kAhead = 24;
 constexpr std::size_t kUsualItem = 256;
 constexpr std::size_t kMaxPrefetched = 512;
 
+// A name that hashes to another slot, so that no client's effect can reach it in this one.
+std::string stage_for(Slot slot, std::string_view key) {
+  return (slot == key_slot("0") ? "{1}" : "{0}") + std::string(key);
+}
+
 // RENAME and COPY pass a value to another key without spelling it out. If the reader has the whole value by
 // then, the effect is all that it needs. Otherwise the cursor owes it the new key. So that it ends under any
 // workload, a renamed key keeps its place, a copy ranks after its source, and the last rank is described in
@@ -37,9 +42,10 @@ class Cursor final : public replication::SnapshotCursor, Store::Observer {
       EntryWriter out(piece);
       // All in one piece, so that a floor and the replies above it are of the same moment.
       if (!std::exchange(sessions_described_, true)) describe_sessions(store_.sessions(), slots_, out);
+      for (const auto& [slot, stage] : std::exchange(abandoned_, {})) out.add(slot, stage, kDeleteKey);
       const bool more = fill(out, piece.size() + budget);
       out.close();
-      if (more) return pinned() ? Step::kPinned : Step::kMore;
+      if (more) return Step::kMore;
       describe_rest(budget);
     } else {
       piece += last_pieces_.front();
@@ -57,15 +63,11 @@ class Cursor final : public replication::SnapshotCursor, Store::Observer {
     Rank rank = kFound;
     const Object* object = nullptr;
     std::unique_ptr<Walk> walk;
+    std::string stage;  // Where the reader builds the value, if not under its key.
   };
 
   // False if only the last rank is left.
   bool fill(EntryWriter& out, std::size_t end) {
-    // This piece has an old stamp, so nothing live may go into it.
-    if (pinned()) {
-      continue_walk(out, end);
-      return true;
-    }
     while (out.size() < end) {
       if (walking_.walk != nullptr) {
         continue_walk(out, end);
@@ -93,11 +95,7 @@ class Cursor final : public replication::SnapshotCursor, Store::Observer {
     }
   }
 
-  bool pinned() const { return walking_.walk != nullptr && walking_.walk->frozen(); }
-  // A frozen walk's pieces are applied before any later effect, so to those its value is whole already.
-  bool is_walking(const Key& key) const {
-    return walking_.walk != nullptr && !pinned() && walking_.key == key;
-  }
+  bool is_walking(const Key& key) const { return walking_.walk != nullptr && walking_.key == key; }
 
   void start_owed(EntryWriter& out, Rank rank) {
     const auto owed = owed_[rank].extract(owed_[rank].begin());
@@ -113,7 +111,33 @@ class Cursor final : public replication::SnapshotCursor, Store::Observer {
   }
 
   void continue_walk(EntryWriter& out, std::size_t end) {
-    if (walking_.walk->next({out, walking_.key.first, walking_.key.second}, end - out.size())) walking_ = {};
+    const auto& [slot, key] = walking_.key;
+    std::string& stage = walking_.stage;
+    const std::size_t budget = end - std::min(end, out.size());
+    if (walking_.walk->positional() && stage.empty()) {
+      // One that fits meets no effect of the stream.
+      if (walking_.object->bytes() <= budget) {
+        while (!walking_.walk->next({out, slot, key}, budget)) continue;
+        walking_ = {};
+        return;
+      }
+      stage = stage_for(slot, key);
+      ByteWriter operands = out.add(slot, stage, kPutObject);
+      operands.varint(kNoDeadline);
+      operands.fixed(walking_.object->type());
+    }
+    if (!walking_.walk->next({out, slot, stage.empty() ? key : stage}, std::max<std::size_t>(budget, 1)))
+      return;
+    if (!stage.empty()) {
+      out.add(slot, key, kRenameFrom).string(stage);
+      out.add(slot, key, kSetDeadline).varint(store_.locate(slot, key).item->deadline());
+    }
+    walking_ = {};
+  }
+
+  void abandon_walk() {
+    if (!walking_.stage.empty()) abandoned_.emplace_back(walking_.key.first, walking_.stage);
+    walking_ = {};
   }
 
   // Items are found well before they are read, but all are read before this returns.
@@ -166,16 +190,16 @@ class Cursor final : public replication::SnapshotCursor, Store::Observer {
 
   // The stream tells what became of a value that leaves, so its walk can stop.
   void object_leaving(const Object& object) override {
-    if (&object == walking_.object && !pinned()) walking_ = {};
+    if (&object == walking_.object) abandon_walk();
   }
   void slot_leaving(Slot slot) override {
-    if (slot == walking_.key.first && !pinned()) walking_ = {};
+    if (slot == walking_.key.first) abandon_walk();
   }
 
   void value_arrived(Slot slot, std::string_view name) override {
     if (!reached(slot)) return;
     const Key key(slot, name);
-    if (is_walking(key)) walking_ = {};
+    if (is_walking(key)) abandon_walk();
     forget(key);
     owed_[kLast].insert(key);
   }
@@ -204,6 +228,7 @@ class Cursor final : public replication::SnapshotCursor, Store::Observer {
   KeySet after_scan_;                // The same, in the slot that it is scanning.
   bool retried_ = false;             // The last rank has had one try in small steps.
   Walking walking_;
+  std::vector<Key> abandoned_;  // Stages that the reader has yet to be told to delete.
   bool sessions_described_ = false;
   std::deque<std::string> last_pieces_;
   std::vector<std::pair<Slot, const Item*>> found_;

@@ -21,7 +21,7 @@ class SnapshotCursor {
  public:
   enum class Step {
     kMore,
-    kPinned,  // The next piece continues a value frozen at this piece's stamp, and gets the same stamp.
+    kPinned,  // The next piece was made at this piece's stamp, and gets the same one.
     kDone,    // This was the last piece.
   };
 

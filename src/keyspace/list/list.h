@@ -6,7 +6,7 @@
 
 namespace quorate::keyspace {
 
-// Its effects go by position, so a snapshot walks a frozen copy. The methods are ChunkList's.
+// Its effects go by position, so its walks are told of each change. The methods are ChunkList's.
 class List final : public Object {
  public:
   static constexpr Type kType = Type::kList;
@@ -16,6 +16,10 @@ class List final : public Object {
   static constexpr EffectCode kRemove = 0x44;   // count, element
   static constexpr EffectCode kInsert = 0x46;   // index, element
   static constexpr EffectCode kReplace = 0x47;  // index, element
+
+  static constexpr EffectCode for_end(EffectCode code, End end) {
+    return code + static_cast<EffectCode>(end);
+  }
 
   std::size_t size() const { return elements_.size(); }
   const ChunkList& elements() const { return elements_; }
@@ -36,6 +40,13 @@ class List final : public Object {
   bool free_step(std::size_t& budget) override { return elements_.dismantle(budget); }
 
  private:
+  // The same changes, unrecorded.
+  void push(End end, std::string_view element, Undo* undo);
+  void pop(End end, std::size_t count, Undo* undo);
+  void insert(std::size_t index, std::string_view element, Undo* undo);
+  void replace(std::size_t index, std::string_view element, Undo* undo);
+  std::size_t remove(std::string_view element, End from, std::size_t limit, Undo* undo);
+
   ChunkList elements_;
 };
 

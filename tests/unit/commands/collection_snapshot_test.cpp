@@ -94,6 +94,84 @@ TEST_P(CollectionSnapshotTest, ALargeValueIsFreedInSteps) {
   EXPECT_LT(db.used_bytes(), full - 2 * 3000 * 4000);
 }
 
+class ListSnapshotTest : public CommandTest {
+ protected:
+  void SetUp() override {
+    for (int i = 0; i < 4000; ++i) run_args({"rpush", "q", fmt::format("{:200}", i % 7 == 0 ? 0 : i)});
+  }
+
+  // Takes a snapshot, with `change` called after each piece. No piece may hold the stream up.
+  void copy_during(const std::function<void()>& change) {
+    const auto cursor = db.snapshot(SlotSet::all());
+    copy_.clear();
+    for (int pieces = 0;; ++pieces) {
+      std::string piece;
+      const Step step = cursor->next(piece, 4000);
+      ASSERT_TRUE(copy_.apply(piece));
+      if (step == Step::kDone) break;
+      if (step == Step::kPinned && may_pin_) continue;
+      ASSERT_EQ(step, Step::kMore);
+      ASSERT_LT(pieces, 2000);
+      change();
+    }
+    ASSERT_EQ(copy_.digest(), db.digest());
+  }
+  void write(const std::vector<std::string>& args) {
+    run_args(args);
+    ASSERT_TRUE(copy_.apply(last_entries));
+  }
+
+  keyspace::Keyspace copy_;
+  bool may_pin_ = false;
+};
+
+TEST_F(ListSnapshotTest, ABusyQueueHoldsUpNoStreamAndKeepsNoOldElements) {
+  const std::size_t both_copies = db.used_bytes();
+  std::size_t most = 0;
+  copy_during([&] {
+    for (int i = 0; i < 50; ++i) write({"lmove", "q", "q", "right", "left"});
+    most = std::max(most, db.used_bytes());
+  });
+  EXPECT_LT(most, both_copies * 1.6);
+}
+
+TEST_F(ListSnapshotTest, ItEndsThoughTheListGrowsFasterThanItsPieces) {
+  for (const char* push : {"rpush", "lpush"})
+    copy_during([&] { write({push, "q", std::string(5000, 'x')}); });
+}
+
+TEST_F(ListSnapshotTest, ChangesReachThePartThatWasSentUnlessTheyAreUndone) {
+  may_pin_ = true;  // A key whose expiry is undone again and again is described in the last step.
+  Random random(1);
+  clock_step = 400ms;
+  const std::string common = fmt::format("{:200}", 0);
+  for (int round = 0; round < 5; ++round) {
+    copy_during([&] {
+      const std::string index = std::to_string(random.below(3000));
+      const std::vector<std::string> changes[] = {
+          {"lset", "q", index, index},   {"linsert", "q", "after", fmt::format("{:>200}", index), common},
+          {"lrem", "q", "1", common},    {"lrem", "q", "-2", common},
+          {"ltrim", "q", "2", "-3"},     {"lpush", "q", common, index},
+          {"rpush", "q", index, common}, {"expire", "q", "9" + index + "0"}};
+      const bool undone = random.chance(0.3);
+      const std::size_t kinds = std::size(changes) - (undone && round > 0);
+      if (undone) write({"multi"});
+      for (int i = 0; i < 3; ++i) write(changes[random.below(kinds)]);
+      if (!undone) return;
+      write({"eval", "while true do end", "0"});
+      write({"exec"});
+    });
+  }
+}
+
+TEST_F(ListSnapshotTest, AListThatGoesOrIsRenamedLeavesNothingBehind) {
+  for (const std::vector<std::string>& change :
+       {std::vector<std::string>{"rename", "q", "{q}2"}, {"copy", "{q}2", "q"}, {"del", "{q}2", "q"}}) {
+    int pieces = 0;
+    copy_during([&] { ++pieces == 9 ? write(change) : void(); });
+  }
+}
+
 const Workload kWorkloads[] = {
     {"List",
      {"rpush @ element-of-some-length-#"},
