@@ -113,7 +113,8 @@ bool Copy::snapshot_due(Instant now) const {
   if (!snapshotter_.idle() || partial_ || now < snapshot_after_) return false;
   if (!whole_) return stream_.shard || free_disk_;
   if (compaction_asked_) return true;
-  const auto log = static_cast<std::uint64_t>(static_cast<double>(disk_.log_space()) / compact_slack_);
+  const std::uint64_t to_load = disk_.log_space() + stream_.dataset.hidden_work() - work_at_snapshot_;
+  const auto log = static_cast<std::uint64_t>(static_cast<double>(to_load) / compact_slack_);
   if (log <= options_.compact_after_bytes) return false;
   const std::uint64_t data = stream_.dataset.snapshot_bytes();
   if (now >= compacted_at_ + Duration(data / kCompactedBytesPerMicrosecond)) return log > data / kShortLog;
@@ -122,6 +123,7 @@ bool Copy::snapshot_due(Instant now) const {
 
 void Copy::begin_snapshot(bool walk) {
   compaction_asked_ = false;
+  work_at_snapshot_ = stream_.dataset.hidden_work();
   flush(false);
   std::string buffered;
   stream_.backlog.copy(stream_.applied, end(), buffered);

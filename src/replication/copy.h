@@ -142,8 +142,9 @@ class Copy {
   Offset synced_;
 
   bool compaction_asked_ = false;
-  double compact_slack_;    // Random, so that a shard's copies do not compact together.
-  Instant compacted_at_{};  // Or loaded.
+  double compact_slack_;                // Random, so that a shard's copies do not compact together.
+  std::uint64_t work_at_snapshot_ = 0;  // Dataset::hidden_work, as the last one began.
+  Instant compacted_at_{};              // Or loaded.
   Instant snapshot_after_{};
 };
 

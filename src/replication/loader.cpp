@@ -33,7 +33,8 @@ Loader::Loader(const Options& options, Stream& stream, Disk& disk)
 }
 
 std::optional<Loader::Result> Loader::step() {
-  for (std::size_t bytes = 0; bytes < step_bytes_;) {
+  const std::uint64_t work = stream_.dataset.hidden_work();
+  for (std::size_t bytes = 0; bytes + stream_.dataset.hidden_work() - work < step_bytes_;) {
     const Progress progress = damaged_ ? Progress::kDamaged : advance(bytes);
     if (progress != Progress::kMore) return finish(progress);
   }
