@@ -44,7 +44,8 @@ int drain(const Options& options) {
     if (answer.at("done")) {
       fmt::print("{}: {}.\n", nodes == 1 ? "1 node" : fmt::format("{} nodes", nodes),
                  options.undo ? "back in service" : "drained, and safe to stop");
-      if (const std::size_t failed = answer.at("failed").size(); failed > 0 && !options.undo)
+      if (const std::size_t failed = answer.value("failed", Json::array()).size();
+          failed > 0 && !options.undo)
         fmt::print("{} of them are FAIL and were not told. Stop those before they return, or drain again.\n",
                    failed);
       return 0;

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "base/entry.h"
 #include "os/worker.h"
 #include "replication/stream.h"
 #include "storage/archive.h"
@@ -33,7 +34,7 @@ class OverruledStore::Job {
     if (!cursor_ || worker_.waiting() >= kMaxQueuedPieces) return;
     std::string piece;
     const bool last = cursor_->next(piece, kPieceBytes) == replication::SnapshotCursor::Step::kDone;
-    if (last) add_unapplied(data.stream, piece);
+    if (last) add_unapplied(data.stream, data.slots, piece);
     post([this, piece = std::move(piece)] { writer_->add(piece); });
     if (!last) return;
     cursor_.reset();
@@ -48,13 +49,15 @@ class OverruledStore::Job {
 
  private:
   // A replica may have acknowledged writes that it has only buffered.
-  static void add_unapplied(const replication::Stream& stream, std::string& entries) {
+  static void add_unapplied(const replication::Stream& stream, const SlotSet& slots, std::string& entries) {
     std::string scratch;
     for (Offset at = stream.applied; at < stream.end();) {
-      const std::string_view run = stream.backlog.entries(at, stream.end(), scratch);
+      std::string_view run = stream.backlog.entries(at, stream.end(), scratch);
       if (run.empty()) return;
-      entries.append(run);
       at = at + run.size();
+      while (const std::optional<Entry> entry = take_entry(run)) {
+        if (entry->slot == kLibrarySlot || slots.contains(entry->slot)) entries.append(entry->whole);
+      }
     }
   }
 

@@ -1,5 +1,6 @@
 """Tools wait for what will pass, and fail at once on what will not."""
 
+import json
 import socket
 import subprocess
 
@@ -28,14 +29,22 @@ def test_a_missing_right_is_not_retried(make_cluster, folder):
     assert int(cluster.primary().info("errorstats")["errorstat_NOPERM"].split("=")[1]) <= 4
 
 
-def test_an_answer_of_another_release_is_explained():
+def run_against(answers, command):
+    """Runs the command against a stand-in for a node, which gives these answers in turn."""
     with socket.create_server(("127.0.0.1", 0)) as server:
-        command = [QUORATE, "status", f"127.0.0.1:{server.getsockname()[1]}"]
-        with (
-            subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as status,
-            server.accept()[0] as node,
-        ):
-            assert b"STATUS" in node.recv(1000)
-            node.sendall(b"$2\r\n{}\r\n")
-            error = status.stderr.read()
-    assert status.returncode == 1 and "another release" in error and "json.exception" not in error
+        words = [QUORATE, command, f"127.0.0.1:{server.getsockname()[1]}"]
+        with subprocess.Popen(words, stderr=subprocess.PIPE, text=True) as tool, server.accept()[0] as node:
+            for answer in map(json.dumps, answers):
+                assert b"QUORATE" in node.recv(1000)
+                node.sendall(f"${len(answer)}\r\n{answer}\r\n".encode())
+            error = tool.stderr.read()
+    return tool.returncode, error
+
+
+def test_an_answer_of_another_release_is_explained():
+    status, error = run_against([{}], "status")
+    assert status == 1 and "another release" in error and "json.exception" not in error
+
+
+def test_drain_takes_the_answer_of_the_last_release():
+    assert run_against([{"self": "a"}, {"nodes": ["a"], "remaining": [], "done": True}], "drain") == (0, "")

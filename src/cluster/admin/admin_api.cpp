@@ -77,6 +77,20 @@ AdminApi::Work AdminApi::start_status() {
   };
 }
 
+// A goal that was set out of the voters' reach would lie in wait, and could outrank a later one.
+AdminApi::Work AdminApi::start_reshard(const Json& request) {
+  if (!request.value("confirm", false)) return answer(fleet_.reshard(request));
+  voters_.begin();
+  return [this, request]() -> std::optional<std::string> {
+    if (voters_.calling()) return std::nullopt;
+    if (!voters_.overtaken() && 2 * voters_.seats_present() <= map_.seats())
+      throw Refused("this node cannot reach a majority of the voters, so nothing was started; ask another");
+    const Json plan = fleet_.reshard(request);
+    store_.save_map();
+    return text_of(plan);
+  };
+}
+
 AdminApi::Work AdminApi::start_failover() {
   const Record* record = map_.home_record();
   const NodeEntry& self = map_.self();
@@ -118,11 +132,7 @@ AdminApi::Work AdminApi::start(const std::string& verb, const std::string& json)
   if (verb == "FAILOVER") return start_failover();
   if (verb == "DRAIN") return answer(fleet_.drain(request));
   if (verb == "FORGET") return answer(fleet_.forget(request));
-  if (verb == "RESHARD") {
-    const Json plan = fleet_.reshard(request);
-    if (plan["started"]) store_.save_map();
-    return answer(plan);
-  }
+  if (verb == "RESHARD") return start_reshard(request);
   const std::string token = request.value("confirm", "");
   recovery_.begin_call();
   return [this, token, scope = RecoveryScope::parse(request)] {

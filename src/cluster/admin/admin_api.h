@@ -61,6 +61,7 @@ class AdminApi {
   Work start(const std::string& verb, const std::string& json);
   Work start_create(const Json& request);
   Work start_status();
+  Work start_reshard(const Json& request);
   Work start_failover();
   bool finish(Open& open);
 

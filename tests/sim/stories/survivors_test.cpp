@@ -205,6 +205,16 @@ STORY(Survivors, ADrainLeavesAMajorityOfTheVoters) {
               HasSubstr("majority of the voters"));
 }
 
+STORY(Moves, ANodeThatIsCutOffSetsNoGoal) {
+  Story story({});
+  const NodeNumber node = story.candidate(0);
+  story.lose({node}, Loss::kPartition);
+  EXPECT_FALSE(ask(story, node, "RESHARD", R"({"shards": 2, "confirm": true})").ok);
+  story.regain({node}, Loss::kPartition);
+  story.heal();
+  EXPECT_EQ(story.records.newest().size(), 3);
+}
+
 STORY(Status, ASpareThatHasHeardFromNoOneIsNotReady) {
   Story story({.shards = 1, .spares = 1});
   const NodeNumber spare = story.all_but(story.copies(0)).front();
