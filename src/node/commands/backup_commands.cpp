@@ -225,8 +225,8 @@ constexpr Command kCommands[] = {
     {"quorate|export", -2, kFlags, Group::kCluster, kNoKeys, export_entries, "[CHANGES [tenure offset]]",
      "Returns the next part of a backup of this primary's slots, or of its stream of changes.",
      needs<Access::kRead>},
-    {"quorate|import", -3, kFlags, Group::kCluster, kNoKeys, import, "entries", "Applies part of a backup.",
-     needs<Access::kWrite>},
+    {"quorate|import", -3, kFlags, Group::kCluster, kNoKeys, import, "[step ...] entries",
+     "Applies part of a backup.", needs<Access::kWrite>},
 };
 
 }  // namespace
