@@ -89,7 +89,11 @@ void Sandbox::on_instructions(lua_State* lua, lua_Debug* /*where*/) {
 
 // Garbage may take half of the room that is left.
 void Sandbox::collect(lua_State* lua) {
+  constexpr int kLargestFrame = 256;
   const bool limited = set_limited(false);
+  // Within a hook the running function's frame can look smaller than it is, and Lua would shrink the stack to
+  // fit.
+  lua_checkstack(lua, kLargestFrame);
   lua_gc(lua, LUA_GCCOLLECT, 0);
   set_limited(limited);
   collect_at_ = used_ + std::max((memory_limit_ - std::min(used_, memory_limit_)) / 2, memory_limit_ / 64);
@@ -115,6 +119,7 @@ int Sandbox::resume(lua_State* lua, lua_State* coroutine, lua_CFunction original
     set_hook();
   };
   check_room(lua, 0);
+  check_time(lua);  // Setting a hook starts its count again, so it may never run.
   running_ = coroutine;
   set_hook();
   return original(lua);

@@ -87,6 +87,32 @@ TEST_F(ScriptLimitsTest, GarbageDoesNotStopASoundScript) {
   }
 }
 
+TEST_F(ScriptLimitsTest, ALoopThatResumesOftenIsStopped) {
+  clock_step = 20ms;
+  for (const char* body : {
+           "local f = coroutine.wrap(function() while true do coroutine.yield() end end) for i = 1, 1e5 do "
+           "f() end",
+           "local c = coroutine.create(function() end) for i = 1, 1e5 do coroutine.resume(c) end",
+       }) {
+    EXPECT_THAT(eval(body), HasSubstr("limit of 1000 ms")) << body;
+  }
+}
+
+TEST_F(ScriptLimitsTest, ACollectionBetweenTwoCallsLeavesTheFrameWhole) {
+  executor.options().script_memory = 4 << 20;
+  run_args({"set", "k", std::string(1'100'000, 'x')});
+  run_args({"set", "{k}2", std::string(1'100'000, 'y')});
+  for (int count = 60; count < 190; count += 5) {
+    std::string names = "v0";
+    for (int i = 1; i < count; ++i) names += fmt::format(", v{}", i);
+    ASSERT_EQ(eval(fmt::format("local docs = {{}} table.insert(docs, redis.call('get', 'k')) "
+                               "table.insert(docs, redis.call('get', '{{k}}2')) local {} "
+                               "redis.call('rpush', '{{k}}3', #docs) return #docs",
+                               names)),
+              "2");
+  }
+}
+
 TEST_F(ScriptLimitsTest, AVerbatimFormatHasThreeBytes) {
   run("hello 3");
   for (const char* format : {"", "t", "txt", "longer", "clé", "日本語"}) {
