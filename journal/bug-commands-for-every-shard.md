@@ -11,7 +11,8 @@ shard that had been removed. A node that did not lead answered some commands fro
 
 **Fix.** Each part names its slots in `GATEWAY EXPECT`, and the node checks them in the step in which it runs the part. The slots of a part that did not run are asked for again
 at their new owners. `KEYS`, `DBSIZE` and `FLUSHALL` cover only the named slots, so no slot is flushed twice and a move leaves no doubt. A shard that a map no longer lists loses
-its slots. Inside a script, a command on all keys fails unless the shard has them all, and `ONCE` holds only what a transaction may. A node that is listed as a primary passes the gate for these commands.
+its slots. Inside a script, a command on all keys fails unless the shard has them all, and `ONCE` holds only what a transaction may. A node that is listed as a primary passes the gate for these commands. That still lost 1 load in 1,737, at a candidate
+that others had named before it knew. So from protocol level 2 a replica passes `SCRIPT LOAD` and `SCRIPT FLUSH` to its primary.
 A stand-in's error for `KEYS` is now a final reply, so it no longer counts as an outage of the healthy shard (25).
 
 The refused draft checked that the sets were equal, which made a read start again and could leave `FLUSHALL` in doubt.

@@ -38,6 +38,7 @@ class Builder {
     routing_.nodes.push_back(
         entry ? Routing::Node{id, entry->address, entry->host, entry->rack, !entry->alive()}
               : Routing::Node{.id = id, .failed = true});
+    if (entry) routing_.nodes.back().stand_in_port = entry->vitals.stand_in_port;
   }
 
   Routing::NodeIndex index_of(const NodeId& id) {

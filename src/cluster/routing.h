@@ -28,6 +28,7 @@ struct Routing {
     bool failed = false;
     bool in_sync = false;                // False for a spare, and for a copy that is catching up.
     std::optional<std::uint16_t> shard;  // Into `shards`: the one that it holds or is joining.
+    std::uint16_t stand_in_port = 0;     // If it has told of one.
     std::string_view slow;               // If it is out of sync for being slow, the name of its symptom.
   };
 
@@ -48,6 +49,9 @@ struct Routing {
     State state = State::kServing;
     std::string why;
     Tenure recovery;  // That an operator's latest recovery began, or zero.
+
+    // Its contact holds none of its data.
+    bool has_stand_in() const { return contact != primary && replicas.empty(); }
   };
 
   ClusterId cluster;  // Zero until the node is in a cluster. Until then it lists itself alone, and no shard.

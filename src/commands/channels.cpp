@@ -31,7 +31,8 @@ std::vector<std::string> names_of(const Session& session, ChannelKind kind) {
 }  // namespace
 
 void Channels::subscribe(Session& session, ChannelKind kind, std::string_view name, resp::Writer& reply) {
-  if (!session.subscriptions) session.subscriptions = std::make_unique<Subscriptions>();
+  if (!session.subscriptions)
+    session.subscriptions = std::make_unique<Subscriptions>(Subscriptions{.since = host_.clock()});
   Subscribers& subscribers = subscribers_[kind][name];
   if (subscribers.empty()) announce(kind, name, true);
   if (subscribers.insert(&session).second) {
@@ -89,11 +90,12 @@ void Channels::end_shard_channels_outside(const SlotSet& slots) {
 }
 
 void Channels::send(const Subscribers& subscribers, std::initializer_list<std::string_view> message,
-                    MessageId id) {
+                    MessageId id, Instant published_at) {
   resp::Buffer encoded;
   resp::Writer(encoded).bulks(message);
   resp::Buffer with_id;
   for (Session* session : subscribers) {
+    if (published_at < session->subscriptions->since) continue;
     if (session->gateway && id.origin != 0) {
       if (resp::Writer writer(with_id, resp::Protocol::kResp3); with_id.empty()) {
         writer.push(message.size() + 1);
@@ -108,11 +110,25 @@ void Channels::send(const Subscribers& subscribers, std::initializer_list<std::s
   }
 }
 
-void Channels::publish(std::string_view channel, std::string_view message, MessageId id) {
+void Channels::publish(std::string_view channel, std::string_view message, MessageId id,
+                       Instant published_at) {
   const auto found = subscribers_[kPlainChannel].find(channel);
-  if (found != subscribers_[kPlainChannel].end()) send(found->second, {"message", channel, message}, id);
+  if (found != subscribers_[kPlainChannel].end())
+    send(found->second, {"message", channel, message}, id, published_at);
   for (const auto& [pattern, subscribers] : subscribers_[kChannelPattern]) {
-    if (glob_match(pattern, channel)) send(subscribers, {"pmessage", pattern, channel, message}, id);
+    if (glob_match(pattern, channel))
+      send(subscribers, {"pmessage", pattern, channel, message}, id, published_at);
+  }
+}
+
+void Channels::disconnect_audience(std::string_view name, bool is_pattern) {
+  const auto disconnect = [&](const Subscribers& subscribers) {
+    for (Session* session : subscribers) host_.disconnect(*session);
+  };
+  const StringMap<Subscribers>& named = subscribers_[is_pattern ? kChannelPattern : kPlainChannel];
+  if (const auto found = named.find(name); found != named.end()) disconnect(found->second);
+  for (const auto& [pattern, subscribers] : subscribers_[kChannelPattern]) {
+    if (!is_pattern && glob_match(pattern, name)) disconnect(subscribers);
   }
 }
 

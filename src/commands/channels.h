@@ -16,6 +16,7 @@ enum ChannelKind : std::uint8_t { kPlainChannel, kChannelPattern, kShardChannel 
 struct Subscriptions {
   std::array<StringSet, 3> names;  // By ChannelKind.
   std::size_t bytes = 0;
+  Instant since;
 };
 
 class Channels {
@@ -39,7 +40,12 @@ class Channels {
   // Tells the subscribers of shard channels in other slots that they are unsubscribed.
   void end_shard_channels_outside(const SlotSet& slots);
 
-  void publish(std::string_view channel, std::string_view message, MessageId id);
+  // Those who have subscribed since `published_at` are left out: they may have had it on an earlier
+  // connection.
+  void publish(std::string_view channel, std::string_view message, MessageId id,
+               Instant published_at = kNever);
+  // Closes those who may have missed a message of this channel or pattern.
+  void disconnect_audience(std::string_view name, bool is_pattern);
   void publish_to_shard(std::string_view channel, std::string_view message);
   // How many subscriptions such a message would reach.
   std::size_t audience(std::string_view channel, bool shard) const;
@@ -50,7 +56,7 @@ class Channels {
   void announce(ChannelKind kind, std::string_view name, bool wanted);
   void remove(Session& session, ChannelKind kind, std::string_view name);
   void send(const Subscribers& subscribers, std::initializer_list<std::string_view> message,
-            MessageId id = {});
+            MessageId id = {}, Instant published_at = kNever);
 
   Outlet& outlet_;
   Host& host_;

@@ -161,9 +161,11 @@ Need Executor::untagged_need(const Session& session, const Prepared& request) {
     return {routed ? Access::kRoute : Access::kNone, request.slot};
   }
   // A replica's own copy may be behind, and a primary's is not whole until it leads. So neither will do for a
-  // client that asks for the primary's answers by READONLY, or that takes this node for a primary.
+  // client that asks for the primary's answers by READONLY, or that takes this node for a primary. A write
+  // counts only if the primary has it.
   if (command.has(kOnReplicas) && !parts_->tenure && !session.gateway &&
-      !(session.readonly && access == Access::kRead) && !parts_->host.is_listed_as_primary())
+      !(access == Access::kRead ? session.readonly : parts_->host.forwards_writes()) &&
+      !parts_->host.is_listed_as_primary())
     return {};
   if (command.refine == nullptr) return {access, request.slot};
   Need need{access, request.slot};

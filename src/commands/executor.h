@@ -160,7 +160,10 @@ class Executor {
   std::vector<Message> take_messages();
   void send(const Message& message);
   // A PUBLISH that came from another node.
-  void deliver(std::string_view channel, std::string_view message, MessageId id = {});
+  void deliver(std::string_view channel, std::string_view message, MessageId id = {},
+               Instant published_at = kNever);
+  // Messages for this channel or pattern may have been lost on their way here.
+  void miss(std::string_view name, bool pattern);
 
   // For INFO and metrics.
   struct Counts {

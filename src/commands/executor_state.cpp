@@ -121,8 +121,13 @@ void Executor::send(const Message& message) {
   deliver(message.channel, message.text, id);
 }
 
-void Executor::deliver(std::string_view channel, std::string_view message, MessageId id) {
-  parts_->channels.publish(channel, message, id);
+void Executor::deliver(std::string_view channel, std::string_view message, MessageId id,
+                       Instant published_at) {
+  parts_->channels.publish(channel, message, id, published_at);
+}
+
+void Executor::miss(std::string_view name, bool pattern) {
+  parts_->channels.disconnect_audience(name, pattern);
 }
 
 Executor::Counts Executor::counts() const {

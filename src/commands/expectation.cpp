@@ -31,25 +31,39 @@ Family expectation_commands() { return kCommands; }
 void expect(Call& call) {
   if (!call.session.gateway) return call.fail(kNotGateway);
   Expectation expectation{std::string(call[2])};
-  if (call.is(3, "scripts")) {
-    for (const std::string_view sha : call.args.subspan(4)) expectation.scripts.push_back(lower(sha));
-  } else if (call.is(3, "slots") && call.size() <= 6) {
-    const auto recovery = call.size() == 6 ? call.non_negative(5) : 0;
+  std::size_t at = 3;
+  for (; at + 1 < call.size() && call.is(at, "fence") && call[at + 1].size() == sessions::Tag::kSize; at += 2)
+    expectation.fences.emplace_back(call[at + 1]);
+  const std::size_t left = call.size() - at;
+  if (left >= 2 && call.is(at, "scripts")) {
+    for (const std::string_view sha : call.args.subspan(at + 1)) expectation.scripts.push_back(lower(sha));
+  } else if ((left == 2 || left == 3) && call.is(at, "slots")) {
+    const auto recovery = left == 3 ? call.non_negative(at + 2) : 0;
     if (!recovery) return;
-    if (call.size() == 6) expectation.recovery = Tenure(*recovery);
+    if (left == 3) expectation.recovery = Tenure(*recovery);
     try {
-      expectation.slots = parse_slots(call[4]);
+      expectation.slots = parse_slots(call[at + 1]);
     } catch (const std::invalid_argument&) {
       return call.fail("ERR Invalid slots");
     }
-  } else {
+  } else if (left != 0) {
     return call.fail(kSyntaxError);
   }
   call.session.expectation = std::make_unique<Expectation>(std::move(expectation));
   call.reply.ok();
 }
 
+bool require_own_shard(const Call& call) {
+  const std::string_view error = call.executor.host().stand_in_error(call.session);
+  if (!error.empty()) call.fail(error);
+  return error.empty();
+}
+
 std::optional<SlotSet> slots_to_cover(const Call& call, std::optional<Slot> only) {
+  if (only && !call.executor.host().stand_in_error(call.session).empty() &&
+      !call.executor.host().has_stood_in_for(*only))
+    return SlotSet();
+  if (!require_own_shard(call)) return std::nullopt;
   // One whose request was refused stays until the next tagged request, and must not bear on any other.
   const Expectation* const expected = call.session.expectation.get();
   const bool narrowed = expected != nullptr && expected->in_force && !expected->slots.empty();

@@ -7,8 +7,10 @@ namespace quorate::commands {
 
 void expect(Call& call);
 
-// For a command on all keys, or with `only` on those of one slot: the slots that it is to cover. A gateway's
-// client takes the answer for the whole cluster's, so this replies with an error if it would not be.
+// False, after an error, if the client takes this node for a shard that is or was down.
+bool require_own_shard(const Call& call);
+// For a command on all keys, or with `only` on those of one slot: the slots that it is to cover. It replies
+// with an error if the client would take the answer for that of other slots too.
 std::optional<SlotSet> slots_to_cover(const Call& call, std::optional<Slot> only = {});
 
 }  // namespace quorate::commands

@@ -26,11 +26,15 @@ class Host {
   virtual ShardId shard() { return {}; }
   // The tenure that the latest recovery of that shard began, or zero, or nothing if it is not known yet.
   virtual std::optional<Tenure> latest_recovery() { return Tenure(); }
+  // Whether this node has a primary that takes the changes of scripts which it passes on.
+  virtual bool forwards_writes() { return false; }
   // Whether clients are told that this node is a primary, though it may not lead yet.
   virtual bool is_listed_as_primary() { return false; }
-  // If clients are told that this node has the slot, or with none any slot, though its shard is down: the
-  // error for that shard. Otherwise it is empty.
-  virtual std::string stand_in_error(std::optional<Slot> /*slot*/) { return {}; }
+  // If the client takes this node for a shard that is or was down: the error for a command on that whole
+  // shard.
+  virtual std::string_view stand_in_error(const Session& /*session*/) { return {}; }
+  // Whether that shard may be the slot's.
+  virtual bool has_stood_in_for(Slot /*slot*/) { return false; }
   // Whether commands that grow must be refused. Called for each of them, so it should be cheap.
   virtual bool out_of_memory() = 0;
   virtual bool may_evict(Slot slot) { return is_open(slot, true); }

@@ -18,6 +18,8 @@ struct MessageId {
 inline constexpr std::size_t kMessageLanes = 8;
 inline std::size_t lane_of(std::string_view channel) { return key_slot(channel) % kMessageLanes; }
 
+inline constexpr std::size_t kMaxPublishedBytes = 64 << 20;  // By one request.
+
 struct Message {
   enum class Reach : std::uint8_t {
     kCluster,  // A channel's subscribers on every node.

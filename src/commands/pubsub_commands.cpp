@@ -6,7 +6,6 @@ namespace quorate::commands {
 namespace {
 
 constexpr std::size_t kMaxSubscriptionBytes = 64 << 20;
-constexpr std::size_t kMaxPublishedBytes = 64 << 20;
 
 Channels& channels_of(const Call& call) { return call.executor.parts().channels; }
 

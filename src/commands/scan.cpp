@@ -109,15 +109,9 @@ void Scan::run_on_keys() {
   if (!read_options()) return;
   if (cursor_ != 0) count_ = std::max(count_, kFewestKeysLater);
   if (call_.session.gateway && call_.may_block) return run_for_gateway();
-  const SlotSet& served = call_.db.served();
-  const std::optional<Slot> only = slot_of_pattern(pattern_);
-  if (!slots_to_cover(call_, only)) return;
-  // A client that scans every primary in its map would pass over a shard for which this one stands in. So it
-  // gets this node's keys, and then an error.
-  const std::string unlisted = call_.executor.host().stand_in_error(only);
-  if (!unlisted.empty() && (only || cursor_ == ScanCursor::kBeyondOwnSlots)) return call_.fail(unlisted);
-  const SlotSet single = only && served.contains(*only) ? SlotSet(*only, *only) : SlotSet();
-  const SlotSet& slots = only ? single : served;
+  const std::optional<SlotSet> covered = slots_to_cover(call_, slot_of_pattern(pattern_));
+  if (!covered) return;
+  const SlotSet& slots = *covered;
   std::optional<ScanCursor> cursor = read_cursor(slots);
   if (!cursor) return;
   const std::size_t mark = call_.reply.mark();
@@ -126,7 +120,7 @@ void Scan::run_on_keys() {
     if (range.first > cursor->slot) cursor = {range.first};
     if (!add_keys_of(*cursor, range.last)) return finish(mark, cursor->encode(slots));
   }
-  finish(mark, unlisted.empty() ? 0 : ScanCursor::kBeyondOwnSlots);
+  finish(mark, 0);
 }
 
 // Returns whether it got past slot `last`. Items are found in batches before they are read, so that their

@@ -16,8 +16,6 @@ struct ScanCursor {
   static constexpr int kSlotBits = 14;
   static constexpr int kPositionBits = 22;
   static constexpr int kCheckBits = 17;
-  // Only the slots of a shard that is down are left. It never decodes.
-  static constexpr std::uint64_t kBeyondOwnSlots = std::uint64_t{1} << (kSlotBits + kPositionBits);
 
   // `slots` are those that the scan covers, if it goes from slot to slot. Those from the cursor's onwards are
   // part of the check, because keys that leave before the scan gets to them would be missed.

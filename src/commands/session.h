@@ -25,6 +25,7 @@ struct Expectation {
   SlotSet slots;                     // The shard serves them, and a command on all keys covers only them.
   std::optional<Tenure> recovery;    // Its latest recovery.
   std::vector<std::string> scripts;  // It has them.
+  std::vector<std::string> fences;   // Tags of writes that must not run after the request.
   bool in_force = false;             // The request is running.
 };
 

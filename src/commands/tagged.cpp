@@ -16,6 +16,7 @@ using Verdict = sessions::SessionTable::Verdict;
 
 // No stamp may be further ahead than this, so that no client can push the horizon out of others' reach.
 constexpr sessions::Stamp kCenturyMillis = 100ULL * 365 * 24 * 3600 * 1000;
+constexpr std::string_view kCancelled = "CANCELLED The request had not run";
 constexpr std::string_view kBadTag = "ERR The tag is not valid";
 
 std::optional<std::string> objection(const Executor::Parts& parts, const Session& session,
@@ -68,11 +69,23 @@ bool has_expected_scripts(const Executor::Parts& parts, const Session& session) 
          });
 }
 
+// In the same entry as the request's effects.
+void cancel_fenced(Executor::Parts& parts, const Session& session, const Prepared& request) {
+  if (!session.expectation) return;
+  for (const std::string& bytes : session.expectation->fences) {
+    const Tag tag = Tag::decode(bytes.data());
+    if (tag.sequence != 0 && !objection(parts, session, request, tag) &&
+        parts.db.sessions().judge(tag, session.user_name(), session.user->powerless).verdict == Verdict::kRun)
+      parts.db.store_reply(tag, slot_for_reply(parts, tag), fmt::format("-{}\r\n", kCancelled),
+                           session.user_name());
+  }
+}
+
 // Reached only if the tag has the wrong size, or lies inside another.
 void reject(Call& call) { call.fail(kBadTag); }
 
 // Its reply is stored like any other, and so the request whose tag it bears can no longer run.
-void cancel(Call& call) { call.fail("CANCELLED The request had not run"); }
+void cancel(Call& call) { call.fail(kCancelled); }
 
 constexpr std::uint32_t kFlags = kNoAuth | kNoScript | kNoMulti;
 constexpr Command kCommands[] = {
@@ -81,8 +94,9 @@ constexpr Command kCommands[] = {
     {"gateway|cancel", 2, kFlags, Group::kConnection, kNoKeys, cancel, "",
      "For gateways: under a request's tag, gives that request's reply or else keeps it from running."},
     {"gateway|expect", -5, kFlags, Group::kConnection, kNoKeys, expect,
-     "tag SLOTS ranges [recovery] | SCRIPTS sha1 [sha1 ...]",
-     "For gateways: lets the request with this tag run only if the shard has these slots or scripts."},
+     "tag [FENCE tag ...] [SLOTS ranges [recovery] | SCRIPTS sha1 [sha1 ...]]",
+     "For gateways: lets the request with this tag run only if the shard has these slots or scripts, and no "
+     "fenced one after it."},
 };
 
 }  // namespace
@@ -142,6 +156,7 @@ Outcome execute_tagged(Executor& executor, Session& session, const Prepared& req
   } else {
     executor.answer(session, request, out);
   }
+  if (stores && !parts.must_retry()) cancel_fenced(parts, session, request);
   if (parts.current.blocked) {
     out.truncate(start);
     if (!was_blocked) session.blocked->tag.assign(request.tag, Tag::kSize);

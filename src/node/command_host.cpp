@@ -1,9 +1,8 @@
 #include "node/command_host.h"
 
-#include <fmt/core.h>
-
 #include "keyspace/keyspace.h"
 #include "os/log.h"
+#include "os/socket.h"
 #include "os/text_file.h"
 
 namespace quorate::node {
@@ -43,6 +42,10 @@ std::optional<Tenure> CommandHost::latest_recovery() {
   return std::nullopt;
 }
 
+bool CommandHost::forwards_writes() {
+  return parts_.replica.view() != nullptr && parts_.service.router.routing().level >= kSecondProtocolLevel;
+}
+
 bool CommandHost::is_listed_as_primary() {
   const cluster::Routing& routing = parts_.service.router.routing();
   const auto own = routing.nodes[routing.self].shard;
@@ -50,17 +53,11 @@ bool CommandHost::is_listed_as_primary() {
          (routing.shards[*own].contact == routing.self || routing.shards[*own].primary == routing.self);
 }
 
-std::string CommandHost::stand_in_error(std::optional<Slot> slot) {
-  using Shard = cluster::Routing::Shard;
-  const cluster::Routing& routing = parts_.service.router.routing();
-  for (const Shard& shard : routing.shards) {
-    const bool stands_in =
-        shard.contact == routing.self && shard.primary != routing.self && shard.replicas.empty();
-    if (stands_in && (slot ? shard.slots.contains(*slot) : !shard.slots.empty()))
-      return fmt::format("TRYAGAIN The keys of shard {} cannot be listed, because it is down",
-                         shard.id.value);
-  }
-  return {};
+std::string_view CommandHost::stand_in_error(const commands::Session& session) {
+  const auto& client = static_cast<const Connection&>(session);
+  const bool there =
+      client.is_open() && os::Endpoint::local_of(client.fd()).address().port == parts_.settings.stand_in_port;
+  return there ? parts_.stand_in.error() : "";
 }
 
 bool CommandHost::may_evict(Slot slot) { return !parts_.imports.under_way() && is_open(slot, true); }

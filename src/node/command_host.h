@@ -3,6 +3,7 @@
 
 #include "node/commands/families.h"
 #include "node/links/broadcaster.h"
+#include "node/stand_in.h"
 
 namespace quorate::node {
 
@@ -16,6 +17,7 @@ class CommandHost final : public FamilyHost {
     const Imports& imports;
     Dispatcher& dispatcher;
     Broadcaster& broadcaster;
+    const StandIn& stand_in;
   };
 
   // The parts need not exist until the first command.
@@ -29,8 +31,10 @@ class CommandHost final : public FamilyHost {
   bool is_open(std::optional<Slot> slot, bool write) override;
   ShardId shard() override;
   std::optional<Tenure> latest_recovery() override;
+  bool forwards_writes() override;
   bool is_listed_as_primary() override;
-  std::string stand_in_error(std::optional<Slot> slot) override;
+  std::string_view stand_in_error(const commands::Session& session) override;
+  bool has_stood_in_for(Slot slot) override { return parts_.stand_in.covers(slot); }
   bool may_evict(Slot slot) override;
   void push(commands::Session& session, std::string_view message) override;
   void broadcast(std::string_view channel, std::string_view message, commands::MessageId id) override;

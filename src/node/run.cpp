@@ -44,6 +44,9 @@ NodeResources::NodeResources(const Settings& settings) : folder(settings.dir) {
   const auto bus = os::Endpoint::resolve(address.bus());
   link_listener = os::listen_tcp(bus);
   bus_socket = os::bind_udp(bus);
+  stand_in_listener = os::listen_tcp(
+      os::Endpoint::resolve({address.host, static_cast<std::uint16_t>(settings.stand_in_port)}));
+  os::keep_alive(stand_in_listener.get(), kClientKeepAlive);
 }
 
 void run_node(const Settings& settings, const std::string& version) {

@@ -31,6 +31,7 @@ struct NodeResources {
 
   Folder folder;
   os::Fd client_listener;
+  os::Fd stand_in_listener;
   os::Fd link_listener;
   os::Fd bus_socket;
 };
@@ -82,11 +83,13 @@ class Server {
   ReplicationHost replication_host_{{replica_, service_, dispatcher_, links_, bus_, overruled_}};
   replication::ShardCopy replica_;
 
-  CommandHost command_host_{{settings_, executor_, replica_, service_, imports_, dispatcher_, broadcaster_},
-                            family_parts()};
+  CommandHost command_host_{
+      {settings_, executor_, replica_, service_, imports_, dispatcher_, broadcaster_, stand_in_},
+      family_parts()};
   commands::Executor executor_;
   serving::Service service_;
   Topology topology_;
+  StandIn stand_in_;
   Clients clients_;
   SlowLog slow_log_;
   Dispatcher dispatcher_;
@@ -107,6 +110,7 @@ class Server {
                      }};
   os::ServiceManager service_manager_;
   std::optional<net::Listener> listener_;
+  net::Listener stand_in_listener_;
   http::Site site_{
       {settings_, folder_, executor_, service_, shutdown_, links_, agent_, [this] { return figures(); }}};
   Checkup checkup_{health_, bus_};

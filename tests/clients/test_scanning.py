@@ -1,35 +1,113 @@
-"""A stock client that lists every primary's keys gets them all, or an error."""
+"""A stock client that scans or flushes every primary reaches every shard, or gets an error."""
+
+import contextlib
+import subprocess
+from pathlib import Path
 
 import pytest
+from application import COMMANDS, Writer
 from harness import wait_until
 from redis.cluster import RedisCluster
 from redis.exceptions import RedisClusterException, RedisError
 
+FAILURE = (RedisError, RedisClusterException)
+LIBRARY = "#!lua name=fares\nredis.register_function('one', function() return 1 end)"
 
-def test_a_shard_that_is_down_is_not_passed_over_in_silence(make_cluster):
-    cluster = make_cluster(shards=3, replicas=0)
-    stand_in, lost, other = (cluster.primary(shard) for shard in range(3))
-    keys = [cluster.key(shard) for shard in range(3)]
+
+def lose_a_shard(make_cluster, replicas):
+    """Gives the cluster, a key in each of its five shards, and the nodes of shard 1, which are dead."""
+    cluster = make_cluster(shards=5, replicas=replicas)
+    keys = [cluster.key(shard) for shard in range(5)]
     for key in keys:
         assert cluster.call("SET", key, 1) == "OK"
-    lost.kill()
-    for node in (stand_in, other):
-        wait_until(lambda node=node: lost.id not in str(node.call("CLUSTER", "SLOTS")), "a stand-in")
+    lost = cluster.copies(1)
+    for node in lost:
+        node.pause()
+    cluster.kill(lost)
+    for node in cluster.awake():
+        wait_until(
+            lambda node=node: not any(each.id in str(node.call("CLUSTER", "SLOTS")) for each in lost),
+            "a stand-in",
+        )
+    return cluster, keys, lost
 
-    with RedisCluster(stand_in.host, stand_in.port, decode_responses=True) as client:
-        seen = set()
-        with pytest.raises((RedisError, RedisClusterException)):
-            seen.update(client.scan_iter())
-        assert seen == {keys[0], keys[2]}
-        with pytest.raises((RedisError, RedisClusterException)):
-            client.keys(target_nodes=client.PRIMARIES)
-        assert list(client.scan_iter(match=keys[0])) == [keys[0]]
-        assert [client.get(keys[0]), client.get(keys[2])] == ["1", "1"]
-    assert "shard 1 cannot be listed" in stand_in.call("SCAN", 0, "MATCH", keys[1])
-    cursor, _ = stand_in.call("SCAN", 0)
 
-    lost.start()
+def bring_back(cluster, lost):
+    cluster.start(lost)
     cluster.wait_healthy()
-    wait_until(lambda: "Start again" in stand_in.call("SCAN", cursor), "the old scan to be refused")
-    with RedisCluster(stand_in.host, stand_in.port, decode_responses=True) as client:
-        assert set(client.scan_iter()) == set(keys)
+    for node in cluster.nodes:
+        wait_until(lambda node=node: lost[0].id in str(node.call("CLUSTER", "SLOTS")), "the shard's return")
+
+
+@pytest.mark.parametrize(("replicas", "options"), [(0, {}), (2, {}), (2, {"read_from_replicas": True})])
+@pytest.mark.filterwarnings("ignore::DeprecationWarning")
+def test_redis_py_does_not_pass_over_a_shard(make_cluster, replicas, options):
+    cluster, keys, lost = lose_a_shard(make_cluster, replicas)
+    with contextlib.ExitStack() as stack:
+        client, scanner, counter, flusher = (
+            stack.enter_context(RedisCluster(node.host, node.port, decode_responses=True, **options))
+            for node in cluster.awake()[:4]
+        )
+        with pytest.raises(FAILURE):
+            list(client.scan_iter())
+        with pytest.raises(FAILURE):
+            client.keys(target_nodes=client.PRIMARIES)
+        with pytest.raises(FAILURE):
+            client.dbsize(target_nodes=client.PRIMARIES)
+        with pytest.raises(FAILURE):
+            client.function_load(LIBRARY, replace=True)
+        with pytest.raises(FAILURE):
+            list(client.scan_iter(match=keys[1]))
+        assert list(client.scan_iter(match=keys[0])) == [keys[0]]
+        assert [client.get(key) for key in keys if key != keys[1]] == ["1"] * 4
+        assert client.register_script("return redis.call('GET', KEYS[1])")([keys[2]]) == "1"
+
+        # These three still have the map from the outage.
+        bring_back(cluster, lost)
+        with contextlib.suppress(*FAILURE):
+            assert set(scanner.scan_iter()) == set(keys)
+        with contextlib.suppress(*FAILURE):
+            assert counter.dbsize(target_nodes=counter.PRIMARIES) == 5
+        assert set(scanner.scan_iter()) == set(keys)
+        with contextlib.suppress(*FAILURE):
+            flusher.flushall()
+            assert cluster.call("EXISTS", keys[1]) == 0
+
+
+def test_redis_py_cannot_flush_while_a_shard_is_down(make_cluster):
+    cluster, _, _ = lose_a_shard(make_cluster, 0)
+    node = cluster.awake()[0]
+    with RedisCluster(node.host, node.port) as client, pytest.raises(FAILURE):
+        client.flushall()
+
+
+@pytest.mark.parametrize("library", ["ioredis", "node-redis", "glide"])
+def test_a_javascript_client_does_not_pass_over_a_shard(make_cluster, library):
+    cluster, keys, lost = lose_a_shard(make_cluster, 0)
+    command = ["node", Path(__file__).with_name("scanners.js"), library, str(cluster.awake()[-1].port)]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as program:
+
+        def order(word):
+            print(word, file=program.stdin, flush=True)
+            line = program.stdout.readline().strip()
+            print(word, line)
+            return "error" if line.startswith("error") else line
+
+        assert program.stdout.readline() == "connected\n"
+        assert order("scan") == "error"
+        bring_back(cluster, lost)
+        assert order("scan") in ("error", "ok 5")
+        assert order("flush") == "error" or cluster.call("EXISTS", keys[1]) == 0
+
+
+def test_every_client_starts_and_writes_while_a_shard_is_down(make_cluster):
+    cluster, _, _ = lose_a_shard(make_cluster, 0)
+    ports = [node.port for node in cluster.awake()]
+    with contextlib.ExitStack() as cleanup:
+        writers = [
+            cleanup.enter_context(
+                contextlib.closing(Writer(client, "default", cluster.key(0, client), ports))
+            )
+            for client in COMMANDS
+        ]
+        wait_until(lambda: all(writer.wrote_since(0) for writer in writers), writers)

@@ -82,3 +82,20 @@ def test_a_gateway_does_not_count_its_own_stall(make_cluster):
         time.sleep(2.5)
         gateway.resume()
         assert in_doubt.read() == unsent.read() == 2
+
+
+@pytest.mark.parametrize("command", [("BLPOP", "q", 0), ("SSUBSCRIBE", "q")])
+def test_a_crowd_opens_its_links_a_few_at_a_time(make_cluster, command):
+    cluster = make_cluster(shards=1, replicas=0)
+    gateway, node = cluster.add_gateway(hold_time=60), cluster.primary()
+    with contextlib.ExitStack() as stack:
+        crowd = [stack.enter_context(gateway.connect()) for _ in range(100)]
+        assert all(client.call("PING") for client in crowd)
+        read = gateway.metric("commands_total")
+        node.pause()
+        for client in crowd:
+            client.send(command)
+        wait_until(lambda: gateway.metric("commands_total") == read + 100, "the gateway to read them")
+        assert gateway.metric("links") < 30
+        node.resume()
+        wait_until(lambda: int(node.info()["connected_clients"]) > 100, "a link for each")

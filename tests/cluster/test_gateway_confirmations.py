@@ -4,6 +4,7 @@ import contextlib
 import os
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 from harness import wait_until
 
 
@@ -76,10 +77,11 @@ def test_a_shard_that_refuses_writes_answers_reads_and_repeats(make_cluster):
             assert client.call(*once) == -250
 
 
-def test_a_closed_client_with_a_long_pipeline_behind_its_pop_takes_nothing(make_cluster):
+@pytest.mark.parametrize("direct", [False, True])
+def test_a_closed_client_with_a_long_pipeline_behind_its_pop_takes_nothing(make_cluster, direct):
     cluster = make_cluster(shards=1, replicas=0)
     gateway, node = cluster.add_gateway(), cluster.primary()
-    with gateway.connect() as worker:
+    with (node if direct else gateway).connect() as worker:
         worker.send(("BLPOP", "jobs", 0), *[("SET", "k", "x" * 100_000)] * 12)
         wait_until(lambda: node.info()["blocked_clients"] == "1", "a blocked client")
     wait_until(lambda: node.info()["blocked_clients"] == "0", "the wait to end", 15)
@@ -93,3 +95,12 @@ def test_a_gateway_with_a_unix_socket_does_without_io_uring(make_cluster, folder
         with contextlib.suppress(FileNotFoundError):
             targets.append(os.readlink(entry))
     assert "anon_inode:[eventpoll]" in targets and "anon_inode:[io_uring]" not in targets
+
+
+def test_wait_does_not_ask_a_shard_again_about_writes_that_it_has_confirmed(make_cluster):
+    cluster = make_cluster(replicas=0, spares=2)
+    lost, kept = cluster.key(0), cluster.key(1)
+    with cluster.add_gateway().connect() as client:
+        assert client.pipeline([("SET", lost, 1), ("WAITAOF", 1, 0, 0)]) == ["OK", [1, 0]]
+        cluster.primary(0).kill()
+        assert client.pipeline([("SET", kept, 1), ("WAITAOF", 1, 0, 0)]) == ["OK", [1, 0]]

@@ -5,7 +5,7 @@ import signal
 import socket
 import time
 
-from harness import wait_until
+from harness import Connection, wait_until
 
 
 def test_a_blocking_pop_that_need_not_wait_is_answered_after_a_half_close(make_cluster):
@@ -65,3 +65,24 @@ def test_a_stopping_gateway_waits_for_replies_that_are_still_in_the_kernel(make_
         client.send(("PING",))
         assert [client.read() for _ in range(400)][-1] == 200
     assert gateway.wait_down() == 0
+
+
+def test_resp3_messages_do_not_wait_behind_a_blocking_command(make_cluster):
+    cluster = make_cluster(shards=1, replicas=0)
+    with cluster.add_gateway().connect() as client:
+        assert client.call("HELLO", 3) and client.call("SUBSCRIBE", "news")
+        client.send(("BLPOP", "q", 0))
+        wait_until(lambda: cluster.primary().info()["blocked_clients"] == "1", "the wait")
+        assert cluster.call("PUBLISH", "news", "a") == 1 and client.read() == ["message", "news", "a"]
+        assert cluster.call("RPUSH", "q", "job") == 1 and client.read() == ["q", "job"]
+
+
+def test_a_login_is_carried_through_a_restart_that_outlasts_the_hold_time(make_cluster):
+    cluster = make_cluster(shards=1, replicas=0, env={"QUORATE_PASSWORD": "secret"})
+    gateway = cluster.add_gateway(hold_time=0.2, doubt_time=60)
+    cluster.stop()
+    with Connection(gateway.host, gateway.port) as client:
+        client.send(("AUTH", "secret"))
+        time.sleep(1)
+        cluster.start()
+        assert client.read() == "OK"

@@ -94,3 +94,13 @@ def test_a_shard_keeps_replies_only_for_the_writes_in_flight(make_cluster):
         client.call("INCR", "k")
     figures = cluster.primary().info("clients")
     assert figures["gateway_sessions"] == "1" and 0 < int(figures["gateway_reply_bytes"]) < 100
+
+
+def test_a_setting_that_came_through_a_gateway_outlasts_a_restart(make_cluster):
+    cluster = make_cluster(shards=1)
+    gateway = cluster.add_gateway()
+    for classes in ("xE", "gE"):
+        assert gateway.call("CONFIG", "SET", "notify-keyspace-events", classes) == "OK"
+    cluster.kill()
+    cluster.start()
+    assert {node.call("CONFIG", "GET", "notify-keyspace-events")[1] for node in cluster.nodes} == {"gE"}

@@ -53,3 +53,9 @@ def test_a_script_that_was_loaded_while_a_shard_was_down_runs_there_later(make_c
         node.start()
         wait_until(lambda: client.call("SET", key, 1) == "OK", "the shard to be back")
         assert client.pipeline([("MULTI",), ("EVALSHA", sha, 1, key), ("EXEC",)])[-1] == [7]
+
+
+def test_a_script_that_a_replica_has_loaded_is_stored(make_cluster):
+    cluster = make_cluster(shards=1)
+    primary, replica, _ = cluster.copies()
+    assert replica.call("SCRIPT", "LOAD", ADD) == SHA and primary.call("SCRIPT", "EXISTS", SHA) == [1]

@@ -118,7 +118,7 @@ def test_keys_beside_a_dead_shard_fails_no_read_of_another(make_cluster):
     cluster = make_cluster(shards=5, replicas=0)
     gateway, keys = cluster.add_gateway(hold_time=0.5), [cluster.key(shard) for shard in range(4)]
     cluster.primary(4).kill()
-    wait_until(lambda: "down" in str(cluster.primary(0).call("KEYS", "*")), "a stand-in for the shard")
+    wait_until(lambda: 'shards{state="down"} 1' in gateway.http("/metrics"), "news of the shard")
     with gateway.connect() as client:
         replies = client.pipeline([*[("KEYS", "*")] * 4, *(("GET", key) for key in keys)])
         assert {reply.code for reply in replies[:4]} == {"TRYAGAIN"} and replies[4:] == [None] * 4

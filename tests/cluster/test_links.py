@@ -2,6 +2,7 @@
 
 import re
 import subprocess
+import time
 
 import pytest
 from harness import wait_until
@@ -26,16 +27,28 @@ def test_publish_resumes_on_a_new_link_when_the_old_one_goes_silent(make_cluster
     cluster = make_cluster(shards=1, spares=2)
     spares = [node for node in cluster.nodes if node not in cluster.copies()]
     nodes = dict(zip(["publisher", "subscriber"], spares, strict=True))
-    with nodes["subscriber"].connect() as listener:
+
+    def heard(listener, text):
+        nodes["publisher"].call("PUBLISH", "news", text)
+        listener.send(("PING",))
+        return text in [message[2] for message in iter(listener.read, ["pong", ""])]
+
+    def is_closed(listener):
+        try:
+            heard(listener, "lost")
+        except ConnectionError:
+            return True
+        return False
+
+    with nodes["subscriber"].connect() as listener, nodes["subscriber"].connect() as second:
         listener.call("SUBSCRIBE", "news")
-
-        def heard(text):
-            nodes["publisher"].call("PUBLISH", "news", text)
-            listener.send(("PING",))
-            return text in [message[2] for message in iter(listener.read, ["pong", ""])]
-
-        wait_until(lambda: heard("before"), "a first message")
+        wait_until(lambda: heard(listener, "before"), "a first message")
         (port,) = dialled_ports(nodes[cut])
         hub = cluster.primary().port + 10000  # A client's connection may have the same local port.
         drop_packets(f"tcp sport {port} tcp dport {hub}", f"tcp sport {hub} tcp dport {port}")
-        wait_until(lambda: heard("after"), "a message on a new link", timeout=20)
+        deadline = time.monotonic() + 20
+        if cut == "subscriber":  # It has missed messages, and is closed once its node has the new link.
+            wait_until(lambda: is_closed(listener), "the subscriber to be closed", timeout=20)
+            assert second.call("SUBSCRIBE", "news")
+        survivor = second if cut == "subscriber" else listener
+        wait_until(lambda: heard(survivor, "after"), "a message on a new link", deadline - time.monotonic())

@@ -198,8 +198,6 @@ void keys(Call& call) {
     ++count;
   };
   const std::optional<Slot> slot = slot_of_pattern(call[1]);
-  if (const std::string error = call.executor.host().stand_in_error(slot); !error.empty())
-    return call.fail(error);
   const std::optional<SlotSet> slots = slots_to_cover(call, slot);
   if (!slots) return;
   slots->for_each([&](Slot each) {

@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 
 #include "base/codec.h"
+#include "commands/expectation.h"
 #include "commands/families.h"
 #include "commands/keys/digest.h"
 #include "commands/lua/engine.h"
@@ -17,6 +18,7 @@ using namespace functions;  // NOLINT(google-build-using-namespace)
 using Kind = LibrarySlot::Kind;
 
 void load(Call& call) {
+  if (!require_own_shard(call)) return;
   for (std::size_t i = 2; i + 1 < call.size(); ++i) {
     if (!call.is(i, "replace"))
       return call.fail(fmt::format("ERR Unknown option given: {}", call[i].substr(0, 128)));
@@ -50,10 +52,12 @@ void fcall(Call& call) {
 }
 
 void erase(Call& call) {
+  if (!require_own_shard(call)) return;
   erase_library(call, call[2]) ? call.reply.ok() : call.fail("ERR Library not found");
 }
 
 void flush(Call& call) {
+  if (!require_own_shard(call)) return;
   if (call.size() > 3)
     return call.fail("ERR unknown subcommand or wrong number of arguments for 'flush'. Try FUNCTION HELP.");
   if (!has_flush_options(call)) return call.fail("ERR FUNCTION FLUSH only supports SYNC|ASYNC option");
@@ -146,6 +150,7 @@ std::optional<std::vector<std::string_view>> codes_in(std::string_view dump, rdb
 }
 
 void restore(Call& call) {
+  if (!require_own_shard(call)) return;
   if (call.size() > 4)
     return call.fail("ERR unknown subcommand or wrong number of arguments for 'restore'. Try FUNCTION HELP.");
   Policy policy = Policy::kAppend;

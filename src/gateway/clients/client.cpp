@@ -58,8 +58,14 @@ void Client::on_message(std::int64_t count, std::string_view elements) {
     return clients.shed(*this);
   std::string header;
   resp::append_header(header, protocol == resp::Protocol::kResp3 ? '>' : '*', count);
-  replies.append(header);
-  replies.append(elements);
+  if (blocking && replies.size() == 1) {  // A push need not wait for the end of a blocking command.
+    socket->output().append(header);
+    socket->output().append(elements);
+    socket->flush();
+  } else {
+    replies.append(header);
+    replies.append(elements);
+  }
   clients.count(*this);
 }
 

@@ -73,8 +73,10 @@ void ask(Call& call, std::vector<ShardIndex> shards) {
   call.send_all(requests, [&client, &map, shards = std::move(shards), syncs = call.command.name == "waitaof"](
                               std::span<const std::string> parts, resp::Writer& /*reply*/) {
     client.confirming->parts.emplace(parts.begin(), parts.end());
-    const auto synced = [](const std::string& part) { return counts_in(part, 2).front() > 0; };
-    if (syncs && std::ranges::all_of(parts, synced)) client.written_shards.note_synced(map, shards);
+    for (std::size_t i = 0; i < parts.size(); ++i) {
+      const Counts counts = counts_in(parts[i], syncs ? 2 : 1);
+      if (counts.front() > 0) client.written_shards.note_confirmed(map, shards[i], syncs, counts.back());
+    }
   });
   call.begin_waiting();
   call.put_off = true;
@@ -89,7 +91,8 @@ void wait(Call& call) {
   const auto parts = std::exchange(client.confirming->parts, std::nullopt);
   if (parts && answer(call, *parts, client.confirming->deadline)) return client.confirming.reset();
 
-  std::vector<ShardIndex> shards = client.written_shards.list(map);
+  std::vector<ShardIndex> shards = client.written_shards.list(
+      map, call.command.name == "waitaof", commands::parse_integer(call[call.size() - 2]).value_or(0));
   if (shards.empty()) shards.push_back(map.home());
   const bool placed = std::ranges::none_of(
       shards, [&](ShardIndex shard) { return shard == kNoShard || map.slots_of(shard).empty(); });

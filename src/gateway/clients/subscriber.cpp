@@ -176,6 +176,11 @@ void Subscriber::place(const Key& key, Entry& entry, Instant now) {
       due_ = std::min(due_, now + kLongestPause);
       continue;
     }
+    if (!feeds_.contains(node) && dialler_.is_crowded(node)) {
+      complete &= !needed;
+      due_ = now;
+      continue;
+    }
     std::unique_ptr<Feed>& feed = feeds_[node];
     if (!feed) feed = std::make_unique<Feed>(*this, node);
     feed->wanted = true;
@@ -190,7 +195,7 @@ void Subscriber::place(const Key& key, Entry& entry, Instant now) {
   const auto is_new = [&](const auto& placed) {
     return placed.second.needed && now < placed.second.leads_at;
   };
-  if (is_everywhere(key) && std::ranges::any_of(kept, is_new)) {
+  if (is_everywhere(key) && (!complete || std::ranges::any_of(kept, is_new))) {
     for (auto next = entry.feeds.begin(); next != entry.feeds.end();) {
       const auto old = next++;
       if (!old->second.confirmed() || !std::ranges::binary_search(map_.nodes(), old->first->node())) continue;
@@ -262,7 +267,8 @@ void Subscriber::place_all(Instant now) {
     const auto each = next++;
     if (!each->second->wanted) dialler_.retire(std::move(feeds_.extract(each).mapped()));
   }
-  std::erase_if(broken_at_, [&](const Address& node) { return !feeds_.contains(node); });
+  std::erase_if(broken_at_,
+                [&](const Address& node) { return !feeds_.contains(node) && !dialler_.is_crowded(node); });
   if (subscribed) user_.on_subscribed("");
 }
 

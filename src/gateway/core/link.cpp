@@ -12,6 +12,7 @@ namespace {
 
 constexpr Duration kGreetingTime = 2s;
 constexpr int kProbeAndGreetings = 3;
+constexpr std::size_t kMostGreetings = 16;
 constexpr Duration kComplainEvery = 5s;
 
 }  // namespace
@@ -39,6 +40,11 @@ std::string_view Dialler::check_cluster(std::string_view id) {
 bool Dialler::is_busy(const Address& node) const {
   const auto found = busy_until.find(node);
   return found != busy_until.end() && host.now() < found->second;
+}
+
+bool Dialler::is_crowded(const Address& node) const {
+  const auto found = greeting.find(node);
+  return found != greeting.end() && found->second >= kMostGreetings;
 }
 
 void Dialler::feel_links_to(const Address& node) {
@@ -72,6 +78,7 @@ Link::Link(Dialler& dialler, Address node, std::shared_ptr<Login> login, resp::P
       socket_(&dialler.host.dial(node_, *this)),
       heard_at_(dialler.host.now()) {
   dialler_.open_links[number_] = this;
+  ++dialler_.greeting[node_];
   // A node that wants TLS hangs up on this, and so the password is never sent to it in the clear.
   const bool probes = !dialler_.cluster && !login_->user.empty();
   greetings_left_ = probes ? kProbeAndGreetings : kProbeAndGreetings - 1;
@@ -100,7 +107,12 @@ void Link::close() {
   forget_socket();
 }
 
+void Link::end_greeting() {
+  if (--dialler_.greeting[node_] == 0) dialler_.greeting.erase(node_);
+}
+
 void Link::forget_socket() {
+  if (!ready()) end_greeting();
   if (ready() && --login_->links == 0) login_->passwords.clear();
   socket_ = nullptr;
   dialler_.open_links.erase(number_);
@@ -131,6 +143,7 @@ void Link::take_greeting(std::string_view reply) {
   resp::read_token(reply, id);
   if (const std::string_view fault = dialler_.check_cluster(id.text); !fault.empty()) return fail(fault);
   greetings_left_ = 0;
+  end_greeting();
   ++login_->links;
   on_ready();
 }

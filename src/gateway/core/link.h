@@ -52,6 +52,9 @@ struct Dialler {
   // Whether the node has lately said that its clients queue, so that it may be long in getting to any one
   // link.
   bool is_busy(const Address& node) const;
+  // So many links are being opened to the node that a further private one must wait. Handshakes cost both
+  // sides.
+  bool is_crowded(const Address& node) const;
   // Sends a blank line, which a node ignores. A link to a run that ended with its machine's power is thereby
   // reset.
   void feel_links_to(const Address& node);
@@ -68,6 +71,7 @@ struct Dialler {
   bool recovered = false;  // The cluster has a new id, so what its old nodes said is void.
   std::map<std::uint64_t, Link*> open_links;
   std::map<Address, Instant> busy_until;
+  std::map<Address, std::size_t> greeting;  // Links that are not ready yet.
   std::uint64_t last_link = 0;
   std::size_t subscriber_links = 0;
   // Nodes that have ended a link of a login with several passwords, since the last turn.
@@ -116,6 +120,7 @@ class Link : SocketUser {
   void on_broken(std::string_view why) override;
   void note_hang_up();
   void forget_socket();
+  void end_greeting();
   void greet();
   void take_greeting(std::string_view reply);
 

@@ -103,7 +103,10 @@ bool Logins::judge(const std::shared_ptr<Login>& login, Instant since) {
   const bool fresh = open_door && now < login->judged_at + kCheckAgainAfter;
   if (!fresh && !login->being_checked) {
     login->being_checked = true;
-    checks_.push_back({login, now + dialler_.options.hold_time});
+    // A client may not send its login again, so that waits as long as a write in doubt.
+    const Options& options = dialler_.options;
+    checks_.push_back({login, now + (login->user.empty() ? options.hold_time
+                                                         : std::max(options.hold_time, options.doubt_time))});
   }
   return open_door && now < login->judged_at + kTrustedFor;
 }

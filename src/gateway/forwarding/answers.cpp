@@ -32,18 +32,17 @@ void Forwarder::on_reply(DataLink& link, std::string_view reply) {
   const bool tagged = request.kind != Kind::kRead;
   const bool dropped = link.preamble_replies < request.dropped_replies();
   // Replies are matched by their order alone, so one of the wrong shape puts all that follow in question.
-  const bool fits = dropped  ? reply.starts_with(request.keeps_place() ? ':' : '+')
+  const bool is_place = dropped && request.keeps_place() && link.preamble_replies + 1 == request.hints();
+  const bool fits = dropped  ? reply.starts_with(is_place ? ':' : '+')
                     : tagged ? reply.starts_with(sessions::kFinalReply)
                              : !reply.starts_with('>');
   if (!fits && !reply.starts_with('-')) return link.fail_garbled();
-  const bool queued =
-      dropped && request.preamble_commands > 0 && (link.preamble_replies > 0 || request.expectation.empty());
+  const bool queued = dropped && link.preamble_replies >= request.hints();
   link.queue_error = queued && !fits ? error_text(reply) : "";
   if (dropped) {
     ++link.preamble_replies;
-    if (request.keeps_place() && fits)
-      request.place = parse_decimal<std::int64_t>(error_text(reply)).value_or(0);
-    if (request.keeps_place() && request.origin->unblocked_) end_wait(link);
+    if (is_place && fits) request.place = parse_decimal<std::int64_t>(error_text(reply)).value_or(0);
+    if (is_place && request.origin->unblocked_) end_wait(link);
     return;
   }
   link.preamble_replies = 0;
@@ -82,6 +81,9 @@ void Forwarder::take_final(Request& request, std::string_view reply) {
     take_back(request);
     return advance(&request);
   }
+  if (progress.fences > 0 && request.surely_writes() && !progress.cancelling &&
+      progress.fences == request.origin->fences_.count(request.slot))
+    request.origin->fences_.erase(request.slot);
   if (request.session) note_delivery(request, reply.size());
   if (request.timeout.offset != 0 && is_null(reply) && now_ < request.timeout.at) {
     QUORATE_PROBE("a gateway sends a blocking command anew");

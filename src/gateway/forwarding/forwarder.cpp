@@ -16,6 +16,7 @@ using State = Request::State;
 // A larger request would delay the others on a shared link, and the node may close a link over it.
 constexpr std::size_t kLargestShared = 1 << 20;
 constexpr std::size_t kLargestStoredRead = 16 << 10;
+constexpr Duration kLinksKeepComing = 1s;
 constexpr std::size_t kLargestKeptBuffer = 4 << 10;
 
 std::uint64_t chain_of(const Request& request) { return request.origin->id << 16 | request.slot; }
@@ -134,6 +135,7 @@ bool Forwarder::try_send(Request& request) {
   }
   progress.shard = shard;
   if (dialler_.is_busy(links.node) && !links.denied && !progress.in_doubt) return queue(request);
+  if (dialler_.is_crowded(links.node) && now_ < links.greeted_at + kLinksKeepComing) return queue(request);
   if (!links.backoff.failing()) return wait_or_give_up(request, false);
   request.trouble = links.failure;
   // A blocked command is in doubt whenever its link ends, and its client would take the silence for the wait.
@@ -242,6 +244,9 @@ void Forwarder::send(Request& request, ShardIndex shard, DataLink& link) {
   progress.epoch = map_[shard].epoch;
   progress.broken_by.reset();
   progress.floor = request.session ? request.session->floor() : 0;
+  progress.fences =
+      request.session && !QUORATE_BROKEN("N7_fence") ? request.origin->fences_.count(request.slot) : 0;
+  progress.expects = !request.expectation.empty() || progress.fences > 0;
   progress.sent_at = now_;
   if (request.carrier == Carrier::kBlocking && !link.shared) {
     link.borrower = request.origin;
@@ -272,10 +277,15 @@ void Forwarder::encode(const Request& request, resp::Buffer& out) const {
   std::array<char, sessions::Tag::kSize> bytes;
   const std::string_view tag(bytes.data(), bytes.size());
   if (request.kind != Kind::kRead) tag_of(request).encode(bytes.data());
-  if (!progress.cancelling && !request.expectation.empty()) {
-    writer.array(request.expectation.size() + 3);
+  if (!progress.cancelling && progress.expects) {
+    writer.array(request.expectation.size() + 2 * progress.fences + 3);
     writer.raw("$7\r\nGATEWAY\r\n$6\r\nEXPECT\r\n");
     writer.bulk(tag);
+    auto fence = request.origin->fences_.lower_bound(request.slot);
+    for (std::size_t i = 0; i < progress.fences; ++i, ++fence) {
+      writer.bulk("FENCE");
+      writer.bulk(fence->second);
+    }
     for (const std::string& word : request.expectation) writer.bulk(word);
   }
   if (!progress.cancelling && request.keeps_place())

@@ -24,6 +24,8 @@ void DataLink::on_ready() {
   greeted = true;
   links.backoff = {};
   links.denied = false;
+  links.greeted_at = heard_at();
+  ++links.dials_ended;
   if (!shared) {
     --links.dialling;
     return pool_.give_back(*this, false, heard_at());
@@ -78,15 +80,16 @@ DataLink* LinkPool::shared_link(Profile& profile, NodeLinks& links, Instant now)
   return nullptr;
 }
 
-DataLink* LinkPool::borrow(Profile& profile, NodeLinks& links, bool& dialled, Instant now) {
+DataLink* LinkPool::borrow(Profile& profile, NodeLinks& links, std::uint64_t& dialled, Instant now) {
   if (!links.idle.empty()) {
     DataLink* const link = links.idle.back();
     links.idle.pop_back();
-    dialled = false;
+    dialled = 0;
     return link;
   }
   // A node that fails is probed with one link at a time.
-  const bool needed = links.dialling == 0 || (!dialled && !links.backoff.failing());
+  const bool needed = links.dialling == 0 || (dialled != links.dials_ended && !links.backoff.failing() &&
+                                              !dialler_.is_crowded(links.node));
   if (!needed || !links.backoff.allows(now)) return nullptr;
   if (private_links_ >= dialler_.options.max_private_links) {
     const auto idle =
@@ -94,7 +97,7 @@ DataLink* LinkPool::borrow(Profile& profile, NodeLinks& links, bool& dialled, In
     if (idle == links_.end()) return nullptr;
     remove(*(*idle)->links.idle.front());
   }
-  dialled = true;
+  dialled = links.dials_ended;
   dial(profile, links, false);
   return nullptr;
 }
@@ -125,6 +128,7 @@ void LinkPool::fail_dial(DataLink& link, std::string_view why, bool denied) {
   NodeLinks& links = link.links;
   links.backoff.fail(dialler_.host.now(), kLongestBackoff);
   links.denied = denied;
+  ++links.dials_ended;
   links.failure = denied ? std::string(why)
                          : fmt::format("TRYAGAIN The gateway cannot reach {}: {}", links.node.text(), why);
 }

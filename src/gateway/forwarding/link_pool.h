@@ -52,6 +52,8 @@ struct NodeLinks {
   std::vector<DataLink*> idle;  // Private ones that are ready.
   std::size_t dialling = 0;     // Private ones that are not.
   std::size_t count = 0;
+  std::uint64_t dials_ended = 1;        // Counts up.
+  Instant greeted_at = Instant::min();  // When one last became ready.
   Backoff backoff;
   std::string failure;  // Why the last dial failed, as an error's text.
   bool denied = false;  // That was the login's fault.
@@ -103,7 +105,7 @@ class LinkPool {
   // Each gives a link that is ready, or else dials if it may and gives null. `dialled` is the caller's memory
   // of having asked.
   DataLink* shared_link(Profile& profile, NodeLinks& links, Instant now);
-  DataLink* borrow(Profile& profile, NodeLinks& links, bool& dialled, Instant now);
+  DataLink* borrow(Profile& profile, NodeLinks& links, std::uint64_t& dialled, Instant now);
   // With `watching`, the node is first told to forget the link's watches.
   void give_back(DataLink& link, bool watching, Instant now);
   // The user hears of it as of any other loss.

@@ -61,10 +61,7 @@ void Forwarder::follow_map() {
     state.primary = latest.primary;
     state.slots = latest.slots;
   }
-  for (Request* const request : waiting_) {
-    request->progress.retry_at = now_;
-    request->progress.dialled = false;
-  }
+  for (Request* const request : waiting_) request->progress.retry_at = now_;
   next_retry_ = now_;
 }
 
@@ -256,6 +253,11 @@ void Forwarder::give_up(Request& request) {
   if (progress.in_doubt) {
     QUORATE_PROBE("a gateway answers INDOUBT");
     request.origin->doubted = true;
+    if (request.slot != kNoSlot) {
+      const sessions::Tag tag{request.session->id(), progress.sequence, progress.floor, 0,
+                              progress.stamp,        request.slot};
+      request.origin->fences_.emplace(request.slot, tag.encoded());
+    }
     error = "INDOUBT The command may or may not have run. " + error.substr(error.find(' ') + 1);
   }
   if (request.kind == Request::Kind::kWrite && !progress.stored_read &&
@@ -279,7 +281,8 @@ void Forwarder::hurry(Origin& origin) {
 void Forwarder::unblock(Origin& origin) {
   origin.unblocked_ = true;
   for (DataLink* const link : std::vector(origin.blocked_links_)) {
-    if (origin.gone_ || link->preamble_replies > 0 || !link->in_flight.front()->keeps_place())
+    if (origin.gone_ || link->preamble_replies >= link->in_flight.front()->hints() ||
+        !link->in_flight.front()->keeps_place())
       end_wait(*link);
   }
 }

@@ -88,6 +88,8 @@ class Origin {
   bool wait_ended_ = false;             // One of them has been ended, so no later one starts.
   std::uint64_t answered_through_ = 0;  // The highest ticket that a node has answered, plus 1,
   ShardIndex answered_by_ = kNoShard;   // and at which shard.
+  // The tags of its writes that were left in doubt, by slot. A late send must not undo its next write there.
+  std::multimap<Slot, std::string> fences_;
   std::vector<DataLink*> blocked_links_;
   DataLink* watch_link_ = nullptr;
   bool watch_lost_ = false;
@@ -151,8 +153,9 @@ struct Request {
     bool in_doubt = false;    // Some send may have run, or may yet.
     bool overtaken = false;   // Since it was sent, an earlier request has had to go again.
     bool cancelling = false;  // It is sent as GATEWAY CANCEL.
-    bool dialled = false;     // It has asked for a private link.
     bool ordered = false;
+    bool expects = false;      // GATEWAY EXPECT went before the last send.
+    std::size_t fences = 0;    // That it named.
     bool stored_read = false;  // It is a read that goes as a write.
     bool hopeless = false;     // It is not to be sent again.
     std::uint8_t failures = 0;
@@ -166,6 +169,7 @@ struct Request {
     sessions::Sequence sequence = 0;
     sessions::Sequence floor = 0;  // Of its session at the last send.
     sessions::Stamp stamp = 0;
+    std::uint64_t dialled = 0;           // The pool's memory of its asking for a private link.
     std::uint64_t era = 0;               // Of the map at the last send,
     std::int64_t epoch = 0;              // and of its shard.
     std::unique_ptr<Address> broken_by;  // The node that closed the link of the last send.
@@ -179,10 +183,9 @@ struct Request {
 
   // Whether GATEWAY PLACE goes first. Its reply also shows that the node has read the command.
   bool keeps_place() const { return carrier == Carrier::kBlocking && slot != kNoSlot; }
+  std::uint32_t hints() const { return (progress.expects ? 1 : 0) + (keeps_place() ? 1 : 0); }
   // The replies that come before the one that counts.
-  std::uint32_t dropped_replies() const {
-    return progress.cancelling ? 0 : preamble_commands + (expectation.empty() && !keeps_place() ? 0 : 1);
-  }
+  std::uint32_t dropped_replies() const { return progress.cancelling ? 0 : preamble_commands + hints(); }
   bool surely_writes() const { return kind == Kind::kWrite && !may_only_read && !progress.stored_read; }
   std::size_t size() const { return preamble.size() + arguments.size(); }
 };

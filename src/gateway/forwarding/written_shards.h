@@ -2,6 +2,8 @@
 // these. It also knows whether a recovery may have taken a write that had not been seen to be on disk.
 #pragma once
 
+#include <array>
+
 #include "gateway/core/shard_map.h"
 
 namespace quorate::gateway {
@@ -10,9 +12,10 @@ class WrittenShards {
  public:
   // The shard took a write in this era of the map, in this epoch or a later one.
   void add(const ShardMap& map, ShardIndex shard, std::uint64_t era, std::int64_t epoch);
-  // What these shards hold is on disk.
-  void note_synced(const ShardMap& map, const std::vector<ShardIndex>& shards);
-  std::vector<ShardIndex> list(const ShardMap& map);
+  // The shard has answered a WAIT, or with `synced` a WAITAOF, with this many replicas.
+  void note_confirmed(const ShardMap& map, ShardIndex shard, bool synced, std::int64_t replicas);
+  // Those that have yet to give such an answer for its writes, and the one that took its last write.
+  std::vector<ShardIndex> list(const ShardMap& map, bool synced, std::int64_t replicas);
   // Once it has said yes, it does so until the client writes again.
   bool tell_of_loss(const ShardMap& map);
 
@@ -20,13 +23,16 @@ class WrittenShards {
   static constexpr std::int64_t kAllSynced = INT64_MAX;
 
   struct Written {
-    bool any = false;
+    // The replicas that are known to have all of its writes there: in memory, and on disk. -1 if none has
+    // been asked.
+    std::array<std::int64_t, 2> replicas{INT64_MAX, INT64_MAX};
     std::int64_t unsynced_since = kAllSynced;  // An epoch.
   };
 
   void follow(const ShardMap& map);
 
   std::vector<Written> shards_;
+  ShardIndex last_ = kNoShard;
   std::size_t moves_seen_ = 0;
   std::uint64_t version_seen_ = 0;
   std::uint64_t era_ = 0;

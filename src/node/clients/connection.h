@@ -48,6 +48,7 @@ struct Connection final : net::Stream, commands::Session, serving::Client {
     std::optional<Imports::Guard> importing;
     std::size_t answered_input = 0;    // How much of its next input the primary has answered.
     std::uint64_t redirect_until = 0;  // Its requests before this are not to be forwarded.
+    std::uint64_t publish_from = 0;    // Its requests before this followed a write that was refused.
     std::string library_name;
     std::string library_version;
   };

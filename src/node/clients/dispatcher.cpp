@@ -36,6 +36,19 @@ bool runs_during_restore(const Prepared& request) {
          request.command->name == "dbsize";
 }
 
+// A write that clients send to replicas too.
+bool is_for_primary(const resp::Request& parsed, const Prepared& request) {
+  return !parsed.args.empty() && request.command != nullptr && request.command->has(commands::kOnReplicas) &&
+         request.command->has(commands::kWrite);
+}
+
+// It would tell of a write that has not happened. A gateway sees to this for its own clients.
+bool publishes_behind_refusal(Connection& client, const Prepared& request) {
+  return client.extras_or_null && client.position < client.extras().publish_from &&
+         request.command != nullptr && request.command->group == commands::Group::kPubSub &&
+         request.command->name.ends_with("publish");
+}
+
 }  // namespace
 
 Dispatcher::Dispatcher(const Settings& settings, commands::Executor& executor,
@@ -95,10 +108,12 @@ std::size_t Dispatcher::on_input(Connection& client, std::string_view input) {
     stats_.client_bytes_in += consumed;
   }
   if (client.ending()) consumed = input.size();
-  // A congested client is still read, since many write a whole pipeline before they read any reply. A
-  // stranger has no such claim on memory.
-  const bool stalled =
-      client.state != State::kRunning && (client.state != State::kCongested || !client.authenticated);
+  // A congested client is still read, since many write a whole pipeline before they read any reply. So is a
+  // blocked one, or the end of its input would stay unseen, and it could take an element. A stranger has no
+  // such claim on memory.
+  const bool read_on =
+      (client.state == State::kCongested || client.state == State::kBlocked) && client.authenticated;
+  const bool stalled = client.state != State::kRunning && !read_on;
   client.pause_reading(stalled && input.size() - consumed > (client.authenticated ? kReadAhead : 0));
   if (client.is_open()) clients_.count(client, client.backlog() == 0 ? input.size() - consumed : 0);
   return consumed;
@@ -129,7 +144,8 @@ std::size_t Dispatcher::run_requests(Connection& client, std::string_view input)
         enqueue(client);
       } else if (now_ >= yield_at || consumed >= kInputPerTurn) [[unlikely]] {
         wait(client, State::kYielded);
-      } else if (client.readonly && forwards(client, input.substr(consumed))) {
+      } else if ((client.readonly || is_for_primary(requests_[i], prepared_[i])) &&
+                 forwards(client, input.substr(consumed))) {
         // The requests stay in the input until the primary has answered them.
       } else if (requests_[i].args.empty() || run(client, prepared_[i])) {
         consumed += requests_[i].size;
@@ -170,6 +186,13 @@ bool Dispatcher::run(Connection& client, const Prepared& request) {
     return true;
   }
   commands::Need need = executor_.need(client, request);
+  if (publishes_behind_refusal(client, request) &&
+      !client.is_behind_refusal(request.slot.value_or(kSlotCount))) [[unlikely]] {
+    client.need = {need.slot, true};
+    return refuse(client, request,
+                  "TRYAGAIN An earlier write of this connection was refused, so nothing was published"),
+           true;
+  }
   // A client that only ever picks replicas would never get as far as the primary's NOPERM.
   if (client.readonly && need.access == Access::kRead && !executor_.permits(client, request)) need = {};
   if (!client.in_multi) client.stake = LoginStake::kNone;
@@ -190,6 +213,7 @@ bool Dispatcher::run(Connection& client, const Prepared& request) {
       return false;
     }
     if (const auto* refusal = std::get_if<serving::Refusal>(&decision)) {
+      if (client.need.write && !client.gateway) client.extras().publish_from = input_end(client);
       refuse(client, request, service_.router.error(*refusal));
       return true;
     }

@@ -57,37 +57,64 @@ void get(Call& call) {
   call.reply.map_at(mark, count);
 }
 
-void change(Settings& settings, std::string_view name, std::string_view value) {
+// Returns the node's own setting that it has changed, if any.
+const Setting* change(Settings& settings, std::string_view name, std::string_view value) {
   for (const auto& [fixed_name, fixed_value] : kFixed) {
     if (!is_word(name, fixed_name)) continue;
-    if (is_word(value, fixed_value)) return;
+    if (is_word(value, fixed_value)) return nullptr;
     throw std::runtime_error(fmt::format("{} is always '{}'", fixed_name, fixed_value));
   }
   for (const auto& [ignored_name, default_value] : kIgnored) {
     if (!is_word(name, ignored_name)) continue;
     settings.ignored[ignored_name] = value.substr(0, 64);
-    return;
+    return nullptr;
   }
   if (is_word(name, "maxmemory-policy")) {
-    if (is_word(value, settings.maxmemory_policy())) return;
+    if (is_word(value, settings.maxmemory_policy())) return nullptr;
     throw std::runtime_error(
         "maxmemory-policy follows evictable-keys, which names the keys that may be evicted");
   }
-  // Redis's name for it, which counts in seconds.
-  if (is_word(name, "timeout"))
-    return require_setting("idle-timeout").assign(settings, fmt::format("{}s", value));
-  const Setting& setting = require_setting(name);
+  const bool in_seconds = is_word(name, "timeout");  // Redis's name for it.
+  const Setting& setting = require_setting(in_seconds ? "idle-timeout" : name);
   if (setting.change != Setting::Change::kLive) throw std::runtime_error("can't set immutable config");
-  setting.assign(settings, value);
+  setting.assign(settings, fmt::format("{}{}", value, in_seconds ? "s" : ""));
+  return &setting;
+}
+
+// A gateway's client takes the cluster for one server, so its change must outlast any one node's restart. The
+// gateway tells every live node, and the one that knows of the latest earlier change outranks that.
+void make_lasting(Call& call, std::vector<SharedValue> values) {
+  constexpr std::uint64_t kPastUnfinishedChange = 2;
+  SharedStore& store = parts_of(call).live.store;
+  for (SharedValue& value : values) {
+    const SharedValue* const earlier = store.values().find(value.kind, value.name);
+    if (earlier != nullptr && earlier->value == value.value) continue;
+    value.version = (earlier != nullptr ? earlier->version : 0) + kPastUnfinishedChange;
+    store.merge(value);
+  }
+  answer_when(
+      call, [&store, first = true](resp::Writer& reply, Instant now) mutable -> std::optional<Instant> {
+        if (std::exchange(first, false)) return now;  // The next turn starts to save it.
+        if (!store.saved() && store.save_failure().empty()) return kNever;
+        store.saved() ? reply.ok()
+                      : reply.error("ERR It is in force here, but not saved: " + store.save_failure());
+        return std::nullopt;
+      });
 }
 
 void set(Call& call) {
   if (call.size() % 2 != 0) return call.fail_arity();
   const auto& parts = parts_of(call);
   Settings changed = parts.settings;
+  std::vector<SharedValue> lasting;
   for (std::size_t i = 2; i < call.size(); i += 2) {
     try {
-      change(changed, call[i], call[i + 1]);
+      const Setting* const setting = change(changed, call[i], call[i + 1]);
+      if (setting == nullptr || !call.session.gateway) continue;
+      if (!call.may_block) throw std::runtime_error("through a gateway it must be sent by itself");
+      const std::string value = fmt::format("{}{}", call[i + 1], call.is(i, "timeout") ? "s" : "");
+      lasting.push_back(parts.live.checked(SharedValue::Kind::kSetting, setting->name,
+                                           std::array<std::string_view, 1>{value}));
     } catch (const std::runtime_error& error) {
       return call.fail(fmt::format("ERR CONFIG SET failed (possibly related to argument '{}') - {}",
                                    call[i].substr(0, 60), error.what()));
@@ -95,7 +122,7 @@ void set(Call& call) {
   }
   parts.settings = std::move(changed);
   parts.apply_settings();
-  call.reply.ok();
+  lasting.empty() ? call.reply.ok() : make_lasting(call, std::move(lasting));
 }
 
 void resetstat(Call& call) {

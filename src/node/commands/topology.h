@@ -15,9 +15,13 @@ class Topology {
  public:
   enum Form { kSlots, kShards, kNodes };
 
+  explicit Topology(std::uint16_t stand_in_port) : stand_in_port_(stand_in_port) {}
+
+  std::uint16_t stand_in_port() const { return stand_in_port_; }
   void write(Form form, const std::shared_ptr<const cluster::Routing>& routing, resp::Writer& reply);
 
  private:
+  const std::uint16_t stand_in_port_;
   std::shared_ptr<const cluster::Routing> routing_;
   std::array<std::array<resp::Buffer, 2>, 3> replies_;  // By form, then RESP2 or RESP3.
 };

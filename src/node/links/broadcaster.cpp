@@ -3,56 +3,117 @@
 #include <algorithm>
 
 #include "base/overloaded.h"
-#include "commands/arguments.h"
 #include "os/clock.h"
 
 namespace quorate::node {
 namespace {
 
-constexpr std::size_t kMaxUnsent = 32 << 20;
 constexpr Duration kRedialAfter = 100ms;
-
-struct Want {
-  std::string_view name;
-  bool pattern = false;
-  bool wanted = false;
-  QUORATE_FIELDS(name, pattern, wanted)
-};
-struct Noted {};
-struct Message {
-  std::string_view channel;
-  std::string_view text;
-  std::uint64_t origin = 0;
-  std::uint64_t number = 0;
-  QUORATE_FIELDS(channel, text, origin, number)
-};
-using Frame = std::variant<Want, Noted, Message>;
+// After a lane has left a live hub, by when every node should have heard of that.
+constexpr Duration kSendToFormerHub = 500ms;
+constexpr Duration kListenAtFormerHub = 3s;
+// Messages wait this long for the other nodes to dial a hub, when the last one is out of reach.
+constexpr Duration kTimeToListen = 2 * kRedialAfter;
+constexpr Duration kConfirmEvery = 50ms;
+constexpr Duration kKeepUnconfirmed = 5s;
+constexpr std::size_t kMaxUnconfirmedBytes = 8 << 20;  // In a lane.
+constexpr std::size_t kMaxOriginLanes = 1 << 16;
 
 }  // namespace
 
-Broadcaster::Broadcaster(Links& links, Stats& stats, Deliver deliver)
-    : links_(links), stats_(stats), deliver_(std::move(deliver)) {
+Broadcaster::Broadcaster(Links& links, Stats& stats, Deliver deliver, Miss miss)
+    : links_(links),
+      stats_(stats),
+      deliver_(std::move(deliver)),
+      miss_(std::move(miss)),
+      sender_(links, stats),
+      receipts_(2 * Hub::kPatience, [this](LinkId link) { sender_.send(link, messages::Probe{}); }) {
   links_.set_user(Purpose::kBroadcast, *this);
 }
 
 void Broadcaster::update(const cluster::Routing& routing) {
-  std::array<Address, kHubs> hubs;
-  for (std::size_t i = 0; i < kHubs && routing.nodes.size() > 1; ++i) {
-    const cluster::Routing::Shard* const shard = routing.owner(static_cast<Slot>(i * kSlotCount / kHubs));
-    if (shard != nullptr) hubs[i] = routing.nodes[shard->contact].address;
-  }
-  for (std::size_t i = 0; i < kHubs; ++i) {
-    if (hubs[i] == hubs_[i]) continue;
-    for (const Address& hub : {hubs[i], hubs_[i]}) {
-      if (const auto entry = uplinks_.extract(hub)) links_.close(entry.mapped().link);
+  const Instant now = os::now();
+  level_ = routing.level;
+  // Its clients have gone on at the new primary, whose messages must not be followed by older ones.
+  const auto own = routing.nodes[routing.self].shard;
+  if (std::exchange(is_primary_, own && routing.shards[*own].primary == routing.self) && !is_primary_) {
+    for (Lane& lane : lanes_) {
+      lane.unconfirmed.clear();
+      lane.unconfirmed_bytes = 0;
     }
-    redial_at_ = {};
   }
-  hubs_ = std::move(hubs);
+  const auto is_alive = [&](const Address& hub) {
+    return std::ranges::any_of(routing.nodes, [&](const cluster::Routing::Node& node) {
+      return node.address == hub && !node.failed && (node.in_sync || !node.shard);
+    });
+  };
+  for (std::size_t i = 0; i < lanes_.size(); ++i) {
+    Lane& lane = lanes_[i];
+    const auto* const shard = routing.owner(static_cast<Slot>(i * kSlotCount / lanes_.size()));
+    const Address hub =
+        shard != nullptr && routing.nodes.size() > 1 ? routing.nodes[shard->contact].address : Address();
+    if (hub != lane.hub) {
+      if (lane.hub.port != 0) lane.former[lane.hub] = now + kListenAtFormerHub;
+      lane.switch_at = now + (lane.outlet.port != 0 ? kSendToFormerHub : kTimeToListen);
+      // Nodes of an earlier level listen only at the new hub.
+      if (lane.hub.port == 0 || level_ < kSecondProtocolLevel) lane.switch_at = now;
+      lane.former.erase(lane.hub = hub);
+      lane.cut_off_from = 0;
+      tell_lane(hub, i, true);
+      changing_ = true;
+      redial_at_ = {};
+    }
+    if (lane.outlet.port != 0 && lane.outlet != hub && !is_alive(lane.outlet)) lose_outlet(lane, now);
+    for (auto& [former, until] : lane.former) {
+      if (!is_alive(former)) until = now;
+    }
+  }
+  if (changing_) follow_hubs(now);
 }
 
-const Address& Broadcaster::hub_of(std::string_view channel) const {
-  return hubs_[commands::lane_of(channel)];
+void Broadcaster::lose_outlet(Lane& lane, Instant now) {
+  lane.outlet = {};
+  lane.switch_at = std::min(lane.switch_at, level_ < kSecondProtocolLevel ? now : now + kTimeToListen);
+  changing_ = true;
+}
+
+Instant Broadcaster::follow_hubs(Instant now) {
+  Instant due = kNever;
+  for (std::size_t i = 0; i < lanes_.size(); ++i) {
+    Lane& lane = lanes_[i];
+    if (now >= lane.switch_at) {
+      lane.outlet = lane.hub;
+      lane.switch_at = kNever;
+      forget_confirmed(lane, now);
+      for (Unconfirmed& message : lane.unconfirmed) send(lane, message, now);
+    }
+    due = std::min(due, lane.switch_at);
+    std::erase_if(lane.former, [&](const auto& former) {
+      now >= former.second ? tell_lane(former.first, i, false) : void(due = std::min(due, former.second));
+      return now >= former.second;
+    });
+  }
+  std::erase_if(uplinks_, [&](const auto& uplink) {
+    const auto uses = [&](const Lane& lane) {
+      return lane.listens_at(uplink.first) || lane.outlet == uplink.first;
+    };
+    if (std::ranges::any_of(lanes_, uses)) return false;
+    links_.close(uplink.second.link);
+    receipts_.forget(uplink.second.link);
+    sender_.forget(uplink.second.link);
+    return true;
+  });
+  changing_ = due != kNever;
+  return due;
+}
+
+std::set<Address> Broadcaster::hubs_for(std::string_view name, bool pattern) const {
+  std::set<Address> hubs;
+  for (const Lane& lane : pattern ? std::span(lanes_) : std::span(&lanes_[commands::lane_of(name)], 1)) {
+    hubs.insert(lane.hub);
+    for (const auto& [former, until] : lane.former) hubs.insert(former);
+  }
+  return hubs;
 }
 
 Broadcaster::Uplink* Broadcaster::uplink_to(const Address& hub) {
@@ -61,9 +122,10 @@ Broadcaster::Uplink* Broadcaster::uplink_to(const Address& hub) {
   Uplink& uplink = entry->second;
   if (!fresh) return &uplink;
   uplink.link = links_.connect(hub, Purpose::kBroadcast);
+  sender_.send(uplink.link, messages::Greeting{});
   for (const bool pattern : {false, true}) {
     for (const std::string& name : wanted_[pattern]) {
-      if (pattern || hub_of(name) == hub) tell(uplink, name, pattern, true);
+      if (pattern || lanes_[commands::lane_of(name)].listens_at(hub)) tell(uplink, name, pattern, true);
     }
   }
   return &uplink;
@@ -71,25 +133,69 @@ Broadcaster::Uplink* Broadcaster::uplink_to(const Address& hub) {
 
 void Broadcaster::tell(Uplink& uplink, std::string_view name, bool pattern, bool wanted) {
   ++uplink.unanswered;
-  send(uplink.link, encoded(Frame(Want{name, pattern, wanted})));
+  sender_.send(uplink.link, messages::Want{name, pattern, wanted});
 }
 
-void Broadcaster::send(LinkId link, std::string_view frame) {
-  std::string size;
-  ByteWriter(size).fixed<std::uint64_t>(frame.size());
-  links_.send(link, size, frame);
+// A hub with no link is told when it gets one.
+void Broadcaster::tell_lane(const Address& hub, std::size_t lane, bool wanted) {
+  const auto uplink = uplinks_.find(hub);
+  if (uplink == uplinks_.end()) return;
+  for (const std::string& name : wanted_[0]) {
+    if (commands::lane_of(name) == lane) tell(uplink->second, name, false, wanted);
+  }
 }
 
 void Broadcaster::publish(std::string_view channel, std::string_view message, commands::MessageId id) {
-  const Uplink* const uplink = uplink_to(hub_of(channel));
+  Lane& lane = lanes_[commands::lane_of(channel)];
+  if (lane.hub.port == 0) return;
+  const Instant now = os::now();
+  Unconfirmed fresh{std::string(channel), std::string(message), id, now};
+  send(lane, fresh, now);
+  if (level_ < kSecondProtocolLevel) return;
+  lane.unconfirmed_bytes += fresh.bytes();
+  lane.unconfirmed.push_back(std::move(fresh));
+  if (lane.unconfirmed_bytes > kMaxUnconfirmedBytes) forget_confirmed(lane, now);
+  confirm_at_ = std::min(confirm_at_, now + kConfirmEvery);
+}
+
+void Broadcaster::send(const Lane& lane, Unconfirmed& message, Instant now) {
+  const Uplink* const uplink = uplink_to(lane.outlet);
   if (uplink == nullptr) return;
-  if (links_.unsent(uplink->link) < kMaxUnsent)
-    return send(uplink->link, encoded(Frame(Message{channel, message, id.origin, id.number})));
-  ++stats_.broadcasts_dropped;
+  const commands::MessageId id = message.id;
+  const messages::FullMessage full{{message.channel, message.text, id.origin, id.number},
+                                   static_cast<std::uint32_t>((now - message.published_at).count())};
+  sender_.send_message(
+      uplink->link, message.channel,
+      encoded(level_ < kSecondProtocolLevel ? messages::Frame(full.message) : messages::Frame(full)));
+  message.link = uplink->link;
+  message.probe = receipts_.sent(uplink->link);
+}
+
+// And those that are too old or too many.
+void Broadcaster::forget_confirmed(Lane& lane, Instant now) {
+  for (; !lane.unconfirmed.empty(); lane.unconfirmed.pop_front()) {
+    const Unconfirmed& oldest = lane.unconfirmed.front();
+    if (!receipts_.is_echoed(oldest.link, oldest.probe) && now < oldest.published_at + kKeepUnconfirmed &&
+        lane.unconfirmed_bytes <= kMaxUnconfirmedBytes)
+      return;
+    if (!oldest.link) ++stats_.broadcasts_dropped;
+    lane.unconfirmed_bytes -= oldest.bytes();
+  }
+}
+
+Instant Broadcaster::confirm(Instant now) {
+  if (now < confirm_at_) return confirm_at_;
+  confirm_at_ = kNever;
+  receipts_.ask(now);
+  for (Lane& lane : lanes_) {
+    forget_confirmed(lane, now);
+    if (!lane.unconfirmed.empty()) confirm_at_ = now + kConfirmEvery;
+  }
+  return confirm_at_;
 }
 
 void Broadcaster::set_interest(std::string_view name, bool pattern, bool wanted) {
-  for (const Address& hub : pattern ? std::set(hubs_.begin(), hubs_.end()) : std::set{hub_of(name)}) {
+  for (const Address& hub : hubs_for(name, pattern)) {
     if (Uplink* const uplink = uplink_to(hub)) tell(*uplink, name, pattern, wanted);
   }
   if (wanted) {
@@ -97,6 +203,8 @@ void Broadcaster::set_interest(std::string_view name, bool pattern, bool wanted)
   } else {
     wanted_[pattern].erase(std::string(name));
   }
+  if (wants_any()) return;
+  for (Lane& lane : lanes_) lane.cut_off_from = 0;
 }
 
 bool Broadcaster::settled() const {
@@ -104,11 +212,12 @@ bool Broadcaster::settled() const {
 }
 
 Instant Broadcaster::tick(Instant now) {
-  if (now < redial_at_) return redial_at_;
+  const Instant due = std::min({hub_.echo_probes(now), changing_ ? follow_hubs(now) : kNever, confirm(now)});
+  if (now < redial_at_) return std::min(due, redial_at_);
   redial_at_ = kNever;
-  if (wanted_[0].empty() && wanted_[1].empty()) return kNever;
-  for (const Address& hub : hubs_) uplink_to(hub);
-  return kNever;
+  if (!wants_any()) return due;
+  for (const Address& hub : hubs_for({}, true)) uplink_to(hub);
+  return due;
 }
 
 std::size_t Broadcaster::on_link_input(LinkId link, std::string_view bytes) {
@@ -118,52 +227,60 @@ std::size_t Broadcaster::on_link_input(LinkId link, std::string_view bytes) {
     const std::string_view body = in.raw(in.fixed<std::uint64_t>());
     if (!in.ok()) return used;
     used = bytes.size() - in.left();
-    const std::optional<Frame> frame = decoded<Frame>(body);
+    const std::optional<messages::Frame> frame = decoded<messages::Frame>(body);
     if (!frame) continue;  // From a later version.
-    std::visit(Overloaded{[&](const Want& want) {
-                            Audiences& audiences = audiences_[want.pattern];
-                            const auto audience = audiences.try_emplace(std::string(want.name)).first;
-                            want.wanted ? void(audience->second.insert(link))
-                                        : void(audience->second.erase(link));
-                            if (audience->second.empty()) audiences.erase(audience);
-                            send(link, encoded(Frame(Noted{})));
-                          },
-                          [&](const Noted&) {
-                            if (uplink != uplinks_.end()) --uplink->second.unanswered;
-                          },
-                          [&](const Message& message) {
-                            if (uplink == uplinks_.end()) return forward(link, message.channel, body);
-                            deliver_(message.channel, message.text, {message.origin, message.number});
-                          }},
-               *frame);
+    uplink == uplinks_.end() ? hub_.take(link, *frame, body) : take(uplink->first, uplink->second, *frame);
   }
 }
 
-void Broadcaster::forward(LinkId from, std::string_view channel, std::string_view frame) {
-  std::set<LinkId> receivers;
-  if (const auto audience = audiences_[0].find(channel); audience != audiences_[0].end())
-    receivers = audience->second;
-  for (const auto& [pattern, audience] : audiences_[1]) {
-    if (commands::glob_match(pattern, channel)) receivers.insert(audience.begin(), audience.end());
-  }
-  receivers.erase(from);  // It has served its own subscribers.
-  for (const LinkId receiver : receivers) {
-    if (links_.unsent(receiver) < kMaxUnsent) {
-      send(receiver, frame);
-    } else {
-      ++stats_.broadcasts_dropped;
+void Broadcaster::take(const Address& hub, Uplink& uplink, const messages::Frame& frame) {
+  std::visit(
+      Overloaded{[&](const messages::Noted&) { --uplink.unanswered; },
+                 [&](const messages::Message& message) { take_message({message}); },
+                 [&](const messages::FullMessage& full) { take_message(full); },
+                 [&](const messages::Dropped& dropped) { miss_(dropped.channel, false); },
+                 [&](const messages::Greeting& greeting) { note_run(hub, uplink.run = greeting.run); },
+                 [&](const messages::Probe&) { sender_.send(uplink.link, messages::Echo{}); },
+                 [&](const messages::Echo&) { receipts_.echoed(uplink.link); }, [](const messages::Want&) {}},
+      frame);
+}
+
+// A hub that failed passed nothing on, and the publishers send those messages again. But one that outlived
+// the link has confirmed messages that this node never got.
+void Broadcaster::note_run(const Address& hub, std::uint64_t run) {
+  std::array<bool, commands::kMessageLanes> missed{};
+  for (std::size_t i = 0; i < lanes_.size(); ++i)
+    missed[i] = lanes_[i].hub == hub && std::exchange(lanes_[i].cut_off_from, 0) == run;
+  if (std::ranges::count(missed, true) == 0) return;
+  for (const bool pattern : {false, true}) {
+    for (const std::string& name : Names(wanted_[pattern])) {
+      if (pattern || missed[commands::lane_of(name)]) miss_(name, pattern);
     }
   }
 }
 
+void Broadcaster::take_message(const messages::FullMessage& full) {
+  const messages::Message& message = full.message;
+  if (received_.size() > kMaxOriginLanes) received_.clear();
+  std::uint64_t& latest = received_[{message.origin, commands::lane_of(message.channel)}];
+  if (message.number <= latest) return;
+  latest = message.number;
+  deliver_(message.channel, message.text, {message.origin, message.number},
+           full.age_micros == 0 ? kNever : os::now() - Duration(full.age_micros));
+}
+
 void Broadcaster::on_link_closed(LinkId link) {
-  if (std::erase_if(uplinks_, [&](const auto& entry) { return entry.second.link == link; }) > 0) {
-    redial_at_ = std::min(redial_at_, os::now() + kRedialAfter);
-    return;
-  }
-  for (Audiences& audiences : audiences_) {
-    for (auto& [name, audience] : audiences) audience.erase(link);
-    std::erase_if(audiences, [](const auto& entry) { return entry.second.empty(); });
+  sender_.forget(link);
+  const auto uplink = std::ranges::find(uplinks_, link, [](const auto& entry) { return entry.second.link; });
+  if (uplink == uplinks_.end()) return hub_.forget(link);
+  const std::uint64_t run = wants_any() ? uplink->second.run : 0;
+  const Address hub = uplinks_.extract(uplink).key();
+  receipts_.forget(link);
+  redial_at_ = std::min(redial_at_, os::now() + kRedialAfter);
+  for (Lane& lane : lanes_) {
+    lane.former.erase(hub);
+    if (lane.hub == hub && run != 0) lane.cut_off_from = run;
+    if (lane.outlet == hub) lose_outlet(lane, os::now());
   }
 }
 

@@ -1,67 +1,101 @@
 // Carries classic PUBLISH to the nodes that have a subscriber for it, and to no others.
 //
-// A few primaries act as hubs, and each channel belongs to one of them. A node tells a channel's hub when it
-// wants that channel, and every hub when it wants a pattern. A message goes to its hub, and from there to
-// those who want it. Delivery is at most once: messages are lost while a hub fails over.
+// A few primaries act as hubs, and each lane of channels belongs to one of them. A node tells a channel's hub
+// when it wants that channel, and every hub when it wants a pattern. A message goes to its hub, and from
+// there to those who want it. Its node keeps it until the hub has confirmed that, and sends it again if the
+// lane gets another hub or link. A node drops what it has had before.
 #pragma once
 
-#include <array>
-#include <functional>
-#include <map>
-#include <set>
-#include <string>
+#include <absl/container/flat_hash_map.h>
 
 #include "cluster/routing.h"
-#include "commands/message.h"
-#include "node/links/links.h"
+#include "node/links/hub.h"
 
 namespace quorate::node {
 
 class Broadcaster final : LinkUser {
  public:
-  using Deliver =
-      std::function<void(std::string_view channel, std::string_view message, commands::MessageId id)>;
+  using Deliver = std::function<void(std::string_view channel, std::string_view message,
+                                     commands::MessageId id, Instant published_at)>;
+  using Miss = std::function<void(std::string_view name, bool pattern)>;
 
-  Broadcaster(Links& links, Stats& stats, Deliver deliver);
+  // `miss` hears of a channel or pattern whose messages may have been lost on their way to this node.
+  Broadcaster(Links& links, Stats& stats, Deliver deliver, Miss miss);
 
   void update(const cluster::Routing& routing);
   void publish(std::string_view channel, std::string_view message, commands::MessageId id);
   void set_interest(std::string_view name, bool pattern, bool wanted);
   // Whether every hub that can be reached knows all that this node wants.
   bool settled() const;
-  // Call it every turn. It dials lost hubs again, and returns when it is next due.
+  // Call it every turn. Returns when it is next due.
   Instant tick(Instant now);
 
  private:
-  static constexpr std::size_t kHubs = commands::kMessageLanes;
   using Names = std::set<std::string, std::less<>>;
-  using Audiences = std::map<std::string, std::set<LinkId>, std::less<>>;
   struct Uplink {
     LinkId link;
     std::size_t unanswered = 0;
+    std::uint64_t run = 0;  // The hub's, once it has answered the greeting.
+  };
+  struct Unconfirmed {
+    std::size_t bytes() const { return sizeof *this + channel.size() + text.size(); }
+
+    std::string channel;
+    std::string text;
+    commands::MessageId id;
+    Instant published_at;
+    LinkId link;              // Of its last send,
+    std::uint64_t probe = 0;  // and the probe that follows it there.
+  };
+  // A hub with no port is missing.
+  struct Lane {
+    bool listens_at(const Address& node) const { return node == hub || former.contains(node); }
+
+    Address hub;
+    // The hub's run, if the link to it broke while this node had subscribers.
+    std::uint64_t cut_off_from = 0;
+    std::map<Address, Instant> former;  // Hubs at which it still listens, and until when.
+    // Messages go here. Until the other nodes have had time to listen at the hub, it is a former one or none.
+    Address outlet;
+    Instant switch_at = kNever;
+    std::deque<Unconfirmed> unconfirmed;
+    std::size_t unconfirmed_bytes = 0;
   };
 
   std::size_t on_link_input(LinkId link, std::string_view bytes) override;
   void on_link_closed(LinkId link) override;
+  void take(const Address& hub, Uplink& uplink, const messages::Frame& frame);
+  void note_run(const Address& hub, std::uint64_t run);
+  bool wants_any() const { return !wanted_[0].empty() || !wanted_[1].empty(); }
 
-  const Address& hub_of(std::string_view channel) const;
+  std::set<Address> hubs_for(std::string_view name, bool pattern) const;
   Uplink* uplink_to(const Address& hub);
   void tell(Uplink& uplink, std::string_view name, bool pattern, bool wanted);
-  void forward(LinkId from, std::string_view channel, std::string_view frame);
-  void send(LinkId link, std::string_view frame);
+  void tell_lane(const Address& hub, std::size_t lane, bool wanted);
+  void take_message(const messages::FullMessage& full);
+  void send(const Lane& lane, Unconfirmed& message, Instant now);
+  void lose_outlet(Lane& lane, Instant now);
+  void forget_confirmed(Lane& lane, Instant now);
+  Instant confirm(Instant now);
+  Instant follow_hubs(Instant now);
 
   Links& links_;
   Stats& stats_;
   Deliver deliver_;
-
-  // As a client of the hubs. A hub with no port is missing.
-  std::array<Address, kHubs> hubs_;
+  Miss miss_;
+  messages::Sender sender_;
+  Hub hub_{sender_};
+  Receipts receipts_;
+  ProtocolLevel level_ = kFirstProtocolLevel;
+  std::array<Lane, commands::kMessageLanes> lanes_;
   std::map<Address, Uplink> uplinks_;
   std::array<Names, 2> wanted_;  // Channels, then patterns.
   Instant redial_at_ = kNever;
-
-  // As a hub.
-  std::array<Audiences, 2> audiences_;
+  Instant confirm_at_ = kNever;
+  bool is_primary_ = false;
+  bool changing_ = false;  // Some lane has a former hub, or an outlet that is not its hub.
+  // The number of the latest message, by origin and lane.
+  absl::flat_hash_map<std::pair<std::uint64_t, std::size_t>, std::uint64_t> received_;
 };
 
 }  // namespace quorate::node

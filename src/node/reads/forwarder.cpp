@@ -11,7 +11,9 @@ constexpr std::size_t kEnoughBytes = 64 << 10;
 }  // namespace
 
 bool is_forwardable(const commands::Prepared& request, const commands::Need& need) {
-  if (need.access != commands::Access::kRead || request.tag != nullptr) return false;
+  if (request.tag != nullptr) return false;
+  if (need.access == commands::Access::kWrite) return request.command->has(commands::kOnReplicas);
+  if (need.access != commands::Access::kRead) return false;
   const Group group = request.command->group;
   if (group == Group::kPubSub || group == Group::kTransactions) return false;
   return group <= Group::kStream || group == Group::kScripting || need.slot ||
@@ -20,7 +22,8 @@ bool is_forwardable(const commands::Prepared& request, const commands::Need& nee
 
 bool Forwarder::belongs_here(const Connection& client, const commands::Prepared& request) {
   const commands::Need need = executor_.need(client, request);
-  if (!is_forwardable(request, need)) return false;
+  if (!is_forwardable(request, need) || (!client.readonly && need.access != commands::Access::kWrite))
+    return false;
   if (need.slot && (!replica_.view()->slots.contains(*need.slot) || client.is_behind_refusal(*need.slot)))
     return false;
   return executor_.permits(client, request);

@@ -27,6 +27,7 @@ struct Settings {
   std::string bind;
   std::string announce;
   std::uint64_t bus_port = 0;
+  std::uint64_t stand_in_port = 0;  // Once the node runs, the port that it got.
   std::string announce_bus;
   std::string rack;
   std::string host;

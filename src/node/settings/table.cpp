@@ -33,6 +33,9 @@ constexpr Setting kSettings[] = {
     {"port", Count{&S::port, 1, 65535}, "7000", "The port for clients."},
     {"bus-port", Count{&S::bus_port, 0, 65535}, "0",
      "The TCP and UDP port for other nodes. 0 for 10000 above `port`."},
+    {"stand-in-port", Count{&S::stand_in_port, 0, 65535}, "0",
+     "A second port for clients, which they are given for the slots of a shard that is down. 0 for any free "
+     "one. Set it if a firewall or a container lets only chosen ports through."},
     {"bind", Text{&S::bind}, "127.0.0.1",
      "The address to listen on. Any but loopback needs a cluster secret and a password."},
     {"announce", Text{&S::announce}, "",

@@ -27,6 +27,7 @@ void check_list(const std::string& key, const Operations& operations, Cluster& c
   Places places;
   add_places(key, places, cluster, stage);
   std::map<unsigned, std::int64_t> seen;  // By client: the length that its operations so far have shown.
+  std::map<unsigned, std::int64_t> last_places;  // By client: the highest of its writes so far.
   std::multimap<Instant, std::int64_t> answers;
   std::int64_t known = 0;  // The length that answers before this operation's start have shown.
   for (const Operation* const operation : operations) {
@@ -34,6 +35,13 @@ void check_list(const std::string& key, const Operations& operations, Cluster& c
       known = std::max(known, answers.begin()->second);
     const bool write = operation->kind == Kind::kPush;
     if (write) check_outcome(*operation, places.contains(operation->value), stage);
+    // A write in doubt may run late, but not after one that its client sent later and that was acknowledged.
+    if (write && !operation->keyless && places.contains(operation->value)) {
+      std::int64_t& latest = last_places[operation->client];
+      if (operation->done() && places[operation->value] < latest)
+        stage.violate("a write in doubt ran after a later one", operation->value);
+      latest = std::max(latest, places[operation->value]);
+    }
     if (!operation->done()) continue;
     const std::int64_t after = operation->reply.integer;
     const std::int64_t before = after - (write ? 1 : 0);

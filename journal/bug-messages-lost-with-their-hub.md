@@ -1,0 +1,15 @@
+# Messages were lost with their hub
+
+Bugs: J16, history-reshard-drops-messages, and the node's half of history-message-follows-failed-write. Model testers found them.
+
+**How it showed.** All of a channel's messages were lost while its hub failed over, a few in a resharding with no fault, and some in a burst. Subscribers stayed open. A `PUBLISH` was delivered although the `SET` before it had got `MOVED`.
+
+**Cause.** A node forgot a message once it had sent it, and closed its link to a hub as soon as the map named another. A gateway kept listening at a node that had failed. A refusal spread only to requests with a slot.
+
+**Fix.** The broadcaster is that of the refused draft. A node keeps each message until the hub confirms it, and sends it again through the next hub; receivers drop what they have had. It listens at
+a former hub for 3 s more. Subscribers who may have missed a message are closed. The draft also numbered each publisher's turns. In place of that, a node that stops being a primary sends nothing again, and
+a gateway leaves a failed node at once. A node refuses a `PUBLISH` that was pipelined behind a refused write.
+
+**Cost.** It needs protocol level 2. Each lane keeps up to 8 MB of unconfirmed messages. A pipeline that meets a redirect must send its `PUBLISH` again too.
+
+**Tests.** `tests/cluster/test_hubs.py`.

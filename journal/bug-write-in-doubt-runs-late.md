@@ -1,0 +1,13 @@
+# A write in doubt overwrote its client's later write
+
+Bug: gate1-large-write-overtaken. A model tester found it.
+
+**How it showed.** A large `SET` got `INDOUBT` during a cut. After the repair the same connection set the key again, and 20 s later the old value was back.
+
+**Cause.** The kernel went on sending the first request. Only its own session's next write would have fenced it, and a request on a private link has a session of its own.
+
+**Fix.** The gateway keeps the tag of each write that it leaves in doubt, and names it with that client's next write to the slot. The node cancels it in that write's entry.
+
+**Cost.** 42 bytes for each such write, until then.
+
+**Test.** The gateway's simulator checks this order, and catches the rule when it is broken (`N7_fence`).

@@ -1,0 +1,122 @@
+"""A message to a channel with no hash tag reaches its subscribers while hubs change, or they are closed."""
+
+import itertools
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from harness import key_slot, wait_until
+
+
+def texts(subscriber, count):
+    return [subscriber.read()[-1] for _ in range(count)]
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause", "terminate"])
+def test_no_message_is_lost_or_repeated_while_its_hub_fails_over(cluster, fault):
+    hub, publisher, bystander = (cluster.primary(shard) for shard in range(3))
+    channel = next(name for n in range(99) if key_slot(name := f"news{n}") % 8 == 0)
+    heirs, sent = cluster.replicas(0), []
+    with cluster.add_gateway().connect() as through_gateway, bystander.connect() as direct:
+        assert through_gateway.call("SUBSCRIBE", channel) and direct.call("SUBSCRIBE", channel)
+
+        def publish():
+            sent.append(str(len(sent)))
+            publisher.call("PUBLISH", channel, sent[-1])
+            return any(node.call("ROLE")[0] == "master" for node in heirs)
+
+        for _ in range(50):
+            publish()
+        getattr(hub, fault)()
+        wait_until(publish, "the take-over")
+        for _ in range(50):
+            publish()
+        assert texts(direct, len(sent)) == sent and texts(through_gateway, len(sent)) == sent
+
+
+def test_a_message_that_is_sent_again_skips_those_who_have_subscribed_since(cluster):
+    hub, publisher, bystander = (cluster.primary(shard) for shard in range(3))
+    channel = next(name for n in range(99) if key_slot(name := f"news{n}") % 8 == 0)
+    with bystander.connect() as early, bystander.connect() as late:
+        assert early.call("SUBSCRIBE", channel)
+        hub.pause()
+        publisher.call("PUBLISH", channel, "before")
+        cluster.wait_for_heir(0, hub)
+        assert late.call("SUBSCRIBE", channel) and texts(early, 1) == ["before"]
+        publisher.call("PUBLISH", channel, "after")
+        assert texts(early, 1) == texts(late, 1) == ["after"]
+
+
+def is_linked(hub, node_id):
+    return any(node_id in link and "pubsub" in link for link in hub.call("CLUSTER", "LINKS"))
+
+
+@pytest.mark.slow
+def test_a_node_whose_link_to_a_live_hub_broke_closes_its_subscribers(make_cluster):
+    cluster = make_cluster(shards=1, replicas=0, spares=1, node_timeout="60s")
+    hub = cluster.primary()
+    (spare,) = (node for node in cluster.nodes if node is not hub)
+    assert spare.call("CONFIG", "SET", "subscriber-backlog", "1gb") == "OK"
+    with spare.connect() as by_name, spare.connect() as by_pattern:
+        assert by_name.call("SUBSCRIBE", "news") and by_pattern.call("PSUBSCRIBE", "other*")
+        spare_id = spare.call("CLUSTER", "MYID")
+        wait_until(lambda: is_linked(hub, spare_id), "the link")
+        spare.pause()
+        for _ in range(20):  # More than the sockets hold, and less than the hub keeps for a link.
+            assert hub.call("PUBLISH", "news", "x" * 1_000_000) == 0
+        wait_until(lambda: not is_linked(hub, spare_id), "the hub to give the link up")
+        spare.resume()
+        for subscriber in by_name, by_pattern:
+            with pytest.raises(ConnectionError):
+                texts(subscriber, 20)
+    with spare.connect() as again:
+        assert again.call("SUBSCRIBE", "news") and hub.call("PUBLISH", "news", "a") == 0
+        assert texts(again, 1) == ["a"]
+
+
+@pytest.mark.slow
+def test_a_node_that_falls_too_far_behind_its_hub_closes_its_subscribers(make_cluster):
+    cluster = make_cluster(shards=1, replicas=0, spares=1, node_timeout="60s")
+    hub = cluster.primary()
+    (spare,) = (node for node in cluster.nodes if node is not hub)
+    assert spare.call("CONFIG", "SET", "subscriber-backlog", "1gb") == "OK"
+    burst = "for i = 1, 60 do redis.call('PUBLISH', 'news', ARGV[1]) end"
+    with spare.connect() as subscriber:
+        assert subscriber.call("SUBSCRIBE", "news")
+        spare_id = spare.call("CLUSTER", "MYID")
+        wait_until(lambda: is_linked(hub, spare_id), "the link")
+        spare.pause()
+        # On a slow machine the link may break before it is full.
+        while hub.info()["pubsub_messages_dropped"] == "0" and is_linked(hub, spare_id):
+            assert hub.call("EVAL", burst, 0, "x" * 1_000_000) is None
+        spare.resume()
+        with pytest.raises(ConnectionError):
+            texts(subscriber, 1000)
+
+
+def test_no_message_is_lost_while_hubs_move_with_their_slots(make_cluster):
+    cluster = make_cluster(shards=4, replicas=0, spares=2)
+    idle = [node for node in cluster.nodes if node not in map(cluster.primary, range(4))]
+    channels = [f"news{n}" for n in range(16)]
+
+    def change():
+        for shards in (2, 4, 1):
+            cluster.run("reshard", cluster.address, "--shards", shards, "--yes")
+
+    with idle[0].connect() as subscriber, idle[1].connect() as client, ThreadPoolExecutor() as pool:
+        subscriber.send(("SUBSCRIBE", *channels))
+        assert texts(subscriber, len(channels))[-1] == len(channels)
+        changing = pool.submit(change)
+        for n in itertools.takewhile(lambda _: not changing.done(), itertools.count()):
+            client.pipeline(("PUBLISH", channel, n) for channel in channels)
+            assert texts(subscriber, len(channels)) == [str(n)] * len(channels)
+        changing.result()
+
+
+def test_a_message_does_not_tell_of_a_write_that_was_redirected(cluster):
+    node, elsewhere = cluster.primary(0), cluster.key(1)
+    with node.connect() as subscriber, node.connect() as client:
+        assert subscriber.call("SUBSCRIBE", "news")
+        write, message = client.pipeline([("SET", elsewhere, 1), ("PUBLISH", "news", "written")])
+        assert (write.code, message.code) == ("MOVED", "TRYAGAIN")
+        assert client.pipeline([("GET", elsewhere), ("PUBLISH", "news", "read")])[1] == 1
+        assert texts(subscriber, 1) == ["read"]
