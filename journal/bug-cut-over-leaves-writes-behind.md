@@ -10,6 +10,7 @@ Model testers found these on running servers.
 | After a cut, old values overwrote new ones, even after the tool had exited | The kernel went on sending for a closed connection | The tools' connections reset when they close |
 | A source with `min-replicas-to-write 1` took writes with no replica; one that was shutting down paused for 10 s | It counted the feed as a replica | The feed hangs up while it would make a difference |
 | A hash of 500,000 fields, one of which expires, was dumped at each change | Such hashes could not be replayed | Changed fields are read afresh. Other huge keys take turns at 2 MB a second |
+| A source at `maxmemory` failed the migration with `OOM`; cold keys looked freshly used | Redis queues no command in `MULTI` when it is full; `DUMP` counts as a use | The key is read outside `MULTI`; `CLIENT NO-TOUCH`, which Redis 7.0 lacks |
 | It said "Ready", and then failed once writes had stopped | The checks ran only at the end | They run every second. A failed cut-over lifts the fence and goes on following |
 | `--compare` passed over other databases and the target's own libraries; a saturating `BITFIELD` differed | Missing checks; Valkey saturates otherwise | They are checked; `BITFIELD` is not replayed |
 
@@ -30,6 +31,9 @@ where a command runs, so that a gateway's repeat of an earlier write still gets 
 - Valkey does not replicate a consumer's re-reading of its pending entries, so their delivery counts can be lower at the target.
 
 ## Tests
+
+Four of the testers' scripts cannot pass as they are. Three send one SIGINT and wait for an exit, and one counts deletions that the fence refused. With Ctrl-C repeated, and only acknowledged deletions counted,
+three of them passed. In the partition the tool went on waiting, and named the two primaries.
 
 `test_fence.py`, `test_sound_target.py`, `test_sparing_the_source.py` and `test_cut_over.py` in `tests/migration/`. Those of the last that expect an exit with 1 now send SIGTERM,
 since a Ctrl-C that cannot cut over goes on following.

@@ -6,7 +6,7 @@ import time
 
 from datasets import FAR, assert_same, has_field_deadlines
 from harness import Error, wait_until
-from migrations import both_ways, ready, sides
+from migrations import both_ways, migrate, ready, sides
 
 
 def dumps(server):
@@ -92,3 +92,24 @@ def test_a_huge_key_that_is_made_anew_keeps_to_the_rate(make_peers, make_cluster
     assert (dumps(source) - before - 3) * 0.3 < time.monotonic() - start  # Each is over 0.3 MB.
     migration.finish()
     assert_same([source], [target], at_least=2)
+
+
+def test_a_source_that_is_at_maxmemory_is_followed(make_peers, make_cluster, follow):
+    (peer,), ours = make_peers(), make_cluster(shards=1, replicas=0).nodes
+    peer.call("RPUSH", "jobs", *(os.urandom(100) for _ in range(1000)))
+    migration = ready(follow, [peer], ours)
+    peer.call("CONFIG", "SET", "maxmemory", 1)
+    for _ in range(3):
+        assert peer.call("LPOP", "jobs")
+        migration.wait_ready()
+    migration.finish()
+    assert ours[0].call("LLEN", "jobs") == 997
+
+
+def test_cold_keys_stay_cold(make_peers, make_cluster):
+    (peer,), ours = make_peers(), make_cluster(shards=1, replicas=0).nodes
+    peer.call("SET", "model", 1)
+    peer.call("RESTORE", "cold", 0, peer.call("DUMP", "model"), "IDLETIME", 1000)
+    migrate([peer], ours)
+    can_be_spared = peer.call("CLIENT", "NO-TOUCH", "ON") == "OK"  # From Redis 7.2.
+    assert (peer.call("OBJECT", "IDLETIME", "cold") > 900) == can_be_spared

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "resp/errors.h"
+
 namespace quorate::migrate {
 namespace {
 
@@ -37,7 +39,11 @@ Source::Source(const Side& side, const SlotSet& slots)
       slots_(slots),
       map_(side.watcher()->map()),
       client_(side.connect(primary())),
-      reader_(side.connect(client_.address())) {}
+      reader_(side.connect(client_.address())) {
+  // Reading would make cold keys look freshly used. A server that refuses this has no other way.
+  if (side.is_quorate()) return;
+  for (client::Client* each : {&client_, &reader_}) each->call({"CLIENT", "NO-TOUCH", "ON"});
+}
 
 Address Source::primary() const {
   for (const Shard& shard : map_->shards()) {
@@ -165,8 +171,18 @@ Dump Source::receive(Wanted& wanted) {
   resp::Reply first = reader_.receive();
   if (wanted.way == Way::kDump)
     return Dump(std::move(wanted.key), std::move(first), reader_.receive(), kSource);
-  for (int queued = 0; queued < 3; ++queued) check_server(reader_.receive(), kSource);
+  bool full = false;
+  for (int queued = 0; queued < 3; ++queued) {
+    const resp::Reply reply = reader_.receive();
+    full |= reply.is_error() && resp::error_code(reply.text) == "OOM";
+    if (!full) check_server(reply, kSource);
+  }
   resp::Reply all = reader_.receive();
+  // At maxmemory, Redis queues not even a read. With no offset, the key is copied again at its next change.
+  if (full) {
+    resp::Reply value = client_.call({"DUMP", wanted.key});
+    return Dump(wanted.key, std::move(value), client_.call({"PEXPIRETIME", wanted.key}), kSource);
+  }
   if (all.elements.size() != 3) throw client::RefusedError("the source: " + all.describe());
   Dump dump(std::move(wanted.key), std::move(all.elements[0]), all.elements[1], kSource);
   dump.offset = offset_in(all.elements[2]);
