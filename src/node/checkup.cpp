@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "os/cluster_time.h"
+
 namespace quorate::node {
 namespace {
 
@@ -44,6 +46,7 @@ bool Checkup::Recent::grew(std::uint64_t count, Instant now) {
 void Checkup::run(const Figures& node, Instant now) {
   check_limits(node, now);
   check_copy(node, now);
+  check_clock(node);
   if (node.copy.status.phase != replication::Status::Phase::kLoading) damage_.check(node.settings.dir);
   const std::vector<std::string>& differences = node.router.routing().differing_settings;
   health_.set("settings",
@@ -88,6 +91,21 @@ void Checkup::check_limits(const Figures& node, Instant now) {
   health_.set("client-memory", shed_.grew(node.stats.clients_closed_for_memory, now)
                                    ? "closes clients whose buffers outgrow its limits"
                                    : "");
+}
+
+void Checkup::check_clock(const Figures& node) {
+  const Duration error = os::clock_error();
+  // The text changes only with the error's size, so that a clock that drifts floods neither log nor bus.
+  const Duration slack = std::max<Duration>(500ms, std::chrono::abs(clock_error_) / 10);
+  if (std::chrono::abs(error - clock_error_) < slack) return;
+  clock_error_ = std::chrono::abs(error) < 1s ? 0s : std::chrono::round<std::chrono::seconds>(error);
+  health_.set("clock",
+              clock_error_ == 0s
+                  ? ""
+                  : fmt::format("is on host {}, whose clock is {} s {} the cluster's time; keys expire "
+                                "by the cluster's, but set that clock right",
+                                node.settings.host, std::abs(clock_error_.count()),
+                                clock_error_ > 0s ? "ahead of" : "behind"));
 }
 
 void Checkup::check_copy(const Figures& node, Instant now) {

@@ -30,6 +30,7 @@ class Checkup {
 
   void check_limits(const Figures& node, Instant now);
   void check_copy(const Figures& node, Instant now);
+  void check_clock(const Figures& node);
   void publish(const Figures& node);
 
   Health& health_;
@@ -40,6 +41,7 @@ class Checkup {
   Recent rejected_;
   Recent shed_;
   Recent failed_snapshots_;
+  std::chrono::seconds clock_error_{};  // As last reported.
 };
 
 }  // namespace quorate::node

@@ -1,0 +1,48 @@
+// The cluster's time: the median of its hosts' wall clocks. Whatever changes data or answers by the time of
+// day reads it here, so that one machine's wrong clock does neither.
+#pragma once
+
+#include <algorithm>
+#include <atomic>
+#include <cstdint>
+
+#include "os/clock.h"
+
+namespace quorate::os {
+namespace cluster_time_detail {
+
+inline constexpr std::int64_t kUnknown = INT64_MIN;
+inline std::atomic<std::int64_t> offset_us = kUnknown;
+
+}  // namespace cluster_time_detail
+
+// The cluster's time less the monotonic clock, so a step of this machine's wall clock does not move it.
+inline void set_cluster_offset(Duration offset) { cluster_time_detail::offset_us = offset.count(); }
+
+// In microseconds since 1970, on any thread. `now` must have just been read. It can step either way, but only
+// if most hosts' clocks do. A process that is no node gets its machine's clock.
+inline std::int64_t cluster_micros(Instant now = os::now()) {
+  // A clock so near the median is better than this node's estimate of that.
+  constexpr std::int64_t kTrustedWithinMicros = 100'000;
+  const std::int64_t offset = cluster_time_detail::offset_us.load(std::memory_order_relaxed);
+  if (offset == cluster_time_detail::kUnknown) return unix_micros();
+  const std::int64_t median = now.time_since_epoch().count() + offset;
+  return std::clamp(unix_micros(), median - kTrustedWithinMicros, median + kTrustedWithinMicros);
+}
+
+// The wall clock less the monotonic one.
+inline Duration wall_offset() {
+  for (;;) {
+    const Instant before = now();
+    const Duration wall(unix_micros());
+    if (now() - before < 1ms) return wall - before.time_since_epoch();
+  }
+}
+
+// How far this machine's clock is ahead of the cluster's time.
+inline Duration clock_error() {
+  const std::int64_t offset = cluster_time_detail::offset_us;
+  return offset == cluster_time_detail::kUnknown ? 0us : wall_offset() - Duration(offset);
+}
+
+}  // namespace quorate::os
