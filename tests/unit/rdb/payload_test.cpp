@@ -69,7 +69,7 @@ TEST(Payload, ReadsWhatServersWroteAndWritesItAgain) {
     }
     const Value value = read_payload(payload);
     check(key, value);
-    EXPECT_EQ(has_field_deadlines(payload), key.ends_with("leases"));
+    EXPECT_EQ(holds_hash(payload), value.kind == Value::Kind::kHash);
     for (const unsigned version : {kRedis74, kValkey90})
       check(key, read_payload(write_payload(value, {version})));
     if (key.ends_with("leases")) {
