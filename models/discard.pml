@@ -1,7 +1,7 @@
-/* A replica that is sent elsewhere discards its data: the Quit and Released exchange.
+/* A replica that is sent elsewhere discards its data: the Quit and Released exchange, and S17.
  *
  * The register is atomic (roll.pml), but a claim is chosen late or never, and a deposed primary goes on
- * acting until it hears of a later tenure. The steward may send the node away and call it back at any time.
+ * acting until it hears of a later tenure. The rebalancer may send the node away and call it back at any time.
  * Records, the node's entry and both messages arrive late, twice or never.
  *
  * BREAK_* breaks a rule. DRAFT_* is a looser reading that fails; FIX marks what the code does. */
@@ -30,7 +30,11 @@ byte tenure[RECORDS], names, newest;    /* `names` is the set of records that ha
 
 byte version, known;            /* the node's entry, and the newest record that it knows */
 bool bound = true;              /* it keeps its data, and follows its primary */
-bool ordered, discarded;        /* the order to discard is on its way to the data thread; it has been obeyed */
+bool discarded;
+/* The agent's orders to its copy alternate: odd ones send it away, and even ones bring it back. While it obeys an
+ * odd one it may discard its data at any time. The agent hears late how many it has obeyed. */
+byte orders, obeyed, reported;
+bool wants = true;              /* to hold this shard */
 byte nonce, nonces;
 byte quit_with[QUITS];          /* the entry that each Quit carried */
 byte released[QUITS];           /* the records with which each was answered */
@@ -75,7 +79,7 @@ inline see_record(k) { d_step { LEADS && k > P.known && k <= newest; P.known = k
 
 proctype Leader(byte me) {
   do
-  :: d_step { LEADS && bound && tenure[known] == me; P.caught_up = true }
+  :: d_step { LEADS && bound && obeyed == orders && !discarded && tenure[known] == me; P.caught_up = true }
   :: d_step {
        LEADS && P.caught_up && !AWAY(P.entry) && !P.claimed && tenure[newest] == me && !IN(newest, names);
        printf("> tenure %d claims a record that admits the node\n", me);
@@ -110,10 +114,12 @@ proctype Leader(byte me) {
 #else                           /* FIX: only that of the latest tenure that it knows */
 #define LATEST(k) (tenure[k] == tenure[known])
 #endif
-#ifdef DRAFT_QUIT_RECALL        /* it may be called back while the order to discard is waiting */
-#define MAY_RETURN true
-#else
-#define MAY_RETURN !ordered
+#if defined(BREAK_S17_OBEYED)   /* its entry follows its wish at once */
+#define SETTLED true
+#elif defined(DRAFT_S17_DEPARTURE)      /* it waits only until the order that sent it away has been obeyed */
+#define SETTLED (reported + 1 >= orders)
+#else                           /* FIX: and the one that brings it back */
+#define SETTLED (reported == orders)
 #endif
 
 inline learn(k) {
@@ -130,21 +136,23 @@ inline be_released(k) {
 
 proctype Node() {
   do
+  :: d_step { wants && !AWAY(version) && version < WISHES - 1; wants = false; version++;
+              printf("> the node's entry %d: it wants to go\n", version) }
+  :: d_step { !wants; wants = true; nonce = 0; bound = true; orders = orders + orders % 2 }
+  :: d_step { wants && AWAY(version) && version < WISHES - 1 && SETTLED && !discarded; version++;
+              printf("> the node's entry %d: it wants to stay\n", version) }
   :: d_step {
-       version < WISHES - 1 && MAY_RETURN && !discarded;
-       version++; nonce = 0; bound = bound || !AWAY(version);
-       printf("> the node's entry %d: it wants to go: %d\n", version, AWAY(version))
-     }
-  :: d_step {
-       AWAY(version) && bound && !IN(known, names) && nonce == 0 && nonces < QUITS - 1;
+       !wants && bound && !IN(known, names) && nonce == 0 && nonces < QUITS - 1;
        nonces++; nonce = nonces; quit_with[nonce] = version;
        printf("> the node sends Quit %d\n", nonce)
      }
 #ifdef BREAK_QUIT_UNASKED       /* it goes as soon as its own map leaves it out */
-  :: d_step { AWAY(version) && bound && !IN(known, names); bound = false }
+  :: d_step { !wants && bound && !IN(known, names); bound = false }
 #endif
-  :: d_step { !bound && !ordered && !IN(known, names); ordered = true }
-  :: d_step { ordered && !discarded; printf("> the node discards its data\n"); discarded = true; watch() }
+  :: d_step { !bound && !AWAY(orders) && !IN(known, names); orders++ }
+  :: d_step { obeyed < orders; obeyed++ }
+  :: d_step { reported < obeyed; reported++ }
+  :: d_step { AWAY(obeyed) && !discarded; printf("> the node discards its data\n"); discarded = true; watch() }
   EACH(RECORDS, learn)
   EACH(RECORDS, be_released)
   od

@@ -160,6 +160,10 @@ proctype Primary(byte me) {
        printf("> shard %d abandons move %d\n", me, OWN.leaving);
        next_record(0); OWN.owns = true; end_move()
      }
+  :: d_step {                   /* it withdraws a drop that it has not proposed */
+       S.stopped && OWN.owns && !S.dropping;
+       S.stopped = false
+     }
 #ifdef BREAK_S15_RESUME         /* the source gives up on its drop and serves again */
   :: d_step { S.dropping && S.stopped; S.stopped = false }
 #endif

@@ -60,8 +60,9 @@ struct View {
   SlotSet slots;
   unsigned min_copies = 1;
   AckAfter ack_after = AckAfter::kDisk;
-  bool may_rebuild = true;           // False while the cluster's pacing keeps this node from a full catch-up.
-  std::optional<Transfer> outgoing;  // Until this shard's own record drops the slots or abandons the move.
+  bool may_rebuild = true;  // False while the cluster's pacing keeps this node from a full catch-up.
+  std::optional<Transfer>
+      outgoing;  // Until this shard's own record decides it, or the agent withdraws its drop.
   std::optional<Transfer> incoming;  // While this shard's record has it staged.
   std::vector<NodeId> sidelined;     // Dropped for being slow, perhaps in an earlier tenure.
 
@@ -157,9 +158,11 @@ struct Status {
   AckAfter ack_after = AckAfter::kDisk;  // What this node is set to ask for.
   bool unmarked = false;                 // After a power cut, its log might prove nothing (N2).
   Holding holding;
+  // How many Unassigns it has taken, and Views that followed none or one of another shard (S17).
+  std::uint64_t obeyed = 0;
 
   QUORATE_FIELDS(copy, phase, shard, position, log_proofs, disk_failing, on_disk, ack_after, unmarked,
-                 holding)
+                 holding, obeyed)
   friend bool operator==(const Status&, const Status&) = default;
 };
 

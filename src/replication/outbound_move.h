@@ -14,7 +14,7 @@ class OutboundMove {
 
   // Whether commands on `slot`, or on the whole shard if it is empty, must wait.
   bool stops(std::optional<Slot> slot) const;
-  // A chosen record of this shard has dropped the slots or abandoned the move.
+  // A chosen record of this shard has dropped the slots or abandoned the move, or none can drop them.
   bool over() const;
   LinkId link() const { return link_; }
 

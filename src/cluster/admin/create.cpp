@@ -44,8 +44,11 @@ std::vector<NodeEntry> parse_entries(const LocalMap& map, const Json& nodes) {
   std::vector<NodeEntry> entries;
   std::set<NodeId> ids;
   std::set<std::string> addresses;
+  Spellings racks, hosts;
   for (const Json& node : nodes) {
-    const NodeEntry& entry = entries.emplace_back(parse_entry(node));
+    NodeEntry& entry = entries.emplace_back(parse_entry(node));
+    entry.rack = racks.learn(entry.rack);
+    entry.host = hosts.learn(entry.host);
     if (!ids.insert(entry.id).second) throw Refused(fmt::format("{} is listed twice", entry.name()));
     if (!addresses.insert(entry.address.text()).second)
       throw Refused(fmt::format("two nodes announce the address {}", entry.address.text()));

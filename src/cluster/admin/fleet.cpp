@@ -18,7 +18,7 @@ Group drained_nodes(const Map& map, const Json& request) {
   const std::string label = request[by_host ? "host" : "rack"];
   Group nodes;
   for (const NodeEntry& entry : map.nodes()) {
-    if ((by_host ? entry.host : entry.rack) == label) nodes.push_back(&entry);
+    if (label_key(by_host ? entry.host : entry.rack) == label_key(label)) nodes.push_back(&entry);
   }
   if (nodes.empty())
     throw Refused(fmt::format("no node is on {} '{:.300}'", by_host ? "host" : "rack", label));

@@ -45,8 +45,11 @@ std::vector<NodeId> RollCall::awaited() const {
   const Roll& roll = map_.roll();
   std::vector<NodeId> nodes;
   if (overtaken() || (scope_ == Scope::kMajority && tally_.majority())) return nodes;
+  // With no majority, nothing else shows which nodes are lost.
+  const bool everyone =
+      scope_ == Scope::kEveryone || timer_.repeated() || seats_present() == roll.seats.size();
   for (const NodeEntry& entry : map_.nodes()) {
-    const bool asked = scope_ == Scope::kEveryone || roll.seat_of(entry.id);
+    const bool asked = everyone || roll.seat_of(entry.id);
     if (asked && !present_.contains(entry.id)) nodes.push_back(entry.id);
   }
   return nodes;

@@ -88,6 +88,7 @@ class Report {
       live += entry && entry->alive() && entry->run == seat.run && entry->can_vote;
     }
     if (failed_call_) live = std::min(live, failed_call_->tally().seated());
+    can_vote_ = !isolated_ && live >= roll.majority();
     if (live < roll.majority()) {
       problem(
           "roll",
@@ -110,8 +111,28 @@ class Report {
     return {{"shards", map_.goal().shares.size()}, {"slots_left", left}};
   }
 
+  bool silent(const NodeId& node) const {
+    return node != map_.id && (isolated_ || (failed_call_ && !failed_call_->present().contains(node)));
+  }
+
+  // Every reply waits for all in-sync copies. Without a majority of the voters, one that is lost is neither
+  // declared FAIL nor dropped, so the map alone would say that its shard serves.
+  Condition condition(const Record& record) const {
+    const Condition mapped = condition_of(map_, record);
+    if (can_vote_ || mapped.state == Condition::State::kDown) return mapped;
+    for (const Member& member : record.in_sync) {
+      if (!map_.gone(member) && !silent(member.node)) continue;
+      return {Condition::State::kDown,
+              fmt::format("shard {} is down{}: {} {}, and too few voters are left to go on without it",
+                          record.shard().value, map_.gone(member) ? "" : " as far as this node can see",
+                          map_.name(member.node),
+                          map_.gone(member) ? "has failed or restarted" : "does not answer")};
+    }
+    return mapped;
+  }
+
   Json shard(const Record& record) {
-    const Condition condition = condition_of(map_, record);
+    const Condition condition = this->condition(record);
     const char* state = kShardStates[static_cast<std::size_t>(condition.state)];
     if (!condition.why.empty()) problem(state, condition.why, record.shard());
     degraded_ |= condition.state != Condition::State::kOk;
@@ -224,6 +245,7 @@ class Report {
   Json problems_ = Json::array();
   std::size_t slots_served_ = 0;
   bool degraded_ = false;
+  bool can_vote_ = true;
   bool down_ = false;
 };
 

@@ -53,7 +53,8 @@ bool PeerFilter::may_invite(const Sender& from, const NotHere& answer) const {
   // at that node's address or, if it was reached as a seed, on that node's host.
   const bool took_a_place =
       answer.key != 0 ||
-      (!answer.seeds->empty() && std::ranges::count(map_.entries(), answer.host, &NodeEntry::host) > 0);
+      (!answer.seeds->empty() &&
+       std::ranges::count(map_.entries(), map_.host_named(answer.host), &NodeEntry::host) > 0);
   // But those are reused, so it is this cluster's only if all of its seeds are.
   return took_a_place && std::ranges::all_of(*answer.seeds, [this](std::uint64_t seed) {
            return std::ranges::count(seeds_, seed) > 0 ||

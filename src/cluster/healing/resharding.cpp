@@ -3,6 +3,8 @@
 #include <numeric>
 #include <set>
 
+#include "cluster/state/dead_shards.h"
+
 namespace quorate::cluster {
 namespace {
 
@@ -128,12 +130,12 @@ bool plan_resharding(const Map& map, const Census& census, CopyPlanner& copies,
 
   // A shard that is down may need the spares more.
   const bool all_led = std::ranges::all_of(map.active_records(), [&](const Record& record) {
-    return record.has_no_slots() || !map.gone(record.primary());
+    return holds_nothing(map, record) || !map.gone(record.primary());
   });
   for (const Goal::Share& share : goal.shares) {
     if (!all_led) break;
     const Record* record = map.record(share.shard);
-    if (!record || (!record->retired() && record->has_no_slots() && map.live_copies(*record) == 0))
+    if (!record || (!record->retired() && holds_nothing(map, *record) && map.live_copies(*record) == 0))
       copies.form(share.shard);
   }
 
@@ -160,9 +162,9 @@ bool plan_resharding(const Map& map, const Census& census, CopyPlanner& copies,
   }
 
   for (const Record& record : map.active_records()) {
-    if (!record.has_no_slots() || goal.has(record.shard()) || busy.contains(record.shard())) continue;
+    if (!holds_nothing(map, record) || goal.has(record.shard())) continue;
     if (map.live_copies(record) == 0) copies.form(record.shard());  // Only a primary can retire it.
-    directives.push_back({record.primary().node, Retire{record.epoch}});
+    if (!busy.contains(record.shard())) directives.push_back({record.primary().node, Retire{record.epoch}});
   }
   return true;
 }

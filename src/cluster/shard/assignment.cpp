@@ -16,12 +16,18 @@ void Assignment::on_status(const replication::Status& status) {
   if (starting && status.shard) wanted_shard_ = bound_ = status.shard;
   if (status.phase == Phase::kFollowing || status.phase == Phase::kLeading) may_rebuild_ = false;
   status_ = status;
+  orders_.on_status(status);
   stale_ = true;
 }
 
+// A primary admits only a node that asks for its shard.
+std::optional<ShardId> Assignment::asks_for() const {
+  const bool deserting = wanted_shard_ && orders_.may_desert(*wanted_shard_) && !QUORATE_BROKEN("S17_obeyed");
+  if (deserting) QUORATE_PROBE("called_back_while_leaving");
+  return deserting ? std::nullopt : wanted_shard_;
+}
+
 void Assignment::on(const Sender& from, const Assign& assign) {
-  // Until the copy has obeyed an order to discard, a primary could admit it for data that is about to go.
-  if (discarded_ && status_->shard) return;
   if (assign.version != map_.self().version) return outbox_.reply(from, News{.nodes = {map_.self()}});
   const bool loading = status_->phase == replication::Status::Phase::kLoading;
   if (loading || from.roll != map_.roll().number || map_.self().leaving || proposer_.unsettled()) return;
@@ -94,7 +100,7 @@ bool Assignment::holds_last_data() const {
 void Assignment::review_bond() {
   if (!bound_ || wanted_shard_ == bound_) return;
   const Record* record = map_.record(*bound_);
-  if (!record || record->retired() || (record->has_no_slots() && map_.gone(record->primary())))
+  if (!record || record->retired() || (holds_nothing(map_, *record) && map_.gone(record->primary())))
     return bound_.reset();
   founding_ = false;
   if (!map_.gone(record->primary())) return;
@@ -117,7 +123,7 @@ void Assignment::ask_to_quit(Quitting& quitting) {
       status_->position.tenure && status_->position.tenure != record->tenure &&
       !QUORATE_BROKEN("R4_greet_first"))
     return;
-  if (record && !record->retired() && map_.self().shard == wanted_shard_ && quitting.timer.fire(timers_))
+  if (record && !record->retired() && map_.self().shard != map_.home && quitting.timer.fire(timers_))
     outbox_.send(record->primary().node, Quit{quitting.nonce, map_.self()});
 }
 
@@ -131,7 +137,7 @@ void Assignment::choose_home() {
       wanted_shard_ = record->shard();
       reassigned_ = false;
     }
-    if (record->find(status_->copy) || !record->has_no_slots()) founding_ = false;
+    if (record->find(status_->copy) || !holds_nothing(map_, *record)) founding_ = false;
     return enter(Recorded{record->shard()});
   }
   reassigned_ = false;
@@ -146,7 +152,7 @@ void Assignment::choose_home() {
   }
   const Record* wished = wanted_shard_ ? map_.record(*wanted_shard_) : nullptr;
   if (wished && wished->retired()) wanted_shard_.reset();
-  if (wished && (!wished->has_no_slots() || map_.live_copies(*wished) > 0)) founding_ = false;
+  if (wished && (!holds_nothing(map_, *wished) || map_.live_copies(*wished) > 0)) founding_ = false;
   enter(wanted_shard_ && !map_.self().draining ? State(Joining{*wanted_shard_}) : Spare{});
 }
 
@@ -189,7 +195,7 @@ void Assignment::order_view(const Record& record) {
   for (const Member& member : record.in_sync) view.in_sync.push_back({member.copy, member.node});
   for (const Sidelined& slow : record.sidelined) view.sidelined.push_back(slow.node);
   if (record.incoming) view.incoming = replication::Transfer{record.incoming->id, record.incoming->slots};
-  if (const auto& move = record.outgoing; move && !move->dropped) {
+  if (const auto& move = record.outgoing; move && !move->dropped && move->id != withdrawn_) {
     const Record* target = map_.record(move->peer);
     const NodeEntry* peer = target && target->incoming && target->incoming->id == move->id
                                 ? map_.node(target->primary().node)
@@ -197,9 +203,9 @@ void Assignment::order_view(const Record& record) {
     if (peer || !QUORATE_BROKEN("S15_own_record"))
       view.outgoing = {move->id, move->slots, peer ? std::optional(peer->address) : std::nullopt};
   }
+  bound_ = view.shard;  // Also if it was released and called back between two turns.
   if (view == view_) return;
   view_ = view;
-  bound_ = view.shard;
   discarded_ = false;
   orders_.add(std::move(view));
 }
@@ -224,7 +230,7 @@ void Assignment::turn() {
     order_revived();
     order_reread();
     const Record* record = map_.home_record();
-    if (record && !founding_ && !must_empty()) {
+    if (record && !record->retired() && !founding_ && !must_empty()) {
       order_view(*record);
     } else {
       order_unassign();

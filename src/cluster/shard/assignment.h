@@ -40,10 +40,13 @@ class Assignment {
   void on(const Sender& from, const MayRebuild&);
   void on(const Sender& from, const Revive& revive);
   void on(const Sender& from, const Released& released);
+  // This node will never claim the drop of that move, so its copy may serve the range again.
+  void withdraw(MoveId move) { stale_ |= std::exchange(withdrawn_, move) != move; }
   void turn();
 
   const std::optional<replication::Status>& status() const { return status_; }  // The copy's latest.
   std::optional<ShardId> wanted_shard() const { return wanted_shard_; }
+  std::optional<ShardId> asks_for() const;  // What its entry says.
   bool reassigned() const { return reassigned_; }
   Version least_version() const { return least_version_; }
   bool awaits_turn_to_rebuild() const {
@@ -94,6 +97,7 @@ class Assignment {
   bool reassigned_ = false;
   Version least_version_;
   Tenure reviving_;
+  MoveId withdrawn_;
   // The shard whose primary may yet admit this node. It keeps that shard's data until the primary releases
   // it.
   std::optional<ShardId> bound_;

@@ -19,7 +19,23 @@ class Orders {
   void add(replication::Reread reread) { orders_.emplace_back(reread); }
   std::vector<replication::Order> take() { return std::exchange(orders_, {}); }
 
+  void on_status(const replication::Status& status);
+  // The shard's primary may take this copy for its follower, but an order that the copy obeys now, or has yet
+  // to obey, could make it give up that shard's data (S17).
+  bool may_desert(ShardId shard) const;
+
  private:
+  // What a View or an Unassign asks of the copy's data.
+  struct Placement {
+    std::optional<ShardId> follow;
+    bool discard = false;
+    std::uint64_t number = 0;  // Counted as in Status::obeyed.
+  };
+
+  CopyId copy_;
+  std::vector<Placement> placements_;  // All that this copy has been given.
+  std::uint64_t placed_ = 0;
+  std::uint64_t obeyed_ = 0;
   std::vector<replication::Order> orders_;
   Epoch viewed_;  // Of the last View. Zero after an Unassign.
 };

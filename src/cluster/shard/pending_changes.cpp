@@ -19,7 +19,7 @@ void PendingChanges::on(const replication::Admit& admit) {
                 [&](const Eviction& eviction) { return eviction.wish.copy == admit.member.copy; });
   if (std::ranges::find(pending_.admissions, admit.member, &Admission::member) != pending_.admissions.end())
     return;
-  pending_.admissions.push_back({admit.member, timers_.now() + timing_.admit_patience});
+  pending_.admissions.push_back({admit.member, timers_.now()});
 }
 
 void PendingChanges::on(const replication::Evict& evict) {
@@ -43,7 +43,9 @@ void PendingChanges::on(const replication::Abdicate& abdicate) {
 
 void PendingChanges::on(const replication::TransferEnded& ended) {
   follow_tenure();
-  if (leads(ended.tenure)) (ended.copied ? pending_.drop_move : pending_.abandon_move) = ended.id;
+  if (!leads(ended.tenure)) return;
+  (ended.copied ? pending_.drop_move : pending_.abandon_move) = ended.id;
+  if (ended.copied) pending_.drop_until = timers_.now() + timing_.claim_patience;
 }
 
 void PendingChanges::on(const Sender&, const BeginMove& begin) {
@@ -100,6 +102,8 @@ WantedChanges PendingChanges::wanted_changes() const {
 void PendingChanges::claimed(const Record& record) {
   for (Admission& admission : pending_.admissions)
     admission.claimed |= record.find(admission.member.copy) != nullptr;
+  if (record.outgoing && record.outgoing->dropped && !QUORATE_BROKEN("S15_claimed"))
+    pending_.drop_until = kNever;
 }
 
 void PendingChanges::review_move(const Record& record) {
@@ -109,6 +113,13 @@ void PendingChanges::review_move(const Record& record) {
   }
   if (!record.outgoing || record.outgoing->dropped) return;
   const Move& move = *record.outgoing;
+  // The range is stopped, and the voters are out of reach. No one else may claim its drop.
+  if (pending_.drop_move == move.id && timers_.reached_or_wake(pending_.drop_until)) {
+    QUORATE_PROBE("drop_withdrawn");
+    pending_.abandon_move = std::exchange(pending_.drop_move, {});
+    assignment_.withdraw(move.id);
+    timers_.wake_by(timers_.now());
+  }
   const Record* target = map_.record(move.peer);
   if (target && target->incoming && target->incoming->id == move.id) return;
   if (std::exchange(pending_.unstaged, move.id) != move.id)
@@ -121,10 +132,12 @@ void PendingChanges::review(bool unsettled) {
   const Record* record = map_.led_record();
   if (!record) return;
   std::erase_if(pending_.admissions, [&](const Admission& admission) {
+    // Replies wait for the joiner meanwhile, and with no votes nothing could declare it FAIL.
+    const Instant until =
+        admission.since + (admissible(admission.member) ? timing_.claim_patience : timing_.admit_patience);
     const bool open = admission.claimed
                           ? unsettled && !QUORATE_BROKEN("S2_settled")
-                          : !record->find(admission.member.copy) &&
-                                (admissible(admission.member) || !timers_.reached_or_wake(admission.until));
+                          : !record->find(admission.member.copy) && !timers_.reached_or_wake(until);
     if (!open) orders_.add(replication::Settled{admission.member.copy, record->epoch});
     return !open;
   });

@@ -19,7 +19,7 @@ namespace quorate::cluster {
 class PendingChanges {
  public:
   PendingChanges(const LocalMap& map, const Timing& timing, Timers& timers, Random& random, Outbox& outbox,
-                 Learner& learner, Orders& orders, const Assignment& assignment)
+                 Learner& learner, Orders& orders, Assignment& assignment)
       : map_(map),
         timing_(timing),
         timers_(timers),
@@ -46,7 +46,7 @@ class PendingChanges {
  private:
   struct Admission {
     replication::Member member;
-    Instant until;  // To wait for the node's entry to name this copy.
+    Instant since;
     bool claimed = false;
   };
   struct Eviction {
@@ -64,6 +64,7 @@ class PendingChanges {
     MoveId unstaged;  // The outgoing move, while its target has not staged it.
     Instant unstaged_until = kNever;
     MoveId drop_move;
+    Instant drop_until = kNever;  // To claim it. Never, once it is claimed.
     MoveId abandon_move;
   };
 
@@ -79,7 +80,7 @@ class PendingChanges {
   Outbox& outbox_;
   Learner& learner_;
   Orders& orders_;
-  const Assignment& assignment_;
+  Assignment& assignment_;
   Pending pending_;
   Tenure abdicated_;
 };

@@ -282,7 +282,8 @@ Change confirm(const Map& map, const Record& base, const NodeEntry& self) {
 }
 
 std::optional<Change> create_shard(const Map& map, const Record* base, const NodeEntry& self, Epoch epoch) {
-  if (base && (base->retired() || !base->has_no_slots() || map.live_copies(*base) > 0)) return std::nullopt;
+  if (base && (base->retired() || !holds_nothing(map, *base) || map.live_copies(*base) > 0))
+    return std::nullopt;
   Change change{{.epoch = epoch,
                  .tenure = Tenure(epoch.value),
                  .in_sync = {self.member()},

@@ -13,9 +13,15 @@ const Move* at_source(const Map& map, const Record& record) {
 
 }  // namespace
 
+bool holds_nothing(const Map& map, const Record& record) {
+  if (!record.slots.empty() || at_source(map, record)) return false;
+  const Record* target = record.outgoing ? map.record(record.outgoing->peer) : nullptr;
+  return !record.outgoing || (record.outgoing->dropped && target && target->added > record.outgoing->begun);
+}
+
 bool is_dead(const Map& map, ShardId shard) {
   const Record* record = map.record(shard);
-  return record && !record->retired() && !record->has_no_slots() && map.live_copies(*record) == 0;
+  return record && !record->retired() && !holds_nothing(map, *record) && map.live_copies(*record) == 0;
 }
 
 SlotSet slots_at_stake(const Map& map, const Record& record) {

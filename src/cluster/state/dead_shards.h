@@ -5,6 +5,9 @@
 
 namespace quorate::cluster {
 
+// It has no slots, and its last move is over, though only its own primary could take that out of its record.
+bool holds_nothing(const Map& map, const Record& record);
+
 // Any data of such a shard may be the last, however old it is.
 bool is_dead(const Map& map, ShardId shard);
 // Its own slots, and those that the source of a move has given up to it.

@@ -37,7 +37,17 @@ bool LocalMap::cluster_stopping() const {
     const NodeEntry* entry = node(seat.node);
     return entry && entry->leaving && entry->alive();
   });
-  return static_cast<std::size_t>(leaving) >= roll().majority();
+  if (static_cast<std::size_t>(leaving) < roll().majority()) return false;
+  std::size_t copies = 0;
+  std::size_t staying = 0;
+  for (const Record& record : active_records()) {
+    copies += record.in_sync.size();
+    staying += std::ranges::count_if(record.in_sync, [this](const Member& member) {
+      const NodeEntry* entry = node(member.node);
+      return entry && entry->alive() && !entry->leaving;
+    });
+  }
+  return 2 * staying <= copies;
 }
 
 }  // namespace quorate::cluster

@@ -23,7 +23,7 @@ class LocalMap : public Map {
   // The node that plans healing: the first seated run that is staying. To be seated it has learned all that
   // was chosen before its roll, so it never plans from an old disk's map.
   const NodeEntry* rebalancer() const;
-  bool cluster_stopping() const;  // Most of the roll is leaving.
+  bool cluster_stopping() const;  // Most of the roll is leaving, and no more than half of the copies stay.
   std::size_t seats() const { return roll().seats.size(); }
 };
 

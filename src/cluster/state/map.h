@@ -11,6 +11,7 @@
 #include <span>
 #include <vector>
 
+#include "cluster/state/labels.h"
 #include "cluster/state/node_entry.h"
 #include "cluster/state/record.h"
 #include "cluster/state/roll.h"
@@ -67,6 +68,10 @@ class Map {
   auto entries() const { return Entries(listed_, Lookup{&store_}); }  // Both.
   const NodeEntry* node(const NodeId& id) const;
   std::string name(const NodeId& id) const;
+  // The entries spell each label in one way, which another map may not. So pass any other label through
+  // these.
+  std::string rack_named(std::string_view label) const { return racks_.of(label); }
+  std::string host_named(std::string_view label) const { return hosts_.of(label); }
   NodeEntry tombstone_for(const NodeEntry& entry) const;
 
   // Chosen records only.
@@ -83,9 +88,7 @@ class Map {
   std::size_t shard_limit() const { return records_.size(); }          // Above every shard number in use.
   const std::set<ShardId>& own_shards() const { return own_shards_; }  // Those whose records name this node.
   const std::set<ShardId>& sources() const { return sources_; }        // The shards with an outgoing move.
-  std::uint64_t top_ballot_number() const {
-    return std::max(ballot_number_of(top_epoch_), roll_.ballot_number);
-  }
+  std::uint64_t top_ballot_number() const;  // Of the records, the roll and this node's own log.
   Epoch top_epoch() const { return top_epoch_; }
 
   // The copy's node is FAIL, or has since said that it holds another copy.
@@ -113,12 +116,15 @@ class Map {
 
  private:
   void relist(std::uint32_t place, bool buried);
+  void respell(NodeEntry& entry);
   void purge_tombstones();
 
   std::deque<NodeEntry> store_;
   std::vector<std::uint32_t> listed_;  // Places in `store_`, as are the next two.
   std::vector<std::uint32_t> vacant_;
   absl::flat_hash_map<NodeId, std::uint32_t> index_;
+  Spellings racks_;
+  Spellings hosts_;
   std::vector<RunId> heard_;    // By place.
   std::size_t population_ = 0;  // The rest of `listed_` are tombstones.
   std::deque<Record> records_;  // By shard. A zero epoch marks a gap.

@@ -119,6 +119,12 @@ void complete(Settings& settings) {
   for (const std::string& label : {settings.rack, settings.host}) {
     require(label.size() <= kLongestLabel && is_plain(label),
             fmt::format("a rack or host label is {} printable characters at most", kLongestLabel));
+    const auto holds = [&](std::string_view mark) { return label.find(mark) != std::string::npos; };
+    require(
+        !holds(";") && !holds(" #") && !holds(" //"),
+        fmt::format("the label '{}' seems to end in a comment. Only the settings file has those, and they "
+                    "begin with #",
+                    label));
   }
   require(
       settings.tls == TlsFor::kNobody || (!settings.tls_cert_file.empty() && !settings.tls_key_file.empty() &&

@@ -1,5 +1,7 @@
 #include "sim/stories/moves.h"
 
+#include "cluster/healing/resharding.h"
+
 namespace quorate::sim {
 namespace {
 
@@ -64,4 +66,56 @@ void a_source_hears_of_the_targets_addition_first() {
   story.heal();
 }
 
+// The voters have the drop, and the source hears neither that nor the news of it.
+void a_source_waits_long_for_its_drop() {
+  Story story({.shards = 5, .spares = 3, .keys_per_shard = 20, .command_gap = 5ms});
+  const Move move = stage_a_move(story, 6);
+  const NodeNumber source = story.primary(0);
+  story.filter = [&](NodeNumber, NodeNumber to, std::string_view bytes) {
+    const Message message = message_in(bytes);
+    if (to != source) return true;
+    if (const auto* refusal = std::get_if<Reject>(&message)) return refusal->facts.records.empty();
+    const auto* news = std::get_if<News>(&message);
+    return news ? news->records.empty() : !std::holds_alternative<Accepted>(message);
+  };
+  story.await("transferred", source);
+  story.run_for(20ms);
+  ask(story, story.candidate(2), "FAILOVER");
+  story.run_for(5s);
+  for (const NodeNumber node : {story.primary(move.peer.value), source})
+    story.clients.call(node, {key_in(story, move), true});
+  story.filter = {};
+  story.heal();
+}
+
+namespace {
+
+STORY(Moves, ARangeIsServedAgainIfItsDropGetsNoVotes) {
+  Story story({.shards = 7, .spares = 3, .keys_per_shard = 30, .command_gap = 5ms});
+  const Move move = stage_a_move(story, 8);
+  const NodeNumber source = story.primary(0);
+  for (const unsigned shard : {1, 2, 3, 4, 5}) story.kill(story.primary(shard));
+  story.await("transferred", source);
+  story.run_for(2s);
+  EXPECT_EQ(story.clients.call(source, {key_in(story, move), true}), Outcome::kDone);
+  story.heal();
+}
+
+STORY(Moves, ANewShardThatDiesDuringItsFirstCopyIsFormedAgain) {
+  Story story({.replicas = 0, .spares = 3});
+  const Move move = stage_a_move(story, 4);
+  story.kill(story.primary(move.peer.value));
+  EXPECT_TRUE(
+      story.run_until([&] { return goal_reached(story.process(story.primary(0))->agent().map()); }, 60s));
+}
+
+STORY(Moves, AShardThatDiesAfterItsLastDropStillRetires) {
+  Story story({.shards = 5, .replicas = 0, .spares = 1});
+  ask(story, 0, "RESHARD", R"({"shards": 4, "confirm": true})");
+  expect(story, "the last range is not dropped", [&] { return story.record(4).slots.empty(); });
+  story.kill(story.primary(4));
+  EXPECT_TRUE(story.run_until([&] { return story.records.newest().size() == 4; }, 60s));
+}
+
+}  // namespace
 }  // namespace quorate::sim

@@ -2,6 +2,7 @@
 // Random faults catch most. The rest need so exact a sequence that they get a story, which must also pass
 // with the rule intact. If a change to the protocol blunts a story, the random search still has its chance.
 #include "sim/hooks.h"
+#include "sim/stories/membership.h"
 #include "sim/stories/moves.h"
 #include "sim/stories/older_folders.h"
 #include "sim/stories/repairs.h"
@@ -541,6 +542,8 @@ const std::map<std::string, Telling> kStories{
     {"S14_later_of_two", {one_older_log_comes_back_first, kLostWrite}},
     {"S14_every_log", {two_older_logs_come_back_first, kLostWrite}},
     {"S15_drop_is_final", {a_source_dies_just_after_its_drop, kLostWrite}},
+    {"S15_claimed", {a_source_waits_long_for_its_drop, kForked}},
+    {"S17_obeyed", {a_copy_is_called_back_before_it_has_left, "an in-sync copy discards its data"}},
     {"S15_own_record", {a_source_hears_of_the_targets_addition_first, kForked}},
     {"S14_opening_entry",
      {an_older_log_ends_in_a_write_that_a_silent_tenure_cut,
