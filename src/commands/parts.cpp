@@ -104,6 +104,9 @@ void Executor::Parts::run_inside(const Call& outer, const Command& command, Args
   }
   if (command.has(kGrows) && db.used_bytes() > current.far_bytes && host.out_of_memory())
     stop(std::string(refuse_for_memory()));
+  // Overwrites add no data, but their effects take memory on every copy.
+  if (command.has(kWrite) && db.undoable() && db.recorded_bytes() > current.far_bytes + db.used_bytes())
+    stop("ERR The request has written far more than this shard holds, so nothing was changed");
   if (current.stopped) return reply.error(stop_error);
   Call call{command, args, db.slot(), db, reply, outer.now_ms, outer.session, outer.executor, false};
   run(call);

@@ -78,6 +78,18 @@ TEST_F(RefusalTest, NoRequestGoesFarPastTheLimitOfMemory) {
   EXPECT_EQ(transact({lines[0], "incr {r}count"}), "[0, 1]");
 }
 
+TEST_F(RefusalTest, NoRequestWritesFarMoreThanItsShardHolds) {
+  run("setbit {r}month 8000000 1");
+  const std::uint64_t digest = db.digest();
+  EXPECT_THAT(transact(std::vector<std::string>(61, "bitop not {r}month {r}month")).substr(0, 200),
+              HasSubstr("nothing was changed"));
+  EXPECT_THAT(run(R"x(eval "for i = 1, 61 do redis.call('bitop', 'not', KEYS[1], KEYS[1]) end" 1 {r}month)x"),
+              HasSubstr("nothing was changed"));
+  EXPECT_EQ(db.digest(), digest);
+  EXPECT_THAT(transact(std::vector<std::string>(20, "bitop not {r}month {r}month")),
+              StartsWith("[1000001, "));
+}
+
 TEST_F(RefusalTest, AValueThatCannotBeDeliveredStays) {
   const std::string large(20'000, 'x');
   run_args({"zadd", "z", "1", large});
