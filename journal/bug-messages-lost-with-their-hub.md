@@ -1,6 +1,6 @@
 # Messages were lost with their hub
 
-Bugs: J16, history-reshard-drops-messages, and the node's half of history-message-follows-failed-write. Model testers found them.
+Bugs: J16, history-reshard-drops-messages, 14 (across a pause), and the node's half of history-message-follows-failed-write. Model testers found them.
 
 **How it showed.** All of a channel's messages were lost while its hub failed over, a few in a resharding with no fault, and some in a burst. Subscribers stayed open. A `PUBLISH` was delivered although the `SET` before it had got `MOVED`.
 
@@ -8,7 +8,8 @@ Bugs: J16, history-reshard-drops-messages, and the node's half of history-messag
 
 **Fix.** The broadcaster is that of the refused draft. A node keeps each message until the hub confirms it, and sends it again through the next hub; receivers drop what they have had. It listens at
 a former hub for 3 s more. Subscribers who may have missed a message are closed. The draft also numbered each publisher's turns. In place of that, a node that stops being a primary sends nothing again, and
-a gateway leaves a failed node at once. A node refuses a `PUBLISH` that was pipelined behind a refused write.
+a gateway leaves a failed node at once. That left the message which a paused primary still held with its reply. So one that was held for over 100 ms now waits 200 ms more for news of a new primary, and is dropped if that comes.
+A gateway also keeps publishing through the same shard during its election, since two nodes that both wait for a new hub send in any order. A node refuses a `PUBLISH` that was pipelined behind a refused write.
 
 **Cost.** It needs protocol level 2. Each lane keeps up to 8 MB of unconfirmed messages. A pipeline that meets a redirect must send its `PUBLISH` again too.
 

@@ -10,6 +10,8 @@ Bugs: gateway-evalsha-noscript-after-abort, J26, and the pipelined `EVALSHA` of 
 whose load missed a shard. None of that helps a client that moves to another gateway, so the node also aborts a gateway's transaction that names a script which it lacks (`GATEWAY EXPECT ... SCRIPTS`).
 Failing `SCRIPT LOAD` while a shard is down was rejected, since redis-py could then run no new script on the healthy shards.
 
+A tester found that one refused `EVAL` then made every `EVALSHA` of a user without that right fail (break2-evalsha-needs-eval-for-good). `NOPERM` and `EXECABORT` now end the rewriting. A user who loses the right later can still get one such error for each script.
+
 **Cost.** Transactions carry their scripts' bodies. A transaction with an unknown hash gets `EXECABORT`, where Redis runs the rest.
 
 **Tests.** `tests/cluster/test_gateway_scripts.py`.

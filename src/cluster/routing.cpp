@@ -56,6 +56,8 @@ class Builder {
     for (const Member& member : record.in_sync) {
       const Routing::NodeIndex index = index_of(member.node);
       const bool gone = entries_[index] && entries_[index]->has_lost(member);
+      shard.loading |= entries_[index] && entries_[index]->alive() &&
+                       entries_[index]->activity == NodeEntry::Activity::kLoading;
       routing_.nodes[index].shard = place;
       routing_.nodes[index].in_sync = index == shard.primary || !gone;
       if (index != shard.primary && !gone && entries_[index]) shard.replicas.push_back(index);

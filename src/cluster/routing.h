@@ -48,7 +48,8 @@ struct Routing {
     };
     State state = State::kServing;
     std::string why;
-    Tenure recovery;  // That an operator's latest recovery began, or zero.
+    bool loading = false;  // One of its copies is reading its disk.
+    Tenure recovery;       // That an operator's latest recovery began, or zero.
 
     // Its contact holds none of its data.
     bool has_stand_in() const { return contact != primary && replicas.empty(); }

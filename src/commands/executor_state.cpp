@@ -116,6 +116,7 @@ void Executor::send(const Message& message) {
   if (message.reach == Message::Reach::kShard)
     return parts_->channels.publish_to_shard(message.channel, message.text);
   if (message.reach == Message::Reach::kNode) return deliver(message.channel, message.text);
+  if (!parts_->host.may_broadcast(message.made_at)) return;
   const MessageId id{parts_->options.seed | 1, ++broadcasts_};
   parts_->host.broadcast(message.channel, message.text, id);
   deliver(message.channel, message.text, id);

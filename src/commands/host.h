@@ -45,6 +45,8 @@ class Host {
   // Queues an encoded message behind the replies that the session already has. Never called for the session
   // whose command is running.
   virtual void push(Session& session, std::string_view message) = 0;
+  // Whether a PUBLISH that has waited for its writes since then could still keep its publisher's order.
+  virtual bool may_broadcast(Instant /*made_at*/) { return true; }
   // Carries a PUBLISH to the other nodes, each of which passes it to Executor::deliver.
   virtual void broadcast(std::string_view channel, std::string_view message, MessageId id) = 0;
   // A classic channel or pattern has got its first subscriber on this node, or lost its last.

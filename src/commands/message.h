@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/slots.h"
+#include "base/time.h"
 
 namespace quorate::commands {
 
@@ -30,6 +31,7 @@ struct Message {
   Reach reach;
   std::string channel;
   std::string text;
+  Instant made_at{};
 
   std::size_t bytes() const { return sizeof *this + channel.size() + text.size(); }
 };

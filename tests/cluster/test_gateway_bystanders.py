@@ -99,3 +99,37 @@ def test_a_crowd_opens_its_links_a_few_at_a_time(make_cluster, command):
         assert gateway.metric("links") < 30
         node.resume()
         wait_until(lambda: int(node.info()["connected_clients"]) > 100, "a link for each")
+
+
+@contextlib.contextmanager
+def stuck_loading(node, key, witness):
+    """Restarts it, and lets it run in short slices until the witness has heard that it is loading."""
+    fill = "for n = 1, 10000 do redis.call('set', KEYS[1] .. ARGV[1] .. ':' .. n, n) end return 1"
+    assert all(node.call("EVAL", fill, 1, key, batch) for batch in range(100))
+    node.kill()
+    node.start(wait=False)
+
+    def heard():
+        node.resume()
+        time.sleep(0.002)
+        node.pause()
+        return "is loading" in str(witness.call("GATEWAY", "MAP"))
+
+    wait_until(heard, "news of the load")
+    yield
+    node.resume()
+
+
+@pytest.mark.slow
+def test_a_loading_shard_is_waited_for_unless_others_wait_behind_it(make_cluster):
+    cluster = make_cluster(shards=2, replicas=0, spares=3, node_timeout="30s")
+    gateway, node = cluster.add_gateway(hold_time=4), cluster.primary(0)
+    slow, other = cluster.key(0), cluster.key(1)
+    with gateway.connect() as patient, gateway.connect() as shared:
+        assert shared.pipeline([("INCR", slow), ("INCR", other)]) == [1, 1]
+        with stuck_loading(node, slow, cluster.primary(1)):
+            patient.send(("INCR", slow))
+            refusal, count = shared.pipeline([("INCR", slow), ("INCR", other)])
+            assert "is loading" in refusal and count == 2
+            time.sleep(3)
+        assert patient.read() == 2

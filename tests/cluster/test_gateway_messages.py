@@ -91,3 +91,17 @@ def test_a_subscriber_that_keeps_one_of_two_links_stays(make_cluster):
         wait_until(lambda: replica.call("CLIENT", "KILL", "TYPE", "pubsub"), "the second link")
         wait_until(lambda: replica.call("PUBSUB", "NUMSUB", "a")[1], "that link to be back")
         assert primary.call("PUBLISH", "a", "still here") == 1 and texts(subscriber, 1) == ["still here"]
+
+
+def test_a_message_far_behind_a_refused_write_is_refused_too(make_cluster):
+    cluster = make_cluster(replicas=0, spares=2)
+    gateway, lost, kept = cluster.add_gateway(hold_time=0.2), cluster.key(0), cluster.key(1)
+    cluster.primary(0).kill()
+    with gateway.connect() as client:
+        wait_until(lambda: client.call("SET", lost, 1).code == "TRYAGAIN", "a refusal")
+        for _ in range(5):
+            assert [client.call("SET", lost, 1).code for _ in range(2)] == ["TRYAGAIN"] * 2
+            gateway.pause()  # So that all of it has arrived.
+            client.send(("SET", lost, 1), *[("SET", kept, "x" * 100)] * 300, ("PUBLISH", kept, "done"))
+            gateway.resume()
+            assert [client.read() for _ in range(302)][-1].code == "TRYAGAIN"

@@ -59,3 +59,15 @@ def test_a_script_that_a_replica_has_loaded_is_stored(make_cluster):
     cluster = make_cluster(shards=1)
     primary, replica, _ = cluster.copies()
     assert replica.call("SCRIPT", "LOAD", ADD) == SHA and primary.call("SCRIPT", "EXISTS", SHA) == [1]
+
+
+def test_a_refused_eval_does_not_spoil_evalsha(make_cluster, folder):
+    (folder / "acl").write_text("user trips on >t ~* +@all -eval\n")
+    cluster = make_cluster(replicas=0, acl_file=folder / "acl", env={"QUORATE_PASSWORD": "secret"})
+    gateway, key = cluster.add_gateway(), cluster.key(1)
+    assert gateway.call("SCRIPT", "LOAD", ADD) == SHA
+    with gateway.connect() as client:
+        assert client.call("AUTH", "trips", "t") == "OK" and client.call("EVAL", ADD, 1, key).code == "NOPERM"
+        assert client.call("EVALSHA", SHA, 1, key) == 1
+        assert client.pipeline([("MULTI",), ("EVAL", ADD, 1, key), ("EXEC",)])[-1].code == "EXECABORT"
+        assert charge(client, key) == [2, 1]

@@ -120,3 +120,27 @@ def test_a_message_does_not_tell_of_a_write_that_was_redirected(cluster):
         assert (write.code, message.code) == ("MOVED", "TRYAGAIN")
         assert client.pipeline([("GET", elsewhere), ("PUBLISH", "news", "read")])[1] == 1
         assert texts(subscriber, 1) == ["read"]
+
+
+def test_a_primary_that_wakes_deposed_sends_no_message_that_it_held(make_cluster):
+    cluster = make_cluster(shards=3, spares=1)
+    old, replicas, key = cluster.primary(1), cluster.replicas(1), cluster.key(1)
+    channel = next(name for n in range(99) if key_slot(name := f"news{n}") % 8 == 0)
+    script = "redis.call('SET', KEYS[1], ARGV[2]) return redis.call('PUBLISH', ARGV[1], ARGV[2])"
+    with cluster.primary(2).connect() as subscriber, old.connect() as client:
+        assert subscriber.call("SUBSCRIBE", channel)
+        assert client.call("EVAL", script, 1, key, channel, 0) == 0 and texts(subscriber, 1) == ["0"]
+        for node in replicas:
+            node.pause()
+        client.send(("EVAL", script, 1, key, channel, 1))
+        assert [old.call("PING") for _ in range(2)] == ["PONG"] * 2
+        old.pause()
+        for node in replicas:
+            node.resume()
+        cluster.wait_for_heir(1, old)
+        cluster.call("EVAL", script, 1, key, channel, 2)
+        heard = list(iter(lambda: subscriber.read()[-1], "2"))
+        old.resume()
+        cluster.wait_healthy()
+        old.call("PUBLISH", channel, 3)
+        assert heard in ([], ["1"]) and texts(subscriber, 1) == ["3"]

@@ -41,15 +41,22 @@ void Client::on_answer(Ticket ticket, std::uint32_t part, std::string_view reply
       replies.fill(ticket, whole.view());
     }
   }
+  extend_unawareness();
   // Its library then connects again, with the password that it has by now.
   closing |= denied;
   clients.count(*this);
   if (wait != Wait::kNone || closing || socket == nullptr) clients.look_again(*this);
 }
 
-void Client::on_write_failed(bool in_doubt) {
-  unaware_of_doubt = in_doubt || (unaware_of_doubt && position < unaware_until);
-  unaware_until = received;
+void Client::on_write_failed(Ticket ticket, bool in_doubt) {
+  unaware_of_doubt = in_doubt || (unaware_of_doubt && (untold_failure || position < unaware_until));
+  untold_failure = std::max(untold_failure.value_or(0), ticket);
+}
+
+void Client::extend_unawareness() {
+  if (!untold_failure || socket == nullptr) return;
+  unaware_until = received + socket->unread_bytes();
+  if (replies.has_left(*untold_failure)) untold_failure.reset();
 }
 
 void Client::on_message(std::int64_t count, std::string_view elements) {

@@ -6,6 +6,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <span>
 
 #include "gateway/clients/reply_queue.h"
@@ -58,6 +59,7 @@ struct Client final : SocketUser, Origin, Subscriber::User {
     bool rejected = false;
     bool cross_slot = false;
     std::map<std::string, bool> scripts;  // By hash: whether the shard must have it beforehand.
+    std::set<std::string> evaluated;      // The hashes of those that go with their bodies.
   };
   // A command for every shard.
   struct FanOut {
@@ -84,12 +86,13 @@ struct Client final : SocketUser, Origin, Subscriber::User {
   bool subscribed() const { return subscriber && !subscriber->empty(); }
   bool quiet() const { return requests() == 0 && !subscribing; }
   std::size_t memory() const;
+  void extend_unawareness();
 
   std::size_t on_input(std::string_view bytes) override;
   void on_end_of_input() override;
   void on_broken(std::string_view why) override;
   void on_answer(Ticket ticket, std::uint32_t part, std::string_view reply) override;
-  void on_write_failed(bool in_doubt) override;
+  void on_write_failed(Ticket ticket, bool in_doubt) override;
   void on_message(std::int64_t count, std::string_view elements) override;
   void on_subscribed(std::string_view error) override;
   void on_subscription_broken() override;
@@ -114,6 +117,7 @@ struct Client final : SocketUser, Origin, Subscriber::User {
   // What lies before this place was sent before it could know that a write had failed.
   std::uint64_t unaware_until = 0;
   bool unaware_of_doubt = false;
+  std::optional<Ticket> untold_failure;  // That write's, until its error has left.
   std::size_t counted_bytes = 0;
   Instant opened_at;
   Instant active_at;

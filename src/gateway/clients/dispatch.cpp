@@ -51,6 +51,7 @@ std::size_t Clients::read(Client& client, std::string_view input) {
   const resp::RequestLimits limits{kMaxArguments, options_.max_request_bytes, options_.max_request_bytes};
   std::string_view left = input;
   client.received = client.position + input.size();
+  client.extend_unawareness();
   while (!left.empty() && !client.closing && !client.doomed && client.wait == Wait::kNone &&
          !must_wait(client)) {
     const Status status =

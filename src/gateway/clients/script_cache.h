@@ -17,6 +17,12 @@ class ScriptCache {
  public:
   // What one user has done with a script.
   struct Use {
+    // A user who may not send EVAL is left to get NOSCRIPT, and to load the script again.
+    void stop_rewriting() {
+      evaluated = false;
+      missed.clear();
+    }
+
     std::string_view body;
     std::string_view sha;
     bool publishes = false;                  // Its text has that word.

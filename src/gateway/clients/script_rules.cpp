@@ -80,8 +80,8 @@ void run_script(Call& call) {
         const bool ran = !failed && !once;
         if (failed) use->ran_on.erase(shard);
         if (ran) use->ran_on.insert(shard);
-        // A user who may not send EVAL is left to get NOSCRIPT, and to load the script again.
-        if (ran || parts.front().starts_with("-NOPERM")) use->missed.erase(shard);
+        if (ran) use->missed.erase(shard);
+        if (parts.front().starts_with("-NOPERM")) use->stop_rewriting();
       });
 }
 
@@ -171,6 +171,8 @@ void append_to_transaction(Call& call) {
   const ScriptCall script = find_script(call);
   resp::append_request(transaction.commands, script.as_eval.empty() ? call.args : Args(script.as_eval));
   transaction.publishes = std::max(transaction.publishes, publishes(call, script));
+  if (script.use != nullptr && (!script.by_hash || !script.as_eval.empty()))
+    transaction.evaluated.emplace(script.use->sha);
   if (script.given.empty() || !script.as_eval.empty()) return;
   if (!script.by_hash) {
     if (script.use == nullptr) transaction.scripts.try_emplace(commands::sha1_hex(script.given), false);

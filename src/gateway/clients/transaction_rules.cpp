@@ -54,6 +54,19 @@ void watch(Call& call) {
   });
 }
 
+// EXECABORT does not say which command was refused, and it may have been an EVAL.
+void send_with_bodies(Call& call, Request& request) {
+  call.send_all(std::array{&request}, [&cache = call.parts.scripts, login = call.client.login,
+                                       hashes = std::move(call.client.transaction->evaluated)](
+                                          std::span<const std::string> parts, resp::Writer& reply) {
+    reply.raw(parts.front());
+    if (!parts.front().starts_with("-EXECABORT")) return;
+    for (const std::string& sha : hashes) {
+      if (ScriptCache::Use* const use = cache.find(login->user, sha)) use->stop_rewriting();
+    }
+  });
+}
+
 void exec(Call& call) {
   Client& client = call.client;
   if (!client.transaction) return call.fail("ERR EXEC without MULTI");
@@ -84,7 +97,7 @@ void exec(Call& call) {
     // The next WATCH needs this one's link to be free, and a script with no key may touch any.
     if (client.watched_slot || slot == kNoSlot) call.run_alone();
     client.watched_slot.reset();
-    call.send(request);
+    transaction.evaluated.empty() ? call.send(request) : send_with_bodies(call, request);
   }
   end_transaction(call);
 }

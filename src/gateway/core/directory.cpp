@@ -10,6 +10,7 @@ constexpr Duration kFetchEvery = 2s;
 // Pushes bring the news. These fetches only cover for a lost one, and must not flood a cluster in trouble.
 constexpr Duration kFetchWhenSuspicious = 200ms;
 constexpr Duration kFetchPatience = 2s;
+constexpr Duration kLongerThanFailover = 1s;
 constexpr Duration kBusyFor = 3s;
 constexpr Duration kTendEvery = 100ms;
 constexpr Duration kLongestBackoff = 1s;
@@ -107,7 +108,9 @@ void Directory::tend_links(Instant now) {
   std::erase_if(dialler_.busy_until, [&](const auto& entry) { return now >= entry.second; });
   // Without a majority, or behind a blocked path, no map says that the home has failed.
   const auto home = map_.home() == kNoShard ? nodes_.end() : nodes_.find(map_[map_.home()].primary);
-  if (home == nodes_.end() || !home->second.backoff.failing()) return;
+  const bool failing = home != nodes_.end() && home->second.backoff.failing();
+  home_failing_since_ = failing ? std::min(home_failing_since_, now) : kNever;
+  if (now - kLongerThanFailover < home_failing_since_) return;
   for (const ShardIndex shard : map_.active()) {
     if (move_home(shard)) break;
   }

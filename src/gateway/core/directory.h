@@ -55,6 +55,7 @@ class Directory {
   bool had_map_ = false;
   bool suspicious_ = false;
   Instant fetched_at_ = Instant::min();
+  Instant home_failing_since_ = kNever;
   Instant next_tending_ = Instant::min();
 };
 

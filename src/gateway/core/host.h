@@ -36,6 +36,8 @@ class Socket {
 
   // Input that on_input() has not consumed.
   virtual std::size_t backlog_bytes() const = 0;
+  // Input that has reached this machine, and has not been offered yet.
+  virtual std::size_t unread_bytes() const { return 0; }
   virtual void offer_input() = 0;
   virtual void pause_input(bool paused) = 0;
 

@@ -112,7 +112,10 @@ void ShardMap::derive() {
   std::vector<ShardIndex> choices = active_;
   std::erase_if(choices, [&](ShardIndex index) { return shards_[index].state != Shard::State::kServing; });
   if (choices.empty()) choices = active_;
-  if (known_ && !choices.empty() && !std::ranges::binary_search(choices, home_))
+  // It stays through an election, or a client's messages would leave two nodes at once, and lose their order.
+  const bool stays =
+      std::ranges::binary_search(active_, home_) && shards_[home_].state == Shard::State::kElecting;
+  if (known_ && !stays && !choices.empty() && !std::ranges::binary_search(choices, home_))
     home_ = choices[seed_ % choices.size()];
 }
 

@@ -58,6 +58,8 @@ class Forwarder final : LinkPool::User {
     Address primary;
     SlotSet slots;
     Instant down_since = kNever;  // When the gateway heard of it.
+    bool loading = false;
+    Instant loaded_at = Instant::min();
     Instant publish_from = Instant::min();
   };
 
@@ -99,6 +101,7 @@ class Forwarder final : LinkPool::User {
   void date_trouble(Request& request, const DataLink& link, Instant began);
   bool wait_or_give_up(Request& request, bool shard_failed);
   bool worth_waiting(const Request& request, bool shard_failed);
+  Instant end_of_hold(ShardIndex shard, Instant since);
   Instant end_of_doubt(const Request& request);
   bool holds_up_others(const Request& request) const;
   void leave_failing_home(std::size_t kind);

@@ -15,7 +15,7 @@ constexpr Duration kRetryEvery = 20ms;
 constexpr Duration kTimeToResubscribe = 15ms;
 // While a shard is past hope, a request is sent to it this often, and the others are refused unsent.
 constexpr Duration kProbeEvery = 100ms;
-constexpr Duration kTroubleAtHome = 250ms;
+constexpr Duration kTroubleAtHome = 1s;
 constexpr int kTriesAtRetiredShard = 8;
 constexpr Duration kTendEvery = 100ms;
 constexpr Duration kPatienceAfterEndOfInput = 250ms;
@@ -53,6 +53,7 @@ void Forwarder::follow_map() {
     ShardState& state = state_of(shard);
     const Shard& latest = map_[shard];
     state.down_since = latest.state == Shard::State::kDown ? std::min(state.down_since, now_) : kNever;
+    if (std::exchange(state.loading, latest.loading) && !latest.loading) state.loaded_at = now_;
     if (std::exchange(state.epoch, latest.epoch) == latest.epoch) continue;
     state.outages = {};
     if (state.primary.port != 0) dialler_.feel_links_to(latest.primary);
@@ -126,13 +127,24 @@ bool Forwarder::wait_or_give_up(Request& request, bool shard_failed) {
 }
 
 // For trouble that began at `since`. The shorter wait for a shard that is down starts with that news, and one
-// that is loading is waited for as usual, unless the wait holds up other shards' replies.
+// that is loading is waited for as long as a write in doubt, unless the wait holds up other shards' replies.
 Instant Forwarder::end_of_patience(ShardIndex shard, Instant since, bool holds_up_others) {
-  const Instant end = since + options_.hold_time;
-  if (shard == kNoShard || state_of(shard).down_since == kNever || (map_[shard].loading && !holds_up_others))
-    return end;
-  return std::min(
-      end, (holds_up_others ? since : std::max(since, state_of(shard).down_since)) + options_.down_time);
+  if (shard == kNoShard) return since + options_.hold_time;
+  const ShardState& state = state_of(shard);
+  const bool down = state.down_since != kNever;
+  if (holds_up_others)
+    return since + std::min(options_.hold_time, down ? options_.down_time : options_.hold_time);
+  const Instant end = end_of_hold(shard, since);
+  return down && !map_[shard].loading
+             ? std::min(end, std::max({since, state.down_since, state.loaded_at}) + options_.down_time)
+             : end;
+}
+
+Instant Forwarder::end_of_hold(ShardIndex shard, Instant since) {
+  const Instant latest = since + std::max(options_.hold_time, options_.doubt_time);
+  return map_[shard].loading
+             ? latest
+             : std::min(latest, std::max(since, state_of(shard).loaded_at) + options_.hold_time);
 }
 
 // A write is worth a longer wait for its true reply, but not at the cost of the healthy shards.
@@ -177,7 +189,7 @@ bool Forwarder::past_hope(Request& request, ShardIndex shard) {
     request.progress.shard = shard;
     return true;
   }
-  return now_ - options_.hold_time >= progress.troubled_since;
+  return progress.troubled_since != kNever && now_ >= end_of_hold(shard, progress.troubled_since);
 }
 
 // Refusals may trickle in while a request far back in the queue waits past every limit. A node that is only
@@ -262,7 +274,7 @@ void Forwarder::give_up(Request& request) {
   }
   if (request.kind == Request::Kind::kWrite && !progress.stored_read &&
       (request.runs_others || !request.publishes))
-    request.origin->on_write_failed(progress.in_doubt);
+    request.origin->on_write_failed(request.ticket, progress.in_doubt);
   Stats& stats = dialler_.stats;
   if (!request.origin->is_internal)
     ++(now_ >= request.origin->patient_until_ ? stats.abandoned

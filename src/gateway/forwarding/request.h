@@ -58,7 +58,7 @@ class Origin {
   virtual void on_answer(std::uint64_t ticket, std::uint32_t part, std::string_view reply) = 0;
 
   // A write of its own has failed without a reply. on_answer() follows.
-  virtual void on_write_failed(bool /*in_doubt*/) {}
+  virtual void on_write_failed(std::uint64_t /*ticket*/, bool /*in_doubt*/) {}
 
   std::size_t requests() const { return requests_; }
   std::size_t request_bytes() const { return request_bytes_; }

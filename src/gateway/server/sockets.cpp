@@ -33,6 +33,7 @@ class Sockets::Connection final : public net::Stream, public Socket {
   std::size_t unsent_bytes() const override { return unsent(); }
   void turn_when_written() override { turn_after_writes(); }
   std::size_t backlog_bytes() const override { return backlog(); }
+  std::size_t unread_bytes() const override { return unread(); }
   void offer_input() override { offer_backlog(); }
   void pause_input(bool paused) override { pause_reading(paused); }
   void finish() override {

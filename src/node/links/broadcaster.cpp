@@ -14,6 +14,8 @@ constexpr Duration kSendToFormerHub = 500ms;
 constexpr Duration kListenAtFormerHub = 3s;
 // Messages wait this long for the other nodes to dial a hub, when the last one is out of reach.
 constexpr Duration kTimeToListen = 2 * kRedialAfter;
+// A primary that has kept a message for this long may have been paused, and replaced.
+constexpr Duration kLongHold = 100ms;
 constexpr Duration kConfirmEvery = 50ms;
 constexpr Duration kKeepUnconfirmed = 5s;
 constexpr std::size_t kMaxUnconfirmedBytes = 8 << 20;  // In a lane.
@@ -37,6 +39,7 @@ void Broadcaster::update(const cluster::Routing& routing) {
   // Its clients have gone on at the new primary, whose messages must not be followed by older ones.
   const auto own = routing.nodes[routing.self].shard;
   if (std::exchange(is_primary_, own && routing.shards[*own].primary == routing.self) && !is_primary_) {
+    deposed_at_ = now;
     for (Lane& lane : lanes_) {
       lane.unconfirmed.clear();
       lane.unconfirmed_bytes = 0;
@@ -145,11 +148,27 @@ void Broadcaster::tell_lane(const Address& hub, std::size_t lane, bool wanted) {
   }
 }
 
+// Its publisher may have gone on at another primary. So it waits for news of that, which would drop it.
+bool Broadcaster::admit(Instant made_at) {
+  const Instant now = os::now();
+  if (now < made_at + kLongHold || level_ < kSecondProtocolLevel) return true;
+  if (deposed_at_ >= made_at) return false;
+  for (Lane& lane : lanes_) {
+    if (is_primary_ && lane.outlet.port != 0) lose_outlet(lane, now);
+  }
+  return true;
+}
+
 void Broadcaster::publish(std::string_view channel, std::string_view message, commands::MessageId id) {
   Lane& lane = lanes_[commands::lane_of(channel)];
   if (lane.hub.port == 0) return;
   const Instant now = os::now();
   Unconfirmed fresh{std::string(channel), std::string(message), id, now};
+  // What can no longer be kept goes to the hub at once, though some node may not listen there yet.
+  if (lane.outlet.port == 0 && lane.unconfirmed_bytes + fresh.bytes() > kMaxUnconfirmedBytes) {
+    lane.switch_at = now;
+    follow_hubs(now);
+  }
   send(lane, fresh, now);
   if (level_ < kSecondProtocolLevel) return;
   lane.unconfirmed_bytes += fresh.bytes();

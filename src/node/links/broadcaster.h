@@ -23,6 +23,8 @@ class Broadcaster final : LinkUser {
   Broadcaster(Links& links, Stats& stats, Deliver deliver, Miss miss);
 
   void update(const cluster::Routing& routing);
+  // Comes before publish(). False if the message must be dropped.
+  bool admit(Instant made_at);
   void publish(std::string_view channel, std::string_view message, commands::MessageId id);
   void set_interest(std::string_view name, bool pattern, bool wanted);
   // Whether every hub that can be reached knows all that this node wants.
@@ -93,6 +95,7 @@ class Broadcaster final : LinkUser {
   Instant redial_at_ = kNever;
   Instant confirm_at_ = kNever;
   bool is_primary_ = false;
+  Instant deposed_at_ = Instant::min();
   bool changing_ = false;  // Some lane has a former hub, or an outlet that is not its hub.
   // The number of the latest message, by origin and lane.
   absl::flat_hash_map<std::pair<std::uint64_t, std::size_t>, std::uint64_t> received_;
