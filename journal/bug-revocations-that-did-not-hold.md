@@ -17,16 +17,19 @@ Model testers found these on running clusters.
 
 ## The lease
 
-A node trusts its users for 2 s after it began a comparison that half of up to eight nodes answered, or all the in-sync copies of its shard.
-The second rule keeps a shard that is left alone usable, and is sound because a change is complete only when every in-sync copy has it.
+A node trusts its users for 2 s after it began a comparison that all the in-sync copies of some shard answered, or half of all nodes. A change is complete only when
+every in-sync copy and a majority have it, so one of those knows. The first rule also keeps a shard that is left alone usable.
 If a node did not answer the tool, the tool waits 2 s before it reports success. Nodes renew the lease only while requests need it.
 
 An earlier draft let a confirmation last for a second and had no wait in the tool, which left the short absence open. A comparison for each
 request would have closed that too, at up to eight new links for each `PUBLISH`.
 
+A model tester broke the first form of this fix twice. It took four answers of a random eight for proof, so six nodes of 18 that were cut off together soon renewed each other's lease.
+And the record of removed passwords made old and new nodes store different texts for one change, which failed removals during an upgrade; it now waits for protocol level 2.
+
 ## Costs
 
-- While logins, messages or administrators' commands arrive with a password, a node opens up to eight short links every 1.5 s. The first such request after a pause waits for them.
+- While logins, messages or administrators' commands arrive with a password, a node opens up to eight short links every 1.5 s. The first such request after a pause waits for them. In a cluster of over nine nodes that has just lost a rack, it waits until a shard has dropped its dead copy.
 - A node that is cut off refuses `CONFIG SET`, `ACL` and `@pubsub` commands to users with a password.
 - `quorate user` takes 2 s longer while a node is away.
 - Each `AUTH` at a gateway takes a round trip to a node, and waits while none can be reached.

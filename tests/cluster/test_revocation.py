@@ -282,3 +282,27 @@ def test_a_node_with_the_old_secret_loses_its_links(make_cluster, folder):
             assert node.call("QUORATE", "RELOAD", step, fingerprint) == "OK"
     wait_until(lambda: out.id not in peers(primary) | peers(kept), "its links to close")
     assert cluster.call("SET", "k", 1) == "OK"
+
+
+@pytest.mark.slow
+def test_nodes_that_are_cut_off_together_do_not_vouch_for_each_other(make_cluster, folder):
+    cluster = make_cluster(shards=1, spares=14, env=ROOT)
+    define(cluster, folder, "gone")
+    copies = cluster.copies()
+    away = [node for node in cluster.nodes if node not in copies][:8]
+    others = [node for node in cluster.nodes if node not in away]
+    cluster.kill(away)
+    cluster.run("user", copies[0].address, "gone", "--delete")
+    cluster.kill(others)
+    cluster.start(away)
+    with contextlib.ExitStack() as stack:
+        clients = [stack.enter_context(connect_as(node, "gone")) for node in away]
+        for client in clients:
+            client.send(("ACL", "SETUSER", "default", ">gone"))
+        assert [client.read()[:8] for client in clients] == ["TRYAGAIN"] * 8
+
+
+def test_below_level_two_a_node_stores_a_user_as_the_last_release_does(make_cluster):
+    node = make_cluster(shards=1, replicas=0, start=False).nodes[0]
+    node.start()  # In no cluster, it is at the first level.
+    assert node.call("ACL", "SHARE", "app", 0, "SET", "on", ">old", "<old")[1] == "on resetchannels -@all"

@@ -1,7 +1,5 @@
 #include "node/live/shared_store.h"
 
-#include <map>
-
 #include "os/entropy.h"
 
 namespace quorate::node {
@@ -14,6 +12,7 @@ constexpr std::size_t kPeersWhenBehind = 8;
 constexpr Duration kTimeToConfirm = 1s;
 // A caller whose `since` moves with the clock finds the next confirmation ready.
 constexpr Duration kConfirmAheadBy = 500ms;
+constexpr Duration kJudgeEvery = 5ms;
 constexpr Duration kSaveAgainAfter = 1s;
 constexpr std::size_t kMaxFrameBytes = 64 << 20;
 
@@ -38,13 +37,20 @@ struct SharedFile {
 
 using Peer = cluster::Routing::Node;
 
-// So that a rack which is cut off does not hear mostly from itself.
-void deal_by_rack(std::vector<const Peer*>& peers, std::string_view own_rack) {
-  std::map<std::string_view, std::size_t> dealt{{own_rack, 1}};
-  std::vector<std::pair<std::size_t, const Peer*>> turns;
-  for (const Peer* peer : peers) turns.emplace_back(dealt[peer->rack]++, peer);
-  std::ranges::stable_sort(turns, {}, &decltype(turns)::value_type::first);
-  std::ranges::transform(turns, peers.begin(), &decltype(turns)::value_type::second);
+// Whether these nodes must, between them, have every complete change of users. A majority of all nodes has
+// it, and so has every in-sync copy of every shard. No sample of the nodes would do, as all of it may be cut
+// off.
+bool must_know(const cluster::Routing& routing, const std::vector<NodeId>& witnesses) {
+  if (2 * witnesses.size() >= routing.nodes.size()) return true;
+  std::vector<bool> heard(routing.shards.size()), missed(routing.shards.size());
+  for (const Peer& node : routing.nodes) {
+    if (node.in_sync && node.shard)
+      (std::ranges::count(witnesses, node.id) > 0 ? heard : missed)[*node.shard] = true;
+  }
+  for (std::size_t shard = 0; shard < heard.size(); ++shard) {
+    if (heard[shard] && !missed[shard]) return true;
+  }
+  return false;
 }
 
 }  // namespace
@@ -109,7 +115,7 @@ void SharedStore::note_absence(const cluster::Routing& routing, Instant now) {
   behind_ = true;
   wide_round_.reset();
   asked_ = agreed_ = 0;
-  for (const LinkId link : std::exchange(dialled_, {})) links_.close(link);
+  for (const auto& [link, peer] : std::exchange(dialled_, {})) links_.close(link);
   compare_gap_ = kShortestGap;
   compare_at_ = now;
 }
@@ -117,38 +123,40 @@ void SharedStore::note_absence(const cluster::Routing& routing, Instant now) {
 // An in-sync node has been in the cluster for a while, so it is the likeliest to know.
 void SharedStore::compare(const cluster::Routing& routing, Instant now) {
   if (agreed_ > 0) behind_ = false;  // The others have had their time.
-  for (const LinkId link : std::exchange(dialled_, {})) links_.close(link);
+  for (const auto& [link, peer] : std::exchange(dialled_, {})) links_.close(link);
   const bool wide = behind_ || wants_confirmation(now);
   compare_at_ = now + (behind_ || !wide ? random_.between(compare_gap_ / 2, compare_gap_) : kTimeToConfirm);
   compare_gap_ = std::min(2 * compare_gap_, kLongestGap);
 
   const Peer& self = routing.nodes[routing.self];
-  const auto is_mate = [&](const Peer* node) {
-    return self.in_sync && node->in_sync && node->shard == self.shard;
-  };
   std::vector<const Peer*> peers;
   for (const Peer& node : routing.nodes) {
-    if (&node == &self || (node.failed && !(wide && is_mate(&node)))) continue;
+    if (&node == &self || node.failed) continue;
     peers.push_back(&node);
     std::swap(peers.back(), peers[random_.below(peers.size())]);
   }
   if (wide) {
-    deal_by_rack(peers, self.rack);
-    std::ranges::stable_partition(peers, is_mate);
+    // Whole shards, and its own first.
+    const std::size_t count = routing.shards.size(), shift = random_.below(count);
+    std::ranges::stable_sort(peers, {}, [&](const Peer* peer) {
+      if (!peer->in_sync || !peer->shard) return count + 1;
+      return peer->shard == self.shard ? 0 : 1 + (*peer->shard + shift) % count;
+    });
   } else if (!random_.chance(0.25)) {
     std::ranges::partition(peers, &Peer::in_sync);
   }
   peers.resize(std::min(peers.size(), wide ? kPeersWhenBehind : 1));
-  mates_awaited_.clear();
   for (const Peer* peer : peers) {
-    send(dialled_.emplace_back(links_.connect(peer->address, Purpose::kShared)), 0, false);
-    if (is_mate(peer)) mates_awaited_.push_back(dialled_.back());
+    const LinkId link = links_.connect(peer->address, Purpose::kShared);
+    dialled_.emplace(link, peer->id);
+    send(link, 0, false);
   }
   asked_ = peers.size();
   agreed_ = 0;
+  witnesses_ = {self.id};
+  witnesses_judged_ = 0;
   wide_round_ = wide ? std::optional(now) : std::nullopt;
   if (peers.empty()) behind_ = false;
-  if (wide && (peers.empty() || (self.in_sync && mates_awaited_.empty()))) note_confirmation(now);
 }
 
 bool SharedStore::confirm(Instant since, Instant now) {
@@ -165,10 +173,14 @@ bool SharedStore::wants_confirmation(Instant now) const {
   return doubts_logins() || (confirmed_at_ < wanted_since_ && now < wanted_until_);
 }
 
-void SharedStore::note_confirmation(Instant since) {
-  confirmed_at_ = since;
+// A shard's dead copy may leave its in-sync set after the others have answered, so this is asked again.
+void SharedStore::note_confirmation(const cluster::Routing& routing, Instant now) {
+  if (!wide_round_ || (witnesses_.size() == witnesses_judged_ && now < judge_again_at_)) return;
+  witnesses_judged_ = witnesses_.size();
+  judge_again_at_ = now + kJudgeEvery;
+  if (!must_know(routing, witnesses_)) return;
+  confirmed_at_ = *std::exchange(wide_round_, std::nullopt);
   unconfirmed_since_ = kNever;
-  wide_round_.reset();
 }
 
 void SharedStore::compare_with(std::span<const Address> nodes) {
@@ -177,26 +189,25 @@ void SharedStore::compare_with(std::span<const Address> nodes) {
     send(extra_.emplace_back(links_.connect(node, Purpose::kShared)), 0, false);
 }
 
-// A majority has each change. So if all the others were asked, half of them include one that knows. Every
-// in-sync copy of every shard has a change of users too, so a shard that is cut off whole can vouch for
-// itself.
+// A majority has each change. So if all the others were asked, half of them include one that knows.
 void SharedStore::end_comparison(LinkId link, bool agreed) {
-  if (std::erase(dialled_, link) == 0) return;
+  const auto ended = dialled_.extract(link);
+  if (ended.empty()) return;
   agreed_ += agreed ? 1 : 0;
-  const bool half = 2 * agreed_ >= asked_;
-  if (agreed_ > 0 && (half || dialled_.empty())) behind_ = false;
-  const bool whole_shard = agreed && std::erase(mates_awaited_, link) > 0 && mates_awaited_.empty();
-  if (wide_round_ && (half || whole_shard)) note_confirmation(*wide_round_);
+  if (agreed) witnesses_.push_back(ended.mapped());
+  if (agreed_ > 0 && (2 * agreed_ >= asked_ || dialled_.empty())) behind_ = false;
 }
 
 Instant SharedStore::tick(const cluster::Routing& routing, Instant now) {
   note_absence(routing, now);
   indispensable_ = routing.shards.empty() || routing.nodes.size() <= 2;
+  note_confirmation(routing, now);
   const bool wanted = wants_confirmation(now);
   if (routing.shards.empty() || (isolated_ && !wanted)) return save(now);
   if (wanted && (!wide_round_ || dialled_.empty()))
     compare_at_ = std::min(compare_at_, wide_round_ ? *wide_round_ + kShortestGap : now);
   if (now >= compare_at_) compare(routing, now);
+  note_confirmation(routing, now);
   return std::min(save(now), compare_at_);
 }
 

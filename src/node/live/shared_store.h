@@ -58,7 +58,7 @@ class SharedStore final : LinkUser {
   void note_absence(const cluster::Routing& routing, Instant now);
   bool doubts_logins() const { return unconfirmed_login_at_ > confirmed_at_; }
   bool wants_confirmation(Instant now) const;
-  void note_confirmation(Instant since);
+  void note_confirmation(const cluster::Routing& routing, Instant now);
   void compare(const cluster::Routing& routing, Instant now);
   void end_comparison(LinkId link, bool agreed);
   void send(LinkId link, unsigned step, bool with_values);
@@ -75,11 +75,13 @@ class SharedStore final : LinkUser {
   std::string save_failure_;
   Instant save_again_at_{};
   Random random_;
-  std::vector<LinkId> dialled_;  // The comparisons that are under way.
-  std::vector<LinkId> extra_;    // Those of compare_with.
-  std::size_t asked_ = 0;        // Of the latest round of them.
+  absl::flat_hash_map<LinkId, NodeId> dialled_;  // The comparisons that are under way.
+  std::vector<LinkId> extra_;                    // Those of compare_with.
+  std::size_t asked_ = 0;                        // Of the latest round of them.
   std::size_t agreed_ = 0;
-  std::vector<LinkId> mates_awaited_;      // Its links to the other in-sync copies of this node's shard.
+  std::vector<NodeId> witnesses_;  // This node, and those that have answered in that round.
+  std::size_t witnesses_judged_ = 0;
+  Instant judge_again_at_{};
   std::optional<Instant> wide_round_;      // When it began, if it asked several and may yet confirm.
   Instant confirmed_at_ = Instant::min();  // When the last round that confirmed began.
   Instant wanted_since_ = Instant::min();
