@@ -49,4 +49,7 @@ The rules are R1 to R4 in [the design](../docs/design-restarts.md#older-folders)
 
 Three stories of broken rules (`S13_margin`, `S13_by_seat`, `S13_doubtful`) needed witnesses and a power cut to reach their rule, since R1 and R2 now stop them sooner. The simulator's excuses for `RECOVER` follow the new rules.
 
+Seed 1470 showed that a node outside the record must not lead with a full copy that its disk does not hold yet. Seed 3379 showed that a plain majority must include every seat that is back,
+or one older folder could make the voters forget a record. `test_older_folders.py` fails on 1ca9f06, but for its checks that a stopped cluster comes back.
+
 The first version waited for a dropped copy's node after every loss of power. An existing story showed that to be needless when the voters remember and a log has the tenure that dropped it.

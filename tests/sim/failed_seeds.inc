@@ -61,3 +61,5 @@
 1470,
 // The simulator did not forget a lost node, or took a proof for synced that was not.
 2464, 100001766, 100001924, 100001956, 200000029,
+// A renewal from disks went on without a sound seat that was in reach.
+3379,

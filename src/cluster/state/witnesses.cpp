@@ -40,6 +40,15 @@ Attendance attendance_of(const Map& map, const std::set<NodeId>& present) {
   return attendance;
 }
 
+// The first majority to answer may lack a record that a slower seat has.
+bool all_in_reach_answer(const Map& map, const Tally& voters, const std::set<NodeId>& present) {
+  const std::vector<Seat>& seats = map.roll().seats;
+  for (std::size_t seat = 0; seat < seats.size(); ++seat) {
+    if (present.contains(seats[seat].node) && !voters.has(seat)) return false;
+  }
+  return true;
+}
+
 }  // namespace
 
 bool may_renew(const Map& map, const Tally& voters, const std::set<NodeId>& present) {
@@ -50,7 +59,8 @@ bool may_renew(const Map& map, const Tally& voters, const std::set<NodeId>& pres
   if (QUORATE_BROKEN("R2_witnesses") && voters.has_cold_quorum()) return true;
   const auto [copies, heard, any_live, whole_shard] = attendance_of(map, present);
   // Then each shard compares its logs (R3), so it does no harm if the voters have forgotten a record.
-  if (heard == copies && !any_live) return true;
+  if (heard == copies && !any_live && (voters.has_cold_quorum() || all_in_reach_answer(map, voters, present)))
+    return true;
   return voters.has_cold_quorum() && 2 * heard > copies && (any_live || whole_shard);
 }
 

@@ -262,6 +262,26 @@ STORY(OlderFolders, ALogOfTheNextTenureDoesWithoutTheDeadPrimary) {
   EXPECT_LT(story.outage(), 10);
 }
 
+// Two voters chose a take-over. One gets an older folder, and the other is the last to be sealed.
+STORY(OlderFolders, ARenewalHearsEverySeatThatIsBack) {
+  Story story({.replicas = 1});
+  const NodeNumber older = story.primary(1), slow = story.primary(2);
+  story.back_up(older);
+  story.drop<cluster::News>([](NodeNumber, NodeNumber, const auto& news) { return !news.records.empty(); });
+  story.kill(story.primary(0));
+  story.await("take-over");
+  for (const NodeNumber node : story.all()) story.kill(node);
+  story.damage(older, Damage::kOlder);
+  story.drop<cluster::RenewalPrepare>(
+      [&](NodeNumber from, NodeNumber to, const auto&) { return from == slow || to == slow; });
+  story.network.impair({slow}, story.all(), {Story::kinds<cluster::RenewalAccept>()}, true);
+  start_nodes(story, story.all());
+  story.run_for(5s);
+  EXPECT_EQ(story.events("renewal"), 0);
+  story.filter = {};
+  story.heal();
+}
+
 STORY(OlderFolders, ABlackoutFollowsTheEmptyingOfAVoter) {
   Story story({});
   const NodeNumber emptied = story.primary(0);
