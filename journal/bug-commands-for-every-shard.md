@@ -17,6 +17,8 @@ A stand-in's error for `KEYS` is now a final reply, so it no longer counts as an
 
 The refused draft checked that the sets were equal, which made a read start again and could leave `FLUSHALL` in doubt.
 
+A tester then found that an abandoned move left its library at a new shard, where later changes missed it (break2-retried-move-keeps-an-old-function). A shard with no slots now drops its library as a move begins.
+
 **Cost.** One more small command for each part. A script that scanned one shard through a gateway now gets an error.
 
 **Tests.** `tests/cluster/test_gateway_whole_answers.py`. The gateway's simulator lists keys while slots move, and catches the rule when it is broken (`N9_expect`).

@@ -38,6 +38,9 @@ bool InboundMove::execute() {
   if (frames_executed_ == 0) {  // An abandoned move may have left keys in these slots.
     std::string drop;
     context_.copy.stream().dataset.describe_drop(transfer_.slots, drop);
+    // And a library, which no client has kept up to date while this shard had no slots.
+    if (context_.view->slots.empty())
+      context_.copy.stream().dataset.describe_drop({kLibrarySlot, kLibrarySlot}, drop);
     rounds_.execute(drop);
   }
   std::string_view rest = waiting_;

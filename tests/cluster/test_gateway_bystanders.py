@@ -66,6 +66,7 @@ def test_a_shard_drops_the_replies_of_idle_clients(make_cluster):
         wait_until(lambda: int(node.info()["gateway_reply_bytes"]) < 50_000, "the replies to go", 15)
 
 
+@pytest.mark.slow
 def test_a_gateway_does_not_count_its_own_stall(make_cluster):
     cluster = make_cluster(shards=1, replicas=0)
     gateway, node = cluster.add_gateway(hold_time=2, doubt_time=2), cluster.primary()

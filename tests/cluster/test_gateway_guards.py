@@ -51,6 +51,7 @@ def test_a_transaction_that_is_too_large_for_the_node_fails_alone(make_cluster):
     assert gateway.metric("links_lost_total") == 1
 
 
+@pytest.mark.slow
 def test_a_script_is_not_sent_to_a_third_primary_after_two_have_died_of_it(make_cluster):
     cluster = make_cluster(spares=3, script_time="20s")
     with cluster.add_gateway(doubt_time=60, hold_time=60).connect(60) as client:

@@ -5,6 +5,7 @@ import signal
 import socket
 import time
 
+import pytest
 from harness import Connection, wait_until
 
 
@@ -86,3 +87,19 @@ def test_a_login_is_carried_through_a_restart_that_outlasts_the_hold_time(make_c
         time.sleep(1)
         cluster.start()
         assert client.read() == "OK"
+
+
+def test_a_wait_that_need_not_wait_is_answered_after_a_half_close(make_cluster):
+    with make_cluster(shards=1, replicas=1, spares=1).add_gateway().connect() as client:
+        client.send(("RPUSH", "q", "job"), ("WAIT", 1, 1000), ("BLPOP", "q", 1))
+        client.socket.shutdown(socket.SHUT_WR)
+        assert [client.read() for _ in range(3)] == [1, 1, ["q", "job"]]
+
+
+def test_a_client_that_waits_for_replicas_is_not_read_without_bound(make_cluster):
+    gateway = make_cluster(shards=1, replicas=0).add_gateway(memory=16)
+    with gateway.connect(1) as client:
+        client.send(("WAIT", 1, 0))
+        with pytest.raises(TimeoutError):
+            client.socket.sendall(b"PING\r\n" * 10_000_000)
+    assert gateway.metric("clients_closed_for_memory_total") == 0

@@ -2,6 +2,7 @@
 
 import contextlib
 
+import pytest
 from harness import wait_until
 
 SLOW_INCR = "local stop = os.clock() + 0.02 while os.clock() < stop do end return redis.call('incr', KEYS[1])"
@@ -27,6 +28,7 @@ def test_a_queue_that_outlasts_every_limit_only_delays_its_requests(make_cluster
         assert gateway.metric("requests_resent_total") == gateway.metric("requests_failed_total") == 0
 
 
+@pytest.mark.slow
 def test_a_link_that_waits_long_for_its_turn_at_a_busy_node_is_kept(make_cluster):
     cluster = make_cluster(shards=1, replicas=0)
     gateway, node = cluster.add_gateway(hold_time=1.5, doubt_time=1.5), cluster.primary()

@@ -1,7 +1,9 @@
 """Through a gateway, an answer about the whole cluster covers every shard, or is an error."""
 
+import contextlib
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 from harness import Error, key_slot, wait_until
 
 KEYS = [f"k{n}" for n in range(3000)]
@@ -11,6 +13,7 @@ def fill(client):
     assert set(client.pipeline(("SET", key, 1) for key in KEYS)) == {"OK"}
 
 
+@pytest.mark.slow
 def test_counts_leave_out_no_shard_whose_node_is_up_without_its_data(make_cluster):
     cluster = make_cluster(replicas=0)
     gateway, node, key = cluster.add_gateway(hold_time=0.3), cluster.primary(1), cluster.key(1)
@@ -114,6 +117,7 @@ def test_flushes_and_function_loads_reach_every_slot_while_slots_move(make_clust
             moving.result()
 
 
+@pytest.mark.slow
 def test_keys_beside_a_dead_shard_fails_no_read_of_another(make_cluster):
     cluster = make_cluster(shards=5, replicas=0)
     gateway, keys = cluster.add_gateway(hold_time=0.5), [cluster.key(shard) for shard in range(4)]
@@ -122,3 +126,30 @@ def test_keys_beside_a_dead_shard_fails_no_read_of_another(make_cluster):
     with gateway.connect() as client:
         replies = client.pipeline([*[("KEYS", "*")] * 4, *(("GET", key) for key in keys)])
         assert {reply.code for reply in replies[:4]} == {"TRYAGAIN"} and replies[4:] == [None] * 4
+
+
+@pytest.mark.slow
+def test_a_move_that_is_tried_again_leaves_no_old_function(make_cluster):
+    cluster = make_cluster(shards=1, spares=4)
+    (source, *replicas), names = cluster.copies(), [f"fare{n}" for n in range(1000)]
+    spares = [node for node in cluster.nodes if node not in (source, *replicas)]
+
+    def load(name, version):
+        code = f"#!lua name={name}\nredis.register_function('{name}', function() return {version} end)"
+        return "FUNCTION", "LOAD", "REPLACE", code
+
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor() as pool:
+        client = stack.enter_context(cluster.add_gateway(hold_time=60, doubt_time=60).connect(90))
+        links = [stack.enter_context(node.connect()) for node in spares]
+        assert client.pipeline(load(name, 1) for name in names) == names
+        whole = source.call("QUORATE", "DIGEST")[1]
+        growing = pool.submit(cluster.run, "reshard", replicas[0].address, "--shards", 2, "--yes")
+        # There are no keys, so the digests agree as soon as the new shard has the libraries.
+        while not growing.done() and all(link.call("QUORATE", "DIGEST")[1] != whole for link in links):
+            pass
+        source.kill()
+        replaced = [name for name in names[:200] if client.call(*load(name, 2)) == name]
+        growing.result()
+        keys = [cluster.key(shard) for shard in range(2)]
+        calls = [("FCALL", name, 1, key) for name in replaced for key in keys]
+        assert len(replaced) > 100 and set(client.pipeline(calls)) == {2}

@@ -122,6 +122,7 @@ def test_a_message_does_not_tell_of_a_write_that_was_redirected(cluster):
         assert texts(subscriber, 1) == ["read"]
 
 
+@pytest.mark.slow
 def test_a_primary_that_wakes_deposed_sends_no_message_that_it_held(make_cluster):
     cluster = make_cluster(shards=3, spares=1)
     old, replicas, key = cluster.primary(1), cluster.replicas(1), cluster.key(1)

@@ -63,6 +63,7 @@ struct Call {
   // The same, for a call that may wait at a node.
   void begin_waiting() const {
     client.blocking = true;
+    if (slot != kNoSlot) client.read_on_from = now + 100ms;
     run_alone();
   }
   void log_in(std::shared_ptr<Login> login, resp::Protocol protocol) const;

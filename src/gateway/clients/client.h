@@ -119,6 +119,9 @@ struct Client final : SocketUser, Origin, Subscriber::User {
   bool unaware_of_doubt = false;
   std::optional<Ticket> untold_failure;  // That write's, until its error has left.
   std::size_t counted_bytes = 0;
+  // A client that stays blocked on a key is read on, or the end of its input would stay unseen, and it could
+  // take an element.
+  Instant read_on_from = kNever;
   Instant opened_at;
   Instant active_at;
   Instant trusted_at;  // When it connected, or was last seen to be logged in.

@@ -105,6 +105,7 @@ void Clients::look_at(Client& client) {
   if (client.socket != nullptr && client.wait != Wait::kNone && wait_is_over(client)) {
     client.wait = Wait::kNone;
     client.blocking = false;
+    client.read_on_from = kNever;
     client.socket->pause_input(draining_);
     client.socket->offer_input();
     more_to_do_ |= client.wait == Wait::kVerdict;  // Its check has yet to start.
@@ -114,11 +115,15 @@ void Clients::look_at(Client& client) {
     std::exchange(client.socket, nullptr)->finish();
     close(client);
   }
+  const bool far_ahead =
+      client.socket != nullptr && client.read_on_from != kNever && client.socket->backlog_bytes() > 0;
+  const bool reads_on = far_ahead && parts_.dialler.host.now() >= client.read_on_from;
+  if (reads_on) client.socket->pause_input(draining_);
   // Nothing reports the end of these waits, so they are looked at in every turn.
   const bool polled =
       client.socket != nullptr &&
       (client.wait == Wait::kReader || client.wait == Wait::kVerdict || client.wait == Wait::kMap);
-  if (polled && !std::exchange(client.listed, true)) listed_.push_back(&client);
+  if ((polled || (far_ahead && !reads_on)) && !std::exchange(client.listed, true)) listed_.push_back(&client);
   count(client);
   if (client.socket != nullptr || client.requests() > 0 || client.listed) return;
   parts_.forwarder.end_watch(client);

@@ -75,8 +75,7 @@ std::size_t Clients::read(Client& client, std::string_view input) {
   if (client.closing || client.doomed) left = {};
   if (client.wait != Wait::kNone || client.closing) look_again(client);
   // One that does not read is still read, since many write a whole pipeline before they read any reply.
-  // So is one that is blocked, or the end of its input would stay unseen, and it could take an element.
-  if (client.wait != Wait::kNone && client.wait != Wait::kReader && !client.blocking &&
+  if (client.wait != Wait::kNone && client.wait != Wait::kReader && now < client.read_on_from &&
       left.size() > kReadAhead)
     client.socket->pause_input(true);
   count(client, client.socket->backlog_bytes() == 0 ? left.size() : 0);

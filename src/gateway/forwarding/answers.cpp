@@ -231,7 +231,7 @@ void Forwarder::settle_as_not_run(Request& request) {
                                        request.progress.deaths));
   }
   const bool unblocked = request.carrier == Carrier::kBlocking && request.origin->unblocked_;
-  request.origin->wait_ended_ |= unblocked;
+  request.origin->wait_ended_ |= unblocked && request.keeps_place();
   if (request.pinned_shard != kNoShard && !unblocked) return settle(request, kShardLostSlots);
   settle(request, request.origin->profile->protocol == resp::Protocol::kResp3 ? "_\r\n" : "*-1\r\n");
 }

@@ -109,7 +109,7 @@ bool Forwarder::try_send(Request& request) {
   const bool watch_lost = watched && (origin.watch_lost_ || origin.watch_link_ == nullptr);
   if ((watch_lost && !QUORATE_BROKEN("N7_watch")) ||
       (request.carrier == Carrier::kBlocking && origin.unblocked_ &&
-       (origin.wait_ended_ || progress.ever_sent || !request.keeps_place())) ||
+       (origin.wait_ended_ || progress.ever_sent)) ||
       lost_its_slots(request) || ends_nodes(request)) {
     if (!progress.in_doubt || QUORATE_BROKEN("N8_cancel")) return settle_as_not_run(request), true;
     QUORATE_PROBE("a gateway cancels a request that may have run");

@@ -19,6 +19,8 @@ constexpr Duration kTroubleAtHome = 1s;
 constexpr int kTriesAtRetiredShard = 8;
 constexpr Duration kTendEvery = 100ms;
 constexpr Duration kPatienceAfterEndOfInput = 250ms;
+// After that, a healthy node still has this long to greet a link, or to answer what need not block.
+constexpr Duration kLastChance = 1s;
 // A link that owes a reply and is silent makes the gateway fetch the map. It is closed after the hold time,
 // or much sooner if the shard is said not to be serving.
 constexpr Duration kSuspiciousSilence = 200ms;
@@ -76,7 +78,7 @@ void Forwarder::find_silent_links() {
     const bool uploading = unsent < std::exchange(link->unsent_seen, unsent) && !link->shared;
     if (uploading || dialler_.is_busy(link->node())) link->served_at = now_;
     const Duration silence = now_ - std::max({link->busy_since, link->heard_at(), link->served_at});
-    if (blocking && first.origin->unblocked_ && silence > kPatienceAfterEndOfInput) {
+    if (blocking && first.origin->unblocked_ && silence > kLastChance) {
       end_wait(*link);
       continue;
     }
@@ -243,7 +245,7 @@ bool Forwarder::worth_waiting(const Request& request, bool shard_failed) {
     if (shard_for(request) == progress.shard) since = std::min(since, outage.since);
   }
   // The first dial of a link is no wait for the shard.
-  const bool dialling = !shard_failed && !request.origin->gone_ && now_ < since + kPatienceAfterEndOfInput;
+  const bool dialling = !shard_failed && !request.origin->gone_ && now_ < since + kLastChance;
   if (now_ >= request.origin->patient_until_ && !dialling) return false;
   return progress.in_doubt ? now_ < end_of_doubt(request)
                            : now_ < end_of_patience(progress.shard, since, holds_up_others(request));
@@ -289,12 +291,13 @@ void Forwarder::hurry(Origin& origin) {
   origin.patient_until_ = dialler_.host.now() + kPatienceAfterEndOfInput;
 }
 
-// A node that has yet to read a pop may have an element for it, as it would for a client of its own.
+// A node that has yet to read a pop may have an element for it, as it would for a client of its own. A WAIT
+// takes nothing, so it has a moment to be answered.
 void Forwarder::unblock(Origin& origin) {
   origin.unblocked_ = true;
   for (DataLink* const link : std::vector(origin.blocked_links_)) {
-    if (origin.gone_ || link->preamble_replies >= link->in_flight.front()->hints() ||
-        !link->in_flight.front()->keeps_place())
+    if (origin.gone_ || (link->in_flight.front()->keeps_place() &&
+                         link->preamble_replies >= link->in_flight.front()->hints()))
       end_wait(*link);
   }
 }
