@@ -4,6 +4,7 @@
 #include "commands/arguments.h"
 #include "net/http.h"
 #include "os/clock.h"
+#include "os/cluster_time.h"
 
 namespace quorate::node {
 namespace {
@@ -67,7 +68,7 @@ Dispatcher::Dispatcher(const Settings& settings, commands::Executor& executor,
 void Dispatcher::read_clocks() {
   now_ = os::now();
   turn_ends_at_ = std::min(turn_ends_at_, now_ + kTimePerTurn);
-  executor_.set_time(now_, os::unix_micros());
+  executor_.set_time(now_, os::cluster_micros(now_));
 }
 
 // It builds the result in its place: copying one that has just been written stalls the processor.

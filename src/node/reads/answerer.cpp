@@ -2,6 +2,7 @@
 
 #include "node/reads/forwarder.h"
 #include "os/clock.h"
+#include "os/cluster_time.h"
 
 namespace quorate::node::reads {
 namespace {
@@ -27,7 +28,7 @@ Answerer::Answerer(net::Loop& loop, Links& links, replication::ShardCopy& replic
 
 std::size_t Answerer::receive(LinkId link, std::string_view bytes, Instant now) {
   Replica& replica = replicas_.try_emplace(link, links_, link).first->second;
-  executor_.set_time(now, os::unix_micros());
+  executor_.set_time(now, os::cluster_micros());
   std::string_view rest = bytes;
   while (const auto frame = take_frame<Request>(rest)) {
     if (!frame->head) {
