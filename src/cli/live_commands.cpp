@@ -18,6 +18,7 @@ struct Options {
   std::string add_password_file;
   std::string remove_password_file;
   bool reset = false;
+  bool force = false;
   bool erase = false;
 };
 
@@ -27,6 +28,7 @@ Action define_set(Arguments& arguments) {
   arguments.optional("name", options->name, "A live setting. With none, it lists those that are set");
   arguments.optional("value", options->value, "Its value");
   arguments.flag("--reset", options->reset, "Let each node use its own value again");
+  arguments.flag("--force", options->force, "Lower a limit even below what a node uses");
   arguments.footer(
       "The value outranks the nodes' files and flags, lasts through restarts, and reaches nodes that are "
       "away or new.");
@@ -38,7 +40,8 @@ Action define_set(Arguments& arguments) {
     if (options->name.empty()) {
       tools::list_shared_settings(nodes);
     } else {
-      tools::share_setting(nodes, options->name, has_value ? std::optional(options->value) : std::nullopt);
+      tools::share_setting(nodes, options->name, has_value ? std::optional(options->value) : std::nullopt,
+                           options->force);
     }
     return 0;
   };

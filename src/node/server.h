@@ -14,6 +14,7 @@
 #include "node/http/site.h"
 #include "node/links/broadcaster.h"
 #include "node/live/reloader.h"
+#include "node/memory_share.h"
 #include "node/overruled.h"
 #include "node/reads/replica_reads.h"
 #include "node/replication_host.h"
@@ -118,7 +119,7 @@ class Server {
   std::pair<Epoch, bool> followed_view_;  // Its epoch, and whether this node leads.
   Instant next_housekeeping_{};
   std::pair<Instant, std::uint64_t> last_rate_sample_;
-  std::pair<std::size_t, Instant> memory_shared_;  // With how many nodes in the cluster, and when.
+  MemoryShare memory_share_{settings_};
   os::Fd heap_keeper_;
 };
 

@@ -4,6 +4,7 @@
 
 #include "commands/parts.h"
 #include "node/commands/families.h"
+#include "node/live/harm.h"
 #include "node/live/reloader.h"
 
 namespace quorate::node {
@@ -97,6 +98,10 @@ void share(Call& call) try {
   const std::string outcome =
       value.value || kind == Kind::kSetting ? value.value.value_or("") : live.rules_in_files(call[2]);
   if (kind == Kind::kUser && call[2] == call.session.user->name) refuse_lockout(call, outcome);
+  if (*version == 0 && kind == Kind::kSetting) {
+    const std::string harm = harm_of(live.settings_with(value), families_of(call).info.figures());
+    return call.reply.bulks(std::array{value.name, outcome, harm});
+  }
   if (*version == 0) return call.reply.bulks(std::array{value.name, outcome});
 
   value.version = *version;

@@ -168,11 +168,17 @@ void LiveConfig::load_users(std::string_view password, bool dry_run) {
   health_stale_ = true;
 }
 
-void LiveConfig::apply_setting(const SharedValue& shared) {
+Settings LiveConfig::settings_with(const SharedValue& shared) const {
+  Settings settings = settings_;
+  apply_setting(shared, settings);
+  return settings;
+}
+
+void LiveConfig::apply_setting(const SharedValue& shared, Settings& settings) const {
   if (!shared.value && find_setting(shared.name) == nullptr) return;
   const Setting& setting = live_setting(shared.name);
-  setting.assign(settings_, shared.value.value_or(
-                                initial_.automatic.contains(setting.name) ? "auto" : setting.show(initial_)));
+  setting.assign(settings, shared.value.value_or(
+                               initial_.automatic.contains(setting.name) ? "auto" : setting.show(initial_)));
 }
 
 // Only that user, so that what ACL SETUSER has done to the others stays.
@@ -188,7 +194,7 @@ void LiveConfig::apply(const SharedValue& shared) {
   health_stale_ = true;
   unusable_.erase(title_of(shared));
   try {
-    if (shared.kind == Kind::kSetting) apply_setting(shared);
+    if (shared.kind == Kind::kSetting) apply_setting(shared, settings_);
     if (shared.kind == Kind::kUser) apply_user(shared);
   } catch (const std::runtime_error& error) {
     unusable_[title_of(shared)] = error.what();

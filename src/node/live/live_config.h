@@ -27,6 +27,7 @@ class LiveConfig {
   // this node could not use it.
   SharedValue checked(SharedValue::Kind kind, std::string_view name,
                       std::optional<commands::Args> words) const;
+  Settings settings_with(const SharedValue& setting) const;
   std::string rules_in_files(std::string_view user) const;  // Empty if they have no such user.
 
   LoginVerdict judge(LoginStake stake, Instant now);
@@ -44,7 +45,7 @@ class LiveConfig {
   commands::Users users_in(std::string_view password, std::string_view acl_text) const;
   void update_followers(const cluster::Routing& routing, const replication::ShardCopy& replica, Instant now);
   void apply(const SharedValue& shared);
-  void apply_setting(const SharedValue& shared);
+  void apply_setting(const SharedValue& shared, Settings& settings) const;
   void apply_user(const SharedValue& shared);
 
   Settings& settings_;

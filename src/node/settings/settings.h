@@ -73,7 +73,8 @@ struct Settings {
   // The sizes that are set to "auto", and so follow this node's share of its machine's memory.
   std::set<std::string_view> automatic;
   std::uint64_t memory_share = 0;
-  unsigned memory_sharers = 1;  // The nodes of this machine, among which that was worked out.
+  std::uint64_t kept_maxmemory = 0;  // An automatic one is no less. See MemoryShare.
+  unsigned memory_sharers = 1;       // The nodes of this machine, among which that was worked out.
 
   // Redis's tuning settings that CONFIG SET was given, by name. Only CONFIG GET reads them.
   std::map<std::string_view, std::string> ignored;
@@ -153,6 +154,8 @@ const Setting* find_setting(std::string_view name);
 // The same, but it throws std::runtime_error, naming the nearest setting.
 const Setting& require_setting(std::string_view name);
 Settings default_settings();
+// What a size that is set to auto comes to, for this share of the memory.
+std::uint64_t automatic_size(std::string_view name, std::uint64_t share);
 // Sets the node's share of the memory, and the sizes that follow it.
 void share_memory(Settings& settings, std::uint64_t share);
 

@@ -149,12 +149,17 @@ std::string Setting::show(const Settings& settings) const {
       kind);
 }
 
+std::uint64_t automatic_size(std::string_view name, std::uint64_t share) {
+  const auto& bytes = std::get<Setting::Bytes>(find_setting(name)->kind);
+  return std::max(bytes.low, share / 100 * bytes.auto_percent);
+}
+
 void share_memory(Settings& settings, std::uint64_t share) {
   settings.memory_share = share;
-  for (const std::string_view name : settings.automatic) {
-    const auto& bytes = std::get<Setting::Bytes>(find_setting(name)->kind);
-    settings.*bytes.member = std::max(bytes.low, share / 100 * bytes.auto_percent);
-  }
+  for (const std::string_view name : settings.automatic)
+    settings.*std::get<Setting::Bytes>(find_setting(name)->kind).member = automatic_size(name, share);
+  if (settings.automatic.contains("maxmemory"))
+    settings.maxmemory = std::max(settings.maxmemory, settings.kept_maxmemory);
 }
 
 Address Settings::bound() const {

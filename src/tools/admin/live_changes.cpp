@@ -61,6 +61,17 @@ Command share_command(const std::string& family, const std::string& name, std::i
   return command;
 }
 
+void require_harmless(EveryNode& nodes, const Command& trial) {
+  nodes.ask(trial);
+  for (const EveryNode::Node& node : nodes.nodes()) {
+    const std::vector<resp::Reply>& answer = node.reply.elements;
+    if (!node.obeyed() || answer.size() < 3 || answer[2].text.empty()) continue;
+    throw std::runtime_error(fmt::format(
+        "that {} is below what is in use: {} {}. Nothing was changed. Check the unit, or add --force",
+        shown(answer[0].text), node.address.text(), shown(answer[2].text)));
+  }
+}
+
 // A shard is safe from a power cut only once its record and each of its logs have taken the change.
 void await_syncing_shards(EveryNode& nodes) {
   if (nodes.ask_first({"CONFIG", "GET", "ack-after"}).elements.at(1).text != "disk") return;
@@ -258,9 +269,11 @@ void list_shared_users(EveryNode& nodes) {
   list(nodes, "ACL", {"USER", "RULES"}, "No user is defined for the whole cluster.\n");
 }
 
-void share_setting(EveryNode& nodes, const std::string& typed, const std::optional<std::string>& value) {
+void share_setting(EveryNode& nodes, const std::string& typed, const std::optional<std::string>& value,
+                   bool force) {
   const Command action = value ? Command{"SET", *value} : Command{"RESET"};
   const std::string name = nodes.ask_first(share_command("CONFIG", typed, 0, action)).elements.at(0).text;
+  if (!force) require_harmless(nodes, share_command("CONFIG", name, 0, action));
   const Shared latest = read_one(nodes, "CONFIG", name);
   const std::string outcome =
       fmt::format("{} is {}", name, value ? shown(*value) : "back to the node's own value");

@@ -11,8 +11,9 @@
 namespace quorate::tools {
 
 void list_shared_settings(EveryNode& nodes);
-// With no value, each node goes back to its own.
-void share_setting(EveryNode& nodes, const std::string& name, const std::optional<std::string>& value);
+// With no value, each node goes back to its own. A limit goes below its use only by `force`.
+void share_setting(EveryNode& nodes, const std::string& name, const std::optional<std::string>& value,
+                   bool force = false);
 
 struct UserChange {
   enum class Kind { kApplyRules, kDelete, kReset };

@@ -1,0 +1,28 @@
+// Keeps the automatic limits in step with this node's share of its machine's memory.
+//
+// The share falls when another node starts on the machine. A node whose data is too large for the new share
+// keeps the maxmemory that it had with fewer neighbours, until the data fits.
+#pragma once
+
+#include "base/time.h"
+#include "cluster/routing.h"
+#include "node/settings/settings.h"
+
+namespace quorate::node {
+
+class MemoryShare {
+ public:
+  explicit MemoryShare(Settings& settings) : settings_(settings) {}
+
+  // Call it for each new routing or role, and now and then. Returns whether it has set the limits anew.
+  bool follow(const cluster::Routing& routing, bool leading, Instant now);
+
+ private:
+  Settings& settings_;
+  std::size_t nodes_ = 0;  // In the cluster, when the memory was last measured.
+  bool leading_ = false;
+  Instant measure_at_{};
+  unsigned counted_ = 1;  // How many of the machine's nodes maxmemory makes room for.
+};
+
+}  // namespace quorate::node

@@ -1,0 +1,79 @@
+"""No limit falls below its use unless an operator insists."""
+
+import contextlib
+
+import pytest
+from harness import wait_until
+
+MACHINE = 192 << 20
+
+
+def limit(node):
+    return int(node.info()["maxmemory"])
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("replicas", [0, 2])
+def test_a_new_neighbour_does_not_take_memory_that_is_in_use(make_cluster, with_mount, folder, replicas):
+    groups = folder / "groups"
+    (groups / "memory").mkdir(parents=True)
+    for name in "memory.max", "memory/memory.limit_in_bytes":
+        (groups / name).write_text(str(MACHINE))
+    cluster = make_cluster(shards=1, replicas=replicas, start=False)
+
+    def start(nodes):
+        for node in nodes:
+            node.wrapper = with_mount(f"--bind {groups} /sys/fs/cgroup")
+        cluster.start(nodes)
+
+    # Each line stands for a process of the node's own name.
+    for path in groups, groups / "memory":
+        (path / "cgroup.procs").write_text("self\n" * 6)
+    old = list(cluster.nodes)
+    start(old)
+    cluster.create(1, replicas)
+    before = MACHINE // len(old) // 100 * 50
+    wait_until(lambda: all(limit(node) == before for node in old), "the nodes to share")
+    with cluster.primary().connect() as client:
+        while int(cluster.primary().info()["used_memory"]) < before * 0.86:
+            assert client.call("SET", client.call("DBSIZE"), "x" * 200_000) == "OK"
+
+    new = [cluster.add_node(node.rack, start=False) for node in old]
+    start(new)
+    wait_until(lambda: all(limit(node) < before * 0.6 for node in new), "the new nodes to share")
+    wait_until(
+        lambda: "keeps an earlier maxmemory" in cluster.run("status", cluster.address, check=False).stdout
+    )
+    assert cluster.call("SET", "more", 1) == "OK" and limit(cluster.primary()) == before
+
+    cluster.stop()
+    start(cluster.nodes)
+    cluster.wait_healthy()
+    assert cluster.call("SET", "more", 2) == "OK" and limit(cluster.primary()) <= before
+    if replicas:
+        first = cluster.primary()
+        first.kill()
+        cluster.wait_for_heir(0, first)
+        assert cluster.call("SET", "more", 3) == "OK"
+    wait_until(lambda: cluster.primary().call("FLUSHALL") == "OK")
+    wait_until(lambda: limit(cluster.primary()) < before * 0.7, "the limit to fall once the data fits")
+
+
+def test_set_lowers_no_limit_below_its_use_unless_forced(make_cluster):
+    cluster = make_cluster(shards=2, replicas=0)
+    assert cluster.call("SET", cluster.key(1), "x" * 5_000_000) == "OK"
+    address = cluster.primary(0).address
+    with contextlib.ExitStack() as stack:
+        for _ in range(20):
+            assert stack.enter_context(cluster.primary(1).connect()).call("PING") == "PONG"
+        for name, value in [("maxmemory", 24), ("maxmemory", "4mb"), ("maxclients", 15)]:
+            done = cluster.run("set", address, name, value, check=False)
+            assert done.returncode != 0 and "below what is in use" in done.stderr
+    assert cluster.call("SET", cluster.key(1, "more"), 1) == "OK"
+    assert "No setting" in cluster.run("set", address).stdout
+
+    cluster.run("set", address, "maxmemory", "4mb", "--force")
+    assert cluster.call("SET", cluster.key(1, "more"), 1).code == "OOM"
+    cluster.run("set", address, "maxmemory", "4500kb")  # Higher is never worse.
+    cluster.run("set", address, "maxmemory", "--reset")
+    assert cluster.call("SET", cluster.key(1, "more"), 1) == "OK"
