@@ -84,8 +84,9 @@ def test_a_saturating_bitfield_of_a_large_string_arrives_as_the_source_has_it(
     peers, ours = make_peers(), make_cluster(shards=1, replicas=0).nodes
     peers[0].call("SET", "k", os.urandom(40_000))
     migration = ready(follow, peers, ours)
-    peers[0].call("APPEND", "k", "x")  # After its first change, a large key's changes are replayed.
-    migration.wait_ready()
+    for _ in range(2):  # From its third change on, a large key's changes are replayed.
+        peers[0].call("APPEND", "k", "x")
+        migration.wait_ready()
     peers[0].call("BITFIELD", "k", "OVERFLOW", "SAT", "SET", "i13", 0, -(2**63))
     migration.finish()
     assert ours[0].call("BITFIELD_RO", "k", "GET", "i13", 0) == peers[0].call(
