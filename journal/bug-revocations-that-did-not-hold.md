@@ -45,4 +45,4 @@ And the record of removed passwords made old and new nodes store different texts
 
 `tests/cluster/test_revocation.py`, the lock-out test in `test_guards.py`, and the supervisor's in `test_local_cluster.py`.
 Two tests in `test_live_changes.py` changed. One relied on the stale node accepting the old password, since a refused client went on as the open `default` user; its cluster now has a password.
-The other expected news from a peer to close a connection that had logged in rightly, which is the fourth bug above; its change now takes the key away too.
+The other expected news from a peer to close a connection that had logged in rightly, which is the fourth bug above; it now runs once with the key taken away too, and once with the same rights and a missed version. A new login at such a replica is tested in `test_revocation.py`.

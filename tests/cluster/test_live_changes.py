@@ -179,14 +179,19 @@ def test_an_operator_gets_into_a_node_that_comes_back_alone(make_cluster, folder
         assert client.call("ACL", "WHOAMI") == "ops"
 
 
-def test_a_replica_that_missed_a_change_without_knowing_serves_no_key_by_the_old_rules(make_cluster, folder):
+# A connection outlasts the mere removal of its password. It must not outlast the loss of its right, nor a
+# version that the replica never saw, which may have been the user's deletion.
+@pytest.mark.parametrize(("version", "keys"), [(2, "~other"), (3, "~*")])
+def test_a_replica_that_missed_a_change_without_knowing_serves_no_removed_password(
+    make_cluster, folder, version, keys
+):
     cluster = make_cluster(shards=1)
     cluster.run(
         "user", cluster.address, "app", "on ~* +@all", "--add-password-file", write(folder / "p", "old")
     )
     cluster.call("SET", "k", "secret")
     primary, told, missed = cluster.copies()
-    change = ("ACL", "SHARE", "app", 2, "SET", "on", ">new", "~other", "+@all")
+    change = ("ACL", "SHARE", "app", version, "SET", "on", ">new", keys, "+@all")
     with Connection(missed.host, missed.port) as client:
         assert client.call("AUTH", "app", "old") == client.call("READONLY") == "OK"
         assert client.call("GET", "k") == "secret"

@@ -228,18 +228,23 @@ def test_a_change_that_comes_from_a_peer_before_the_tool_closes_no_connection(ma
         assert client.call("PING") == "PONG"
 
 
-def test_a_node_that_the_tool_cannot_reach_refuses_a_removed_password_at_once(make_cluster, folder):
+@pytest.mark.parametrize("role", ["spare", "replica"])
+def test_a_node_that_the_tool_cannot_reach_refuses_a_removed_password_at_once(make_cluster, folder, role):
     cluster = make_cluster(shards=1, spares=1, env=ROOT)
-    spare = next(node for node in cluster.nodes if node not in cluster.copies())
-    for turn in range(3):
-        define(cluster, folder, f"app{turn}")
-    with spare.connect() as operator:
-        operator.call("ACL", "SETUSER", "default", "resetpass", ">another")  # It shuts the tool out.
-    for turn in range(3):
-        assert logs_in(spare, name := f"app{turn}", name)
-        done = cluster.run("user", cluster.primary().address, name, "--remove-password-file", folder / name)
+    cluster.call("SET", "k", "secret")
+    primary, *replicas = copies = cluster.copies()
+    missed = replicas[0] if role == "replica" else next(node for node in cluster.nodes if node not in copies)
+    names = [f"app{turn}" for turn in range(3)]
+    for name in names:
+        define(cluster, folder, name)
+    missed.call("ACL", "SETUSER", "default", "resetpass", ">another")  # It shuts the tool out.
+    for name in names:
+        assert logs_in(missed, name, name)
+        done = cluster.run("user", primary.address, name, "--remove-password-file", folder / name)
         assert "on 3 of 4 nodes" in done.stdout
-        assert not logs_in(spare, name, name)
+        with Connection(missed.host, missed.port) as late:
+            replies = late.pipeline([("AUTH", name, name), ("READONLY",), ("GET", "k")])
+            assert [reply.code for reply in replies] == ["WRONGPASS", "NOAUTH", "NOAUTH"]
 
 
 def test_a_transaction_that_was_queued_before_a_cut_changes_no_user(make_cluster, folder):
