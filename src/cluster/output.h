@@ -65,6 +65,10 @@ struct Output {
   std::vector<replication::Order> orders;
   std::vector<Event> events;
   std::vector<Answer> answers;
+  // The cluster's time less the monotonic clock, once the agent has been told the wall clock. Publish it
+  // before `orders`.
+  std::optional<Duration> cluster_offset;
+  bool time_confirmed = false;   // By other hosts. Then it may be noted, for Boot::passed_us.
   bool routing_changed = false;  // Publish Agent::routing(), before passing on `orders`.
   Instant wake_at = kNever;      // Call Agent::turn again by then.
   // For the simulator's checks: what this node's ballots claimed, and what they chose.

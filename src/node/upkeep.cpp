@@ -1,6 +1,6 @@
 #include "node/upkeep.h"
 
-#include "os/clock.h"
+#include "os/cluster_time.h"
 
 namespace quorate::node {
 namespace {
@@ -26,13 +26,13 @@ void Upkeep::sweep_sessions(Instant now) {
   if (!replica_.leading() || data_.served().empty() || data_.sessions().sessions().empty()) return;
   const Slot slot = data_.served().ranges().front().first;
   if (replica_.gate(slot, true, now) != Gate::kOpen) return;
-  data_.begin(slot, os::unix_micros() / 1000);
+  data_.begin(slot, os::cluster_micros() / 1000);
   data_.sweep_sessions();
   replicate();
 }
 
 void Upkeep::expire(Instant now) {
-  data_.begin(0, os::unix_micros() / 1000);
+  data_.begin(0, os::cluster_micros() / 1000);
   next_expiry_ = std::max(next_expiry_, now - kMaxExpiryArrears) + data_.expire_step([&](Slot slot) {
     return !imports_.under_way() && replica_.gate(slot, true, now) == Gate::kOpen;
   });

@@ -174,9 +174,8 @@ class AllFaults(MachineFaults, AccessFaults):
                 say(f"  {side} are {step} s ahead")
                 self.nodes.set_clocks(side, step)
                 if side[0] in self.nodes.addresses:
-                    assert abs(int(ask(side[0], "TIME")[0]) - time.time() - step) < 60, (
-                        "the clock did not step"
-                    )
+                    shown = ask(side[0], "INFO", "server").partition("machine_time_usec:")[2].split()[0]
+                    assert abs(int(shown) / 1e6 - time.time() - step) < 60, "the clock did not step"
                 time.sleep(self.rng.choice([0, 1]))
                 self.rng.choice([self.kill, self.pause, self.hand_over, self.reshard, self.vanish])()
                 self.status = self.nodes.settle()

@@ -22,6 +22,7 @@ class EventLog {
 
   std::int64_t unix_us() const { return unix_offset_us_ + timers_.now().time_since_epoch().count(); }
 
+  void set_offset(Duration offset) { unix_offset_us_ = offset.count(); }  // From the monotonic clock.
   void add(Event event);
   void claimed(Proposal proposal) { claimed_.push_back(std::move(proposal)); }
   void chosen(const Record& record) { chosen_.push_back(record); }
@@ -32,7 +33,7 @@ class EventLog {
 
  private:
   const Timers& timers_;
-  const std::int64_t unix_offset_us_;
+  std::int64_t unix_offset_us_;
   std::map<EventKind, std::deque<std::pair<std::uint64_t, Event>>> kept_;  // Each with its number.
   std::uint64_t added_ = 0;
   std::map<EventKind, std::uint64_t> counts_;

@@ -7,7 +7,7 @@
 #include "node/commands/families.h"
 #include "node/figures.h"
 #include "node/memory.h"
-#include "os/clock.h"
+#include "os/cluster_time.h"
 
 namespace quorate::node {
 namespace {
@@ -52,7 +52,8 @@ void server_section(const Figures& node, Page& page) {
   page.add("process_id", ::getpid());
   page.add("run_id", fmt::format("{:040x}", node.run_id));
   page.add("tcp_port", node.settings.port);
-  page.add("server_time_usec", os::unix_micros());
+  page.add("server_time_usec", os::cluster_micros());
+  page.add("machine_time_usec", os::unix_micros());
   page.add("uptime_in_seconds", uptime);
   page.add("uptime_in_days", uptime / 86400);
   page.add("availability_zone", node.settings.rack);

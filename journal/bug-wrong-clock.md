@@ -1,0 +1,36 @@
+# One machine's wrong clock deleted its shard's keys
+
+**Found by** a model tester (fault 6). With one replica's machine an hour ahead, a hand-over to it deleted every 30-minute hold of its shard, and status said that nothing was wrong.
+
+**Cause.** A deadline is an absolute time, and was set and judged by the wall clock of whichever node led. A machine that is behind does the same harm later: the deadlines that it sets
+have passed for its successor. Stream ids, `ONCE` tokens, fields' deadlines and `TIME` read the same clock.
+
+**Fix.** They all read the cluster's time, which is the median of the hosts' clocks, and status names a host that is over a second off. The code comes from the unlanded draft of 0.3.0.
+Only nodes of protocol level 2 are asked, so it takes effect as they are upgraded. `TIME` no longer shows a machine's own clock, so `INFO` has `machine_time_usec`, by which the audit checks that its step took.
+
+**Test.** `tests/cluster/test_clocks.py`, which fails on 0.2.0, and `median_clock_test.cpp`.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Refuse to promote a node whose clock is off | Serving would wait for clocks, and a primary's own clock can step too |
+| Carry the primary's time in the stream | Follows a primary that is wrong from the start, does nothing for a lone copy, and needs a new effect |
+| Stamp every datagram's header | A paused process reads stamps that are seconds old, and cannot tell |
+| Each node asks every host, regularly | 84,000 questions a poll at 1,500 nodes on 56 hosts |
+| **Ask three hosts every 10 s, and all of them if any disagrees** | Chosen. A healthy node sends and gets 0.6 datagrams a second |
+
+These were weighed on paper. The rules of the chosen one each answer a case that a plainer rule got wrong:
+
+- **The estimate is an offset from the monotonic clock.** So a step of the machine's clock does nothing, even on a node that is cut off.
+  A step also starts a poll, which is how a machine that was suspended catches up.
+- **It moves only as far as a majority of all hosts has moved.** The median of the answers so far is not enough: a node's own rack answers first,
+  and a rack may share a bad time server.
+- **Within 100 ms of the estimate, the machine's own clock is used.** NTP is better than one round trip, and a healthy cluster answers exactly as before.
+  It is a clamp and no switch, so a drifting clock causes no jump.
+- **A node that starts takes the time from the first peer that has it.** That answer comes sooner than a ballot can make the node a primary.
+- **If all have just started and two hosts disagree,** the earlier clock wins, since it expires nothing early, unless it is before the time
+  last noted in the file `time`. That leaves one bad case, which takes three faults: all restart, a third host stays away, and a clock is behind by less than the outage.
+
+A cluster on one machine has one clock, and follows it. The simulator has no wall clocks and leaves this part idle. `tests/cluster/test_clocks.py` gives each
+host a clock by a preloaded library.

@@ -1,0 +1,126 @@
+#include "cluster/gossip/cluster_clock.h"
+
+#include "cluster/state/median_clock.h"
+
+namespace quorate::cluster {
+namespace {
+
+std::int64_t micros_of(Instant time) { return time.time_since_epoch().count(); }
+
+}  // namespace
+
+ClusterClock::ClusterClock(const LocalMap& map, Timers& timers, Outbox& outbox,
+                           std::optional<std::int64_t> passed_us)
+    : map_(map), timers_(timers), outbox_(outbox) {
+  if (passed_us) passed_ = Duration(*passed_us - micros_of(timers.now()));
+}
+
+// If all nodes are on one host, there is no other to compare with, and each counts for itself.
+std::string ClusterClock::clock_of(const NodeEntry& node) const {
+  return one_host_ ? node.id.hex() : node.host;
+}
+
+void ClusterClock::set_wall(Duration wall) {
+  wall_ = wall;
+  if (!estimate_ || !map_.formed()) estimate_ = wall;
+  if (!clocks_agree(wall, polled_wall_)) poll_soon();
+}
+
+void ClusterClock::poll_soon() {
+  next_poll_ = {};
+  wait_ = kShortestWait;
+}
+
+void ClusterClock::on(const Sender& from, const AskTime& question) {
+  if (!wall_) return;
+  questions_.emplace_back(from, question);  // The next turn has a fresh reading of the wall clock.
+  // The nodes of a cluster start one by one, and the first may lead as soon as the others are there.
+  const NodeEntry* asker = map_.node(from.node);
+  if (!confirmed_ && question.first && asker && !readings_.contains(clock_of(*asker)))
+    outbox_.reply(from, AskTime{.asked_us = micros_of(timers_.now())});
+}
+
+void ClusterClock::on(const Sender& from, const TellTime& answer) {
+  const NodeEntry* teller = map_.node(from.node);
+  const Duration round_trip(micros_of(timers_.now()) - answer.asked_us);
+  if (!wall_ || !teller || round_trip < 0us || round_trip > kSlowestAnswer) return;
+  if (clock_of(*teller) == clock_of(map_.self())) return;
+  // It was read at some moment of the round trip. Take the one that agrees best with this machine.
+  const auto offset_of = [&](std::int64_t time_us) {
+    const Duration most(time_us - answer.asked_us);
+    return std::clamp(*wall_, most - round_trip, most);
+  };
+  readings_[clock_of(*teller)] = offset_of(answer.wall_us);
+  if (!confirmed_ && answer.cluster_us) {
+    known_ = offset_of(*answer.cluster_us);
+    confirmed_ = true;
+  }
+  weigh();
+}
+
+void ClusterClock::weigh() {
+  std::vector<Duration> readings{polled_wall_};
+  for (const auto& [host, reading] : readings_) readings.push_back(reading);
+  const std::size_t hosts = std::max(hosts_, readings.size());
+  estimate_ = confirmed_ ? corrected_time(known_, readings, hosts) : guessed_time(readings, *wall_, passed_);
+
+  const std::size_t agreeing =
+      std::ranges::count_if(readings, [&](Duration reading) { return clocks_agree(reading, *estimate_); });
+  const bool unanimous = agreeing == readings.size();
+  if (!unanimous) ask(unasked_.size());
+  if (!confirmed_ && agreeing > 1 && (agreeing > hosts / 2 || (unanimous && agreeing >= kAskedFirst))) {
+    known_ = *estimate_;
+    confirmed_ = true;
+  }
+  if (confirmed_ && unanimous && agreeing > 1) next_poll_ = timers_.now() + jittered(random_, kLongestWait);
+}
+
+void ClusterClock::ask(std::size_t count) {
+  const std::size_t left = unasked_.size() - std::min(count, unasked_.size());
+  outbox_.send(std::span(unasked_).subspan(left), AskTime{micros_of(timers_.now()), !confirmed_});
+  unasked_.resize(left);
+}
+
+void ClusterClock::begin_poll() {
+  struct Host {
+    NodeId node;  // One of its live ones, at random.
+    unsigned live = 0;
+  };
+  one_host_ =
+      std::ranges::all_of(map_.nodes(), [&](const NodeEntry& node) { return node.host == map_.self().host; });
+  std::map<std::string, Host> others;
+  for (const NodeEntry& node : map_.nodes()) {
+    if (node.highest_level < kSecondProtocolLevel) continue;
+    Host& host = others[clock_of(node)];
+    if (node.alive() && random_.below(++host.live) == 0) host.node = node.id;
+  }
+  others.erase(clock_of(map_.self()));
+  unasked_.clear();
+  for (const auto& [name, host] : others) {
+    if (host.live == 0) continue;
+    unasked_.push_back(host.node);
+    std::swap(unasked_.back(), unasked_[random_.below(unasked_.size())]);
+  }
+  unasked_.resize(std::min(unasked_.size(), kMostHosts - 1));
+  hosts_ = std::min(others.size() + 1, kMostHosts);
+  readings_.clear();
+  known_ = *estimate_;
+  polled_wall_ = *wall_;
+  next_poll_ = timers_.now() + wait_;
+  wait_ = std::min(2 * wait_, kLongestWait);
+  ask(kAskedFirst);
+  if (hosts_ == 1) weigh();
+}
+
+void ClusterClock::turn() {
+  if (!wall_) return;
+  if (timers_.reached(next_poll_)) begin_poll();
+  timers_.wake_by(next_poll_);
+  const Instant now = timers_.now();
+  for (const auto& [asker, question] : std::exchange(questions_, {})) {
+    outbox_.reply(asker, TellTime{question.asked_us, micros_of(now + *wall_),
+                                  confirmed_ ? std::optional(micros_of(now + *estimate_)) : std::nullopt});
+  }
+}
+
+}  // namespace quorate::cluster

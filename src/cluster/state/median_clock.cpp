@@ -1,0 +1,26 @@
+#include "cluster/state/median_clock.h"
+
+#include <algorithm>
+
+namespace quorate::cluster {
+
+Duration corrected_time(Duration known, std::vector<Duration> readings, std::size_t hosts) {
+  std::ranges::sort(readings);
+  if (const std::size_t majority = hosts / 2 + 1; readings.size() >= majority) {
+    const Duration moved = std::clamp(known, readings[readings.size() - majority], readings[majority - 1]);
+    if (!clocks_agree(moved, known)) return moved;
+  }
+  // A node that hears no other must not follow its own clock, however slowly that strays.
+  if (readings.size() < std::min<std::size_t>(hosts, 2)) return known;
+  std::erase_if(readings, [&](Duration reading) { return !clocks_agree(reading, known); });
+  return readings.empty() ? known : readings[(readings.size() - 1) / 2];
+}
+
+Duration guessed_time(std::vector<Duration> readings, Duration own, std::optional<Duration> passed) {
+  std::ranges::sort(readings);
+  const Duration earlier = readings[(readings.size() - 1) / 2], later = readings[readings.size() / 2];
+  if (!passed) return own <= earlier ? earlier : later;
+  return earlier < *passed && *passed <= later ? later : earlier;
+}
+
+}  // namespace quorate::cluster

@@ -1,0 +1,24 @@
+// What the readings of some hosts' clocks say of the median of all. Each time here is an offset from one
+// node's monotonic clock, so readings that were taken at different moments compare.
+#pragma once
+
+#include <cstddef>
+#include <optional>
+#include <vector>
+
+#include "base/time.h"
+
+namespace quorate::cluster {
+
+inline bool clocks_agree(Duration one, Duration other) { return std::chrono::abs(one - other) <= 250ms; }
+
+// Corrects a time that is `known`. It follows the readings that agree with it, and goes further only as far
+// as most of all the `hosts` have gone, so those that have not answered count against a change.
+Duration corrected_time(Duration known, std::vector<Duration> readings, std::size_t hosts);
+
+// The best guess of a node that has just started. Between two middle readings it takes the earlier, which
+// expires nothing early, unless the cluster is known to have `passed` that. Without such knowledge it takes
+// the one nearer its `own`.
+Duration guessed_time(std::vector<Duration> readings, Duration own, std::optional<Duration> passed);
+
+}  // namespace quorate::cluster

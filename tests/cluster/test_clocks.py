@@ -1,0 +1,172 @@
+"""One machine's wrong clock moves no expiry, and status names the machine."""
+
+import struct
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+from harness import wait_until
+
+HOUR = 3600
+HOLD = 1800
+
+
+class Clocks:
+    """A wall clock of its own for each rack, which is also a host."""
+
+    def __init__(self, cluster, folder):
+        self.folder = folder
+        library = folder / "clock.so"
+        source = Path(__file__).parents[1] / "audit" / "audit_clock.c"
+        subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-o", library, source], check=True)
+        for node in cluster.nodes:
+            (folder / node.rack).write_bytes(bytes(8))
+            node.env = {"LD_PRELOAD": str(library), "AUDIT_CLOCK": str(folder / node.rack)}
+            node.env["ASAN_OPTIONS"] = "verify_asan_link_order=0"
+
+    def set(self, rack, seconds):
+        with (self.folder / rack).open("r+b") as clock:
+            clock.write(struct.pack("l", seconds))
+
+
+@pytest.fixture
+def with_clocks(make_cluster, folder):
+    def make(shards=1, replicas=2, wrong=None, **settings):
+        cluster = make_cluster(shards, replicas, start=False, **settings)
+        clocks = Clocks(cluster, folder)
+        for rack, seconds in (wrong or {}).items():
+            clocks.set(rack, seconds)
+        cluster.start()
+        cluster.create(shards, replicas)
+        return cluster, clocks
+
+    return make
+
+
+def lead(cluster, node):
+    if cluster.primary() is not node:
+        node.call("CLUSTER", "FAILOVER")
+    wait_until(lambda: node.call("EXISTS", "none") == 0, f"{node} to lead")
+    cluster.wait_healthy()
+
+
+def time_is_right(node, step=0):
+    before = time.time()
+    seconds, micros = node.call("TIME")
+    return before - 1 < int(seconds) + int(micros) / 1e6 - step < time.time() + 1
+
+
+def hold(cluster, name):
+    """Makes a deadline in each way. Returns a check that all of them stand."""
+    before = time.time()
+    key, fields, token, fixed = (f"{{{name}}}{part}" for part in ("key", "fields", "token", "fixed"))
+    assert cluster.call("ONCE", token, HOLD * 1000, "SET", key, 1, "EX", HOLD) == "OK"
+    assert cluster.call("HSETEX", fields, "EX", HOLD, "FIELDS", 1, "field", 1) == 1
+    assert cluster.call("SET", fixed, 1, "EXAT", int(before) + HOLD) == "OK"
+    stamp = int(cluster.call("XADD", f"{{{name}}}log", "*", "a", 1).partition("-")[0]) / 1000
+    after = time.time()
+    assert before - 1 < stamp < after + 1
+
+    def check():
+        asked = time.time()
+        left = [cluster.call("PTTL", each) for each in (key, token, fixed)]
+        left += cluster.call("HPTTL", fields, "FIELDS", 1, "field")
+        for millis in left:
+            assert before - 2 - time.time() < millis / 1000 - HOLD < after + 1 - asked, left
+
+    check()
+    return check
+
+
+def problems(cluster):
+    return [problem["text"] for problem in cluster.status()["problems"] if problem["kind"] == "clock"]
+
+
+@pytest.mark.parametrize("step", [HOUR, -HOUR])
+def test_a_replica_with_a_wrong_clock_takes_over(with_clocks, step):
+    cluster, clocks = with_clocks()
+    first, odd, _ = cluster.copies()
+    early = hold(cluster, "early")
+    clocks.set(odd.rack, step)
+    lead(cluster, odd)
+    early()
+    late = hold(cluster, "late")
+    assert time_is_right(odd)
+
+    words = f"host {odd.rack}, whose clock is 3600 s {'ahead of' if step > 0 else 'behind'}"
+    wait_until(lambda: words in cluster.run("status", first.address).stdout, "status to name the machine")
+    assert len(problems(cluster)) == 1
+    assert cluster.run("status", first.address, "--strict", check=False).returncode == 3
+    assert abs(odd.admin("EVENTS")[-1]["time_us"] / 1e6 - time.time()) < HOUR / 2
+
+    lead(cluster, first)
+    early(), late()
+    clocks.set(odd.rack, 0)
+    wait_until(lambda: not problems(cluster), "the problem to end")
+
+
+def test_a_primary_s_clock_steps(with_clocks):
+    cluster, clocks = with_clocks()
+    check = hold(cluster, "a")
+    for step in (HOUR, -HOUR, 2, 0):
+        clocks.set(cluster.primary().rack, step)
+        check()
+    assert cluster.call("SET", "brief", 1, "PX", 100) == "OK"
+    clocks.set(cluster.primary().rack, -HOUR)
+    wait_until(lambda: cluster.call("GET", "brief") is None, "a key to expire")
+
+
+def test_a_cluster_is_created_with_a_wrong_clock(with_clocks):
+    cluster, _ = with_clocks(shards=3, wrong={"rack-1": HOUR})
+    assert {cluster.shard_of(f"{{{name}}}") for name in "abc"} == {0, 1, 2}
+    for name in "abc":
+        hold(cluster, name)
+    assert all(time_is_right(node) for node in cluster.nodes)
+
+
+def test_a_lone_copy_restarts_with_a_wrong_clock(with_clocks):
+    cluster, clocks = with_clocks(shards=3, replicas=0)
+    check = hold(cluster, "a")
+    node = cluster.primary(cluster.shard_of("{a}"))
+    node.kill()
+    clocks.set(node.rack, HOUR)
+    node.start()
+    check()
+
+
+@pytest.mark.parametrize("step", [HOUR, -HOUR])
+def test_two_hosts_of_three_restart_and_disagree(with_clocks, step):
+    cluster, clocks = with_clocks(shards=3, replicas=0)
+    check = hold(cluster, "a")
+    odd = cluster.primary(cluster.shard_of("{a}"))
+    other, last = (node for node in cluster.nodes if node is not odd)
+    cluster.stop()
+    clocks.set(odd.rack, step)
+    cluster.start([odd, other])
+    wait_until(lambda: odd.call("CLUSTER", "INFO") and time_is_right(odd), "the time to be learned")
+    assert time_is_right(other)
+    last.start()
+    check()
+
+
+def test_a_node_that_is_cut_off_keeps_the_time(with_clocks):
+    cluster, clocks = with_clocks(shards=3, replicas=0)
+    hold(cluster, "a")
+    node = cluster.primary(cluster.shard_of("{a}"))
+    for other in set(cluster.nodes) - {node}:
+        other.pause()
+    clocks.set(node.rack, HOUR)
+    wait_until(lambda: "whose clock is 3600 s ahead" in node.log(), "the node to notice")
+    assert node.call("GET", "{a}key") == "1"
+    assert time_is_right(node)
+
+
+def test_the_cluster_follows_most_of_its_clocks(with_clocks):
+    cluster, clocks = with_clocks()
+    clocks.set("rack-1", HOUR)
+    clocks.set("rack-2", HOUR)
+    wait_until(lambda: all(time_is_right(node, HOUR) for node in cluster.nodes), "all to follow")
+    wait_until(
+        lambda: ["host rack-3" in text for text in problems(cluster)] == [True], "the third to be named"
+    )

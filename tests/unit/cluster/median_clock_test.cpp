@@ -1,0 +1,35 @@
+#include "cluster/state/median_clock.h"
+
+#include <gtest/gtest.h>
+
+namespace quorate::cluster {
+namespace {
+
+TEST(MedianClock, FollowsTheReadingsThatAgree) {
+  EXPECT_EQ(corrected_time(0ms, {30ms, 10ms, 20ms}, 3), 20ms);
+  EXPECT_EQ(corrected_time(0ms, {1h, 10ms}, 2), 10ms);
+  EXPECT_EQ(corrected_time(0ms, {-1h, 10ms}, 3), 10ms);
+}
+
+TEST(MedianClock, MovesOnlyAsFarAsMostOfAllHosts) {
+  EXPECT_EQ(corrected_time(0ms, {1h, 1h, 0ms}, 5), 0ms);
+  EXPECT_EQ(corrected_time(0ms, {1h, 2h, 3h}, 5), 1h);
+  EXPECT_EQ(corrected_time(0ms, {-1h, -2h, 0ms}, 3), -1h);
+  EXPECT_EQ(corrected_time(0ms, {-1h, 1h}, 2), 0ms);
+}
+
+TEST(MedianClock, OnlyALoneHostFollowsItsOwnClock) {
+  EXPECT_EQ(corrected_time(0ms, {200ms}, 3), 0ms);
+  EXPECT_EQ(corrected_time(0ms, {1h}, 2), 0ms);
+  EXPECT_EQ(corrected_time(0ms, {1h}, 1), 1h);
+}
+
+TEST(MedianClock, AGuessBetweenTwoIsTheEarliestThatHasNotPassed) {
+  EXPECT_EQ(guessed_time({1h, 0ms, 1ms}, 1h, std::nullopt), 1ms);
+  EXPECT_EQ(guessed_time({1h, 0ms}, 1h, -1min), 0ms);
+  EXPECT_EQ(guessed_time({-1h, 0ms}, -1h, -1min), 0ms);
+  EXPECT_EQ(guessed_time({-1h, 0ms}, 0ms, std::nullopt), 0ms);
+}
+
+}  // namespace
+}  // namespace quorate::cluster
