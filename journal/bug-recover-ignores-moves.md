@@ -13,11 +13,18 @@ Model testers found these:
 
 - A survivor says in which slots it has keys. If its shard may have gained slots since it left, the report says that they come back empty, and names the longest empty ranges.
 - A range that its source has given up counts as the dead shard's. One that it has not keeps the recovery waiting, unless an in-sync copy survives.
-- A node saves its map at once when its shard's slots change. That only narrows the gap, so replacing a roll also settles every slot (`admin/slot_owners.cpp`): the later of two records has it, a range that the source
-  has purged goes to the target, and a source keeps a range that it still has if nothing is left of the target. A target with keys of slots that it does not get sets them aside first.
+- A node saves its map at once when its shard's slots change. That only narrows the gap, so replacing a roll also settles every slot (`admin/slot_owners.cpp`): the later of two records has it, a range that the source's
+  log marks as given up goes to the target, and a source keeps a range that it still has if nothing is left of the target. A target with keys of slots that it does not get sets them aside first.
 - A full list of recoveries merges its two oldest.
 
 **Cost.** One more save of the map at each node of the two shards, for each range moved. After a lost roll, a target that was only part of the way through a range sets that part aside too, since it cannot be told from one that had served it.
 A merged entry may make a copy set aside data that nothing overruled.
 
 **Tests.** `Survivors.ALostRollUndoesNoMove` and `Survivors.TheReportNamesSlotsThatMovedInAfterTheSurvivorLeft` among the stories, and `tests/unit/cluster/recovery_test.cpp`.
+
+**What failed on the way.** The first fix took a slot for purged if the target had keys in it and the source had none. A model tester showed that this brought back keys that clients had deleted during the move
+(break3-roll-recovery-undoes-deletions). A purge now ends with an empty entry for each slot, six bytes that every release ignores, and only that mark counts. `Disaster.ARangeWhoseKeysClientsHaveDeletedStays` shows it.
+A snapshot does not keep the marks. If one is written before the map is saved, the source keeps the range empty and the target sets its keys aside.
+
+The entry for a target's stray keys was also the first that named only some of a shard's slots. A copy saved the slots of the first entry that overruled it, and so could discard writes that a second recovery gave up
+(break3-move-hides-a-later-recovery). It now saves those of all, and the backup's name counts them. `test_a_copy_that_two_recoveries_overrule_saves_the_slots_of_both` shows it.

@@ -96,8 +96,8 @@ bool OverruledStore::step(const replication::Overruled& data, Instant now) {
   if (!job_) {
     if (now < retry_at_) return false;
     const fs::path path =
-        folder_ / fmt::format("{}shard-{}-tenure-{}-offset-{}", kPrefix, data.stream.shard->value,
-                              data.position.tenure.value, data.position.offset.value);
+        folder_ / fmt::format("{}shard-{}-tenure-{}-offset-{}-slots-{}", kPrefix, data.stream.shard->value,
+                              data.position.tenure.value, data.position.offset.value, data.slots.size());
     if (std::error_code error; fs::exists(path / storage::kManifestName, error)) return true;
     job_ = std::make_unique<Job>(path, data, wake_);
   }

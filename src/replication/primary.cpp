@@ -48,6 +48,7 @@ void Primary::view_changed(Instant now) {
   if (inbound_ && (!view.incoming || view.incoming->id != inbound_->id())) close_inbound();
   const SlotSet kept = view.incoming ? view.slots | view.incoming->slots : view.slots;
   purge_due_ |= !(kept_slots_ - kept).empty();
+  lost_slots_ = lost_slots_ | (kept_slots_ - kept);
   kept_slots_ = kept;
 }
 
@@ -165,8 +166,8 @@ Instant Primary::move_slots(Instant now) {
   const bool may_write = admits(true, now) == Gate::kOpen;
   if (purge_due_ && may_write) {
     purge_due_ = false;
-    std::string drop;
-    context_.copy.stream().dataset.describe_drop(SlotSet::all() - kept_slots_, drop);
+    const std::string drop =
+        context_.copy.stream().describe_purge(kept_slots_, std::exchange(lost_slots_, {}));
     if (!drop.empty()) QUORATE_CHECK(rounds_.execute(drop));
   }
   if (inbound_ && !inbound_->turn(may_write)) close_inbound();

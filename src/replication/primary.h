@@ -67,6 +67,7 @@ class Primary {
   std::size_t in_sync_size_;
 
   SlotSet kept_slots_;  // Served or incoming, as of the last purge.
+  SlotSet lost_slots_;  // Since then.
   bool purge_due_ = true;
   std::vector<std::weak_ptr<Export>> exports_;
   std::optional<OutboundMove> outbound_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 #include <span>
 
 #include "base/entry.h"
@@ -28,17 +29,37 @@ bool Stream::apply_through(Offset limit) {
     const std::string_view entries = backlog.entries(applied, limit, scratch);
     if (entries.empty()) break;
     if (!dataset.apply(entries)) return false;
+    follow_marks(entries, given_up_);
     applied = applied + entries.size();
   }
   return true;
 }
 
-SlotSet Stream::slots_with_keys() const {
+void Stream::follow_marks(std::string_view entries, Marks& given_up) {
+  while (const std::optional<Entry> entry = take_entry(entries)) {
+    if (entry->slot < kSlotCount) given_up[entry->slot] = entry->effects.empty();
+  }
+}
+
+std::string Stream::describe_purge(const SlotSet& kept, const SlotSet& lost) const {
+  std::string entries;
+  dataset.describe_drop(SlotSet::all() - kept, entries);
+  std::set<Slot> marked;
+  (lost - kept).for_each([&](Slot slot) { marked.insert(slot); });
+  for (std::string_view rest = entries; const std::optional<Entry> entry = take_entry(rest);) {
+    if (entry->slot < kSlotCount && !kept.contains(entry->slot)) marked.insert(entry->slot);
+  }
+  for (const Slot slot : marked) end_entry(entries, begin_entry(entries, slot));
+  return entries;
+}
+
+Holding Stream::holding() const {
   struct Use {
     std::string_view drop;  // The entry that would empty it.
     bool has_keys = true;
   };
   std::map<Slot, Use> uses;
+  Marks given_up = given_up_;
   std::string drops, scratch;
   dataset.describe_drop(SlotSet::all(), drops);
   for (std::string_view rest = drops; const std::optional<Entry> entry = take_entry(rest);)
@@ -47,16 +68,20 @@ SlotSet Stream::slots_with_keys() const {
     std::string_view rest = backlog.entries(at, end(), scratch);
     if (rest.empty()) break;
     at = at + rest.size();
+    follow_marks(rest, given_up);
     while (const std::optional<Entry> entry = take_entry(rest)) {
       Use& use = uses[entry->slot];
-      use.has_keys = entry->whole != use.drop;
+      use.has_keys = entry->whole != use.drop && !entry->effects.empty();
     }
   }
-  std::vector<Slot> slots;
+  std::vector<Slot> slots, marked;
   for (const auto& [slot, use] : uses) {
     if (use.has_keys && slot < kSlotCount) slots.push_back(slot);
   }
-  return set_of(slots);
+  for (Slot slot = 0; slot < kSlotCount; ++slot) {
+    if (given_up[slot]) marked.push_back(slot);
+  }
+  return {Holding::State::kAtRest, shard, position(), set_of(slots), set_of(marked)};
 }
 
 void Stream::trim(Offset needed) {
@@ -66,6 +91,7 @@ void Stream::trim(Offset needed) {
 
 void Stream::clear(Offset at) {
   dataset.clear();
+  given_up_.reset();
   shard.reset();
   history = {};
   backlog.restart(at);

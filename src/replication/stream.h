@@ -1,11 +1,13 @@
 // A copy's stream and how far its dataset has come along it. Running and replaying a log change it alike.
 #pragma once
 
+#include <bitset>
 #include <optional>
 
 #include "replication/backlog.h"
 #include "replication/dataset.h"
 #include "replication/history.h"
+#include "replication/holding.h"
 #include "replication/options.h"
 
 namespace quorate::replication {
@@ -15,8 +17,11 @@ struct Stream {
 
   Offset end() const { return backlog.end(); }
   Position position() const { return history.position(end()); }
-  // As they will be once all is applied. It takes time in proportion to the slots and to what is not.
-  SlotSet slots_with_keys() const;
+  // At rest, as it will be once all is applied. It takes time in proportion to the slots and to what is not.
+  Holding holding() const;
+  // Entries that empty all but the `kept` slots. An empty entry then marks each slot that had keys or is
+  // `lost`, which tells it from one whose keys clients have deleted.
+  std::string describe_purge(const SlotSet& kept, const SlotSet& lost) const;
   // Applies the whole entries that end by `limit`. False if one was malformed, which spoils the dataset.
   bool apply_through(Offset limit);
   // Forgets the part that no reader needs, keeping from `needed` on and a little for copies that come back.
@@ -32,6 +37,10 @@ struct Stream {
   Offset commit;   // Every in-sync copy holds the stream up to here.
 
  private:
+  using Marks = std::bitset<kSlotCount>;
+  static void follow_marks(std::string_view entries, Marks& given_up);
+
+  Marks given_up_;  // By the entries that apply_through has seen.
   std::size_t spare_bytes_;
 };
 

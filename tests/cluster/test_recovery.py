@@ -1,5 +1,6 @@
 """quorate recover with several dead shards, and the data that it overrules."""
 
+import json
 import re
 import shutil
 
@@ -118,3 +119,24 @@ def test_a_recovery_that_only_confirms_an_earlier_take_over_says_so_at_once(make
         if done.returncode != 0:
             recover(cluster, node)
         assert cluster.call("GET", "key") == str(number)
+
+
+def test_a_copy_that_two_recoveries_overrule_saves_the_slots_of_both(make_cluster):
+    cluster = make_cluster(shards=5, replicas=0, spares=2)
+    away, witness = cluster.primary(0), cluster.primary(1)
+    assert cluster.call("SET", cluster.key(0), "acknowledged") == "OK"
+    away.kill()
+    wait_until(lambda: dead_shards(witness) == [0], "a dead shard")
+    recover(cluster, witness, "--shard", 0)
+    cluster.run("reshard", witness.address, "--shards", 4, "--yes")
+    slots = cluster.shard(0)["slots"]
+    wait_until(
+        lambda: cluster.status()["roll"]["live"] == len(cluster.status()["roll"]["seats"]), "a whole roll"
+    )
+    cluster.primary(0).kill()
+    wait_until(lambda: dead_shards(witness) == [0], "a dead shard")
+    recover(cluster, witness, "--shard", 0)
+
+    away.start()
+    (manifest,) = wait_until(lambda: list(away.dir.glob("overruled*/manifest.json")), "a backup")
+    assert json.loads(manifest.read_text())["shards"][0]["slots"] == ",".join(f"{a}-{b}" for a, b in slots)

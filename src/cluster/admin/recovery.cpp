@@ -30,8 +30,8 @@ std::string Recovery::describe_lost_roll(bool slots_in_question) const {
       ", too few to renew the roll. Recovery makes a new cluster of the {} nodes that answer, and bars the "
       "other {}. Writes that only those others hold are lost, and if they are running they must be stopped{}",
       call_.present().size(), std::ranges::count_if(map_.nodes(), absent),
-      slots_in_question ? ". Slots were moving, and each goes to the shard that has its keys. If two have "
-                          "them, the target sets its own aside as a backup, with any writes that it took"
+      slots_in_question ? ". Slots were moving, and each stays with its source unless a log or record shows "
+                          "that it left. The target then sets its own keys of it aside as a backup"
                         : "");
 }
 

@@ -26,6 +26,7 @@ SlotSet longest_ranges(const SlotSet& slots) {
 
 const char* why_unknown(State state) {
   return state == State::kUnread    ? "is still reading its folder"
+         : state == State::kUnsaved ? "has yet to write a snapshot, for which its disk needs room"
          : state == State::kShelved ? "was taking a full copy, and has yet to go back to its old files"
                                     : "has not yet let go of its last primary";
 }

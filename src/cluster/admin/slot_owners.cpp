@@ -12,6 +12,7 @@ struct Shard {
   bool running = false;         // A copy of it still leads or follows, so its record is up to date.
   bool survives = false;        // Some node has some of its data.
   std::optional<SlotSet> keys;  // Of its furthest in-sync survivor, unless it is running.
+  SlotSet given_up;             // By that survivor's log.
   SlotSet due;                  // The slots that may have been on their way to it.
   SlotSet owned;
 };
@@ -27,6 +28,7 @@ Shard survey(Record& record, const Goal& goal, const Holdings& holdings) {
     if (!holding.has_data_of(record.shard()) || !record.find(node) || holding.position < furthest) continue;
     furthest = holding.position;
     shard.keys = holding.keys;
+    shard.given_up = holding.given_up;
   }
   if (shard.running) shard.keys.reset();
   const auto share = std::ranges::find(goal.shares, record.shard(), &Goal::Share::shard);
@@ -64,13 +66,10 @@ SlotSet follow_records(Shards& shards, const Map& map) {
   return unowned;
 }
 
-// A source purges a range only once it has given it up for good.
-void follow_keys(Shard& source, Shard& target) {
-  if (!source.keys || !target.keys) return;
-  SlotSet moved = (*target.keys & target.due & source.owned) - *source.keys;
-  const std::optional<Move>& move = source.record->outgoing;
-  if (move && !(moved & move->slots).empty())
-    moved = (*source.keys & move->slots).empty() ? moved | (move->slots & source.owned) : moved - move->slots;
+// That the source has no keys in a slot shows nothing, since clients may have deleted them.
+void follow_log(Shard& source, Shard& target) {
+  if (!source.keys) return;
+  const SlotSet moved = source.given_up & source.owned & target.due;
   source.owned = source.owned - moved;
   target.owned = target.owned | moved;
 }
@@ -109,7 +108,7 @@ bool settle_slots(std::map<ShardId, Record>& records, const Map& map, const Hold
   for (auto& [id, target] : shards) {
     if (strays_of(target, shards).empty()) continue;
     for (auto& [other, source] : shards) {
-      if (other != id) follow_keys(source, target);
+      if (other != id) follow_log(source, target);
     }
   }
 

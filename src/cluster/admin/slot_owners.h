@@ -1,7 +1,7 @@
 // Gives every slot one owner when a lost roll is replaced.
 //
 // The survivors' records may be older than their logs, and older for one end of a move than for the other. So
-// where records and data disagree, a slot goes where its keys are.
+// a slot also leaves a shard whose log shows that it was given up.
 #pragma once
 
 #include <map>

@@ -149,6 +149,21 @@ bool restarted_node_will_stand(const Map& map, const Record& record) {
   });
 }
 
+// The others may be older folders, so they do not go on without it.
+const NodeEntry* unwritable_latest_log(const Map& map, const Record& record) {
+  const NodeEntry* latest = nullptr;
+  const auto rank = [](const NodeEntry* entry) {
+    return std::pair(entry->idle_data->position, !entry->disk_failing);
+  };
+  for (const Member& member : record.in_sync) {
+    const NodeEntry* entry = map.node(member.node);
+    if (entry && entry->alive() && entry->holds_data_of(record.shard()) &&
+        (!latest || rank(entry) > rank(latest)))
+      latest = entry;
+  }
+  return latest && latest->disk_failing ? latest : nullptr;
+}
+
 bool any_loading(const Map& map, const Record& record) {
   return std::ranges::any_of(record.in_sync, [&](const Member& member) {
     const NodeEntry* entry = map.node(member.node);
@@ -257,6 +272,12 @@ Condition condition_of(const Map& map, const Record& record) {
         fmt::format("shard {} is down: shard {} has its slots too, so one of them has come back from older "
                     "folders; put the latest folders back, or see quorate recover",
                     shard, rival->shard().value)};
+  }
+  if (const NodeEntry* stuck = unwritable_latest_log(map, record)) {
+    return {State::kDown,
+            fmt::format("shard {} is down: {} has its latest log, but cannot write to its disk; make room "
+                        "there, or stop that node and see quorate recover",
+                        shard, stuck->name())};
   }
   const std::vector<NodeId> awaited = awaited_logs(map, record);
   std::string advice;

@@ -92,6 +92,7 @@ STORY(Survivors, OlderFoldersDoNotPassTheIntactOneForItsFullDisk) {
   for (const NodeNumber node : copies) story.start(node);
   story.run_for(10s);
   for (const NodeNumber node : copies) EXPECT_EQ(story.read(node, 0), Outcome::kRefused);
+  EXPECT_THAT(ask(story, copies[0], "STATUS").text, HasSubstr("has its latest log, but cannot write"));
   story.set_disk(copies[2], DiskTrouble::kNone, story.plan.sync_time);
   story.heal();
 }
@@ -109,6 +110,26 @@ STORY(Survivors, AFullCopyThatIsBrokenOffGoesBackToItsOldFiles) {
   EXPECT_EQ(story.primary(0), copies[2]);
   story.heal();
   for (const NodeNumber node : story.all()) story.cut_power(node);
+  story.heal();
+}
+
+STORY(Survivors, OneThatWentBackToItsOldFilesLeadsOnlyOnceItCanServe) {
+  Story story(with_short_memory());
+  const Nodes copies = story.copies(0);
+  leave_behind(story, copies[2]);
+  story.start(copies[2]);
+  story.await("rebuilding", copies[2]);
+  lose_folders(story, {copies[0], copies[1]});
+  const auto status = [&] { return story.process(copies[2])->data().replica().stats().status; };
+  ASSERT_TRUE(story.run_until([&] { return status().phase == Phase::kIdle && status().shard; }, 10s, 10us));
+  story.set_disk(copies[2], DiskTrouble::kFull, story.plan.sync_time);
+  story.run_for(5s);
+  ASSERT_FALSE(status().on_disk);
+  EXPECT_THAT(ask(story, story.primary(1), "RECOVER", "{}").text, HasSubstr("yet to write a snapshot"));
+
+  story.set_disk(copies[2], DiskTrouble::kNone, story.plan.sync_time);
+  story.run_for(5s);
+  agree(story, story.primary(1));
   story.heal();
 }
 

@@ -141,8 +141,16 @@ TEST_F(Disaster, ARangeThatItsSourceHasPurgedGoesToTheTarget) {
   move_range(false);
   survive(0, 0, SlotSet(8200, 8200));
   survive(2, 1, SlotSet(9000, 9000));
+  holdings_[id_of(2)].given_up = kRange;
   EXPECT_EQ(settled_target().slots, fleet_.record(0).slots | kRange);
   EXPECT_TRUE(settled_target().revivals.empty());
+}
+
+TEST_F(Disaster, ARangeWhoseKeysClientsHaveDeletedStays) {
+  move_range(false);
+  survive(0, 0, SlotSet(8200, 8200));
+  survive(2, 1, SlotSet(9000, 9000));
+  EXPECT_EQ(settled_target().slots, fleet_.record(0).slots);
 }
 
 TEST_F(Disaster, ARangeThatBothHaveStaysAndTheTargetSetsItsKeysAside) {
