@@ -6,6 +6,7 @@
 
 #include "keyspace/hash/packed_hash.h"
 #include "keyspace/session_effects.h"
+#include "os/entropy.h"
 
 namespace quorate::keyspace {
 namespace {
@@ -15,9 +16,10 @@ constexpr std::size_t kAhead = 24;
 constexpr std::size_t kUsualItem = 256;
 constexpr std::size_t kMaxPrefetched = 512;
 
-// A name that hashes to another slot, so that no client's effect can reach it in this one.
-std::string stage_for(Slot slot, std::string_view key) {
-  return (slot == key_slot("0") ? "{1}" : "{0}") + std::string(key);
+// A name that hashes to another slot, so that no client's effect can reach it in this one. It is random,
+// because the target of a move holds its source's stage among its own keys.
+std::string stage_for(Slot slot) {
+  return (slot == key_slot("0") ? "{1}" : "{0}") + std::to_string(os::entropy());
 }
 
 // RENAME and COPY pass a value to another key without spelling it out. If the reader has the whole value by
@@ -40,6 +42,7 @@ class Cursor final : public replication::SnapshotCursor, Store::Observer {
     budget = std::clamp<std::size_t>(budget, 1, SIZE_MAX / 2);
     if (last_pieces_.empty()) {
       EntryWriter out(piece);
+      walking_.interrupted = true;
       // All in one piece, so that a floor and the replies above it are of the same moment.
       if (!std::exchange(sessions_described_, true)) describe_sessions(store_.sessions(), slots_, out);
       for (const auto& [slot, stage] : std::exchange(abandoned_, {})) out.add(slot, stage, kDeleteKey);
@@ -63,7 +66,8 @@ class Cursor final : public replication::SnapshotCursor, Store::Observer {
     Rank rank = kFound;
     const Object* object = nullptr;
     std::unique_ptr<Walk> walk;
-    std::string stage;  // Where the reader builds the value, if not under its key.
+    bool interrupted = false;  // The stream has run since its first effect.
+    std::string stage;         // Where the reader builds the value, if not under its key.
   };
 
   // False if only the last rank is left.
@@ -115,13 +119,13 @@ class Cursor final : public replication::SnapshotCursor, Store::Observer {
     std::string& stage = walking_.stage;
     const std::size_t budget = end - std::min(end, out.size());
     if (walking_.walk->positional() && stage.empty()) {
-      // One that fits meets no effect of the stream.
-      if (walking_.object->bytes() <= budget) {
+      // One that fits in the piece that began it meets no effect of the stream.
+      if (!walking_.interrupted && walking_.object->bytes() <= budget) {
         while (!walking_.walk->next({out, slot, key}, budget)) continue;
         walking_ = {};
         return;
       }
-      stage = stage_for(slot, key);
+      stage = stage_for(slot);
       ByteWriter operands = out.add(slot, stage, kPutObject);
       operands.varint(kNoDeadline);
       operands.fixed(walking_.object->type());

@@ -172,6 +172,51 @@ TEST_F(ListSnapshotTest, AListThatGoesOrIsRenamedLeavesNothingBehind) {
   }
 }
 
+TEST_F(ListSnapshotTest, AShortListMayChangeBetweenItsHeaderAndItsElements) {
+  run("del q");
+  for (int i = 0; i < 20; ++i) run(fmt::format("rpush {} 1 2 3 4 5", i));
+  for (std::size_t budget = 1; budget < 400; ++budget) {
+    const auto cursor = db.snapshot(SlotSet::all());
+    copy_.clear();
+    for (Step step = Step::kMore; step != Step::kDone;) {
+      std::string piece;
+      step = cursor->next(piece, budget);
+      ASSERT_TRUE(copy_.apply(piece));
+      for (int i = 0; i < 20; ++i) write({"lmove", std::to_string(i), std::to_string(i), "left", "right"});
+    }
+    ASSERT_EQ(copy_.digest(), db.digest()) << "pieces of " << budget;
+  }
+}
+
+// As the target of a move does.
+TEST_F(ListSnapshotTest, AReaderMayTakeASnapshotOfItsOwnMeanwhile) {
+  run("rename q {q}jobs");
+  for (const int begin_at : {1, 5, 50, 150}) {
+    keyspace::Keyspace second;
+    std::unique_ptr<replication::SnapshotCursor> onward;
+    Step onward_step = Step::kMore;
+    const auto pass_on = [&] {
+      std::string piece;
+      onward_step = onward->next(piece, 20'000);
+      ASSERT_TRUE(second.apply(piece));
+    };
+    const auto cursor = db.snapshot(SlotSet::all());
+    copy_.clear();
+    int pieces = 0;
+    for (Step step = Step::kMore; step != Step::kDone;) {
+      std::string entries;
+      step = cursor->next(entries, 4000);
+      run_args({"rpush", "{q}jobs", std::string(1000, 'x')});
+      entries += last_entries;
+      ASSERT_TRUE(copy_.apply(entries) && (!onward || second.apply(entries)));
+      if (++pieces == begin_at) onward = copy_.snapshot(SlotSet::all());
+      if (onward && onward_step != Step::kDone) pass_on();
+    }
+    while (onward_step != Step::kDone) pass_on();
+    EXPECT_EQ(second.digest(), db.digest()) << "begun at piece " << begin_at;
+  }
+}
+
 const Workload kWorkloads[] = {
     {"List",
      {"rpush @ element-of-some-length-#"},
