@@ -48,6 +48,13 @@ bool Clients::has_room(const Client& client) const {
                                     memory_ < options_.memory / 2);
 }
 
+// The reply that all others wait behind needs only a client that reads.
+bool Clients::has_room_for(const Client& client, Ticket ticket, std::size_t reply_bytes) const {
+  if (client.socket == nullptr || client.socket->unsent_bytes() > kMaxUnsent) return false;
+  return client.replies.is_next(ticket) ||
+         (client.memory() + reply_bytes < kMaxBytesInFlight && memory_ < options_.memory / 2);
+}
+
 bool Clients::is_stranger(const Client& client) const {
   return !client.login && anonymous_->refusal.starts_with("NOAUTH");
 }
@@ -189,7 +196,8 @@ void Clients::close_strangers(Instant now) {
     if (client->login) client->trusted_at = now;
     if (is_stranger(*client) && now > client->trusted_at + kTimeToLogIn) close(*client);
     // One that does not read its replies must not keep the gateway from stopping.
-    if (draining_ && client->wait == Wait::kReader && now > client->active_at + options_.hold_time)
+    if (draining_ && client->socket != nullptr && client->socket->unsent_bytes() > kMaxUnsent &&
+        now > client->active_at + options_.hold_time)
       close(*client);
   }
 }

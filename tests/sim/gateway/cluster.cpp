@@ -159,7 +159,8 @@ void Cluster::strike(Duration longest, bool harsh) {
   Node& primary = primary_of(truth);
   const Duration length =
       random.chance(0.3) ? random.between(1ms, longest) : stage_.any_scale(100us, longest);
-  const std::uint64_t kind = random.below(harsh ? 9 : 8);
+  constexpr std::uint64_t kMove = 7;
+  const std::uint64_t kind = restless_ && random.chance(0.7) ? kMove : random.below(harsh ? 9 : 8);
   stage_.trace(Detail::kSteps, primary.number, "fault {} for {} ms", kind, to_millis(length));
   if (kind <= 1) return disturb_links(length);
   if (kind == 8) return primary.forget_sessions();
@@ -185,8 +186,12 @@ void Cluster::strike(Duration longest, bool harsh) {
     mistaken.hear(wrong);
     stage_.after(length, [&mistaken, &truth] { mistaken.hear(truth.shard); });
   } else if (&truth != &other && !other.busy) {
-    const auto first = static_cast<Slot>(random.below(kSlotCount / 2));
-    const SlotSet slots = truth.shard.slots & SlotSet(first, first + kSlotCount / 2 - 1);
+    // A shard's first slot holds the replies of commands with no key.
+    const bool from_start = restless_ && random.chance(0.7);
+    const auto first = from_start ? truth.shard.slots.ranges().front().first
+                                  : static_cast<Slot>(random.below(kSlotCount / 2));
+    const SlotSet slots =
+        truth.shard.slots & SlotSet(first, first + (from_start ? random.below(2000) : kSlotCount / 2 - 1));
     if (slots.empty() || slots == truth.shard.slots) return;
     if (random.chance(0.5)) lose_replies(length);
     move_slots(truth, other, slots);

@@ -44,6 +44,7 @@ class Cluster {
   void disturb_links(Duration length);
 
   Stage& stage_;
+  const bool restless_ = stage_.random.chance(0.25);  // Most of its faults are moves.
   bool has_broken_links_ = false;
   const Duration latency_;
   std::deque<Wire> wires_;
