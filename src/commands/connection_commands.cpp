@@ -142,7 +142,7 @@ constexpr Command kCommands[] = {
      "Lets a replica answer reads, which are as fresh as the primary's."},
     {"readwrite", 1, kFast | kNoScript, kGroup, kNoKeys, set_readonly<false>, "", "Undoes READONLY."},
     {"time", 1, kFast, Group::kServer, kNoKeys, time, "",
-     "Returns the node's clock in seconds and microseconds."},
+     "Returns the cluster's time in seconds and microseconds."},
 };
 
 }  // namespace
