@@ -52,4 +52,9 @@ Three stories of broken rules (`S13_margin`, `S13_by_seat`, `S13_doubtful`) need
 Seed 1470 showed that a node outside the record must not lead with a full copy that its disk does not hold yet. Seed 3379 showed that a plain majority must include every seat that is back,
 or one older folder could make the voters forget a record. `test_older_folders.py` fails on 1ca9f06, but for its checks that a stopped cluster comes back.
 
+A model tester then rolled every shard back with two older voters and a rack that had been cut off: its copies were live, knew nothing of their eviction, and counted as witnesses.
+A cold renewal now hears every in-sync node of a shard that has a live copy. So if most voters lose power beside live copies and one such node never returns, the roll waits for a node at its address, or for `recover`.
+Two cases stay open: a stale copy that is still cut off during the renewal of a larger roll, and an eviction in the last seconds before the power failed, which no map had saved.
+The same tester found that a primary which lives through a cold renewal keeps its tenure, so that until its next failover its shard needs all its nodes even after `kill -9`. That is open too.
+
 The first version waited for a dropped copy's node after every loss of power. An existing story showed that to be needless when the voters remember and a log has the tenure that dropped it.

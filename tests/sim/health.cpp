@@ -106,7 +106,10 @@ bool disks_can_renew(const World& world, const cluster::Map& map, bool any_seate
         record.in_sync, [&](const cluster::Member& member) { return is_heard_of(world, member); });
     copies += record.in_sync.size();
     heard += present;
-    any_live |= std::ranges::any_of(record.in_sync, [&](const auto& member) { return world.holder(member); });
+    const bool live =
+        std::ranges::any_of(record.in_sync, [&](const auto& member) { return world.holder(member); });
+    if (live && present < record.in_sync.size()) return false;
+    any_live |= live;
     whole_shard |= present == record.in_sync.size() && !record.slots.empty() &&
                    record.in_sync.size() >= cluster::min_copies_for(world.plan.replicas);
   }

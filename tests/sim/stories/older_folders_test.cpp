@@ -165,6 +165,23 @@ void a_short_shard_comes_back_before_its_missing_copy() {
   if (!story.run_until([&] { return leads(missing); }, 10s, 1ms)) throw Violation{"a shard stays down", ""};
 }
 
+// With the two older voters, the rack that missed its eviction makes most of the copies.
+void a_rack_that_was_cut_off_meets_two_older_voters() {
+  Story story({.racks = 3});
+  const Nodes away = story.rack(2), others = story.all_but(away);
+  Nodes older = voters(story);
+  std::erase_if(older, [&](NodeNumber node) { return std::ranges::count(away, node) > 0; });
+  copy_folders(story);
+  story.lose(away, Loss::kPartition);
+  story.run_for(15s);
+  for (const NodeNumber node : others) story.cut_power(node);
+  for (const NodeNumber node : older) story.damage(node, Damage::kOlder);
+  story.regain(away, Loss::kPartition);
+  start_nodes(story, older);
+  story.run_for(10s);
+  story.heal();
+}
+
 void two_cold_starts_begin_from_one_roll() {
   Story story({.shards = 1});
   stop_cleanly(story);
