@@ -5,6 +5,10 @@ With a move's target frozen and one such read a second, the range stayed refused
 
 **Cause.** When a primary's loop stalls, it may not blame others for that time. But each stall set the waits for followers, for its own disk and for a move's target back to zero. Any unconfirmed write also added twice the stall, which is meant for a command that the followers have yet to apply.
 
-**Fix.** A stall takes its own length off those waits: they are timed by a clock that stands still meanwhile. The extra time is given only if the stream has grown since the last stall. A follower that is really late is now dropped on a busy primary too, which is the only cost.
+**Fix.** A stall takes its own length off those waits: they are timed by a clock that stands still meanwhile. The extra time is given only if the primary was taking writes when the stall began. A follower that is really late is now dropped on a busy primary too, which is the only cost.
 
 **Tests.** `Stalls.DoNotHideAHungDisk` and `Stalls.DoNotKeepAMoveWaitingForASilentTarget` fail without the fix. In the tester's scripts, writes now stop for 1.0 s, and the range for 2.6 s.
+
+**What failed on the way.** The first fix gave the extra time whenever the stream had grown. A second model tester kept it growing with reads of expired keys. That form is checked only by the tester's script, since the simulator's keys do not expire.
+
+**Still open.** If slow reads follow each other with no pause, the clock hardly runs, and a hung disk stays hidden for 10 to 30 s or more. A follower that acknowledges rounds but not syncs should get no excuse.

@@ -254,11 +254,18 @@ bool Executor::answer(Session& session, const Prepared& request, resp::Buffer& o
 }
 
 replication::Footprint Executor::footprint(const Prepared& request, const Outcome& outcome) {
+  return outcome.entries.empty() ? keys_to_read(request) : parts_->db.written_keys();
+}
+
+replication::Footprint Executor::keys_to_read(const Prepared& request, bool repeats) {
   Parts& parts = *parts_;
-  if (!outcome.entries.empty()) return parts.db.written_keys();
+  parts.keys_read.clear();
+  if (repeats) {
+    parts.keys_read.add(request.args[1]);
+    return parts.keys_read.footprint();
+  }
   if (!request.slot || request.fault != Fault::kNone || request.command->has(kRunsOthers | kReadsOtherKeys))
     return std::nullopt;
-  parts.keys_read.clear();
   parts.table.for_each_key(*request.command, request.args,
                            [&](std::string_view key) { parts.keys_read.add(key); });
   return parts.keys_read.footprint();

@@ -73,6 +73,7 @@ enum class Access : std::uint8_t {
 struct alignas(8) Need {
   Access access = Access::kNone;
   std::optional<Slot> slot;  // None for a command on the whole shard.
+  bool repeats = false;      // It has run here before, so no refusal may say that it did not happen.
 
   bool confirmed() const { return access >= Access::kRead; }
 };
@@ -144,6 +145,8 @@ class Executor {
   bool answer(Session& session, const Prepared& request, resp::Buffer& out);
   // For the request that has just run, whose arguments must still exist. Valid as long as the entries.
   replication::Footprint footprint(const Prepared& request, const Outcome& outcome);
+  // What a request that is about to run may read. A repeat under ONCE reads only its token.
+  replication::Footprint keys_to_read(const Prepared& request, bool repeats = false);
   // The server answered in its place: fails or ends the transaction, and ends the wait of a blocked command.
   void refused(Session& session, const Prepared& request);
 

@@ -108,7 +108,8 @@ bool is_repeat(const Executor::Parts& parts, Slot slot, Args args) {
 
 // A repeat changes nothing, so a shard that refuses writes still answers it.
 void refine_once(Executor& executor, const Session& /*session*/, Args args, Need& need) {
-  if (is_repeat(executor.parts(), *need.slot, args)) need.access = Access::kRead;
+  need.repeats = is_repeat(executor.parts(), *need.slot, args);
+  if (need.repeats) need.access = Access::kRead;
 }
 
 constexpr Command kCommands[] = {

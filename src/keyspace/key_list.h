@@ -10,11 +10,13 @@
 
 namespace quorate::keyspace {
 
+inline std::uint64_t footprint_of(std::string_view key) { return XXH3_64bits(key.data(), key.size()); }
+
 class KeyList {
  public:
   void clear() { size_ = 0; }
   void add(std::string_view key) {
-    if (size_ < kMaxKeys) hashes_[size_] = XXH3_64bits(key.data(), key.size());
+    if (size_ < kMaxKeys) hashes_[size_] = footprint_of(key);
     ++size_;
   }
   void add_every_key() { size_ = kMaxKeys + 1; }

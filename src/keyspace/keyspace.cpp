@@ -258,6 +258,16 @@ std::unique_ptr<replication::SnapshotCursor> Keyspace::snapshot_of(std::string_v
   return open_snapshot_of(store_, names);
 }
 
+std::optional<std::vector<std::uint64_t>> Keyspace::keys_in(std::string_view entries) const {
+  std::vector<std::uint64_t> keys;
+  bool drops_slot = false;
+  const bool sound = visit_effects(entries, [&](Slot, std::string_view key, EffectCode code) {
+    drops_slot |= code == kDropSlot;
+    if (!is_session_effect(code)) keys.push_back(footprint_of(key));
+  });
+  return sound && !drops_slot ? std::optional(std::move(keys)) : std::nullopt;
+}
+
 void Keyspace::describe_drop(const SlotSet& slots, std::string& entries) const {
   EntryWriter writer(entries);
   slots.for_each([&](Slot slot) {

@@ -167,6 +167,7 @@ class Keyspace final : public replication::Dataset {
   const SlotSet* withheld() const override {
     return restores_.slots().empty() ? nullptr : &restores_.slots();
   }
+  std::optional<std::vector<std::uint64_t>> keys_in(std::string_view entries) const override;
   void describe_drop(const SlotSet& slots, std::string& entries) const override;
   std::unique_ptr<replication::LibraryImport> import_library() const override;
   std::uint64_t snapshot_bytes() const override { return used_bytes(); }

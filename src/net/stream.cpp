@@ -30,6 +30,7 @@ Stream::~Stream() { close(); }
 void Stream::open(os::Fd socket, std::unique_ptr<TlsSession> tls) {
   socket_ = std::move(socket);
   tls_ = std::move(tls);
+  all_received_ = all_consumed_ = 0;
   update_watch();
   if (tls_ || released_ > sent_) queue_output();
 }
@@ -79,10 +80,14 @@ void Stream::pause_reading(bool paused) {
   if (std::exchange(paused_, paused) != paused) update_watch();
 }
 
+std::uint64_t Stream::position_after(std::size_t consumed) {
+  return tls_ ? tls_->wire_position(all_consumed_ + consumed) : all_consumed_ + consumed;
+}
+
 std::size_t Stream::unread() const {
   int in_kernel = 0;
   if (::ioctl(socket_.get(), FIONREAD, &in_kernel) < 0) return 0;
-  return in_kernel + (loop_.uring_ ? loop_.uring_->undelivered(*this) : 0) + (tls_ ? tls_->undecrypted() : 0);
+  return in_kernel + (loop_.uring_ ? loop_.uring_->undelivered(*this) : 0);
 }
 
 void Stream::read_now() {
@@ -99,6 +104,7 @@ void Stream::received(std::string_view bytes) {
     update_watch();
     return on_end_of_input();
   }
+  all_received_ += bytes.size();
   if (!tls_) return deliver(bytes);
   const bool shaking_hands = !tls_->established();
   if (!tls_->decrypt(bytes, in_)) {
@@ -114,9 +120,16 @@ void Stream::received(std::string_view bytes) {
   if (tls_ && tls_->input_ended()) received({});
 }
 
+std::size_t Stream::offer(std::string_view bytes) {
+  const std::size_t consumed = on_input(bytes);
+  position_after(consumed);  // TLS then forgets the records behind it.
+  all_consumed_ += consumed;
+  return consumed;
+}
+
 void Stream::deliver(std::string_view bytes) {
   if (in_.empty()) {
-    bytes.remove_prefix(on_input(bytes));
+    bytes.remove_prefix(offer(bytes));
     if (bytes.empty() || !socket_) return;
     if (in_.capacity() == 0) loop_.lend(in_);
     in_.append(bytes);
@@ -129,7 +142,7 @@ void Stream::deliver(std::string_view bytes) {
 void Stream::offer_backlog() {
   if (!socket_ || backlog() == 0) return;
   offering_ = true;
-  consumed_ += on_input(in_.view().substr(consumed_));
+  consumed_ += offer(in_.view().substr(consumed_));
   offering_ = false;
   if (!socket_) return close();
   if (consumed_ < backlog()) return;

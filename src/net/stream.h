@@ -44,8 +44,12 @@ class Stream : Watcher {
 
   // Input that on_input has not consumed.
   std::size_t backlog() const { return in_.size() - consumed_; }
-  // Bytes that have reached this machine, but not the backlog. With TLS they include its framing.
-  std::size_t unread() const;
+  // Both count bytes of the socket, so that input which TLS has yet to decrypt has its exact place.
+  // For on_input: where the input stands once it has consumed that much. It may not go back.
+  std::uint64_t position_after(std::size_t consumed);
+  // Where the input ends that has reached this machine.
+  std::uint64_t arrived() const { return all_received_ + unread(); }
+  std::size_t unread() const;  // The part of it that the stream has not taken in.
   void offer_backlog();
   void pause_reading(bool paused);
   bool input_ended() const { return input_ended_; }
@@ -81,6 +85,7 @@ class Stream : Watcher {
   }
   void received(std::string_view bytes);
   void deliver(std::string_view bytes);
+  std::size_t offer(std::string_view bytes);
   void queue_output();
   void write_now();
   std::string_view begin_write();
@@ -101,6 +106,8 @@ class Stream : Watcher {
   std::unique_ptr<TlsSession> tls_;
   resp::Buffer in_;
   std::size_t consumed_ = 0;
+  std::uint64_t all_received_ = 0;
+  std::uint64_t all_consumed_ = 0;
   resp::Buffer out_;
   std::size_t sent_ = 0;
   std::size_t released_ = 0;

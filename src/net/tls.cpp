@@ -123,10 +123,11 @@ bool TlsSession::decrypt(std::string_view bytes, resp::Buffer& plain) {
   input_ = bytes;
   std::array<char, SSL3_RT_MAX_PLAIN_LENGTH> record;
   int size = 0;
-  undecrypted_ += bytes.size();
+  taken_.wire += bytes.size();
   while ((size = SSL_read(ssl_, record.data(), record.size())) > 0) {
     plain.append(std::string_view(record.data(), size));
-    undecrypted_ = input_.size();
+    taken_.plain += size;
+    record_ends_.push_back({taken_.plain, taken_.wire - input_.size()});
   }
   const int error = SSL_get_error(ssl_, size);
   input_ = {};
@@ -136,6 +137,12 @@ bool TlsSession::decrypt(std::string_view bytes, resp::Buffer& plain) {
                                   : ERR_reason_error_string(ERR_peek_error());
   if (failure_ == nullptr) failure_ = "unknown error";
   return false;
+}
+
+std::uint64_t TlsSession::wire_position(std::uint64_t plain) {
+  for (; !record_ends_.empty() && record_ends_.front().plain <= plain; record_ends_.pop_front())
+    framing_passed_ = record_ends_.front().wire - record_ends_.front().plain;
+  return plain + framing_passed_;
 }
 
 bool TlsSession::established() const { return SSL_is_init_finished(ssl_) != 0; }

@@ -4,6 +4,7 @@
 #include <openssl/bio.h>
 
 #include <cstdint>
+#include <deque>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -20,8 +21,8 @@ class TlsSession {
 
   // Appends what `bytes` completes to `plain`. False if the peer does not speak TLS or is not trusted.
   bool decrypt(std::string_view bytes, resp::Buffer& plain);
-  // How much it has taken since the last record that held any plain text.
-  std::size_t undecrypted() const { return undecrypted_; }
+  // That place in the plain text, plus the framing of the records that end before it. It may not go back.
+  std::uint64_t wire_position(std::uint64_t plain);
   // After decrypt has failed: why, in OpenSSL's words. The text is static.
   const char* failure() const { return failure_; }
   bool established() const;
@@ -37,11 +38,18 @@ class TlsSession {
   void discard_output(std::size_t bytes);
 
  private:
+  struct Place {
+    std::uint64_t plain = 0;
+    std::uint64_t wire = 0;
+  };
+
   static const BIO_METHOD* wire_method();
 
   SSL* ssl_;
   std::string_view input_;  // Only during decrypt.
-  std::size_t undecrypted_ = 0;
+  Place taken_;
+  std::deque<Place> record_ends_;  // Those that wire_position() has yet to pass.
+  std::uint64_t framing_passed_ = 0;
   std::string output_;
   const char* failure_ = "";
 };

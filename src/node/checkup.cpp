@@ -51,7 +51,8 @@ void Checkup::run(const Figures& node, Instant now) {
   check_limits(node, now);
   check_copy(node, now);
   check_clock(node);
-  if (node.copy.status.phase != replication::Status::Phase::kLoading) damage_.check(node.settings.dir);
+  if (node.copy.status.phase != replication::Status::Phase::kLoading && !node.copy.status.disk_failing)
+    damage_.check(node.settings.dir);
   const std::vector<std::string>& differences = node.router.routing().differing_settings;
   health_.set("settings",
               differences.empty() ? "" : fmt::format("sees that {}", fmt::join(differences, "; ")),

@@ -65,9 +65,10 @@ Instant Copy::turn(Instant now) {
   }
   if (snapshot_due(now)) begin_snapshot(true);
   const Instant next = snapshotter_.walk(now);
-  if (snapshotter_.may_publish()) {
+  // A copy with no snapshot serves nothing, so its first one cannot wait for a second copy.
+  if (const Offset commit = whole_ ? commit_to_log() : stream_.commit; snapshotter_.may_publish(commit)) {
     flush(false);
-    write(log::Appended{stream_.commit});
+    write(log::Appended{commit});
     snapshotter_.publish();
   }
   return now < snapshot_after_ ? std::min(next, snapshot_after_) : next;
@@ -127,8 +128,8 @@ void Copy::begin_snapshot(bool walk) {
   flush(false);
   std::string buffered;
   stream_.backlog.copy(stream_.applied, end(), buffered);
-  const log::SnapshotStart start{identity_,       stream_.shard,  stream_.history,
-                                 stream_.applied, stream_.commit, buffered};
+  const log::SnapshotStart start{identity_,       stream_.shard,   stream_.history,
+                                 stream_.applied, commit_to_log(), buffered};
   snapshotter_.begin(stored(start), walk);
 }
 
@@ -145,6 +146,8 @@ void Copy::follow(ShardId shard, const History& history, Offset end) {
   stream_.shard = shard;
   stream_.history = history;
   logged_ = end;
+  logged_commit_ = std::min(logged_commit_, end);
+  lone_writes_.reset();
   log_index_.cut(end);
   synced_ = std::min(synced_, end);
   for (auto& [mark, offset] : syncing_) offset = std::min(offset, end);
@@ -156,8 +159,13 @@ void Copy::follow(ShardId shard, const History& history, Offset end) {
 bool Copy::lead(ShardId shard, Tenure tenure) {
   if (!QUORATE_BROKEN("S5_apply") && !stream_.apply_through(end())) return false;
   History history = stream_.history;
+  const CopyId predecessor = history.latest_primary();
+  if (predecessor != id() && std::ranges::count(log_proofs(), predecessor, &LogProof::copy) == 0)
+    received_ = stream_.applied;  // Any half of an entry beyond that is cut.
   history.begin(tenure, id(), stream_.applied);
+  std::optional<LoneWrites> still_lone = std::move(lone_writes_);
   follow(shard, history, stream_.applied);
+  lone_writes_ = std::move(still_lone);
   // An empty entry opens the tenure. Without it, a log that has confirmed this tenure's reads could count as
   // older than one that holds an unconfirmed write of the tenure before (S14).
   std::string opening;
@@ -173,12 +181,13 @@ void Copy::discard(CopyId id, bool free_disk) {
   snapshotter_.cancel();
   write(log::Discarded{});
   dirty_keys_.reset();
+  lone_writes_.reset();
   log_index_.clear();
   stream_.clear({});
   identity_ = {.copy = id, .syncs = identity_.syncs};
   partial_ = whole_ = false;
   free_disk_ = free_disk;
-  logged_ = logged_commit_ = synced_ = {};
+  logged_ = logged_commit_ = synced_ = received_ = {};
   syncing_.clear();
 }
 
@@ -230,15 +239,34 @@ void Copy::executed(std::string_view entries) {
 
 bool Copy::apply_committed() { return stream_.apply_through(stream_.commit); }
 
-// R4 goes by the log's commit mark, and no later entry may come to carry it. No one waits for this record,
-// and the empty entry that opens a tenure is not worth one.
+void Copy::set_alone(bool alone) {
+  if (!alone) return lone_writes_.reset();
+  if (lone_writes_) return;
+  const Offset from = std::max(stream_.commit, received_);
+  std::string tail;
+  stream_.backlog.copy(from, end(), tail);
+  LoneWrites lone{from, stream_.dataset.keys_in(tail)};
+  if (lone.keys && lone.keys->empty()) return;
+  if (lone.keys) std::ranges::sort(*lone.keys);
+  QUORATE_PROBE("lone_writes");
+  lone_writes_ = std::move(lone);
+}
+
+Offset Copy::commit_to_log() const {
+  return lone_writes_ && !QUORATE_BROKEN("N10_logged") ? std::min(stream_.commit, lone_writes_->from)
+                                                       : stream_.commit;
+}
+
+// R4 and N10 go by the log's commit mark, and no later entry may come to carry it. No one waits for this
+// record, and the empty entry that opens a tenure is not worth one.
 void Copy::log_commit(Instant now) {
   if (std::exchange(resting_at_, end()) != end()) resting_since_ = now;
-  if (stream_.commit <= logged_commit_ + kEntryHeaderSize || stream_.commit != logged_ ||
+  const Offset mark = commit_to_log();
+  if (mark <= logged_commit_ + kEntryHeaderSize || stream_.commit != logged_ ||
       now < resting_since_ + kLogCommitAfter)
     return;
-  logged_commit_ = stream_.commit;
-  log::encode_head(head_, log::Appended{logged_commit_}, 0);
+  logged_commit_ = mark;
+  log::encode_head(head_, log::Appended{mark}, 0);
   disk_.append(head_, {});
 }
 
@@ -252,7 +280,7 @@ LogMark Copy::flush(bool sync) {
     const std::string_view bytes = stream_.backlog.read(logged_, end());
     const Offset from = std::exchange(logged_, logged_ + bytes.size());
     const LogMark log_from = log_end_;
-    write(log::Appended{std::min(stream_.commit, logged_)}, bytes, stream_.backlog.chunk(from));
+    write(log::Appended{std::min(commit_to_log(), logged_)}, bytes, stream_.backlog.chunk(from));
     log_index_.appended(from, logged_, log_from, log_end_);
   }
   if (sync && sync_asked_ < log_end_) {
@@ -294,7 +322,7 @@ LogMark Copy::mark_alone(PauseId id) {
 LogMark Copy::mark_stopped() {
   snapshotter_.cancel();
   flush(false);
-  write(log::Appended{std::min(stream_.commit, logged_)});
+  write(log::Appended{std::min(commit_to_log(), logged_)});
   write(log::Stopped{});
   return flush(true);
 }

@@ -7,6 +7,7 @@
 #include "base/random.h"
 #include "replication/loader.h"
 #include "replication/log_index.h"
+#include "replication/lone_writes.h"
 #include "replication/snapshotter.h"
 #include "replication/stats.h"
 
@@ -73,6 +74,11 @@ class Copy {
   bool apply_committed();
   void trim(Offset needed) { stream_.trim(std::min(needed, logged_)); }
 
+  // For a primary that has crossed the minimum of copies. Below it, its log calls no lone write committed, so
+  // that a restart finds them again.
+  void set_alone(bool alone);
+  const std::optional<LoneWrites>& lone_writes() const { return lone_writes_; }
+
   // ---- The log ----
 
   // Logs the stream to its end, and starts a sync if `sync` is set. Returns the log's end.
@@ -105,6 +111,7 @@ class Copy {
   void load(Instant now);
   void end_rereading();
   void log_commit(Instant now);
+  Offset commit_to_log() const;  // Short of any lone write.
   void write(const log::Record& record, std::string_view bytes = {}, const Backlog::Chunk& owner = {});
   void begin_snapshot(bool walk);
   bool snapshot_due(Instant now) const;
@@ -127,6 +134,8 @@ class Copy {
   bool free_disk_ = false;
 
   std::unique_ptr<DirtyKeys> dirty_keys_;
+  Offset received_;  // When it last took over from another copy, that one held the stream up to here too.
+  std::optional<LoneWrites> lone_writes_;
 
   Offset logged_;
   Offset logged_commit_;  // By log_commit().

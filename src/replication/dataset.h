@@ -3,8 +3,10 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/slots.h"
 
@@ -67,6 +69,8 @@ class Dataset {
   // Deletes all that these entries, which it has applied, may have changed. Null, with nothing deleted, if
   // that takes in whole slots.
   virtual std::unique_ptr<DirtyKeys> forget(std::string_view entries) = 0;
+  // The keys that these entries change, hashed as in a Footprint. None if that takes in whole slots.
+  virtual std::optional<std::vector<std::uint64_t>> keys_in(std::string_view entries) const = 0;
   // A cursor over what another copy has forgotten. For those keys its contract is the usual one, given that
   // the reader has all others right. Null if `names` is malformed.
   virtual std::unique_ptr<SnapshotCursor> snapshot_of(std::string_view names) = 0;

@@ -32,7 +32,7 @@ class Disk {
   struct Loaded {
     bool gapless = false;    // The log ended at its true end or at a tail that was never synced.
     bool complete = false;   // Every record that the last run kept was read: its ring survived.
-    std::string damage;      // What could not be loaded, and where the files have been set aside.
+    std::string damage;      // What could not be loaded. Its files are set aside before the log's next write.
     std::string torn_block;  // Where the log ends in a block that is not whole, if it does.
   };
   enum class Ending {
@@ -52,7 +52,7 @@ class Disk {
   virtual std::optional<std::string_view> load_record() = 0;
   // Whether the snapshot has turned out to be damaged or missing.
   virtual bool snapshot_damaged() const = 0;
-  // The first call sets aside any files that are damaged, and opens the log for appending.
+  // The first call opens the log for appending.
   virtual Loaded finish_loading(Ending ending) = 0;
   // Makes ready to load once more, as far as the log is synced. Appending goes on where it was.
   virtual void rewind() = 0;

@@ -8,6 +8,7 @@ enum class Gate {
   kWait,          // Hold it unexecuted, and ask again after the next turn.
   kNotMine,       // This copy does not lead the slot's shard.
   kTooFewCopies,  // A write, with fewer than min-copies in sync.
+  kLoneWrite,     // A read that may see a write which too few copies hold (N10).
   kDiskFailing,   // A write, while the log cannot be written.
   kRestoring,     // It would be open, but the slot, or one of the shard's, is only partly restored.
 };

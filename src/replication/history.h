@@ -11,6 +11,7 @@ namespace quorate::replication {
 
 class History {
  public:
+  CopyId latest_primary() const { return eras_.empty() ? CopyId() : eras_.back().primary; }
   // Older tenures are forgotten, so a copy that missed this many needs a full catch-up.
   static constexpr std::size_t kMaxEras = 48;
 

@@ -20,6 +20,7 @@ Primary::Primary(Context& context, Instant now)
       followers_(context, rounds_, now),
       was_below_min_copies_(below_min_copies()),
       in_sync_size_(context.full_size) {
+  context_.copy.set_alone(below_min_copies());
   view_changed(now);
 }
 
@@ -39,7 +40,8 @@ void Primary::view_changed(Instant now) {
     context_.host.abandon();
     close_inbound();
   }
-  was_below_min_copies_ = below_min_copies();
+  if (std::exchange(was_below_min_copies_, below_min_copies()) != below_min_copies())
+    context_.copy.set_alone(below_min_copies());
 
   if (outbound_ && outbound_->over()) {
     outbound_->close_link();
@@ -236,8 +238,7 @@ void Primary::stalled(Instant now, Duration length) {
   // effects.
   const std::uint64_t unconfirmed = context_.copy.end() - context_.copy.stream().commit;
   const Duration to_apply(unconfirmed / kSlowestBytesPerMicrosecond);
-  const bool wrote =
-      std::exchange(end_at_stall_, context_.copy.end()) != context_.copy.end() && unconfirmed > 0;
+  const bool wrote = unconfirmed > 0 && rounds_.fresh(true, now - length);
   followers_.excuse(now - length, wrote ? now + 2 * length + to_apply : now);
   if (outbound_) outbound_->stalled(now, length);
 }

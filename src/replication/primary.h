@@ -59,9 +59,8 @@ class Primary {
   Followers followers_;
   bool was_below_min_copies_;
   Instant abdicate_at_{};
-  Instant log_wait_ = kNever;  // When the present wait for its own disk began,
-  Duration log_wait_began_{};  // and that by the followers' clock.
-  Offset end_at_stall_;
+  Instant log_wait_ = kNever;     // When the present wait for its own disk began,
+  Duration log_wait_began_{};     // and that by the followers' clock.
   Instant given_up_on_{};         // When the last wait for its own disk that it gave up on began.
   Instant keep_backlog_until_{};  // For a copy that left and may come back.
   std::size_t in_sync_size_;

@@ -60,7 +60,7 @@ Instant Snapshotter::walk(Instant now) {
   return now + kStepEvery;
 }
 
-bool Snapshotter::may_publish() const { return state_ == State::kCollected && stream_.commit >= stamp_; }
+bool Snapshotter::may_publish(Offset commit) const { return state_ == State::kCollected && commit >= stamp_; }
 
 void Snapshotter::publish() {
   disk_.publish_snapshot();

@@ -22,7 +22,7 @@ class Snapshotter {
   // Makes the next piece of a walk, if it is due. Returns when to call again.
   Instant walk(Instant now);
   // All pieces are made and every write in them is confirmed, so the snapshot holds nothing that may be cut.
-  bool may_publish() const;
+  bool may_publish(Offset commit) const;
   void publish();
   // Reports each snapshot's end once.
   Outcome poll();

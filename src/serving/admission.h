@@ -39,11 +39,6 @@ class Admission {
   Refusal refuse_unconfirmed(Client& client, std::optional<Slot> slot);
   // For a request that something else has refused. Those that are already behind it for its slot are too.
   static void spread(Client& client, const Refusal& refusal);
-  // For a client with no request in hand. If none is unread either, whatever it sends next is behind no
-  // refusal.
-  static void input_used_up(Client& client) {
-    if (client.unaware_ && client.input_end() == client.position) client.unaware_.reset();
-  }
 
   Instant last_redirect() const { return last_redirect_; }
 

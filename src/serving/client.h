@@ -41,7 +41,7 @@ class Client {
  protected:
   ~Client() = default;
 
-  // Where the input ends that has reached this machine. It may say more while some of that is unread.
+  // Where the input ends that has reached this machine.
   virtual std::uint64_t input_end() = 0;
   // Whether it will send no more.
   virtual bool has_hung_up() const = 0;

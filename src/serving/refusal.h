@@ -12,7 +12,8 @@ namespace quorate::serving {
 struct Need {
   std::optional<Slot> slot;  // None for a command on this node's whole shard.
   bool write = false;
-  bool during_restore = false;  // It has no slot, and may run while some are being restored.
+  bool during_restore = false;    // It has no slot, and may run while some are being restored.
+  bool reads_lone_write = false;  // As things stood when it was last offered.
 };
 
 struct Refusal {
@@ -23,6 +24,7 @@ struct Refusal {
     kBehindRedirect,  // An earlier request was redirected, and the slot has since come back or lost its
                       // owner.
     kTooFewCopies,
+    kLoneWrite,  // A read that may see a write which too few copies hold (N10).
     kDiskFailing,
     kOutOfMemory,
     kRestoring,

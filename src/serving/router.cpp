@@ -83,6 +83,7 @@ Refusal Router::refusal(Gate gate, const Need& need) const { return {reason(gate
 Reason Router::reason(Gate gate, const Need& need) const {
   if (need.slot && has_moved(*need.slot)) return Reason::kMoved;
   if (gate == Gate::kTooFewCopies) return Reason::kTooFewCopies;
+  if (gate == Gate::kLoneWrite) return Reason::kLoneWrite;
   if (gate == Gate::kDiskFailing) return Reason::kDiskFailing;
   if (gate == Gate::kRestoring) return Reason::kRestoring;
   if (gate == Gate::kWait) return Reason::kUnconfirmed;
@@ -110,6 +111,8 @@ std::string Router::error(const Refusal& refusal) const {
       return "TRYAGAIN An earlier command for this slot was redirected";
     case Reason::kTooFewCopies:
       return "NOREPLICAS Not enough good replicas to write.";
+    case Reason::kLoneWrite:
+      return "TRYAGAIN The reply may show a write that only one copy holds, until a replica has caught up";
     case Reason::kDiskFailing:
       return "TRYAGAIN This node cannot write its log, so it refuses writes";
     case Reason::kOutOfMemory:

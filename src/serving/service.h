@@ -28,7 +28,9 @@ class Service {
     using enum replication::Gate;
     replication::Gate gate = stopped_ ? kNotMine : replica_.gate(need.slot, need.write, now);
     if (gate == kRestoring && need.during_restore) gate = kOpen;
-    return gate == kOpen && router.cut_off() ? kWait : gate;
+    if (gate != kOpen) return gate;
+    if (router.cut_off()) return kWait;
+    return need.reads_lone_write && replica_.has_lone_writes() ? kLoneWrite : kOpen;
   }
   Decision admit(Client& client, const Need& need, Instant now) {
     return admission.decide(client, need, gate(need, now), now);

@@ -56,8 +56,8 @@ class FileSystem {
   virtual std::unique_ptr<File> create(const std::string& name) = 0;
   virtual void rename(const std::string& from, const std::string& to) = 0;
   // Keeps these files as they are now under other names, out of this folder's sight, beside a report that
-  // says why. It takes no new space for their contents. Returns where they are.
-  virtual std::string set_aside(const std::vector<std::string>& names, const std::string& report) = 0;
+  // says why. It takes no new space for their contents.
+  virtual void set_aside(const std::vector<std::string>& names, const std::string& report) = 0;
   // A missing file is no error.
   virtual void remove(const std::string& name) = 0;
   // Makes earlier creations, renames and removals durable.

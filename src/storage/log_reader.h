@@ -8,21 +8,22 @@
 
 namespace quorate::storage {
 
+// Where reading the log stopped, if that was not at its end.
+struct LogDamage {
+  std::string what;                // A sentence without its full stop, which names the file and the offset.
+  std::vector<std::string> files;  // Those that hold the part that was not loaded.
+};
+
 // Where a new run takes the log up.
 struct LogResumption {
   Segment segment;  // Its first one, which names no ring yet.
   // The records that begin that segment: those of the files that may never have been synced, and the old
   // ring's.
   std::string carried;
-  std::uint64_t overhead = 0;      // The headers and padding that were read.
-  RingId old_ring;                 // Set if it survived.
-  std::set<RingId> earlier_rings;  // All that earlier runs may have left.
-};
-
-// Where reading the log stopped, if that was not at its end.
-struct LogDamage {
-  std::string what;                // A sentence without its full stop, which names the file and the offset.
-  std::vector<std::string> files;  // Those that hold the part that was not loaded.
+  std::uint64_t overhead = 0;       // The headers and padding that were read.
+  RingId old_ring;                  // Set if it survived.
+  std::set<RingId> earlier_rings;   // All that earlier runs may have left.
+  std::optional<LogDamage> damage;  // To be set aside, before new files hide or replace it.
 };
 
 class LogReader {

@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include <algorithm>
+
 #include "base/numbers.h"
 #include "os/text_file.h"
 #include "os/whole_file.h"
@@ -10,9 +12,9 @@ namespace quorate::storage {
 namespace {
 
 const std::string kDamagedPrefix = "damaged-";
+const std::string kUnfinishedName = "damaged.new";
 const std::string kReportName = "report.txt";
 
-// Empty if a crash came before it was written.
 std::string report_in(const std::filesystem::path& folder) {
   return std::string(os::trimmed(os::read_file_if_present(folder / kReportName).value_or("")));
 }
@@ -71,11 +73,20 @@ void PosixFileSystem::rename(const std::string& from, const std::string& to) {
 }
 
 // Each restart finds the same damage again, until new files have replaced the damaged ones.
-std::string PosixFileSystem::set_aside(const std::vector<std::string>& names, const std::string& report) {
+void PosixFileSystem::set_aside(const std::vector<std::string>& names, const std::string& report) {
   const std::optional<DamagedFiles> latest = latest_damaged_files(folder_);
-  if (latest && latest->report == report) return latest->folder;
-  const auto path = std::filesystem::absolute(
-      folder_ / (kDamagedPrefix + std::to_string(latest_damaged_number(folder_) + 1)));
+  const auto was_replaced = [&](const std::string& name) {
+    return std::filesystem::exists(latest->folder / name) &&
+           !std::filesystem::equivalent(folder_ / name, latest->folder / name);
+  };
+  const auto is_kept = [&](const std::string& name) {
+    return std::filesystem::exists(latest->folder / name);
+  };
+  if (latest && latest->report == report && std::ranges::any_of(names, is_kept) &&
+      std::ranges::none_of(names, was_replaced))
+    return sync_names();
+  const auto path = folder_ / kUnfinishedName;
+  std::filesystem::remove_all(path);
   std::filesystem::create_directory(path);
   for (const std::string& name : names) std::filesystem::create_hard_link(folder_ / name, path / name);
   PosixFileSystem aside(path);
@@ -83,8 +94,8 @@ std::string PosixFileSystem::set_aside(const std::vector<std::string>& names, co
   file->write(0, report + '\n');
   file->sync();
   aside.sync_names();
+  rename(kUnfinishedName, kDamagedPrefix + std::to_string(latest_damaged_number(folder_) + 1));
   sync_names();
-  return path;
 }
 
 void PosixFileSystem::remove(const std::string& name) { std::filesystem::remove(folder_ / name); }

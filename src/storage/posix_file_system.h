@@ -19,7 +19,7 @@ class PosixFileSystem final : public FileSystem {
   std::unique_ptr<File> open(const std::string& name) override;
   std::unique_ptr<File> create(const std::string& name) override;
   void rename(const std::string& from, const std::string& to) override;
-  std::string set_aside(const std::vector<std::string>& names, const std::string& report) override;
+  void set_aside(const std::vector<std::string>& names, const std::string& report) override;
   void remove(const std::string& name) override;
   void sync_names() override;
 

@@ -20,6 +20,7 @@ SegmentWriter::SegmentWriter(FileSystem& files, const Options& options, const Lo
                              RingId ring)
     : files_(files),
       options_(options),
+      damage_(resumption.damage),
       carried_(resumption.carried),
       segment_{resumption.segment.number, resumption.segment.start, ring},
       durable_{.in_log = segment_.start},
@@ -33,10 +34,12 @@ void SegmentWriter::write(const Ring::Slice& payload) {
     segment_ = {segment_.number + 1, durable_.in_log, segment_.ring};
   }
   const bool first = durable_.in_file == 0;
-  if (first) {
-    if (!carried_.empty()) files_.remove(kUnfinishedSnapshotName);  // The last run's.
-    file_ = files_.create(kUnfinishedSegmentName);
+  if (!tidied_) {
+    files_.remove(kUnfinishedSnapshotName);
+    if (damage_) files_.set_aside(damage_->files, damage_->what);
+    tidied_ = true;
   }
+  if (first) file_ = files_.create(kUnfinishedSegmentName);
   if (payload.size() > options_.small_block_bytes && carried_.empty()) {
     const std::vector<std::string_view> parts = lay_out_in_place(payload);
     file_->write_sectors(buffer_.at(), parts);

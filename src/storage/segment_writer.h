@@ -45,6 +45,8 @@ class SegmentWriter {
 
   FileSystem& files_;
   const Options& options_;
+  bool tidied_ = false;  // Of what the last run left.
+  std::optional<LogDamage> damage_;
   std::string carried_;  // Goes before the first payload.
   Segment segment_;
 

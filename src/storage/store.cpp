@@ -31,9 +31,11 @@ class Store::Parts final : public replication::Disk {
   Loaded finish_loading(Ending ending) override {
     Loaded loaded{log_reader_->gapless(), log_reader_->complete()};
     if (!std::exchange(appending_, true)) {
-      loaded.damage = set_damage_aside(ending);
+      LogResumption resumption = log_reader_->resumption(ending == Ending::kBeforeLastRecord);
+      resumption.damage = ending == Ending::kUnusable ? all_files() : log_reader_->damage();
+      if (resumption.damage) loaded.damage = resumption.damage->what;
       loaded.torn_block = log_reader_->torn_block();
-      log.start(log_reader_->resumption(ending == Ending::kBeforeLastRecord));
+      log.start(resumption);
     }
     snapshot_reader_.reset();
     log_reader_.reset();
@@ -83,18 +85,11 @@ class Store::Parts final : public replication::Disk {
         snapshot_reader_->exists() ? fmt::format(" or in snapshot at byte {}", snapshot_reader_->at()) : "");
   }
 
-  // New files are about to hide or replace what could not be loaded.
-  std::string set_damage_aside(Ending ending) {
-    const bool unusable = ending == Ending::kUnusable;
-    if (!unusable && !log_reader_->damage()) return {};
-    LogDamage damage = unusable ? LogDamage{why_unusable() + ". None of the copy's data was loaded"}
-                                : *log_reader_->damage();
-    if (unusable) {
-      for (const Segment& segment : list_segments(files_)) damage.files.push_back(segment.name());
-      if (snapshot_reader_->exists()) damage.files.push_back(kSnapshotName);
-    }
-    return fmt::format("{}. The files are kept in {}", damage.what,
-                       files_.set_aside(damage.files, damage.what));
+  LogDamage all_files() const {
+    LogDamage damage{why_unusable() + ". None of the copy's data was loaded"};
+    for (const Segment& segment : list_segments(files_)) damage.files.push_back(segment.name());
+    if (snapshot_reader_->exists()) damage.files.push_back(kSnapshotName);
+    return damage;
   }
 
   FileSystem& files_;

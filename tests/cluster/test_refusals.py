@@ -14,17 +14,16 @@ def fill(node):
     assert node.call("SET", "{k}probe", 1).code == "OOM"
 
 
-def send_whole(node, client, requests):
+def send_whole(node, client, requests, together=True):
     """All of the requests reach the node's kernel before it reads the first."""
     node.pause()
-    client.send(*requests)
+    for batch in [requests] if together else [[request] for request in requests]:
+        client.send(*batch)
     wait_until(lambda: not any(fcntl.ioctl(client.socket, termios.TIOCOUTQ, bytes(4))), "them to arrive")
     node.resume()
 
 
-@pytest.mark.parametrize("io", ["epoll", "auto"])
-@pytest.mark.parametrize("tls", [False, True])
-def test_a_long_pipeline_keeps_its_order_through_a_refusal(make_cluster, folder, io, tls):
+def lone_node(make_cluster, folder, io, tls):
     cert, key = certificate(folder, "node")
     files = {"tls": "clients", "tls_cert_file": cert, "tls_key_file": key, "tls_ca_file": cert} if tls else {}
     cluster = make_cluster(shards=1, replicas=0, start=False, io=io, maxmemory="8mb", **files)
@@ -33,6 +32,13 @@ def test_a_long_pipeline_keeps_its_order_through_a_refusal(make_cluster, folder,
     node = cluster.nodes[0]
     node.admin("CREATE", replicas=0, nodes=[node.admin("NODE")])
     cluster.wait_healthy()
+    return node
+
+
+@pytest.mark.parametrize("io", ["epoll", "auto"])
+@pytest.mark.parametrize("tls", [False, True])
+def test_a_long_pipeline_keeps_its_order_through_a_refusal(make_cluster, folder, io, tls):
+    node = lone_node(make_cluster, folder, io, tls)
     writes = [("RPUSH", "q", "first"), ("RPUSH", "q", "second")]
     with node.connect() as client:
         # A large upload widens the connection's window.
@@ -45,6 +51,21 @@ def test_a_long_pipeline_keeps_its_order_through_a_refusal(make_cluster, folder,
             assert [str(reply)[:3] for reply in (replies[0], replies[-1])] == ["OOM", "OOM"], reads
             assert [client.call(*write) for write in writes] == [1, 2], reads
             assert client.call("DEL", "q") == 1
+
+
+@pytest.mark.parametrize("io", ["epoll", "auto"])
+def test_the_framing_of_tls_does_not_carry_a_refusal_into_the_retry(make_cluster, folder, io):
+    node = lone_node(make_cluster, folder, io, tls=True)
+    reads = [("GET", "{other}" + "k" * 80)] * 600
+    requests = [("RPUSH", "q", 0), *reads, ("DEL", "{k}ballast"), ("BLPOP", "{other}gate", 0), ("PING",)]
+    with node.connect() as client:
+        assert client.call("SET", "{k}ballast", "x" * (4 << 20)) == "OK"
+        fill(node)
+        send_whole(node, client, requests, together=False)
+        assert [client.read() for _ in requests[:-2]][0].code == "OOM"
+        client.send(*[("RPUSH", "q", n) for n in range(1000)])
+        assert node.call("RPUSH", "{other}gate", "open") == 1
+        assert [client.read() for _ in range(1002)][2:] == list(range(1, 1001))
 
 
 @pytest.mark.parametrize("refusal", ["redirect", "memory"])

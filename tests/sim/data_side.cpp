@@ -122,6 +122,7 @@ void DataSide::read_link(LinkId id) {
   std::string bytes = std::move(links_[id].received);
   const bool open = links_[id].socket->read(bytes);
   if (!bytes.empty()) bytes.erase(0, replica_.received(id, bytes, process_.clock_.now()));
+  if (!replica_.leading()) process_.world_.received(process_.number(), replica_.stats().status);
   if (!links_.contains(id)) return;
   links_[id].received = std::move(bytes);
   if (open) return;

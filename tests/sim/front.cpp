@@ -28,7 +28,11 @@ Instant Front::serve(Instant now) {
   for (Pipeline& pipeline : pipelines_) {
     for (; !pipeline.requests.empty(); pipeline.requests.pop_front(), ++pipeline.position) {
       Command& command = pipeline.requests.front();
-      const serving::Decision decision = service_.admit(pipeline, {command.slot, command.write}, now);
+      const std::array<std::uint64_t, 1> key{command.slot};
+      const serving::Need need{.slot = command.slot,
+                               .write = command.write,
+                               .reads_lone_write = !command.write && replica_.has_lone_writes(key)};
+      const serving::Decision decision = service_.admit(pipeline, need, now);
       if (const auto* wait = std::get_if<serving::Wait>(&decision)) {
         due = std::min(due, wait->until);
         break;
@@ -69,6 +73,8 @@ void Front::execute(Pipeline& pipeline, const Command& command, Instant now) {
   replication::Barrier barrier = replica_.executed(entries, key);
   if (command.publishes) barrier = replies.barrier_for_messages(pipeline, barrier);
   const Offset end = replica_.stats().status.position.offset;
+  if (command.write)
+    world_.wrote(execution.value.last, {node_, view->shard, {view->tenure, end}, view->min_copies});
   if (command.wait_for_disk) QUORATE_CHECK(replica_.request_sync() >= end);
   pipeline.replies.push_back({command, execution, end, view->tenure});
   replies.hold(pipeline, 1, barrier, {command.slot, command.write || command.publishes}, now);
@@ -94,6 +100,8 @@ void Front::Pipeline::take_back(std::span<const serving::Verdict> verdicts) {
 void Front::answer(Reply reply) {
   if (!reply.execution) return tell(reply.command, Outcome::kRefused);
   world_.stage.trace(Detail::kCommands, node_, "    answers {}", execution_words(*reply.execution));
+  if (reply.execution->value.length > world_.history.length(reply.command.slot))
+    world_.check_copies_had(reply.execution->value.last, *replica_.view());
   world_.history.answer(*reply.execution);
   world_.answered(reply.tenure, reply.end);
   tell(reply.command, Outcome::kDone);

@@ -150,6 +150,14 @@ std::unique_ptr<replication::SnapshotCursor> Lists::snapshot_of(std::string_view
   return snapshot(decoded<SlotSet>(names).value());
 }
 
+std::optional<std::vector<std::uint64_t>> Lists::keys_in(std::string_view entries) const {
+  std::vector<std::uint64_t> keys;
+  while (const auto entry = take_entry(entries)) {
+    if (!entry->effects.empty()) keys.push_back(entry->slot);
+  }
+  return keys;
+}
+
 void Lists::describe_drop(const SlotSet& slots, std::string& entries) const {
   for (const auto& [slot, list] : lists_) {
     if (slots.contains(slot)) add_entry(entries, slot, {true, {}, ""});

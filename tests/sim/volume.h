@@ -71,7 +71,7 @@ class Mount final : public storage::FileSystem {
   std::unique_ptr<storage::File> open(const std::string& name) override;
   std::unique_ptr<storage::File> create(const std::string& name) override;
   void rename(const std::string& from, const std::string& to) override;
-  std::string set_aside(const std::vector<std::string>&, const std::string&) override { return "no folder"; }
+  void set_aside(const std::vector<std::string>&, const std::string&) override {}
   void remove(const std::string& name) override;
   void sync_names() override;
 

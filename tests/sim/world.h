@@ -95,6 +95,16 @@ class World {
   void reported(NodeNumber node, const replication::Report& report);
   // A primary has released the replies of commands that ran up to there.
   void answered(Tenure tenure, Offset end);
+  struct Origin {
+    NodeNumber node;
+    ShardId shard;
+    Position position;
+    unsigned min_copies;
+  };
+  void wrote(WriteId write, const Origin& origin) { origins_[write] = origin; }
+  void received(NodeNumber node, const replication::Status& status);
+  // A primary is about to show the write for the first time.
+  void check_copies_had(WriteId write, const replication::View& view);
 
   const Plan plan;
   Stage stage;
@@ -116,6 +126,8 @@ class World {
   std::map<std::string, unsigned> events_;
   std::pair<Instant, std::string> last_event_;
   std::map<Tenure, Offset> answered_;
+  std::unordered_map<WriteId, Origin> origins_;
+  std::map<ShardId, std::map<NodeNumber, Position>> received_;  // The furthest that each node has followed.
   std::vector<std::uint64_t> bus_bytes_;
   std::deque<Socket> sockets_;
   std::deque<Process> processes_;

@@ -76,6 +76,23 @@ void World::answered(Tenure tenure, Offset end) {
   check_copies_hold(cluster::shard_of(Epoch(tenure.value)));
 }
 
+void World::received(NodeNumber node, const replication::Status& status) {
+  if (!status.shard) return;
+  Position& furthest = received_[*status.shard][node];
+  furthest = std::max(furthest, status.position);
+}
+
+// N10.
+void World::check_copies_had(WriteId write, const replication::View& view) {
+  if (view.in_sync.size() >= view.min_copies) return;
+  const Origin& origin = origins_.at(write);
+  const auto had_it = [&](const auto& other) {
+    return other.first != origin.node && other.second >= origin.position;
+  };
+  if (origin.min_copies > 1 && std::ranges::none_of(received_[origin.shard], had_it))
+    stage.violate("a reply rests on one copy", fmt::format("only n{} has had w{}", origin.node, write));
+}
+
 // S1 to S3: each copy in the newest record holds the stream as far as that tenure's replies have shown it.
 void World::check_copies_hold(ShardId shard) {
   const auto found = records.newest().find(shard);

@@ -92,19 +92,13 @@ std::size_t Dispatcher::on_input(Connection& client, std::string_view input) {
     read_clocks();
     service_.pacer.heard(now_ - std::exchange(client.active_at, now_));
     reading_ = &client;
-    read_end_ = client.position + input.size();
-    unread_counted_ = false;
+    read_end_.reset();
     const bool browses = client.position == 0 && net::http::is_request(input);
     replies_.begin_pipeline(client);
     consumed = browses ? serve_http(client, input) : run_requests(client, input);
     replies_.end_pipeline();
     if (browses && consumed > 0 && client.seat == Connection::Seat::kOnTrial)
       client.seat = Connection::Seat::kReserved;
-    if (consumed == input.size()) {
-      read_end_ = client.position;
-      unread_counted_ = false;
-      serving::Admission::input_used_up(client);
-    }
     reading_ = nullptr;
     stats_.client_bytes_in += consumed;
   }
@@ -125,7 +119,7 @@ std::size_t Dispatcher::run_requests(Connection& client, std::string_view input)
                                    .request_bytes = settings_.largest_request()};
   const Instant yield_at = std::min(now_ + kTimePerClient, turn_ends_at_);
   std::size_t consumed = client.extras_or_null ? std::exchange(client.extras().answered_input, 0) : 0;
-  client.position += consumed;
+  client.position = client.position_after(consumed);
   while (consumed < input.size()) {
     // A stranger's limits may change with each request.
     const std::size_t most = client.authenticated ? kBatch : 1;
@@ -150,7 +144,7 @@ std::size_t Dispatcher::run_requests(Connection& client, std::string_view input)
         // The requests stay in the input until the primary has answered them.
       } else if (requests_[i].args.empty() || run(client, prepared_[i])) {
         consumed += requests_[i].size;
-        client.position += requests_[i].size;
+        client.position = client.position_after(consumed);
         run_woken();
       }
       if (client.state != State::kRunning) {
@@ -207,7 +201,8 @@ bool Dispatcher::run(Connection& client, const Prepared& request) {
     }
   }
   if (need.access != Access::kNone) {
-    client.need = {need.slot, need.access == Access::kWrite, !need.slot && runs_during_restore(request)};
+    client.need = {need.slot, need.access == Access::kWrite, !need.slot && runs_during_restore(request),
+                   reads_lone_write(request, need)};
     const serving::Decision decision = service_.admit(client, client.need, now_);
     if (std::holds_alternative<serving::Wait>(decision)) {
       wait(client, State::kParked);
@@ -215,12 +210,23 @@ bool Dispatcher::run(Connection& client, const Prepared& request) {
     }
     if (const auto* refusal = std::get_if<serving::Refusal>(&decision)) {
       if (client.need.write && !client.gateway) client.extras().publish_from = input_end(client);
-      refuse(client, request, service_.router.error(*refusal));
+      using enum serving::Refusal::Reason;
+      const bool in_doubt = need.repeats && refusal->reason != kMoved;
+      client.doubted |= in_doubt;
+      refuse(client, request,
+             service_.router.error(in_doubt ? serving::Refusal{kInDoubt, need.slot} : *refusal));
       return true;
     }
   }
   execute(client, request, need);
   return true;
+}
+
+// An operator's command may, since a backup makes a second copy.
+bool Dispatcher::reads_lone_write(const Prepared& request, const commands::Need& need) {
+  return need.access == Access::kRead && replica_.has_lone_writes() &&
+         !request.command->has(commands::kAdmin) &&
+         replica_.has_lone_writes(executor_.keys_to_read(request, need.repeats));
 }
 
 // EXEC has the stake of the commands that it runs, which may have been queued long before.
@@ -264,12 +270,13 @@ void Dispatcher::execute(Connection& client, const Prepared& request, const comm
     if (request.args.size() == 1 && commands::is_word(request.args[0], "reset"))
       client.replies = Connection::Replies::kOn;
     apply_reply_mode(client, mark);
-    client.doubted |= (outcome.out_of_memory || outcome.needed_stopped_slot) && out.size() == mark;
+    client.doubted |=
+        (outcome.out_of_memory || outcome.needed_stopped_slot || outcome.undone) && out.size() == mark;
   }
   if (LateAnswer ready = reply_delay_ ? std::exchange(reply_delay_, {}) : nullptr; ready && !barrier.round) {
     withhold_reply(client, out.size() - mark, std::move(ready));
   } else if (out.size() > mark || outcome.wrote) {
-    replies_.hold(client, out.size() - mark, barrier, {need.slot, outcome.wrote}, now_);
+    replies_.hold(client, out.size() - mark, barrier, {need.slot, outcome.wrote || need.repeats}, now_);
   }
   if (outcome.blocked && !client.ending()) client.state = State::kBlocked;
   if (client.closing) [[unlikely]]
@@ -309,9 +316,9 @@ void Dispatcher::write_error(Connection& client, std::string_view error) {
 }
 
 std::uint64_t Dispatcher::input_end(const Connection& client) {
-  if (&client != reading_) return client.position + client.backlog() + client.unread();
-  if (!std::exchange(unread_counted_, true)) read_end_ += client.unread();
-  return read_end_;
+  if (&client != reading_) return client.arrived();
+  if (!read_end_) read_end_ = client.arrived();
+  return *read_end_;
 }
 
 // Reading the clock costs a sixth of a GET. So in a run of one command that cannot have been slow, the last

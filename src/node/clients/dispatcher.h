@@ -37,6 +37,8 @@ class Dispatcher {
 
   // Sends what the executor has published once the barrier is passed.
   void hold_messages(const replication::Barrier& barrier);
+  // Whether a request that is about to run may show a write that only this copy has had (N10).
+  bool reads_lone_write(const commands::Prepared& request, const commands::Need& need);
   FirstWrite& first_write() { return first_write_; }
 
   // These four are safe inside the executor.
@@ -117,9 +119,8 @@ class Dispatcher {
   std::array<commands::Prepared, kBatch> prepared_;
   bool timed_with_next_ = false;  // The running request may share a reading of the clock with the next.
   const Connection* executing_ = nullptr;
-  const Connection* reading_ = nullptr;  // Whose input is being run,
-  std::uint64_t read_end_ = 0;           // where that input ends,
-  bool unread_counted_ = false;          // and whether that includes what the kernel holds.
+  const Connection* reading_ = nullptr;    // Whose input is being run,
+  std::optional<std::uint64_t> read_end_;  // and where that input ends, once that was asked.
 
   std::vector<Connection*> waiting_;
   std::vector<Connection*> polled_;

@@ -67,8 +67,10 @@ Next Answerer::run_one(std::string_view& input, replication::Barrier& barrier, I
   const commands::Prepared request = executor_.prepare(request_.args);
   const commands::Need need = executor_.need(stand_in_, request);
   if (!is_forwardable(request, need)) return Next::kRedirect;
-  if (service_.gate({need.slot, need.access == commands::Access::kWrite}, now) != replication::Gate::kOpen)
-    return Next::kWait;
+  const serving::Need asked{.slot = need.slot,
+                            .write = need.access == commands::Access::kWrite,
+                            .reads_lone_write = dispatcher_.reads_lone_write(request, need)};
+  if (service_.gate(asked, now) != replication::Gate::kOpen) return Next::kWait;
 
   const commands::Outcome outcome = executor_.execute(stand_in_, request, replies_);
   barrier = barrier.joined(copy_.executed(outcome.entries, executor_.footprint(request, outcome)));

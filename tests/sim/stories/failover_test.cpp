@@ -219,8 +219,13 @@ STORY(Failover, TheMinoritySideCannotPromote) {
   story.heal();
 }
 
-STORY(Failover, AfterADisasterOverrideTheAbandonedNodesStayOut) {
-  Story story({});
+// A lone survivor shows no write that was in flight (N10). So either none is, or there are spares to copy it.
+void override_a_disaster(unsigned spares) {
+  Story story({.spares = spares});
+  if (spares == 0) {
+    story.clients.stop();
+    story.run_for(1s);
+  }
   const Nodes survivors = story.rack(0);
   const Nodes abandoned = story.all_but(survivors);
   for (const NodeNumber node : abandoned) story.kill(node);
@@ -237,6 +242,10 @@ STORY(Failover, AfterADisasterOverrideTheAbandonedNodesStayOut) {
     for (const NodeNumber node : abandoned) EXPECT_EQ(story.read(node, shard), Outcome::kRefused);
   }
   EXPECT_GT(story.events("refused"), 0);
+}
+
+STORY(Failover, AfterADisasterOverrideTheAbandonedNodesStayOut) {
+  for (const unsigned spares : {0, 9}) override_a_disaster(spares);
 }
 
 }  // namespace

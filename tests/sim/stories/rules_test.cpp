@@ -473,6 +473,24 @@ void the_last_copy_comes_back_from_before_its_mark() {
   story.run_for(5s);
 }
 
+void a_write_is_left_on_one_copy(int restarts) {
+  Story story({.shards = 5});
+  const Nodes copies = story.copies(0);
+  story.network.impair({copies[0]}, story.all(), {kLinkPackets});
+  story.process(copies[0])->submit({story.key_of(0), true});
+  story.run_for(20ms);
+  story.kill(copies[1]);
+  story.kill(copies[2]);
+  for (int i = 0; i < restarts; ++i) {
+    story.kill(copies[0]);
+    story.start(copies[0]);
+    story.await("take-over", copies[0]);
+    story.run_for(200ms);
+    story.read(copies[0], 0);
+  }
+  story.heal();
+}
+
 void a_source_dies_just_after_its_drop() {
   Story story({.spares = 3, .keys_per_shard = 20, .command_gap = 5ms});
   const Nodes copies = story.copies(0);
@@ -514,6 +532,8 @@ const std::map<std::string, Telling> kStories{
     {"N1_seen", {an_unsynced_write_is_read, kLostWrite}},
     {"N1_inherited", {an_unsynced_write_is_read_from_the_next_primary, kLostWrite}},
     {"N2_unmarked_peer", {two_folders_come_back_from_before_a_spell_without_syncs, kLostWrite}},
+    {"N10_seen", {[] { a_write_is_left_on_one_copy(1); }, "a reply rests on one copy"}},
+    {"N10_logged", {[] { a_write_is_left_on_one_copy(2); }, "a reply rests on one copy"}},
     {"N2_unmark", {a_shard_stops_syncing_for_a_moment_while_its_disks_hang, kLostWrite}},
 
     {"R1_receipt", {[] { the_voters_forget_that_a_stopped_replica_was_dropped(false); }, kLostWrite}},

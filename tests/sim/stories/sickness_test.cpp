@@ -51,6 +51,15 @@ STORY(Sickness, ASickPrimaryIsReplacedAndComesBack) {
   }
 }
 
+STORY(OpenBugs, APrimaryThatLosesPacketsIsAlwaysReplacedInTime) {
+  for (std::uint64_t seed = 1; seed <= 200; ++seed) {
+    Ward ward({.seed = seed, .shards = 5, .racks = 5});
+    const NodeNumber sick = ward.primary(0);
+    ward.inflict("loss", {sick});
+    ASSERT_LT(ward.seconds_until_out(sick), 0.5) << "seed " << seed;
+  }
+}
+
 STORY(Sickness, ASlowPrimaryHandsOverWithNoWriteInDoubt) {
   for (const char* name : {"delay", "long-delay", "stutter", "slow-disk"}) {
     Ward ward;

@@ -154,6 +154,7 @@ TEST_F(StoreTest, ALaterRunsRingExposesAnOlderFolder) {
 }
 
 TEST_F(StoreTest, ATornTailIsNoGap) {
+  options_.segment_bytes = 1 << 20;
   restart();
   append_synced("a");
   append_synced("b");
@@ -214,6 +215,7 @@ TEST_F(StoreTest, PaddingCountsAsSpaceThatTheLogTakes) {
 }
 
 TEST_F(StoreTest, AFileThatEndsInsideItsLastBlockHasNoGap) {
+  options_.segment_bytes = 1 << 20;
   restart();
   append_synced("a");
   append_synced("b");
@@ -235,10 +237,10 @@ TEST_F(StoreTest, AnyFlippedBitBeforeTheTailIsAGap) {
   const auto size = end_of("first");
   append_synced("second");
   const fs::path segment = last_segment();
-  for (std::streamoff at = 0; at < size; ++at) {
+  for (std::streamoff at = 0; at < std::streamoff{kPageBytes}; at += at < 2 * size ? 1 : 97) {
     flip(segment, at);
     restart();
-    EXPECT_THAT(records_, IsEmpty());
+    EXPECT_EQ(records_.size(), at < size ? 0 : 1);  // Padding follows the record.
     EXPECT_FALSE(loaded_.gapless || loaded_.complete) << at;
     flip(segment, at);
   }
@@ -254,11 +256,31 @@ TEST_F(StoreTest, ZerosBeforeASyncedBlockAreAGapAndAfterTheLastAreNot) {
   restart();
   EXPECT_EQ(records_.size(), 100);
   EXPECT_TRUE(loaded_.gapless);
-  std::fstream(segment, std::ios::in | std::ios::out | std::ios::binary).seekp(8192)
+  std::fstream(segment, std::ios::in | std::ios::out | std::ios::binary).seekp(8192 + 100)
       << std::string(8192, '\0');
   restart();
   EXPECT_EQ(records_.size(), 8192 / kPageBytes);
   EXPECT_FALSE(loaded_.gapless);
+}
+
+TEST_F(StoreTest, DamageThatCannotBeSetAsideYetHoldsUpTheLog) {
+  restart();
+  append_synced("a");
+  const fs::path segment = last_segment();
+  flip(segment, end_of("a") - 1);
+  append_synced("b");
+  std::ofstream(folder() / "damaged-1") << "in the way";
+  restart();
+  disk().append("c", {});
+  disk().request_sync();
+  turn();
+  EXPECT_TRUE(disk().failing());
+
+  fs::remove(folder() / "damaged-1");
+  restart();
+  append_synced("c");
+  EXPECT_TRUE(fs::equivalent(segment, folder() / "damaged-1" / segment.filename()));
+  EXPECT_THAT(latest_damaged_files(folder()).value().report, testing::HasSubstr(segment.filename()));
 }
 
 TEST_F(StoreTest, ASegmentThatHasVanishedIsAGap) {
