@@ -20,7 +20,8 @@ Most of this comes from an unlanded draft. The checks of the target, the reset a
 
 A long `CLIENT PAUSE` only parks writes, a cluster refuses `REPLICAOF`, and taking rights from users leaves new users free. So the fence adds a million to
 `min-replicas-to-write`, at replicas too, and `quorate unfence` needs no saved state. Quorate had no way to refuse writes, so the fix needs the setting `read-only`. It is checked
-where a command runs, so that a gateway's repeat of an earlier write still gets its reply. SIGHUP only gives up, and SIGTERM cuts over only a source that is quiet, since a machine's signal must not take a service down.
+where a command runs, so that a gateway's repeat of an earlier write still gets its reply. Only Ctrl-C raises the fence, since a machine's signal must not take a service down.
+At first SIGTERM raised it after 50 ms of silence, and a model tester fenced a live source that way. The same tester found that `unfence` passed over a replica that was down; it now fails and names it.
 
 ## Costs, and what is left
 

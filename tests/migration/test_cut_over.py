@@ -34,7 +34,7 @@ def test_a_slot_that_moves_just_before_the_end(make_peers, make_cluster, follow,
 
 def test_a_source_that_restarts_just_before_the_end(make_peers, make_cluster, follow):
     peers, ours = make_peers(), make_cluster(shards=1, replicas=0).nodes
-    migration = ready(follow, peers, ours)
+    migration = ready(follow, peers, ours, "--no-fence")
     peers[0].call("SET", "old", "x" * 1000)
     wait_until(lambda: ours[0].call("EXISTS", "old"), "the old key")
     migration.pause()

@@ -69,7 +69,9 @@ def test_a_cut_over_under_writes_has_each_that_was_acknowledged(
     heir = promote_replica(source)
     assert_fenced(source)
     assert "quorate unfence" in migration.log()
-    quorate("unfence", heir.address)
+    done = quorate("unfence", heir.address, check=False)
+    # Only a Redis or Valkey cluster still lists the dead primary, which keeps its fence.
+    assert (done.returncode, server.address in done.stderr) == (bool(peer_shards),) * 2
     assert wait_until(lambda: heir.call("SET", "key", "again") == "OK")
 
 
@@ -135,10 +137,13 @@ def test_a_source_that_cannot_be_fenced_is_named_before_the_cut_over(make_peers,
 
 
 @both_ways
-def test_a_closed_terminal_does_not_take_the_source_out_of_service(make_peers, make_cluster, follow, inward):
+@pytest.mark.parametrize("number", [signal.SIGHUP, signal.SIGTERM])
+def test_a_machines_signal_does_not_take_the_source_out_of_service(
+    make_peers, make_cluster, follow, inward, number
+):
     source, target = sides(inward, make_peers(), make_cluster(shards=1, replicas=0))
     migration = ready(follow, source, target)
-    migration.signal(signal.SIGHUP)
+    migration.signal(number)
     assert migration.wait_down() == 1 and source[0].call("SET", "key", 1) == "OK"
 
 

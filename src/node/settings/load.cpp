@@ -121,7 +121,7 @@ void complete(Settings& settings) {
             fmt::format("a rack or host label is {} printable characters at most", kLongestLabel));
     const auto holds = [&](std::string_view mark) { return label.find(mark) != std::string::npos; };
     require(
-        !holds(";") && !holds(" #") && !holds(" //"),
+        !holds(" ;") && !holds("; ") && !label.ends_with(';') && !holds(" #") && !holds(" //"),
         fmt::format("the label '{}' seems to end in a comment. Only the settings file has those, and they "
                     "begin with #",
                     label));

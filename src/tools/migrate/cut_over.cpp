@@ -104,6 +104,9 @@ Obstacles CutOver::make(bool only_if_quiet) {
   if (found.empty()) found = await_round();
   if (found.empty() && only_if_quiet)
     found = or_error("the source cannot be inspected", [&] { return await_quiet(); });
+  // No length of silence tells an idle source from one whose clients have left.
+  if (found.empty() && only_if_quiet && job_.fences)
+    found = {"only Ctrl-C may make the source refuse writes"};
   if (found.empty()) {
     found = or_error("the source could not be made to refuse writes", [&] { return carry_last_changes(); });
     if (!found.empty() && job_.fences) {

@@ -23,7 +23,7 @@ class CutOver {
   // Looks at both sides for all that could fail the cut-over, apart from the job's findings.
   Obstacles inspect();
   // With none returned, the target has every change, and the source takes no more. Otherwise the source is as
-  // it was. With `only_if_quiet` it gives up if the source still takes writes.
+  // it was. With `only_if_quiet` it gives up if the source still takes writes, or would have to be fenced.
   Obstacles make(bool only_if_quiet);
   // After that has succeeded: where the fence may not last.
   std::vector<std::string> keep_fence() { return fence_->keep(); }

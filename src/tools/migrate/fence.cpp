@@ -107,6 +107,13 @@ class RedisFence final : public Fence {
           !trouble.empty() && !info(server, "server")["config_file"].empty())
         fmt::print("{} takes writes, but could not save that: {}\n", address.text(), trouble);
     });
+    for (const auto& [address, server] : servers_.all()) {
+      if (server.client) continue;
+      throw std::runtime_error(
+          fmt::format("the servers that are up take writes, but {} is down, and may keep its fence. Run this "
+                      "again when it is back",
+                      address.text()));
+    }
   }
 
  private:

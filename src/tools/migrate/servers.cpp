@@ -29,6 +29,7 @@ void Servers::ask(const Address& address, Server& server) const try {
   for (const ClusterNode& node : nodes_of_cluster(*server.client)) {
     if (node.self) server.serves = node.has_slots;
     if (!node.self && !node.failed) server.named.push_back(node.address);
+    if (node.failed) side_.known().add({node.address});
   }
 } catch (const client::Error& error) {
   // A connection that was idle may have been closed, as Sentinel does when it changes a server's role.
