@@ -142,6 +142,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A failover kept half of a request that changed several slots](bug-failover-splits-a-request.md)
 - [A gateway's confirmations and refusals did not fit the writes](bug-gateway-confirms-lost-write.md)
 - [With TLS, a failover sent a gateway into a storm of handshakes](bug-gateway-dials-in-a-storm.md)
+- [Large replies took a gateway past its memory](bug-gateway-large-replies.md)
 - [Messages through a gateway overtook writes, or vanished](bug-gateway-messages.md)
 - [A gateway popped a job for a client that had gone](bug-gateway-misses-end-of-input.md)
 - [A gateway that was given a password admitted anyone](bug-gateway-opens-cluster.md)
@@ -168,6 +169,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`recover` ignored slot moves, and forgot earlier recoveries](bug-recover-ignores-moves.md)
 - [`recover` took nodes for empty whose data it did not know](bug-recover-misses-survivors.md)
 - [A gateway that refused MULTI ran the transaction's commands one by one](bug-refused-multi-lets-its-commands-run.md)
+- [A repeat under ONCE confirmed a write that one copy held](bug-reply-rests-on-one-copy.md)
 - [A restore served half of its data, or deleted and then could not load](bug-restore-serves-half.md)
 - [Revocations that did not hold](bug-revocations-that-did-not-hold.md)
 - [A ring outlives its deleted folder (open)](bug-ring-outlives-its-folder.md)
@@ -185,6 +187,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Half a transaction ran for lack of its script](bug-transaction-without-its-script.md)
 - [WAITAOF confirmed a write that had been refused](bug-waitaof-covers-refused-write.md)
 - [A write in doubt overwrote its client's later write](bug-write-in-doubt-runs-late.md)
+- [One machine's wrong clock deleted its shard's keys](bug-wrong-clock.md)
 - [A user with no right but XREAD missed entries at a gateway](bug-xread-only-user-misses-entries.md)
 
 ## Prototypes
