@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "base/entry.h"
 #include "base/numbers.h"
+#include "base/protocol.h"
 #include "commands/parts.h"
 #include "keyspace/apply.h"
 #include "keyspace/keyspace.h"
@@ -212,7 +213,13 @@ void import_entries(Call& call) {
 }
 
 void import(Call& call) {
-  if (call.size() == 3) return call.is(2, "open") ? open_restore(call) : import_entries(call);
+  if (families_of(call).size.settings.read_only)
+    return call.fail("ERR This cluster is set to read-only, and imports nothing; see quorate unfence");
+  if (call.size() == 3 && !call.is(2, "open")) return import_entries(call);
+  // A node of an earlier release would serve the withheld slots if it took over.
+  if (families_of(call).cluster.service.router.routing().level < kSecondProtocolLevel)
+    return call.fail("ERR A restore needs protocol level 2; upgrade every node first");
+  if (call.size() == 3) return open_restore(call);
   if (call.is(2, "begin")) return begin_restore(call);
   if (call.is(2, "more") && call.size() == 4) return take_part(call);
   if ((call.is(2, "load") || call.is(2, "end")) && call.size() == 5)

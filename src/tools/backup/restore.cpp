@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "base/protocol.h"
 #include "client/fan_out.h"
 #include "keyspace/effects.h"
 #include "os/clock.h"
@@ -55,9 +56,14 @@ Importer Restore::importer_for(const Target& target) const {
 }
 
 void Restore::check() {
+  const Json status = Session(job_.seed, job_.access).status();
+  if (status.value("protocol_level", 0U) < kSecondProtocolLevel) {
+    throw std::runtime_error(
+        "the cluster is not yet at protocol level 2, so nothing was changed. Upgrade every node, and forget "
+        "those that are gone for good. Until then, use the earlier release's quorate restore");
+  }
   client::fan_out(targets_.size(), [&](std::size_t index) { check(targets_[index]); });
   // A restore that stopped may be what holds the resharding up, and its slots do not move.
-  const Json status = Session(job_.seed, job_.access).status();
   const auto of_a_restore = [](const Json& problem) { return problem.at("kind") == "restore"; };
   if (!status.at("reshard").is_null() && std::ranges::none_of(status.at("problems"), of_a_restore))
     throw std::runtime_error("a resharding is under way, so nothing was changed. Restore once it has ended");
