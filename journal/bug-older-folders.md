@@ -26,7 +26,7 @@ The rules are R1 to R4 in [the design](../docs/design-restarts.md#older-folders)
 
 - A record that is short of copies is compared with all of the shard's nodes, and the latest log leads, whether or not the record names it. That closes J2 and D3 (`DRAFT_R3_MEMBERS`).
 - A voter whose folder is known to be bad no longer counts towards the margin (J1, `DRAFT_S13_OUTVOTED`). The draft's comparison protected only shards with no live copy.
-- When every copy has restarted, a plain majority renews the roll, since each shard then protects itself (J9, D4).
+- When every node has restarted and is back, such a voter counts after all, since each shard then protects itself.
 - A seated run and enough receipts need no margin. A clean stop keeps its receipt while another seat has failed.
 - Proofs of copies that marked their log for a claim are never dropped, and an entry shows the one that the record names (J39).
 - A voter that loses its seat saves its map along with its emptied table. This was a suspicion from reading, and was not shown.
@@ -35,11 +35,13 @@ The rules are R1 to R4 in [the design](../docs/design-restarts.md#older-folders)
 
 - After a clean stop of the whole cluster, each shard waits for all its nodes, as it did after a power cut. After `kill -9` it does not.
 - A shard that was short of a copy then waits for that copy's node too, until it is started or forgotten.
-- With three voters, if two lose power beside live copies and one of those has a damaged vote table or map, the roll waits until every node has been restarted, or for `recover`.
+- If most voters lose power beside live copies, and the margin needs one whose folder is known to be older or damaged, the roll waits until every node has been restarted, or for `recover`.
 - A cold start moves epochs on by about 10^10. Each node keeps a second small file in shared memory, and saves its map when it is admitted or slots move.
 
 ## What cannot be fixed
 
+- A stopped cluster lacks a voter's folder that its margin needs (J9, D4). The first version let a plain majority renew the roll if every copy had restarted. A model tester then rolled a shard back with one older folder,
+  one empty one, and a voter that had missed its replacement. That looks the same as J9 to the running nodes (`BREAK_S13_MARGIN`), so the relief was taken back, with its two stories.
 - One of a shard's machines never returns from a power cut or a clean stop, or its emptied node has a new address (the rest of J9 and J10). That looks the same as two older folders and a third that is late: `BREAK_R3_EVERY`.
 - Most nodes and a whole shard are put back, and the intact copy is on a node that those folders never knew as the shard's. That looks the same as a restart: `LIMIT_R3_STRANGER`. Its writes are set aside, with an alarm.
 
@@ -49,12 +51,12 @@ The rules are R1 to R4 in [the design](../docs/design-restarts.md#older-folders)
 
 Three stories of broken rules (`S13_margin`, `S13_by_seat`, `S13_doubtful`) needed witnesses and a power cut to reach their rule, since R1 and R2 now stop them sooner. The simulator's excuses for `RECOVER` follow the new rules.
 
-Seed 1470 showed that a node outside the record must not lead with a full copy that its disk does not hold yet. Seed 3379 showed that a plain majority must include every seat that is back,
+Seed 1470 showed that a node outside the record must not lead with a full copy that its disk does not hold yet. Seed 3379 showed that a quorum with a bad folder must include every seat that is back,
 or one older folder could make the voters forget a record. `test_older_folders.py` fails on 1ca9f06, but for its checks that a stopped cluster comes back.
 
 A model tester then rolled every shard back with two older voters and a rack that had been cut off: its copies were live, knew nothing of their eviction, and counted as witnesses.
 A cold renewal now hears every in-sync node of a shard that has a live copy. So if most voters lose power beside live copies and one such node never returns, the roll waits for a node at its address, or for `recover`.
 Two cases stay open: a stale copy that is still cut off during the renewal of a larger roll, and an eviction in the last seconds before the power failed, which no map had saved.
-The same tester found that a primary which lives through a cold renewal keeps its tenure, so that until its next failover its shard needs all its nodes even after `kill -9`. That is open too.
+The same tester found that a primary which lives through a cold renewal kept its tenure, so that its shard needed all its nodes even after `kill -9`. It now marks its record. No model has that mark.
 
 The first version waited for a dropped copy's node after every loss of power. An existing story showed that to be needless when the voters remember and a log has the tenure that dropped it.

@@ -106,6 +106,8 @@ def test_a_copy_that_outlived_every_older_folder_is_set_aside(make_cluster):
     set_all(cluster, ["key"], "new")
     time.sleep(1)  # An idle copy logs its commit mark after a tenth of that, and shows no sign of it.
     cluster.kill()
+    for node in older:  # Receipts would give the folders away, and they would wait for the spare.
+        node.drop_shared_memory()
     put_back(copies)
 
     cluster.start(older)

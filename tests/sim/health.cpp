@@ -113,7 +113,13 @@ bool disks_can_renew(const World& world, const cluster::Map& map, bool any_seate
     whole_shard |= present == record.in_sync.size() && !record.slots.empty() &&
                    record.in_sync.size() >= cluster::min_copies_for(world.plan.replicas);
   }
-  if (heard == copies && !any_live) return answering >= majority;
+  const bool every_node = std::ranges::all_of(map.nodes(), [&](const cluster::NodeEntry& entry) {
+    const Machine& machine = world.machine(world.number_of(entry.id));
+    return machine.folder.id == entry.id || (machine.address == entry.address && machine.starts == 1);
+  });
+  if (heard == copies && !any_live)
+    return with_margin ||
+           (every_node && answering >= std::min(seats.size(), majority + world.due_margin(seats)));
   return with_margin && 2 * heard > copies && (any_live || whole_shard);
 }
 
@@ -149,7 +155,7 @@ bool a_shard_is_past_proof(const World& world) {
         std::ranges::all_of(record.in_sync, [&](const auto& member) { return is_heard_of(world, member); });
     const auto stands_alone = [&](const cluster::Member& member) {
       const Process* process = world.process(world.number_of(member.node));
-      return world.holder(member) || (process && process->agent().map().roll().vouches_for(record.tenure));
+      return world.holder(member) || (process && process->agent().map().roll().vouches_for(record));
     };
     return !world.records.can_come_back(record, world.always_synced() && all_heard) ||
            !(all_heard || std::ranges::any_of(record.in_sync, stands_alone));

@@ -80,6 +80,15 @@ void follow_ack_after(const Map& map, Change& change) {
               : "ack-after is changing to disk, as one of its nodes asks");
 }
 
+// A running primary with all its copies has missed no record, so their logs may prove themselves again (R3).
+void outlive_cold_renewal(const Map& map, Change& change, const Record& base, Epoch epoch) {
+  if (map.roll().vouches_for(base) || map.roll().level < kSecondProtocolLevel ||
+      change.record.in_sync != base.in_sync || base.in_sync.size() < map.min_copies())
+    return;
+  change.record.outlived = epoch;
+  note(change, EventKind::kSettle, base.primary().node, "its primary has outlived the renewal from disks");
+}
+
 void note_move(Change& change, const Move& move, std::string_view step) {
   note(change, EventKind::kMove, change.record.primary().node,
        fmt::format("slots {} {} shard {}", move.slots.text(), step, move.peer.value));
@@ -201,6 +210,7 @@ std::optional<Change> change_as_primary(const Map& map, const Record& base,
   }
   tidy_sidelined(map, change.record);
   follow_ack_after(map, change);
+  outlive_cold_renewal(map, change, base, epoch);
   step_as_source(map, change, wanted_changes, epoch);
   if (wanted_changes.may_stage || base.incoming) step_as_target(map, change, epoch);
   if (change.record.in_sync != base.in_sync) change.record.alone = {};

@@ -87,6 +87,7 @@ struct Record {
   std::vector<replication::Revival> revivals;  // The latest recoveries, for nodes that were away.
   std::vector<Sidelined> sidelined;
   AckAfter ack_after = AckAfter::kDisk;
+  Epoch outlived;  // In this epoch, the primary said that it had lived through a cold renewal (R3).
 
   ShardId shard() const { return shard_of(epoch); }
   bool retired() const { return in_sync.empty(); }  // Emptied by resharding. Its number is not used again.
@@ -103,7 +104,7 @@ struct Record {
   }
 
   QUORATE_FIELDS(epoch, tenure, in_sync, slots, alone, outgoing, incoming, added, revivals, sidelined,
-                 ack_after)
+                 ack_after, outlived)
   static constexpr std::size_t kFormat1Fields = 8;
   bool valid() const {
     return ballot_number_of(epoch) > 0 && tenure.value <= epoch.value && revivals.size() <= kMaxRevivals &&

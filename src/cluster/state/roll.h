@@ -63,9 +63,10 @@ struct Roll {
   bool seats_run(const NodeId& node, RunId run) const;
   Epoch floor(ShardId shard) const;
   const Record* pending_for(ShardId shard) const;
-  // Since that tenure began, the voters cannot have forgotten a record.
-  bool vouches_for(Tenure tenure) const {
-    return cold_starts_before(ballot_number_of(Epoch(tenure.value))) >= cold_starts_before(ballot_number);
+  // The voters cannot have forgotten a record since this one's primary was last known to be running.
+  bool vouches_for(const Record& record) const {
+    const Epoch running = std::max(Epoch(record.tenure.value), record.outlived);
+    return cold_starts_before(ballot_number_of(running)) >= cold_starts_before(ballot_number);
   }
   Roll after(const Renewal& renewal) const;
 

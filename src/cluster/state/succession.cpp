@@ -64,7 +64,7 @@ bool accounted_for(const Map& map, const Member& member) {
 
 // The voters have forgotten nothing, and some log was written after the last copy was dropped.
 bool has_outlasted_the_dropped(const Map& map, const Record& record) {
-  return map.roll().vouches_for(record.tenure) && record.epoch.value == record.tenure.value &&
+  return map.roll().vouches_for(record) && record.epoch.value == record.tenure.value &&
          std::ranges::any_of(record.in_sync, [&](const Member& member) {
            const NodeEntry* entry = map.node(member.node);
            const IdleData* log = entry ? log_of(*entry, record) : nullptr;
@@ -129,7 +129,7 @@ std::string_view proof_from_logs(const Map& map, const Record& record, const Nod
   if (!log) return {};
   // A proof is about one copy. Only voters that have forgotten nothing can say that it is still in sync (R3).
   const LogProof* log_proof = named_proof(entry, record);
-  if (log_proof && (map.roll().vouches_for(record.tenure) || QUORATE_BROKEN("R3_alone"))) {
+  if (log_proof && (map.roll().vouches_for(record) || QUORATE_BROKEN("R3_alone"))) {
     if (log_proof->complete || QUORATE_BROKEN("S14_complete")) return "its log is complete";
     if (reaches_mark(record, *log_proof)) return "its log reaches the mark from when it was left alone";
     if (log_proof->synced && QUORATE_BROKEN("S14_later_of_two")) return "its log was synced";

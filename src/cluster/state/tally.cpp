@@ -26,6 +26,10 @@ bool Tally::majority() const {
 
 bool Tally::remembers() const { return std::cmp_greater(2 * std::ranges::count(sure_, true), sure_.size()); }
 
+bool Tally::enough_folders() const {
+  return total() >= cold_quorum(voices_.size(), QUORATE_BROKEN("S13_margin") ? 0 : margin_);
+}
+
 // The margin is for folders that are old unawares, so those that are known to be bad do not count.
 bool Tally::has_cold_quorum() const {
   return at_least(QUORATE_BROKEN("S13_doubtful") ? Voice::kDoubtful : Voice::kRestarted) >=

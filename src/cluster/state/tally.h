@@ -32,10 +32,10 @@ class Tally {
   bool has(std::size_t seat) const { return voices_[seat] != Voice::kNone; }
   std::size_t total() const { return at_least(Voice::kDoubtful); }
   std::size_t seated() const { return at_least(Voice::kSeated); }
-  bool majority() const;   // Of seated runs.
-  bool remembers() const;  // A majority are seated runs, or have receipts for their tables (R1).
-  bool most_answer() const { return total() > voices_.size() / 2; }  // Whatever their folders are worth.
-  bool has_cold_quorum() const;                                      // S13.
+  bool majority() const;         // Of seated runs.
+  bool remembers() const;        // A majority are seated runs, or have receipts for their tables (R1).
+  bool enough_folders() const;   // A majority and the margin answer, whatever their folders are worth.
+  bool has_cold_quorum() const;  // S13.
   std::vector<NodeId> voters(const Roll& roll) const;
 
  private:

@@ -14,6 +14,7 @@ struct Attendance {
   // A live copy has a mate that has not. It may have been dropped unawares, and would lead with no
   // comparison.
   bool unwitnessed = false;
+  bool every_node = false;  // Spares too, since one may have replaced a copy in a forgotten record.
 };
 
 Attendance attendance_of(const Map& map, const std::set<NodeId>& present) {
@@ -23,6 +24,9 @@ Attendance attendance_of(const Map& map, const std::set<NodeId>& present) {
     if (entry && entry->first_run && map.has_heard(*entry)) births.insert(entry->address.text());
   }
   Attendance attendance;
+  attendance.every_node = std::ranges::all_of(map.nodes(), [&](const NodeEntry& entry) {
+    return present.contains(entry.id) || births.contains(entry.address.text());
+  });
   for (const Record& record : map.active_records()) {
     std::size_t heard = 0;
     bool live = false;
@@ -46,7 +50,7 @@ Attendance attendance_of(const Map& map, const std::set<NodeId>& present) {
   return attendance;
 }
 
-// The first majority to answer may lack a record that a slower seat has.
+// The first to answer may lack a record that a slower seat has.
 bool all_in_reach_answer(const Map& map, const Tally& voters, const std::set<NodeId>& present) {
   const std::vector<Seat>& seats = map.roll().seats;
   for (std::size_t seat = 0; seat < seats.size(); ++seat) {
@@ -61,11 +65,12 @@ bool may_renew(const Map& map, const Tally& voters, const std::set<NodeId>& pres
   if (voters.majority()) return true;
   // With no seated run, the margin keeps a few nodes that a recovery left out from starting by themselves.
   if (voters.remembers() && (voters.seated() > 0 || voters.has_cold_quorum())) return true;
-  if (!voters.most_answer()) return false;
+  if (!voters.enough_folders()) return false;
   if (QUORATE_BROKEN("R2_witnesses") && voters.has_cold_quorum()) return true;
-  const auto [copies, heard, any_live, whole_shard, unwitnessed] = attendance_of(map, present);
+  const auto [copies, heard, any_live, whole_shard, unwitnessed, every_node] = attendance_of(map, present);
   // Then each shard compares its logs (R3), so it does no harm if the voters have forgotten a record.
-  if (heard == copies && !any_live && (voters.has_cold_quorum() || all_in_reach_answer(map, voters, present)))
+  if (heard == copies && !any_live &&
+      (voters.has_cold_quorum() || (every_node && all_in_reach_answer(map, voters, present))))
     return true;
   return voters.has_cold_quorum() && 2 * heard > copies && (any_live || whole_shard) && !unwitnessed;
 }

@@ -97,7 +97,7 @@ void a_spare_outlives_the_older_folders_of_its_shard(bool sent_away) {
   story.run_for(1s);
 
   story.stage.overlook_violations();
-  stop_and_put_back(story, older, false);
+  stop_and_put_back(story, older, true);  // Receipts would give them away, and they would wait for the spare.
   start_nodes(story, older);
   story.run_for(5s);
   for (int life = 0; life < 2; ++life) {  // So that their records are the later ones.
@@ -259,14 +259,32 @@ STORY(OlderFolders, AnOlderVoterAndADamagedOneDoNotBringBackADeposedPrimary) {
   }
 }
 
-// Each shard then compares its logs, so the seat that can no longer answer is not needed.
-STORY(OlderFolders, AStoppedClusterDoesWithoutOneEmptiedMachine) {
-  for (const unsigned shards : {1, 3, 5}) {
-    Story story({.shards = shards, .racks = 3});
-    stop_cleanly(story);
-    for (const NodeNumber node : story.rack(0)) story.damage(node, Damage::kEmpty);
-    story.heal();
-  }
+// The third voter missed its replacement by a spare, which has the only current folder.
+STORY(OlderFolders, AnOlderVoterAndAnEmptiedOneRenewNothing) {
+  Story story({.shards = 1, .spares = 1});
+  const Nodes copies = story.copies(0);
+  story.back_up(copies[0]);
+  story.cut_power(copies[2]);
+  story.run_for(20s);
+  stop_and_put_back(story, {copies[0]}, true);
+  story.damage(copies[1], Damage::kEmpty);
+  const unsigned renewals = story.events("renewal");
+  start_nodes(story, copies);
+  story.run_for(10s);
+  EXPECT_EQ(story.events("renewal"), renewals);
+}
+
+STORY(OlderFolders, AShardThatLivedThroughAColdRenewalTrustsItsRingsAgain) {
+  Story story({});
+  for (const unsigned shard : {1, 2}) story.cut_power(story.primary(shard));
+  story.run_for(2s);
+  story.heal();
+  story.run_for(2s);
+  const NodeNumber lost = story.candidate(0);
+  ASSERT_FALSE(story.process(lost)->agent().stats().seated);
+  stop_and_put_back(story, {}, false);
+  start_nodes(story, story.all_but({lost}));
+  EXPECT_LT(story.outage(), 15);
 }
 
 STORY(OlderFolders, ALogOfTheNextTenureDoesWithoutTheDeadPrimary) {
@@ -296,17 +314,6 @@ STORY(OlderFolders, ARenewalHearsEverySeatThatIsBack) {
   story.run_for(5s);
   EXPECT_EQ(story.events("renewal"), 0);
   story.filter = {};
-  story.heal();
-}
-
-STORY(OlderFolders, ABlackoutFollowsTheEmptyingOfAVoter) {
-  Story story({});
-  const NodeNumber emptied = story.primary(0);
-  story.kill(emptied);
-  story.damage(emptied, Damage::kEmpty);
-  story.start(emptied);
-  story.run_for(1ms);
-  stop_and_put_back(story, {}, true);
   story.heal();
 }
 

@@ -44,7 +44,7 @@ TEST(Tally, ASeatCountsOnce) {
   Tally tally(Roll{.seats = std::vector<Seat>(3), .margin = 1});
   for (const Voice voice : {Voice::kSeated, Voice::kSeated, Voice::kRestarted}) tally.count(0, voice);
   EXPECT_EQ(tally.total(), 1);
-  EXPECT_FALSE(tally.most_answer());
+  EXPECT_FALSE(tally.enough_folders());
 }
 
 TEST(Roll, IsHeldOnlyWithTheRecordsBehindItsFloors) {
