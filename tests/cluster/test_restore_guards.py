@@ -1,6 +1,7 @@
 """What a restore must leave alone."""
 
-from harness import quorate, wait_until
+import pytest
+from harness import Error, key_slot, quorate, wait_until
 
 
 def test_a_restore_waits_until_every_node_is_upgraded(make_cluster, folder):
@@ -36,3 +37,16 @@ def test_a_restore_leaves_a_read_only_cluster_alone(make_cluster, folder):
     done = quorate("restore", cluster.address, folder / "backup", "--replace", "--yes", check=False)
     assert done.returncode == 1 and "read-only" in done.stderr and "incomplete" not in done.stderr
     assert cluster.call("GET", "hold") == "later"
+
+
+@pytest.mark.parametrize("command", ["GET", "INCR"])
+def test_a_gateway_serves_the_slots_beside_those_of_a_restore(make_cluster, command):
+    cluster = make_cluster(shards=1, replicas=0)
+    node, gateway = cluster.primary(), cluster.add_gateway(hold_time=1)
+    token = node.call("QUORATE", "IMPORT", "OPEN")[0]
+    assert node.call("QUORATE", "IMPORT", "BEGIN", token, key_slot("withheld")) == "OK"
+    with gateway.connect() as one, gateway.connect() as other:
+        assert other.call("SET", "beside", 1) == "OK"
+        for _ in range(2):  # The second meets a shard that has refused for the whole hold time.
+            assert "restore has not ended" in one.call(command, "withheld")
+        assert not isinstance(other.call(command, "beside"), Error)

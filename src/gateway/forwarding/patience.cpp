@@ -30,6 +30,9 @@ constexpr Duration kLongestQueue = 1s;
 
 bool is_served(const DataLink& link, Instant now) { return now < link.served_at + kSilenceOfSickShard; }
 
+// A restore withholds some slots, and its refusal says nothing about the shard's others.
+bool is_of_a_restore(std::string_view error) { return error.starts_with("TRYAGAIN A restore has not ended"); }
+
 }  // namespace
 
 Instant Forwarder::turn(Instant now) {
@@ -185,7 +188,7 @@ bool Forwarder::past_hope(Request& request, ShardIndex shard) {
     return retired || (progress.troubled_since != kNever && now_ >= end_of_doubt(request));
   }
   const Outage& outage = state_of(shard).outages[request.surely_writes() ? 1 : 0];
-  if (outage.since != kNever && now_ < outage.seen_at + kProbeEvery &&
+  if (outage.since != kNever && now_ < outage.seen_at + kProbeEvery && !is_of_a_restore(outage.error) &&
       outage.seen_at >= end_of_patience(shard, outage.since)) {
     request.trouble = outage.error;
     request.progress.shard = shard;
@@ -234,6 +237,7 @@ bool Forwarder::worth_waiting(const Request& request, bool shard_failed) {
     // Once one request has waited in vain, the next ones do not wait at all.
     const std::size_t kind = request.kind == Request::Kind::kWrite && !progress.stored_read ? 1 : 0;
     Outage& outage = state_of(progress.shard).outages[kind];
+    if (is_of_a_restore(outage.error) != is_of_a_restore(request.trouble)) outage.since = kNever;
     // One that has outlasted a request is remembered while that client waits as long for something else.
     const bool proven =
         outage.since != kNever && outage.seen_at >= end_of_patience(progress.shard, outage.since);
