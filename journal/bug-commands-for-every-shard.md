@@ -19,6 +19,9 @@ The refused draft checked that the sets were equal, which made a read start agai
 
 A tester then found that an abandoned move left its library at a new shard, where later changes missed it (break2-retried-move-keeps-an-old-function). A shard with no slots now drops its library as a move begins.
 
+Another found that a replica answered `READONLY` to a `SCRIPT FLUSH` that its slow primary then ran (break6-refused-script-flush-ran). With no answer in `hold-time` it now says `INDOUBT`.
+If the link breaks, it still sends the command again, and may refuse it in the end although the first try ran.
+
 **Cost.** One more small command for each part. A script that scanned one shard through a gateway now gets an error.
 
 **Tests.** `tests/cluster/test_gateway_whole_answers.py`. The gateway's simulator lists keys while slots move, and catches the rule when it is broken (`N9_expect`).

@@ -8,4 +8,7 @@ Bugs: gate1-tls-failover-strands-blocked-workers and gate1-tls-subscribers-never
 
 **Fix.** At most 16 private links are being opened to a node at a time. While they keep coming, the wait for one counts towards no limit.
 
+A model tester found that subscribers then moved to a new primary at only 16 every 20 ms, and missed acknowledged messages (break6-crowd-of-subscribers-misses-messages). Now the next dials as soon as a greeting ends,
+and the gateway's messages for that shard wait for the crowd, for 2 s at most (`test_messages_wait_for_a_crowd_of_subscribers_to_move`). Publishers at other gateways do not wait for it.
+
 **Test.** `test_a_crowd_opens_its_links_a_few_at_a_time`.

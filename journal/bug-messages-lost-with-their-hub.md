@@ -11,6 +11,10 @@ a former hub for 3 s more. Subscribers who may have missed a message are closed.
 a gateway leaves a failed node at once. That left the message which a paused primary still held with its reply. So one that was held for over 100 ms now waits 200 ms more for news of a new primary, and is dropped if that comes.
 A gateway also keeps publishing through the same shard during its election, since two nodes that both wait for a new hub send in any order. A node refuses a `PUBLISH` that was pipelined behind a refused write.
 
+A model tester found that this wait also followed a slow script. Replies overtook all of the node's messages, and a planned hand-over dropped them (break6-slow-message-holds-up-the-rest). Now it follows only a stuck data thread, or a
+pause of the bus thread for half of `node-timeout`. After such a pause that replaced nobody, a publisher's messages through two nodes can still change order for 200 ms. A primary that was cut off but kept running drops a held message only if it has already heard of its successor.
+A write that gets `OOM` now stops the `PUBLISH` behind it too (break6-message-follows-oom).
+
 **Cost.** It needs protocol level 2. Each lane keeps up to 8 MB of unconfirmed messages. A pipeline that meets a redirect must send its `PUBLISH` again too.
 
 **Tests.** `tests/cluster/test_hubs.py`.

@@ -12,6 +12,8 @@ Failing `SCRIPT LOAD` while a shard is down was rejected, since redis-py could t
 
 A tester found that one refused `EVAL` then made every `EVALSHA` of a user without that right fail (break2-evalsha-needs-eval-for-good). `NOPERM` and `EXECABORT` now end the rewriting. A user who loses the right later can still get one such error for each script.
 
+That was too wide: any aborted transaction or forbidden key gave all of the user's clients `NOSCRIPT` (break6-one-refusal-ends-evalsha). Only a `NOPERM` that names `EVAL` or `EVAL_RO` counts now, also one given as a transaction is queued.
+
 **Cost.** Transactions carry their scripts' bodies. A transaction with an unknown hash gets `EXECABORT`, where Redis runs the rest.
 
 **Tests.** `tests/cluster/test_gateway_scripts.py`.

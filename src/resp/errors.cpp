@@ -29,6 +29,11 @@ bool did_not_happen(std::string_view error) {
 
 bool access_denied(std::string_view error) { return code_among(error, {"NOAUTH", "WRONGPASS", "NOPERM"}); }
 
+bool eval_denied(std::string_view error) {
+  const auto names = [&](std::string_view words) { return error.find(words) != std::string_view::npos; };
+  return error_code(error) == "NOPERM" && (names("'eval' command") || names("'eval_ro' command"));
+}
+
 std::optional<Redirect> parse_redirect(std::string_view error) {
   if (error_code(error) != "MOVED") return std::nullopt;
   error = error.substr(0, error.find('\r'));

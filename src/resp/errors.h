@@ -18,6 +18,8 @@ bool did_not_happen(std::string_view error);
 bool worth_retrying(std::string_view error);
 // The client lacks a login or a right, so repeating the request is of no use.
 bool access_denied(std::string_view error);
+// The right that it lacks is that to EVAL or EVAL_RO.
+bool eval_denied(std::string_view error);
 
 struct Redirect {
   Slot slot;

@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 from application import COMMANDS, Writer
 from harness import wait_until
+from redis import Redis
 from redis.cluster import RedisCluster
 from redis.exceptions import RedisClusterException, RedisError
 
@@ -111,3 +112,20 @@ def test_every_client_starts_and_writes_while_a_shard_is_down(make_cluster):
             for client in COMMANDS
         ]
         wait_until(lambda: all(writer.wrote_since(0) for writer in writers), writers)
+
+
+def test_a_stand_in_that_became_a_replica_does_not_forward_scans(make_cluster):
+    cluster, keys, _ = lose_a_shard(make_cluster, 2)
+    ports = {node.port for node in cluster.nodes}
+    listed = [entry[2] for entry in cluster.awake()[0].call("CLUSTER", "SLOTS")]
+    host, port, name = next(entry[:3] for entry in listed if entry[1] not in ports)
+    shard = next(shard for shard in (0, 2, 3, 4) if cluster.primary(shard).id == name)
+    old = cluster.primary(shard)
+    assert cluster.replicas(shard)[0].call("CLUSTER", "FAILOVER") == "OK"
+    wait_until(lambda: old.call("ROLE")[0] == "slave", "the hand-over")
+    with Redis(host, port, single_connection_client=True, retry=None) as client:
+        assert client.readonly()
+        assert client.get(keys[shard]) == b"1"
+        for command in client.scan, client.keys, client.dbsize:
+            with pytest.raises(FAILURE):
+                command()

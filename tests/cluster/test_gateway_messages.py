@@ -1,5 +1,6 @@
 """Messages through a gateway follow their publisher's earlier commands, and are not lost in silence."""
 
+import contextlib
 import itertools
 from concurrent.futures import ThreadPoolExecutor
 
@@ -105,3 +106,16 @@ def test_a_message_far_behind_a_refused_write_is_refused_too(make_cluster):
             client.send(("SET", lost, 1), *[("SET", kept, "x" * 100)] * 300, ("PUBLISH", kept, "done"))
             gateway.resume()
             assert [client.read() for _ in range(302)][-1].code == "TRYAGAIN"
+
+
+@pytest.mark.slow
+def test_messages_wait_for_a_crowd_of_subscribers_to_move(make_cluster):
+    cluster = make_cluster(shards=1)
+    gateway, heir = cluster.add_gateway(), cluster.replicas()[0]
+    with contextlib.ExitStack() as stack:
+        client, *crowd = (stack.enter_context(gateway.connect()) for _ in range(301))
+        assert all(subscriber.call("SSUBSCRIBE", "news") for subscriber in crowd)
+        assert heir.call("CLUSTER", "FAILOVER") == "OK"
+        wait_until(lambda: heir.call("PUBSUB", "SHARDNUMSUB", "news")[1], "the first to move")
+        # The last few that have dialled get only a fixed time, which a busy machine may exceed.
+        assert client.call("SPUBLISH", "news", "moved") >= len(crowd) - 32

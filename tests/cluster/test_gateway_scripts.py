@@ -71,3 +71,29 @@ def test_a_refused_eval_does_not_spoil_evalsha(make_cluster, folder):
         assert client.call("EVALSHA", SHA, 1, key) == 1
         assert client.pipeline([("MULTI",), ("EVAL", ADD, 1, key), ("EXEC",)])[-1].code == "EXECABORT"
         assert charge(client, key) == [2, 1]
+
+
+def test_only_a_refusal_of_eval_itself_stops_a_script_from_spreading(make_cluster, folder):
+    (folder / "acl").write_text("user trips on >t ~* +@all -incrby\nuser few on >t ~*:ok +@all\n")
+    cluster = make_cluster(replicas=0, acl_file=folder / "acl", env={"QUORATE_PASSWORD": "secret"})
+    first, second, third = (f"{{{cluster.key(shard)}}}:ok" for shard in range(3))
+    with cluster.add_gateway().connect() as client:
+        assert client.call("AUTH", "trips", "t") == "OK" and client.call("EVAL", ADD, 1, first) == 1
+        for spoiler in ("EVALSHA", "0" * 40, 1, first), ("INCRBY", first, 1):
+            replies = client.pipeline([("MULTI",), ("EVALSHA", SHA, 1, first), spoiler, ("EXEC",)])
+            assert replies[-1].code == "EXECABORT"
+        assert client.call("EVALSHA", SHA, 1, second) == 1
+        assert client.call("AUTH", "few", "t") == "OK" and client.call("EVAL", ADD, 1, first) == 2
+        assert client.call("EVALSHA", SHA, 1, "forbidden").code == "NOPERM"
+        assert client.call("EVALSHA", SHA, 1, third) == 1
+
+
+def test_a_flush_that_the_primary_has_not_answered_is_in_doubt(make_cluster):
+    cluster = make_cluster(shards=1, node_timeout="60s")
+    primary, replica, _ = cluster.copies()
+    assert replica.call("SCRIPT", "LOAD", ADD) == SHA
+    primary.pause()
+    with replica.connect() as client:
+        flush, after = client.pipeline([("SCRIPT", "FLUSH"), ("PING",)])
+        assert (flush.code, after) == ("INDOUBT", "PONG")
+    primary.resume()

@@ -1,6 +1,7 @@
 """A message to a channel with no hash tag reaches its subscribers while hubs change, or they are closed."""
 
 import itertools
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -145,3 +146,29 @@ def test_a_primary_that_wakes_deposed_sends_no_message_that_it_held(make_cluster
         cluster.wait_healthy()
         old.call("PUBLISH", channel, 3)
         assert heard in ([], ["1"]) and texts(subscriber, 1) == ["3"]
+
+
+def test_a_slow_message_does_not_keep_later_ones_until_a_hand_over(cluster):
+    old, heir, key = cluster.primary(1), cluster.replicas(1)[0], cluster.key(1)
+    channel = next(name for n in range(99) if key_slot(name := f"news{n}") % 8 == 0)
+    script = "for _ = 1, ARGV[1] do end redis.call('SET', KEYS[1], 1) return redis.call('PUBLISH', 0, 1)"
+    with cluster.primary(2).connect() as subscriber, old.connect() as client:
+        assert subscriber.call("SUBSCRIBE", channel)
+        assert client.call("PUBLISH", channel, 0) == 0 and texts(subscriber, 1) == ["0"]
+        for power in itertools.count(18):
+            began = time.monotonic()
+            assert client.call("EVAL", script, 1, key, 2**power) == 0
+            if time.monotonic() - began > 0.15:
+                break
+        assert client.call("PUBLISH", channel, 1) == 0 and heir.call("CLUSTER", "FAILOVER") == "OK"
+        wait_until(lambda: old.call("ROLE")[0] == "slave", "the hand-over")
+        assert client.call("PUBLISH", channel, 2) == 0 and texts(subscriber, 1) == ["1"]
+
+
+def test_a_message_does_not_tell_of_a_write_that_found_no_memory(make_cluster):
+    node = make_cluster(shards=1, replicas=0, maxmemory="10mb").primary()
+    with node.connect() as client:
+        assert any(client.call("SET", n, "x" * 500_000) != "OK" for n in range(100))
+        write, message = client.pipeline([("SET", "key", 1), ("PUBLISH", "news", "written")])
+        assert (write.code, message.code) == ("OOM", "TRYAGAIN")
+        assert client.call("PUBLISH", "news", "full") == 0

@@ -15,6 +15,8 @@ constexpr std::size_t kMaxBytesInFlight =
     16 << 20;  // Of requests, and of the replies that they are likely to get.
 constexpr Duration kTimeToLogIn = 60s;
 constexpr Duration kCheckSubscribersEvery = 20ms;
+// For the last of a crowd, once it has dialled.
+constexpr Duration kTimeToSubscribe = 50ms;
 
 }  // namespace
 
@@ -206,14 +208,35 @@ Instant Clients::tend_subscribers(Instant now) {
   const bool map_changed = std::exchange(followed_version_, parts_.map.version()) != parts_.map.version();
   if (map_changed || now >= next_subscriber_check_) {
     next_subscriber_check_ = now + kCheckSubscribersEvery;
+    for (auto& [node, ids] : awaiting_room_) ids.clear();
     std::erase_if(subscribers_, [&](std::uint64_t id) {
-      const auto found = clients_.find(id);
-      Subscriber* const subscriber = found == clients_.end() ? nullptr : found->second->subscriber.get();
-      if (subscriber != nullptr && (map_changed || now >= subscriber->due())) subscriber->place_all(now);
-      return subscriber == nullptr;
+      Subscriber* const subscriber = subscriber_of(id);
+      if (subscriber == nullptr) return true;
+      if (map_changed || now >= subscriber->due()) subscriber->place_all(now);
+      for (const Address& node : subscriber->awaits_room_at()) awaiting_room_[node].push_back(id);
+      return false;
     });
   }
+  let_subscribers_dial(now);
   return subscribers_.empty() ? kNever : next_subscriber_check_;
+}
+
+// The next one dials as soon as a greeting has ended.
+void Clients::let_subscribers_dial(Instant now) {
+  auto& moving = parts_.dialler.subscribers_move_until;
+  std::erase_if(moving, [&](const auto& each) { return now >= each.second; });
+  for (auto& [node, ids] : awaiting_room_) {
+    for (; !ids.empty() && !parts_.dialler.is_crowded(node); ids.pop_back()) {
+      if (Subscriber* const subscriber = subscriber_of(ids.back())) subscriber->place_all(now);
+    }
+    moving[node] = ids.empty() ? now + kTimeToSubscribe : kNever;
+  }
+  std::erase_if(awaiting_room_, [](const auto& each) { return each.second.empty(); });
+}
+
+Subscriber* Clients::subscriber_of(std::uint64_t id) const {
+  const auto found = clients_.find(id);
+  return found == clients_.end() ? nullptr : found->second->subscriber.get();
 }
 
 }  // namespace quorate::gateway

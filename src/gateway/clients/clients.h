@@ -48,11 +48,14 @@ class Clients {
   void shed_largest();
   void close_strangers(Instant now);
   Instant tend_subscribers(Instant now);
+  void let_subscribers_dial(Instant now);
+  Subscriber* subscriber_of(std::uint64_t id) const;
 
   Parts parts_;
   const Options& options_;
   std::vector<Rule> rules_;  // By command id.
   ById clients_;
+  std::map<Address, std::vector<std::uint64_t>> awaiting_room_;  // Subscribers, by the node.
   std::uint64_t last_id_ = 0;
   std::size_t open_ = 0;
   std::size_t memory_ = 0;

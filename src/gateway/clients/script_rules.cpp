@@ -81,7 +81,7 @@ void run_script(Call& call) {
         if (failed) use->ran_on.erase(shard);
         if (ran) use->ran_on.insert(shard);
         if (ran) use->missed.erase(shard);
-        if (parts.front().starts_with("-NOPERM")) use->stop_rewriting();
+        if (resp::eval_denied(parts.front())) use->stop_rewriting();
       });
 }
 

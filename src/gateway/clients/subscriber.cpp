@@ -178,6 +178,7 @@ void Subscriber::place(const Key& key, Entry& entry, Instant now) {
     }
     if (!feeds_.contains(node) && dialler_.is_crowded(node)) {
       complete &= !needed;
+      if (needed) awaits_room_at_.insert(node);
       due_ = now;
       continue;
     }
@@ -252,6 +253,7 @@ void Subscriber::place_all(Instant now) {
   if (now >= deadline_)
     return user_.on_subscribed("TRYAGAIN The gateway reaches no node for the subscription");
   due_ = deadline_;
+  awaits_room_at_.clear();
   for (auto next = feeds_.begin(); next != feeds_.end();) {
     Feed& feed = *(next++)->second;
     feed.wanted = false;

@@ -54,6 +54,8 @@ class Subscriber {
   // Call it when the map has changed, and at due().
   void place_all(Instant now);
   Instant due() const { return due_; }
+  // Nodes that it needs, and has not dialled because they are crowded.
+  const std::set<Address>& awaits_room_at() const { return awaits_room_at_; }
 
  private:
   static constexpr std::size_t kOverhead = 128;  // Of each thing that it keeps.
@@ -121,6 +123,7 @@ class Subscriber {
   std::map<Key, Entry> entries_;
   std::map<Address, std::unique_ptr<Feed>> feeds_;
   std::set<Address> broken_at_;  // Nodes whose last feed broke, and which have not been dialled since.
+  std::set<Address> awaits_room_at_;
   std::array<std::size_t, 3> counts_{};
   Heard heard_;
   std::shared_ptr<const Heard> copy_of_heard_;  // Null if it would be out of date.

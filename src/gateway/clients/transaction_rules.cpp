@@ -54,17 +54,18 @@ void watch(Call& call) {
   });
 }
 
-// EXECABORT does not say which command was refused, and it may have been an EVAL.
 void send_with_bodies(Call& call, Request& request) {
-  call.send_all(std::array{&request}, [&cache = call.parts.scripts, login = call.client.login,
-                                       hashes = std::move(call.client.transaction->evaluated)](
-                                          std::span<const std::string> parts, resp::Writer& reply) {
-    reply.raw(parts.front());
-    if (!parts.front().starts_with("-EXECABORT")) return;
-    for (const std::string& sha : hashes) {
-      if (ScriptCache::Use* const use = cache.find(login->user, sha)) use->stop_rewriting();
-    }
-  });
+  call.send_all(std::array{&request},
+                [&cache = call.parts.scripts, &client = call.client, login = call.client.login,
+                 hashes = std::move(call.client.transaction->evaluated)](std::span<const std::string> parts,
+                                                                         resp::Writer& reply) {
+                  reply.raw(parts.front());
+                  if (!parts.front().starts_with("-EXECABORT") || !std::exchange(client.eval_denied, false))
+                    return;
+                  for (const std::string& sha : hashes) {
+                    if (ScriptCache::Use* const use = cache.find(login->user, sha)) use->stop_rewriting();
+                  }
+                });
 }
 
 void exec(Call& call) {

@@ -72,6 +72,8 @@ struct Dialler {
   std::map<std::uint64_t, Link*> open_links;
   std::map<Address, Instant> busy_until;
   std::map<Address, std::size_t> greeting;  // Links that are not ready yet.
+  // Until when subscribers are expected to be on their way to a crowded node.
+  std::map<Address, Instant> subscribers_move_until;
   std::uint64_t last_link = 0;
   std::size_t subscriber_links = 0;
   // Nodes that have ended a link of a login with several passwords, since the last turn.

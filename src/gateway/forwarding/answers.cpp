@@ -39,6 +39,7 @@ void Forwarder::on_reply(DataLink& link, std::string_view reply) {
   if (!fits && !reply.starts_with('-')) return link.fail_garbled();
   const bool queued = dropped && link.preamble_replies >= request.hints();
   link.queue_error = queued && !fits ? error_text(reply) : "";
+  if (queued && !fits && resp::eval_denied(reply)) request.origin->eval_denied = true;
   if (dropped) {
     ++link.preamble_replies;
     if (is_place && fits) request.place = parse_decimal<std::int64_t>(error_text(reply)).value_or(0);

@@ -18,6 +18,8 @@ constexpr std::size_t kLargestShared = 1 << 20;
 constexpr std::size_t kLargestStoredRead = 16 << 10;
 constexpr Duration kLookForRoomEvery = 2ms;
 constexpr Duration kLinksKeepComing = 1s;
+constexpr Duration kLookAtCrowdEvery = 10ms;
+constexpr Duration kLongestWaitForCrowd = 2s;
 constexpr std::size_t kLargestKeptBuffer = 4 << 10;
 
 std::uint64_t chain_of(const Request& request) { return request.origin->id << 16 | request.slot; }
@@ -130,8 +132,8 @@ bool Forwarder::try_send(Request& request) {
   }
   if (past_hope(request, shard)) return give_up(request), true;
   if (!reserve_for_reply(request)) return false;
-  if (request.publishes && now_ < state_of(shard).publish_from) {
-    progress.retry_at = state_of(shard).publish_from;
+  if (request.publishes && now_ < publish_from(shard)) {
+    progress.retry_at = publish_from(shard);
     return wait_or_give_up(request, false);
   }
   NodeLinks& links = request.pinned_node ? pool_.want(*origin.profile, *request.pinned_node, now_)
@@ -165,7 +167,7 @@ bool Forwarder::try_to_follow(Request& request, ShardIndex shard) {
       ends_nodes(request) || must_queue(request, *ahead.link)) {
     return false;
   }
-  if (request.publishes && now_ < state_of(shard).publish_from) return false;
+  if (request.publishes && now_ < publish_from(shard)) return false;
   if (request.kind == Kind::kWrite) {
     if (earlier.kind != Kind::kWrite && !QUORATE_BROKEN("N7_write_waits")) return false;
     const bool same_session =
@@ -175,6 +177,14 @@ bool Forwarder::try_to_follow(Request& request, ShardIndex shard) {
   }
   send(request, shard, *ahead.link);
   return true;
+}
+
+// After a shard has moved, its messages wait for its subscribers, and for longer if they are a crowd.
+Instant Forwarder::publish_from(ShardIndex shard) {
+  const Instant usual = state_of(shard).publish_from;
+  const auto crowd = dialler_.subscribers_move_until.find(map_[shard].primary);
+  if (crowd == dialler_.subscribers_move_until.end()) return usual;
+  return std::clamp(std::min(crowd->second, now_ + kLookAtCrowdEvery), usual, usual + kLongestWaitForCrowd);
 }
 
 ShardIndex Forwarder::shard_for(const Request& request) const {

@@ -67,6 +67,7 @@ class Forwarder final : LinkPool::User {
   void advance(Request* request);
   bool try_send(Request& request);
   bool try_to_follow(Request& request, ShardIndex shard);
+  Instant publish_from(ShardIndex shard);
   ShardIndex shard_for(const Request& request) const;
   bool reserve_for_reply(Request& request);
   bool lost_its_slots(const Request& request) const;

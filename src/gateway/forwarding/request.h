@@ -72,6 +72,7 @@ class Origin {
   WrittenShards written_shards;
   bool doubted = false;           // A write has been left in doubt since its last WAIT or WAITAOF.
   bool denied = false;            // A request has failed because the nodes no longer accept its login.
+  bool eval_denied = false;       // A transaction has queued an EVAL that its user may not run.
   std::optional<Slot> held_back;  // The slot of a request that waits for these to end.
   bool is_internal = false;       // It is no client.
 

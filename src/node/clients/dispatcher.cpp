@@ -265,6 +265,9 @@ void Dispatcher::execute(Connection& client, const Prepared& request, const comm
     serving::Admission::spread(client, {serving::Refusal::Reason::kOutOfMemory, need.slot});
   if (outcome.needed_stopped_slot && need.slot) [[unlikely]]
     serving::Admission::spread(client, {serving::Refusal::Reason::kBehindRedirect, need.slot});
+  if ((outcome.out_of_memory || outcome.needed_stopped_slot) && need.slot && need.access == Access::kWrite &&
+      !client.gateway) [[unlikely]]
+    client.extras().publish_from = input_end(client);
   if (client.replies != Connection::Replies::kOn && !outcome.blocked && client.state != State::kDeferred)
       [[unlikely]] {
     if (request.args.size() == 1 && commands::is_word(request.args[0], "reset"))

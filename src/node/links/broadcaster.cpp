@@ -23,11 +23,13 @@ constexpr std::size_t kMaxOriginLanes = 1 << 16;
 
 }  // namespace
 
-Broadcaster::Broadcaster(Links& links, Stats& stats, Deliver deliver, Miss miss)
+Broadcaster::Broadcaster(Links& links, Stats& stats, Deliver deliver, Miss miss,
+                         SeemedDeadSince seemed_dead_since)
     : links_(links),
       stats_(stats),
       deliver_(std::move(deliver)),
       miss_(std::move(miss)),
+      seemed_dead_since_(std::move(seemed_dead_since)),
       sender_(links, stats),
       receipts_(2 * Hub::kPatience, [this](LinkId link) { sender_.send(link, messages::Probe{}); }) {
   links_.set_user(Purpose::kBroadcast, *this);
@@ -148,11 +150,13 @@ void Broadcaster::tell_lane(const Address& hub, std::size_t lane, bool wanted) {
   }
 }
 
-// Its publisher may have gone on at another primary. So it waits for news of that, which would drop it.
+// After a pause, its publisher may have gone on at another primary. So it waits for news of that, which would
+// drop it. One that was merely slow must not wait, since replies would overtake it and all that follow it.
 bool Broadcaster::admit(Instant made_at) {
   const Instant now = os::now();
   if (now < made_at + kLongHold || level_ < kSecondProtocolLevel) return true;
   if (deposed_at_ >= made_at) return false;
+  if (!seemed_dead_since_(made_at)) return true;
   for (Lane& lane : lanes_) {
     if (is_primary_ && lane.outlet.port != 0) lose_outlet(lane, now);
   }

@@ -18,9 +18,10 @@ class Broadcaster final : LinkUser {
   using Deliver = std::function<void(std::string_view channel, std::string_view message,
                                      commands::MessageId id, Instant published_at)>;
   using Miss = std::function<void(std::string_view name, bool pattern)>;
+  using SeemedDeadSince = std::function<bool(Instant then)>;
 
   // `miss` hears of a channel or pattern whose messages may have been lost on their way to this node.
-  Broadcaster(Links& links, Stats& stats, Deliver deliver, Miss miss);
+  Broadcaster(Links& links, Stats& stats, Deliver deliver, Miss miss, SeemedDeadSince seemed_dead_since);
 
   void update(const cluster::Routing& routing);
   // Comes before publish(). False if the message must be dropped.
@@ -85,6 +86,7 @@ class Broadcaster final : LinkUser {
   Stats& stats_;
   Deliver deliver_;
   Miss miss_;
+  SeemedDeadSince seemed_dead_since_;
   messages::Sender sender_;
   Hub hub_{sender_};
   Receipts receipts_;

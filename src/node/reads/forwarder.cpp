@@ -7,6 +7,8 @@ using commands::Group;
 
 constexpr Duration kRetryAfter = 5ms;
 constexpr std::size_t kEnoughBytes = 64 << 10;
+constexpr std::string_view kUnanswered =
+    "INDOUBT This replica's primary has not answered the command; it may or may not have taken effect";
 
 }  // namespace
 
@@ -26,18 +28,25 @@ bool Forwarder::belongs_here(const Connection& client, const commands::Prepared&
     return false;
   if (need.slot && (!replica_.view()->slots.contains(*need.slot) || client.is_behind_refusal(*need.slot)))
     return false;
+  // The primary cannot see that the client takes this node for another shard's. Scripts are the same on all.
+  if (!need.slot && !request.command->name.starts_with("script|") &&
+      !executor_.host().stand_in_error(client).empty())
+    return false;
   return executor_.permits(client, request);
 }
 
-std::size_t Forwarder::measure_reads(const Connection& client, std::string_view input) {
+Forwarder::Batch Forwarder::measure(const Connection& client, std::string_view input) {
   input = input.substr(0, kMaxBodyBytes);
   std::size_t size = 0;
   for (resp::RequestParser parser; size < std::min(input.size(), kEnoughBytes); size += request_.size) {
     const auto status = parser.parse(input.substr(size), {}, request_);
     if (status != resp::RequestParser::Status::kComplete || request_.args.empty()) break;
-    if (!belongs_here(client, executor_.prepare(request_.args))) break;
+    const commands::Prepared request = executor_.prepare(request_.args);
+    if (!belongs_here(client, request)) break;
+    if (!request.command->has(commands::kWrite) || !request.command->has(commands::kOnReplicas)) continue;
+    return size == 0 ? Batch{request_.size, true} : Batch{size};
   }
-  return size;
+  return {size};
 }
 
 LateAnswer Forwarder::forward(Connection& client, std::string_view input, Instant now) {
@@ -48,7 +57,8 @@ LateAnswer Forwarder::forward(Connection& client, std::string_view input, Instan
   Connection::Extras& extras = client.extras();
   const Instant give_up = std::min(client.waiting_since, now) + router_.options().hold_time;
   if (now >= give_up || client.position < extras.redirect_until) return {};
-  const std::size_t size = measure_reads(client, input);
+  const Batch batch = measure(client, input);
+  const std::size_t size = batch.size;
   if (size == 0) return {};
   client.waiting_since = std::min(client.waiting_since, now);
   // The primary takes this node's word for who the client is.
@@ -65,9 +75,15 @@ LateAnswer Forwarder::forward(Connection& client, std::string_view input, Instan
        Request{std::string(client.user_name()), client.protocol == resp::Protocol::kResp3, replica_.users()},
        input.substr(0, size));
   ++stats_.reads_forwarded;
-  return [&client, size, give_up, retry_at = now + kRetryAfter,
+  return [&client, size, is_write = batch.is_write, give_up, retry_at = now + kRetryAfter,
           exchange = exchanges_.emplace_back(std::make_shared<Exchange>())](
              resp::Writer& reply, Instant later) -> std::optional<Instant> {
+    if (!exchange->answer && is_write && later >= give_up) {
+      reply.error(kUnanswered);
+      client.extras().answered_input = size;
+      client.waiting_since = kNever;
+      return std::nullopt;
+    }
     if (!exchange->answer) return later < give_up ? std::optional(give_up) : std::nullopt;
     const auto [answered, next] = *exchange->answer;
     if (answered == 0 && next == Answer::Next::kWait && later < retry_at) return retry_at;

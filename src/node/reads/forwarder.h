@@ -37,8 +37,13 @@ class Forwarder {
     std::optional<Answer> answer;
     std::string replies;
   };
+  // Some reads, or one write.
+  struct Batch {
+    std::size_t size;
+    bool is_write = false;
+  };
 
-  std::size_t measure_reads(const Connection& client, std::string_view input);
+  Batch measure(const Connection& client, std::string_view input);
   bool belongs_here(const Connection& client, const commands::Prepared& request);
 
   Links& links_;
