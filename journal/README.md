@@ -171,6 +171,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A gateway that refused MULTI ran the transaction's commands one by one](bug-refused-multi-lets-its-commands-run.md)
 - [A repeat under ONCE confirmed a write that one copy held](bug-reply-rests-on-one-copy.md)
 - [A restore served half of its data, or deleted and then could not load](bug-restore-serves-half.md)
+- [A restore reached further than it should](bug-restore-where-it-should-not.md)
 - [Revocations that did not hold](bug-revocations-that-did-not-hold.md)
 - [A ring outlives its deleted folder (open)](bug-ring-outlives-its-folder.md)
 - [A node removed another's ring, and let its own pile up](bug-rings-of-other-runs.md)

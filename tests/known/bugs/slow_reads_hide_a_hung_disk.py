@@ -1,5 +1,4 @@
-"""One replica's disk hangs, while one client repeats a read of about 0.3 s and others GET keys whose time has run out, as users of a cache do. Writes must resume within 10 s.
-The control gives those keys a long life. With BUSY=n nothing expires, and n clients run the slow read with no pause. Run it under `lab`, or with mounts of its own."""
+"""One replica's disk hangs while three clients run a slow read with no pause. The replica must be dropped within seconds."""
 
 import contextlib
 import os
@@ -10,7 +9,7 @@ import time
 
 from kit import CONTROL, C, Error, ask, children, end, owner, tool, until
 
-BUSY, WATCH = int(os.environ.get("BUSY", 0)), 30
+BUSY, WATCH = int(os.environ.get("BUSY", 3)), 30
 
 
 def sh(c):
