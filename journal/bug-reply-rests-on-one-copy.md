@@ -23,3 +23,5 @@ After a crash in between, a lone survivor refuses reads of its last acknowledged
 **What failed on the way.** The draft logged the mark at every commit, which narrows that cost to power cuts. Those extra bytes changed the simulator's random draws, and `Sickness.ASickPrimaryIsReplacedAndComesBack` then failed on seed 4: a primary that lost a quarter of its packets
 was replaced after 0.91 s, against a limit of 0.5, and first dropped a healthy replica for losses of its own. The mark at rest was already there, so the second one was left out. That story's fault is not N10's, and is open: its five seeds pass by luck.
 `OpenBugs.APrimaryThatLosesPacketsIsAlwaysReplacedInTime` shows it on more seeds, and is expected to fail.
+
+`test_a_read_is_not_refused_along_with_another_clients_write` probed for `NOREPLICAS` by writing the key that it then read, which made that key a lone write. It now probes with another key of the slot.

@@ -150,10 +150,11 @@ def test_waiters_and_subscribers_are_carried_over_and_a_watch_is_lost(make_clust
 
 def test_a_read_is_not_refused_along_with_another_clients_write(cluster):
     gateway, primary, key = cluster.add_gateway(hold_time=3), cluster.primary(), cluster.key()
+    probe = cluster.key(name="probe")  # A write that is left in doubt hides its own key.
     with gateway.connect() as writer, gateway.connect() as reader:
         assert writer.call("SET", key, 1) == "OK" and reader.call("GET", key) == "1"
         cluster.kill([node for shard in range(3) for node in cluster.replicas(shard)])
-        wait_until(lambda: "NOREPLICAS" in primary.call("SET", key, 1), "the shard to refuse writes")
+        wait_until(lambda: "NOREPLICAS" in primary.call("SET", probe, 1), "the shard to refuse writes")
         gateway.pause()  # So that the read travels right behind the write.
         writer.send(("SET", key, 2))
         reader.send(("GET", key))
