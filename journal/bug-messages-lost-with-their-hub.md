@@ -15,6 +15,10 @@ A model tester found that this wait also followed a slow script. Replies overtoo
 pause of the bus thread for half of `node-timeout`. After such a pause that replaced nobody, a publisher's messages through two nodes can still change order for 200 ms. A primary that was cut off but kept running drops a held message only if it has already heard of its successor.
 A write that gets `OOM` now stops the `PUBLISH` behind it too (break6-message-follows-oom).
 
+A subscriber at a hub that was paused and replaced missed messages and stayed open (break6-paused-hub-leaves-its-subscribers-deaf). A node that hears of a new hub within a second of such a pause now closes that lane's subscribers.
+Still open: when a hub fails, each node sends its kept messages on its own, so those that one client published from transactions or scripts on different shards can change order (break6-hub-crash-reorders-messages).
+Holding the replies would stall a gateway's shared links for the whole failover, and not keeping the messages would lose them again.
+
 **Cost.** It needs protocol level 2. Each lane keeps up to 8 MB of unconfirmed messages. A pipeline that meets a redirect must send its `PUBLISH` again too.
 
 **Tests.** `tests/cluster/test_hubs.py`.

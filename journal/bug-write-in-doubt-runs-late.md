@@ -8,6 +8,8 @@ Bug: gate1-large-write-overtaken. A model tester found it.
 
 **Fix.** The gateway keeps the tag of each write that it leaves in doubt, and names it with that client's next write to the slot. The node cancels it in that write's entry.
 
+A model tester found that a `FLUSHALL` in doubt still wiped a later write, and the reverse, since fences were kept only by slot (break6-flushall-in-doubt-runs-late). A request with no key now counts for all of its shard's slots.
+
 **Cost.** 42 bytes for each such write, until then.
 
-**Test.** The gateway's simulator checks this order, and catches the rule when it is broken (`N7_fence`).
+**Test.** The gateway's simulator checks this order, and catches the rule when it is broken (`N7_fence`). `tests/cluster/test_gateway_late_writes.py` covers the flush.

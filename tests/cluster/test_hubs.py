@@ -172,3 +172,14 @@ def test_a_message_does_not_tell_of_a_write_that_found_no_memory(make_cluster):
         write, message = client.pipeline([("SET", "key", 1), ("PUBLISH", "news", "written")])
         assert (write.code, message.code) == ("OOM", "TRYAGAIN")
         assert client.call("PUBLISH", "news", "full") == 0
+
+
+def test_a_hub_that_wakes_replaced_closes_its_subscribers(cluster):
+    hub = cluster.primary(0)
+    channel = next(name for n in range(99) if key_slot(name := f"news{n}") % 8 == 0)
+    with hub.connect() as subscriber:
+        assert subscriber.call("SUBSCRIBE", channel)
+        hub.pause()
+        cluster.wait_for_heir(0, hub)
+        hub.resume()
+        wait_until(lambda: hub.call("PUBSUB", "NUMSUB", channel)[1] == 0, "the subscriber to be closed")

@@ -83,8 +83,10 @@ void Forwarder::take_final(Request& request, std::string_view reply) {
     return advance(&request);
   }
   if (progress.fences > 0 && request.surely_writes() && !progress.cancelling &&
-      progress.fences == request.origin->fences_.count(request.slot))
+      progress.fences == fences_for(request).size()) {
     request.origin->fences_.erase(request.slot);
+    request.origin->fences_.erase(sessions::Tag::for_shard(map_[progress.shard].id));
+  }
   if (request.session) note_delivery(request, reply.size());
   if (request.timeout.offset != 0 && is_null(reply) && now_ < request.timeout.at) {
     QUORATE_PROBE("a gateway sends a blocking command anew");

@@ -278,8 +278,7 @@ void Forwarder::send(Request& request, ShardIndex shard, DataLink& link) {
   progress.epoch = map_[shard].epoch;
   progress.broken_by.reset();
   progress.floor = request.session ? request.session->floor() : 0;
-  progress.fences =
-      request.session && !QUORATE_BROKEN("N7_fence") ? request.origin->fences_.count(request.slot) : 0;
+  progress.fences = request.session && !QUORATE_BROKEN("N7_fence") ? fences_for(request).size() : 0;
   progress.expects = !request.expectation.empty() || progress.fences > 0;
   progress.sent_at = now_;
   if (request.carrier == Carrier::kBlocking && !link.shared) {
@@ -297,12 +296,27 @@ sessions::Tag Forwarder::tag_of(const Request& request) const {
   const Request::Progress& progress = request.progress;
   if (!request.session)
     return {.session = 1, .stamp = request.expectation.empty() ? 0U : 1U, .slot = request.slot};
-  return {request.session->id(),
-          progress.sequence,
-          request.session->floor(),
-          progress.earlier != nullptr ? progress.earlier->progress.sequence : 0,
-          progress.stamp,
-          request.slot == kNoSlot ? sessions::Tag::for_shard(map_[progress.shard].id) : request.slot};
+  return {request.session->id(),    progress.sequence,
+          request.session->floor(), progress.earlier != nullptr ? progress.earlier->progress.sequence : 0,
+          progress.stamp,           target_of(request)};
+}
+
+Slot Forwarder::target_of(const Request& request) const {
+  return request.slot == kNoSlot ? sessions::Tag::for_shard(map_[request.progress.shard].id) : request.slot;
+}
+
+// A request with no key may touch any slot of its shard.
+std::vector<std::string_view> Forwarder::fences_for(const Request& request) const {
+  const auto& fences = request.origin->fences_;
+  std::vector<std::string_view> tags;
+  if (fences.empty()) return tags;
+  const ShardIndex shard = request.progress.shard;
+  const Slot whole_shard = sessions::Tag::for_shard(map_[shard].id);
+  for (const auto& [target, tag] : fences) {
+    const bool covered = request.slot == kNoSlot && target < kSlotCount && map_.owner(target) == shard;
+    if (covered || target == request.slot || target == whole_shard) tags.push_back(tag);
+  }
+  return tags;
 }
 
 void Forwarder::encode(const Request& request, resp::Buffer& out) const {
@@ -315,10 +329,10 @@ void Forwarder::encode(const Request& request, resp::Buffer& out) const {
     writer.array(request.expectation.size() + 2 * progress.fences + 3);
     writer.raw("$7\r\nGATEWAY\r\n$6\r\nEXPECT\r\n");
     writer.bulk(tag);
-    auto fence = request.origin->fences_.lower_bound(request.slot);
-    for (std::size_t i = 0; i < progress.fences; ++i, ++fence) {
+    const std::vector<std::string_view> fences = fences_for(request);
+    for (std::size_t i = 0; i < progress.fences; ++i) {
       writer.bulk("FENCE");
-      writer.bulk(fence->second);
+      writer.bulk(fences[i]);
     }
     for (const std::string& word : request.expectation) writer.bulk(word);
   }

@@ -76,6 +76,8 @@ class Forwarder final : LinkPool::User {
   void number(Request& request, ShardIndex shard);
   void send(Request& request, ShardIndex shard, DataLink& link);
   sessions::Tag tag_of(const Request& request) const;
+  Slot target_of(const Request& request) const;  // As its tag gives it.
+  std::vector<std::string_view> fences_for(const Request& request) const;
   void encode(const Request& request, resp::Buffer& out) const;
   void unnumber(Request& request);
   void settle(Request& request, std::string_view reply);

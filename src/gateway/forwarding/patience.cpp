@@ -271,11 +271,9 @@ void Forwarder::give_up(Request& request) {
   if (progress.in_doubt) {
     QUORATE_PROBE("a gateway answers INDOUBT");
     request.origin->doubted = true;
-    if (request.slot != kNoSlot) {
-      const sessions::Tag tag{request.session->id(), progress.sequence, progress.floor, 0,
-                              progress.stamp,        request.slot};
-      request.origin->fences_.emplace(request.slot, tag.encoded());
-    }
+    const sessions::Tag tag{request.session->id(), progress.sequence, progress.floor, 0,
+                            progress.stamp,        target_of(request)};
+    request.origin->fences_.emplace(tag.slot, tag.encoded());
     error = "INDOUBT The command may or may not have run. " + error.substr(error.find(' ') + 1);
   }
   if (request.kind == Request::Kind::kWrite && !progress.stored_read &&

@@ -91,7 +91,8 @@ class Origin {
   bool wait_ended_ = false;             // One of them has been ended, so no later one starts.
   std::uint64_t answered_through_ = 0;  // The highest ticket that a node has answered, plus 1,
   ShardIndex answered_by_ = kNoShard;   // and at which shard.
-  // The tags of its writes that were left in doubt, by slot. A late send must not undo its next write there.
+  // The tags of its writes that were left in doubt, by slot or by Tag::for_shard(). A late send must not undo
+  // its next write there.
   std::multimap<Slot, std::string> fences_;
   std::vector<DataLink*> blocked_links_;
   DataLink* watch_link_ = nullptr;

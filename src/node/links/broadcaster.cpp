@@ -16,6 +16,8 @@ constexpr Duration kListenAtFormerHub = 3s;
 constexpr Duration kTimeToListen = 2 * kRedialAfter;
 // A primary that has kept a message for this long may have been paused, and replaced.
 constexpr Duration kLongHold = 100ms;
+// A node that was paused has heard what it missed within this time.
+constexpr Duration kTimeToCatchUp = 1s;
 constexpr Duration kConfirmEvery = 50ms;
 constexpr Duration kKeepUnconfirmed = 5s;
 constexpr std::size_t kMaxUnconfirmedBytes = 8 << 20;  // In a lane.
@@ -52,12 +54,15 @@ void Broadcaster::update(const cluster::Routing& routing) {
       return node.address == hub && !node.failed && (node.in_sync || !node.shard);
     });
   };
+  LaneSet missed{};
   for (std::size_t i = 0; i < lanes_.size(); ++i) {
     Lane& lane = lanes_[i];
     const auto* const shard = routing.owner(static_cast<Slot>(i * kSlotCount / lanes_.size()));
     const Address hub =
         shard != nullptr && routing.nodes.size() > 1 ? routing.nodes[shard->contact].address : Address();
     if (hub != lane.hub) {
+      // The new hub may have confirmed messages for long, knowing nothing of this node.
+      missed[i] = lane.hub.port != 0 && seemed_dead_since_(now - kTimeToCatchUp);
       if (lane.hub.port != 0) lane.former[lane.hub] = now + kListenAtFormerHub;
       lane.switch_at = now + (lane.outlet.port != 0 ? kSendToFormerHub : kTimeToListen);
       // Nodes of an earlier level listen only at the new hub.
@@ -74,6 +79,7 @@ void Broadcaster::update(const cluster::Routing& routing) {
     }
   }
   if (changing_) follow_hubs(now);
+  miss(missed);
 }
 
 void Broadcaster::lose_outlet(Lane& lane, Instant now) {
@@ -271,9 +277,13 @@ void Broadcaster::take(const Address& hub, Uplink& uplink, const messages::Frame
 // A hub that failed passed nothing on, and the publishers send those messages again. But one that outlived
 // the link has confirmed messages that this node never got.
 void Broadcaster::note_run(const Address& hub, std::uint64_t run) {
-  std::array<bool, commands::kMessageLanes> missed{};
+  LaneSet missed{};
   for (std::size_t i = 0; i < lanes_.size(); ++i)
     missed[i] = lanes_[i].hub == hub && std::exchange(lanes_[i].cut_off_from, 0) == run;
+  miss(missed);
+}
+
+void Broadcaster::miss(const LaneSet& missed) {
   if (std::ranges::count(missed, true) == 0) return;
   for (const bool pattern : {false, true}) {
     for (const std::string& name : Names(wanted_[pattern])) {

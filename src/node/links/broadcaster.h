@@ -35,6 +35,7 @@ class Broadcaster final : LinkUser {
 
  private:
   using Names = std::set<std::string, std::less<>>;
+  using LaneSet = std::array<bool, commands::kMessageLanes>;
   struct Uplink {
     LinkId link;
     std::size_t unanswered = 0;
@@ -69,6 +70,7 @@ class Broadcaster final : LinkUser {
   void on_link_closed(LinkId link) override;
   void take(const Address& hub, Uplink& uplink, const messages::Frame& frame);
   void note_run(const Address& hub, std::uint64_t run);
+  void miss(const LaneSet& missed);
   bool wants_any() const { return !wanted_[0].empty() || !wanted_[1].empty(); }
 
   std::set<Address> hubs_for(std::string_view name, bool pattern) const;
