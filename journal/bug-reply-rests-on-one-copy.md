@@ -25,3 +25,5 @@ was replaced after 0.91 s, against a limit of 0.5, and first dropped a healthy r
 `OpenBugs.APrimaryThatLosesPacketsIsAlwaysReplacedInTime` shows it on more seeds, and is expected to fail.
 
 `test_a_read_is_not_refused_along_with_another_clients_write` probed for `NOREPLICAS` by writing the key that it then read, which made that key a lone write. It now probes with another key of the slot.
+
+A second model tester found that a repeat inside `MULTI` still got `TRYAGAIN`. `EXEC` now counts as a repeat if it holds one, and the tests check that too.

@@ -34,3 +34,6 @@ These were weighed on paper. The rules of the chosen one each answer a case that
 
 A cluster on one machine has one clock, and follows it. The simulator has no wall clocks and leaves this part idle. `tests/cluster/test_clocks.py` gives each
 host a clock by a preloaded library.
+
+A second model tester started a node with a wrong clock 14 s before its network. Its polls had grown 10 s apart, so it led by its own clock and deleted all 500 holds. While no host has answered it, any news now starts a poll
+(`test_a_lone_copy_with_a_wrong_clock_hears_no_one_at_first`). Serving still does not wait for the answer, so it remains a race, of one round trip against a ballot's several.

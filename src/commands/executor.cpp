@@ -3,6 +3,7 @@
 
 #include <fmt/core.h>
 
+#include "commands/once.h"
 #include "commands/parts.h"
 #include "commands/tagged.h"
 
@@ -260,7 +261,7 @@ replication::Footprint Executor::footprint(const Prepared& request, const Outcom
 replication::Footprint Executor::keys_to_read(const Prepared& request, bool repeats) {
   Parts& parts = *parts_;
   parts.keys_read.clear();
-  if (repeats) {
+  if (repeats && is_once(*request.command)) {
     parts.keys_read.add(request.args[1]);
     return parts.keys_read.footprint();
   }

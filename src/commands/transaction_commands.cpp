@@ -78,6 +78,11 @@ void refine_exec(Executor& executor, const Session& session, Args /*args*/, Need
   const Transaction& transaction = *session.transaction;
   if (transaction.rejected || transaction.cross_slot) return;
   need = {access_for(flags_of(executor, transaction)), transaction.slot};
+  if (transaction.has_once && need.access == Access::kRead) {
+    for_each_queued(transaction, executor.parts().queued_args, [&](const Command& command, Args args) {
+      need.repeats |= is_once(command) && flags_of_once(executor, *transaction.slot, args) == kRead;
+    });
+  }
   if (!transaction.watches.empty()) need.access = std::max(need.access, Access::kRead);
 }
 

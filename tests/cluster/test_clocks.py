@@ -135,6 +135,22 @@ def test_a_lone_copy_restarts_with_a_wrong_clock(with_clocks):
     check()
 
 
+def test_a_lone_copy_with_a_wrong_clock_hears_no_one_at_first(with_clocks):
+    cluster, clocks = with_clocks(shards=3, replicas=0)
+    check = hold(cluster, "a")
+    node = cluster.primary(cluster.shard_of("{a}"))
+    others = [other for other in cluster.nodes if other is not node]
+    node.kill()
+    clocks.set(node.rack, HOUR)
+    for other in others:
+        other.pause()
+    node.start()
+    time.sleep(7.5)  # Its unanswered polls grow seconds apart.
+    for other in others:
+        other.resume()
+    check()
+
+
 @pytest.mark.parametrize("step", [HOUR, -HOUR])
 def test_two_hosts_of_three_restart_and_disagree(with_clocks, step):
     cluster, clocks = with_clocks(shards=3, replicas=0)

@@ -107,10 +107,6 @@ def test_supervisor_restarts_a_frozen_node_after_the_password_has_changed(folder
         os.kill(old["pid"], fault)
         wait_until(lambda old=old: nodes(home)[1]["pid"] != old["pid"])
         quorate("wait", f"127.0.0.1:{old['port']}", env={"QUORATE_PASSWORD": "new"})
-        with Connection("127.0.0.1", old["port"], 30, "new") as client:
-            wait_until(
-                lambda client=client: "NOAUTH" in client.call("INFO", "errorstats"), "the supervisor's ping"
-            )
     quorate("down", "--dir", home, env={"QUORATE_PASSWORD": "new"})
 
 

@@ -23,6 +23,8 @@ def strand_a_write(cluster):
 def assert_hidden(primary):
     wait_until(lambda: primary.call("GET", "{k}other") == "1", "the lone copy to serve reads")
     assert primary.call(*CHARGE).code == "INDOUBT"
+    with primary.connect() as client:
+        assert client.pipeline([("MULTI",), CHARGE, ("EXEC",)])[-1].code == "INDOUBT"
     assert primary.call(*EARLIER) == 1
     for read in [
         ("GET", "{k}"),

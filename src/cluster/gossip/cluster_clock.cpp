@@ -114,6 +114,8 @@ void ClusterClock::begin_poll() {
 
 void ClusterClock::turn() {
   if (!wall_) return;
+  // A node whose network has just come up may lead within a few round trips, so the first news starts a poll.
+  if (revision_.advance(map_) && !confirmed_ && hosts_ > 1 && readings_.empty()) poll_soon();
   if (timers_.reached(next_poll_)) begin_poll();
   timers_.wake_by(next_poll_);
   const Instant now = timers_.now();

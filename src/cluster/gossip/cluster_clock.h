@@ -58,6 +58,7 @@ class ClusterClock {
   std::size_t hosts_ = 1;
   std::vector<NodeId> unasked_;
   std::map<std::string, Duration> readings_;  // Of the other hosts.
+  Revision revision_;
   Instant next_poll_{};
   Duration wait_ = kShortestWait;
 };

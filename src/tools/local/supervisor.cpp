@@ -34,11 +34,11 @@ class Pulse {
     try {
       if (client_) {
         client_->receive();
-        heard_ = true;
         misses_ = 0;
       } else {
         // NOAUTH is an answer too, and the password may have changed since the cluster started.
         client_.emplace(node.address, client::Access{.tls = access.tls}, 100ms).set_timeout(0s);
+        listening_ = true;
       }
       client_->queue({"PING"});
       client_->flush();
@@ -47,13 +47,13 @@ class Pulse {
       ++misses_;
     }
     // Misses are counted, not timed, so that a pause of the whole machine condemns no one.
-    return heard_ && misses_ * 2 * kPingEvery >= kFrozenAfter;
+    return listening_ && misses_ * 2 * kPingEvery >= kFrozenAfter;
   }
 
  private:
   std::optional<client::Client> client_;
   Instant next_;
-  bool heard_ = false;  // A node that is still starting is not frozen.
+  bool listening_ = false;  // A node that is still starting is not frozen.
   int misses_ = 0;
 };
 
