@@ -45,11 +45,6 @@ with cluster(shards=7) as (root, nodes), children() as spawn:
     a = argv[x["port"]] + ["--join", f"127.0.0.1:{other}"]
     if not CONTROL:
         a[a.index("--port") + 1] = "9100"
-    elif not CONTROL:
-        first = spawn(a)
-        time.sleep(2)
-        first.kill()
-        first.wait()
     spawn(a)
     time.sleep(1)
     spawn(argv[p["port"]])
