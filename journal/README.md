@@ -183,6 +183,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A recurring slow read hid a hung disk, and kept a moving range stopped](bug-stalls-reset-every-wait.md)
 - [Stopping the spares after a shrink lost the roll](bug-stopped-spares-take-the-roll.md)
 - [One user could read and forge another's stored replies](bug-stored-replies-are-not-private.md)
+- [The supervisor never restarted a node that froze just after its start](bug-supervisor-misses-an-early-freeze.md)
 - [Small ways in which the tools misled](bug-tools-mislead.md)
 - [A torn write took back acknowledged writes that shared its page](bug-torn-write-harms-synced-ones.md)
 - [Half a transaction ran for lack of its script](bug-transaction-without-its-script.md)
