@@ -18,17 +18,7 @@ void place(Call& call) {
   call.reply.integer(static_cast<std::int64_t>(call.session.place));
 }
 
-void limit(Call& call) {
-  if (!call.session.gateway) return call.fail(kNotGateway);
-  const auto bytes = call.non_negative(2);
-  if (!bytes) return;
-  call.session.largest_reply = *bytes;
-  call.reply.ok();
-}
-
 constexpr Command kCommands[] = {
-    {"gateway|limit", 3, kNoAuth | kNoScript | kNoMulti, Group::kConnection, kNoKeys, limit, "bytes",
-     "For gateways: refuses this link's tagged reads whose replies are larger."},
     {"gateway|place", 3, kNoAuth | kNoScript | kNoMulti, Group::kConnection, kNoKeys, place, "place",
      "For gateways: gives the next blocking command this place in the queue, or with 0 the last, and returns "
      "it."},
@@ -61,14 +51,6 @@ void expect(Call& call) {
   }
   call.session.expectation = std::make_unique<Expectation>(std::move(expectation));
   call.reply.ok();
-}
-
-bool refuse_if_large(const Session& session, const Command& command, resp::Buffer& out, std::size_t start) {
-  const std::size_t size = out.size() - start;
-  if (size <= session.largest_reply || !command.has(kRead)) return false;
-  out.truncate(start);
-  resp::Writer(out).error("LARGE " + std::to_string(size));
-  return true;
 }
 
 bool require_own_shard(const Call& call) {

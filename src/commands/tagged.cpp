@@ -166,9 +166,6 @@ Outcome execute_tagged(Executor& executor, Session& session, const Prepared& req
     out.replace(start, sessions::kFinalReply.size(), {});
     return {.entries = parts.db.end(), .needed_stopped_slot = true};
   }
-  if (verdict == Verdict::kRun && request.command != nullptr && !parts.current.wrote &&
-      refuse_if_large(session, *request.command, out, start))
-    return {parts.db.end()};
   if (!stores) return {parts.db.end(), parts.current.wrote};
   const std::string_view reply = out.view().substr(start + sessions::kFinalReply.size());
   parts.db.store_reply(tag, slot_for_reply(parts, tag), reply, session.user_name());

@@ -136,12 +136,12 @@ def test_a_loading_shard_is_waited_for_unless_others_wait_behind_it(make_cluster
         assert patient.read() == 2
 
 
-def test_large_replies_after_small_ones_come_at_their_readers_pace(make_cluster):
-    gateway = make_cluster(shards=1, replicas=0).add_gateway(memory=64)
+def test_an_mget_of_large_values_takes_no_link_for_each(make_cluster):
+    gateway = make_cluster(shards=1, replicas=0).add_gateway()
+    keys = [f"page{i}" for i in range(60)]
     with gateway.connect() as client:
-        assert client.call("SET", "large", "x" * 1_000_000) == "OK"
-        client.pipeline([("GET", "small")] * 100)
-        client.send(*[("GET", "large")] * 150)
-        wait_until(lambda: gateway.metric("memory_clients_bytes") > 1_000_000, "replies to pile up")
-        assert gateway.call("INCR", "n") == 1
-        assert all(len(client.read()) == 1_000_000 for _ in range(150))
+        for key in keys:
+            assert client.call("SET", key, "x" * 140_000) == "OK"
+        assert client.call("CONFIG", "SET", "maxclients", 20) == "OK"
+        for _ in range(5):
+            assert [len(value) for value in client.call("MGET", *keys)] == [140_000] * len(keys)

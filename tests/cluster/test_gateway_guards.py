@@ -86,8 +86,8 @@ class Garbler(threading.Thread):
                 words = [lines.read(int(lines.readline()[1:]) + 2)[:-2] for _ in range(int(header[1:]))]
                 if words[0] == b"GET":
                     link.sendall(b"$1\r\nab\r\n:666\r\n")
-                elif words[0] == b"TAGGED":
-                    link.sendall(b"*1\r\n:%d\r\n" % len(words[-1]))
+                elif words[0] == b"STRLEN":
+                    link.sendall(b":%d\r\n" % len(words[1]))
                 elif words[-1] == b"MAP":
                     link.sendall(f"*3\r\n+c1\r\n*1\r\n{shard}*0\r\n".encode())
                 else:

@@ -92,7 +92,6 @@ struct Client final : SocketUser, Origin, Subscriber::User {
   void on_end_of_input() override;
   void on_broken(std::string_view why) override;
   void on_answer(Ticket ticket, std::uint32_t part, std::string_view reply) override;
-  bool may_fetch(Ticket ticket, std::size_t bytes) const override;
   void on_write_failed(Ticket ticket, bool in_doubt) override;
   void on_message(std::int64_t count, std::string_view elements) override;
   void on_subscribed(std::string_view error) override;

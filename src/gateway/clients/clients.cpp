@@ -50,13 +50,6 @@ bool Clients::has_room(const Client& client) const {
                                     memory_ < options_.memory / 2);
 }
 
-// The reply that all others wait behind needs only a client that reads.
-bool Clients::has_room_for(const Client& client, Ticket ticket, std::size_t reply_bytes) const {
-  if (client.socket == nullptr || client.socket->unsent_bytes() > kMaxUnsent) return false;
-  return client.replies.is_next(ticket) ||
-         (client.memory() + reply_bytes < kMaxBytesInFlight && memory_ < options_.memory / 2);
-}
-
 bool Clients::is_stranger(const Client& client) const {
   return !client.login && anonymous_->refusal.starts_with("NOAUTH");
 }

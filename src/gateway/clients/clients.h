@@ -30,7 +30,6 @@ class Clients {
 
   // For a client's callbacks and handlers.
   std::size_t read(Client& client, std::string_view input);
-  bool has_room_for(const Client& client, Ticket ticket, std::size_t reply_bytes) const;
   void look_again(Client& client);
   void count(Client& client, std::size_t unread = 0);
   void shed(Client& client);

@@ -118,7 +118,6 @@ void Forwarder::take_final(Request& request, std::string_view reply) {
 void Forwarder::take_refusal(Request& request, const DataLink& link, std::string_view error) {
   Request::Progress& progress = request.progress;
   const std::string_view code = resp::error_code(error);
-  if (code == "LARGE") return fetch_privately(request, error);
   if (code == "INDOUBT" && request.kind == Kind::kWrite && !QUORATE_BROKEN("N8_indoubt"))
     progress.in_doubt = true;
   const bool internal = code == "OUTOFORDER" || code == "FORGOTTEN" || code == "OTHERSLOTS";
@@ -150,15 +149,6 @@ void Forwarder::take_refusal(Request& request, const DataLink& link, std::string
   progress.retry_at = now_ + step * (1 << std::min<int>(progress.failures, 6));
   if (hopeless) give_up(request);
   if (hopeless || wait_or_give_up(request, !internal && !request.pinned_node)) advance(later);
-}
-
-void Forwarder::fetch_privately(Request& request, std::string_view error) {
-  QUORATE_PROBE("a gateway fetches a large reply on a private link");
-  request.carrier = Carrier::kPrivate;
-  request.progress.large_reply = parse_decimal<std::size_t>(error.substr(error.find(' ') + 1)).value_or(0);
-  request.origin->reply_size_ = std::max(request.origin->reply_size_, request.progress.large_reply);
-  take_back(request);
-  advance(&request);
 }
 
 // The request is no longer sent, so those behind it have lost their place.

@@ -16,7 +16,6 @@ using State = Request::State;
 // A larger request would delay the others on a shared link, and the node may close a link over it.
 constexpr std::size_t kLargestShared = 1 << 20;
 constexpr std::size_t kLargestStoredRead = 16 << 10;
-constexpr Duration kLookForRoomEvery = 2ms;
 constexpr Duration kLinksKeepComing = 1s;
 constexpr Duration kLookAtCrowdEvery = 10ms;
 constexpr Duration kLongestWaitForCrowd = 2s;
@@ -71,11 +70,6 @@ void Forwarder::submit(Request& request) {
   request.origin->request_bytes_ += request.size();
   if (request.carrier == Carrier::kShared && request.size() > kLargestShared)
     request.carrier = Carrier::kPrivate;
-  // Nothing shows how large the replies of a pipeline will be, and only a tagged read can be refused for
-  // that.
-  if (request.kind == Kind::kRead && request.carrier == Carrier::kShared && request.slot != kNoSlot &&
-      request.origin->requests_ > 1)
-    request.kind = Kind::kScriptedRead;
   request.progress.ordered = request.pinned_shard == kNoShard;
   if (request.progress.ordered) {
     Request* earlier = request.progress.earlier = std::exchange(chain_ends_[chain_of(request)], &request);
@@ -131,7 +125,6 @@ bool Forwarder::try_send(Request& request) {
     return wait_or_give_up(request, false);
   }
   if (past_hope(request, shard)) return give_up(request), true;
-  if (!reserve_for_reply(request)) return false;
   if (request.publishes && now_ < publish_from(shard)) {
     progress.retry_at = publish_from(shard);
     return wait_or_give_up(request, false);
@@ -194,22 +187,6 @@ ShardIndex Forwarder::shard_for(const Request& request) const {
   return request.progress.in_doubt ? request.progress.shard : map_.home();
 }
 
-// Otherwise it waits for its client to read, which counts towards no limit.
-bool Forwarder::reserve_for_reply(Request& request) {
-  Request::Progress& progress = request.progress;
-  if (progress.large_reply <= progress.reserved) return true;
-  if (request.origin->may_fetch(request.ticket, progress.large_reply)) {
-    request.origin->request_bytes_ += progress.large_reply - progress.reserved;
-    progress.reserved = progress.large_reply;
-    return true;
-  }
-  progress.troubled_since = kNever;
-  progress.state = State::kWaiting;
-  waiting_.push_back(&request);
-  next_retry_ = std::min(next_retry_, now_ + kLookForRoomEvery);
-  return false;
-}
-
 bool Forwarder::lost_its_slots(const Request& request) const {
   if (request.pinned_shard == kNoShard || request.pinned_node) return false;
   if (request.recovery && request.recovery != map_[request.pinned_shard].recovery) return true;
@@ -252,7 +229,6 @@ void Forwarder::number(Request& request, ShardIndex shard) {
     request.session = std::move(profile.free_sessions.back());
     profile.free_sessions.pop_back();
   }
-  request.progress.own_session = request.carrier != Carrier::kShared;
   request.progress.sequence = request.session->take_number();
   request.progress.stamp = stamp();
 }
@@ -260,7 +236,7 @@ void Forwarder::number(Request& request, ShardIndex shard) {
 void Forwarder::unnumber(Request& request) {
   if (!request.session) return;
   request.session->settle(std::exchange(request.progress.sequence, 0));
-  if (request.progress.own_session)
+  if (request.carrier != Carrier::kShared)
     request.origin->profile->free_sessions.push_back(std::move(request.session));
   request.session.reset();
 }
@@ -374,7 +350,7 @@ void Forwarder::settle(Request& request, std::string_view reply) {
   if (request.carrier == Carrier::kWatched) end_watch(origin);
   origin.reply_size_ = std::max(reply.size(), origin.reply_size_ - origin.reply_size_ / 8);
   --origin.requests_;
-  origin.request_bytes_ -= request.size() + progress.reserved;
+  origin.request_bytes_ -= request.size();
   origin.on_answer(request.ticket, request.part, reply);
 
   request.kind = Kind::kRead;

@@ -69,7 +69,6 @@ class Forwarder final : LinkPool::User {
   bool try_to_follow(Request& request, ShardIndex shard);
   Instant publish_from(ShardIndex shard);
   ShardIndex shard_for(const Request& request) const;
-  bool reserve_for_reply(Request& request);
   bool lost_its_slots(const Request& request) const;
   DataLink* link_for(Request& request, NodeLinks& links);
   const std::shared_ptr<Session>& shared_session(Profile& profile, ShardIndex shard);
@@ -91,7 +90,6 @@ class Forwarder final : LinkPool::User {
   void release_link(Request& request, DataLink& link, bool answered);
   void take_final(Request& request, std::string_view reply);
   void take_refusal(Request& request, const DataLink& link, std::string_view error);
-  void fetch_privately(Request& request, std::string_view error);
   void blame_first(DataLink& link);
   void count_death(Request& request) const;
   static bool ends_nodes(const Request& request);

@@ -43,7 +43,6 @@ class DataLink final : public Link {
 
   LinkPool& pool_;
   Profile& profile_;
-  bool limiting_ = false;  // It awaits the reply to GATEWAY LIMIT.
 };
 
 // One profile's links to one node.

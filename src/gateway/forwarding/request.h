@@ -57,8 +57,6 @@ class Origin {
   // Called once for each request, perhaps from inside send_submitted(). It must not call the forwarder.
   virtual void on_answer(std::uint64_t ticket, std::uint32_t part, std::string_view reply) = 0;
 
-  // Whether it has room for a reply of this size now.
-  virtual bool may_fetch(std::uint64_t /*ticket*/, std::size_t /*bytes*/) const { return true; }
   // A write of its own has failed without a reply. on_answer() follows.
   virtual void on_write_failed(std::uint64_t /*ticket*/, bool /*in_doubt*/) {}
 
@@ -158,13 +156,10 @@ struct Request {
     bool overtaken = false;   // Since it was sent, an earlier request has had to go again.
     bool cancelling = false;  // It is sent as GATEWAY CANCEL.
     bool ordered = false;
-    bool own_session = false;     // No other request shares it.
-    std::size_t large_reply = 0;  // Its size, if a shared link has refused it for that.
-    std::size_t reserved = 0;     // For that reply, among its client's request bytes.
-    bool expects = false;         // GATEWAY EXPECT went before the last send.
-    std::size_t fences = 0;       // That it named.
-    bool stored_read = false;     // It is a read that goes as a write.
-    bool hopeless = false;        // It is not to be sent again.
+    bool expects = false;      // GATEWAY EXPECT went before the last send.
+    std::size_t fences = 0;    // That it named.
+    bool stored_read = false;  // It is a read that goes as a write.
+    bool hopeless = false;     // It is not to be sent again.
     std::uint8_t failures = 0;
     std::uint8_t deaths = 0;      // Of primaries that had it in hand.
     std::uint8_t garbled = 0;     // Replies that could not be read.
