@@ -142,7 +142,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A failover kept half of a request that changed several slots](bug-failover-splits-a-request.md)
 - [A gateway's confirmations and refusals did not fit the writes](bug-gateway-confirms-lost-write.md)
 - [With TLS, a failover sent a gateway into a storm of handshakes](bug-gateway-dials-in-a-storm.md)
-- [Large replies took a gateway past its memory](bug-gateway-large-replies.md)
+- [Large replies take a gateway past its memory](bug-gateway-large-replies.md)
 - [Messages through a gateway overtook writes, or vanished](bug-gateway-messages.md)
 - [A gateway popped a job for a client that had gone](bug-gateway-misses-end-of-input.md)
 - [A gateway that was given a password admitted anyone](bug-gateway-opens-cluster.md)
@@ -194,6 +194,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 
 ## Prototypes
 
-These fixes were not finished. Each patch names the commit that it applies to.
+These were not landed, or were taken back. Each patch names the commit that it applies to.
 
 - [draft-0.3.0](prototypes/draft-0.3.0.patch)
+- [large-replies](prototypes/large-replies.patch)
