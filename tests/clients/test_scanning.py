@@ -70,6 +70,8 @@ def test_redis_py_does_not_pass_over_a_shard(make_cluster, replicas, options):
         with contextlib.suppress(*FAILURE):
             assert counter.dbsize(target_nodes=counter.PRIMARIES) == 5
         assert set(scanner.scan_iter()) == set(keys)
+        with RedisCluster(lost[0].host, lost[0].port, decode_responses=True, **options) as fresh:
+            assert set(fresh.scan_iter()) == set(keys)
         with contextlib.suppress(*FAILURE):
             flusher.flushall()
             assert cluster.call("EXISTS", keys[1]) == 0

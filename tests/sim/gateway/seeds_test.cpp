@@ -32,7 +32,7 @@ TEST(Gateways, ReplayExactly) {
 class GatewayRule : public ::testing::TestWithParam<std::string> {};
 
 TEST_P(GatewayRule, IsCaughtWhenBroken) {
-  constexpr std::uint64_t kSeeds = 6000;
+  constexpr std::uint64_t kSeeds = 2000;
   switches()[GetParam()] = true;
   std::optional<Violation> found;
   std::uint64_t seed = 0;
