@@ -25,3 +25,6 @@ If the link breaks, it still sends the command again, and may refuse it in the e
 **Cost.** One more small command for each part. A script that scanned one shard through a gateway now gets an error.
 
 **Tests.** `tests/cluster/test_gateway_whole_answers.py`. The gateway's simulator lists keys while slots move, and catches the rule when it is broken (`N9_expect`).
+
+Two tests of `test_scanning.py` then failed in the full CI, and in about half of the runs beside each other. A node told of its stand-in's port only at its first checkup after the cluster was created, a second later, and only by slow gossip.
+Until then each node named itself, replicas too, and a replica refuses a scan of a healthy shard. The port now goes to every node as soon as the protocol level allows it. Sending it to all was not enough by itself; with the earlier checkup too, 60 runs of 60 passed.

@@ -96,7 +96,8 @@ void OwnEntry::refresh(const OwnFacts& facts) {
   const bool pressing = entry.leaving != shown.leaving || entry.draining != shown.draining ||
                         entry.abdicated != shown.abdicated || entry.stalled != shown.stalled;
   const bool notable = refuting || entry.copy != shown.copy || entry.can_vote != shown.can_vote ||
-                       entry.unmarked != shown.unmarked || entry.vitals.problems != shown.vitals.problems;
+                       entry.unmarked != shown.unmarked || entry.vitals.problems != shown.vitals.problems ||
+                       entry.vitals.stand_in_port != shown.vitals.stand_in_port;
   owed_ = std::max(owed_, pressing  ? Audience::kEveryoneNow
                           : notable ? Audience::kEveryone
                                     : Audience::kConcerned);
