@@ -17,6 +17,7 @@ constexpr const char* kUsage = R"(usage: simulate [OPTION...]
                  folders; from 300000000, congestion
   --seeds N      run N seeds and sum them up. Without it, one seed runs and prints its trace
   --nodes N      a cluster of N nodes (default: the seed picks 3 to 24)
+  --plan TEXT    follow this plan, which a seed's trace ends with. With --seeds, only the timing varies
   --jobs N       processes to run seeds in (default 1)
   --seconds N    start no seed after N seconds
   --failures N   start no seed after N have failed
@@ -59,9 +60,10 @@ Loss loss_named(const std::string& name) {
 }
 
 Arguments parse(int count, char** words) {
-  constexpr std::array<option, 17> kOptions{{{"seed", required_argument, nullptr, 's'},
+  constexpr std::array<option, 18> kOptions{{{"seed", required_argument, nullptr, 's'},
                                              {"seeds", required_argument, nullptr, 'n'},
                                              {"nodes", required_argument, nullptr, 'N'},
+                                             {"plan", required_argument, nullptr, 'P'},
                                              {"jobs", required_argument, nullptr, 'j'},
                                              {"seconds", required_argument, nullptr, 't'},
                                              {"failures", required_argument, nullptr, 'f'},
@@ -81,6 +83,8 @@ Arguments parse(int count, char** words) {
     if (key == 's') sweep.first_seed = std::stoull(optarg);
     if (key == 'n') sweep.seeds = std::stoull(optarg);
     if (key == 'N') sweep.nodes = std::max(3, std::stoi(optarg));
+    if (key == 'P') sweep.plan = parse_plan(optarg);
+    if (key == 'P') sweep.first_seed = sweep.plan->seed;
     if (key == 'j') sweep.jobs = std::max(1, std::stoi(optarg));
     if (key == 't') sweep.time_limit = std::chrono::seconds(std::stoi(optarg));
     if (key == 'f') sweep.failure_limit = std::stoull(optarg);
@@ -140,8 +144,9 @@ int run(const Arguments& arguments) {
     return tally.failed == 0 ? 0 : 1;
   }
   std::setvbuf(stdout, nullptr, _IOLBF, 0);
-  const Verdict verdict =
-      run_trial(arguments.sweep.first_seed, arguments.sweep.nodes, arguments.detail.value_or(Detail::kSteps));
+  const Verdict verdict = run_trial(arguments.sweep.plan_for(arguments.sweep.first_seed),
+                                    arguments.detail.value_or(Detail::kSteps));
+  fmt::print("plan: {}\n", to_text(verdict.plan));
   fmt::print("{}; {:.1f} simulated seconds, {} replies checked, fingerprint {:016x}\n",
              verdict.violation ? "FAILED: " + verdict.violation->kind : "passed", seconds(verdict.simulated),
              verdict.answers, verdict.fingerprint);

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "sim/perturb.h"
 #include "sim/sickness.h"
 #include "sim/stage.h"
 
@@ -55,16 +54,12 @@ void draw_timers(Random& random, Plan& plan) {
   vary(random, timeouts.evict_after, {Timeouts::kShortest, 120ms, 300ms, 1s, 4s});
   plan.replication.timing = {timeouts};
   vary(random, plan.replication.timing.fresh_for,
-       {25ms, 5s});             // With 5 s, deposed primaries go on executing.
-  Random perturbing(random());  // Its own, so that a seed keeps its other settings when a timer is added.
-  perturb(perturbing, plan.replication.timing);
-  perturb(perturbing, plan.cluster.timing);
+       {25ms, 5s});  // With 5 s, deposed primaries go on executing.
+  plan.perturbation = random();
   vary(random, plan.storage.small_block_bytes, {0, 300});
   vary(random, plan.storage.sync_every, {50ms, 10s});
   vary(random, plan.thread_lag, {500us, 4ms});
   vary(random, plan.latency, {30us, 1ms, 5ms});
-  plan.latency =
-      std::min(plan.latency, timeouts.node_timeout / 30);  // Or healthy nodes are suspected for ever.
   vary(random, plan.sync_time, {100us, 10ms, 20ms});
   if (plan.seed % 8 == 0) plan.replication.few_writes = 1;  // Half of the seeds whose rounds are paced.
 }
@@ -84,18 +79,6 @@ void draw_buffers(Random& random, Plan& plan) {
 }
 
 }  // namespace
-
-std::string Plan::text() const {
-  return fmt::format(
-      "seed {}: {} shards x {} copies + {} spares, {} racks, {} to a host; ack after {}; node timeout {} ms, "
-      "evict after {} ms; latency {} us, sync {} us; frames of {} B, window {} B, backlog {} B, ring {} B, "
-      "compaction at {} B",
-      seed, shards, replicas + 1, spares, racks, nodes_per_host,
-      replication.ack_after == replication::AckAfter::kDisk ? "disk" : "memory",
-      to_millis(cluster.timing.given.node_timeout), to_millis(replication.timing.evict_after),
-      latency.count(), sync_time.count(), replication.frame_bytes, link_window, replication.backlog_bytes,
-      storage.ring_bytes, replication.compact_after_bytes);
-}
 
 Plan draw_plan(std::uint64_t seed, unsigned nodes) {
   Random random(~seed);

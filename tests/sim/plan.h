@@ -1,7 +1,8 @@
-// The shape and the settings of one simulated cluster.
+// The shape and the settings of one simulated cluster, and what a trial does to it.
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <string>
 
 #include "cluster/options.h"
@@ -15,10 +16,28 @@ enum class Mix { kGeneral, kRestarts, kOlderFolders, kCongestion };
 inline constexpr std::size_t kMixes = 4;
 inline constexpr std::uint64_t kSeedsPerMix = 100'000'000;
 
-// Its defaults are the product's, with small buffers.
+enum class Scenario {
+  kOpen,        // The trial draws one, and its faults.
+  kFaults,      // Random faults, and then recovery.
+  kPromotions,  // One node or rack is lost at a time.
+  kSickness,    // One machine at a time falls sick.
+};
+
+struct FaultPlan {
+  std::map<std::string, unsigned> weights;  // By the name of each kind that strikes.
+  Duration gap = 2s;                        // The mean time between strikes.
+  Duration longest = 6s;
+  bool aims = false;    // Whether further strikes aim at the moments of a protocol.
+  unsigned spells = 1;  // The cluster must recover after each.
+};
+
+// Its defaults are the product's, with small buffers. A field that a seed draws needs a name in
+// plan_text.cpp.
 struct Plan {
   std::uint64_t seed = 1;
   Mix mix = Mix::kGeneral;
+  Scenario scenario = Scenario::kOpen;
+  FaultPlan faults = FaultPlan();
   unsigned shards = 3;
   unsigned replicas = 2;
   unsigned spares = 0;
@@ -28,6 +47,8 @@ struct Plan {
   cluster::Options cluster;
   replication::Options replication{.frame_bytes = 2048};
   storage::Options storage{.ring_bytes = 16 << 10, .small_block_bytes = 2048, .prepared_bytes = 1024};
+
+  std::uint64_t perturbation = 0;  // Unless zero, the seed from which a trial perturbs every timer.
 
   unsigned keys_per_shard = 3;
   Duration command_gap = 40ms;  // The mean time between bursts of commands, for each shard.
@@ -43,10 +64,15 @@ struct Plan {
   unsigned nodes() const { return shards * (replicas + 1) + spares; }
   unsigned rack_of(unsigned node) const { return node % racks; }
   unsigned host_of(unsigned node) const { return node / (racks * nodes_per_host) * racks + rack_of(node); }
-  std::string text() const;
 };
 
 // A cluster of 3 to about 20 nodes, or else of `nodes`, often with odd timers and tiny buffers.
-Plan draw_plan(std::uint64_t seed, unsigned nodes);
+Plan draw_plan(std::uint64_t seed, unsigned nodes = 0);
+
+// As "seed=7 shards=2 node_timeout=400ms", with only what differs from the defaults. Unlike a seed, this text
+// keeps its meaning when the draws change.
+std::string to_text(const Plan& plan);
+// Throws std::invalid_argument.
+Plan parse_plan(std::string_view text);
 
 }  // namespace quorate::sim

@@ -1,7 +1,8 @@
 #include "sim/sickness.h"
 
+#include <set>
+
 #include "base/testing.h"
-#include "cluster/state/sidelining.h"
 #include "sim/faults/ailments.h"
 #include "sim/latency.h"
 
@@ -10,6 +11,18 @@ namespace {
 
 constexpr Duration kRecoveryLimit = 6s;
 constexpr Duration kMeasureFor = 1s;
+
+// By the manual's rule, and from the machines' true places. No other machine is sick.
+bool can_do_without(const World& world, const Nodes& copies, NodeNumber sick) {
+  std::set<unsigned> hosts;
+  std::set<unsigned> racks;
+  for (const NodeNumber node : copies) {
+    if (node == sick) continue;
+    hosts.insert(world.machine(node).host);
+    racks.insert(world.machine(node).rack);
+  }
+  return hosts.size() > 1 && (racks.size() > 1 || racks.contains(world.machine(sick).rack));
+}
 
 }  // namespace
 
@@ -27,10 +40,9 @@ void demand_routing_around(World& world, Slot slot) {
   LatencyMeter meter(world, slot);
   world.run_for(world.plan.cluster.timing.examine_after_trouble);
   const Duration calm = meter.p99_over(2 * kMeasureFor);
-  const cluster::Record record = *world.records.owner(slot);
-  const cluster::Member member = world.stage.pick(record.in_sync);
-  const NodeNumber sick = world.number_of(member.node);
-  if (!cluster::can_spare(world.process(sick)->agent().map(), record, member)) return;
+  const Nodes copies = world.members(world.records.owner(slot)->shard());
+  const NodeNumber sick = world.stage.pick(copies);
+  if (!can_do_without(world, copies, sick)) return;
 
   const Ailment sickness = world.stage.pick(ailments());
   world.stage.trace(Detail::kSteps, sick, "* falls sick with {}", sickness.name);

@@ -42,9 +42,9 @@ struct Child {
 [[noreturn]] void work(const Child& child, const Sweep& sweep) {
   for (std::uint64_t seed = child.batch.first; seed < child.batch.first + child.batch.count; ++seed) {
     // In CPU time, so that a busy machine makes no seed a hang.
-    const itimerval limit{.it_value = {.tv_sec = 120 + 4 * sweep.nodes}};
+    const itimerval limit{.it_value = {.tv_sec = 120 + 4 * sweep.plan_for(seed).nodes()}};
     setitimer(ITIMER_VIRTUAL, &limit, nullptr);
-    const Verdict verdict = run_trial(seed, sweep.nodes);
+    const Verdict verdict = run_trial(sweep.plan_for(seed));
     Violation violation = verdict.violation.value_or(Violation{});
     if (sweep.safety_only && !violation.of_safety) violation = {};
     Result result{violation.kind, violation.detail, verdict.answers,
@@ -87,6 +87,12 @@ Batch collect(Tally& tally, const Child& child, int status) {
 }
 
 }  // namespace
+
+Plan Sweep::plan_for(std::uint64_t seed) const {
+  Plan chosen = plan ? *plan : draw_plan(seed, nodes);
+  chosen.seed = seed;
+  return chosen;
+}
 
 Tally run_sweep(const Sweep& sweep) {
   const auto began = std::chrono::steady_clock::now();

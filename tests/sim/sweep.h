@@ -2,9 +2,11 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "sim/plan.h"
 #include "sim/stage.h"
 
 namespace quorate::sim {
@@ -13,10 +15,13 @@ struct Sweep {
   std::uint64_t first_seed = 1;
   std::uint64_t seeds = 1;
   unsigned nodes = 0;
+  std::optional<Plan> plan;  // If set, every seed follows it.
   unsigned jobs = 1;
   bool safety_only = false;               // A seed that fails in any other way counts as passed.
   Duration time_limit = Duration::max();  // No seed starts after this much real time.
   std::size_t failure_limit = SIZE_MAX;   // Nor after this many have failed.
+
+  Plan plan_for(std::uint64_t seed) const;
 };
 
 struct Tally {

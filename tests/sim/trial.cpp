@@ -6,6 +6,7 @@
 #include "sim/faults/faults.h"
 #include "sim/health.h"
 #include "sim/operator.h"
+#include "sim/perturb.h"
 #include "sim/sickness.h"
 #include "sim/words.h"
 
@@ -22,26 +23,40 @@ constexpr Duration kRestLimit = 300s;
 constexpr Duration kOperatorWaits = 8s;
 constexpr unsigned kOperatorTries = 4;
 
+Plan perturbed(Plan plan) {
+  if (plan.perturbation == 0) return plan;
+  Random random(plan.perturbation);
+  perturb(random, plan.replication.timing);
+  perturb(random, plan.cluster.timing);
+  return plan;
+}
+
+Scenario draw_scenario(Random& random, const Plan& plan) {
+  if (plan.mix == Mix::kGeneral && plan.replicas > 0 && random.chance(0.1)) return Scenario::kPromotions;
+  return suits_sickness(plan) && random.chance(0.25) ? Scenario::kSickness : Scenario::kFaults;
+}
+
 class Trial {
  public:
-  Trial(const Plan& plan, Detail detail) : world_(plan, detail), clients_(world_), faults_(world_) {}
+  Trial(const Plan& plan, Detail detail)
+      : plan_(plan), world_(perturbed(plan), detail), clients_(world_), faults_(world_) {}
 
   void run() {
     create_cluster(world_);
     clients_.start();
     world_.run_for(world_.stage.any_scale(1ms, 1s));
-    if (world_.plan.mix == Mix::kGeneral && world_.plan.replicas > 0 && world_.stage.random.chance(0.1)) {
+    complete_the_plan();
+    if (plan_.scenario == Scenario::kPromotions) {
       for (const Instant end = now() + kFaultsLast; now() < end;) demand_promotion();
       demand_recovery();
-    } else if (suits_sickness(world_.plan) && world_.stage.random.chance(0.25)) {
+    } else if (plan_.scenario == Scenario::kSickness) {
       for (int turn = 0; turn < 3; ++turn) {
         demand_routing_around(world_, world_.stage.pick(clients_.slots()));
         demand_recovery();
       }
     } else {
-      // Recovery is judged only when faults stop, so the mix that is about recovery stops them often.
-      const int spells = world_.plan.mix == Mix::kRestarts ? world_.stage.pick(std::array{1, 3, 6}) : 1;
-      for (int spell = 0; spell < spells; ++spell) {
+      const unsigned spells = plan_.faults.spells;
+      for (unsigned spell = 0; spell < spells; ++spell) {
         const ClusterId cluster = world_.process(0)->agent().map().cluster;
         faults_.start();
         world_.run_for(kFaultsLast / spells);
@@ -61,11 +76,23 @@ class Trial {
   Verdict verdict(std::optional<Violation> violation) {
     if (violation && world_.stage.tracing(Detail::kSteps)) trace_the_end(*violation);
     return {std::move(violation), world_.stage.fingerprint(), world_.history.answers(),
-            now().time_since_epoch()};
+            now().time_since_epoch(), plan_};
   }
 
  private:
   Instant now() const { return world_.stage.now(); }
+
+  // It draws even what the plan has already, so that a seed and its plan run alike.
+  void complete_the_plan() {
+    const Scenario scenario = draw_scenario(world_.stage.random, plan_);
+    // Recovery is judged only when faults stop, so the mix that is about recovery stops them often.
+    const unsigned spells = plan_.mix == Mix::kRestarts ? world_.stage.pick(std::array{1, 3, 6}) : 1;
+    if (plan_.scenario != Scenario::kOpen) return;
+    plan_.scenario = scenario;
+    if (scenario != Scenario::kFaults) return;
+    plan_.faults = faults_.plan();
+    plan_.faults.spells = spells;
+  }
 
   void trace_the_end(const Violation& violation) {
     const Stage& stage = world_.stage;
@@ -174,6 +201,7 @@ class Trial {
     if (!world_.run_until([&] { return !unrest(); }, kRestLimit, 500ms)) throw unrest().value();
   }
 
+  Plan plan_;
   Instant faults_ended_;
   World world_;
   Clients clients_;
@@ -182,8 +210,8 @@ class Trial {
 
 }  // namespace
 
-Verdict run_trial(std::uint64_t seed, unsigned nodes, Detail detail) {
-  Trial trial(draw_plan(seed, nodes), detail);
+Verdict run_trial(const Plan& plan, Detail detail) {
+  Trial trial(plan, detail);
   try {
     trial.run();
   } catch (const Violation& violation) {

@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "sim/plan.h"
 #include "sim/stage.h"
 
 namespace quorate::sim {
@@ -12,9 +13,9 @@ struct Verdict {
   std::uint64_t fingerprint = 0;
   std::uint64_t answers = 0;  // Replies that were checked.
   Duration simulated{};
+  Plan plan;  // With the scenario and the faults that were drawn.
 };
 
-// `nodes` is the cluster's size, or zero to let the seed choose a small one.
-Verdict run_trial(std::uint64_t seed, unsigned nodes = 0, Detail detail = Detail::kSilent);
+Verdict run_trial(const Plan& plan, Detail detail = Detail::kSilent);
 
 }  // namespace quorate::sim

@@ -22,7 +22,7 @@ World::World(const Plan& plan, Detail detail)
       machines_(plan.nodes()),
       by_port_(kFirstPort, kNobody),
       bus_bytes_(plan.nodes()) {
-  stage.trace(Detail::kSteps, kNobody, "{}", plan.text());
+  stage.trace(Detail::kSteps, kNobody, "{}", to_text(plan));
   for (NodeNumber node = 0; node < size(); ++node) {
     Machine& machine = machines_[node];
     machine.number = node;

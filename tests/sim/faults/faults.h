@@ -13,14 +13,17 @@ namespace quorate::sim {
 class Faults {
  public:
   // Draws the kinds that this run will use, because some bugs hide unless other faults are absent.
+  // The world's plan outranks the draw, if it has any.
   explicit Faults(World& world);
 
+  const FaultPlan& plan() const { return plan_; }
   void start();
   // Undoes every fault, and makes no more.
   void stop();
 
  private:
   struct Kind {
+    const char* name;  // In stored plans.
     void (Faults::*strike)(const Nodes& victims, Duration lasting);
     std::array<unsigned, kMixes> weights;
   };
@@ -71,9 +74,7 @@ class Faults {
   World& world_;
   Stage& stage_;
   std::vector<Kind> kinds_;  // Each as often as its weight.
-  Duration gap_;
-  Duration longest_;
-  bool aims_;
+  FaultPlan plan_;
   bool running_ = false;
   unsigned spell_ = 0;  // Counts the calls of start().
   std::string_view aimed_at_;

@@ -18,47 +18,53 @@ constexpr std::array<std::string_view, 16> kMoments{
 Faults::Faults(World& world)
     : world_(world),
       stage_(world.stage),
-      gap_(stage_.any_scale(400ms, 8s)),
-      longest_(stage_.pick(std::array<Duration, 3>{1s, 6s, 20s})),
-      aims_(stage_.random.chance(0.6)),
+      plan_{.gap = stage_.any_scale(400ms, 8s),
+            .longest = stage_.pick(std::array<Duration, 3>{1s, 6s, 20s}),
+            .aims = stage_.random.chance(0.6)},
       backed_up_with_seat_(world.size()) {
   // The weights are for each Mix in turn.
-  constexpr std::array<Kind, 26> kAll{{{&Faults::kill, {5, 5, 2, 5}},
-                                       {&Faults::kill_during_disk_work, {2, 1, 1, 0}},
-                                       {&Faults::terminate, {2, 2, 1, 2}},
-                                       {&Faults::cut_power, {2, 2, 2, 2}},
-                                       {&Faults::spoil_folder, {3, 6, 2, 1}},
-                                       {&Faults::cold_start, {1, 4, 1, 1}},
-                                       {&Faults::readdress, {1, 2, 1, 1}},
-                                       {&Faults::pause, {5, 2, 2, 5}},
-                                       {&Faults::starve, {1, 1, 0, 2}},
-                                       {&Faults::partition, {6, 3, 2, 6}},
-                                       {&Faults::degrade_network, {3, 1, 1, 3}},
-                                       {&Faults::censor, {5, 5, 2, 3}},
-                                       {&Faults::reset_links, {2, 0, 1, 2}},
-                                       {&Faults::trouble_disk, {3, 3, 2, 1}},
-                                       {&Faults::skew_clock, {1, 0, 0, 1}},
-                                       {&Faults::hand_over, {3, 2, 2, 2}},
-                                       {&Faults::drain, {1, 1, 1, 1}},
-                                       {&Faults::forget, {1, 3, 1, 1}},
-                                       {&Faults::reshard, {2, 3, 2, 1}},
-                                       {&Faults::change_ack_after, {1, 2, 1, 0}},
-                                       {&Faults::sicken, {4, 1, 1, 3}},
-                                       {&Faults::restart_all, {0, 6, 0, 0}},
-                                       {&Faults::crash_loop, {0, 3, 0, 0}},
-                                       {&Faults::roll_back_a_shard, {0, 0, 10, 0}},
-                                       {&Faults::restore_folders, {0, 0, 10, 0}},
-                                       {&Faults::congest, {0, 0, 0, 6}}}};
+  constexpr std::array<Kind, 26> kAll{
+      {{"kill", &Faults::kill, {5, 5, 2, 5}},
+       {"kill_during_disk_work", &Faults::kill_during_disk_work, {2, 1, 1, 0}},
+       {"terminate", &Faults::terminate, {2, 2, 1, 2}},
+       {"cut_power", &Faults::cut_power, {2, 2, 2, 2}},
+       {"spoil_folder", &Faults::spoil_folder, {3, 6, 2, 1}},
+       {"cold_start", &Faults::cold_start, {1, 4, 1, 1}},
+       {"readdress", &Faults::readdress, {1, 2, 1, 1}},
+       {"pause", &Faults::pause, {5, 2, 2, 5}},
+       {"starve", &Faults::starve, {1, 1, 0, 2}},
+       {"partition", &Faults::partition, {6, 3, 2, 6}},
+       {"degrade_network", &Faults::degrade_network, {3, 1, 1, 3}},
+       {"censor", &Faults::censor, {5, 5, 2, 3}},
+       {"reset_links", &Faults::reset_links, {2, 0, 1, 2}},
+       {"trouble_disk", &Faults::trouble_disk, {3, 3, 2, 1}},
+       {"skew_clock", &Faults::skew_clock, {1, 0, 0, 1}},
+       {"hand_over", &Faults::hand_over, {3, 2, 2, 2}},
+       {"drain", &Faults::drain, {1, 1, 1, 1}},
+       {"forget", &Faults::forget, {1, 3, 1, 1}},
+       {"reshard", &Faults::reshard, {2, 3, 2, 1}},
+       {"change_ack_after", &Faults::change_ack_after, {1, 2, 1, 0}},
+       {"sicken", &Faults::sicken, {4, 1, 1, 3}},
+       {"restart_all", &Faults::restart_all, {0, 6, 0, 0}},
+       {"crash_loop", &Faults::crash_loop, {0, 3, 0, 0}},
+       {"roll_back_a_shard", &Faults::roll_back_a_shard, {0, 0, 10, 0}},
+       {"restore_folders", &Faults::restore_folders, {0, 0, 10, 0}},
+       {"congest", &Faults::congest, {0, 0, 0, 6}}}};
   const auto mix = static_cast<std::size_t>(world.plan.mix);
   const double share = stage_.pick(std::array{0.15, 0.4, 0.4, 0.8});
-  while (kinds_.empty()) {
+  while (plan_.weights.empty()) {
     for (const Kind& kind : kAll) {
       const unsigned weight = kind.weights[mix];
       const bool defines_mix = kind.weights[0] == 0;
-      if (weight > 0 && (defines_mix || stage_.random.chance(share)))
-        kinds_.insert(kinds_.end(), weight, kind);
+      if (weight > 0 && (defines_mix || stage_.random.chance(share))) plan_.weights[kind.name] = weight;
     }
   }
+  if (!world.plan.faults.weights.empty()) plan_ = world.plan.faults;
+  auto unknown = plan_.weights;
+  for (const Kind& kind : kAll) {
+    if (const auto weight = unknown.extract(kind.name)) kinds_.insert(kinds_.end(), weight.mapped(), kind);
+  }
+  if (!unknown.empty()) throw std::invalid_argument("no such kind of fault: " + unknown.begin()->first);
 }
 
 void Faults::start() {
@@ -82,16 +88,16 @@ void Faults::strike_next() {
   if (!running_) return;
   if (folder_spoiled_ && !weakness(world_)) folder_spoiled_ = false;
   strike(draw_victims());
-  if (aims_) aimed_at_ = stage_.pick(kMoments);
-  const Duration gap =
-      stage_.random.chance(0.3) ? stage_.any_scale(100us, gap_) : stage_.random.between(0us, 2 * gap_);
+  if (plan_.aims) aimed_at_ = stage_.pick(kMoments);
+  const Duration gap = stage_.random.chance(0.3) ? stage_.any_scale(100us, plan_.gap)
+                                                 : stage_.random.between(0us, 2 * plan_.gap);
   stage_.after(gap, [this, spell = spell_] {
     if (spell == spell_) strike_next();
   });
 }
 
 void Faults::strike(const Nodes& victims) {
-  const Duration lasting = stage_.any_scale(stage_.random.chance(0.2) ? 1ms : 200ms, longest_);
+  const Duration lasting = stage_.any_scale(stage_.random.chance(0.2) ? 1ms : 200ms, plan_.longest);
   if (running_ && !victims.empty()) (this->*stage_.pick(kinds_).strike)(victims, lasting);
 }
 

@@ -598,7 +598,7 @@ std::optional<Violation> ending_of(void (*story)()) {
 
 std::optional<Violation> search() {
   for (std::uint64_t seed = 1; seed <= 5000; ++seed) {
-    std::optional<Violation> violation = run_trial(seed).violation;
+    std::optional<Violation> violation = run_trial(draw_plan(seed)).violation;
     if (violation && violation->of_safety) return Violation{violation->kind, fmt::format("seed {}", seed)};
   }
   return std::nullopt;

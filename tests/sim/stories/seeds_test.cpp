@@ -7,42 +7,56 @@
 namespace quorate::sim {
 namespace {
 
-void expect_pass(std::uint64_t seed, unsigned nodes = 0) {
-  const Verdict verdict = run_trial(seed, nodes);
-  EXPECT_FALSE(verdict.violation) << fmt::format("simulate --seed {}{}: {}", seed,
-                                                 nodes == 0 ? "" : fmt::format(" --nodes {}", nodes),
-                                                 verdict.violation->kind);
-  EXPECT_GT(verdict.answers, 0) << seed;
+void expect_pass(const Plan& plan) {
+  const Verdict verdict = run_trial(plan);
+  EXPECT_FALSE(verdict.violation) << fmt::format("{}: simulate --plan '{}'", verdict.violation->kind,
+                                                 to_text(verdict.plan));
+  EXPECT_GT(verdict.answers, 0) << plan.seed;
 }
 
 TEST(Seeds, SmallClusters) {
-  for (std::uint64_t seed = 1; seed <= 200; ++seed) expect_pass(seed);
+  for (std::uint64_t seed = 1; seed <= 200; ++seed) expect_pass(draw_plan(seed));
 }
 
 TEST(Seeds, TheOtherMixes) {
   for (std::uint64_t mix = 1; mix < kMixes; ++mix) {
-    for (std::uint64_t seed = 1; seed <= 40; ++seed) expect_pass(mix * kSeedsPerMix + seed);
+    for (std::uint64_t seed = 1; seed <= 40; ++seed) expect_pass(draw_plan(mix * kSeedsPerMix + seed));
   }
 }
 
 TEST(Seeds, LargerClusters) {
-  for (std::uint64_t seed = 1; seed <= 4; ++seed) expect_pass(seed, 60);
+  for (std::uint64_t seed = 1; seed <= 4; ++seed) expect_pass(draw_plan(seed, 60));
 }
 
-// A seed keeps its cluster, settings and kinds of fault as the code changes, though not its exact timing.
 TEST(Seeds, ThoseThatOnceFailed) {
-  for (const std::uint64_t seed : {
-#include "sim/failed_seeds.inc"
+  for (const char* text : {
+#include "sim/failed_plans.inc"
        }) {
-    expect_pass(seed);
+    expect_pass(parse_plan(text));
   }
 }
 
-TEST(Seeds, ReplayExactly) {
-  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
-    EXPECT_EQ(run_trial(seed).fingerprint, run_trial(seed).fingerprint);
+// These are expected to fail, but a change of timing may let one pass. No other violation is excused.
+TEST(Seeds, ThoseOfOpenBugs) {
+  for (const auto& [expected, text] : std::initializer_list<std::pair<std::string, const char*>>{
+#include "sim/open_plans.inc"
+       }) {
+    const std::optional<Violation> violation = run_trial(parse_plan(text)).violation;
+    fmt::print("{}: {:.20}\n", violation ? "fails as expected" : "passes", text);
+    if (violation) {
+      EXPECT_EQ(violation->kind, expected) << text;
+    }
   }
-  EXPECT_NE(run_trial(1).fingerprint, run_trial(2).fingerprint);
+}
+
+// This fails if a seed draws a field that has no name.
+TEST(Seeds, ReplayExactlyFromTheTextOfTheirPlans) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    const Verdict drawn = run_trial(draw_plan(seed % kMixes * kSeedsPerMix + seed));
+    const std::string text = to_text(drawn.plan);
+    EXPECT_EQ(run_trial(parse_plan(text)).fingerprint, drawn.fingerprint) << text;
+  }
+  EXPECT_NE(run_trial(draw_plan(1)).fingerprint, run_trial(draw_plan(2)).fingerprint);
 }
 
 }  // namespace
