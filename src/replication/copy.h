@@ -36,6 +36,9 @@ class Copy {
   bool partial() const { return partial_; }
   // Its disk holds a snapshot from which its log goes on.
   bool whole() const { return whole_; }
+  // Its data is in memory alone. A snapshot that lacks only a commit mark does not count, since none may come
+  // until this copy leads.
+  bool unsaved() const { return !whole_ && stream_.position().tenure && !snapshotter_.awaits_commit(); }
   bool writing_snapshot() const { return compaction_asked_ || !snapshotter_.idle(); }
 
   // Loads and compacts. Returns when to call again.

@@ -13,6 +13,8 @@ class Snapshotter {
   Snapshotter(const Options& options, Stream& stream, Disk& disk);
 
   bool idle() const { return state_ == State::kIdle; }
+  // All pieces are made, and some write in them is not confirmed yet.
+  bool awaits_commit() const { return state_ == State::kCollected && stream_.commit < stamp_; }
   // `start` is an encoded log::SnapshotStart. With no `walk`, pieces come through add() and end().
   void begin(std::string start, bool walk);
   void add(std::string_view entries);

@@ -133,6 +133,31 @@ STORY(Survivors, OneThatWentBackToItsOldFilesLeadsOnlyOnceItCanServe) {
   story.heal();
 }
 
+STORY(Survivors, AFullCopyThatEndsInUnconfirmedWritesIsChosen) {
+  Story story(with_short_memory());
+  const Nodes copies = story.copies(0);
+  leave_behind(story, copies[2]);
+  story.start(copies[2]);
+  story.await("rebuilding", copies[2]);
+  story.lose({copies[2]}, Loss::kPause);
+  for (const NodeNumber node : {copies[0], copies[1]}) story.set_disk(node, DiskTrouble::kNone, 500ms);
+  story.clients.start();
+  const auto stats_of = [&](NodeNumber node) { return story.process(node)->data().replica().stats(); };
+  const auto stats = [&] { return stats_of(copies[2]); };
+  ASSERT_TRUE(
+      story.run_until([&] { return stats_of(copies[0]).applied > stats_of(copies[0]).committed; }, 5s));
+  story.regain({copies[2]}, Loss::kPause);
+  ASSERT_TRUE(story.run_until([&] { return stats().status.phase == Phase::kFollowing; }, 10s, 10us));
+  lose_folders(story, {copies[0], copies[1]});
+  story.run_for(5s);
+  ASSERT_GT(stats().applied, stats().committed);
+  ASSERT_FALSE(stats().status.on_disk);
+
+  ASSERT_FALSE(agree(story, story.primary(1))["shards"].at(0)["left_alone"]);
+  EXPECT_EQ(story.primary(0), copies[2]);
+  story.heal();
+}
+
 STORY(Survivors, OldFilesThatARecoveryOverruledAreSetAside) {
   Story story(with_short_memory());
   const Nodes copies = story.copies(0);
