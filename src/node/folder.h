@@ -23,7 +23,8 @@ class Folder {
   bool new_id() const { return new_id_; }  // This run made it.
 
  private:
-  NodeId make_id() const;
+  std::optional<NodeId> id_before_damage(std::string_view text) const;
+  void write_id() const;
 
   std::string path_;
   os::Fd directory_;
@@ -32,7 +33,8 @@ class Folder {
 };
 
 // A value that is replaced whole, with one sync and no new disk space. Saves alternate between NAME.0 and
-// NAME.1, each of which starts with a header and a checksum, so a torn save leaves the one before it.
+// NAME.1, so a torn save leaves the one before it. Each file holds its value twice, so that damage is not
+// taken for a torn save.
 class TwinFile {
  public:
   TwinFile(const Folder& folder, std::string name);
@@ -46,13 +48,15 @@ class TwinFile {
  private:
   std::string path(std::size_t side) const;
   void prepare(std::size_t side);
+  void write(std::string_view value, std::uint64_t generation);
 
   const Folder& folder_;
   std::string name_;
   std::array<os::Fd, 2> sides_;
   bool named_ = false;  // Both files exist, and their names are synced.
   std::uint64_t generation_ = 0;
-  std::string loaded_;  // The bytes of the side that load() chose, until they are known to be synced.
+  std::optional<std::string> loaded_;  // What load() chose, until it is known to be synced.
+  std::size_t reserved_ = 0;           // In each file.
 };
 
 }  // namespace quorate::node

@@ -81,3 +81,19 @@ def test_a_replica_with_a_damaged_log_says_so_and_catches_up(make_cluster):
     cluster.wait_healthy()
     cluster.wait_identical()
     assert segment.name in wait_until(lambda: damage_in_status(cluster.primary()), "a problem")[0]
+
+
+@pytest.mark.parametrize("name", ["node-id", "map.?", "votes.?", "shared.?"])
+def test_a_flipped_bit_in_a_small_file_loses_nothing(make_cluster, name):
+    cluster = make_cluster(shards=1, replicas=0)
+    node = cluster.primary()
+    cluster.run("set", cluster.address, "slowlog-max-len", 77)
+    write(cluster, range(1))
+    before = node.id
+    cluster.stop()
+    for path in node.dir.glob(name):
+        flip(path, 18)
+    node.start()
+    assert node.id == before and cluster.call("GET", "key0", timeout=20).startswith("value-0-")
+    assert node.call("CONFIG", "GET", "slowlog-max-len")[1] == "77"
+    assert re.search(rf"{name[:-1]}. is damaged", node.log())

@@ -48,12 +48,33 @@ TEST_F(FolderTest, LoadsTheLatestSaveOfAnySize) {
 
 TEST_F(FolderTest, ATornSaveLeavesTheOneBeforeAndTheNextSaveSparesThat) {
   save({"first", "second"});
-  overwrite("votes.0", 18);
+  for (const int at : {18, 4096 + 18}) overwrite("votes.0", at);
   EXPECT_EQ(load(), "first");
   save({"third"});
   EXPECT_EQ(load(), "third");
-  overwrite("votes.0", 18);
+  for (const int at : {18, 4096 + 18}) overwrite("votes.0", at);
   EXPECT_EQ(load(), "first");
+}
+
+TEST_F(FolderTest, ADamagedByteTakesNoVoteBack) {
+  for (const int copy : {0, 4096}) {
+    for (int at = 0; at < 52; ++at) {
+      save({std::string(5000, 'a'), std::string(5000, 'b'), "first", "second"});
+      overwrite("votes.0", copy + at);
+      EXPECT_EQ(load(), "second") << copy + at;
+    }
+  }
+}
+
+TEST_F(FolderTest, ADamagedIdIsTakenFromTheMap) {
+  save({"vote"});
+  const NodeId id = Folder(path).id();
+  TwinFile(Folder(path), "map").save("map");
+  for (const char digit : {'!', id.hex()[3] == '0' ? '1' : '0'}) {
+    std::fstream(path + "/node-id", std::ios::in | std::ios::out).seekp(3).put(digit);
+    EXPECT_EQ(load(), "vote");
+    EXPECT_EQ(Folder(path).id(), id);
+  }
 }
 
 TEST_F(FolderTest, AFileThatCannotBeReadIsNotTakenForAnEmptyOne) {
