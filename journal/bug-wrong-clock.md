@@ -30,10 +30,22 @@ These were weighed on paper. The rules of the chosen one each answer a case that
   It is a clamp and no switch, so a drifting clock causes no jump.
 - **A node that starts takes the time from the first peer that has it.** That answer comes sooner than a ballot can make the node a primary.
 - **If all have just started and two hosts disagree,** the earlier clock wins, since it expires nothing early, unless it is before the time
-  last noted in the file `time`. That leaves one bad case, which takes three faults: all restart, a third host stays away, and a clock is behind by less than the outage.
+  last noted in the file `time`. No node leads by that guess, as the last section explains.
 
 A cluster on one machine has one clock, and follows it. The simulator has no wall clocks and leaves this part idle. `tests/cluster/test_clocks.py` gives each
 host a clock by a preloaded library.
 
 A second model tester started a node with a wrong clock 14 s before its network. Its polls had grown 10 s apart, so it led by its own clock and deleted all 500 holds. While no host has answered it, any news now starts a poll
-(`test_a_lone_copy_with_a_wrong_clock_hears_no_one_at_first`). The same tester's other form, in which the wrong host is back 14 s before the rest after a restart of all, then lost nothing in 15 rounds. Serving still does not wait for the answer, so it remains a race, of one round trip against a ballot's several.
+(`test_a_lone_copy_with_a_wrong_clock_hears_no_one_at_first`). The same tester's other form, in which the wrong host is back 14 s before the rest after a restart of all, then lost nothing in 15 rounds.
+
+## A node waits for the time before it leads
+
+Two holes were left. Nothing waited for the first answer, so a ballot could outrun it. And two hosts that restarted together took the earlier clock, even if that was the wrong one and only
+behind by less than the outage. Every deadline that was set meanwhile passed as soon as the clock was set right.
+
+A node now stands only when one wrong clock cannot have misled it: a peer has the cluster's time, three hosts have answered, two are within a second, or one of two is before a time that the cluster
+had passed. It does not wait if no other host is alive, or if its cluster has two hosts that have never agreed. `quorate recover` can still revive a shard.
+
+**Cost.** If a cluster of two hosts restarts with its clocks over a second apart, its shards stay down until the wrong one is set right. One clock that is ahead looks the same as the other being behind.
+
+**Test.** `test_two_hosts_restart_and_one_is_behind_by_less_than_the_outage` loses its key without the fix. Its first form had three hosts, and never showed the bug: the voters need the third host for a cold start anyway.

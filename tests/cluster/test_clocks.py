@@ -32,8 +32,10 @@ class Clocks:
 
 @pytest.fixture
 def with_clocks(make_cluster, folder):
-    def make(shards=1, replicas=2, wrong=None, **settings):
+    def make(shards=1, replicas=2, wrong=None, racks=(), **settings):
         cluster = make_cluster(shards, replicas, start=False, **settings)
+        for node, rack in zip(cluster.nodes, racks, strict=False):
+            node.rack = rack
         clocks = Clocks(cluster, folder)
         for rack, seconds in (wrong or {}).items():
             clocks.set(rack, seconds)
@@ -164,6 +166,28 @@ def test_two_hosts_of_three_restart_and_disagree(with_clocks, step):
     assert time_is_right(other)
     last.start()
     check()
+
+
+def test_two_hosts_restart_and_one_is_behind_by_less_than_the_outage(with_clocks):
+    cluster, clocks = with_clocks(shards=4, replicas=0, racks=["behind", "right"] * 2)
+    odd = cluster.rack("behind")[0]
+    key = cluster.key(next(shard for shard in range(4) if cluster.primary(shard) is odd))
+    wait_until(lambda: all((node.dir / "time").exists() for node in cluster.nodes), "the clocks to agree")
+    cluster.kill()
+    clocks.set("behind", HOUR)
+    clocks.set("right", 2 * HOUR)
+    cluster.start()
+
+    def held():
+        return odd.call("SET", key, 1, "EX", HOLD) == "OK"
+
+    wait_until(lambda: held() or "will not lead" in odd.log(), "a write, or a wait for the time")
+    written = held()
+    clocks.set("behind", 2 * HOUR)
+    if not written:
+        wait_until(held, "a write")
+    wait_until(lambda: time_is_right(odd, 2 * HOUR), "the time to be learned")
+    assert odd.call("GET", key) == "1"
 
 
 def test_a_node_that_is_cut_off_keeps_the_time(with_clocks):

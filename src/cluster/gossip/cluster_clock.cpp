@@ -9,9 +9,9 @@ std::int64_t micros_of(Instant time) { return time.time_since_epoch().count(); }
 
 }  // namespace
 
-ClusterClock::ClusterClock(const LocalMap& map, Timers& timers, Outbox& outbox,
+ClusterClock::ClusterClock(const LocalMap& map, Timers& timers, Outbox& outbox, EventLog& log,
                            std::optional<std::int64_t> passed_us)
-    : map_(map), timers_(timers), outbox_(outbox) {
+    : map_(map), timers_(timers), outbox_(outbox), log_(log) {
   if (passed_us) passed_ = Duration(*passed_us - micros_of(timers.now()));
 }
 
@@ -73,6 +73,14 @@ void ClusterClock::weigh() {
     confirmed_ = true;
   }
   if (confirmed_ && unanimous && agreeing > 1) next_poll_ = timers_.now() + jittered(random_, kLongestWait);
+
+  checked_ |= confirmed_ || can_tell_time(readings, hosts, passed_);
+  if (!trusted() && !std::exchange(noted_dispute_, true)) {
+    log_.add({.kind = EventKind::kNote,
+              .text = "the clocks of the hosts that have answered disagree: this node will not lead until "
+                      "another host starts, or the wrong clock is set right",
+              .node = map_.id});
+  }
 }
 
 void ClusterClock::ask(std::size_t count) {
@@ -103,18 +111,19 @@ void ClusterClock::begin_poll() {
   }
   unasked_.resize(std::min(unasked_.size(), kMostHosts - 1));
   hosts_ = std::min(others.size() + 1, kMostHosts);
+  no_one_to_ask_ = one_host_ || (unasked_.empty() && !noted_dispute_) || hosts_ == 1;
   readings_.clear();
   known_ = *estimate_;
   polled_wall_ = *wall_;
   next_poll_ = timers_.now() + wait_;
-  wait_ = std::min(2 * wait_, kLongestWait);
+  wait_ = std::min(2 * wait_, checked_ ? kLongestWait : kLongestWaitUnchecked);
   ask(kAskedFirst);
   if (hosts_ == 1) weigh();
 }
 
 void ClusterClock::turn() {
   if (!wall_) return;
-  // A node whose network has just come up may lead within a few round trips, so the first news starts a poll.
+  // A node whose network has just come up waits for an answer, so the first news starts a poll.
   if (revision_.advance(map_) && !confirmed_ && hosts_ > 1 && readings_.empty()) poll_soon();
   if (timers_.reached(next_poll_)) begin_poll();
   timers_.wake_by(next_poll_);

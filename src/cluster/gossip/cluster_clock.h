@@ -1,5 +1,5 @@
 // Keeps this node's estimate of the cluster's time, which is the median of the hosts' wall clocks. It asks a
-// few hosts now and then, and all of them if any disagrees. Nothing waits for it, and no vote rests on it.
+// few hosts now and then, and all of them if any disagrees. No vote rests on it.
 // Times are offsets from this node's monotonic clock. See journal/bug-wrong-clock.md.
 #pragma once
 
@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/runtime/event_log.h"
 #include "cluster/runtime/timers.h"
 #include "cluster/state/local_map.h"
 #include "cluster/transport/outbox.h"
@@ -17,7 +18,8 @@ namespace quorate::cluster {
 class ClusterClock {
  public:
   // `passed_us` is the last time that an earlier run knew the cluster to have reached.
-  ClusterClock(const LocalMap& map, Timers& timers, Outbox& outbox, std::optional<std::int64_t> passed_us);
+  ClusterClock(const LocalMap& map, Timers& timers, Outbox& outbox, EventLog& log,
+               std::optional<std::int64_t> passed_us);
 
   // It asks and answers nothing until it has been told the machine's clock.
   void set_wall(Duration wall);
@@ -27,10 +29,13 @@ class ClusterClock {
 
   std::optional<Duration> estimate() const { return estimate_; }
   bool confirmed() const { return confirmed_; }  // Other hosts have vouched for it, in this run.
+  // One wrong clock cannot have misled it, or no other is left to ask. Until then the node must not lead.
+  bool trusted() const { return !wall_ || checked_ || no_one_to_ask_; }
 
  private:
   static constexpr Duration kShortestWait = 100ms;
   static constexpr Duration kLongestWait = 10s;
+  static constexpr Duration kLongestWaitUnchecked = 1s;
   static constexpr Duration kSlowestAnswer = 500ms;
   static constexpr std::size_t kAskedFirst = 3;
   static constexpr std::size_t kMostHosts = 65;  // Beyond that, a random sample stands for all.
@@ -44,17 +49,21 @@ class ClusterClock {
   const LocalMap& map_;
   Timers& timers_;
   Outbox& outbox_;
+  EventLog& log_;
   Random random_{map_.run.value};
   std::optional<Duration> passed_;
   std::optional<Duration> wall_;
   std::optional<Duration> estimate_;
   bool confirmed_ = false;
+  bool checked_ = false;
+  bool noted_dispute_ = false;
   std::vector<std::pair<Sender, AskTime>> questions_;
 
   // The latest poll.
   Duration known_{};  // The estimate as it began.
   Duration polled_wall_{};
   bool one_host_ = false;
+  bool no_one_to_ask_ = false;
   std::size_t hosts_ = 1;
   std::vector<NodeId> unasked_;
   std::map<std::string, Duration> readings_;  // Of the other hosts.

@@ -8,6 +8,7 @@
 #include <variant>
 
 #include "cluster/detection/detector.h"
+#include "cluster/gossip/cluster_clock.h"
 #include "cluster/gossip/learner.h"
 #include "cluster/paxos/proposer.h"
 #include "cluster/runtime/event_log.h"
@@ -27,7 +28,8 @@ class ShardController {
  public:
   ShardController(const LocalMap& map, const Timing& timing, Timers& timers, Random& random, Outbox& outbox,
                   Learner& learner, EventLog& log, Proposer& proposer, const Assignment& assignment,
-                  Pauses& pauses, PendingChanges& pending, const Detector& detector, Announcer& announcer)
+                  Pauses& pauses, PendingChanges& pending, const Detector& detector, Announcer& announcer,
+                  const ClusterClock& clock)
       : map_(map),
         timing_(timing),
         timers_(timers),
@@ -40,7 +42,8 @@ class ShardController {
         pauses_(pauses),
         pending_(pending),
         detector_(detector),
-        announcer_(announcer) {}
+        announcer_(announcer),
+        clock_(clock) {}
 
   void on(const Sender& from, const Succeed& succeed);
   void on(const Sender& from, const YieldRequest& request);
@@ -118,6 +121,7 @@ class ShardController {
   PendingChanges& pending_;
   const Detector& detector_;
   Announcer& announcer_;
+  const ClusterClock& clock_;
 
   Purpose purpose_;            // Of the latest ballot.
   std::vector<Event> events_;  // Of the claim that is out.

@@ -23,4 +23,10 @@ Duration guessed_time(std::vector<Duration> readings, Duration own, std::optiona
   return earlier < *passed && *passed <= later ? later : earlier;
 }
 
+bool can_tell_time(const std::vector<Duration>& readings, std::size_t hosts, std::optional<Duration> passed) {
+  if (readings.size() != 2) return readings.size() > 2;
+  const auto [earlier, later] = std::ranges::minmax(readings);
+  return later - earlier <= 1s || (passed ? earlier < *passed && *passed <= later : hosts == 2);
+}
+
 }  // namespace quorate::cluster

@@ -21,4 +21,8 @@ Duration corrected_time(Duration known, std::vector<Duration> readings, std::siz
 // the one nearer its `own`.
 Duration guessed_time(std::vector<Duration> readings, Duration own, std::optional<Duration> passed);
 
+// Whether one wrong clock can put that guess off by a second at most. Two hosts that have never agreed have
+// no time to lose.
+bool can_tell_time(const std::vector<Duration>& readings, std::size_t hosts, std::optional<Duration> passed);
+
 }  // namespace quorate::cluster
