@@ -1,4 +1,4 @@
-# Four small faults of a gateway
+# Small faults of a gateway
 
 Model testers found them.
 
@@ -8,3 +8,6 @@ Model testers found them.
 | gate1-wait-fails-with-other-shard | `WAIT` failed while any shard that the connection had ever written to was down | Nothing took a shard off the list | A shard is asked again only for new writes, or more replicas | `test_wait_does_not_ask_a_shard_again_about_writes_that_it_has_confirmed` |
 | J30 | A login during a restart got `TRYAGAIN` after 10 s, and then `NOAUTH` | It waited only for `--hold-time` | It waits for `--doubt-time`, for which a restart is promised to be carried | `test_a_login_is_carried_through_a_restart_that_outlasts_the_hold_time` |
 | 35, in part | RESP3 messages waited behind a blocking command | They queued as replies do | They pass it | `test_resp3_messages_do_not_wait_behind_a_blocking_command` |
+| 35, in part | `CLIENT LIST` refused every filter | Only a node could read them | Both use one reader | `test_client_list_takes_a_nodes_filters` |
+| 35, in part | A gateway with no clients lost its map when its own password was rotated | It read `--password-file` once | It reads the file every second, and tries a new password when the one in use is refused | `test_a_gateway_reads_its_changed_password_file` |
+| Found by reading | Over TLS, a message could tell of a write that had failed, or be refused after its client had seen that error | The place up to which a client cannot know of a failure mixed encrypted and plain bytes, and left out half a record | All places count the socket's bytes, as at a node | `test_a_message_shares_the_fate_of_a_write_whose_error_found_its_tls_record_half_sent` |

@@ -49,6 +49,7 @@ gateway::Settings settings_from(const GatewayOptions& options) {
   require(!core.seeds.empty(), "--join names no node");
   if (!access.password.empty()) core.user = access.user.empty() ? "default" : access.user;
   core.password = access.password;
+  settings.password_file = access.password_file;
   core.seed = os::entropy();
   core.unix_millis = os::unix_micros() / 1000;
   core.version = QUORATE_VERSION;

@@ -38,9 +38,9 @@ Access Access::load(const AccessSettings& settings) {
   };
   Access access{.variable_prefix = settings.variable_prefix};
   access.user = or_environment(settings.user, "USER");
-  const std::string password_file = or_environment(settings.password_file, "PASSWORD_FILE");
-  access.password =
-      password_file.empty() ? or_environment("", "PASSWORD") : os::read_secret_file(password_file);
+  access.password_file = or_environment(settings.password_file, "PASSWORD_FILE");
+  access.password = access.password_file.empty() ? or_environment("", "PASSWORD")
+                                                 : os::read_secret_file(access.password_file);
 
   const std::string authority = or_environment(settings.tls_ca_file, "TLS_CA_FILE");
   if (authority.empty()) return access;

@@ -36,6 +36,7 @@ struct Access {
 
   std::string user;
   std::string password;
+  std::string password_file;  // That it came from, if any.
   std::optional<net::TlsContext> tls;
   // One on this machine that speaks TLS only to the nodes. What is sent to it does not leave the machine.
   std::optional<Address> plain_gateway;

@@ -20,6 +20,8 @@ class Gateway {
   Instant turn();
   // Answers all that clients have sent, and closes them.
   void drain() { clients_.drain(); }
+  // For its own login.
+  void use_password(std::string password) { directory_.use_password(std::move(password)); }
 
   // It has a map, or can get one as soon as a client logs in.
   bool ready() const { return (map_.known() && directory_.in_touch()) || directory_.locked_out(); }

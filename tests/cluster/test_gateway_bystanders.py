@@ -74,7 +74,7 @@ def test_a_gateway_does_not_count_its_own_stall(make_cluster):
         assert in_doubt.call("INCR", "a") == unsent.call("INCR", "b") == 1
         node.pause()
         in_doubt.send(("INCR", "a"))
-        assert gateway.call("PING") == "PONG"
+        assert unsent.call("PING") == "PONG"
         node.kill()
         unsent.send(("INCR", "b"))
         wait_until(lambda: gateway.metric("requests_waiting") == 2, "both to wait")

@@ -101,3 +101,23 @@ def test_a_request_whose_reply_is_malformed_fails_alone_and_soon(make_cluster):
     with node.listener, gateway.connect() as client:
         broken, whole = client.pipeline([("GET", "a"), ("STRLEN", "bcd")])
         assert "malformed" in broken and whole == 3 and gateway.metric("links_lost_total") == 2
+
+
+def test_no_new_client_gets_in_once_an_open_cluster_has_a_password(make_cluster):
+    cluster = make_cluster(1, 0)
+    gateway = cluster.add_gateway()
+    with gateway.connect() as earlier:
+        assert earlier.call("SET", "k", "v") == "OK" and gateway.call("GET", "k") == "v"
+        assert cluster.primary().call("ACL", "SETUSER", "default", ">secret") == "OK"
+        assert [gateway.call("GET", "k").code for _ in range(3)] == ["NOAUTH"] * 3
+        assert earlier.call("GET", "k") == "v"
+
+
+def test_a_gateway_reads_its_changed_password_file(make_cluster, folder):
+    (folder / "password").write_text("old\n")
+    (folder / "acl").write_text("user default on >admin ~* +@all\nuser maps on >new\n")
+    cluster = make_cluster(1, 0, acl_file=folder / "acl", env={"QUORATE_PASSWORD": "admin"})
+    gateway = cluster.add_gateway(user="maps", password_file=folder / "password")
+    assert gateway.metric("shards") == 0
+    (folder / "password").write_text("new\n")
+    wait_until(lambda: gateway.metric("shards") == 1, "the map", 20)

@@ -103,3 +103,23 @@ def test_a_client_that_waits_for_replicas_is_not_read_without_bound(make_cluster
         with pytest.raises(TimeoutError):
             client.socket.sendall(b"PING\r\n" * 10_000_000)
     assert gateway.metric("clients_closed_for_memory_total") == 0
+
+
+def test_client_list_takes_a_nodes_filters(make_cluster):
+    cluster = make_cluster(1, 0)
+    for server in cluster.primary(), cluster.add_gateway():
+        with server.connect() as client, server.connect() as subscriber:
+            assert client.call("CLIENT", "SETNAME", "a") == subscriber.call("CLIENT", "SETNAME", "b") == "OK"
+            ids = [each.call("CLIENT", "ID") for each in (client, subscriber)]
+            assert subscriber.call("SUBSCRIBE", "news")
+            for words, names in [
+                ((), "ab"),
+                (("TYPE", "pubsub"), "b"),
+                (("NAME", "a", "USER", "default"), "a"),
+                (("SKIPME", "yes"), "b"),
+                (("ID", ids[0]), "a"),
+                (("MAXAGE", 1000), ""),
+            ]:
+                listed = client.call("CLIENT", "LIST", "ID", *ids, *words).splitlines()
+                assert "".join(line.split(" name=")[1][0] for line in listed) == names
+            assert client.call("CLIENT", "LIST", "TYPE", "odd") == "ERR Unknown client type 'odd'"

@@ -2,10 +2,13 @@
 
 import contextlib
 import itertools
+import socket
+import ssl
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import wait_until
+from test_certificates import issue
 
 PUBLISH = "return redis.call(ARGV[1], ARGV[2], ARGV[3])"
 
@@ -36,6 +39,42 @@ def test_a_message_follows_its_connections_writes_and_shares_their_fate(make_clu
         assert hub.call(verb, channel, "nothing") == 1 and texts(subscriber, 1) == ["nothing"]
         wait_until(lambda: client.pipeline(commands)[-1] in (1, [0, 1]), "a message that is sent knowingly")
         assert texts(subscriber, 1) == ["changed"]
+
+
+def test_a_message_shares_the_fate_of_a_write_whose_error_found_its_tls_record_half_sent(
+    make_cluster, folder
+):
+    issue(folder, "root", authority=True)
+    files, cluster = issue(folder, "node", "root"), make_cluster(shards=2, replicas=0, node_timeout="60s")
+    listening = {"listen_cert_file": files["tls_cert_file"], "listen_key_file": files["tls_key_file"]}
+    gateway = cluster.add_gateway(start=False, hold_time=1, doubt_time=1, **listening)
+    gateway.tls = ssl.create_default_context(cafile=folder / "root.pem")
+    gateway.start()
+    incoming, outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
+    tls = gateway.tls.wrap_bio(incoming, outgoing, server_hostname=gateway.host)
+    write, message = f"SET {cluster.key(0)} 1\r\n".encode(), f"SPUBLISH {cluster.key(1)} 1\r\n".encode()
+    with socket.create_connection((gateway.host, gateway.port), 30) as wire:
+
+        def finish(step):
+            while True:
+                with contextlib.suppress(ssl.SSLWantReadError):
+                    return step()
+                wire.sendall(outgoing.read())
+                incoming.write(wire.recv(65536) or pytest.fail("closed"))
+
+        finish(tls.do_handshake)
+        wait_until(lambda: tls.write(write) and finish(tls.read) == b"+OK\r\n", "a link")
+        cluster.primary(0).pause()
+        tls.write(write)
+        tls.write(message)
+        wire.sendall(outgoing.read(outgoing.pending - 1))
+        held_back = outgoing.read()
+        assert finish(tls.read).startswith(b"-INDOUBT")
+        wire.sendall(held_back)
+        assert finish(tls.read).startswith(b"-INDOUBT An earlier write")
+        wait_until(
+            lambda: tls.write(message) and finish(tls.read) == b":0\r\n", "a message that is sent knowingly"
+        )
 
 
 def test_a_publishing_script_waits_for_the_one_before_it(make_cluster):

@@ -55,7 +55,7 @@ void Client::on_write_failed(Ticket ticket, bool in_doubt) {
 
 void Client::extend_unawareness() {
   if (!untold_failure || socket == nullptr) return;
-  unaware_until = received + socket->unread_bytes();
+  unaware_until = socket->arrived();
   if (replies.has_left(*untold_failure)) untold_failure.reset();
 }
 

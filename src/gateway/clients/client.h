@@ -111,9 +111,7 @@ struct Client final : SocketUser, Origin, Subscriber::User {
   bool blocking = false;          // Its last request was a blocking command.
   std::optional<Slot> sole_slot;  // Of its requests in flight, if they all have the same.
   bool only_publishing = false;   // None of them is a write that publishes nothing.
-  // Places in its input: of the request that is next, and of the end.
-  std::uint64_t position = 0;
-  std::uint64_t received = 0;
+  std::uint64_t position = 0;     // Of its next request, in its input.
   // What lies before this place was sent before it could know that a write had failed.
   std::uint64_t unaware_until = 0;
   bool unaware_of_doubt = false;

@@ -1,6 +1,7 @@
 // Commands about the client's own connection, which the gateway answers itself.
 #include <fmt/core.h>
 
+#include "commands/client_filter.h"
 #include "commands/executor.h"
 #include "gateway/clients/clients.h"
 
@@ -125,6 +126,10 @@ void setinfo(Call& call) {
   call.reply.ok();
 }
 
+std::string_view user_name(const Client& client) {
+  return client.login->user.empty() ? "default" : std::string_view(client.login->user);
+}
+
 std::string describe(const Client& client, Instant now) {
   const auto count = [&](ChannelKind kind) { return client.subscriber ? client.subscriber->count(kind) : 0; };
   return fmt::format(
@@ -138,18 +143,24 @@ std::string describe(const Client& client, Instant now) {
                            : 'N',
       count(ChannelKind::kPlain), count(ChannelKind::kPattern), count(ChannelKind::kShard),
       client.transaction ? static_cast<int>(client.transaction->count) - 1 : -1, client.memory(),
-      client.login->user.empty() ? "default" : client.login->user, static_cast<int>(client.protocol),
-      client.library_name, client.library_version);
+      user_name(client), static_cast<int>(client.protocol), client.library_name, client.library_version);
 }
 
 void info(Call& call) { call.reply.verbatim(describe(call.client, call.now)); }
 
 // The gateway knows no user's rights, so each sees only the clients that logged in as it did.
 void list(Call& call) {
-  if (call.size() > 2) return call.fail("ERR A gateway's CLIENT LIST takes no filter");
+  const auto filter = commands::ClientFilter::read(call.args, false, call.reply);
+  if (!filter) return;
   std::string text;
-  for (const auto& [id, client] : call.client.clients.all()) {
-    if (!client->closed && client->login == call.client.login) text += describe(*client, call.now);
+  for (const auto& entry : call.client.clients.all()) {
+    const Client& client = *entry.second;
+    if (!client.closed && client.login == call.client.login &&
+        filter->passes({client.id, [&] { return client.endpoints.peer; },
+                        [&] { return client.endpoints.local.text(); }, user_name(client), client.name,
+                        to_millis(call.now - client.opened_at) / 1000, client.subscribed(),
+                        &client == &call.client}))
+      text += describe(client, call.now);
   }
   call.reply.verbatim(text);
 }

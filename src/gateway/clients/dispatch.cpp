@@ -50,7 +50,7 @@ std::size_t Clients::read(Client& client, std::string_view input) {
   const Instant now = client.active_at = parts_.dialler.host.now();
   const resp::RequestLimits limits{kMaxArguments, options_.max_request_bytes, options_.max_request_bytes};
   std::string_view left = input;
-  client.received = client.position + input.size();
+  client.position = client.socket->position_after(0);
   client.extend_unawareness();
   while (!left.empty() && !client.closing && !client.doomed && client.wait == Wait::kNone &&
          !must_wait(client)) {
@@ -66,7 +66,7 @@ std::size_t Clients::read(Client& client, std::string_view input) {
       ++parts_.dialler.stats.commands;
     }
     left.remove_prefix(status == Status::kComplete ? request_.size : 0);
-    client.position = client.received - left.size();
+    client.position = client.socket->position_after(input.size() - left.size());
     if (own_reply_.empty()) continue;
     client.replies.append(own_reply_.view());
     own_reply_.capacity() > kReadAhead ? own_reply_.release() : own_reply_.clear();

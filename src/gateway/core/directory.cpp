@@ -42,7 +42,8 @@ Directory::Directory(Dialler& dialler, ShardMap& map, std::uint64_t seed)
     : dialler_(dialler),
       map_(map),
       random_(seed),
-      login_(std::make_shared<Login>(Login{dialler.options.user, dialler.options.password})) {}
+      login_(std::make_shared<Login>(Login{dialler.options.user, dialler.options.password})),
+      own_password_(dialler.options.password) {}
 
 Directory::~Directory() = default;
 
@@ -50,8 +51,13 @@ void Directory::offer(std::shared_ptr<Login> login) {
   if (login != login_) spare_login_ = std::move(login);
 }
 
+void Directory::use_password(std::string password) {
+  if (std::exchange(own_password_, password) != password)
+    untried_own_login_ = std::make_shared<Login>(Login{dialler_.options.user, std::move(password)});
+}
+
 void Directory::change_login() {
-  login_ = std::move(spare_login_);
+  login_ = std::move(untried_own_login_ ? untried_own_login_ : spare_login_);
   denied_ = false;
   for (auto& [address, node] : nodes_) {
     if (node.link && !node.link->ready()) dialler_.retire(std::move(node.link));
@@ -82,7 +88,7 @@ Address Directory::some_node() {
 }
 
 Instant Directory::turn(Instant now) {
-  if (denied_ && spare_login_) change_login();
+  if (denied_ && (spare_login_ || untried_own_login_)) change_login();
   // Not at every change, since a rack's loss brings hundreds.
   if (now >= next_tending_ || std::exchange(had_map_, map_.known()) != map_.known()) tend_links(now);
   if (now >= fetched_at_ + (suspicious_ || !map_.known() ? kFetchWhenSuspicious : kFetchEvery)) fetch(now);

@@ -19,6 +19,8 @@ class Directory {
   void refresh() { suspicious_ = true; }
   // A login that a node has accepted, which serves if the present one does not.
   void offer(std::shared_ptr<Login> login);
+  // It tries this one for its own user, once the login in use is refused.
+  void use_password(std::string password);
   // A node drawn at random, from those that have answered if there are any.
   Address some_node();
   bool in_touch() const;
@@ -49,6 +51,8 @@ class Directory {
   Random random_;
   std::shared_ptr<Login> login_;
   std::shared_ptr<Login> spare_login_;
+  std::string own_password_;
+  std::shared_ptr<Login> untried_own_login_;
   bool denied_ = false;
   std::map<Address, Node> nodes_;
   std::uint64_t followed_version_ = 0;

@@ -36,8 +36,11 @@ class Socket {
 
   // Input that on_input() has not consumed.
   virtual std::size_t backlog_bytes() const = 0;
-  // Input that has reached this machine, and has not been offered yet.
-  virtual std::size_t unread_bytes() const { return 0; }
+  // Places in the input, which count the socket's own bytes. For on_input(): where it stands once that much
+  // is consumed.
+  virtual std::uint64_t position_after(std::size_t consumed) = 0;
+  // The end of what has reached this machine.
+  virtual std::uint64_t arrived() const = 0;
   virtual void offer_input() = 0;
   virtual void pause_input(bool paused) = 0;
 

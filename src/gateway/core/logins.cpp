@@ -7,9 +7,6 @@
 namespace quorate::gateway {
 namespace {
 
-// That the nodes need no password spares later clients the wait, and one of them has it checked again in the
-// background.
-constexpr Duration kTrustedFor = 10s;
 constexpr Duration kCheckAgainAfter = 1s;
 constexpr Duration kLongestPause = 400ms;
 constexpr Duration kKeepIdle = 1s;
@@ -17,6 +14,7 @@ constexpr std::size_t kMaxIdle = 8;
 constexpr std::size_t kMaxChecksAtOnce = 64;
 constexpr std::size_t kMaxLoginsCompared = 8;  // With a new one of the same user.
 constexpr std::size_t kMaxPasswords = 4;
+constexpr std::string_view kNoLogin = "NOAUTH Authentication required.";
 constexpr std::string_view kNoNode = "TRYAGAIN The gateway reaches no node";
 
 void add_password(Login& login, const std::string& password) {
@@ -40,7 +38,8 @@ class Logins::Attempt final : public Link {
 
   void ask_again(Check& check) {
     check_ = &check;
-    send({"AUTH", check.login->user, check.login->password});
+    check.login->user.empty() ? try_without_login()
+                              : send({"AUTH", check.login->user, check.login->password});
   }
 
  private:
@@ -48,20 +47,22 @@ class Logins::Attempt final : public Link {
     logins_.conclude(*std::exchange(check_, nullptr), refusal, this);
   }
 
-  // A default user who has no password accepts every one. RESET logs the link out unless that is so.
-  void on_ready() override {
-    if (check_->login->user != "default") return conclude("");
+  // RESET logs the link out, unless the default user has no password.
+  void try_without_login() {
     send({"RESET"});
     send({"HELLO"});
     replies_to_reset_ = 2;
   }
+
+  // A default user who has no password accepts every one.
+  void on_ready() override { check_->login->user == "default" ? try_without_login() : conclude(""); }
   void on_reply(std::string_view reply) override {
     const bool accepted = !reply.starts_with('-');
     if (check_ == nullptr) return close();
     if (replies_to_reset_ > 0) {
       if (--replies_to_reset_ > 0) return;
       check_->login->needs_no_password = accepted;
-      return conclude("");
+      return conclude(accepted || !check_->login->user.empty() ? "" : kNoLogin);
     }
     if (accepted) return on_ready();
     resp::access_denied(reply) ? conclude(error_text(reply)) : close();
@@ -69,7 +70,7 @@ class Logins::Attempt final : public Link {
   void on_lost(std::string_view why, bool denied) override {
     if (check_ == nullptr) return;
     if (denied) {
-      conclude(check_->login->user.empty() ? "NOAUTH Authentication required." : why);
+      conclude(check_->login->user.empty() ? kNoLogin : why);
     } else if (check_->node) {
       conclude(kNoNode);
     }
@@ -99,16 +100,14 @@ std::shared_ptr<Login> Logins::find(std::string_view user, std::string_view pass
 bool Logins::judge(const std::shared_ptr<Login>& login, Instant since) {
   if (login->judged_at >= since) return true;
   const Instant now = dialler_.host.now();
-  const bool open_door = login->user.empty() && login->accepted();
-  const bool fresh = open_door && now < login->judged_at + kCheckAgainAfter;
-  if (!fresh && !login->being_checked) {
+  if (!login->being_checked) {
     login->being_checked = true;
     // A client may not send its login again, so that waits as long as a write in doubt.
     const Options& options = dialler_.options;
     checks_.push_back({login, now + (login->user.empty() ? options.hold_time
                                                          : std::max(options.hold_time, options.doubt_time))});
   }
-  return open_door && now < login->judged_at + kTrustedFor;
+  return false;
 }
 
 bool Logins::leads(const Address& node) const {
@@ -119,13 +118,13 @@ bool Logins::leads(const Address& node) const {
 Address Logins::node_to_ask(const Check& check) {
   if (check.node) return *check.node;
   const auto& shards = map_.active();
-  if (shards.empty() || check.pause == kLongestPause) return directory_.some_node();
+  if (map_.home() == kNoShard || shards.empty() || check.pause == kLongestPause)
+    return directory_.some_node();
   return map_[check.began == kNever ? map_.home() : shards[asked_++ % shards.size()]].primary;
 }
 
 std::unique_ptr<Logins::Attempt> Logins::attempt(Check& check) {
-  if (idle_.empty() || check.began != kNever || check.node || check.login->user.empty())
-    return std::make_unique<Attempt>(*this, check);
+  if (idle_.empty() || check.began != kNever || check.node) return std::make_unique<Attempt>(*this, check);
   std::unique_ptr<Attempt> link = std::move(idle_.back());
   idle_.pop_back();
   link->ask_again(check);
@@ -139,8 +138,7 @@ void Logins::conclude(Check& check, std::string_view refusal, const Attempt* ans
   check.login->judged_at = answered != nullptr ? check.began : dialler_.host.now();
   check.login->refusal = refusal;
   for (std::unique_ptr<Attempt>& attempt : check.attempts) {
-    const bool keep = attempt.get() == answered && attempt->ready() && idle_.size() < kMaxIdle &&
-                      !check.login->user.empty();
+    const bool keep = attempt.get() == answered && attempt->ready() && idle_.size() < kMaxIdle;
     keep ? idle_.push_back(std::move(attempt)) : dialler_.retire(std::move(attempt));
   }
   if (check.node && !refusal.empty() && refusal != kNoNode) throw_out(*check.elder);

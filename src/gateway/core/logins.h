@@ -16,7 +16,8 @@ class Logins {
   // Clients with the same name and password share one.
   std::shared_ptr<Login> find(std::string_view user, std::string_view password);
   // Whether the login has a judgement that is good enough for a client that first asked at `since`. If not,
-  // one comes in a later turn. A password may have just been removed, so a node must be asked after that.
+  // one comes in a later turn. A password may have just been set or removed, so a node must be asked after
+  // that.
   bool judge(const std::shared_ptr<Login>& login, Instant since);
 
   std::size_t being_checked() const { return checks_.size(); }

@@ -11,6 +11,7 @@
 #include "os/log.h"
 #include "os/service_manager.h"
 #include "os/signals.h"
+#include "os/text_file.h"
 
 namespace quorate::gateway {
 namespace {
@@ -89,7 +90,7 @@ class Server {
     if (signals_seen_ > 0 && !listeners_.empty()) begin_stopping();
     Instant due = gateway_.turn();
     const Instant now = os::now();
-    if (now >= next_file_check_) reload_certificates(now);
+    if (now >= next_file_check_) reload_files(now);
     for (net::Listener& listener : listeners_) due = std::min(due, listener.tick(now));
     return std::min({due, sockets_.tick(now), service_manager_.tick(now)});
   }
@@ -108,7 +109,7 @@ class Server {
            (listeners_.empty() && gateway_.clients().open() == 0 && !sockets_.finishing());
   }
 
-  void reload_certificates(Instant now) {
+  void reload_files(Instant now) {
     next_file_check_ = now + kCheckFilesEvery;
     std::string failure;
     for (std::optional<net::TlsContext>* tls : {&settings_.tls_for_nodes, &settings_.tls_for_clients}) {
@@ -118,8 +119,14 @@ class Server {
         failure = error.what();
       }
     }
+    try {
+      if (!settings_.password_file.empty())
+        gateway_.use_password(os::read_secret_file(settings_.password_file));
+    } catch (const std::runtime_error& error) {
+      failure = error.what();
+    }
     if (std::exchange(reload_failure_, failure) != failure && !failure.empty())
-      os::log_warning("Cannot use the changed TLS files, and keeps the old ones: {}", failure);
+      os::log_warning("Cannot use a changed file, and keeps what it had: {}", failure);
   }
 
   Settings settings_;

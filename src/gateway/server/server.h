@@ -16,6 +16,7 @@ struct Settings {
   std::optional<Address> address;  // To listen on.
   std::string unix_socket;         // A path to listen on, or empty.
   std::optional<Address> announce;
+  std::string password_file;  // Of its own login, or empty.
   std::optional<net::TlsContext> tls_for_nodes;
   std::optional<net::TlsContext> tls_for_clients;  // On `address`.
   bool demand_certificates = false;

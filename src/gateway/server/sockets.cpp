@@ -33,7 +33,8 @@ class Sockets::Connection final : public net::Stream, public Socket {
   std::size_t unsent_bytes() const override { return unsent(); }
   void turn_when_written() override { turn_after_writes(); }
   std::size_t backlog_bytes() const override { return backlog(); }
-  std::size_t unread_bytes() const override { return unread(); }
+  std::uint64_t position_after(std::size_t consumed) override { return Stream::position_after(consumed); }
+  std::uint64_t arrived() const override { return Stream::arrived(); }
   void offer_input() override { offer_backlog(); }
   void pause_input(bool paused) override { pause_reading(paused); }
   void finish() override {

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "commands/client_filter.h"
 #include "node/commands/families.h"
 #include "os/clock.h"
 #include "os/socket.h"
@@ -11,7 +12,6 @@ namespace quorate::node {
 namespace {
 
 using namespace commands;  // NOLINT(google-build-using-namespace)
-using Filter = std::function<bool(const Connection&)>;
 
 const FamilyParts::Client& parts_of(const Call& call) { return families_of(call).client; }
 
@@ -47,56 +47,17 @@ std::string describe(const Connection& client) {
       extras != nullptr ? extras->library_version : "");
 }
 
-// Reads the filter at `index` and moves past it. Returns none after replying with an error.
-Filter read_filter(const Call& call, std::size_t& index) {
-  const std::size_t name = index;
-  if (name + 1 >= call.size()) return call.fail(kSyntaxError), nullptr;
-  const std::string_view value = call[name + 1];
-  index += 2;
-  if (call.is(name, "addr")) return [=](const Connection& client) { return peer_text(client) == value; };
-  if (call.is(name, "laddr")) return [=](const Connection& client) { return local_text(client) == value; };
-  if (call.is(name, "user")) return [=](const Connection& client) { return client.user_name() == value; };
-  if (call.is(name, "name")) return [=](const Connection& client) { return client.name == value; };
-  if (call.is(name, "maxage")) {
-    const auto age = call.non_negative(name + 1);
-    return age ? [=](const Connection& client) { return seconds_since(client.opened_at) >= *age; } : Filter();
-  }
-  if (call.is(name, "id")) {
-    if (!call.integer_between(name + 1, 1, INT64_MAX, "ERR client-id should be greater than 0"))
-      return nullptr;
-    std::vector<std::uint64_t> ids;
-    for (index = name + 1; index < call.size() && parse_integer(call[index]); ++index)
-      ids.push_back(*parse_integer(call[index]));
-    std::ranges::sort(ids);
-    return [=](const Connection& client) { return std::ranges::binary_search(ids, client.id); };
-  }
-  if (!call.is(name, "type")) return call.fail(kSyntaxError), nullptr;
-  constexpr std::array kTypes{"normal", "pubsub", "master", "primary", "replica", "slave"};
-  if (std::ranges::none_of(kTypes, [&](std::string_view type) { return is_word(value, type); })) {
-    return call.fail(fmt::format("ERR Unknown client type '{}'", value.substr(0, 64))), nullptr;
-  }
-  return [=](const Connection& client) { return is_word(value, client.subscriptions ? "pubsub" : "normal"); };
-}
-
 // The clients that pass the filters from argument 2 on, oldest first.
 std::optional<std::vector<Connection*>> select(const Call& call, bool skip_caller) {
-  constexpr std::size_t kMaxFilters = 16;
-  std::vector<Filter> filters;
-  for (std::size_t i = 2; i < call.size();) {
-    if (call.is(i, "skipme") && i + 1 < call.size() && (call.is(i + 1, "yes") || call.is(i + 1, "no"))) {
-      skip_caller = call.is(i + 1, "yes");
-      i += 2;
-    } else if (filters.size() == kMaxFilters) {
-      return call.fail(kSyntaxError), std::nullopt;
-    } else if (!filters.emplace_back(read_filter(call, i))) {
-      return std::nullopt;
-    }
-  }
+  const auto filter = ClientFilter::read(call.args, skip_caller, call.reply);
+  if (!filter) return std::nullopt;
   std::vector<Connection*> chosen;
   for (const auto& entry : parts_of(call).clients.all()) {
     Connection& client = *entry.second;
-    if (client.ending() || (skip_caller && &client == &client_of(call))) continue;
-    if (std::ranges::all_of(filters, [&](const Filter& passes) { return passes(client); }))
+    if (!client.ending() &&
+        filter->passes({client.id, [&] { return peer_text(client); }, [&] { return local_text(client); },
+                        client.user_name(), client.name, seconds_since(client.opened_at),
+                        client.subscriptions != nullptr, &client == &client_of(call)}))
       chosen.push_back(&client);
   }
   std::ranges::sort(chosen, {}, &Connection::id);

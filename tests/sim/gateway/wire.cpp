@@ -62,6 +62,7 @@ void Wire::deliver() {
   if (delivering_) stage_.after(stage_.random.between(1us, latency_ / 4 + 1us), [this] { deliver(); });
   if (arrival.kind == Arrival::Kind::kBytes) {
     input_ += arrival.bytes;
+    arrived_ += arrival.bytes.size();
     offer_input();
   } else if (arrival.kind == Arrival::Kind::kEnd) {
     user->on_end_of_input();

@@ -29,6 +29,8 @@ class Wire final : public gateway::Socket {
   std::size_t unsent_bytes() const override { return output_.size(); }
   void turn_when_written() override {}
   std::size_t backlog_bytes() const override { return input_.size(); }
+  std::uint64_t position_after(std::size_t consumed) override { return arrived_ - input_.size() + consumed; }
+  std::uint64_t arrived() const override { return arrived_; }
   void offer_input() override;
   void pause_input(bool paused) override { paused_ = paused; }
   void finish() override;
@@ -52,6 +54,7 @@ class Wire final : public gateway::Socket {
   Wire* peer_ = nullptr;
   resp::Buffer output_;
   std::string input_;
+  std::uint64_t arrived_ = 0;
   std::deque<Arrival> arrivals_;
   Instant stalled_until_{};
   bool writing_ = false;
