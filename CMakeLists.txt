@@ -12,8 +12,7 @@ set(QUORATE_SANITIZE "" CACHE STRING "Sanitizers to build with: address,undefine
 add_compile_options(-O2 -g1 -Wall -Wextra -Wno-missing-field-initializers -fno-omit-frame-pointer
                     -ffile-prefix-map=${CMAKE_SOURCE_DIR}/=)
 if(QUORATE_SANITIZE)
-  # The vptr check opens a pipe, so it reports sound objects in tests that use up a node's descriptors.
-  add_compile_options(-Og -fsanitize=${QUORATE_SANITIZE} -fno-sanitize=vptr -fno-sanitize-recover=all)
+  add_compile_options(-Og -fsanitize=${QUORATE_SANITIZE} -fno-sanitize-recover=all)
   add_link_options(-fsanitize=${QUORATE_SANITIZE})
   add_compile_definitions(XXH_NO_INLINE_HINTS=1)
 endif()
