@@ -123,7 +123,7 @@ def main():
     parser.add_argument("--tags", type=int, default=8, help="observe: how many slots to test")
     parser.add_argument("--outage-limit", type=float, default=10, help="observe: seconds without a write")
     parser.add_argument("--shards", type=int, default=3)
-    parser.add_argument("--pause", type=float, default=0.02, help="each client's mean rest, in seconds")
+    parser.add_argument("--pause", type=float, default=0.01, help="each client's mean rest, in seconds")
     parser.add_argument("--ballast", type=int, default=2000, help="idle keys in each tested slot")
     parser.add_argument("--seed", type=int, default=random.getrandbits(32))
     parser.add_argument("--fault", action="append", choices=AllFaults.episodes(), metavar="EPISODE")

@@ -23,6 +23,18 @@ def check_frozen(idle, write, written):
         yield "unsynced: a read saw a write that no disk had"
 
 
+def clock_error(steps):
+    """Wrong clocks move an expiry by a second at most. Only if they reach the median do their steps count."""
+    steps = sorted(steps)
+    middle = steps[(len(steps) - 1) // 2 : len(steps) // 2 + 1]
+    return max(0, steps[-1]) - min(0, steps[0]) if any(middle) else 1
+
+
+def tells_the_time(address):
+    before, (seconds, micros), after = time.time(), ask(address, "TIME"), time.time()
+    return before - 0.02 < int(seconds) + int(micros) / 1e6 < after + 0.02
+
+
 def slow_confirmations(address):
     """How many replies have waited over 8 ms for this primary's replicas."""
     login = base64.b64encode(f"default:{os.environ['QUORATE_PASSWORD']}".encode()).decode()
@@ -72,10 +84,11 @@ class AllFaults(MachineFaults, AccessFaults):
     def slow_machine(self):
         """A copy whose every packet is late is routed around.
 
-        The manual lets a small delay pass where replicas often take 10 ms anyway. A larger one must then do.
+        The manual's bar is 34 ms where replicas often take 8.192 ms, which the nodes' histograms can show.
+        On a noisier machine that delay may pass, and a larger one must then do.
         """
         node = self._pick("primary", "replica")
-        for delay in self.rng.choice([[0.02, 0.075], [0.075]]):
+        for delay in self.rng.choice([[0.017, 0.075], [0.075]]):
             with self.nodes.delayed(node, delay):
                 if not (noisy := self._await_eviction(node, may_stay=delay < 0.05)):
                     return self._expect_writes()
@@ -89,14 +102,17 @@ class AllFaults(MachineFaults, AccessFaults):
         counts, since = {}, time.monotonic()
 
         def out():
-            counts[int(time.monotonic() - since)] = slow_confirmations(sound)
+            counts[second := int(time.monotonic() - since)] = slow_confirmations(sound)
+            # The usual delay is that of the last six seconds.
+            recent = {count for at, count in counts.items() if at >= second - 6}
+            assert second < 6 or len(recent) > 3, f"{node} is still in sync after 6 s that were mostly quiet"
             return all(sick not in shard["in_sync"] for shard in admin(sound, "STATUS")["shards"])
 
         try:
             wait_for(out, "eviction of the slow copy", 15)
         except AssertionError:
-            if may_stay and (noisy := len(set(counts.values())) - 1) >= 8:
-                return noisy
+            if may_stay and time.monotonic() > since + 15:
+                return len(set(counts.values())) - 1
             raise
         say(
             f"  out after {time.monotonic() - since:.2f} s, with {len(set(counts.values())) - 1} noisy seconds"
@@ -164,7 +180,7 @@ class AllFaults(MachineFaults, AccessFaults):
     def clock_step(self):
         """Some machines' clocks jump, the gateways' among them. A primary fails or slots move, and they jump back."""
         everyone = self.nodes.addresses + self.nodes.gateways
-        self.load.clocks_stepped = min(self.load.clocks_stepped, time.monotonic())
+        steps = dict.fromkeys(self.nodes.addresses, 0)
         try:
             for _ in range(2):
                 side = self.rng.sample(everyone, self.rng.choice([1, 4, 8]))
@@ -172,6 +188,10 @@ class AllFaults(MachineFaults, AccessFaults):
                 if "QUORATE_TLS" in os.environ:
                     step = abs(step)  # The certificates would not be valid yet.
                 say(f"  {side} are {step} s ahead")
+                steps |= {node: step for node in side if node in steps}
+                self.load.eras.append(
+                    (time.monotonic(), max(self.load.eras[-1][1], clock_error(steps.values())))
+                )
                 self.nodes.set_clocks(side, step)
                 if side[0] in self.nodes.addresses:
                     shown = ask(side[0], "INFO", "server").partition("machine_time_usec:")[2].split()[0]
@@ -181,6 +201,9 @@ class AllFaults(MachineFaults, AccessFaults):
                 self.status = self.nodes.settle()
         finally:
             self.nodes.set_clocks(everyone, 0)
+        wait_for(lambda: all(map(tells_the_time, self.nodes.addresses)), "true time on every node", 15)
+        self.load.eras.append((time.monotonic(), 0))
+        time.sleep(1)
 
     def back_to_disk(self):
         """Once a shard has gone back from `ack-after memory`, a power cut again loses nothing."""

@@ -12,7 +12,7 @@ ORDERED = ("string", "list", "stream", "mixed")
 FIRST = operator.itemgetter(0)
 
 
-def judge(ops, final, cut=None, clock_error=0.05, clocks_stepped=math.inf):
+def judge(ops, final, cut=None, clock_error=0.05, eras=((-math.inf, 0),)):
     """With `cut`, the final contents are a backup or a recovered copy: a prefix of what happened.
 
     It must then hold the writes for which cut(op) is true.
@@ -25,8 +25,7 @@ def judge(ops, final, cut=None, clock_error=0.05, clocks_stepped=math.inf):
         if kind in QUEUES:  # audit_queue.py judges those.
             continue
         if kind == "lease":
-            findings += check_leases([op for op in history if op.end < clocks_stepped], clock_error, history)
-            findings += check_lease_order(history)
+            findings += check_eras(history, eras, clock_error)
             continue
         if kind == "blob":
             findings += check_register(history, final[tag, kind], cut)
@@ -145,6 +144,15 @@ def check_fences(history):
     yield from (f"fence: {b} came after {a}" for a, b in inversions([(op, op.fence[1]) for op in fenced]))
 
 
+def check_eras(history, eras, clock_error):
+    """Each era's lease is timed to within that era's error. A request that outlasted its era is not timed."""
+    ends = [since for since, _ in eras[1:]] + [math.inf]
+    for era, ((_, error), end) in enumerate(zip(eras, ends)):
+        ops = [op for op in history if op.era == era]
+        yield from check_leases([op for op in ops if op.end < end], clock_error + error, ops)
+        yield from check_lease_order(ops)
+
+
 def check_lease_order(history):
     """Whatever the clocks do, a holder that has been replaced is never seen again."""
     answered = [op for op in history if op.outcome == "ok"]
@@ -157,7 +165,7 @@ def check_lease_order(history):
 
 
 def check_leases(timed, clock_error, history):
-    """A key with a lifetime goes neither early nor late. `timed` is the part of the history with true clocks."""
+    """A key with a lifetime goes neither early nor late."""
     life, writes = LEASE_MS / 1000, {op.token: op for op in history}
     answered = [op for op in timed if op.outcome == "ok"]
     grants = sorted((op for op in answered if op.reply is None), key=lambda op: op.start)

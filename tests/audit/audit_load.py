@@ -52,6 +52,7 @@ class Op:
     fence: list | None = None
     synced: bool = False  # WAITAOF covered it
     turn: tuple | None = None  # its pipeline's two marks, and its place there
+    era: int = 0  # of a lease
 
 
 def outcome_of(reply):
@@ -79,7 +80,8 @@ class Load:
         self.ops, self.complaints, self.last_write = [], [], {}
         self.tokens, self.stopping, self.threads = itertools.count(), threading.Event(), []
         self.sequences = {tag: Sequence(tag, protocol=2 + i % 2) for i, tag in enumerate(self.tags)}
-        self.clocks_stepped = math.inf  # when they first did
+        # From when, and by how many seconds, clocks may move an expiry. Each era has a lease of its own.
+        self.eras = [(-math.inf, 0)]
         self.onces = []  # (op, request, first reply or None)
 
     def start(self, load_scripts=True):
@@ -278,7 +280,8 @@ class Load:
     def _lease(self, client, tag, rng):
         """Takes a key that expires, or learns who holds it."""
         op = self._begin(tag, "lease", True)
-        command = ("SET", f"{{{tag}}}lease", op.token, "NX", "GET", "PX", LEASE_MS)
+        op.era = len(self.eras) - 1
+        command = ("SET", f"{{{tag}}}lease{op.era}", op.token, "NX", "GET", "PX", LEASE_MS)
         self._finish(op, client.label, client.send([command]))
 
     def _blob(self, client, tag, rng):

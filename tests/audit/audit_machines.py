@@ -17,7 +17,7 @@ from pathlib import Path
 from audit_nodes import Nodes, say, wait_for
 
 EXT4_IOC_SHUTDOWN, NO_LOG_FLUSH = 0x8004587D, 2
-DISK_BYTES = 1500 << 20
+DISK_BYTES = 300 << 20
 
 
 def run(script):

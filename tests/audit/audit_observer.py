@@ -37,11 +37,12 @@ def clock(moment):
 
 
 def check_outages(gaps, dark, limit):
-    """No bound is promised for an outage in which most nodes were down."""
+    """If most nodes were down during an outage, its limit starts at the last moment when they were."""
     for start, length, tag in sorted(gaps):
-        blackout = any(start <= moment <= start + length for moment in dark)
+        since = max([start, *(moment for moment in dark if moment <= start + length)])
+        blackout = since > start
         say(f"  {tag} took no write for {length:.2f} s from {clock(start)}{', in a blackout' * blackout}")
-        if length > limit and not blackout:
+        if start + length - since > limit:
             yield f"outage: {length:.1f} s on {tag} from {clock(start)}"
 
 

@@ -220,7 +220,7 @@ class Rounds:
                     else None
                 )
                 ops = [op for op in self.load.ops if op.tag == tag]
-                found += judge(ops, final, cut, self.clock_error, self.load.clocks_stepped)
+                found += judge(ops, final, cut, self.clock_error, self.load.eras)
                 found += self.load.sequences[tag].check(redis, final[tag, "sequence"], until)
         return found
 

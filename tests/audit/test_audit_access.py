@@ -45,5 +45,6 @@ def test_an_expired_key_that_returns_is_noticed():
 
 
 def test_only_a_blackout_excuses_a_long_outage():
-    assert not list(check_outages([(0, 9, "t"), (20, 30, "t")], [21], 10))
+    assert not list(check_outages([(0, 9, "t"), (20, 30, "t")], [21, 41], 10))
+    assert list(check_outages([(20, 30, "t")], [21], 10))
     assert list(check_outages([(0, 11, "t")], [21], 10))

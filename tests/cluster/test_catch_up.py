@@ -26,8 +26,10 @@ def peak_heap(node, until):
     return peak
 
 
-def test_a_slow_replica_syncs_once_in_bounded_memory(make_cluster, load):
-    cluster = make_cluster(shards=1, backlog_memory="64mb", slow_margin="10s")  # So that it may join.
+@pytest.mark.parametrize("settings", [{}, {"slow_margin": "10s"}], ids=["default", "joins-while-slow"])
+def test_a_slow_replica_syncs_once_in_bounded_memory(make_cluster, load, settings):
+    """By default it catches up while it is slow, but need not be let in until it keeps pace."""
+    cluster = make_cluster(shards=1, backlog_memory="64mb", **settings)
     traffic = load(cluster, workload="set", value_size=1000, keys=150_000, rate=5000, timeout=20)
     primary, slow, _ = cluster.copies()
     slow.kill()
@@ -41,9 +43,14 @@ def test_a_slow_replica_syncs_once_in_bounded_memory(make_cluster, load):
         slow.pause()
         time.sleep(0.08)
         slow.resume()
-        return slow in cluster.copies()
+        return slow in cluster.copies() or (not settings and caught_up())
+
+    def caught_up():
+        offsets = [int(node.info("replication")["master_repl_offset"]) for node in (primary, slow)]
+        return slow.info("replication").get("master_sync_in_progress") == "0" and offsets[1] > offsets[0] - MB
 
     assert peak_heap(primary, limp) < heap_before + 80 * MB
+    assert peak_heap(primary, lambda: slow in cluster.copies()) < heap_before + 80 * MB
     assert syncs(primary)[1] == full_before + 1
     assert traffic.finish()["errors"] == 0
     cluster.wait_identical()

@@ -61,8 +61,10 @@ def test_synced_copies_go_on_once_a_new_node_has_the_thirds_address(make_cluster
 
 
 @pytest.mark.slow
-def test_a_host_that_returns_empty_takes_its_full_copies_in_turns(make_cluster, load):
-    cluster = make_cluster(shards=5, slow_margin="10s")  # So that the slow host may join.
+@pytest.mark.parametrize("settings", [{}, {"slow_margin": "10s"}], ids=["default", "joins-while-slow"])
+def test_a_host_that_returns_empty_takes_its_full_copies_in_turns(make_cluster, load, settings):
+    """By default it takes them all while it is slow, but need not be let in until it keeps pace."""
+    cluster = make_cluster(shards=5, **settings)
     traffic = load(cluster, workload="set", value_size=1000, keys=200_000, rate=500, timeout=30)
     host = cluster.rack("rack-3")
     cluster.kill(host)
@@ -81,7 +83,11 @@ def test_a_host_that_returns_empty_takes_its_full_copies_in_turns(make_cluster, 
             node.resume()
         at_once.append(sum(node.info("replication").get("master_sync_in_progress") == "1" for node in host))
         in_sync = {id for shard in cluster.status()["shards"] for id in shard["in_sync"]}
-        return all(node.id in in_sync for node in host)
+        return all(node.id in in_sync or (not settings and has_its_copy(node)) for node in host)
+
+    def has_its_copy(node):
+        info = node.info()
+        return info.get("master_sync_in_progress") == "0" and int(info["used_memory"]) > 20_000_000
 
     wait_until(caught_up, timeout=120)
     # The limit is two, but one copy may end and the next begin while the nodes are being asked.

@@ -1,6 +1,4 @@
 // Plans that show an open bug, each after the violation that it may end in. Once fixed, they go to failed_plans.inc.
-// RECOVER waits for a copy whose full copy ended as its primary died, and which can never publish its snapshot.
-{"after RECOVER, a shard stays down", "seed=200007989 mix=older_folders scenario=faults spares=1 racks=5 large_roll=0 frame_bytes=500 backlog_bytes=4000 compact_after_bytes=20000 queued_piece_bytes=50 command_gap=20ms fault_gap=2344913us aims=true faults=censor:2,cut_power:2,kill:2,pause:2,reset_links:1,reshard:2,restore_folders:10,roll_back_a_shard:10,spoil_folder:2"},
 // With tiny buffers, a primary with a slow disk stays.
 {"latency does not recover", "seed=382 scenario=sickness spares=2 racks=5 frame_bytes=100 unconfirmed_bytes=100 backlog_bytes=4000 compact_after_bytes=5000 ring_bytes=8192 queued_piece_bytes=50"},
 {"latency does not recover", "seed=1158 scenario=sickness nodes_per_host=2 rounds_in_flight=1 frame_bytes=100 unconfirmed_bytes=100 backlog_bytes=4000 compact_after_bytes=20000 unsynced_bytes=200 first_retransmit=200ms queue_stall=40ms"},

@@ -219,13 +219,15 @@ STORY(Failover, TheMinoritySideCannotPromote) {
   story.heal();
 }
 
-// A lone survivor shows no write that was in flight (N10). So either none is, or there are spares to copy it.
-void override_a_disaster(unsigned spares) {
+// A lone survivor shows no write that was in flight (N10), so with no spare only a quiet key must be
+// readable.
+void override_a_disaster(unsigned spares, bool under_load) {
   Story story({.spares = spares});
-  if (spares == 0) {
-    story.clients.stop();
-    story.run_for(1s);
-  }
+  if (!under_load) story.clients.stop();
+  const auto quiet_key = [&](unsigned shard) { return static_cast<Slot>(story.key_of(shard) + 1); };
+  for (unsigned shard = 0; shard < 3; ++shard)
+    ASSERT_EQ(story.clients.call(story.primary(shard), {quiet_key(shard), true}), Outcome::kDone);
+  story.run_for(1s);
   const Nodes survivors = story.rack(0);
   const Nodes abandoned = story.all_but(survivors);
   for (const NodeNumber node : abandoned) story.kill(node);
@@ -238,14 +240,18 @@ void override_a_disaster(unsigned spares) {
   story.run_for(20s);
   for (unsigned shard = 0; shard < 3; ++shard) {
     EXPECT_THAT(story.copies(shard), testing::IsSubsetOf(survivors));
-    EXPECT_EQ(story.read(story.primary(shard), shard), Outcome::kDone);
+    EXPECT_EQ(story.clients.call(story.primary(shard), {quiet_key(shard), false}), Outcome::kDone);
+    if (spares > 0 || !under_load) {
+      EXPECT_EQ(story.read(story.primary(shard), shard), Outcome::kDone);
+    }
     for (const NodeNumber node : abandoned) EXPECT_EQ(story.read(node, shard), Outcome::kRefused);
   }
   EXPECT_GT(story.events("refused"), 0);
 }
 
 STORY(Failover, AfterADisasterOverrideTheAbandonedNodesStayOut) {
-  for (const unsigned spares : {0, 9}) override_a_disaster(spares);
+  override_a_disaster(0, false);
+  for (const unsigned spares : {0, 9}) override_a_disaster(spares, true);
 }
 
 }  // namespace

@@ -57,6 +57,7 @@ STORY(Sickness, BusyMachinesAreLeftAloneButASickOneAmongThemIsNot) {
     ward.run_for(kOnset);
     const unsigned evictions = ward.events("evict");
     ward.run_for(54s);
+    EXPECT_LE(ward.events("evict"), 1);
     EXPECT_EQ(ward.events("evict"), evictions);
 
     const NodeNumber sick = ward.copies(0)[rank];

@@ -197,16 +197,28 @@ STORY(Recovery, AReplicaWhoseDiskFailsIsDroppedBeforeItHoldsUpWrites) {
   story.heal();
 }
 
-STORY(Recovery, APrimaryWhoseDiskFailsAnswersItsWritesBeforeItIsReplaced) {
-  Story story(with_memory_acks({}));
+void fail_a_primarys_disk(const Plan& plan, DiskTrouble trouble, Outcome due) {
+  Story story(plan);
   const Nodes copies = story.copies(0);
   const auto late = story.network.impair({copies[1], copies[2]}, {copies[0]}, {kLinkPackets});
   story.stage.after(200ms, [&] { story.network.mend(late); });
-  story.set_disk(copies[0], DiskTrouble::kSyncsFail, story.plan.sync_time);
-  EXPECT_EQ(story.write(copies[0], 0), Outcome::kDone);
+  story.set_disk(copies[0], trouble, story.plan.sync_time);
+  const Instant since = story.now();
+  EXPECT_EQ(story.write(copies[0], 0), due);
+  EXPECT_LT(story.now() - since, 500ms);
   EXPECT_TRUE(story.run_until([&] { return story.primary(0) != copies[0]; }, 100ms));
   story.set_disk(copies[0], DiskTrouble::kNone, story.plan.sync_time);
   story.heal();
+}
+
+STORY(Recovery, APrimaryWhoseDiskFailsAnswersItsWritesBeforeItIsReplaced) {
+  fail_a_primarys_disk(with_memory_acks({}), DiskTrouble::kSyncsFail, Outcome::kDone);
+}
+
+// With `ack-after disk` it cannot confirm what it cannot sync.
+STORY(Recovery, APrimaryThatCannotSyncLeavesItsWritesInDoubtAtOnce) {
+  for (const DiskTrouble trouble : {DiskTrouble::kSyncsFail, DiskTrouble::kFull})
+    fail_a_primarys_disk({}, trouble, Outcome::kInDoubt);
 }
 
 // The primary cannot drain until the stuck replica is dropped.

@@ -21,6 +21,14 @@ STORY(RackLoss, At540NodesNoBusPassesOneMegabyteASecond) {
   }
 }
 
+STORY(RackLoss, At1500NodesAKilledRackIsFailedOverPromptly) {
+  expect_prompt_failover({.nodes = 1500, .loss = Loss::kKill});
+}
+
+STORY(RackLoss, At1500NodesAPausedRackIsFailedOverPromptly) {
+  expect_prompt_failover({.nodes = 1500, .loss = Loss::kPause});
+}
+
 STORY(RackLoss, ItsReturnStallsNoShard) {
   for (const Loss loss : {Loss::kKill, Loss::kPause, Loss::kPartition}) {
     const Aftermath aftermath = expect_prompt_failover({.nodes = 105, .loss = loss, .watch_return = 12s});
