@@ -129,6 +129,8 @@ class Executor {
   // or all of them if the tenure changed, it fails watches, wakes blocked clients (whom the gate then
   // redirects) and ends shard subscriptions. It tells the keyspace too.
   void set_served(Tenure tenure, const SlotSet& slots);
+  // Does only that to the sessions of all other slots, which another node may be serving.
+  void keep_waiters_of(const SlotSet& slots);
 
   Prepared prepare(Args args);  // `args` is not empty.
   // Whether it may take long because the value of its first key is large.

@@ -106,8 +106,12 @@ void Executor::set_served(Tenure tenure, const SlotSet& slots) {
   Parts& parts = *parts_;
   const SlotSet kept = std::exchange(parts.tenure, tenure) == tenure ? slots : SlotSet();
   parts.db.set_served(slots);
-  parts.slots_rewritten([&](Slot slot) { return !kept.contains(slot); });
-  parts.channels.end_shard_channels_outside(kept);
+  keep_waiters_of(kept);
+}
+
+void Executor::keep_waiters_of(const SlotSet& slots) {
+  parts_->slots_rewritten([&](Slot slot) { return !slots.contains(slot); });
+  parts_->channels.end_shard_channels_outside(slots);
 }
 
 std::vector<Message> Executor::take_messages() { return std::exchange(messages_, {}); }

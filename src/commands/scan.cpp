@@ -37,12 +37,16 @@ std::optional<Slot> slot_of_pattern(std::string_view pattern) {
   return tagged || literal == pattern ? std::optional(key_slot(literal)) : std::nullopt;
 }
 
-Slot slot_to_scan(Args args) {
+std::optional<Slot> only_slot_of_scan(Args args) {
   std::optional<Slot> only;
   for (std::size_t i = 2; i + 1 < args.size(); i += 2) {
     if (is_word(args[i], "match")) only = slot_of_pattern(args[i + 1]);
   }
-  return only.value_or(parse_decimal<std::uint64_t>(args[1]).value_or(0) % kSlotCount);
+  return only;
+}
+
+Slot slot_to_scan(Args args) {
+  return only_slot_of_scan(args).value_or(parse_decimal<std::uint64_t>(args[1]).value_or(0) % kSlotCount);
 }
 
 std::optional<Scan> Scan::start(const Call& call, std::size_t index) {

@@ -15,6 +15,7 @@ namespace quorate::commands {
 
 // The slot of every key that matches, if the pattern spells out a hash tag.
 std::optional<Slot> slot_of_pattern(std::string_view pattern);
+std::optional<Slot> only_slot_of_scan(Args args);
 // The slot at which a SCAN through a gateway goes on: its pattern's if that has one, and else its cursor's.
 Slot slot_to_scan(Args args);
 

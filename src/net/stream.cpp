@@ -1,5 +1,6 @@
 #include "net/stream.h"
 
+#include <linux/sockios.h>
 #include <netinet/tcp.h>
 #include <sys/epoll.h>
 #include <sys/ioctl.h>
@@ -72,6 +73,12 @@ void Stream::on_ready(std::uint32_t events) {
   } else if ((events & (EPOLLERR | EPOLLHUP)) != 0) {
     fail(os::socket_error(fd()));
   }
+}
+
+std::size_t Stream::undelivered() const {
+  int in_kernel = 0;
+  ::ioctl(socket_.get(), SIOCOUTQ, &in_kernel);
+  return unsent() + in_kernel;
 }
 
 // ---- Input ----

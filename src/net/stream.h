@@ -40,7 +40,8 @@ class Stream : Watcher {
   void end_output();
   std::size_t unreleased() const { return out_.size() - released_; }
   bool congested() const { return congested_; }
-  std::size_t unsent() const;  // Released or not.
+  std::size_t unsent() const;       // Released or not.
+  std::size_t undelivered() const;  // The same, and what the peer has yet to acknowledge.
 
   // Input that on_input has not consumed.
   std::size_t backlog() const { return in_.size() - consumed_; }

@@ -39,6 +39,7 @@ std::optional<Refusal> Admission::earlier_refusal(const Client& client, const Ne
     return std::nullopt;
   if (router_.has_moved(*need.slot)) return Refusal{Reason::kMoved, need.slot};
   const Reason reason = earlier->second.refusal.reason;
+  if (reason == Reason::kOutOfMemory && need.may_overtake) return std::nullopt;
   return Refusal{reason == Reason::kMoved ? Reason::kBehindRedirect : reason, need.slot};
 }
 

@@ -14,6 +14,7 @@ struct Need {
   bool write = false;
   bool during_restore = false;    // It has no slot, and may run while some are being restored.
   bool reads_lone_write = false;  // As things stood when it was last offered.
+  bool may_overtake = false;      // It adds no data, and shares no key with those that were refused for that.
 };
 
 struct Refusal {

@@ -126,7 +126,9 @@ std::string Router::error(const Refusal& refusal) const {
     case Reason::kReadOnly:
       return "READONLY You can't write against a read only replica.";
     case Reason::kNotPrimary:
-      return "TRYAGAIN This node is not a primary";
+      // With no slot there can be no MOVED, and this is the only other error after which clients fetch the
+      // map.
+      return "CLUSTERDOWN This node is not a primary; fetch the map again";
     case Reason::kNoShard:
     case Reason::kShardDown:
     case Reason::kElecting:

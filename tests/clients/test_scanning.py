@@ -131,3 +131,23 @@ def test_a_stand_in_that_became_a_replica_does_not_forward_scans(make_cluster):
         for command in client.scan, client.keys, client.dbsize:
             with pytest.raises(FAILURE):
                 command()
+
+
+def scan_whole(client):
+    with contextlib.suppress(*FAILURE):
+        return set(client.scan_iter())
+
+
+def test_a_client_that_only_scans_gets_over_a_hand_over_and_a_resharding(make_cluster):
+    cluster = make_cluster(shards=1, spares=3)
+    old = cluster.primary()
+    keys = {f"trip:{n}" for n in range(50)}
+    for key in keys:
+        assert cluster.call("SET", key, 1) == "OK"
+    with RedisCluster(old.host, old.port, decode_responses=True) as sweeper:
+        assert scan_whole(sweeper) == keys
+        assert cluster.replicas()[0].call("CLUSTER", "FAILOVER") == "OK"
+        cluster.wait_for_heir(0, old)
+        assert wait_until(lambda: scan_whole(sweeper), "a scan to end") == keys
+        cluster.run("reshard", cluster.address, "--shards", 2, "--yes")
+        assert wait_until(lambda: scan_whole(sweeper), "a scan to end") == keys

@@ -99,3 +99,21 @@ def test_a_watch_does_not_survive_its_primary_losing_and_regaining_the_shard(mak
         assert first.call("CLUSTER", "FAILOVER") == "OK"
         wait_until(lambda: first.call("GET", "trip") == "cancelled", "the first primary to lead again")
         assert watcher.pipeline([["MULTI"], ["SET", "trip", "started"], ["EXEC"]]) == ["OK", "QUEUED", None]
+
+
+def test_a_primary_that_is_cut_off_sends_its_waiting_clients_away(make_cluster):
+    cluster = make_cluster(shards=1)
+    primary, *replicas = cluster.copies()
+    with (
+        blocked_on(primary, "BLPOP", "jobs", 0) as popper,
+        blocked_on(primary, "XREAD", "BLOCK", 0, "STREAMS", "events", "$") as reader,
+        primary.connect() as listener,
+    ):
+        assert listener.call("SSUBSCRIBE", "news") == ["ssubscribe", "news", 1]
+        for replica in replicas:
+            replica.pause()
+        for waiting in popper, reader:
+            reply = waiting.read()
+            assert reply.code == "MOVED"
+            assert reply.split()[-1] in [replica.address for replica in replicas]
+        assert listener.read() == ["sunsubscribe", "news", 0]

@@ -2,6 +2,7 @@
 
 import socket
 import threading
+import time
 
 import pytest
 from harness import wait_until
@@ -147,3 +148,22 @@ def test_a_pipeline_of_slow_scripts_lets_others_in(make_node):
             answers.append(other.call("GET", "done"))
         reader.join()
         assert len(answers) > 2
+
+
+def test_a_slow_reader_that_is_still_sending_gets_its_last_replies(make_node):
+    node = make_node()
+    value = "v" * 400_000
+    assert node.call("SET", "k", value) == "OK"
+    with socket.socket() as client:
+        # The reply fits in the node's kernel, but not in the client's.
+        client.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+        client.settimeout(30)
+        client.connect((node.host, node.port))
+        client.sendall(b"GET k\r\nQUIT\r\n")
+        received = b""
+        while piece := client.recv(4096):
+            received += piece
+            if len(received) < 100_000:
+                client.sendall(b"PING\r\n")
+                time.sleep(0.1)
+        assert received == f"${len(value)}\r\n{value}\r\n+OK\r\n".encode()

@@ -82,3 +82,27 @@ def test_waitaof_behind_a_held_reply_does_not_confirm_a_refused_write(make_clust
         assert client.read() == "OK"
         assert client.pipeline([("GET", "{k}none"), ("WAITAOF", 1, 2, 0)]) == [None, [0, 0]]
         assert client.pipeline([("GET", "{k}none"), ("WAITAOF", 1, 2, 0)]) == [None, [1, 2]]
+
+
+def test_reads_and_deletions_of_other_keys_go_on_behind_a_write_that_a_full_shard_refused(
+    make_cluster, folder
+):
+    node = lone_node(make_cluster, folder, "auto", tls=False)
+    assert node.call("MSET", "{k}a", "a", "{k}b", "b", "{k}c", "c", "{k}d", "d") == "OK"
+    fill(node)
+
+    def outcomes(*requests):
+        with node.connect() as client:
+            send_whole(node, client, requests)
+            replies = [client.read() for _ in requests]
+            return [getattr(reply, "code", reply) for reply in replies]
+
+    write = ("SET", "{k}a", "new")
+    assert outcomes(write, ("GET", "{k}b"), ("DEL", "{k}b")) == ["OOM", "b", 1]
+    # A retry must find each key's requests in their order, also those that were refused in turn.
+    assert outcomes(write, ("GET", "{k}a"), ("DEL", "{k}a", "{k}c"), ("DEL", "{k}c")) == ["OOM"] * 4
+    assert outcomes(write, ("SET", "{k}c", 1), ("DEL", "{k}c"), ("GET", "{k}d")) == ["OOM"] * 3 + ["d"]
+    script = ("EVAL", "return redis.call('SET', '{k}c', 1)", 1, "{k}a")
+    assert outcomes(script, ("DEL", "{k}c")) == ["OOM"] * 2
+    assert outcomes(("MULTI",), ("DEL", "{k}c"), write, ("EXEC",), ("GET", "{k}c"))[-1] == "OOM"
+    assert node.call("MGET", "{k}a", "{k}c") == ["a", "c"]

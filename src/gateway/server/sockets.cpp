@@ -1,12 +1,11 @@
 #include "gateway/server/sockets.h"
 
-#include <linux/sockios.h>
-#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <cstring>
 
 #include "net/http.h"
+#include "net/linger.h"
 #include "os/clock.h"
 #include "os/log.h"
 
@@ -16,8 +15,6 @@ namespace {
 // So that a link to a machine that has vanished does not pass for a quiet one.
 constexpr auto kLinkKeepAlive = 6s;
 // Closing on unread input would reset the connection and lose replies, so it is read for this long first.
-constexpr Duration kLinger = 1s;
-constexpr Duration kLookAtFinishingEvery = 20ms;
 constexpr Duration kLongestTrial = 1s;
 constexpr std::size_t kMaxOnTrial = 32;
 
@@ -72,8 +69,8 @@ class Sockets::Connection final : public net::Stream, public Socket {
   std::optional<std::size_t> turn;  // Which of its name's addresses was dialled, if there are several.
   bool answered = false;
   Instant deadline = kNever;
-  bool fresh_client;                   // Nothing of its input has been consumed.
-  std::size_t undelivered = SIZE_MAX;  // While it is finishing.
+  bool fresh_client;  // Nothing of its input has been consumed.
+  net::Linger linger;
   bool output_ended = false;
   bool secure = false;  // Set only on trial.
 
@@ -173,15 +170,10 @@ bool Sockets::connect(Connection& connection, Instant now) {
   return false;
 }
 
-// Returns true once it may close. What the peer has not acknowledged would be lost to a reset.
+// Returns true once it may close.
 bool Sockets::finish(Connection& connection, Instant now) {
   if (connection.unsent() == 0 && !std::exchange(connection.output_ended, true)) connection.end_output();
-  int in_kernel = 0;
-  ::ioctl(connection.fd(), SIOCOUTQ, &in_kernel);
-  const std::size_t undelivered = connection.unsent() + in_kernel;
-  if (std::exchange(connection.undelivered, undelivered) != undelivered)
-    connection.deadline = now + (undelivered == 0 ? kLinger : patience_);
-  return now >= connection.deadline || (connection.output_ended && connection.input_ended());
+  return connection.linger.over(connection, patience_, now);
 }
 
 bool Sockets::finishing() const { return !finishing_.empty(); }
@@ -198,7 +190,7 @@ Instant Sockets::tick(Instant now) {
   }
   for (auto next = finishing_.begin(); next != finishing_.end();) {
     Connection& connection = *next++;
-    finish(connection, now) ? connection.drop() : void(due = std::min(due, now + kLookAtFinishingEvery));
+    finish(connection, now) ? connection.drop() : void(due = std::min(due, now + net::Linger::kAskEvery));
   }
   return due;
 }

@@ -4,6 +4,15 @@
 
 namespace quorate::node {
 
+// Clients send changes of scripts to replicas too, and list the keys of a primary that has since become one.
+bool Connection::may_forward(const commands::Prepared& request) const {
+  using namespace commands;  // NOLINT(google-build-using-namespace)
+  const Command* const command = request.command;
+  if (readonly || command == nullptr) return readonly;
+  if (command->has(kOnReplicas)) return command->has(kWrite);
+  return !request.slot && !gateway && command->group == Group::kGeneric && command->has(kRead);
+}
+
 std::size_t Connection::on_input(std::string_view bytes) { return dispatcher.on_input(*this, bytes); }
 void Connection::on_preview(std::string_view bytes) { dispatcher.on_preview(*this, bytes); }
 void Connection::on_end_of_input() { dispatcher.on_end_of_input(*this); }

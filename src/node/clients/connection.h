@@ -8,7 +8,9 @@
 
 #include "commands/executor.h"
 #include "commands/session.h"
+#include "net/linger.h"
 #include "net/stream.h"
+#include "node/clients/refused_keys.h"
 #include "node/imports.h"
 #include "node/live/login_guard.h"
 #include "replication/export.h"
@@ -49,6 +51,8 @@ struct Connection final : net::Stream, commands::Session, serving::Client {
     std::size_t answered_input = 0;    // How much of its next input the primary has answered.
     std::uint64_t redirect_until = 0;  // Its requests before this are not to be forwarded.
     std::uint64_t publish_from = 0;    // Its requests before this followed a write that was refused.
+    RefusedKeys refused_keys;
+    net::Linger linger;
     std::string library_name;
     std::string library_version;
   };
@@ -56,6 +60,8 @@ struct Connection final : net::Stream, commands::Session, serving::Client {
   Connection(net::Loop& loop, Dispatcher& dispatcher) : net::Stream(loop, false), dispatcher(dispatcher) {}
 
   bool ending() const { return state >= State::kClosing; }
+  // Whether a replica may pass the request to its primary, rather than redirect or refuse it.
+  bool may_forward(const commands::Prepared& request) const;
   Extras& extras() {
     return *(extras_or_null ? extras_or_null : extras_or_null = std::make_unique<Extras>());
   }
@@ -70,7 +76,8 @@ struct Connection final : net::Stream, commands::Session, serving::Client {
   serving::Need need;                    // While parked.
   resp::RequestParser parser;
   Instant opened_at;
-  Instant trusted_at;  // When it connected, or was last seen to be logged in.
+  Instant map_fetched_at;  // As far as this node knows: when it connected, or was last told to.
+  Instant trusted_at;      // When it connected, or was last seen to be logged in.
   Instant active_at;
   const commands::Command* last_command = nullptr;
   std::size_t counted_bytes = 0;   // Its share of Clients' total.

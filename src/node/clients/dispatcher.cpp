@@ -37,12 +37,6 @@ bool runs_during_restore(const Prepared& request) {
          request.command->name == "dbsize";
 }
 
-// A write that clients send to replicas too.
-bool is_for_primary(const resp::Request& parsed, const Prepared& request) {
-  return !parsed.args.empty() && request.command != nullptr && request.command->has(commands::kOnReplicas) &&
-         request.command->has(commands::kWrite);
-}
-
 // It would tell of a write that has not happened. A gateway sees to this for its own clients.
 bool publishes_behind_refusal(Connection& client, const Prepared& request) {
   return client.extras_or_null && client.position < client.extras().publish_from &&
@@ -139,7 +133,7 @@ std::size_t Dispatcher::run_requests(Connection& client, std::string_view input)
         enqueue(client);
       } else if (now_ >= yield_at || consumed >= kInputPerTurn) [[unlikely]] {
         wait(client, State::kYielded);
-      } else if ((client.readonly || is_for_primary(requests_[i], prepared_[i])) &&
+      } else if (!requests_[i].args.empty() && client.may_forward(prepared_[i]) &&
                  forwards(client, input.substr(consumed))) {
         // The requests stay in the input until the primary has answered them.
       } else if (requests_[i].args.empty() || run(client, prepared_[i])) {
@@ -202,7 +196,11 @@ bool Dispatcher::run(Connection& client, const Prepared& request) {
   }
   if (need.access != Access::kNone) {
     client.need = {need.slot, need.access == Access::kWrite, !need.slot && runs_during_restore(request),
-                   reads_lone_write(request, need)};
+                   reads_lone_write(request, need), may_overtake(client, request)};
+    if (lost_slots_.could_mislead(client, request)) [[unlikely]] {
+      client.map_fetched_at = now_;
+      return refuse(client, request, LostSlots::kError), true;
+    }
     const serving::Decision decision = service_.admit(client, client.need, now_);
     if (std::holds_alternative<serving::Wait>(decision)) {
       wait(client, State::kParked);
@@ -211,6 +209,7 @@ bool Dispatcher::run(Connection& client, const Prepared& request) {
     if (const auto* refusal = std::get_if<serving::Refusal>(&decision)) {
       if (client.need.write && !client.gateway) client.extras().publish_from = input_end(client);
       using enum serving::Refusal::Reason;
+      if (refusal->reason == kOutOfMemory) note_refused_keys(client, request, *need.slot);
       const bool in_doubt = need.repeats && refusal->reason != kMoved;
       client.doubted |= in_doubt;
       refuse(client, request,
@@ -227,6 +226,19 @@ bool Dispatcher::reads_lone_write(const Prepared& request, const commands::Need&
   return need.access == Access::kRead && replica_.has_lone_writes() &&
          !request.command->has(commands::kAdmin) &&
          replica_.has_lone_writes(executor_.keys_to_read(request, need.repeats));
+}
+
+bool Dispatcher::may_overtake(Connection& client, const Prepared& request) {
+  return request.slot && client.is_behind_refusal(*request.slot) && request.fault == Prepared::Fault::kNone &&
+         !request.command->has(commands::kGrows) && request.command->group <= commands::Group::kStream &&
+         !client.in_multi &&
+         !client.extras().refused_keys.touch(*request.slot, executor_.keys_to_read(request), client.position);
+}
+
+// A refusal inside a transaction is one of all its commands.
+void Dispatcher::note_refused_keys(Connection& client, const Prepared& request, Slot slot) {
+  client.extras().refused_keys.add(slot, client.in_multi ? std::nullopt : executor_.keys_to_read(request),
+                                   client.position, input_end(client));
 }
 
 // EXEC has the stake of the commands that it runs, which may have been queued long before.
@@ -261,8 +273,10 @@ void Dispatcher::execute(Connection& client, const Prepared& request, const comm
     barrier = replies_.barrier_for_messages(client, barrier);
 
   if (!woken) record_time(client, request, outcome.entries.empty() && out.size() - mark <= kLargestBrief);
-  if (outcome.out_of_memory && need.slot) [[unlikely]]
+  if (outcome.out_of_memory && need.slot) [[unlikely]] {
     serving::Admission::spread(client, {serving::Refusal::Reason::kOutOfMemory, need.slot});
+    note_refused_keys(client, woken ? Prepared() : request, *need.slot);
+  }
   if (outcome.needed_stopped_slot && need.slot) [[unlikely]]
     serving::Admission::spread(client, {serving::Refusal::Reason::kBehindRedirect, need.slot});
   if ((outcome.out_of_memory || outcome.needed_stopped_slot) && need.slot && need.access == Access::kWrite &&

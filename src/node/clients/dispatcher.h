@@ -8,6 +8,7 @@
 
 #include "node/clients/clients.h"
 #include "node/clients/first_write.h"
+#include "node/clients/lost_slots.h"
 #include "node/clients/slow_log.h"
 #include "serving/service.h"
 
@@ -40,6 +41,7 @@ class Dispatcher {
   // Whether a request that is about to run may show a write that only this copy has had (N10).
   bool reads_lone_write(const commands::Prepared& request, const commands::Need& need);
   FirstWrite& first_write() { return first_write_; }
+  LostSlots& lost_slots() { return lost_slots_; }
 
   // These four are safe inside the executor.
   // Queues a message behind the client's replies.
@@ -80,6 +82,8 @@ class Dispatcher {
     return client.unsent() > (client.authenticated ? kMaxUnsent : kMaxUnsentToStranger) ||
            (replies_.message_bytes() > kMaxHeldMessages && client.has_held_replies());
   }
+  bool may_overtake(Connection& client, const commands::Prepared& request);
+  void note_refused_keys(Connection& client, const commands::Prepared& request, Slot slot);
   LoginStake stake_in(const Connection& client, const commands::Prepared& request,
                       const commands::Need& need) const;
   void refuse(Connection& client, const commands::Prepared& request, std::string_view error);
@@ -131,6 +135,7 @@ class Dispatcher {
   LateAnswer reply_delay_;
   std::uint64_t work_done_ = 0;
   FirstWrite first_write_;
+  LostSlots lost_slots_;
 };
 
 }  // namespace quorate::node

@@ -6,7 +6,8 @@
 namespace quorate::node {
 namespace {
 
-constexpr Duration kLinger = 1s;
+constexpr Duration kAnswerAfterHangUp = 1s;
+constexpr Duration kPatienceAtClose = 10s;
 constexpr Duration kAskAboutLoginsEvery = 5ms;
 // With many clients waiting, passes over them are spaced out to take a small share of the thread's time.
 constexpr std::size_t kClientsPerMicrosecond = 4;
@@ -162,7 +163,8 @@ std::optional<Instant> Dispatcher::poll_deferred(Connection& client) {
     return std::nullopt;
   }
   if (!client.input_ended()) return next;
-  if (now_ < client.active_at + kLinger) return std::min(*next, client.active_at + kLinger);
+  if (now_ < client.active_at + kAnswerAfterHangUp)
+    return std::min(*next, client.active_at + kAnswerAfterHangUp);
   client.state = State::kClosing;
   return poll_closing(client);
 }
@@ -173,11 +175,8 @@ std::optional<Instant> Dispatcher::poll_closing(Connection& client) {
   client.pause_reading(false);
   if (!client.has_held_replies() && client.unreleased() > 0) client.release(client.unreleased());
   if (client.unsent() > 0) return kNever;
-  if (std::exchange(client.state, State::kLingering) == State::kClosing) {
-    client.end_output();
-    client.waiting_since = now_;
-  }
-  if (!client.input_ended() && now_ < client.waiting_since + kLinger) return client.waiting_since + kLinger;
+  if (std::exchange(client.state, State::kLingering) == State::kClosing) client.end_output();
+  if (!client.extras().linger.over(client, kPatienceAtClose, now_)) return now_ + net::Linger::kAskEvery;
   clients_.drop(client);
   return std::nullopt;
 }

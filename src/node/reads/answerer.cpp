@@ -45,6 +45,7 @@ void Answerer::answer(Replica& replica, const Request& request, std::string_view
   const Instant began = os::now();
   const bool busy =
       began > now + kTimePerDelivery || replica.held_bytes + links_.unsent(replica.link) > kMaxOwedBytes;
+  stand_in_.map_fetched_at = now;  // The replica knows its client, but may hear of a loss later.
   stand_in_.protocol = request.resp3 ? resp::Protocol::kResp3 : resp::Protocol::kResp2;
   Next next = busy || request.users != copy_.users()      ? Next::kWait
               : executor_.act_as(stand_in_, request.user) ? Next::kSend
@@ -66,7 +67,8 @@ Next Answerer::run_one(std::string_view& input, replication::Barrier& barrier, I
   if (status != resp::RequestParser::Status::kComplete || request_.args.empty()) return Next::kRedirect;
   const commands::Prepared request = executor_.prepare(request_.args);
   const commands::Need need = executor_.need(stand_in_, request);
-  if (!is_forwardable(request, need)) return Next::kRedirect;
+  if (!is_forwardable(request, need) || dispatcher_.lost_slots().could_mislead(stand_in_, request))
+    return Next::kRedirect;
   const serving::Need asked{.slot = need.slot,
                             .write = need.access == commands::Access::kWrite,
                             .reads_lone_write = dispatcher_.reads_lone_write(request, need)};

@@ -24,15 +24,14 @@ bool is_forwardable(const commands::Prepared& request, const commands::Need& nee
 
 bool Forwarder::belongs_here(const Connection& client, const commands::Prepared& request) {
   const commands::Need need = executor_.need(client, request);
-  if (!is_forwardable(request, need) || (!client.readonly && need.access != commands::Access::kWrite))
-    return false;
+  if (!is_forwardable(request, need) || !client.may_forward(request)) return false;
   if (need.slot && (!replica_.view()->slots.contains(*need.slot) || client.is_behind_refusal(*need.slot)))
     return false;
   // The primary cannot see that the client takes this node for another shard's. Scripts are the same on all.
   if (!need.slot && !request.command->name.starts_with("script|") &&
       !executor_.host().stand_in_error(client).empty())
     return false;
-  return executor_.permits(client, request);
+  return !lost_slots_.could_mislead(client, request) && executor_.permits(client, request);
 }
 
 Forwarder::Batch Forwarder::measure(const Connection& client, std::string_view input) {

@@ -6,7 +6,7 @@
 #include <deque>
 #include <memory>
 
-#include "node/clients/connection.h"
+#include "node/clients/lost_slots.h"
 #include "node/live/live_config.h"
 #include "node/reads/frames.h"
 #include "serving/service.h"
@@ -19,8 +19,14 @@ bool is_forwardable(const commands::Prepared& request, const commands::Need& nee
 class Forwarder {
  public:
   Forwarder(Links& links, const replication::ShardCopy& replica, commands::Executor& executor,
-            const serving::Router& router, const LiveConfig& live, Stats& stats)
-      : links_(links), replica_(replica), executor_(executor), router_(router), live_(live), stats_(stats) {}
+            const serving::Router& router, const LostSlots& lost_slots, const LiveConfig& live, Stats& stats)
+      : links_(links),
+        replica_(replica),
+        executor_(executor),
+        router_(router),
+        lost_slots_(lost_slots),
+        live_(live),
+        stats_(stats) {}
 
   // Sends the reads at the start of `input`, if it starts with any that the primary should answer. The result
   // writes their replies and sets the client's `answered_input`.
@@ -50,6 +56,7 @@ class Forwarder {
   const replication::ShardCopy& replica_;
   commands::Executor& executor_;
   const serving::Router& router_;
+  const LostSlots& lost_slots_;
   const LiveConfig& live_;
   Stats& stats_;
   LinkId link_;

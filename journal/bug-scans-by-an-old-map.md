@@ -1,0 +1,19 @@
+# A direct client's scans missed keys after a move, and failed for good after a hand-over
+
+Bugs: suspects-scan-misses-a-moving-range and gateway-direct-scan-stuck-after-hand-over. Model testers found them.
+
+**How they showed.** During a resharding, scans of every primary ended normally with keys missing. After a hand-over, a redis-py client that only scans got `TRYAGAIN` from the old primary for ever.
+
+**Cause.** A command with no key can get no `MOVED`, so nothing told such a client that its map was old. A scan's later pages carry a check of the slots, but its first page has none.
+
+**Fix.** A node notes when slots last left it, and each connection when its client can last have fetched the map. If the loss may be the later of the two, `KEYS`, a flush or a scan's first page gets `CLUSTERDOWN`,
+after which clients fetch the map. The loss counts as 2 s later than it was, for the new owner to serve and the maps to follow. A replica now passes scans to its primary without `READONLY`, and a spare says `CLUSTERDOWN`.
+
+**What failed.** `CLUSTERDOWN` from the replica cured redis-py 7.4, but not 4.3.4, which keeps a known node's role when it fetches the map. Hence the forwarding.
+
+**What remains.** A node cannot see how old the map of a new connection is. So a client that scans the primaries in turn, and connects to each only then, can still miss a range that moved more than 2 s before.
+Its requests are the same as those of a client with a new map.
+
+**Cost.** Those commands fail at a source while its ranges leave, and once more on each older connection.
+
+**Tests.** `tests/cluster/test_all_keys.py`, and `test_a_client_that_only_scans_gets_over_a_hand_over_and_a_resharding` in `tests/clients/test_scanning.py`. All failed without the fix. Both testers' scripts pass.

@@ -1,0 +1,48 @@
+"""A client that asks each primary for all its keys learns when its map is out of date."""
+
+from harness import Error, wait_until
+
+
+def answer(client, *command):
+    """Asks until it gets no error, as a client that fetches the map after each would."""
+    return wait_until(lambda: not isinstance(reply := client.call(*command), Error) and [reply])[0]
+
+
+def test_a_node_that_slots_have_left_sends_each_older_client_back_for_the_map(make_cluster):
+    cluster = make_cluster(shards=1, spares=3)
+    source, replica, _ = cluster.copies()
+    keys = [f"trip:{n}" for n in range(50)]
+    for key in keys:
+        assert cluster.call("SET", key, 1) == "OK"
+    with (
+        source.connect() as scanner,
+        source.connect() as lister,
+        source.connect() as flusher,
+        replica.connect() as reader,
+    ):
+        assert reader.call("READONLY") == "OK"
+        cluster.run("reshard", cluster.address, "--shards", 2, "--yes")
+        kept = {key for key in keys if cluster.shard_of(key) == 0}
+        assert 0 < len(kept) < len(keys)
+        one = min(kept)
+        assert scanner.call("SCAN", 0, "MATCH", one) == ["0", [one]]
+        assert scanner.call("SCAN", 0).code == "CLUSTERDOWN"
+        assert set(answer(scanner, "SCAN", 0)[1]) == kept
+        # The others are told too, however late they ask.
+        assert lister.call("KEYS", "*").code == "CLUSTERDOWN"
+        assert set(answer(lister, "KEYS", "*")) == kept
+        assert reader.call("SCAN", 0).code == "CLUSTERDOWN"
+        assert set(answer(reader, "SCAN", 0)[1]) == kept
+        assert flusher.call("FLUSHALL").code == "CLUSTERDOWN"
+        assert set(answer(lister, "KEYS", "*")) == kept
+
+
+def test_a_client_that_takes_a_replica_or_a_spare_for_a_primary_is_answered_or_sent_back(make_cluster):
+    cluster = make_cluster(shards=1, spares=1)
+    assert cluster.call("SET", "k", 1) == "OK"
+    commands = [("SCAN", 0), ("KEYS", "*"), ("RANDOMKEY",)]
+    with cluster.replicas()[0].connect() as client:
+        assert client.pipeline(commands) == [["0", ["k"]], ["k"], "k"]
+        assert client.call("GET", "k").code == "MOVED"
+    (spare,) = set(cluster.nodes) - set(cluster.copies())
+    assert [spare.call(*command).code for command in commands] == ["CLUSTERDOWN"] * 3
