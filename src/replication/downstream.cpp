@@ -22,6 +22,7 @@ Downstream::Downstream(Context& context, LinkId link, const wire::Welcome& welco
       sent_at_(now),
       acked_{.end = welcome.from},
       heard_at_(now),
+      brake_(context.options, context.copy.end()),
       repairs_(welcome.repair) {
   if (welcome.rebuild) cursor_ = context.copy.stream().dataset.snapshot(SlotSet::all());
   if (!context.copy.in_backlog(sent_) && context.copy.in_log(sent_)) replay_.emplace(context.copy);
@@ -39,13 +40,22 @@ bool Downstream::receive(const wire::Wanted& wanted) {
 bool Downstream::receive(const wire::Ack& ack, Instant now) {
   const bool overshoots = ack.end > sent_ && !QUORATE_BROKEN("S5_cut");
   if (ack.round > sent_round_ || overshoots || ack.piece_frames > piece_frames_) return false;
-  acked_ = ack;
+  const Offset before = std::exchange(acked_, ack).end;
   acked_.end = std::min(ack.end, sent_);
+  brake_.handled(acked_.end - std::min(before, acked_.end));
   const Copy& copy = context_->copy;
   if (replay_ && copy.in_backlog(acked_.end) && copy.end() - acked_.end <= copy.options().backlog_bytes / 2)
     replay_.reset();
   heard_at_ = now;
   return true;
+}
+
+Instant Downstream::holds_writes_until(Instant now) {
+  const Offset end = context_->copy.end();
+  const Instant until = brake_.holds_until(end, now);
+  if (cursor_ || end - acked_.end > context_->options.frame_bytes) return until;
+  brake_.forgive();
+  return {};
 }
 
 bool Downstream::has_room() const {
@@ -102,6 +112,7 @@ bool Downstream::send_piece(Instant now) {
 
   piece_.clear();
   const SnapshotCursor::Step step = cursor_->next(piece_, 2 * context_->options.step_bytes());
+  brake_.handled(piece_.size());
   pinned_ = step == SnapshotCursor::Step::kPinned;
   const bool done = step == SnapshotCursor::Step::kDone;
   using Ends = wire::Piece::Ends;

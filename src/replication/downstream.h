@@ -2,6 +2,7 @@
 // rebuilds or repairs itself.
 #pragma once
 
+#include "replication/brake.h"
 #include "replication/frames.h"
 #include "replication/log_replay.h"
 #include "replication/rounds.h"
@@ -32,6 +33,8 @@ class Downstream {
   // Sends an empty batch, which the follower answers at once. If an earlier packet was lost, in either
   // direction, the gap that this shows makes TCP send it again without waiting for its timer.
   void nudge(Instant now);
+  // As Brake::holds_until, for a follower that replies do not wait for.
+  Instant holds_writes_until(Instant now);
 
  private:
   bool has_room() const;
@@ -46,6 +49,7 @@ class Downstream {
   Instant sent_at_;
   wire::Ack acked_;
   Instant heard_at_;
+  Brake brake_;
 
   std::optional<LogReplay> replay_;
   bool repairs_;

@@ -9,10 +9,15 @@ Export::Export(Copy& copy, SlotSet slots)
     : copy_(&copy),
       slots_(std::move(slots)),
       sent_(copy.end()),
-      cursor_(copy.stream().dataset.snapshot(slots_)) {}
+      cursor_(copy.stream().dataset.snapshot(slots_)),
+      brake_(copy.options(), sent_) {}
 
 Export::Export(Copy& copy, Position from)
-    : copy_(&copy), slots_(SlotSet::all()), sent_(from.offset), has_snapshot_(false) {
+    : copy_(&copy),
+      slots_(SlotSet::all()),
+      sent_(from.offset),
+      has_snapshot_(false),
+      brake_(copy.options(), sent_) {
   if (sent_ < copy.stream().backlog.start() || sent_ > copy.end() || position() != from) lose();
 }
 
@@ -29,15 +34,23 @@ Export::Step Export::next(std::string& entries) {
     std::string_view run = stream.backlog.entries(sent_, stream.end(), scratch);
     if (run.empty()) return lose(), Step::kLost;  // A client named a place inside an entry.
     sent_ = sent_ + run.size();
+    brake_.handled(run.size());
     while (const std::optional<Entry> entry = take_entry(run)) {
       if (entry->slot == kLibrarySlot || slots_.contains(entry->slot)) entries.append(entry->whole);
     }
   }
+  finished_ |= !cursor_;
   if (!cursor_) return Step::kDone;
+  const std::size_t before = entries.size();
   const SnapshotCursor::Step step = cursor_->next(entries, step_bytes);
+  brake_.handled(entries.size() - before);
   pinned_ = step == SnapshotCursor::Step::kPinned;
   if (step == SnapshotCursor::Step::kDone) cursor_.reset();
   return Step::kMore;
+}
+
+Instant Export::holds_writes_until(Instant now) {
+  return copy_ != nullptr ? brake_.holds_until(copy_->end(), now) : Instant();
 }
 
 std::optional<Offset> Export::needs() const { return copy_ != nullptr ? std::optional(sent_) : std::nullopt; }

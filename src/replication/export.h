@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 
+#include "replication/brake.h"
 #include "replication/dataset.h"
 
 namespace quorate::replication {
@@ -34,6 +35,10 @@ class Export {
   void lose();
   Position position() const;  // How far it has come in the stream. It must not be lost.
   bool has_snapshot() const { return has_snapshot_; }
+  // It has been up to date, or has no end to reach.
+  bool finished() const { return finished_; }
+  // As Brake::holds_until.
+  Instant holds_writes_until(Instant now);
 
  private:
   Copy* copy_;  // Null once lost.
@@ -42,6 +47,8 @@ class Export {
   std::unique_ptr<SnapshotCursor> cursor_;
   bool pinned_ = false;
   bool has_snapshot_ = true;
+  bool finished_ = !has_snapshot_;
+  Brake brake_;
 };
 
 }  // namespace quorate::replication

@@ -23,6 +23,11 @@ class OutboundMove {
   Instant turn(Instant now);
   void stalled(Instant now, Duration length) { progress_at_ = std::min(now, progress_at_ + length); }
   void close_link();
+  // As Brake::holds_until. Being up to date is not enough for a move, which needs a lull to stop its slots
+  // in.
+  Instant holds_writes_until(Instant now) {
+    return stage_ == Stage::kCopying ? source_->holds_writes_until(now) : Instant();
+  }
 
  private:
   enum class Stage {

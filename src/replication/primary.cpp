@@ -69,7 +69,7 @@ Gate Primary::admits(bool write, Instant now) const {
   if (write && copy.disk().failing()) return Gate::kDiskFailing;
   if (!rounds_.fresh(write, now) || !copy.whole()) return Gate::kWait;
   const bool congested = copy.end() - copy.stream().commit > context_.options.unconfirmed_bytes;
-  return write && congested ? Gate::kWait : Gate::kOpen;
+  return write && (congested || write_hold_.holding()) ? Gate::kWait : Gate::kOpen;
 }
 
 // A move that is under way may have been offered before the change, so its target has to answer for it.
@@ -159,7 +159,17 @@ Instant Primary::turn(Instant now) {
   next = std::min(
       {next, followers_.turn(now), rounds_.due(), doubt_own_disk(now), now + context_.timing().heartbeat});
   trim(now);
-  return next;
+  return std::min(next, hold_writes(now));
+}
+
+Instant Primary::hold_writes(Instant now) {
+  Instant until = followers_.holds_writes_until(now);
+  if (outbound_) until = std::max(until, outbound_->holds_writes_until(now));
+  for (const std::weak_ptr<Export>& weak : exports_) {
+    if (const std::shared_ptr<Export> reader = weak.lock(); reader && !reader->finished())
+      until = std::max(until, reader->holds_writes_until(now));
+  }
+  return write_hold_.turn(until, now);
 }
 
 Instant Primary::move_slots(Instant now) {

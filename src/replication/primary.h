@@ -51,12 +51,14 @@ class Primary {
   void close_inbound();
   Instant move_slots(Instant now);
   Instant doubt_own_disk(Instant now);
+  Instant hold_writes(Instant now);
   void trim(Instant now);
 
   Context& context_;
   const Tenure tenure_;
   Rounds rounds_;
   Followers followers_;
+  WriteHold write_hold_;
   bool was_below_min_copies_;
   Instant abdicate_at_{};
   Instant log_wait_ = kNever;     // When the present wait for its own disk began,

@@ -1,24 +1,28 @@
 #include "replication/snapshotter.h"
 
+#include <algorithm>
+
 #include "base/testing.h"
 
 namespace quorate::replication {
 namespace {
 
-// A walk takes a step this often, or as often as the stream grows by a step, so that it outruns the log.
+// A walk takes a step this often. It also goes twice as fast as the stream, so that it outruns the log.
 constexpr Duration kStepEvery = 500us;
+constexpr std::uint64_t kMostStepsInATurn = 128;
 
 }  // namespace
 
 Snapshotter::Snapshotter(const Options& options, Stream& stream, Disk& disk)
-    : stream_(stream), disk_(disk), step_bytes_(options.step_bytes()) {}
+    : options_(options), stream_(stream), disk_(disk), step_bytes_(options.step_bytes()) {}
 
 void Snapshotter::begin(std::string start, bool walk) {
   disk_.begin_snapshot();
   disk_.add_piece(std::move(start));
   state_ = State::kCollecting;
-  stamp_ = stream_.applied;
+  stamp_ = stepped_to_ = stream_.applied;
   pinned_ = false;
+  brake_ = Brake(options_, stream_.end());
   cursor_ = walk ? stream_.dataset.snapshot(SlotSet::all()) : nullptr;
 }
 
@@ -50,14 +54,21 @@ Instant Snapshotter::walk(Instant now) {
     return stepped_at_ + kStepEvery;
   }
   stepped_at_ = now;
-  stepped_to_ = stream_.applied;
+  const Offset from = std::min(stream_.applied, std::exchange(stepped_to_, stream_.applied));
+  std::uint64_t steps =
+      std::clamp<std::uint64_t>(2 * (stream_.applied - from) / step_bytes_, 1, kMostStepsInATurn);
+  for (; steps > 0 && cursor_ && disk_.snapshot_has_room(); --steps) step();
+  return now + kStepEvery;
+}
+
+void Snapshotter::step() {
   std::string piece = stamped();
   piece.reserve(step_bytes_ + step_bytes_ / 8);
   const SnapshotCursor::Step step = cursor_->next(piece, step_bytes_);
   pinned_ = step == SnapshotCursor::Step::kPinned;
+  brake_.handled(piece.size());
   disk_.add_piece(std::move(piece));
   if (step == SnapshotCursor::Step::kDone) end();
-  return now + kStepEvery;
 }
 
 bool Snapshotter::may_publish(Offset commit) const { return state_ == State::kCollected && commit >= stamp_; }

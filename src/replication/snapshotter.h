@@ -1,6 +1,7 @@
 // Takes one snapshot at a time to the disk: from a walk of this copy's own data, or as a primary sends it.
 #pragma once
 
+#include "replication/brake.h"
 #include "replication/disk.h"
 #include "replication/stream.h"
 
@@ -21,8 +22,11 @@ class Snapshotter {
   void end();
   void cancel();
 
-  // Makes the next piece of a walk, if it is due. Returns when to call again.
+  // Makes the next pieces of a walk, if they are due. Returns when to call again.
   Instant walk(Instant now);
+  Instant holds_writes_until(Instant now) {
+    return cursor_ ? brake_.holds_until(stream_.end(), now) : Instant();
+  }
   // All pieces are made and every write in them is confirmed, so the snapshot holds nothing that may be cut.
   bool may_publish(Offset commit) const;
   void publish();
@@ -33,7 +37,9 @@ class Snapshotter {
   enum class State { kIdle, kCollecting, kCollected, kPublishing };
 
   std::string stamped();
+  void step();
 
+  const Options& options_;
   Stream& stream_;
   Disk& disk_;
   std::size_t step_bytes_;
@@ -43,6 +49,7 @@ class Snapshotter {
   bool pinned_ = false;
   Instant stepped_at_{};
   Offset stepped_to_;
+  Brake brake_{options_, {}};
 };
 
 }  // namespace quorate::replication

@@ -1,0 +1,26 @@
+# Heavy writes outran snapshots, full copies and moves
+
+Model testers found three bugs with one cause.
+
+| Bug | How it showed | Now, by the tester's script |
+| --- | --- | --- |
+| storage-log-outruns-snapshot | A folder with 300 MB of data passed its bound of 2,573 MiB before one snapshot had ended | A peak of 2,085 MiB over two snapshots |
+| storage-full-copy-starves-behind-writes | With the primary's link full, a joiner had a sixth of the keys after 40 s, and a folder of 2.4 GB | In sync after 4 s, with 268 MiB |
+| votes-hot-range-never-moves | Each try fell too far behind, for ever | The range moved in 1.2 s, at the first try |
+
+**Cause.** Each of these reads the data in steps while it follows the stream, and nothing tied the writers' pace to theirs. A walk also took one step in a turn, however much the turn had written.
+
+**Fix.** A walk takes as many steps as make twice the stream's growth. Beyond that, each piece of work has a `Brake`, and the primary holds writes while any of them is in debt. Backups and catch-ups have one too:
+a replica that was only stopped for a moment under the second script's load was back after 5 s, where it had not been after 40.
+
+**Options that were weighed on paper.**
+
+- Making replies wait for the joiner, as for a copy in sync, would let any stalled reader stop the shard.
+- Holding writes for a fixed share of the time does not slow clients with deep pipelines, who make up for it in the rest.
+- Opening the gate for exactly the bytes that were earned would serve the first waiting client every time, and the others would be refused after `hold-time`.
+
+**Cost.** While such work is behind, the shard's writes go at half its speed, and each may wait 200 ms. A turn that has written megabytes also spends longer on its snapshot.
+
+**What it does not cure.** Work that handles under 8 MB a second slows writes only for that share of the time, so much faster writers still outrun it. The same goes for a copy that was dropped for being slow. Both are on purpose, since one sick machine must not set a shard's pace.
+
+**Tests.** Both stories of `HeavyWrites` fail without the hold, and `brake_test.cpp` has the rule's bounds. Their first drafts used links that carried about 1 and 6 MB a second, and so showed the limit above.

@@ -1,0 +1,74 @@
+// Work that must end, beside writers who would outrun it.
+#include "sim/stories/story.h"
+
+namespace quorate::sim {
+namespace {
+
+Plan with_wide_links(unsigned shards) {
+  Plan plan{.shards = shards, .link_window = 128 << 10};
+  plan.replication = {.frame_bytes = 64 << 10, .backlog_bytes = 4 << 20, .compact_after_bytes = 1 << 20};
+  plan.storage.ring_bytes = 1 << 20;
+  plan.storage.segment_bytes = 1 << 20;
+  return plan;
+}
+
+// Each sends its next write as soon as the last is answered.
+class Writers {
+ public:
+  Writers(Story& story, unsigned shard)
+      : story_(story), slot_(story.key_of(shard)), node_(story.primary(shard)) {
+    story.clients.stop();
+  }
+
+  bool write_until(const std::function<bool()>& done, Duration limit) {
+    const auto write = [&] {
+      for (; *busy_ < 8; ++*busy_) {
+        story_.process(node_)->submit(
+            {.slot = slot_, .write = true, .padding = 32 << 10, .reply = [busy = busy_](Outcome) {
+               --*busy;
+             }});
+      }
+      return done();
+    };
+    return story_.run_until(write, limit, 500us);
+  }
+
+ private:
+  Story& story_;
+  Slot slot_;
+  NodeNumber node_;
+  std::shared_ptr<int> busy_ = std::make_shared<int>();
+};
+
+// It carries one window for each trip, which is less than the writers send.
+constexpr Impairment kNarrow{.packets = kLinkPackets, .loss = 0, .least_delay = 4ms};
+
+STORY(HeavyWrites, ACopyOnANarrowerLinkComesBack) {
+  Story story(with_wide_links(1));
+  const NodeNumber away = story.candidate(0);
+  Writers writers(story, 0);
+  story.kill(away);
+  writers.write_until([] { return false; }, 500ms);
+  ASSERT_EQ(story.copies(0).size(), 2);
+  story.network.impair({story.primary(0)}, {away}, kNarrow);
+  story.start(away);
+  EXPECT_TRUE(writers.write_until([&] { return story.copies(0).size() == 3; }, 3s));
+  story.heal();
+}
+
+STORY(HeavyWrites, ARangeMovesOverANarrowerLink) {
+  Story story(with_wide_links(2));
+  const Slot slot = story.key_of(1);
+  Writers writers(story, 1);
+  story.network.impair(story.copies(1), story.copies(0), kNarrow);
+  // The move cannot begin before the writers are at work.
+  const Network::ImpairmentId cut = story.network.impair(story.copies(1), story.copies(0), {kLinkPackets});
+  ASSERT_TRUE(ask(story, story.primary(0), "RESHARD", R"({"shards": 1, "confirm": true})").ok);
+  writers.write_until([] { return false; }, 50ms);
+  story.network.mend(cut);
+  EXPECT_TRUE(writers.write_until([&] { return story.record(0).slots.contains(slot); }, 3s));
+  story.heal();
+}
+
+}  // namespace
+}  // namespace quorate::sim

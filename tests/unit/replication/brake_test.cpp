@@ -1,0 +1,46 @@
+#include "replication/brake.h"
+
+#include <gtest/gtest.h>
+
+namespace quorate::replication {
+namespace {
+
+constexpr std::uint64_t kMegabyte = 1 << 20;
+
+struct Outcome {
+  std::uint64_t written = 0;
+  Duration longest_hold{};
+};
+
+// Ten seconds of writers that would add a megabyte each millisecond, beside work that handles this much in
+// each.
+Outcome write_beside(std::uint64_t handled) {
+  Brake brake(Options(), {});
+  WriteHold hold;
+  Outcome outcome;
+  const Instant start = Instant() + 1s;
+  for (Instant now = start, open_at = now; now < start + 10s; now += 1ms) {
+    if (!hold.holding()) outcome.written += kMegabyte, open_at = now;
+    outcome.longest_hold = std::max(outcome.longest_hold, now - open_at);
+    brake.handled(handled);
+    hold.turn(brake.holds_until(Offset(outcome.written), now), now);
+  }
+  return outcome;
+}
+
+TEST(Brake, WorkThatGainsOnTheStreamHoldsNoWrite) {
+  EXPECT_EQ(write_beside(2 * kMegabyte).longest_hold, 0ms);
+}
+
+TEST(Brake, TheStreamGrowsByHalfOfWhatSlowerWorkHandles) {
+  const Outcome outcome = write_beside(kMegabyte / 10);
+  EXPECT_GT(outcome.written, 500 * kMegabyte);
+  EXPECT_LT(outcome.written, 500 * kMegabyte + Options().backlog_bytes / 4);
+}
+
+TEST(Brake, NoWriteWaitsForLong) { EXPECT_EQ(write_beside(10'000).longest_hold, Brake::kLongestHold); }
+
+TEST(Brake, WorkThatHasStalledHoldsNoWrite) { EXPECT_EQ(write_beside(0).longest_hold, 0ms); }
+
+}  // namespace
+}  // namespace quorate::replication
