@@ -35,7 +35,7 @@ The rules are R1 to R4 in [the design](../docs/design-restarts.md#older-folders)
 
 - After a clean stop of the whole cluster, each shard waits for all its nodes, as it did after a power cut. After `kill -9` it does not.
 - A shard that was short of a copy then waits for that copy's node too, until it is started or forgotten.
-- If most voters lose power beside live copies, and the margin needs one whose folder is known to be older or damaged, the roll waits until every node has been restarted, or for `recover`.
+- If the margin needs a voter whose folder is known to be older or damaged, the roll waits until every node is back, or for `recover`.
 - A cold start moves epochs on by about 10^10. Each node keeps a second small file in shared memory, and saves its map when it is admitted or slots move.
 
 ## What cannot be fixed
@@ -55,8 +55,7 @@ Seed 1470 showed that a node outside the record must not lead with a full copy t
 or one older folder could make the voters forget a record. `test_older_folders.py` fails on 1ca9f06, but for its checks that a stopped cluster comes back.
 
 A model tester then rolled every shard back with two older voters and a rack that had been cut off: its copies were live, knew nothing of their eviction, and counted as witnesses.
-A cold renewal now hears every in-sync node of a shard that has a live copy. So if most voters lose power beside live copies and one such node never returns, the roll waits for a node at its address, or for `recover`.
-Two cases stay open: a stale copy that is still cut off during the renewal of a larger roll, and an eviction in the last seconds before the power failed, which no map had saved.
-The same tester found that a primary which lives through a cold renewal kept its tenure, so that its shard needed all its nodes even after `kill -9`. It now marks its record. No model has that mark.
+The first cure left two cases open, and [R5](bug-running-copy-after-a-cold-renewal.md) has replaced it.
+The same tester found that a primary which lives through a cold renewal kept its tenure, so that its shard needed all its nodes even after `kill -9`. It now marks its record.
 
 The first version waited for a dropped copy's node after every loss of power. An existing story showed that to be needless when the voters remember and a log has the tenure that dropped it.

@@ -1,4 +1,4 @@
-/* Folders are put back from older copies, the voters' too: rules R1 to R4.
+/* Folders are put back from older copies, the voters' too: rules R1 to R5.
  *
  * restart.pml trusts the register. Here it may go back, as it does when most voters return with older
  * folders. The shard first runs, and any folder may be copied at any moment. Then every node stops, any of
@@ -10,6 +10,8 @@
  *
  * With STRANGERS defined, a record's folders know nothing of the shard's other nodes, as of a spare that came
  * later. Such a node can be no witness, and only R4 keeps its writes.
+ * With LIVE defined, any nodes may run on through the stop, knowing only the records that they proposed and the
+ * tenure of their logs.
  * With MEMORY defined, a log proves nothing after a loss of power, and may have lost its last write.
  * BREAK_* breaks a rule. DRAFT_* is a looser reading that fails; FIX marks what the code does. */
 #include "common.h"
@@ -43,10 +45,11 @@ byte old_known;
 bool old_roll;
 byte witnesses = ALL, restored, heard;
 byte ran, promised;
+byte live;              /* nodes whose copies have outlived the stop */
 bool from_disks;        /* the roll was renewed by voters that had no receipts */
 bool lost_power;
 bool unsynced;          /* the last write, until a record follows it */
-hidden byte i, no_lost_write, one_roll, set_aside, comes_back;
+hidden byte i, no_lost_write, one_roll, set_aside, comes_back, forgets_nothing;
 
 #define R        rec[known]
 #define UP(n)    (!IN(n, stopped))
@@ -167,7 +170,7 @@ inline learn(n) {
 }
 inline start(n) { d_step { !IN(n, heard); printf("> node %d starts\n", n); heard = heard | BIT(n); learn(n) } }
 
-#ifdef BREAK_R2_WITNESSES
+#if defined(BREAK_R2_WITNESSES) || defined(LIVE)        /* with LIVE, other shards are the witnesses */
 #define WITNESSED true
 #else
 #define WITNESSED SUB(R.members, heard)
@@ -190,9 +193,35 @@ inline start(n) { d_step { !IN(n, heard); printf("> node %d starts\n", n); heard
 #define SETS_ASIDE(m, stream) (COUNT(disk[m].commit) > COUNT(disk[m].has & (stream)))
 #endif
 
+#define RUNS(m)     (IN(m, live) && NAMED(m))
+#define NONE_RUNS   (!RUNS(0) && !RUNS(1) && !RUNS(2))
+#ifdef BREAK_R5_LIVE            /* a running copy that the record names leads, whoever renewed the roll */
+#define TRUSTED     true
+#else
+#define TRUSTED     !from_disks
+#endif
+#ifdef DRAFT_R5_UNASKED         /* the primary takes its mates' silence for consent */
+#define STANDS_BY(m) (!MEMBER(m) || IN(m, live))
+#else                           /* FIX: each has said that it knows of no later tenure */
+#define STANDS_BY(m) (!MEMBER(m) || RUNS(m) && disk[m].last <= R.tenure)
+#endif
+
+inline start_anew(n) {
+  d_step { IN(n, live & heard) && from_disks; printf("> node %d's copy ends\n", n); live = live & ~BIT(n); disk[n].complete = true }
+}
+
+/* The primary marks its record, and the voters vouch for it again. */
+inline outlive() {
+  d_step {
+    from_disks && RUNS(R.primary) && STANDS_BY(0) && STANDS_BY(1) && STANDS_BY(2);
+    printf("> record %d has outlived the renewal\n", known);
+    CHECK(forgets_nothing, known == newest)
+  }
+}
+
 inline take_over(n) {
   d_step {
-    MAY_STAND(n);
+    MAY_STAND(n) && NONE_RUNS || RUNS(n) && TRUSTED;
     printf("> node %d takes over under record %d, with writes %d\n", n, known, disk[n].has);
     CHECK(no_lost_write, SUB(promised, disk[n].has) || !(OWED(0) || OWED(1) || OWED(2)));
     for (i : 0 .. NODES - 1) {  /* it takes a new write, and then the others follow it */
@@ -204,6 +233,12 @@ inline take_over(n) {
 
 inline end_run(n) {
   if
+#ifdef LIVE
+  :: UP(n) ->
+     printf("> node %d runs on\n", n);
+     live = live | BIT(n); backed_up = backed_up & ~BIT(n);
+     for (i : 1 .. newest) { if :: rec[i].primary == n -> disk[n].record = i :: else fi }
+#endif
   :: UP(n) -> disk[n].complete = !lost_power
 #ifdef MEMORY
   :: UP(n) && lost_power && unsynced && disk[n].has == promised -> disk[n].has = disk[n].has >> 1; disk[n].commit = disk[n].has
@@ -263,8 +298,10 @@ init {
   do
   EACH(NODES, start)
   EACH(NODES, take_over)
+  EACH(NODES, start_anew)
+  :: outlive()
   :: d_step {
-       heard == ALL && !lost_power && restored == 0;
+       heard == ALL && !lost_power && restored == 0 && live == 0;
        CHECK(comes_back, MAY_STAND(0) || MAY_STAND(1) || MAY_STAND(2))
      }
   od

@@ -120,7 +120,12 @@ struct Revived {
 // The data that the copy has shelved may be the last of its shard: load it again.
 struct Reread {};
 
-using Order = std::variant<Revived, View, Unassign, Settled, Pause, Resume, Reread>;
+// That copy ends as at a clean stop, and a new one goes on with its data and its log (R5).
+struct StartAnew {
+  CopyId copy;
+};
+
+using Order = std::variant<Revived, View, Unassign, Settled, Pause, Resume, Reread, StartAnew>;
 
 // ---- Reports: from the copy to the agent ----
 

@@ -99,6 +99,22 @@ void Copy::end_rereading() {
   if (!stream_.shard) on_disk_.reset();
 }
 
+void Copy::start_anew() {
+  QUORATE_CHECK(!loading() && !partial_);
+  QUORATE_PROBE("copy_started_anew");
+  flush(false);
+  identity_.log_proofs.push_back({.copy = id(),
+                                  .complete = true,
+                                  .synced = !unmarked(),
+                                  .alone = identity_.alone,
+                                  .unmarked = unmarked()});
+  identity_.copy = CopyId(random_.nonzero());
+  loaded_ = {};
+  write(log::Began{identity_});
+  began_failed_ = false;
+  began_ = flush(true);
+}
+
 void Copy::reread() {
   QUORATE_CHECK(!loading() && !partial_ && shelved());
   QUORATE_PROBE("old_files_reread");

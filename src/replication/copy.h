@@ -54,6 +54,8 @@ class Copy {
   // Becomes an empty copy. The disk keeps the old data until a snapshot replaces it, which happens at once
   // with `free_disk` and otherwise when the copy next follows or leads.
   void discard(CopyId id, bool free_disk);
+  // Becomes a new copy, as a clean stop and a restart would make it.
+  void start_anew();
   // Loads what it has shelved, in place of nothing.
   void reread();
   // Becomes an empty copy whose stream starts at `from`, and which takes pieces until end_rebuild().

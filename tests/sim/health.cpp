@@ -106,10 +106,7 @@ bool disks_can_renew(const World& world, const cluster::Map& map, bool any_seate
         record.in_sync, [&](const cluster::Member& member) { return is_heard_of(world, member); });
     copies += record.in_sync.size();
     heard += present;
-    const bool live =
-        std::ranges::any_of(record.in_sync, [&](const auto& member) { return world.holder(member); });
-    if (live && present < record.in_sync.size()) return false;
-    any_live |= live;
+    any_live |= std::ranges::any_of(record.in_sync, [&](const auto& member) { return world.holder(member); });
     whole_shard |= present == record.in_sync.size() && !record.slots.empty() &&
                    record.in_sync.size() >= cluster::min_copies_for(world.plan.replicas);
   }
@@ -117,7 +114,7 @@ bool disks_can_renew(const World& world, const cluster::Map& map, bool any_seate
     const Machine& machine = world.machine(world.number_of(entry.id));
     return machine.folder.id == entry.id || (machine.address == entry.address && machine.starts == 1);
   });
-  if (heard == copies && !any_live)
+  if (heard == copies)
     return with_margin ||
            (every_node && answering >= std::min(seats.size(), majority + world.due_margin(seats)));
   return with_margin && 2 * heard > copies && (any_live || whole_shard);

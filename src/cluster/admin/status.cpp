@@ -95,7 +95,8 @@ class Report {
           fmt::format(
               "{} of {} voters are seated and live, and a ballot needs {}. After a restart the roll renews "
               "itself once {} of them are back with their folders, beside most other nodes. If one of those "
-              "folders is older or damaged, restart every node; if they are lost, see quorate recover",
+              "folders is older or damaged, it waits for every node; if one is lost or emptied, see quorate "
+              "recover",
               live, seats.size(), roll.majority(), cold_quorum(seats.size(), roll.margin)));
     }
     return {{"number", roll.number},

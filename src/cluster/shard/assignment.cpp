@@ -5,6 +5,7 @@
 #include "base/overloaded.h"
 #include "base/testing.h"
 #include "cluster/state/dead_shards.h"
+#include "cluster/state/doubt.h"
 
 namespace quorate::cluster {
 
@@ -170,6 +171,12 @@ void Assignment::order_reread() {
   if (std::exchange(reread_, status_->copy) != status_->copy) orders_.add(replication::Reread{});
 }
 
+void Assignment::order_new_copy() {
+  const Record* record = map_.home_record();
+  if (!record || !record->find(status_->copy) || !copies_must_end(map_, *record)) return;
+  if (std::exchange(ended_, status_->copy) != status_->copy) orders_.add(replication::StartAnew{ended_});
+}
+
 void Assignment::order_revived() {
   const std::optional<ShardId> shard = status_->holding.shard ? status_->holding.shard : status_->shard;
   const Record* held = shard ? map_.record(*shard) : nullptr;
@@ -229,6 +236,7 @@ void Assignment::turn() {
     choose_home();
     order_revived();
     order_reread();
+    order_new_copy();
     const Record* record = map_.home_record();
     if (record && !record->retired() && !founding_ && !must_empty()) {
       order_view(*record);

@@ -80,6 +80,7 @@ class Assignment {
   void choose_home();
   void order_revived();
   void order_reread();
+  void order_new_copy();
   void order_view(const Record& record);
   void order_unassign();
 
@@ -110,6 +111,7 @@ class Assignment {
   replication::Revived revived_;           // Likewise.
   bool discarded_ = false;
   CopyId reread_;  // The last that was told to.
+  CopyId ended_;   // Likewise.
 };
 
 }  // namespace quorate::cluster

@@ -1,6 +1,7 @@
 #include "cluster/shard/pending_changes.h"
 
 #include "base/testing.h"
+#include "cluster/state/doubt.h"
 
 namespace quorate::cluster {
 
@@ -76,6 +77,20 @@ void PendingChanges::on(const Sender& from, const Quit& quit) {
   if (!claimed && !record->find(quit.entry.id)) outbox_.reply(from, Released{quit.nonce, *record});
 }
 
+void PendingChanges::on(const Sender& from, const StandBy& stand_by) {
+  follow_tenure();
+  if (leads(stand_by.tenure)) pending_.standing_by[stand_by.copy] = from.roll;
+}
+
+void PendingChanges::tell_primary() {
+  const Record* record = map_.home_record();
+  if (!record || !record->find(map_.self().copy) || !in_question(map_, *record) ||
+      !timers_.reached_or_wake(next_word_))
+    return;
+  outbox_.send(record->primary().node, StandBy{record->tenure, map_.self().copy});
+  timers_.wake_by(next_word_ = timers_.now() + timing_.ask_again);
+}
+
 std::optional<Member> PendingChanges::admissible(const replication::Member& member) const {
   const NodeEntry* entry = map_.node(member.node);
   const bool evicted = std::ranges::any_of(
@@ -96,6 +111,11 @@ WantedChanges PendingChanges::wanted_changes() const {
   for (const Admission& admission : pending_.admissions) {
     if (const auto member = admissible(admission.member)) wanted_changes.admit.push_back(*member);
   }
+  wanted_changes.replicas_stand_by =
+      std::ranges::all_of(map_.led_record()->in_sync | std::views::drop(1), [&](const Member& member) {
+        const auto said = pending_.standing_by.find(member.copy);
+        return said != pending_.standing_by.end() && said->second == map_.roll().number;
+      });
   return wanted_changes;
 }
 
@@ -130,7 +150,7 @@ void PendingChanges::review_move(const Record& record) {
 void PendingChanges::review(bool unsettled) {
   follow_tenure();
   const Record* record = map_.led_record();
-  if (!record) return;
+  if (!record) return tell_primary();
   std::erase_if(pending_.admissions, [&](const Admission& admission) {
     // Replies wait for the joiner meanwhile, and with no votes nothing could declare it FAIL.
     const Instant until =

@@ -2,6 +2,7 @@
 // tenure.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -36,6 +37,7 @@ class PendingChanges {
   void on(const Sender& from, const BeginMove& begin);
   void on(const Sender& from, const Retire& retire);
   void on(const Sender& from, const Quit& quit);
+  void on(const Sender& from, const StandBy& stand_by);
 
   // Forgets what is done or no longer wanted, and answers Admits.
   void review(bool unsettled);
@@ -66,12 +68,14 @@ class PendingChanges {
     MoveId drop_move;
     Instant drop_until = kNever;  // To claim it. Never, once it is claimed.
     MoveId abandon_move;
+    std::map<CopyId, std::uint64_t> standing_by;  // Under which roll each replica last said so.
   };
 
   void follow_tenure();  // Drops what was asked in another.
   bool leads(Tenure tenure) const { return tenure && tenure == pending_.tenure; }
   std::optional<Member> admissible(const replication::Member& member) const;
   void review_move(const Record& record);
+  void tell_primary();
 
   const LocalMap& map_;
   const Timing& timing_;
@@ -83,6 +87,7 @@ class PendingChanges {
   Assignment& assignment_;
   Pending pending_;
   Tenure abdicated_;
+  Instant next_word_{};  // To the primary.
 };
 
 }  // namespace quorate::cluster

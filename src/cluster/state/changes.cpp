@@ -4,6 +4,7 @@
 
 #include "base/testing.h"
 #include "cluster/state/dead_shards.h"
+#include "cluster/state/doubt.h"
 #include "cluster/state/sidelining.h"
 #include "cluster/state/succession.h"
 
@@ -78,15 +79,6 @@ void follow_ack_after(const Map& map, Change& change) {
   note(change, EventKind::kDisk, record.primary().node,
        memory ? "ack-after is now memory, as all its nodes ask"
               : "ack-after is changing to disk, as one of its nodes asks");
-}
-
-// A running primary with all its copies has missed no record, so their logs may prove themselves again (R3).
-void outlive_cold_renewal(const Map& map, Change& change, const Record& base, Epoch epoch) {
-  if (map.roll().vouches_for(base) || map.roll().level < kSecondProtocolLevel ||
-      change.record.in_sync != base.in_sync || base.in_sync.size() < map.min_copies())
-    return;
-  change.record.outlived = epoch;
-  note(change, EventKind::kSettle, base.primary().node, "its primary has outlived the renewal from disks");
 }
 
 void note_move(Change& change, const Move& move, std::string_view step) {
@@ -184,6 +176,11 @@ bool deposable(const Map& map, const Record& record) {
 std::optional<Change> change_as_primary(const Map& map, const Record& base,
                                         const WantedChanges& wanted_changes, Epoch epoch) {
   Change change{base};
+  if (in_question(map, base)) {
+    if (!wanted_changes.replicas_stand_by || copies_must_end(map, base)) return std::nullopt;
+    change.record.outlived = epoch;
+    note(change, EventKind::kSettle, base.primary().node, "its copies have outlived the renewal from disks");
+  }
   if (wanted_changes.retire && base.has_no_slots()) {
     note(change, EventKind::kMove, base.primary().node,
          "it has no slots left, and retires; its nodes become spares");
@@ -210,7 +207,6 @@ std::optional<Change> change_as_primary(const Map& map, const Record& base,
   }
   tidy_sidelined(map, change.record);
   follow_ack_after(map, change);
-  outlive_cold_renewal(map, change, base, epoch);
   step_as_source(map, change, wanted_changes, epoch);
   if (wanted_changes.may_stage || base.incoming) step_as_target(map, change, epoch);
   if (change.record.in_sync != base.in_sync) change.record.alone = {};
@@ -223,6 +219,7 @@ std::optional<Change> take_over(const Map& map, const Record& base, const NodeEn
   const std::string cause = fmt::format("the primary was {}, but {}", map.name(old.node),
                                         map.gone(old) ? how_gone(map, old) : "it asked to be replaced");
   if (base.find(self.copy) || (QUORATE_BROKEN("S9_in_sync") && !base.find(self.id))) {
+    if (in_question(map, base)) return std::nullopt;
     Change change = new_tenure(map, base, self, epoch, cause);
     if (!map.gone(old) && !map.node(old.node)->disk_failing)
       sideline(change.record, {old.node, replication::Symptom::kNoAnswers,
@@ -236,7 +233,8 @@ std::optional<Change> take_over(const Map& map, const Record& base, const NodeEn
 }
 
 std::optional<Change> succeed(const Map& map, const Record& base, const NodeEntry& self, Epoch epoch) {
-  if (!base.find(self.copy) || base.led_by(self.copy) || self.disk_failing) return std::nullopt;
+  if (!base.find(self.copy) || base.led_by(self.copy) || self.disk_failing || in_question(map, base))
+    return std::nullopt;
   Change change =
       new_tenure(map, base, self, epoch, fmt::format("{} handed over", map.name(base.primary().node)));
   change.record.in_sync.push_back(base.primary());

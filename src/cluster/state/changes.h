@@ -34,6 +34,9 @@ struct WantedChanges {
   // A new shard stays bare, so that any node may form it again, until a restart would find its primary's
   // copy.
   bool may_stage = true;
+  // Every replica is running, and has said under this roll that it knows of no later tenure (R5). One of them
+  // would have begun it.
+  bool replicas_stand_by = false;
 };
 
 // `epoch` is the ballot's. The caller is the primary of `base`, in the tenure in which it is acting.

@@ -11,10 +11,7 @@ struct Attendance {
   std::size_t heard = 0;
   bool any_live = false;     // One has not restarted, so it is no older folder.
   bool whole_shard = false;  // So if that shard has an intact copy, it has spoken.
-  // A live copy has a mate that has not. It may have been dropped unawares, and would lead with no
-  // comparison.
-  bool unwitnessed = false;
-  bool every_node = false;  // Spares too, since one may have replaced a copy in a forgotten record.
+  bool every_node = false;   // Spares too, since one may have replaced a copy in a forgotten record.
 };
 
 Attendance attendance_of(const Map& map, const std::set<NodeId>& present) {
@@ -29,7 +26,6 @@ Attendance attendance_of(const Map& map, const std::set<NodeId>& present) {
   });
   for (const Record& record : map.active_records()) {
     std::size_t heard = 0;
-    bool live = false;
     for (const Member& member : record.in_sync) {
       const NodeEntry* entry = map.node(member.node);
       if (!entry) continue;
@@ -37,13 +33,11 @@ Attendance attendance_of(const Map& map, const std::set<NodeId>& present) {
         heard += births.contains(entry->address.text());
       } else if (map.has_heard(*entry)) {
         ++heard;
-        live |= entry->copy == member.copy;
+        attendance.any_live |= entry->copy == member.copy;
       }
     }
     attendance.copies += record.in_sync.size();
     attendance.heard += heard;
-    attendance.any_live |= live;
-    attendance.unwitnessed |= live && heard < record.in_sync.size() && !QUORATE_BROKEN("R2_mates");
     attendance.whole_shard |=
         heard == record.in_sync.size() && heard >= map.min_copies() && !record.slots.empty();
   }
@@ -67,12 +61,12 @@ bool may_renew(const Map& map, const Tally& voters, const std::set<NodeId>& pres
   if (voters.remembers() && (voters.seated() > 0 || voters.has_cold_quorum())) return true;
   if (!voters.enough_folders()) return false;
   if (QUORATE_BROKEN("R2_witnesses") && voters.has_cold_quorum()) return true;
-  const auto [copies, heard, any_live, whole_shard, unwitnessed, every_node] = attendance_of(map, present);
-  // Then each shard compares its logs (R3), so it does no harm if the voters have forgotten a record.
-  if (heard == copies && !any_live &&
+  const auto [copies, heard, any_live, whole_shard, every_node] = attendance_of(map, present);
+  // Then each shard compares its logs (R3, R5), so it does no harm if the voters have forgotten a record.
+  if (heard == copies &&
       (voters.has_cold_quorum() || (every_node && all_in_reach_answer(map, voters, present))))
     return true;
-  return voters.has_cold_quorum() && 2 * heard > copies && (any_live || whole_shard) && !unwitnessed;
+  return voters.has_cold_quorum() && 2 * heard > copies && (any_live || whole_shard);
 }
 
 }  // namespace quorate::cluster

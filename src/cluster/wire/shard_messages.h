@@ -81,6 +81,13 @@ struct Retire {
   QUORATE_FIELDS(epoch)
 };
 
+// From a replica whose record is in question, to its primary: it knows of no later tenure (R5).
+struct StandBy {
+  Tenure tenure;
+  CopyId copy;
+  QUORATE_FIELDS(tenure, copy)
+};
+
 // ---- A primary that may be sick ----
 
 // From a primary to its first candidate.

@@ -274,6 +274,77 @@ STORY(OlderFolders, AnOlderVoterAndAnEmptiedOneRenewNothing) {
   EXPECT_EQ(story.events("renewal"), renewals);
 }
 
+// No node that returns has saved the eviction, and only one has the writes that followed it.
+STORY(OlderFolders, ARunningCopyWhoseEvictionIsForgottenDoesNotTakeOver) {
+  Story story({});
+  story.run_for(7s);
+  const Nodes copies = story.copies(0), others = story.all_but({copies[1]}), older = voters(story);
+  copy_folders(story);
+  story.lose({copies[1]}, Loss::kPartition);
+  story.await("evict", copies[0]);
+  story.write(copies[0], 0);
+  for (const NodeNumber node : others) story.cut_power(node);
+  for (const NodeNumber node : older) story.damage(node, Damage::kOlder);
+  story.records.voters_may_forget();
+  story.regain({copies[1]}, Loss::kPartition);
+  start_nodes(story, others);
+  story.run_for(8s);
+  story.heal();
+}
+
+// The primary was deposed while it was cut off, and still is when most voters return with older folders.
+STORY(OlderFolders, ADeposedPrimaryThatMissesAColdRenewalDropsNoCopy) {
+  Story story({.shards = 7});
+  story.run_for(7s);
+  const Nodes copies = story.copies(0), others = story.all_but(copies);
+  copy_folders(story);
+  story.lose({copies[0]}, Loss::kPartition);
+  story.await("take-over");
+  story.run_for(1s);
+  for (const NodeNumber node : story.all_but({copies[0]})) story.cut_power(node);
+  for (const NodeNumber node : others) story.damage(node, Damage::kOlder);
+  story.records.voters_may_forget();
+  story.stage.overlook_violations();  // The other shards go back whole.
+  start_nodes(story, others);
+  story.run_for(5s);
+  story.regain({copies[0]}, Loss::kPartition);
+  story.run_for(8s);
+  EXPECT_FALSE(story.process(copies[0])->data().replica().leading());
+  start_nodes(story, copies);
+  EXPECT_TRUE(story.run_until([&] { return serves_in_full(story); }, 30s));
+  for (const NodeNumber node : copies) EXPECT_TRUE(story.machine(node).set_aside.empty());
+}
+
+STORY(OlderFolders, OneOlderVoterStopsNoShardBesideNodesThatOutlivedThePowerCut) {
+  Story story({.racks = 3});
+  const Nodes hit = story.all_but(story.rack(2));
+  const NodeNumber older = *std::ranges::find_first_of(hit, voters(story));
+  stop_cleanly(story);
+  story.back_up(older);
+  story.heal();
+  story.run_for(20s);
+  ASSERT_TRUE(story.process(older)->agent().stats().seated);
+  for (const NodeNumber node : hit) story.cut_power(node);
+  story.damage(older, Damage::kOlder);
+  start_nodes(story, hit);
+  EXPECT_LT(story.outage(), 10);
+}
+
+STORY(OlderFolders, ANodeThatNeverReturnsFromAPowerCutStopsOnlyItsOwnShard) {
+  Story story({.racks = 3});
+  const Nodes hit = story.all_but(story.rack(2));
+  const NodeNumber lost = *std::ranges::find_if(hit, [&](NodeNumber node) {
+    return std::ranges::count(story.copies(0), node) > 0 && !story.process(node)->agent().stats().seated;
+  });
+  for (const NodeNumber node : hit) story.cut_power(node);
+  start_nodes(story, story.all_but({lost}));
+  EXPECT_LT(story.outage(SlotSet::all() - story.record(0).slots), 10);
+  story.run_for(2s);
+  EXPECT_THAT(ask(story, story.primary(1), "STATUS").text, testing::HasSubstr("whose log may be later"));
+  ASSERT_TRUE(recover(story, story.primary(1)));
+  EXPECT_LT(story.outage(), 10);
+}
+
 STORY(OlderFolders, AShardThatLivedThroughAColdRenewalTrustsItsRingsAgain) {
   Story story({});
   for (const unsigned shard : {1, 2}) story.cut_power(story.primary(shard));

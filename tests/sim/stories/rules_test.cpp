@@ -276,9 +276,9 @@ void two_sides_hold_different_rolls() {
   story.heal();
 }
 
-// R2 would stop this story and the next before they reach S13, so they do without it.
+// R5 would stop this story and the next before they reach S13, so they do without it.
 void an_older_folder_meets_a_voter_that_missed_a_renewal() {
-  switches()["R2_mates"] = true;
+  switches()["R5_live"] = true;
   Story story({});
   Nodes side = story.copies(2);  // With most of the nodes, so that it has witnesses too.
   side.push_back(story.candidate(1));
@@ -299,7 +299,7 @@ void an_older_folder_meets_a_voter_that_missed_a_renewal() {
 }
 
 void both_voters_of_an_eviction_lose_their_tables() {
-  switches()["R2_mates"] = true;
+  switches()["R5_live"] = true;
   Story story({});
   const Nodes copies = story.copies(0);
   const Nodes voters{copies[0], story.primary(1)};
@@ -538,11 +538,11 @@ const std::map<std::string, Telling> kStories{
 
     {"R1_receipt", {[] { the_voters_forget_that_a_stopped_replica_was_dropped(false); }, kLostWrite}},
     {"R2_witnesses", {the_primaries_come_back_first_from_a_clean_stop, "older folders vote"}},
-    {"R2_mates", {a_rack_that_was_cut_off_meets_two_older_voters, kForked}},
     {"R2_number", {two_cold_starts_begin_from_one_roll, "two rolls of one number"}},
     {"R3_alone", {[] { the_voters_forget_that_a_stopped_replica_was_dropped(true); }, kLostWrite}},
     {"R3_outsiders", {a_short_shard_comes_back_before_its_missing_copy, "older folders answer"}},
     {"R3_slots", {a_shard_is_added_after_the_folders_are_copied, "two shards serve one slot"}},
+    {"R5_live", {a_rack_that_was_cut_off_meets_two_older_voters, kForked}},
     {"R4_set_aside",
      {[] { a_spare_outlives_the_older_folders_of_its_shard(false); }, "committed data is overwritten"}},
     {"R4_greet_first",
@@ -605,7 +605,7 @@ std::optional<Violation> search() {
 }
 
 class Rule : public testing::TestWithParam<std::string> {
-  void TearDown() override { switches()[GetParam()] = switches()["R2_mates"] = false; }
+  void TearDown() override { switches()[GetParam()] = switches()["R5_live"] = false; }
 };
 
 TEST_P(Rule, IsCaughtWhenBroken) {

@@ -1,0 +1,16 @@
+#include "cluster/state/doubt.h"
+
+#include "base/testing.h"
+
+namespace quorate::cluster {
+
+bool in_question(const Map& map, const Record& record) {
+  return !map.roll().vouches_for(record) && map.roll().level >= kSecondProtocolLevel &&
+         !QUORATE_BROKEN("R5_live");
+}
+
+bool copies_must_end(const Map& map, const Record& record) {
+  return in_question(map, record) && map.live_copies(record) < record.in_sync.size();
+}
+
+}  // namespace quorate::cluster

@@ -1,0 +1,15 @@
+// After a cold renewal, a copy that is still running may have been dropped or deposed in a record that the
+// voters have forgotten. So it does nothing on the strength of the record that they return (R5).
+#pragma once
+
+#include "cluster/state/map.h"
+
+namespace quorate::cluster {
+
+bool in_question(const Map& map, const Record& record);
+
+// One of its copies is gone, and its log may be the latest. The others then end, and their logs are compared
+// with it (R3).
+bool copies_must_end(const Map& map, const Record& record);
+
+}  // namespace quorate::cluster
