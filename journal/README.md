@@ -135,11 +135,14 @@ These say what was measured or found at one commit.
 Each entry says who found the bug, how it showed, its cause, its fix and its test. The open ones are in the README's [known issues](../README.md#known-issues).
 
 - [A copy was admitted just as it discarded its data](bug-admitted-as-it-discards.md)
+- [Blocked clients waited for ever at a primary that was cut off](bug-blocked-clients-of-a-cut-off-primary.md)
 - [A command for every shard missed slots](bug-commands-for-every-shard.md)
 - [A migration ended with success while writes were missing](bug-cut-over-leaves-writes-behind.md)
 - [Damage to the log was not named, and what lay behind it was deleted](bug-damage-is-not-named.md)
 - [A dead shard that held nothing stopped a resharding](bug-dead-empty-shard.md)
 - [A failover kept half of a request that changed several slots](bug-failover-splits-a-request.md)
+- [A flipped bit took back a vote, a map or a change of users](bug-flipped-bit-takes-a-save-back.md)
+- [A gateway admitted clients with no password after a lock-down](bug-gateway-admits-after-a-lock-down.md)
 - [A gateway's confirmations and refusals did not fit the writes](bug-gateway-confirms-lost-write.md)
 - [With TLS, a failover sent a gateway into a storm of handshakes](bug-gateway-dials-in-a-storm.md)
 - [Large replies take a gateway past its memory](bug-gateway-large-replies.md)
@@ -148,7 +151,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A gateway that was given a password admitted anyone](bug-gateway-opens-cluster.md)
 - [A gateway blamed healthy shards, and let one shard's trouble spread](bug-gateway-patience.md)
 - [A gateway sent a harmful request again and again](bug-gateway-resends-poison.md)
-- [Four small faults of a gateway](bug-gateway-small-ones.md)
+- [Small faults of a gateway](bug-gateway-small-ones.md)
 - [A gateway treated closing and blocked clients worse than a node does](bug-gateway-unlike-a-node.md)
 - [Good backups were refused, and a damaged one was not](bug-good-backup-refused.md)
 - [A small hash whose values grew crashed every copy](bug-grown-hash.md)
@@ -157,6 +160,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A healthy shard stopped while the voters had no majority](bug-healthy-shard-waits-for-voters.md)
 - [A key that a listing showed gone came back](bug-key-seen-gone-comes-back.md)
 - [Work on large values that was out of proportion](bug-large-values.md)
+- [A node lost the last replies of a client that was still sending](bug-last-replies-lost-at-close.md)
 - [A limit fell below what was in use](bug-limit-falls-below-use.md)
 - [A long list kept a full copy from ending, and doubled its memory in a snapshot](bug-long-list-in-a-snapshot.md)
 - [A write ran behind a refused one in a long pipeline](bug-long-pipeline-passes-refusal.md)
@@ -164,10 +168,12 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A move's source served a range again after the target had taken it](bug-move-two-owners.md)
 - [A new cluster changed its voters with no fault](bug-new-cluster-moves-its-seats.md)
 - [Older folders served old data, and overwrote intact copies](bug-older-folders.md)
+- [Reads and deletions got OOM behind a refused write](bug-oom-refuses-reads.md)
 - [Tools sent the password in the clear to nodes that want TLS](bug-password-in-the-clear.md)
 - [One rack under two spellings](bug-rack-labels.md)
 - [`recover` ignored slot moves, and forgot earlier recoveries](bug-recover-ignores-moves.md)
 - [`recover` took nodes for empty whose data it did not know](bug-recover-misses-survivors.md)
+- [`recover` waited for ever for a snapshot](bug-recover-waits-for-a-commit-mark.md)
 - [A gateway that refused MULTI ran the transaction's commands one by one](bug-refused-multi-lets-its-commands-run.md)
 - [A repeat under ONCE confirmed a write that one copy held](bug-reply-rests-on-one-copy.md)
 - [A restore served half of its data, or deleted and then could not load](bug-restore-serves-half.md)
@@ -175,7 +181,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Revocations that did not hold](bug-revocations-that-did-not-hold.md)
 - [A ring outlives its deleted folder (open)](bug-ring-outlives-its-folder.md)
 - [A node removed another's ring, and let its own pile up](bug-rings-of-other-runs.md)
+- [A running copy led on a record that the voters had forgotten](bug-running-copy-after-a-cold-renewal.md)
 - [A direct client's scan or flush passed over a shard that was down](bug-scan-skips-a-dead-shard.md)
+- [A direct client's scans missed keys after a move, and failed for good after a hand-over](bug-scans-by-an-old-map.md)
 - [A script that subtracted an amount of 0 failed half way](bug-script-negative-zero.md)
 - [Scripts that ended or held their node](bug-scripts-end-their-node.md)
 - [A short log took minutes to load](bug-short-log-loads-slowly.md)
@@ -189,6 +197,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Half a transaction ran for lack of its script](bug-transaction-without-its-script.md)
 - [WAITAOF confirmed a write that had been refused](bug-waitaof-covers-refused-write.md)
 - [A write in doubt overwrote its client's later write](bug-write-in-doubt-runs-late.md)
+- [Heavy writes outran snapshots, full copies and moves](bug-writes-outrun-work-that-must-end.md)
 - [One machine's wrong clock deleted its shard's keys](bug-wrong-clock.md)
 - [A user with no right but XREAD missed entries at a gateway](bug-xread-only-user-misses-entries.md)
 
