@@ -25,6 +25,7 @@ struct Options {
   std::string dir;
   bool keep = false;
   double duration = 60;
+  double calm = check::seconds(drill.calm);
   double outage_limit = check::seconds(drill::kPromotionLimit);
   double clock_error = 0.1;
 };
@@ -51,6 +52,7 @@ bool run(const Arguments& arguments, Options& options) {
     throw std::runtime_error("--duration times --rate may be 20 million at most; run several shorter drills");
   }
   drill.duration = from_seconds(options.duration);
+  drill.calm = from_seconds(options.calm);
   reserve_descriptors();
   const drill::Evidence evidence{options.dir, options.keep};
   if ((options.scenario == "observe") == options.target.address.empty()) {
@@ -71,23 +73,23 @@ bool run(const Arguments& arguments, Options& options) {
   std::vector<std::string>& settings = drill.fleet.plan.settings;
   settings.insert(settings.begin(), scenario.settings.begin(), scenario.settings.end());
   drill.fleet.network = (scenario.needs & Scenario::kNetwork) != 0;
-  if (drill.fleet.network && ::geteuid() != 0) {
+  if ((scenario.needs & Scenario::kRoot) != 0 && ::geteuid() != 0) {
     throw std::runtime_error(fmt::format(
-        "{} needs root, for its network faults{}", scenario.name,
+        "{} needs root, for its network or disk faults{}", scenario.name,
         options.scenario == "random" ? "; or choose others, as in --fault kill --fault pause" : ""));
   }
-  drill.fleet.machines = (scenario.needs & Scenario::kMachines) != 0;
-  drill.fleet.bad_disks = (scenario.needs & Scenario::kBadDisks) == Scenario::kBadDisks;
+  drill.fleet.clocks = (scenario.needs & Scenario::kClocks) != 0;
+  drill.fleet.disks = (scenario.needs & Scenario::kDisks) != 0;
   return drill::run_scenario(scenario, drill, evidence);
 }
 
 Action define(Arguments& arguments) {
   auto options = std::make_shared<Options>();
   std::vector<std::string> names = {"observe"};
-  std::string list = "Scenarios (* needs root, for its network namespaces):\n";
+  std::string list = "Scenarios (* needs root, for its network namespaces or its disks):\n";
   for (const Scenario& scenario : all_scenarios({})) {
     names.emplace_back(scenario.name);
-    list += fmt::format("  {:<19}{} {}\n", scenario.name, scenario.needs & Scenario::kNetwork ? '*' : ' ',
+    list += fmt::format("  {:<19}{} {}\n", scenario.name, scenario.needs & Scenario::kRoot ? '*' : ' ',
                         scenario.summary);
   }
   arguments.footer(list + "  observe HOST:PORT    load and check a running cluster, and cause no faults");
@@ -118,6 +120,8 @@ Action define(Arguments& arguments) {
   arguments
       .optional("--ailment", drill.ailments, "For sick-replica and sick-primary: only this. May be repeated")
       .one_of(drill::ailment_names());
+  arguments.optional("--calm", options->calm, "For those two: seconds of load before each ailment")
+      .within(1, 3600);
   arguments.optional("--overlap", drill.overlap, "For random: the most faults at once").within(1, 20);
   arguments
       .optional("--outage-limit", options->outage_limit, "For observe: seconds that a slot may take no write")

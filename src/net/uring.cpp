@@ -7,6 +7,7 @@
 #include <array>
 
 #include "base/check.h"
+#include "base/testing.h"
 #include "net/stream.h"
 
 namespace quorate::net {
@@ -139,7 +140,7 @@ void Uring::queue_requests() {
   if (const std::optional<FileWrite> write = std::exchange(file_write_, std::nullopt)) {
     io_uring_sqe* const entry = next_entry();
     io_uring_prep_write(entry, write->fd, write->bytes.data(), write->bytes.size(), write->at);
-    entry->rw_flags = RWF_DSYNC;
+    entry->rw_flags = QUORATE_BROKEN("N2_write_not_synced") ? 0 : RWF_DSYNC;
     entry->user_data = make_tag(kFile, 0);
   }
   for (std::size_t i = 0; i < kMaxRequests && !to_cancel_.empty(); ++i, to_cancel_.pop_back()) {

@@ -48,7 +48,7 @@ void SegmentWriter::write(const Ring::Slice& payload) {
     file_->write_sectors(buffer_.at(), {{buffer_.bytes()}});
   }
   const std::uint64_t written = pending_.in_file > prepared_ ? prepare() : prepared_;
-  file_->sync();
+  if (!QUORATE_BROKEN("N2_thread_not_synced")) file_->sync();
   if (first) {
     files_.rename(kUnfinishedSegmentName, segment_.name());
     files_.sync_names();

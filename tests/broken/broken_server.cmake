@@ -1,7 +1,8 @@
 # quorate_broken is for tests/drills/test_scenarios.py. It is the same objects, but for a few files that are compiled
 # with their broken variants. The linker takes those in place of the libraries'.
 add_executable(quorate_broken $<TARGET_OBJECTS:quorate> ${CMAKE_CURRENT_LIST_DIR}/switches.cpp
-                              src/replication/follower.cpp src/replication/rounds.cpp src/serving/replies.cpp)
+                              src/replication/follower.cpp src/replication/rounds.cpp src/serving/replies.cpp
+                              src/net/uring.cpp src/storage/segment_writer.cpp)
 target_compile_definitions(quorate_broken PRIVATE QUORATE_TESTING)
 target_link_libraries(quorate_broken $<TARGET_PROPERTY:quorate,LINK_LIBRARIES>)
 target_link_options(quorate_broken PRIVATE $<TARGET_PROPERTY:quorate,LINK_OPTIONS>)

@@ -6,22 +6,25 @@ import subprocess
 
 import pytest
 from harness import QUORATE, quorate
+from harness.node import remove_rings
 
 HELP = quorate("drill", "--help").stdout
 SCENARIOS = dict(re.findall(r"^  ([a-z-]+) +?([* ]) [a-z]", HELP.partition("Scenarios")[2], re.MULTILINE))
+AILMENTS = re.search(r"--ailment.*?\{(.*?)\}", HELP, re.DOTALL)[1].split(",")
 
+# A server that breaks a rule is caught at this load, and often missed at a lighter one.
+LOAD = ["--rate", 10_000, "--clients", 8]
 OPTIONS = {
     "calm": ["--duration", "2", "--rate", "20000"],
     "random": ["--duration", "20"],
     "havoc": ["--duration", "10"],
-    "sick-replica": ["--ailment", "delay-20", "--ailment", "delay-200", "--ailment", "mtu-hole"],
-    "sick-primary": ["--ailment", "delay-20", "--ailment", "delay-200", "--ailment", "blocked-tcp"],
     "retries": ["--workload", "once"],
 }
+DEVICES = ["/dev/net/tun", "/dev/fuse", "/dev/loop-control"]
 
 
 def has_test_hosts():
-    if os.geteuid() != 0 or not os.access("/dev/net/tun", os.R_OK | os.W_OK):
+    if os.geteuid() != 0 or not all(os.access(device, os.R_OK | os.W_OK) for device in DEVICES):
         return False
     return subprocess.run(["unshare", "--net", "true"], capture_output=True, check=False).returncode == 0
 
@@ -33,15 +36,16 @@ def drill(*arguments, **options):
 def test_help_lists_the_scenarios():
     assert SCENARIOS["pause"] == " "
     assert SCENARIOS["partition"] == "*"
+    assert len(AILMENTS) >= 12 and "mtu-hole" in AILMENTS
 
 
-@pytest.mark.parametrize("scenario", SCENARIOS)
+@pytest.mark.parametrize("scenario", [name for name in SCENARIOS if not name.startswith("sick-")])
 def test_promises_hold(scenario, tmp_path):
     if SCENARIOS[scenario] == "*" and not has_test_hosts():
-        pytest.skip("needs root, for network namespaces and /dev/net/tun")
+        pytest.skip("needs root, for network namespaces, FUSE and loop devices")
     options = OPTIONS.get(scenario, [])
-    rate = [] if "--rate" in options else ["--rate", "1500"]
-    result = drill(scenario, "--seed", "1", "--dir", tmp_path, *rate, *options)
+    load = [] if "--rate" in options else LOAD
+    result = drill(scenario, "--seed", "1", "--dir", tmp_path, *load, *options)
     print(result.stdout, result.stderr)
     assert result.returncode == 0
     assert "left out" not in result.stdout
@@ -49,9 +53,24 @@ def test_promises_hold(scenario, tmp_path):
     assert int(answered) > int(fenced) > 100
 
 
+@pytest.mark.parametrize("part", range(4))
+@pytest.mark.parametrize("calm", [1.5, 4])
+@pytest.mark.parametrize("scenario", ["sick-replica", "sick-primary"])
+def test_a_sick_machine_is_routed_around_in_time(scenario, calm, part, tmp_path):
+    """After the shorter calm, a tenure is still young."""
+    if not has_test_hosts():
+        pytest.skip("needs root, for network namespaces, FUSE and loop devices")
+    ailments = [name for name in AILMENTS[part::4] if (scenario, name) != ("sick-primary", "silence")]
+    options = ["--calm", calm, *(word for name in ailments for word in ("--ailment", name))]
+    result = drill(scenario, "--seed", "1", "--dir", tmp_path, "--rate", "1500", *options)
+    print(result.stdout, result.stderr)
+    assert result.returncode == 0
+    assert re.findall(r"([a-z0-9-]+): it (?:left|stayed)", result.stdout) == ailments
+
+
 @pytest.mark.parametrize("scenario", ["quick-restart", "cold-start", "cold-start-damaged"])
 def test_the_ring_keeps_what_was_acknowledged_from_memory(scenario, tmp_path):
-    result = drill(scenario, "--set", "ack-after=memory", "--seed", "1", "--dir", tmp_path, "--rate", "1500")
+    result = drill(scenario, "--set", "ack-after=memory", "--seed", "1", "--dir", tmp_path, *LOAD)
     print(result.stdout, result.stderr)
     assert result.returncode == 0
     assert int(re.search(r"Checked (\d+) answered requests", result.stdout)[1]) > 100
@@ -60,8 +79,8 @@ def test_the_ring_keeps_what_was_acknowledged_from_memory(scenario, tmp_path):
 @pytest.mark.parametrize("scenario", ["rack-loss", "partition", "power-cut", "reshard-faults", "dead-shard"])
 def test_clients_of_a_gateway_get_no_error(scenario, tmp_path):
     if SCENARIOS[scenario] == "*" and not has_test_hosts():
-        pytest.skip("needs root, for network namespaces and /dev/net/tun")
-    result = drill(scenario, "--gateway", "--seed", "1", "--dir", tmp_path, "--rate", "1000")
+        pytest.skip("needs root, for network namespaces, FUSE and loop devices")
+    result = drill(scenario, "--gateway", "--seed", "1", "--dir", tmp_path, *LOAD)
     print(result.stdout, result.stderr)
     assert result.returncode == 0
     assert int(re.search(r"the gateway answered (\d+)", result.stdout)[1]) > 100
@@ -78,15 +97,43 @@ def test_clients_of_a_gateway_get_no_error(scenario, tmp_path):
 def test_a_server_that_breaks_a_rule_is_caught(scenario, rules, promises, tmp_path):
     """tests/broken builds the server. It does harm only if a fault meets a write, so it gets several seeds."""
     if SCENARIOS[scenario] == "*" and not has_test_hosts():
-        pytest.skip("needs root, for network namespaces and /dev/net/tun")
+        pytest.skip("needs root, for network namespaces, FUSE and loop devices")
     for seed in range(1, 13):
-        options = ["--seed", seed, "--dir", tmp_path / str(seed), "--rate", 10_000, "--clients", 8]
+        options = ["--seed", seed, "--dir", tmp_path / str(seed), *LOAD]
         result = drill(scenario, *options, program=QUORATE + "_broken", env={"BROKEN_RULES": rules})
         print(result.stdout, result.stderr)
         if re.search(rf"BROKEN \(({promises})\)", result.stdout):
             assert result.returncode == 1
             return
     pytest.fail("no drill noticed")
+
+
+@pytest.mark.parametrize("rule, io", [("N2_write_not_synced", "io_uring"), ("N2_thread_not_synced", "epoll")])
+def test_a_server_whose_log_never_syncs_is_caught_at_once(rule, io, tmp_path):
+    if not has_test_hosts():
+        pytest.skip("needs root, for its disks")
+    options = ["--seed", 1, "--dir", tmp_path, *LOAD, "--set", f"io={io}"]
+    command = [QUORATE + "_broken", "drill", "power-cut", *map(str, options)]
+    with subprocess.Popen(
+        command, stdout=subprocess.PIPE, text=True, env=os.environ | {"BROKEN_RULES": rule}
+    ) as run:
+        # Shards whose logs have holes may refuse to start, and the drill would wait a minute for them.
+        verdict = next((line for line in run.stdout if re.search("VIOLATION|BROKEN|PASS", line)), "")
+        run.kill()
+    remove_rings(tmp_path)
+    if "expected writes to resume" in verdict:  # A slow server gives that too.
+        assert any("found damage" in log.read_text() for log in tmp_path.glob("node-*.log"))
+    assert re.search(
+        r"expected (writes to resume|no damage)|BROKEN \((acknowledged writes|linearizable keys)", verdict
+    )
+
+
+def test_a_sick_replica_that_is_waited_for_fails_the_drill(tmp_path):
+    if not has_test_hosts():
+        pytest.skip("needs root, for network namespaces, FUSE and loop devices")
+    options = ["--ailment", "delay-200", "--calm", 1, "--set", "slow-margin=10s", "--rate", 600]
+    result = drill("sick-replica", "--dir", tmp_path, *options)
+    assert result.returncode == 1 and "BROKEN (sick machines): with delay-200, the node was" in result.stdout
 
 
 def test_a_slow_promotion_fails_the_drill_and_leaves_evidence(tmp_path):

@@ -24,7 +24,8 @@ struct DrillOptions {
   Duration duration = 60s;            // Of a scenario with no end of its own.
   std::vector<std::string> faults;    // What the random scenario may draw. Empty for all.
   std::vector<std::string> ailments;  // What the scenarios of sick machines inflict. Empty for all.
-  unsigned overlap = 3;               // The most faults that it has at once.
+  Duration calm = 4s;    // Before each of those. The nodes take about as long to learn what is usual.
+  unsigned overlap = 3;  // The most faults that it has at once.
 };
 
 class Drill {

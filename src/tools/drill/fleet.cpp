@@ -7,7 +7,6 @@
 #include <csignal>
 #include <deque>
 
-#include "base/check.h"
 #include "os/entropy.h"
 #include "storage/posix_file_system.h"
 #include "tools/drill/folders.h"
@@ -19,6 +18,7 @@ namespace fs = std::filesystem;
 namespace {
 
 constexpr Duration kStopLimit = 30s;
+constexpr Duration kLongestFade = 3ms;
 constexpr std::size_t kLogLinesShown = 8;
 constexpr std::size_t kNamesShown = 9;
 
@@ -65,8 +65,10 @@ Fleet::Fleet(FleetOptions options, std::uint64_t seed, Timeline& timeline)
     plan.port = ports_.emplace(plan.nodes() + 1).first();
   }
   cluster_ = std::make_unique<tools::LocalCluster>(plan);
+  if (options.disks) keep_mounts_private();
   for (const std::size_t index : all()) {
-    if (options.machines) machines_.push_back(rig_machine(node(index), !options.bad_disks));
+    if (options.disks) disks_.push_back(std::make_unique<TestDisk>(node(index).dir));
+    if (options.clocks) machines_.push_back(rig_machine(node(index)));
     if (!network_) continue;
     node(index).address.host = Network::address(index);
     node(index).settings = {"bind=" + node(index).address.host};
@@ -85,6 +87,7 @@ Fleet::Fleet(FleetOptions options, std::uint64_t seed, Timeline& timeline)
 Fleet::~Fleet() {
   stutters_.clear();
   unhang();
+  for (const auto& disk : disks_) disk->drive().set_flush_time(0ms);
   cluster_->down();
   for (const std::size_t index : all()) remove_rings(node(index));
 }
@@ -123,10 +126,18 @@ void Fleet::send(const Nodes& nodes, int signal) {
 void Fleet::kill(const Nodes& nodes) { stop(nodes, SIGKILL); }
 
 void Fleet::stop(const Nodes& nodes, int signal) {
+  tell_to_end(nodes, signal);
+  await_end(nodes);
+}
+
+void Fleet::tell_to_end(const Nodes& nodes, int signal) {
   if (signal != SIGKILL) resume(nodes);
   timeline_.note("{} {}", signal == SIGKILL ? "kill -9" : fmt::format("send SIG{} to", sigabbrev_np(signal)),
                  names(nodes));
   send(nodes, signal);
+}
+
+void Fleet::await_end(const Nodes& nodes) {
   for (const std::size_t index : nodes - down_) {
     if (!tools::wait_for_exit(node(index).pid, kStopLimit)) {
       timeline_.add({"recovery", fmt::format("{} did not stop when told to", names({index}))});
@@ -142,14 +153,16 @@ void Fleet::start(const Nodes& nodes, Folder folder) {
   if (starting.empty()) return;
   std::vector<std::string> harm;
   for (const std::size_t index : starting) {
+    if (folder != Folder::kSame && !disks_.empty()) disks_[index]->set_full(false);
     if (folder == Folder::kOlder) restore_backup(node(index).dir);
     if (folder == Folder::kCorrupt) harm.push_back(": " + corrupt(node(index).dir, random_));
-    if (folder == Folder::kEmpty) fs::remove_all(node(index).dir);
-    if (folder != Folder::kSame && !machines_.empty()) forget_unsynced_writes(node(index));
+    if (folder == Folder::kEmpty) empty_out(node(index).dir);
+    if (folder != Folder::kSame && !disks_.empty()) disks_[index]->sync();
     launch(index);
   }
   down_ = down_ - starting;
-  if (folder == Folder::kOlder || folder == Folder::kCorrupt) spoiled_ = spoiled_ | starting;
+  if (folder == Folder::kOlder || folder == Folder::kCorrupt)
+    spoilings_.insert(starting.begin(), starting.end());
   static constexpr const char* kFolders[] = {"the same", "an older", "a corrupt", "an empty"};
   timeline_.note("start {} with {} folder{}", names(starting), kFolders[static_cast<int>(folder)],
                  fmt::join(harm, ""));
@@ -228,29 +241,38 @@ void Fleet::repair_network() {
   network_->repair();
 }
 
+// The drives go first, so that the cut meets writes that are under way.
 void Fleet::cut_power(const Nodes& nodes, bool rings_survive) {
-  kill(nodes);
-  std::size_t dropped = 0;
+  for (const std::size_t index : nodes) disks_.at(index)->drive().set_power(Drive::Power::kFading);
+  std::this_thread::sleep_for(random_.between(0ms, kLongestFade));
+  tell_to_end(nodes, SIGKILL);
+  for (const std::size_t index : nodes) disks_[index]->drive().set_power(Drive::Power::kOff);
+  await_end(nodes);
+  std::size_t lost = 0;
   for (const std::size_t index : nodes) {
-    dropped += drop_unsynced_writes(node(index), random_);
+    lost += disks_[index]->restart(random_());
     if (!rings_survive) remove_rings(node(index));
   }
-  timeline_.note("as in a power cut, undo {} unsynced writes{}", dropped,
-                 rings_survive ? "" : " and remove the rings");
+  timeline_.note("cut their disks' power, which loses {} sectors{}", lost,
+                 rings_survive ? "" : ", and remove the rings");
 }
 
-void Fleet::slow_disks(const Nodes& nodes, Duration sync_time) {
-  timeline_.note("make each sync take {} ms on {}", to_millis(sync_time), names(nodes));
-  QUORATE_CHECK(!machines_.at(0)->direct_io);
-  for (const std::size_t index : nodes) machines_.at(index)->sync_delay_ms = to_millis(sync_time);
+void Fleet::slow_disks(const Nodes& nodes, Duration flush_time) {
+  timeline_.note("make each flush take {} ms on {}", to_millis(flush_time), names(nodes));
+  for (const std::size_t index : nodes) disks_.at(index)->drive().set_flush_time(flush_time);
   machines_damaged_ = true;
 }
 
 void Fleet::fill_disks(const Nodes& nodes) {
   timeline_.note("fill the disk of {}", names(nodes));
-  QUORATE_CHECK(!machines_.at(0)->direct_io);
-  for (const std::size_t index : nodes) machines_.at(index)->disk_full = true;
+  for (const std::size_t index : nodes) disks_.at(index)->set_full(true);
   machines_damaged_ = true;
+  touch(nodes);
+}
+
+void Fleet::break_disks(const Nodes& nodes) {
+  timeline_.note("make every write fail on the disk of {}", names(nodes));
+  for (const std::size_t index : nodes) disks_.at(index)->drive().set_failing(true);
   touch(nodes);
 }
 
@@ -264,10 +286,11 @@ void Fleet::step_clocks(const Nodes& nodes, Duration offset) {
 void Fleet::repair() {
   repair_network();
   if (std::exchange(machines_damaged_, false)) timeline_.note("put every disk and clock right");
-  for (const auto& machine : machines_) {
-    machine->clock_offset_ms = 0;
-    machine->sync_delay_ms = 0;
-    machine->disk_full = false;
+  for (const auto& machine : machines_) machine->clock_offset_ms = 0;
+  for (std::size_t index = 0; index < disks_.size(); ++index) {
+    disks_[index]->drive().set_flush_time(0ms);
+    if (disks_[index]->drive().failing()) cut_power({index});
+    disks_[index]->set_full(false);
   }
   if (!std::exchange(stutters_, {}).empty()) timeline_.note("let every process run");
   unhang();
@@ -276,11 +299,12 @@ void Fleet::repair() {
 }
 
 void Fleet::remove_damaged_files() {
-  for (const std::size_t index : spoiled_) {
+  for (const std::size_t index : Nodes(spoilings_.begin(), spoilings_.end())) {
     const std::optional<storage::DamagedFiles> files = storage::latest_damaged_files(node(index).dir);
     if (!files) continue;
     timeline_.note("remove the files that {} has set aside: {}", names({index}), files->report);
     fs::remove_all(files->folder);
+    spoilings_.erase(spoilings_.find(index));
   }
 }
 

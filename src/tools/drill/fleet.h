@@ -7,6 +7,7 @@
 
 #include "tools/drill/machine_faults.h"
 #include "tools/drill/network.h"
+#include "tools/drill/test_disk.h"
 #include "tools/drill/timeline.h"
 #include "tools/local/local_cluster.h"
 #include "tools/local/local_gateway.h"
@@ -16,10 +17,10 @@ namespace quorate::drill {
 
 struct FleetOptions {
   tools::LocalPlan plan;
-  bool network = false;    // Each node gets a host of its own. Needed for damage(), cut() and isolate().
-  bool machines = false;   // Needed for cut_power() and step_clocks().
-  bool bad_disks = false;  // Needed, with `machines`, for slow_disks() and fill_disks().
-  bool gateway = false;    // One runs on the clients' host.
+  bool network = false;  // Each node gets a host of its own. Needed for damage(), cut() and isolate().
+  bool clocks = false;   // Needed for step_clocks().
+  bool disks = false;    // Each node gets a disk of its own. Needed for cut_power() and the disks' faults.
+  bool gateway = false;  // One runs on the clients' host.
 };
 
 enum class Folder { kSame, kOlder, kCorrupt, kEmpty };
@@ -60,14 +61,16 @@ class Fleet {
 
   // Kills the nodes, and drops what they had not synced. A reboot also empties shared memory.
   void cut_power(const Nodes& nodes, bool rings_survive = false);
-  void slow_disks(const Nodes& nodes, Duration sync_time);
+  void slow_disks(const Nodes& nodes, Duration flush_time);
   void fill_disks(const Nodes& nodes);
+  void break_disks(const Nodes& nodes);  // Every write fails. Repairing that takes a reboot.
   void step_clocks(const Nodes& nodes, Duration offset);
   Duration largest_clock_step() const { return largest_clock_step_; }
 
   // Undoes every fault. Nodes that are down start with the folders they have.
   void repair();
-  // As an operator would, but only where a folder was spoiled. Any other report of damage stays a problem.
+  // As an operator would, but only once for each time that a folder was spoiled. Any other report of damage
+  // stays a problem.
   void remove_damaged_files();
 
   // Reports a violation for each node that has ended by itself. False if there was one.
@@ -81,17 +84,21 @@ class Fleet {
   tools::LocalNode& node(std::size_t index) const { return cluster_->nodes().at(index); }
   void launch(std::size_t index);
   void send(const Nodes& nodes, int signal);
+  void tell_to_end(const Nodes& nodes, int signal);
+  void await_end(const Nodes& nodes);
   void unhang();
 
   Timeline& timeline_;
   Random random_;
   std::optional<tools::PortReservation> ports_;
   std::unique_ptr<Network> network_;
+  std::vector<std::unique_ptr<TestDisk>> disks_;
   std::unique_ptr<tools::LocalCluster> cluster_;
   std::optional<Address> gateway_address_;
   std::optional<tools::LocalGateway> gateway_;
   std::vector<std::shared_ptr<MachineFaults>> machines_;
-  Nodes down_, paused_, hung_, touched_, spoiled_;
+  Nodes down_, paused_, hung_, touched_;
+  std::multiset<std::size_t> spoilings_;  // A node for each harm to its folder that it has yet to report.
   std::vector<std::jthread> stutters_;
   bool network_damaged_ = false;
   bool machines_damaged_ = false;

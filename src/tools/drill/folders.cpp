@@ -23,8 +23,12 @@ void back_up(const fs::path& folder) {
   } while (vanished == std::errc::no_such_file_or_directory && fs::exists(folder));
 }
 
+void empty_out(const fs::path& folder) {
+  for (const fs::directory_entry& entry : fs::directory_iterator(folder)) fs::remove_all(entry.path());
+}
+
 void restore_backup(const fs::path& folder) {
-  fs::remove_all(folder);
+  empty_out(folder);
   fs::copy(backup_of(folder), folder, fs::copy_options::recursive);
 }
 

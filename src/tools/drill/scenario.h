@@ -6,8 +6,8 @@
 namespace quorate::drill {
 
 struct Scenario {
-  // kMachines has clocks and power cuts. kBadDisks has slow and full disks too.
-  enum Needs { kProcesses = 0, kNetwork = 1, kMachines = 2, kBadDisks = kMachines | 4 };
+  // kDisks has power cuts too.
+  enum Needs { kProcesses = 0, kNetwork = 1, kClocks = 2, kDisks = 4, kRoot = kNetwork | kDisks };
 
   const char* name;
   const char* summary;

@@ -15,19 +15,21 @@ void bad_disks(Drill& drill) {
   drill.expect_writes();
   drill.heal();
 
-  // The voter's disk is full when it is asked to vote.
-  const std::size_t voter = drill.view().shards.at(0).primary();
-  drill.fleet.fill_disks({voter});
-  drill.fleet.kill({drill.view().shards.at(1).primary()});
-  drill.expect_writes();
-  drill.expect("recovery", "a report of the full disk", kPromotionLimit, [&]() -> Obstacle {
-    for (const tools::Json& problem : drill.inspector.status(voter, "problems")) {
-      if (problem.at("kind") == "disk") return std::nullopt;
-    }
-    return "STATUS shows no disk problem";
-  });
-  drill.hold(kHealthyStallLimit);
-  drill.heal();
+  // The voter's disk is full or broken when it is asked to vote.
+  for (const auto spoil : {&Fleet::fill_disks, &Fleet::break_disks}) {
+    const std::size_t voter = drill.view().shards.at(0).primary();
+    (drill.fleet.*spoil)({voter});
+    drill.fleet.kill({drill.view().shards.at(1).primary()});
+    drill.expect_writes();
+    drill.expect("recovery", "a report of that disk", kPromotionLimit, [&]() -> Obstacle {
+      for (const tools::Json& problem : drill.inspector.status(voter, "problems")) {
+        if (problem.at("kind") == "disk") return std::nullopt;
+      }
+      return "STATUS shows no disk problem";
+    });
+    drill.hold(kHealthyStallLimit);
+    drill.heal();
+  }
 }
 
 void clock_steps(Drill& drill) {
@@ -91,11 +93,55 @@ void slow_commands(Drill& drill) {
     drill.timeline.add({"no false FAIL", "a slow command caused a FAIL or a take-over"});
 }
 
+void restart_after_power_cut(Drill& drill) {
+  drill.fleet.start(drill.fleet.all());
+  drill.expect_writes();
+  drill.expect("synced writes", "no damage to what was synced", 0s, [&]() -> Obstacle {
+    for (const std::size_t node : drill.fleet.all()) {
+      for (const tools::Json& problem : drill.inspector.status(node, "problems")) {
+        if (problem.at("kind") == "damaged") return problem.at("text");
+      }
+    }
+    return std::nullopt;
+  });
+  drill.heal();
+  drill.hold(500ms);
+}
+
 void power_cuts(Drill& drill) {
   for (const bool rings_survive : {false, true, false}) {
     drill.fleet.cut_power(drill.fleet.all(), rings_survive);
-    drill.heal();
-    drill.hold(500ms);
+    restart_after_power_cut(drill);
+  }
+}
+
+// The large values share the log's blocks with the requests that are checked.
+void busy_power_cuts(Drill& drill) {
+  for (const std::size_t bytes : {300'000, 100'000, 1'000'000}) {
+    std::vector<client::Command> writes;
+    for (const client::SlotMap::Range& range : drill.slot_map().ranges) {
+      unsigned number = 0;
+      const SlotSet slots(range.slots.first, range.slots.last);
+      while (!slots.contains(key_slot(fmt::format("large:{}", number)))) ++number;
+      writes.push_back({"SET", fmt::format("large:{}", number), std::string(bytes, 'x')});
+    }
+    std::atomic<std::size_t> written = 0;
+    std::jthread writer([&, address = drill.fleet.addresses()[0]](const std::stop_token& stop) {
+      while (!stop.stop_requested()) {
+        try {
+          client::Client node(address, drill.fleet.access(), 5s);
+          pipeline(client::SlotMap::fetch(node), drill.fleet.access(), writes);
+          written += bytes;
+        } catch (const std::runtime_error&) {
+          std::this_thread::sleep_for(10ms);
+        }
+      }
+    });
+    drill.expect("recovery", "the logs to be recycled", kHealingLimit,
+                 [&]() -> Obstacle { return written > 16 << 20 ? Obstacle() : "too little is written"; });
+    drill.fleet.cut_power(drill.fleet.all());
+    writer = {};
+    restart_after_power_cut(drill);
   }
 }
 
@@ -110,11 +156,19 @@ void hang(Drill& drill) {
 
 Scenarios machine_scenarios() {
   return {
-      {"bad-disks", "lose a rack while syncs take 500 ms, then a primary while a voter's disk is full",
-       bad_disks, Scenario::kBadDisks, 6},
+      {"bad-disks",
+       "lose a rack while flushes take 500 ms, then a primary while a voter's disk is full or broken",
+       bad_disks, Scenario::kDisks, 6},
       {"clock-steps", "step clocks by an hour each way, and fail over between them", clock_steps,
-       Scenario::kMachines},
-      {"power-cut", "cut the power to every machine", power_cuts, Scenario::kMachines},
+       Scenario::kClocks},
+      {"power-cut", "cut the power to every machine", power_cuts, Scenario::kDisks},
+      {"busy-power-cut",
+       "the same amid large writes, while the logs go over their old files",
+       busy_power_cuts,
+       Scenario::kDisks,
+       3,
+       0,
+       {"compact-after=2mb"}},
       {"slow-commands", "delete a huge hash, expire a million keys at once, and flush as many",
        slow_commands},
       {"hang", "stop a primary's data thread, and leave its other threads running", hang},

@@ -136,10 +136,10 @@ const std::vector<Fault> kFaults = {
     {"one-way", 3, Scenario::kNetwork, Harm::kNone, one_way},
     {"partial", 3, Scenario::kNetwork, Harm::kNone, partial},
     {"flaky-network", 3, Scenario::kNetwork, Harm::kNone, flaky},
-    {"slow-disk", 2, Scenario::kBadDisks, Harm::kNone, slow_disk},
-    {"full-disk", 2, Scenario::kBadDisks, Harm::kNone, full_disk},
-    {"power-cut", 2, Scenario::kMachines, Harm::kSpoilsFolder, power_cut, true},
-    {"clock-step", 1, Scenario::kMachines, Harm::kNone, clock_step},
+    {"slow-disk", 2, Scenario::kDisks, Harm::kNone, slow_disk},
+    {"full-disk", 2, Scenario::kDisks, Harm::kNone, full_disk},
+    {"power-cut", 2, Scenario::kDisks, Harm::kSpoilsFolder, power_cut, true},
+    {"clock-step", 1, Scenario::kClocks, Harm::kNone, clock_step},
 };
 
 bool allowed(const Fault& fault, const std::vector<std::string>& names) {

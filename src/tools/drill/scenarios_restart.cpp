@@ -87,7 +87,7 @@ Scenarios restart_scenarios() {
       {"quick-restart", "restart a primary at once with the same, an empty, an older and a corrupt folder",
        restart_at_once},
       {"empty-replica", "kill a primary during a new replica's first sync, while the good replica sleeps",
-       empty_replica, Scenario::kBadDisks},
+       empty_replica, Scenario::kDisks},
       {"cold-start", "kill every node and start them again, then the same with a clean stop", cold_start},
       {"cold-start-damaged", "kill every node, and spoil the folder of one replica of each shard",
        [](Drill& drill) { cold_start_with_bad_folders(drill, SIGKILL); }},
