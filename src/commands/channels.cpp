@@ -34,25 +34,23 @@ void Channels::subscribe(Session& session, ChannelKind kind, std::string_view na
   if (!session.subscriptions)
     session.subscriptions = std::make_unique<Subscriptions>(Subscriptions{.since = host_.clock()});
   Subscribers& subscribers = subscribers_[kind][name];
-  if (subscribers.empty()) announce(kind, name, true);
   if (subscribers.insert(&session).second) {
+    announce(kind, name, subscribers.size());
     session.subscriptions->names[kind].emplace(name);
     session.subscriptions->bytes += bytes_for(name);
   }
   confirm(session, kind, kSubscribeWords[kind], name, reply);
 }
 
-void Channels::announce(ChannelKind kind, std::string_view name, bool wanted) {
-  if (kind != kShardChannel) host_.interest(name, kind == kChannelPattern, wanted);
+void Channels::announce(ChannelKind kind, std::string_view name, std::size_t subscribers) {
+  if (kind != kShardChannel) host_.interest(name, kind == kChannelPattern, subscribers);
 }
 
 void Channels::remove(Session& session, ChannelKind kind, std::string_view name) {
   const auto found = subscribers_[kind].find(name);
   if (found == subscribers_[kind].end() || found->second.erase(&session) == 0) return;
-  if (found->second.empty()) {
-    subscribers_[kind].erase(found);
-    announce(kind, name, false);
-  }
+  announce(kind, name, found->second.size());
+  if (found->second.empty()) subscribers_[kind].erase(found);
   session.subscriptions->names[kind].erase(name);
   session.subscriptions->bytes -= bytes_for(name);
   if (session.subscriptions->bytes == 0) session.subscriptions.reset();

@@ -53,7 +53,7 @@ class Channels {
   const StringMap<Subscribers>& all(ChannelKind kind) const { return subscribers_[kind]; }
 
  private:
-  void announce(ChannelKind kind, std::string_view name, bool wanted);
+  void announce(ChannelKind kind, std::string_view name, std::size_t subscribers);
   void remove(Session& session, ChannelKind kind, std::string_view name);
   void send(const Subscribers& subscribers, std::initializer_list<std::string_view> message,
             MessageId id = {}, Instant published_at = kNever);

@@ -285,7 +285,10 @@ bool Executor::is_bulky(const Prepared& request) const {
 void Executor::refused(Session& session, const Prepared& request) {
   if (request.command != nullptr) ++parts_->stats[request.command->id].rejected;
   if (is_exec(request)) {
-    parts_->transactions.end(session);
+    const Expectation* const expected = session.expectation.get();
+    const bool comes_again =
+        request.tag != nullptr && expected != nullptr && expected->watched && !expected->in_force;
+    comes_again ? Transactions::end_multi(session) : parts_->transactions.end(session);
   } else if (session.in_multi) {
     session.transaction->rejected = true;
   }

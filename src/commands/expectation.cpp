@@ -18,8 +18,32 @@ void place(Call& call) {
   call.reply.integer(static_cast<std::int64_t>(call.session.place));
 }
 
+void delivered(Call& call) {
+  if (!call.session.gateway) return call.fail(kNotGateway);
+  call.executor.host().await_delivery();
+  call.reply.ok();
+}
+
+void audience(Call& call) {
+  if (!call.session.gateway) return call.fail(kNotGateway);
+  const std::array<std::string_view, 3> publish{"publish", call[2], ""};
+  if (!call.session.authenticated ||
+      !call.executor.permits(call.session, call.executor.parts().resolve(publish)))
+    return call.fail("NOPERM This user may not publish to the channel");
+  const auto shard = call.integer_between(3, 0, UINT16_MAX);
+  if (shard)
+    call.reply.integer(
+        static_cast<std::int64_t>(call.executor.host().audience_beyond(ShardId(*shard), call[2])));
+}
+
+constexpr std::uint32_t kFlags = kNoAuth | kNoScript | kNoMulti;
 constexpr Command kCommands[] = {
-    {"gateway|place", 3, kNoAuth | kNoScript | kNoMulti, Group::kConnection, kNoKeys, place, "place",
+    {"gateway|audience", 4, kFlags, Group::kConnection, kNoKeys, audience, "channel shard",
+     "For gateways: at a channel's hub, counts its subscribers at the primaries of all other shards than "
+     "this."},
+    {"gateway|delivered", 2, kFlags, Group::kConnection, kNoKeys, delivered, "",
+     "For gateways: answers once this node's earlier messages have reached the other nodes."},
+    {"gateway|place", 3, kFlags, Group::kConnection, kNoKeys, place, "place",
      "For gateways: gives the next blocking command this place in the queue, or with 0 the last, and returns "
      "it."},
 };
@@ -34,6 +58,10 @@ void expect(Call& call) {
   std::size_t at = 3;
   for (; at + 1 < call.size() && call.is(at, "fence") && call[at + 1].size() == sessions::Tag::kSize; at += 2)
     expectation.fences.emplace_back(call[at + 1]);
+  expectation.watched = at < call.size() && call.is(at, "watched");
+  at += expectation.watched ? 1 : 0;
+  expectation.tells_of_messages = at < call.size() && call.is(at, "messages");
+  at += expectation.tells_of_messages ? 1 : 0;
   const std::size_t left = call.size() - at;
   if (left >= 2 && call.is(at, "scripts")) {
     for (const std::string_view sha : call.args.subspan(at + 1)) expectation.scripts.push_back(lower(sha));

@@ -49,8 +49,13 @@ class Host {
   virtual bool may_broadcast(Instant /*made_at*/) { return true; }
   // Carries a PUBLISH to the other nodes, each of which passes it to Executor::deliver.
   virtual void broadcast(std::string_view channel, std::string_view message, MessageId id) = 0;
-  // A classic channel or pattern has got its first subscriber on this node, or lost its last.
-  virtual void interest(std::string_view /*name*/, bool /*pattern*/, bool /*wanted*/) {}
+  // A classic channel or pattern now has this many subscribers on this node.
+  virtual void interest(std::string_view /*name*/, bool /*pattern*/, std::size_t /*subscribers*/) {}
+  // Delays the running command's reply until this node's earlier messages have arrived, or are given up.
+  virtual void await_delivery() {}
+  // As a channel's hub: how many subscriptions at the primaries of other shards than this its message would
+  // reach.
+  virtual std::size_t audience_beyond(ShardId /*shard*/, std::string_view /*channel*/) { return 0; }
   // The client, as CLIENT INFO shows it.
   virtual std::string describe(const Session& /*session*/) { return {}; }
   // Closes the connection soon, because its user was removed.

@@ -18,6 +18,8 @@ struct MessageId {
 // One origin's messages reach every node in order if their channels are in the same lane.
 inline constexpr std::size_t kMessageLanes = 8;
 inline std::size_t lane_of(std::string_view channel) { return key_slot(channel) % kMessageLanes; }
+// The primary that serves this slot is the lane's hub.
+inline Slot slot_of_hub(std::size_t lane) { return lane * kSlotCount / kMessageLanes; }
 
 inline constexpr std::size_t kMaxPublishedBytes = 64 << 20;  // By one request.
 

@@ -26,7 +26,10 @@ struct Expectation {
   std::optional<Tenure> recovery;    // Its latest recovery.
   std::vector<std::string> scripts;  // It has them.
   std::vector<std::string> fences;   // Tags of writes that must not run after the request.
-  bool in_force = false;             // The request is running.
+  // It is an EXEC that aborts unless the link has watches, which a refusal therefore need not end.
+  bool watched = false;
+  bool tells_of_messages = false;  // Its answer shows whether it may have published.
+  bool in_force = false;           // The request is running.
 };
 
 struct Session {

@@ -93,8 +93,8 @@ constexpr Command kCommands[] = {
      "For gateways: runs a command at most once, and gives every repeat the first reply."},
     {"gateway|cancel", 2, kFlags, Group::kConnection, kNoKeys, cancel, "",
      "For gateways: under a request's tag, gives that request's reply or else keeps it from running."},
-    {"gateway|expect", -5, kFlags, Group::kConnection, kNoKeys, expect,
-     "tag [FENCE tag ...] [SLOTS ranges [recovery] | SCRIPTS sha1 [sha1 ...]]",
+    {"gateway|expect", -4, kFlags, Group::kConnection, kNoKeys, expect,
+     "tag [FENCE tag ...] [WATCHED] [MESSAGES] [SLOTS ranges [recovery] | SCRIPTS sha1 [sha1 ...]]",
      "For gateways: lets the request with this tag run only if the shard has these slots or scripts, and no "
      "fenced one after it."},
 };
@@ -130,7 +130,6 @@ Outcome execute_tagged(Executor& executor, Session& session, const Prepared& req
   };
   if (session.expectation && session.expectation->tag != std::string_view(request.tag, Tag::kSize))
     session.expectation.reset();
-  if (session.expectation) session.expectation->in_force = true;
   const absl::Cleanup spend = [&] { session.expectation.reset(); };
   if (const auto error = objection(parts, session, request, tag)) return refuse(*error);
   const auto [verdict, stored] = parts.db.sessions().judge(tag, session.user_name(), session.user->powerless);
@@ -139,6 +138,7 @@ Outcome execute_tagged(Executor& executor, Session& session, const Prepared& req
   if (verdict == Verdict::kRun && !has_expected_slots(parts, session))
     return refuse("OTHERSLOTS This node does not serve the slots as the gateway expects");
 
+  if (session.expectation) session.expectation->in_force = true;
   const bool stores = tag.sequence != 0 && executor.need(session, request).access == Access::kWrite;
   const std::size_t start = out.size();
   out.append(sessions::kFinalReply);
@@ -166,6 +166,10 @@ Outcome execute_tagged(Executor& executor, Session& session, const Prepared& req
     out.replace(start, sessions::kFinalReply.size(), {});
     return {.entries = parts.db.end(), .needed_stopped_slot = true};
   }
+  if (session.expectation && session.expectation->tells_of_messages &&
+      (verdict == Verdict::kRepeat ||
+       std::ranges::count(parts.messages, Message::Reach::kCluster, &Message::reach) != 0))
+    out.replace(start, sessions::kFinalReply.size(), sessions::kFinalReplyAfterMessages);
   if (!stores) return {parts.db.end(), parts.current.wrote};
   const std::string_view reply = out.view().substr(start + sessions::kFinalReply.size());
   parts.db.store_reply(tag, slot_for_reply(parts, tag), reply, session.user_name());

@@ -39,15 +39,10 @@ Transaction& Transactions::of(Session& session) {
   return *session.transaction;
 }
 
-void Transactions::end(Session& session) {
-  constexpr std::size_t kMaxSpares = 64;
-  constexpr std::size_t kMaxSpareBytes = 8 << 10;
+void Transactions::end_multi(Session& session) {
   session.in_multi = false;
-  if (!session.transaction) return;
-  const bool small = session.transaction->bytes() <= kMaxSpareBytes;
-  unwatch(session);
-  std::unique_ptr<Transaction> ended = std::move(session.transaction);
-  if (!small || spare_.size() == kMaxSpares) return;
+  Transaction* const ended = session.transaction.get();
+  if (ended == nullptr) return;
   ended->queued.clear();
   ended->sizes.clear();
   ended->text.clear();
@@ -55,7 +50,16 @@ void Transactions::end(Session& session) {
   ended->slot.reset();
   ended->cross_slot = ended->rejected = ended->has_once = ended->data_after_lasting = false;
   ended->lasting = nullptr;
-  spare_.push_back(std::move(ended));
+}
+
+void Transactions::end(Session& session) {
+  constexpr std::size_t kMaxSpares = 64;
+  constexpr std::size_t kMaxSpareBytes = 8 << 10;
+  const bool small = session.transaction && session.transaction->bytes() <= kMaxSpareBytes;
+  end_multi(session);
+  unwatch(session);
+  std::unique_ptr<Transaction> ended = std::move(session.transaction);
+  if (small && spare_.size() < kMaxSpares) spare_.push_back(std::move(ended));
 }
 
 void Transactions::watch(Session& session, Slot slot, std::string_view key) {

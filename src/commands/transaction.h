@@ -50,6 +50,7 @@ class Transactions {
   Transaction& of(Session& session);  // Made on first use.
   // Ends MULTI and every watch.
   void end(Session& session);
+  static void end_multi(Session& session);  // Its watches stay.
 
   void watch(Session& session, Slot slot, std::string_view key);
   void unwatch(Session& session);

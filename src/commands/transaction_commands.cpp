@@ -87,6 +87,9 @@ void refine_exec(Executor& executor, const Session& session, Args /*args*/, Need
 }
 
 bool watches_hold(Call& call, const Transaction& transaction) {
+  const Expectation* const expected = call.session.expectation.get();
+  if (expected != nullptr && expected->in_force && expected->watched && transaction.watches.empty())
+    return false;
   for (const Transaction::Watch& watch : transaction.watches) {
     if (transaction.watch_failed) break;
     // A slot that is stopped for a move may already be taking writes at its new owner.

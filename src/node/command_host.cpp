@@ -71,12 +71,18 @@ void CommandHost::broadcast(std::string_view channel, std::string_view message, 
 }
 
 // A client expects every message that is published after it has seen its subscription confirmed.
-void CommandHost::interest(std::string_view name, bool pattern, bool wanted) {
-  parts_.broadcaster.set_interest(name, pattern, wanted);
-  if (!wanted || parts_.broadcaster.settled()) return;
+void CommandHost::interest(std::string_view name, bool pattern, std::size_t subscribers) {
+  if (!parts_.broadcaster.set_interest(name, pattern, subscribers) || parts_.broadcaster.settled()) return;
   parts_.dispatcher.delay_reply([this, deadline = os::now() + kWaitForHubs](resp::Writer&, Instant now) {
     return parts_.broadcaster.settled() || now >= deadline ? std::nullopt : std::optional(deadline);
   });
+}
+
+void CommandHost::await_delivery() {
+  parts_.dispatcher.delay_reply(
+      [this, last = parts_.broadcaster.ask_for_receipts()](resp::Writer&, Instant now) {
+        return parts_.broadcaster.has_delivered(last, now) ? std::nullopt : std::optional(now + kWaitForHubs);
+      });
 }
 
 std::string CommandHost::describe(const commands::Session& session) {

@@ -39,7 +39,11 @@ class CommandHost final : public FamilyHost {
   void push(commands::Session& session, std::string_view message) override;
   bool may_broadcast(Instant made_at) override { return parts_.broadcaster.admit(made_at); }
   void broadcast(std::string_view channel, std::string_view message, commands::MessageId id) override;
-  void interest(std::string_view name, bool pattern, bool wanted) override;
+  void interest(std::string_view name, bool pattern, std::size_t subscribers) override;
+  void await_delivery() override;
+  std::size_t audience_beyond(ShardId shard, std::string_view channel) override {
+    return parts_.broadcaster.hub().audience_beyond(shard, channel);
+  }
   std::string describe(const commands::Session& session) override;
   void disconnect(commands::Session& session) override;
   void log(std::string_view line) override;

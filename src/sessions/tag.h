@@ -22,6 +22,8 @@ inline constexpr Sequence kMaxUnsettled = 65536;
 inline constexpr Sequence kOwnerSequence = UINT64_MAX;
 // What a shard's answer begins with when it is the request's own reply, and so final.
 inline constexpr std::string_view kFinalReply = "*1\r\n";
+// The same, if the gateway asked to be told of messages, and the request may have published.
+inline constexpr std::string_view kFinalReplyAfterMessages = "~1\r\n";
 
 struct Tag {
   static constexpr std::size_t kSize = 42;

@@ -39,3 +39,20 @@ def test_a_link_that_waits_long_for_its_turn_at_a_busy_node_is_kept(make_cluster
             direct.send(*[("EVAL", SLOW_INCR, 1, "crowd")] * 3)
         assert [client.call("INCR", "n") for _ in range(2)] == [2, 3]
     assert gateway.metric("links_lost_total") == 0
+
+
+@pytest.mark.parametrize("changed", [False, True])
+def test_a_transaction_that_its_node_refuses_for_a_while_keeps_its_watch(make_cluster, changed):
+    cluster = make_cluster(hold_time="100ms")
+    gateway, primary = cluster.add_gateway(hold_time=60), cluster.primary()
+    replicas = [node for shard in range(3) for node in cluster.replicas(shard)]
+    key, other = cluster.key(0), cluster.key(0, "other")
+    with gateway.connect() as client:
+        assert client.call("WATCH", key) == "OK" and primary.call("INCR", key if changed else other) == 1
+        cluster.kill(replicas)
+        wait_until(lambda: "NOREPLICAS" in primary.call("SET", other, 1), "the shard to refuse writes", 30)
+        client.send(("MULTI",), ("INCR", key), ("EXEC",))
+        wait_until(lambda: gateway.metric("requests_resent_total") > 1, "the transaction to go again", 20)
+        cluster.start(replicas)
+        assert [client.read() for _ in range(3)] == ["OK", "QUEUED", None if changed else [1]]
+        wait_until(lambda: primary.info()["watching_clients"] == "0", "the watch to end")

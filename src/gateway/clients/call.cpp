@@ -52,6 +52,7 @@ Request& Call::request() const {
 }
 
 void Call::submit(Request& request) const {
+  if (request.worth != Request::Worth::kFull) return parts.forwarder.submit(request);
   const bool first = client.requests() == 0;
   if (first || client.sole_slot != request.slot)
     client.sole_slot = first ? std::optional(request.slot) : std::nullopt;
@@ -80,22 +81,6 @@ bool Call::await_quiet() {
   if (client.quiet()) return true;
   client.wait = Client::Wait::kQuiet;
   put_off = true;
-  return false;
-}
-
-// A subscriber may go on to read what the client wrote before it published. Within a slot, the chain keeps
-// the order.
-bool Call::may_publish(Publishes publishes) {
-  if (publishes == Publishes::kNo) return true;
-  const bool follows =
-      client.sole_slot == slot && (client.only_publishing || publishes == Publishes::kPerhaps);
-  const bool waits = !follows && !await_quiet();
-  client.held_back = waits ? std::optional(slot) : std::nullopt;
-  if (waits) return false;
-  if (publishes == Publishes::kPerhaps || client.position >= client.unaware_until) return true;
-  fail(client.unaware_of_doubt
-           ? "INDOUBT An earlier write of this connection is in doubt, so nothing was published"
-           : "TRYAGAIN An earlier write of this connection was refused, so nothing was published");
   return false;
 }
 

@@ -54,8 +54,8 @@ struct Call {
   bool await_quiet();
   bool await_map(bool good_enough);  // It waits for the hold time at most.
   bool await_verdict(std::string_view user, std::string_view password);
-  // False if the call is put off or has failed, because of the client's earlier writes.
-  bool may_publish(Publishes publishes);
+  // False if the call is put off or has failed, because of the client's earlier writes and messages.
+  bool may_publish(Publishes publishes, Request::Route route = Request::kByKeys);
   // Whether this client may use a login that has been judged. If not, the call has failed.
   bool admits(const Login& login) const;
   // Nothing more of the client's starts until this call is answered.
@@ -107,6 +107,8 @@ Rules script_rules();
 Rules subscription_rules();
 
 void forward(Call& call);
+void publish(Call& call);
+void spublish(Call& call);
 // For what only a node can do.
 void refuse(Call& call);
 // Inside MULTI.

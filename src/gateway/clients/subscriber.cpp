@@ -15,10 +15,6 @@ constexpr Duration kOverlap = 1s;
 
 std::size_t index_of(ChannelKind kind) { return static_cast<std::size_t>(kind); }
 
-bool is_of_events(ChannelKind kind, std::string_view name) {
-  return kind != ChannelKind::kShard && name.starts_with("__key");
-}
-
 // Any node has its messages.
 bool is_everywhere(const std::pair<ChannelKind, std::string>& key) {
   const auto& [kind, name] = key;

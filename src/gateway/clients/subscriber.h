@@ -21,6 +21,10 @@ inline bool has_hash_tag(std::string_view channel) {
   return close != std::string_view::npos && close != open + 1;
 }
 
+inline bool is_of_events(ChannelKind kind, std::string_view name) {
+  return kind != ChannelKind::kShard && name.starts_with("__key");
+}
+
 class Subscriber {
  public:
   class User {

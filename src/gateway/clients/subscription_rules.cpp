@@ -57,11 +57,6 @@ void unsubscribe(Call& call) {
   if (subscriber && subscriber->empty()) subscriber.reset();
 }
 
-void publish(Call& call) {
-  if (has_hash_tag(call[1])) call.slot = key_slot(call[1]);
-  if (call.may_publish(Publishes::kYes)) forward(call);
-}
-
 constexpr std::uint8_t kBarrier = Rule::kAfterOthers | Rule::kAlone | Rule::kSpansSlots;
 constexpr Rule kRules[] = {
     {"subscribe", subscribe<ChannelKind::kPlain>, kBarrier},
@@ -71,7 +66,7 @@ constexpr Rule kRules[] = {
     {"punsubscribe", unsubscribe<ChannelKind::kPattern>},
     {"sunsubscribe", unsubscribe<ChannelKind::kShard>, Rule::kSpansSlots},
     {"publish", publish, Rule::kQueueable},
-    {"spublish", publish, Rule::kQueueable},
+    {"spublish", spublish, Rule::kQueueable},
 };
 
 }  // namespace

@@ -88,6 +88,7 @@ void exec(Call& call) {
     request.kind = transaction.writes ? Request::Kind::kWrite : Request::Kind::kScriptedRead;
     request.may_only_read = !transaction.surely_writes;
     request.publishes = transaction.publishes == Publishes::kYes;
+    if (transaction.publishes != Publishes::kNo) request.route = Request::kByKeys;
     request.preamble = std::move(transaction.commands);
     request.preamble_commands = transaction.count;
     for (const auto& [sha, needed] : transaction.scripts) {

@@ -33,15 +33,17 @@ void Forwarder::on_reply(DataLink& link, std::string_view reply) {
   const bool dropped = link.preamble_replies < request.dropped_replies();
   // Replies are matched by their order alone, so one of the wrong shape puts all that follow in question.
   const bool is_place = dropped && request.keeps_place() && link.preamble_replies + 1 == request.hints();
+  const bool after_messages = tagged && reply.starts_with(sessions::kFinalReplyAfterMessages);
+  const bool wrapped = after_messages || reply.starts_with(sessions::kFinalReply);
   const bool fits = dropped  ? reply.starts_with(is_place ? ':' : '+')
-                    : tagged ? reply.starts_with(sessions::kFinalReply)
+                    : tagged ? wrapped
                              : !reply.starts_with('>');
   if (!fits && !reply.starts_with('-')) return link.fail_garbled();
   const bool queued = dropped && link.preamble_replies >= request.hints();
   link.queue_error = queued && !fits ? error_text(reply) : "";
   if (queued && !fits && resp::eval_denied(reply)) request.origin->eval_denied = true;
   if (dropped) {
-    ++link.preamble_replies;
+    if (link.preamble_replies++ == 0) request.progress.understood = request.progress.expects && fits;
     if (is_place && fits) request.place = parse_decimal<std::int64_t>(error_text(reply)).value_or(0);
     if (is_place && request.origin->unblocked_) end_wait(link);
     return;
@@ -50,30 +52,31 @@ void Forwarder::on_reply(DataLink& link, std::string_view reply) {
   link.in_flight.pop_front();
   request.progress.link = nullptr;
 
-  const bool final =
-      tagged ? reply.starts_with(sessions::kFinalReply) : !reply.starts_with('-') || !may_pass(reply);
+  const bool final = tagged ? wrapped : !reply.starts_with('-') || !may_pass(reply);
   if (final && link.refused_at > link.served_at) link.held_up_at = link.refused_at;
   (final ? link.served_at : link.refused_at) = now_;
-  if (!link.shared) release_link(request, link, final && !reply.starts_with('-'));
-  if (final) return take_final(request, reply.substr(tagged ? sessions::kFinalReply.size() : 0));
+  if (!link.shared) release_link(request, link, final, reply.starts_with('-'));
+  if (final)
+    return take_final(request, reply.substr(tagged ? sessions::kFinalReply.size() : 0), after_messages);
   take_refusal(request, link, error_text(reply));
 }
 
-void Forwarder::release_link(Request& request, DataLink& link, bool answered) {
+void Forwarder::release_link(Request& request, DataLink& link, bool final, bool failed) {
   Origin& origin = *request.origin;
   if (std::erase(origin.blocked_links_, &link) != 0 && now_ > link.busy_since + kBlockedInPeace)
     request.progress.troubled_since = kNever;
-  if (request.carrier == Carrier::kWatch && answered) {
+  if (request.carrier == Carrier::kWatch && final && !failed) {
     link.borrower = &origin;
     origin.watch_link_ = &link;
   }
   if (origin.watch_link_ == &link && request.carrier == Carrier::kWatch) return;
-  // Whatever EXEC's answer, the node has ended the transaction and its watches.
+  // A refused EXEC comes again on this link. Any other has ended the transaction and its watches.
+  if (origin.watch_link_ == &link && !final && request.progress.understood) return;
   if (origin.watch_link_ == &link) origin.watch_link_ = nullptr;
   pool_.give_back(link, false, now_);
 }
 
-void Forwarder::take_final(Request& request, std::string_view reply) {
+void Forwarder::take_final(Request& request, std::string_view reply, bool after_messages) {
   Request::Progress& progress = request.progress;
   state_of(progress.shard).outages[request.kind == Kind::kWrite && !progress.stored_read ? 1 : 0].since =
       kNever;
@@ -86,6 +89,11 @@ void Forwarder::take_final(Request& request, std::string_view reply) {
       progress.fences == fences_for(request).size()) {
     request.origin->fences_.erase(request.slot);
     request.origin->fences_.erase(sessions::Tag::for_shard(map_[progress.shard].id));
+  }
+  if (request.route == Request::kByKeys ? after_messages : request.route != Request::kNoRoute) {
+    Origin::Published& published = request.origin->published[progress.shard];
+    published.at = now_;
+    published.routes |= request.route;
   }
   if (request.session) note_delivery(request, reply.size());
   if (request.timeout.offset != 0 && is_null(reply) && now_ < request.timeout.at) {
@@ -105,7 +113,8 @@ void Forwarder::take_final(Request& request, std::string_view reply) {
     ++dialler_.stats.delayed;
     dialler_.stats.delay += now_ - progress.troubled_since;
   }
-  if (Origin& origin = *request.origin; request.ticket >= origin.answered_through_) {
+  if (Origin& origin = *request.origin;
+      request.ticket >= origin.answered_through_ && request.worth == Request::Worth::kFull) {
     origin.answered_through_ = request.ticket + 1;
     origin.answered_by_ = progress.shard;
   }

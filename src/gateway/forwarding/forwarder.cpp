@@ -27,6 +27,14 @@ void empty_out(std::string& text) {
   text.capacity() > kLargestKeptBuffer ? std::string().swap(text) : text.clear();
 }
 
+// For its GATEWAY EXPECT.
+std::vector<std::string_view> switches_of(const Request& request) {
+  std::vector<std::string_view> words;
+  if (request.carrier == Carrier::kWatched && !QUORATE_BROKEN("N7_watch")) words.emplace_back("WATCHED");
+  if (request.route == Request::kByKeys) words.emplace_back("MESSAGES");
+  return words;
+}
+
 // A write waits for the reads before it in its chain. Those that have not left yet can go as writes instead,
 // whose replies are stored, so that a pipeline that mixes the two need not wait.
 void store_reads_before(const Request& write) {
@@ -47,7 +55,9 @@ Forwarder::Forwarder(Dialler& dialler, const ShardMap& map, Directory& directory
       directory_(directory),
       pool_(dialler, map, *this),
       now_(dialler.host.now()),
-      stamp_offset_(options_.unix_millis - to_millis(now_.time_since_epoch())) {}
+      stamp_offset_(options_.unix_millis - to_millis(now_.time_since_epoch())) {
+  nobody_.gone_ = true;
+}
 
 void Forwarder::assign(Origin& origin, const std::shared_ptr<Login>& login, resp::Protocol protocol) {
   QUORATE_CHECK(origin.requests_ == 0);
@@ -142,7 +152,7 @@ bool Forwarder::try_send(Request& request) {
   request.trouble = links.failure;
   // A blocked command is in doubt whenever its link ends, and its client would take the silence for the wait.
   if (links.denied && (!progress.in_doubt || request.carrier == Carrier::kBlocking)) {
-    origin.denied = !request.pinned_node;
+    origin.denied |= !request.pinned_node && request.worth == Request::Worth::kFull;
     return give_up(request), true;
   }
   directory_.refresh();
@@ -255,7 +265,7 @@ void Forwarder::send(Request& request, ShardIndex shard, DataLink& link) {
   progress.broken_by.reset();
   progress.floor = request.session ? request.session->floor() : 0;
   progress.fences = request.session && !QUORATE_BROKEN("N7_fence") ? fences_for(request).size() : 0;
-  progress.expects = !request.expectation.empty() || progress.fences > 0;
+  progress.expects = !request.expectation.empty() || progress.fences > 0 || !switches_of(request).empty();
   progress.sent_at = now_;
   if (request.carrier == Carrier::kBlocking && !link.shared) {
     link.borrower = request.origin;
@@ -270,8 +280,7 @@ void Forwarder::send(Request& request, ShardIndex shard, DataLink& link) {
 // A read's stamp only sets its tag apart from those of reads that have no expectation.
 sessions::Tag Forwarder::tag_of(const Request& request) const {
   const Request::Progress& progress = request.progress;
-  if (!request.session)
-    return {.session = 1, .stamp = request.expectation.empty() ? 0U : 1U, .slot = request.slot};
+  if (!request.session) return {.session = 1, .stamp = progress.expects ? 1U : 0U, .slot = request.slot};
   return {request.session->id(),    progress.sequence,
           request.session->floor(), progress.earlier != nullptr ? progress.earlier->progress.sequence : 0,
           progress.stamp,           target_of(request)};
@@ -302,7 +311,8 @@ void Forwarder::encode(const Request& request, resp::Buffer& out) const {
   const std::string_view tag(bytes.data(), bytes.size());
   if (request.kind != Kind::kRead) tag_of(request).encode(bytes.data());
   if (!progress.cancelling && progress.expects) {
-    writer.array(request.expectation.size() + 2 * progress.fences + 3);
+    const std::vector<std::string_view> switches = switches_of(request);
+    writer.array(request.expectation.size() + 2 * progress.fences + switches.size() + 3);
     writer.raw("$7\r\nGATEWAY\r\n$6\r\nEXPECT\r\n");
     writer.bulk(tag);
     const std::vector<std::string_view> fences = fences_for(request);
@@ -310,6 +320,7 @@ void Forwarder::encode(const Request& request, resp::Buffer& out) const {
       writer.bulk("FENCE");
       writer.bulk(fences[i]);
     }
+    for (const std::string_view word : switches) writer.bulk(word);
     for (const std::string& word : request.expectation) writer.bulk(word);
   }
   if (!progress.cancelling && request.keeps_place())
@@ -355,6 +366,8 @@ void Forwarder::settle(Request& request, std::string_view reply) {
 
   request.kind = Kind::kRead;
   request.carrier = Carrier::kShared;
+  request.worth = Request::Worth::kFull;
+  request.route = Request::kNoRoute;
   request.slot = kNoSlot;
   request.pinned_shard = kNoShard;
   request.pinned_node.reset();

@@ -46,10 +46,12 @@ class Forwarder final : LinkPool::User {
     Instant seen_at;
     std::string error;
   };
-  struct Receipt final : Origin {
-    Receipt() { is_internal = true; }
+  struct Internal : Origin {
+    virtual ~Internal() = default;
+    Internal() { is_internal = true; }
     void on_answer(std::uint64_t /*ticket*/, std::uint32_t /*part*/, std::string_view /*reply*/) override {}
-
+  };
+  struct Receipt final : Internal {
     std::shared_ptr<Session> session;
   };
   struct ShardState {
@@ -87,8 +89,8 @@ class Forwarder final : LinkPool::User {
   void on_link_ready() override { next_retry_ = Instant::min(); }
   void on_reply(DataLink& link, std::string_view reply) override;
   void on_link_lost(DataLink& link, std::string_view why) override;
-  void release_link(Request& request, DataLink& link, bool answered);
-  void take_final(Request& request, std::string_view reply);
+  void release_link(Request& request, DataLink& link, bool final, bool failed);
+  void take_final(Request& request, std::string_view reply, bool after_messages);
   void take_refusal(Request& request, const DataLink& link, std::string_view error);
   void blame_first(DataLink& link);
   void count_death(Request& request) const;
@@ -117,6 +119,7 @@ class Forwarder final : LinkPool::User {
   void retry_waiting();
   void follow_map();
   void find_silent_links();
+  void answer_hasty_requests(DataLink& link);
   void end_wait(DataLink& link);
 
   Dialler& dialler_;
@@ -131,6 +134,7 @@ class Forwarder final : LinkPool::User {
   std::vector<Request*> free_requests_;
   absl::flat_hash_map<std::uint64_t, Request*> chain_ends_;  // By client and slot.
   std::map<std::pair<sessions::SessionId, ShardIndex>, Receipt> receipts_;
+  Internal nobody_;  // It takes over requests that are sent, and no longer awaited.
   std::vector<ShardState> shards_;
   std::vector<Request*> submitted_;
   std::vector<Request*> waiting_;

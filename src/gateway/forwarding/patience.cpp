@@ -27,6 +27,7 @@ constexpr Duration kSuspiciousSilence = 200ms;
 constexpr Duration kSilenceOfSickShard = 1s;
 // While a busy node is this far behind a shared link, new requests stay in the gateway.
 constexpr Duration kLongestQueue = 1s;
+constexpr Duration kLongestHastyWait = 200ms;
 
 bool is_served(const DataLink& link, Instant now) { return now < link.served_at + kSilenceOfSickShard; }
 
@@ -74,6 +75,7 @@ void Forwarder::follow_map() {
 void Forwarder::find_silent_links() {
   for (DataLink* const link : pool_.busy_links()) {
     const Request& first = *link->in_flight.front();
+    if (now_ > first.progress.sent_at + kLongestHastyWait) answer_hasty_requests(*link);
     const bool blocking = first.carrier == Carrier::kBlocking && !link->shared;
     // A node that takes a long request's bytes, or says that it is working through its clients, is not
     // silent.
@@ -95,6 +97,18 @@ void Forwarder::find_silent_links() {
     } else if (silence > kSuspiciousSilence && !blocking) {
       directory_.refresh();
     }
+  }
+}
+
+void Forwarder::answer_hasty_requests(DataLink& link) {
+  for (Request* const request : link.in_flight) {
+    if (request->worth != Request::Worth::kHasty || request->origin == &nobody_) continue;
+    Origin& origin = *std::exchange(request->origin, &nobody_);
+    --origin.requests_;
+    ++nobody_.requests_;
+    origin.request_bytes_ -= request->size();
+    nobody_.request_bytes_ += request->size();
+    origin.on_answer(request->ticket, request->part, "-TRYAGAIN The shard is slow\r\n");
   }
 }
 
@@ -213,14 +227,16 @@ bool Forwarder::overdue(const DataLink& link) const {
 // What has been sent cannot be taken back. Clients that time out and connect again would otherwise lengthen
 // the node's queue without end, with requests that nobody waits for.
 bool Forwarder::must_queue(const Request& request, const DataLink& link) const {
-  return !link.in_flight.empty() && now_ > link.in_flight.front()->progress.sent_at + kLongestQueue &&
-         is_served(link, now_) && !request.progress.ever_sent;
+  if (link.in_flight.empty()) return false;
+  const Duration behind = now_ - link.in_flight.front()->progress.sent_at;
+  if (request.worth == Request::Worth::kHasty) return behind > kLongestHastyWait;
+  return behind > kLongestQueue && is_served(link, now_) && !request.progress.ever_sent;
 }
 
 // Returns true if it gave up. This wait counts towards no limit, since the shard is in no trouble.
 bool Forwarder::queue(Request& request) {
   request.progress.troubled_since = kNever;
-  if (now_ >= request.origin->patient_until_) {
+  if (now_ >= request.origin->patient_until_ || request.worth == Request::Worth::kHasty) {
     request.trouble = "TRYAGAIN The shard is overloaded";
     return give_up(request), true;
   }
@@ -233,6 +249,7 @@ bool Forwarder::queue(Request& request) {
 bool Forwarder::worth_waiting(const Request& request, bool shard_failed) {
   const Request::Progress& progress = request.progress;
   Instant since = progress.troubled_since;
+  if (request.worth == Request::Worth::kHasty) return !shard_failed && now_ < since + kLongestHastyWait;
   if (shard_failed) {
     // Once one request has waited in vain, the next ones do not wait at all.
     const std::size_t kind = request.kind == Request::Kind::kWrite && !progress.stored_read ? 1 : 0;
@@ -280,7 +297,7 @@ void Forwarder::give_up(Request& request) {
       (request.runs_others || !request.publishes))
     request.origin->on_write_failed(request.ticket, progress.in_doubt);
   Stats& stats = dialler_.stats;
-  if (!request.origin->is_internal)
+  if (!request.origin->is_internal && request.worth == Request::Worth::kFull)
     ++(now_ >= request.origin->patient_until_ ? stats.abandoned
        : progress.in_doubt                    ? stats.in_doubt
                                               : stats.refused);

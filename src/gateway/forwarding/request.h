@@ -65,8 +65,14 @@ class Origin {
   // A guess at the size of its next replies, which falls slowly and rises at once.
   std::size_t reply_size() const { return reply_size_; }
 
+  struct Published {
+    Instant at;
+    std::uint8_t routes = 0;  // Of Request::Route.
+  };
+
   std::uint64_t id = 0;
-  Profile* profile = nullptr;  // It may change only while there is no request and no watch.
+  std::map<ShardIndex, Published> published;  // Where its messages may still be on their way from.
+  Profile* profile = nullptr;                 // It may change only while there is no request and no watch.
   WrittenShards written_shards;
   bool doubted = false;           // A write has been left in doubt since its last WAIT or WAITAOF.
   bool denied = false;            // A request has failed because the nodes no longer accept its login.
@@ -110,6 +116,18 @@ struct Request {
     kWatch,     // A WATCH, on the link that the client then keeps.
     kWatched,   // An EXEC, on that link.
   };
+  enum class Worth : std::uint8_t {
+    kFull,
+    kAside,  // The gateway asks it for itself, and the client hears of no failure.
+    kHasty,  // The same, and it is worth no wait for a shard in trouble. It is a read on the shared link.
+  };
+  // What chose the shard at which it sends messages through a hub.
+  enum Route : std::uint8_t {
+    kNoRoute = 0,
+    kByTag = 1 << 0,   // The channel's.
+    kByHome = 1 << 1,  // Its channel has no hash tag.
+    kByKeys = 1 << 2,  // It is a script or transaction, and the node says whether it has published.
+  };
   // A timeout that is written afresh in each send.
   struct Timeout {
     Instant at = kNever;
@@ -123,6 +141,8 @@ struct Request {
   std::uint32_t part = 0;
   Kind kind = Kind::kRead;
   Carrier carrier = Carrier::kShared;
+  Worth worth = Worth::kFull;
+  Route route = kNoRoute;
   bool publishes = false;
   bool runs_others = false;    // It is a script or a transaction, whose size says nothing of its work.
   bool may_only_read = false;  // Though it is a write, a shard that refuses writes may answer it.
@@ -157,6 +177,7 @@ struct Request {
     bool cancelling = false;  // It is sent as GATEWAY CANCEL.
     bool ordered = false;
     bool expects = false;      // GATEWAY EXPECT went before the last send.
+    bool understood = false;   // The node has taken it, as one of an earlier release does not.
     std::size_t fences = 0;    // That it named.
     bool stored_read = false;  // It is a read that goes as a write.
     bool hopeless = false;     // It is not to be sent again.

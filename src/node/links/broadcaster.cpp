@@ -40,9 +40,13 @@ Broadcaster::Broadcaster(Links& links, Stats& stats, Deliver deliver, Miss miss,
 void Broadcaster::update(const cluster::Routing& routing) {
   const Instant now = os::now();
   level_ = routing.level;
+  late_.update(routing);
+  const auto led = std::exchange(leads_, late_.own() ? std::optional(late_.own()->shard) : std::nullopt);
+  if (led != leads_) {
+    for (const auto& [hub, uplink] : uplinks_) sender_.send(uplink.link, messages::Role{leads_});
+  }
   // Its clients have gone on at the new primary, whose messages must not be followed by older ones.
-  const auto own = routing.nodes[routing.self].shard;
-  if (std::exchange(is_primary_, own && routing.shards[*own].primary == routing.self) && !is_primary_) {
+  if (led && !leads_) {
     deposed_at_ = now;
     for (Lane& lane : lanes_) {
       lane.unconfirmed.clear();
@@ -57,19 +61,18 @@ void Broadcaster::update(const cluster::Routing& routing) {
   LaneSet missed{};
   for (std::size_t i = 0; i < lanes_.size(); ++i) {
     Lane& lane = lanes_[i];
-    const auto* const shard = routing.owner(static_cast<Slot>(i * kSlotCount / lanes_.size()));
+    const auto* const shard = routing.owner(commands::slot_of_hub(i));
     const Address hub =
         shard != nullptr && routing.nodes.size() > 1 ? routing.nodes[shard->contact].address : Address();
+    hub_.set_serving(i, hub == routing.nodes[routing.self].address);
     if (hub != lane.hub) {
-      // The new hub may have confirmed messages for long, knowing nothing of this node.
+      // The new hub knows nothing of the messages that passed any other in between.
       missed[i] = lane.hub.port != 0 && seemed_dead_since_(now - kTimeToCatchUp);
       if (lane.hub.port != 0) lane.former[lane.hub] = now + kListenAtFormerHub;
       lane.switch_at = now + (lane.outlet.port != 0 ? kSendToFormerHub : kTimeToListen);
       // Nodes of an earlier level listen only at the new hub.
       if (lane.hub.port == 0 || level_ < kSecondProtocolLevel) lane.switch_at = now;
-      lane.former.erase(lane.hub = hub);
-      lane.cut_off_from = 0;
-      tell_lane(hub, i, true);
+      if (lane.former.erase(lane.hub = hub) == 0) tell_lane(hub, i, true);
       changing_ = true;
       redial_at_ = {};
     }
@@ -133,26 +136,29 @@ Broadcaster::Uplink* Broadcaster::uplink_to(const Address& hub) {
   Uplink& uplink = entry->second;
   if (!fresh) return &uplink;
   uplink.link = links_.connect(hub, Purpose::kBroadcast);
-  sender_.send(uplink.link, messages::Greeting{});
+  sender_.send(uplink.link, messages::Role{leads_});
   for (const bool pattern : {false, true}) {
-    for (const std::string& name : wanted_[pattern]) {
-      if (pattern || lanes_[commands::lane_of(name)].listens_at(hub)) tell(uplink, name, pattern, true);
+    for (const auto& [name, subscribers] : wanted_[pattern]) {
+      if (pattern || lanes_[commands::lane_of(name)].listens_at(hub))
+        tell(uplink, name, pattern, subscribers, true);
     }
   }
   return &uplink;
 }
 
-void Broadcaster::tell(Uplink& uplink, std::string_view name, bool pattern, bool wanted) {
+void Broadcaster::tell(Uplink& uplink, std::string_view name, bool pattern, std::size_t subscribers,
+                       bool resumed) {
   ++uplink.unanswered;
-  sender_.send(uplink.link, messages::Want{name, pattern, wanted});
+  sender_.send(uplink.link, messages::Want{name, pattern, subscribers > 0, subscribers,
+                                           resumed && level_ >= kSecondProtocolLevel});
 }
 
 // A hub with no link is told when it gets one.
 void Broadcaster::tell_lane(const Address& hub, std::size_t lane, bool wanted) {
   const auto uplink = uplinks_.find(hub);
   if (uplink == uplinks_.end()) return;
-  for (const std::string& name : wanted_[0]) {
-    if (commands::lane_of(name) == lane) tell(uplink->second, name, false, wanted);
+  for (const auto& [name, subscribers] : wanted_[0]) {
+    if (commands::lane_of(name) == lane) tell(uplink->second, name, false, wanted ? subscribers : 0, wanted);
   }
 }
 
@@ -164,16 +170,18 @@ bool Broadcaster::admit(Instant made_at) {
   if (deposed_at_ >= made_at) return false;
   if (!seemed_dead_since_(made_at)) return true;
   for (Lane& lane : lanes_) {
-    if (is_primary_ && lane.outlet.port != 0) lose_outlet(lane, now);
+    if (leads_ && lane.outlet.port != 0) lose_outlet(lane, now);
   }
   return true;
 }
 
 void Broadcaster::publish(std::string_view channel, std::string_view message, commands::MessageId id) {
   Lane& lane = lanes_[commands::lane_of(channel)];
+  late_.admit(channel, late_.own());
+  last_published_ = id.number;
   if (lane.hub.port == 0) return;
   const Instant now = os::now();
-  Unconfirmed fresh{std::string(channel), std::string(message), id, now};
+  Unconfirmed fresh{std::string(channel), std::string(message), id, now, late_.own()};
   // What can no longer be kept goes to the hub at once, though some node may not listen there yet.
   if (lane.outlet.port == 0 && lane.unconfirmed_bytes + fresh.bytes() > kMaxUnconfirmedBytes) {
     lane.switch_at = now;
@@ -192,7 +200,8 @@ void Broadcaster::send(const Lane& lane, Unconfirmed& message, Instant now) {
   if (uplink == nullptr) return;
   const commands::MessageId id = message.id;
   const messages::FullMessage full{{message.channel, message.text, id.origin, id.number},
-                                   static_cast<std::uint32_t>((now - message.published_at).count())};
+                                   static_cast<std::uint32_t>((now - message.published_at).count()),
+                                   message.from};
   sender_.send_message(
       uplink->link, message.channel,
       encoded(level_ < kSecondProtocolLevel ? messages::Frame(full.message) : messages::Frame(full)));
@@ -223,17 +232,29 @@ Instant Broadcaster::confirm(Instant now) {
   return confirm_at_;
 }
 
-void Broadcaster::set_interest(std::string_view name, bool pattern, bool wanted) {
+std::uint64_t Broadcaster::ask_for_receipts() {
+  receipts_.ask(os::now());
+  return last_published_;
+}
+
+bool Broadcaster::has_delivered(std::uint64_t number, Instant now) {
+  return std::ranges::all_of(lanes_, [&](Lane& lane) {
+    forget_confirmed(lane, now);
+    return lane.unconfirmed.empty() || lane.unconfirmed.front().id.number > number;
+  });
+}
+
+bool Broadcaster::set_interest(std::string_view name, bool pattern, std::size_t subscribers) {
+  const bool first = !wanted_[pattern].contains(name);
   for (const Address& hub : hubs_for(name, pattern)) {
-    if (Uplink* const uplink = uplink_to(hub)) tell(*uplink, name, pattern, wanted);
+    Uplink* const uplink = uplink_to(hub);
+    if (uplink == nullptr) continue;
+    first || subscribers == 0 ? tell(*uplink, name, pattern, subscribers)
+                              : sender_.send(uplink->link, messages::Count{name, pattern, subscribers});
   }
-  if (wanted) {
-    wanted_[pattern].emplace(name);
-  } else {
-    wanted_[pattern].erase(std::string(name));
-  }
-  if (wants_any()) return;
-  for (Lane& lane : lanes_) lane.cut_off_from = 0;
+  subscribers > 0 ? void(wanted_[pattern][std::string(name)] = subscribers)
+                  : void(wanted_[pattern].erase(std::string(name)));
+  return first;
 }
 
 bool Broadcaster::settled() const {
@@ -258,35 +279,26 @@ std::size_t Broadcaster::on_link_input(LinkId link, std::string_view bytes) {
     used = bytes.size() - in.left();
     const std::optional<messages::Frame> frame = decoded<messages::Frame>(body);
     if (!frame) continue;  // From a later version.
-    uplink == uplinks_.end() ? hub_.take(link, *frame, body) : take(uplink->first, uplink->second, *frame);
+    uplink == uplinks_.end() ? hub_.take(link, *frame, body) : take(uplink->second, *frame);
   }
 }
 
-void Broadcaster::take(const Address& hub, Uplink& uplink, const messages::Frame& frame) {
-  std::visit(
-      Overloaded{[&](const messages::Noted&) { --uplink.unanswered; },
-                 [&](const messages::Message& message) { take_message({message}); },
-                 [&](const messages::FullMessage& full) { take_message(full); },
-                 [&](const messages::Dropped& dropped) { miss_(dropped.channel, false); },
-                 [&](const messages::Greeting& greeting) { note_run(hub, uplink.run = greeting.run); },
-                 [&](const messages::Probe&) { sender_.send(uplink.link, messages::Echo{}); },
-                 [&](const messages::Echo&) { receipts_.echoed(uplink.link); }, [](const messages::Want&) {}},
-      frame);
-}
-
-// A hub that failed passed nothing on, and the publishers send those messages again. But one that outlived
-// the link has confirmed messages that this node never got.
-void Broadcaster::note_run(const Address& hub, std::uint64_t run) {
-  LaneSet missed{};
-  for (std::size_t i = 0; i < lanes_.size(); ++i)
-    missed[i] = lanes_[i].hub == hub && std::exchange(lanes_[i].cut_off_from, 0) == run;
-  miss(missed);
+void Broadcaster::take(Uplink& uplink, const messages::Frame& frame) {
+  std::visit(Overloaded{[&](const messages::Noted&) { --uplink.unanswered; },
+                        [&](const messages::Message& message) { take_message({message}); },
+                        [&](const messages::FullMessage& full) { take_message(full); },
+                        [&](const messages::Dropped& dropped) { miss_(dropped.channel, false); },
+                        [&](const messages::Missed& missed) { miss_(missed.name, missed.pattern); },
+                        [&](const messages::Probe&) { sender_.send(uplink.link, messages::Echo{}); },
+                        [&](const messages::Echo&) { receipts_.echoed(uplink.link); },
+                        [](const auto& /*for_a_hub*/) {}},
+             frame);
 }
 
 void Broadcaster::miss(const LaneSet& missed) {
   if (std::ranges::count(missed, true) == 0) return;
   for (const bool pattern : {false, true}) {
-    for (const std::string& name : Names(wanted_[pattern])) {
+    for (const auto& [name, subscribers] : Names(wanted_[pattern])) {
       if (pattern || missed[commands::lane_of(name)]) miss_(name, pattern);
     }
   }
@@ -298,6 +310,10 @@ void Broadcaster::take_message(const messages::FullMessage& full) {
   std::uint64_t& latest = received_[{message.origin, commands::lane_of(message.channel)}];
   if (message.number <= latest) return;
   latest = message.number;
+  if (!late_.admit(message.channel, full.from)) {
+    ++stats_.broadcasts_dropped;
+    return miss_(message.channel, false);
+  }
   deliver_(message.channel, message.text, {message.origin, message.number},
            full.age_micros == 0 ? kNever : os::now() - Duration(full.age_micros));
 }
@@ -306,13 +322,11 @@ void Broadcaster::on_link_closed(LinkId link) {
   sender_.forget(link);
   const auto uplink = std::ranges::find(uplinks_, link, [](const auto& entry) { return entry.second.link; });
   if (uplink == uplinks_.end()) return hub_.forget(link);
-  const std::uint64_t run = wants_any() ? uplink->second.run : 0;
   const Address hub = uplinks_.extract(uplink).key();
   receipts_.forget(link);
   redial_at_ = std::min(redial_at_, os::now() + kRedialAfter);
   for (Lane& lane : lanes_) {
     lane.former.erase(hub);
-    if (lane.hub == hub && run != 0) lane.cut_off_from = run;
     if (lane.outlet == hub) lose_outlet(lane, os::now());
   }
 }

@@ -10,6 +10,7 @@
 
 #include "cluster/routing.h"
 #include "node/links/hub.h"
+#include "node/links/late_messages.h"
 
 namespace quorate::node {
 
@@ -27,19 +28,24 @@ class Broadcaster final : LinkUser {
   // Comes before publish(). False if the message must be dropped.
   bool admit(Instant made_at);
   void publish(std::string_view channel, std::string_view message, commands::MessageId id);
-  void set_interest(std::string_view name, bool pattern, bool wanted);
+  // Returns the number of this node's latest message, for has_delivered().
+  std::uint64_t ask_for_receipts();
+  // Whether its messages up to this one are confirmed or given up.
+  bool has_delivered(std::uint64_t number, Instant now);
+  // Returns true if they are its first.
+  bool set_interest(std::string_view name, bool pattern, std::size_t subscribers);
   // Whether every hub that can be reached knows all that this node wants.
   bool settled() const;
+  const Hub& hub() const { return hub_; }
   // Call it every turn. Returns when it is next due.
   Instant tick(Instant now);
 
  private:
-  using Names = std::set<std::string, std::less<>>;
+  using Names = std::map<std::string, std::size_t, std::less<>>;  // With their numbers of subscribers.
   using LaneSet = std::array<bool, commands::kMessageLanes>;
   struct Uplink {
     LinkId link;
     std::size_t unanswered = 0;
-    std::uint64_t run = 0;  // The hub's, once it has answered the greeting.
   };
   struct Unconfirmed {
     std::size_t bytes() const { return sizeof *this + channel.size() + text.size(); }
@@ -48,6 +54,7 @@ class Broadcaster final : LinkUser {
     std::string text;
     commands::MessageId id;
     Instant published_at;
+    std::optional<messages::Primacy> from;
     LinkId link;              // Of its last send,
     std::uint64_t probe = 0;  // and the probe that follows it there.
   };
@@ -56,8 +63,6 @@ class Broadcaster final : LinkUser {
     bool listens_at(const Address& node) const { return node == hub || former.contains(node); }
 
     Address hub;
-    // The hub's run, if the link to it broke while this node had subscribers.
-    std::uint64_t cut_off_from = 0;
     std::map<Address, Instant> former;  // Hubs at which it still listens, and until when.
     // Messages go here. Until the other nodes have had time to listen at the hub, it is a former one or none.
     Address outlet;
@@ -68,14 +73,14 @@ class Broadcaster final : LinkUser {
 
   std::size_t on_link_input(LinkId link, std::string_view bytes) override;
   void on_link_closed(LinkId link) override;
-  void take(const Address& hub, Uplink& uplink, const messages::Frame& frame);
-  void note_run(const Address& hub, std::uint64_t run);
+  void take(Uplink& uplink, const messages::Frame& frame);
   void miss(const LaneSet& missed);
   bool wants_any() const { return !wanted_[0].empty() || !wanted_[1].empty(); }
 
   std::set<Address> hubs_for(std::string_view name, bool pattern) const;
   Uplink* uplink_to(const Address& hub);
-  void tell(Uplink& uplink, std::string_view name, bool pattern, bool wanted);
+  void tell(Uplink& uplink, std::string_view name, bool pattern, std::size_t subscribers,
+            bool resumed = false);
   void tell_lane(const Address& hub, std::size_t lane, bool wanted);
   void take_message(const messages::FullMessage& full);
   void send(const Lane& lane, Unconfirmed& message, Instant now);
@@ -92,13 +97,15 @@ class Broadcaster final : LinkUser {
   messages::Sender sender_;
   Hub hub_{sender_};
   Receipts receipts_;
+  LateMessages late_;
   ProtocolLevel level_ = kFirstProtocolLevel;
   std::array<Lane, commands::kMessageLanes> lanes_;
   std::map<Address, Uplink> uplinks_;
   std::array<Names, 2> wanted_;  // Channels, then patterns.
   Instant redial_at_ = kNever;
   Instant confirm_at_ = kNever;
-  bool is_primary_ = false;
+  std::optional<ShardId> leads_;
+  std::uint64_t last_published_ = 0;
   Instant deposed_at_ = Instant::min();
   bool changing_ = false;  // Some lane has a former hub, or an outlet that is not its hub.
   // The number of the latest message, by origin and lane.

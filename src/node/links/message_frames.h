@@ -14,7 +14,9 @@ struct Want {
   std::string_view name;
   bool pattern = false;
   bool wanted = false;
-  QUORATE_FIELDS(name, pattern, wanted)
+  std::uint64_t subscribers = 0;
+  bool resumed = false;  // They subscribed before this hub was told.
+  QUORATE_FIELDS(name, pattern, wanted, subscribers, resumed)
 };
 struct Noted {};
 struct Message {
@@ -25,10 +27,17 @@ struct Message {
   QUORATE_FIELDS(channel, text, origin, number)
 };
 // The rest are of protocol level 2.
+struct Primacy {
+  ShardId shard;
+  Epoch epoch;
+  Epoch failed_before;  // The epoch with which the shard last replaced a primary that had failed.
+  QUORATE_FIELDS(shard, epoch, failed_before)
+};
 struct FullMessage {
   Message message;
   std::uint32_t age_micros = 0;  // If it is sent again, or late.
-  QUORATE_FIELDS(message, age_micros)
+  std::optional<Primacy> from;   // If a primary published it.
+  QUORATE_FIELDS(message, age_micros, from)
 };
 // A node echoes a probe at once. A hub does so once the nodes have had all that it got before the probe.
 struct Probe {};
@@ -38,12 +47,25 @@ struct Dropped {
   std::string_view channel;
   QUORATE_FIELDS(channel)
 };
-// A node opens each link with one. The hub's answer has a number that is its own until it restarts.
-struct Greeting {
-  std::uint64_t run = 0;
-  QUORATE_FIELDS(run)
+// A node opens each link with one, and sends another when its role changes.
+struct Role {
+  std::optional<ShardId> leads;
+  QUORATE_FIELDS(leads)
 };
-using Frame = std::variant<Want, Noted, Message, FullMessage, Probe, Echo, Dropped, Greeting>;
+// The subscribers of something that a node still wants have changed.
+struct Count {
+  std::string_view name;
+  bool pattern = false;
+  std::uint64_t subscribers = 0;
+  QUORATE_FIELDS(name, pattern, subscribers)
+};
+// The hub may have passed on messages for a resumed Want before it got that.
+struct Missed {
+  std::string_view name;
+  bool pattern = false;
+  QUORATE_FIELDS(name, pattern)
+};
+using Frame = std::variant<Want, Noted, Message, FullMessage, Probe, Echo, Dropped, Role, Count, Missed>;
 
 class Sender {
  public:

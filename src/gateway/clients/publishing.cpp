@@ -1,0 +1,99 @@
+// What a command that publishes must wait for, and how its subscribers are counted.
+#include "gateway/clients/call.h"
+
+namespace quorate::gateway {
+namespace {
+
+// A node has given up on an older message.
+constexpr Duration kLongestDelivery = 6s;
+
+// The routes by which one channel may have been published at another shard.
+std::uint8_t rivals_of(Request::Route route) {
+  using enum Request::Route;
+  return route == kByKeys   ? kByKeys | kByTag | kByHome
+         : route == kByHome ? kByKeys | kByHome
+         : route == kByTag  ? kByKeys
+                            : 0;
+}
+
+Request& aside(const Call& call, ShardIndex shard, std::initializer_list<std::string_view> words) {
+  Request& request = call.parts.forwarder.blank();
+  request.origin = &call.client;
+  request.pinned_shard = shard;
+  request.worth = Request::Worth::kAside;
+  request.argument_count = words.size();
+  append_bulks(request.arguments, words);
+  return request;
+}
+
+// A reply does not show that its messages have arrived, so those of another shard could overtake them.
+bool await_delivery(Call& call, Request::Route route) {
+  auto& published = call.client.published;
+  std::erase_if(published, [&](const auto& each) {
+    return call.now > each.second.at + kLongestDelivery ||
+           call.parts.map[each.first].state == Shard::State::kDown;
+  });
+  std::vector<ShardIndex> shards;
+  for (const auto& [shard, earlier] : published) {
+    if (shard != call.shard() && (earlier.routes & rivals_of(route)) != 0) shards.push_back(shard);
+  }
+  if (shards.empty()) return true;
+  if (!call.await_quiet()) return false;
+  std::vector<Request*> requests;
+  for (const ShardIndex shard : shards) {
+    published.erase(shard);
+    requests.emplace_back(&aside(call, shard, {"GATEWAY", "DELIVERED"}))->carrier =
+        Request::Carrier::kPrivate;
+  }
+  call.send_all(requests, [](std::span<const std::string> /*parts*/, resp::Writer& /*reply*/) {});
+  call.run_alone();
+  call.put_off = true;
+  return false;
+}
+
+}  // namespace
+
+// A subscriber may go on to read what the client wrote before it published. Within a slot, the chain keeps
+// the order.
+bool Call::may_publish(Publishes publishes, Request::Route route) {
+  if (publishes == Publishes::kNo) return true;
+  const bool follows =
+      client.sole_slot == slot && (client.only_publishing || publishes == Publishes::kPerhaps);
+  const bool waits = !follows && !await_quiet();
+  client.held_back = waits ? std::optional(slot) : std::nullopt;
+  if (waits) return false;
+  if (publishes == Publishes::kPerhaps || client.position >= client.unaware_until)
+    return await_delivery(*this, route);
+  fail(client.unaware_of_doubt
+           ? "INDOUBT An earlier write of this connection is in doubt, so nothing was published"
+           : "TRYAGAIN An earlier write of this connection was refused, so nothing was published");
+  return false;
+}
+
+void spublish(Call& call) {
+  if (call.may_publish(Publishes::kYes, Request::Route::kNoRoute)) forward(call);
+}
+
+// Its node counts its own subscribers, and the channel's hub those at the other primaries.
+void publish(Call& call) {
+  const std::string_view channel = call[1];
+  const Request::Route route = has_hash_tag(channel) ? Request::Route::kByTag : Request::Route::kByHome;
+  if (route == Request::Route::kByTag) call.slot = key_slot(channel);
+  if (!call.may_publish(Publishes::kYes, route)) return;
+  Request& message = call.request();
+  message.route = route;
+  const ShardMap& map = call.parts.map;
+  const ShardIndex hub = map.owner(commands::slot_of_hub(commands::lane_of(channel)));
+  if (map.active().size() < 2 || call.shard() == kNoShard || hub == kNoShard ||
+      map[hub].state != Shard::State::kServing || is_of_events(ChannelKind::kPlain, channel))
+    return call.send(message);
+  Request& count = aside(call, hub, {"GATEWAY", "AUDIENCE", channel, std::to_string(map[call.shard()].id)});
+  count.worth = Request::Worth::kHasty;
+  call.send_all(std::array{&message, &count}, [](std::span<const std::string> parts, resp::Writer& reply) {
+    parts[0].starts_with(':') && parts[1].starts_with(':')
+        ? reply.integer(integer_of(parts[0]) + integer_of(parts[1]))
+        : reply.raw(parts[0]);
+  });
+}
+
+}  // namespace quorate::gateway

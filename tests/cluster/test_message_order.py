@@ -1,0 +1,107 @@
+"""A publisher's messages keep their order across nodes, and a subscriber who misses one is closed."""
+
+import contextlib
+import subprocess
+
+import pytest
+from harness import key_slot, wait_until
+from harness.network import drop_packets, private_network
+from test_links import dialled_ports
+
+CHANNEL = next(name for n in range(99) if key_slot(name := f"news{n}") % 8 == 0)  # Its hub is in shard 0.
+LIBRARY = """#!lua name=news
+redis.register_function('announce', function(keys, args) return redis.call('PUBLISH', args[1], args[2]) end)"""
+
+
+@pytest.fixture
+def network():
+    with private_network():
+        yield
+
+
+def heal():
+    subprocess.run(["nft", "flush", "ruleset"], check=True)
+
+
+def texts(subscriber, count):
+    return [subscriber.read()[-1] for _ in range(count)]
+
+
+@pytest.mark.parametrize("way", ["transaction", "function"])
+def test_messages_from_several_shards_keep_their_order_while_their_hub_fails(cluster, way):
+    keys, hub = [cluster.key(1), cluster.key(2)], cluster.primary(0)
+    with cluster.add_gateway().connect() as client, cluster.primary(2).connect() as subscriber:
+        assert client.call("FUNCTION", "LOAD", LIBRARY) == "news" and subscriber.call("SUBSCRIBE", CHANNEL)
+        for n in range(20):
+            if n == 4:
+                hub.kill()
+            key = keys[n % 2]
+            commands = {
+                "transaction": [("MULTI",), ("SET", key, n), ("PUBLISH", CHANNEL, n), ("EXEC",)],
+                "function": [("FCALL", "announce", 1, key, CHANNEL, n)],
+            }[way]
+            assert not isinstance(client.pipeline(commands)[-1], str)
+        assert texts(subscriber, 20) == [str(n) for n in range(20)]
+
+
+def test_a_failed_primarys_message_does_not_follow_its_heirs(network, cluster):
+    old, hub = cluster.primary(1), cluster.primary(0)
+    with cluster.primary(2).connect() as subscriber:
+        assert subscriber.call("SUBSCRIBE", CHANNEL)
+        assert old.call("PUBLISH", CHANNEL, 0) == 0 and texts(subscriber, 1) == ["0"]
+        drop_packets(*(f"tcp sport {port} tcp dport {hub.port + 10000}" for port in dialled_ports(old)))
+        assert old.call("PUBLISH", CHANNEL, 1) == 0
+        old.pause()
+        heir = cluster.wait_for_heir(1, old)
+        assert heir.call("PUBLISH", CHANNEL, 2) == 0 and texts(subscriber, 1) == ["2"]
+        heal()
+        old.resume()
+        cluster.wait_healthy()
+        old.call("PUBLISH", CHANNEL, 3)
+        with contextlib.suppress(ConnectionError):  # It stays open if the late one died with its link.
+            assert texts(subscriber, 1) == ["3"]
+
+
+def test_a_node_that_is_late_to_a_new_hub_closes_those_who_missed_a_message(network, make_cluster):
+    cluster = make_cluster(spares=1)
+    (late,) = set(cluster.nodes) - {node for shard in range(3) for node in cluster.copies(shard)}
+    quiet_channel = next(name for n in range(99) if key_slot(name := f"quiet{n}") % 8 == 0)
+    hub, publisher, bus = cluster.primary(0), cluster.primary(1), late.port + 10000
+    with late.connect() as missing, late.connect() as quiet, cluster.primary(2).connect() as witness:
+        assert missing.call("SUBSCRIBE", CHANNEL) and witness.call("SUBSCRIBE", CHANNEL)
+        assert quiet.call("SUBSCRIBE", quiet_channel)
+        drop_packets(f"udp dport {bus}", f"udp sport {bus}")
+        hub.kill()
+        cluster.wait_for_heir(0, hub)
+        assert publisher.call("PUBLISH", CHANNEL, "missed") == 0 and texts(witness, 1) == ["missed"]
+        heal()
+        with pytest.raises(ConnectionError):
+            missing.read()
+        assert quiet.call("PING") == ["pong", ""]
+
+
+def test_publish_through_a_gateway_counts_the_subscribers_at_every_primary(cluster):
+    gateway, channels = cluster.add_gateway(), [CHANNEL, "news{a}", "news{b}"]
+    with contextlib.ExitStack() as stack:
+        servers = [gateway, cluster.add_gateway(), *(cluster.primary(shard) for shard in (0, 1, 1, 2))]
+        subscribers = [stack.enter_context(server.connect()) for server in servers]
+        for subscriber in subscribers:
+            subscriber.send(("SUBSCRIBE", *channels), ("PSUBSCRIBE", "news*"))
+            assert texts(subscriber, 4) == [1, 2, 3, 4]
+        for left in 12, 8, 4, 0:
+            for channel in channels:
+                wait_until(
+                    lambda c=channel, n=left: gateway.call("PUBLISH", c, "x") == n, (channel, left), 20
+                )
+            for subscriber in subscribers[left // 2 - 2 : left // 2]:
+                subscriber.close()
+
+
+def test_publish_does_not_wait_long_for_a_silent_hubs_count(make_cluster):
+    cluster = make_cluster(replicas=0, node_timeout="60s")
+    tags = (f"{{{n}}}" for n in range(999))
+    channel = next(tag for tag in tags if key_slot(tag) % 8 == 0 and cluster.shard_of(tag) == 1)
+    with cluster.add_gateway(hold_time=60).connect(20) as client:
+        assert client.call("PUBLISH", channel, 0) == 0
+        cluster.primary(0).pause()
+        assert [client.call("PUBLISH", channel, n) for n in range(3)] == [0] * 3
