@@ -91,6 +91,44 @@ void PendingChanges::tell_primary() {
   timers_.wake_by(next_word_ = timers_.now() + timing_.ask_again);
 }
 
+const Record* PendingChanges::source_with_drop() const {
+  const std::optional<Move>& move = map_.led_record()->incoming;
+  const Record* source = move ? map_.record(move->peer) : nullptr;
+  return source && source->outgoing && source->outgoing->id == move->id && source->outgoing->dropped
+             ? source
+             : nullptr;
+}
+
+// If the roll is lost, any one of them may be all that is left to say who has taken writes for the range.
+std::vector<NodeId> PendingChanges::awaited_savers() const {
+  std::vector<NodeId> awaited;
+  const Record* source = source_with_drop();
+  if (!source || map_.roll().level < kSecondProtocolLevel) return awaited;
+  for (const Member& member : map_.led_record()->in_sync) {
+    const NodeEntry* entry = map_.node(member.node);
+    const bool saved = pending_.saved_drop == source->outgoing->id && pending_.savers.contains(member.node);
+    if (entry && entry->can_vote && !saved) awaited.push_back(member.node);
+  }
+  return awaited;
+}
+
+void PendingChanges::ask_savers() {
+  const std::vector<NodeId> awaited = awaited_savers();
+  if (awaited.empty()) return;
+  const Record& source = *source_with_drop();
+  if (std::exchange(pending_.saved_drop, source.outgoing->id) != source.outgoing->id) {
+    pending_.savers.clear();
+  } else if (!timers_.reached_or_wake(pending_.ask_savers_at)) {
+    return;
+  }
+  outbox_.send(awaited, SaveDrop{source});
+  timers_.wake_by(pending_.ask_savers_at = timers_.now() + timing_.ask_again);
+}
+
+void PendingChanges::on(const Sender& from, const DropSaved& saved) {
+  if (saved.move == pending_.saved_drop) pending_.savers.insert(from.node);
+}
+
 std::optional<Member> PendingChanges::admissible(const replication::Member& member) const {
   const NodeEntry* entry = map_.node(member.node);
   const bool evicted = std::ranges::any_of(
@@ -111,6 +149,7 @@ WantedChanges PendingChanges::wanted_changes() const {
   for (const Admission& admission : pending_.admissions) {
     if (const auto member = admissible(admission.member)) wanted_changes.admit.push_back(*member);
   }
+  wanted_changes.may_add = wanted_changes.admit.empty() && awaited_savers().empty();
   wanted_changes.replicas_stand_by =
       std::ranges::all_of(map_.led_record()->in_sync | std::views::drop(1), [&](const Member& member) {
         const auto said = pending_.standing_by.find(member.copy);
@@ -165,6 +204,7 @@ void PendingChanges::review(bool unsettled) {
                 [&](const Eviction& eviction) { return timers_.reached_or_wake(eviction.until); });
   if (abdicated_ && timers_.reached_or_wake(pending_.abdicated_until)) abdicated_ = {};
   review_move(*record);
+  ask_savers();
 }
 
 }  // namespace quorate::cluster

@@ -4,6 +4,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "cluster/gossip/learner.h"
@@ -38,6 +39,7 @@ class PendingChanges {
   void on(const Sender& from, const Retire& retire);
   void on(const Sender& from, const Quit& quit);
   void on(const Sender& from, const StandBy& stand_by);
+  void on(const Sender& from, const DropSaved& saved);
 
   // Forgets what is done or no longer wanted, and answers Admits.
   void review(bool unsettled);
@@ -68,6 +70,9 @@ class PendingChanges {
     MoveId drop_move;
     Instant drop_until = kNever;  // To claim it. Never, once it is claimed.
     MoveId abandon_move;
+    MoveId saved_drop;  // Of an incoming move.
+    std::set<NodeId> savers;
+    Instant ask_savers_at{};
     std::map<CopyId, std::uint64_t> standing_by;  // Under which roll each replica last said so.
   };
 
@@ -76,6 +81,9 @@ class PendingChanges {
   std::optional<Member> admissible(const replication::Member& member) const;
   void review_move(const Record& record);
   void tell_primary();
+  const Record* source_with_drop() const;
+  std::vector<NodeId> awaited_savers() const;
+  void ask_savers();
 
   const LocalMap& map_;
   const Timing& timing_;

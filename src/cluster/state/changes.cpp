@@ -121,7 +121,7 @@ void step_as_source(const Map& map, Change& change, const WantedChanges& wanted_
   }
 }
 
-void step_as_target(const Map& map, Change& change, Epoch epoch) {
+void step_as_target(const Map& map, Change& change, bool may_add, Epoch epoch) {
   Record& record = change.record;
   if (!record.incoming) {
     for (const ShardId source : map.sources()) {
@@ -139,7 +139,8 @@ void step_as_target(const Map& map, Change& change, Epoch epoch) {
   if (!source->outgoing || source->outgoing->id != move.id) {
     note_move(change, move, "are discarded; they stay with");
     record.incoming.reset();
-  } else if ((source->outgoing->dropped || QUORATE_BROKEN("S15_drop_first")) && epoch > source->epoch) {
+  } else if ((source->outgoing->dropped || QUORATE_BROKEN("S15_drop_first")) && epoch > source->epoch &&
+             may_add) {
     record.slots = record.slots | move.slots;
     record.added = epoch;
     note_move(change, move, "are taken over from");
@@ -208,7 +209,7 @@ std::optional<Change> change_as_primary(const Map& map, const Record& base,
   tidy_sidelined(map, change.record);
   follow_ack_after(map, change);
   step_as_source(map, change, wanted_changes, epoch);
-  if (wanted_changes.may_stage || base.incoming) step_as_target(map, change, epoch);
+  if (wanted_changes.may_stage || base.incoming) step_as_target(map, change, wanted_changes.may_add, epoch);
   if (change.record.in_sync != base.in_sync) change.record.alone = {};
   return change.events.empty() ? std::nullopt : std::optional(std::move(change));
 }

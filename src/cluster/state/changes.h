@@ -34,6 +34,7 @@ struct WantedChanges {
   // A new shard stays bare, so that any node may form it again, until a restart would find its primary's
   // copy.
   bool may_stage = true;
+  bool may_add = true;  // Every in-sync copy has saved the source's drop of the incoming range.
   // Every replica is running, and has said under this roll that it knows of no later tenure (R5). One of them
   // would have begun it.
   bool replicas_stand_by = false;

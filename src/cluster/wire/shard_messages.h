@@ -88,6 +88,18 @@ struct StandBy {
   QUORATE_FIELDS(tenure, copy)
 };
 
+// From the primary of a move's target to each in-sync copy: the source's record that dropped the range (S15).
+struct SaveDrop {
+  Record source;
+  QUORATE_FIELDS(source)
+  bool valid() const { return source.outgoing.has_value(); }
+};
+
+struct DropSaved {
+  MoveId move;
+  QUORATE_FIELDS(move)
+};
+
 // ---- A primary that may be sick ----
 
 // From a primary to its first candidate.

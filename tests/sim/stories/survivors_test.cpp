@@ -311,6 +311,41 @@ void lose_the_roll_amid_moves(int steps) {
   EXPECT_LT(story.outage(), 20);
 }
 
+// The replicas hear no news of the move, and the source's do not get its purge. The primaries are the voters.
+STORY(Survivors, ALostRollLeavesARangeWithTheTargetThatHasServedIt) {
+  Story story({});
+  fall_quiet(story);
+  story.run_for(7s);
+  const Nodes voters{story.primary(0), story.primary(1), story.primary(2)}, others = story.all_but(voters);
+  std::optional<cluster::Move> move;
+  story.filter = [&](NodeNumber from, NodeNumber to, std::string_view bytes) {
+    const cluster::Message message = message_in(bytes);
+    const auto* claim = std::get_if<cluster::Accept>(&message);
+    if (!move && claim && claim->record.outgoing && claim->record.outgoing->dropped) {
+      move = claim->record.outgoing;
+      story.network.impair({from}, others, {kLinkPackets});
+    }
+    const auto* news = std::get_if<cluster::News>(&message);
+    return !news || news->records.empty() || std::ranges::count(voters, to) > 0;
+  };
+  ASSERT_TRUE(ask(story, voters[0], "RESHARD", R"({"shards": 2, "confirm": true})").ok);
+  const auto first_slot = [&] { return move->slots.ranges().front().first; };
+  const auto taken = [&] { return move && story.record(move->peer.value).slots.contains(first_slot()); };
+  ASSERT_TRUE(story.run_until(taken, 10s, 100us));
+  story.run_for(2ms);
+  ASSERT_EQ(story.clients.call(story.primary(move->peer.value), {first_slot(), true}), Outcome::kDone);
+  for (const NodeNumber node : story.all()) story.kill(node);
+  story.filter = {};
+  story.network.mend_all();
+  for (const NodeNumber node : others) story.start(node);
+  story.run_for(5s);
+
+  EXPECT_TRUE(agree(story, others[0])["roll_lost"]);
+  EXPECT_TRUE(story.run_until([&] { return story.records.newest().size() == 2; }, 60s));
+  for (const NodeNumber node : others) EXPECT_TRUE(story.machine(node).set_aside.empty());
+  EXPECT_EQ(story.clients.call(story.primary(move->peer.value), {first_slot(), false}), Outcome::kDone);
+}
+
 STORY(Survivors, ALostRollUndoesNoMove) {
   for (int steps = 1; steps <= 40; steps += 3) lose_the_roll_amid_moves(steps);
 }
