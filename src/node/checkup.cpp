@@ -77,7 +77,8 @@ void Checkup::publish(const Figures& node) {
   if (routing.level >= kSecondProtocolLevel) vitals.stand_in_port = settings.stand_in_port;
   for (const auto& [kind, problem] : health_.problems()) {
     if (problem.reach == Reach::kNode || vitals.problems.size() == Vitals::kMaxProblems) continue;
-    const bool refuses_clients = kind == "memory" || kind == "clients" || kind == "restore";
+    const bool refuses_clients =
+        kind == "memory" || kind == "clients" || kind == "restore" || kind == "fence";
     vitals.problems.push_back({kind, problem.text.substr(0, Vitals::kMaxText), refuses_clients});
   }
   if (std::exchange(published_, vitals) != vitals) bus_.set_vitals(std::move(vitals));
@@ -125,6 +126,9 @@ void Checkup::check_copy(const Figures& node, Instant now) {
                              : fmt::format("refuses slots {:.100} until their restore ends. If it has "
                                            "stopped, run it again with --replace",
                                            withheld->text()));
+  health_.set("fence", node.leading && node.settings.read_only
+                           ? "refuses every write, since read-only is set. quorate unfence lifts that"
+                           : "");
   health_.set("shard", shard_trouble(node), Reach::kNode);
 }
 

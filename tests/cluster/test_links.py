@@ -52,3 +52,25 @@ def test_publish_resumes_on_a_new_link_when_the_old_one_goes_silent(make_cluster
             assert second.call("SUBSCRIBE", "news")
         survivor = second if cut == "subscriber" else listener
         wait_until(lambda: heard(survivor, "after"), "a message on a new link", deadline - time.monotonic())
+
+
+def test_a_node_that_starts_does_not_pile_handshakes_on_a_peer_that_is_slow(make_cluster):
+    cluster = make_cluster(shards=1, spares=1, node_timeout="60s", evict_after="60s")
+    slow = cluster.copies()
+    (spare,) = set(cluster.nodes) - set(slow)
+    spare.kill()
+    for node in slow:
+        node.pause()
+
+    def waiting_at(node):
+        command = ["ss", "-Htl", f"sport = :{node.port + 10000}"]
+        return int(subprocess.run(command, capture_output=True, text=True, check=True).stdout.split()[1])
+
+    before = [waiting_at(node) for node in slow]
+    started = time.monotonic()
+    spare.start()
+    wait_until(lambda: all(waiting_at(node) > count for node, count in zip(slow, before)), "it to dial")
+    time.sleep(1)
+    dialled = [waiting_at(node) - count for node, count in zip(slow, before)]
+    # A handshake is given 3 s.
+    assert max(dialled) <= 1 + (time.monotonic() - started) // 3

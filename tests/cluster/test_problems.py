@@ -67,3 +67,13 @@ def test_a_shard_that_takes_no_writes(make_cluster):
     second.kill()
     wait_until(lambda: cluster.run("status", primary.address, check=False).returncode == 3)
     assert re.search("warning.*FAIL", primary.log() + second.log())
+
+
+def test_a_cluster_that_is_fenced(make_cluster):
+    cluster = make_cluster(shards=1)
+    cluster.run("set", cluster.address, "read-only", "yes")
+    expect(cluster, cluster.primary(), "fence", "since read-only is set", 3)
+    cluster.run("wait", cluster.address)  # A fenced cluster can still be restarted node by node.
+
+    cluster.run("unfence", cluster.address)
+    wait_until(lambda: "Nothing is wrong" in cluster.run("status", cluster.address, check=False).stdout)

@@ -1,6 +1,9 @@
 #include "node/live/shared_store.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include "os/entropy.h"
+#include "os/socket.h"
 
 namespace quorate::node {
 namespace {
@@ -123,15 +126,31 @@ void SharedStore::note_absence(const cluster::Routing& routing, Instant now) {
 // An in-sync node has been in the cluster for a while, so it is the likeliest to know.
 void SharedStore::compare(const cluster::Routing& routing, Instant now) {
   if (agreed_ > 0) behind_ = false;  // The others have had their time.
-  for (const auto& [link, peer] : std::exchange(dialled_, {})) links_.close(link);
   const bool wide = behind_ || wants_confirmation(now);
+  // A peer that is only slow has a handshake to work through, and dialling again would give it another.
+  const bool may_go_on = wide && wide_round_ && now < *wide_round_ + kLongestGap;
+  absl::erase_if(dialled_, [&](const auto& entry) {
+    const auto peer = std::ranges::find(routing.nodes, entry.second, &Peer::id);
+    const bool hopeful = may_go_on && peer != routing.nodes.end() && !peer->failed &&
+                         os::Endpoint::peer_of(links_.fd(entry.first)).family() != AF_UNSPEC;
+    if (!hopeful) links_.close(entry.first);
+    return !hopeful;
+  });
+  const Peer& self = routing.nodes[routing.self];
+  if (dialled_.empty()) {
+    agreed_ = 0;
+    witnesses_ = {self.id};
+    witnesses_judged_ = 0;
+    wide_round_ = wide ? std::optional(now) : std::nullopt;
+  }
   compare_at_ = now + (behind_ || !wide ? random_.between(compare_gap_ / 2, compare_gap_) : kTimeToConfirm);
   compare_gap_ = std::min(2 * compare_gap_, kLongestGap);
 
-  const Peer& self = routing.nodes[routing.self];
+  absl::flat_hash_set<NodeId> asked(witnesses_.begin(), witnesses_.end());
+  for (const auto& [link, peer] : dialled_) asked.insert(peer);
   std::vector<const Peer*> peers;
   for (const Peer& node : routing.nodes) {
-    if (&node == &self || node.failed) continue;
+    if (node.failed || asked.contains(node.id)) continue;
     peers.push_back(&node);
     std::swap(peers.back(), peers[random_.below(peers.size())]);
   }
@@ -145,18 +164,14 @@ void SharedStore::compare(const cluster::Routing& routing, Instant now) {
   } else if (!random_.chance(0.25)) {
     std::ranges::partition(peers, &Peer::in_sync);
   }
-  peers.resize(std::min(peers.size(), wide ? kPeersWhenBehind : 1));
+  peers.resize(std::min(peers.size(), wide ? kPeersWhenBehind - dialled_.size() : 1));
   for (const Peer* peer : peers) {
     const LinkId link = links_.connect(peer->address, Purpose::kShared);
     dialled_.emplace(link, peer->id);
     send(link, 0, false);
   }
-  asked_ = peers.size();
-  agreed_ = 0;
-  witnesses_ = {self.id};
-  witnesses_judged_ = 0;
-  wide_round_ = wide ? std::optional(now) : std::nullopt;
-  if (peers.empty()) behind_ = false;
+  asked_ = agreed_ + dialled_.size();
+  if (asked_ == 0) behind_ = false;
 }
 
 bool SharedStore::confirm(Instant since, Instant now) {

@@ -1,0 +1,11 @@
+# Status called a fenced cluster healthy
+
+A model tester found it (tools2-status-hides-the-fence).
+
+**How it showed.** After a cut-over out of Quorate every write was refused, and `quorate status --strict` said "Nothing is wrong".
+
+**Cause.** The setting `read-only` came with the fence, and the node's checkup did not look at it.
+
+**Fix.** A primary with that setting reports a problem of the kind `fence`, which refuses clients, so `status` exits with 3. It costs nothing.
+
+**Test.** `test_a_cluster_that_is_fenced` in `tests/cluster/test_problems.py` failed without the fix. The tester's script passes.
