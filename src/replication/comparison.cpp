@@ -21,15 +21,21 @@ struct Test {
 constexpr Test kAcute{10, 8, 32, 3};
 constexpr Test kFrequent{20, 8, 64, 1};
 constexpr Test kChronic{64, 16, 64, 1};
+constexpr std::size_t kSlicesOfConstantDelay = 24;
 
 // Losses on the primary's link strike its followers at about the same time, but seldom in one slice.
 constexpr std::size_t kSlicesOfDoubt = 2;
+constexpr std::size_t kSlicesOfLongSilence = 5;
 
 // In how many slices a link must have lost packets.
 constexpr unsigned kLossesToEvict = 16;
 constexpr unsigned kLossesToDoubt = 3;
+constexpr unsigned kLossesToAsk = 2;
 constexpr unsigned kLossesToKeepOut = 2;
 constexpr std::uint64_t kCleanPacketsToReturn = 100;
+// How many packets another link must have carried with no loss, for a follower to be called silent or slow.
+constexpr std::uint64_t kPacketsToRuleOutLoss = 500;
+constexpr std::uint64_t kPacketsOfDoubt = 30;
 
 Duration usual_wait(const Pace& pace, const Test& test) {
   return std::max(pace.longest(test.sample, test.outliers), pace.tail().value_or(Duration::zero()));
@@ -49,6 +55,7 @@ Comparison::Comparison(const Timing& timing, Instant now)
       noise_(timing.noise_half_life),
       self_doubt_(timing),
       link_doubt_(timing),
+      first_doubt_(timing),
       wary_until_(now + timing.wary_for),
       slice_ends_(now),
       expected_(now + timing.idle_slice) {}
@@ -141,6 +148,12 @@ bool Comparison::may_blame(Instant now) const {
   return now >= std::max(excused_until_, all_silent_at_ + timing_.wary_for);
 }
 
+bool Comparison::others_lose(const Follower& follower, std::uint64_t packets) const {
+  return std::ranges::any_of(followers_, [&](const Follower& other) {
+    return &other != &follower && other.in_record && other.losses.lost_among_last(packets);
+  });
+}
+
 bool Comparison::is_silent(CopyId copy, Instant now) const {
   const Follower* follower = find(followers_, copy);
   // A link that trickles raises the limit with its own gaps, and may be declared FAIL before it is reached.
@@ -192,10 +205,10 @@ void Comparison::look(Follower& follower, std::size_t witnesses, Verdicts& verdi
   follower.quiet_at = std::min(follower.quiet_at, now);
   verdicts.quiet.push_back({follower.member.node, silent_for});
   // A few losses in a row look like silence, and they may be on this machine's own link.
-  const bool others_lose = std::ranges::any_of(followers_, [&](const Follower& other) {
-    return &other != &follower && other.in_record && other.losses.bad_spell(1).lost > 0;
-  });
-  const Duration allowed = doubts_itself(now) || others_lose ? 3 * limit : limit;
+  const Duration allowed = others_lose(follower, kPacketsToRuleOutLoss)
+                               ? std::max(3 * limit, timing_.two_lost_packets)
+                           : doubts_itself(now) ? 3 * limit
+                                                : limit;
   const Instant evict_at = std::max({follower.silent_since + allowed, follower.quiet_at + limit / 4});
   follower.look_at = std::min(now < evict_at ? evict_at : kNever, now + timing_.slice);
 
@@ -249,6 +262,26 @@ std::optional<Verdicts::Eviction> Comparison::slowness(const Pace& pace, const F
   return std::nullopt;
 }
 
+// Noise that has passed may leave the bars high, and a long delay may look like a row of lost packets. But
+// neither keeps every round slow.
+std::optional<Verdicts::Eviction> Comparison::constant_delay(const Follower& follower,
+                                                             std::size_t witnesses) const {
+  const Duration quickest = follower.pace.shortest(kSlicesOfConstantDelay);
+  const auto far_quicker = [&](const Follower& other) {
+    return &other != &follower && other.in_record &&
+           2 * other.pace.longest(kSlicesOfConstantDelay, kSlicesOfConstantDelay / 2) < quickest;
+  };
+  if (quickest <= timing_.blind_bar ||
+      std::cmp_less(std::ranges::count_if(followers_, far_quicker), witnesses))
+    return std::nullopt;
+  const bool disk = follower.pace.waits_for_disk(kSlicesOfConstantDelay);
+  return Verdicts::Eviction{
+      follower.member.copy,
+      fmt::format("{} never took less than {:.1f} ms, which is over twice another replica's usual time",
+                  disk ? "its disk" : "its answers", millis(quickest)),
+      disk ? Symptom::kSlowDisk : Symptom::kLateAnswers};
+}
+
 // Its recent losses, if they stand out from those of enough others. Otherwise none.
 PacketCounts Comparison::lossiness(const Follower& follower, unsigned lossy_slices,
                                    std::size_t witnesses) const {
@@ -263,8 +296,11 @@ PacketCounts Comparison::lossiness(const Follower& follower, unsigned lossy_slic
 std::optional<Verdicts::Eviction> Comparison::sickness(const Follower& follower, std::size_t witnesses,
                                                        Instant now) const {
   const PacketCounts spell = lossiness(follower, kLossesToEvict, witnesses);
-  if (spell.lost == 0)
-    return doubts_itself(now) ? std::nullopt : slowness(follower.pace, &follower, witnesses, now);
+  if (spell.lost == 0) {
+    const bool in_doubt = doubts_itself(now) || others_lose(follower, kPacketsOfDoubt);
+    const auto slow = in_doubt ? std::nullopt : slowness(follower.pace, &follower, witnesses, now);
+    return slow ? slow : constant_delay(follower, witnesses);
+  }
   QUORATE_PROBE("follower_lossy");
   return Verdicts::Eviction{follower.member.copy,
                             fmt::format("{} of {} packets to it were lost, and far fewer to another replica",
@@ -280,6 +316,9 @@ void Comparison::end_slice(std::size_t witnesses, Probation& probation, Verdicts
     // What a sick copy takes must not become the measure of the others when it is back.
     const bool on_probation = !follower.in_record && probation.bars(follower.member.node);
     const Pace::Slice* slice = follower.pace.end_slice(busy_ && !on_probation, now);
+    // One lost packet can cause a long silence, so that counts only as the slice in which it ends.
+    if (const std::size_t silent = silence(follower, now) / timing_.slice; silent >= kSlicesOfLongSilence)
+      follower.pace.excuse(silent + 1);
     follower.lag =
         std::max(slice ? follower.pace.longest_round(kSlicesOfDoubt) : 0us, silence(follower, now));
     owed |= follower.in_record && follower.pace.owes();
@@ -325,15 +364,18 @@ std::optional<Symptom> Comparison::own_symptom(Instant now) {
   Duration least_lag = Duration::max();
   bool all_quiet = now >= excused_until_;
   bool all_lossy = true;
+  bool any_lossy = false;
   for (const Follower& follower : followers_) {
     if (!follower.in_record && in_record > 1) continue;
     least_lag = std::min(least_lag, follower.lag);
     all_quiet &= follower.quiet_at != kNever;
     all_lossy = all_lossy && follower.losses.bad_spell(kLossesToDoubt).lost > 0;
+    any_lossy = any_lossy || follower.losses.bad_spell(kLossesToAsk).lost > 0;
   }
   if (all_quiet && least_lag >= silence_limit(now)) all_silent_at_ = now;
   const auto symptom = self_doubt_.observe(std::max(least_lag, own_lateness_), all_quiet, now);
-  return symptom || !all_lossy ? symptom : link_doubt_.found(Symptom::kLateAnswers, now);
+  if (symptom || !any_lossy) return symptom;
+  return (all_lossy ? link_doubt_ : first_doubt_).found(Symptom::kLateAnswers, now);
 }
 
 }  // namespace quorate::replication

@@ -58,12 +58,14 @@ class Comparison {
   Duration silence(const Follower& follower, Instant now) const;
   std::optional<Duration> tail() const;
   bool doubts_itself(Instant now) const { return self_doubt_.fresh(now) || link_doubt_.fresh(now); }
+  bool others_lose(const Follower& follower, std::uint64_t packets) const;
   bool may_blame(Instant now) const;
   void restart_silence(Follower& follower, Instant now) const;
   void look(Follower& follower, std::size_t witnesses, Verdicts& verdicts, Instant now);
   void end_slice(std::size_t witnesses, Probation& probation, Verdicts& verdicts, Instant now);
   std::optional<Verdicts::Eviction> slowness(const Pace& pace, const Follower* of, std::size_t witnesses,
                                              Instant now) const;
+  std::optional<Verdicts::Eviction> constant_delay(const Follower& follower, std::size_t witnesses) const;
   PacketCounts lossiness(const Follower& follower, unsigned lossy_slices, std::size_t witnesses) const;
   std::optional<Verdicts::Eviction> sickness(const Follower& follower, std::size_t witnesses,
                                              Instant now) const;
@@ -78,7 +80,8 @@ class Comparison {
   Offset own_synced_;
   RecentWorst noise_;  // Silences that came to nothing, and this thread's own lateness.
   SelfDoubt self_doubt_;
-  SelfDoubt link_doubt_;  // For losses, which must not wait for the long pauses that plain load brings.
+  SelfDoubt link_doubt_;   // For losses, which must not wait for the long pauses that plain load brings.
+  SelfDoubt first_doubt_;  // For losses on one link, which may be the first of them. It excuses no follower.
   const Instant wary_until_;
   Instant excused_until_{};
   Instant all_silent_at_{};

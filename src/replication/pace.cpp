@@ -18,6 +18,7 @@ void Pace::update(const Goal& newest, const Progress& progress, Instant now) {
     if (!progress.passes(timed_->barrier)) return;
     last_completed_.wait = wait;
     open_.wait = std::max(open_.wait, wait);
+    open_.shortest = std::min(open_.shortest, wait);
     open_.progressed = completed_ = true;
     if (timed_->barrier.durable > last_sync_.barrier.durable) last_sync_ = *timed_;
     round_reached_ = false;
@@ -40,6 +41,11 @@ const Pace::Slice* Pace::end_slice(bool busy, Instant now) {
   return &(slices_[count_++ % kSlices] = ended);
 }
 
+void Pace::excuse(std::size_t last) {
+  for (std::size_t age = 0; age < std::min({last, count_, kSlices}); ++age)
+    slices_[(count_ - 1 - age) % kSlices].excused = true;
+}
+
 void Pace::add_to_tail(Duration wait) {
   Duration& block = blocks_[busy_slices_ / kSlicesInBlock % kBlocks];
   block = busy_slices_ % kSlicesInBlock == 0 ? wait : std::max(block, wait);
@@ -57,6 +63,17 @@ Duration Pace::longest(std::size_t last, std::size_t skipped) const {
   return waits[skipped];
 }
 
+Duration Pace::shortest(std::size_t last) const {
+  if (count_ - forgiven_ < last) return {};
+  Duration shortest = Duration::max();
+  std::size_t ended = 0;
+  for (std::size_t age = 0; age < last; ++age) {
+    shortest = std::min(shortest, slice(age).shortest);
+    ended += slice(age).shortest != Duration::max();
+  }
+  return ended >= 2 ? shortest : Duration::zero();
+}
+
 Duration Pace::longest_round(std::size_t last) const {
   Duration longest{};
   for (std::size_t age = 0; age < std::min(last, count_); ++age)
@@ -66,7 +83,8 @@ Duration Pace::longest_round(std::size_t last) const {
 
 std::size_t Pace::count_over(std::size_t last, Duration bar) const {
   std::size_t over = 0;
-  for (std::size_t age = 0; age < std::min(last, count_ - forgiven_); ++age) over += slice(age).wait > bar;
+  for (std::size_t age = 0; age < std::min(last, count_ - forgiven_); ++age)
+    over += slice(age).wait > bar && !slice(age).excused;
   return over;
 }
 

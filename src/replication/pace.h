@@ -23,6 +23,8 @@ class Pace {
     Duration wait{};          // For a whole barrier.
     Duration round_wait{};    // For the round alone, without the disk.
     bool progressed = false;  // Towards the goal that was being timed.
+    bool excused = false;
+    Duration shortest = Duration::max();  // Of the waits that ended in it.
   };
 
   // Takes the newest goal, and how far the copy has got. One goal is timed at a time.
@@ -39,6 +41,7 @@ class Pace {
   const Slice* end_slice(bool busy, Instant now);
   // The slices so far no longer count as over any bar.
   void forgive() { forgiven_ = count_; }
+  void excuse(std::size_t last);  // The same for the last few.
 
   // The longest wait of a typical second under load, over the last few. One bad second does not move it. None
   // until the first has passed.
@@ -50,6 +53,8 @@ class Pace {
   std::size_t count() const { return count_; }
   // The longest wait once `skipped` longer ones are set aside.
   Duration longest(std::size_t last, std::size_t skipped) const;
+  // Of the waits that ended. Zero unless there are that many slices, and waits ended in two of them.
+  Duration shortest(std::size_t last) const;
   Duration longest_round(std::size_t last) const;
   std::size_t count_over(std::size_t last, Duration bar) const;
   // More than one stall is needed to explain those.

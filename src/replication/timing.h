@@ -57,6 +57,7 @@ struct Timing {
   // that came to nothing, and early in a tenure, when little is known of those. Whoever raises `evict-after`
   // wants silent replicas waited for.
   Duration silence_limit = evict_after > Timeouts().evict_after ? evict_after : 10 * slow_margin;
+  Duration two_lost_packets = 650ms;  // TCP's wait after two in a row, before Linux 6.15, and a margin.
   Duration noise_half_life = 15s;
   Duration wary_for = 1s;
   Duration gap_half_life = 1s;   // How long a follower remembers a gap in the stream.

@@ -99,7 +99,7 @@ Plan draw_plan(std::uint64_t seed, unsigned nodes) {
     plan.nodes_per_host = one_of(random, {1U, 2U, 3U, 4U});
   }
   vary(random, plan.queue_stall, {2ms, 40ms, 40ms});
-  if (!suits_sickness(plan)) vary(random, plan.first_retransmit, {200ms});
+  vary(random, plan.first_retransmit, {200ms});
   return plan;
 }
 

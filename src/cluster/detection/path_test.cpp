@@ -14,6 +14,8 @@ constexpr std::size_t kGroup = 6;
 constexpr std::size_t kGroupsToConvict = 6;
 constexpr std::size_t kGroupsToAcquit = 8;
 constexpr std::size_t kOdds = 8;
+constexpr std::size_t kFewLosses = 3;
+constexpr Duration kOvertakenBy = 50ms;
 
 }  // namespace
 
@@ -35,6 +37,23 @@ bool PathTest::spotless(Instant now) const {
 bool PathTest::drops() const {
   const auto lost = [](const Echo& echo) { return echo.answered[kSuspect] == kNever; };
   return 10 * std::ranges::count_if(echoes_, lost) > std::ssize(echoes_);
+}
+
+std::pair<std::size_t, std::size_t> PathTest::skipped() const {
+  Instant answered{};
+  for (const Echo& echo : echoes_) {
+    if (echo.answered[kSuspect] != kNever) answered = echo.sent;
+  }
+  std::size_t due = 0;
+  std::size_t lost = 0;
+  for (; due < echoes_.size() && echoes_[due].sent + kOvertakenBy < answered; ++due)
+    lost += echoes_[due].answered[kSuspect] == kNever;
+  return {lost, due};
+}
+
+bool PathTest::skips() const {
+  const auto [lost, due] = skipped();
+  return lost >= kFewLosses && 10 * lost > due;
 }
 
 Duration PathTest::quickest() const {
@@ -103,7 +122,12 @@ PathTest::Finding PathTest::judge(Instant now) const {
   // them.
   const bool nearly_all = suspect >= kGroupsToConvict && suspect * 5 >= groups * 4;
   const bool many = suspect >= 2 * kGroupsToConvict && suspect * 3 >= groups;
-  if (goes_on && (((nearly_all || many) && suspect >= kOdds * control) || steadily_slow(now)))
+  // A sound machine's queues swell for a moment, and then some of its echoes cross the bar.
+  const auto late =
+      std::ranges::count_if(echoes_, [&](const Echo& echo) { return echo.wait(kSuspect, now) > limit; });
+  const bool plain = 2 * static_cast<std::size_t>(late) > groups * kGroup || skipped().first >= kFewLosses ||
+                     echoes_.size() >= kUsualEchoes;
+  if (goes_on && ((plain && (nearly_all || many) && suspect >= kOdds * control) || steadily_slow(now)))
     return Finding::kWorse;
   const bool acquitted = groups >= kGroupsToAcquit && suspect <= control && !looks_worse(now);
   return acquitted ? Finding::kNoWorse : Finding::kOpen;

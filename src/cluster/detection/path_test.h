@@ -35,6 +35,8 @@ class PathTest {
   Duration quickest() const;  // The suspect's shortest round trip, or zero.
   Duration usual(Instant now) const { return percentile(kControl, 50, now); }  // The control's round trip.
   bool drops() const;  // It has left over a tenth of the echoes unanswered.
+  // The same, of those that it has shown to be lost by answering one that was sent much later.
+  bool skips() const;
   Finding judge(Instant now) const;
   bool exhausted(Instant now) const;  // More echoes would be of no use.
   std::string describe(Instant now) const;
@@ -47,6 +49,7 @@ class PathTest {
     Duration wait(Path path, Instant now) const { return std::min(answered[path], now) - sent; }
   };
 
+  std::pair<std::size_t, std::size_t> skipped() const;  // So many of so many.
   Duration percentile(Path path, std::size_t percent, Instant now) const;
   Duration control_bar(Instant now) const;
   Duration bar(Instant now) const;

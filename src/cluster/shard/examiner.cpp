@@ -93,7 +93,7 @@ void Examiner::on(const Sender& from, const Echo& echo) {
   if (!echo.answer && echo.request == request_.serial) repeats_left_ = 0;
   if (!echo.answer)
     return outbox_.reply(from, Echo{.examination = echo.examination, .number = echo.number, .answer = true});
-  if (!examination_ || echo.examination != examinations_) return;
+  if (!examination_ || echo.examination != examinations_) return follower_check_.on(from, echo);
   for (const PathTest::Path path : {PathTest::kSuspect, PathTest::kControl}) {
     if (from.node == examination_->ends[path]) examination_->test.answered(path, echo.number, timers_.now());
   }
@@ -105,9 +105,13 @@ bool Examiner::examine(Examination& examination) {
   if (!record || record->tenure != tenure) return false;
   if (!timers_.reached_or_wake(next_echo)) return true;
   const Instant now = timers_.now();
-  // By now a link that merely delays has brought back every echo, and one that is full has not.
   if (convicted) {
-    if (test.drops()) press_at_ = now;
+    // By then a link that merely delays has brought back every echo, and one that is full has not.
+    if (!test.skips() && now < convicted_at_ + timing_.lossy_relief_patience) {
+      timers_.wake_by(next_echo = now + timing_.echo_every);
+      return true;
+    }
+    if (test.drops()) presses_.start(now, timing_.ask_peer_again, timing_.ask_again);
     return false;
   }
 
@@ -126,7 +130,7 @@ bool Examiner::examine(Examination& examination) {
             {ends[PathTest::kSuspect], Symptom::kLateAnswers, "as the primary, " + test.describe(now), true},
             timing_.relief_patience);
     convicted = true;
-    timers_.wake_by(next_echo = now + timing_.lossy_relief_patience);
+    timers_.wake_by(next_echo = now + timing_.skipping_relief_patience);
     return true;
   }
   if ((finding == PathTest::Finding::kNoWorse && !stuck) || test.exhausted(now)) return false;
@@ -142,7 +146,7 @@ void Examiner::convict(Tenure tenure, Sidelined why, Duration patience) {
   controller_.relieve(tenure, std::move(why));
   if (std::exchange(convicted_, tenure) == tenure) return;
   convicted_at_ = timers_.now();
-  press_at_ = convicted_at_ + patience;
+  presses_.start(convicted_at_ + patience, timing_.ask_peer_again, timing_.ask_again);
 }
 
 // A drain may never end, as when the link is capped below what waits to be sent.
@@ -151,9 +155,7 @@ void Examiner::press_overdue_relief() {
   if (!record || record->retired() || record->tenure != convicted_ ||
       timers_.reached(convicted_at_ + timing_.invitation_lasts))
     convicted_ = {};
-  if (!convicted_ || !timers_.reached_or_wake(press_at_)) return;
-  outbox_.send(record->primary().node, StepDown{convicted_});
-  timers_.wake_by(press_at_ = timers_.now() + timing_.ask_again);
+  if (convicted_ && presses_.fire(timers_)) outbox_.send(record->primary().node, StepDown{convicted_});
 }
 
 void Examiner::on(const Sender& from, const StepDown& request) {

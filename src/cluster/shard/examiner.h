@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "cluster/detection/path_test.h"
+#include "cluster/shard/follower_check.h"
 #include "cluster/shard/shard_controller.h"
 
 namespace quorate::cluster {
@@ -15,14 +16,15 @@ namespace quorate::cluster {
 class Examiner {
  public:
   Examiner(const LocalMap& map, const Timing& timing, Timers& timers, Outbox& outbox, const Learner& learner,
-           PendingChanges& pending, ShardController& controller)
+           PendingChanges& pending, ShardController& controller, FollowerCheck& follower_check)
       : map_(map),
         timing_(timing),
         timers_(timers),
         outbox_(outbox),
         learner_(learner),
         pending_(pending),
-        controller_(controller) {}
+        controller_(controller),
+        follower_check_(follower_check) {}
 
   void on(const replication::Quiet& quiet);
   void on(const replication::Heard& heard) { quiet_.erase(heard.node); }
@@ -64,6 +66,7 @@ class Examiner {
   const Learner& learner_;
   PendingChanges& pending_;
   ShardController& controller_;
+  FollowerCheck& follower_check_;
   struct Silence {
     Instant reported;
     Duration length;
@@ -79,7 +82,7 @@ class Examiner {
   Examine last_examined_;
   Tenure convicted_;
   Instant convicted_at_{};
-  Instant press_at_{};
+  Backoff presses_;
 };
 
 }  // namespace quorate::cluster

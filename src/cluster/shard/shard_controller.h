@@ -137,7 +137,8 @@ class ShardController {
   Sidelined relief_reason_;
   Invitation revive_;
   Epoch yielded_;
-  Instant next_yield_request_{};
+  Epoch yield_asked_;  // By the ballot of this epoch.
+  Backoff yield_requests_;
   Instant next_offer_{};
 };
 

@@ -22,6 +22,19 @@ STORY(Sickness, TroubleEverywhereCostsNoCopy) {
   }
 }
 
+// Before Linux 6.15. The simulator's TCP recovers only by its timer, so each link is silent most of the time.
+STORY(Sickness, SlightLossEverywhereSeldomCostsACopyThoughEachLossTakes200Milliseconds) {
+  constexpr unsigned kRuns = 10;
+  unsigned evictions = 0;
+  for (unsigned seed = 1; seed <= kRuns; ++seed) {
+    Ward ward({.seed = seed, .shards = 5, .racks = 5, .first_retransmit = 200ms});
+    ward.network.impair(ward.all(), ward.all(), {.loss = 0.01});
+    ward.run_for(10s);
+    evictions += ward.events("evict");
+  }
+  EXPECT_LE(evictions, kRuns);
+}
+
 // As at a real peak: round trips take several milliseconds, and now and then a machine's queues swell.
 void swell_now_and_then(Story& story) {
   Stage& stage = story.stage;

@@ -10,11 +10,12 @@ using testing::HasSubstr;
 using testing::Not;
 
 // Returns the median of the seconds that it took.
-double expect_routing_around(const Ailment& sickness, std::size_t rank, double within) {
+double expect_routing_around(const Ailment& sickness, std::size_t rank, double within,
+                             Duration first_retransmit) {
   std::vector<double> times;
   for (std::uint64_t seed = 1; seed <= 5; ++seed) {
-    SCOPED_TRACE(fmt::format("{}, seed {}", sickness.name, seed));
-    Ward ward({.seed = seed, .shards = 5, .racks = 5});
+    SCOPED_TRACE(fmt::format("{}, seed {}, {} ms", sickness.name, seed, to_millis(first_retransmit)));
+    Ward ward({.seed = seed, .shards = 5, .racks = 5, .first_retransmit = first_retransmit});
     const NodeNumber sick = ward.copies(0)[rank];
     const Task cure = sickness.inflict(ward, {sick});
     const double took = ward.seconds_until_out(sick);
@@ -39,24 +40,28 @@ double expect_routing_around(const Ailment& sickness, std::size_t rank, double w
 }
 
 STORY(Sickness, ASickReplicaIsRoutedAroundAndComesBack) {
-  for (const Ailment& sickness : ailments())
-    EXPECT_LT(expect_routing_around(sickness, 1, 0.5), 0.35) << sickness.name;
+  for (const Ailment& sickness : ailments()) {
+    for (const Duration first_retransmit : {8ms, 200ms})
+      EXPECT_LT(expect_routing_around(sickness, 1, 0.5, first_retransmit), 0.35) << sickness.name;
+  }
 }
 
 // A hand-over takes three trips over the slow link, and one that cannot drain is given up only after a while.
 STORY(Sickness, ASickPrimaryIsReplacedAndComesBack) {
   for (const Ailment& sickness : ailments()) {
     const std::string_view name = sickness.name;
-    expect_routing_around(sickness, 0, name == "cap" || name == "long-delay" ? 1.5 : 0.5);
+    for (const Duration first_retransmit : {8ms, 200ms})
+      expect_routing_around(sickness, 0, name == "cap" || name == "long-delay" ? 1.5 : 0.5, first_retransmit);
   }
 }
 
-STORY(OpenBugs, APrimaryThatLosesPacketsIsAlwaysReplacedInTime) {
+STORY(Sickness, APrimaryThatLosesPacketsIsAlwaysReplacedInTime) {
   for (std::uint64_t seed = 1; seed <= 200; ++seed) {
     Ward ward({.seed = seed, .shards = 5, .racks = 5});
     const NodeNumber sick = ward.primary(0);
     ward.inflict("loss", {sick});
     ASSERT_LT(ward.seconds_until_out(sick), 0.5) << "seed " << seed;
+    ASSERT_EQ(ward.events("admit"), 0) << "seed " << seed;
   }
 }
 
