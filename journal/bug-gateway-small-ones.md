@@ -11,3 +11,8 @@ Model testers found them.
 | 35, in part | `CLIENT LIST` refused every filter | Only a node could read them | Both use one reader | `test_client_list_takes_a_nodes_filters` |
 | 35, in part | A gateway with no clients lost its map when its own password was rotated | It read `--password-file` once | It reads the file every second, and tries a new password when the one in use is refused | `test_a_gateway_reads_its_changed_password_file` |
 | Found by reading | Over TLS, a message could tell of a write that had failed, or be refused after its client had seen that error | The place up to which a client cannot know of a failure mixed encrypted and plain bytes, and left out half a record | All places count the socket's bytes, as at a node | `test_a_message_shares_the_fate_of_a_write_whose_error_found_its_tls_record_half_sent` |
+| gate2-message-follows-oom-at-a-gateway | A `PUBLISH` told of a write that had got `OOM` | That is a final reply, and only a write that the gateway gave up counted as failed | It counts too | `test_a_message_does_not_tell_of_a_write_that_found_no_memory` |
+| gate2-messages-wait-behind-a-blocked-pop | RESP3 messages still waited for a pop that was pipelined behind a write | One that came before the write's reply was queued behind the pop, and all others behind it | They go just before the pop's reply | `test_resp3_messages_wait_only_for_the_commands_before_a_blocking_one` |
+| gate2-idle-timeout-undoes-a-rotation | With `idle-timeout`, a rotation's old clients got `WRONGPASS`, and a `WATCH` was lost | Nodes closed a gateway's idle links, which it takes for `CLIENT KILL` | They spare those links | `test_a_node_does_not_close_a_gateways_idle_link` |
+| gate2-flushed-script-comes-back | A script outlived `SCRIPT FLUSH` in a resharding | The target was flushed, and then got the source's scripts with its slots | A shard that gets slots is flushed again | `test_a_script_flush_holds_while_slots_move`, which failed one run of three without the fix |
+| Found by reading | A replica that lost its link to the primary sent `SCRIPT FLUSH` again, or refused it although it had run | It treated the write as a read | It sends a write once, on a link that has answered, and gives `INDOUBT` if that breaks | `test_a_flush_whose_link_to_the_primary_breaks_is_in_doubt` |

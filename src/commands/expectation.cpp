@@ -18,6 +18,11 @@ void place(Call& call) {
   call.reply.integer(static_cast<std::int64_t>(call.session.place));
 }
 
+void run(Call& call) {
+  if (!call.session.gateway) return call.fail(kNotGateway);
+  call.reply.integer(static_cast<std::int64_t>(call.executor.options().seed >> 1));
+}
+
 void delivered(Call& call) {
   if (!call.session.gateway) return call.fail(kNotGateway);
   call.executor.host().await_delivery();
@@ -46,6 +51,8 @@ constexpr Command kCommands[] = {
     {"gateway|place", 3, kFlags, Group::kConnection, kNoKeys, place, "place",
      "For gateways: gives the next blocking command this place in the queue, or with 0 the last, and returns "
      "it."},
+    {"gateway|run", 2, kFlags, Group::kConnection, kNoKeys, run, "",
+     "For gateways: gives a number that changes when this node restarts."},
 };
 
 }  // namespace

@@ -78,6 +78,28 @@ def test_resp3_messages_do_not_wait_behind_a_blocking_command(make_cluster):
         assert cluster.call("RPUSH", "q", "job") == 1 and client.read() == ["q", "job"]
 
 
+def test_resp3_messages_wait_only_for_the_commands_before_a_blocking_one(make_cluster):
+    cluster = make_cluster(shards=2, replicas=0, node_timeout="60s")
+    slow, healthy, queue = cluster.primary(0), cluster.primary(1), cluster.key(1)
+    with cluster.add_gateway().connect() as client:
+        assert client.call("HELLO", 3) and client.call("SSUBSCRIBE", queue)
+        slow.pause()
+        client.send(("INCR", cluster.key(0)), ("BLPOP", queue, 0))
+        wait_until(lambda: healthy.info()["blocked_clients"] == "1", "the wait")
+        assert healthy.call("SPUBLISH", queue, "a") == 1
+        slow.resume()
+        assert [client.read(), client.read()] == [1, ["smessage", queue, "a"]]
+
+
+def test_a_node_does_not_close_a_gateways_idle_link(make_cluster):
+    cluster = make_cluster(shards=1, replicas=0, idle_timeout="1s")
+    with cluster.add_gateway().connect() as client:
+        assert client.call("WATCH", "k") == "OK"
+        with cluster.primary().connect() as idle, pytest.raises(ConnectionError):
+            idle.read()
+        assert client.pipeline([("MULTI",), ("INCR", "k"), ("EXEC",)])[-1] == [1]
+
+
 def test_a_login_is_carried_through_a_restart_that_outlasts_the_hold_time(make_cluster):
     cluster = make_cluster(shards=1, replicas=0, env={"QUORATE_PASSWORD": "secret"})
     gateway = cluster.add_gateway(hold_time=0.2, doubt_time=60)

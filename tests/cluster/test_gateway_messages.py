@@ -158,3 +158,11 @@ def test_messages_wait_for_a_crowd_of_subscribers_to_move(make_cluster):
         wait_until(lambda: heir.call("PUBSUB", "SHARDNUMSUB", "news")[1], "the first to move")
         # The last few that have dialled get only a fixed time, which a busy machine may exceed.
         assert client.call("SPUBLISH", "news", "moved") >= len(crowd) - 32
+
+
+def test_a_message_does_not_tell_of_a_write_that_found_no_memory(make_cluster):
+    with make_cluster(shards=1, replicas=0, maxmemory="10mb").add_gateway().connect() as client:
+        assert any(client.call("SET", n, "x" * 500_000) != "OK" for n in range(100))
+        write, message = client.pipeline([("SET", "key", 1), ("PUBLISH", "news", "written")])
+        assert (write.code, message.code) == ("OOM", "TRYAGAIN")
+        assert client.call("PUBLISH", "news", "full") == 0

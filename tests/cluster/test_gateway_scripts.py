@@ -1,7 +1,10 @@
 """A script that a gateway has seen runs on every shard, and no transaction runs in part for lack of one."""
 
 import hashlib
+import itertools
+from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 from harness import wait_until
 
 ADD = "return redis.call('incr', KEYS[1])"
@@ -97,3 +100,32 @@ def test_a_flush_that_the_primary_has_not_answered_is_in_doubt(make_cluster):
         flush, after = client.pipeline([("SCRIPT", "FLUSH"), ("PING",)])
         assert (flush.code, after) == ("INDOUBT", "PONG")
     primary.resume()
+
+
+def test_a_flush_whose_link_to_the_primary_breaks_is_in_doubt(make_cluster):
+    cluster = make_cluster(shards=1, node_timeout="60s", hold_time="20s")
+    primary, replica, _ = cluster.copies()
+    assert replica.call("SCRIPT", "FLUSH") == "OK"
+    primary.pause()
+    with replica.connect() as client:
+        forwarded = replica.info()["reads_forwarded"]
+        client.send(("SCRIPT", "FLUSH"))
+        wait_until(lambda: replica.info()["reads_forwarded"] != forwarded, "the flush to leave")
+        primary.kill()
+        assert client.read()[:8] == "INDOUBT "
+
+
+@pytest.mark.slow
+def test_a_script_flush_holds_while_slots_move(cluster):
+    def change():
+        for shards in (2, 3) * 5:
+            cluster.run("reshard", cluster.address, "--shards", shards, "--yes")
+
+    with cluster.add_gateway().connect() as client, ThreadPoolExecutor() as pool:
+        changing, rounds = pool.submit(change), itertools.count()
+        while not changing.done():
+            sha = client.call("SCRIPT", "LOAD", f"return {next(rounds)}")
+            assert client.call("SCRIPT", "FLUSH") == "OK"
+            replies = client.pipeline(("EVALSHA", sha, 1, n) for n in range(20))
+            assert {str(reply)[:8] for reply in replies} == {"NOSCRIPT"}
+        changing.result()

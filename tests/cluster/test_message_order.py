@@ -1,11 +1,12 @@
 """A publisher's messages keep their order across nodes, and a subscriber who misses one is closed."""
 
 import contextlib
+import re
 import subprocess
 
 import pytest
 from harness import key_slot, wait_until
-from harness.network import drop_packets, private_network
+from harness.network import add_rules, drop_packets, private_network
 from test_links import dialled_ports
 
 CHANNEL = next(name for n in range(99) if key_slot(name := f"news{n}") % 8 == 0)  # Its hub is in shard 0.
@@ -105,3 +106,25 @@ def test_publish_does_not_wait_long_for_a_silent_hubs_count(make_cluster):
         assert client.call("PUBLISH", channel, 0) == 0
         cluster.primary(0).pause()
         assert [client.call("PUBLISH", channel, n) for n in range(3)] == [0] * 3
+
+
+@pytest.mark.parametrize("subscribe", [("SUBSCRIBE", "a"), ("SSUBSCRIBE", "a")])
+def test_a_subscriber_is_closed_although_its_gateways_next_dials_fail(network, make_cluster, subscribe):
+    cluster = make_cluster(shards=1)
+    gateway, copies = cluster.add_gateway(), cluster.copies()
+    with contextlib.ExitStack() as stack:
+        subscriber, *admins = (stack.enter_context(server.connect()) for server in (gateway, *copies))
+        assert subscriber.call(*subscribe)
+        gateway.pause()
+        add_rules("output", *(f"tcp dport {node.port} tcp flags syn counter reject" for node in copies))
+        assert sum(admin.call("CLIENT", "KILL", "TYPE", "pubsub") for admin in admins) >= 1
+        gateway.resume()
+
+        def failed_dials():
+            rules = subprocess.run(["nft", "list", "ruleset"], capture_output=True, text=True).stdout
+            return max(map(int, re.findall(r"packets (\d+)", rules)))
+
+        wait_until(lambda: failed_dials() > 3, "dials to fail")
+        heal()
+        with pytest.raises(ConnectionError):
+            subscriber.read()

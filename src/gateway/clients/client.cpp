@@ -65,14 +65,9 @@ void Client::on_message(std::int64_t count, std::string_view elements) {
     return clients.shed(*this);
   std::string header;
   resp::append_header(header, protocol == resp::Protocol::kResp3 ? '>' : '*', count);
-  if (blocking && replies.size() == 1) {  // A push need not wait for the end of a blocking command.
-    socket->output().append(header);
-    socket->output().append(elements);
-    socket->flush();
-  } else {
-    replies.append(header);
-    replies.append(elements);
-  }
+  // A push need not wait for the end of a blocking command.
+  for (const std::string_view part : {std::string_view(header), elements})
+    blocking ? replies.append_before_last(part) : replies.append(part);
   clients.count(*this);
 }
 

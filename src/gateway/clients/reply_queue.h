@@ -32,11 +32,18 @@ class ReplyQueue {
     }
   }
   void append(std::string_view reply) { fill(reserve(), reply); }
+  // It leaves behind all replies but the last, which may be long in coming.
+  void append_before_last(std::string_view push) {
+    if (places_.size() < 2) return write(push);
+    if (socket_ != nullptr) overtaking_ += push;
+    overtaken_ = first_ + places_.size() - 1;
+  }
 
   // The socket is gone, so replies are dropped from now on.
   void detach() {
     socket_ = nullptr;
     bytes_ = 0;
+    overtaking_.clear();
     for (std::optional<std::string>& place : places_) {
       if (place) place.emplace();
     }
@@ -45,22 +52,26 @@ class ReplyQueue {
   bool has_left(Ticket ticket) const { return ticket < first_; }
   std::size_t size() const { return places_.size(); }
   // Of replies that wait for earlier ones.
-  std::size_t bytes() const { return bytes_; }
+  std::size_t bytes() const { return bytes_ + overtaking_.size(); }
 
  private:
+  void write(std::string_view bytes) {
+    if (socket_ == nullptr || bytes.empty()) return;
+    socket_->output().append(bytes);
+    socket_->flush();
+  }
   void pass(std::string_view reply) {
-    if (socket_ != nullptr && !reply.empty()) {
-      socket_->output().append(reply);
-      socket_->flush();
-    }
+    write(reply);
     places_.pop_front();
-    ++first_;
+    if (++first_ == overtaken_) write(std::exchange(overtaking_, {}));
   }
 
   Socket* socket_;
   std::deque<std::optional<std::string>> places_;
   Ticket first_ = 0;
   std::size_t bytes_ = 0;
+  std::string overtaking_;
+  Ticket overtaken_ = 0;
 };
 
 }  // namespace quorate::gateway

@@ -134,15 +134,16 @@ void exists(Call& call) {
   });
 }
 
-void change_everywhere(Call& call) {
-  send_to_shards(call, [](PartReplies parts, resp::Writer& reply) {
-    if (!write_first_error(parts, true, reply)) reply.raw(parts.front());
-  });
+void write_changed(PartReplies parts, resp::Writer& reply) {
+  if (!write_first_error(parts, true, reply)) reply.raw(parts.front());
 }
 
+void change_everywhere(Call& call) { send_to_shards(call, write_changed); }
+
+// Slots that move bring their shard's scripts, so a shard that gets some is flushed again.
 void flush(Call& call) {
   call.parts.scripts.clear();
-  change_everywhere(call);
+  send_to_shards(call, write_changed, Cover::kSlots);
 }
 
 constexpr std::uint8_t kBarrier = Rule::kAfterOthers | Rule::kAlone;

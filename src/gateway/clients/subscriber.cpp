@@ -35,6 +35,7 @@ class Subscriber::Feed final : public Link {
     Key key;
     bool subscribes;
     bool logs_in = false;
+    bool for_run = false;
   };
 
   Feed(Subscriber& subscriber, const Address& node)
@@ -49,7 +50,13 @@ class Subscriber::Feed final : public Link {
     asked.push_back({key, subscribes});
   }
 
+  void ask_for_run() {
+    send({"GATEWAY", "RUN"});
+    asked.push_back({.for_run = true});
+  }
+
   std::deque<Asked> asked;
+  std::int64_t run = 0;  // Its node's.
   bool wanted = true;
 
  private:
@@ -202,6 +209,7 @@ void Subscriber::place(const Key& key, Entry& entry, Instant now) {
       due_ = std::min(due_, now + kLongestPause);
     }
   }
+  if (is_everywhere(key)) note_silent_ends(entry, kept);
   withdraw(key, entry);
   entry.feeds = std::move(kept);
   entry.placed = complete && !entry.feeds.empty();
@@ -212,10 +220,8 @@ void Subscriber::withdraw(const Key& key, Entry& entry) {
   for (const auto& [feed, placement] : std::exchange(entry.feeds, {})) feed->ask(key, false);
 }
 
-// A node that has failed publishes nothing until its subscribers have moved. One that answers the very next
-// dial has gone on, and what it sent meanwhile is lost, unless an older feed has brought that too.
+// What its node sends from now on is lost, unless an older feed brings that too.
 void Subscriber::note_break(Feed& feed) {
-  broken_at_.erase(feed.node());
   const Instant now = dialler_.host.now();
   for (const auto& [key, entry] : entries_) {
     const auto placement = entry.feeds.find(&feed);
@@ -225,12 +231,43 @@ void Subscriber::note_break(Feed& feed) {
              (other.second.needed || other.second.leads_at <= std::max(now, placement->second.leads_at));
     };
     if (is_everywhere(key) ? std::ranges::none_of(entry.feeds, covers) : placement->second.needed)
-      broken_at_.insert(feed.node());
+      suspects_.emplace(feed.node(), feed.run);
+  }
+}
+
+// The entry's feeds are about to end. Each was asked a question when a kept one began. If none has answered,
+// the messages from before that may be stuck on them.
+void Subscriber::note_silent_ends(const Entry& entry, const std::map<Feed*, Placement>& kept) {
+  Instant kept_from = kNever;
+  for (const auto& [feed, placement] : kept) kept_from = std::min(kept_from, placement.leads_at);
+  if (kept_from == kNever) return;
+  std::vector<const Feed*> silent;
+  for (const auto& [feed, placement] : entry.feeds) {
+    if (placement.leads_at >= kept_from) continue;
+    if (feed->heard_at() > kept_from - kOverlap) return;
+    silent.push_back(feed);
+  }
+  for (const Feed* const feed : silent) suspects_.emplace(feed->node(), feed->run);
+}
+
+// It dials each until that answers, or has failed.
+void Subscriber::question_suspects(Instant now) {
+  if (suspects_.empty()) return;
+  const std::vector<Address> live = map_.nodes();
+  std::erase_if(suspects_,
+                [&](const auto& suspect) { return !std::ranges::binary_search(live, suspect.first); });
+  for (const auto& [node, run] : suspects_) {
+    due_ = std::min(due_, now + kLongestPause);
+    if (!feeds_.contains(node) && dialler_.is_crowded(node)) continue;
+    std::unique_ptr<Feed>& feed = feeds_[node];
+    if (!feed) feed = std::make_unique<Feed>(*this, node);
+    feed->wanted = true;
+    if (feed->ready() && feed->asked.empty()) feed->ask_for_run();
   }
 }
 
 void Subscriber::take_up(Feed& feed) {
-  if (broken_at_.erase(feed.node()) != 0) return user_.on_subscription_broken();
+  feed.ask_for_run();
   for (const auto& [key, entry] : entries_) {
     if (entry.feeds.contains(&feed)) feed.ask(key, true);
   }
@@ -261,12 +298,11 @@ void Subscriber::place_all(Instant now) {
     release_held(entry, entry.lead(now));
     subscribed |= settle(entry);
   }
+  question_suspects(now);
   for (auto next = feeds_.begin(); next != feeds_.end();) {
     const auto each = next++;
     if (!each->second->wanted) dialler_.retire(std::move(feeds_.extract(each).mapped()));
   }
-  std::erase_if(broken_at_,
-                [&](const Address& node) { return !feeds_.contains(node) && !dialler_.is_crowded(node); });
   if (subscribed) user_.on_subscribed("");
 }
 
@@ -303,6 +339,12 @@ void Subscriber::take(Feed& feed, std::string_view reply) {
                                     : std::move(feed.asked.front());
   if (!unasked) feed.asked.pop_front();
   if (asked.logs_in && error) return lose(feed);
+  if (asked.for_run) {
+    feed.run = tokens[0].integer;
+    const auto suspect = suspects_.extract(feed.node());
+    if (suspect && suspect.mapped() == feed.run) user_.on_subscription_broken();
+    return;
+  }
   const auto entry = entries_.find(asked.key);
   if (!asked.subscribes || entry == entries_.end() || !entry->second.feeds.contains(&feed)) return;
 
@@ -315,6 +357,10 @@ void Subscriber::take(Feed& feed, std::string_view reply) {
   }
   pause_ = {};
   entry->second.feeds[&feed].leads_at = feed.heard_at() + kOverlap;
+  for (const auto& [other, placement] : entry->second.feeds) {
+    if (other != &feed && is_everywhere(asked.key) && placement.confirmed() && other->asked.empty())
+      other->ask_for_run();
+  }
   if (settle(entry->second)) user_.on_subscribed("");
 }
 

@@ -106,6 +106,8 @@ class Subscriber {
   void place(const Key& key, Entry& entry, Instant now);
   void withdraw(const Key& key, Entry& entry);
   void note_break(Feed& feed);
+  void note_silent_ends(const Entry& entry, const std::map<Feed*, Placement>& kept);
+  void question_suspects(Instant now);
   void take_up(Feed& feed);
   // Returns whether the client's wait has just ended.
   bool settle(Entry& entry);
@@ -126,7 +128,9 @@ class Subscriber {
   User& user_;
   std::map<Key, Entry> entries_;
   std::map<Address, std::unique_ptr<Feed>> feeds_;
-  std::set<Address> broken_at_;  // Nodes whose last feed broke, and which have not been dialled since.
+  // Nodes whose messages it may have missed, each with its run at that time. One that is still in that run
+  // has gone on. One that has failed published nothing until its subscribers had moved.
+  std::map<Address, std::int64_t> suspects_;
   std::set<Address> awaits_room_at_;
   std::array<std::size_t, 3> counts_{};
   Heard heard_;

@@ -20,6 +20,10 @@ constexpr Duration kBlockedInPeace = 2s;
 
 bool is_null(std::string_view reply) { return reply == "*-1\r\n" || reply == "$-1\r\n" || reply == "_\r\n"; }
 
+bool found_no_memory(std::string_view reply) {
+  return reply.starts_with("-OOM ") || reply.starts_with("-EXECABORT Transaction discarded because of: OOM ");
+}
+
 bool may_pass(std::string_view error) {
   return resp::worth_retrying(error) || resp::error_code(error) == "INDOUBT";
 }
@@ -103,6 +107,7 @@ void Forwarder::take_final(Request& request, std::string_view reply, bool after_
     return advance(&request);
   }
   if (request.kind == Kind::kWrite && !progress.stored_read) {
+    if (found_no_memory(reply)) request.origin->on_write_failed(request.ticket, false);
     WrittenShards& written = request.origin->written_shards;
     written.add(map_, progress.shard, progress.era, progress.epoch);
     // The slot may have moved while the reply was on its way.

@@ -57,7 +57,7 @@ class Origin {
   // Called once for each request, perhaps from inside send_submitted(). It must not call the forwarder.
   virtual void on_answer(std::uint64_t ticket, std::uint32_t part, std::string_view reply) = 0;
 
-  // A write of its own has failed without a reply. on_answer() follows.
+  // A write of its own has been refused, or left in doubt. on_answer() follows.
   virtual void on_write_failed(std::uint64_t /*ticket*/, bool /*in_doubt*/) {}
 
   std::size_t requests() const { return requests_; }

@@ -199,8 +199,8 @@ void Clients::close_idle(Instant now) {
   next_stranger_check_ = now + 10s;
   std::vector<Connection*> idle;
   for (const auto& [id, client] : open_) {
-    const bool quiet =
-        client->state == Connection::State::kRunning && client->unsent() == 0 && !client->subscriptions;
+    const bool quiet = client->state == Connection::State::kRunning && client->unsent() == 0 &&
+                       !client->subscriptions && !client->gateway;
     if (client->authenticated) client->trusted_at = now;
     const bool stranger = !client->authenticated && now - client->trusted_at > kTimeToAuthenticate;
     if (stranger || (limited && quiet && now - client->active_at > settings_.idle_timeout))

@@ -57,8 +57,7 @@ LateAnswer Forwarder::forward(Connection& client, std::string_view input, Instan
   const Instant give_up = std::min(client.waiting_since, now) + router_.options().hold_time;
   if (now >= give_up || client.position < extras.redirect_until) return {};
   const Batch batch = measure(client, input);
-  const std::size_t size = batch.size;
-  if (size == 0) return {};
+  if (batch.size == 0) return {};
   client.waiting_since = std::min(client.waiting_since, now);
   // The primary takes this node's word for who the client is.
   if (live_.store.behind(now)) {
@@ -70,14 +69,16 @@ LateAnswer Forwarder::forward(Connection& client, std::string_view input, Instan
   follow_view();
   if (!link_) link_ = links_.connect(view->primary_address, Purpose::kReads);
   tenure_ = view->tenure;
+  // A write is sent only once, so an empty request first finds out whether the link works.
+  const std::size_t size = batch.is_write && !answered_ ? 0 : batch.size;
   send(links_, link_,
        Request{std::string(client.user_name()), client.protocol == resp::Protocol::kResp3, replica_.users()},
        input.substr(0, size));
   ++stats_.reads_forwarded;
-  return [&client, size, is_write = batch.is_write, give_up, retry_at = now + kRetryAfter,
+  return [&client, size, is_write = batch.is_write && size > 0, give_up, retry_at = now + kRetryAfter,
           exchange = exchanges_.emplace_back(std::make_shared<Exchange>())](
              resp::Writer& reply, Instant later) -> std::optional<Instant> {
-    if (!exchange->answer && is_write && later >= give_up) {
+    if (is_write && (exchange->lost || (!exchange->answer && later >= give_up))) {
       reply.error(kUnanswered);
       client.extras().answered_input = size;
       client.waiting_since = kNever;
@@ -108,13 +109,15 @@ std::size_t Forwarder::receive(std::string_view bytes) {
     }
     *exchanges_.front() = {frame->head, std::string(frame->body)};
     exchanges_.pop_front();
+    answered_ = true;
   }
   return bytes.size() - rest.size();
 }
 
 void Forwarder::close() {
   links_.close(std::exchange(link_, {}));
-  for (const auto& exchange : std::exchange(exchanges_, {})) exchange->answer.emplace();
+  for (const auto& exchange : std::exchange(exchanges_, {})) *exchange = {.answer = Answer(), .lost = true};
+  answered_ = false;
 }
 
 }  // namespace quorate::node::reads

@@ -42,6 +42,7 @@ class Forwarder {
   struct Exchange {
     std::optional<Answer> answer;
     std::string replies;
+    bool lost = false;  // With its link.
   };
   // Some reads, or one write.
   struct Batch {
@@ -60,7 +61,8 @@ class Forwarder {
   const LiveConfig& live_;
   Stats& stats_;
   LinkId link_;
-  Tenure tenure_;  // Of the primary at the link's other end.
+  bool answered_ = false;  // On that link.
+  Tenure tenure_;          // Of the primary at the link's other end.
   std::deque<std::shared_ptr<Exchange>> exchanges_;
   resp::Request request_;
 };

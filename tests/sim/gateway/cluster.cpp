@@ -137,18 +137,20 @@ void Cluster::disturb_links(Duration length) {
     if (!wire.open() || !stage_.random.chance(share)) continue;
     if (stage_.random.chance(0.6)) wire.stall_until(stage_.now() + length);
     if (stage_.random.chance(0.6)) wire.peer().stall_until(stage_.now() + length);
+    feeds_harmed_ += Node::is_feed(wire) && (resets || length >= 1s) ? 1 : 0;
     if (resets) wire.reset();
-    has_broken_links_ |= resets;
   }
 }
 
 // Requests still arrive for a while, but the gateways hear nothing until they find their links broken.
 void Cluster::lose_replies(Duration length) {
-  has_broken_links_ = true;
   for (Wire& wire : wires_) {
     if (!wire.open()) continue;
     wire.peer().stall_until(stage_.now() + length);
-    stage_.after(length / 2, [&wire] { wire.reset(); });
+    stage_.after(length / 2, [this, &wire] {
+      feeds_harmed_ += Node::is_feed(wire) ? 1 : 0;
+      wire.reset();
+    });
   }
 }
 
@@ -168,7 +170,6 @@ void Cluster::strike(Duration longest, bool harsh) {
   if (kind == 2) {
     fail_over(truth, length / 2, length / 2);
     primary.crash();
-    has_broken_links_ = true;
   } else if (kind == 3) {
     primary.freeze_until(stage_.now() + length);
     fail_over(truth, length / 2, length);

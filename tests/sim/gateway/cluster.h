@@ -22,7 +22,8 @@ class Cluster {
   // Runs a read on the data that the key's shard has confirmed.
   resp::Reply read(const std::vector<std::string>& command);
 
-  bool has_broken_links() const { return has_broken_links_; }
+  // How often a subscriber's link has broken while its node went on, or has stalled for a second.
+  unsigned feeds_harmed() const { return feeds_harmed_; }
 
  private:
   struct Truth {
@@ -45,7 +46,7 @@ class Cluster {
 
   Stage& stage_;
   const bool restless_ = stage_.random.chance(0.25);  // Most of its faults are moves.
-  bool has_broken_links_ = false;
+  unsigned feeds_harmed_ = 0;
   const Duration latency_;
   std::deque<Wire> wires_;
   std::vector<Truth> shards_;

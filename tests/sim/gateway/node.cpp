@@ -103,8 +103,14 @@ void Node::close(Connection& connection) {
   if (!std::exchange(connection.closed, true)) executor_.close(connection);
 }
 
+// The applications speak RESP2.
+bool Node::is_feed(const Wire& wire) {
+  return wire.open() && static_cast<const Connection*>(wire.user)->protocol == resp::Protocol::kResp3;
+}
+
 void Node::crash() {
   up = false;
+  executor_.options().seed += 1 << 16;
   for (Connection& connection : connections_) {
     if (connection.wire.open()) connection.wire.reset();
     connection.wire.user = nullptr;

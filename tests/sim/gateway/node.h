@@ -28,6 +28,8 @@ class Node final : public commands::Host {
 
   void accept(Wire& wire);
   void crash();
+  // Whether this is its end of a link that a gateway has for a subscriber.
+  static bool is_feed(const Wire& wire);
   void freeze_until(Instant until);
   // What it tells gateways and redirects by, which may be old or wrong.
   void hear(const Shard& shard);

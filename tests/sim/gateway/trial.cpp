@@ -127,11 +127,13 @@ class Trial {
     return applications_.emplace_back(stage_, history, applications_.size(), gateway.accept(), keys_);
   }
 
-  // A gateway closes a subscriber that may have missed messages, which takes a link that broke.
+  // A gateway closes a subscriber that may have missed messages, which takes harm to a link of its own. A
+  // node's failure is none.
   void subscribe() {
     if (subscriber_ != nullptr && subscriber_->connected()) return;
-    if (subscriber_ != nullptr && !cluster_.has_broken_links())
+    if (subscriber_ != nullptr && cluster_.feeds_harmed() == feeds_harmed_before_)
       throw Violation{"a subscriber was closed for nothing"};
+    feeds_harmed_before_ = cluster_.feeds_harmed();
     subscriber_ = &add_application(gateways_.front());
     subscriber_->stop();
     subscription_ = &subscriber_->send({"SSUBSCRIBE", keys_.front()});
@@ -183,6 +185,7 @@ class Trial {
   std::deque<GatewayProcess> gateways_;
   std::deque<Application> applications_;
   Application* subscriber_ = nullptr;
+  unsigned feeds_harmed_before_ = 0;
   const Operation* subscription_ = nullptr;
 };
 
