@@ -68,14 +68,19 @@ std::optional<Violation> misrouting(const World& world, NodeNumber node) {
   return std::nullopt;
 }
 
+// OpenBugs.AnEmptiedNodeMayRestartAtAnyMoment shows that a later run can forget this, so such a run is asked.
+bool was_born_here(const Machine& machine) {
+  return machine.born_here && (machine.starts == 1 || machine.process == nullptr ||
+                               machine.process->agent().map().self().first_run);
+}
+
 // Of an emptied folder, the only word is a node that was born at the old address.
 bool is_heard_of(const World& world, const cluster::Member& member) {
   const Machine& machine = world.machine(world.number_of(member.node));
   if (machine.folder.id == member.node || machine.process == nullptr) return true;
   if (!world.records.copy(member.copy).moved && machine.starts == 1) return true;
   const cluster::NodeEntry* former = machine.process->agent().map().node(member.node);
-  return former == nullptr ||
-         (former->address == machine.address && machine.process->agent().map().self().first_run);
+  return former == nullptr || (former->address == machine.address && was_born_here(machine));
 }
 
 // R1, S13 and R2, from what was done to each folder and machine. A node with an empty folder has a new id,
@@ -88,10 +93,9 @@ bool disks_can_renew(const World& world, const cluster::Map& map, bool any_seate
   for (const cluster::Seat& seat : seats) {
     const Machine& machine = world.machine(world.number_of(seat.node));
     if (machine.folder.id != seat.node) continue;
-    const std::size_t run = std::ranges::find(machine.past_runs, seat.run) - machine.past_runs.begin();
     ++answering;
-    sound += run >= machine.spoiled_runs;
-    receipts += run >= std::max(machine.spoiled_runs, machine.runs_without_receipt);
+    sound += machine.has_table_of(seat.run);
+    receipts += machine.has_receipt_of(seat.run);
   }
   const std::size_t majority = seats.size() / 2 + 1;
   const bool with_margin = sound >= std::min(seats.size(), majority + world.due_margin(seats));
@@ -150,13 +154,26 @@ bool a_shard_is_past_proof(const World& world) {
     if (world.holder(record.primary()) != nullptr) return false;
     const bool all_heard =
         std::ranges::all_of(record.in_sync, [&](const auto& member) { return is_heard_of(world, member); });
-    const auto stands_alone = [&](const cluster::Member& member) {
-      const Process* process = world.process(world.number_of(member.node));
-      return world.holder(member) || (process && process->agent().map().roll().vouches_for(record));
-    };
     return !world.records.can_come_back(record, world.always_synced() && all_heard) ||
-           !(all_heard || std::ranges::any_of(record.in_sync, stands_alone));
+           (!all_heard && world.records.is_in_doubt(record));
   });
+}
+
+std::optional<NodeId> lost_outsider(const World& world, const cluster::Map& map) {
+  for (const cluster::NodeEntry& entry : map.nodes()) {
+    const Machine& machine = world.machine(world.number_of(entry.id));
+    if (machine.folder.id == entry.id || (was_born_here(machine) && machine.address == entry.address))
+      continue;
+    const auto found = entry.shard ? world.records.newest().find(*entry.shard) : world.records.newest().end();
+    if (found == world.records.newest().end()) continue;
+    const Record& record = found->second;
+    const bool waits =
+        world.records.is_in_doubt(record) ||
+        std::ranges::none_of(record.in_sync, [&](const auto& member) { return world.holder(member); });
+    if (waits && record.in_sync.size() <= world.plan.replicas && record.find(entry.id) == nullptr)
+      return entry.id;
+  }
+  return std::nullopt;
 }
 
 std::optional<Violation> weakness(const World& world) {
@@ -199,6 +216,9 @@ std::optional<Violation> loose_end(const World& world) {
   if (auto amiss = weakness(world)) return amiss;
   const cluster::Map& map = world.process(0)->agent().map();
   if (!cluster::goal_reached(map)) return Violation{"a resharding does not end", ""};
+  for (const auto& [shard, record] : world.records.newest()) {
+    if (world.records.is_in_doubt(record)) return Violation{"a tenure stays in doubt", words(world, record)};
+  }
   for (const cluster::NodeEntry& entry : map.nodes()) {
     const NodeNumber node = world.number_of(entry.id);
     if (entry.alive() && world.machine(node).folder.id != entry.id)

@@ -23,6 +23,9 @@ struct RollHealth {
 RollHealth roll_health(const World& world);
 // Some shard has no primary, and S14 and R3 excuse it from coming back with no operator.
 bool a_shard_is_past_proof(const World& world);
+// A node of this map for which a shard that is short of copies may wait: it was outside the record, and its
+// folder has been emptied with no node born at its address (R3).
+std::optional<NodeId> lost_outsider(const World& world, const cluster::Map& map);
 
 // What a cluster that has come to rest has left undone.
 std::optional<Violation> loose_end(const World& world);

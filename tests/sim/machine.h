@@ -1,6 +1,7 @@
 // What outlasts a node's process: its labels, its folder and its shared memory.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <optional>
 #include <string>
@@ -33,7 +34,8 @@ struct Machine {
 
   Folder folder;
   std::optional<Folder> backup;
-  unsigned starts = 0;  // Since its folder was empty.
+  unsigned starts = 0;    // Since its folder was empty.
+  bool born_here = true;  // Its folder has had no other address, and no damage.
   bool seated_since_backup = false;
   std::vector<RunId> past_runs;
   std::size_t spoiled_runs = 0;          // So many of them had ended when its folder was last damaged.
@@ -45,9 +47,17 @@ struct Machine {
   bool powered = true;
   std::optional<replication::AckAfter> ack_after;  // If it is no longer the plan's.
   DiskTrouble disk_trouble = DiskTrouble::kNone;
+  bool disk_troubled_this_run = false;
   Duration sync_time{};
 
   Process* process = nullptr;  // Null while it is down.
+
+  // Whether the table that this run left is still there, and whether its receipt is too.
+  bool has_table_of(RunId run) const { return runs_before(run) >= spoiled_runs; }
+  bool has_receipt_of(RunId run) const {
+    return has_table_of(run) && runs_before(run) >= runs_without_receipt;
+  }
+  std::size_t runs_before(RunId run) const { return std::ranges::find(past_runs, run) - past_runs.begin(); }
 
   void lose_receipt() {
     receipt.reset();

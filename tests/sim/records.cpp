@@ -4,6 +4,14 @@ namespace quorate::sim {
 
 using cluster::Record;
 
+namespace {
+
+std::uint64_t cold_starts(Epoch epoch) {
+  return cluster::cold_starts_before(cluster::ballot_number_of(epoch));
+}
+
+}  // namespace
+
 void Records::claimed(const cluster::Proposal& claim) {
   chosen_.try_emplace(claim.record.shard());
   claims_[claim.record.epoch] = claim;
@@ -35,9 +43,6 @@ const Record* Records::unnoticed_base(const Record& record) const {
 // An operator's recovery may lie between the two.
 void Records::check_order(const Record& earlier, const Record& later) {
   if (later.retired()) return;
-  const auto cold_starts = [](Epoch epoch) {
-    return cluster::cold_starts_before(cluster::ballot_number_of(epoch));
-  };
   if (forgettable_.contains(earlier.epoch) && cold_starts(later.epoch) > cold_starts(earlier.epoch)) return;
   const bool new_tenure = later.tenure != earlier.tenure;
   const bool follows = !earlier.retired() && (new_tenure ? later.tenure.value > earlier.epoch.value
@@ -50,13 +55,22 @@ void Records::check_order(const Record& earlier, const Record& later) {
 }
 
 bool Records::check_roll(NodeNumber node, const cluster::Map& map) {
-  const std::string roll = encoded(map.roll());
-  const auto [known, is_new] = rolls_.try_emplace({map.cluster, map.roll().number}, roll);
-  if (known->second != roll) {
+  const auto [known, is_new] = rolls_.try_emplace({map.cluster, map.roll().number}, map.roll());
+  cold_renewals_ =
+      std::max<std::uint64_t>(cold_renewals_, cluster::cold_starts_before(map.roll().ballot_number));
+  if (!is_new && encoded(known->second) != encoded(map.roll())) {
     stage_.violate("two rolls of one number",
                    fmt::format("n{} holds another roll {}", node, map.roll().number));
   }
   return is_new;
+}
+
+const cluster::Roll* Records::before_cold_renewal(const cluster::Map& map) const {
+  auto place = rolls_.find({map.cluster, map.roll().number});
+  if (place == rolls_.begin() || (--place)->first.first != map.cluster) return nullptr;
+  const bool cold = cluster::cold_starts_before(place->second.ballot_number) <
+                    cluster::cold_starts_before(map.roll().ballot_number);
+  return cold ? &place->second : nullptr;
 }
 
 void Records::check_server(NodeNumber node, const replication::View& view, Slot slot) {
@@ -92,13 +106,13 @@ void Records::check_discard(NodeNumber node) {
   }
 }
 
-void Records::saw(NodeNumber node, const replication::Status& status) {
+void Records::saw(NodeNumber node, const replication::Status& status, bool disk_troubled) {
   if (status.phase != replication::Status::Phase::kLoading && !copies_.contains(status.copy))
     check_discard(node);
   copies_[status.copy].node = node;
   live_copies_[node] = status.copy;
   for (const replication::LogProof& log_proof : status.log_proofs) {
-    if (log_proof.complete && !status.disk_failing) copies_[log_proof.copy].proved = true;
+    if (log_proof.complete && !(disk_troubled && status.disk_failing)) copies_[log_proof.copy].proved = true;
   }
 }
 
@@ -127,6 +141,10 @@ bool Records::can_come_back(const Record& record, bool by_synced_logs) const {
     ++logs;
   }
   return by_synced_logs && logs >= 2;
+}
+
+bool Records::is_in_doubt(const Record& record) const {
+  return std::max(cold_starts(Epoch(record.tenure.value)), cold_starts(record.outlived)) < cold_renewals_;
 }
 
 bool Records::all_damaged(const Record& record) const {

@@ -30,6 +30,8 @@ class Records {
   void chosen(const cluster::Record& record);
   // Whoever holds the roll of a number holds the same one (S11 to S13). Returns whether it is new.
   bool check_roll(NodeNumber node, const cluster::Map& map);
+  // The roll before this one, if it has been seen and this one was renewed from disks (R1).
+  const cluster::Roll* before_cold_renewal(const cluster::Map& map) const;
   // A copy runs commands only under a chosen record that makes it the slot's primary (S8).
   void check_server(NodeNumber node, const replication::View& view, Slot slot);
   // A FAIL, a record and a roll each need a majority.
@@ -37,13 +39,16 @@ class Records {
 
   // ---- Copies ----
 
-  void saw(NodeNumber node, const replication::Status& status);
+  // A proof that was found on a troubled disk may not be synced yet.
+  void saw(NodeNumber node, const replication::Status& status, bool disk_troubled);
   void lost_power(NodeNumber node);
   void moved(NodeNumber node);
   void damaged(NodeNumber node);
   // So many voters have older folders that the next renewal may forget the latest records (R3).
   void voters_may_forget();
   const Copy& copy(CopyId id) const { return copies_.at(id); }
+  // There has been a cold renewal since the record's primary was last known to be running (R3).
+  bool is_in_doubt(const cluster::Record& record) const;
   bool all_damaged(const cluster::Record& record) const;
   // Whether S14, or a live copy, obliges the shard to serve again with no operator. Synced logs count
   // only `by_synced_logs`.
@@ -72,7 +77,8 @@ class Records {
   std::map<Epoch, cluster::Proposal> claims_;
   std::map<ShardId, std::map<Epoch, cluster::Record>> chosen_;
   std::map<ShardId, cluster::Record> newest_;
-  std::map<std::pair<ClusterId, std::uint64_t>, std::string> rolls_;  // Encoded.
+  std::map<std::pair<ClusterId, std::uint64_t>, cluster::Roll> rolls_;
+  std::uint64_t cold_renewals_ = 0;
   std::map<CopyId, Copy> copies_;
   std::map<NodeNumber, CopyId> live_copies_;
 };

@@ -33,6 +33,7 @@ void Stage::run_to(Instant limit) {
 }
 
 void Stage::violate(std::string kind, std::string detail) {
+  if (!awaited.empty() && !awaited.contains(kind)) return;
   if (!violation_ && !overlooks_) violation_ = Violation{std::move(kind), std::move(detail), true};
 }
 

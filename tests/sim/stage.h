@@ -5,6 +5,7 @@
 
 #include <functional>
 #include <optional>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -42,6 +43,10 @@ class Stage {
   void violate(std::string kind, std::string detail);
   // For a story that goes on past what the promises cover, and has checks of its own.
   void overlook_violations() { overlooks_ = true; }
+
+  // Unless empty, every stage overlooks the breaches of other kinds. A broken rule must then show one of
+  // these.
+  static inline std::set<std::string> awaited;
 
   bool tracing(Detail detail) const { return detail <= detail_; }
   template <typename... Args>

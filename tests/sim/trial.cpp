@@ -1,7 +1,6 @@
 #include "sim/trial.h"
 
 #include "base/testing.h"
-#include "cluster/state/succession.h"
 #include "sim/clients.h"
 #include "sim/faults/faults.h"
 #include "sim/health.h"
@@ -131,18 +130,12 @@ class Trial {
     return "";
   }
 
-  // A shard may wait for a node that it had dropped, and whose folder has been emptied and moved since (R3).
   bool forget_a_lost_node() {
     for (const NodeNumber node : world_.all()) {
       const Process* process = world_.process(node);
       if (process == nullptr) continue;
-      const cluster::Map& map = process->agent().map();
-      const cluster::Record* record = map.self().shard ? map.record(*map.self().shard) : nullptr;
-      if (record == nullptr || record->retired() || map.live_copies(*record) > 0) continue;
-      for (const NodeId& id : cluster::awaited_logs(map, *record)) {
-        if (record->find(id) == nullptr && world_.machine(world_.number_of(id)).folder.id != id)
-          return ask(world_, node, "FORGET", fmt::format(R"({{"node": "{}"}})", id.hex())).ok;
-      }
+      if (const auto lost = lost_outsider(world_, process->agent().map()))
+        return ask(world_, node, "FORGET", fmt::format(R"({{"node": "{}"}})", lost->hex())).ok;
     }
     return false;
   }

@@ -48,6 +48,7 @@ void World::new_folder(Machine& machine) {
   machine.backup.reset();
   machine.lose_receipt();
   machine.starts = 0;
+  machine.born_here = true;
   auto& id = machine.folder.id.bytes;
   std::ranges::generate(id, [&] { return static_cast<std::uint8_t>(stage.random()); });
   // The second half of the id's short form, which the nodes' own messages show, reads as the node's number.
@@ -63,6 +64,7 @@ void World::start(NodeNumber node) {
   stage.trace(Detail::kSteps, node, "* starts as {}", machine.folder.id.brief());
   machine.powered = true;
   ++machine.starts;
+  machine.disk_troubled_this_run = machine.disk_trouble != DiskTrouble::kNone;
   machine.process = &processes_.emplace_back(*this, machine);
 }
 
@@ -133,6 +135,7 @@ void World::damage(NodeNumber node, Damage damage) {
   QUORATE_CHECK(machine.process == nullptr);
   records.damaged(node);
   machine.spoiled_runs = machine.past_runs.size();
+  machine.born_here = false;
   machine.ever_corrupted = machine.ever_corrupted || damage == Damage::kCorrupt;
   std::string what = "an empty folder";
   if (damage == Damage::kOlder) {
@@ -158,6 +161,7 @@ void World::change_address(NodeNumber node) {
   if (machine.address.port != 0) by_port_[machine.address.port] = kNobody;
   machine.address = {fmt::format("n{}", node), static_cast<std::uint16_t>(by_port_.size())};
   by_port_.push_back(node);
+  machine.born_here = machine.starts == 0;
   records.moved(node);
   if (stage.now() != Instant()) stage.trace(Detail::kSteps, node, "* moves to {}", machine.address.text());
 }
@@ -170,6 +174,7 @@ void World::ask_for(NodeNumber node, replication::AckAfter rule) {
 
 void World::set_disk(NodeNumber node, DiskTrouble trouble, Duration sync_time) {
   machines_[node].disk_trouble = trouble;
+  machines_[node].disk_troubled_this_run |= trouble != DiskTrouble::kNone;
   machines_[node].sync_time = sync_time;
   if (process(node) != nullptr) process(node)->disk_speed_changed();
 }

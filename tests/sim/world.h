@@ -42,7 +42,10 @@ class World {
   void discard_backups();
   // For a node that is down.
   void damage(NodeNumber node, Damage damage);
-  void lose_map(NodeNumber node) { machines_[node].folder.agent_files.map.reset(); }
+  void lose_map(NodeNumber node) {
+    machines_[node].folder.agent_files.map.reset();
+    machines_[node].spoiled_runs = machines_[node].past_runs.size();
+  }
   void change_address(NodeNumber node);
   void install(NodeNumber node, ProtocolLevel level) { machines_[node].highest_level = level; }
   // Changes the node's setting.

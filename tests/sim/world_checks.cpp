@@ -39,16 +39,24 @@ void World::holds_roll(NodeNumber node, const cluster::Map& map) {
   const cluster::Roll& roll = map.roll();
   Machine& machine = machines_[node];
   machine.seated_since_backup = machine.seated_since_backup || roll.seat_of(machine.folder.id);
-  if (records.check_roll(node, map) && !roll.seats.empty() && roll.margin < due_margin(roll.seats)) {
+  if (!records.check_roll(node, map)) return;
+  if (!roll.seats.empty() && roll.margin < due_margin(roll.seats)) {
     stage.violate("a roll's margin is too small",
                   fmt::format("roll {} has {}, not {}", roll.number, roll.margin, due_margin(roll.seats)));
   }
+  // A cold renewal lets shards wait for an operator, so it needs a cause.
+  const auto has_receipt = [&](const cluster::Seat& seat) {
+    return machines_[number_of(seat.node)].has_receipt_of(seat.run);
+  };
+  const cluster::Roll* before = records.before_cold_renewal(map);
+  if (before != nullptr && std::ranges::all_of(before->seats, has_receipt))
+    stage.violate("a renewal is cold though every seat has its receipt", fmt::format("roll {}", roll.number));
 }
 
 void World::reported(NodeNumber node, const replication::Report& report) {
   if (stage.tracing(Detail::kSteps)) stage.trace(Detail::kSteps, node, "  report: {}", words(*this, report));
   if (const auto* status = std::get_if<replication::Status>(&report)) {
-    records.saw(node, *status);
+    records.saw(node, *status, machines_[node].disk_troubled_this_run);
     if (status->phase == replication::Status::Phase::kRebuilding) reach("rebuilding", node);
     if (!status->log_proofs.empty()) reach("remnants", node);
   }

@@ -141,6 +141,17 @@ STORY(Recovery, AnEmptyNodeThatWasOnceFailStillStandsForTheLostOne) {
   story.heal();
 }
 
+// Its first run saves no map. One that saves only part of the map forgets its birth too.
+STORY(OpenBugs, AnEmptiedNodeMayRestartAtAnyMoment) {
+  Story story({.shards = 5, .racks = 5});
+  const Nodes copies = story.copies(0);
+  for (const NodeNumber node : copies) story.cut_power(node);
+  story.damage(copies[2], Damage::kEmpty);
+  story.start(copies[2]);
+  story.kill(copies[2]);
+  EXPECT_THROW(story.heal(), Violation) << "this is expected to fail until its bug is fixed";
+}
+
 STORY(Recovery, SyncedCopiesStopWaitingForALaterLogThatIsLost) {
   Story story({.command_gap = 5ms});
   const Nodes copies = story.copies(0);

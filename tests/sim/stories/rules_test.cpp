@@ -1,6 +1,6 @@
 // The checks must be able to fail: each rule is broken in turn, in the real code, and has to be caught.
 // Random faults catch most. The rest need so exact a sequence that they get a story, which must also pass
-// with the rule intact. If a change to the protocol blunts a story, the random search still has its chance.
+// with the rule intact.
 #include "sim/hooks.h"
 #include "sim/stories/membership.h"
 #include "sim/stories/moves.h"
@@ -512,23 +512,17 @@ void a_source_dies_just_after_its_drop() {
   story.heal();
 }
 
-// A read, a write or a follower may be the first to show it.
-constexpr const char* kLostWrite = "a stale read|an acknowledged write was lost|committed data is overruled";
-
-// Two sides have each chosen a record, and clients may notice before the check of records does.
-constexpr const char* kForked =
-    "two records in one epoch|chosen records form no chain|a stale read|an acknowledged write was lost|"
-    "an older epoch was not refused|committed data is overruled";
+constexpr const char* kLostWrite = "an acknowledged write was lost";
+constexpr const char* kForked = "chosen records form no chain";
 
 struct Telling {
   void (*story)();
-  const char* violation;  // A pattern for the one that it ends in, with the rule broken.
+  const char* violation;  // That it must show with the rule broken, whatever it shows before.
 };
 
 const std::map<std::string, Telling> kStories{
     {"N4_snapshot", {a_deposed_primary_is_compacting_its_tail, "a sound folder does not load"}},
-    {"N4_passed",
-     {keys_turn_dirty_while_a_repair_asks_for_them, "a value that no write produced|copies differ"}},
+    {"N4_passed", {keys_turn_dirty_while_a_repair_asks_for_them, "copies differ"}},
     {"N1_seen", {an_unsynced_write_is_read, kLostWrite}},
     {"N1_inherited", {an_unsynced_write_is_read_from_the_next_primary, kLostWrite}},
     {"N2_unmarked_peer", {two_folders_come_back_from_before_a_spell_without_syncs, kLostWrite}},
@@ -549,40 +543,36 @@ const std::map<std::string, Telling> kStories{
      {[] { a_spare_outlives_the_older_folders_of_its_shard(true); }, "committed data is overwritten"}},
 
     {"S8_highest", {an_eviction_is_known_only_to_the_old_voters, kForked}},
-    {"N3_promise", {an_evicted_replica_is_the_first_to_miss_its_primary, kForked}},
+    {"N3_promise", {an_evicted_replica_is_the_first_to_miss_its_primary, kLostWrite}},
     {"S11_merge_record", {an_eviction_is_known_only_to_the_old_voters, kLostWrite}},
     {"S12_empty_table", {an_eviction_is_known_only_to_the_old_voters, kLostWrite}},
-    {"S8_refuse",
-     {a_primary_claims_after_its_heir_has_won,
-      "an older epoch was not refused|a stale read|an acknowledged write was lost"}},
+    {"S8_refuse", {a_primary_claims_after_its_heir_has_won, "an older epoch was not refused"}},
     {"S9_tenure", {a_primary_claims_after_its_heir_has_won, kForked}},
     {"S16_doubt", {a_deposed_primary_gets_a_roll_that_began_in_doubt, kForked}},
     {"S7_same_run", {votes_for_an_earlier_run_arrive_late, kForked}},
     {"S10_sync", {the_voters_die_before_they_have_synced, kLostWrite}},
     {"N3_synced", {the_disks_of_voters_hang_as_a_primary_dies, "a promise left before it was synced"}},
-    {"S12_restart", {a_voter_comes_back_with_an_older_table, kForked}},
+    {"S12_restart", {a_voter_comes_back_with_an_older_table, kLostWrite}},
     {"S11_adopt", {a_renewal_is_known_only_to_its_dead_driver, "two rolls of one number"}},
     {"S14_complete", {one_older_log_comes_back_first, kLostWrite}},
     {"S14_later_of_two", {one_older_log_comes_back_first, kLostWrite}},
     {"S14_every_log", {two_older_logs_come_back_first, kLostWrite}},
     {"S15_drop_is_final", {a_source_dies_just_after_its_drop, kLostWrite}},
-    {"S15_claimed", {a_source_waits_long_for_its_drop, kForked}},
+    {"S15_claimed", {a_source_waits_long_for_its_drop, kLostWrite}},
     {"S17_obeyed", {a_copy_is_called_back_before_it_has_left, "an in-sync copy discards its data"}},
-    {"S15_own_record", {a_source_hears_of_the_targets_addition_first, kForked}},
+    {"S15_own_record", {a_source_hears_of_the_targets_addition_first, kLostWrite}},
     {"S14_opening_entry",
      {an_older_log_ends_in_a_write_that_a_silent_tenure_cut,
       "an older folder beat an intact one, and brought back a dead write"}},
-    {"S2_tenure",
-     {a_deposed_primary_hears_of_a_record_with_none_of_its_followers,
-      "a stale read|an acknowledged write was lost|a command ran under no chosen record"}},
+    {"S2_tenure", {a_deposed_primary_hears_of_a_record_with_none_of_its_followers, kLostWrite}},
     {"S4_highest", {a_follower_still_hears_its_deposed_primary, "a shard stays short of copies"}},
     {"S2_newer", {an_admission_outlasts_another_ballot, "an in-sync copy lacks an answered command"}},
     {"S9_drained", {a_hand_over_under_load_drops_no_copy, "a hand-over dropped a copy"}},
     {"S11_seal", {a_ballot_races_a_stalled_renewal, kLostWrite}},
-    {"S12_one_roll", {two_sides_hold_different_rolls, kForked}},
-    {"S13_margin", {an_older_folder_meets_a_voter_that_missed_a_renewal, kForked}},
-    {"S13_doubtful", {both_voters_of_an_eviction_lose_their_tables, kLostWrite}},
-    {"S13_by_seat", {an_older_folder_meets_a_voter_that_missed_a_renewal, kForked}},
+    {"S12_one_roll", {two_sides_hold_different_rolls, kLostWrite}},
+    {"S13_margin", {an_older_folder_meets_a_voter_that_missed_a_renewal, kLostWrite}},
+    {"S13_doubtful", {both_voters_of_an_eviction_lose_their_tables, "a stale read"}},
+    {"S13_by_seat", {an_older_folder_meets_a_voter_that_missed_a_renewal, kLostWrite}},
     {"S14_ack_before_log", {power_fails_while_every_disk_hangs, kLostWrite}},
     {"S14_hold", {the_last_copy_loses_power_before_its_mark_is_synced, "a shard stays down"}},
     {"S14_mark", {the_last_copy_comes_back_from_before_its_mark, kLostWrite}}};
@@ -605,7 +595,10 @@ std::optional<Violation> search() {
 }
 
 class Rule : public testing::TestWithParam<std::string> {
-  void TearDown() override { switches()[GetParam()] = switches()["R5_live"] = false; }
+  void TearDown() override {
+    switches()[GetParam()] = switches()["R5_live"] = false;
+    Stage::awaited.clear();
+  }
 };
 
 TEST_P(Rule, IsCaughtWhenBroken) {
@@ -615,14 +608,13 @@ TEST_P(Rule, IsCaughtWhenBroken) {
     ASSERT_FALSE(intact) << intact->kind << ": " << intact->detail;
   }
   switches()[rule] = true;
-  std::optional<Violation> caught =
-      kStories.contains(rule) ? ending_of(kStories.at(rule).story) : std::nullopt;
-  if (caught) {
-    EXPECT_THAT(caught->kind, testing::MatchesRegex(kStories.at(rule).violation)) << caught->detail;
-  } else {
-    caught = search();
-  }
+  if (kStories.contains(rule)) Stage::awaited = {kStories.at(rule).violation};
+  const std::optional<Violation> caught =
+      kStories.contains(rule) ? ending_of(kStories.at(rule).story) : search();
   ASSERT_TRUE(caught);
+  if (kStories.contains(rule)) {
+    EXPECT_EQ(caught->kind, kStories.at(rule).violation) << caught->detail;
+  }
   fmt::print("{} is caught: {} ({})\n", rule, caught->kind, caught->detail);
 }
 
