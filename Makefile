@@ -17,7 +17,7 @@ RATE_LIMIT := $(if $(filter thread,$(SANITIZE)),QUORATE_TEST_RATE=$(JOBS)00)
 PYTEST = $(SUDO) env QUORATE=$(abspath $(BUILD))/quorate $(RATE_LIMIT) /usr/bin/python3 -m pytest -n $(WORKERS)
 CONFIGURE := cmake -S . -B $(BUILD) -G Ninja -DQUORATE_SANITIZE=$(SANITIZE) --log-level=WARNING
 
-.PHONY: build install package run test build-tests unit-test cluster-test clients client-test known-test lint format clean
+.PHONY: build install package run test build-tests unit-test cluster-programs cluster-test upgrade-test clients client-test known-test lint format clean
 
 build:
 	@scripts/install-packages build
@@ -43,10 +43,18 @@ build-tests:
 unit-test: build-tests
 	scripts/run-ctest $(BUILD) -j $(JOBS)
 
-cluster-test: build
-	@scripts/install-packages test
+cluster-programs: build
 	cmake --build $(BUILD) -j $(JOBS) --target quorate_next quorate_broken
+
+cluster-test: cluster-programs
+	@scripts/install-packages test
 	$(PYTEST) $(TESTS)
+
+# The tests of upgrades, from the last release itself. It is built from the repository's history.
+upgrade-test: build
+	@scripts/install-packages test
+	JOBS=$(JOBS) scripts/build-release
+	QUORATE_EARLIER=$(abspath build-release/quorate) $(PYTEST) tests/cluster/test_upgrade.py
 
 # It also needs micromamba, and Node.js 20 or later with npm.
 clients:

@@ -13,7 +13,11 @@ Two broken switches drop the sync of each path, and `test_a_server_whose_log_nev
 
 **Sick machines.** These drills printed times and asserted none, for 3 of the 12 ailments. They now play all of them for both roles, after 1.5 s and after 4 s of calm, and assert when the node leaves and the latency afterwards.
 The limits rise with the waits that a sound shard sees meanwhile, so they prove less on a busy machine.
+The draft's limits failed twice in three runs at a load average of 100: a stuttering replica stayed, where writes at sound shards often took 32 and 40 ms. The manual says that it may from 20 ms on.
+The draft had allowed twice the answer time at which the nodes' bar reaches an ailment's delay. The drill now allows that time itself, and counts a burst of noise.
 
 **Reports of damage.** After a drill had spoiled a node's folder once, it cleared every later report of damage at that node. Each spoiling now excuses one report.
 
 **Cost.** Drills with disk or power faults need root, FUSE and loop devices.
+
+**Upgrades.** The tests of upgrades used the same objects with two functions replaced. `make upgrade-test` now builds 1ca9f06 from the repository's history and runs them from it, with a rack killed halfway and a gateway of each release.

@@ -6,7 +6,7 @@ import ssl
 from typing import TYPE_CHECKING, Any
 
 from .process import Server, flags
-from .program import QUORATE, wait_until
+from .program import wait_until
 
 if TYPE_CHECKING:
     from .cluster import Cluster
@@ -18,6 +18,7 @@ class Gateway(Server):
     def __init__(self, cluster: "Cluster", port: int, settings: dict[str, Any]) -> None:
         super().__init__(cluster.dir / f"gateway-{port}", port)
         self.seeds = [node.address for node in cluster.nodes[:3]]
+        self.program = cluster.program
         self.settings = settings
         self.env: dict[str, str] = {}
         self.password = cluster.password
@@ -25,7 +26,7 @@ class Gateway(Server):
 
     def start(self, wait: bool = True) -> None:
         settings = {"port": self.port, "join": ",".join(self.seeds)} | self.settings
-        self.spawn([QUORATE, "gateway", *flags(settings)], self.env)
+        self.spawn([self.program, "gateway", *flags(settings)], self.env)
 
         def ready() -> bool:
             assert self.running, f"the gateway stopped:\n{self.log()[-2000:]}"

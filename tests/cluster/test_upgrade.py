@@ -1,19 +1,27 @@
-"""Upgrades to a later release, for which quorate_next stands: see tests/upgrade."""
+"""Upgrades to a later release, for which quorate_next stands, or with `make upgrade-test` from the last one."""
 
 import hmac
+import itertools
+import os
 import socket
 import struct
 
 import pytest
 from harness import QUORATE, wait_until
 
-NEXT = QUORATE + "_next"
+EARLIER = os.environ.get("QUORATE_EARLIER")
+OLD, NEW = (EARLIER, QUORATE) if EARLIER else (QUORATE, QUORATE + "_next")
 
 
 @pytest.fixture
 def cluster(make_cluster):
-    """Three shards that compact often."""
-    return make_cluster(compact_after="8mb")
+    """Three shards of the old program that compact often."""
+    cluster = make_cluster(compact_after="8mb", start=False)
+    for runner in (cluster, *cluster.nodes):
+        runner.program = OLD
+    cluster.start()
+    cluster.create(3, 2)
+    return cluster
 
 
 # Under a sanitizer the nodes cannot carry 2,000 large values a second, and the backlog would time out.
@@ -42,11 +50,11 @@ def install(cluster, node, program):
 def test_a_rolling_upgrade_under_load_costs_no_error(cluster, traffic):
     (present,) = levels(cluster)
     nodes = sorted(cluster.nodes, key=lambda node: node.rack)
-    install(cluster, nodes[0], NEXT)
-    install(cluster, nodes[0], QUORATE)  # Until the level rises, there is a way back.
+    install(cluster, nodes[0], NEW)
+    install(cluster, nodes[0], OLD)  # Until the level rises, there is a way back.
     for node in nodes:
         assert levels(cluster) == {present}
-        install(cluster, node, NEXT)
+        install(cluster, node, NEW)
     later = nodes[0].admin("NODE")["protocol_level"]
     assert later > present
     wait_until(lambda: levels(cluster) == {later}, "the level to rise")
@@ -55,9 +63,42 @@ def test_a_rolling_upgrade_under_load_costs_no_error(cluster, traffic):
     cluster.wait_identical()
 
 
+def test_a_rack_dies_halfway_through_an_upgrade_and_both_gateways_carry_on(cluster, load):
+    traffic = load(cluster, rate=2000, timeout=30)
+    (present,) = levels(cluster)
+    gateways = [cluster.add_gateway(start=False) for _ in range(2)]
+    for gateway, program in zip(gateways, (OLD, NEW)):
+        gateway.program = program
+        gateway.start()
+    keys = [cluster.key(shard) for shard in range(3)]
+    counts = itertools.count(1)
+    with gateways[0].connect() as old, gateways[1].connect() as new:
+
+        def count_at_both():
+            for client in old, new:
+                assert client.pipeline([("INCR", key) for key in keys]) == [next(counts)] * 3
+
+        for node in cluster.rack("rack-1") + cluster.rack("rack-2")[:1]:
+            install(cluster, node, NEW)
+            count_at_both()
+        cluster.kill(cluster.rack("rack-2"))
+        count_at_both()
+        traffic.wait_served()
+        cluster.start(cluster.rack("rack-2"))
+        cluster.wait_healthy()
+        for node in cluster.rack("rack-2")[1:] + cluster.rack("rack-3"):
+            install(cluster, node, NEW)
+            count_at_both()
+        wait_until(lambda: min(levels(cluster)) > present, "the level to rise")
+        count_at_both()
+    traffic.wait_served()
+    traffic.finish()
+    cluster.wait_identical()
+
+
 def test_two_releases_fail_over_to_each_other_and_exchange_full_copies(cluster, traffic):
     for node in cluster.rack("rack-1"):
-        node.program = NEXT
+        node.program = NEW
         node.restart(empty=True)
         cluster.wait_healthy()
     cluster.run("set", cluster.address, "maxclients", 700)
@@ -76,10 +117,11 @@ def test_two_releases_fail_over_to_each_other_and_exchange_full_copies(cluster, 
 def test_a_program_below_the_level_in_force_is_refused_and_told_why(make_cluster):
     cluster = make_cluster(shards=1, start=False)
     for node in cluster.nodes:
-        node.program = NEXT
+        node.program = NEW
     cluster.start()
     cluster.create(1, 2)
 
+    cluster.program = OLD
     newcomer = cluster.add_node()
     wait_until(lambda: "install a later release on this node" in newcomer.log(), "the newcomer to say why")
     assert "install a later release on it" in "".join(node.log() for node in cluster.copies())
@@ -87,7 +129,7 @@ def test_a_program_below_the_level_in_force_is_refused_and_told_why(make_cluster
 
     member = cluster.replicas()[0]
     member.kill()
-    member.program = QUORATE
+    member.program = OLD
     member.start(wait=False)
     assert member.wait_down() == 1 and "this node cannot start: it knows protocol level" in member.log()
 

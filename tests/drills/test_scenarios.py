@@ -131,9 +131,10 @@ def test_a_server_whose_log_never_syncs_is_caught_at_once(rule, io, tmp_path):
 def test_a_sick_replica_that_is_waited_for_fails_the_drill(tmp_path):
     if not has_test_hosts():
         pytest.skip("needs root, for network namespaces, FUSE and loop devices")
-    options = ["--ailment", "delay-200", "--calm", 1, "--set", "slow-margin=10s", "--rate", 600]
+    patient = ["--set", "slow-margin=10s", "--set", "evict-after=60000", "--set", "node-timeout=60000"]
+    options = ["--ailment", "silence", "--calm", 1, "--rate", 600, *patient]
     result = drill("sick-replica", "--dir", tmp_path, *options)
-    assert result.returncode == 1 and "BROKEN (sick machines): with delay-200, the node was" in result.stdout
+    assert result.returncode == 1 and "BROKEN (sick machines): with silence, the node was" in result.stdout
 
 
 def test_a_slow_promotion_fails_the_drill_and_leaves_evidence(tmp_path):

@@ -25,8 +25,8 @@ struct Ailment {
   const char* name;
   std::function<void(Fleet&, std::size_t node)> inflict;
   Duration extra_time = 0ms;  // To notice it, and to vote through it.
-  // Where sound shards' writes often take so long, the node may stay. It is twice the answer time at which
-  // the nodes' bar reaches this ailment's delay, since a write may wait for the one before it.
+  // Where sound shards' writes often take so long, the node may stay. It is the answer time at which
+  // the nodes' bar reaches this ailment's delay.
   Duration lost_in = Duration::max();
 };
 
@@ -52,14 +52,14 @@ const std::vector<Ailment>& ailments() {
       {"loss-1", both_ways({.loss = 0.01}), 0ms, 0ms},
       {"loss-5", both_ways({.loss = 0.05}), 3s},
       {"loss-20", both_ways({.loss = 0.2}), 500ms},
-      {"delay-20", delay(20ms), 500ms, 10ms},
-      {"delay-200", delay(200ms), 500ms},
-      {"cap", both_ways({.bytes_per_second = 50'000}), 500ms, 40ms},
+      {"delay-20", delay(20ms), 500ms, 5ms},
+      {"delay-200", delay(200ms), 500ms, 60ms},
+      {"cap", both_ways({.bytes_per_second = 50'000}), 500ms, 15ms},
       {"flap", both_ways({.loss = 1, .flap = 300ms})},
       {"mtu-hole", both_ways({.loss = 1, .larger_than = 1450})},
       {"blocked-tcp", both_ways({.loss = 1, .streams_only = true})},
-      {"stutter", [](Fleet& fleet, std::size_t node) { fleet.stutter(node, 80ms, 20ms); }, 0ms, 40ms},
-      {"slow-disk", [](Fleet& fleet, std::size_t node) { fleet.slow_disks({node}, 50ms); }, 0ms, 20ms},
+      {"stutter", [](Fleet& fleet, std::size_t node) { fleet.stutter(node, 80ms, 20ms); }, 0ms, 15ms},
+      {"slow-disk", [](Fleet& fleet, std::size_t node) { fleet.slow_disks({node}, 50ms); }, 0ms, 10ms},
       {"silence", both_ways({.loss = 1})},
   };
   return kAilments;
@@ -176,7 +176,8 @@ class Treatment {
     const auto fail = [&](const std::string& what) {
       drill_.timeline.add({"sick machines", fmt::format("with {}, {}", ailment_.name, what)});
     };
-    const bool must_leave = noise().usual < ailment_.lost_in;
+    // The nodes' bar rises after a burst of noise too.
+    const bool must_leave = std::max(noise().usual, noise().worst / 2) < ailment_.lost_in;
     if (must_leave && left_ > fell_ + time_allowed())
       return fail(fmt::format("the node was still in sync after {} ms", to_millis(time_allowed())));
     if (must_leave && returns_ > 0) return fail("the node returned while it was sick");
