@@ -49,7 +49,12 @@ Ring::Slice Ring::read(std::uint64_t from, std::uint64_t to) const {
   return {{first, all.substr(0, to - from - first.size())}, kHeaderBytes + from % capacity()};
 }
 
-void Ring::free_to(std::uint64_t position) { counter(region_, kTailAt).store(position); }
+// A killed node's ring may outlive its folder, so it keeps no value that it does not need.
+void Ring::free_to(std::uint64_t position) {
+  for (const std::string_view part : read(tail(), position).parts)
+    std::ranges::fill(region_.subspan(part.data() - region_.data(), part.size()), '\0');
+  counter(region_, kTailAt).store(position);
+}
 
 std::uint64_t Ring::synced() const {
   return region_.size() > kHeaderBytes ? counter(region_, kSyncedAt).load() : 0;
@@ -60,7 +65,8 @@ void Ring::set_synced(std::uint64_t position) { counter(region_, kSyncedAt).stor
 std::optional<std::string> Ring::remainder(std::string region, std::uint64_t position) {
   if (region.size() <= kHeaderBytes) return std::nullopt;
   const Ring ring(region);
-  if (position < ring.tail() || position > ring.head() || ring.head() - ring.tail() > ring.capacity()) {
+  if (position < std::max(ring.tail(), ring.synced()) || position > ring.head() ||
+      ring.head() - ring.tail() > ring.capacity()) {
     return std::nullopt;
   }
   const auto [first, rest] = ring.read(position, ring.head()).parts;

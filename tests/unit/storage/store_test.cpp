@@ -365,6 +365,15 @@ TEST_F(StoreTest, FilesLargeEnoughToPassTheCacheReadBack) {
   EXPECT_TRUE(damaged_ && !loaded_.gapless);
 }
 
+TEST_F(StoreTest, ARingKeepsNoRecordThatIsSynced) {
+  restart();
+  for (int lap = 0; lap < 3; ++lap) append_synced(std::string(1500, 's'));
+  disk().append("unsynced", {});
+  const std::string ring = *os::read_file_if_present(fs::directory_iterator(rings())->path());
+  EXPECT_THAT(ring, testing::HasSubstr("unsynced"));
+  EXPECT_EQ(ring.find(std::string(8, 's')), std::string::npos);
+}
+
 TEST_F(StoreTest, RingsDoNotPileUp) {
   const auto count = [&] { return std::distance(fs::directory_iterator(rings()), {}); };
   for (int run = 0; run < 3; ++run) {
