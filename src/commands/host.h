@@ -37,6 +37,8 @@ class Host {
   virtual bool has_stood_in_for(Slot /*slot*/) { return false; }
   // Whether commands that grow must be refused. Called for each of them, so it should be cheap.
   virtual bool out_of_memory() = 0;
+  // The same for want of disk space, for which no key is evicted.
+  virtual bool out_of_disk() { return false; }
   virtual bool may_evict(Slot slot) { return is_open(slot, true); }
   // Whether the gate was open, when the request began, for this slot, or with none for the whole shard, which
   // the running request did not declare.

@@ -80,9 +80,10 @@ void Executor::Parts::close_revoked(Session* own) {
 }
 
 std::string_view Executor::Parts::refuse_for_memory() {
+  const std::string_view error = host.out_of_disk() ? kOutOfDisk : kOutOfMemory;
   current.out_of_memory = true;
-  if (current.session != nullptr && current.session->in_multi) stop(std::string(kOutOfMemory));
-  return kOutOfMemory;
+  if (current.session != nullptr && current.session->in_multi) stop(std::string(error));
+  return error;
 }
 
 // A request may store what it brought and a little more, which a shard that evicts makes room for later.

@@ -25,6 +25,7 @@ class Engine;
 }
 
 inline constexpr std::string_view kOutOfMemory = "OOM command not allowed when used memory > 'maxmemory'.";
+inline constexpr std::string_view kOutOfDisk = "OOM command not allowed when the shard's disks are full.";
 inline constexpr std::string_view kCrossSlot = "CROSSSLOT Keys in request don't hash to the same slot";
 
 constexpr Access access_for(std::uint32_t flags) {
@@ -54,7 +55,7 @@ struct Executor::Parts final : keyspace::Listener, Channels::Outlet {
                                              bool in_script);
   // After users have changed: closes the connections that may not go on. `own` is the one that asked, if any.
   void close_revoked(Session* own);
-  bool out_of_memory() const { return host.out_of_memory() && !evictor.lends_room(); }
+  bool out_of_memory() const { return (host.out_of_memory() && !evictor.lends_room()) || host.out_of_disk(); }
   // Returns the error for the running command. A transaction that has begun is given up with it.
   std::string_view refuse_for_memory();
 

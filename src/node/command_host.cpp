@@ -20,6 +20,8 @@ bool CommandHost::out_of_memory() {
   return limit != 0 && keyspace::Keyspace::used_bytes() + kSmallWrite > limit;
 }
 
+bool CommandHost::out_of_disk() { return parts_.replica.out_of_disk(); }
+
 Instant CommandHost::clock() { return os::now(); }
 
 Duration CommandHost::processor_time() { return os::thread_processor_time(); }

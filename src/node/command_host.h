@@ -24,6 +24,7 @@ class CommandHost final : public FamilyHost {
   CommandHost(Parts parts, FamilyParts families) : FamilyHost(std::move(families)), parts_(parts) {}
 
   bool out_of_memory() override;
+  bool out_of_disk() override;
 
  private:
   Instant clock() override;

@@ -11,12 +11,6 @@ namespace {
 
 constexpr Duration kRetrySnapshotAfter = 2s;
 constexpr Duration kLogCommitAfter = 50ms;
-// A short log makes for a quick restart, and a long one for cheap writes. It is kept to this fraction of the
-// data while snapshots then average no more than this rate. Under faster writes it grows to the data's size
-// or, where that is little disk, to this multiple.
-constexpr std::uint64_t kShortLog = 8;
-constexpr std::uint64_t kCompactedBytesPerMicrosecond = 8;
-constexpr std::uint64_t kLongLog = 8;
 // Finding the keys in a tail holds up the data thread for as long as applying it did.
 constexpr std::uint64_t kLongestRepairedTail = 64 << 20;
 
@@ -32,7 +26,7 @@ Copy::Copy(const Options& options, Dataset& dataset, Disk& disk, Random& random,
       identity_{.copy = CopyId(random.nonzero()), .syncs = true},
       loader_(std::in_place, options, stream_, disk),
       log_index_(4 * options.frame_bytes),
-      compact_slack_(1 + random.fraction() / 2) {}
+      compaction_(options, dataset, disk, random) {}
 
 Instant Copy::turn(Instant now) {
   if (reread_after_ && !loader_) {
@@ -40,6 +34,7 @@ Instant Copy::turn(Instant now) {
     disk_.rewind();
     loader_.emplace(options_, stream_, disk_);
   }
+  compaction_.note_data();
   if (loader_) load(now);
   if (loader_) return now;
   began_failed_ |= began_ && disk_.failing();
@@ -53,8 +48,7 @@ Instant Copy::turn(Instant now) {
       whole_ = true;
       on_disk_.reset();
       log_index_.trim(LogMark(log_end_.value - disk_.log_bytes()));
-      compacted_at_ = now;
-      compact_slack_ = 1 + random_.fraction() / 2;
+      compaction_.published(now);
       break;
     case Snapshotter::Outcome::kFailed:
       ++counters_.snapshot_failures;
@@ -64,6 +58,7 @@ Instant Copy::turn(Instant now) {
       break;
   }
   if (snapshot_due(now)) begin_snapshot(true);
+  compaction_.judge_room(!snapshotter_.idle(), now);
   const Instant next = snapshotter_.walk(now);
   // A copy with no snapshot serves nothing, so its first one cannot wait for a second copy.
   if (const Offset commit = whole_ ? commit_to_log() : stream_.commit; snapshotter_.may_publish(commit)) {
@@ -78,7 +73,7 @@ void Copy::load(Instant now) {
   std::optional<Loader::Result> loaded = loader_->step();
   if (!loaded) return;
   loader_.reset();
-  compacted_at_ = now;
+  compaction_.loaded(now);
   if (reread_after_) return end_rereading();
   identity_.log_proofs = std::move(loaded->log_proofs);
   loaded_ = std::move(loaded->files);
@@ -129,18 +124,12 @@ std::optional<Holding> Copy::shelved() const {
 bool Copy::snapshot_due(Instant now) const {
   if (!snapshotter_.idle() || partial_ || now < snapshot_after_) return false;
   if (!whole_) return stream_.shard || free_disk_;
-  if (compaction_asked_) return true;
-  const std::uint64_t to_load = disk_.log_space() + stream_.dataset.hidden_work() - work_at_snapshot_;
-  const auto log = static_cast<std::uint64_t>(static_cast<double>(to_load) / compact_slack_);
-  if (log <= options_.compact_after_bytes) return false;
-  const std::uint64_t data = stream_.dataset.snapshot_bytes();
-  if (now >= compacted_at_ + Duration(data / kCompactedBytesPerMicrosecond)) return log > data / kShortLog;
-  return log > std::max(data, kLongLog * std::min(data, options_.compact_after_bytes));
+  return compaction_asked_ || compaction_.due(now);
 }
 
 void Copy::begin_snapshot(bool walk) {
   compaction_asked_ = false;
-  work_at_snapshot_ = stream_.dataset.hidden_work();
+  compaction_.began();
   flush(false);
   std::string buffered;
   stream_.backlog.copy(stream_.applied, end(), buffered);

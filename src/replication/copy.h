@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "base/random.h"
+#include "replication/compaction_policy.h"
 #include "replication/loader.h"
 #include "replication/log_index.h"
 #include "replication/lone_writes.h"
@@ -39,11 +40,14 @@ class Copy {
   // Its data is in memory alone. A snapshot that lacks only a commit mark does not count, since none may come
   // until this copy leads.
   bool unsaved() const { return !whole_ && stream_.position().tenure && !snapshotter_.awaits_commit(); }
+  Room room() const { return compaction_.room(); }
   bool writing_snapshot() const { return compaction_asked_ || !snapshotter_.idle(); }
 
   // Loads and compacts. Returns when to call again.
   Instant turn(Instant now);
   void compact() { compaction_asked_ = true; }
+  // As Brake::holds_until, for its own snapshot.
+  Instant holds_writes_until(Instant now) { return snapshotter_.holds_writes_until(now); }
 
   // ---- Changes of tenure and of copy ----
 
@@ -156,9 +160,7 @@ class Copy {
   Offset synced_;
 
   bool compaction_asked_ = false;
-  double compact_slack_;                // Random, so that a shard's copies do not compact together.
-  std::uint64_t work_at_snapshot_ = 0;  // Dataset::hidden_work, as the last one began.
-  Instant compacted_at_{};              // Or loaded.
+  CompactionPolicy compaction_;
   Instant snapshot_after_{};
 };
 

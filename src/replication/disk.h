@@ -40,6 +40,10 @@ class Disk {
     kBeforeLastRecord,
     kUnusable,  // The same as the first, but what was loaded has been thrown away.
   };
+  struct Space {
+    std::uint64_t available = 0;  // Free, or taken by the snapshot that is being written.
+    std::uint64_t margin = 0;     // What to allow for writes that are under way, on a disk of this size.
+  };
   enum class Snapshot { kNone, kWriting, kPublished, kFailed };
 
   virtual ~Disk() = default;
@@ -80,6 +84,8 @@ class Disk {
   virtual std::uint64_t log_bytes() const = 0;
   // The same, with the headers and padding that its files have besides.
   virtual std::uint64_t log_space() const = 0;
+  // None if the disk has no known size.
+  virtual std::optional<Space> space() const = 0;
   virtual std::unique_ptr<LogCursor> open_cursor() = 0;
   // No earlier copy of this node is in sync any more, so rings that it left can go.
   virtual void forget_earlier_rings() = 0;

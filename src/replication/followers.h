@@ -29,6 +29,8 @@ class Followers {
   Round acknowledged() const { return wait_set_.acknowledged(rounds_.sealed()); }
   std::vector<NodeId> out_of_reach(Instant now) const { return policy_.out_of_reach(now); }
   bool have_same_users() const;  // The whole wait set has this copy's.
+  // How many of the wait set have last said that their disks have this much.
+  std::size_t count_with(Room room) const;
   // As ShardCopy::rest.
   Rest rest() const;
   // Called just after a round is sealed.

@@ -6,6 +6,7 @@
 
 #include "replication/history.h"
 #include "replication/host.h"
+#include "replication/room.h"
 
 namespace quorate::replication::wire {
 
@@ -86,8 +87,9 @@ struct Ack {
   std::uint64_t piece_frames = 0;  // How many it has passed on to its disk.
   bool whole = false;              // Its data is complete and on disk, so it may be admitted.
   std::uint64_t users = 0;         // As ShardCopy::users.
+  Room room = Room::kEnough;
 
-  QUORATE_FIELDS(round, end, synced, piece_frames, whole, users)
+  QUORATE_FIELDS(round, end, synced, piece_frames, whole, users, room)
 };
 
 // ---- Moving slots: the source's primary connects and makes an Offer ----

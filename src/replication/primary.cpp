@@ -162,14 +162,21 @@ Instant Primary::turn(Instant now) {
   return std::min(next, hold_writes(now));
 }
 
+std::size_t Primary::copies_with(Room room) const {
+  return followers_.count_with(room) + (context_.copy.room() == room ? 1 : 0);
+}
+
+// A copy that the shard can do without may fill its disk, and is then dropped.
 Instant Primary::hold_writes(Instant now) {
-  Instant until = followers_.holds_writes_until(now);
+  const std::size_t full = copies_with(Room::kNone);
+  out_of_disk_ = full > 0 && context_.view->in_sync.size() < context_.view->min_copies + full;
+  Instant until = std::max(context_.copy.holds_writes_until(now), followers_.holds_writes_until(now));
   if (outbound_) until = std::max(until, outbound_->holds_writes_until(now));
   for (const std::weak_ptr<Export>& weak : exports_) {
     if (const std::shared_ptr<Export> reader = weak.lock(); reader && !reader->finished())
       until = std::max(until, reader->holds_writes_until(now));
   }
-  return write_hold_.turn(until, now);
+  return write_hold_.turn(copies_with(Room::kSoon) > 0 ? kNever : until, now);
 }
 
 Instant Primary::move_slots(Instant now) {
@@ -182,7 +189,7 @@ Instant Primary::move_slots(Instant now) {
         context_.copy.stream().describe_purge(kept_slots_, std::exchange(lost_slots_, {}));
     if (!drop.empty()) QUORATE_CHECK(rounds_.execute(drop));
   }
-  if (inbound_ && !inbound_->turn(may_write)) close_inbound();
+  if (inbound_ && !inbound_->turn(may_write && !out_of_disk_)) close_inbound();
   // The target would serve a partly restored slot.
   const SlotSet* withheld = context_.copy.stream().dataset.withheld();
   if (view.outgoing && view.outgoing->target && !outbound_ &&

@@ -23,6 +23,8 @@ class Primary {
     return rounds_.executed(entries, keys);
   }
   void awaited(const Barrier& barrier) { rounds_.awaited(barrier); }
+  // As ShardCopy::out_of_disk.
+  bool out_of_disk() const { return out_of_disk_; }
   bool drained() const { return rounds_.drained(); }
   std::vector<NodeId> out_of_reach(Instant now) const { return followers_.out_of_reach(now); }
   SlotSet slots_with_own_users() const;
@@ -51,6 +53,7 @@ class Primary {
   void close_inbound();
   Instant move_slots(Instant now);
   Instant doubt_own_disk(Instant now);
+  std::size_t copies_with(Room room) const;
   Instant hold_writes(Instant now);
   void trim(Instant now);
 
@@ -59,6 +62,7 @@ class Primary {
   Rounds rounds_;
   Followers followers_;
   WriteHold write_hold_;
+  bool out_of_disk_ = false;
   bool was_below_min_copies_;
   Instant abdicate_at_{};
   Instant log_wait_ = kNever;     // When the present wait for its own disk began,

@@ -48,6 +48,11 @@ class File {
 // One flat folder. Safe from any thread.
 class FileSystem {
  public:
+  struct Space {
+    std::uint64_t capacity = 0;
+    std::uint64_t free = 0;
+  };
+
   virtual ~FileSystem() = default;
 
   virtual std::vector<std::string> list() = 0;
@@ -62,6 +67,10 @@ class FileSystem {
   virtual void remove(const std::string& name) = 0;
   // Makes earlier creations, renames and removals durable.
   virtual void sync_names() = 0;
+  // None if it is not known. It never throws.
+  virtual std::optional<Space> space() { return std::nullopt; }
+  // Makes a file take at least this much space, if it can. It never throws.
+  virtual void reserve(const std::string& /*name*/, std::uint64_t /*bytes*/) {}
 };
 
 // Names the ring of one run. Random, never zero.

@@ -21,6 +21,7 @@ void LogWriter::start(const LogResumption& resumption) {
   segments_.emplace(files_, options_, resumption, ring_id_);
   old_ring_ = resumption.old_ring;
   earlier_rings_ = resumption.earlier_rings;
+  started_at_ = resumption.segment.start;
   end_ = resumption.segment.start + resumption.carried.size();
   ring_.start_at(end_);
 }

@@ -34,6 +34,8 @@ class LogWriter {
   // ---- Any thread ----
 
   std::uint64_t synced() const { return synced_.load(); }
+  // How much of the log, with its overhead, is in files. It must have started.
+  std::uint64_t written() const { return std::max(synced(), started_at_) + segments_->overhead(); }
   bool failing() const { return failing_.load(std::memory_order_relaxed); }
   std::string failure() const;
   // The next sync signals the snapshot's thread too.
@@ -69,7 +71,8 @@ class LogWriter {
   const Signals& signals_;
   const RingId ring_id_;
   Ring ring_;
-  std::set<RingId> earlier_rings_;  // Fixed once started.
+  std::set<RingId> earlier_rings_;  // Fixed once started,
+  std::uint64_t started_at_ = 0;    // and so is this.
 
   // The data thread's.
   std::uint64_t end_ = 0;

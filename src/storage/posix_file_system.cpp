@@ -102,4 +102,16 @@ void PosixFileSystem::remove(const std::string& name) { std::filesystem::remove(
 
 void PosixFileSystem::sync_names() { os::checked(::fsync(fd_.get()), folder_.string()); }
 
+std::optional<FileSystem::Space> PosixFileSystem::space() {
+  std::error_code error;
+  const std::filesystem::space_info space = std::filesystem::space(folder_, error);
+  if (error || space.capacity == 0) return std::nullopt;
+  return Space{space.capacity, space.available};
+}
+
+void PosixFileSystem::reserve(const std::string& name, std::uint64_t bytes) {
+  const os::Fd file(::openat(fd_.get(), name.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  if (file) ::posix_fallocate(file.get(), 0, static_cast<off_t>(bytes));
+}
+
 }  // namespace quorate::storage

@@ -22,6 +22,8 @@ class PosixFileSystem final : public FileSystem {
   void set_aside(const std::vector<std::string>& names, const std::string& report) override;
   void remove(const std::string& name) override;
   void sync_names() override;
+  std::optional<Space> space() override;
+  void reserve(const std::string& name, std::uint64_t bytes) override;
 
  private:
   const std::filesystem::path folder_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/testing.h"
+#include "storage/space_gauge.h"
 
 namespace quorate::storage {
 namespace {
@@ -36,6 +37,7 @@ void SegmentWriter::write(const Ring::Slice& payload) {
   const bool first = durable_.in_file == 0;
   if (!tidied_) {
     files_.remove(kUnfinishedSnapshotName);
+    if (const auto space = files_.space(); space && space->free < kReserveBytes) files_.remove(kReserveName);
     if (damage_) files_.set_aside(damage_->files, damage_->what);
     tidied_ = true;
   }

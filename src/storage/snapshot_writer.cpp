@@ -5,9 +5,14 @@
 
 namespace quorate::storage {
 
-SnapshotWriter::SnapshotWriter(FileSystem& files, LogWriter& log, const Options& options,
+SnapshotWriter::SnapshotWriter(FileSystem& files, LogWriter& log, SpaceGauge& gauge, const Options& options,
                                const Signals& signals, std::uint64_t log_start)
-    : files_(files), log_(log), options_(options), signals_(signals), published_start_(log_start) {}
+    : files_(files),
+      log_(log),
+      gauge_(gauge),
+      options_(options),
+      signals_(signals),
+      published_start_(log_start) {}
 
 void SnapshotWriter::replace_job(Fate fate) {
   const std::lock_guard lock(mutex_);
@@ -48,6 +53,7 @@ void SnapshotWriter::publish() {
 
 void SnapshotWriter::step() {
   for (;;) {
+    if (gauge_.due()) measure_space();
     std::unique_lock lock(mutex_);
     if (number_ != job_.number) {
       number_ = job_.number;
@@ -107,16 +113,22 @@ void SnapshotWriter::finish(std::uint64_t log_start, std::uint64_t overhead) {
   unwritten_ = {};
   published_start_ = log_start;
   overhead_before_ = overhead;
+  remove_log_before(log_start);
   conclude(Fate::kPublished);
+}
 
+void SnapshotWriter::remove_log_before(std::uint64_t log_start) try {
   const std::vector<Segment> all = list_segments(files_);
   const std::vector<Segment> live = live_segments(all, log_start);
   for (const Segment& segment : all) {
     if (std::ranges::count(live, segment) == 0) files_.remove(segment.name());
   }
+} catch (const std::system_error&) {
+  // The next snapshot replaces them too.
 }
 
 void SnapshotWriter::conclude(Fate fate) {
+  measure_space();
   {
     const std::lock_guard lock(mutex_);
     if (number_ != job_.number || fate_ != Fate::kWriting) return;

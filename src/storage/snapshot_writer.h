@@ -7,6 +7,7 @@
 
 #include "replication/disk.h"
 #include "storage/log_writer.h"
+#include "storage/space_gauge.h"
 
 namespace quorate::storage {
 
@@ -14,8 +15,8 @@ class SnapshotWriter {
  public:
   using Fate = replication::Disk::Snapshot;
 
-  SnapshotWriter(FileSystem& files, LogWriter& log, const Options& options, const Signals& signals,
-                 std::uint64_t log_start);
+  SnapshotWriter(FileSystem& files, LogWriter& log, SpaceGauge& gauge, const Options& options,
+                 const Signals& signals, std::uint64_t log_start);
 
   // ---- The data thread ----
 
@@ -49,11 +50,14 @@ class SnapshotWriter {
   std::size_t batch_bytes() const { return options_.queued_piece_bytes / 4 + 1; }
   void write(std::string_view piece, std::uint64_t log_start);
   void finish(std::uint64_t log_start, std::uint64_t overhead);
+  void remove_log_before(std::uint64_t log_start);
+  void measure_space() { gauge_.measure(log_.written(), unwritten_.at()); }
   void conclude(Fate fate);
   void abandon_file();
 
   FileSystem& files_;
   LogWriter& log_;
+  SpaceGauge& gauge_;
   const Options& options_;
   const Signals& signals_;
 

@@ -15,13 +15,16 @@ class Store::Parts final : public replication::Disk {
   Parts(FileSystem& files, SharedMemory& memory, Options options, Signals signals, RingId ring)
       : files_(files),
         memory_(memory),
+        gauge_(files),
         options_(std::move(options)),
         signals_(std::move(signals)),
         snapshot_reader_(files),
         log_reader_(std::in_place, files, memory, snapshot_reader_->log_start()),
         log(files, memory, options_, signals_, ring),
-        snapshots(files, log, options_, signals_, snapshot_reader_->log_start()),
-        fetcher(files, signals_) {}
+        snapshots(files, log, gauge_, options_, signals_, snapshot_reader_->log_start()),
+        fetcher(files, signals_) {
+    options_.segment_bytes = gauge_.fitting_segment(options_.segment_bytes);
+  }
 
   std::optional<std::string_view> load_piece() override { return snapshot_reader_->next(); }
   std::optional<std::string_view> load_record() override { return log_reader_->next(); }
@@ -52,7 +55,10 @@ class Store::Parts final : public replication::Disk {
   }
   LogMark kept() const override { return LogMark(log.kept()); }
   void begin_turn() override { log.begin_turn(); }
-  Instant end_turn(Instant now) override { return log.end_turn(now); }
+  Instant end_turn(Instant now) override {
+    if (appending_ && gauge_.becomes_due(log.end() + log.overhead(), now)) signals_.wake_snapshot();
+    return log.end_turn(now);
+  }
   LogMark synced() const override { return LogMark(log.synced()); }
   void request_sync() override { log.request_sync(); }
   std::string failure() const override { return log.failure(); }
@@ -61,6 +67,7 @@ class Store::Parts final : public replication::Disk {
   std::uint64_t log_space() const override {
     return log_bytes() + log.overhead() - snapshots.overhead_before();
   }
+  std::optional<Space> space() const override { return gauge_.space(log.end() + log.overhead()); }
   std::unique_ptr<replication::LogCursor> open_cursor() override { return fetcher.open_cursor(); }
   void forget_earlier_rings() override { log.forget_earlier_rings(); }
 
@@ -94,7 +101,8 @@ class Store::Parts final : public replication::Disk {
 
   FileSystem& files_;
   SharedMemory& memory_;
-  const Options options_;
+  SpaceGauge gauge_;
+  Options options_;
   const Signals signals_;
   std::optional<SnapshotReader> snapshot_reader_;
   std::optional<LogReader> log_reader_;

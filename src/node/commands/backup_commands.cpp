@@ -171,6 +171,8 @@ void go_on_with_restore(Call& call, bool end) {
     call.executor.parts().slots_rewritten([&](Slot slot) { return slots.contains(slot); });
   } else if (call.executor.host().out_of_memory()) {
     return call.fail(kOutOfMemory);
+  } else if (call.executor.host().out_of_disk()) {
+    return call.fail(commands::kOutOfDisk);
   } else {
     execute(call, entries);
   }
@@ -204,6 +206,7 @@ void import_entries(Call& call) {
     return call.reply.ok();
   }
   if (call.executor.host().out_of_memory()) return call.fail(kOutOfMemory);
+  if (call.executor.host().out_of_disk()) return call.fail(commands::kOutOfDisk);
   if (!well_formed(entries)) return call.fail(kMalformed);
 
   execute(call, entries);

@@ -76,7 +76,8 @@ constexpr Setting kSettings[] = {
     {"ring-folder", Text{&S::ring_folder}, "/dev/shm",
      "The folder for the log's shared-memory ring. It must be on tmpfs."},
     {"compact-after", Bytes{&S::compact_after, 64 << 10}, "128mb",
-     "A shorter log is never compacted. Heavy writes may grow it to 12 times this, or 1.5 times the data."},
+     "A shorter log is compacted only if the disk is short of space. Heavy writes may grow it to 12 times "
+     "this, or the size of the data."},
     {"backlog-memory", Bytes{&S::backlog_memory, 1 << 20}, "256mb",
      "The most stream kept for a replica that is away or catching up. An eighth of the memory allowed bounds "
      "it too."},

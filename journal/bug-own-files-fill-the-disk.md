@@ -1,0 +1,23 @@
+# A node's own files filled its disk
+
+Model testers found three bugs in how a node uses its disk.
+
+| Bug | How it showed | Cause |
+| --- | --- | --- |
+| Fault 23 | With the disk that the manual asked for, overwriting 45 MB filled all three disks before any snapshot. Nothing was served, and no deletion or restart helped | No rule looked at free space |
+| core1-deleted-data-stays-in-the-folder | After `FLUSHALL` the snapshot kept 800 MiB, and each restart loaded it, far past `maxmemory` | Only the log's size made a compaction due |
+| break3-full-disk-with-the-longest-log | After a power cut a shard stayed down, since the copy with the longest log could not begin a new one | It had no space at all, and the others must not pass it |
+
+**Fix.** The rules for free space follow the draft of 0.3.0, and [the manual](../docs/file-formats.md#disks-that-fill) has them. A node compacts while the snapshot still fits, and counts deleted data as it counts its log.
+When too few copies have room for a snapshot, the shard refuses to grow, by the same path as at `maxmemory`. It so stops at a point from which deletions can free it. A reserve of 1 MiB lets a node start on a full disk and be elected.
+
+The draft put each node's room into the cluster's map, and dropped or replaced copies by it. Here a follower says it in its acknowledgements, and a copy that the shard can do without is still dropped only when its log fails. A node of 1ca9f06 says nothing, and counts as having room.
+
+The bound of 3.5 times the data was also false for a large shard, whose log could reach 1.5 times the data before a snapshot began. The random factor no longer applies to that limit.
+
+**Cost.** A shard whose disks hold less than about 2.4 times its data now gets `OOM`, where it used to run on until its log had filled them for good. Small disks see more snapshots. Each folder takes 1 MiB more.
+
+**Tests.** All of `tests/cluster/test_full_disks.py` fails without the fix, and the three testers' scripts now pass.
+
+**Still open.** If another program takes the last byte of every disk, the first deletion that does not fit stops the shard until that program's files go. A copy whose own files fill a smaller disk than its peers' stays out until it has room or is emptied.
+The reserve does not help if the log's last write was larger than it is.

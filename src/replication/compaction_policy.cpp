@@ -1,0 +1,78 @@
+#include "replication/compaction_policy.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace quorate::replication {
+namespace {
+
+// A short log makes for a quick restart, and a long one for cheap writes. It is kept to this fraction of the
+// data while snapshots then average no more than this rate. Under faster writes it grows to the data's size
+// or, where that is little disk, to this multiple.
+constexpr std::uint64_t kShortLog = 8;
+constexpr std::uint64_t kCompactedBytesPerMicrosecond = 8;
+constexpr std::uint64_t kLongLog = 8;
+// One copy's disk slows its shard for no longer than this.
+constexpr Duration kLongestWaitForRoom = 5s;
+
+}  // namespace
+
+CompactionPolicy::CompactionPolicy(const Options& options, const Dataset& dataset, const Disk& disk,
+                                   Random& random)
+    : options_(options), dataset_(dataset), disk_(disk), random_(random), slack_(1 + random.fraction() / 2) {}
+
+void CompactionPolicy::began() {
+  work_at_snapshot_ = dataset_.hidden_work();
+  most_before_ = std::max(most_before_, std::exchange(most_data_, dataset_.snapshot_bytes()));
+}
+
+void CompactionPolicy::published(Instant now) {
+  most_before_ = 0;
+  compacted_at_ = now;
+  slack_ = 1 + random_.fraction() / 2;
+}
+
+std::uint64_t CompactionPolicy::reclaimable() const {
+  const std::uint64_t data = dataset_.snapshot_bytes();
+  return disk_.log_space() + std::max({most_before_, most_data_, data}) - data;
+}
+
+// Entries can take a fifth more than the same data in memory.
+std::uint64_t CompactionPolicy::space_needed(const Disk::Space& space) const {
+  return dataset_.snapshot_bytes() / 4 * 5 + 2 * space.margin;
+}
+
+// The log grows by up to half the data while a snapshot is written. It may take half of the space beyond
+// that, since other nodes may share the disk.
+bool CompactionPolicy::short_of_space() const {
+  const std::optional<Disk::Space> space = disk_.space();
+  if (!space) return false;
+  const std::uint64_t data = dataset_.snapshot_bytes();
+  const auto log = static_cast<std::uint64_t>(static_cast<double>(disk_.log_space()) * slack_);
+  if (log + data / 2 + space_needed(*space) < space->available) return false;
+  // Near the end of its room it takes what little it can get.
+  const bool last_chance = space->available < space_needed(*space);
+  return reclaimable() > space->margin / 4 + data / kShortLog / (last_chance ? 4 : 1) &&
+         data < space->available;
+}
+
+bool CompactionPolicy::due(Instant now) const {
+  if (short_of_space()) return true;
+  const std::uint64_t to_load = reclaimable() + dataset_.hidden_work() - work_at_snapshot_;
+  const auto log = static_cast<std::uint64_t>(static_cast<double>(to_load) / slack_);
+  if (log <= options_.compact_after_bytes) return false;
+  const std::uint64_t data = dataset_.snapshot_bytes();
+  if (now >= compacted_at_ + Duration(data / kCompactedBytesPerMicrosecond)) return log > data / kShortLog;
+  return to_load > data && log > kLongLog * std::min(data, options_.compact_after_bytes);
+}
+
+void CompactionPolicy::judge_room(bool compacting, Instant now) {
+  const std::optional<Disk::Space> space = disk_.space();
+  const bool enough = !space || space->available >= space_needed(*space);
+  short_since_ = enough ? kNever : std::min(short_since_, now);
+  room_ = enough                                                                           ? Room::kEnough
+          : compacting && room_ != Room::kNone && now < short_since_ + kLongestWaitForRoom ? Room::kSoon
+                                                                                           : Room::kNone;
+}
+
+}  // namespace quorate::replication

@@ -1,0 +1,44 @@
+// When a copy replaces its log with a snapshot, and whether its disk has room to go on.
+#pragma once
+
+#include "base/random.h"
+#include "replication/dataset.h"
+#include "replication/disk.h"
+#include "replication/options.h"
+#include "replication/room.h"
+
+namespace quorate::replication {
+
+class CompactionPolicy {
+ public:
+  CompactionPolicy(const Options& options, const Dataset& dataset, const Disk& disk, Random& random);
+
+  // Call it in every turn, also while loading.
+  void note_data() { most_data_ = std::max(most_data_, dataset_.snapshot_bytes()); }
+  void loaded(Instant now) { compacted_at_ = now; }
+  void began();
+  void published(Instant now);
+  bool due(Instant now) const;
+
+  void judge_room(bool compacting, Instant now);
+  Room room() const { return room_; }
+
+ private:
+  std::uint64_t reclaimable() const;
+  std::uint64_t space_needed(const Disk::Space& space) const;
+  bool short_of_space() const;
+
+  const Options& options_;
+  const Dataset& dataset_;
+  const Disk& disk_;
+  Random& random_;
+  double slack_;                        // Random, so that a shard's copies do not compact together.
+  std::uint64_t work_at_snapshot_ = 0;  // Dataset::hidden_work, as the last one began.
+  std::uint64_t most_data_ = 0;         // Since then. The files hold that much, though it may be deleted.
+  std::uint64_t most_before_ = 0;       // The same, for the snapshot that is being replaced.
+  Instant compacted_at_{};              // Or loaded.
+  Room room_ = Room::kEnough;
+  Instant short_since_ = kNever;
+};
+
+}  // namespace quorate::replication

@@ -1,0 +1,141 @@
+"""Small disks, and disks that fill with the node's own files or with others'."""
+
+import subprocess
+import tempfile
+from pathlib import Path
+
+import pytest
+from harness import Error, wait_until
+
+VALUE = "x" * 100_000
+
+
+@pytest.fixture
+def on_small_disks(make_cluster, with_mount):
+    """on_small_disks(SIZE, **settings) gives one shard whose nodes each have a tmpfs that outlives them."""
+    holders = []
+
+    def make(size, replicas=2, **settings):
+        cluster = make_cluster(shards=1, replicas=replicas, start=False, **settings)
+        for node in cluster.nodes:
+            node.dir.mkdir()
+            command = [*with_mount(f"-t tmpfs -o size={size} disk {node.dir}"), "sh", "-c", "echo; read _"]
+            holders.append(holder := subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE))
+            assert holder.stdout.readline()
+            node.wrapper = [
+                "nsenter",
+                f"--target={holder.pid}",
+                "--user",
+                "--mount",
+                "--preserve-credentials",
+            ]
+            node.disk = Path(f"/proc/{holder.pid}/root{node.dir}")
+        cluster.start()
+        cluster.create(1, replicas)
+        return cluster
+
+    yield make
+    for holder in holders:
+        holder.communicate()
+
+
+def send(cluster, commands):
+    """Returns the first error that is no redirect or passing refusal, if there is one."""
+    with cluster.primary().connect() as connection:
+        for command in commands:
+            if isinstance(connection.call(*command), Error) and isinstance(
+                reply := cluster.call(*command), Error
+            ):
+                return reply
+    return None
+
+
+def write(cluster, numbers):
+    return send(cluster, (("SET", f"key{n}", VALUE) for n in numbers))
+
+
+def fill(node):
+    with pytest.raises(OSError, match="No space"), (node.disk / "filler").open("ab", buffering=0) as filler:
+        while True:
+            filler.write(bytes(1 << 20))
+
+
+def never_failed_to_write(cluster):
+    return not any("No space" in node.log() for node in cluster.nodes)
+
+
+@pytest.mark.slow
+def test_the_disk_that_the_manual_asks_for_takes_any_amount_of_writes(on_small_disks):
+    cluster = on_small_disks("256m", maxmemory="64mb")
+    for _ in range(14):
+        assert write(cluster, range(450)) is None
+    assert never_failed_to_write(cluster)
+
+
+@pytest.mark.parametrize("replicas", [0, 2])
+def test_disks_that_the_data_has_outgrown_serve_reads_and_are_freed_by_deletions(on_small_disks, replicas):
+    cluster = on_small_disks("32m", replicas)
+    assert "disks are full" in write(cluster, range(400))
+    assert cluster.call("GET", "key0") == VALUE
+    cluster.kill()
+    cluster.start()
+    assert cluster.call("GET", "key0") == VALUE
+
+    assert cluster.call("DEL", "key1") == 1
+    assert send(cluster, (("DEL", f"key{n}") for n in range(2, 400))) is None
+    wait_until(lambda: cluster.call("SET", "more", 1) == "OK", "writes to be taken again")
+    cluster.wait_healthy()
+    cluster.wait_identical()
+    assert cluster.call("GET", "key0") == VALUE and never_failed_to_write(cluster)
+
+
+def test_disks_that_another_program_has_filled_serve_reads(on_small_disks):
+    cluster = on_small_disks("32m")
+    assert write(cluster, range(20)) is None
+    for node in cluster.nodes:
+        fill(node)
+    wait_until(lambda: "disks are full" in str(cluster.call("SETNX", "key0", 1)), "a refusal")
+    assert cluster.call("GET", "key0") == VALUE
+    for node in cluster.nodes:
+        (node.disk / "filler").unlink()
+    wait_until(lambda: write(cluster, [20]) is None, "writes to be taken again")
+    cluster.wait_healthy()
+    cluster.wait_identical()
+
+
+@pytest.fixture
+def rings():
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as path:
+        yield Path(path)
+
+
+def test_a_shard_comes_back_though_its_longest_log_is_on_a_full_disk(rings, on_small_disks):
+    cluster = on_small_disks("32m", ring_folder=rings)
+    assert write(cluster, range(5)) is None
+    primary, *replicas = cluster.copies()
+    for node in replicas:
+        node.pause()
+    with primary.connect() as connection:
+        connection.send(("SET", "late", "in flight"))
+        wait_until(
+            lambda: any(b"in flight" in log.read_bytes() for log in primary.disk.glob("log-*")),
+            "the write to be logged",
+        )
+    cluster.kill()
+    for ring in rings.iterdir():
+        ring.unlink()
+    fill(primary)
+    cluster.start()
+    assert cluster.call("GET", "key0", timeout=30) == VALUE
+
+
+def test_deleted_data_leaves_the_folder(make_cluster):
+    cluster = make_cluster(shards=1, replicas=0, compact_after="1mb")
+    node = cluster.primary()
+    assert write(cluster, range(200)) is None
+    wait_until(lambda: node.info()["aof_rewrite_in_progress"] == "0", "any snapshot to end")
+    before = int(node.info()["aof_rewrites"])
+    assert node.call("BGSAVE")
+    wait_until(lambda: int(node.info()["aof_rewrites"]) > before, "a snapshot")
+    assert node.call("FLUSHALL") == "OK"
+    wait_until(lambda: (node.dir / "snapshot").stat().st_size < 5 << 20, "the snapshot to shrink")
