@@ -141,6 +141,8 @@ void Uring::queue_requests() {
     io_uring_sqe* const entry = next_entry();
     io_uring_prep_write(entry, write->fd, write->bytes.data(), write->bytes.size(), write->at);
     entry->rw_flags = QUORATE_BROKEN("N2_write_not_synced") ? 0 : RWF_DSYNC;
+    // Starting it on this thread would update the file's time, which waits while ext4's journal hangs.
+    entry->flags |= IOSQE_ASYNC;
     entry->user_data = make_tag(kFile, 0);
   }
   for (std::size_t i = 0; i < kMaxRequests && !to_cancel_.empty(); ++i, to_cancel_.pop_back()) {

@@ -2,6 +2,7 @@
 
 import resource
 import select
+from pathlib import Path
 
 import pytest
 from harness import wait_until
@@ -34,3 +35,17 @@ def test_a_write_that_is_cut_short_is_not_acknowledged_and_spoils_nothing(make_c
     node.kill()
     node.start()
     assert all(cluster.call("GET", name) == value for name in acknowledged)
+
+
+def test_the_data_thread_starts_no_write_itself(make_cluster):
+    """Even one that does not wait for the disk can wait for ext4's journal."""
+    node = make_cluster(shards=1, replicas=0).nodes[0]
+
+    def written():
+        lines = Path(f"/proc/{node.pid}/task/{node.pid}/io").read_text().splitlines()
+        return int(dict(line.split(": ") for line in lines)["write_bytes"])
+
+    before = written()
+    with node.connect() as client:
+        assert all(client.call("SET", "key", n) == "OK" for n in range(200))
+    assert written() - before < 50 * PAGE
