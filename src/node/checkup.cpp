@@ -78,7 +78,7 @@ void Checkup::publish(const Figures& node) {
   for (const auto& [kind, problem] : health_.problems()) {
     if (problem.reach == Reach::kNode || vitals.problems.size() == Vitals::kMaxProblems) continue;
     const bool refuses_clients =
-        kind == "memory" || kind == "clients" || kind == "restore" || kind == "fence";
+        kind == "memory" || kind == "disk-full" || kind == "clients" || kind == "restore" || kind == "fence";
     vitals.problems.push_back({kind, problem.text.substr(0, Vitals::kMaxText), refuses_clients});
   }
   if (std::exchange(published_, vitals) != vitals) bus_.set_vitals(std::move(vitals));
@@ -88,7 +88,9 @@ void Checkup::check_limits(const Figures& node, Instant now) {
   const auto& errors = node.executor.errors();
   const auto refused = errors.find("OOM");
   const bool refusing = out_of_memory_.grew(refused == errors.end() ? 0 : refused->second, now);
-  const bool full = refusing || (node.leading && node.out_of_memory);
+  // The same error is given for full disks.
+  if (node.copy.out_of_disk) out_of_memory_.forget();
+  const bool full = (refusing && !node.copy.out_of_disk) || (node.leading && node.out_of_memory);
   health_.set("memory", full ? "has reached maxmemory, and refuses writes with OOM" : "");
   health_.set("memory-limit", memory_risk(node.settings));
   health_.set("clients", rejected_.grew(node.stats.connections_rejected, now)
@@ -117,6 +119,12 @@ void Checkup::check_clock(const Figures& node) {
 void Checkup::check_copy(const Figures& node, Instant now) {
   const std::string failure = node.disk_failure;
   health_.set("disk", failure.empty() ? "" : "cannot write its log: " + failure, Reach::kNode);
+  health_.set(
+      "disk-full",
+      node.copy.out_of_disk
+          ? "leads a shard whose disks are full, and refuses writes with OOM; delete keys or make room"
+          : "");
+  health_.set("disk-low", node.copy.disk_short ? "has too little disk space for its next snapshot" : "");
   health_.set("snapshot", failed_snapshots_.grew(node.copy.counters.snapshot_failures, now)
                               ? "cannot write a snapshot, so its log keeps growing"
                               : "");

@@ -22,6 +22,7 @@ class Checkup {
   class Recent {
    public:
     bool grew(std::uint64_t count, Instant now);
+    void forget() { until_ = {}; }
 
    private:
     std::uint64_t seen_ = 0;

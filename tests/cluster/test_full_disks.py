@@ -95,6 +95,11 @@ def test_disks_that_another_program_has_filled_serve_reads(on_small_disks):
     for node in cluster.nodes:
         fill(node)
     wait_until(lambda: "disks are full" in str(cluster.call("SETNX", "key0", 1)), "a refusal")
+    wait_until(
+        lambda: {problem["kind"] for problem in cluster.status()["problems"]} >= {"disk-full", "disk-low"},
+        "status to name the disks",
+    )
+    assert cluster.run("status", cluster.address, check=False).returncode != 0
     assert cluster.call("GET", "key0") == VALUE
     for node in cluster.nodes:
         (node.disk / "filler").unlink()
