@@ -118,6 +118,8 @@ and [the design pages](../docs/design.md) describe today's. [Records of runs](#r
 | [checking-from-outside](checking-from-outside.md) | Search each object's history |
 | [load-generator](load-generator.md) | Check answers while generating load |
 | [drills-that-can-fail](drills-that-can-fail.md) | Run the drills against broken servers |
+| [strict-tests](strict-tests.md) | Restore eased checks, and keep failed seeds as plans |
+| [strict-drills](strict-drills.md) | Cut the drills' power under a drive that loses its cache |
 
 ## Records of runs
 
@@ -136,7 +138,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 
 - [A copy was admitted just as it discarded its data](bug-admitted-as-it-discards.md)
 - [Blocked clients waited for ever at a primary that was cut off](bug-blocked-clients-of-a-cut-off-primary.md)
+- [A gateway aborted transactions whose watched keys had not changed](bug-busy-shard-aborts-watch.md)
 - [A command for every shard missed slots](bug-commands-for-every-shard.md)
+- [A gateway's subscribers missed messages in a cut, and stayed open](bug-cut-off-gateway-leaves-subscribers-open.md)
 - [A migration ended with success while writes were missing](bug-cut-over-leaves-writes-behind.md)
 - [Damage to the log was not named, and what lay behind it was deleted](bug-damage-is-not-named.md)
 - [A dead shard that held nothing stopped a resharding](bug-dead-empty-shard.md)
@@ -157,6 +161,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A small hash whose values grew crashed every copy](bug-grown-hash.md)
 - [Guards that tested something else](bug-guards-that-tested-something-else.md)
 - [Requests that ran in part, or far past the limit of memory](bug-half-run-requests.md)
+- [With TLS links, nodes that started flooded each other with handshakes](bug-handshakes-pile-up.md)
 - [A healthy shard stopped while the voters had no majority](bug-healthy-shard-waits-for-voters.md)
 - [A key that a listing showed gone came back](bug-key-seen-gone-comes-back.md)
 - [Work on large values that was out of proportion](bug-large-values.md)
@@ -164,6 +169,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A limit fell below what was in use](bug-limit-falls-below-use.md)
 - [A long list kept a full copy from ending, and doubled its memory in a snapshot](bug-long-list-in-a-snapshot.md)
 - [A write ran behind a refused one in a long pipeline](bug-long-pipeline-passes-refusal.md)
+- [Lost packets cost healthy copies, and a lossy primary was replaced late](bug-lost-packets-cost-healthy-copies.md)
+- [A roll that was lost as a range changed owner took the target's writes with it](bug-lost-roll-amid-a-hand-over.md)
+- [Messages from two nodes changed order, or were missed in silence](bug-messages-change-order.md)
 - [Messages were lost with their hub](bug-messages-lost-with-their-hub.md)
 - [A move's source served a range again after the target had taken it](bug-move-two-owners.md)
 - [A new cluster changed its voters with no fault](bug-new-cluster-moves-its-seats.md)
@@ -189,6 +197,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A short log took minutes to load](bug-short-log-loads-slowly.md)
 - [Small wrong answers](bug-small-wrong-answers.md)
 - [A recurring slow read hid a hung disk, and kept a moving range stopped](bug-stalls-reset-every-wait.md)
+- [Status called a fenced cluster healthy](bug-status-hides-the-fence.md)
 - [Stopping the spares after a shrink lost the roll](bug-stopped-spares-take-the-roll.md)
 - [One user could read and forge another's stored replies](bug-stored-replies-are-not-private.md)
 - [The supervisor never restarted a node that froze just after its start](bug-supervisor-misses-an-early-freeze.md)

@@ -77,6 +77,23 @@ def test_redis_py_does_not_pass_over_a_shard(make_cluster, replicas, options):
             assert cluster.call("EXISTS", keys[1]) == 0
 
 
+def test_only_the_stand_ins_port_refuses_scans_and_says_why(make_cluster):
+    cluster, keys, lost = lose_a_shard(make_cluster, 0)
+    for shard in (0, 2, 3, 4):
+        assert cluster.primary(shard).call("SCAN", 0, "COUNT", 100_000) == ["0", [keys[shard]]]
+    ports = {node.port for node in cluster.nodes}
+    listed = [entry[2] for entry in cluster.awake()[0].call("CLUSTER", "SLOTS")]
+    host, port = next(entry[:2] for entry in listed if entry[1] not in ports)
+    with Redis(host, port, single_connection_client=True, retry=None) as client:
+        with pytest.raises(RedisError, match="stands in for a shard that is down"):
+            client.scan(match=keys[1])
+        with pytest.raises(RedisError, match="shard 1"):
+            client.get(keys[1])
+        bring_back(cluster, lost)
+        with pytest.raises(RedisError, match="a shard that (is down|is back)"):
+            client.scan()
+
+
 def test_redis_py_cannot_flush_while_a_shard_is_down(make_cluster):
     cluster, _, _ = lose_a_shard(make_cluster, 0)
     node = cluster.awake()[0]
