@@ -177,6 +177,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A new cluster changed its voters with no fault](bug-new-cluster-moves-its-seats.md)
 - [Older folders served old data, and overwrote intact copies](bug-older-folders.md)
 - [Reads and deletions got OOM behind a refused write](bug-oom-refuses-reads.md)
+- [A node's own files filled its disk](bug-own-files-fill-the-disk.md)
 - [Tools sent the password in the clear to nodes that want TLS](bug-password-in-the-clear.md)
 - [One rack under two spellings](bug-rack-labels.md)
 - [`recover` ignored slot moves, and forgot earlier recoveries](bug-recover-ignores-moves.md)
@@ -187,7 +188,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A restore served half of its data, or deleted and then could not load](bug-restore-serves-half.md)
 - [A restore reached further than it should](bug-restore-where-it-should-not.md)
 - [Revocations that did not hold](bug-revocations-that-did-not-hold.md)
-- [A ring outlives its deleted folder (open)](bug-ring-outlives-its-folder.md)
+- [A ring kept values after its folder was deleted](bug-ring-outlives-its-folder.md)
 - [A node removed another's ring, and let its own pile up](bug-rings-of-other-runs.md)
 - [A running copy led on a record that the voters had forgotten](bug-running-copy-after-a-cold-renewal.md)
 - [A direct client's scan or flush passed over a shard that was down](bug-scan-skips-a-dead-shard.md)

@@ -11,8 +11,8 @@ The runs were on a shared 32-core machine under heavy load.
 | Seeds that failed | A number. 61 of 87 had come to draw other settings | A plan in text, with the settings and kinds of fault. A build of 56c292e printed those of its seeds | All pass. A plan does not keep the exact timing. The 95 or so seeds that failed on the way to 1ca9f06 were never recorded |
 | When an operator may step in | Asked `vouches_for`, `awaited_logs`, `first_run` and `disk_failing` | Worked out from the chosen records and rolls, and from what was done to each machine. A cold renewal needs a seat without its receipt, and no tenure may stay in doubt at rest | In 4 of 1,200 seeds of restarts, an emptied node forgot where it was born, and its shard stayed down |
 | Whether a sick copy can be spared | Asked `can_spare` | Worked out from the machines' hosts and racks | Nothing |
-| Latency | Capped at a thirtieth of `node-timeout` | No cap | Nothing in 4,800 seeds |
-| Broken rules with a story | Accepted the first violation if it was any of up to six, and else any violation by a random seed | Each names one violation. The story runs on past others until it shows that one, and no seed can stand in | Eight had never shown the fork that they were listed under. Seven lose a write, and one gives a stale read |
+| Latency | Capped at a thirtieth of `node-timeout` | No cap | No failure in 4,800 seeds was due to it |
+| Broken rules with a story | Accepted the first violation if it was any of up to six, and else any violation by a random seed | Each names one violation. The story runs on past others until it shows that one, and no seed can stand in | Eight did not show the fork that they were listed under. Seven lose a write, and one gives a stale read |
 | `BusyMachines` | Any number of evictions in the first 6 s | At most one in 60 s | Nothing |
 | A rack loss at 1,500 nodes | Deleted | Two stories, with the limits of 540 nodes. Each takes about a minute and 2.4 GB | Nothing. The simulator's nodes take no processor time, which real ones lacked |
 | A primary whose disk fails | Only `ack-after memory` | The default too, with failing syncs and a full disk | The write gets `INDOUBT` at once, which is right, since the primary cannot sync it |
