@@ -4,6 +4,7 @@
 #include "base/numbers.h"
 #include "cli/target.h"
 #include "client/retry.h"
+#include "tools/admin/sizes.h"
 #include "tools/admin/table.h"
 
 namespace quorate::cli {
@@ -150,6 +151,12 @@ int recover(const Options& options) {
     const bool revived = !shard.at("choice").is_null();
     fmt::print("Shard {} {}.\n", shown(shard.at("shard")), revived ? "has a primary again" : "is still down");
     if (!revived) status = 1;
+    // By the time of the restore, a resharding may have given the shard other slots.
+    if (const SlotSet slots = tools::slots_of(shard.at("slots"));
+        revived && shard.at("survivors").empty() && !slots.empty()) {
+      fmt::print("  It is empty. To fill it: quorate restore {} FOLDER --slots {} --replace\n",
+                 options.target.address, slots.text());
+    }
   }
   return status;
 }

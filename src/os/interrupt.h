@@ -8,10 +8,11 @@ namespace quorate::os {
 
 inline std::atomic<int> interrupt_seen = 0;  // The signal's number.
 
-// From now on SIGINT, SIGTERM and SIGHUP only make interrupted() true.
+// From now on SIGINT, SIGTERM and SIGHUP only make interrupted() true. Under nohup, SIGHUP stays ignored.
 inline void catch_interrupts() {
-  for (const int signal : {SIGINT, SIGTERM, SIGHUP})
-    std::signal(signal, [](int number) { interrupt_seen = number; });
+  const auto note = [](int number) { interrupt_seen = number; };
+  for (const int signal : {SIGINT, SIGTERM}) std::signal(signal, note);
+  if (std::signal(SIGHUP, SIG_IGN) != SIG_IGN) std::signal(SIGHUP, note);
 }
 
 inline bool interrupted() { return interrupt_seen.load(std::memory_order_relaxed) != 0; }

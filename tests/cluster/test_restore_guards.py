@@ -50,3 +50,33 @@ def test_a_gateway_serves_the_slots_beside_those_of_a_restore(make_cluster, comm
         for _ in range(2):  # The second meets a shard that has refused for the whole hold time.
             assert "restore has not ended" in one.call(command, "withheld")
         assert not isinstance(other.call(command, "beside"), Error)
+
+
+def test_an_administrator_with_no_other_right_can_restore(make_cluster, folder):
+    cluster = make_cluster(shards=1, replicas=0)
+    node = cluster.nodes[0]
+    assert node.call("SET", "k", "saved", "EX", 3600) == "OK"
+    rights = ("+@admin", "+@connection", "+cluster", "+info", "+quorate")
+    assert node.call("ACL", "SETUSER", "operator", "on", ">secret", *rights) == "OK"
+    login = {"QUORATE_USER": "operator", "QUORATE_PASSWORD": "secret"}
+    quorate("backup", node.address, folder / "backup", env=login)
+    assert node.call("SET", "k", "later") == "OK"
+    quorate("restore", node.address, folder / "backup", "--replace", "--yes", env=login)
+    assert node.call("GET", "k") == "saved"
+
+
+def test_the_restore_that_recover_names_spares_other_shards_after_a_resharding(make_cluster, folder):
+    cluster = make_cluster(shards=2, replicas=0, spares=2)
+    kept, lost = cluster.key(0), cluster.key(1)
+    for value in "saved", "later":
+        assert [cluster.call("SET", key, value) for key in (kept, lost)] == ["OK", "OK"]
+        if value == "saved":
+            cluster.run("backup", cluster.address, folder / "backup")
+    cluster.primary(1).restart(empty=True)
+    wait_until(lambda: "gone" in cluster.run("recover", cluster.address, input="no\n", check=False).stdout)
+    said = cluster.run("recover", cluster.address, "--shard", 1, "--yes").stdout
+    advice = said.partition("To fill it: quorate ")[2].replace("FOLDER", str(folder / "backup")).split()
+    assert advice[0] == "restore"
+    cluster.run("reshard", cluster.address, "--shards", 1, "--yes")
+    cluster.run(*advice, "--yes")
+    assert [cluster.call("GET", key) for key in (kept, lost)] == ["later", "saved"]

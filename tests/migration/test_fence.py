@@ -2,6 +2,7 @@
 
 import contextlib
 import signal
+import subprocess
 import threading
 
 import pytest
@@ -205,3 +206,46 @@ def test_follows_a_failover_by_sentinel(make_peers, make_cluster, follow, watch,
         migration.wait_ready()
     migration.finish()
     assert ours[0].call("DBSIZE") == 1000 and new.call("SET", "late", 1).code == "NOREPLICAS"
+
+
+SLOW_SYNC = """
+#include <sys/syscall.h>
+#include <unistd.h>
+int fsync(int file) { return usleep(1000000), syscall(SYS_fsync, file); }
+"""
+
+
+def test_nothing_reaches_the_target_once_the_clients_are_sent_there(make_peers, make_cluster, follow, folder):
+    """The tool then still saves the fence in the source's file, while keys expire there."""
+    (source,) = make_peers()
+    source.kill()
+    subprocess.run(
+        ["cc", "-shared", "-fPIC", "-xc", "-", "-o", folder / "slow.so"], input=SLOW_SYNC, text=True
+    )
+    (folder / "source.conf").touch()
+    program, *options = source.command()
+    source.spawn([program, folder / "source.conf", *options], {"LD_PRELOAD": str(folder / "slow.so")})
+    wait_until(lambda: source.call("PING"))
+    target = make_cluster(shards=1, replicas=0).nodes[0]
+    migration = ready(follow, [source], [target])
+    holds = [f"hold:{n}" for n in range(500)]
+    with source.connect() as client:
+        client.pipeline([("SET", hold, "old", "PX", 100 + 10 * n) for n, hold in enumerate(holds)])
+    migration.signal(signal.SIGINT)
+    wait_until(lambda: "Send the clients there now" in migration.log())
+    with target.connect() as client:
+        assert set(client.pipeline([("SET", hold, "renewed") for hold in holds])) == {"OK"}
+        assert migration.wait_down() == 0
+        assert set(client.pipeline([("GET", hold) for hold in holds])) == {"renewed"}
+
+
+def test_a_hang_up_is_ignored_under_nohup(make_peers, make_cluster, follow):
+    source, target = make_peers(), make_cluster(shards=1, replicas=0).nodes
+    usual = signal.signal(signal.SIGHUP, signal.SIG_IGN)
+    try:
+        migration = ready(follow, source, target)
+    finally:
+        signal.signal(signal.SIGHUP, usual)
+    migration.signal(signal.SIGHUP)
+    migration.wait_ready()
+    migration.finish()

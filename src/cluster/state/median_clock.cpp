@@ -13,7 +13,9 @@ Duration corrected_time(Duration known, std::vector<Duration> readings, std::siz
   // A node that hears no other must not follow its own clock, however slowly that strays.
   if (readings.size() < std::min<std::size_t>(hosts, 2)) return known;
   std::erase_if(readings, [&](Duration reading) { return !clocks_agree(reading, known); });
-  return readings.empty() ? known : readings[(readings.size() - 1) / 2];
+  if (readings.empty()) return known;
+  // Of two middle readings, either may be the one that strays.
+  return std::clamp(known, readings[(readings.size() - 1) / 2], readings[readings.size() / 2]);
 }
 
 Duration guessed_time(std::vector<Duration> readings, Duration own, std::optional<Duration> passed) {

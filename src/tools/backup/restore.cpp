@@ -16,10 +16,11 @@ namespace {
 
 constexpr int kMaxLoads = 4;
 
-// One clock that runs ahead must not expire keys, so the tool takes the earlier of this and its own.
+// One clock that runs ahead must not expire keys, so the tool takes the earlier of this and its own. If its
+// user may not ask, it leaves all expiry to the nodes.
 keyspace::UnixMillis cluster_time(const BackupJob& job) {
-  const resp::Reply time = client::Client(job.seed, job.access, kBackupTimeout).demand({"TIME"});
-  return std::stoll(time.elements.at(0).text) * 1000;
+  const resp::Reply time = client::Client(job.seed, job.access, kBackupTimeout).call({"TIME"});
+  return time.is_error() ? 0 : std::stoll(time.elements.at(0).text) * 1000;
 }
 
 std::string entry_that_drops_the_library() {

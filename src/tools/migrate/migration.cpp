@@ -98,7 +98,10 @@ class Migration {
     return false;
   }
 
+  // Keys still expire at the source, which must not reach a target that has clients.
   void announce_success() {
+    job_.stopping = true;
+    for (const std::future<void>& thread : threads_) thread.wait();
     fmt::print("The target has every change. Send the clients there now.\n");
     if (!job_.fences) return;
     fmt::print("The source refuses writes from now on. To undo that, run: quorate unfence {}\n",

@@ -18,6 +18,14 @@ TEST(MedianClock, MovesOnlyAsFarAsMostOfAllHosts) {
   EXPECT_EQ(corrected_time(0ms, {-1h, 1h}, 2), 0ms);
 }
 
+TEST(MedianClock, AClockThatStraysSlowlyDragsNoOneWhileAThirdHostIsDown) {
+  for (const Duration step : {-10ms, 10ms}) {
+    Duration known = 0ms;
+    for (int poll = 1; poll <= 1000; ++poll) known = corrected_time(known, {0ms, poll * step}, 3);
+    EXPECT_EQ(known, 0ms);
+  }
+}
+
 TEST(MedianClock, OnlyALoneHostFollowsItsOwnClock) {
   EXPECT_EQ(corrected_time(0ms, {200ms}, 3), 0ms);
   EXPECT_EQ(corrected_time(0ms, {1h}, 2), 0ms);
