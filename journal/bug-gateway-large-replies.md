@@ -1,24 +1,28 @@
-# Large replies take a gateway past its memory
+# Large replies took a gateway past its memory, and held up its other clients
 
-Bug: 30, which is **open**. A model tester found it. A fix for its first half was made and taken back.
+Bugs: 30 and 31. Model testers found them.
 
-**How it shows.** After small replies, 400 pipelined `GET`s of 4 MB took 2.3 GB with `--memory 1024`, and the client was closed. Also, 200 `MGET`s of 10,000 keys take 617 MB with `--memory 64`.
-Shorter pipelines and smaller `MGET`s avoid both.
+**How it showed.** After small replies, 400 pipelined `GET`s of 4 MB took 2.3 GB with `--memory 1024`, and the client was closed. While twenty clients fetched values of 8 MB, another's small write waited for seconds.
+Also, 200 `MGET`s of 10,000 keys took 617 MB with `--memory 64`.
 
-**Cause.** A client's window follows the size of its recent replies, and a shared link cannot be paused. The gateway's record of each part of an `MGET` is not counted. Counting it closed those
-clients; they would have to wait for room instead.
+**Cause.** A client's window follows the size of its recent replies, and a shared link cannot be paused. The gateway's record of each part of an `MGET` was not counted.
 
-**What was tried.** In 65985b8, a node answered `LARGE` in place of a reply over 128 KiB on a shared link, and the gateway fetched it on a private link once the client had room for it.
-All 400 replies then came, with a peak of 29 MB.
+**Fix.** A node answers `LARGE` in place of a read's reply of over 128 KiB. The gateway sends the read again on the same link once its client has room, with about 2 MiB of such replies under way on a link.
+A command with many parts waits while the records take a quarter of `--memory`.
 
-**Why it was taken back.** A model tester found two regressions, both worse than the bug:
+In one run each on a busy machine, all 400 replies came with a peak of 28 MB, and the `MGET`s peaked at 68 MB. The small write waited 0.06 s, against 0.10 s with no gateway.
 
-- One slow reader stopped a shard's writes for every client of its gateway. A read ahead of a write has a number in the shared session, and kept it while it waited for its client. So the session's
-  floor stood still, the shard's stored replies reached 256 MB, and writes got `TRYAGAIN`. A request that waits so would have to give up its number, as would those behind it.
-- One `MGET` of 200 values of 140 KB opened a link for each key. With `maxclients 100` it failed, and the idle links kept new clients out of the node. Only a few such fetches should run at a time.
+**What failed on the way.** A first fix, [prototypes/large-replies.patch](prototypes/large-replies.patch), fetched such replies on private links. It was taken back for two regressions that a model tester found:
 
-No time was left to have a mended version tested. The change is kept in [prototypes/large-replies.patch](prototypes/large-replies.patch), which names the commit that it applies to.
-Two unrelated parts of it stay: a stopping gateway closes any idle client with over 1 MiB unsent, whatever it waits for, and the simulator has runs whose faults are mostly moves.
+- One slow reader stopped a shard's writes for every client of its gateway. A read ahead of a write kept its number in the shared session while it waited, so the shard kept 256 MB of others' replies.
+  Now it gives up its number, as do those behind it.
+- One `MGET` of 200 large values opened a link for each key. Now no link is opened.
 
-**Tests.** Two tests of clients that do not read had been changed to pile up replies with transactions. They use plain `GET`s again.
-`test_an_mget_of_large_values_takes_no_link_for_each` guards against the second regression. The first has no test in the project.
+Counting the records as their clients' memory closed those clients, so they wait in place of that.
+
+**Cost.** A node runs a read with a large reply twice, and it takes one more round trip. One client's large reads of one slot go one at a time.
+
+**Still open.** A write, script or transaction cannot be run twice, so its large reply comes unasked. A pipeline of those after small replies can still pass `--memory`, and its client is then closed.
+
+**Tests.** `tests/cluster/test_gateway_large_replies.py`. A fifth of the simulator's gateways take any reply of a few bytes for large.
+Two tests need a client whose replies pile up without bound. Plain `GET`s no longer do, so they wrap them in transactions.

@@ -3,6 +3,7 @@
 
 #include <fmt/core.h>
 
+#include "commands/expectation.h"
 #include "commands/once.h"
 #include "commands/parts.h"
 #include "commands/tagged.h"
@@ -189,6 +190,7 @@ Outcome Executor::execute(Session& session, const Prepared& request, resp::Buffe
   Parts::Current& current = parts_->current;
   current.out_of_memory = false;
   if (!answer(session, request, out)) return {.out_of_memory = current.out_of_memory};
+  if (session.gateway) refuse_if_large(session, request, out, start);
   // A script may have caught the refusal and gone on.
   const bool out_of_memory =
       current.out_of_memory && !current.wrote && out.view().substr(start).starts_with('-');

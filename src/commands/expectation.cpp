@@ -18,6 +18,14 @@ void place(Call& call) {
   call.reply.integer(static_cast<std::int64_t>(call.session.place));
 }
 
+void limit(Call& call) {
+  if (!call.session.gateway) return call.fail(kNotGateway);
+  const auto bytes = call.non_negative(2);
+  if (!bytes) return;
+  call.session.largest_reply = *bytes;
+  call.reply.ok();
+}
+
 void run(Call& call) {
   if (!call.session.gateway) return call.fail(kNotGateway);
   call.reply.integer(static_cast<std::int64_t>(call.executor.options().seed >> 1));
@@ -48,6 +56,8 @@ constexpr Command kCommands[] = {
      "this."},
     {"gateway|delivered", 2, kFlags, Group::kConnection, kNoKeys, delivered, "",
      "For gateways: answers once this node's earlier messages have reached the other nodes."},
+    {"gateway|limit", 3, kFlags, Group::kConnection, kNoKeys, limit, "bytes",
+     "For gateways: refuses this link's reads whose replies are larger."},
     {"gateway|place", 3, kFlags, Group::kConnection, kNoKeys, place, "place",
      "For gateways: gives the next blocking command this place in the queue, or with 0 the last, and returns "
      "it."},
@@ -65,10 +75,10 @@ void expect(Call& call) {
   std::size_t at = 3;
   for (; at + 1 < call.size() && call.is(at, "fence") && call[at + 1].size() == sessions::Tag::kSize; at += 2)
     expectation.fences.emplace_back(call[at + 1]);
-  expectation.watched = at < call.size() && call.is(at, "watched");
-  at += expectation.watched ? 1 : 0;
-  expectation.tells_of_messages = at < call.size() && call.is(at, "messages");
-  at += expectation.tells_of_messages ? 1 : 0;
+  const auto take = [&](std::string_view word) { return at < call.size() && call.is(at, word) && ++at != 0; };
+  expectation.watched = take("watched");
+  expectation.tells_of_messages = take("messages");
+  expectation.large = take("large");
   const std::size_t left = call.size() - at;
   if (left >= 2 && call.is(at, "scripts")) {
     for (const std::string_view sha : call.args.subspan(at + 1)) expectation.scripts.push_back(lower(sha));
@@ -86,6 +96,19 @@ void expect(Call& call) {
   }
   call.session.expectation = std::make_unique<Expectation>(std::move(expectation));
   call.reply.ok();
+}
+
+bool refuse_if_large(const Session& session, const Prepared& request, resp::Buffer& out, std::size_t start) {
+  const std::size_t size = out.size() - start;
+  if (size <= session.largest_reply || request.command == nullptr ||
+      (request.command->flags & (kRead | kWrite | kRunsOthers)) != kRead)
+    return false;
+  if (const Expectation* const expected = session.expectation.get();
+      expected != nullptr && expected->in_force && expected->large)
+    return false;
+  out.truncate(start);
+  resp::Writer(out).error("LARGE " + std::to_string(size));
+  return true;
 }
 
 bool require_own_shard(const Call& call) {

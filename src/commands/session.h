@@ -29,6 +29,7 @@ struct Expectation {
   // It is an EXEC that aborts unless the link has watches, which a refusal therefore need not end.
   bool watched = false;
   bool tells_of_messages = false;  // Its answer shows whether it may have published.
+  bool large = false;              // Its reply may be of any size.
   bool in_force = false;           // The request is running.
 };
 
@@ -59,6 +60,7 @@ struct Session {
   bool gateway = false;     // It is a link of a gateway, which routes a transaction as a whole.
   bool closing = false;     // It sent QUIT: read no more, and close once its replies have left.
   std::uint64_t place = 0;  // Among blocked clients, for its next wait, if GATEWAY PLACE has set one.
+  std::size_t largest_reply = SIZE_MAX;  // To a read, by GATEWAY LIMIT.
   std::shared_ptr<const User> user;
   std::uint64_t password = 0;  // User::tag_of the one with which it logged in.
 

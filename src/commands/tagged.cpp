@@ -94,7 +94,7 @@ constexpr Command kCommands[] = {
     {"gateway|cancel", 2, kFlags, Group::kConnection, kNoKeys, cancel, "",
      "For gateways: under a request's tag, gives that request's reply or else keeps it from running."},
     {"gateway|expect", -4, kFlags, Group::kConnection, kNoKeys, expect,
-     "tag [FENCE tag ...] [WATCHED] [MESSAGES] [SLOTS ranges [recovery] | SCRIPTS sha1 [sha1 ...]]",
+     "tag [FENCE tag ...] [WATCHED] [MESSAGES] [LARGE] [SLOTS ranges [recovery] | SCRIPTS sha1 [sha1 ...]]",
      "For gateways: lets the request with this tag run only if the shard has these slots or scripts, and no "
      "fenced one after it."},
 };
@@ -166,6 +166,7 @@ Outcome execute_tagged(Executor& executor, Session& session, const Prepared& req
     out.replace(start, sessions::kFinalReply.size(), {});
     return {.entries = parts.db.end(), .needed_stopped_slot = true};
   }
+  if (verdict == Verdict::kRun && refuse_if_large(session, request, out, start)) return {parts.db.end()};
   if (session.expectation && session.expectation->tells_of_messages &&
       (verdict == Verdict::kRepeat ||
        std::ranges::count(parts.messages, Message::Reach::kCluster, &Message::reach) != 0))

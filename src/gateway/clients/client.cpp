@@ -48,6 +48,10 @@ void Client::on_answer(Ticket ticket, std::uint32_t part, std::string_view reply
   if (wait != Wait::kNone || closing || socket == nullptr) clients.look_again(*this);
 }
 
+bool Client::has_room_for(Ticket ticket, std::size_t reply_bytes) const {
+  return clients.has_room_for(*this, ticket, reply_bytes);
+}
+
 void Client::on_write_failed(Ticket ticket, bool in_doubt) {
   unaware_of_doubt = in_doubt || (unaware_of_doubt && (untold_failure || position < unaware_until));
   untold_failure = std::max(untold_failure.value_or(0), ticket);

@@ -41,6 +41,7 @@ struct Client final : SocketUser, Origin, Subscriber::User {
     kRoom,     // It has too much in flight.
     kQuiet,    // Until all that it has sent is answered.
     kReader,   // It has too much output unsent.
+    kRecords,  // All clients together have too many requests under way for one with many parts.
     kVerdict,  // On `candidate`.
     kMap,      // A newer one than `map_seen`, until `map_awaited_until`.
   };
@@ -92,6 +93,7 @@ struct Client final : SocketUser, Origin, Subscriber::User {
   void on_end_of_input() override;
   void on_broken(std::string_view why) override;
   void on_answer(Ticket ticket, std::uint32_t part, std::string_view reply) override;
+  bool has_room_for(Ticket ticket, std::size_t reply_bytes) const override;
   void on_write_failed(Ticket ticket, bool in_doubt) override;
   void on_message(std::int64_t count, std::string_view elements) override;
   void on_subscribed(std::string_view error) override;

@@ -50,12 +50,21 @@ bool Clients::has_room(const Client& client) const {
                                     memory_ < options_.memory / 2);
 }
 
+// The reply that all others wait behind needs only a client that reads.
+bool Clients::has_room_for(const Client& client, Ticket ticket, std::size_t reply_bytes) const {
+  if (client.socket == nullptr || is_slow_reader(client)) return false;
+  return client.replies.is_next(ticket) ||
+         (client.memory() + reply_bytes < kMaxBytesInFlight && memory_ < options_.memory / 2);
+}
+
+bool Clients::is_slow_reader(const Client& client) { return client.socket->unsent_bytes() > kMaxUnsent; }
+
 bool Clients::is_stranger(const Client& client) const {
   return !client.login && anonymous_->refusal.starts_with("NOAUTH");
 }
 
 bool Clients::must_wait(Client& client) const {
-  if (client.socket->unsent_bytes() > kMaxUnsent) {
+  if (is_slow_reader(client)) {
     client.wait = Wait::kReader;
     client.socket->turn_when_written();
   } else if (!has_room(client)) {
@@ -71,7 +80,9 @@ bool Clients::wait_is_over(Client& client) {
     case Wait::kQuiet:
       return client.quiet();
     case Wait::kReader:
-      return client.socket->unsent_bytes() <= kMaxUnsent;
+      return !is_slow_reader(client);
+    case Wait::kRecords:
+      return has_room_for_records();
     case Wait::kMap:
       return parts_.map.version() != client.map_seen || parts_.dialler.host.now() >= client.map_awaited_until;
     case Wait::kVerdict:
@@ -120,11 +131,11 @@ void Clients::look_at(Client& client) {
   const bool far_ahead =
       client.socket != nullptr && client.read_on_from != kNever && client.socket->backlog_bytes() > 0;
   const bool reads_on = far_ahead && parts_.dialler.host.now() >= client.read_on_from;
-  if (reads_on) client.socket->pause_input(draining_);
+  if (reads_on || (client.socket != nullptr && is_slow_reader(client))) client.socket->pause_input(draining_);
   // Nothing reports the end of these waits, so they are looked at in every turn.
   const bool polled =
-      client.socket != nullptr &&
-      (client.wait == Wait::kReader || client.wait == Wait::kVerdict || client.wait == Wait::kMap);
+      client.socket != nullptr && (client.wait == Wait::kReader || client.wait == Wait::kRecords ||
+                                   client.wait == Wait::kVerdict || client.wait == Wait::kMap);
   if ((polled || (far_ahead && !reads_on)) && !std::exchange(client.listed, true)) listed_.push_back(&client);
   count(client);
   if (client.socket != nullptr || client.requests() > 0 || client.listed) return;
@@ -191,7 +202,7 @@ void Clients::close_strangers(Instant now) {
     if (client->login) client->trusted_at = now;
     if (is_stranger(*client) && now > client->trusted_at + kTimeToLogIn) close(*client);
     // One that does not read its replies must not keep the gateway from stopping.
-    if (draining_ && client->socket != nullptr && client->socket->unsent_bytes() > kMaxUnsent &&
+    if (draining_ && client->socket != nullptr && is_slow_reader(*client) &&
         now > client->active_at + options_.hold_time)
       close(*client);
   }

@@ -30,6 +30,8 @@ class Clients {
 
   // For a client's callbacks and handlers.
   std::size_t read(Client& client, std::string_view input);
+  bool has_room_for(const Client& client, Ticket ticket, std::size_t reply_bytes) const;
+  bool has_room_for_records() const { return parts_.forwarder.record_bytes() < options_.memory / 4; }
   void look_again(Client& client);
   void count(Client& client, std::size_t unread = 0);
   void shed(Client& client);
@@ -38,6 +40,7 @@ class Clients {
 
  private:
   bool has_room(const Client& client) const;
+  static bool is_slow_reader(const Client& client);
   bool must_wait(Client& client) const;
   bool is_stranger(const Client& client) const;
   bool run(Client& client, std::string_view encoded, Instant now);

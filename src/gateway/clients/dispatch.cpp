@@ -75,7 +75,7 @@ std::size_t Clients::read(Client& client, std::string_view input) {
   if (client.closing || client.doomed) left = {};
   if (client.wait != Wait::kNone || client.closing) look_again(client);
   // One that does not read is still read, since many write a whole pipeline before they read any reply.
-  if (client.wait != Wait::kNone && client.wait != Wait::kReader && now < client.read_on_from &&
+  if (client.wait != Wait::kNone && !is_slow_reader(client) && now < client.read_on_from &&
       left.size() > kReadAhead)
     client.socket->pause_input(true);
   count(client, client.socket->backlog_bytes() == 0 ? left.size() : 0);

@@ -50,6 +50,7 @@ class ReplyQueue {
   }
 
   bool has_left(Ticket ticket) const { return ticket < first_; }
+  bool is_next(Ticket ticket) const { return ticket == first_; }
   std::size_t size() const { return places_.size(); }
   // Of replies that wait for earlier ones.
   std::size_t bytes() const { return bytes_ + overtaking_.size(); }

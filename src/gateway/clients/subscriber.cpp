@@ -74,6 +74,10 @@ class Subscriber::Feed final : public Link {
   std::size_t& count_;
 };
 
+bool Subscriber::OldestFirst::operator()(const Feed* left, const Feed* right) const {
+  return left->number() < right->number();
+}
+
 void Subscriber::Entry::drop(Feed& feed) {
   const auto gone = feeds.extract(&feed);
   if (gone && gone.mapped().needed) placed = false;
@@ -168,7 +172,7 @@ void Subscriber::place(const Key& key, Entry& entry, Instant now) {
     entry.placed = false;
     return retry_soon();
   }
-  std::map<Feed*, Placement> kept;
+  Placements kept;
   bool complete = true;
   for (const auto& [node, needed] : sources) {
     // Half of the links are kept for feeds that are needed.
@@ -237,7 +241,7 @@ void Subscriber::note_break(Feed& feed) {
 
 // The entry's feeds are about to end. Each was asked a question when a kept one began. If none has answered,
 // the messages from before that may be stuck on them.
-void Subscriber::note_silent_ends(const Entry& entry, const std::map<Feed*, Placement>& kept) {
+void Subscriber::note_silent_ends(const Entry& entry, const Placements& kept) {
   Instant kept_from = kNever;
   for (const auto& [feed, placement] : kept) kept_from = std::min(kept_from, placement.leads_at);
   if (kept_from == kNever) return;

@@ -79,6 +79,11 @@ class Subscriber {
 
     bool confirmed() const { return leads_at != kNever; }
   };
+  // An order by address would differ between runs of the simulator.
+  struct OldestFirst {
+    bool operator()(const Feed* left, const Feed* right) const;
+  };
+  using Placements = std::map<Feed*, Placement, OldestFirst>;
   struct Message {
     commands::MessageId id;
     std::size_t lane;
@@ -90,8 +95,8 @@ class Subscriber {
     // Feeds whose `leads_at` is no later than this may deliver.
     Instant lead(Instant now) const;
 
-    std::map<Feed*, Placement> feeds;  // It has been asked for on those that are ready.
-    bool placed = false;               // It has every feed that it needs.
+    Placements feeds;     // It has been asked for on those that are ready.
+    bool placed = false;  // It has every feed that it needs.
     bool awaited = true;
     std::uint64_t command = 0;  // The one that added it.
     // When it was added. A message can reach a node late, after an earlier subscription has had it from
@@ -106,7 +111,7 @@ class Subscriber {
   void place(const Key& key, Entry& entry, Instant now);
   void withdraw(const Key& key, Entry& entry);
   void note_break(Feed& feed);
-  void note_silent_ends(const Entry& entry, const std::map<Feed*, Placement>& kept);
+  void note_silent_ends(const Entry& entry, const Placements& kept);
   void question_suspects(Instant now);
   void take_up(Feed& feed);
   // Returns whether the client's wait has just ended.

@@ -90,6 +90,7 @@ class Link : SocketUser {
   Link(const Link&) = delete;
   virtual ~Link() { close(); }
 
+  std::uint64_t number() const { return number_; }  // Rises with each link.
   const Address& node() const { return node_; }
   // Nothing may be sent before this: if the login failed, it would run as the default user.
   bool ready() const { return socket_ != nullptr && greetings_left_ == 0; }

@@ -55,6 +55,12 @@ void Forwarder::on_reply(DataLink& link, std::string_view reply) {
   link.preamble_replies = 0;
   link.in_flight.pop_front();
   request.progress.link = nullptr;
+  link.large_bytes -= request.progress.large_reply;
+  if (request.progress.large_reply > 0) next_retry_ = Instant::min();
+  if (link.shared && reply.starts_with("-LARGE ")) {
+    link.served_at = now_;
+    return put_off_large(request, error_text(reply));
+  }
 
   const bool final = tagged ? wrapped : !reply.starts_with('-') || !may_pass(reply);
   if (final && link.refused_at > link.served_at) link.held_up_at = link.refused_at;

@@ -32,6 +32,7 @@ std::vector<std::string_view> switches_of(const Request& request) {
   std::vector<std::string_view> words;
   if (request.carrier == Carrier::kWatched && !QUORATE_BROKEN("N7_watch")) words.emplace_back("WATCHED");
   if (request.route == Request::kByKeys) words.emplace_back("MESSAGES");
+  if (request.progress.large_reply > 0) words.emplace_back("LARGE");
   return words;
 }
 
@@ -143,6 +144,7 @@ bool Forwarder::try_send(Request& request) {
                                          : pool_.primary_of(*origin.profile, shard);
   if (DataLink* const link = link_for(request, links)) {
     if (must_queue(request, *link)) return queue(request);
+    if (progress.large_reply > 0 && !may_fetch_large(request, *link)) return false;
     return send(request, shard, *link), true;
   }
   progress.shard = shard;
@@ -167,7 +169,7 @@ bool Forwarder::try_to_follow(Request& request, ShardIndex shard) {
   const Request::Progress& ahead = earlier.progress;
   if (ahead.state != State::kSent || ahead.overtaken || !ahead.link->shared || ahead.shard != shard ||
       request.carrier != Carrier::kShared || request.origin->gone_ || request.progress.hopeless ||
-      ends_nodes(request) || must_queue(request, *ahead.link)) {
+      request.progress.large_reply > 0 || ends_nodes(request) || must_queue(request, *ahead.link)) {
     return false;
   }
   if (request.publishes && now_ < publish_from(shard)) return false;
@@ -273,6 +275,7 @@ void Forwarder::send(Request& request, ShardIndex shard, DataLink& link) {
   }
   if (link.in_flight.empty()) link.busy_since = now_;
   link.in_flight.push_back(&request);
+  link.large_bytes += progress.large_reply;
   encode(request, link.output());
   link.flush();
 }

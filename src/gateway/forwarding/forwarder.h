@@ -35,6 +35,8 @@ class Forwarder final : LinkPool::User {
   // Sends nothing more for it. Each of its requests is still answered, soon.
   void abandon(Origin& origin);
 
+  // Its own records of the requests under way.
+  std::size_t record_bytes() const { return (requests_.size() - free_requests_.size()) * sizeof(Request); }
   std::size_t waiting() const { return waiting_.size(); }
   // Returns when it is next due.
   Instant turn(Instant now);
@@ -97,6 +99,10 @@ class Forwarder final : LinkPool::User {
   static bool ends_nodes(const Request& request);
   void take_back(Request& request);
   void settle_as_not_run(Request& request);
+
+  // In large_replies.cpp.
+  void put_off_large(Request& request, std::string_view error);
+  bool may_fetch_large(Request& request, const DataLink& link);
 
   // In receipts.cpp.
   void note_delivery(const Request& request, std::size_t bytes);

@@ -30,10 +30,13 @@ void DataLink::on_ready() {
     --links.dialling;
     return pool_.give_back(*this, false, heard_at());
   }
+  send({"GATEWAY", "LIMIT", std::to_string(pool_.dialler_.options.large_reply)});
+  limiting_ = true;
   pool_.user_.on_link_ready();
 }
 
 void DataLink::on_reply(std::string_view reply) {
+  if (std::exchange(limiting_, false)) return;
   if (!in_flight.empty()) return pool_.user_.on_reply(*this, reply);
   if (!std::exchange(cleaning, false) || reply.starts_with('-'))
     return pool_.drop(*this, "an unexpected reply");

@@ -33,6 +33,7 @@ class DataLink final : public Link {
   Instant held_up_at = Instant::min();  // The last refusal before that final reply.
   std::size_t unsent_seen = 0;          // At the last tending.
   Origin* borrower = nullptr;           // Who keeps it, for a watch or a blocking command.
+  std::size_t large_bytes = 0;          // Of the large replies that it owes.
   bool greeted = false;
   std::list<std::unique_ptr<DataLink>>::iterator place;
 
@@ -43,6 +44,7 @@ class DataLink final : public Link {
 
   LinkPool& pool_;
   Profile& profile_;
+  bool limiting_ = false;  // It awaits the reply to GATEWAY LIMIT.
 };
 
 // One profile's links to one node.

@@ -57,6 +57,7 @@ class Origin {
   // Called once for each request, perhaps from inside send_submitted(). It must not call the forwarder.
   virtual void on_answer(std::uint64_t ticket, std::uint32_t part, std::string_view reply) = 0;
 
+  virtual bool has_room_for(std::uint64_t /*ticket*/, std::size_t /*reply_bytes*/) const { return true; }
   // A write of its own has been refused, or left in doubt. on_answer() follows.
   virtual void on_write_failed(std::uint64_t /*ticket*/, bool /*in_doubt*/) {}
 
@@ -176,11 +177,13 @@ struct Request {
     bool overtaken = false;   // Since it was sent, an earlier request has had to go again.
     bool cancelling = false;  // It is sent as GATEWAY CANCEL.
     bool ordered = false;
-    bool expects = false;      // GATEWAY EXPECT went before the last send.
-    bool understood = false;   // The node has taken it, as one of an earlier release does not.
-    std::size_t fences = 0;    // That it named.
-    bool stored_read = false;  // It is a read that goes as a write.
-    bool hopeless = false;     // It is not to be sent again.
+    bool expects = false;         // GATEWAY EXPECT went before the last send.
+    bool understood = false;      // The node has taken it, as one of an earlier release does not.
+    std::size_t fences = 0;       // That it named.
+    bool stored_read = false;     // It is a read that goes as a write.
+    bool hopeless = false;        // It is not to be sent again.
+    bool has_queued = false;      // For its turn among those with large replies.
+    std::size_t large_reply = 0;  // Its size, once a node has refused it for that.
     std::uint8_t failures = 0;
     std::uint8_t deaths = 0;      // Of primaries that had it in hand.
     std::uint8_t garbled = 0;     // Replies that could not be read.

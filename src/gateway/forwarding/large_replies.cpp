@@ -1,0 +1,62 @@
+// A shared link cannot be paused, and nothing shows beforehand how large a read's reply will be. So a node
+// answers LARGE in place of a large one. The forwarder sends that read again once its client has room, and
+// only a few such at a time, since other clients' replies wait behind them.
+#include "base/numbers.h"
+#include "base/testing.h"
+#include "gateway/forwarding/forwarder.h"
+
+namespace quorate::gateway {
+namespace {
+
+using Kind = Request::Kind;
+using State = Request::State;
+
+constexpr Duration kLookForRoomEvery = 2ms;
+constexpr std::size_t kLargeBytesOnLink = 2 << 20;
+
+template <typename Test>
+bool any_from(const Request& first, Test test) {
+  const Request* request = &first;
+  while (request != nullptr && !test(request->progress)) request = request->progress.later;
+  return request != nullptr;
+}
+
+}  // namespace
+
+void Forwarder::put_off_large(Request& request, std::string_view error) {
+  QUORATE_PROBE("a gateway puts off a large reply");
+  Request::Progress& progress = request.progress;
+  progress.large_reply = parse_decimal<std::size_t>(error.substr(error.find(' ') + 1)).value_or(1);
+  progress.troubled_since = kNever;
+  if (request.kind == Kind::kRead) request.kind = Kind::kScriptedRead;  // Its expectation needs a tag.
+  request.origin->reply_size_ = std::max(request.origin->reply_size_, progress.large_reply);
+  take_back(request);
+  advance(&request);
+}
+
+// For the first of a chain. If not, it waits, which counts towards no limit.
+bool Forwarder::may_fetch_large(Request& request, const DataLink& link) {
+  Request::Progress& progress = request.progress;
+  // A number that waited for a slow reader would hold back its session's floor, and the shard would keep the
+  // replies of all other clients. So a chain gives its numbers up, which it may once every send has been
+  // refused. One that is in doubt cannot, and does not wait for its client.
+  if (any_from(request, [](const Request::Progress& each) { return each.in_doubt; })) return true;
+  const auto is_sent = [](const Request::Progress& each) { return each.state == State::kSent; };
+  const bool had_queued = std::exchange(progress.has_queued, true);
+  if (request.session && !any_from(request, is_sent)) {
+    for (Request* each = &request; each != nullptr; each = each->progress.later) unnumber(*each);
+  }
+  if (!request.session) {
+    if (std::exchange(progress.stored_read, false)) request.kind = Kind::kScriptedRead;
+    if (had_queued && link.large_bytes < kLargeBytesOnLink &&
+        request.origin->has_room_for(request.ticket, progress.large_reply))
+      return true;
+  }
+  progress.troubled_since = kNever;
+  progress.state = State::kWaiting;
+  waiting_.push_back(&request);
+  next_retry_ = std::min(next_retry_, had_queued ? now_ + kLookForRoomEvery : now_);
+  return false;
+}
+
+}  // namespace quorate::gateway

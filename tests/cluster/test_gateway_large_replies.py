@@ -1,0 +1,72 @@
+"""Large replies and large requests stay within a gateway's memory, and do not harm its other clients."""
+
+import contextlib
+
+import pytest
+from harness import wait_until
+
+LARGE = 1_000_000
+
+
+@pytest.fixture
+def cluster(make_cluster):
+    cluster = make_cluster(shards=1, replicas=0)
+    assert cluster.call("SET", "large", "x" * LARGE) == "OK"
+    return cluster
+
+
+def pile_up(gateway, client, commands):
+    """After small replies, so that the gateway expects more of those."""
+    client.pipeline([("GET", "small")] * 100)
+    client.send(*commands)
+    wait_until(lambda: gateway.metric("memory_clients_bytes") > LARGE, "replies to pile up")
+
+
+def test_large_replies_after_small_ones_come_at_their_readers_pace(cluster):
+    gateway = cluster.add_gateway(memory=32)
+    with gateway.connect() as client:
+        pile_up(gateway, client, [("GET", "large")] * 100)
+        assert gateway.call("INCR", "n") == 1
+        assert all(len(client.read()) == LARGE for _ in range(100))
+
+
+def test_a_slow_reader_between_writes_keeps_its_order_and_no_reply_at_the_shard(cluster):
+    gateway, node = cluster.add_gateway(memory=32), cluster.primary()
+    assert node.call("SET", "cart", "y" * 15_000) == "OK"
+    with gateway.connect() as slow, gateway.connect() as other:
+        pile_up(gateway, slow, [("GET", "large"), ("APPEND", "large", "x")] * 60)
+        for _ in range(10):
+            assert all(other.pipeline([("GETEX", "cart", "EX", 9999)] * 10))
+        wait_until(lambda: int(node.info()["gateway_reply_bytes"]) < 200_000, "the replies to go", 20)
+        assert [(len(slow.read()), slow.read()) for _ in range(60)] == [
+            (LARGE + n, LARGE + n + 1) for n in range(60)
+        ]
+
+
+def test_a_client_may_write_a_whole_pipeline_before_it_reads_large_replies(cluster):
+    with cluster.add_gateway().connect() as client:
+        writes = [("SET", "other", "y" * 500_000)] * 40
+        client.send(*[("GET", "large")] * 30, ("DBSIZE",), *writes)
+        assert all(client.read() for _ in range(71))
+
+
+def test_a_reply_that_waits_for_its_reader_does_not_keep_the_gateway_from_stopping(cluster):
+    gateway = cluster.add_gateway(hold_time=1)
+    with gateway.connect() as client:
+        pile_up(gateway, client, [("GET", "large")] * 100)
+        gateway.signal(15)
+        assert gateway.wait_down(20) == 0
+
+
+@pytest.mark.slow
+def test_commands_with_many_parts_take_turns(make_cluster):
+    cluster = make_cluster(shards=1, replicas=0)
+    gateway, keys = cluster.add_gateway(memory=16), range(10_000)
+    with contextlib.ExitStack() as stack:
+        clients = [stack.enter_context(gateway.connect()) for _ in range(40)]
+        assert all(client.call("GET", "k") is None for client in clients)
+        before = gateway.heap()
+        for client in clients:
+            client.send(("MGET", *keys))
+        assert all(client.read() == [None] * len(keys) for client in clients)
+        assert gateway.heap() - before < 32 << 20
