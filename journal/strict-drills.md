@@ -21,3 +21,6 @@ The draft had allowed twice the answer time at which the nodes' bar reaches an a
 **Cost.** Drills with disk or power faults need root, FUSE and loop devices.
 
 **Upgrades.** The tests of upgrades used the same objects with two functions replaced. `make upgrade-test` now builds 1ca9f06 from the repository's history and runs them from it, with a rack killed halfway and a gateway of each release.
+
+**The checker gave up.** At the higher load, two drills through a gateway failed in one run of four with "the search gave up". Dozens of reads of one key overlapped, and the search tried every subset of them.
+It now places at once a read that fits and changes nothing. `Linearizability.ManyReadsAtOnceDoNotExhaustTheSearch` failed without that, and the verdicts still match the exhaustive search.

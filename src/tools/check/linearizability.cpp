@@ -89,6 +89,13 @@ class Search {
     for (Item& open : unknown_) {
       if (due && !open.placed && open.operation->sent <= due->answered) frame.candidates.push_back(&open);
     }
+    // A read that fits here and leaves no trace may as well come first, so no other order need be tried.
+    const auto idle = std::ranges::find_if(frame.candidates, [&](const Item* open) {
+      return !open->operation->writes &&
+             std::ranges::count(successors(frame.state, *open->operation, options_.clock_error),
+                                frame.state) > 0;
+    });
+    if (idle != frame.candidates.end()) frame.candidates = {*idle};
     if (due && (!stuck_ || due->answered > stuck_->answered)) {
       stuck_ = due;
       furthest_state_ = frame.state;

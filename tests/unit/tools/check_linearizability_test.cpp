@@ -79,6 +79,17 @@ TEST(Linearizability, RunningOutOfStepsIsNoPass) {
   EXPECT_EQ(search(history, {.most_steps = 1000}), Verdict::kGaveUp);
 }
 
+TEST(Linearizability, ManyReadsAtOnceDoNotExhaustTheSearch) {
+  for (const Command& write : {Command{"SET", "k", "a"}, Command{"SET", "k", "a", "PX", "900"}}) {
+    std::vector<Operation> history{done(0, 200, write, "OK"), done(1, 2, {"GET", "k"}, "nil")};
+    for (int at = 1; at <= 40; ++at) history.push_back(done(at, 100, {"GET", "k"}, "\"a\""));
+    history.push_back(done(50, 100, {"GET", "k"}, "nil"));
+    EXPECT_EQ(search(history, {.most_steps = 100'000}), Verdict::kLinearizable);
+    history.push_back(done(101, 102, {"GET", "k"}, "nil"));
+    EXPECT_EQ(search(history, {.most_steps = 100'000}), Verdict::kNotLinearizable);
+  }
+}
+
 // The definition itself: some subset of the unknown operations, in some order with all the answered ones.
 bool exhaustively_linearizable(const std::vector<Operation>& history) {
   for (unsigned subset = 0; subset < 1U << history.size(); ++subset) {
