@@ -27,7 +27,9 @@ class Followers {
 
   // The latest round that the whole wait set has acknowledged.
   Round acknowledged() const { return wait_set_.acknowledged(rounds_.sealed()); }
-  std::vector<NodeId> out_of_reach(Instant now) const { return policy_.out_of_reach(now); }
+  std::vector<NodeId> out_of_reach(Instant now) const {
+    return only_reads_possible(now) ? std::vector<NodeId>() : policy_.out_of_reach(now);
+  }
   bool have_same_users() const;  // The whole wait set has this copy's.
   // How many of the wait set have last said that their disks have this much.
   std::size_t count_with(Room room) const;
@@ -57,6 +59,7 @@ class Followers {
   bool is_near(const wire::Ack& acked, Instant now) const;
   void admit(const FollowerLinks::Link& link, Instant now);
   void judge(Instant now);
+  bool only_reads_possible(Instant now) const;
 
   Context& context_;
   Rounds& rounds_;
