@@ -149,7 +149,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A gateway admitted clients with no password after a lock-down](bug-gateway-admits-after-a-lock-down.md)
 - [A gateway's confirmations and refusals did not fit the writes](bug-gateway-confirms-lost-write.md)
 - [With TLS, a failover sent a gateway into a storm of handshakes](bug-gateway-dials-in-a-storm.md)
-- [Large replies take a gateway past its memory](bug-gateway-large-replies.md)
+- [Large replies took a gateway past its memory, and held up its other clients](bug-gateway-large-replies.md)
 - [Messages through a gateway overtook writes, or vanished](bug-gateway-messages.md)
 - [A gateway popped a job for a client that had gone](bug-gateway-misses-end-of-input.md)
 - [A gateway that was given a password admitted anyone](bug-gateway-opens-cluster.md)
@@ -163,6 +163,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Requests that ran in part, or far past the limit of memory](bug-half-run-requests.md)
 - [With TLS links, nodes that started flooded each other with handshakes](bug-handshakes-pile-up.md)
 - [A healthy shard stopped while the voters had no majority](bug-healthy-shard-waits-for-voters.md)
+- [A hung ext4 journal stopped the data thread](bug-hung-journal-stops-reads.md)
 - [A key that a listing showed gone came back](bug-key-seen-gone-comes-back.md)
 - [Work on large values that was out of proportion](bug-large-values.md)
 - [A node lost the last replies of a client that was still sending](bug-last-replies-lost-at-close.md)
@@ -173,6 +174,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A roll that was lost as a range changed owner took the target's writes with it](bug-lost-roll-amid-a-hand-over.md)
 - [Messages from two nodes changed order, or were missed in silence](bug-messages-change-order.md)
 - [Messages were lost with their hub](bug-messages-lost-with-their-hub.md)
+- [Migrate wrote to the target after it had sent the clients there, and ignored nohup](bug-migrate-writes-after-its-all-clear.md)
 - [A move's source served a range again after the target had taken it](bug-move-two-owners.md)
 - [A new cluster changed its voters with no fault](bug-new-cluster-moves-its-seats.md)
 - [Older folders served old data, and overwrote intact copies](bug-older-folders.md)
@@ -185,6 +187,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`recover` waited for ever for a snapshot](bug-recover-waits-for-a-commit-mark.md)
 - [A gateway that refused MULTI ran the transaction's commands one by one](bug-refused-multi-lets-its-commands-run.md)
 - [A repeat under ONCE confirmed a write that one copy held](bug-reply-rests-on-one-copy.md)
+- [The advised restore rolled back healthy slots, and a restore needed a new right](bug-restore-advice-and-rights.md)
 - [A restore served half of its data, or deleted and then could not load](bug-restore-serves-half.md)
 - [A restore reached further than it should](bug-restore-where-it-should-not.md)
 - [Revocations that did not hold](bug-revocations-that-did-not-hold.md)
@@ -196,6 +199,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A script that subtracted an amount of 0 failed half way](bug-script-negative-zero.md)
 - [Scripts that ended or held their node](bug-scripts-end-their-node.md)
 - [A short log took minutes to load](bug-short-log-loads-slowly.md)
+- [While one of three hosts was down, a slow clock dragged the cluster's time with it](bug-slow-clock-drags-the-cluster.md)
 - [Small wrong answers](bug-small-wrong-answers.md)
 - [A recurring slow read hid a hung disk, and kept a moving range stopped](bug-stalls-reset-every-wait.md)
 - [Status called a fenced cluster healthy](bug-status-hides-the-fence.md)
