@@ -1,15 +1,16 @@
-# A gateway's subscribers missed messages in a cut, and stayed open
+# A gateway's subscribers missed messages, and stayed open
 
-Bug: gate2-cut-off-gateway-leaves-subscribers-open. A model tester found it.
+Bugs: gate2-cut-off-gateway-leaves-subscribers-open and gate2-burst-leaves-gaps-in-open-subscribers. A model tester found them.
 
-**How it showed.** A gateway lost its network for 20 s while every node went on. Its subscribers missed 101 of 135 messages, and later ones came on the same connections.
+**How it showed.** A gateway lost its network for 20 s while every node went on. Its subscribers missed 101 of 135 messages, and later ones came on the same connections. A burst that the gateway could not keep up with left gaps of hundreds.
 
 **Cause.** A subscriber was closed only if the very next dial reached the node of its broken link. Any failed dial passed for the node's death. It also forgot that node when the subscription moved elsewhere.
+In the burst, a link that was dialled again passed as cover for the other, although it had joined after that one's backlog.
 
 **Fix.** A link asks its node for a number that changes with each restart. After a break that no other link covers, the subscriber dials that node until it answers or is failed, and is closed if the number is the same.
-Links that are given up in a move without having answered since the new one began count as broken.
+A link that joins covers for the others only once an older one has answered a later question, behind its backlog. If it leads before that, or outlasts them, they count as broken.
 
 **Still open.** If the node also fails or restarts during the cut, the gateway cannot tell how long it went on, and the subscriber stays open.
 
-**Tests.** `test_a_subscriber_is_closed_although_its_gateways_next_dials_fail`. The simulator used to excuse a closed subscriber after any broken link or crash in the whole run.
+**Tests.** `test_a_subscriber_is_closed_although_its_gateways_next_dials_fail` and `test_a_link_that_joined_after_a_gap_does_not_cover_it`. The simulator used to excuse a closed subscriber after any broken link or crash in the whole run.
 Now only a subscriber's link that broke while its node went on, or stalled for a second, excuses it, and only once.

@@ -16,3 +16,5 @@ Model testers found them.
 | gate2-idle-timeout-undoes-a-rotation | With `idle-timeout`, a rotation's old clients got `WRONGPASS`, and a `WATCH` was lost | Nodes closed a gateway's idle links, which it takes for `CLIENT KILL` | They spare those links | `test_a_node_does_not_close_a_gateways_idle_link` |
 | gate2-flushed-script-comes-back | A script outlived `SCRIPT FLUSH` in a resharding | The target was flushed, and then got the source's scripts with its slots | A shard that gets slots is flushed again | `test_a_script_flush_holds_while_slots_move`, which failed one run of three without the fix |
 | Found by reading | A replica that lost its link to the primary sent `SCRIPT FLUSH` again, or refused it although it had run | It treated the write as a read | It sends a write once, on a link that has answered, and gives `INDOUBT` if that breaks | `test_a_flush_whose_link_to_the_primary_breaks_is_in_doubt` |
+| gate2-oversize-write-breaks-the-shared-link | A write over `max-request-size` broke the shared link for 30 s, and then got `INDOUBT` | One that was in doubt was sent again after any error | After an error that will not pass it is cancelled, and gets that error or its stored reply | `test_writes_that_are_too_large_for_the_node_all_get_its_error` |
+| gate2-blocked-client-runs-out-of-patience | Blocked workers got `TRYAGAIN` after 10 s of reshardings | Only 2 s at one node ended their trouble | So does each new owner | `test_a_blocked_client_follows_its_slot_for_longer_than_the_hold_time` |

@@ -187,6 +187,14 @@ void retransmit_soon(int socket) {
   set_option(socket, IPPROTO_TCP, kTcpRtoMinMicros, 5000);
 }
 
+bool is_unacknowledged(int socket, std::chrono::milliseconds silence) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  return ::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) == 0 &&
+         (info.tcpi_state == TCP_SYN_SENT ||
+          (info.tcpi_retransmits > 0 && info.tcpi_last_ack_recv >= silence.count()));
+}
+
 std::size_t raise_descriptor_limit() {
   rlimit limit{};
   checked(::getrlimit(RLIMIT_NOFILE, &limit), "reading the descriptor limit");

@@ -73,6 +73,8 @@ void give_up_after(int socket, std::chrono::seconds limit);
 
 // Lets TCP send a lost packet again after a few milliseconds, in place of 200. Linux before 6.15 ignores it.
 void retransmit_soon(int socket);
+// Whether it is still connecting, or has had to send again and has had no acknowledgement for this long.
+bool is_unacknowledged(int socket, std::chrono::milliseconds silence);
 
 // Raises this process's limit on descriptors as far as it may, and returns it.
 std::size_t raise_descriptor_limit();

@@ -121,3 +121,20 @@ def test_a_gateway_reads_its_changed_password_file(make_cluster, folder):
     assert gateway.metric("shards") == 0
     (folder / "password").write_text("new\n")
     wait_until(lambda: gateway.metric("shards") == 1, "the map", 20)
+
+
+@pytest.mark.parametrize("in_transaction", [False, True])
+def test_writes_that_are_too_large_for_the_node_all_get_its_error(make_cluster, in_transaction):
+    gateway = make_cluster(1, 0, max_request_size="64kb").add_gateway(doubt_time=60)
+    commands = [[("SET", key, "x" * 200_000)] for key in "abc"]
+    with gateway.connect(20) as client:
+        assert client.call("INCR", "n") == 1
+        replies = client.pipeline(
+            word
+            for write in commands
+            for word in ([("MULTI",), *write, ("EXEC",)] if in_transaction else write)
+        )
+        assert [reply.code for reply in replies if not reply] == [
+            "EXECABORT" if in_transaction else "ERR"
+        ] * 3
+        assert client.call("DBSIZE") == 1

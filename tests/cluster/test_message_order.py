@@ -3,6 +3,7 @@
 import contextlib
 import re
 import subprocess
+import time
 
 import pytest
 from harness import key_slot, wait_until
@@ -125,6 +126,31 @@ def test_a_subscriber_is_closed_although_its_gateways_next_dials_fail(network, m
             return max(map(int, re.findall(r"packets (\d+)", rules)))
 
         wait_until(lambda: failed_dials() > 3, "dials to fail")
+        heal()
+        with pytest.raises(ConnectionError):
+            subscriber.read()
+
+
+def test_a_link_that_joined_after_a_gap_does_not_cover_it(network, make_cluster):
+    cluster = make_cluster(shards=1, replicas=1, spares=1)
+    gateway, (primary, replica) = cluster.add_gateway(), cluster.copies()
+
+    def feeds(node):
+        return re.findall(r" addr=\S+:(\d+)", node.call("CLIENT", "LIST", "TYPE", "pubsub"))
+
+    with gateway.connect() as subscriber:
+        assert subscriber.call("SUBSCRIBE", "a")
+        (lagging,) = wait_until(lambda: feeds(replica), "the second link")
+        time.sleep(1.2)  # From then on it may lead.
+        assert primary.call("PUBLISH", "a", 0) == 1 and texts(subscriber, 1) == ["0"]
+        drop_packets(f"tcp sport {replica.port} tcp dport {lagging}")
+        gateway.pause()
+        assert primary.call("CLIENT", "KILL", "TYPE", "pubsub") == 1 and primary.call("PUBLISH", "a", 1) == 0
+        gateway.resume()
+        wait_until(lambda: feeds(primary) or not feeds(replica), "a new link")
+        primary.call("PUBLISH", "a", 2)
+        with contextlib.suppress(ConnectionError):  # At once, if the second link had only just begun.
+            assert texts(subscriber, 1) == ["2"]
         heal()
         with pytest.raises(ConnectionError):
             subscriber.read()

@@ -30,7 +30,10 @@ void Subscriber::take_message(Entry& entry, Feed& feed, std::string_view channel
   elements.remove_suffix(kEncodedId);
   const Instant lead = held_bytes_ > kMaxHeldBytes ? kNever : entry.lead(dialler_.host.now());
   release_held(entry, lead);
-  if (placement.leads_at <= lead) return deliver(entry, message, elements);
+  if (placement.leads_at <= lead) {
+    let_lead(entry, placement.leads_at);
+    return deliver(entry, message, elements);
+  }
   const auto latest = entry.heard.find({message.id.origin, message.lane});
   if (latest != entry.heard.end() && message.id.number <= latest->second) return;
   entry.held.emplace(placement.leads_at, std::pair(message, std::string(elements)));
@@ -38,8 +41,17 @@ void Subscriber::take_message(Entry& entry, Feed& feed, std::string_view channel
   due_ = std::min(due_, placement.leads_at);
 }
 
+// If the older feeds have not caught up with its start, what they still bring will be dropped as late.
+void Subscriber::let_lead(Entry& entry, Instant leads_at) {
+  for (auto& [feed, placement] : entry.feeds) {
+    if (placement.leads_at == leads_at && !std::exchange(placement.whole, true))
+      suspect_older_feeds(entry, leads_at);
+  }
+}
+
 void Subscriber::release_held(Entry& entry, Instant lead) {
   while (!entry.held.empty() && entry.held.begin()->first <= lead) {
+    let_lead(entry, entry.held.begin()->first);
     const auto [message, elements] = std::move(entry.held.extract(entry.held.begin()).mapped());
     held_bytes_ -= elements.size() + kOverhead;
     deliver(entry, message, elements);

@@ -35,7 +35,7 @@ class Subscriber::Feed final : public Link {
     Key key;
     bool subscribes;
     bool logs_in = false;
-    bool for_run = false;
+    Instant for_run_at = kNever;
   };
 
   Feed(Subscriber& subscriber, const Address& node)
@@ -51,12 +51,14 @@ class Subscriber::Feed final : public Link {
   }
 
   void ask_for_run() {
+    if (!ready() || std::exchange(questioned, true)) return;
     send({"GATEWAY", "RUN"});
-    asked.push_back({.for_run = true});
+    asked.push_back({.for_run_at = subscriber_.dialler_.host.now()});
   }
 
   std::deque<Asked> asked;
   std::int64_t run = 0;  // Its node's.
+  bool questioned = false;
   bool wanted = true;
 
  private:
@@ -81,6 +83,13 @@ bool Subscriber::OldestFirst::operator()(const Feed* left, const Feed* right) co
 void Subscriber::Entry::drop(Feed& feed) {
   const auto gone = feeds.extract(&feed);
   if (gone && gone.mapped().needed) placed = false;
+  make_oldest_whole();
+}
+
+void Subscriber::Entry::make_oldest_whole() {
+  const auto oldest =
+      std::ranges::min_element(feeds, {}, [](const auto& each) { return each.second.leads_at; });
+  if (oldest != feeds.end() && oldest->second.confirmed()) oldest->second.whole = true;
 }
 
 Subscriber::Subscriber(Dialler& dialler, const ShardMap& map, Directory& directory,
@@ -195,8 +204,9 @@ void Subscriber::place(const Key& key, Entry& entry, Instant now) {
     if (!feed->ready()) due_ = std::min(due_, now + kLongestPause);
     if (kept.contains(feed.get())) continue;
     const auto old = entry.feeds.extract(feed.get());
-    if (kept.try_emplace(feed.get(), Placement{needed, old ? old.mapped().leads_at : kNever}).second && !old)
-      feed->ask(key, true);
+    Placement& placement = kept[feed.get()] = old ? old.mapped() : Placement();
+    placement.needed = needed;
+    if (!old) feed->ask(key, true);
   }
   // Its old feeds stay until the new one leads, but not at a node that has failed: that would bring its last
   // messages late if it woke.
@@ -213,9 +223,11 @@ void Subscriber::place(const Key& key, Entry& entry, Instant now) {
       due_ = std::min(due_, now + kLongestPause);
     }
   }
-  if (is_everywhere(key)) note_silent_ends(entry, kept);
+  if (is_everywhere(key) && std::ranges::none_of(kept, [](const auto& each) { return each.second.whole; }))
+    suspect_older_feeds(entry, kNever);
   withdraw(key, entry);
   entry.feeds = std::move(kept);
+  entry.make_oldest_whole();
   entry.placed = complete && !entry.feeds.empty();
   if (!entry.placed) retry_soon();
 }
@@ -224,34 +236,34 @@ void Subscriber::withdraw(const Key& key, Entry& entry) {
   for (const auto& [feed, placement] : std::exchange(entry.feeds, {})) feed->ask(key, false);
 }
 
-// What its node sends from now on is lost, unless an older feed brings that too.
+// What its node sends from now on is lost, unless another feed brings that too.
 void Subscriber::note_break(Feed& feed) {
-  const Instant now = dialler_.host.now();
   for (const auto& [key, entry] : entries_) {
     const auto placement = entry.feeds.find(&feed);
     if (placement == entry.feeds.end() || !placement->second.confirmed()) continue;
-    const auto covers = [&](const auto& other) {
-      return other.first != &feed && other.second.confirmed() &&
-             (other.second.needed || other.second.leads_at <= std::max(now, placement->second.leads_at));
-    };
+    const auto covers = [&](const auto& other) { return other.first != &feed && other.second.whole; };
     if (is_everywhere(key) ? std::ranges::none_of(entry.feeds, covers) : placement->second.needed)
       suspects_.emplace(feed.node(), feed.run);
   }
 }
 
-// The entry's feeds are about to end. Each was asked a question when a kept one began. If none has answered,
-// the messages from before that may be stuck on them.
-void Subscriber::note_silent_ends(const Entry& entry, const Placements& kept) {
-  Instant kept_from = kNever;
-  for (const auto& [feed, placement] : kept) kept_from = std::min(kept_from, placement.leads_at);
-  if (kept_from == kNever) return;
-  std::vector<const Feed*> silent;
+void Subscriber::suspect_older_feeds(const Entry& entry, Instant than) {
   for (const auto& [feed, placement] : entry.feeds) {
-    if (placement.leads_at >= kept_from) continue;
-    if (feed->heard_at() > kept_from - kOverlap) return;
-    silent.push_back(feed);
+    if (placement.leads_at < than) suspects_.emplace(feed->node(), feed->run);
   }
-  for (const Feed* const feed : silent) suspects_.emplace(feed->node(), feed->run);
+  if (!suspects_.empty()) due_ = std::min(due_, dialler_.host.now() + kLongestPause);
+}
+
+// The answer came behind all that its node had for this feed when it was asked.
+void Subscriber::note_answer(Feed& feed, Instant asked_at) {
+  for (auto& [key, entry] : entries_) {
+    const auto own = entry.feeds.find(&feed);
+    if (!is_everywhere(key) || own == entry.feeds.end() || !own->second.whole) continue;
+    for (auto& [other, placement] : entry.feeds) {
+      placement.whole |= placement.leads_at <= asked_at + kOverlap;
+      if (placement.confirmed() && !placement.whole) feed.ask_for_run();
+    }
+  }
 }
 
 // It dials each until that answers, or has failed.
@@ -266,7 +278,7 @@ void Subscriber::question_suspects(Instant now) {
     std::unique_ptr<Feed>& feed = feeds_[node];
     if (!feed) feed = std::make_unique<Feed>(*this, node);
     feed->wanted = true;
-    if (feed->ready() && feed->asked.empty()) feed->ask_for_run();
+    feed->ask_for_run();
   }
 }
 
@@ -343,7 +355,9 @@ void Subscriber::take(Feed& feed, std::string_view reply) {
                                     : std::move(feed.asked.front());
   if (!unasked) feed.asked.pop_front();
   if (asked.logs_in && error) return lose(feed);
-  if (asked.for_run) {
+  if (asked.for_run_at != kNever) {
+    feed.questioned = false;
+    note_answer(feed, asked.for_run_at);
     feed.run = tokens[0].integer;
     const auto suspect = suspects_.extract(feed.node());
     if (suspect && suspect.mapped() == feed.run) user_.on_subscription_broken();
@@ -360,10 +374,12 @@ void Subscriber::take(Feed& feed, std::string_view reply) {
     return retry_soon();
   }
   pause_ = {};
-  entry->second.feeds[&feed].leads_at = feed.heard_at() + kOverlap;
-  for (const auto& [other, placement] : entry->second.feeds) {
-    if (other != &feed && is_everywhere(asked.key) && placement.confirmed() && other->asked.empty())
-      other->ask_for_run();
+  Placement& placement = entry->second.feeds[&feed];
+  placement.leads_at = feed.heard_at() + kOverlap;
+  placement.whole = entry->second.awaited || !is_everywhere(asked.key);
+  entry->second.make_oldest_whole();
+  for (const auto& [other, older] : entry->second.feeds) {
+    if (older.whole && !placement.whole) other->ask_for_run();
   }
   if (settle(entry->second)) user_.on_subscribed("");
 }

@@ -76,6 +76,9 @@ class Subscriber {
     // A feed joins a stream of messages midway. If it got ahead of an older feed at once, what only that one
     // has would be dropped as late. So its messages are held until this time, or until it is the oldest.
     Instant leads_at = kNever;
+    // The client has all that came before its start: it is the oldest, or a whole one has answered a question
+    // since.
+    bool whole = false;
 
     bool confirmed() const { return leads_at != kNever; }
   };
@@ -92,6 +95,7 @@ class Subscriber {
   using Heard = std::map<std::uint64_t, std::uint64_t>;  // The highest number of a message, by its origin.
   struct Entry {
     void drop(Feed& feed);
+    void make_oldest_whole();
     // Feeds whose `leads_at` is no later than this may deliver.
     Instant lead(Instant now) const;
 
@@ -111,7 +115,8 @@ class Subscriber {
   void place(const Key& key, Entry& entry, Instant now);
   void withdraw(const Key& key, Entry& entry);
   void note_break(Feed& feed);
-  void note_silent_ends(const Entry& entry, const Placements& kept);
+  void note_answer(Feed& feed, Instant asked_at);
+  void suspect_older_feeds(const Entry& entry, Instant than);
   void question_suspects(Instant now);
   void take_up(Feed& feed);
   // Returns whether the client's wait has just ended.
@@ -123,6 +128,7 @@ class Subscriber {
   // In messages.cpp.
   void take_message(Entry& entry, Feed& feed, std::string_view channel, std::int64_t count,
                     std::string_view elements);
+  void let_lead(Entry& entry, Instant leads_at);
   void release_held(Entry& entry, Instant lead);
   void deliver(Entry& entry, const Message& message, std::string_view elements);
 

@@ -49,9 +49,7 @@ bool Dialler::is_crowded(const Address& node) const {
 
 void Dialler::feel_links_to(const Address& node) {
   for (const auto& [number, link] : open_links) {
-    if (!link->ready() || link->node() != node) continue;
-    link->output().append("\r\n");
-    link->flush();
+    if (link->ready() && link->node() == node) link->feel();
   }
 }
 
@@ -98,6 +96,11 @@ bool Link::slow_to_greet(Instant now) const {
 
 void Link::send(std::initializer_list<std::string_view> command) {
   resp::Writer(output()).bulks(command);
+  flush();
+}
+
+void Link::feel() {
+  output().append("\r\n");
   flush();
 }
 

@@ -55,8 +55,7 @@ struct Dialler {
   // So many links are being opened to the node that a further private one must wait. Handshakes cost both
   // sides.
   bool is_crowded(const Address& node) const;
-  // Sends a blank line, which a node ignores. A link to a run that ended with its machine's power is thereby
-  // reset.
+  // A link to a run that ended with its machine's power is thereby reset.
   void feel_links_to(const Address& node);
   // Each logs a line, but only so often.
   void warn_seldom(std::string_view line);
@@ -103,6 +102,9 @@ class Link : SocketUser {
   resp::Buffer& output() { return socket_->output(); }
   std::size_t unsent_bytes() const { return socket_->unsent_bytes(); }
   void flush() { socket_->flush(); }
+  bool is_unacknowledged() const { return socket_->is_unacknowledged(); }
+  // Sends a blank line, which a node ignores.
+  void feel();
   void send(std::initializer_list<std::string_view> command);
   // No callback follows.
   void close();

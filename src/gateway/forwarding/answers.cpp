@@ -152,6 +152,7 @@ void Forwarder::take_refusal(Request& request, const DataLink& link, std::string
   progress.failures += progress.failures < UINT8_MAX ? 1 : 0;
 
   bool hopeless = !passing && !progress.in_doubt;
+  if (!passing && progress.in_doubt && !progress.cancelling) progress.last_word = error;
   if (code == "FORGOTTEN") {
     QUORATE_PROBE("a gateway's stamp is behind a shard's horizon");
     const auto horizon = parse_decimal<sessions::Stamp>(error.substr(error.rfind(' ') + 1)).value_or(0);
@@ -222,8 +223,7 @@ void Forwarder::on_link_lost(DataLink& link, std::string_view why) {
 void Forwarder::blame_first(DataLink& link) {
   Request& request = *link.in_flight.front();
   if (!link.queue_error.empty()) {
-    request.progress.hopeless = true;
-    request.trouble = "EXECABORT Transaction discarded because of: " + link.queue_error;
+    request.progress.last_word = "EXECABORT Transaction discarded because of: " + link.queue_error;
   } else if (link.garbled() && ++request.progress.garbled > 1) {
     request.progress.hopeless = true;
     request.trouble = "ERR The node's reply is malformed";
@@ -247,6 +247,11 @@ bool Forwarder::ends_nodes(const Request& request) {
 }
 
 void Forwarder::settle_as_not_run(Request& request) {
+  if (!request.progress.last_word.empty()) {
+    request.trouble = request.progress.last_word;
+    request.progress.in_doubt = false;
+    return give_up(request);
+  }
   if (ends_nodes(request)) {
     ++dialler_.stats.refused;
     return settle(request, fmt::format("-ERR The command did not run. It is not sent again, since {} "

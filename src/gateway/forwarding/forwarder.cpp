@@ -123,7 +123,7 @@ bool Forwarder::try_send(Request& request) {
   if ((watch_lost && !QUORATE_BROKEN("N7_watch")) ||
       (request.carrier == Carrier::kBlocking && origin.unblocked_ &&
        (origin.wait_ended_ || progress.ever_sent)) ||
-      lost_its_slots(request) || ends_nodes(request)) {
+      lost_its_slots(request) || ends_nodes(request) || !progress.last_word.empty()) {
     if (!progress.in_doubt || QUORATE_BROKEN("N8_cancel")) return settle_as_not_run(request), true;
     QUORATE_PROBE("a gateway cancels a request that may have run");
     progress.cancelling = true;
@@ -169,7 +169,8 @@ bool Forwarder::try_to_follow(Request& request, ShardIndex shard) {
   const Request::Progress& ahead = earlier.progress;
   if (ahead.state != State::kSent || ahead.overtaken || !ahead.link->shared || ahead.shard != shard ||
       request.carrier != Carrier::kShared || request.origin->gone_ || request.progress.hopeless ||
-      request.progress.large_reply > 0 || ends_nodes(request) || must_queue(request, *ahead.link)) {
+      !request.progress.last_word.empty() || request.progress.large_reply > 0 || ends_nodes(request) ||
+      must_queue(request, *ahead.link)) {
     return false;
   }
   if (request.publishes && now_ < publish_from(shard)) return false;
@@ -263,7 +264,10 @@ void Forwarder::send(Request& request, ShardIndex shard, DataLink& link) {
   progress.shard = link.shard = shard;
   progress.link = &link;
   progress.era = map_.era();
-  progress.epoch = map_[shard].epoch;
+  // A blocked client that follows its slot from one owner to the next is in no trouble.
+  if (std::exchange(progress.epoch, map_[shard].epoch) != map_[shard].epoch && request.keeps_place() &&
+      map_[shard].state == Shard::State::kServing)
+    progress.troubled_since = kNever;
   progress.broken_by.reset();
   progress.floor = request.session ? request.session->floor() : 0;
   progress.fences = request.session && !QUORATE_BROKEN("N7_fence") ? fences_for(request).size() : 0;

@@ -10,7 +10,7 @@
 #include <array>
 
 #include "gateway/core/directory.h"
-#include "gateway/forwarding/link_pool.h"
+#include "gateway/forwarding/paths.h"
 
 namespace quorate::gateway {
 
@@ -133,6 +133,7 @@ class Forwarder final : LinkPool::User {
   const ShardMap& map_;
   Directory& directory_;
   LinkPool pool_;
+  Paths paths_{dialler_, map_, pool_};
   Instant now_;
   sessions::Stamp stamp_offset_;
 

@@ -22,6 +22,7 @@ DataLink::DataLink(LinkPool& pool, Profile& profile, NodeLinks& links, const Add
 
 void DataLink::on_ready() {
   greeted = true;
+  looks_unacknowledged = 0;
   links.backoff = {};
   links.denied = false;
   links.greeted_at = heard_at();
@@ -36,6 +37,7 @@ void DataLink::on_ready() {
 }
 
 void DataLink::on_reply(std::string_view reply) {
+  looks_unacknowledged = 0;
   if (std::exchange(limiting_, false)) return;
   if (!in_flight.empty()) return pool_.user_.on_reply(*this, reply);
   if (!std::exchange(cleaning, false) || reply.starts_with('-'))

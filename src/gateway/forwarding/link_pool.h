@@ -34,6 +34,7 @@ class DataLink final : public Link {
   std::size_t unsent_seen = 0;          // At the last tending.
   Origin* borrower = nullptr;           // Who keeps it, for a watch or a blocking command.
   std::size_t large_bytes = 0;          // Of the large replies that it owes.
+  unsigned looks_unacknowledged = 0;    // In a row, by Paths.
   bool greeted = false;
   std::list<std::unique_ptr<DataLink>>::iterator place;
 
@@ -113,6 +114,7 @@ class LinkPool {
   // The user hears of it as of any other loss.
   void drop(DataLink& link, std::string_view why);
 
+  const std::list<std::unique_ptr<DataLink>>& links() const { return links_; }
   std::vector<DataLink*> busy_links() const;
   // Keeps links to the primary and the candidates of each shard in use, and closes those that are not needed.
   void tend(Instant now);

@@ -44,7 +44,9 @@ Instant Forwarder::turn(Instant now) {
     find_silent_links();
     send_receipts();
     pool_.tend(now);
+    paths_.tend(now);
   }
+  paths_.replace_stalled_links();
   if (now >= next_retry_) retry_waiting();
   return std::min(next_retry_, next_tending_);
 }

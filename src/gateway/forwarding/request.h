@@ -199,6 +199,8 @@ struct Request {
     std::uint64_t era = 0;               // Of the map at the last send,
     std::int64_t epoch = 0;              // and of its shard.
     std::unique_ptr<Address> broken_by;  // The node that closed the link of the last send.
+    std::string
+        last_word;  // An error that every new send would get. It is given once no earlier one can run.
     Instant sent_at;
     Instant retry_at = Instant::min();
     Instant troubled_since = kNever;

@@ -15,6 +15,7 @@ namespace {
 // So that a link to a machine that has vanished does not pass for a quiet one.
 constexpr auto kLinkKeepAlive = 6s;
 // Closing on unread input would reset the connection and lose replies, so it is read for this long first.
+constexpr auto kLongSilence = 200ms;
 constexpr Duration kLongestTrial = 1s;
 constexpr std::size_t kMaxOnTrial = 32;
 
@@ -28,6 +29,7 @@ class Sockets::Connection final : public net::Stream, public Socket {
   resp::Buffer& output() override { return out(); }
   void flush() override { release(unreleased()); }
   std::size_t unsent_bytes() const override { return unsent(); }
+  bool is_unacknowledged() const override { return os::is_unacknowledged(fd(), kLongSilence); }
   void turn_when_written() override { turn_after_writes(); }
   std::size_t backlog_bytes() const override { return backlog(); }
   std::uint64_t position_after(std::size_t consumed) override { return Stream::position_after(consumed); }

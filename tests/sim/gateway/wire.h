@@ -27,6 +27,9 @@ class Wire final : public gateway::Socket {
   resp::Buffer& output() override { return output_; }
   void flush() override;
   std::size_t unsent_bytes() const override { return output_.size(); }
+  bool is_unacknowledged() const override {
+    return stage_.now() < peer_->stalled_until_ && !peer_->arrivals_.empty();
+  }
   void turn_when_written() override {}
   std::size_t backlog_bytes() const override { return input_.size(); }
   std::uint64_t position_after(std::size_t consumed) override { return arrived_ - input_.size() + consumed; }

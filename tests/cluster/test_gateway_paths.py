@@ -1,0 +1,62 @@
+"""A gateway's clients go on as soon as there is a path to their primary, wherever that is."""
+
+import re
+import subprocess
+import time
+
+import pytest
+from harness import wait_until
+from harness.network import drop_packets, private_network
+
+
+@pytest.fixture(autouse=True)
+def network():
+    with private_network():
+        yield
+
+
+@pytest.mark.parametrize("blocked", [False, True])
+def test_links_that_a_firewall_has_forgotten_are_replaced(make_cluster, blocked):
+    cluster = make_cluster(shards=1, replicas=0)
+    gateway, node = cluster.add_gateway(hold_time=60, doubt_time=60), cluster.primary()
+    with gateway.connect(9) as client:
+        assert client.call("INCR", "n") == 1
+        if blocked:
+            client.send(("BLPOP", "jobs", 0))
+            wait_until(lambda: node.info()["blocked_clients"] == "1", "the wait")
+        sockets = subprocess.run(
+            ["ss", "-Htnp", "dport", f"= :{node.port}"], capture_output=True, text=True
+        ).stdout
+        ports = re.findall(rf":(\d+) +\S+ +users:.*pid={gateway.pid},", sockets)
+        drop_packets(*(f"tcp sport {node.port} tcp dport {port}" for port in ports))
+        if blocked:
+            assert node.call("RPUSH", "jobs", "a", "b") == 2
+            assert client.read() == ["jobs", "a"] and node.call("LRANGE", "jobs", 0, -1) == ["b"]
+        else:
+            assert client.call("INCR", "n") == 2
+
+
+def test_a_node_that_is_only_paused_keeps_its_links(make_cluster):
+    cluster = make_cluster(shards=1, replicas=0)
+    gateway, node = cluster.add_gateway(hold_time=60), cluster.primary()
+    with gateway.connect() as client:
+        assert client.call("INCR", "n") == 1
+        node.pause()
+        client.send(("INCR", "n"))
+        time.sleep(1)
+        node.resume()
+        assert client.read() == 2 and gateway.metric("links_lost_total") == 0
+
+
+@pytest.mark.slow
+def test_a_blocked_client_follows_its_slot_for_longer_than_the_hold_time(make_cluster):
+    cluster = make_cluster(shards=2, replicas=0)
+    gateway, key = cluster.add_gateway(hold_time=3), cluster.key(1)
+    with gateway.connect() as client:
+        client.send(("BLPOP", key, 0))
+        wait_until(lambda: cluster.primary(1).info()["blocked_clients"] == "1", "the wait")
+        end = time.monotonic() + 5
+        while time.monotonic() < end:
+            for shards in 1, 2:
+                cluster.run("reshard", cluster.address, "--shards", shards, "--yes")
+        assert gateway.call("RPUSH", key, "job") == 1 and client.read() == [key, "job"]
