@@ -24,3 +24,6 @@ The draft had allowed twice the answer time at which the nodes' bar reaches an a
 
 **The checker gave up.** At the higher load, two drills through a gateway failed in one run of four with "the search gave up". Dozens of reads of one key overlapped, and the search tried every subset of them.
 It now places at once a read that fits and changes nothing. `Linearizability.ManyReadsAtOnceDoNotExhaustTheSearch` failed without that, and the verdicts still match the exhaustive search.
+
+**A killed drill could hang for good.** Once, a drive's process was the last to leave the drill's mount namespace, and so unmounted a disk that only it could serve. It could not be killed.
+Drives now leave that namespace as they start. Sixty drills that were killed at random moments left no process. That is only a script's check, and the old code was not run through it.

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <linux/fuse.h>
+#include <sched.h>
 #include <sys/mman.h>
 #include <sys/mount.h>
 #include <sys/prctl.h>
@@ -176,7 +177,7 @@ class Drive::Server {
 };
 
 // With a thread for a server, a killed drill whose other threads wait for the drive could never end.
-Drive::Drive(const os::Fd& medium, std::filesystem::path path)
+Drive::Drive(const os::Fd& medium, std::filesystem::path path, const os::Fd& outside)
     : path_(std::move(path)), switches_(shared_with_children<Switches>()) {
   const os::Fd channel(os::checked(::open("/dev/fuse", O_RDWR | O_CLOEXEC), "opening /dev/fuse"));
   const os::Fd made(
@@ -186,6 +187,8 @@ Drive::Drive(const os::Fd& medium, std::filesystem::path path)
               "mounting " + path_.string());
   server_ = static_cast<pid_t>(os::checked(::fork(), "starting a drive"));
   if (server_ != 0) return;
+  // The last process to leave a namespace unmounts its disks, and this one would then wait for itself.
+  if (::setns(outside.get(), CLONE_NEWNS) != 0) std::_Exit(1);
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
   ::prctl(PR_SET_NAME, "drive");
   ::setsid();  // Ctrl-C is for the drill, which needs its drives to the end.

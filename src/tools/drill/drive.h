@@ -21,8 +21,9 @@ class Drive {
     kOff,     // Flushes succeed and save nothing, so that whoever waits for one can end.
   };
 
-  // `medium` holds its contents. It appears at `path`, which is made.
-  Drive(const os::Fd& medium, std::filesystem::path path);
+  // `medium` holds its contents. It appears at `path`, which is made. `outside` is a mount namespace that has
+  // no drive.
+  Drive(const os::Fd& medium, std::filesystem::path path, const os::Fd& outside);
   ~Drive();
 
   const std::filesystem::path& path() const { return path_; }

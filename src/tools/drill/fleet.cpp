@@ -65,9 +65,9 @@ Fleet::Fleet(FleetOptions options, std::uint64_t seed, Timeline& timeline)
     plan.port = ports_.emplace(plan.nodes() + 1).first();
   }
   cluster_ = std::make_unique<tools::LocalCluster>(plan);
-  if (options.disks) keep_mounts_private();
+  const os::Fd outside = options.disks ? keep_mounts_private() : os::Fd();
   for (const std::size_t index : all()) {
-    if (options.disks) disks_.push_back(std::make_unique<TestDisk>(node(index).dir));
+    if (options.disks) disks_.push_back(std::make_unique<TestDisk>(node(index).dir, outside));
     if (options.clocks) machines_.push_back(rig_machine(node(index)));
     if (!network_) continue;
     node(index).address.host = Network::address(index);

@@ -52,15 +52,17 @@ std::pair<os::Fd, std::string> attach_loop_device(const fs::path& file) {
 
 }  // namespace
 
-void keep_mounts_private() {
+os::Fd keep_mounts_private() {
+  os::Fd outside = storage::open_file("/proc/thread-self/ns/mnt", O_RDONLY);
   os::checked(::unshare(CLONE_NEWNS), "making a mount namespace (disk faults need root)");
   os::checked(::mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr), "making mounts private");
+  return outside;
 }
 
-TestDisk::TestDisk(const fs::path& folder)
+TestDisk::TestDisk(const fs::path& folder, const os::Fd& outside)
     : folder_(folder),
       root_(folder.string() + ".disk"),
-      drive_(formatted_medium(folder.string() + ".mkfs"), folder.string() + ".drive") {
+      drive_(formatted_medium(folder.string() + ".mkfs"), folder.string() + ".drive", outside) {
   fs::create_directories(folder_);
   fs::create_directories(root_);
   mount();

@@ -7,12 +7,12 @@
 namespace quorate::drill {
 
 // From now on, only this thread and the processes that it starts see what it mounts. So nothing outlives
-// them.
-void keep_mounts_private();
+// them. Returns the namespace that it has left.
+os::Fd keep_mounts_private();
 
 class TestDisk {
  public:
-  explicit TestDisk(const std::filesystem::path& folder);
+  TestDisk(const std::filesystem::path& folder, const os::Fd& outside);
   // Leaves an ordinary folder with the same files. The node must have ended.
   ~TestDisk();
 
