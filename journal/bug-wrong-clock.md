@@ -43,9 +43,12 @@ A second model tester started a node with a wrong clock 14 s before its network.
 Two holes were left. Nothing waited for the first answer, so a ballot could outrun it. And two hosts that restarted together took the earlier clock, even if that was the wrong one and only
 behind by less than the outage. Every deadline that was set meanwhile passed as soon as the clock was set right.
 
-A node now stands only when one wrong clock cannot have misled it: a peer has the cluster's time, three hosts have answered, two are within a second, or one of two is before a time that the cluster
-had passed. It does not wait if no other host is alive, or if its cluster has two hosts that have never agreed. `quorate recover` can still revive a shard.
+A node now stands only when one wrong clock cannot have misled it: a peer has the cluster's time, or most hosts agree. Failing that, every live host must have answered: three or more, two that are within a second,
+or two of which one is before a time that the cluster had passed. It does not wait if no other host is alive, or if its cluster has two hosts that have never agreed. `quorate recover` can still revive a shard.
 
 **Cost.** If a cluster of two hosts restarts with its clocks over a second apart, its shards stay down until the wrong one is set right. One clock that is ahead looks the same as the other being behind.
 
 **Test.** `test_two_hosts_restart_and_one_is_behind_by_less_than_the_outage` loses its key without the fix. Its first form had three hosts, and never showed the bug: the voters need the third host for a cold start anyway.
+
+A model tester then restarted a rack with a wrong time server before the others. Three hosts that agreed had been enough to confirm a time, however many there were, and that rack's primaries deleted
+a third of all holds. Only a majority confirms one now, so after a restart of all nodes each asks every host. `test_three_hosts_with_one_wrong_time_restart_before_the_rest` shows it.

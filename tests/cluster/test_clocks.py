@@ -190,6 +190,21 @@ def test_two_hosts_restart_and_one_is_behind_by_less_than_the_outage(with_clocks
     assert odd.call("GET", key) == "1"
 
 
+def test_three_hosts_with_one_wrong_time_restart_before_the_rest(with_clocks):
+    cluster, clocks = with_clocks(shards=7, replicas=0, racks="abcdefg")
+    check = hold(cluster, "a")
+    odd = cluster.primary(cluster.shard_of("{a}"))
+    first, rest = [odd], [node for node in cluster.nodes if node is not odd]
+    first += [rest.pop(), rest.pop()]
+    cluster.kill()
+    for node in first:
+        clocks.set(node.rack, HOUR)
+    cluster.start(first)
+    time.sleep(2)  # They ask each other for the time.
+    cluster.start(rest)
+    check()
+
+
 def test_a_node_that_is_cut_off_keeps_the_time(with_clocks):
     cluster, clocks = with_clocks(shards=3, replicas=0)
     hold(cluster, "a")

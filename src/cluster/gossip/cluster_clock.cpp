@@ -26,6 +26,10 @@ void ClusterClock::set_wall(Duration wall) {
   if (!clocks_agree(wall, polled_wall_)) poll_soon();
 }
 
+std::size_t ClusterClock::count_live_nodes() const {
+  return std::ranges::count_if(map_.nodes(), &NodeEntry::alive);
+}
+
 void ClusterClock::poll_soon() {
   next_poll_ = {};
   wait_ = kShortestWait;
@@ -67,15 +71,17 @@ void ClusterClock::weigh() {
   const std::size_t agreeing =
       std::ranges::count_if(readings, [&](Duration reading) { return clocks_agree(reading, *estimate_); });
   const bool unanimous = agreeing == readings.size();
-  if (!unanimous) ask(unasked_.size());
-  if (!confirmed_ && agreeing > 1 && (agreeing > hosts / 2 || (unanimous && agreeing >= kAskedFirst))) {
+  // The hosts that start first may be one rack, with one bad time server.
+  if (!confirmed_ && agreeing > 1 && agreeing > hosts / 2) {
     known_ = *estimate_;
     confirmed_ = true;
   }
+  if (!unanimous || !confirmed_) ask(unasked_.size());
   if (confirmed_ && unanimous && agreeing > 1) next_poll_ = timers_.now() + jittered(random_, kLongestWait);
 
-  checked_ |= confirmed_ || can_tell_time(readings, hosts, passed_);
-  if (!trusted() && !std::exchange(noted_dispute_, true)) {
+  const bool all_answered = readings.size() >= live_hosts_;
+  checked_ |= confirmed_ || (all_answered && can_tell_time(readings, hosts, passed_));
+  if (!trusted() && all_answered && !std::exchange(noted_dispute_, true)) {
     log_.add({.kind = EventKind::kNote,
               .text = "the clocks of the hosts that have answered disagree: this node will not lead until "
                       "another host starts, or the wrong clock is set right",
@@ -110,6 +116,8 @@ void ClusterClock::begin_poll() {
     std::swap(unasked_.back(), unasked_[random_.below(unasked_.size())]);
   }
   unasked_.resize(std::min(unasked_.size(), kMostHosts - 1));
+  live_hosts_ = unasked_.size() + 1;
+  live_nodes_ = count_live_nodes();
   hosts_ = std::min(others.size() + 1, kMostHosts);
   no_one_to_ask_ = one_host_ || (unasked_.empty() && !noted_dispute_) || hosts_ == 1;
   readings_.clear();
@@ -123,8 +131,12 @@ void ClusterClock::begin_poll() {
 
 void ClusterClock::turn() {
   if (!wall_) return;
-  // A node whose network has just come up waits for an answer, so the first news starts a poll.
-  if (revision_.advance(map_) && !confirmed_ && hosts_ > 1 && readings_.empty()) poll_soon();
+  if (revision_.advance(map_) && !confirmed_) {
+    const bool more_can_answer = count_live_nodes() > live_nodes_;
+    checked_ &= !more_can_answer;
+    // A node whose network has just come up waits for an answer, so the first news starts a poll too.
+    if (more_can_answer || (hosts_ > 1 && readings_.empty())) poll_soon();
+  }
   if (timers_.reached(next_poll_)) begin_poll();
   timers_.wake_by(next_poll_);
   const Instant now = timers_.now();

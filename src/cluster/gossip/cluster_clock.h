@@ -28,7 +28,7 @@ class ClusterClock {
   void turn();
 
   std::optional<Duration> estimate() const { return estimate_; }
-  bool confirmed() const { return confirmed_; }  // Other hosts have vouched for it, in this run.
+  bool confirmed() const { return confirmed_; }  // Most hosts, or a peer, have vouched for it, in this run.
   // One wrong clock cannot have misled it, or no other is left to ask. Until then the node must not lead.
   bool trusted() const { return !wall_ || checked_ || no_one_to_ask_; }
 
@@ -41,6 +41,7 @@ class ClusterClock {
   static constexpr std::size_t kMostHosts = 65;  // Beyond that, a random sample stands for all.
 
   std::string clock_of(const NodeEntry& node) const;
+  std::size_t count_live_nodes() const;
   void poll_soon();
   void begin_poll();
   void ask(std::size_t count);
@@ -65,6 +66,8 @@ class ClusterClock {
   bool one_host_ = false;
   bool no_one_to_ask_ = false;
   std::size_t hosts_ = 1;
+  std::size_t live_hosts_ = 1;
+  std::size_t live_nodes_ = 0;
   std::vector<NodeId> unasked_;
   std::map<std::string, Duration> readings_;  // Of the other hosts.
   Revision revision_;
