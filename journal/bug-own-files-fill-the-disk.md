@@ -22,5 +22,8 @@ The bound of 3.5 times the data was also false for a large shard, whose log coul
 **What that missed.** If another program filled every disk with a write under way, the shard still served nothing. The primary took the followers that owed it a sync for out of reach, and sent clients to one, which sent them back.
 It then tried to go on alone, which waits for a sync of its own log. Now it does neither while its own log fails and every follower confirms its rounds (`FullDisks.AShardServesReadsThoughAWriteIsStuckOnEveryCopy`).
 
+Fifty clients that wrote 1 MB each also got `OOM` on the advised disk, since one turn could add twice its margin. A primary now keeps at most half of that margin unconfirmed, and holds writes for a second at a time while a copy waits for room
+(`HeavyWrites.ACrowdDoesNotFillSmallDisks`). Five such loads then ran for 12 s each with no error, and the slowest write took 1.5 s.
+
 **Still open.** If another program takes the last byte of every disk, the shard serves reads of the keys that have no write in doubt, but no deletions until that program's files go. A copy whose own files fill a smaller disk than its peers' stays out until it has room or is emptied.
 The reserve does not help if the log's last write was larger than it is.

@@ -25,8 +25,8 @@ Instant Brake::holds_until(Offset end, Instant now) {
   return debt_ > allowance_ ? earned_until_ : Instant();
 }
 
-Instant WriteHold::turn(Instant wanted_until, Instant now) {
-  if (holding()) wanted_until = std::min(wanted_until, since_ + Brake::kLongestHold);
+Instant WriteHold::turn(Instant wanted_until, Instant now, Duration longest) {
+  if (holding()) wanted_until = std::min(wanted_until, since_ + longest);
   if (now >= wanted_until) {
     if (std::exchange(since_, kNever) == kNever) return kNever;
     open_until_ = now + kOpenFor;
@@ -34,7 +34,7 @@ Instant WriteHold::turn(Instant wanted_until, Instant now) {
   }
   if (now < open_until_) return open_until_;
   since_ = std::min(since_, now);
-  return std::min(wanted_until, since_ + Brake::kLongestHold);
+  return std::min(wanted_until, since_ + longest);
 }
 
 }  // namespace quorate::replication

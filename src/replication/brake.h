@@ -37,7 +37,7 @@ class WriteHold {
  public:
   bool holding() const { return since_ != kNever; }
   // Returns when to call again.
-  Instant turn(Instant wanted_until, Instant now);
+  Instant turn(Instant wanted_until, Instant now, Duration longest = Brake::kLongestHold);
 
  private:
   Instant since_ = kNever;

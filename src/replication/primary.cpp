@@ -10,6 +10,7 @@ namespace quorate::replication {
 namespace {
 
 constexpr std::uint64_t kSlowestBytesPerMicrosecond = 5;
+constexpr Duration kLongestHoldForRoom = 1s;
 
 }  // namespace
 
@@ -68,7 +69,7 @@ Gate Primary::admits(bool write, Instant now) const {
   if (write && below_min_copies()) return Gate::kTooFewCopies;
   if (write && copy.disk().failing()) return Gate::kDiskFailing;
   if (!rounds_.fresh(write, now) || !copy.whole()) return Gate::kWait;
-  const bool congested = copy.end() - copy.stream().commit > context_.options.unconfirmed_bytes;
+  const bool congested = copy.end() - copy.stream().commit > most_unconfirmed_;
   return write && (congested || write_hold_.holding()) ? Gate::kWait : Gate::kOpen;
 }
 
@@ -168,6 +169,9 @@ std::size_t Primary::copies_with(Room room) const {
 
 // A copy that the shard can do without may fill its disk, and is then dropped.
 Instant Primary::hold_writes(Instant now) {
+  // The disks must take all that is under way when one of them says that it is short.
+  if (const std::optional<Disk::Space> space = context_.copy.disk().space())
+    most_unconfirmed_ = std::min<std::uint64_t>(context_.options.unconfirmed_bytes, space->margin / 2);
   const std::size_t full = copies_with(Room::kNone);
   out_of_disk_ = full > 0 && context_.view->in_sync.size() < context_.view->min_copies + full;
   Instant until = std::max(context_.copy.holds_writes_until(now), followers_.holds_writes_until(now));
@@ -176,7 +180,8 @@ Instant Primary::hold_writes(Instant now) {
     if (const std::shared_ptr<Export> reader = weak.lock(); reader && !reader->finished())
       until = std::max(until, reader->holds_writes_until(now));
   }
-  return write_hold_.turn(copies_with(Room::kSoon) > 0 ? kNever : until, now);
+  return copies_with(Room::kSoon) > 0 ? write_hold_.turn(kNever, now, kLongestHoldForRoom)
+                                      : write_hold_.turn(until, now);
 }
 
 Instant Primary::move_slots(Instant now) {

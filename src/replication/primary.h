@@ -62,6 +62,7 @@ class Primary {
   Rounds rounds_;
   Followers followers_;
   WriteHold write_hold_;
+  std::uint64_t most_unconfirmed_ = context_.options.unconfirmed_bytes;
   bool out_of_disk_ = false;
   bool was_below_min_copies_;
   Instant abdicate_at_{};

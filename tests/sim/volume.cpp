@@ -198,6 +198,12 @@ void Mount::remove(const std::string& name) {
   if (may_change()) volume_.change_names([&](Volume::Names& names) { names.erase(name); });
 }
 
+std::optional<storage::FileSystem::Space> Mount::space() {
+  if (!volume_.capacity) return std::nullopt;
+  return Space{*volume_.capacity,
+               *volume_.capacity - std::min<std::uint64_t>(*volume_.capacity, volume_.bytes())};
+}
+
 void Mount::sync_names() {
   if (!may_change()) return;
   if (trouble_ == DiskTrouble::kSyncsFail) throw_error(std::errc::io_error, "sync of the folder");

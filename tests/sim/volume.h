@@ -39,6 +39,9 @@ class Volume {
   Volume copy() const;
   std::size_t bytes() const;
 
+  // If set, a run is told that its disk has this size. Nothing enforces it.
+  std::optional<std::uint64_t> capacity;
+
  private:
   Names names_;
   std::vector<Names> earlier_names_;  // Since they were last synced.
@@ -74,6 +77,7 @@ class Mount final : public storage::FileSystem {
   void set_aside(const std::vector<std::string>&, const std::string&) override {}
   void remove(const std::string& name) override;
   void sync_names() override;
+  std::optional<Space> space() override;
 
  private:
   class OpenFile;

@@ -54,6 +54,8 @@ class World {
     return plan.replication.ack_after == replication::AckAfter::kDisk && !asked_for_memory_;
   }
   void set_disk(NodeNumber node, DiskTrouble trouble, Duration sync_time);
+  // From the node's next start.
+  void set_disk_size(NodeNumber node, std::uint64_t bytes) { machines_[node].folder.volume.capacity = bytes; }
 
   unsigned size() const { return static_cast<unsigned>(machines_.size()); }
   const Machine& machine(NodeNumber node) const { return machines_[node]; }

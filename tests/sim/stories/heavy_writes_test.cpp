@@ -15,14 +15,14 @@ Plan with_wide_links(unsigned shards) {
 // Each sends its next write as soon as the last is answered.
 class Writers {
  public:
-  Writers(Story& story, unsigned shard)
-      : story_(story), slot_(story.key_of(shard)), node_(story.primary(shard)) {
+  Writers(Story& story, unsigned shard, int count = 8)
+      : story_(story), slot_(story.key_of(shard)), node_(story.primary(shard)), count_(count) {
     story.clients.stop();
   }
 
   bool write_until(const std::function<bool()>& done, Duration limit) {
     const auto write = [&] {
-      for (; *busy_ < 8; ++*busy_) {
+      for (; *busy_ < count_; ++*busy_) {
         story_.process(node_)->submit(
             {.slot = slot_, .write = true, .padding = 32 << 10, .reply = [busy = busy_](Outcome) {
                --*busy;
@@ -37,6 +37,7 @@ class Writers {
   Story& story_;
   Slot slot_;
   NodeNumber node_;
+  int count_;
   std::shared_ptr<int> busy_ = std::make_shared<int>();
 };
 
@@ -67,6 +68,27 @@ STORY(HeavyWrites, ARangeMovesOverANarrowerLink) {
   writers.write_until([] { return false; }, 50ms);
   story.network.mend(cut);
   EXPECT_TRUE(writers.write_until([&] { return story.record(0).slots.contains(slot); }, 3s));
+  story.heal();
+}
+
+STORY(HeavyWrites, ACrowdDoesNotFillSmallDisks) {
+  constexpr std::uint64_t kCapacity = 2 << 20;
+  Story story(with_wide_links(1));
+  for (const NodeNumber node : story.all()) {
+    story.kill(node);
+    story.set_disk_size(node, kCapacity);
+  }
+  story.heal();
+  const auto is_full = [&](NodeNumber node) {
+    return story.machine(node).folder.volume.bytes() > kCapacity ||
+           story.process(node)->data().replica().stats().out_of_disk;
+  };
+  const auto written = [&] {
+    return story.process(story.primary(0))->data().replica().stats().committed.value;
+  };
+  const auto done = [&] { return !story.nodes(is_full).empty() || written() > 10 * kCapacity; };
+  EXPECT_TRUE(Writers(story, 0, 60).write_until(done, 20s));
+  EXPECT_THAT(story.nodes(is_full), testing::IsEmpty());
   story.heal();
 }
 
