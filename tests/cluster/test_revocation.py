@@ -311,3 +311,23 @@ def test_below_level_two_a_node_stores_a_user_as_the_last_release_does(make_clus
     node = make_cluster(shards=1, replicas=0, start=False).nodes[0]
     node.start()  # In no cluster, it is at the first level.
     assert node.call("ACL", "SHARE", "app", 0, "SET", "on", ">old", "<old")[1] == "on resetchannels -@all"
+
+
+def test_a_message_that_is_refused_for_its_login_is_not_overtaken(make_cluster, folder):
+    cluster = make_cluster(shards=1, env=ROOT, node_timeout="60s", evict_after="60s")
+    define(cluster, folder, "app")
+    primary, *replicas = cluster.copies()
+    with connect_as(primary, "app") as client, connect_as(primary, "app") as probe:
+        for replica in replicas:
+            replica.pause()
+        wait_until(lambda: "your login" in str(probe.call("PUBLISH", "probe", 1)), "the lease to end")
+        # The replies in between hold up the second message until the client reads them.
+        filler = [("COMMAND",)] * 600
+        client.send(("SPUBLISH", "news", 1), *filler, ("SPUBLISH", "news", 2))
+        assert client.read().code == "TRYAGAIN"
+        for replica in replicas:
+            replica.resume()
+        wait_until(lambda: probe.call("SPUBLISH", "news", "probe") == 0, "the logins to be confirmed")
+        for _ in filler:
+            client.read()
+        assert str(client.read()).startswith("TRYAGAIN")

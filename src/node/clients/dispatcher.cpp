@@ -191,6 +191,7 @@ bool Dispatcher::run(Connection& client, const Prepared& request) {
     if (verdict == LoginVerdict::kWait) return wait(client, State::kDoubted), false;
     if (verdict == LoginVerdict::kRefuse) {
       client.need = {need.slot, need.access == Access::kWrite};
+      serving::Admission::spread(client, {serving::Refusal::Reason::kUnconfirmed, need.slot});
       return refuse(client, request, kUnconfirmed), true;
     }
   }
