@@ -11,4 +11,7 @@ With a move's target frozen and one such read a second, the range stayed refused
 
 **What failed on the way.** The first fix gave the extra time whenever the stream had grown. A second model tester kept it growing with reads of expired keys. That form is checked only by the tester's script, since the simulator's keys do not expire.
 
-**Still open.** If slow reads follow each other with no pause, the clock hardly runs, and a hung disk stays hidden for 10 to 30 s or more. A follower that acknowledges rounds but not syncs should get no excuse.
+**With no pause between the slow reads,** that clock hardly ran, and a replica's hung disk stayed hidden for 10 to 30 s or more. But an answer to a round shows the follower's disk as it was after that round was sealed, however late the answer is read.
+So the time between two such answers with no new sync now counts in full, once the primary's own disk has that sync. `Stalls.WithHardlyAPauseDoNotHideAReplicasHungDisk` fails without this.
+
+**Still open.** The primary's own disk is timed by the stopping clock alone, so such reads should still hide its hang. That was not tried.

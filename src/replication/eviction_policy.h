@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "replication/comparison.h"
+#include "replication/sync_wait.h"
 #include "replication/wait_clock.h"
 
 namespace quorate::replication {
@@ -26,7 +27,7 @@ class EvictionPolicy {
   void sealed(const Barrier& barrier, Instant now);
   // `end` is how much of the stream it has.
   void acknowledged(CopyId copy, const Progress& progress, Offset end, Instant now);
-  void own_disk_synced(Offset end, Instant now) { comparison_.own_disk_synced(end, now); }
+  void own_disk_synced(Offset end, Instant now);
   bool wants_packet_counts(Instant now) const { return comparison_.slice_is_over(now); }
   void counted(CopyId copy, PacketCounts counts) { comparison_.counted(copy, counts); }
   // The copy must leave the record, however timely it is.
@@ -61,6 +62,7 @@ class EvictionPolicy {
     Instant overdue_until{};      // Its eviction for lateness may yet be chosen.
     std::string unfit;
     bool proven_slow = false;  // By more than one silence.
+    SyncWait sync_wait;
   };
 
   Follower& track(const Member& member, Instant now);
@@ -76,6 +78,7 @@ class EvictionPolicy {
   Probation probation_{timing_};
   unsigned min_copies_ = 1;
   Barrier sealed_;
+  Offset own_synced_;
   Instant judge_at_{};
   WaitClock clock_;
 };

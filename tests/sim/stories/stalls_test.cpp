@@ -5,14 +5,15 @@
 namespace quorate::sim {
 namespace {
 
-// Stalls the node's data thread for a quarter of each half second, until `done`. False if that takes too
-// long.
-bool stall_until(Story& story, NodeNumber node, const std::function<bool()>& done, Duration limit) {
+// Stalls the node's data thread for a quarter of a second after each `pause`, until `done`. False if that
+// takes too long.
+bool stall_until(Story& story, NodeNumber node, const std::function<bool()>& done, Duration limit,
+                 Duration pause = 250ms) {
   for (const Instant end = story.now() + limit; story.now() < end;) {
     story.process(node)->pause(Process::Part::kData);
     story.run_for(250ms);
     story.process(node)->resume(Process::Part::kData);
-    if (story.run_until(done, 250ms)) return true;
+    if (story.run_until(done, pause, 1ms)) return true;
   }
   return false;
 }
@@ -27,6 +28,16 @@ STORY(Stalls, DoNotHideAHungDisk) {
     story.process(copies[rank])->resume(Process::Part::kLog);
     story.heal();
   }
+}
+
+STORY(Stalls, WithHardlyAPauseDoNotHideAReplicasHungDisk) {
+  Story story({.command_gap = 5ms});
+  const Nodes copies = story.copies(0);
+  story.process(copies[1])->pause(Process::Part::kLog);
+  const auto out = [&] { return std::ranges::count(story.copies(0), copies[1]) == 0; };
+  EXPECT_TRUE(stall_until(story, copies[0], out, 5s, 2ms));
+  story.process(copies[1])->resume(Process::Part::kLog);
+  story.heal();
 }
 
 STORY(Stalls, DoNotKeepAMoveWaitingForASilentTarget) {
