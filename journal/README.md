@@ -140,7 +140,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Blocked clients waited for ever at a primary that was cut off](bug-blocked-clients-of-a-cut-off-primary.md)
 - [A gateway aborted transactions whose watched keys had not changed](bug-busy-shard-aborts-watch.md)
 - [A command for every shard missed slots](bug-commands-for-every-shard.md)
-- [A gateway's subscribers missed messages in a cut, and stayed open](bug-cut-off-gateway-leaves-subscribers-open.md)
+- [A gateway's subscribers missed messages, and stayed open](bug-cut-off-gateway-leaves-subscribers-open.md)
 - [A migration ended with success while writes were missing](bug-cut-over-leaves-writes-behind.md)
 - [Damage to the log was not named, and what lay behind it was deleted](bug-damage-is-not-named.md)
 - [A dead shard that held nothing stopped a resharding](bug-dead-empty-shard.md)
@@ -168,6 +168,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Work on large values that was out of proportion](bug-large-values.md)
 - [A node lost the last replies of a client that was still sending](bug-last-replies-lost-at-close.md)
 - [A limit fell below what was in use](bug-limit-falls-below-use.md)
+- [A request that was refused for an unconfirmed login could be overtaken](bug-login-refusal-is-overtaken.md)
 - [A long list kept a full copy from ending, and doubled its memory in a snapshot](bug-long-list-in-a-snapshot.md)
 - [A write ran behind a refused one in a long pipeline](bug-long-pipeline-passes-refusal.md)
 - [Lost packets cost healthy copies, and a lossy primary was replaced late](bug-lost-packets-cost-healthy-copies.md)
@@ -200,6 +201,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Scripts that ended or held their node](bug-scripts-end-their-node.md)
 - [A short log took minutes to load](bug-short-log-loads-slowly.md)
 - [While one of three hosts was down, a slow clock dragged the cluster's time with it](bug-slow-clock-drags-the-cluster.md)
+- [A gateway resumed seconds after a cut had ended](bug-slow-return-after-a-cut.md)
 - [Small wrong answers](bug-small-wrong-answers.md)
 - [A recurring slow read hid a hung disk, and kept a moving range stopped](bug-stalls-reset-every-wait.md)
 - [Status called a fenced cluster healthy](bug-status-hides-the-fence.md)
