@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "cluster/state/map.h"
+#include "cluster/state/seating.h"
 #include "cluster/state/sidelining.h"
 #include "cluster/state/succession.h"
 
@@ -19,6 +20,7 @@ class Builder {
     routing_.level = map_.roll().level;
     routing_.owners.fill(Routing::kNoShard);
     if (!map_.formed()) return add_node(map_.self().id, &map_.self());
+    routing_.too_few_voters = able_voters(map_) < map_.roll().majority();
     routing_.nodes.reserve(map_.nodes().size());
     routing_.shards.reserve(map_.shard_limit());
     indices_.reserve(map_.nodes().size());

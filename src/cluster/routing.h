@@ -59,7 +59,8 @@ struct Routing {
   Epoch current_epoch;
   ProtocolLevel level = kFirstProtocolLevel;
   NodeIndex self = 0;
-  bool isolated = false;  // This node has long heard from no other, so all of this may be old.
+  bool isolated = false;        // This node has long heard from no other, so all of this may be old.
+  bool too_few_voters = false;  // Most have failed or restarted, so no election can end.
   std::vector<Node> nodes;
   std::vector<Shard> shards;
   std::array<std::uint16_t, kSlotCount> owners;  // Into `shards`, or kNoShard.

@@ -137,6 +137,10 @@ std::string Router::error(const Refusal& refusal) const {
   if (shard == nullptr || refusal.reason == Reason::kNoShard)
     return "TRYAGAIN No shard serves this slot at present";
   if (shard->state == Shard::State::kDown) return "TRYAGAIN " + shard->why;
+  if (shown_->too_few_voters)
+    return fmt::format(
+        "TRYAGAIN Shard {} has no primary, and too few voters are seated to elect one; see quorate status",
+        shard->id.value);
   return fmt::format("TRYAGAIN Shard {} is changing its primary", shard->id.value);
 }
 

@@ -55,6 +55,7 @@ class Observer {
     result_.shards_down = shards_down();
     result_.take_overs = world_.events("take-over") - take_overs;
     result_.renewals = world_.events("renewal") - renewals;
+    result_.returns = world_.events("node-back");
     result_.peak_bus_bytes = meter.peak();
     count_victims(before);
     list_kinds();

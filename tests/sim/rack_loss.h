@@ -24,7 +24,8 @@ struct Aftermath {
   unsigned take_overs = 0;
   unsigned renewals = 0;
   unsigned suspicions = 0;
-  unsigned harmed = 0;  // Copies outside the rack that some record left out.
+  unsigned harmed = 0;   // Copies outside the rack that some record left out.
+  unsigned returns = 0;  // Times that a node saw a FAIL refuted, which was therefore false.
   Network::Totals packets;
   std::uint64_t peak_bus_bytes = 0;  // Of any node in any second.
   Duration return_stall{};           // The longest that any shard then waited to take a write.

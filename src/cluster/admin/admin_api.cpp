@@ -63,17 +63,11 @@ AdminApi::Work AdminApi::start_create(const Json& request) {
   };
 }
 
-// A map that shows no trouble may be that of a side which cannot reach the voters. So a node that has reason
-// to doubt calls them first. One that has none may merely not have probed the right nodes, so it calls them
-// too, but seldom, and without making this answer wait.
+// With no majority of the voters nothing is declared FAIL, so a map that shows no trouble proves nothing.
 AdminApi::Work AdminApi::start_status() {
   const bool isolated = gossip_.isolated() || has_heard_no_one(map_);
   if (!map_.formed() || isolated) return answer(describe_cluster(map_, isolated));
-  if (timers_.now() >= doubtful_until_) {
-    if (timers_.now() >= voters_.ended() + timing_.doubt_lasts) voters_.begin();
-    return answer(describe_cluster(map_, isolated));
-  }
-  if (timers_.now() >= voters_.ended() + timing_.roll_call_lasts) voters_.begin();
+  voters_.begin();
   return [this]() -> std::optional<std::string> {
     if (voters_.calling()) return std::nullopt;
     const bool failed = !voters_.overtaken() && !voters_.tally().majority();
@@ -159,12 +153,8 @@ bool AdminApi::finish(Open& open) {
 }
 
 void AdminApi::turn() {
-  if (detector_.busy()) doubtful_until_ = timers_.now() + timing_.doubt_lasts;
   recovery_.turn();
-  const bool was_calling = voters_.calling();
   voters_.turn();
-  if (was_calling && !voters_.calling() && !voters_.overtaken() && !voters_.tally().majority())
-    doubtful_until_ = timers_.now() + timing_.doubt_lasts;
   std::vector<Open> still_open;
   for (Open& open : open_) {
     if (!finish(open)) still_open.push_back(std::move(open));

@@ -11,7 +11,6 @@
 #include "cluster/admin/fleet.h"
 #include "cluster/admin/founding.h"
 #include "cluster/admin/recovery.h"
-#include "cluster/detection/detector.h"
 #include "cluster/gossip/gossip.h"
 #include "cluster/runtime/event_log.h"
 #include "cluster/runtime/timers.h"
@@ -25,8 +24,8 @@ namespace quorate::cluster {
 class AdminApi {
  public:
   AdminApi(const LocalMap& map, const Timing& timing, Timers& timers, Random& random, Outbox& outbox,
-           const EventLog& log, AcceptorStore& store, Gossip& gossip, const Detector& detector,
-           const Assignment& assignment, Departure& departure, Recovery& recovery, FleetVerbs& fleet)
+           const EventLog& log, AcceptorStore& store, Gossip& gossip, const Assignment& assignment,
+           Departure& departure, Recovery& recovery, FleetVerbs& fleet)
       : map_(map),
         timing_(timing),
         timers_(timers),
@@ -35,7 +34,6 @@ class AdminApi {
         log_(log),
         store_(store),
         gossip_(gossip),
-        detector_(detector),
         assignment_(assignment),
         departure_(departure),
         recovery_(recovery),
@@ -73,14 +71,12 @@ class AdminApi {
   const EventLog& log_;
   AcceptorStore& store_;
   Gossip& gossip_;
-  const Detector& detector_;
   const Assignment& assignment_;
   Departure& departure_;
   Recovery& recovery_;
   FleetVerbs& fleet_;
   RollCall voters_{map_, timing_, timers_, random_, outbox_, RollCall::Scope::kMajority};
   Founding founding_{map_, timing_, timers_, outbox_, store_};
-  Instant doubtful_until_{};  // This node has lately failed to reach another.
   std::vector<Open> open_;
   std::vector<Answer> answers_;
 };

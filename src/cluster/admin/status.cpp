@@ -6,6 +6,7 @@
 
 #include "cluster/healing/census.h"
 #include "cluster/healing/resharding.h"
+#include "cluster/state/seating.h"
 #include "cluster/state/sidelining.h"
 #include "cluster/state/succession.h"
 
@@ -81,23 +82,17 @@ class Report {
   Json roll() {
     const Roll& roll = map_.roll();
     std::vector<NodeId> seats;
-    std::size_t live = 0;
-    for (const Seat& seat : roll.seats) {
-      seats.push_back(seat.node);
-      const NodeEntry* entry = map_.node(seat.node);
-      live += entry && entry->alive() && entry->run == seat.run && entry->can_vote;
-    }
+    std::ranges::transform(roll.seats, std::back_inserter(seats), &Seat::node);
+    std::size_t live = able_voters(map_);
     if (failed_call_) live = std::min(live, failed_call_->tally().seated());
     can_vote_ = !isolated_ && live >= roll.majority();
     if (live < roll.majority()) {
-      problem(
-          "roll",
-          fmt::format(
-              "{} of {} voters are seated and live, and a ballot needs {}. After a restart the roll renews "
-              "itself once {} of them are back with their folders, beside most other nodes. If one of those "
-              "folders is older or damaged, it waits for every node; if one is lost or emptied, see quorate "
-              "recover",
-              live, seats.size(), roll.majority(), cold_quorum(seats.size(), roll.margin)));
+      problem("roll",
+              fmt::format("{} of {} voters are seated and live, and a ballot needs {}. After a restart the "
+                          "roll renews itself once {} of them are back with their folders, beside most other "
+                          "nodes, since fewer might all be older folders. If one of those is older or "
+                          "damaged, it waits for every node; if one is lost or emptied, see quorate recover",
+                          live, seats.size(), roll.majority(), cold_quorum(seats.size(), roll.margin)));
     }
     return {{"number", roll.number},
             {"seats", cluster::json_of(seats)},

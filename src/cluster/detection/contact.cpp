@@ -1,6 +1,6 @@
 #include "cluster/detection/contact.h"
 
-#include "cluster/gossip/gossip.h"
+#include "cluster/detection/lag.h"
 
 namespace quorate::cluster {
 
@@ -44,7 +44,7 @@ bool Contact::absent() const {
 void Contact::turn(Duration probe_every) {
   const Instant now = timers_.now();
   if (timers_.reached_or_wake(next_probe_)) {
-    outbox_.send(entry_.id, make_probe(map_, false, answered_ && now - heard_ < timing_.suspect_after()));
+    outbox_.send(entry_.id, timed_probe(map_, now, answered_ && now - heard_ < timing_.suspect_after()));
     asked_at_ = std::min(asked_at_, now);
     timers_.wake_by(next_probe_ = now + (refused() ? timing_.probe_window : probe_every));
   }

@@ -1,7 +1,7 @@
 #include "cluster/detection/indirect_prober.h"
 
 #include "base/testing.h"
-#include "cluster/gossip/gossip.h"
+#include "cluster/detection/lag.h"
 
 namespace quorate::cluster {
 
@@ -16,7 +16,7 @@ void IndirectProber::on(const Sender& from, const Check& check) {
   if (!entry->alive() || entry->run != check.run) {
     outbox_.reply(from, News{.nodes = {*entry}});
     // With two runs in play, this node may be the one that is behind.
-    if (entry->run != check.run) outbox_.send(entry->id, make_probe(map_, false, false));
+    if (entry->run != check.run) outbox_.send(entry->id, timed_probe(map_, timers_.now()));
     return;
   }
   const Instant now = timers_.now();
@@ -108,7 +108,7 @@ bool IndirectProber::tend(Inquiry& inquiry, Instant punctual_since) {
   // Once it has reported, it probes just often enough not to repeat a report that is out of date.
   if (inquiry.refused) inquiry.next_probe = std::max(inquiry.next_probe, inquiry.since + window);
   if (timers_.reached_or_wake(inquiry.next_probe)) {
-    outbox_.send(entry.id, make_probe(map_, false, false));
+    outbox_.send(entry.id, timed_probe(map_, timers_.now()));
     inquiry.next_probe = timers_.now() + (lost || !inquiry.first_hand ? window : timing_.probe_every);
     timers_.wake_by(inquiry.next_probe);
   }

@@ -1,7 +1,7 @@
 #include "cluster/detection/rack_monitor.h"
 
 #include "base/testing.h"
-#include "cluster/gossip/gossip.h"
+#include "cluster/detection/lag.h"
 
 namespace quorate::cluster {
 namespace {
@@ -75,7 +75,7 @@ void RackMonitor::tend(Poll& poll) {
   if (!timers_.reached_or_wake(poll.next_round)) return;
   const bool timed = poll.answers_needed == 0;
   if (timed && poll.rounds >= kRounds && timers_.reached(poll.begun + poll.wait)) poll.silent = true;
-  const Probe probe = make_probe(map_, false, false);
+  const Probe probe = timed_probe(map_, timers_.now());
   for (std::size_t i = 0; i < kProbesPerRound; ++i)
     outbox_.send(poll.targets[(poll.rounds * kProbesPerRound + i) % poll.targets.size()], probe);
   // Controls are probed in every other round, since on a busy network most are only slow.

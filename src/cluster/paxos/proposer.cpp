@@ -26,6 +26,7 @@ void Proposer::open(Epoch epoch, Step step) {
   if (map_.epoch(shard_of(epoch)) != known_) rival_needs_ = {};
   rival_due_ = {};
   opened_at_ = timers_.now();
+  asked_at_ = kNever;
   epoch_ = epoch;
   known_ = map_.epoch(shard_of(epoch));
   roll_ = map_.roll().number;
@@ -48,6 +49,7 @@ void Proposer::begin_quietly(ShardId shard) {
 void Proposer::ask_now(std::optional<Evidence> evidence) {
   if (step_ != Step::kVoting) return;
   evidence_ = std::move(evidence);
+  asked_at_ = std::min(asked_at_, timers_.now());
   canvass_.start(timing_.first_repeat(map_.seats()), timing_.longest_repeat(map_.seats()));
 }
 
@@ -112,9 +114,12 @@ void Proposer::on(const Sender& from, const Promise& vote) {
       (!returned_ || vote.accepted->epoch > returned_->epoch)) {
     returned_ = vote.accepted;
   }
+  answers_ += !tally_.has(*seat);
   tally_.count(*seat);
   canvass_.answered(tally_.total());
-  if (tally_.majority()) step_ = Step::kDeciding;
+  if (!tally_.majority()) return;
+  step_ = Step::kDeciding;
+  if (asked_at_ != kNever) vote_time_ = std::max(timers_.now() - asked_at_, vote_time_ * 3 / 4);
 }
 
 void Proposer::on(const Sender& from, const Unreachable& report) {
@@ -125,6 +130,7 @@ void Proposer::on(const Sender& from, const Unreachable& report) {
 void Proposer::on(const Sender& from, const Accepted& accepted) {
   const auto seat = seat_of(from, accepted.epoch);
   if (!seat || step_ != Step::kClaiming) return;
+  answers_ += !tally_.has(*seat);
   tally_.count(*seat);
   canvass_.answered(tally_.total());
   if (!tally_.majority()) return;

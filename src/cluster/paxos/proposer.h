@@ -81,6 +81,8 @@ class Proposer {
   Step step() const { return step_; }
   Epoch epoch() const { return epoch_; }
   const Record* base() const;  // While deciding: the record to build on, or null if the shard has none.
+  Duration vote_time() const { return vote_time_; }   // For a majority's promises, at worst lately.
+  std::uint64_t answers() const { return answers_; }  // Promises and acceptances, in all its ballots.
   const Record& claimed() const { return claimed_; }
   // The last claim on this node's shard may have been chosen, or may be yet.
   bool unsettled() const {
@@ -113,6 +115,9 @@ class Proposer {
   Instant not_before_{};
   unsigned refusals_ = 0;  // In a row.
   Instant opened_at_{};
+  Instant asked_at_ = kNever;
+  Duration vote_time_{};
+  std::uint64_t answers_ = 0;
   Duration rival_needs_{};
   Instant rival_due_{};
 };

@@ -6,6 +6,8 @@ namespace quorate::cluster {
 namespace {
 
 constexpr std::size_t kStaggeredRanks = 4;
+// Its two phases may each wait behind another save, and a voter's disk may be slower than this one.
+constexpr int kSavesInAnElection = 8;
 
 }  // namespace
 
@@ -22,11 +24,11 @@ bool RenewalScheduler::waits_for_ballots() {
   const Instant now = timers_.now();
   const bool elections = elections_pending();
   if (!std::exchange(elections_seen_, elections) && elections) elections_since_ = now;
-  const Instant since =
-      std::clamp(elections_since_, needed_since_, needed_since_ + timing_.wait_for_elections);
+  const Duration wait = timing_.wait_for_elections + kSavesInAnElection * store_.latency();
+  const Instant since = std::clamp(elections_since_, needed_since_, needed_since_ + wait);
   // By then their news has come. A driver without it would be sent every new record by every voter.
   const Instant ballots_over = store_.last_ballot() + timing_.lull(map_.seats()) * 5 / 4;
-  return now < since + timing_.wait_for_elections && (elections || !timers_.reached(ballots_over));
+  return now < since + wait && (elections || !timers_.reached(ballots_over));
 }
 
 // The first few live seats go one by one, and the rest far behind them.

@@ -13,6 +13,11 @@ void PendingChanges::follow_tenure() {
   abdicated_ = {};
 }
 
+// Slow voters must not be taken for absent ones, or every try would be given up.
+Duration PendingChanges::slowness() const {
+  return 2 * std::min(proposer_.vote_time(), timing_.save_hung_after);
+}
+
 void PendingChanges::on(const replication::Admit& admit) {
   follow_tenure();
   if (!leads(admit.tenure)) return;
@@ -46,7 +51,7 @@ void PendingChanges::on(const replication::TransferEnded& ended) {
   follow_tenure();
   if (!leads(ended.tenure)) return;
   (ended.copied ? pending_.drop_move : pending_.abandon_move) = ended.id;
-  if (ended.copied) pending_.drop_until = timers_.now() + timing_.claim_patience;
+  if (ended.copied) pending_.drop_until = timers_.now() + timing_.claim_patience + slowness();
 }
 
 void PendingChanges::on(const Sender&, const BeginMove& begin) {
@@ -182,7 +187,7 @@ void PendingChanges::review_move(const Record& record) {
   const Record* target = map_.record(move.peer);
   if (target && target->incoming && target->incoming->id == move.id) return;
   if (std::exchange(pending_.unstaged, move.id) != move.id)
-    pending_.unstaged_until = timers_.now() + timing_.stage_patience;
+    pending_.unstaged_until = timers_.now() + timing_.stage_patience + 2 * slowness();
   if (timers_.reached_or_wake(pending_.unstaged_until)) pending_.abandon_move = move.id;
 }
 
@@ -193,7 +198,8 @@ void PendingChanges::review(bool unsettled) {
   std::erase_if(pending_.admissions, [&](const Admission& admission) {
     // Replies wait for the joiner meanwhile, and with no votes nothing could declare it FAIL.
     const Instant until =
-        admission.since + (admissible(admission.member) ? timing_.claim_patience : timing_.admit_patience);
+        admission.since +
+        (admissible(admission.member) ? timing_.claim_patience + slowness() : timing_.admit_patience);
     const bool open = admission.claimed
                           ? unsettled && !QUORATE_BROKEN("S2_settled")
                           : !record->find(admission.member.copy) && !timers_.reached_or_wake(until);

@@ -21,7 +21,7 @@ namespace quorate::cluster {
 class PendingChanges {
  public:
   PendingChanges(const LocalMap& map, const Timing& timing, Timers& timers, Random& random, Outbox& outbox,
-                 Learner& learner, Orders& orders, Assignment& assignment)
+                 Learner& learner, Orders& orders, Assignment& assignment, const Proposer& proposer)
       : map_(map),
         timing_(timing),
         timers_(timers),
@@ -29,7 +29,8 @@ class PendingChanges {
         outbox_(outbox),
         learner_(learner),
         orders_(orders),
-        assignment_(assignment) {}
+        assignment_(assignment),
+        proposer_(proposer) {}
 
   void on(const replication::Admit& admit);
   void on(const replication::Evict& evict);
@@ -80,6 +81,7 @@ class PendingChanges {
   bool leads(Tenure tenure) const { return tenure && tenure == pending_.tenure; }
   std::optional<Member> admissible(const replication::Member& member) const;
   void review_move(const Record& record);
+  Duration slowness() const;
   void tell_primary();
   const Record* source_with_drop() const;
   std::vector<NodeId> awaited_savers() const;
@@ -93,6 +95,7 @@ class PendingChanges {
   Learner& learner_;
   Orders& orders_;
   Assignment& assignment_;
+  const Proposer& proposer_;
   Pending pending_;
   Tenure abdicated_;
   Instant next_word_{};  // To the primary.

@@ -11,8 +11,14 @@ Vacancy::Vacancy(const Timing& timing, Tenure tenure, Instant now, Random& rando
       settle_at_(now + timing.settle_after + jittered(random, timing.stand_stagger)),
       settle_wait_(timing.settle_repeat_first) {}
 
-// Believed only for a while, since the rival may be one that can send but not hear.
-void Vacancy::rival_at_work(Instant now) { rival_seen_ = std::min(now, since_ + timing_.live_copies_first); }
+// Believed only for a while after its last answer, since the rival may be one that can send but not hear.
+void Vacancy::rival_at_work(Instant now, std::uint64_t answers) {
+  if (answers > rival_answers_) {
+    rival_answers_ = answers;
+    rival_gained_ = std::min(now, since_ + timing_.give_way_longest);
+  }
+  rival_seen_ = std::min(now, rival_gained_ + timing_.live_copies_first);
+}
 
 Instant Vacancy::turn_to_stand(const LocalMap& map, const Record& record, bool under_way,
                                Instant rival_due) const {

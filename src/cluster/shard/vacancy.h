@@ -13,7 +13,7 @@ class Vacancy {
   Vacancy(const Timing& timing, Tenure tenure, Instant now, Random& random);
 
   Tenure tenure() const { return tenure_; }
-  void rival_at_work(Instant now);
+  void rival_at_work(Instant now, std::uint64_t answers);
   // Once this node's ballot is `under_way`, no rival puts it off. Only the first candidate stands before
   // `rival_due`.
   Instant turn_to_stand(const LocalMap& map, const Record& record, bool under_way, Instant rival_due) const;
@@ -27,6 +27,8 @@ class Vacancy {
   const Tenure tenure_;
   const Instant since_;
   Instant rival_seen_{};
+  std::uint64_t rival_answers_ = 0;
+  Instant rival_gained_ = since_;  // When that last rose.
   Instant settle_at_;
   Duration settle_wait_;
 };

@@ -15,6 +15,9 @@ std::vector<Seat> wanted_seats(const Map& map);
 // A tenth of the seats, or the most on one host, and at least one (S13).
 unsigned cold_margin(const Map& map, const std::vector<Seat>& seats);
 
+// The seated runs that the map takes for able to vote.
+std::size_t able_voters(const Map& map);
+
 // A roll whose starting table is the map's records.
 Roll founding_roll(const Map& map, std::uint64_t number, unsigned replicas);
 

@@ -16,6 +16,31 @@ STORY(Congestion, EchoesDoNotCrowdOutTheBallots) {
   }
 }
 
+// Probes and repeats at their usual pace would keep the queues full for good.
+STORY(Congestion, ANetworkAtItsLimitFailsOverAndFailsNoHealthyNode) {
+  for (const Loss loss : {Loss::kKill, Loss::kPowerCut}) {
+    for (const unsigned capacity : {1300, 1000}) {
+      const Aftermath aftermath =
+          lose_a_rack({.nodes = 210, .loss = loss, .capacity = {capacity, 1000}, .latency = 20ms});
+      EXPECT_LT(aftermath.outage, 10s) << aftermath.summary();
+      EXPECT_EQ(aftermath.returns, 0) << aftermath.summary();
+    }
+  }
+}
+
+// Each rack holds two of the six voters, so the roll is due for renewal while two elections are under way.
+STORY(Congestion, ARenewalLetsElectionsOnSlowDisksFinish) {
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    Story story(with_memory_acks({.seed = seed, .shards = 6, .racks = 3}));
+    for (const NodeNumber node : story.all()) story.set_disk(node, DiskTrouble::kNone, 1500ms);
+    story.run_for(1s);
+    story.lose(story.rack(0), Loss::kKill);
+    story.run_until([&] { return story.events("take-over") == 2; }, 10s);
+    EXPECT_EQ(story.events("take-over"), 2) << "seed " << seed;
+    EXPECT_EQ(story.events("renewal"), 0) << "seed " << seed;
+  }
+}
+
 // Claims are lost until both candidates stand, and a renewal has put their first claims in doubt.
 STORY(Congestion, RivalsLetASlowBallotFinish) {
   for (std::uint64_t seed = 1; seed <= 3; ++seed) {

@@ -146,6 +146,16 @@ STORY(Moves, AFailureAtAnyStepLeavesOneOwnerWithAllTheData) {
   }
 }
 
+STORY(Status, TheFirstAnswerAfterTheVotersAreLostSaysSo) {
+  Story story({.shards = 5, .racks = 5});
+  const NodeNumber asked = story.primary(0);
+  EXPECT_THAT(ask(story, asked, "STATUS").text, testing::EndsWith(R"("state":"ok"})"));
+  for (const unsigned shard : {1, 2, 3}) story.cut_power(story.primary(shard));
+  const std::string status = ask(story, asked, "STATUS").text;
+  EXPECT_THAT(status, testing::HasSubstr("shard 3 is down"));
+  EXPECT_THAT(status, testing::EndsWith(R"("state":"down"})"));
+}
+
 STORY(Status, ASideWithoutAMajoritySaysSo) {
   Story story({.shards = 5, .racks = 5});
   const Nodes side = story.copies(0);

@@ -280,7 +280,10 @@ TEST_F(AgentTest, BadRequestsGetClearErrorsAndChangeNothing) {
   EXPECT_THAT(error("DRAIN", R"({"rack": "rack-1"})"), HasSubstr("the shards need 3"));
   EXPECT_THAT(error("RESHARD", R"({"shards": 4})"), HasSubstr("join more"));
   EXPECT_THAT(error("RESHARD", R"({"shards": 2, "weights": [1]})"), HasSubstr("16384"));
-  EXPECT_EQ(json::parse(ask("STATUS").text)["state"], "ok");
+  agent_->request(1, "STATUS", "", now_);
+  turn();
+  hear(PreVoteReply{sent<PreVote>()->nonce, Tally::Voice::kSeated});
+  EXPECT_EQ(json::parse(answers_.at(0).text)["state"], "ok");
 }
 
 TEST(Fragments, ARepeatFillsTheGapsOfTheFirstTry) {

@@ -54,6 +54,15 @@ TEST_F(AdmissionTest, ARequestWaitsForTheHoldTimeAndThoseBehindItDoNotWaitAgain)
   EXPECT_EQ(stats.requests_held, 2U);
 }
 
+TEST_F(AdmissionTest, AnElectionThatCannotEndSaysWhy) {
+  const auto routing = two_shards();
+  routing->shards[1].state = State::kElecting;
+  routing->too_few_voters = true;
+  router.update(routing, now);
+  now += 1s;
+  EXPECT_THAT(offer(Gate::kNotMine, kFarSlot), testing::HasSubstr("too few voters"));
+}
+
 TEST_F(AdmissionTest, AnElectionHoldsRequestsOnlyFromItsStart) {
   set_far_shard(State::kElecting);
   now += 700ms;
