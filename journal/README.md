@@ -119,6 +119,7 @@ and [the design pages](../docs/design.md) describe today's. [Records of runs](#r
 | [load-generator](load-generator.md) | Check answers while generating load |
 | [drills-that-can-fail](drills-that-can-fail.md) | Run the drills against broken servers |
 | [strict-tests](strict-tests.md) | Restore eased checks, and keep failed seeds as plans |
+| [manual-against-the-brief](manual-against-the-brief.md) | Settle each contradiction towards the stronger promise |
 | [strict-drills](strict-drills.md) | Cut the drills' power under a drive that loses its cache |
 
 ## Records of runs
