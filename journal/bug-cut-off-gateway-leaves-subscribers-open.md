@@ -9,8 +9,11 @@ In the burst, a link that was dialled again passed as cover for the other, altho
 
 **Fix.** A link asks its node for a number that changes with each restart. After a break that no other link covers, the subscriber dials that node until it answers or is failed, and is closed if the number is the same.
 A link that joins covers for the others only once an older one has answered a later question, behind its backlog. If it leads before that, or outlasts them, they count as broken.
+That still left one subscriber of forty with a gap, because the older link's node was itself far behind its hub. So for each origin, the gateway also notes the first message of a new link.
+The older links stay until they have got that far. The subscriber is closed if one breaks before, or brings a message that the client has already been taken past.
 
 **Still open.** If the node also fails or restarts during the cut, the gateway cannot tell how long it went on, and the subscriber stays open.
 
 **Tests.** `test_a_subscriber_is_closed_although_its_gateways_next_dials_fail` and `test_a_link_that_joined_after_a_gap_does_not_cover_it`. The simulator used to excuse a closed subscriber after any broken link or crash in the whole run.
-Now only a subscriber's link that broke while its node went on, or stalled for a second, excuses it, and only once.
+Now only a subscriber's link that broke while its node went on, or stalled for a second, excuses it, and only once, as does a message that it has really skipped.
+The simulator's nodes now get each other's messages in order, as real ones do, with the same delays. `test_a_new_link_does_not_pass_an_older_one_whose_node_lags` checks the last rule.

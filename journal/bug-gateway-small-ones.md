@@ -18,3 +18,5 @@ Model testers found them.
 | Found by reading | A replica that lost its link to the primary sent `SCRIPT FLUSH` again, or refused it although it had run | It treated the write as a read | It sends a write once, on a link that has answered, and gives `INDOUBT` if that breaks | `test_a_flush_whose_link_to_the_primary_breaks_is_in_doubt` |
 | gate2-oversize-write-breaks-the-shared-link | A write over `max-request-size` broke the shared link for 30 s, and then got `INDOUBT` | One that was in doubt was sent again after any error | After an error that will not pass it is cancelled, and gets that error or its stored reply | `test_writes_that_are_too_large_for_the_node_all_get_its_error` |
 | gate2-blocked-client-runs-out-of-patience | Blocked workers got `TRYAGAIN` after 10 s of reshardings | Only 2 s at one node ended their trouble | So does each new owner | `test_a_blocked_client_follows_its_slot_for_longer_than_the_hold_time` |
+| gate2-refused-config-set-ran | `CONFIG SET` got `TRYAGAIN`, and then took effect | It goes as a read, which a lost link never put in doubt | It gets `INDOUBT`, and is not sent again | `test_a_setting_whose_link_was_given_up_is_in_doubt` |
+| gate2-transaction-publishes-twice | A transaction that only read and published was heard twice | A shard that refuses writes ran it and stored no reply. A read-only script had no tag that stores one | Both count as writes | `test_a_shard_that_can_store_no_reply_publishes_nothing` |

@@ -110,9 +110,13 @@ bool stores_reply(const Prepared& request) {
 Need tagged_need(Executor& executor, const Session& session, const Prepared& request, Need untagged) {
   const Tag tag = Tag::decode(request.tag);
   if (!session.authenticated || !tag.valid() || tag.sequence == 0) return untagged;
-  // A shard that refuses writes still answers what only reads, and stores nothing for it.
+  // A shard that refuses writes still answers what only reads, and stores nothing for it. A message would
+  // come twice.
+  const Expectation* const expected = session.expectation.get();
+  const bool may_publish = expected != nullptr && expected->tells_of_messages && !untagged.repeats &&
+                           expected->tag == std::string_view(request.tag, Tag::kSize);
   Executor::Parts& parts = executor.parts();
-  if (untagged.access == Access::kRead && !parts.host.is_open(untagged.slot, true) &&
+  if (untagged.access == Access::kRead && !may_publish && !parts.host.is_open(untagged.slot, true) &&
       parts.host.is_open(untagged.slot, false) &&
       parts.db.sessions().judge(tag, session.user_name()).verdict != Verdict::kRepeat)
     return untagged;

@@ -42,3 +42,12 @@ def test_a_write_in_doubt_and_a_flush_keep_their_order(make_cluster, late):
 
         wait_until(is_delivered, "the kernel to deliver the first write")
         assert [node.call("EXISTS", "k") for _ in range(20)] == [int(late == "flush")] * 20
+
+
+def test_a_setting_whose_link_was_given_up_is_in_doubt(make_cluster):
+    cluster = make_cluster(shards=1, replicas=0)
+    gateway, node = cluster.add_gateway(hold_time=1), cluster.primary()
+    with gateway.connect() as client:
+        wait_until(lambda: client.call("CONFIG", "SET", "slowlog-max-len", 1) == "OK", "a link")
+        node.pause()
+        assert client.call("CONFIG", "SET", "slowlog-max-len", 2).code == "INDOUBT"

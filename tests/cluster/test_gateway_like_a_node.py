@@ -80,11 +80,12 @@ def test_resp3_messages_do_not_wait_behind_a_blocking_command(make_cluster):
 
 def test_resp3_messages_wait_only_for_the_commands_before_a_blocking_one(make_cluster):
     cluster = make_cluster(shards=2, replicas=0, node_timeout="60s")
-    slow, healthy, queue = cluster.primary(0), cluster.primary(1), cluster.key(1)
+    slow, healthy = cluster.primary(0), cluster.primary(1)
+    counter, queue = cluster.key(0), cluster.key(1)
     with cluster.add_gateway().connect() as client:
         assert client.call("HELLO", 3) and client.call("SSUBSCRIBE", queue)
         slow.pause()
-        client.send(("INCR", cluster.key(0)), ("BLPOP", queue, 0))
+        client.send(("INCR", counter), ("BLPOP", queue, 0))
         wait_until(lambda: healthy.info()["blocked_clients"] == "1", "the wait")
         assert healthy.call("SPUBLISH", queue, "a") == 1
         slow.resume()

@@ -166,3 +166,15 @@ def test_a_message_does_not_tell_of_a_write_that_found_no_memory(make_cluster):
         write, message = client.pipeline([("SET", "key", 1), ("PUBLISH", "news", "written")])
         assert (write.code, message.code) == ("OOM", "TRYAGAIN")
         assert client.call("PUBLISH", "news", "full") == 0
+
+
+def test_a_shard_that_can_store_no_reply_publishes_nothing(make_cluster):
+    cluster = make_cluster(hold_time="100ms")
+    key, primary = cluster.key(0), cluster.primary(0)
+    with cluster.add_gateway(hold_time=3).connect() as client:
+        cluster.kill([node for shard in range(3) for node in cluster.replicas(shard)])
+        wait_until(lambda: "refusing writes" in primary.log(), "the shard to refuse writes")
+        wait_until(lambda: client.call("GET", key) is None, "a link", 15)
+        transaction = [("MULTI",), ("GET", key), ("SPUBLISH", key, 1), ("EXEC",)]
+        assert client.pipeline(transaction)[-1].code == "NOREPLICAS"
+        assert client.call("EVAL_RO", PUBLISH, 1, key, "SPUBLISH", key, 1).code == "NOREPLICAS"

@@ -2,6 +2,7 @@
 
 import contextlib
 import re
+import select
 import subprocess
 import time
 
@@ -154,3 +155,26 @@ def test_a_link_that_joined_after_a_gap_does_not_cover_it(network, make_cluster)
         heal()
         with pytest.raises(ConnectionError):
             subscriber.read()
+
+
+def test_a_new_link_does_not_pass_an_older_one_whose_node_lags(network, make_cluster):
+    cluster = make_cluster(shards=1, replicas=1, spares=1, node_timeout="60s")
+    gateway, (primary, replica) = cluster.add_gateway(), cluster.copies()
+    with gateway.connect() as subscriber:
+        before = dialled_ports(replica)
+        assert subscriber.call("SUBSCRIBE", "a")
+        wait_until(lambda: replica.call("PUBSUB", "NUMSUB", "a")[1] == 1, "the second link")
+        to_hub = wait_until(lambda: dialled_ports(replica) - before, "its node's link to the hub")
+        time.sleep(1.2)  # From then on it may lead.
+        drop_packets(*(f"tcp sport {primary.port + 10000} tcp dport {port}" for port in to_hub))
+        gateway.pause()
+        assert primary.call("CLIENT", "KILL", "TYPE", "pubsub") == 1 and primary.call("PUBLISH", "a", 1) == 0
+        gateway.resume()
+        with contextlib.suppress(ConnectionError):  # It is closed, or else it has the first message first.
+            while not select.select([subscriber.socket], [], [], 0.05)[0]:
+                primary.call("PUBLISH", "a", 2)
+            heal()
+            if texts(subscriber, 1) != ["1"]:
+                while texts(subscriber, 1) == ["2"]:
+                    pass
+                pytest.fail("the first message came late")

@@ -19,6 +19,18 @@ Instant Subscriber::Entry::lead(Instant now) const {
   return std::max(now, oldest);
 }
 
+bool Subscriber::Entry::is_owed_by(const Placement& placement) const {
+  return std::ranges::any_of(
+      heard, [&](const auto& each) { return each.second.owed && placement.leads_at < each.second.youngest; });
+}
+
+Subscriber::Stream& Subscriber::stream_of(Entry& entry, const Message& message) {
+  if (entry.heard.size() > kMaxOrigins) bytes_ -= kOverhead * std::exchange(entry.heard, {}).size();
+  const auto [stream, fresh] = entry.heard.try_emplace({message.id.origin, message.lane});
+  if (fresh) bytes_ += kOverhead;
+  return stream->second;
+}
+
 // The last element is the message's id.
 void Subscriber::take_message(Entry& entry, Feed& feed, std::string_view channel, std::int64_t count,
                               std::string_view elements) {
@@ -28,14 +40,20 @@ void Subscriber::take_message(Entry& entry, Feed& feed, std::string_view channel
   const Message message{load<commands::MessageId>(elements.end() - sizeof(commands::MessageId) - 2),
                         commands::lane_of(channel), count - 1};
   elements.remove_suffix(kEncodedId);
+  const std::uint64_t number = message.id.number;
+  if (Stream& stream = stream_of(entry, message); placement.leads_at > stream.youngest) {
+    const bool has_elders = entry.lead(Instant::min()) < placement.leads_at;
+    stream = {stream.latest, placement.leads_at, number, has_elders && number > stream.latest};
+  } else if (placement.leads_at < stream.youngest && number >= stream.first) {
+    stream.owed = false;
+  }
   const Instant lead = held_bytes_ > kMaxHeldBytes ? kNever : entry.lead(dialler_.host.now());
   release_held(entry, lead);
   if (placement.leads_at <= lead) {
     let_lead(entry, placement.leads_at);
     return deliver(entry, message, elements);
   }
-  const auto latest = entry.heard.find({message.id.origin, message.lane});
-  if (latest != entry.heard.end() && message.id.number <= latest->second) return;
+  if (number <= stream_of(entry, message).latest) return;
   entry.held.emplace(placement.leads_at, std::pair(message, std::string(elements)));
   held_bytes_ += elements.size() + kOverhead;
   due_ = std::min(due_, placement.leads_at);
@@ -63,11 +81,11 @@ void Subscriber::deliver(Entry& entry, const Message& message, std::string_view 
   const commands::MessageId id = message.id;
   const auto before = entry.heard_before->find(id.origin);
   if (before != entry.heard_before->end() && id.number <= before->second) return;
-  if (entry.heard.size() > kMaxOrigins) bytes_ -= kOverhead * std::exchange(entry.heard, {}).size();
-  const auto [latest, fresh] = entry.heard.try_emplace({id.origin, message.lane});
-  if (fresh) bytes_ += kOverhead;
-  if (id.number <= latest->second && !QUORATE_BROKEN("late_message")) return;
-  latest->second = id.number;
+  Stream& stream = stream_of(entry, message);
+  if (id.number > stream.skipped_after && id.number < stream.first) return user_.on_subscription_broken();
+  if (id.number <= stream.latest && !QUORATE_BROKEN("late_message")) return;
+  if (stream.owed && id.number == stream.first) stream.skipped_after = stream.latest;
+  stream.latest = id.number;
   if (heard_.size() > kMaxOrigins) heard_.clear();
   heard_[id.origin] = std::max(heard_[id.origin], id.number);
   copy_of_heard_.reset();

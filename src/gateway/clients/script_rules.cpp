@@ -63,6 +63,7 @@ void run_script(Call& call) {
   if (call.slot == kNoSlot) call.run_alone();
   Request& request = script.as_eval.empty() ? call.request() : call.request(script.as_eval);
   request.publishes = messages == Publishes::kYes;
+  if (request.publishes) request.kind = Request::Kind::kWrite;
   if (messages != Publishes::kNo) request.route = Request::kByKeys;
   if (script.use == nullptr) {
     // The gateway keeps no copy of so large a script, so an EVALSHA must not overtake it.

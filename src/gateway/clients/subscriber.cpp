@@ -208,12 +208,14 @@ void Subscriber::place(const Key& key, Entry& entry, Instant now) {
     placement.needed = needed;
     if (!old) feed->ask(key, true);
   }
-  // Its old feeds stay until the new one leads, but not at a node that has failed: that would bring its last
-  // messages late if it woke.
+  // Its old feeds stay until the new one leads and they have caught up with it, but not at a node that has
+  // failed: that would bring its last messages late if it woke.
   const auto is_new = [&](const auto& placed) {
     return placed.second.needed && now < placed.second.leads_at;
   };
-  if (is_everywhere(key) && (!complete || std::ranges::any_of(kept, is_new))) {
+  const auto owes = [&](const auto& placed) { return entry.is_owed_by(placed.second); };
+  if (is_everywhere(key) &&
+      (!complete || std::ranges::any_of(kept, is_new) || std::ranges::any_of(entry.feeds, owes))) {
     for (auto next = entry.feeds.begin(); next != entry.feeds.end();) {
       const auto old = next++;
       if (!old->second.confirmed() || !std::ranges::binary_search(map_.nodes(), old->first->node())) continue;
@@ -242,7 +244,8 @@ void Subscriber::note_break(Feed& feed) {
     const auto placement = entry.feeds.find(&feed);
     if (placement == entry.feeds.end() || !placement->second.confirmed()) continue;
     const auto covers = [&](const auto& other) { return other.first != &feed && other.second.whole; };
-    if (is_everywhere(key) ? std::ranges::none_of(entry.feeds, covers) : placement->second.needed)
+    if (is_everywhere(key) ? std::ranges::none_of(entry.feeds, covers) || entry.is_owed_by(placement->second)
+                           : placement->second.needed)
       suspects_.emplace(feed.node(), feed.run);
   }
 }

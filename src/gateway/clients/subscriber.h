@@ -93,9 +93,20 @@ class Subscriber {
     std::int64_t count;
   };
   using Heard = std::map<std::uint64_t, std::uint64_t>;  // The highest number of a message, by its origin.
+  // One origin's messages in one lane. Their numbers rise, but not by one, so no number shows a gap.
+  struct Stream {
+    std::uint64_t latest = 0;           // That the client has had.
+    Instant youngest = Instant::min();  // The `leads_at` of the last feed that began to bring them,
+    std::uint64_t first = 0;            // and its first.
+    bool owed = false;                  // The older feeds have yet to get that far.
+    std::uint64_t skipped_after =
+        UINT64_MAX;  // What `latest` was, if the client had `first` before they did.
+  };
   struct Entry {
     void drop(Feed& feed);
     void make_oldest_whole();
+    // Whether that feed may have messages to bring from before a younger one's start.
+    bool is_owed_by(const Placement& placement) const;
     // Feeds whose `leads_at` is no later than this may deliver.
     Instant lead(Instant now) const;
 
@@ -106,9 +117,8 @@ class Subscriber {
     // When it was added. A message can reach a node late, after an earlier subscription has had it from
     // another.
     std::shared_ptr<const Heard> heard_before;
-    // The number of its latest message, by origin and lane.
-    std::map<std::pair<std::uint64_t, std::size_t>, std::uint64_t> heard;
-    std::multimap<Instant, std::pair<Message, std::string>> held;  // By their feed's `leads_at`.
+    std::map<std::pair<std::uint64_t, std::size_t>, Stream> heard;  // By origin and lane.
+    std::multimap<Instant, std::pair<Message, std::string>> held;   // By their feed's `leads_at`.
   };
 
   std::vector<Source> sources_of(const Key& key) const;
@@ -128,6 +138,7 @@ class Subscriber {
   // In messages.cpp.
   void take_message(Entry& entry, Feed& feed, std::string_view channel, std::int64_t count,
                     std::string_view elements);
+  Stream& stream_of(Entry& entry, const Message& message);
   void let_lead(Entry& entry, Instant leads_at);
   void release_held(Entry& entry, Instant lead);
   void deliver(Entry& entry, const Message& message, std::string_view elements);

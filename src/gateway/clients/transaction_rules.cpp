@@ -85,7 +85,9 @@ void exec(Call& call) {
     if (call.put_off) return;
   } else {
     Request& request = call.request();
-    request.kind = transaction.writes ? Request::Kind::kWrite : Request::Kind::kScriptedRead;
+    request.kind = transaction.writes || transaction.publishes == Publishes::kYes
+                       ? Request::Kind::kWrite
+                       : Request::Kind::kScriptedRead;
     request.may_only_read = !transaction.surely_writes;
     request.publishes = transaction.publishes == Publishes::kYes;
     if (transaction.publishes != Publishes::kNo) request.route = Request::kByKeys;

@@ -208,6 +208,9 @@ void Forwarder::on_link_lost(DataLink& link, std::string_view why) {
     date_trouble(*request, link,
                  link.stalled && !was_at_peace ? std::max(progress.sent_at, link.served_at) : now_);
     request->trouble = trouble;
+    // It has no tag, so this send may still run after any later one.
+    if (request->pinned_node)
+      progress.last_word = "INDOUBT The command may or may not have run." + trouble.substr(trouble.find(' '));
     take_back(*request);
     if (progress.earlier != nullptr) continue;
     progress.state = State::kWaiting;

@@ -40,7 +40,9 @@ std::vector<std::string_view> switches_of(const Request& request) {
 // whose replies are stored, so that a pipeline that mixes the two need not wait.
 void store_reads_before(const Request& write) {
   for (Request* read = write.progress.earlier; read != nullptr; read = read->progress.earlier) {
-    if (read->kind == Kind::kWrite || read->progress.ever_sent || read->carrier != Carrier::kShared) return;
+    if (read->kind == Kind::kWrite || read->progress.ever_sent || read->carrier != Carrier::kShared ||
+        read->route != Request::kNoRoute)
+      return;
     QUORATE_PROBE("a gateway has a read's reply stored");
     read->kind = Kind::kWrite;
     read->progress.stored_read = true;

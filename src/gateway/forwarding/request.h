@@ -154,7 +154,8 @@ struct Request {
   std::optional<std::int64_t> recovery;  // And that shard's latest recovery, if it matters.
   std::vector<std::string>
       expectation;  // What follows the tag in a GATEWAY EXPECT that goes first, if any does.
-  // With `pinned_shard`, a node to take the place of its primary. It must be a read, on a private link.
+  // With `pinned_shard`, a node to take the place of its primary. It changes that node's settings, goes as a
+  // read on a private link, and is not sent again if that breaks.
   std::unique_ptr<Address> pinned_node;
   // Whole commands to send first, whose replies are dropped, and then the encoded arguments of the one that
   // counts.

@@ -10,6 +10,13 @@ Application::Application(Stage& stage, History& history, unsigned number, Wire& 
   wire.user = this;
 }
 
+// Texts are numbered in the order in which they were sent.
+bool Application::has_skipped(const std::string& text) const {
+  return !heard_.contains(text) && std::ranges::any_of(heard_, [&](const std::string& other) {
+    return std::pair(other.size(), other) > std::pair(text.size(), text);
+  });
+}
+
 void Application::hang_up() {
   if (connected()) stage_.random.chance(0.5) ? wire_.reset() : wire_.finish();
 }

@@ -25,6 +25,8 @@ class Application final : public gateway::SocketUser {
   const Operation& send(std::vector<std::string> command) {
     return send({Operation::Kind::kNothing}, std::move(command));
   }
+  // Whether it has heard a later message than this one, and not this one.
+  bool has_skipped(const std::string& text) const;
   unsigned shard_messages = 0;
 
  private:

@@ -19,8 +19,11 @@ Cluster::Cluster(Stage& stage, unsigned shards, Duration latency)
     origin->carry = [this, &from = *origin](std::string channel, std::string message,
                                             commands::MessageId id) {
       for (const auto& node : nodes_) {
-        if (node.get() != &from)
-          stage_.after(stage_.any_scale(10us, 2s), [=, &to = *node] { to.deliver(channel, message, id); });
+        if (node.get() == &from) continue;
+        // One node's messages reach another in order, however late.
+        Instant& last = last_arrivals_[{from.number, node->number}];
+        last = std::max(last + 1us, stage_.now() + stage_.any_scale(10us, 2s));
+        stage_.after(last - stage_.now(), [=, &to = *node] { to.deliver(channel, message, id); });
       }
     };
   }
@@ -28,6 +31,13 @@ Cluster::Cluster(Stage& stage, unsigned shards, Duration latency)
     install(truth, truth.shard.id * kCopies);
     for (const auto& node : nodes_) node->hear(truth.shard);
   }
+}
+
+std::vector<std::string> Cluster::take_fed_messages() {
+  std::vector<std::string> all;
+  for (const auto& node : nodes_)
+    std::ranges::move(std::exchange(node->fed_messages, {}), std::back_inserter(all));
+  return all;
 }
 
 std::vector<Address> Cluster::addresses() const {

@@ -3,6 +3,7 @@
 // requests, but confirms none. Each node hears of each change late.
 #pragma once
 
+#include <map>
 #include <memory>
 
 #include "sim/gateway/node.h"
@@ -24,6 +25,8 @@ class Cluster {
 
   // How often a subscriber's link has broken while its node went on, or has stalled for a second.
   unsigned feeds_harmed() const { return feeds_harmed_; }
+  // The texts of the messages that nodes have put on subscribers' links since the last call.
+  std::vector<std::string> take_fed_messages();
 
  private:
   struct Truth {
@@ -51,6 +54,7 @@ class Cluster {
   std::deque<Wire> wires_;
   std::vector<Truth> shards_;
   std::vector<std::unique_ptr<Node>> nodes_;
+  std::map<std::pair<NodeNumber, NodeNumber>, Instant> last_arrivals_;
   std::int64_t last_epoch_ = 0;
 };
 

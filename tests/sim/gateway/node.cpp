@@ -200,6 +200,9 @@ bool Node::is_open(std::optional<Slot> slot, bool write) {
 
 void Node::push(commands::Session& session, std::string_view message) {
   static_cast<Connection&>(session).held.push_back({std::string(message)});
+  resp::Reply push;
+  resp::read_reply(message, push);
+  if (push.elements.at(0).text == "message") fed_messages.push_back(push.elements.at(2).text);
 }
 
 // Empty if the request is to wait.

@@ -128,11 +128,13 @@ class Trial {
     return applications_.emplace_back(stage_, history, applications_.size(), gateway.accept(), keys_);
   }
 
-  // A gateway closes a subscriber that may have missed messages, which takes harm to a link of its own. A
-  // node's failure is none.
+  // A gateway may close a subscriber that has missed a message, or whose own link was harmed. A node's
+  // failure is no reason.
   void subscribe() {
     if (subscriber_ != nullptr && subscriber_->connected()) return;
-    if (subscriber_ != nullptr && cluster_.feeds_harmed() == feeds_harmed_before_)
+    const auto skipped = [&](const std::string& text) { return subscriber_->has_skipped(text); };
+    if (subscriber_ != nullptr && std::ranges::none_of(cluster_.take_fed_messages(), skipped) &&
+        cluster_.feeds_harmed() == feeds_harmed_before_)
       throw Violation{"a subscriber was closed for nothing"};
     feeds_harmed_before_ = cluster_.feeds_harmed();
     subscriber_ = &add_application(gateways_.front());
