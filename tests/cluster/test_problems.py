@@ -77,3 +77,9 @@ def test_a_cluster_that_is_fenced(make_cluster):
 
     cluster.run("unfence", cluster.address)
     wait_until(lambda: "Nothing is wrong" in cluster.run("status", cluster.address, check=False).stdout)
+
+
+def test_unfence_fails_where_the_nodes_own_setting_refuses_writes(make_cluster):
+    cluster = make_cluster(shards=1, read_only="yes")
+    done = cluster.run("unfence", cluster.address, check=False)
+    assert done.returncode == 1 and "3 of 3 nodes still refuse writes" in done.stderr

@@ -33,6 +33,11 @@ class QuorateFence final : public Fence {
   void remove() override {
     tools::EveryNode nodes = connect();
     tools::share_setting(nodes, kName, std::nullopt);
+    if (const auto [fenced, all] = count_fenced(nodes); fenced != 0) {
+      throw std::runtime_error(fmt::format(
+          "{} of {} nodes still refuse writes, since {} is in their own file, flags or environment", fenced,
+          all, kName));
+    }
   }
 
  private:
