@@ -80,6 +80,11 @@ def test_a_cluster_that_is_fenced(make_cluster):
 
 
 def test_unfence_fails_where_the_nodes_own_setting_refuses_writes(make_cluster):
-    cluster = make_cluster(shards=1, read_only="yes")
+    cluster = make_cluster(shards=1)
+    cluster.stop()
+    for node in cluster.nodes:
+        node.settings["read_only"] = "yes"
+    cluster.start()
+    cluster.wait_healthy()
     done = cluster.run("unfence", cluster.address, check=False)
     assert done.returncode == 1 and "3 of 3 nodes still refuse writes" in done.stderr
