@@ -12,8 +12,10 @@ A link that joins covers for the others only once an older one has answered a la
 That still left one subscriber of forty with a gap, because the older link's node was itself far behind its hub. So for each origin, the gateway also notes the first message of a new link.
 The older links stay until they have got that far. The subscriber is closed if one breaks before, or brings a message that the client has already been taken past.
 
-**Still open.** If the node also fails or restarts during the cut, the gateway cannot tell how long it went on, and the subscriber stays open.
+If the node failed during the cut, or only the gateway was paused, the subscriber came to the new primary long after its messages had begun. That node now says whether it has served the slot for 5 s, and the subscriber is then closed.
+
+**Still open.** A pattern, or a channel with no hash tag, misses messages in silence if both of its nodes fail while the gateway is cut off.
 
 **Tests.** `test_a_subscriber_is_closed_although_its_gateways_next_dials_fail` and `test_a_link_that_joined_after_a_gap_does_not_cover_it`. The simulator used to excuse a closed subscriber after any broken link or crash in the whole run.
 Now only a subscriber's link that broke while its node went on, or stalled for a second, excuses it, and only once, as does a message that it has really skipped.
-The simulator's nodes now get each other's messages in order, as real ones do, with the same delays. `test_a_new_link_does_not_pass_an_older_one_whose_node_lags` checks the last rule.
+The simulator's nodes now get each other's messages in order, as real ones do, with the same delays. `test_a_new_link_does_not_pass_an_older_one_whose_node_lags` checks the rule for a node that lags, and `test_a_subscriber_is_closed_if_its_gateway_hears_late_of_a_failover` the last one.

@@ -1,6 +1,7 @@
 // What the server tells the Executor and asks of it between requests: settings, sessions, time, messages and
 // figures.
 #include "commands/executor.h"
+#include "commands/expectation.h"
 #include "commands/families.h"
 #include "commands/lua/engine.h"
 #include "commands/parts.h"
@@ -105,6 +106,10 @@ void Executor::set_time(Instant now, std::int64_t unix_micros) {
 void Executor::set_served(Tenure tenure, const SlotSet& slots) {
   Parts& parts = *parts_;
   const SlotSet kept = std::exchange(parts.tenure, tenure) == tenure ? slots : SlotSet();
+  const Instant now = parts.host.clock();
+  std::erase_if(parts.gained, [&](const auto& each) { return now > each.first + kTimeToFollow; });
+  if (SlotSet fresh = slots - (kept & parts.db.served()); !fresh.empty())
+    parts.gained.emplace_back(now, std::move(fresh));
   parts.db.set_served(slots);
   keep_waiters_of(kept);
 }

@@ -31,6 +31,20 @@ void run(Call& call) {
   call.reply.integer(static_cast<std::int64_t>(call.executor.options().seed >> 1));
 }
 
+void served(Call& call) {
+  if (!call.session.gateway) return call.fail(kNotGateway);
+  const auto slot = call.integer_between(2, -1, kSlotCount - 1);
+  if (!slot) return;
+  const Executor::Parts& parts = call.executor.parts();
+  SlotSet settled = !parts.tenure ? SlotSet()
+                    : *slot < 0   ? parts.db.served()
+                                  : parts.db.served() & SlotSet(*slot, *slot);
+  for (const auto& [at, slots] : parts.gained) {
+    if (parts.now < at + kTimeToFollow) settled = settled - slots;
+  }
+  call.reply.integer(settled.empty() ? 0 : 1);
+}
+
 void delivered(Call& call) {
   if (!call.session.gateway) return call.fail(kNotGateway);
   call.executor.host().await_delivery();
@@ -63,6 +77,8 @@ constexpr Command kCommands[] = {
      "it."},
     {"gateway|run", 2, kFlags, Group::kConnection, kNoKeys, run, "",
      "For gateways: gives a number that changes when this node restarts."},
+    {"gateway|served", 3, kFlags, Group::kConnection, kNoKeys, served, "slot",
+     "For gateways: says whether this node has served the slot, or with -1 any, for five seconds."},
 };
 
 }  // namespace

@@ -116,6 +116,7 @@ struct Executor::Parts final : keyspace::Listener, Channels::Outlet {
   std::int64_t now_us = 0;
   std::int64_t now_ms = 0;
   Tenure tenure;
+  std::vector<std::pair<Instant, SlotSet>> gained;  // The slots that it has begun to serve lately, and when.
   bool listening = false;
   Options options;
   resp::Buffer own_pushes;  // For the current session. They follow its reply.

@@ -178,3 +178,20 @@ def test_a_new_link_does_not_pass_an_older_one_whose_node_lags(network, make_clu
                 while texts(subscriber, 1) == ["2"]:
                     pass
                 pytest.fail("the first message came late")
+
+
+@pytest.mark.slow
+def test_a_subscriber_is_closed_if_its_gateway_hears_late_of_a_failover(make_cluster):
+    cluster = make_cluster(shards=1)
+    gateway, old = cluster.add_gateway(), cluster.primary()
+    with gateway.connect() as by_tag, gateway.connect() as by_slot:
+        assert by_tag.call("SUBSCRIBE", "{a}") and by_slot.call("SSUBSCRIBE", "a")
+        gateway.pause()
+        old.kill()
+        heir = cluster.wait_for_heir(0, old)
+        wait_until(lambda: heir.call("SPUBLISH", "a", "missed") == 0, "the heir to serve")
+        time.sleep(5.1)
+        gateway.resume()
+        for subscriber in by_tag, by_slot:
+            with pytest.raises(ConnectionError):
+                subscriber.read()

@@ -22,6 +22,16 @@ bool is_everywhere(const std::pair<ChannelKind, std::string>& key) {
          (kind == ChannelKind::kPattern || (kind == ChannelKind::kPlain && !has_hash_tag(name)));
 }
 
+// Of the primary that has its messages, if only one has.
+std::optional<Slot> slot_of(const std::pair<ChannelKind, std::string>& key) {
+  constexpr std::string_view kOfOneKey = "__keyspace@0__:";
+  const auto& [kind, name] = key;
+  if (kind == ChannelKind::kPlain && name.starts_with(kOfOneKey))
+    return key_slot(name.substr(kOfOneKey.size()));
+  if (is_of_events(kind, name) || is_everywhere(key)) return std::nullopt;
+  return key_slot(name);
+}
+
 constexpr auto is_pending = [](const auto& placed) {
   return placed.second.needed && !placed.second.confirmed();
 };
@@ -36,6 +46,7 @@ class Subscriber::Feed final : public Link {
     bool subscribes;
     bool logs_in = false;
     Instant for_run_at = kNever;
+    bool whether_late = false;
   };
 
   Feed(Subscriber& subscriber, const Address& node)
@@ -54,6 +65,13 @@ class Subscriber::Feed final : public Link {
     if (!ready() || std::exchange(questioned, true)) return;
     send({"GATEWAY", "RUN"});
     asked.push_back({.for_run_at = subscriber_.dialler_.host.now()});
+  }
+
+  // The subscription has just come to this node, which may have been publishing its messages for long.
+  void ask_whether_late(const Key& key) {
+    const std::optional<Slot> slot = slot_of(key);
+    send({"GATEWAY", "SERVED", slot ? std::to_string(*slot) : "-1"});
+    asked.push_back({.whether_late = true});
   }
 
   std::deque<Asked> asked;
@@ -153,14 +171,9 @@ std::vector<std::string> Subscriber::names(ChannelKind kind) const {
 }
 
 std::vector<Subscriber::Source> Subscriber::sources_of(const Key& key) const {
-  constexpr std::string_view kOfOneKey = "__keyspace@0__:";
-  const auto& [kind, name] = key;
-  const bool of_one_key = kind == ChannelKind::kPlain && name.starts_with(kOfOneKey);
-  const bool of_events = is_of_events(kind, name);
-  const bool by_slot = !of_events && !is_everywhere(key);
-  const ShardIndex first = by_slot      ? map_.owner(key_slot(name))
-                           : of_one_key ? map_.owner(key_slot(name.substr(kOfOneKey.size())))
-                                        : map_.home();
+  const bool of_events = is_of_events(key.first, key.second);
+  const std::optional<Slot> slot = slot_of(key);
+  const ShardIndex first = slot ? map_.owner(*slot) : map_.home();
   if (first == kNoShard) return {};
   // The spare is a replica, since PUBLISH and PUBSUB count the subscribers at primaries.
   if (is_everywhere(key) && !map_[first].replicas.empty())
@@ -168,7 +181,7 @@ std::vector<Subscriber::Source> Subscriber::sources_of(const Key& key) const {
   if (!of_events) return {{map_[first].primary, true}};
   // Every other node too, so that nothing is missed when one takes over or is given slots.
   std::vector<Source> sources;
-  for (const ShardIndex index : of_one_key ? std::vector{first} : map_.active())
+  for (const ShardIndex index : slot ? std::vector{first} : map_.active())
     sources.push_back({map_[index].primary, index == first || map_[index].state == Shard::State::kServing});
   for (const Address& node : map_.nodes()) sources.push_back({node, false});
   return sources;
@@ -358,6 +371,7 @@ void Subscriber::take(Feed& feed, std::string_view reply) {
                                     : std::move(feed.asked.front());
   if (!unasked) feed.asked.pop_front();
   if (asked.logs_in && error) return lose(feed);
+  if (asked.whether_late) return tokens[0].integer == 1 ? user_.on_subscription_broken() : void();
   if (asked.for_run_at != kNever) {
     feed.questioned = false;
     note_answer(feed, asked.for_run_at);
@@ -380,6 +394,8 @@ void Subscriber::take(Feed& feed, std::string_view reply) {
   Placement& placement = entry->second.feeds[&feed];
   placement.leads_at = feed.heard_at() + kOverlap;
   placement.whole = entry->second.awaited || !is_everywhere(asked.key);
+  if (!entry->second.awaited && placement.needed && !is_everywhere(asked.key))
+    feed.ask_whether_late(asked.key);
   entry->second.make_oldest_whole();
   for (const auto& [other, older] : entry->second.feeds) {
     if (older.whole && !placement.whole) other->ask_for_run();
