@@ -4,7 +4,7 @@
  * records late or never, and any copy may be dropped or deposed at any time. A stream is a set of writes, each
  * of its own key. A copy that restarts with a complete log is the same as one that has stalled.
  *
- * BREAK_* breaks a rule. DRAFT_* is a looser reading that fails; FIX marks what the code does. */
+ * BREAK_* breaks a rule. */
 #include "common.h"
 
 #ifndef RECORDS

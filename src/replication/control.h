@@ -18,6 +18,7 @@
 #include "base/slots.h"
 #include "base/time.h"
 #include "replication/holding.h"
+#include "replication/progress.h"
 
 namespace quorate::replication {
 
@@ -65,6 +66,7 @@ struct View {
       outgoing;  // Until this shard's own record decides it, or the agent withdraws its drop.
   std::optional<Transfer> incoming;  // While this shard's record has it staged.
   std::vector<NodeId> sidelined;     // Dropped for being slow, perhaps in an earlier tenure.
+  bool contested = false;  // A copy outside `in_sync` may take over, so the voters confirm each round (S19).
 
   friend bool operator==(const View&, const View&) = default;
 };
@@ -125,7 +127,13 @@ struct StartAnew {
   CopyId copy;
 };
 
-using Order = std::variant<Revived, View, Unassign, Settled, Pause, Resume, Reread, StartAnew>;
+// When that round was sealed, no later tenure had begun.
+struct Confirmed {
+  Tenure tenure;
+  Round round;
+};
+
+using Order = std::variant<Revived, View, Unassign, Settled, Pause, Resume, Reread, StartAnew, Confirmed>;
 
 // ---- Reports: from the copy to the agent ----
 
@@ -244,7 +252,15 @@ struct Note {
   bool bad_data = false;     // It says that the copy's data or its disk is faulty.
 };
 
+// A contested primary has sealed this round. The agent answers the latest with Confirmed, if it can.
+struct Confirm {
+  Tenure tenure;
+  Round round;
+
+  friend bool operator==(const Confirm&, const Confirm&) = default;
+};
+
 using Report = std::variant<Status, Admit, Evict, Quiet, Heard, Sluggish, Abdicate, Paused, TransferEnded,
-                            Note, Advanced>;
+                            Note, Advanced, Confirm>;
 
 }  // namespace quorate::replication

@@ -244,14 +244,15 @@ void Copy::executed(std::string_view entries) {
 
 bool Copy::apply_committed() { return stream_.apply_through(stream_.commit); }
 
-void Copy::set_alone(bool alone) {
-  if (!alone) return lone_writes_.reset();
+void Copy::set_alone(bool alone, bool contested) {
+  if (!alone || (!contested && lone_writes_ && !lone_writes_->touch({}))) return lone_writes_.reset();
   if (lone_writes_) return;
   const Offset from = std::max(stream_.commit, received_);
   std::string tail;
-  stream_.backlog.copy(from, end(), tail);
-  LoneWrites lone{from, stream_.dataset.keys_in(tail)};
-  if (lone.keys && lone.keys->empty()) return;
+  const bool at_hand = from >= stream_.backlog.start();  // Otherwise a snapshot holds part of it.
+  if (at_hand) stream_.backlog.copy(from, end(), tail);
+  LoneWrites lone{from, at_hand ? stream_.dataset.keys_in(tail) : std::nullopt};
+  if (!contested && !lone.touch({})) return;
   if (lone.keys) std::ranges::sort(*lone.keys);
   QUORATE_PROBE("lone_writes");
   lone_writes_ = std::move(lone);

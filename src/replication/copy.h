@@ -83,9 +83,10 @@ class Copy {
   bool apply_committed();
   void trim(Offset needed) { stream_.trim(std::min(needed, logged_)); }
 
-  // For a primary that has crossed the minimum of copies. Below it, its log calls no lone write committed, so
-  // that a restart finds them again.
-  void set_alone(bool alone);
+  // For a primary: whether it is below the minimum of copies. Its log then calls no lone write committed, so
+  // that a restart finds them again, nor anything else that an eligible copy may lack.
+  void set_alone(bool alone, bool contested);
+  Offset commit_to_log() const;  // Short of those.
   const std::optional<LoneWrites>& lone_writes() const { return lone_writes_; }
 
   // ---- The log ----
@@ -120,7 +121,6 @@ class Copy {
   void load(Instant now);
   void end_rereading();
   void log_commit(Instant now);
-  Offset commit_to_log() const;  // Short of any lone write.
   void write(const log::Record& record, std::string_view bytes = {}, const Backlog::Chunk& owner = {});
   void begin_snapshot(bool walk);
   bool snapshot_due(Instant now) const;

@@ -23,6 +23,7 @@ Downstream::Downstream(Context& context, LinkId link, const wire::Welcome& welco
       acked_{.end = welcome.from},
       heard_at_(now),
       brake_(context.options, context.copy.end()),
+      takes_pieces_(welcome.rebuild || welcome.repair),
       repairs_(welcome.repair) {
   if (welcome.rebuild) cursor_ = context.copy.stream().dataset.snapshot(SlotSet::all());
   if (!context.copy.in_backlog(sent_) && context.copy.in_log(sent_)) replay_.emplace(context.copy);
@@ -58,6 +59,12 @@ Instant Downstream::holds_writes_until(Instant now) {
   return {};
 }
 
+// An eligible copy may yet take over without the lone writes. But pieces hold them, and wait for their mark.
+Offset Downstream::commit() const {
+  const Copy& copy = context_->copy;
+  return context_->view->contested && !takes_pieces_ ? copy.commit_to_log() : copy.stream().commit;
+}
+
 bool Downstream::has_room() const {
   return context_->host.unsent(link_) < kUnsentFrames * context_->options.frame_bytes;
 }
@@ -72,7 +79,7 @@ Instant Downstream::send(const Rounds& rounds, Offset sync_to, bool waited_for, 
 }
 
 void Downstream::nudge(Instant now) {
-  if (has_room()) wire::send(context_->host, link_, wire::Batch{.commit = context_->copy.stream().commit});
+  if (has_room()) wire::send(context_->host, link_, wire::Batch{.commit = commit()});
   sent_at_ = now;
 }
 
@@ -93,7 +100,7 @@ void Downstream::send_stream(const Rounds& rounds, Offset sync_to, std::size_t w
     if (from_disk && bytes.empty()) return;
     if (from_disk) QUORATE_PROBE("stream_sent_from_the_log");
     sent_ = sent_ + bytes.size();
-    wire::Batch batch{.commit = stream.commit, .sync = sync_due()};
+    wire::Batch batch{.commit = commit(), .sync = sync_due()};
     if (sent_ >= rounds.sealed_end()) {
       batch.ack_after = context_->view->ack_after;
       batch.urgent = rounds.last_urgent() > sent_round_;

@@ -38,6 +38,7 @@ class Downstream {
 
  private:
   bool has_room() const;
+  Offset commit() const;
   void send_stream(const Rounds& rounds, Offset sync_to, std::size_t window, Instant now);
   bool send_piece(Instant now);
 
@@ -52,6 +53,7 @@ class Downstream {
   Brake brake_;
 
   std::optional<LogReplay> replay_;
+  bool takes_pieces_;
   bool repairs_;
   std::string wanted_;
   std::unique_ptr<SnapshotCursor> cursor_;

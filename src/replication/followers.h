@@ -14,6 +14,7 @@ class Followers {
   // Brings the wait set in line with the context's View.
   void view_changed(Instant now);
   void settled(CopyId copy, Instant now);
+  void confirmed_by_voters(Round round) { wait_set_.confirmed_by_voters(round); }
 
   // Each is false if the link must be closed.
   bool greet(LinkId link, const wire::Hello& hello, Instant now);
@@ -30,7 +31,7 @@ class Followers {
   std::vector<NodeId> out_of_reach(Instant now) const {
     return only_reads_possible(now) ? std::vector<NodeId>() : policy_.out_of_reach(now);
   }
-  bool have_same_users() const;  // The whole wait set has this copy's.
+  bool have_same_users() const;  // Every copy that could take over is known to have this copy's.
   // How many of the wait set have last said that their disks have this much.
   std::size_t count_with(Room room) const;
   // As ShardCopy::rest.

@@ -11,6 +11,7 @@ namespace quorate::replication {
 
 struct LoneWrites {
   bool touch(const Footprint& read) const {
+    if (keys && keys->empty()) return false;
     return !read || !keys || std::ranges::any_of(*read, [&](std::uint64_t hash) {
       return std::ranges::binary_search(*keys, hash);
     });

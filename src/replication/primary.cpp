@@ -21,7 +21,6 @@ Primary::Primary(Context& context, Instant now)
       followers_(context, rounds_, now),
       was_below_min_copies_(below_min_copies()),
       in_sync_size_(context.full_size) {
-  context_.copy.set_alone(below_min_copies());
   view_changed(now);
 }
 
@@ -41,8 +40,8 @@ void Primary::view_changed(Instant now) {
     context_.host.abandon();
     close_inbound();
   }
-  if (std::exchange(was_below_min_copies_, below_min_copies()) != below_min_copies())
-    context_.copy.set_alone(below_min_copies());
+  was_below_min_copies_ = below_min_copies();
+  context_.copy.set_alone(below_min_copies(), view.contested);
 
   if (outbound_ && outbound_->over()) {
     outbound_->close_link();
@@ -156,6 +155,7 @@ Instant Primary::turn(Instant now) {
     // A move waits for such rounds, and the next heartbeat may come too late to find this one fresh.
     if (rounds_.committed() != committed && (inbound_ || outbound_ || purge_due_)) next = now;
   }
+  if (context_.view->contested) ask_voters(now);
   // Regular turns are what tells a stall from a quiet spell.
   next = std::min(
       {next, followers_.turn(now), rounds_.due(), doubt_own_disk(now), now + context_.timing().heartbeat});
@@ -182,6 +182,13 @@ Instant Primary::hold_writes(Instant now) {
   }
   return copies_with(Room::kSoon) > 0 ? write_hold_.turn(kNever, now, kLongestHoldForRoom)
                                       : write_hold_.turn(until, now);
+}
+
+void Primary::ask_voters(Instant now) {
+  if (std::exchange(voters_asked_, rounds_.sealed()) != rounds_.sealed())
+    context_.host.report(Confirm{tenure_, rounds_.sealed()});
+  // Only reads wait for them, and those can be tried again.
+  if (rounds_.confirmed() < rounds_.sealed() && !rounds_.fresh(false, now)) context_.host.abandon();
 }
 
 Instant Primary::move_slots(Instant now) {

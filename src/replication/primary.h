@@ -16,6 +16,9 @@ class Primary {
   bool current() const { return context_.view->tenure == tenure_; }
   void view_changed(Instant now);
   void settled(CopyId copy, Instant now) { followers_.settled(copy, now); }
+  void confirmed(const Confirmed& confirmed) {
+    if (confirmed.tenure == tenure_) followers_.confirmed_by_voters(confirmed.round);
+  }
 
   Gate gate(std::optional<Slot> slot, bool write, Instant now) const;
   Barrier executed(std::string_view entries, const Footprint& keys) {
@@ -49,6 +52,7 @@ class Primary {
   bool below_min_copies() const { return context_.view->in_sync.size() < context_.view->min_copies; }
   Gate admits(bool write, Instant now) const;
   void release(Instant now);
+  void ask_voters(Instant now);
   bool accept(LinkId link, const wire::Offer& offer);
   void close_inbound();
   Instant move_slots(Instant now);
@@ -65,6 +69,7 @@ class Primary {
   std::uint64_t most_unconfirmed_ = context_.options.unconfirmed_bytes;
   bool out_of_disk_ = false;
   bool was_below_min_copies_;
+  Round voters_asked_;
   Instant abdicate_at_{};
   Instant log_wait_ = kNever;     // When the present wait for its own disk began,
   Duration log_wait_began_{};     // and that by the followers' clock.

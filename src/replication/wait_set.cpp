@@ -18,6 +18,7 @@ auto* entry_of(auto& entries, CopyId copy) {
 const WaitSet::Entry* WaitSet::find(CopyId copy) const { return entry_of(entries_, copy); }
 
 std::vector<Member> WaitSet::follow(const View& view) {
+  contested_ = view.contested && !QUORATE_BROKEN("S19_voters");
   for (const Member& member : view.in_sync) {
     if (member.copy != view.primary && find(member.copy) == nullptr) entries_.push_back({member});
   }
@@ -74,7 +75,7 @@ void WaitSet::eviction_asked(CopyId copy) {
 }
 
 Round WaitSet::acknowledged(Round sealed) const {
-  Round slowest = sealed;
+  Round slowest = contested_ ? by_voters_ : sealed;
   for (const Entry& entry : entries_) {
     if (!entry.in_record && QUORATE_BROKEN("S3_wait_set")) continue;
     if (QUORATE_BROKEN("S1_any") && entry.acknowledged == sealed) return sealed;

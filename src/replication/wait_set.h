@@ -31,6 +31,8 @@ class WaitSet {
   std::vector<Member> follow(const View& view);
   void receive(CopyId copy, const wire::Ack& ack);
 
+  void confirmed_by_voters(Round round) { by_voters_ = std::max(by_voters_, round); }
+
   // The copy is waited for from now on. `ack` is its latest.
   void begin_admission(const Member& member, const wire::Ack& ack);
   // True, once, when the copy holds all that has been released or called synced. It may then be claimed.
@@ -41,7 +43,7 @@ class WaitSet {
   // An eviction has only been asked for, so the copy stays.
   void eviction_asked(CopyId copy);
 
-  // The latest round, up to `sealed`, that all have acknowledged.
+  // The latest round, up to `sealed`, that all have acknowledged, and the voters too if it is contested.
   Round acknowledged(Round sealed) const;
   // Counts how much of the stream all have synced, given how much the primary has.
   void count_syncs(Offset own);
@@ -53,6 +55,8 @@ class WaitSet {
 
   std::vector<Entry> entries_;
   Offset synced_;
+  bool contested_ = false;
+  Round by_voters_;
 };
 
 }  // namespace quorate::replication

@@ -16,6 +16,7 @@
 #include "cluster/shard/assignment.h"
 #include "cluster/shard/pauses.h"
 #include "cluster/shard/pending_changes.h"
+#include "cluster/shard/tenure_check.h"
 #include "cluster/shard/vacancy.h"
 #include "cluster/state/changes.h"
 #include "cluster/state/local_map.h"
@@ -29,7 +30,7 @@ class ShardController {
   ShardController(const LocalMap& map, const Timing& timing, Timers& timers, Random& random, Outbox& outbox,
                   Learner& learner, EventLog& log, Proposer& proposer, const Assignment& assignment,
                   Pauses& pauses, PendingChanges& pending, const Detector& detector, Announcer& announcer,
-                  const ClusterClock& clock)
+                  const ClusterClock& clock, const TenureCheck& tenure_check)
       : map_(map),
         timing_(timing),
         timers_(timers),
@@ -43,7 +44,8 @@ class ShardController {
         pending_(pending),
         detector_(detector),
         announcer_(announcer),
-        clock_(clock) {}
+        clock_(clock),
+        tenure_check_(tenure_check) {}
 
   void on(const Sender& from, const Succeed& succeed);
   void on(const Sender& from, const YieldRequest& request);
@@ -98,6 +100,7 @@ class ShardController {
   bool can_skip_promises() const;
   std::optional<Purpose> reason_for_ballot() const;
 
+  void give_way_if_unreached();
   void follow_vacancy();
   void pursue(Purpose purpose);
   void consider_ballot();
@@ -122,11 +125,13 @@ class ShardController {
   const Detector& detector_;
   Announcer& announcer_;
   const ClusterClock& clock_;
+  const TenureCheck& tenure_check_;
 
   Purpose purpose_;            // Of the latest ballot.
   std::vector<Event> events_;  // Of the claim that is out.
   bool wants_mark_ = false;
   Loneliness lonely_;
+  Instant unreached_since_ = kNever;
   Revision revision_;
   std::optional<Vacancy> vacancy_;
   Instant next_candidacy_{};

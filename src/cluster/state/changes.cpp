@@ -81,6 +81,23 @@ void follow_ack_after(const Map& map, Change& change) {
               : "ack-after is changing to disk, as one of its nodes asks");
 }
 
+// No write is acknowledged below min-copies, so the copies that are dropped on the way there miss none.
+void list_eligible(const Map& map, Change& change, const Record& base) {
+  std::vector<Member>& eligible = change.record.eligible;
+  if (change.record.in_sync.size() >= map.min_copies()) {
+    if (!QUORATE_BROKEN("S18_ends")) eligible.clear();
+  } else if (base.in_sync.size() > 1 && map.roll().level >= kSecondProtocolLevel) {
+    eligible.assign(base.in_sync.begin() + 1, base.in_sync.end());
+    eligible.resize(std::min<std::size_t>(eligible.size(), kMaxReplicas));
+  }
+  std::erase_if(eligible, [&](const Member& member) {
+    const NodeEntry* entry = map.node(member.node);
+    return entry && entry->forgotten();
+  });
+  if (change.events.empty() && eligible.empty() && !base.eligible.empty())
+    note(change, EventKind::kSettle, base.primary().node, "no other copy may take over now");
+}
+
 void note_move(Change& change, const Move& move, std::string_view step) {
   note(change, EventKind::kMove, change.record.primary().node,
        fmt::format("slots {} {} shard {}", move.slots.text(), step, move.peer.value));
@@ -155,6 +172,7 @@ Change new_tenure(const Map& map, const Record& base, const NodeEntry& self, Epo
   Record& record = change.record;
   record.tenure = Tenure(epoch.value);
   record.alone = {};
+  record.eligible.clear();
   record.in_sync.erase(record.in_sync.begin());
   std::erase_if(record.in_sync, [&](const Member& member) { return member.node == self.id; });
   record.in_sync.insert(record.in_sync.begin(), self.member());
@@ -186,6 +204,7 @@ std::optional<Change> change_as_primary(const Map& map, const Record& base,
     note(change, EventKind::kMove, base.primary().node,
          "it has no slots left, and retires; its nodes become spares");
     change.record.in_sync.clear();
+    change.record.eligible.clear();
     return change;
   }
   drop_gone_replicas(map, change);
@@ -206,6 +225,7 @@ std::optional<Change> change_as_primary(const Map& map, const Record& base,
     if (node && node->alive() && node->shard != base.shard())
       note(change, EventKind::kHeal, slow.node, fmt::format("{}, which was slow, has left", node->name()));
   }
+  list_eligible(map, change, base);
   tidy_sidelined(map, change.record);
   follow_ack_after(map, change);
   step_as_source(map, change, wanted_changes, epoch);
@@ -230,7 +250,9 @@ std::optional<Change> take_over(const Map& map, const Record& base, const NodeEn
   const std::string_view proof = proof_of_log(map, base, self);
   if (proof.empty()) return std::nullopt;
   QUORATE_PROBE("take_over_from_disk");
-  return new_tenure(map, base, self, epoch, fmt::format("{}; this node has restarted, and {}", cause, proof));
+  const bool live = std::ranges::count(base.eligible, self.copy, &Member::copy) > 0;
+  return new_tenure(map, base, self, epoch,
+                    fmt::format("{}; {}{}", cause, live ? "" : "this node has restarted, and ", proof));
 }
 
 std::optional<Change> succeed(const Map& map, const Record& base, const NodeEntry& self, Epoch epoch) {

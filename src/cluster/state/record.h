@@ -88,6 +88,8 @@ struct Record {
   std::vector<Sidelined> sidelined;
   AckAfter ack_after = AckAfter::kDisk;
   Epoch outlived;  // In this epoch, the primary said that it had lived through a cold renewal (R3).
+  // While the primary is alone below min-copies: the copies that it dropped last, which may take over (S18).
+  std::vector<Member> eligible;
 
   ShardId shard() const { return shard_of(epoch); }
   bool retired() const { return in_sync.empty(); }  // Emptied by resharding. Its number is not used again.
@@ -104,11 +106,12 @@ struct Record {
   }
 
   QUORATE_FIELDS(epoch, tenure, in_sync, slots, alone, outgoing, incoming, added, revivals, sidelined,
-                 ack_after, outlived)
+                 ack_after, outlived, eligible)
   static constexpr std::size_t kFormat1Fields = 8;
   bool valid() const {
     return ballot_number_of(epoch) > 0 && tenure.value <= epoch.value && revivals.size() <= kMaxRevivals &&
-           sidelined.size() <= kMaxReplicas && ack_after <= AckAfter::kMemory;
+           sidelined.size() <= kMaxReplicas && eligible.size() <= kMaxReplicas &&
+           ack_after <= AckAfter::kMemory;
   }
   friend bool operator==(const Record&, const Record&) = default;
 };

@@ -120,6 +120,16 @@ Assurance assurance_of(const Map& map, const Record& record, Position latest) {
   return synced >= 2 && !unmarked ? Assurance::kSynced : Assurance::kNone;
 }
 
+// A copy that has not followed this tenure may hold writes that the primary has shown to be absent.
+bool is_eligible(const Map& map, const Record& record, const NodeEntry& entry, const IdleData& log) {
+  const auto listed = std::ranges::find(record.eligible, entry.id, &Member::node);
+  if (listed == record.eligible.end() || !map.roll().vouches_for(record) ||
+      (log.position.tenure != record.tenure && !QUORATE_BROKEN("S18_tenure")))
+    return false;
+  const auto earlier = std::ranges::find(log.log_proofs, listed->copy, &LogProof::copy);
+  return listed->copy == entry.copy || (earlier != log.log_proofs.end() && earlier->complete);
+}
+
 std::string_view proof_from_logs(const Map& map, const Record& record, const NodeEntry& entry) {
   const bool named = record.find(entry.id) != nullptr;
   if (record.find(entry.copy) || !(named || (entry.shard == record.shard() && !entry.draining))) return {};
@@ -127,6 +137,8 @@ std::string_view proof_from_logs(const Map& map, const Record& record, const Nod
     return "nothing";
   const IdleData* log = log_of(entry, record);
   if (!log) return {};
+  if (is_eligible(map, record, entry, *log))
+    return "no write has been acknowledged since this copy was dropped";
   // A proof is about one copy. Only voters that have forgotten nothing can say that it is still in sync (R3).
   const LogProof* log_proof = named_proof(entry, record);
   if (log_proof && (map.roll().vouches_for(record) || QUORATE_BROKEN("R3_alone"))) {

@@ -2,6 +2,7 @@
 // Random faults catch most. The rest need so exact a sequence that they get a story, which must also pass
 // with the rule intact.
 #include "sim/hooks.h"
+#include "sim/stories/lone_copies.h"
 #include "sim/stories/membership.h"
 #include "sim/stories/moves.h"
 #include "sim/stories/older_folders.h"
@@ -449,11 +450,11 @@ void the_last_copy_loses_power_before_its_mark_is_synced() {
   Story story(with_memory_acks({.shards = 5}));
   const Nodes copies = story.copies(0);
   story.network.impair(story.all(), story.all(), {Story::kinds<Assign>()});  // So no replica is borrowed.
-  story.process(copies[0])->pause(Process::Part::kDisk);
-  story.kill(copies[1]);
+  story.process(copies[1])->pause(Process::Part::kDisk);  // An heir, so that it leaves no copy eligible.
   story.kill(copies[2]);
+  story.kill(copies[0]);
   story.run_until([&] { return story.copies(0).size() == 1; }, 1s, 100us);
-  story.cut_power(copies[0]);
+  story.cut_power(copies[1]);
   story.heal();
 }
 
@@ -528,6 +529,10 @@ const std::map<std::string, Telling> kStories{
     {"N2_unmarked_peer", {two_folders_come_back_from_before_a_spell_without_syncs, kLostWrite}},
     {"N10_seen", {[] { a_write_is_left_on_one_copy(1); }, "a reply rests on one copy"}},
     {"N10_logged", {[] { a_write_is_left_on_one_copy(2); }, "a reply rests on one copy"}},
+    {"S18_ends", {a_copy_that_was_once_eligible_has_missed_writes, kLostWrite}},
+    {"S18_tenure", {a_dropped_copy_never_followed_the_primary_that_dropped_it, kLostWrite}},
+    {"S19_voters", {a_lone_primary_is_deposed_by_an_eligible_copy, "a stale read"}},
+    {"S19_accepted", {a_lone_primary_meets_a_take_over_that_only_its_voters_know, "a stale read"}},
     {"N2_unmark", {a_shard_stops_syncing_for_a_moment_while_its_disks_hang, kLostWrite}},
 
     {"R1_receipt", {[] { the_voters_forget_that_a_stopped_replica_was_dropped(false); }, kLostWrite}},

@@ -1,0 +1,31 @@
+"""A shard whose primary is left alone, and whose dropped replicas still have every acknowledged write."""
+
+from harness import wait_until
+
+
+def leave_alone(cluster, lose):
+    """Returns shard 0's primary, its replicas and a key of theirs."""
+    primary, *replicas = cluster.copies(0)
+    key = cluster.key(0)
+    assert primary.call("SET", key, "held") == "OK"
+    for shard in (1, 2):  # No shard can then lend a copy.
+        cluster.replicas(shard)[0].kill()
+        wait_until(lambda shard=shard: len(cluster.shard(shard)["in_sync"]) == 2, "a shard to be short")
+    for node in replicas:
+        lose(node)
+    wait_until(lambda: len(cluster.shard(0)["in_sync"]) == 1, "the primary to be alone")
+    wait_until(lambda: primary.call("GET", key) == "held", "a read from the lone primary")
+    return primary, replicas, key
+
+
+def assert_served(cluster, replicas, key):
+    wait_until(lambda: any(node.call("GET", key) == "held" for node in replicas), "a read")
+    wait_until(lambda: cluster.call("SET", key, "new") == "OK", "a write")
+
+
+def test_replicas_that_stalled_together_succeed_their_primary(cluster):
+    primary, replicas, key = leave_alone(cluster, lambda node: node.pause())
+    primary.kill()
+    for node in replicas:
+        node.resume()
+    assert_served(cluster, replicas, key)

@@ -1,0 +1,166 @@
+#include "sim/stories/lone_copies.h"
+
+#include "sim/stories/story.h"
+
+namespace quorate::sim {
+namespace {
+
+void wake(Story& story, const Nodes& nodes) {
+  for (const NodeNumber node : nodes) story.process(node)->resume(Process::Part::kAll);
+}
+
+void lend_no_copies(Story& story) {
+  story.network.impair(story.all(), story.all(), {Story::kinds<cluster::Assign, cluster::RelayBatch>()});
+}
+
+void await_one_copy(Story& story) {
+  if (!story.run_until([&] { return story.copies(0).size() == 1; }, 10s))
+    throw Violation{"it was not left alone", ""};
+}
+
+// Returns shard 0's copies as they were.
+Nodes leave_the_primary_alone(Story& story) {
+  const Nodes copies = story.copies(0);
+  lend_no_copies(story);
+  story.lose({copies[1], copies[2]}, Loss::kPause);
+  await_one_copy(story);
+  return copies;
+}
+
+// The primary's stream reaches no one, so that the replicas stay out once they are back.
+Nodes keep_the_primary_alone(Story& story) {
+  const Nodes copies = leave_the_primary_alone(story);
+  story.network.impair({copies[0]}, story.all(), {kLinkPackets});
+  story.run_for(200ms);
+  return copies;
+}
+
+STORY(LoneCopy, ReplicasThatStalledTogetherSucceedTheirPrimary) {
+  for (const Loss loss : {Loss::kKill, Loss::kPowerCut}) {
+    Story story({.shards = 5});
+    const Nodes copies = leave_the_primary_alone(story);
+    story.lose({copies[0]}, loss);
+    wake(story, {copies[1], copies[2]});
+
+    EXPECT_LT(story.outage(), 4);
+    story.heal();
+  }
+}
+
+STORY(LoneCopy, ReplicasThatWereKilledInTurnSucceedAPrimaryThatIsLost) {
+  Story story({.shards = 5});
+  const Nodes copies = story.copies(0);
+  lend_no_copies(story);
+  for (const NodeNumber node : {copies[2], copies[1]}) {
+    story.kill(node);
+    story.run_for(2s);
+  }
+  await_one_copy(story);
+  story.lose({copies[0]}, Loss::kPowerCut);
+  for (const NodeNumber node : {copies[2], copies[1]}) story.start(node);
+
+  EXPECT_LT(story.outage(), 4);
+  story.heal();
+}
+
+STORY(LoneCopy, GivesWayIfNoCopyCanLinkToIt) {
+  Story story({.shards = 5});
+  const Nodes copies = keep_the_primary_alone(story);
+  wake(story, {copies[1], copies[2]});
+
+  EXPECT_LT(story.outage(), 8);
+  story.heal();
+}
+
+STORY(LoneCopy, ServesReadsWhileMostVotersAnswer) {
+  Story story({.shards = 5});
+  story.clients.stop();
+  story.run_for(100ms);
+  const Nodes copies = leave_the_primary_alone(story);
+  story.run_for(100ms);
+  EXPECT_EQ(story.read(copies[0], 0), Outcome::kDone);
+
+  story.network.impair({copies[0]}, story.all(), {});
+  EXPECT_EQ(story.read(copies[0], 0), Outcome::kRefused);
+  wake(story, {copies[1], copies[2]});
+  story.heal();
+}
+
+}  // namespace
+
+void a_lone_primary_is_deposed_by_an_eligible_copy() {
+  Story story({.shards = 5});
+  story.clients.stop();
+  story.run_for(100ms);
+  const Nodes copies = keep_the_primary_alone(story);
+  story.network.impair({copies[0]}, story.all(), {});
+  wake(story, {copies[1], copies[2]});
+  story.outage();
+  story.read(copies[0], 0);
+  story.heal();
+}
+
+// The voters learn that the take-over was chosen only from the next news, and none reaches them.
+void a_lone_primary_meets_a_take_over_that_only_its_voters_know() {
+  Story story({.shards = 5});
+  story.clients.stop();
+  story.run_for(100ms);
+  const Nodes copies = keep_the_primary_alone(story);
+  const Nodes others = story.all_but({copies[1], copies[2]});
+  story.network.impair(story.all(), story.all(), {Story::kinds<cluster::PreVote>()});
+  const auto cut = story.network.impair({copies[0]}, story.all(), {});
+  story.filter = [&](NodeNumber, NodeNumber to, std::string_view bytes) {
+    const cluster::Message message = message_in(bytes);
+    const auto* news = std::get_if<cluster::News>(&message);
+    return !news || news->records.empty() || std::ranges::count(others, to) == 0;
+  };
+  wake(story, {copies[1], copies[2]});
+  story.await("take-over");
+  story.network.mend(cut);
+  story.network.impair({copies[0]}, story.all(), {Story::kinds<cluster::Prepare, cluster::Probe>()});
+  story.outage();
+  story.read(copies[0], 0);
+  story.filter = nullptr;
+  story.heal();
+}
+
+void a_copy_that_was_once_eligible_has_missed_writes() {
+  Story story({.shards = 5});
+  const Nodes copies = leave_the_primary_alone(story);
+  story.network.impair({copies[2]}, story.all(), {kLinkPackets});
+  wake(story, {copies[1]});
+  story.outage();
+  story.lose({copies[0]}, Loss::kPause);
+  story.network.impair({copies[1]}, story.all(), {});
+  wake(story, {copies[2]});
+  story.run_for(5s);
+  story.read(copies[2], 0);
+  wake(story, {copies[0]});
+  story.heal();
+}
+
+// The heir shows a write that it had received, and that the other replica never got.
+void a_dropped_copy_never_followed_the_primary_that_dropped_it() {
+  Story story({.shards = 5});
+  story.clients.stop();
+  story.run_for(100ms);
+  const Nodes copies = story.copies(0);
+  lend_no_copies(story);
+  const auto cut = story.network.impair({copies[2]}, story.all(), {kLinkPackets});
+  story.process(copies[0])->submit({story.key_of(0), true});
+  story.run_for(5ms);
+  story.kill(copies[0]);
+  story.await("take-over", copies[1]);
+  story.lose({copies[2]}, Loss::kPause);
+  await_one_copy(story);
+  story.run_for(100ms);
+  story.read(copies[1], 0);
+  story.kill(copies[1]);
+  story.network.mend(cut);
+  wake(story, {copies[2]});
+  story.run_for(5s);
+  story.read(copies[2], 0);
+  story.heal();
+}
+
+}  // namespace quorate::sim
