@@ -46,7 +46,7 @@ class Pace {
   // The longest wait of a typical second under load, over the last few. One bad second does not move it. None
   // until the first has passed.
   std::optional<Duration> tail() const {
-    return busy_slices_ < kSlicesInBlock ? std::nullopt : std::optional(tail_);
+    return busy_slices_ >= kSlicesInBlock ? std::optional(tail_) : std::nullopt;
   }
 
   // Each of these looks at the `last` slices, or as many as there are.

@@ -29,8 +29,8 @@ void FollowerCheck::on(const replication::Heard& heard) {
 void FollowerCheck::on(const replication::Evict& evict) {
   const Record* record = map_.led_record();
   const Member* member = record && evict.early == Symptom::kNoAnswers ? record->find(evict.copy) : nullptr;
-  if (const auto found = member ? checks_.find(member->node) : checks_.end(); found != checks_.end()) {
-    const Check& check = found->second;
+  if (member != nullptr && checks_.contains(member->node)) {
+    const Check& check = checks_.at(member->node);
     if (check.answered_at > check.silent_since &&
         timers_.now() - check.silent_since < timing_.lost_packet_wait)
       return QUORATE_PROBE("silent_follower_answers");
