@@ -145,6 +145,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A migration ended with success while writes were missing](bug-cut-over-leaves-writes-behind.md)
 - [Damage to the log was not named, and what lay behind it was deleted](bug-damage-is-not-named.md)
 - [A dead shard that held nothing stopped a resharding](bug-dead-empty-shard.md)
+- [Replicas that had every acknowledged write were not promoted](bug-dropped-replicas-are-not-promoted.md)
 - [A failover kept half of a request that changed several slots](bug-failover-splits-a-request.md)
 - [A flipped bit took back a vote, a map or a change of users](bug-flipped-bit-takes-a-save-back.md)
 - [A gateway admitted clients with no password after a lock-down](bug-gateway-admits-after-a-lock-down.md)
@@ -181,6 +182,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A new cluster changed its voters with no fault](bug-new-cluster-moves-its-seats.md)
 - [Older folders served old data, and overwrote intact copies](bug-older-folders.md)
 - [Reads and deletions got OOM behind a refused write](bug-oom-refuses-reads.md)
+- [Overload failed healthy nodes, and kept shards down](bug-overload.md)
 - [A node's own files filled its disk](bug-own-files-fill-the-disk.md)
 - [Tools sent the password in the clear to nodes that want TLS](bug-password-in-the-clear.md)
 - [One rack under two spellings](bug-rack-labels.md)
@@ -205,6 +207,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A gateway resumed seconds after a cut had ended](bug-slow-return-after-a-cut.md)
 - [Small wrong answers](bug-small-wrong-answers.md)
 - [A recurring slow read hid a hung disk, and kept a moving range stopped](bug-stalls-reset-every-wait.md)
+- [Status and errors hid that the voters were gone](bug-status-before-the-voters-are-missed.md)
 - [Status called a fenced cluster healthy](bug-status-hides-the-fence.md)
 - [Stopping the spares after a shrink lost the roll](bug-stopped-spares-take-the-roll.md)
 - [One user could read and forge another's stored replies](bug-stored-replies-are-not-private.md)
