@@ -119,7 +119,7 @@ class Copy {
 
  private:
   void load(Instant now);
-  void end_rereading();
+  void end_rereading(bool resumable);
   void log_commit(Instant now);
   void write(const log::Record& record, std::string_view bytes = {}, const Backlog::Chunk& owner = {});
   void begin_snapshot(bool walk);
