@@ -212,6 +212,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Stopping the spares after a shrink lost the roll](bug-stopped-spares-take-the-roll.md)
 - [One user could read and forge another's stored replies](bug-stored-replies-are-not-private.md)
 - [The supervisor never restarted a node that froze just after its start](bug-supervisor-misses-an-early-freeze.md)
+- [A survivor with whole files needed room to write them again](bug-survivor-needs-a-second-copy.md)
 - [Small ways in which the tools misled](bug-tools-mislead.md)
 - [A torn write took back acknowledged writes that shared its page](bug-torn-write-harms-synced-ones.md)
 - [Half a transaction ran for lack of its script](bug-transaction-without-its-script.md)
