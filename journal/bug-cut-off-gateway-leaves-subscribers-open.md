@@ -14,6 +14,11 @@ The older links stay until they have got that far. The subscriber is closed if o
 
 If the node failed during the cut, or only the gateway was paused, the subscriber came to the new primary long after its messages had begun. That node now says whether it has served the slot for 5 s, and the subscriber is then closed.
 
+A model tester found two more ways for a channel that one primary serves. A hand-over during a short cut dropped the old link with its backlog (break8-hand-over-in-a-cut-loses-messages).
+That link now stays until its node has confirmed the end of the subscription. Its last messages are delivered, or close the subscriber if the new primary's have come first.
+And after a cut, publishers resumed before a subscriber's dial was answered (break8-publishers-resume-before-subscribers). They now wait for such a link, for up to 5 s.
+`tests/cluster/test_message_order.py` has both. The second test failed once in twenty runs at first. By reading, a message that came in the same turn as the new map did not wait at all, and now it does.
+
 **Still open.** A pattern, or a channel with no hash tag, misses messages in silence if both of its nodes fail while the gateway is cut off.
 
 **Tests.** `test_a_subscriber_is_closed_although_its_gateways_next_dials_fail` and `test_a_link_that_joined_after_a_gap_does_not_cover_it`. The simulator used to excuse a closed subscriber after any broken link or crash in the whole run.

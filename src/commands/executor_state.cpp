@@ -1,7 +1,6 @@
 // What the server tells the Executor and asks of it between requests: settings, sessions, time, messages and
 // figures.
 #include "commands/executor.h"
-#include "commands/expectation.h"
 #include "commands/families.h"
 #include "commands/lua/engine.h"
 #include "commands/parts.h"

@@ -6,9 +6,6 @@
 
 namespace quorate::commands {
 
-// By then every gateway that is in touch has moved its subscribers to a slot's new owner.
-inline constexpr Duration kTimeToFollow = 5s;
-
 void expect(Call& call);
 
 // Replaces a read's reply, which begins at `start`, if the gateway has yet to make room for it.

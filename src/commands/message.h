@@ -21,6 +21,9 @@ inline std::size_t lane_of(std::string_view channel) { return key_slot(channel) 
 // The primary that serves this slot is the lane's hub.
 inline Slot slot_of_hub(std::size_t lane) { return lane * kSlotCount / kMessageLanes; }
 
+// By then every gateway that is in touch has moved its subscribers to a slot's new owner.
+inline constexpr Duration kTimeToFollow = 5s;
+
 inline constexpr std::size_t kMaxPublishedBytes = 64 << 20;  // By one request.
 
 struct Message {

@@ -197,3 +197,51 @@ def test_a_subscriber_is_closed_if_its_gateway_hears_late_of_a_failover(make_clu
         for subscriber in by_tag, by_slot:
             with pytest.raises(ConnectionError):
                 subscriber.read()
+
+
+def test_a_hub_that_stays_silent_delays_a_publisher_only_once(make_cluster):
+    cluster = make_cluster(replicas=0, node_timeout="60s")
+    keys, hub = [cluster.key(1), cluster.key(2)], cluster.primary(0)
+    with cluster.add_gateway().connect() as client:
+        assert client.call("MGET", *keys) == [None, None]
+        hub.pause()
+        began = time.monotonic()
+        for key in keys * 5:
+            assert client.pipeline([("MULTI",), ("SET", key, 1), ("PUBLISH", CHANNEL, 1), ("EXEC",)])[-1] == [
+                "OK",
+                0,
+            ]
+        assert time.monotonic() - began < 20
+
+
+@pytest.mark.parametrize("kind", ["", "S"])
+def test_a_former_primarys_last_messages_come_or_close_their_subscriber(network, make_cluster, kind):
+    cluster = make_cluster(shards=1)
+    gateway, (old, heir, _) = cluster.add_gateway(), cluster.copies()
+    with gateway.connect() as subscriber:
+        assert subscriber.call(f"{kind}SUBSCRIBE", "{a}")
+        (port,) = re.findall(r" addr=\S+:(\d+)", old.call("CLIENT", "LIST", "TYPE", "pubsub"))
+        drop_packets(f"tcp sport {old.port} tcp dport {port}")
+        assert old.call(f"{kind}PUBLISH", "{a}", "last") == 1 and heir.call("CLUSTER", "FAILOVER") == "OK"
+        numsub = "SHARDNUMSUB" if kind else "NUMSUB"
+        wait_until(lambda: heir.call("PUBSUB", numsub, "{a}")[1] == 1, "the subscription to move")
+        heal()
+        with contextlib.suppress(ConnectionError):
+            assert texts(subscriber, 1) == ["last"]
+
+
+def test_a_message_waits_for_a_subscriber_whose_dial_is_unanswered(network, make_cluster):
+    cluster = make_cluster(shards=1)
+    gateway, (old, heir, _) = cluster.add_gateway(), cluster.copies()
+    with gateway.connect() as subscriber, gateway.connect() as client, heir.connect() as admin:
+        assert subscriber.call("SSUBSCRIBE", "a") and client.call("INCR", "a") == 1
+        wait_until(lambda: len(admin.call("CLIENT", "LIST").splitlines()) >= 3, "a link that stands by")
+        drop_packets(f"tcp dport {heir.port} tcp flags syn")
+        assert admin.call("CLUSTER", "FAILOVER") == "OK"
+        wait_until(lambda: old.call("ROLE")[0] == "slave", "the hand-over")
+        client.send(("SPUBLISH", "a", "first"))
+        time.sleep(0.3)
+        heal()
+        assert client.read() in (0, 1)
+        with contextlib.suppress(ConnectionError):  # If it came over 5 s late.
+            assert texts(subscriber, 1) == ["first"]

@@ -10,6 +10,11 @@ namespace {
 
 constexpr std::size_t kMaxOrigins = 16384;
 constexpr std::size_t kMaxHeldBytes = 8 << 20;
+constexpr std::size_t kEncodedId = sizeof "$16\r\n\r\n" - 1 + sizeof(commands::MessageId);
+
+commands::MessageId id_of(std::string_view elements) {
+  return load<commands::MessageId>(elements.end() - sizeof(commands::MessageId) - 2);
+}
 
 }  // namespace
 
@@ -34,11 +39,9 @@ Subscriber::Stream& Subscriber::stream_of(Entry& entry, const Message& message) 
 // The last element is the message's id.
 void Subscriber::take_message(Entry& entry, Feed& feed, std::string_view channel, std::int64_t count,
                               std::string_view elements) {
-  constexpr std::size_t kEncodedId = sizeof "$16\r\n\r\n" - 1 + sizeof(commands::MessageId);
   const Placement& placement = entry.feeds.at(&feed);
   if (elements.size() < kEncodedId || !placement.confirmed()) return;
-  const Message message{load<commands::MessageId>(elements.end() - sizeof(commands::MessageId) - 2),
-                        commands::lane_of(channel), count - 1};
+  const Message message{id_of(elements), commands::lane_of(channel), count - 1};
   elements.remove_suffix(kEncodedId);
   const std::uint64_t number = message.id.number;
   if (Stream& stream = stream_of(entry, message); placement.leads_at > stream.youngest) {
@@ -57,6 +60,18 @@ void Subscriber::take_message(Entry& entry, Feed& feed, std::string_view channel
   entry.held.emplace(placement.leads_at, std::pair(message, std::string(elements)));
   held_bytes_ += elements.size() + kOverhead;
   due_ = std::min(due_, placement.leads_at);
+}
+
+// From a former primary in this run, which had it before the subscription left. What it published itself must
+// not follow the new primary's messages.
+void Subscriber::take_last_message(Entry& entry, std::int64_t run, std::string_view channel,
+                                   std::int64_t count, std::string_view elements, bool has_id) {
+  if (!has_id) return entry.moved_on ? user_.on_subscription_broken() : user_.on_message(count, elements);
+  const Message message{id_of(elements), commands::lane_of(channel), count - 1};
+  const bool is_its_own = std::cmp_equal(message.id.origin >> 1, run);
+  if (entry.moved_on && is_its_own && message.id.number > stream_of(entry, message).latest)
+    return user_.on_subscription_broken();
+  deliver(entry, message, elements.substr(0, elements.size() - kEncodedId));
 }
 
 // If the older feeds have not caught up with its start, what they still bring will be dropped as late.

@@ -22,6 +22,10 @@ bool is_everywhere(const std::pair<ChannelKind, std::string>& key) {
          (kind == ChannelKind::kPattern || (kind == ChannelKind::kPlain && !has_hash_tag(name)));
 }
 
+bool is_by_slot(const std::pair<ChannelKind, std::string>& key) {
+  return !is_everywhere(key) && !is_of_events(key.first, key.second);
+}
+
 // Of the primary that has its messages, if only one has.
 std::optional<Slot> slot_of(const std::pair<ChannelKind, std::string>& key) {
   constexpr std::string_view kOfOneKey = "__keyspace@0__:";
@@ -53,7 +57,17 @@ class Subscriber::Feed final : public Link {
       : Link(subscriber.dialler_, node, subscriber.login_, resp::Protocol::kResp3),
         subscriber_(subscriber),
         count_(++subscriber.dialler_.subscriber_links) {}
-  ~Feed() override { --count_; }
+  ~Feed() override {
+    --count_;
+    set_moving(false);
+  }
+
+  // Messages for its node wait meanwhile.
+  void set_moving(bool moving) {
+    if (std::exchange(moving_, moving) == moving) return;
+    std::size_t& count = moving_feeds_[node()];
+    moving ? void(++count) : --count == 0 ? void(moving_feeds_.erase(node())) : void();
+  }
 
   void ask(const Key& key, bool subscribes) {
     if (!ready()) return;
@@ -77,6 +91,7 @@ class Subscriber::Feed final : public Link {
   std::deque<Asked> asked;
   std::int64_t run = 0;  // Its node's.
   bool questioned = false;
+  std::set<Key> leaving;  // They have moved to another primary, and this node has yet to confirm their end.
   bool wanted = true;
 
  private:
@@ -92,6 +107,8 @@ class Subscriber::Feed final : public Link {
 
   Subscriber& subscriber_;
   std::size_t& count_;
+  std::map<Address, std::size_t>& moving_feeds_ = subscriber_.dialler_.moving_feeds;
+  bool moving_ = false;
 };
 
 bool Subscriber::OldestFirst::operator()(const Feed* left, const Feed* right) const {
@@ -220,6 +237,7 @@ void Subscriber::place(const Key& key, Entry& entry, Instant now) {
     Placement& placement = kept[feed.get()] = old ? old.mapped() : Placement();
     placement.needed = needed;
     if (!old) feed->ask(key, true);
+    if (is_by_slot(key) && !entry.awaited && !feed->ready()) feed->set_moving(true);
   }
   // Its old feeds stay until the new one leads and they have caught up with it, but not at a node that has
   // failed: that would bring its last messages late if it woke.
@@ -240,6 +258,11 @@ void Subscriber::place(const Key& key, Entry& entry, Instant now) {
   }
   if (is_everywhere(key) && std::ranges::none_of(kept, [](const auto& each) { return each.second.whole; }))
     suspect_older_feeds(entry, kNever);
+  for (const auto& [feed, placement] : entry.feeds) {
+    if (!is_by_slot(key) || !placement.confirmed()) continue;
+    feed->leaving.insert(key);
+    entry.moved_on = false;
+  }
   withdraw(key, entry);
   entry.feeds = std::move(kept);
   entry.make_oldest_whole();
@@ -253,6 +276,7 @@ void Subscriber::withdraw(const Key& key, Entry& entry) {
 
 // What its node sends from now on is lost, unless another feed brings that too.
 void Subscriber::note_break(Feed& feed) {
+  if (!feed.leaving.empty()) suspects_.emplace(feed.node(), feed.run);
   for (const auto& [key, entry] : entries_) {
     const auto placement = entry.feeds.find(&feed);
     if (placement == entry.feeds.end() || !placement->second.confirmed()) continue;
@@ -333,7 +357,10 @@ void Subscriber::place_all(Instant now) {
   question_suspects(now);
   for (auto next = feeds_.begin(); next != feeds_.end();) {
     const auto each = next++;
-    if (!each->second->wanted) dialler_.retire(std::move(feeds_.extract(each).mapped()));
+    Feed& feed = *each->second;
+    if (!feed.leaving.empty() && !std::ranges::binary_search(map_.nodes(), feed.node())) feed.leaving.clear();
+    if (!feed.leaving.empty()) due_ = std::min(due_, now + kLongestPause);
+    if (!feed.wanted && feed.leaving.empty()) dialler_.retire(std::move(feeds_.extract(each).mapped()));
   }
   if (subscribed) user_.on_subscribed("");
 }
@@ -350,11 +377,16 @@ void Subscriber::take(Feed& feed, std::string_view reply) {
     const auto entry = entries_.find({kind, std::string(tokens[2].text)});
     // Its command may yet fail, and the client would then take the message for a later command's reply.
     const bool early = entry != entries_.end() && awaited_ > 0 && entry->second.command == command_;
-    if (entry != entries_.end() && !early && entry->second.feeds.contains(&feed)) {
+    if (entry == entries_.end() || early) return;
+    const bool has_left = feed.leaving.contains(entry->first);
+    if (has_left || entry->second.feeds.contains(&feed)) {
       const std::string_view elements = reply.substr(reply.find('\n') + 1);
       const bool has_id = tokens[0].integer > (kind == ChannelKind::kPattern ? 4 : 3);
       resp::Token channel = tokens[2];
       if (kind == ChannelKind::kPattern) resp::read_token(left, channel);
+      if (has_left)
+        return take_last_message(entry->second, feed.run, channel.text, tokens[0].integer, elements, has_id);
+      entry->second.moved_on = true;
       // Events have no id, and come from the one node where they happen.
       has_id ? take_message(entry->second, feed, channel.text, tokens[0].integer, elements)
              : user_.on_message(tokens[0].integer, elements);
@@ -371,6 +403,8 @@ void Subscriber::take(Feed& feed, std::string_view reply) {
                                     : std::move(feed.asked.front());
   if (!unasked) feed.asked.pop_front();
   if (asked.logs_in && error) return lose(feed);
+  if (asked.subscribes) feed.set_moving(false);
+  if (!asked.subscribes) feed.leaving.erase(asked.key);
   if (asked.whether_late) return tokens[0].integer == 1 ? user_.on_subscription_broken() : void();
   if (asked.for_run_at != kNever) {
     feed.questioned = false;

@@ -113,6 +113,7 @@ class Subscriber {
     Placements feeds;     // It has been asked for on those that are ready.
     bool placed = false;  // It has every feed that it needs.
     bool awaited = true;
+    bool moved_on = false;      // Since it last left a primary, the new one has brought a message.
     std::uint64_t command = 0;  // The one that added it.
     // When it was added. A message can reach a node late, after an earlier subscription has had it from
     // another.
@@ -139,6 +140,8 @@ class Subscriber {
   void take_message(Entry& entry, Feed& feed, std::string_view channel, std::int64_t count,
                     std::string_view elements);
   Stream& stream_of(Entry& entry, const Message& message);
+  void take_last_message(Entry& entry, std::int64_t run, std::string_view channel, std::int64_t count,
+                         std::string_view elements, bool has_id);
   void let_lead(Entry& entry, Instant leads_at);
   void release_held(Entry& entry, Instant lead);
   void deliver(Entry& entry, const Message& message, std::string_view elements);

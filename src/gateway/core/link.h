@@ -73,6 +73,8 @@ struct Dialler {
   std::map<Address, std::size_t> greeting;  // Links that are not ready yet.
   // Until when subscribers are expected to be on their way to a crowded node.
   std::map<Address, Instant> subscribers_move_until;
+  std::map<Address, std::size_t>
+      moving_feeds;  // Links to it that subscribers have dialled to move there, and await.
   std::uint64_t last_link = 0;
   std::size_t subscriber_links = 0;
   // Nodes that have ended a link of a login with several passwords, since the last turn.

@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "base/testing.h"
+#include "commands/message.h"
 
 namespace quorate::gateway {
 namespace {
@@ -189,7 +190,11 @@ bool Forwarder::try_to_follow(Request& request, ShardIndex shard) {
 
 // After a shard has moved, its messages wait for its subscribers, and for longer if they are a crowd.
 Instant Forwarder::publish_from(ShardIndex shard) {
+  if (followed_version_ != map_.version()) return now_ + 1us;  // The next turn looks at what has moved.
   const Instant usual = state_of(shard).publish_from;
+  // One that comes any later is closed.
+  if (dialler_.moving_feeds.contains(map_[shard].primary) && now_ < usual + commands::kTimeToFollow)
+    return std::max(usual, now_ + kLookAtCrowdEvery);
   const auto crowd = dialler_.subscribers_move_until.find(map_[shard].primary);
   if (crowd == dialler_.subscribers_move_until.end()) return usual;
   return std::clamp(std::min(crowd->second, now_ + kLookAtCrowdEvery), usual, usual + kLongestWaitForCrowd);

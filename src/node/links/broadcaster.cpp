@@ -19,6 +19,8 @@ constexpr Duration kLongHold = 100ms;
 // A node that was paused has heard what it missed within this time.
 constexpr Duration kTimeToCatchUp = 1s;
 constexpr Duration kConfirmEvery = 50ms;
+// Longer than a hub's failover. A publisher's writes at healthy shards wait this long, once.
+constexpr Duration kWaitForSilentHub = 1s;
 constexpr Duration kKeepUnconfirmed = 5s;
 constexpr std::size_t kMaxUnconfirmedBytes = 8 << 20;  // In a lane.
 constexpr std::size_t kMaxOriginLanes = 1 << 16;
@@ -202,9 +204,10 @@ void Broadcaster::send(const Lane& lane, Unconfirmed& message, Instant now) {
   const messages::FullMessage full{{message.channel, message.text, id.origin, id.number},
                                    static_cast<std::uint32_t>((now - message.published_at).count()),
                                    message.from};
-  sender_.send_message(
-      uplink->link, message.channel,
-      encoded(level_ < kSecondProtocolLevel ? messages::Frame(full.message) : messages::Frame(full)));
+  sender_.send_message(uplink->link, message.channel,
+                       encoded(message.overtaken ? messages::Frame(messages::Dropped{message.channel})
+                               : level_ < kSecondProtocolLevel ? messages::Frame(full.message)
+                                                               : messages::Frame(full)));
   message.link = uplink->link;
   message.probe = receipts_.sent(uplink->link);
 }
@@ -240,7 +243,13 @@ std::uint64_t Broadcaster::ask_for_receipts() {
 bool Broadcaster::has_delivered(std::uint64_t number, Instant now) {
   return std::ranges::all_of(lanes_, [&](Lane& lane) {
     forget_confirmed(lane, now);
-    return lane.unconfirmed.empty() || lane.unconfirmed.front().id.number > number;
+    if (lane.unconfirmed.empty() || lane.unconfirmed.front().id.number > number) return true;
+    if (now < lane.unconfirmed.front().published_at + kWaitForSilentHub) return false;
+    auto message = std::ranges::upper_bound(lane.unconfirmed, number, {},
+                                            [](const auto& each) { return each.id.number; });
+    while (message != lane.unconfirmed.begin() && !std::exchange((--message)->overtaken, true)) {
+    }
+    return true;
   });
 }
 

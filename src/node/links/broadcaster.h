@@ -30,7 +30,8 @@ class Broadcaster final : LinkUser {
   void publish(std::string_view channel, std::string_view message, commands::MessageId id);
   // Returns the number of this node's latest message, for has_delivered().
   std::uint64_t ask_for_receipts();
-  // Whether its messages up to this one are confirmed or given up.
+  // Whether its messages up to this one are confirmed or given up. It gives up those for a hub that has long
+  // been silent.
   bool has_delivered(std::uint64_t number, Instant now);
   // Returns true if they are its first.
   bool set_interest(std::string_view name, bool pattern, std::size_t subscribers);
@@ -55,7 +56,9 @@ class Broadcaster final : LinkUser {
     commands::MessageId id;
     Instant published_at;
     std::optional<messages::Primacy> from;
-    LinkId link;              // Of its last send,
+    bool overtaken =
+        false;    // Its publisher may have gone on, so only a notice of its loss is sent from now on.
+    LinkId link;  // Of its last send,
     std::uint64_t probe = 0;  // and the probe that follows it there.
   };
   // A hub with no port is missing.
