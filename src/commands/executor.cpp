@@ -80,7 +80,9 @@ std::optional<std::string> objection(Parts& parts, const Session& session, const
   if (session.gateway && command.name == "multi") return std::nullopt;
   if (auto denial = parts.deny(session, command, request.args)) return denial;
   if (request.fault == Fault::kCrossSlot) return fault_error(request);
-  if (would_exceed_memory(parts, command)) return std::string(parts.refuse_for_memory());
+  // A gateway has answered QUEUED already, and a refusal here would spread to the link's other clients.
+  const bool left_to_exec = session.gateway && session.in_multi;
+  if (!left_to_exec && would_exceed_memory(parts, command)) return std::string(parts.refuse_for_memory());
   if (session.subscriptions && session.protocol == resp::Protocol::kResp2 && !command.has(kSubscribed)) {
     return fmt::format(
         "ERR Can't execute '{}': only (P|S)SUBSCRIBE / (P|S)UNSUBSCRIBE / PING / QUIT / RESET are allowed in "

@@ -3,6 +3,7 @@
 import fcntl
 import ssl
 import termios
+import time
 
 import pytest
 from harness import wait_until
@@ -106,3 +107,18 @@ def test_reads_and_deletions_of_other_keys_go_on_behind_a_write_that_a_full_shar
     assert outcomes(script, ("DEL", "{k}c")) == ["OOM"] * 2
     assert outcomes(("MULTI",), ("DEL", "{k}c"), write, ("EXEC",), ("GET", "{k}c"))[-1] == "OOM"
     assert node.call("MGET", "{k}a", "{k}c") == ["a", "c"]
+
+
+def test_a_transaction_that_finds_no_memory_fails_no_other_client_of_its_gateway(make_cluster):
+    cluster = make_cluster(shards=1, replicas=0, maxmemory="8mb", node_timeout="60s")
+    node, gateway = cluster.primary(), cluster.add_gateway()
+    with gateway.connect() as producer, gateway.connect() as consumer:
+        assert producer.call("SET", "{k}job", "old") == "OK" and consumer.call("GET", "{k}job") == "old"
+        fill(node)
+        node.pause()
+        producer.send(("MULTI",), ("SET", "{k}new", 1), ("EXEC",))
+        assert [producer.read(), producer.read()] == ["OK", "QUEUED"]
+        consumer.send(("GETDEL", "{k}job"))
+        time.sleep(0.2)  # For the gateway to pass both on. If it has not, the test proves less.
+        node.resume()
+        assert "OOM" in producer.read() and consumer.read() == "old"

@@ -59,7 +59,7 @@ def test_a_rolling_upgrade_under_load_costs_no_error(cluster, traffic):
     assert later > present
     wait_until(lambda: levels(cluster) == {later}, "the level to rise")
     traffic.wait_served()
-    assert traffic.finish()["errors"] == 0
+    assert traffic.finish()["errors"] == 0, traffic.log()[-4000:]
     cluster.wait_identical()
 
 

@@ -18,6 +18,16 @@ WRITES = [
 ]
 
 
+@contextlib.contextmanager
+def hang_ups(disposition):
+    """Processes that start meanwhile inherit this, whether or not the tests run under nohup."""
+    usual = signal.signal(signal.SIGHUP, disposition)
+    try:
+        yield
+    finally:
+        signal.signal(signal.SIGHUP, usual)
+
+
 def owner(servers):
     return next(each for each in primaries(servers) if not isinstance(each.call("GET", "key"), Error))
 
@@ -143,7 +153,8 @@ def test_a_machines_signal_does_not_take_the_source_out_of_service(
     make_peers, make_cluster, follow, inward, number
 ):
     source, target = sides(inward, make_peers(), make_cluster(shards=1, replicas=0))
-    migration = ready(follow, source, target)
+    with hang_ups(signal.SIG_DFL):
+        migration = ready(follow, source, target)
     migration.signal(number)
     assert migration.wait_down() == 1 and source[0].call("SET", "key", 1) == "OK"
 
@@ -241,11 +252,8 @@ def test_nothing_reaches_the_target_once_the_clients_are_sent_there(make_peers, 
 
 def test_a_hang_up_is_ignored_under_nohup(make_peers, make_cluster, follow):
     source, target = make_peers(), make_cluster(shards=1, replicas=0).nodes
-    usual = signal.signal(signal.SIGHUP, signal.SIG_IGN)
-    try:
+    with hang_ups(signal.SIG_IGN):
         migration = ready(follow, source, target)
-    finally:
-        signal.signal(signal.SIGHUP, usual)
     migration.signal(signal.SIGHUP)
     migration.wait_ready()
     migration.finish()
