@@ -9,7 +9,7 @@ Model testers found three bugs in how a node uses its disk.
 | break3-full-disk-with-the-longest-log | After a power cut a shard stayed down, since the copy with the longest log could not begin a new one | It had no space at all, and the others must not pass it |
 
 **Fix.** The rules for free space follow the draft of 0.3.0, and [the manual](../docs/file-formats.md#disks-that-fill) has them. A node compacts while the snapshot still fits, and counts deleted data as it counts its log.
-When too few copies have room for a snapshot, the shard refuses to grow, by the same path as at `maxmemory`. It so stops at a point from which deletions can free it. A reserve of 1 MiB lets a node start on a full disk and be elected.
+When no copy has room for a snapshot, the shard refuses to grow, by the same path as at `maxmemory`. It so stops at a point from which deletions can free it. A reserve of 1 MiB lets a node start on a full disk and be elected.
 
 The draft put each node's room into the cluster's map, and dropped or replaced copies by it. Here a follower says it in its acknowledgements, and a copy that the shard can do without is still dropped only when its log fails. A node of 1ca9f06 says nothing, and counts as having room.
 
@@ -25,5 +25,17 @@ It then tried to go on alone, which waits for a sync of its own log. Now it does
 Fifty clients that wrote 1 MB each also got `OOM` on the advised disk, since one turn could add twice its margin. A primary now keeps at most half of that margin unconfirmed, and holds writes for a second at a time while a copy waits for room
 (`HeavyWrites.ACrowdDoesNotFillSmallDisks`). Five such loads then ran for 12 s each with no error, and the slowest write took 1.5 s.
 
-**Still open.** If another program takes the last byte of every disk, the shard serves reads of the keys that have no write in doubt, but no deletions until that program's files go. A copy whose own files fill a smaller disk than its peers' stays out until it has room or is emptied.
+A model tester then found three faults in this fix, of which the first two were regressions.
+
+| Bug | How it showed | Fix | Test |
+| --- | --- | --- | --- |
+| break9-full-disks-ignore-the-spares | With two replicas' disks full, the shard refused writes for good beside idle spares. The refusal kept their logs from failing, and only that brings a spare | Writes are refused only when no copy has room | `test_spares_replace_replicas_whose_disks_are_full` |
+| break9-one-tight-disk-stalls-the-shard | One replica's tight disk stopped the shard for 4 s at each snapshot | Writes wait only if their own log is what took the room | `compaction_policy_test.cpp` |
+| break9-streams-outgrow-the-advised-disk | Streams took five times their memory in a snapshot, so none fitted and the disks filled for good | A node goes by the size of its last snapshot | `test_streams_stop_growing_while_their_larger_snapshot_still_fits` |
+
+The test of streams first failed in 2 runs of 20. The first snapshot had come too late, since nothing was known of the ratio yet. A log now counts three times while the data is growing, and the test passed 60 of 60.
+
+On a saturated machine, two of the five loads above later had a write refused with `TRYAGAIN`, after it had waited for `hold-time`.
+
+**Still open.** Streams with long field names get `OOM` on a disk of four times `maxmemory`, well before that limit. Curing that needs a shorter form for them in files. If another program takes the last byte of every disk, the shard serves reads of the keys that have no write in doubt, but no deletions until that program's files go. A copy whose own files fill a smaller disk than its peers' stays out until it has room or is emptied.
 The reserve does not help if the log's last write was larger than it is.

@@ -86,6 +86,7 @@ class Disk {
   virtual std::uint64_t log_bytes() const = 0;
   // The same, with the headers and padding that its files have besides.
   virtual std::uint64_t log_space() const = 0;
+  virtual std::uint64_t snapshot_bytes() const = 0;  // Of the published one.
   // None if the disk has no known size.
   virtual std::optional<Space> space() const = 0;
   virtual std::unique_ptr<LogCursor> open_cursor() = 0;

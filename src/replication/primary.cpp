@@ -167,13 +167,12 @@ std::size_t Primary::copies_with(Room room) const {
   return followers_.count_with(room) + (context_.copy.room() == room ? 1 : 0);
 }
 
-// A copy that the shard can do without may fill its disk, and is then dropped.
+// While any copy has room, the others go on until their logs fail, and spares then take their places.
 Instant Primary::hold_writes(Instant now) {
   // The disks must take all that is under way when one of them says that it is short.
   if (const std::optional<Disk::Space> space = context_.copy.disk().space())
     most_unconfirmed_ = std::min<std::uint64_t>(context_.options.unconfirmed_bytes, space->margin / 2);
-  const std::size_t full = copies_with(Room::kNone);
-  out_of_disk_ = full > 0 && context_.view->in_sync.size() < context_.view->min_copies + full;
+  out_of_disk_ = copies_with(Room::kNone) >= context_.view->in_sync.size();
   Instant until = std::max(context_.copy.holds_writes_until(now), followers_.holds_writes_until(now));
   if (outbound_) until = std::max(until, outbound_->holds_writes_until(now));
   for (const std::weak_ptr<Export>& weak : exports_) {

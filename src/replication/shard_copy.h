@@ -45,7 +45,7 @@ class ShardCopy {
 
   // Asked before a command runs. `slot` is empty for one that has no key but touches data.
   Gate gate(std::optional<Slot> slot, bool write, Instant now);
-  // Whether commands that add data must be refused, since too few copies have room for another snapshot.
+  // Whether commands that add data must be refused, since no copy has room for another snapshot.
   bool out_of_disk() const;
   // Whether any of these keys has a write that no reply may show yet (N10).
   bool has_lone_writes(const Footprint& among = {}) const;

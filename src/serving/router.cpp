@@ -116,6 +116,7 @@ std::string Router::error(const Refusal& refusal) const {
     case Reason::kDiskFailing:
       return "TRYAGAIN This node cannot write its log, so it refuses writes";
     case Reason::kOutOfMemory:
+      if (out_of_disk_) return "OOM command not allowed when the shard's disks are full.";
       return "OOM command not allowed when used memory > 'maxmemory'.";
     case Reason::kRestoring:
       return "TRYAGAIN A restore has not ended here. If it has stopped, run it again with --replace";

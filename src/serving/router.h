@@ -37,6 +37,7 @@ class Router {
   void set_cut_off(std::span<const NodeId> followers);
   bool cut_off() const { return !out_of_reach_.empty(); }
   // From now on, no request is worth holding.
+  void set_out_of_disk(bool out) { out_of_disk_ = out; }
   void stop_holding() { holding_ = false; }
 
   // Until when it is worth holding a request that met this gate, which is not open. A fault that has lasted
@@ -65,6 +66,7 @@ class Router {
   std::map<ShardId, Instant> electing_since_;
   Instant writes_barred_since_ = kNever;
   bool holding_ = true;
+  bool out_of_disk_ = false;
 };
 
 }  // namespace quorate::serving

@@ -6,13 +6,14 @@
 namespace quorate::storage {
 
 SnapshotWriter::SnapshotWriter(FileSystem& files, LogWriter& log, SpaceGauge& gauge, const Options& options,
-                               const Signals& signals, std::uint64_t log_start)
+                               const Signals& signals, std::uint64_t log_start, std::uint64_t bytes)
     : files_(files),
       log_(log),
       gauge_(gauge),
       options_(options),
       signals_(signals),
-      published_start_(log_start) {}
+      published_start_(log_start),
+      published_bytes_(bytes) {}
 
 void SnapshotWriter::replace_job(Fate fate) {
   const std::lock_guard lock(mutex_);
@@ -110,6 +111,7 @@ void SnapshotWriter::finish(std::uint64_t log_start, std::uint64_t overhead) {
   files_.rename(kUnfinishedSnapshotName, kSnapshotName);
   files_.sync_names();
   file_.reset();
+  published_bytes_ = unwritten_.at();
   unwritten_ = {};
   published_start_ = log_start;
   overhead_before_ = overhead;

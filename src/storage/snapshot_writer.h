@@ -16,7 +16,7 @@ class SnapshotWriter {
   using Fate = replication::Disk::Snapshot;
 
   SnapshotWriter(FileSystem& files, LogWriter& log, SpaceGauge& gauge, const Options& options,
-                 const Signals& signals, std::uint64_t log_start);
+                 const Signals& signals, std::uint64_t log_start, std::uint64_t bytes);
 
   // ---- The data thread ----
 
@@ -28,6 +28,7 @@ class SnapshotWriter {
   Fate fate() const { return fate_.load(); }
   // Of the published snapshot.
   std::uint64_t log_start() const { return published_start_.load(std::memory_order_relaxed); }
+  std::uint64_t published_bytes() const { return published_bytes_.load(std::memory_order_relaxed); }
   // The log's overhead when the published snapshot began.
   std::uint64_t overhead_before() const { return overhead_before_.load(std::memory_order_relaxed); }
 
@@ -66,6 +67,7 @@ class SnapshotWriter {
   std::atomic<Fate> fate_ = Fate::kNone;
   std::atomic<std::size_t> queued_bytes_ = 0;
   std::atomic<std::uint64_t> published_start_;
+  std::atomic<std::uint64_t> published_bytes_;
   std::atomic<std::uint64_t> overhead_before_ = 0;
 
   // The snapshot thread's.

@@ -21,7 +21,8 @@ class Store::Parts final : public replication::Disk {
         snapshot_reader_(files),
         log_reader_(std::in_place, files, memory, snapshot_reader_->log_start()),
         log(files, memory, options_, signals_, ring),
-        snapshots(files, log, gauge_, options_, signals_, snapshot_reader_->log_start()),
+        snapshots(files, log, gauge_, options_, signals_, snapshot_reader_->log_start(),
+                  snapshot_reader_->exists() ? snapshot_reader_->size() : 0),
         fetcher(files, signals_) {
     options_.segment_bytes = gauge_.fitting_segment(options_.segment_bytes);
   }
@@ -68,6 +69,7 @@ class Store::Parts final : public replication::Disk {
   std::uint64_t log_space() const override {
     return log_bytes() + log.overhead() - snapshots.overhead_before();
   }
+  std::uint64_t snapshot_bytes() const override { return snapshots.published_bytes(); }
   std::optional<Space> space() const override { return gauge_.space(log.end() + log.overhead()); }
   std::unique_ptr<replication::LogCursor> open_cursor() override { return fetcher.open_cursor(); }
   void forget_earlier_rings() override { log.forget_earlier_rings(); }

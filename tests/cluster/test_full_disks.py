@@ -108,6 +108,36 @@ def test_disks_that_another_program_has_filled_serve_reads(on_small_disks):
     cluster.wait_identical()
 
 
+def test_spares_replace_replicas_whose_disks_are_full(on_small_disks):
+    cluster = on_small_disks("32m", spares=3)
+    full = cluster.replicas()
+    for node in full:
+        fill(node)
+    wait_until(
+        lambda: [problem["kind"] for problem in cluster.status()["problems"]].count("disk-low") == 2,
+        "status to name both disks",
+    )
+
+    def replaced():
+        assert "disks are full" not in str(cluster.primary().call("SET", "key", VALUE))
+        return not set(full) & set(cluster.copies())
+
+    wait_until(replaced, "both to be left out")
+    assert write(cluster, range(5)) is None
+
+
+def test_streams_stop_growing_while_their_larger_snapshot_still_fits(on_small_disks):
+    cluster = on_small_disks("32m", replicas=0)
+    node = cluster.primary()
+    fields = [word for n in range(8) for word in (f"field{n}".ljust(200, "_"), n)]
+    assert "disks are full" in send(cluster, [("XADD", "stream", "*", *fields)] * 20_000)
+    assert "cannot write a snapshot" not in node.log() and never_failed_to_write(cluster)
+    wait_until(lambda: node.info()["aof_rewrite_in_progress"] == "0", "any snapshot to end")
+    before = int(node.info()["aof_rewrites"])
+    assert node.call("BGSAVE")
+    wait_until(lambda: int(node.info()["aof_rewrites"]) > before, "a snapshot", timeout=20)
+
+
 @pytest.fixture
 def rings():
     with tempfile.TemporaryDirectory(dir="/dev/shm") as path:

@@ -1,0 +1,86 @@
+#include "replication/compaction_policy.h"
+
+#include <gmock/gmock.h>
+
+namespace quorate::replication {
+namespace {
+
+using testing::Return;
+
+constexpr std::uint64_t kMegabyte = 1 << 20;
+
+class MockDataset : public Dataset {
+ public:
+  MOCK_METHOD(bool, apply, (std::string_view), (override));
+  MOCK_METHOD(void, clear, (), (override));
+  MOCK_METHOD(std::unique_ptr<SnapshotCursor>, snapshot, (const SlotSet&), (override));
+  MOCK_METHOD(std::unique_ptr<DirtyKeys>, forget, (std::string_view), (override));
+  MOCK_METHOD(std::optional<std::vector<std::uint64_t>>, keys_in, (std::string_view), (const, override));
+  MOCK_METHOD(std::unique_ptr<SnapshotCursor>, snapshot_of, (std::string_view), (override));
+  MOCK_METHOD(void, describe_drop, (const SlotSet&, std::string&), (const, override));
+  MOCK_METHOD(std::uint64_t, snapshot_bytes, (), (const, override));
+};
+
+class MockDisk : public Disk {
+ public:
+  MOCK_METHOD(std::optional<std::string_view>, load_piece, (), (override));
+  MOCK_METHOD(std::optional<std::string_view>, load_record, (), (override));
+  MOCK_METHOD(void, mark_record, (), (override));
+  MOCK_METHOD(bool, snapshot_damaged, (), (const, override));
+  MOCK_METHOD(Loaded, finish_loading, (Ending), (override));
+  MOCK_METHOD(void, rewind, (), (override));
+  MOCK_METHOD(void, begin_turn, (), (override));
+  MOCK_METHOD(Instant, end_turn, (Instant), (override));
+  MOCK_METHOD(LogMark, append, (std::string_view, std::string_view, const std::shared_ptr<char[]>&),
+              (override));
+  MOCK_METHOD(LogMark, kept, (), (const, override));
+  MOCK_METHOD(LogMark, synced, (), (const, override));
+  MOCK_METHOD(void, request_sync, (), (override));
+  MOCK_METHOD(std::string, failure, (), (const, override));
+  MOCK_METHOD(bool, failing, (), (const, override));
+  MOCK_METHOD(std::uint64_t, log_bytes, (), (const, override));
+  MOCK_METHOD(std::uint64_t, log_space, (), (const, override));
+  MOCK_METHOD(std::uint64_t, snapshot_bytes, (), (const, override));
+  MOCK_METHOD(std::optional<Space>, space, (), (const, override));
+  MOCK_METHOD(std::unique_ptr<LogCursor>, open_cursor, (), (override));
+  MOCK_METHOD(void, forget_earlier_rings, (), (override));
+  MOCK_METHOD(void, begin_snapshot, (), (override));
+  MOCK_METHOD(void, add_piece, (std::string), (override));
+  MOCK_METHOD(bool, snapshot_has_room, (), (const, override));
+  MOCK_METHOD(void, publish_snapshot, (), (override));
+  MOCK_METHOD(void, cancel_snapshot, (), (override));
+  MOCK_METHOD(Snapshot, snapshot, (), (const, override));
+};
+
+// 400 MB of data, for which a copy wants 628 MB.
+class CompactionPolicyTest : public testing::Test {
+ protected:
+  CompactionPolicyTest() { ON_CALL(dataset_, snapshot_bytes).WillByDefault(Return(400 * kMegabyte)); }
+
+  Room room_in_a_snapshot(std::uint64_t available, std::uint64_t log, Duration after = 0s) {
+    ON_CALL(disk_, space).WillByDefault(Return(Disk::Space{available * kMegabyte, 64 * kMegabyte}));
+    ON_CALL(disk_, log_space).WillByDefault(Return(log * kMegabyte));
+    policy_.judge_room(true, Instant() + after);
+    return policy_.room();
+  }
+
+  Options options_;
+  testing::NiceMock<MockDataset> dataset_;
+  testing::NiceMock<MockDisk> disk_;
+  Random random_{1};
+  CompactionPolicy policy_{options_, dataset_, disk_, random_};
+};
+
+TEST_F(CompactionPolicyTest, ATightDiskWithAShortLogHoldsNoWrite) {
+  EXPECT_EQ(room_in_a_snapshot(650, 30), Room::kEnough);
+  EXPECT_EQ(room_in_a_snapshot(610, 70), Room::kNone);
+}
+
+TEST_F(CompactionPolicyTest, WritesThatOutranASnapshotWaitForItButNotForLong) {
+  EXPECT_EQ(room_in_a_snapshot(610, 500), Room::kSoon);
+  EXPECT_EQ(room_in_a_snapshot(610, 500, 4s), Room::kSoon);
+  EXPECT_EQ(room_in_a_snapshot(610, 500, 6s), Room::kNone);
+}
+
+}  // namespace
+}  // namespace quorate::replication
