@@ -87,12 +87,17 @@ void PendingChanges::on(const Sender& from, const StandBy& stand_by) {
   if (leads(stand_by.tenure)) pending_.standing_by[stand_by.copy] = from.roll;
 }
 
+// Two copies stay in sync though no datagram passes between them. Some voter reaches both, or one is FAIL.
+const NodeId& PendingChanges::next_detour() { return map_.roll().seats[detours_++ % map_.seats()].node; }
+
 void PendingChanges::tell_primary() {
   const Record* record = map_.home_record();
   if (!record || !record->find(map_.self().copy) || !in_question(map_, *record) ||
       !timers_.reached_or_wake(next_word_))
     return;
-  outbox_.send(record->primary().node, StandBy{record->tenure, map_.self().copy});
+  const StandBy word{record->tenure, map_.self().copy};
+  outbox_.send(record->primary().node, word);
+  outbox_.send_by_way_of(next_detour(), record->primary().node, word);
   timers_.wake_by(next_word_ = timers_.now() + timing_.ask_again);
 }
 
@@ -123,7 +128,13 @@ void PendingChanges::ask_savers() {
   const Record& source = *source_with_drop();
   if (std::exchange(pending_.saved_drop, source.outgoing->id) != source.outgoing->id) {
     pending_.savers.clear();
-  } else if (!timers_.reached_or_wake(pending_.ask_savers_at)) {
+  } else if (timers_.reached_or_wake(pending_.ask_savers_at)) {
+    const NodeId& via = next_detour();
+    for (const NodeId& node : awaited) {
+      if (node != map_.id && via != map_.id && via != node)
+        outbox_.send_by_way_of(via, node, SaveDrop{source, via});
+    }
+  } else {
     return;
   }
   outbox_.send(awaited, SaveDrop{source});

@@ -82,6 +82,7 @@ class PendingChanges {
   std::optional<Member> admissible(const replication::Member& member) const;
   void review_move(const Record& record);
   Duration slowness() const;
+  const NodeId& next_detour();
   void tell_primary();
   const Record* source_with_drop() const;
   std::vector<NodeId> awaited_savers() const;
@@ -98,6 +99,7 @@ class PendingChanges {
   const Proposer& proposer_;
   Pending pending_;
   Tenure abdicated_;
+  std::size_t detours_ = 0;
   Instant next_word_{};  // To the primary.
 };
 

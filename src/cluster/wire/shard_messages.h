@@ -91,7 +91,8 @@ struct StandBy {
 // From the primary of a move's target to each in-sync copy: the source's record that dropped the range (S15).
 struct SaveDrop {
   Record source;
-  QUORATE_FIELDS(source)
+  std::optional<NodeId> via;  // The node by way of which it came, and the answer goes.
+  QUORATE_FIELDS(source, via)
   bool valid() const { return source.outgoing.has_value(); }
 };
 

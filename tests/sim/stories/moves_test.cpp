@@ -101,6 +101,26 @@ STORY(Moves, ARangeIsServedAgainIfItsDropGetsNoVotes) {
   story.heal();
 }
 
+STORY(Moves, SlowVotersAreNotTakenForAbsentOnes) {
+  Story story({});
+  story.network.impair(story.all(), story.all(),
+                       {.packets = Story::kinds<Promise>(), .loss = 0, .least_delay = 1200ms});
+  ask(story, 0, "RESHARD", R"({"shards": 2, "confirm": true})");
+  const auto moving = [&] { return story.record(2).outgoing; };
+  for (int range = 0; range < 3; ++range) {
+    expect(story, "no move begins", [&] { return moving() && !moving()->dropped; });
+    expect(story, "the move does not end", [&] { return !moving() || moving()->dropped; });
+    ASSERT_TRUE(moving()) << "range " << range << " is abandoned";
+  }
+}
+
+STORY(Moves, OneBadPathInTheTargetStopsNoRange) {
+  Story story({});
+  story.network.impair({story.primary(0)}, {story.candidate(0)}, {~kLinkPackets});
+  ask(story, story.primary(1), "RESHARD", R"({"shards": 2, "confirm": true})");
+  expect(story, "the resharding does not end", [&] { return story.records.newest().size() == 2; });
+}
+
 STORY(Moves, ANewShardThatDiesDuringItsFirstCopyIsFormedAgain) {
   Story story({.replicas = 0, .spares = 3});
   const Move move = stage_a_move(story, 4);

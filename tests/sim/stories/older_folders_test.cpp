@@ -345,6 +345,15 @@ STORY(OlderFolders, ANodeThatNeverReturnsFromAPowerCutStopsOnlyItsOwnShard) {
   EXPECT_LT(story.outage(), 10);
 }
 
+STORY(OlderFolders, OneBadPathKeepsNoRecordInQuestion) {
+  Story story({});
+  story.network.impair({story.primary(0)}, {story.candidate(0)}, {~kLinkPackets});
+  for (const unsigned shard : {1, 2}) story.cut_power(story.primary(shard));
+  story.run_for(1s);
+  start_nodes(story, story.all());
+  EXPECT_TRUE(story.run_until([&] { return bool(story.record(0).outlived); }, 10s));
+}
+
 STORY(OlderFolders, AShardThatLivedThroughAColdRenewalTrustsItsRingsAgain) {
   Story story({});
   for (const unsigned shard : {1, 2}) story.cut_power(story.primary(shard));
