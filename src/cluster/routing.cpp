@@ -2,7 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "cluster/state/map.h"
+#include "cluster/state/local_map.h"
 #include "cluster/state/seating.h"
 #include "cluster/state/sidelining.h"
 #include "cluster/state/succession.h"
@@ -141,10 +141,15 @@ class Builder {
 
 }  // namespace
 
-std::shared_ptr<const Routing> make_routing(const Map& map, bool isolated) {
+std::shared_ptr<const Routing> make_routing(const Map& map, bool isolated, bool barred) {
   auto routing = std::make_shared<Routing>();
   routing->isolated = isolated;
   Builder(map, *routing).build();
+  for (Routing::Shard& shard : barred ? std::span(routing->shards) : std::span<Routing::Shard>()) {
+    shard.state = Routing::Shard::State::kDown;
+    shard.why = kWhyBarred;
+    shard.contact = routing->self;
+  }
   return routing;
 }
 

@@ -70,6 +70,6 @@ struct Routing {
 };
 
 class Map;
-std::shared_ptr<const Routing> make_routing(const Map& map, bool isolated = false);
+std::shared_ptr<const Routing> make_routing(const Map& map, bool isolated = false, bool barred = false);
 
 }  // namespace quorate::cluster

@@ -68,19 +68,13 @@ std::optional<Violation> misrouting(const World& world, NodeNumber node) {
   return std::nullopt;
 }
 
-// OpenBugs.AnEmptiedNodeMayRestartAtAnyMoment shows that a later run can forget this, so such a run is asked.
-bool was_born_here(const Machine& machine) {
-  return machine.born_here && (machine.starts == 1 || machine.process == nullptr ||
-                               machine.process->agent().map().self().first_run);
-}
-
 // Of an emptied folder, the only word is a node that was born at the old address.
 bool is_heard_of(const World& world, const cluster::Member& member) {
   const Machine& machine = world.machine(world.number_of(member.node));
   if (machine.folder.id == member.node || machine.process == nullptr) return true;
   if (!world.records.copy(member.copy).moved && machine.starts == 1) return true;
   const cluster::NodeEntry* former = machine.process->agent().map().node(member.node);
-  return former == nullptr || (former->address == machine.address && was_born_here(machine));
+  return former == nullptr || (former->address == machine.address && machine.born_here);
 }
 
 // R1, S13 and R2, from what was done to each folder and machine. A node with an empty folder has a new id,
@@ -162,8 +156,7 @@ bool a_shard_is_past_proof(const World& world) {
 std::optional<NodeId> lost_outsider(const World& world, const cluster::Map& map) {
   for (const cluster::NodeEntry& entry : map.nodes()) {
     const Machine& machine = world.machine(world.number_of(entry.id));
-    if (machine.folder.id == entry.id || (was_born_here(machine) && machine.address == entry.address))
-      continue;
+    if (machine.folder.id == entry.id || (machine.born_here && machine.address == entry.address)) continue;
     const auto found = entry.shard ? world.records.newest().find(*entry.shard) : world.records.newest().end();
     if (found == world.records.newest().end()) continue;
     const Record& record = found->second;

@@ -107,7 +107,10 @@ void Records::check_discard(NodeNumber node) {
 }
 
 void Records::saw(NodeNumber node, const replication::Status& status, bool disk_troubled) {
-  if (status.phase != replication::Status::Phase::kLoading && !copies_.contains(status.copy))
+  // A copy that starts anew keeps its log, and says so (R5).
+  const bool kept =
+      std::ranges::count(status.log_proofs, live_copies_[node], &replication::LogProof::copy) > 0;
+  if (status.phase != replication::Status::Phase::kLoading && !copies_.contains(status.copy) && !kept)
     check_discard(node);
   copies_[status.copy].node = node;
   live_copies_[node] = status.copy;

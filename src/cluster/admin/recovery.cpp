@@ -87,8 +87,11 @@ void Recovery::replace_roll(const std::map<ShardId, Record>& records) {
     log_.chosen(record);
   }
   for (const NodeEntry& entry : map_.nodes()) {
-    if (entry.alive() && !call_.present().contains(entry.id))
-      learner_.learn(entry.with(NodeEntry::Liveness::kFailed));
+    if (call_.present().contains(entry.id)) continue;
+    NodeEntry barred = entry.with(NodeEntry::Liveness::kFailed);
+    barred.copy = {};  // Unlike a survivor that has yet to hear of the new cluster.
+    barred.version = entry.version.next();
+    learner_.learn(barred);
   }
   former_ = map_.cluster;
   learner_.join(successor_of(former_, random_()));

@@ -66,7 +66,9 @@ class Report {
 
   void check_reach() {
     const Roll& roll = map_.roll();
-    if (isolated_) {
+    if (map_.barred) {
+      problem("isolated", std::string(kWhyBarred));
+    } else if (isolated_) {
       problem("isolated", "this node hears from no other, so what it reports may be old");
     } else if (failed_call_ && failed_call_->seats_present() < roll.majority()) {
       problem("isolated",

@@ -32,6 +32,7 @@ class Learner {
   void publish(const NodeEntry& self) { map_.overwrite(self); }
   void set_home(std::optional<ShardId> home) { map_.home = home; }
   void join(ClusterId cluster);  // Any roll of a former cluster goes.
+  void bar();
   // From the folder, so none of it is news.
   void restore(ClusterId cluster, std::span<const Record> records, std::span<const NodeEntry> others,
                const Goal& goal, const Roll& roll);

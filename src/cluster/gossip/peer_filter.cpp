@@ -65,6 +65,7 @@ bool PeerFilter::may_invite(const Sender& from, const NotHere& answer) const {
 
 bool PeerFilter::admit(const Sender& from, std::uint64_t addressee, const Message& message) {
   if (from.run == map_.run) return false;  // This node is among its own seeds.
+  if (map_.barred) return false;
   const bool for_me = addressee == key_of(map_.id);
   const bool foreign = map_.cluster && from.cluster && from.cluster != map_.cluster;
   const bool newcomer = !from.cluster && map_.formed();
@@ -82,7 +83,15 @@ bool PeerFilter::admit(const Sender& from, std::uint64_t addressee, const Messag
     if (wants_answer) outbox_.reply(from, NotHere{});  // Its header says why.
     return false;
   }
+  // Those that a recovery left out may be enough to go on by themselves, and would take writes for its slots.
+  const NodeEntry* former = foreign && succeeds(map_.cluster, from.cluster) ? map_.node(from.node) : nullptr;
+  if (former && !former->alive() && !former->copy) {
+    refuse(from, "a recovery has left it out of this cluster");
+    outbox_.reply(from, NotHere{.key = addressee, .barred = true});
+    return false;
+  }
   if (const auto* answer = std::get_if<NotHere>(&message); answer && for_me) {
+    if (answer->barred && foreign && succeeds(from.cluster, map_.cluster)) learner_.bar();
     if (newcomer && may_invite(from, *answer)) outbox_.reply(from, make_probe(map_, true, true));
     return true;
   }

@@ -234,6 +234,10 @@ void Assignment::order_unassign() {
 }
 
 void Assignment::turn() {
+  if (map_.barred) {
+    if (std::exchange(view_, std::nullopt)) orders_.add(replication::Unassign{});
+    return;
+  }
   if (revision_.advance(map_) || stale_) {
     stale_ = false;
     choose_home();

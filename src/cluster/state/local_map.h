@@ -4,9 +4,14 @@
 #include <optional>
 #include <vector>
 
+#include <string_view>
+
 #include "cluster/state/map.h"
 
 namespace quorate::cluster {
+
+inline constexpr std::string_view kWhyBarred =
+    "quorate recover has made a new cluster without this node; stop it, and move its folder aside";
 
 class LocalMap : public Map {
  public:
@@ -15,6 +20,7 @@ class LocalMap : public Map {
   const NodeId id;
   const RunId run;              // For a moment, self() may show news of another run with this id.
   std::optional<ShardId> home;  // The shard that this node holds or is joining.
+  bool barred = false;          // A recovery has left this node out, so it takes part in nothing.
 
   const Record* home_record() const { return home ? record(*home) : nullptr; }
   const Record* led_record() const;  // The same, if it makes this node's copy the primary.

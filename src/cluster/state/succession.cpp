@@ -222,9 +222,16 @@ const Record* rival_for_slots(const Map& map, const Record& record) {
 bool stands_for_emptied_folder(const Map& map, const NodeEntry& saved) {
   const std::string address = map.self().address.text();
   if (!saved.first_run || saved.address.text() != address) return false;
-  return !map.formed() || std::ranges::any_of(map.entries(), [&](const NodeEntry& former) {
-    return former.id != saved.id && former.address.text() == address && map.recorded(former.id);
-  });
+  // A young map may lack that node, or its latest address or record.
+  const auto whole = [&](const Record& record) {
+    return map.live_copies(record) >= map.copies() &&
+           std::ranges::all_of(record.in_sync, [&](const Member& member) { return map.node(member.node); });
+  };
+  return !map.formed() || !std::ranges::all_of(map.active_records(), whole) ||
+         std::ranges::any_of(map.entries(), [&](const NodeEntry& former) {
+           return former.id != saved.id && former.address.text() == address &&
+                  (!former.forgotten() || map.recorded(former.id));
+         });
 }
 
 std::string_view proof_of_log(const Map& map, const Record& record, const NodeEntry& entry) {

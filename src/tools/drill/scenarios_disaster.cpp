@@ -170,9 +170,24 @@ void split_brain(Drill& drill) {
                  });
   }
   drill.fleet.repair_network();
+  for (const std::size_t node : drill.fleet.all() - site) {
+    drill.expect("recovery", "the large site to stop", kHealingLimit, [&]() -> Obstacle {
+      const std::string answer = call(drill, node, {"SET", "site", "large"});
+      return answer.find("quorate recover") != std::string::npos ? Obstacle() : "the answer is " + answer;
+    });
+  }
   drill.hold(3s);
-  for (const auto& [node, name] : sides) expect_value(drill, node, "site", name);
-  drill.timeline.note("each site kept its own history");
+  expect_value(drill, *site.begin(), "site", "small");
+  drill.timeline.note("the recovered site kept its history, and the other has stopped");
+
+  // The other has lost nothing, so an operator who regrets the recovery can go back to it.
+  drill.fleet.kill(drill.fleet.all());
+  drill.fleet.start(drill.fleet.all() - site);
+  drill.fleet.start(site, Folder::kEmpty);
+  drill.expect("recovery", "the large site to serve again", kHealingLimit, [&]() -> Obstacle {
+    const std::string answer = call(drill, *(drill.fleet.all() - site).begin(), {"GET", "site"});
+    return answer.find("large") != std::string::npos ? Obstacle() : "the answer is " + answer;
+  });
 }
 
 }  // namespace

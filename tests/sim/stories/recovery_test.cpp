@@ -142,14 +142,34 @@ STORY(Recovery, AnEmptyNodeThatWasOnceFailStillStandsForTheLostOne) {
 }
 
 // Its first run saves no map. One that saves only part of the map forgets its birth too.
-STORY(OpenBugs, AnEmptiedNodeMayRestartAtAnyMoment) {
+STORY(Recovery, AnEmptiedNodeMayRestartAtAnyMoment) {
   Story story({.shards = 5, .racks = 5});
   const Nodes copies = story.copies(0);
   for (const NodeNumber node : copies) story.cut_power(node);
   story.damage(copies[2], Damage::kEmpty);
   story.start(copies[2]);
   story.kill(copies[2]);
-  EXPECT_THROW(story.heal(), Violation) << "this is expected to fail until its bug is fixed";
+  story.heal();
+}
+
+STORY(Recovery, TheSideThatARecoveryLeftOutStopsWhenItReachesASurvivor) {
+  Story story({.replicas = 1, .racks = 3});
+  story.clients.stop();
+  const Nodes kept = story.rack(0), away = story.all_but(kept);
+  story.stage.overlook_violations();
+  story.lose(away, Loss::kPause);
+  story.run_for(4s);
+  ASSERT_TRUE(recover(story, kept[0]));
+  story.run_for(2s);
+  story.regain(away, Loss::kPause);
+  story.run_for(10s);
+  for (const NodeNumber node : away) {
+    EXPECT_FALSE(story.process(node)->data().replica().leading());
+    EXPECT_FALSE(story.process(node)->data().lists().slots().empty());
+    EXPECT_THAT(ask(story, node, "STATUS").text, testing::HasSubstr("a new cluster without this node"));
+  }
+  for (const NodeNumber node : kept)
+    EXPECT_THAT(ask(story, node, "STATUS").text, testing::Not(testing::HasSubstr("without this node")));
 }
 
 STORY(Recovery, SyncedCopiesStopWaitingForALaterLogThatIsLost) {
