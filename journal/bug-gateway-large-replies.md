@@ -26,3 +26,5 @@ Counting the records as their clients' memory closed those clients, so they wait
 
 **Tests.** `tests/cluster/test_gateway_large_replies.py`. A fifth of the simulator's gateways take any reply of a few bytes for large.
 Two tests need a client whose replies pile up without bound. Plain `GET`s no longer do, so they wrap them in transactions.
+
+A model tester saw a gateway spin beside 520 readers that had stalled, since each waiting read was looked at every 2 ms. After 100 ms it is now looked at ten times a second.

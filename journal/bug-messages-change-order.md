@@ -16,6 +16,8 @@ A model tester then found that the wait for a hub that stays silent, as when the
 It now ends once the lane's oldest message has waited for a second. Those messages are not sent again, and their subscribers are closed if a hub returns within 5 s.
 Messages that already lie in the socket of a hub which stalls for longer than that second, and is not replaced, can still change order.
 
+The question first waited on a private link, and took 10 s when blocked clients held them all (break8-publisher-waits-for-a-private-link). It is now repeated on the shared link.
+
 **Cost.** A client that publishes from scripts or transactions on several shards pays a round trip to the hub for each change of shard. While the hub fails over, it waits for that too.
 A `PUBLISH` through a gateway is two requests, and its reply waits up to 0.3 s for a silent hub. It then counts only one node, as it does while the hub's shard is not serving. Subscribers at replicas are not counted.
 

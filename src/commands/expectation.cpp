@@ -47,8 +47,8 @@ void served(Call& call) {
 
 void delivered(Call& call) {
   if (!call.session.gateway) return call.fail(kNotGateway);
-  call.executor.host().await_delivery();
-  call.reply.ok();
+  if (const auto through = call.non_negative(2))
+    call.reply.integer(static_cast<std::int64_t>(call.executor.host().undelivered(*through)));
 }
 
 void audience(Call& call) {
@@ -68,8 +68,9 @@ constexpr Command kCommands[] = {
     {"gateway|audience", 4, kFlags, Group::kConnection, kNoKeys, audience, "channel shard",
      "For gateways: at a channel's hub, counts its subscribers at the primaries of all other shards than "
      "this."},
-    {"gateway|delivered", 2, kFlags, Group::kConnection, kNoKeys, delivered, "",
-     "For gateways: answers once this node's earlier messages have reached the other nodes."},
+    {"gateway|delivered", 3, kFlags, Group::kConnection, kNoKeys, delivered, "number",
+     "For gateways: gives 0 if this node's messages up to that one, or with 0 all, have arrived, and else "
+     "the number to ask about again."},
     {"gateway|limit", 3, kFlags, Group::kConnection, kNoKeys, limit, "bytes",
      "For gateways: refuses this link's reads whose replies are larger."},
     {"gateway|place", 3, kFlags, Group::kConnection, kNoKeys, place, "place",

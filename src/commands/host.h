@@ -53,8 +53,9 @@ class Host {
   virtual void broadcast(std::string_view channel, std::string_view message, MessageId id) = 0;
   // A classic channel or pattern now has this many subscribers on this node.
   virtual void interest(std::string_view /*name*/, bool /*pattern*/, std::size_t /*subscribers*/) {}
-  // Delays the running command's reply until this node's earlier messages have arrived, or are given up.
-  virtual void await_delivery() {}
+  // Of this node's messages up to this number, or with 0 of all: the last one's number, or 0 once they have
+  // arrived or are given up.
+  virtual std::uint64_t undelivered(std::uint64_t /*through*/) { return 0; }
   // As a channel's hub: how many subscriptions at the primaries of other shards than this its message would
   // reach.
   virtual std::size_t audience_beyond(ShardId /*shard*/, std::string_view /*channel*/) { return 0; }

@@ -80,13 +80,6 @@ void CommandHost::interest(std::string_view name, bool pattern, std::size_t subs
   });
 }
 
-void CommandHost::await_delivery() {
-  parts_.dispatcher.delay_reply(
-      [this, last = parts_.broadcaster.ask_for_receipts()](resp::Writer&, Instant now) {
-        return parts_.broadcaster.has_delivered(last, now) ? std::nullopt : std::optional(now + kWaitForHubs);
-      });
-}
-
 std::string CommandHost::describe(const commands::Session& session) {
   return std::string(os::trimmed(describe_client(static_cast<const Connection&>(session))));
 }

@@ -41,7 +41,9 @@ class CommandHost final : public FamilyHost {
   bool may_broadcast(Instant made_at) override { return parts_.broadcaster.admit(made_at); }
   void broadcast(std::string_view channel, std::string_view message, commands::MessageId id) override;
   void interest(std::string_view name, bool pattern, std::size_t subscribers) override;
-  void await_delivery() override;
+  std::uint64_t undelivered(std::uint64_t through) override {
+    return parts_.broadcaster.undelivered(through);
+  }
   std::size_t audience_beyond(ShardId shard, std::string_view channel) override {
     return parts_.broadcaster.hub().audience_beyond(shard, channel);
   }

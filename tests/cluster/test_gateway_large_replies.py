@@ -1,6 +1,7 @@
 """Large replies and large requests stay within a gateway's memory, and do not harm its other clients."""
 
 import contextlib
+import time
 
 import pytest
 from harness import wait_until
@@ -70,3 +71,21 @@ def test_commands_with_many_parts_take_turns(make_cluster):
             client.send(("MGET", *keys))
         assert all(client.read() == [None] * len(keys) for client in clients)
         assert gateway.heap() - before < 32 << 20
+
+
+@pytest.mark.slow
+def test_readers_that_have_stalled_cost_little_processor_time(cluster):
+    gateway = cluster.add_gateway(memory=4096)
+    assert cluster.call("SET", "page", "x" * 200_000) == "OK"
+    with contextlib.ExitStack() as stack:
+        for _ in range(200):
+            client = stack.enter_context(gateway.connect())
+            client.pipeline([("GET", "small")] * 100)
+            client.send(*[("GET", "page")] * 400)
+
+        def rests():
+            before = gateway.cpu_seconds()
+            time.sleep(1)
+            return gateway.cpu_seconds() - before < 0.1
+
+        wait_until(rests, "the gateway to rest", 30)

@@ -33,8 +33,11 @@ def texts(subscriber, count):
 @pytest.mark.parametrize("way", ["transaction", "function"])
 def test_messages_from_several_shards_keep_their_order_while_their_hub_fails(cluster, way):
     keys, hub = [cluster.key(1), cluster.key(2)], cluster.primary(0)
-    with cluster.add_gateway().connect() as client, cluster.primary(2).connect() as subscriber:
-        assert client.call("FUNCTION", "LOAD", LIBRARY) == "news" and subscriber.call("SUBSCRIBE", CHANNEL)
+    with contextlib.ExitStack() as stack:
+        servers = cluster.add_gateway(), *cluster.copies(1), *cluster.copies(2), *cluster.replicas(0)
+        client, *subscribers = (stack.enter_context(server.connect()) for server in servers)
+        assert client.call("FUNCTION", "LOAD", LIBRARY) == "news"
+        assert all(subscriber.call("SUBSCRIBE", CHANNEL) for subscriber in subscribers)
         for n in range(20):
             if n == 4:
                 hub.kill()
@@ -44,9 +47,13 @@ def test_messages_from_several_shards_keep_their_order_while_their_hub_fails(clu
                 "function": [("FCALL", "announce", 1, key, CHANNEL, n)],
             }[way]
             assert not isinstance(client.pipeline(commands)[-1], str)
-        with contextlib.suppress(ConnectionError):  # If its node was too slow in turning to the new hub.
-            for n in range(20):
-                assert texts(subscriber, 1) == [str(n)]
+        whole = 0
+        for subscriber in subscribers:
+            with contextlib.suppress(ConnectionError):  # If its node was too slow in turning to the new hub.
+                for n in range(20):
+                    assert texts(subscriber, 1) == [str(n)]
+                whole += 1
+        assert whole > 0
 
 
 def test_a_failed_primarys_message_does_not_follow_its_heirs(network, cluster):
@@ -78,7 +85,8 @@ def test_a_node_that_is_late_to_a_new_hub_closes_those_who_missed_a_message(netw
         drop_packets(f"udp dport {bus}", f"udp sport {bus}")
         hub.kill()
         cluster.wait_for_heir(0, hub)
-        assert client.call("PUBLISH", CHANNEL, "missed") == 0 and client.call("GATEWAY", "DELIVERED") == "OK"
+        assert client.call("PUBLISH", CHANNEL, "missed") == 0
+        wait_until(lambda: client.call("GATEWAY", "DELIVERED", 0) == 0, "the new hub to have it")
         heal()
         with pytest.raises(ConnectionError):
             missing.read()
@@ -245,3 +253,16 @@ def test_a_message_waits_for_a_subscriber_whose_dial_is_unanswered(network, make
         assert client.read() in (0, 1)
         with contextlib.suppress(ConnectionError):  # If it came over 5 s late.
             assert texts(subscriber, 1) == ["first"]
+
+
+def test_a_publisher_that_changes_shard_needs_no_new_link(network, make_cluster):
+    cluster = make_cluster(replicas=0)
+    keys = [cluster.key(shard) for shard in range(3)]
+    with cluster.add_gateway(hold_time=60).connect(15) as client:
+        assert client.call("MGET", *keys) == [None] * 3
+        drop_packets(*(f"tcp dport {node.port} tcp flags syn" for node in cluster.nodes))
+        for key in keys:
+            assert client.pipeline([("MULTI",), ("SET", key, 1), ("PUBLISH", CHANNEL, 1), ("EXEC",)])[-1] == [
+                "OK",
+                0,
+            ]

@@ -42,8 +42,7 @@ bool await_delivery(Call& call, Request::Route route) {
   std::vector<Request*> requests;
   for (const ShardIndex shard : shards) {
     published.erase(shard);
-    requests.emplace_back(&aside(call, shard, {"GATEWAY", "DELIVERED"}))->carrier =
-        Request::Carrier::kPrivate;
+    requests.emplace_back(&aside(call, shard, {"GATEWAY", "DELIVERED", "0"}))->polls = true;
   }
   call.send_all(requests, [](std::span<const std::string> /*parts*/, resp::Writer& /*reply*/) {});
   call.run_alone();

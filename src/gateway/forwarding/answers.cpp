@@ -90,6 +90,8 @@ void Forwarder::take_final(Request& request, std::string_view reply, bool after_
   Request::Progress& progress = request.progress;
   state_of(progress.shard).outages[request.kind == Kind::kWrite && !progress.stored_read ? 1 : 0].since =
       kNever;
+  if (request.polls && reply.starts_with(':') && reply != ":0\r\n")
+    return poll_again(request, error_text(reply));
   if (progress.overtaken && request.kind != Kind::kWrite && !QUORATE_BROKEN("N7_overtaken")) {
     QUORATE_PROBE("a gateway drops the reply of a read that was overtaken");
     take_back(request);
@@ -133,6 +135,20 @@ void Forwarder::take_final(Request& request, std::string_view reply, bool after_
   if (later != nullptr && !later->progress.in_doubt) later->progress.troubled_since = kNever;
   progress.cancelling&& reply.starts_with("-CANCELLED") ? settle_as_not_run(request) : settle(request, reply);
   advance(later);
+}
+
+void Forwarder::poll_again(Request& request, std::string_view number) {
+  Request::Progress& progress = request.progress;
+  request.origin->request_bytes_ -= request.size();
+  request.arguments.resize(request.arguments.rfind('$'));
+  request.arguments += fmt::format("${}\r\n{}\r\n", number.size(), number);
+  request.origin->request_bytes_ += request.size();
+  progress.ever_sent = false;
+  progress.retry_at = now_ + 100us * (1 << std::min<int>(progress.failures, 8));
+  progress.failures += progress.failures < UINT8_MAX ? 1 : 0;
+  progress.state = State::kWaiting;
+  waiting_.push_back(&request);
+  next_retry_ = std::min(next_retry_, progress.retry_at);
 }
 
 void Forwarder::take_refusal(Request& request, const DataLink& link, std::string_view error) {

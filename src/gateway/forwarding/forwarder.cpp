@@ -389,7 +389,7 @@ void Forwarder::settle(Request& request, std::string_view reply) {
   request.recovery.reset();
   request.expectation.clear();
   request.part = request.preamble_commands = 0;
-  request.publishes = request.runs_others = request.may_only_read = false;
+  request.polls = request.publishes = request.runs_others = request.may_only_read = false;
   request.timeout = {};
   request.place = 0;
   request.progress = {};

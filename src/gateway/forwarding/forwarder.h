@@ -94,6 +94,7 @@ class Forwarder final : LinkPool::User {
   void release_link(Request& request, DataLink& link, bool final, bool failed);
   void take_final(Request& request, std::string_view reply, bool after_messages);
   void take_refusal(Request& request, const DataLink& link, std::string_view error);
+  void poll_again(Request& request, std::string_view number);
   void blame_first(DataLink& link);
   void count_death(Request& request) const;
   static bool ends_nodes(const Request& request);

@@ -12,6 +12,8 @@ using Kind = Request::Kind;
 using State = Request::State;
 
 constexpr Duration kLookForRoomEvery = 2ms;
+// One that has waited this long for its client looks only at each tending.
+constexpr Duration kLongWait = 100ms;
 constexpr std::size_t kLargeBytesOnLink = 2 << 20;
 
 template <typename Test>
@@ -42,20 +44,22 @@ bool Forwarder::may_fetch_large(Request& request, const DataLink& link) {
   // refused. One that is in doubt cannot, and does not wait for its client.
   if (any_from(request, [](const Request::Progress& each) { return each.in_doubt; })) return true;
   const auto is_sent = [](const Request::Progress& each) { return each.state == State::kSent; };
-  const bool had_queued = std::exchange(progress.has_queued, true);
+  const bool had_queued = progress.queued_at != kNever;
+  progress.queued_at = std::min(progress.queued_at, now_);
+  const bool has_room = request.origin->has_room_for(request.ticket, progress.large_reply);
   if (request.session && !any_from(request, is_sent)) {
     for (Request* each = &request; each != nullptr; each = each->progress.later) unnumber(*each);
   }
   if (!request.session) {
     if (std::exchange(progress.stored_read, false)) request.kind = Kind::kScriptedRead;
-    if (had_queued && link.large_bytes < kLargeBytesOnLink &&
-        request.origin->has_room_for(request.ticket, progress.large_reply))
-      return true;
+    if (had_queued && link.large_bytes < kLargeBytesOnLink && has_room) return true;
   }
   progress.troubled_since = kNever;
   progress.state = State::kWaiting;
   waiting_.push_back(&request);
-  next_retry_ = std::min(next_retry_, had_queued ? now_ + kLookForRoomEvery : now_);
+  const bool rests = !has_room && now_ > progress.queued_at + kLongWait;
+  if (rests) progress.retry_at = next_tending_;
+  next_retry_ = std::min(next_retry_, rests ? next_tending_ : had_queued ? now_ + kLookForRoomEvery : now_);
   return false;
 }
 

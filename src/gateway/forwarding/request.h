@@ -144,6 +144,8 @@ struct Request {
   Carrier carrier = Carrier::kShared;
   Worth worth = Worth::kFull;
   Route route = kNoRoute;
+  bool polls =
+      false;  // While its reply is a number other than 0, it goes again with that as its last argument.
   bool publishes = false;
   bool runs_others = false;    // It is a script or a transaction, whose size says nothing of its work.
   bool may_only_read = false;  // Though it is a write, a shard that refuses writes may answer it.
@@ -183,7 +185,7 @@ struct Request {
     std::size_t fences = 0;       // That it named.
     bool stored_read = false;     // It is a read that goes as a write.
     bool hopeless = false;        // It is not to be sent again.
-    bool has_queued = false;      // For its turn among those with large replies.
+    Instant queued_at = kNever;   // For its turn among those with large replies.
     std::size_t large_reply = 0;  // Its size, once a node has refused it for that.
     std::uint8_t failures = 0;
     std::uint8_t deaths = 0;      // Of primaries that had it in hand.

@@ -235,13 +235,11 @@ Instant Broadcaster::confirm(Instant now) {
   return confirm_at_;
 }
 
-std::uint64_t Broadcaster::ask_for_receipts() {
-  receipts_.ask(os::now());
-  return last_published_;
-}
-
-bool Broadcaster::has_delivered(std::uint64_t number, Instant now) {
-  return std::ranges::all_of(lanes_, [&](Lane& lane) {
+std::uint64_t Broadcaster::undelivered(std::uint64_t through) {
+  const Instant now = os::now();
+  const std::uint64_t number = through == 0 ? last_published_ : std::min(through, last_published_);
+  receipts_.ask(now);
+  const bool done = std::ranges::all_of(lanes_, [&](Lane& lane) {
     forget_confirmed(lane, now);
     if (lane.unconfirmed.empty() || lane.unconfirmed.front().id.number > number) return true;
     if (now < lane.unconfirmed.front().published_at + kWaitForSilentHub) return false;
@@ -251,6 +249,7 @@ bool Broadcaster::has_delivered(std::uint64_t number, Instant now) {
     }
     return true;
   });
+  return done ? 0 : number;
 }
 
 bool Broadcaster::set_interest(std::string_view name, bool pattern, std::size_t subscribers) {

@@ -28,11 +28,8 @@ class Broadcaster final : LinkUser {
   // Comes before publish(). False if the message must be dropped.
   bool admit(Instant made_at);
   void publish(std::string_view channel, std::string_view message, commands::MessageId id);
-  // Returns the number of this node's latest message, for has_delivered().
-  std::uint64_t ask_for_receipts();
-  // Whether its messages up to this one are confirmed or given up. It gives up those for a hub that has long
-  // been silent.
-  bool has_delivered(std::uint64_t number, Instant now);
+  // As commands::Host has it. It gives up the messages for a hub that has long been silent.
+  std::uint64_t undelivered(std::uint64_t through);
   // Returns true if they are its first.
   bool set_interest(std::string_view name, bool pattern, std::size_t subscribers);
   // Whether every hub that can be reached knows all that this node wants.
