@@ -1,5 +1,6 @@
 """One machine's wrong clock moves no expiry, and status names the machine."""
 
+import contextlib
 import struct
 import subprocess
 import time
@@ -225,3 +226,36 @@ def test_the_cluster_follows_most_of_its_clocks(with_clocks):
     wait_until(
         lambda: ["host rack-3" in text for text in problems(cluster)] == [True], "the third to be named"
     )
+
+
+def test_a_wrong_clock_does_not_win_when_one_of_two_that_differ_a_little_dies(with_clocks):
+    cluster, _ = with_clocks(shards=3, replicas=0, wrong={"rack-1": HOUR, "rack-3": 1})
+    (odd,), (witness,), (last,) = (cluster.rack(f"rack-{n}") for n in (1, 2, 3))
+    key = cluster.key(next(shard for shard in range(3) if cluster.primary(shard) is odd))
+    assert cluster.call("SET", key, 1, "EX", HOLD) == "OK"
+    last.kill()
+    for _ in range(48):  # Longer than the gap between two polls.
+        assert odd.call("GET", key) == "1"
+        time.sleep(0.25)
+    assert abs(int(odd.call("TIME")[0]) - int(witness.call("TIME")[0])) < 5
+
+
+def test_three_wrong_hosts_and_two_right_ones_restart_before_the_rest(with_clocks):
+    cluster, clocks = with_clocks(shards=3, racks="abcdefghi")
+    checks = [hold(cluster, name) for name in "abc"]
+    wrong = [cluster.primary(shard) for shard in range(3)]
+    voters = [cluster.node(node["id"]) for node in cluster.status()["nodes"] if node["seat"]]
+    right = sorted((node for node in cluster.nodes if node not in wrong), key=lambda node: node not in voters)
+    cluster.kill()
+    for node in wrong:
+        clocks.set(node.rack, HOUR)
+    cluster.start(wrong + right[:2])
+
+    def decided(node):
+        return "will not lead" in node.log() or node.call("EXISTS", "{a}key") in (0, 1)
+
+    with contextlib.suppress(AssertionError):  # They may also wait for the other nodes' folders.
+        wait_until(lambda: any(decided(node) for node in wrong), timeout=10)
+    cluster.start(right[2:])
+    for check in checks:
+        check()

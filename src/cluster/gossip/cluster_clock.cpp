@@ -47,13 +47,16 @@ void ClusterClock::on(const Sender& from, const AskTime& question) {
 void ClusterClock::on(const Sender& from, const TellTime& answer) {
   const NodeEntry* teller = map_.node(from.node);
   const Duration round_trip(micros_of(timers_.now()) - answer.asked_us);
-  if (!wall_ || !teller || round_trip < 0us || round_trip > kSlowestAnswer) return;
+  if (!wall_ || !teller || round_trip < 0us) return;
   if (clock_of(*teller) == clock_of(map_.self())) return;
   // It was read at some moment of the round trip. Take the one that agrees best with this machine.
   const auto offset_of = [&](std::int64_t time_us) {
     const Duration most(time_us - answer.asked_us);
     return std::clamp(*wall_, most - round_trip, most);
   };
+  // A slow answer cannot correct a clock. But on a network that is always slow it has to bear one out.
+  const bool bears_out = !trusted() && round_trip <= kSlowestNetwork && offset_of(answer.wall_us) == *wall_;
+  if (round_trip > kSlowestAnswer && !bears_out) return;
   readings_[clock_of(*teller)] = offset_of(answer.wall_us);
   if (!confirmed_ && answer.cluster_us) {
     known_ = offset_of(*answer.cluster_us);
@@ -66,21 +69,27 @@ void ClusterClock::weigh() {
   std::vector<Duration> readings{polled_wall_};
   for (const auto& [host, reading] : readings_) readings.push_back(reading);
   const std::size_t hosts = std::max(hosts_, readings.size());
-  estimate_ = confirmed_ ? corrected_time(known_, readings, hosts) : guessed_time(readings, *wall_, passed_);
+  const bool all_answered = readings.size() >= live_hosts_;
+  if (confirmed_) {
+    estimate_ = corrected_time(known_, readings, hosts);
+    checked_ = true;
+  } else {
+    const Duration guess = guessed_time(readings, *wall_, passed_);
+    // The hosts that start first may be one rack, with one bad time server.
+    confirmed_ = settles_median(readings, hosts);
+    const bool sound = confirmed_ || (all_answered && can_tell_time(guess, readings, hosts, passed_));
+    // It may be leading by its last sound guess.
+    if (sound || !was_checked_) estimate_ = known_ = guess;
+    checked_ |= sound;
+  }
+  was_checked_ |= checked_;
 
   const std::size_t agreeing =
       std::ranges::count_if(readings, [&](Duration reading) { return clocks_agree(reading, *estimate_); });
   const bool unanimous = agreeing == readings.size();
-  // The hosts that start first may be one rack, with one bad time server.
-  if (!confirmed_ && agreeing > 1 && agreeing > hosts / 2) {
-    known_ = *estimate_;
-    confirmed_ = true;
-  }
   if (!unanimous || !confirmed_) ask(unasked_.size());
   if (confirmed_ && unanimous && agreeing > 1) next_poll_ = timers_.now() + jittered(random_, kLongestWait);
 
-  const bool all_answered = readings.size() >= live_hosts_;
-  checked_ |= confirmed_ || (all_answered && can_tell_time(readings, hosts, passed_));
   if (!trusted() && all_answered && !std::exchange(noted_dispute_, true)) {
     log_.add({.kind = EventKind::kNote,
               .text = "the clocks of the hosts that have answered disagree: this node will not lead until "

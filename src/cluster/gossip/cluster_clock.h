@@ -37,6 +37,7 @@ class ClusterClock {
   static constexpr Duration kLongestWait = 10s;
   static constexpr Duration kLongestWaitUnchecked = 1s;
   static constexpr Duration kSlowestAnswer = 500ms;
+  static constexpr Duration kSlowestNetwork = 2s;
   static constexpr std::size_t kAskedFirst = 3;
   static constexpr std::size_t kMostHosts = 65;  // Beyond that, a random sample stands for all.
 
@@ -57,6 +58,7 @@ class ClusterClock {
   std::optional<Duration> estimate_;
   bool confirmed_ = false;
   bool checked_ = false;
+  bool was_checked_ = false;
   bool noted_dispute_ = false;
   std::vector<std::pair<Sender, AskTime>> questions_;
 

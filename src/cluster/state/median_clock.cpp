@@ -3,6 +3,11 @@
 #include <algorithm>
 
 namespace quorate::cluster {
+namespace {
+
+constexpr Duration kToleratedError = 1s;
+
+}  // namespace
 
 Duration corrected_time(Duration known, std::vector<Duration> readings, std::size_t hosts) {
   std::ranges::sort(readings);
@@ -25,10 +30,21 @@ Duration guessed_time(std::vector<Duration> readings, Duration own, std::optiona
   return earlier < *passed && *passed <= later ? later : earlier;
 }
 
-bool can_tell_time(const std::vector<Duration>& readings, std::size_t hosts, std::optional<Duration> passed) {
-  if (readings.size() != 2) return readings.size() > 2;
-  const auto [earlier, later] = std::ranges::minmax(readings);
-  return later - earlier <= 1s || (passed ? earlier < *passed && *passed <= later : hosts == 2);
+bool settles_median(std::vector<Duration> readings, std::size_t hosts) {
+  std::ranges::sort(readings);
+  const std::size_t majority = hosts / 2 + 1;
+  return readings.size() > 1 && readings.size() >= majority &&
+         readings[majority - 1] - readings[readings.size() - majority] <= kToleratedError;
+}
+
+bool can_tell_time(Duration guess, const std::vector<Duration>& readings, std::size_t hosts,
+                   std::optional<Duration> passed) {
+  if (readings.size() < 2) return false;
+  if (readings.size() == hosts && (hosts > 2 || !passed)) return true;
+  return std::ranges::all_of(readings, [&](Duration reading) {
+    return std::chrono::abs(reading - guess) <= kToleratedError ||
+           (passed && reading < *passed && *passed <= guess);
+  });
 }
 
 }  // namespace quorate::cluster

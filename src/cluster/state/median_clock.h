@@ -21,8 +21,12 @@ Duration corrected_time(Duration known, std::vector<Duration> readings, std::siz
 // the one nearer its `own`.
 Duration guessed_time(std::vector<Duration> readings, Duration own, std::optional<Duration> passed);
 
-// Whether one wrong clock can put that guess off by a second at most. Two hosts that have never agreed have
-// no time to lose.
-bool can_tell_time(const std::vector<Duration>& readings, std::size_t hosts, std::optional<Duration> passed);
+// Whether the median of all the `hosts` is known to within a second, whatever the clocks of the others say.
+bool settles_median(std::vector<Duration> readings, std::size_t hosts);
+
+// Whether a guess is the best to be had: all hosts have answered, or none disputes it but with a time that
+// has `passed`. Two hosts that once agreed and now differ wait for the wrong one to be set right.
+bool can_tell_time(Duration guess, const std::vector<Duration>& readings, std::size_t hosts,
+                   std::optional<Duration> passed);
 
 }  // namespace quorate::cluster

@@ -39,5 +39,15 @@ TEST(MedianClock, AGuessBetweenTwoIsTheEarliestThatHasNotPassed) {
   EXPECT_EQ(guessed_time({-1h, 0ms}, 0ms, std::nullopt), 0ms);
 }
 
+TEST(MedianClock, ADisputedGuessNeedsMostOfAllHosts) {
+  const std::vector<Duration> readings{0ms, 0ms, 1h, 1h, 1h};
+  EXPECT_FALSE(settles_median(readings, 9));
+  EXPECT_FALSE(can_tell_time(1h, readings, 9, -1min));
+  EXPECT_TRUE(can_tell_time(1h, readings, 9, 1min));
+  EXPECT_TRUE(settles_median(readings, 5));
+  EXPECT_TRUE(settles_median({1h, 0ms, 300ms}, 3));
+  EXPECT_FALSE(settles_median({1h, 0ms}, 3));
+}
+
 }  // namespace
 }  // namespace quorate::cluster
