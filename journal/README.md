@@ -137,6 +137,7 @@ These say what was measured or found at one commit.
 
 Each entry says who found the bug, how it showed, its cause, its fix and its test. The open ones are in the README's [known issues](../README.md#known-issues).
 
+- [The side that a recovery left out went on taking writes](bug-abandoned-side-goes-on.md)
 - [A copy was admitted just as it discarded its data](bug-admitted-as-it-discards.md)
 - [Blocked clients waited for ever at a primary that was cut off](bug-blocked-clients-of-a-cut-off-primary.md)
 - [A gateway aborted transactions whose watched keys had not changed](bug-busy-shard-aborts-watch.md)
@@ -145,7 +146,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A migration ended with success while writes were missing](bug-cut-over-leaves-writes-behind.md)
 - [Damage to the log was not named, and what lay behind it was deleted](bug-damage-is-not-named.md)
 - [A dead shard that held nothing stopped a resharding](bug-dead-empty-shard.md)
+- [A node led by a time that too few hosts backed](bug-disputed-time.md)
 - [Replicas that had every acknowledged write were not promoted](bug-dropped-replicas-are-not-promoted.md)
+- [An emptied node forgot that it stood for a lost folder](bug-emptied-node-forgets-its-birth.md)
 - [A failover kept half of a request that changed several slots](bug-failover-splits-a-request.md)
 - [A flipped bit took back a vote, a map or a change of users](bug-flipped-bit-takes-a-save-back.md)
 - [A gateway admitted clients with no password after a lock-down](bug-gateway-admits-after-a-lock-down.md)
