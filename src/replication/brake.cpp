@@ -10,6 +10,8 @@ constexpr std::uint64_t kAllowancesInBacklog = 8;
 // Work that goes at this rate or faster can hold writes all the time.
 constexpr std::uint64_t kBytesPerMicrosecondHeld = 8;
 constexpr Duration kOpenFor = 2ms;
+constexpr Duration kTryFor = 2s;
+constexpr Duration kLetGoFor = 60s;
 
 }  // namespace
 
@@ -18,11 +20,21 @@ Brake::Brake(const Options& options, Offset end)
 
 Instant Brake::holds_until(Offset end, Instant now) {
   const std::uint64_t handled = std::exchange(handled_, 0);
-  debt_ += end - std::min(end, std::exchange(end_, end));
+  const std::uint64_t grown = end - std::min(end, std::exchange(end_, end));
+  debt_ += grown;
   debt_ = std::min(debt_ - std::min(debt_, handled / 2), 2 * allowance_);
   earned_until_ = std::min(std::max(earned_until_, now) + Duration(handled / kBytesPerMicrosecondHeld),
                            now + kLongestHold);
-  return debt_ > allowance_ ? earned_until_ : Instant();
+  if (debt_ <= allowance_ || now < let_go_until_) {
+    trial_ = {};
+    return {};
+  }
+  trial_ = {std::min(trial_.since, now), trial_.grown + grown, trial_.handled + handled};
+  if (now >= trial_.since + kTryFor) {
+    if (trial_.grown >= trial_.handled / 10 * 9) let_go_until_ = now + kLetGoFor;
+    trial_ = {};
+  }
+  return earned_until_;
 }
 
 Instant WriteHold::turn(Instant wanted_until, Instant now, Duration longest) {

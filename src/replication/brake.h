@@ -10,6 +10,7 @@ namespace quorate::replication {
 
 // One for each such piece of work. Beyond an allowance, the stream may grow by half of what the work handles.
 // The work earns the wait by its own progress, so one that has stalled or crawls holds up next to nothing.
+// If the stream outruns it all the same, the brake lets go for a while.
 class Brake {
  public:
   static constexpr Duration kLongestHold = 200ms;
@@ -22,13 +23,23 @@ class Brake {
   Instant holds_until(Offset end, Instant now);
   // The work has caught up, and owes nothing.
   void forgive() { debt_ = 0; }
+  Instant let_go_until() const { return let_go_until_; }
 
  private:
+  // What has happened since the debt passed the allowance, or since that was last judged.
+  struct Trial {
+    Instant since = kNever;
+    std::uint64_t grown = 0;
+    std::uint64_t handled = 0;
+  };
+
   std::uint64_t allowance_;
   Offset end_;
   std::uint64_t handled_ = 0;  // Since the last turn.
   std::uint64_t debt_ = 0;
   Instant earned_until_{};
+  Trial trial_;
+  Instant let_go_until_{};
 };
 
 // Turns the brakes' wishes into short holds. Between two of them every waiting client gets its turn, so none

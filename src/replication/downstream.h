@@ -35,6 +35,9 @@ class Downstream {
   void nudge(Instant now);
   // As Brake::holds_until, for a follower that replies do not wait for.
   Instant holds_writes_until(Instant now);
+  // In its place, while the follower must hold no write.
+  void forgive() { brake_ = Brake(context_->options, context_->copy.end()); }
+  Instant lets_go_until() const { return brake_.let_go_until(); }
 
  private:
   bool has_room() const;

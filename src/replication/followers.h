@@ -2,6 +2,8 @@
 // set, and the policy that says who should leave that set or may join it.
 #pragma once
 
+#include <map>
+
 #include "replication/eviction_policy.h"
 #include "replication/follower_links.h"
 
@@ -69,6 +71,7 @@ class Followers {
   EvictionPolicy policy_;
   Offset sync_to_;
   Offset inherited_;
+  std::map<NodeId, Instant> let_go_until_;  // As Brake::let_go_until, for the later links of these nodes too.
 };
 
 }  // namespace quorate::replication

@@ -40,6 +40,11 @@ TEST(Brake, TheStreamGrowsByHalfOfWhatSlowerWorkHandles) {
 
 TEST(Brake, NoWriteWaitsForLong) { EXPECT_EQ(write_beside(10'000).longest_hold, Brake::kLongestHold); }
 
+// What gets through between two holds is already more than it handles.
+TEST(Brake, ItLetsGoOfWorkThatIsOutrunAllTheSame) {
+  EXPECT_GT(write_beside(10'000).written, 7'000 * kMegabyte);
+}
+
 TEST(Brake, WorkThatHasStalledHoldsNoWrite) { EXPECT_EQ(write_beside(0).longest_hold, 0ms); }
 
 }  // namespace
