@@ -35,6 +35,9 @@ A model tester then found three faults in this fix, of which the first two were 
 
 The test of streams first failed in 2 runs of 20. The first snapshot had come too late, since nothing was known of the ratio yet. A log now counts three times while the data is growing, and the test passed 60 of 60.
 
+The refusal also stopped a restore after it had deleted the live keys (break9-restore-wipes-then-lacks-disk, a regression). A restore now goes on past it, and its plan refuses a backup that the primary's disk could not hold at all
+(`test_a_restore_onto_a_small_disk_ends_or_changes_nothing`). The plan does not know the replicas' disks, and a resharding's plan knows no disk: its moves fail until the target has room.
+
 On a saturated machine, two of the five loads above later had a write refused with `TRYAGAIN`, after it had waited for `hold-time`.
 
 **Still open.** Streams with long field names get `OOM` on a disk of four times `maxmemory`, well before that limit. Curing that needs a shorter form for them in files. If another program takes the last byte of every disk, the shard serves reads of the keys that have no write in doubt, but no deletions until that program's files go. A copy whose own files fill a smaller disk than its peers' stays out until it has room or is emptied.

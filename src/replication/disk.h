@@ -2,6 +2,7 @@
 // part. Called on the data thread. Only loading may wait for the disk.
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <optional>
 #include <string>
@@ -89,6 +90,13 @@ class Disk {
   virtual std::uint64_t snapshot_bytes() const = 0;  // Of the published one.
   // None if the disk has no known size.
   virtual std::optional<Space> space() const = 0;
+  // The most that its log and snapshot could take, short of the margin.
+  std::optional<std::uint64_t> usable_bytes() const {
+    const std::optional<Space> now = space();
+    if (!now) return std::nullopt;
+    const std::uint64_t all = now->available + log_space() + snapshot_bytes();
+    return all - std::min(all, now->margin);
+  }
   virtual std::unique_ptr<LogCursor> open_cursor() = 0;
   // No earlier copy of this node is in sync any more, so rings that it left can go.
   virtual void forget_earlier_rings() = 0;

@@ -138,6 +138,21 @@ def test_streams_stop_growing_while_their_larger_snapshot_still_fits(on_small_di
     wait_until(lambda: int(node.info()["aof_rewrites"]) > before, "a snapshot", timeout=20)
 
 
+@pytest.mark.parametrize("keys", [170, 400])
+def test_a_restore_onto_a_small_disk_ends_or_changes_nothing(on_small_disks, make_cluster, folder, keys):
+    source = make_cluster(shards=1, replicas=0)
+    assert write(source, range(keys)) is None
+    source.run("backup", source.address, folder / "backup")
+    cluster = on_small_disks("32m", replicas=0)
+    assert cluster.call("SET", "live", 1) == "OK"
+    wait_until(lambda: "disk" in cluster.primary().admin("SIZES"), "the disk to be measured")
+    result = cluster.run("restore", cluster.address, folder / "backup", "--replace", "--yes", check=False)
+    if keys == 170:
+        assert result.returncode == 0 and cluster.call("DBSIZE") == keys
+    else:
+        assert "its disk has room for" in result.stderr and cluster.call("GET", "live") == "1"
+
+
 @pytest.fixture
 def rings():
     with tempfile.TemporaryDirectory(dir="/dev/shm") as path:

@@ -171,9 +171,8 @@ void go_on_with_restore(Call& call, bool end) {
     call.executor.parts().slots_rewritten([&](Slot slot) { return slots.contains(slot); });
   } else if (call.executor.host().out_of_memory()) {
     return call.fail(kOutOfMemory);
-  } else if (call.executor.host().out_of_disk()) {
-    return call.fail(commands::kOutOfDisk);
   } else {
+    // Short disks do not stop it. Its slots are empty already, and its plan has made sure that the log fits.
     execute(call, entries);
   }
   call.reply.ok();

@@ -15,7 +15,8 @@ constexpr Duration kStep = 500us;
 
 class Survey {
  public:
-  Survey(keyspace::Keyspace& data, const Settings& settings) : data_(data), settings_(settings) {}
+  Survey(keyspace::Keyspace& data, const Settings& settings, std::optional<std::uint64_t> disk)
+      : data_(data), settings_(settings), disk_(disk) {}
 
   std::optional<Instant> operator()(resp::Writer& reply, Instant) {
     for (const Instant pause_at = os::now() + kStep; next_ < kSlotCount; ++next_) {
@@ -43,11 +44,14 @@ class Survey {
     nlohmann::json slots = nlohmann::json::array();
     for (const auto [slot, keys, bytes] : slots_)
       slots.push_back({slot, keys, static_cast<std::uint64_t>(static_cast<double>(bytes) * scale)});
-    return {{"maxmemory", settings_.maxmemory}, {"slots", std::move(slots)}};
+    nlohmann::json sizes{{"maxmemory", settings_.maxmemory}, {"slots", std::move(slots)}};
+    if (disk_) sizes["disk"] = *disk_;
+    return sizes;
   }
 
   keyspace::Keyspace& data_;
   const Settings& settings_;
+  std::optional<std::uint64_t> disk_;
   Slot next_ = 0;
   std::vector<Size> slots_;
   std::uint64_t estimated_ = 0;
@@ -55,7 +59,8 @@ class Survey {
 
 void sizes(Call& call) {
   if (!call.may_block) return call.fail("ERR This command must be sent by itself");
-  answer_when(call, Survey(call.db, parts_of(call).settings));
+  answer_when(call,
+              Survey(call.db, parts_of(call).settings, families_of(call).backup.replica.stats().disk_bytes));
 }
 
 constexpr Command kCommands[] = {

@@ -18,7 +18,7 @@ std::uint64_t sum(const Sizes& sizes, const SlotSet& wanted, std::uint64_t Sizes
 Sizes Sizes::fetch(const Address& node, const client::Access& access) {
   client::Client client(node, access, 60s);
   const Json answer = administer(client, "SIZES");
-  Sizes sizes{.maxmemory = answer.at("maxmemory")};
+  Sizes sizes{.maxmemory = answer.at("maxmemory"), .disk = answer.value("disk", UINT64_MAX)};
   for (const Json& slot : answer.at("slots")) sizes.slots.push_back({slot.at(0), slot.at(1), slot.at(2)});
   return sizes;
 }

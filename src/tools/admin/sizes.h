@@ -26,7 +26,8 @@ struct Sizes {
   std::uint64_t bytes() const { return bytes_in(SlotSet::all()); }
 
   std::uint64_t maxmemory = 0;
-  std::vector<OfSlot> slots;  // Those that hold keys.
+  std::uint64_t disk = UINT64_MAX;  // The most that its log and snapshot could take.
+  std::vector<OfSlot> slots;        // Those that hold keys.
 };
 
 // Sizes are estimates and a shard needs room to work in, so a plan may fill only this much of maxmemory.

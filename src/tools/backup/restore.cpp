@@ -49,6 +49,7 @@ Restore::Restore(BackupJob job, const std::optional<SlotSet>& slots, bool replac
     target.bytes_after =
         sizes.bytes() - sizes.bytes_in(target.restored) + contents_.bytes_in(target.restored);
     target.maxmemory = sizes.maxmemory;
+    target.disk = sizes.disk;
   });
 }
 
@@ -88,6 +89,11 @@ void Restore::check(Target& target) const {
         fmt::format("the backup does not fit: {} would hold {}, over {}% of its maxmemory of {}. Nothing was "
                     "changed. Raise maxmemory, or add shards",
                     name, shown_bytes(target.bytes_after), kPlannedPercent, shown_bytes(target.maxmemory)));
+  }
+  if (target.bytes_after > target.disk) {
+    throw std::runtime_error(fmt::format(
+        "the backup does not fit: {} would hold {}, and its disk has room for {}. Nothing was changed", name,
+        shown_bytes(target.bytes_after), shown_bytes(target.disk)));
   }
   Importer importer = importer_for(target);
   importer.probe();

@@ -17,6 +17,7 @@ class Restore {
     std::uint64_t bytes_now = 0;
     std::uint64_t bytes_after = 0;
     std::uint64_t maxmemory = 0;
+    std::uint64_t disk = 0;
     std::string token;  // Of the present try to load it.
   };
 
