@@ -21,3 +21,13 @@ A shard that was short of a copy waits for that copy's node too. The rule is off
 
 **Tests.** `restore.pml` with `LIVE`, which also has the primary's mark (`BREAK_R5_LIVE`, `DRAFT_R5_UNASKED`). Four stories of `OlderFolders` fail without the fix: `ARunningCopyWhoseEvictionIsForgottenDoesNotTakeOver`,
 `ADeposedPrimaryThatMissesAColdRenewalDropsNoCopy`, `OneOlderVoterStopsNoShardBesideNodesThatOutlivedThePowerCut` and `ANodeThatNeverReturnsFromAPowerCutStopsOnlyItsOwnShard`.
+
+**What it broke.** A model tester found two ways to roll a shard back on real processes, and a third that is older.
+
+| Find | Cause | Fix |
+| --- | --- | --- |
+| `break10-running-copy-does-not-wait-for-a-dropped-one` | A process that ran on counted a dropped mate as heard, by what it had said before it died | Only a word since the cold renewal counts |
+| `break10-older-folders-win-during-an-upgrade` | R5 is off below level 2, but the renewal's guards had gone at every level | They stay below level 2 |
+| `break10-stopped-replica-is-not-waited-for` | A node that SIGTERM had drained was not taken for one of its shard's | It is, so a short shard waits for it too after a cold start |
+
+`OlderFolders.ACopyThatRanOnWaitsForAMateThatItLastKnewAsDropped` shows the first and the last, and `Witnesses.DuringAnUpgradeALiveCopyNeedsItsMates` the second.

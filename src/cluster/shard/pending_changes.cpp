@@ -128,6 +128,7 @@ void PendingChanges::ask_savers() {
   const Record& source = *source_with_drop();
   if (std::exchange(pending_.saved_drop, source.outgoing->id) != source.outgoing->id) {
     pending_.savers.clear();
+    pending_.savers_due = timers_.now() + timing_.claim_patience + slowness();
   } else if (timers_.reached_or_wake(pending_.ask_savers_at)) {
     const NodeId& via = next_detour();
     for (const NodeId& node : awaited) {
@@ -165,7 +166,17 @@ WantedChanges PendingChanges::wanted_changes() const {
   for (const Admission& admission : pending_.admissions) {
     if (const auto member = admissible(admission.member)) wanted_changes.admit.push_back(*member);
   }
-  wanted_changes.may_add = wanted_changes.admit.empty() && awaited_savers().empty();
+  // The range is stopped meanwhile. So a slow copy goes, if it can be spared, and a joiner comes afterwards.
+  const std::vector<NodeId> awaited = awaited_savers();
+  const Record* source = source_with_drop();
+  wanted_changes.may_add = awaited.empty();
+  if (source && awaited.empty()) wanted_changes.admit.clear();
+  if (source && pending_.saved_drop == source->outgoing->id && timers_.reached(pending_.savers_due)) {
+    for (const NodeId& node : awaited) {
+      wanted_changes.evict.push_back({map_.led_record()->find(node)->copy, "it is slow to save its map",
+                                      replication::Symptom::kSlowDisk});
+    }
+  }
   wanted_changes.replicas_stand_by =
       std::ranges::all_of(map_.led_record()->in_sync | std::views::drop(1), [&](const Member& member) {
         const auto said = pending_.standing_by.find(member.copy);

@@ -74,6 +74,7 @@ class PendingChanges {
     MoveId saved_drop;  // Of an incoming move.
     std::set<NodeId> savers;
     Instant ask_savers_at{};
+    Instant savers_due = kNever;
     std::map<CopyId, std::uint64_t> standing_by;  // Under which roll each replica last said so.
   };
 

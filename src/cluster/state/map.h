@@ -110,6 +110,8 @@ class Map {
   // Notes that a message came from this run itself. That is neither saved nor passed on.
   void note_heard(const NodeId& id, RunId run);
   bool has_heard(const NodeEntry& entry) const;
+  // Since the last cold renewal. What it said before may be as stale as the records.
+  bool has_heard_afresh(const NodeEntry& entry) const;
 
   void overwrite(const NodeEntry& entry);
   void drop_roll();
@@ -125,9 +127,9 @@ class Map {
   absl::flat_hash_map<NodeId, std::uint32_t> index_;
   Spellings racks_;
   Spellings hosts_;
-  std::vector<RunId> heard_;    // By place.
-  std::size_t population_ = 0;  // The rest of `listed_` are tombstones.
-  std::deque<Record> records_;  // By shard. A zero epoch marks a gap.
+  std::vector<std::pair<RunId, std::uint64_t>> heard_;  // By place, with the cold starts until then.
+  std::size_t population_ = 0;                          // The rest of `listed_` are tombstones.
+  std::deque<Record> records_;                          // By shard. A zero epoch marks a gap.
   std::set<ShardId> own_shards_;
   std::set<ShardId> sources_;
   Roll roll_;

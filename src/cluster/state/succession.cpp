@@ -32,11 +32,12 @@ bool reaches_mark(const Record& record, const LogProof& log_proof) {
 }
 
 // The record's nodes, and the others that hold its shard: they may have been in sync later than it shows, or
-// have been dropped later than anyone saw.
+// have been dropped later than anyone saw. One that was drained rejoins when it next starts.
 auto holders(const Map& map, const Record& record) {
   return map.nodes() | std::views::filter([&record](const NodeEntry& entry) {
            return record.find(entry.id) ||
-                  (entry.shard == record.shard() && !entry.draining && !QUORATE_BROKEN("R3_outsiders"));
+                  (entry.shard == record.shard() && (!entry.draining || entry.leaving || !entry.alive()) &&
+                   !QUORATE_BROKEN("R3_outsiders"));
          });
 }
 
@@ -52,7 +53,7 @@ bool replaced(const Map& map, const NodeEntry& entry) {
 }
 
 bool has_read_its_disk(const Map& map, const NodeEntry& entry) {
-  return !entry.forgotten() && entry.activity != NodeEntry::Activity::kLoading && map.has_heard(entry);
+  return !entry.forgotten() && entry.activity != NodeEntry::Activity::kLoading && map.has_heard_afresh(entry);
 }
 
 // The map shows all that is left of the member's copy.

@@ -121,6 +121,18 @@ STORY(Moves, OneBadPathInTheTargetStopsNoRange) {
   expect(story, "the resharding does not end", [&] { return story.records.newest().size() == 2; });
 }
 
+STORY(Moves, AReplicaThatIsSlowToSaveTheDropHoldsNoRangeUpForLong) {
+  Story story({});
+  const NodeNumber slow = story.candidate(0);
+  story.drop<DropSaved>([&](NodeNumber from, NodeNumber, const auto&) { return from == slow; });
+  story.network.impair({slow}, story.all(), {Story::kinds<RelayBatch>()}, true);
+  const SlotSet before = story.record(0).slots;
+  ask(story, story.primary(1), "RESHARD", R"({"shards": 2, "confirm": true})");
+  EXPECT_TRUE(story.run_until([&] { return story.record(0).slots != before; }, 3s, 100us));
+  EXPECT_EQ(std::ranges::count(story.copies(0), slow), 0);
+  EXPECT_TRUE(story.run_until([&] { return story.records.newest().size() == 2; }, 60s));
+}
+
 STORY(Moves, ANewShardThatDiesDuringItsFirstCopyIsFormedAgain) {
   Story story({.replicas = 0, .spares = 3});
   const Move move = stage_a_move(story, 4);

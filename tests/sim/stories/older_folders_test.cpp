@@ -354,6 +354,38 @@ STORY(OlderFolders, OneBadPathKeepsNoRecordInQuestion) {
   EXPECT_TRUE(story.run_until([&] { return bool(story.record(0).outlived); }, 10s));
 }
 
+// A replica is away while the folders are copied, and rejoins unbeknown to a third copy that is cut off.
+STORY(OlderFolders, ACopyThatRanOnWaitsForAMateThatItLastKnewAsDropped) {
+  for (const bool cleanly : {false, true}) {
+    Story story({.racks = 3});
+    const Nodes copies = story.copies(0), away = story.rack(story.machine(copies[2]).rack);
+    const Nodes others = story.all_but(away);
+    if (cleanly) story.process(copies[1])->stop(true);
+    story.run_until([&] { return !cleanly || story.process(copies[1]) == nullptr; }, 30s);
+    story.kill(copies[1]);
+    story.run_for(7s);
+    copy_folders(story);
+    story.lose(away, Loss::kPartition);
+    story.start(copies[1]);
+    story.run_for(10s);
+    ASSERT_EQ(story.write(story.primary(0), 0), Outcome::kDone);
+
+    Nodes older = others;
+    std::erase(older, copies[1]);
+    for (const NodeNumber node : others) story.cut_power(node);
+    for (const NodeNumber node : older) story.damage(node, Damage::kOlder);
+    story.stage.overlook_violations();  // The other shards go back whole.
+    story.regain(away, Loss::kPartition);
+    start_nodes(story, older);
+    story.run_for(10s);
+    for (const NodeNumber node : {copies[0], copies[2]})
+      EXPECT_FALSE(story.process(node)->data().replica().leading()) << cleanly;
+    story.start(copies[1]);
+    EXPECT_TRUE(story.run_until([&] { return serves_in_full(story); }, 30s));
+    EXPECT_TRUE(story.machine(copies[1]).set_aside.empty()) << cleanly;
+  }
+}
+
 STORY(OlderFolders, AShardThatLivedThroughAColdRenewalTrustsItsRingsAgain) {
   Story story({});
   for (const unsigned shard : {1, 2}) story.cut_power(story.primary(shard));
