@@ -9,7 +9,7 @@ The runs were on a shared 32-core machine under heavy load.
 | Check | Was | Is | What it showed |
 | --- | --- | --- | --- |
 | Seeds that failed | A number. 61 of 87 had come to draw other settings | A plan in text, with the settings and kinds of fault. A build of 56c292e printed those of its seeds | All pass. A plan does not keep the exact timing. The 95 or so seeds that failed on the way to 1ca9f06 were never recorded |
-| When an operator may step in | Asked `vouches_for`, `awaited_logs`, `first_run` and `disk_failing` | Worked out from the chosen records and rolls, and from what was done to each machine. A cold renewal needs a seat without its receipt, and no tenure may stay in doubt at rest | In 4 of 1,200 seeds of restarts, an emptied node forgot where it was born, and its shard stayed down |
+| When an operator may step in | Asked `vouches_for`, `awaited_logs`, `first_run` and `disk_failing` | Worked out from the chosen records and rolls, and from what was done to each machine. A cold renewal needs a seat without its receipt, and no tenure may stay in doubt at rest | In 4 of 1,200 seeds of restarts, an emptied node forgot where it was born, and its shard stayed down. That has been fixed |
 | Whether a sick copy can be spared | Asked `can_spare` | Worked out from the machines' hosts and racks | Nothing |
 | Latency | Capped at a thirtieth of `node-timeout` | No cap | No failure in 4,800 seeds was due to it |
 | Broken rules with a story | Accepted the first violation if it was any of up to six, and else any violation by a random seed | Each names one violation. The story runs on past others until it shows that one, and no seed can stand in | Eight did not show the fork that they were listed under. Seven lose a write, and one gives a stale read |
@@ -42,6 +42,7 @@ The full case has 67.9 million states, takes 9 GB and about seven minutes, and f
 
 ## Not restored
 
+- Random sickness seeds still leave out tiny buffers. Ten such plans are in `open_plans.inc`, and two of them still fail.
 - The `COPY` snapshot test stays at 10,000 fields. With 200,000 it passed, but took 48 s on the loaded machine against a limit of 60, and 7 s on a quiet one.
 - Under ThreadSanitizer the load is still 100 operations a second for each core. A closed loop with a ceiling would need a new option of `quorate bench`.
 - `quorate bench` still leaves overtaken writes out of an outage, and reports no second figure. So its outages cannot be compared with those of 56c292e.

@@ -1,15 +1,13 @@
-"""A replica X is down for a while, and two primaries' folders are copied then. Rack a is paused, X returns, and the cluster takes writes without rack a. The other racks lose power.
-The two primaries start on their older folders, rack a resumes, and the intact nodes start 10 s later. No old value may be served.
---control: rack a is killed and restarted instead of resumed, so it waits for X as the design says."""
+"""A spare that holds no data is cut off, and an operator runs recover against it. The cut heals. The healthy cluster, which has every copy, should go on.
+--control: no recover."""
 
-import os
 import shutil
 import subprocess
 import tempfile
 import time
 from pathlib import Path
 
-from kit import CONTROL, QUORATE, C, Error, ask, end, shim, tool, until
+from kit import CONTROL, QUORATE, C, Error, ask, end, shim, tool
 
 AHEAD = """#include <time.h>
 #include <dlfcn.h>
@@ -121,43 +119,23 @@ def show(port=9000):
     )
 
 
-P, KEYS = list(range(9000, 9009)), ["b", "c", "a"]  # One in each shard.
+P = list(range(9000, 9010))
+KEYS = [f"k{i}" for i in range(20)]
 with Fleet() as f:
-    f.create(P)
-    time.sleep(2)
-    key, members = next((k, v) for k, v in zip(KEYS, shards().values()) if v[0] % 3)
-    x = next(p for p in members[1:] if p % 3)
-    rack, rest = P[::3], [p for p in P if p % 3]
-    assert ask(9000, "SET", key, "old") == "OK"
-    f.kill([x])
-    time.sleep(10)
-    older = [v[0] for v in shards().values() if v[0] % 3]
-    assert len(older) == 2 and members[0] in older
-    for p in older:
-        shutil.copytree(f.root / str(p), f.root / f"{p}-copy")
-    f.signal(rack, 19)
-    time.sleep(2)
-    f.start([x])
-    assert until(lambda: reply(older[0], "SET", key, "new") == "OK", 20)
-    time.sleep(6)
-    f.kill(rest, power=True)
-    for p in older:
-        shutil.rmtree(f.root / str(p))
-        os.rename(f.root / f"{p}-copy", f.root / str(p))
-    if CONTROL:
-        f.kill(rack)
-        f.start(rack)
-    else:
-        f.signal(rack, 18)
-    f.start(older)
-    until(lambda: reply(9000, "GET", key) == "old", 10)
-    early = reply(9000, "GET", key), reply(9000, "SET", f"{{{key}}}2", 1)
-    if "SHOW" in os.environ:
-        show()
-    f.start([p for p in rest if p not in older])
-    time.sleep(8)
-    late = reply(9000, "GET", key)
-    end(
-        early[0] != "old" and late == "new",
-        f"before the intact copies start: GET and SET give {early}; with every node back: {late}; set aside: {len(list(f.root.glob('*/overruled-*')))}",
+    f.create(P, "--shards", 3)
+    time.sleep(3)
+    (spare,) = set(P) - {p for s in shards().values() for p in s}
+    other = next(p for p in P if p != spare)
+    assert all(ask(other, "SET", k, 1) == "OK" for k in KEYS)
+    nft(
+        f"udp sport {spare} drop\nudp dport {spare} drop\nudp sport {spare + 10000} drop\nudp dport {spare + 10000} drop"
     )
+    time.sleep(4)
+    if not CONTROL:
+        print(tool("recover", f"127.0.0.1:{spare}", "--yes", "--timeout", 5))
+    heal()
+    time.sleep(12)
+    got = {reply(other, "GET", k) for k in KEYS}
+    show(other)
+    show(spare)
+    end(got == {"1"}, f"GET: {got}")
