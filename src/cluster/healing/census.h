@@ -25,6 +25,7 @@ struct Census {
     Group holders;            // In sync or joining, and meaning to stay.
     Group stalled;            // Joining, and getting nowhere. They go on trying, but do not count.
     Group departing;          // In sync, but reassigned.
+    bool pinned = false;      // For the planner to fill in. Its primary stays.
 
     bool synced(const NodeEntry* node) const { return record && record->find(node->copy); }
     bool leads(const NodeEntry* node) const { return record && record->led_by(node->copy); }

@@ -93,7 +93,8 @@ std::vector<Directive> plan_hand_overs(const Map& map, const Census& census) {
     const NodeEntry* primary = shard.led ? map.node(shard.record->primary().node) : nullptr;
     if (!primary) continue;
     balance.add_shard(*primary, shard.holders, shard.in_sync >= map.copies());
-    for (const NodeEntry* candidate : shard.at_rest() ? live_candidates(map, *shard.record) : Group()) {
+    for (const NodeEntry* candidate :
+         shard.at_rest() && !shard.pinned ? live_candidates(map, *shard.record) : Group()) {
       if (candidate->can_vote && !census.sick_hosts.contains(candidate->host))
         possible.push_back({primary, candidate, shard.record->tenure});
     }

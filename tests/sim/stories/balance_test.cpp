@@ -50,6 +50,17 @@ void lose_and_regain_a_rack(unsigned shards, unsigned racks, unsigned nodes_per_
   EXPECT_LE(busiest, nodes_per_host / 2 + 1);
 }
 
+STORY(Balance, AnOperatorsHandOverIsNotUndone) {
+  for (const std::size_t rank : {1, 2}) {
+    Story story({.shards = 3, .racks = 3});
+    story.run_for(story.plan.cluster.timing.rebalance_after + 2s);
+    const NodeNumber heir = story.copies(0)[rank];
+    ASSERT_TRUE(ask(story, heir, "FAILOVER").ok);
+    story.run_for(20s);
+    EXPECT_EQ(story.primary(0), heir) << rank;
+  }
+}
+
 STORY(Balance, ARackThatReturnsGetsItsPrimariesBackAndNoOtherMoves) {
   lose_and_regain_a_rack(9, 3, 1);
   lose_and_regain_a_rack(30, 3, 10);
