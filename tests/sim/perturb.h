@@ -5,6 +5,7 @@
 #include <array>
 #include <bit>
 #include <ranges>
+#include <type_traits>
 
 #include "base/random.h"
 #include "base/timeouts.h"
@@ -15,6 +16,7 @@ namespace quorate::sim {
 // Half of them stay, and the others end between two thirds and three halves of what they were.
 template <typename Timing>
 void perturb(Random& random, Timing& timing) {
+  static_assert(std::has_unique_object_representations_v<Timing>, "padding would be read as a timer");
   auto timers = std::bit_cast<std::array<Duration, sizeof(Timing) / sizeof(Duration)>>(timing);
   for (Duration& timer : timers | std::views::drop(sizeof(Timeouts) / sizeof(Duration))) {
     if (random.chance(0.5)) timer = random.between(timer * 2 / 3, timer * 3 / 2);

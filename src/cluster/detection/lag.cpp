@@ -34,7 +34,7 @@ unsigned Lag::stretch() {
     second = std::max(second, std::min(slowest, answer.took));
     slowest = std::max(slowest, answer.took);
   }
-  return std::min<std::int64_t>(1 + second / usual_.late_answer, usual_.longest_stretch);
+  return std::min<std::int64_t>(1 + second / usual_.late_answer, Timing::kLongestStretch);
 }
 
 }  // namespace quorate::cluster
