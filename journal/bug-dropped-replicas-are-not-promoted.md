@@ -24,6 +24,9 @@ A node that finishes a full copy of lone writes just before an eligible copy tak
 
 **Tests.** `models/eligible.pml`, the stories `LoneCopy.*`, four broken rules, and `tests/cluster/test_eligible_copies.py`, which fails without the fix. The story of `S14_hold` now has an heir as its last copy, since eligible copies rescued its first form.
 
+**What failed on the way.** A model tester found that a lone primary ran every read of over half a second and then refused it. It gave up on the voters as soon as it was no longer fresh, and the read itself had used that time up.
+It now waits 2 s from its question, less its own stalls. `test_a_lone_primary_answers_a_slow_read` shows it.
+
 **Still open.** A replica that stalls through one take-over is not eligible for the next, if that heir dies before any copy has followed it. Nor is one that has lost power since it was dropped.
 
 ## A crash on the way

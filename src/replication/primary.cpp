@@ -186,8 +186,13 @@ Instant Primary::hold_writes(Instant now) {
 void Primary::ask_voters(Instant now) {
   if (std::exchange(voters_asked_, rounds_.sealed()) != rounds_.sealed())
     context_.host.report(Confirm{tenure_, rounds_.sealed()});
+  const Duration clock = followers_.clock().read(now);
+  if (rounds_.confirmed() >= voters_awaited_) {
+    voters_awaited_ = rounds_.sealed();
+    voters_wait_began_ = clock;
+  }
   // Only reads wait for them, and those can be tried again.
-  if (rounds_.confirmed() < rounds_.sealed() && !rounds_.fresh(false, now)) context_.host.abandon();
+  if (clock - voters_wait_began_ >= context_.timing().link_patience) context_.host.abandon();
 }
 
 Instant Primary::move_slots(Instant now) {

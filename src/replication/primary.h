@@ -70,6 +70,8 @@ class Primary {
   bool out_of_disk_ = false;
   bool was_below_min_copies_;
   Round voters_asked_;
+  Round voters_awaited_;          // The oldest that is being timed,
+  Duration voters_wait_began_{};  // by the followers' clock.
   Instant abdicate_at_{};
   Instant log_wait_ = kNever;     // When the present wait for its own disk began,
   Duration log_wait_began_{};     // and that by the followers' clock.

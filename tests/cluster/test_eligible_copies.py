@@ -23,6 +23,12 @@ def assert_served(cluster, replicas, key):
     wait_until(lambda: cluster.call("SET", key, "new") == "OK", "a write")
 
 
+def test_a_lone_primary_answers_a_slow_read(cluster):
+    primary, _, key = leave_alone(cluster, lambda node: node.kill())
+    slow = "local began = os.clock() while os.clock() < began + 0.6 do end return redis.call('GET', KEYS[1])"
+    wait_until(lambda: primary.call("EVAL_RO", slow, 1, key) == "held", "a slow read", timeout=30)
+
+
 def test_replicas_that_stalled_together_succeed_their_primary(cluster):
     primary, replicas, key = leave_alone(cluster, lambda node: node.pause())
     primary.kill()
