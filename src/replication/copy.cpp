@@ -266,6 +266,18 @@ void Copy::set_alone(bool alone, bool contested) {
   lone_writes_ = std::move(lone);
 }
 
+bool Copy::add_lone_writes(std::string_view entries) {
+  const std::optional<std::vector<std::uint64_t>> added = stream_.dataset.keys_in(entries);
+  std::optional<std::vector<std::uint64_t>>& keys = lone_writes_.value().keys;
+  if (!added) keys.reset();
+  if (keys) {
+    const auto first = keys->insert(keys->end(), added->begin(), added->end());
+    std::sort(first, keys->end());
+    std::inplace_merge(keys->begin(), first, keys->end());
+  }
+  return !added || !added->empty();
+}
+
 Offset Copy::commit_to_log() const {
   return lone_writes_ && !QUORATE_BROKEN("N10_logged") ? std::min(stream_.commit, lone_writes_->from)
                                                        : stream_.commit;

@@ -86,7 +86,9 @@ class Copy {
   // For a primary: whether it is below the minimum of copies. Its log then calls no lone write committed, so
   // that a restart finds them again, nor anything else that an eligible copy may lack.
   void set_alone(bool alone, bool contested);
-  Offset commit_to_log() const;  // Short of those.
+  // For a contested primary's further entries. False if they touch no key.
+  bool add_lone_writes(std::string_view entries);
+  Offset commit_to_log() const;  // Short of all those.
   const std::optional<LoneWrites>& lone_writes() const { return lone_writes_; }
 
   // ---- The log ----

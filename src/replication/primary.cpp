@@ -139,6 +139,7 @@ void Primary::link_closed(LinkId link, Instant now) {
 }
 
 void Primary::release(Instant now) {
+  if (std::exchange(holds_lone_write_, false)) context_.host.abandon();
   followers_.count_syncs();
   if (!context_.pause || context_.pause->kind != Pause::Kind::kAlone)
     rounds_.confirm(followers_.acknowledged(), followers_.synced(), now);

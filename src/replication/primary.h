@@ -23,6 +23,9 @@ class Primary {
   Gate gate(std::optional<Slot> slot, bool write, Instant now) const;
   Barrier executed(std::string_view entries, const Footprint& keys) {
     followers_.commands_ran();
+    // A read has deleted what had expired. An eligible copy would have that, and may have an earlier clock.
+    if (context_.view->contested && below_min_copies() && !entries.empty()) [[unlikely]]
+      holds_lone_write_ |= context_.copy.add_lone_writes(entries);
     return rounds_.executed(entries, keys);
   }
   void awaited(const Barrier& barrier) { rounds_.awaited(barrier); }
@@ -69,6 +72,7 @@ class Primary {
   std::uint64_t most_unconfirmed_ = context_.options.unconfirmed_bytes;
   bool out_of_disk_ = false;
   bool was_below_min_copies_;
+  bool holds_lone_write_ = false;  // A reply that is held shows one.
   Round voters_asked_;
   Round voters_awaited_;          // The oldest that is being timed,
   Duration voters_wait_began_{};  // by the followers' clock.

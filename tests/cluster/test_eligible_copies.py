@@ -1,5 +1,7 @@
 """A shard whose primary is left alone, and whose dropped replicas still have every acknowledged write."""
 
+import time
+
 from harness import wait_until
 
 
@@ -27,6 +29,19 @@ def test_a_lone_primary_answers_a_slow_read(cluster):
     primary, _, key = leave_alone(cluster, lambda node: node.kill())
     slow = "local began = os.clock() while os.clock() < began + 0.6 do end return redis.call('GET', KEYS[1])"
     wait_until(lambda: primary.call("EVAL_RO", slow, 1, key) == "held", "a slow read", timeout=30)
+
+
+def test_a_lone_primary_shows_no_expiry_that_its_heir_would_lack(cluster):
+    brief = cluster.key(0, "brief")
+    assert cluster.call("SET", brief, 1, "EX", 5) == "OK"
+    primary, _, key = leave_alone(cluster, lambda node: node.kill())
+    if primary.call("GET", brief) is None:
+        return  # On a very slow machine, it expired while a replica was still in sync.
+    while (reply := primary.call("GET", brief)) == "1":
+        time.sleep(0.05)
+    assert reply is not None and reply.code == "TRYAGAIN"
+    assert primary.call("GET", brief).code == "TRYAGAIN"
+    wait_until(lambda: primary.call("GET", key) == "held", "a read of another key")
 
 
 def test_replicas_that_stalled_together_succeed_their_primary(cluster):
