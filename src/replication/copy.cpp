@@ -267,7 +267,11 @@ void Copy::set_alone(bool alone, bool contested) {
 }
 
 bool Copy::add_lone_writes(std::string_view entries) {
-  const std::optional<std::vector<std::uint64_t>> added = stream_.dataset.keys_in(entries);
+  std::string of_keys;  // A script that a read has cached is no loss.
+  while (const std::optional<Entry> entry = take_entry(entries)) {
+    if (entry->slot < kSlotCount) of_keys += entry->whole;
+  }
+  const std::optional<std::vector<std::uint64_t>> added = stream_.dataset.keys_in(of_keys);
   std::optional<std::vector<std::uint64_t>>& keys = lone_writes_.value().keys;
   if (!added) keys.reset();
   if (keys) {

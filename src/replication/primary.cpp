@@ -32,6 +32,10 @@ void Primary::view_changed(Instant now) {
   if (view.in_sync.size() < in_sync_size_) keep_backlog_until_ = now + context_.timing().keep_backlog_for;
   if (view.in_sync.size() >= context_.full_size) keep_backlog_until_ = {};
   in_sync_size_ = view.in_sync.size();
+  if (view.in_sync.size() > 1) last_replicas_.clear();
+  for (const Member& member : view.in_sync) {
+    if (member.copy != view.primary) last_replicas_.push_back(member.node);
+  }
 
   if (below_min_copies() && !was_below_min_copies_) {
     QUORATE_PROBE("below_min_copies");
@@ -182,6 +186,14 @@ Instant Primary::hold_writes(Instant now) {
   }
   return copies_with(Room::kSoon) > 0 ? write_hold_.turn(kNever, now, kLongestHoldForRoom)
                                       : write_hold_.turn(until, now);
+}
+
+// One of the replicas that it dropped last may have taken over.
+std::vector<NodeId> Primary::out_of_reach(Instant now) const {
+  const bool unconfirmed =
+      context_.view->contested && rounds_.confirmed() < voters_awaited_ &&
+      followers_.clock().read(now) - voters_wait_began_ >= context_.timing().abdicate_after;
+  return unconfirmed ? last_replicas_ : followers_.out_of_reach(now);
 }
 
 void Primary::ask_voters(Instant now) {

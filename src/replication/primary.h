@@ -32,7 +32,7 @@ class Primary {
   // As ShardCopy::out_of_disk.
   bool out_of_disk() const { return out_of_disk_; }
   bool drained() const { return rounds_.drained(); }
-  std::vector<NodeId> out_of_reach(Instant now) const { return followers_.out_of_reach(now); }
+  std::vector<NodeId> out_of_reach(Instant now) const;
   SlotSet slots_with_own_users() const;
   Rest rest() const { return followers_.rest(); }
   Offset request_sync() { return followers_.request_sync(); }
@@ -72,7 +72,8 @@ class Primary {
   std::uint64_t most_unconfirmed_ = context_.options.unconfirmed_bytes;
   bool out_of_disk_ = false;
   bool was_below_min_copies_;
-  bool holds_lone_write_ = false;  // A reply that is held shows one.
+  bool holds_lone_write_ = false;      // A reply that is held shows one.
+  std::vector<NodeId> last_replicas_;  // Of the last View that had any.
   Round voters_asked_;
   Round voters_awaited_;          // The oldest that is being timed,
   Duration voters_wait_began_{};  // by the followers' clock.

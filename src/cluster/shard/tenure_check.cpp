@@ -2,6 +2,7 @@
 
 #include "base/testing.h"
 #include "cluster/paxos/proposer.h"
+#include "cluster/state/doubt.h"
 
 namespace quorate::cluster {
 
@@ -25,7 +26,9 @@ void TenureCheck::on(const Sender& from, const TenureAnswer& answer) {
 
 void TenureCheck::turn() {
   const Record* record = map_.led_record();
-  if (wanted_ && (!record || record->tenure != wanted_->tenure || record->eligible.empty())) wanted_.reset();
+  if (wanted_ && (!record || record->tenure != wanted_->tenure || record->eligible.empty() ||
+                  in_question(map_, *record)))
+    wanted_.reset();
   if (asked_ && (!wanted_ || asked_->tenure != wanted_->tenure || roll_ != map_.roll().number))
     asked_.reset();
   if (wanted_ && !asked_ && timers_.reached_or_wake(next_question_)) {

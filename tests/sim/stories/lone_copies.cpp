@@ -72,6 +72,56 @@ STORY(LoneCopy, GivesWayIfNoCopyCanLinkToIt) {
   story.heal();
 }
 
+STORY(LoneCopy, DoesNotOutliveItsHeirOnTheWordOfOlderVoters) {
+  Story story({});
+  story.clients.stop();
+  lend_no_copies(story);
+  for (const unsigned shard : {1, 2})
+    story.kill(story.copies(shard).back());  // So three nodes are most copies.
+  story.run_for(3s);
+  const Nodes copies = keep_the_primary_alone(story);
+  story.run_for(3s);
+  const Nodes older = story.nodes([&](NodeNumber node) {
+    return std::ranges::count(copies, node) == 0 && story.process(node) &&
+           story.process(node)->agent().stats().seated;
+  });
+  for (const NodeNumber node : older) story.back_up(node);
+  const auto cut = story.network.impair({copies[0]}, story.all(), {});
+  wake(story, {copies[1], copies[2]});
+  story.outage();
+
+  for (const NodeNumber node : story.all_but({copies[0]})) story.cut_power(node);
+  for (const NodeNumber node : older) story.damage(node, World::Damage::kOlder);
+  story.records.voters_may_forget();
+  story.network.mend(cut);
+  for (const NodeNumber node : older) story.start(node);
+  story.run_for(10s);
+  EXPECT_NE(story.read(copies[0], 0), Outcome::kDone);
+  story.heal();
+}
+
+STORY(LoneCopy, KnowsWhenItIsCutOff) {
+  Story story({.shards = 5});
+  const Nodes copies = leave_the_primary_alone(story);
+  const auto out_of_reach = [&] {
+    return story.process(copies[0])
+        ->data()
+        .replica()
+        .out_of_reach(story.process(copies[0])->clock().now())
+        .size();
+  };
+  story.run_for(5s);
+  EXPECT_EQ(out_of_reach(), 0);
+  const auto cut = story.network.impair({copies[0]}, story.all(), {});
+  story.run_for(5s);
+  EXPECT_EQ(out_of_reach(), 2);
+  story.network.mend(cut);
+  story.run_for(3s);
+  EXPECT_EQ(out_of_reach(), 0);
+  wake(story, {copies[1], copies[2]});
+  story.heal();
+}
+
 STORY(LoneCopy, ServesReadsWhileMostVotersAnswer) {
   Story story({.shards = 5});
   story.clients.stop();
