@@ -19,6 +19,8 @@ That link now stays until its node has confirmed the end of the subscription. It
 And after a cut, publishers resumed before a subscriber's dial was answered (break8-publishers-resume-before-subscribers). They now wait for such a link, for up to 5 s.
 `tests/cluster/test_message_order.py` has both. The second test failed once in twenty runs at first. By reading, a message that came in the same turn as the new map did not wait at all, and now it does.
 
+The same tester found the other half of each: the old link's backlog from another node (break13-old-feeds-messages-are-dropped-as-late), and a new link that was open already (break13-publishers-do-not-wait-for-a-stalled-feed). Both rules now cover those.
+
 **Still open.** A pattern, or a channel with no hash tag, misses messages in silence if both of its nodes fail while the gateway is cut off.
 
 **Tests.** `test_a_subscriber_is_closed_although_its_gateways_next_dials_fail` and `test_a_link_that_joined_after_a_gap_does_not_cover_it`. The simulator used to excuse a closed subscriber after any broken link or crash in the whole run.

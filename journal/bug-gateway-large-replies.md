@@ -28,3 +28,4 @@ Counting the records as their clients' memory closed those clients, so they wait
 Two tests need a client whose replies pile up without bound. Plain `GET`s no longer do, so they wrap them in transactions.
 
 A model tester saw a gateway spin beside 520 readers that had stalled, since each waiting read was looked at every 2 ms. After 100 ms it is now looked at ten times a second.
+That first made a client that read at full speed stand still for 100 ms at a time (break13-pipelined-large-replies-crawl), so the 100 ms now count from its last reply.

@@ -18,6 +18,8 @@ Messages that already lie in the socket of a hub which stalls for longer than th
 
 The question first waited on a private link, and took 10 s when blocked clients held them all (break8-publisher-waits-for-a-private-link). It is now repeated on the shared link.
 
+A message too large to be kept passed for one that had arrived (break13-busy-lane-skips-the-wait-for-delivery). A lane now remembers the last such message. One that other clients' later messages push out can still be overtaken.
+
 **Cost.** A client that publishes from scripts or transactions on several shards pays a round trip to the hub for each change of shard. While the hub fails over, it waits for that too.
 A `PUBLISH` through a gateway is two requests, and its reply waits up to 0.3 s for a silent hub. It then counts only one node, as it does while the hub's shard is not serving. Subscribers at replicas are not counted.
 

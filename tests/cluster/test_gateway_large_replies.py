@@ -89,3 +89,23 @@ def test_readers_that_have_stalled_cost_little_processor_time(cluster):
             return gateway.cpu_seconds() - before < 0.1
 
         wait_until(rests, "the gateway to rest", 30)
+
+
+@pytest.mark.slow
+def test_a_client_that_reads_does_not_wait_for_the_gateways_tending(cluster):
+    keys, size = range(100), 2_000_000
+    with cluster.add_gateway().connect() as client:
+        assert all(client.call("SET", key, "x" * size) == "OK" for key in keys)
+
+        def is_fluent():
+            client.pipeline([("GET", "small")] * 100)
+            client.send(*(("GET", key) for key in keys))
+            time.sleep(0.15)
+            left, silences, room = len(keys) * (size + len(f"${size}") + 4), 0, bytearray(1 << 20)
+            while left:
+                asked = time.monotonic()
+                left -= client.socket.recv_into(room)
+                silences += time.monotonic() - asked > 0.07
+            return silences < 4
+
+        wait_until(is_fluent, "a pipeline with few silences", 30)

@@ -266,3 +266,53 @@ def test_a_publisher_that_changes_shard_needs_no_new_link(network, make_cluster)
                 "OK",
                 0,
             ]
+
+
+def test_a_backlog_from_another_node_comes_or_closes_its_subscriber(network, make_cluster):
+    cluster = make_cluster(shards=2)
+    gateway, (old, heir, _), publisher = cluster.add_gateway(), cluster.copies(), cluster.primary(1)
+    channel = cluster.key(0)
+    with gateway.connect() as subscriber, old.connect() as witness:
+        assert subscriber.call("SUBSCRIBE", channel)
+        (port,) = re.findall(r" addr=\S+:(\d+)", old.call("CLIENT", "LIST", "TYPE", "pubsub"))
+        assert witness.call("SUBSCRIBE", channel)
+        drop_packets(f"tcp sport {old.port} tcp dport {port}")
+        assert publisher.call("PUBLISH", channel, "first") == 0 and texts(witness, 1) == ["first"]
+        assert heir.call("CLUSTER", "FAILOVER") == "OK"
+        while not select.select([subscriber.socket], [], [], 0.05)[0]:
+            publisher.call("PUBLISH", channel, "later")
+        heal()
+        with pytest.raises(ConnectionError):
+            while texts(subscriber, 1) == ["later"]:
+                pass
+
+
+def test_a_message_waits_for_a_subscriber_whose_open_link_is_stalled(network, make_cluster):
+    cluster = make_cluster(shards=1, replicas=1, spares=1)
+    gateway, (old, heir) = cluster.add_gateway(), cluster.copies()
+    with gateway.connect() as subscriber, gateway.connect() as client:
+        assert subscriber.call("SUBSCRIBE", "other") and subscriber.call("SSUBSCRIBE", "a")
+        (port,) = wait_until(
+            lambda: re.findall(r" addr=\S+:(\d+)", heir.call("CLIENT", "LIST", "TYPE", "pubsub")), "a link"
+        )
+        drop_packets(f"tcp sport {port} tcp dport {heir.port}")
+        assert heir.call("CLUSTER", "FAILOVER") == "OK"
+        wait_until(lambda: old.call("ROLE")[0] == "slave", "the hand-over")
+        client.send(("SPUBLISH", "a", "first"))
+        time.sleep(0.3)
+        heal()
+        assert client.read() in (0, 1)
+        with contextlib.suppress(ConnectionError):  # If it came over 5 s late.
+            assert texts(subscriber, 1) == ["first"]
+
+
+@pytest.mark.slow
+def test_a_message_too_large_to_be_kept_is_not_overtaken(make_cluster):
+    cluster = make_cluster(replicas=0, node_timeout="60s")
+    keys = [cluster.key(1), cluster.key(2)]
+    with cluster.add_gateway().connect() as client, cluster.primary(2).connect() as subscriber:
+        assert subscriber.call("SUBSCRIBE", CHANNEL)
+        for _ in range(4):
+            for key, text in zip(keys, ["x" * 9_000_000, "small"], strict=True):
+                assert client.pipeline([("MULTI",), ("DEL", key), ("PUBLISH", CHANNEL, text), ("EXEC",)])[-1]
+            assert [len(text) for text in texts(subscriber, 2)] == [9_000_000, 5]

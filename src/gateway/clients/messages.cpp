@@ -46,7 +46,7 @@ void Subscriber::take_message(Entry& entry, Feed& feed, std::string_view channel
   const std::uint64_t number = message.id.number;
   if (Stream& stream = stream_of(entry, message); placement.leads_at > stream.youngest) {
     const bool has_elders = entry.lead(Instant::min()) < placement.leads_at;
-    stream = {stream.latest, placement.leads_at, number, has_elders && number > stream.latest};
+    stream = {stream.latest, placement.leads_at, number, stream.latest, has_elders && number > stream.latest};
   } else if (placement.leads_at < stream.youngest && number >= stream.first) {
     stream.owed = false;
   }
@@ -69,7 +69,10 @@ void Subscriber::take_last_message(Entry& entry, std::int64_t run, std::string_v
   if (!has_id) return entry.moved_on ? user_.on_subscription_broken() : user_.on_message(count, elements);
   const Message message{id_of(elements), commands::lane_of(channel), count - 1};
   const bool is_its_own = std::cmp_equal(message.id.origin >> 1, run);
-  if (entry.moved_on && is_its_own && message.id.number > stream_of(entry, message).latest)
+  const Stream& stream = stream_of(entry, message);
+  const std::uint64_t number = message.id.number;
+  const bool skipped = number > stream.before_first && number < stream.first;
+  if (entry.moved_on && (skipped || (is_its_own && number > stream.latest)))
     return user_.on_subscription_broken();
   deliver(entry, message, elements.substr(0, elements.size() - kEncodedId));
 }

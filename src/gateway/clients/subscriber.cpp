@@ -237,7 +237,7 @@ void Subscriber::place(const Key& key, Entry& entry, Instant now) {
     Placement& placement = kept[feed.get()] = old ? old.mapped() : Placement();
     placement.needed = needed;
     if (!old) feed->ask(key, true);
-    if (is_by_slot(key) && !entry.awaited && !feed->ready()) feed->set_moving(true);
+    if (is_by_slot(key) && !entry.awaited && !placement.confirmed()) feed->set_moving(true);
   }
   // Its old feeds stay until the new one leads and they have caught up with it, but not at a node that has
   // failed: that would bring its last messages late if it woke.

@@ -98,6 +98,7 @@ class Subscriber {
     std::uint64_t latest = 0;           // That the client has had.
     Instant youngest = Instant::min();  // The `leads_at` of the last feed that began to bring them,
     std::uint64_t first = 0;            // and its first.
+    std::uint64_t before_first = 0;     // What `latest` was when that came.
     bool owed = false;                  // The older feeds have yet to get that far.
     std::uint64_t skipped_after =
         UINT64_MAX;  // What `latest` was, if the client had `first` before they did.

@@ -374,6 +374,7 @@ void Forwarder::settle(Request& request, std::string_view reply) {
   Origin& origin = *request.origin;
   if (request.carrier == Carrier::kWatched) end_watch(origin);
   origin.reply_size_ = std::max(reply.size(), origin.reply_size_ - origin.reply_size_ / 8);
+  origin.answered_at_ = now_;
   --origin.requests_;
   origin.request_bytes_ -= request.size();
   origin.on_answer(request.ticket, request.part, reply);

@@ -12,7 +12,7 @@ using Kind = Request::Kind;
 using State = Request::State;
 
 constexpr Duration kLookForRoomEvery = 2ms;
-// One that has waited this long for its client looks only at each tending.
+// One whose client has taken no reply for this long looks only at each tending.
 constexpr Duration kLongWait = 100ms;
 constexpr std::size_t kLargeBytesOnLink = 2 << 20;
 
@@ -57,7 +57,8 @@ bool Forwarder::may_fetch_large(Request& request, const DataLink& link) {
   progress.troubled_since = kNever;
   progress.state = State::kWaiting;
   waiting_.push_back(&request);
-  const bool rests = !has_room && now_ > progress.queued_at + kLongWait;
+  const bool rests =
+      !has_room && now_ > std::max(progress.queued_at, request.origin->answered_at_) + kLongWait;
   if (rests) progress.retry_at = next_tending_;
   next_retry_ = std::min(next_retry_, rests ? next_tending_ : had_queued ? now_ + kLookForRoomEvery : now_);
   return false;

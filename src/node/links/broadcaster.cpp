@@ -220,6 +220,9 @@ void Broadcaster::forget_confirmed(Lane& lane, Instant now) {
         lane.unconfirmed_bytes <= kMaxUnconfirmedBytes)
       return;
     if (!oldest.link) ++stats_.broadcasts_dropped;
+    if (oldest.link && lane.unconfirmed_bytes > kMaxUnconfirmedBytes)
+      lane.last_unkept = {
+          .id = oldest.id, .published_at = oldest.published_at, .link = oldest.link, .probe = oldest.probe};
     lane.unconfirmed_bytes -= oldest.bytes();
   }
 }
@@ -241,6 +244,10 @@ std::uint64_t Broadcaster::undelivered(std::uint64_t through) {
   receipts_.ask(now);
   const bool done = std::ranges::all_of(lanes_, [&](Lane& lane) {
     forget_confirmed(lane, now);
+    if (const Unconfirmed& unkept = lane.last_unkept;
+        unkept.link && !receipts_.is_echoed(unkept.link, unkept.probe) && unkept.id.number <= number &&
+        now < unkept.published_at + kWaitForSilentHub)
+      return false;
     if (lane.unconfirmed.empty() || lane.unconfirmed.front().id.number > number) return true;
     if (now < lane.unconfirmed.front().published_at + kWaitForSilentHub) return false;
     auto message = std::ranges::upper_bound(lane.unconfirmed, number, {},

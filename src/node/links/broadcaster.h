@@ -69,6 +69,7 @@ class Broadcaster final : LinkUser {
     Instant switch_at = kNever;
     std::deque<Unconfirmed> unconfirmed;
     std::size_t unconfirmed_bytes = 0;
+    Unconfirmed last_unkept;  // With no text. It was sent, and there was no room to keep it.
   };
 
   std::size_t on_link_input(LinkId link, std::string_view bytes) override;
