@@ -15,6 +15,12 @@ std::uint64_t hash_of(const Address& address) {
   return XXH3_64bits_withSeed(address.host.data(), address.host.size(), address.port);
 }
 
+bool serves_any_slot(const Map& map) {
+  return std::ranges::any_of(map.active_records(), [&](const Record& record) {
+    return !record.slots.empty() && !map.gone(record.primary());
+  });
+}
+
 }  // namespace
 
 PeerFilter::PeerFilter(const LocalMap& map, const Timing& timing, const Timers& timers, Outbox& outbox,
@@ -85,7 +91,7 @@ bool PeerFilter::admit(const Sender& from, std::uint64_t addressee, const Messag
   }
   // Those that a recovery left out may be enough to go on by themselves, and would take writes for its slots.
   const NodeEntry* former = foreign && succeeds(map_.cluster, from.cluster) ? map_.node(from.node) : nullptr;
-  if (former && !former->alive() && !former->copy) {
+  if (former && !former->alive() && !former->copy && serves_any_slot(map_)) {
     refuse(from, "a recovery has left it out of this cluster");
     outbox_.reply(from, NotHere{.key = addressee, .barred = true});
     return false;

@@ -11,7 +11,8 @@
 namespace quorate::cluster {
 
 inline constexpr std::string_view kWhyBarred =
-    "quorate recover has made a new cluster without this node; stop it, and move its folder aside";
+    "quorate recover has made a new cluster without this node; stop it and keep its folder. To go back "
+    "instead, stop the new cluster's nodes and restart the others";
 
 class LocalMap : public Map {
  public:

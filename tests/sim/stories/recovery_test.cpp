@@ -172,6 +172,18 @@ STORY(Recovery, TheSideThatARecoveryLeftOutStopsWhenItReachesASurvivor) {
     EXPECT_THAT(ask(story, node, "STATUS").text, testing::Not(testing::HasSubstr("without this node")));
 }
 
+STORY(Recovery, ARecoveredClusterThatServesNothingStopsNoOne) {
+  Story story({.shards = 1, .spares = 1});
+  const Nodes copies = story.copies(0), spare = story.all_but(copies);
+  story.stage.overlook_violations();
+  story.lose(spare, Loss::kPartition);
+  story.run_for(4s);
+  ASSERT_TRUE(recover(story, spare[0]));
+  story.regain(spare, Loss::kPartition);
+  story.run_for(10s);
+  EXPECT_TRUE(story.process(copies[0])->data().replica().leading());
+}
+
 STORY(Recovery, SyncedCopiesStopWaitingForALaterLogThatIsLost) {
   Story story({.command_gap = 5ms});
   const Nodes copies = story.copies(0);
