@@ -132,6 +132,7 @@ These say what was measured or found at one commit.
 | Checks from outside | [independent-check-56c292e](independent-check-56c292e.md), [independent-check](independent-check.md) |
 | Sweeps of the simulator | [clusters-that-stayed-down](clusters-that-stayed-down.md), [seeds-that-did-not-recover](seeds-that-did-not-recover.md) |
 | Readings of the code | [assumptions-checked](assumptions-checked.md), [hunt-by-reading-commands](hunt-by-reading-commands.md), [hunt-by-reading-gateway](hunt-by-reading-gateway.md), [hunt-by-reading-io](hunt-by-reading-io.md), [hunt-by-reading-storage](hunt-by-reading-storage.md) |
+| [cost-of-the-disk-fixes](cost-of-the-disk-fixes.md) | What the fixes for full and hung disks cost |
 
 ## Bugs
 
@@ -166,6 +167,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A small hash whose values grew crashed every copy](bug-grown-hash.md)
 - [Guards that tested something else](bug-guards-that-tested-something-else.md)
 - [Requests that ran in part, or far past the limit of memory](bug-half-run-requests.md)
+- [The rebalancer undid an operator's hand-over](bug-hand-over-is-undone.md)
 - [With TLS links, nodes that started flooded each other with handshakes](bug-handshakes-pile-up.md)
 - [A healthy shard stopped while the voters had no majority](bug-healthy-shard-waits-for-voters.md)
 - [A hung ext4 journal stopped the data thread](bug-hung-journal-stops-reads.md)

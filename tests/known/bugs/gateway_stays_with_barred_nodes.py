@@ -1,5 +1,5 @@
-"""A spare that holds no data is cut off, and an operator runs recover against it. The cut heals. The healthy cluster, which has every copy, should go on.
---control: no recover."""
+"""A rack is cut off from the rest, and is recovered. A gateway reaches both sides. The cut heals, and the left-out nodes bar themselves.
+The gateway must then serve from the recovered cluster, and its subscriber must get a message or be closed. --control: the left-out nodes are killed instead."""
 
 import shutil
 import subprocess
@@ -7,7 +7,7 @@ import tempfile
 import time
 from pathlib import Path
 
-from kit import CONTROL, QUORATE, C, Error, ask, end, shim, tool
+from kit import CONTROL, QUORATE, C, Error, ask, end, gw, shim, tool, until
 
 AHEAD = """#include <time.h>
 #include <dlfcn.h>
@@ -119,23 +119,44 @@ def show(port=9000):
     )
 
 
-P = list(range(9000, 9010))
-KEYS = [f"k{i}" for i in range(20)]
+P = list(range(9000, 9009))
+small, large = P[0::3], [p for p in P if p % 3]
 with Fleet() as f:
-    f.create(P, "--shards", 3)
+    f.create(P)
     time.sleep(3)
-    (spare,) = set(P) - {p for s in shards().values() for p in s}
-    other = next(p for p in P if p != spare)
-    assert all(ask(other, "SET", k, 1) == "OK" for k in KEYS)
-    nft(
-        f"udp sport {spare} drop\nudp dport {spare} drop\nudp sport {spare + 10000} drop\nudp dport {spare + 10000} drop"
-    )
-    time.sleep(4)
-    if not CONTROL:
-        print(tool("recover", f"127.0.0.1:{spare}", "--yes", "--timeout", 5))
-    heal()
-    time.sleep(12)
-    got = {reply(other, "GET", k) for k in KEYS}
-    show(other)
-    show(spare)
-    end(got == {"1"}, f"GET: {got}")
+    assert ask(9000, "SET", "k", "old") == "OK"
+    with gw([{"port": p} for p in P]):
+
+        def G(ps):
+            return "{" + ",".join(map(str, ps)) + "}"
+
+        def D(ps):
+            return G(ps + [p + 10000 for p in ps])
+
+        nft(
+            f"}}\nchain o {{ type filter hook output priority 0;\nmeta skgid {G(small)} th dport {D(large)} drop\nmeta skgid {G(large)} th dport {D(small)} drop"
+        )
+        time.sleep(6)
+        assert tool("recover", "127.0.0.1:9000", "--yes", "--timeout", 10)[0] == 0
+        subscribers = {"gateway": C(8990), "node": C(9001)}
+        for c in subscribers.values():
+            c("SUBSCRIBE", "ch")
+        if CONTROL:
+            f.kill(large)
+        heal()
+        assert until(lambda: reply(9000, "GET", "k") == "old", 10)
+        served = (
+            until(lambda: reply(8990, "GET", "k") == "old", 0)
+            or time.sleep(5)
+            or until(lambda: reply(8990, "GET", "k") == "old", 25)
+        )
+        reply(9000, "PUBLISH", "ch", "hi")
+        deaf = [name for name, c in subscribers.items() if not c.ready(1)]
+        said = f"GET at the gateway: {reply(8990, 'GET', 'k')!r}; PUBLISH there: {reply(8990, 'PUBLISH', 'other', 1)!r}; open subscribers that missed a message: {deaf}"
+        if not CONTROL:
+            f.kill(large)
+            print(
+                "served once the barred nodes are stopped:",
+                until(lambda: reply(8990, "GET", "k") == "old", 15),
+            )
+        end(served and not deaf, said)
