@@ -30,12 +30,13 @@ It now waits 2 s from its question, less its own stalls. `test_a_lone_primary_an
 That tester also saw a key come back that a lone primary had shown as expired: the eligible heir lacked its deletion, and its clock was 0.1 s earlier. Such a deletion is now a lone write, as `test_a_lone_primary_shows_no_expiry_that_its_heir_would_lack` checks.
 So while a copy is eligible, a key that expires gives `TRYAGAIN`. The first read of it also fails the reads that wait for the voters beside it, and scripts and scans are refused from then on. A wait of a second in the heir would have cost less, but would not cover clocks that are set back.
 
-Two more finds of that tester came from rules that looked only at in-sync replicas.
+Three more finds of that tester came from rules that looked only at in-sync replicas.
 
 - After a cold renewal on two older folders, a lone primary that had been cut off and replaced went on, and an acknowledged write was set aside. R5 had asked its replicas, of which it had none. A record in question with an eligible copy now ends its primary's copy, so that the logs are compared (`DoesNotOutliveItsHeirOnTheWordOfOlderVoters`). No Spin model has both rules.
 - A lone primary that was cut off stayed ready and named itself. After 3 s with no word from the voters it now counts as cut off, and sends clients to the replicas that it dropped (`KnowsWhenItIsCutOff`).
+- Eligible copies that could still link to a primary with no voters followed it for ever. It now closes their links at that point (`LetsGoOfItsFollowersWhenOnlyTheirLinksReachIt`).
 
-**Still open.** The needless alarm above was also seen on real nodes. A replica that stalls through one take-over is not eligible for the next, if that heir dies before any copy has followed it. Nor is one that has lost power since it was dropped.
+**Still open.** The needless alarm above was also seen on real nodes. A restarted copy stops being eligible once the lone primary has welcomed it, even if it is never admitted. A replica that stalls through one take-over is not eligible for the next, if that heir dies before any copy has followed it. Nor is one that has lost power since it was dropped.
 
 ## A crash on the way
 

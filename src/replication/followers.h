@@ -26,6 +26,9 @@ class Followers {
   // No copy counts as late or silent before then.
   const WaitClock& clock() const { return policy_.clock(); }
   void excuse(Instant from, Instant until) { policy_.excuse(from, until); }
+  void drop_all(Instant now) {
+    while (!links_.all().empty()) drop(links_.all().back().downstream.link(), now);
+  }
   void close_links() { links_.close_all(); }
 
   // The latest round that the whole wait set has acknowledged.

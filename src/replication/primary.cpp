@@ -101,7 +101,8 @@ bool Primary::receive(LinkId link, const wire::Frame& frame, Instant now) {
                         [&](const wire::Ack& ack) { return followers_.receive(link, ack, now); },
                         [&](const wire::Wanted& wanted) { return followers_.receive(link, wanted); },
                         [&](const wire::Hello& hello) {
-                          return hello.tenure == tenure_ && followers_.greet(link, hello, now);
+                          return hello.tenure == tenure_ && !has_lost_the_voters(now) &&
+                                 followers_.greet(link, hello, now);
                         },
                         [&](const wire::Offer& offer) { return accept(link, offer); },
                         [&](const wire::MoveChunk& chunk) {
@@ -188,12 +189,14 @@ Instant Primary::hold_writes(Instant now) {
                                       : write_hold_.turn(until, now);
 }
 
+bool Primary::has_lost_the_voters(Instant now) const {
+  return context_.view->contested && rounds_.confirmed() < voters_awaited_ &&
+         followers_.clock().read(now) - voters_wait_began_ >= context_.timing().abdicate_after;
+}
+
 // One of the replicas that it dropped last may have taken over.
 std::vector<NodeId> Primary::out_of_reach(Instant now) const {
-  const bool unconfirmed =
-      context_.view->contested && rounds_.confirmed() < voters_awaited_ &&
-      followers_.clock().read(now) - voters_wait_began_ >= context_.timing().abdicate_after;
-  return unconfirmed ? last_replicas_ : followers_.out_of_reach(now);
+  return has_lost_the_voters(now) ? last_replicas_ : followers_.out_of_reach(now);
 }
 
 void Primary::ask_voters(Instant now) {
@@ -206,6 +209,8 @@ void Primary::ask_voters(Instant now) {
   }
   // Only reads wait for them, and those can be tried again.
   if (clock - voters_wait_began_ >= context_.timing().link_patience) context_.host.abandon();
+  // It can admit none of them, and an eligible copy does not stand while it follows.
+  if (has_lost_the_voters(now)) followers_.drop_all(now);
 }
 
 Instant Primary::move_slots(Instant now) {

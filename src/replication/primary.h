@@ -56,6 +56,7 @@ class Primary {
   Gate admits(bool write, Instant now) const;
   void release(Instant now);
   void ask_voters(Instant now);
+  bool has_lost_the_voters(Instant now) const;
   bool accept(LinkId link, const wire::Offer& offer);
   void close_inbound();
   Instant move_slots(Instant now);

@@ -100,6 +100,16 @@ STORY(LoneCopy, DoesNotOutliveItsHeirOnTheWordOfOlderVoters) {
   story.heal();
 }
 
+STORY(LoneCopy, LetsGoOfItsFollowersWhenOnlyTheirLinksReachIt) {
+  Story story({.shards = 5});
+  const Nodes copies = leave_the_primary_alone(story);
+  story.network.impair({copies[0]}, story.all(), {~kLinkPackets});
+  wake(story, {copies[1], copies[2]});
+
+  EXPECT_LT(story.outage(), 8);
+  story.heal();
+}
+
 STORY(LoneCopy, KnowsWhenItIsCutOff) {
   Story story({.shards = 5});
   const Nodes copies = leave_the_primary_alone(story);
