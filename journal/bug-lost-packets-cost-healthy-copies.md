@@ -26,4 +26,4 @@ The primary asks to be examined when any link loses packets, and a hand-over rep
 - A delay of 200 ms can also come as a row of silences. Amid noise such a replica then stayed for good in 37 runs of 50, so there is a rule for a follower that is never quick.
 - `TheOnsetOfNoiseCostsFewCopies` failed when the random draws changed: two primaries went for a swell that put a third of their echoes over the bar. That no longer convicts within 0.8 s.
 
-**Still open.** These are matters of odds. A capped primary takes over 1.5 s in about one seed of 200. Amid noise, a replica with 200 ms of delay takes over 1.6 s in about one of ten.
+**Still open.** These are matters of odds. In one seed of 3,000 a replica with 200 ms of delay stayed for over 6 s, soon after the other had lost packets; that was not traced. A capped primary takes over 1.5 s in about one seed of 200. Amid noise, a replica with 200 ms of delay takes over 1.6 s in about one of ten.

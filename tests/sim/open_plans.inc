@@ -13,3 +13,5 @@
 {"latency does not recover", "seed=800000799 scenario=sickness shards=5 nodes_per_host=2 node_timeout=400ms evict_after=1000ms slow_margin=2ms replace_after=1000ms perturbation=1152433321205194898 backlog_bytes=4000 compact_after_bytes=1048576 small_block_bytes=0 unsynced_bytes=2000 queued_piece_bytes=50 latency=1ms first_retransmit=200ms queue_stall=2ms link_window=200"},
 // A live copy ends itself after a cold renewal while its disk is failing.
 {"an in-sync copy discards its data", "seed=300001172 mix=congestion scenario=faults spares=1 racks=5 rebalance_after=1000ms fresh_for=25ms perturbation=16453332279306697147 rounds_in_flight=1 frame_bytes=500 idle_backlog_bytes=2000 compact_after_bytes=1048576 small_block_bytes=0 unsynced_bytes=200 sync_every=10000ms command_gap=20ms first_retransmit=200ms thread_lag=4ms link_window=1500 fault_gap=414010us longest_fault=20000ms faults=congest:6,pause:5,skew_clock:1,terminate:2,trouble_disk:1"},
+// A replica with a long delay stays, soon after the other replica has lost packets.
+{"latency does not recover", "seed=10407 scenario=sickness shards=1 first_retransmit=200ms"},
