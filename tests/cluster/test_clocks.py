@@ -259,3 +259,13 @@ def test_three_wrong_hosts_and_two_right_ones_restart_before_the_rest(with_clock
     cluster.start(right[2:])
     for check in checks:
         check()
+
+
+def test_a_clock_that_is_ahead_and_a_dead_host_do_not_stop_a_restart(with_clocks):
+    cluster, clocks = with_clocks(shards=1, spares=1, racks="abcd")
+    check = hold(cluster, "a")
+    copies = cluster.copies()
+    cluster.kill()
+    clocks.set(copies[1].rack, HOUR)
+    cluster.start(copies)
+    check()

@@ -74,6 +74,7 @@ void ClusterClock::weigh() {
     estimate_ = corrected_time(known_, readings, hosts);
     checked_ = true;
   } else {
+    if (was_checked_) passed_ = *estimate_ - kToleratedError;
     const Duration guess = guessed_time(readings, *wall_, passed_);
     // The hosts that start first may be one rack, with one bad time server.
     confirmed_ = settles_median(readings, hosts);

@@ -3,11 +3,6 @@
 #include <algorithm>
 
 namespace quorate::cluster {
-namespace {
-
-constexpr Duration kToleratedError = 1s;
-
-}  // namespace
 
 Duration corrected_time(Duration known, std::vector<Duration> readings, std::size_t hosts) {
   std::ranges::sort(readings);
@@ -41,9 +36,11 @@ bool can_tell_time(Duration guess, const std::vector<Duration>& readings, std::s
                    std::optional<Duration> passed) {
   if (readings.size() < 2) return false;
   if (readings.size() == hosts && (hosts > 2 || !passed)) return true;
+  const auto backs = [&](Duration reading) { return std::chrono::abs(reading - guess) <= kToleratedError; };
+  const bool most_back_it = 2 * std::ranges::count_if(readings, backs) > std::ssize(readings);
   return std::ranges::all_of(readings, [&](Duration reading) {
-    return std::chrono::abs(reading - guess) <= kToleratedError ||
-           (passed && reading < *passed && *passed <= guess);
+    return backs(reading) ||
+           (reading > guess ? most_back_it : passed && reading < *passed && *passed <= guess);
   });
 }
 

@@ -10,6 +10,8 @@
 
 namespace quorate::cluster {
 
+inline constexpr Duration kToleratedError = 1s;
+
 inline bool clocks_agree(Duration one, Duration other) { return std::chrono::abs(one - other) <= 250ms; }
 
 // Corrects a time that is `known`. It follows the readings that agree with it, and goes further only as far
@@ -24,8 +26,9 @@ Duration guessed_time(std::vector<Duration> readings, Duration own, std::optiona
 // Whether the median of all the `hosts` is known to within a second, whatever the clocks of the others say.
 bool settles_median(std::vector<Duration> readings, std::size_t hosts);
 
-// Whether a guess is the best to be had: all hosts have answered, or none disputes it but with a time that
-// has `passed`. Two hosts that once agreed and now differ wait for the wrong one to be set right.
+// Whether a guess is the best to be had: all hosts have answered, or each that disputes it is ahead of most
+// that have, or gives a time that has `passed`. Two hosts that once agreed and now differ wait for the wrong
+// one to be set right.
 bool can_tell_time(Duration guess, const std::vector<Duration>& readings, std::size_t hosts,
                    std::optional<Duration> passed);
 

@@ -49,5 +49,11 @@ TEST(MedianClock, ADisputedGuessNeedsMostOfAllHosts) {
   EXPECT_FALSE(settles_median({1h, 0ms}, 3));
 }
 
+TEST(MedianClock, OneClockThatIsAheadStopsNoOne) {
+  EXPECT_TRUE(can_tell_time(0ms, {0ms, 0ms, 2s}, 4, -1min));
+  EXPECT_FALSE(can_tell_time(0ms, {0ms, 2s}, 3, -1min));
+  EXPECT_FALSE(can_tell_time(0ms, {-2s, 0ms, 0ms}, 4, -1min));
+}
+
 }  // namespace
 }  // namespace quorate::cluster
