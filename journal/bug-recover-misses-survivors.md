@@ -23,7 +23,7 @@ Model testers found these, which share a cause:
 - A copy remembers what its files hold while a full copy replaces them. It loads them again if its shard dies, or if a recovery overruled them, which it then sets aside.
 - `drain` waits for any node that a record names or that has data of a dead shard, and says how many FAIL nodes it could not tell.
 
-**Cost.** A node whose full copy is broken off by its shard's death loads its old files before it follows again. A shard whose best survivor has a full disk stays down until
+**Cost.** A node whose full copy is broken off by its shard's death loads its old files and writes a snapshot before it follows again. A shard whose best survivor has a full disk stays down until
 there is room or that node is stopped. A copy that is out of sync and out of reach now also keeps a plain `recover` from emptying its shard.
 
 **Tests.** `tests/sim/stories/survivors_test.cpp` and `tests/unit/cluster/recovery_test.cpp`.
@@ -31,4 +31,8 @@ there is room or that node is stopped. A copy that is out of sync and out of rea
 **What failed on the way.** Not choosing the other shard's survivor was not enough. It had been lent to the first shard, so it took a full copy as soon as that had a primary, and overwrote its data all the same.
 The rule had to be the node's own.
 
-Model testers then found [a shard that waited for its longest log's full disk](bug-own-files-fill-the-disk.md), and [a survivor that needed room for its data twice](bug-survivor-needs-a-second-copy.md).
+**Still open** (break3-full-disk-with-the-longest-log). If the log on the full disk is the longest, the shard waits until that disk has room. The other two look just like older folders, so they would have to fetch
+its tail, which nothing does yet. The error and `quorate status` name the disk.
+
+A model tester then found that a survivor which had gone back to its old files was made primary before it had written its snapshot, and served nothing meanwhile (break3-reread-survivor-needs-a-second-copy).
+It now says that its data is unsaved, and `recover` leaves the shard alone and names the disk. `Survivors.OneThatWentBackToItsOldFilesLeadsOnlyOnceItCanServe` shows it.

@@ -13,3 +13,6 @@ Starting the log again at the Discarded, as a restart does, was rejected: the ri
 
 **Tests.** `Survivors.OneThatWentBackToItsOldFilesServesWithNoRoomForASnapshot` fails without the fix, and the tester's script passes. The story of the first fix asserted the wait that this one removes.
 `OneWhoseFullCopyIsNotSavedLeadsOnlyOnceItCanServe` now makes the same checks on a copy that really is unsaved.
+
+**This fix was taken back, and the bug is open.** A model tester showed that 0.2.0 stops reading such a log early, so a survivor that went back to that release lost writes which it had acknowledged (break12-going-back-drops-a-resumed-log).
+That is worse than the wait. The fix is kept as `prototypes/resumed-log.patch`, and needs to be confined to protocol level 2.

@@ -74,7 +74,7 @@ void Copy::load(Instant now) {
   if (!loaded) return;
   loader_.reset();
   compaction_.loaded(now);
-  if (reread_after_) return end_rereading(loaded->resumable);
+  if (reread_after_) return end_rereading();
   identity_.log_proofs = std::move(loaded->log_proofs);
   loaded_ = std::move(loaded->files);
   logged_ = end();
@@ -87,19 +87,11 @@ void Copy::load(Instant now) {
   began_ = flush(true);
 }
 
-// If the log has a gap, the copy is not whole until it has written a snapshot.
-void Copy::end_rereading(bool resumable) {
+// The log cannot go on from the old files, so the copy is not whole until it has written a snapshot.
+void Copy::end_rereading() {
   reread_after_ = {};
   logged_ = end();
   if (!stream_.shard) on_disk_.reset();
-  if (!stream_.shard || !resumable) return;
-  QUORATE_PROBE("old_files_resumed");
-  write(log::Resumed{});
-  write(log::Began{identity_});
-  flush(true);
-  whole_ = true;
-  on_disk_.reset();
-  compaction_asked_ = room() == Room::kEnough;  // Release 0.2.0 would read no further than the Discarded.
 }
 
 void Copy::start_anew() {

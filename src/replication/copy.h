@@ -121,7 +121,7 @@ class Copy {
 
  private:
   void load(Instant now);
-  void end_rereading(bool resumable);
+  void end_rereading();
   void log_commit(Instant now);
   void write(const log::Record& record, std::string_view bytes = {}, const Backlog::Chunk& owner = {});
   void begin_snapshot(bool walk);

@@ -54,9 +54,7 @@ Loader::Progress Loader::advance(std::size_t& bytes) {
   if (!next) return Progress::kEnded;
   bytes += next->size();
   const std::optional<log::Record> record = from_stored<log::Record>(*next);
-  if (!discarded_) return record ? replay(*record) : Progress::kDamaged;
-  discarded_ = !record || !std::holds_alternative<log::Resumed>(*record);
-  return Progress::kMore;
+  return record ? replay(*record) : Progress::kDamaged;
 }
 
 bool Loader::fetch_piece() {
@@ -94,11 +92,7 @@ Loader::Progress Loader::replay(const log::Record& record) {
                  [&](const log::Alone& alone) { identity_.mark_alone(alone.id); },
                  [&](const log::Syncs& rule) { identity_.syncs = rule.syncs; },
                  [&](const log::Stopped&) { stopped_ = true; },
-                 [&](const log::Discarded&) {
-                   discarded_ = true;
-                   disk_.mark_record();
-                 },
-                 [&](const log::Resumed&) { progress = Progress::kDamaged; },
+                 [&](const log::Discarded&) { progress = Progress::kDiscarded; },
              },
              record);
   return progress;
@@ -106,17 +100,18 @@ Loader::Progress Loader::replay(const log::Record& record) {
 
 Loader::Result Loader::finish(Progress progress) {
   const bool damaged = progress == Progress::kDamaged || stamp_ || disk_.snapshot_damaged();
-  const Disk::Loaded loaded = disk_.finish_loading(damaged      ? Disk::Ending::kUnusable
-                                                   : discarded_ ? Disk::Ending::kBeforeMarkedRecord
-                                                                : Disk::Ending::kAfterLastRecord);
+  const Disk::Loaded loaded =
+      disk_.finish_loading(damaged                            ? Disk::Ending::kUnusable
+                           : progress == Progress::kDiscarded ? Disk::Ending::kBeforeLastRecord
+                                                              : Disk::Ending::kAfterLastRecord);
   if (damaged) {
     QUORATE_PROBE("load_damaged");
     stream_.clear({});
     return {.damaged = true, .files = loaded};
   }
-  if (discarded_) {
+  if (progress == Progress::kDiscarded) {
     QUORATE_PROBE("load_before_unfinished_rebuild");
-    return {.resumable = loaded.gapless, .files = loaded};
+    return {};
   }
   std::vector<LogProof> log_proofs = std::move(identity_.log_proofs);
   const LogProof last{.copy = identity_.copy,

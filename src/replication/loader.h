@@ -12,8 +12,6 @@ class Loader {
   struct Result {
     std::vector<LogProof> log_proofs;
     bool damaged = false;  // Nothing could be loaded, and the disk needs a new snapshot.
-    bool resumable =
-        false;  // It stopped at a Discarded, and a later load would reach a Resumed at the log's end.
     Disk::Loaded files;
   };
 
@@ -23,7 +21,7 @@ class Loader {
   std::optional<Result> step();
 
  private:
-  enum class Progress { kMore, kEnded, kDamaged };
+  enum class Progress { kMore, kEnded, kDiscarded, kDamaged };
 
   Progress advance(std::size_t& bytes);
   bool fetch_piece();
@@ -36,7 +34,6 @@ class Loader {
   bool damaged_ = false;
   log::Identity identity_;
   bool stopped_ = false;
-  bool discarded_ = false;       // So it passes over records.
   std::optional<Offset> stamp_;  // Of the next piece.
   std::string_view piece_;
 };

@@ -64,8 +64,7 @@ struct Alone {
 // The copy shut down cleanly.
 struct Stopped {};
 
-// The copy ended and its data was dropped. What follows makes sense only with a later snapshot, or from
-// Resumed on.
+// The copy ended and its data was dropped. What follows makes sense only with a later snapshot.
 struct Discarded {};
 
 // From here on, Identity::syncs is this (N2).
@@ -75,11 +74,7 @@ struct Syncs {
   QUORATE_FIELDS(syncs)
 };
 
-// The copy has gone back to the data that it had before it was discarded. The records since then do not
-// count.
-struct Resumed {};
-
-using Record = std::variant<Began, Adopted, Appended, Alone, Stopped, Discarded, Syncs, Resumed>;
+using Record = std::variant<Began, Adopted, Appended, Alone, Stopped, Discarded, Syncs>;
 
 // Sets `head` to the stored form of the record. An Appended is given with no bytes and the `size` that it
 // will have, so that they can follow with no copy. It has the same form in every format, and so needs no
