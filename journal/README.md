@@ -121,6 +121,7 @@ and [the design pages](../docs/design.md) describe today's. [Records of runs](#r
 | [strict-tests](strict-tests.md) | Restore eased checks, and keep failed seeds as plans |
 | [manual-against-the-brief](manual-against-the-brief.md) | Settle each contradiction towards the stronger promise |
 | [strict-drills](strict-drills.md) | Cut the drills' power under a drive that loses its cache |
+| [checks-read-again](checks-read-again.md) | Take the excuses out of the sick drills and the gateway's simulator |
 
 ## Records of runs
 

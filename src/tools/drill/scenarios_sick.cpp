@@ -25,8 +25,7 @@ struct Ailment {
   const char* name;
   std::function<void(Fleet&, std::size_t node)> inflict;
   Duration extra_time = 0ms;  // To notice it, and to vote through it.
-  // Where sound shards' writes often take so long, the node may stay. It is the answer time at which
-  // the nodes' bar reaches this ailment's delay.
+  // A mild ailment may stay where sound shards' writes often take so long, since it then adds little.
   Duration lost_in = Duration::max();
 };
 
@@ -52,14 +51,14 @@ const std::vector<Ailment>& ailments() {
       {"loss-1", both_ways({.loss = 0.01}), 0ms, 0ms},
       {"loss-5", both_ways({.loss = 0.05}), 3s},
       {"loss-20", both_ways({.loss = 0.2}), 500ms},
-      {"delay-20", delay(20ms), 500ms, 5ms},
-      {"delay-200", delay(200ms), 500ms, 60ms},
-      {"cap", both_ways({.bytes_per_second = 50'000}), 500ms, 15ms},
+      {"delay-20", delay(20ms), 500ms, 10ms},
+      {"delay-200", delay(200ms), 500ms},
+      {"cap", both_ways({.bytes_per_second = 50'000}), 500ms},
       {"flap", both_ways({.loss = 1, .flap = 300ms})},
       {"mtu-hole", both_ways({.loss = 1, .larger_than = 1450})},
       {"blocked-tcp", both_ways({.loss = 1, .streams_only = true})},
-      {"stutter", [](Fleet& fleet, std::size_t node) { fleet.stutter(node, 80ms, 20ms); }, 0ms, 15ms},
-      {"slow-disk", [](Fleet& fleet, std::size_t node) { fleet.slow_disks({node}, 50ms); }, 0ms, 10ms},
+      {"stutter", [](Fleet& fleet, std::size_t node) { fleet.stutter(node, 80ms, 20ms); }},
+      {"slow-disk", [](Fleet& fleet, std::size_t node) { fleet.slow_disks({node}, 50ms); }},
       {"silence", both_ways({.loss = 1})},
   };
   return kAilments;
@@ -176,15 +175,14 @@ class Treatment {
     const auto fail = [&](const std::string& what) {
       drill_.timeline.add({"sick machines", fmt::format("with {}, {}", ailment_.name, what)});
     };
-    // The nodes' bar rises after a burst of noise too.
-    const bool must_leave = std::max(noise().usual, noise().worst / 2) < ailment_.lost_in;
+    const bool must_leave = noise().usual < ailment_.lost_in;
     if (must_leave && left_ > fell_ + time_allowed())
-      return fail(fmt::format("the node was still in sync after {} ms", to_millis(time_allowed())));
-    if (must_leave && returns_ > 0) return fail("the node returned while it was sick");
+      fail(fmt::format("the node was still in sync after {} ms", to_millis(time_allowed())));
+    if (must_leave && returns_ > 0) fail("the node returned while it was sick");
     const Duration p99 = meter_.between(routed_around(), os::now() - 10ms).p99;
     const Duration limit = kP99Afterwards + kNoiseFactor * noise().worst;
     if (p99 > limit) fail(fmt::format("p99 stayed at {} ms, against {}", to_millis(p99), to_millis(limit)));
-    if (must_leave) {
+    if (must_leave && left_ != kNever && returns_ == 0) {
       drill_.expect("sick machines", "STATUS to name the node", kPromotionLimit, [&]() -> Obstacle {
         return diagnosis(drill_, witness_, id_) ? Obstacle() : "it does not";
       });

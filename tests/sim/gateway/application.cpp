@@ -10,13 +10,6 @@ Application::Application(Stage& stage, History& history, unsigned number, Wire& 
   wire.user = this;
 }
 
-// Texts are numbered in the order in which they were sent.
-bool Application::has_skipped(const std::string& text) const {
-  return !heard_.contains(text) && std::ranges::any_of(heard_, [&](const std::string& other) {
-    return std::pair(other.size(), other) > std::pair(text.size(), text);
-  });
-}
-
 void Application::hang_up() {
   if (connected()) stage_.random.chance(0.5) ? wire_.reset() : wire_.finish();
 }
@@ -89,8 +82,9 @@ std::size_t Application::on_input(std::string_view bytes) {
     stage_.trace(Detail::kCommands, kNobody, "client {} gets {}", number_, reply.describe());
     if (reply.elements.size() == 3 && reply.elements[0].text.ends_with("message")) {
       shard_messages += reply.elements[0].text == "smessage" ? 1 : 0;
-      if (!heard_.insert(reply.elements[2].text).second)
+      if (std::ranges::count(heard_, reply.elements[2].text) > 0)
         stage_.violate("a message came twice", reply.describe());
+      heard_.push_back(reply.elements[2].text);
       continue;
     }
     if (awaited_.empty()) return stage_.violate("a reply came unasked", reply.describe()), bytes.size();

@@ -1,8 +1,6 @@
 // A client of a gateway. It sends a random batch of commands, waits for the replies, and retries nothing.
 #pragma once
 
-#include <set>
-
 #include "sim/gateway/history.h"
 
 namespace quorate::sim::gateways {
@@ -25,8 +23,8 @@ class Application final : public gateway::SocketUser {
   const Operation& send(std::vector<std::string> command) {
     return send({Operation::Kind::kNothing}, std::move(command));
   }
-  // Whether it has heard a later message than this one, and not this one.
-  bool has_skipped(const std::string& text) const;
+  // The texts of its messages, in order.
+  const std::vector<std::string>& heard() const { return heard_; }
   unsigned shard_messages = 0;
 
  private:
@@ -45,7 +43,7 @@ class Application final : public gateway::SocketUser {
   Wire& wire_;
   const std::vector<std::string>& keys_;
   std::deque<Operation*> awaited_;
-  std::set<std::string> heard_;
+  std::vector<std::string> heard_;
   Task next_step_;  // In place of a fresh batch.
   bool stopped_ = false;
 };

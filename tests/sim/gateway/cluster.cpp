@@ -18,11 +18,11 @@ Cluster::Cluster(Stage& stage, unsigned shards, Duration latency)
   for (const auto& origin : nodes_) {
     origin->carry = [this, &from = *origin](std::string channel, std::string message,
                                             commands::MessageId id) {
+      messages_[message] = id;
       for (const auto& node : nodes_) {
         if (node.get() == &from) continue;
-        // One node's messages reach another in order, however late.
         Instant& last = last_arrivals_[{from.number, node->number}];
-        last = std::max(last + 1us, stage_.now() + stage_.any_scale(10us, 2s));
+        last = std::max(keeps_order_ ? last + 1us : Instant(), stage_.now() + stage_.any_scale(10us, 2s));
         stage_.after(last - stage_.now(), [=, &to = *node] { to.deliver(channel, message, id); });
       }
     };
@@ -33,10 +33,9 @@ Cluster::Cluster(Stage& stage, unsigned shards, Duration latency)
   }
 }
 
-std::vector<std::string> Cluster::take_fed_messages() {
-  std::vector<std::string> all;
-  for (const auto& node : nodes_)
-    std::ranges::move(std::exchange(node->fed_messages, {}), std::back_inserter(all));
+std::multimap<Instant, std::string> Cluster::take_fed_messages() {
+  std::multimap<Instant, std::string> all;
+  for (const auto& node : nodes_) all.merge(node->fed_messages);
   return all;
 }
 

@@ -25,8 +25,13 @@ class Cluster {
 
   // How often a subscriber's link has broken while its node went on, or has stalled for a second.
   unsigned feeds_harmed() const { return feeds_harmed_; }
-  // The texts of the messages that nodes have put on subscribers' links since the last call.
-  std::vector<std::string> take_fed_messages();
+  // The texts of the messages that nodes have put on subscribers' links since the last call, by time.
+  std::multimap<Instant, std::string> take_fed_messages();
+  // Every message that has left its node, by its text.
+  const std::map<std::string, commands::MessageId>& messages() const { return messages_; }
+  // Whether one node's messages reach another in order, as real nodes promise. If not, a gateway may drop
+  // late ones or close their subscriber, but must neither repeat them nor pass them on out of order.
+  bool keeps_order() const { return keeps_order_; }
 
  private:
   struct Truth {
@@ -49,12 +54,14 @@ class Cluster {
 
   Stage& stage_;
   const bool restless_ = stage_.random.chance(0.25);  // Most of its faults are moves.
+  const bool keeps_order_ = stage_.random.chance(0.75);
   unsigned feeds_harmed_ = 0;
   const Duration latency_;
   std::deque<Wire> wires_;
   std::vector<Truth> shards_;
   std::vector<std::unique_ptr<Node>> nodes_;
   std::map<std::pair<NodeNumber, NodeNumber>, Instant> last_arrivals_;
+  std::map<std::string, commands::MessageId> messages_;
   std::int64_t last_epoch_ = 0;
 };
 

@@ -202,7 +202,7 @@ void Node::push(commands::Session& session, std::string_view message) {
   static_cast<Connection&>(session).held.push_back({std::string(message)});
   resp::Reply push;
   resp::read_reply(message, push);
-  if (push.elements.at(0).text == "message") fed_messages.push_back(push.elements.at(2).text);
+  if (push.elements.at(0).text == "message") fed_messages.emplace(stage_.now(), push.elements.at(2).text);
 }
 
 // Empty if the request is to wait.

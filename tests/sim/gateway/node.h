@@ -53,7 +53,7 @@ class Node final : public commands::Host {
   SlotSet stopped;      // Slots that are about to move.
   Instant frozen_until{};
   std::deque<std::string> tail;  // One for each request that has run and is not confirmed.
-  std::vector<std::string> fed_messages;
+  std::multimap<Instant, std::string> fed_messages;
   keyspace::Keyspace db;
   std::vector<Shard> map;
 

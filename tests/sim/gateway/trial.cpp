@@ -128,12 +128,52 @@ class Trial {
     return applications_.emplace_back(stage_, history, applications_.size(), gateway.accept(), keys_);
   }
 
+  // The first and last number that the subscriber has heard, by origin.
+  using Spans = std::map<std::uint64_t, std::pair<std::uint64_t, std::uint64_t>>;
+
+  Spans check_order_of_messages() const {
+    Spans spans;
+    for (const std::string& text : subscriber_->heard()) {
+      const auto found = cluster_.messages().find(text);
+      if (found == cluster_.messages().end()) continue;  // A shard channel's.
+      const commands::MessageId id = found->second;
+      const auto [span, fresh] = spans.try_emplace(id.origin, id.number, id.number);
+      if (!fresh && id.number <= std::exchange(span->second.second, id.number))
+        throw Violation{"one node's messages changed order", text};
+    }
+    return spans;
+  }
+
+  bool has_heard(const std::string& text) const { return std::ranges::count(subscriber_->heard(), text) > 0; }
+
+  // Whether it never got a message that a node sent it, and a later one of the same origin was sent before
+  // that or was heard.
+  bool has_skipped_a_message() {
+    Spans spans = check_order_of_messages();
+    for (const auto& [at, text] : cluster_.take_fed_messages()) {
+      const commands::MessageId id = cluster_.messages().at(text);
+      std::uint64_t& latest = spans[id.origin].second;
+      if (id.number < latest && !has_heard(text)) return true;
+      latest = std::max(latest, id.number);
+    }
+    return false;
+  }
+
+  std::optional<std::string> message_missed_in_silence() const {
+    const Spans spans = check_order_of_messages();
+    for (const auto& [text, id] : cluster_.messages()) {
+      if (cluster_.keeps_order() && spans.contains(id.origin) && id.number > spans.at(id.origin).first &&
+          !has_heard(text))
+        return text;
+    }
+    return std::nullopt;
+  }
+
   // A gateway may close a subscriber that has missed a message, or whose own link was harmed. A node's
   // failure is no reason.
   void subscribe() {
     if (subscriber_ != nullptr && subscriber_->connected()) return;
-    const auto skipped = [&](const std::string& text) { return subscriber_->has_skipped(text); };
-    if (subscriber_ != nullptr && std::ranges::none_of(cluster_.take_fed_messages(), skipped) &&
+    if (subscriber_ != nullptr && !has_skipped_a_message() && cluster_.keeps_order() &&
         cluster_.feeds_harmed() == feeds_harmed_before_)
       throw Violation{"a subscriber was closed for nothing"};
     feeds_harmed_before_ = cluster_.feeds_harmed();
@@ -172,12 +212,14 @@ class Trial {
     stage_.run_to(stage_.now() + 1s);
     if (subscription_->done() && subscriber_->shard_messages != 1)
       throw Violation{"a subscriber was not carried over"};
+    const std::optional<std::string> missed = message_missed_in_silence();
     for (Application& application : applications_) application.hang_up();
     stage_.run_to(stage_.now() + 2s);
     for (const GatewayProcess& gateway : gateways_) {
       if (!gateway.core.clients().all().empty() || gateway.core.clients().memory() != 0)
         throw Violation{"a closed client was not freed"};
     }
+    if (missed) throw Violation{kMissedInSilence, *missed};
   }
 
   Stage& stage_;

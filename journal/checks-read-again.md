@@ -1,0 +1,31 @@
+# The replaced checks, read a second time
+
+A model that wrote none of them read every change since 1ca9f06 to the simulator's checks, the gateway's simulator, the drills and their checker. It looked for checks that are now looser than in that release, or than the strict form that an earlier review asked for.
+The runs were on a shared 32-core machine at a load average of 40 to 60.
+
+## Made strict again
+
+| Check | What was loose | Now | What it showed |
+| --- | --- | --- | --- |
+| Sick drills: `delay-200` | The node could stay if sound shards' writes often took 60 ms, or once took 120. In 1ca9f06 it always had to be named | No excuse | It left in time in every run |
+| Sick drills: `cap`, `stutter`, `slow-disk` | The same from 10 or 15 ms, or one wait of twice that. Sound shards often took 22 ms or more in every run, so these were never judged at all. In 1ca9f06 they had no excuse | The drill has no excuse. Its test is an expected failure only if that is the drill's sole complaint, and the noise was that high | A stuttering replica stayed in 3 of the first 4 runs. That is a known issue |
+| Sick drills: `delay-20` | Its excuse had gone from 10 ms to 5, or one wait of 10 | 10 ms, and an expected failure between the two. 1ca9f06 never judged it | It is seldom judged on a busy machine |
+| Gateway: messages between nodes | They had come to arrive in order in every seed. Real nodes promise that, but 1ca9f06 also tried repeats under disorder | A quarter of the seeds have disorder again, and there are 400 seeds for 300. A subscriber may be closed in that quarter | Nothing |
+| Gateway: a subscriber that is closed | Any message that it had not heard excused it, if any publisher's later one had come. With lags of up to 2 s, that was nearly always so | The later message must be of the same origin | Nothing in 3,000 seeds |
+| Gateway: order and gaps | Neither was checked, though the excuse above rests on gaps | One origin's messages must come in order, and an open subscriber must have all of them since its first | Order holds. 42 of 3,000 seeds have a gap. That is a known issue, and those seeds are expected failures |
+
+## Left as they are
+
+| Check | Verdict |
+| --- | --- |
+| The sick drills' limits rise by eight times the longest wait at a sound shard | They prove little on a busy machine, but 1ca9f06 asserted no time. The stories assert fixed times |
+| `sickness.cpp` works out from true places whether a copy can be spared | Stricter than asking the product |
+| A folder may report damage if it is an older copy | Only a folder that the simulator has put back is excused, and only for that report |
+| Records may fork across a cold renewal | Only after several voters got older folders, a fault that 1ca9f06 did not play. The history of the keys is still checked |
+| Data may be set aside after a recovery, or when an eligible copy takes over | The check is new. The second excuse is a known issue with a script, and a lost write is still caught by the history |
+| The operator may step in more often after restarts, and may forget a lost node | The product waits on purpose, where two histories look alike. The excuses are worked out from what was done to the machines, and each wait is a known issue |
+| Broken rules must show one named violation | Stricter |
+| `split-brain` expects the abandoned side to stop | Stricter, and it still checks that this side kept its data |
+| The checker places an idle read at once | That can only reject more histories, never accept more |
+| The drills clear damaged files | One report for each folder that they spoiled |
+| Random sickness seeds leave out tiny buffers | Still looser than asked. Ten such plans are expected failures, and two fail today |
