@@ -209,6 +209,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A direct client's scans missed keys after a move, and failed for good after a hand-over](bug-scans-by-an-old-map.md)
 - [A script that subtracted an amount of 0 failed half way](bug-script-negative-zero.md)
 - [Scripts that ended or held their node](bug-scripts-end-their-node.md)
+- [Short drops made a large transfer start over for good](bug-short-drops-restart-a-transfer.md)
 - [A short log took minutes to load](bug-short-log-loads-slowly.md)
 - [While one of three hosts was down, a slow clock dragged the cluster's time with it](bug-slow-clock-drags-the-cluster.md)
 - [A gateway resumed seconds after a cut had ended](bug-slow-return-after-a-cut.md)

@@ -3,10 +3,11 @@
 import re
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 from harness import wait_until
-from harness.network import drop_packets, private_network
+from harness.network import add_rules, drop_packets, private_network
 
 
 @pytest.fixture(autouse=True)
@@ -60,3 +61,26 @@ def test_a_blocked_client_follows_its_slot_for_longer_than_the_hold_time(make_cl
             for shards in 1, 2:
                 cluster.run("reshard", cluster.address, "--shards", shards, "--yes")
         assert gateway.call("RPUSH", key, "job") == 1 and client.read() == [key, "job"]
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("direction", ["dport", "sport"])
+def test_a_long_transfer_outlasts_short_drops(make_cluster, direction):
+    """The value needs 4 s of a path that is never whole for over 1.5 s."""
+    cluster = make_cluster(shards=1, replicas=0)
+    gateway, node, value = cluster.add_gateway(), cluster.primary(), "x" * 20_000_000
+    assert node.call("SET", "k", value) == "OK"
+    add_rules("output", f'tcp {direction} {node.port} meta priority set "1:1"')
+    for rule in (
+        "qdisc add dev lo root handle 1: htb",
+        "class add dev lo classid 1:1 htb rate 40mbit quantum 66000",
+    ):
+        subprocess.run(["tc", *rule.split()], check=True)
+    command, expected = (("SET", "k", value), "OK") if direction == "dport" else (("GET", "k"), value)
+    with gateway.connect(60) as client, ThreadPoolExecutor() as pool:
+        reply = pool.submit(client.call, *command)
+        while not wait([reply], 1.5).done:
+            drop_packets(f"tcp dport {node.port}", f"tcp sport {node.port}")
+            time.sleep(0.5)
+            subprocess.run(["nft", "flush chain ip test input"], check=True)
+        assert reply.result() == expected

@@ -10,9 +10,15 @@ namespace {
 constexpr Duration kSilence = 100ms;
 constexpr unsigned kTendingsForBlocked = 4;
 constexpr std::size_t kMostScouts = 10;
+constexpr unsigned kLooksAfterReplacement = 20;
 
-// One look could catch a single lost packet.
-bool is_stalled(const DataLink& link) { return link.looks_unacknowledged >= 2; }
+// One look could catch a single lost packet. A transfer starts over on a new link, so each replacement makes
+// its requests more patient, or a path that often drops out would never let a long one end.
+bool is_stalled(const DataLink& link) {
+  return link.looks_unacknowledged >= 2 && std::ranges::none_of(link.in_flight, [&](const Request* request) {
+           return link.looks_unacknowledged < request->progress.looks_to_stall;
+         });
+}
 
 }  // namespace
 
@@ -76,6 +82,7 @@ void Paths::replace_stalled_links() {
   for (const Address& node : std::exchange(answered_, {})) scouts_.erase(node);
   for (DataLink* const link : stalled) {
     QUORATE_PROBE("a gateway replaces a stalled link");
+    for (Request* const request : link->in_flight) request->progress.looks_to_stall += kLooksAfterReplacement;
     pool_.drop(*link, "its packets did not get through");
   }
 }

@@ -191,6 +191,7 @@ struct Request {
     std::uint8_t failures = 0;
     std::uint8_t deaths = 0;      // Of primaries that had it in hand.
     std::uint8_t garbled = 0;     // Replies that could not be read.
+    unsigned looks_to_stall = 0;  // That Paths must take before it replaces this one's link again.
     ShardIndex shard = kNoShard;  // Of the last send.
     // Its neighbours among the client's unanswered requests for the slot.
     Request* earlier = nullptr;
