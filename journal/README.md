@@ -163,6 +163,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A gateway blamed healthy shards, and let one shard's trouble spread](bug-gateway-patience.md)
 - [A gateway sent a harmful request again and again](bug-gateway-resends-poison.md)
 - [Small faults of a gateway](bug-gateway-small-ones.md)
+- [A gateway stayed with the nodes that a recovery had left out](bug-gateway-stays-with-barred-nodes.md)
 - [A gateway treated closing and blocked clients worse than a node does](bug-gateway-unlike-a-node.md)
 - [Good backups were refused, and a damaged one was not](bug-good-backup-refused.md)
 - [A small hash whose values grew crashed every copy](bug-grown-hash.md)

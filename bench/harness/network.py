@@ -33,3 +33,8 @@ def add_rules(hook: str, *rules: str) -> None:
 def drop_packets(*matches: str) -> None:
     """Drops the arriving packets that fit any of these nftables expressions."""
     add_rules("input", *(f"{match} drop" for match in matches))
+
+
+def in_group(number: int) -> list[str]:
+    """A wrapper for a process, whose packets then fit `meta skgid` with this number."""
+    return ["setpriv", "--clear-groups", "--regid", str(number)]

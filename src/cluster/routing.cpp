@@ -144,6 +144,7 @@ class Builder {
 std::shared_ptr<const Routing> make_routing(const Map& map, bool isolated, bool barred) {
   auto routing = std::make_shared<Routing>();
   routing->isolated = isolated;
+  if (barred) routing->barred = kWhyBarred;
   Builder(map, *routing).build();
   for (Routing::Shard& shard : barred ? std::span(routing->shards) : std::span<Routing::Shard>()) {
     shard.state = Routing::Shard::State::kDown;

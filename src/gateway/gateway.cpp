@@ -19,6 +19,7 @@ void Gateway::follow_recovery() {
   dialler_.host.warn("The cluster has been recovered under a new id, which this gateway now follows");
   while (!dialler_.open_links.empty()) dialler_.open_links.begin()->second->fail("the cluster has a new id");
   map_.doubt();
+  clients_.close_subscribers();  // The new cluster may have been publishing for long.
 }
 
 // The forwarder goes first, since its answers let clients go on, and again after them, for what they have

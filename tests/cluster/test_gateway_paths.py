@@ -4,10 +4,11 @@ import re
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
+from itertools import permutations
 
 import pytest
 from harness import wait_until
-from harness.network import add_rules, drop_packets, private_network
+from harness.network import add_rules, drop_packets, in_group, private_network
 
 
 @pytest.fixture(autouse=True)
@@ -84,3 +85,29 @@ def test_a_long_transfer_outlasts_short_drops(make_cluster, direction):
             time.sleep(0.5)
             subprocess.run(["nft", "flush chain ip test input"], check=True)
         assert reply.result() == expected
+
+
+def test_a_gateway_leaves_the_nodes_that_a_recovery_has_left_out(make_cluster):
+    cluster = make_cluster(shards=1, start=False)
+    for node in cluster.nodes:
+        node.wrapper = in_group(node.port)
+    cluster.start()
+    cluster.create(1, 2)
+    gateway, (*others, survivor) = cluster.add_gateway(), cluster.copies()
+    assert gateway.call("SET", "k", "old") == "OK"
+    with gateway.connect() as through, others[0].connect() as direct:
+        for a, b in [pair for node in others for pair in permutations((node, survivor))]:
+            add_rules("output", f"meta skgid {a.port} th dport {{{b.port}, {b.port + 10000}}} drop")
+        wait_until(lambda: str(survivor.address) not in str(others[0].call("GATEWAY", "MAP")))
+        fetched = gateway.metric("map_updates_total")
+        wait_until(lambda: gateway.metric("map_updates_total") > fetched + 1, "the gateway to forget it")
+        assert direct.call("SUBSCRIBE", "news") and through.call("SUBSCRIBE", "news")
+        recover = "recover", survivor.address, "--yes"
+        wait_until(lambda: "The roll is lost" in cluster.run(*recover, check=False).stdout)
+        subprocess.run(["nft", "flush ruleset"], check=True)
+        wait_until(lambda: "recovered under a new id" in gateway.log(), "the gateway to follow")
+        assert wait_until(lambda: gateway.call("GET", "k")) == "old"
+        for subscriber in through, direct:
+            with pytest.raises(ConnectionError):
+                subscriber.read()
+    assert others[0].call("SUBSCRIBE", "news").code == "TRYAGAIN"

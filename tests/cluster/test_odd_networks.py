@@ -2,7 +2,7 @@
 
 import pytest
 from harness import wait_until
-from harness.network import add_rules, drop_packets, private_network
+from harness.network import add_rules, drop_packets, in_group, private_network
 
 
 @pytest.fixture(autouse=True)
@@ -59,10 +59,6 @@ def test_the_bus_may_have_any_port_inside_and_any_address_outside(make_cluster):
     plain.restart(empty=True)
     cluster.wait_healthy()
     cluster.wait_identical()
-
-
-def in_group(number):
-    return ["setpriv", "--clear-groups", "--regid", str(number)]
 
 
 def test_joiners_that_get_only_small_packets_are_replaced(make_cluster):

@@ -41,6 +41,12 @@ void Clients::drain() {
   }
 }
 
+void Clients::close_subscribers() {
+  for (const auto& [id, client] : clients_) {
+    if (client->subscribed()) client->on_subscription_broken();
+  }
+}
+
 // When memory runs short, each client is down to one request at a time.
 bool Clients::has_room(const Client& client) const {
   const std::size_t in_flight = std::max(client.requests(), client.replies.size());

@@ -17,6 +17,7 @@ class Clients {
   SocketUser& add(Socket& socket, Endpoints endpoints);
   // Each client gets the replies to all that it has sent whole, and is then closed.
   void drain();
+  void close_subscribers();
   // Returns when it is next due.
   Instant turn(Instant now);
 

@@ -116,6 +116,14 @@ void Clients::drop(Connection& client) {
   dropped_.push_back(std::move(open_.extract(client.id).mapped()));
 }
 
+void Clients::drop_subscribers() {
+  std::vector<Connection*> subscribers;
+  for (const auto& [id, client] : open_) {
+    if (client->subscriptions) subscribers.push_back(client.get());
+  }
+  for (Connection* client : subscribers) drop(*client);
+}
+
 void Clients::end_session(Connection& client) {
   if (std::exchange(client.has_session, false)) executor_.close(client);
 }

@@ -33,6 +33,7 @@ class Clients {
 
   // Closes the socket at once. The connection lasts until a later tick, so this is safe inside the executor.
   void drop(Connection& client);
+  void drop_subscribers();
   // Ends its watches, waits and subscriptions. Not from inside the executor.
   void end_session(Connection& client);
 

@@ -182,6 +182,9 @@ bool Dispatcher::run(Connection& client, const Prepared& request) {
                   "TRYAGAIN An earlier write of this connection was refused, so nothing was published"),
            true;
   }
+  if (barred_ && request.command != nullptr && request.command->group == commands::Group::kPubSub)
+      [[unlikely]]
+    return refuse(client, request, "TRYAGAIN " + std::string(service_.router.routing().barred)), true;
   // A client that only ever picks replicas would never get as far as the primary's NOPERM.
   if (client.readonly && need.access == Access::kRead && !executor_.permits(client, request)) need = {};
   if (!client.in_multi) client.stake = LoginStake::kNone;

@@ -136,6 +136,7 @@ class Dispatcher {
   std::uint64_t work_done_ = 0;
   FirstWrite first_write_;
   LostSlots lost_slots_;
+  bool barred_ = false;  // A recovery has left this node out, so no message will come.
 };
 
 }  // namespace quorate::node

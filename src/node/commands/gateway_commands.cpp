@@ -41,7 +41,8 @@ void map(Call& call) {
   for (const cluster::Routing::Shard& shard : routing.shards) write_shard(call.reply, routing, shard);
   std::vector<std::string> others;
   for (const cluster::Routing::Node& node : routing.nodes) {
-    if (!node.in_sync && !node.failed) others.push_back(node.address.text());
+    // The survivors of a recovery are among those that the nodes it left out have given up.
+    if (node.failed ? !routing.barred.empty() : !node.in_sync) others.push_back(node.address.text());
   }
   call.reply.bulks(others);
 }
