@@ -152,6 +152,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Replicas that had every acknowledged write were not promoted](bug-dropped-replicas-are-not-promoted.md)
 - [An emptied node forgot that it stood for a lost folder](bug-emptied-node-forgets-its-birth.md)
 - [A failover kept half of a request that changed several slots](bug-failover-splits-a-request.md)
+- [A full copy of lone writes raised a false alarm of lost data](bug-false-alarm-of-a-full-copy.md)
 - [A flipped bit took back a vote, a map or a change of users](bug-flipped-bit-takes-a-save-back.md)
 - [A gateway admitted clients with no password after a lock-down](bug-gateway-admits-after-a-lock-down.md)
 - [A gateway's confirmations and refusals did not fit the writes](bug-gateway-confirms-lost-write.md)

@@ -20,7 +20,7 @@ A lone primary that two nodes cannot link to asks to be replaced. It needs proto
 Unlike in the draft, a restarted copy is eligible if its log is complete. A lone primary's log, and its followers, get no commit mark past the point at which it was left alone. Otherwise they would raise R4's alarm when an eligible copy took over, even for the deletions of expired keys.
 
 **Cost.** A lone primary's reads take a round trip to the voters, and stop without their majority. While a copy is eligible, the primary does not compact once it has expired a key, and a change of users is not confirmed for its shard. `quorate forget` of the dropped nodes ends all that.
-A node that finishes a full copy of lone writes just before an eligible copy takes over sets them aside with a needless alarm. That was 1 seed of 3,560, and the simulator's check now allows an alarm for a tenure that an eligible copy ended.
+A node that finishes a full copy of lone writes just before an eligible copy takes over sets them aside with a needless alarm. [That has since been fixed](bug-false-alarm-of-a-full-copy.md).
 
 **Tests.** `models/eligible.pml`, the stories `LoneCopy.*`, four broken rules, and `tests/cluster/test_eligible_copies.py`, which fails without the fix. The story of `S14_hold` now has an heir as its last copy, since eligible copies rescued its first form.
 
@@ -36,7 +36,7 @@ Three more finds of that tester came from rules that looked only at in-sync repl
 - A lone primary that was cut off stayed ready and named itself. After 3 s with no word from the voters it now counts as cut off, and sends clients to the replicas that it dropped (`KnowsWhenItIsCutOff`).
 - Eligible copies that could still link to a primary with no voters followed it for ever. It now closes their links at that point (`LetsGoOfItsFollowersWhenOnlyTheirLinksReachIt`).
 
-**Still open.** The needless alarm above was also seen on real nodes. A restarted copy stops being eligible once the lone primary has welcomed it, even if it is never admitted. A replica that stalls through one take-over is not eligible for the next, if that heir dies before any copy has followed it. Nor is one that has lost power since it was dropped.
+**Still open.** A restarted copy stops being eligible once the lone primary has welcomed it, even if it is never admitted. A replica that stalls through one take-over is not eligible for the next, if that heir dies before any copy has followed it. Nor is one that has lost power since it was dropped.
 
 ## A crash on the way
 

@@ -28,7 +28,7 @@ Copy::Copy(const Options& options, Dataset& dataset, Disk& disk, Random& random,
       log_index_(4 * options.frame_bytes),
       compaction_(options, dataset, disk, random) {}
 
-Instant Copy::turn(Instant now) {
+Instant Copy::turn(Instant now, bool contested) {
   if (reread_after_ && !loader_) {
     if (disk_.synced() < reread_after_) return kNever;
     disk_.rewind();
@@ -60,13 +60,23 @@ Instant Copy::turn(Instant now) {
   if (snapshot_due(now)) begin_snapshot(true);
   compaction_.judge_room(!snapshotter_.idle(), now);
   const Instant next = snapshotter_.walk(now);
-  // A copy with no snapshot serves nothing, so its first one cannot wait for a second copy.
-  if (const Offset commit = whole_ ? commit_to_log() : stream_.commit; snapshotter_.may_publish(commit)) {
-    flush(false);
-    write(log::Appended{commit});
-    snapshotter_.publish();
-  }
+  publish_snapshot(contested);
   return now < snapshot_after_ ? std::min(next, snapshot_after_) : next;
+}
+
+// A copy with no snapshot serves nothing and is not admitted, so its first one cannot wait for a second copy.
+// While an eligible copy may take over without the lone writes, it holds them and calls none committed.
+void Copy::publish_snapshot(bool contested) {
+  const bool early = contested && !whole_;
+  const Offset commit = whole_ || contested ? commit_to_log() : stream_.commit;
+  if (!snapshotter_.may_publish(early ? stream_.applied : commit)) return;
+  flush(false);
+  write(log::Appended{commit});
+  if (early && stream_.applied > commit) {
+    QUORATE_PROBE("snapshot_holds_lone_writes");
+    write(log::Applied{in_snapshot_ = stream_.applied});
+  }
+  snapshotter_.publish();
 }
 
 void Copy::load(Instant now) {
@@ -74,6 +84,7 @@ void Copy::load(Instant now) {
   if (!loaded) return;
   loader_.reset();
   compaction_.loaded(now);
+  in_snapshot_ = stream_.applied;
   if (reread_after_) return end_rereading();
   identity_.log_proofs = std::move(loaded->log_proofs);
   loaded_ = std::move(loaded->files);
@@ -192,7 +203,7 @@ void Copy::discard(CopyId id, bool free_disk) {
   identity_ = {.copy = id, .syncs = identity_.syncs};
   partial_ = whole_ = false;
   free_disk_ = free_disk;
-  logged_ = logged_commit_ = synced_ = received_ = {};
+  logged_ = logged_commit_ = synced_ = received_ = in_snapshot_ = {};
   syncing_.clear();
 }
 
@@ -206,10 +217,10 @@ void Copy::begin_rebuild(CopyId id, ShardId shard, const History& history, Offse
   begin_snapshot(false);
 }
 
-// The disk needs no repair. Loading applies only what is committed, so it never sees the tail that is cut
+// The disk needs no repair. Loading applies nothing past the floor, so it never sees the tail that is cut
 // here, and no snapshot that holds any of that has been published.
 bool Copy::begin_repair(CopyId id, const History& history, Offset from) {
-  if (!whole_ || from < std::max(stream_.commit, stream_.backlog.start()) ||
+  if (!whole_ || from < std::max(repair_floor(), stream_.backlog.start()) ||
       stream_.applied - from > kLongestRepairedTail)
     return false;
   std::string tail;

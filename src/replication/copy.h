@@ -43,8 +43,8 @@ class Copy {
   Room room() const { return compaction_.room(); }
   bool writing_snapshot() const { return compaction_asked_ || !snapshotter_.idle(); }
 
-  // Loads and compacts. Returns when to call again.
-  Instant turn(Instant now);
+  // Loads and compacts. `contested` is the View's. Returns when to call again.
+  Instant turn(Instant now, bool contested);
   void compact() { compaction_asked_ = true; }
   // As Brake::holds_until, for its own snapshot.
   Instant holds_writes_until(Instant now) { return snapshotter_.holds_writes_until(now); }
@@ -67,6 +67,8 @@ class Copy {
   // Cuts the stream at `from`, which lies before what it has applied, and becomes a new copy that lacks the
   // keys touched since (N4). It takes pieces until end_rebuild(). False, with nothing changed, if it cannot.
   bool begin_repair(CopyId id, const History& history, Offset from);
+  // A repair can take back only what lies beyond this, since loading applies all before it.
+  Offset repair_floor() const { return std::max(stream_.commit, in_snapshot_); }
   // Null unless it is being repaired.
   const DirtyKeys* dirty_keys() const { return dirty_keys_.get(); }
   bool add_piece(std::string_view entries);
@@ -125,6 +127,7 @@ class Copy {
   void log_commit(Instant now);
   void write(const log::Record& record, std::string_view bytes = {}, const Backlog::Chunk& owner = {});
   void begin_snapshot(bool walk);
+  void publish_snapshot(bool contested);
   bool snapshot_due(Instant now) const;
 
   const Options& options_;
@@ -148,6 +151,7 @@ class Copy {
   Offset received_;  // When it last took over from another copy, that one held the stream up to here too.
   std::optional<LoneWrites> lone_writes_;
 
+  Offset in_snapshot_;  // As in log::Applied.
   Offset logged_;
   Offset logged_commit_;  // By log_commit().
   Offset resting_at_;

@@ -23,7 +23,6 @@ Downstream::Downstream(Context& context, LinkId link, const wire::Welcome& welco
       acked_{.end = welcome.from},
       heard_at_(now),
       brake_(context.options, context.copy.end()),
-      takes_pieces_(welcome.rebuild || welcome.repair),
       repairs_(welcome.repair) {
   if (welcome.rebuild) cursor_ = context.copy.stream().dataset.snapshot(SlotSet::all());
   if (!context.copy.in_backlog(sent_) && context.copy.in_log(sent_)) replay_.emplace(context.copy);
@@ -59,10 +58,10 @@ Instant Downstream::holds_writes_until(Instant now) {
   return {};
 }
 
-// An eligible copy may yet take over without the lone writes. But pieces hold them, and wait for their mark.
+// An eligible copy may yet take over without the lone writes.
 Offset Downstream::commit() const {
   const Copy& copy = context_->copy;
-  return context_->view->contested && !takes_pieces_ ? copy.commit_to_log() : copy.stream().commit;
+  return context_->view->contested ? copy.commit_to_log() : copy.stream().commit;
 }
 
 bool Downstream::has_room() const {

@@ -56,7 +56,6 @@ class Downstream {
   Brake brake_;
 
   std::optional<LogReplay> replay_;
-  bool takes_pieces_;
   bool repairs_;
   std::string wanted_;
   std::unique_ptr<SnapshotCursor> cursor_;

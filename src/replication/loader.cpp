@@ -44,8 +44,8 @@ std::optional<Loader::Result> Loader::step() {
 
 Loader::Progress Loader::advance(std::size_t& bytes) {
   if (disk_.snapshot_damaged()) return Progress::kDamaged;
-  if (!stream_.apply_through(std::min(stream_.commit, stamp_.value_or(stream_.commit))))
-    return Progress::kDamaged;
+  const Offset settled = std::max(stream_.commit, in_snapshot_);
+  if (!stream_.apply_through(std::min(settled, stamp_.value_or(settled)))) return Progress::kDamaged;
   if (stamp_ && *stamp_ == stream_.applied) {
     bytes += piece_.size() + 1;
     return stream_.dataset.apply(piece_) && fetch_piece() ? Progress::kMore : Progress::kDamaged;
@@ -91,6 +91,7 @@ Loader::Progress Loader::replay(const log::Record& record) {
                  },
                  [&](const log::Alone& alone) { identity_.mark_alone(alone.id); },
                  [&](const log::Syncs& rule) { identity_.syncs = rule.syncs; },
+                 [&](const log::Applied& applied) { in_snapshot_ = applied.end; },
                  [&](const log::Stopped&) { stopped_ = true; },
                  [&](const log::Discarded&) { progress = Progress::kDiscarded; },
              },

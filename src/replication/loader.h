@@ -34,6 +34,7 @@ class Loader {
   bool damaged_ = false;
   log::Identity identity_;
   bool stopped_ = false;
+  Offset in_snapshot_;
   std::optional<Offset> stamp_;  // Of the next piece.
   std::string_view piece_;
 };

@@ -74,7 +74,14 @@ struct Syncs {
   QUORATE_FIELDS(syncs)
 };
 
-using Record = std::variant<Began, Adopted, Appended, Alone, Stopped, Discarded, Syncs>;
+// The snapshot holds the stream up to `end`, so loading applies that much though it may not be committed.
+struct Applied {
+  Offset end;
+
+  QUORATE_FIELDS(end)
+};
+
+using Record = std::variant<Began, Adopted, Appended, Alone, Stopped, Discarded, Syncs, Applied>;
 
 // Sets `head` to the stored form of the record. An Appended is given with no bytes and the `size` that it
 // will have, so that they can follow with no copy. It has the same form in every format, and so needs no

@@ -64,10 +64,7 @@ bool DataSide::set_aside(const replication::Overruled& data) {
   for (const Slot slot : lists_.slots()) {
     if (data.slots.contains(slot)) process_.machine_.set_aside[slot] = lists_.read(slot);
   }
-  const bool took_lone_writes =
-      world_.records.ended_by_eligible_copy(data.stream.position().tenure, process_.machine_.folder.id);
-  if (!world_.history.has_accepted_loss() && !world_.records.has_been_bare(*data.stream.shard) &&
-      !took_lone_writes)
+  if (!world_.history.has_accepted_loss() && !world_.records.has_been_bare(*data.stream.shard))
     world_.stage.violate("committed data is overruled", fmt::format("n{}", process_.number()));
   world_.reach("set-aside", process_.number());
   return true;

@@ -173,14 +173,6 @@ std::pair<std::set<NodeId>, std::set<NodeId>> Records::nodes_since(ShardId shard
   return {always, ever};
 }
 
-bool Records::ended_by_eligible_copy(Tenure tenure, NodeId follower) const {
-  const auto chain = chosen_.at(cluster::shard_of(Epoch(tenure.value))) | std::views::values;
-  return std::ranges::adjacent_find(chain, [&](const Record& earlier, const Record& later) {
-           return earlier.tenure == tenure && later.tenure != tenure && earlier.primary().node != follower &&
-                  std::ranges::count(earlier.eligible, later.primary().node, &cluster::Member::node) > 0;
-         }) != chain.end();
-}
-
 bool Records::has_been_bare(ShardId shard) const {
   return std::ranges::any_of(chosen_.at(shard) | std::views::values, &Record::has_no_slots);
 }

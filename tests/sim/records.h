@@ -62,9 +62,6 @@ class Records {
   std::pair<std::set<NodeId>, std::set<NodeId>> nodes_since(ShardId shard, Epoch since) const;
   // The shard has had no slots at some time, so it may have been formed again with no data.
   bool has_been_bare(ShardId shard) const;
-  // An eligible copy ended that tenure. A full copy that was taken meanwhile holds its lone writes as
-  // committed. Its primary itself is not excused.
-  bool ended_by_eligible_copy(Tenure tenure, NodeId follower) const;
   // The newest of each shard that has not retired.
   const std::map<ShardId, cluster::Record>& newest() const { return newest_; }
   // Null while the slot is between owners.

@@ -72,6 +72,46 @@ STORY(LoneCopy, GivesWayIfNoCopyCanLinkToIt) {
   story.heal();
 }
 
+// The joiner's snapshot holds the lone write, and the primary dies before it can admit the joiner.
+STORY(LoneCopy, AFullCopyOfALoneWriteGivesWayToAnEligibleHeirWithNoAlarm) {
+  for (const bool restarts : {false, true}) {
+    Plan plan{.shards = 5, .spares = 1};
+    plan.replication.backlog_bytes = 4000;
+    plan.replication.idle_backlog_bytes = 200;
+    plan.replication.compact_after_bytes = 1000;
+    Story story(plan);
+    story.run_for(20s);
+    story.clients.stop();
+    story.run_for(100ms);
+    const Nodes copies = story.copies(0);
+    const NodeNumber spare =
+        story.nodes([&](NodeNumber node) { return !story.process(node)->agent().map().self().shard; }).at(0);
+    story.network.impair(story.all(), story.all_but({spare}), {Story::kinds<cluster::Assign>()});
+    for (const NodeNumber node : {copies[1], copies[2]}) story.kill(node);
+    story.process(copies[0])->submit({story.key_of(0), true});
+    const auto held_off = story.network.impair({spare}, story.all(), {kLinkPackets});
+    await_one_copy(story);
+    story.network.mend(held_off);
+    story.network.impair({copies[0]}, story.all(), {Story::kinds<cluster::Prepare, cluster::RelayBatch>()});
+    story.run_for(2s);
+    ASSERT_EQ(story.process(spare)->data().replica().stats().counters.rebuilds, 1);
+    ASSERT_TRUE(story.process(copies[0])->data().replica().has_lone_writes());
+    ASSERT_TRUE(story.process(spare)->data().replica().stats().status.on_disk);
+    story.kill(copies[0]);
+    if (restarts) {
+      story.kill(spare);
+      story.start(spare);
+      story.run_for(500ms);
+      EXPECT_GT(story.process(spare)->data().replica().stats().applied.value, 0);
+    }
+    for (const NodeNumber node : {copies[1], copies[2]}) story.start(node);
+    story.clients.start();
+
+    EXPECT_LT(story.outage(), 6);
+    story.heal();
+  }
+}
+
 STORY(LoneCopy, DoesNotOutliveItsHeirOnTheWordOfOlderVoters) {
   Story story({});
   story.clients.stop();
