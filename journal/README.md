@@ -192,6 +192,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Reads and deletions got OOM behind a refused write](bug-oom-refuses-reads.md)
 - [Overload failed healthy nodes, and kept shards down](bug-overload.md)
 - [A node's own files filled its disk](bug-own-files-fill-the-disk.md)
+- [Shared names made a snapshot several times its data](bug-snapshot-outgrows-its-data.md)
 - [Tools sent the password in the clear to nodes that want TLS](bug-password-in-the-clear.md)
 - [One rack under two spellings](bug-rack-labels.md)
 - [`recover` ignored slot moves, and forgot earlier recoveries](bug-recover-ignores-moves.md)

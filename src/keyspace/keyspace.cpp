@@ -246,6 +246,8 @@ std::unique_ptr<replication::SnapshotCursor> Keyspace::snapshot(const SlotSet& s
   return open_snapshot(store_, slots);
 }
 
+bool Keyspace::repeats_names(std::string_view piece) const { return keyspace::repeats_names(piece); }
+
 std::unique_ptr<replication::LibraryImport> Keyspace::import_library() const {
   return import_library_into(store_);
 }

@@ -171,6 +171,7 @@ class Keyspace final : public replication::Dataset {
   void describe_drop(const SlotSet& slots, std::string& entries) const override;
   std::unique_ptr<replication::LibraryImport> import_library() const override;
   std::uint64_t snapshot_bytes() const override { return used_bytes(); }
+  bool repeats_names(std::string_view piece) const override;
   std::uint64_t hidden_work() const override { return keyspace::hidden_work; }
 
  private:

@@ -4,6 +4,7 @@
 #include <string>
 #include <utility>
 
+#include "base/entry.h"
 #include "keyspace/hash/packed_hash.h"
 #include "keyspace/session_effects.h"
 #include "os/entropy.h"
@@ -248,6 +249,24 @@ void describe(const Item& item, Recorder out) {
   if (item.boxed()) return operands.fixed(item.type());
   if (item.type() == Type::kString) return operands.string(item.payload());
   operands.string(SpelledHash(PackedHash(item.payload())).bytes());
+}
+
+// Each key has an entry of its own, so an entry's first effect tells its type.
+bool repeats_names(std::string_view piece) {
+  const std::size_t negligible = piece.size() / 8;
+  std::size_t bytes = 0;
+  while (const std::optional<Entry> entry = take_entry(piece)) {
+    ByteReader in(entry->effects);
+    const auto code = in.fixed<EffectCode>();
+    Type type = type_of(code);
+    if (code == kPutObject) {
+      in.string();
+      read_deadline(in);
+      type = in.fixed<Type>();
+    }
+    if (code == kPutHash || type == Type::kStream) bytes += entry->whole.size();
+  }
+  return bytes > negligible;
 }
 
 std::unique_ptr<replication::SnapshotCursor> open_snapshot(Store& store, const SlotSet& slots) {

@@ -13,6 +13,9 @@ namespace quorate::keyspace {
 // empty, and the object's walk gives the rest.
 void describe(const Item& item, Recorder out);
 
+// As Dataset::repeats_names. Streams and packed hashes share names.
+bool repeats_names(std::string_view piece);
+
 // The cursor covers the library slot too, and must not outlive the store.
 std::unique_ptr<replication::SnapshotCursor> open_snapshot(Store& store, const SlotSet& slots);
 // One that covers only these keys, and the gateways' sessions.

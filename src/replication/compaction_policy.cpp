@@ -43,10 +43,11 @@ std::uint64_t CompactionPolicy::reclaimable() const {
   return disk_.log_space() + std::max({most_before_, most_data_, data}) - data;
 }
 
-// Some data takes far more in a file than in memory, as streams do. The last snapshot shows by what ratio,
-// and what has been added since takes no more than its log.
+// Uncompressed, streams and small hashes can take far more in a file than in memory. The last snapshot shows
+// by what ratio, and what has been added since takes no more than its log.
 std::uint64_t CompactionPolicy::snapshot_bytes() const {
   const std::uint64_t data = dataset_.snapshot_bytes(), last = disk_.snapshot_bytes();
+  if (may_compress_) return data;
   const double ratio =
       static_cast<double>(last) / static_cast<double>(std::max<std::uint64_t>(data_then_, 1));
   return std::max(data, std::min(static_cast<std::uint64_t>(ratio * static_cast<double>(data)),
@@ -64,7 +65,7 @@ bool CompactionPolicy::short_of_space() const {
   if (!space) return false;
   const std::uint64_t data = snapshot_bytes();
   // New data may be of a kind that takes as much again in this snapshot and the next as it does in the log.
-  const bool grown = dataset_.snapshot_bytes() > data_then_ + data_then_ / 16;
+  const bool grown = !may_compress_ && dataset_.snapshot_bytes() > data_then_ + data_then_ / 16;
   const auto log =
       static_cast<std::uint64_t>(static_cast<double>(disk_.log_space()) * slack_) * (grown ? 3 : 1);
   if (log + data / 2 + space_needed(*space) < space->available) return false;

@@ -15,6 +15,7 @@ class CompactionPolicy {
 
   // Call it in every turn, also while loading.
   void note_data() { most_data_ = std::max(most_data_, dataset_.snapshot_bytes()); }
+  void allow_compression(bool allowed) { may_compress_ = allowed; }
   void loaded(Instant now);
   void began();
   void published(Instant now);
@@ -39,6 +40,7 @@ class CompactionPolicy {
   std::uint64_t most_before_ = 0;       // The same, for the snapshot that is being replaced.
   std::uint64_t data_then_ = 0;         // As the last snapshot ended, or was loaded.
   Instant compacted_at_{};              // Or loaded.
+  bool may_compress_ = false;
   Room room_ = Room::kEnough;
   Instant waited_for_since_ = kNever;
 };

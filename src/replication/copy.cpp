@@ -79,6 +79,12 @@ void Copy::publish_snapshot(bool contested) {
   snapshotter_.publish();
 }
 
+void Copy::set_level(ProtocolLevel level) {
+  level_ = level;
+  snapshotter_.allow_compression(level_ >= kSecondProtocolLevel);
+  compaction_.allow_compression(level_ >= kSecondProtocolLevel);
+}
+
 void Copy::load(Instant now) {
   std::optional<Loader::Result> loaded = loader_->step();
   if (!loaded) return;

@@ -81,8 +81,10 @@ class Dataset {
   // The result must not outlive the dataset.
   virtual std::unique_ptr<LibraryImport> import_library() const { return std::make_unique<LibraryImport>(); }
 
-  // Roughly how many bytes a snapshot would take. Cheap.
+  // Roughly how many bytes a snapshot would take, with the pieces that repeat names compressed. Cheap.
   virtual std::uint64_t snapshot_bytes() const = 0;
+  // Whether a piece may be much larger than its data, since it spells out names that are shared in memory.
+  virtual bool repeats_names(std::string_view /*piece*/) const { return false; }
   // Grows when an entry takes long for its size, by the bytes of ordinary entries that would take as long.
   virtual std::uint64_t hidden_work() const { return 0; }
 };

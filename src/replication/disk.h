@@ -103,7 +103,8 @@ class Disk {
 
   // Gives up any snapshot being written.
   virtual void begin_snapshot() = 0;
-  virtual void add_piece(std::string piece) = 0;
+  // Pieces may be compressed only from protocol level 2.
+  virtual void add_piece(std::string piece, bool compress) = 0;
   // False while too many pieces wait for the disk.
   virtual bool snapshot_has_room() const = 0;
   // Once the pieces and the log so far are synced, replaces the last snapshot and the log before this one.

@@ -18,7 +18,7 @@ Snapshotter::Snapshotter(const Options& options, Stream& stream, Disk& disk)
 
 void Snapshotter::begin(std::string start, bool walk) {
   disk_.begin_snapshot();
-  disk_.add_piece(std::move(start));
+  disk_.add_piece(std::move(start), false);
   state_ = State::kCollecting;
   stamp_ = stepped_to_ = stream_.applied;
   pinned_ = false;
@@ -34,7 +34,13 @@ std::string Snapshotter::stamped() {
 }
 
 void Snapshotter::add(std::string_view entries) {
-  if (state_ == State::kCollecting) disk_.add_piece(std::move(stamped().append(entries)));
+  if (state_ == State::kCollecting) pass_on(std::move(stamped().append(entries)));
+}
+
+void Snapshotter::pass_on(std::string piece) {
+  const bool compress =
+      may_compress_ && stream_.dataset.repeats_names(std::string_view(piece).substr(sizeof stamp_));
+  disk_.add_piece(std::move(piece), compress);
 }
 
 void Snapshotter::end() {
@@ -67,7 +73,7 @@ void Snapshotter::step() {
   const SnapshotCursor::Step step = cursor_->next(piece, step_bytes_);
   pinned_ = step == SnapshotCursor::Step::kPinned;
   brake_.handled(piece.size());
-  disk_.add_piece(std::move(piece));
+  pass_on(std::move(piece));
   if (step == SnapshotCursor::Step::kDone) end();
 }
 

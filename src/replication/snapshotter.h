@@ -21,6 +21,7 @@ class Snapshotter {
   void add(std::string_view entries);
   void end();
   void cancel();
+  void allow_compression(bool allowed) { may_compress_ = allowed; }
 
   // Makes the next pieces of a walk, if they are due. Returns when to call again.
   Instant walk(Instant now);
@@ -38,6 +39,7 @@ class Snapshotter {
 
   std::string stamped();
   void step();
+  void pass_on(std::string piece);
 
   const Options& options_;
   Stream& stream_;
@@ -47,6 +49,7 @@ class Snapshotter {
   Offset stamp_;  // Of the latest piece.
   std::unique_ptr<SnapshotCursor> cursor_;
   bool pinned_ = false;
+  bool may_compress_ = false;
   Instant stepped_at_{};
   Offset stepped_to_;
   Brake brake_{options_, {}};

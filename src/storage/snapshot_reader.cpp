@@ -19,9 +19,14 @@ std::optional<std::string_view> SnapshotReader::next() {
   if (!exists() || ended_ || damaged_) return std::nullopt;
   if (!first_) at_ = blocks_->at();
   const std::optional<Block> block = first_ ? std::exchange(first_, std::nullopt) : blocks_->next();
-  damaged_ = !block || block->position != count_++ || block->mark != log_start_;
+  damaged_ = !block || (block->position & ~kCompressedBlock) != count_++ || block->mark != log_start_;
   ended_ = !damaged_ && block->payload.empty();
-  return damaged_ || ended_ ? std::nullopt : std::optional(block->payload);
+  if (damaged_ || ended_) return std::nullopt;
+  if (block->position < kCompressedBlock) return block->payload;
+  if (!decompressor_) decompressor_.emplace();
+  const std::optional<std::string_view> piece = decompressor_->next(block->payload);
+  damaged_ = !piece;
+  return piece;
 }
 
 }  // namespace quorate::storage

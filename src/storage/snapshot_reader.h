@@ -2,6 +2,7 @@
 #pragma once
 
 #include "storage/block.h"
+#include "storage/compression.h"
 
 namespace quorate::storage {
 
@@ -23,6 +24,7 @@ class SnapshotReader {
  private:
   std::optional<BlockReader> blocks_;
   std::optional<Block> first_;
+  std::optional<Decompressor> decompressor_;
   std::uint64_t log_start_ = 0;
   std::uint64_t count_ = 0;
   std::uint64_t at_ = 0;

@@ -29,12 +29,12 @@ void SnapshotWriter::cancel() {
   signals_.wake_snapshot();
 }
 
-void SnapshotWriter::add(std::string piece) {
+void SnapshotWriter::add(Piece piece) {
   bool fills_batch = false;
   {
     const std::lock_guard lock(mutex_);
     if (fate_ != Fate::kWriting) return;
-    const std::size_t before = queued_bytes_.fetch_add(piece.size());
+    const std::size_t before = queued_bytes_.fetch_add(piece.bytes.size());
     fills_batch = before < batch_bytes() && queued_bytes_ >= batch_bytes();
     job_.pieces.push_back(std::move(piece));
   }
@@ -65,13 +65,13 @@ void SnapshotWriter::step() {
     if (fate_ != Fate::kWriting) return;
     const std::uint64_t log_start = job_.log_start;
     const std::uint64_t overhead = job_.overhead;
-    std::string piece;
+    Piece piece;
     bool made_room = false;
     if (!job_.pieces.empty()) {
       piece = std::move(job_.pieces.front());
       job_.pieces.pop_front();
       made_room = !has_room();
-      queued_bytes_ -= piece.size();
+      queued_bytes_ -= piece.bytes.size();
     } else {
       if (!job_.publish_after) return;
       log_.wake_snapshot_after_sync();
@@ -82,7 +82,7 @@ void SnapshotWriter::step() {
     if (made_room) signals_.wake_data();
     try {
       write(piece, log_start);
-      if (piece.empty()) finish(log_start, overhead);
+      if (piece.bytes.empty()) finish(log_start, overhead);
     } catch (const std::system_error&) {
       abandon_file();
       conclude(Fate::kFailed);
@@ -90,18 +90,20 @@ void SnapshotWriter::step() {
   }
 }
 
-void SnapshotWriter::write(std::string_view piece, std::uint64_t log_start) {
+void SnapshotWriter::write(const Piece& piece, std::uint64_t log_start) {
   if (!file_) {
     blocks_ = synced_size_ = 0;
     unwritten_.restart(0);
     file_ = files_.create(kUnfinishedSnapshotName);
   }
-  unwritten_.add(blocks_++, log_start, {&piece, 1}, 0);
-  if (!piece.empty() && unwritten_.bytes().size() < batch_bytes()) return;
+  if (piece.compress && !compressor_) compressor_.emplace();
+  const std::string_view payload = piece.compress ? compressor_->next(piece.bytes) : piece.bytes;
+  unwritten_.add(blocks_++ + (piece.compress ? kCompressedBlock : 0), log_start, {&payload, 1}, 0);
+  if (!payload.empty() && unwritten_.bytes().size() < batch_bytes()) return;
   file_->write(unwritten_.at(), unwritten_.bytes());
   unwritten_.restart(unwritten_.end());
   // One huge sync at the end would hold up the syncs of votes and of the log.
-  if (piece.empty() || unwritten_.at() - synced_size_ >= options_.unsynced_bytes) {
+  if (payload.empty() || unwritten_.at() - synced_size_ >= options_.unsynced_bytes) {
     file_->sync();
     synced_size_ = unwritten_.at();
   }
@@ -113,6 +115,7 @@ void SnapshotWriter::finish(std::uint64_t log_start, std::uint64_t overhead) {
   file_.reset();
   published_bytes_ = unwritten_.at();
   unwritten_ = {};
+  compressor_.reset();
   published_start_ = log_start;
   overhead_before_ = overhead;
   remove_log_before(log_start);
@@ -143,6 +146,7 @@ void SnapshotWriter::conclude(Fate fate) {
 
 void SnapshotWriter::abandon_file() {
   unwritten_ = {};
+  compressor_.reset();
   if (!std::exchange(file_, nullptr)) return;
   try {
     files_.remove(kUnfinishedSnapshotName);

@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "replication/disk.h"
+#include "storage/compression.h"
 #include "storage/log_writer.h"
 #include "storage/space_gauge.h"
 
@@ -14,6 +15,10 @@ namespace quorate::storage {
 class SnapshotWriter {
  public:
   using Fate = replication::Disk::Snapshot;
+  struct Piece {
+    std::string bytes;
+    bool compress = false;
+  };
 
   SnapshotWriter(FileSystem& files, LogWriter& log, SpaceGauge& gauge, const Options& options,
                  const Signals& signals, std::uint64_t log_start, std::uint64_t bytes);
@@ -21,7 +26,7 @@ class SnapshotWriter {
   // ---- The data thread ----
 
   void begin();
-  void add(std::string piece);
+  void add(Piece piece);
   bool has_room() const;
   void publish();
   void cancel();
@@ -43,13 +48,13 @@ class SnapshotWriter {
     std::uint64_t log_start = 0;
     std::uint64_t overhead = 0;
     std::optional<std::uint64_t> publish_after;  // Once the log is synced to here.
-    std::deque<std::string> pieces;
+    std::deque<Piece> pieces;
   };
 
   void replace_job(Fate fate);
   // The snapshot's thread is woken for this much, and writes this much at a time.
   std::size_t batch_bytes() const { return options_.queued_piece_bytes / 4 + 1; }
-  void write(std::string_view piece, std::uint64_t log_start);
+  void write(const Piece& piece, std::uint64_t log_start);
   void finish(std::uint64_t log_start, std::uint64_t overhead);
   void remove_log_before(std::uint64_t log_start);
   void measure_space() { gauge_.measure(log_.written(), unwritten_.at()); }
@@ -75,6 +80,7 @@ class SnapshotWriter {
   std::unique_ptr<File> file_;
   std::uint64_t blocks_ = 0;
   BlockBuffer unwritten_;
+  std::optional<Compressor> compressor_;
   std::uint64_t synced_size_ = 0;
 };
 

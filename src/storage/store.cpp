@@ -74,7 +74,7 @@ class Store::Parts final : public replication::Disk {
   void forget_earlier_rings() override { log.forget_earlier_rings(); }
 
   void begin_snapshot() override { snapshots.begin(); }
-  void add_piece(std::string piece) override { snapshots.add(std::move(piece)); }
+  void add_piece(std::string piece, bool compress) override { snapshots.add({std::move(piece), compress}); }
   bool snapshot_has_room() const override { return snapshots.has_room(); }
   void publish_snapshot() override { snapshots.publish(); }
   void cancel_snapshot() override { snapshots.cancel(); }

@@ -1,5 +1,6 @@
 """Small disks, and disks that fill with the node's own files or with others'."""
 
+import random
 import subprocess
 import tempfile
 from pathlib import Path
@@ -126,16 +127,50 @@ def test_spares_replace_replicas_whose_disks_are_full(on_small_disks):
     assert write(cluster, range(5)) is None
 
 
-def test_streams_stop_growing_while_their_larger_snapshot_still_fits(on_small_disks):
-    cluster = on_small_disks("32m", replicas=0)
-    node = cluster.primary()
-    fields = [word for n in range(8) for word in (f"field{n}".ljust(200, "_"), n)]
-    assert "disks are full" in send(cluster, [("XADD", "stream", "*", *fields)] * 20_000)
-    assert "cannot write a snapshot" not in node.log() and never_failed_to_write(cluster)
+def long_names(count, size):
+    return [word for n in range(count) for word in (f"field{n}".ljust(size, "_"), random.randrange(100))]
+
+
+def take_snapshot(node):
     wait_until(lambda: node.info()["aof_rewrite_in_progress"] == "0", "any snapshot to end")
     before = int(node.info()["aof_rewrites"])
     assert node.call("BGSAVE")
     wait_until(lambda: int(node.info()["aof_rewrites"]) > before, "a snapshot", timeout=20)
+
+
+def test_streams_whose_names_would_outgrow_the_disk_are_taken_and_copied(on_small_disks):
+    cluster = on_small_disks("32m", replicas=0)
+    node = cluster.primary()
+    assert send(cluster, [("XADD", "stream", "*", *long_names(8, 200))] * 20_000) is None
+    assert send(cluster, (("COPY", "stream", f"{{stream}}{n}") for n in range(3))) is None
+    take_snapshot(node)
+    assert "cannot write a snapshot" not in node.log() and never_failed_to_write(cluster)
+
+
+@pytest.mark.parametrize("kind", ["entries", "hashes", "pending"])
+def test_a_snapshot_is_no_larger_than_data_that_shares_its_names(make_cluster, kind):
+    cluster = make_cluster(shards=1, replicas=2)
+    primary, replica, _ = cluster.copies()
+    commands = {
+        "entries": [("XADD", "s", "*", *long_names(8, 100)) for _ in range(1000)],
+        "hashes": [("HSET", f"h{n}", *long_names(20, 31)) for n in range(1000)],
+        "pending": [("XADD", "s", "*", "f", 1)] * 1000
+        + [
+            ("XGROUP", "CREATE", "s", "g" * 300, 0),
+            ("XREADGROUP", "GROUP", "g" * 300, "c", "STREAMS", "s", ">"),
+        ],
+    }
+    assert send(cluster, commands[kind]) is None
+    cluster.wait_identical()
+    take_snapshot(primary)
+    take_snapshot(replica)
+    for node in primary, replica:
+        assert (node.dir / "snapshot").stat().st_size < int(primary.info()["used_memory"])
+    digest = primary.call("QUORATE", "DIGEST")[1]
+    cluster.kill()
+    cluster.start()
+    cluster.wait_healthy()
+    assert cluster.primary().call("QUORATE", "DIGEST")[1] == digest
 
 
 @pytest.mark.parametrize("keys", [170, 400])
@@ -183,9 +218,6 @@ def test_deleted_data_leaves_the_folder(make_cluster):
     cluster = make_cluster(shards=1, replicas=0, compact_after="1mb")
     node = cluster.primary()
     assert write(cluster, range(200)) is None
-    wait_until(lambda: node.info()["aof_rewrite_in_progress"] == "0", "any snapshot to end")
-    before = int(node.info()["aof_rewrites"])
-    assert node.call("BGSAVE")
-    wait_until(lambda: int(node.info()["aof_rewrites"]) > before, "a snapshot")
+    take_snapshot(node)
     assert node.call("FLUSHALL") == "OK"
     wait_until(lambda: (node.dir / "snapshot").stat().st_size < 5 << 20, "the snapshot to shrink")

@@ -15,7 +15,7 @@ add_custom_command(
 add_library(simulator STATIC ${machines} ${harness} PROBE.inc BROKEN.inc)
 target_compile_definitions(simulator PUBLIC QUORATE_TESTING)
 target_include_directories(simulator PUBLIC ${src} ${PROJECT_SOURCE_DIR}/tests PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
-target_link_libraries(simulator PUBLIC lib::absl)
+target_link_libraries(simulator PUBLIC lib::absl lib::zstd)
 if(NOT QUORATE_SANITIZE)
   target_link_libraries(simulator PUBLIC lib::jemalloc)
 endif()

@@ -44,7 +44,7 @@ class MockDisk : public Disk {
   MOCK_METHOD(std::unique_ptr<LogCursor>, open_cursor, (), (override));
   MOCK_METHOD(void, forget_earlier_rings, (), (override));
   MOCK_METHOD(void, begin_snapshot, (), (override));
-  MOCK_METHOD(void, add_piece, (std::string), (override));
+  MOCK_METHOD(void, add_piece, (std::string, bool), (override));
   MOCK_METHOD(bool, snapshot_has_room, (), (const, override));
   MOCK_METHOD(void, publish_snapshot, (), (override));
   MOCK_METHOD(void, cancel_snapshot, (), (override));
@@ -79,6 +79,14 @@ TEST_F(CompactionPolicyTest, WritesThatOutranASnapshotWaitForItButNotForLong) {
   EXPECT_EQ(room_in_a_snapshot(610, 500), Room::kSoon);
   EXPECT_EQ(room_in_a_snapshot(610, 500, 4s), Room::kSoon);
   EXPECT_EQ(room_in_a_snapshot(610, 500, 6s), Room::kNone);
+}
+
+TEST_F(CompactionPolicyTest, AnUncompressedSnapshotSaysNothingOfTheNextCompressedOne) {
+  ON_CALL(disk_, snapshot_bytes).WillByDefault(Return(2000 * kMegabyte));
+  policy_.loaded({});
+  EXPECT_EQ(room_in_a_snapshot(650, 30), Room::kNone);
+  policy_.allow_compression(true);
+  EXPECT_EQ(room_in_a_snapshot(650, 30), Room::kEnough);
 }
 
 }  // namespace

@@ -78,7 +78,7 @@ class StoreTest : public testing::Test {
 
   void publish(const std::string& piece) {
     disk().begin_snapshot();
-    disk().add_piece(piece);
+    disk().add_piece(piece, false);
     disk().publish_snapshot();
     turn();
     store_->write_snapshot();
@@ -351,7 +351,7 @@ TEST_F(StoreTest, FilesLargeEnoughToPassTheCacheReadBack) {
   std::ranges::generate(records, noise);
   restart();
   disk().begin_snapshot();
-  for (const std::string& piece : pieces) disk().add_piece(piece);
+  for (const std::string& piece : pieces) disk().add_piece(piece, false);
   disk().publish_snapshot();
   for (const std::string& record : records) append_synced(record);
   store_->write_snapshot();
@@ -363,6 +363,29 @@ TEST_F(StoreTest, FilesLargeEnoughToPassTheCacheReadBack) {
   flip(folder() / list_segments(*files_).front().name(), 5 << 19);
   restart();
   EXPECT_TRUE(damaged_ && !loaded_.gapless);
+}
+
+TEST_F(StoreTest, CompressedPiecesComeBackAmongOthersAndAfterASnapshotThatWasGivenUp) {
+  Random random(1);
+  std::vector<std::string> pieces;
+  for (const std::size_t size : {1, 100, 1 << 17, 1 << 17, 1 << 20, 7, 3 << 20, 1 << 16, 5}) {
+    std::string& piece = pieces.emplace_back(size, 'n');
+    for (std::size_t at = 0; at < size; at += size == 1 << 20 ? 1 : 50)
+      piece[at] = static_cast<char>(random.below(256));
+  }
+  restart();
+  append_synced("first");
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    disk().begin_snapshot();
+    for (const std::string& piece : pieces) disk().add_piece(piece, piece.size() != 7);
+    store_->write_snapshot();
+  }
+  disk().publish_snapshot();
+  append_synced("a");
+  store_->write_snapshot();
+  restart();
+  EXPECT_TRUE(pieces_ == pieces && !damaged_);
+  EXPECT_LT(disk().snapshot_bytes(), 3 << 19);
 }
 
 TEST_F(StoreTest, ARingKeepsNoRecordThatIsSynced) {
