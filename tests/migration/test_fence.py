@@ -226,17 +226,21 @@ int fsync(int file) { return usleep(1000000), syscall(SYS_fsync, file); }
 """
 
 
-def test_nothing_reaches_the_target_once_the_clients_are_sent_there(make_peers, make_cluster, follow, folder):
-    """The tool then still saves the fence in the source's file, while keys expire there."""
-    (source,) = make_peers()
+def restart_with_file(source, folder, preloaded=""):
+    """Gives it a configuration file, and this C code in place of the library's."""
     source.kill()
-    subprocess.run(
-        ["cc", "-shared", "-fPIC", "-xc", "-", "-o", folder / "slow.so"], input=SLOW_SYNC, text=True
-    )
+    shim = folder / "shim.so"
+    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", shim], input=preloaded, text=True, check=True)
     (folder / "source.conf").touch()
     program, *options = source.command()
-    source.spawn([program, folder / "source.conf", *options], {"LD_PRELOAD": str(folder / "slow.so")})
+    source.spawn([program, folder / "source.conf", *options], {"LD_PRELOAD": str(shim)})
     wait_until(lambda: source.call("PING"))
+
+
+def test_nothing_reaches_the_target_once_the_clients_are_sent_there(make_peers, make_cluster, follow, folder):
+    """Keys go on expiring at the source, which is slow to save its fence."""
+    (source,) = make_peers()
+    restart_with_file(source, folder, SLOW_SYNC)
     target = make_cluster(shards=1, replicas=0).nodes[0]
     migration = ready(follow, [source], [target])
     holds = [f"hold:{n}" for n in range(500)]
@@ -257,3 +261,23 @@ def test_a_hang_up_is_ignored_under_nohup(make_peers, make_cluster, follow):
     migration.signal(signal.SIGHUP)
     migration.wait_ready()
     migration.finish()
+
+
+def test_a_source_that_dies_before_its_fence_is_saved_fails_the_cut_over(
+    make_peers, make_cluster, follow, folder
+):
+    (source,), target = make_peers(), make_cluster(shards=1, replicas=0).nodes[0]
+    restart_with_file(source, folder, "#include <unistd.h>\nint fsync(int file) { _exit(1); }")
+    migration = ready(follow, [source], [target])
+    migration.signal(signal.SIGINT)
+    source.wait_down()
+    wait_until(lambda: not migration.running or "Still following" in migration.log(), "an outcome")
+    assert migration.running, migration.log()
+
+    restart_with_file(source, folder)
+    assert source.call("SET", "key", "late") == "OK"
+    wait_until(lambda: target.call("GET", "key") == "late")
+    migration.wait_ready()
+    migration.finish()
+    restart_with_file(source, folder)
+    assert source.call("SET", "key", "lost").code == "NOREPLICAS"

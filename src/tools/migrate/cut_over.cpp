@@ -88,12 +88,16 @@ Obstacles CutOver::await_quiet() {
 }
 
 // A shard's round shows that the server that it reads is still a primary, and the inspection that no other
-// is. So a round must come last.
+// is. So a round must come last, and the fence must have stood through it.
 Obstacles CutOver::carry_last_changes() {
-  if (job_.fences) fence_->raise();
+  if (job_.fences) {
+    fence_->raise();
+    fence_gaps_ = fence_->keep();
+  }
   Obstacles found = await_round();
   if (found.empty()) found = inspect_sides();
   if (found.empty()) found = job_.fences ? await_round() : await_quiet();
+  if (found.empty() && job_.fences) fence_->confirm();
   return found;
 }
 

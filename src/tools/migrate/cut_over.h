@@ -26,7 +26,7 @@ class CutOver {
   // it was. With `only_if_quiet` it gives up if the source still takes writes, or would have to be fenced.
   Obstacles make(bool only_if_quiet);
   // After that has succeeded: where the fence may not last.
-  std::vector<std::string> keep_fence() { return fence_->keep(); }
+  const std::vector<std::string>& fence_gaps() const { return fence_gaps_; }
 
  private:
   Obstacles inspect_sides();
@@ -39,6 +39,7 @@ class CutOver {
   const std::deque<ShardProgress>& shards_;
   Servers other_side_{job_.from.is_quorate() ? job_.to : job_.from};
   const std::unique_ptr<Fence> fence_ = Fence::around(job_.from);
+  std::vector<std::string> fence_gaps_;
 };
 
 }  // namespace quorate::migrate

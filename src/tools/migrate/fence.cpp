@@ -23,8 +23,11 @@ class QuorateFence final : public Fence {
     tools::EveryNode nodes = connect();
     raised_ = count_fenced(nodes).first == 0;
     tools::share_setting(nodes, kName, "yes");
-    if (const auto [fenced, all] = count_fenced(nodes); fenced != all)
-      throw std::runtime_error("some nodes still take writes");
+    require_fenced(nodes);
+  }
+  void confirm() override {
+    tools::EveryNode nodes = connect();
+    require_fenced(nodes);
   }
   void lower() override {
     if (std::exchange(raised_, false)) remove();
@@ -45,6 +48,11 @@ class QuorateFence final : public Fence {
 
   tools::EveryNode connect() const {
     return tools::EveryNode(tools::Session(side_.shards().front().primary, side_.access()));
+  }
+
+  static void require_fenced(tools::EveryNode& nodes) {
+    if (const auto [fenced, all] = count_fenced(nodes); fenced != all)
+      throw std::runtime_error("some nodes still take writes");
   }
 
   // Of the nodes that answer, which must be all that have not failed.
@@ -87,9 +95,19 @@ class RedisFence final : public Fence {
       write(server, limits.with_fence());
     });
   }
+  void confirm() override {
+    servers_.look();
+    for (auto& [address, server] : servers_.all()) {
+      if (server.client ? read(*server.client).fenced() : !raised_.contains(address)) continue;
+      throw std::runtime_error(server.client ? address.text() + " has restarted, and takes writes"
+                                             : server.trouble);
+    }
+  }
   void lower() override {
     on_each([&](const Address& address, client::Client& server) {
-      if (locked([&] { return raised_.erase(address) != 0; })) write(server, read(server).without_fence());
+      if (!locked([&] { return raised_.contains(address); })) return;
+      lift(address, server);
+      locked([&] { return raised_.erase(address); });
     });
     if (const auto left = std::exchange(raised_, {}); !left.empty())
       throw std::runtime_error(servers_.all().at(*left.begin()).trouble);
@@ -104,14 +122,7 @@ class RedisFence final : public Fence {
     return gaps;
   }
   void remove() override {
-    on_each([&](const Address& address, client::Client& server) {
-      const Limits limits = read(server);
-      if (!limits.fenced()) return;
-      write(server, limits.without_fence());
-      if (const std::string trouble = save(server);
-          !trouble.empty() && !info(server, "server")["config_file"].empty())
-        fmt::print("{} takes writes, but could not save that: {}\n", address.text(), trouble);
-    });
+    on_each(lift);
     for (const auto& [address, server] : servers_.all()) {
       if (server.client) continue;
       throw std::runtime_error(
@@ -155,6 +166,14 @@ class RedisFence final : public Fence {
     return reply.is_error() ? reply.text : "";
   } catch (const client::Error& error) {
     return error.what();
+  }
+  static void lift(const Address& address, client::Client& server) {
+    const Limits limits = read(server);
+    if (!limits.fenced()) return;
+    write(server, limits.without_fence());
+    if (const std::string trouble = save(server);
+        !trouble.empty() && !info(server, "server")["config_file"].empty())
+      fmt::print("{} takes writes, but could not save that: {}\n", address.text(), trouble);
   }
 
   auto locked(const auto& work) -> decltype(work()) {

@@ -14,7 +14,9 @@ class Fence {
   // Finds out whether raise() would work, and changes nothing.
   virtual void check() = 0;
   virtual void raise() = 0;
-  // Takes back what raise() did, also if that failed.
+  // Throws unless all that raise() fenced still refuse writes. A restart can lift a fence that is not kept.
+  virtual void confirm() = 0;
+  // Takes back what raise() and keep() did, also if that failed.
   virtual void lower() = 0;
   // Makes a raised fence outlast restarts, and says where it could not.
   virtual std::vector<std::string> keep() = 0;

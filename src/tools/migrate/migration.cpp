@@ -106,7 +106,7 @@ class Migration {
     if (!job_.fences) return;
     fmt::print("The source refuses writes from now on. To undo that, run: quorate unfence {}\n",
                job_.from.shards().front().primary.text());
-    for (const std::string& gap : cut_over_.keep_fence()) fmt::print("But {}\n", gap);
+    for (const std::string& gap : cut_over_.fence_gaps()) fmt::print("But {}\n", gap);
   }
 
   // A large side is inspected less often.
