@@ -38,7 +38,7 @@ And the record of removed passwords made old and new nodes store different texts
 
 - A cut-off node still lets an old password in to run `status`, `recover` and the like. It cannot tell that operator from a real one.
 - A subscriber that was there before a short, unnoticed cut goes on until the node's next comparison, 5 s at most after the cut.
-- A thief of the old secret who opened a link in a live node's name keeps it. Closing every link would drop messages in a healthy rotation.
+- A link that a thief of the old secret opened in a live node's name was [closed later](bug-false-link-outlasts-the-secret.md).
 - A change cannot be confirmed while a shard is out of reach, because that shard may be serving by itself.
 
 ## Tests

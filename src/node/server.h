@@ -13,6 +13,7 @@
 #include "node/health.h"
 #include "node/http/site.h"
 #include "node/links/broadcaster.h"
+#include "node/links/lapsed_links.h"
 #include "node/live/reloader.h"
 #include "node/memory_share.h"
 #include "node/overruled.h"
@@ -99,6 +100,7 @@ class Server {
   Gateways gateways_{clients_, dispatcher_};
 
   Links links_;
+  LapsedLinks lapsed_links_{links_};
   reads::ReplicaReads replica_reads_{loop_,    links_,      replica_, executor_,
                                      service_, dispatcher_, live_,    stats_};
   Broadcaster broadcaster_;
@@ -106,8 +108,7 @@ class Server {
   AgentCalls agent_{bus_};
   LiveConfig live_{settings_, executor_, health_, loop_, folder_, links_, [this] { apply_settings(); }};
   Reloader reloader_{settings_, live_, [this](const std::vector<std::string>& secrets) {
-                       links_.use_secrets(secrets);
-                       links_.close_lapsed(service_.router.routing());
+                       if (links_.use_secrets(secrets)) lapsed_links_.doubt_all();
                        bus_.use_secrets(secrets);
                      }};
   os::ServiceManager service_manager_;

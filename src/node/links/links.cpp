@@ -1,6 +1,6 @@
 #include "node/links/links.h"
 
-#include <set>
+#include <openssl/sha.h>
 
 #include "net/stream.h"
 #include "net/tls.h"
@@ -52,6 +52,11 @@ class Links::Link final : public net::Stream {
     stage = Stage::kAwaitingAnswer;
   }
   bool known_to_user() const { return stage != Stage::kAwaitingHello && stage != Stage::kAwaitingProof; }
+  Name name() const {
+    std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
+    SHA256(reinterpret_cast<const unsigned char*>(transcript_.data()), transcript_.size(), digest.data());
+    return load<Name>(reinterpret_cast<const char*>(digest.data()));
+  }
   LinkUser& user() const { return *links_.users_[static_cast<std::size_t>(purpose)]; }
 
   const LinkId id;
@@ -153,25 +158,9 @@ void Links::set_cluster(ClusterId cluster, ProtocolLevel level, const NodeId& se
   }
 }
 
-void Links::use_secrets(std::span<const std::string> secrets) {
+bool Links::use_secrets(std::span<const std::string> secrets) {
   signer_.use_secrets(secrets);
-  if (std::exchange(secrets_accepted_, secrets.size()) <= secrets.size()) return;
-  lapsed_.clear();
-  for (const auto& [id, link] : links_) {
-    if (link->stage == Link::Stage::kProven) lapsed_.push_back(id);
-  }
-}
-
-void Links::close_lapsed(const cluster::Routing& routing) {
-  std::erase_if(lapsed_, [&](LinkId id) { return find(id) == nullptr; });
-  if (lapsed_.empty()) return;
-  std::set<NodeId> live;
-  for (const cluster::Routing::Node& node : routing.nodes) {
-    if (!node.failed) live.insert(node.id);
-  }
-  for (const LinkId id : lapsed_) {
-    if (Link* const link = find(id); link != nullptr && !live.contains(link->peer_id)) lose(*link);
-  }
+  return std::exchange(secrets_accepted_, secrets.size()) > secrets.size();
 }
 
 Links::Link& Links::add() {
@@ -260,11 +249,20 @@ std::vector<Links::Description> Links::describe() const {
   std::vector<Description> described;
   for (const auto& [id, link] : links_) {
     if (link->stage != Link::Stage::kProven) continue;
-    described.push_back({link->peer_id, link->peer.port != 0, link->purpose, link->created_unix_ms,
-                         link->buffer_bytes(), link->unsent()});
+    described.push_back({id, link->name(), link->peer_id, link->peer.port != 0, link->purpose,
+                         link->created_unix_ms, link->buffer_bytes(), link->unsent()});
   }
   std::ranges::sort(described, {}, &Description::created_unix_ms);
   return described;
+}
+
+void Links::drop(LinkId id) {
+  if (Link* const link = find(id)) lose(*link);
+}
+
+std::optional<NodeId> Links::peer_of(LinkId id) const {
+  const Link* const link = find(id);
+  return link != nullptr && link->stage == Link::Stage::kProven ? std::optional(link->peer_id) : std::nullopt;
 }
 
 int Links::fd(LinkId id) const {

@@ -6,6 +6,7 @@
 
 #include <array>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "base/protocol.h"
@@ -21,8 +22,8 @@ namespace quorate::node {
 
 using replication::LinkId;
 
-enum class Purpose : std::uint8_t { kReplication, kBroadcast, kEvents, kReads, kShared };
-inline constexpr std::array kPurposeNames = {"replication", "pubsub", "events", "reads", "shared"};
+enum class Purpose : std::uint8_t { kReplication, kBroadcast, kEvents, kReads, kShared, kVouch };
+inline constexpr std::array kPurposeNames = {"replication", "pubsub", "events", "reads", "shared", "vouch"};
 
 // Hears from the links of one purpose, whichever end opened them. Never called from inside connect, send or
 // close.
@@ -45,10 +46,8 @@ class Links {
 
   void set_user(Purpose purpose, LinkUser& user) { users_[static_cast<std::size_t>(purpose)] = &user; }
   void set_cluster(ClusterId cluster, ProtocolLevel level, const NodeId& self);
-  void use_secrets(std::span<const std::string> secrets);
-  // Closes each link that may have been opened with a secret which is now dropped, unless its peer is a live
-  // node. One that lacks the new secret cannot stay so.
-  void close_lapsed(const cluster::Routing& routing);
+  // Returns whether that drops a secret.
+  bool use_secrets(std::span<const std::string> secrets);
   // Keeps an idle replication link to each of these nodes, so that connect() need not wait for a handshake.
   void stand_by(const std::vector<Address>& nodes);
 
@@ -58,8 +57,14 @@ class Links {
   std::size_t unsent(LinkId id) const;
   void close(LinkId id);
   int fd(LinkId id) const;  // -1 if it has no socket.
+  // Closes it as a failure would, so its user hears of that.
+  void drop(LinkId id);
+  std::optional<NodeId> peer_of(LinkId id) const;  // None unless it is open and proven.
 
+  using Name = std::uint64_t;  // A digest of its handshake, so the same at both ends.
   struct Description {
+    LinkId id;
+    Name name;
     NodeId peer;
     bool dialled;  // By this node.
     Purpose purpose;
@@ -104,7 +109,6 @@ class Links {
   ProtocolLevel level_ = kFirstProtocolLevel;  // In force.
   std::array<LinkUser*, kPurposeNames.size()> users_{};
   std::size_t secrets_accepted_ = 1;
-  std::vector<LinkId> lapsed_;
   LinkId last_id_;
   absl::flat_hash_map<LinkId, std::unique_ptr<Link>> links_;
   std::vector<LinkId> unproven_;
