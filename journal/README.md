@@ -153,6 +153,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [An emptied node forgot that it stood for a lost folder](bug-emptied-node-forgets-its-birth.md)
 - [A failover kept half of a request that changed several slots](bug-failover-splits-a-request.md)
 - [A full copy of lone writes raised a false alarm of lost data](bug-false-alarm-of-a-full-copy.md)
+- [A link that was opened with a stolen secret outlasted the secret](bug-false-link-outlasts-the-secret.md)
 - [A flipped bit took back a vote, a map or a change of users](bug-flipped-bit-takes-a-save-back.md)
 - [A gateway admitted clients with no password after a lock-down](bug-gateway-admits-after-a-lock-down.md)
 - [A gateway's confirmations and refusals did not fit the writes](bug-gateway-confirms-lost-write.md)
@@ -174,6 +175,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [With TLS links, nodes that started flooded each other with handshakes](bug-handshakes-pile-up.md)
 - [A healthy shard stopped while the voters had no majority](bug-healthy-shard-waits-for-voters.md)
 - [A hung ext4 journal stopped the data thread](bug-hung-journal-stops-reads.md)
+- [`idle-timeout` closed the connections of `quorate user`](bug-idle-timeout-closes-a-tool.md)
 - [A key that a listing showed gone came back](bug-key-seen-gone-comes-back.md)
 - [Work on large values that was out of proportion](bug-large-values.md)
 - [A node lost the last replies of a client that was still sending](bug-last-replies-lost-at-close.md)
@@ -189,10 +191,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A move's source served a range again after the target had taken it](bug-move-two-owners.md)
 - [A new cluster changed its voters with no fault](bug-new-cluster-moves-its-seats.md)
 - [Older folders served old data, and overwrote intact copies](bug-older-folders.md)
+- [One user could take all of a node's connections](bug-one-user-fills-the-node.md)
 - [Reads and deletions got OOM behind a refused write](bug-oom-refuses-reads.md)
 - [Overload failed healthy nodes, and kept shards down](bug-overload.md)
 - [A node's own files filled its disk](bug-own-files-fill-the-disk.md)
-- [Shared names made a snapshot several times its data](bug-snapshot-outgrows-its-data.md)
 - [Tools sent the password in the clear to nodes that want TLS](bug-password-in-the-clear.md)
 - [One rack under two spellings](bug-rack-labels.md)
 - [`recover` ignored slot moves, and forgot earlier recoveries](bug-recover-ignores-moves.md)
@@ -217,6 +219,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [While one of three hosts was down, a slow clock dragged the cluster's time with it](bug-slow-clock-drags-the-cluster.md)
 - [A gateway resumed seconds after a cut had ended](bug-slow-return-after-a-cut.md)
 - [Small wrong answers](bug-small-wrong-answers.md)
+- [Shared names made a snapshot several times its data](bug-snapshot-outgrows-its-data.md)
+- [A source that restarted during a cut-over took writes again](bug-source-restart-lifts-the-fence.md)
 - [A recurring slow read hid a hung disk, and kept a moving range stopped](bug-stalls-reset-every-wait.md)
 - [Status and errors hid that the voters were gone](bug-status-before-the-voters-are-missed.md)
 - [Status called a fenced cluster healthy](bug-status-hides-the-fence.md)

@@ -9,7 +9,7 @@ import urllib.request
 import pytest
 from harness import Connection, Error, quorate, wait_until
 from test_live_changes import logs_in, refusal, setting, write
-from test_revocation import ROOT, connect_as, define
+from test_revocation import ROOT, connect_as, define, is_stopped
 
 FULL = "ERR max number of clients reached"
 
@@ -82,7 +82,8 @@ def test_a_reserved_seat_is_for_those_who_may_operate_and_serves_no_key(make_clu
     define(cluster, folder, "app", "on ~* +@all -@dangerous")
     node = cluster.primary()
     with contextlib.ExitStack() as stack:
-        fill_seats(stack, 10, node.connect)
+        stack.enter_context(connect_as(node, "app"))  # It has its share.
+        fill_seats(stack, 9, node.connect)
         for _ in range(40):
             app = stack.enter_context(Connection(node.host, node.port))
             replies = app.pipeline([("AUTH", "app", "app"), ("ROLE",), ("GET", "k")])
@@ -104,6 +105,29 @@ def test_a_user_without_rights_holds_little_memory_and_keeps_no_one_out(make_clu
         assert int(node.info()["gateway_reply_bytes"]) < 1_100_000
         fill_seats(stack, 9, lambda: connect_as(node, "nobody"))
         assert node.call("SET", "k", 1) == "OK"
+
+
+def test_a_user_who_fills_the_node_gives_way_to_another_up_to_its_share(make_cluster, folder):
+    cluster = make_cluster(shards=1, replicas=0, env=ROOT, maxclients=48)
+    define(cluster, folder, "reader", "on ~* +get +ping")
+    define(cluster, folder, "trips", "on ~* +@all -@dangerous")
+    node = cluster.primary()
+    with contextlib.ExitStack() as stack:
+
+        def arrive(user):
+            client = stack.enter_context(Connection(node.host, node.port))
+            return client, client.pipeline([("AUTH", user, user), ("GET", "k")])[1]
+
+        readers = []
+        while len(readers) < 48:
+            readers.append(wait_until(lambda: (new := arrive("reader"))[1] != FULL and new[0], "a seat"))
+        assert arrive("reader")[1] == FULL
+        time.sleep(0.01)  # The seats are counted anew.
+        trips = [arrive("trips") for _ in range(4)]
+        assert [reply for _, reply in trips] == [None, None, None, FULL]
+        assert arrive("reader")[1] == FULL
+        assert [client.call("SET", "k", 1) for client, _ in trips[:3]] == ["OK"] * 3
+        assert [is_stopped(client, "PING") for client in readers] == [True] * 3 + [False] * 45
 
 
 def test_the_environment_outranks_the_file(make_cluster, folder):

@@ -1,6 +1,10 @@
 """A user who is deleted or turned off, or a password that is removed, stops working everywhere."""
 
 import contextlib
+import hmac
+import json
+import os
+import socket
 import struct
 import time
 
@@ -287,6 +291,53 @@ def test_a_node_with_the_old_secret_loses_its_links(make_cluster, folder):
             assert node.call("QUORATE", "RELOAD", step, fingerprint) == "OK"
     wait_until(lambda: out.id not in peers(primary) | peers(kept), "its links to close")
     assert cluster.call("SET", "k", 1) == "OK"
+
+
+def open_link(node, secret, in_the_name_of):
+    """A link for events, as another node would open it."""
+    cluster_id = int(json.loads(node.call("QUORATE", "NODE"))["cluster"], 16)
+    link = socket.create_connection((node.host, int(setting(node, "bus-port")) or node.port + 10000), 30)
+    hello = struct.pack("<6scBQ16s", b"QRLINK", b"9", 2, cluster_id, os.urandom(16))
+    link.sendall(hello)
+    answer = link.recv(16 + 20 + 16, socket.MSG_WAITALL)
+    name = bytes.fromhex(in_the_name_of.id)
+    signed = hello + answer[:-16] + name + b"proof"
+    link.sendall(name + hmac.digest(f"quorate link 1:{secret}".encode(), signed, "sha256")[:16])
+    return link
+
+
+def test_a_link_in_a_live_nodes_name_ends_with_the_old_secret_and_true_links_stay(make_cluster, folder):
+    secret = write(folder / "secret", "the old cluster secret")
+    cluster = make_cluster(shards=1, cluster_secret_file=secret)
+    primary, replica, _ = cluster.copies()
+
+    def links(purpose):
+        described = [
+            dict(zip(link[::2], link[1::2], strict=True)) for link in primary.call("CLUSTER", "LINKS")
+        ]
+        return {(link["node"], link["create-time"]) for link in described if link["purpose"] == purpose}
+
+    with open_link(primary, "the old cluster secret", replica) as false_link:
+        wait_until(lambda: links("events"), "the link to be proven")
+        before = links("replication")
+        write(secret, "the new cluster secret")
+        cluster.run("reload", cluster.address)
+        assert false_link.recv(1) == b""
+    wait_until(lambda: not links("vouch"), "the questions to end")
+    assert before <= links("replication") and cluster.call("SET", "k", 1) == "OK"
+
+
+def test_idle_timeout_spares_a_tool_that_waits_for_a_paused_node(make_cluster, folder):
+    cluster = make_cluster(shards=1, spares=1, env=ROOT, idle_timeout="1s")
+    define(cluster, folder, "gone")
+    copies = cluster.copies()
+    next(node for node in cluster.nodes if node not in copies).pause()
+    with connect_as(copies[0], "gone") as idle:
+        with copies[0].connect() as tool:
+            tool.call("QUORATE", "NODE")
+            assert idle.socket.recv(1) == b"" and tool.call("PING") == "PONG"
+    cluster.run("user", copies[0].address, "gone", "--delete")
+    assert not logs_in(copies[0], "gone", "gone")
 
 
 @pytest.mark.slow

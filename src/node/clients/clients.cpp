@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <ranges>
 
-#include "commands/access/users.h"
 #include "os/clock.h"
 #include "os/log.h"
 #include "os/socket.h"
@@ -62,26 +61,20 @@ Instant Clients::end_long_trials(Instant now) {
   return kNever;
 }
 
-// Users who may run nothing must not keep out those who may.
-void Clients::free_a_powerless_seat() {
-  const Instant now = os::now();
-  if (now < next_search_for_powerless_) return;
-  const auto found = std::ranges::find_if(open_, [](const auto& entry) {
-    const Connection& client = *entry.second;
-    return client.seat == Connection::Seat::kOrdinary && client.authenticated && client.user->powerless;
-  });
-  if (found != open_.end()) return drop(*found->second);
-  next_search_for_powerless_ = now + 1s;
+bool Clients::may_run(Connection& client, const commands::Prepared* request) {
+  if (!has_ordinary_seat()) {
+    if (may_run_past_limit(client, request)) return true;
+    Connection* const other = shares_.yield_to(client, open_, limit(), os::now());
+    if (other == nullptr) return false;
+    drop(*other);
+  }
+  client.seat = Connection::Seat::kOrdinary;
+  std::erase(past_limit_, &client);
+  return true;
 }
 
-bool Clients::may_run(Connection& client, const commands::Prepared* request) {
+bool Clients::may_run_past_limit(Connection& client, const commands::Prepared* request) {
   using enum commands::Group;
-  if (!has_ordinary_seat() && client.authenticated && !client.user->powerless) free_a_powerless_seat();
-  if (has_ordinary_seat()) {
-    client.seat = Connection::Seat::kOrdinary;
-    std::erase(past_limit_, &client);
-    return true;
-  }
   if (request == nullptr) return false;
   if (client.seat == Connection::Seat::kReserved)
     return !request->slot || request->command->has(commands::kAdmin);
@@ -208,7 +201,7 @@ void Clients::close_idle(Instant now) {
   std::vector<Connection*> idle;
   for (const auto& [id, client] : open_) {
     const bool quiet = client->state == Connection::State::kRunning && client->unsent() == 0 &&
-                       !client->subscriptions && !client->gateway;
+                       !client->subscriptions && !client->gateway && !client->tool;
     if (client->authenticated) client->trusted_at = now;
     const bool stranger = !client->authenticated && now - client->trusted_at > kTimeToAuthenticate;
     if (stranger || (limited && quiet && now - client->active_at > settings_.idle_timeout))

@@ -1,12 +1,11 @@
 // Owns the client connections, and keeps them within their limits of number, memory and idle time.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <memory>
 #include <vector>
 
 #include "node/clients/connection.h"
+#include "node/clients/seat_shares.h"
 #include "node/settings/settings.h"
 #include "node/stats.h"
 
@@ -16,7 +15,7 @@ class Clients {
  public:
   static constexpr std::string_view kFull = "ERR max number of clients reached";
 
-  using ById = absl::flat_hash_map<std::uint64_t, std::unique_ptr<Connection>>;
+  using ById = SeatShares::Connections;
 
   Clients(commands::Executor& executor, const Settings& settings, Stats& stats);
 
@@ -24,8 +23,9 @@ class Clients {
   // Whether add() may follow. Past the limit, this closes the connection that has been on trial longest.
   bool make_room();
   void add(std::unique_ptr<Connection> client, Instant now);
-  // For a client past the limit. It gets an ordinary seat if one is free, and a reserved one for an
-  // operator's command that it has the right to run. A reserved seat serves no keys.
+  // For a client past the limit. It gets an ordinary seat if one is free or another user must give one up,
+  // and a reserved one for an operator's command that it has the right to run. A reserved seat serves no
+  // keys.
   bool may_run(Connection& client, const commands::Prepared* request);
   // Counts a connection that is about to be closed because the node is full, and tells it so.
   void turn_away(int socket, bool silently);
@@ -56,7 +56,7 @@ class Clients {
 
  private:
   bool has_ordinary_seat() const { return open_.size() - past_limit_.size() < limit(); }
-  void free_a_powerless_seat();
+  bool may_run_past_limit(Connection& client, const commands::Prepared* request);
   Connection* longest_on_trial() const;
   void end_trial(Connection& client);
   Instant end_long_trials(Instant now);
@@ -77,7 +77,7 @@ class Clients {
   std::size_t counted_bytes_ = 0;  // Too high for clients whose output has left since they were counted.
   Instant next_idle_check_{};
   Instant next_stranger_check_{};
-  Instant next_search_for_powerless_{};
+  SeatShares shares_;
   Instant quiet_until_{};  // Limits the log of clients closed for memory.
 };
 

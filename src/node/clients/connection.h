@@ -71,6 +71,8 @@ struct Connection final : net::Stream, commands::Session, serving::Client {
   Replies replies = Replies::kOn;
   bool listed = false;       // On the dispatcher's list of those that wait.
   bool has_session = false;  // The executor knows it.
+  bool tool =
+      false;  // It has sent a QUORATE command, as an operator's tool does, and may wait for other nodes.
   Seat seat = Seat::kOrdinary;
   LoginStake stake = LoginStake::kNone;  // Of its next request while doubted, and of its open transaction.
   serving::Need need;                    // While parked.

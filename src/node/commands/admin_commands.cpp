@@ -23,6 +23,7 @@ void verb(Call& call) {
   const std::string_view json = call.size() == 3 ? call[2] : "";
   if (json.size() > kLongestArgument)
     return call.fail(fmt::format("ERR The argument may be {} bytes at most", kLongestArgument));
+  client_of(call).tool = true;
   relay_to_agent(call, std::string(call[1].substr(0, 64)), std::string(json),
                  [](resp::Writer& reply, std::string_view answer) { reply.bulk(answer); });
 }
@@ -31,6 +32,7 @@ void verb(Call& call) {
 // front.
 void status(Call& call) {
   if (call.size() > 3) return call.fail_arity();
+  client_of(call).tool = true;
   relay_to_agent(call, "STATUS", "",
                  [&gateways = parts_of(call).gateways](resp::Writer& reply, std::string_view answer) {
                    reply.bulk(fmt::format(R"({{"gateways":{},{})", gateways.count(), answer.substr(1)));

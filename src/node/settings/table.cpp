@@ -103,8 +103,8 @@ constexpr Setting kSettings[] = {
     {"subscriber-backlog", Bytes{&S::subscriber_backlog, 1 << 10}, "32mb",
      "A subscriber with this much unread is closed.", kLive},
     {"idle-timeout", Time{&S::idle_timeout, 0ms}, "0",
-     "Closes a client that is idle for this long and is neither blocked nor subscribed, nor a gateway. 0 for "
-     "never.",
+     "Closes a client that is idle for this long and is neither blocked nor subscribed, nor a gateway or an "
+     "operator's tool. 0 for never.",
      kLive},
     {"script-time", Time{&S::script_time, 1ms}, "1s", "The most processor time that a script may use.",
      kLive},

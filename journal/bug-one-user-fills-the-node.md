@@ -1,0 +1,16 @@
+# One user could take all of a node's connections
+
+Bug: the rest of J19. A model tester confirmed it.
+
+**How it showed.** A user who may only read opened connections up to `maxclients`, and every other user got the error for that limit.
+
+**Cause.** Seats went to whoever came first. The first fix made only a user with no rights at all give way.
+
+**Fix.** Each user is sure of a sixteenth of the seats. At the limit, one who has fewer takes the idlest connection of the user who has the most, if that one has over its share. Equal shares were
+rejected, because a minor user could then close half of an application's connections. Seats that are held back were rejected too, because they would lower the limit for a cluster with one user.
+
+**Cost.** At the limit, a connection of the largest user can be closed, with any write on it in doubt. A count of the seats visits every connection, and stands for 10 microseconds for each.
+A gateway's own `--maxclients` has no shares, since it turns a client away before its login.
+
+**Test.** `test_a_user_who_fills_the_node_gives_way_to_another_up_to_its_share` in `tests/cluster/test_guards.py` failed without the fix.
+The test of reserved seats expected a user with no seat at all to be refused, which was this bug. That user now holds its share first, and the assertions are the same.
