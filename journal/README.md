@@ -203,6 +203,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A gateway that refused MULTI ran the transaction's commands one by one](bug-refused-multi-lets-its-commands-run.md)
 - [On a full shard, one client's transaction got a gateway's other clients OOM](bug-refused-transaction-fails-other-clients.md)
 - [A repeat under ONCE confirmed a write that one copy held](bug-reply-rests-on-one-copy.md)
+- [`quorate reshard` said Done while the freed nodes held the roll](bug-reshard-done-before-the-roll.md)
 - [The advised restore rolled back healthy slots, and a restore needed a new right](bug-restore-advice-and-rights.md)
 - [A restore served half of its data, or deleted and then could not load](bug-restore-serves-half.md)
 - [A restore reached further than it should](bug-restore-where-it-should-not.md)

@@ -80,6 +80,16 @@ void check_sizes(const Json& plan, const tools::ReshardSizes& sizes) {
       outcomes.front().first, tools::kPlannedPercent));
 }
 
+// The nodes that were freed may be stopped next, so they must have given up their seats.
+void await_roll(tools::Session& session) {
+  for (Instant next_line = os::now() + 1s; !session.ask("STATUS").at("roll").value("settled", true);
+       std::this_thread::sleep_for(100ms)) {
+    if (os::now() < next_line) continue;
+    fmt::print("Every slot has moved. Waiting for the roll of voters to be renewed\n");
+    next_line = os::now() + 5s;
+  }
+}
+
 // Another node may not have heard of the reshard yet, so its silence alone does not mean the end.
 void follow(tools::Session& session, const Json& shards) {
   Json last_shown;
@@ -94,6 +104,7 @@ void follow(tools::Session& session, const Json& shards) {
     last_shown = reshard;
     next_line = os::now() + 1s;
   }
+  await_roll(session);
   fmt::print("Done: {} shards serve every slot.\n", shown(shards));
 }
 
@@ -115,6 +126,7 @@ int reshard(const Options& options) {
         spread(options.by == "data" ? sizes.weights() : weigh_load(options, session.access()));
   const Json plan = session.ask("RESHARD", request);
   if (plan.at("moves").empty() && plan.at("shards") == shards_now) {
+    if (!options.plan_only) await_roll(session);
     fmt::print("The {} shards are already even.\n", shards_now);
     return 0;
   }

@@ -122,6 +122,22 @@ def test_reshard_grows_and_shrinks_under_load(make_cluster, load):
     cluster.wait_identical()
 
 
+@pytest.mark.slow
+@pytest.mark.parametrize("before, after", [(6, 3), (4, 1)])
+def test_the_nodes_that_a_shrink_frees_can_be_killed_as_soon_as_it_is_done(make_cluster, before, after):
+    cluster = make_cluster(shards=before)
+    asked = cluster.primary(0)
+    quorate("reshard", asked.address, "--shards", after, "--yes")
+    status = json.loads(asked.call("QUORATE", "STATUS"))
+    spares = {node["id"] for node in status["nodes"] if node["role"] == "spare"}
+    assert not spares & set(status["roll"]["seats"])
+    cluster.kill([node for node in cluster.nodes if node.id in spares])
+    shard = status["shards"][0]["shard"]
+    old = cluster.primary(shard)
+    old.kill()
+    cluster.wait_for_heir(shard, old)
+
+
 def test_reshard_shows_sizes_and_refuses_what_cannot_fit(make_cluster):
     cluster = make_cluster(shards=2, replicas=0, maxmemory="10mb")
     for shard in range(2):

@@ -99,7 +99,19 @@ class Report {
     return {{"number", roll.number},
             {"seats", cluster::json_of(seats)},
             {"live", live},
-            {"majority", roll.majority()}};
+            {"majority", roll.majority()},
+            {"settled", roll_is_settled()}};
+  }
+
+  // A node of an emptied shard ranks above a spare for a seat, until it has heard that it is one itself.
+  bool roll_is_settled() const {
+    const auto holds_no_stale_claim = [this](const Seat& seat) {
+      const NodeEntry* entry = map_.node(seat.node);
+      if (!entry || !entry->alive() || !entry->shard) return true;
+      return std::ranges::count(map_.active_records(), *entry->shard, &Record::shard) > 0;
+    };
+    const std::vector<Seat>& seats = map_.roll().seats;
+    return wanted_seats(map_) == seats && std::ranges::all_of(seats, holds_no_stale_claim);
   }
 
   Json resharding() const {
@@ -274,18 +286,19 @@ Json describe_node(const LocalMap& map, const replication::Status& status, bool 
 
 Json describe_cluster(const LocalMap& map, bool isolated, const RollCall* failed_call) {
   if (map.formed()) return Report(map, isolated, failed_call).build();
-  return {{"cluster", nullptr},
-          {"self", map.id.hex()},
-          {"state", "unformed"},
-          {"replicas", 0},
-          {"min_copies", 0},
-          {"epoch", 0},
-          {"slots_served", 0},
-          {"roll", {{"number", 0}, {"seats", Json::array()}, {"live", 0}, {"majority", 0}}},
-          {"shards", Json::array()},
-          {"nodes", Json::array()},
-          {"reshard", nullptr},
-          {"problems", Json::array()}};
+  return {
+      {"cluster", nullptr},
+      {"self", map.id.hex()},
+      {"state", "unformed"},
+      {"replicas", 0},
+      {"min_copies", 0},
+      {"epoch", 0},
+      {"slots_served", 0},
+      {"roll", {{"number", 0}, {"seats", Json::array()}, {"live", 0}, {"majority", 0}, {"settled", false}}},
+      {"shards", Json::array()},
+      {"nodes", Json::array()},
+      {"reshard", nullptr},
+      {"problems", Json::array()}};
 }
 
 Json describe_events(const EventLog& log, const Json& request) {
