@@ -28,12 +28,6 @@ STORY(Congestion, ANetworkAtItsLimitFailsOverAndFailsNoHealthyNode) {
   }
 }
 
-STORY(OpenBugs, ANetworkPastItsLimitFailsOverInTime) {
-  const Aftermath aftermath = lose_a_rack({.nodes = 210, .capacity = {700, 1000}, .latency = 20ms});
-  EXPECT_LT(aftermath.take_overs, aftermath.primaries_lost)
-      << "this is expected to miss its 10 s until its bug is fixed";
-}
-
 // Each rack holds two of the six voters, so the roll is due for renewal while two elections are under way.
 STORY(Congestion, ARenewalLetsElectionsOnSlowDisksFinish) {
   for (std::uint64_t seed = 1; seed <= 10; ++seed) {

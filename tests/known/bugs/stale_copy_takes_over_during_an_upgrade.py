@@ -1,0 +1,47 @@
+"""One node is still on the last release. A replica is cut off and evicted, and the other nodes lose power just after a write.
+
+The voters return on older folders, and the cut ends. The write must not be missing. With --control every node is upgraded.
+"""
+
+import os
+import shutil
+import time
+from pathlib import Path
+
+from kit import CONTROL, Fleet, cut, end, heal, reply, shards, status, until
+
+OLD = Path(os.environ.get("QUORATE_EARLIER", "build-release/quorate")).resolve()  # scripts/build-release
+NODES, SPARE = list(range(9000, 9009)), 9009
+with Fleet() as fleet:
+    if not CONTROL:
+        fleet.binary = dict.fromkeys([*NODES, SPARE], OLD)
+    fleet.create(NODES)
+    fleet.start([SPARE])
+    for port in NODES:
+        fleet.kill([port], 15)
+        fleet.binary.pop(port, None)
+        fleet.start([port])
+        assert until(lambda port=port: all(len(copies) == 3 for copies in shards(port).values()), 20)
+    time.sleep(15)
+    assert reply(9000, "SET", "b", "old") == "OK"
+    voters = [int(node["address"].rpartition(":")[2]) for node in status(9000)["nodes"] if node["seat"]]
+    primary, *replicas = shards()[min(shards())]
+    stale = next(port for port in replicas if port not in voters)
+    others = [port for port in fleet.procs if port != stale]
+    time.sleep(7)  # So that every map is saved.
+    fleet.signal(voters, 19)
+    for port in voters:
+        shutil.copytree(fleet.root / str(port), fleet.root / f"{port}.older")
+    fleet.signal(voters, 18)
+    time.sleep(1)
+    cut([stale], others)
+    assert [reply(primary, "SET", "b", value) for value in ("old", "new")] == ["OK", "OK"]
+    fleet.kill(others, power=True)
+    for port in voters:
+        shutil.rmtree(fleet.root / str(port))
+        (fleet.root / f"{port}.older").rename(fleet.root / str(port))
+    heal()
+    fleet.start(others)
+    until(lambda: reply(stale, "GET", "b") in ("old", "new"), 20)
+    got = reply(stale, "GET", "b")
+    end(got != "old", f"GET gives {got!r}")
