@@ -29,3 +29,10 @@ The runs were on a shared 32-core machine at a load average of 40 to 60.
 | The checker places an idle read at once | That can only reject more histories, never accept more |
 | The drills clear damaged files | One report for each folder that they spoiled |
 | Random sickness seeds leave out tiny buffers | Still looser than asked. Ten such plans are expected failures, and two fail today |
+
+## Replacements that came later
+
+| Replacement | Verdict |
+| --- | --- |
+| Streams with long names are taken on a small disk, where the test expected `OOM` | Stricter: the same load and disk, with three copies of the stream added. The old behaviour remains during an upgrade, and has a script |
+| The test of reserved seats first gives `app` its one sure seat | The same assertions, on a user who is past its share |

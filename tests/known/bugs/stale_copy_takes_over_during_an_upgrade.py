@@ -3,25 +3,17 @@
 The voters return on older folders, and the cut ends. The write must not be missing. With --control every node is upgraded.
 """
 
-import os
 import shutil
 import time
-from pathlib import Path
 
-from kit import CONTROL, Fleet, cut, end, heal, reply, shards, status, until
+from kit import CONTROL, EARLIER, Fleet, cut, end, heal, reply, shards, status, until
 
-OLD = Path(os.environ.get("QUORATE_EARLIER", "build-release/quorate")).resolve()  # scripts/build-release
 NODES, SPARE = list(range(9000, 9009)), 9009
 with Fleet() as fleet:
-    if not CONTROL:
-        fleet.binary = dict.fromkeys([*NODES, SPARE], OLD)
+    fleet.binary = dict.fromkeys([*NODES, SPARE], EARLIER)
     fleet.create(NODES)
     fleet.start([SPARE])
-    for port in NODES:
-        fleet.kill([port], 15)
-        fleet.binary.pop(port, None)
-        fleet.start([port])
-        assert until(lambda port=port: all(len(copies) == 3 for copies in shards(port).values()), 20)
+    fleet.upgrade([*NODES, SPARE] if CONTROL else NODES)
     time.sleep(15)
     assert reply(9000, "SET", "b", "old") == "OK"
     voters = [int(node["address"].rpartition(":")[2]) for node in status(9000)["nodes"] if node["seat"]]
