@@ -179,6 +179,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A key that a listing showed gone came back](bug-key-seen-gone-comes-back.md)
 - [Work on large values that was out of proportion](bug-large-values.md)
 - [A node lost the last replies of a client that was still sending](bug-last-replies-lost-at-close.md)
+- [After a recovery, a dead node's log vouched for an earlier one](bug-later-log-vouches-for-an-earlier.md)
 - [A limit fell below what was in use](bug-limit-falls-below-use.md)
 - [A request that was refused for an unconfirmed login could be overtaken](bug-login-refusal-is-overtaken.md)
 - [A long list kept a full copy from ending, and doubled its memory in a snapshot](bug-long-list-in-a-snapshot.md)

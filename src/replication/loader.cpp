@@ -120,8 +120,7 @@ Loader::Result Loader::finish(Progress progress) {
                       .synced = identity_.syncs && loaded.gapless,
                       .alone = identity_.alone,
                       .unmarked = !identity_.syncs};
-  if (last.copy && (last.complete || last.synced || last.unmarked || !last.alone.empty()))
-    log_proofs.push_back(last);
+  if (last.copy) log_proofs.push_back(last);  // One that proves nothing still shows who wrote the log.
   if (log_proofs.size() > kMaxLogProofs) {
     const auto unmarked = std::find_if(log_proofs.begin() + 1, log_proofs.end() - 1,
                                        [](const LogProof& log_proof) { return log_proof.alone.empty(); });

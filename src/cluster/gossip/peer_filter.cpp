@@ -91,7 +91,7 @@ bool PeerFilter::admit(const Sender& from, std::uint64_t addressee, const Messag
   }
   // Those that a recovery left out may be enough to go on by themselves, and would take writes for its slots.
   const NodeEntry* former = foreign && succeeds(map_.cluster, from.cluster) ? map_.node(from.node) : nullptr;
-  if (former && !former->alive() && !former->copy && serves_any_slot(map_)) {
+  if (former && former->left_out() && serves_any_slot(map_)) {
     refuse(from, "a recovery has left it out of this cluster");
     outbox_.reply(from, NotHere{.key = addressee, .barred = true});
     return false;

@@ -73,6 +73,7 @@ struct NodeEntry {
 
   bool alive() const { return liveness == Liveness::kAlive; }
   bool forgotten() const { return liveness == Liveness::kForgotten; }
+  bool left_out() const { return !alive() && !copy; }  // By the recovery of a lost roll.
   bool staying() const { return alive() && !leaving && !draining; }
   bool holds_data_of(ShardId of) const {
     return idle_data && idle_data->shard == of && idle_data->position.tenure;

@@ -77,7 +77,7 @@ bool has_outlasted_the_dropped(const Map& map, const Record& record) {
 bool is_latest_log(const Map& map, const Record& record, const IdleData& own, Assurance assurance) {
   const auto given_up = [&](const NodeId& id) {
     const NodeEntry* entry = map.node(id);
-    return map.roll().recovered && entry && !entry->alive() &&
+    return map.roll().recovered && entry && entry->left_out() &&
            (assurance == Assurance::kComplete || !record.find(id));
   };
   if (!std::ranges::all_of(awaited_logs(map, record), given_up) && !QUORATE_BROKEN("S14_every_log"))
@@ -112,7 +112,7 @@ Assurance assurance_of(const Map& map, const Record& record, Position latest) {
     const LogProof* log_proof = outrun ? &log->log_proofs.front() : named_proof(holder, record);
     if (!log_proof) continue;
     unmarked |= log_proof->unmarked && !log_proof->complete && !QUORATE_BROKEN("N2_unmarked_peer");
-    if (replaced(map, holder)) continue;
+    if (replaced(map, holder) || log->position > latest) continue;
     if (outrun ? log_proof->complete && log->position.tenure == latest.tenure
                : log_proof->complete || reaches_mark(record, *log_proof))
       return Assurance::kComplete;

@@ -98,6 +98,46 @@ TEST_F(Changes, OrTheMarkThatItsLoneRecordNames) {
   EXPECT_TRUE(stand(0));
 }
 
+// The lone primary has taken writes that its former mate lacks.
+TEST_F(Changes, ALaterLogVouchesForNoEarlierOneAfterARecovery) {
+  Roll recovered = map.roll();
+  ++recovered.number;
+  recovered.recovered = true;
+  map.merge(recovered);
+  Record alone = record(0);
+  alone.in_sync.resize(1);
+  choose(alone);
+  restart(2, {.synced = true}, 10);
+  restart(1, {.synced = true}, 50);
+  restart(0, {.complete = true}, 90);
+  fail(0);
+  EXPECT_FALSE(stand(1));
+
+  NodeEntry left_out = node(0);
+  left_out.copy = {};
+  left_out.version = left_out.version.next();
+  map.merge(left_out);
+  EXPECT_FALSE(stand(1));
+}
+
+TEST_F(Changes, ARecoveryGivesUpOnlyTheNodesThatItLeftOut) {
+  Roll recovered = map.roll();
+  ++recovered.number;
+  recovered.recovered = true;
+  recovered.ballot_number += kBallotsPerColdStart;
+  map.merge(recovered);
+  restart(1, {.complete = true}, 50);
+  restart(2, {.complete = true}, 50);
+  fail(0);
+  EXPECT_FALSE(stand(1));
+
+  NodeEntry left_out = node(0);
+  left_out.copy = {};
+  left_out.version = left_out.version.next();
+  map.merge(left_out);
+  EXPECT_TRUE(stand(1));
+}
+
 TEST_F(Changes, OnlyAFullShardLendsAReplica) {
   for (const unsigned number : {1, 2}) edit(number, [](NodeEntry& entry) { entry.reassigned = true; });
   EXPECT_TRUE(step(0));
