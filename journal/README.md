@@ -245,4 +245,3 @@ These were not landed, or were taken back. Each patch names the commit that it a
 
 - [draft-0.3.0](prototypes/draft-0.3.0.patch)
 - [large-replies](prototypes/large-replies.patch)
-- [resumed-log](prototypes/resumed-log.patch)

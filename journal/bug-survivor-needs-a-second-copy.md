@@ -9,10 +9,11 @@
 **Fix.** The node logs a Resumed record, and a load passes over everything from the Discarded to there. If the log has a gap, that record could not be reached, so the node waits for a snapshot as before.
 Starting the log again at the Discarded, as a restart does, was rejected: the ring and every mark of the log would have had to go backwards in a running process.
 
-**Cost.** A start reads the log past a Discarded to its end. Release 0.2.0 does not know the record, and would load only the old data. The node therefore writes a snapshot at once if it has room, and must have written one before it goes back to that release.
+**Cost.** A start reads the log past a Discarded to its end. Below protocol level 2 the node waits for a snapshot as before.
 
 **Tests.** `Survivors.OneThatWentBackToItsOldFilesServesWithNoRoomForASnapshot` fails without the fix, and the tester's script passes. The story of the first fix asserted the wait that this one removes.
 `OneWhoseFullCopyIsNotSavedLeadsOnlyOnceItCanServe` now makes the same checks on a copy that really is unsaved.
 
-**This fix was taken back, and the bug is open.** A model tester showed that 0.2.0 stops reading such a log early, so a survivor that went back to that release lost writes which it had acknowledged (break12-going-back-drops-a-resumed-log).
-That is worse than the wait. The fix is kept as `prototypes/resumed-log.patch`, and needs to be confined to protocol level 2.
+**What failed on the way.** The record was first written at any level, and was taken back. A model tester had shown that 0.2.0 stops reading such a log early, so a survivor that went back to that release lost writes which it had acknowledged.
+`OneThatWentBackToItsOldFilesDuringAnUpgradeLeadsOnlyWithASnapshot` shows the wait at level 1.
+Reading the fix again showed one more risk: a finished full copy's snapshot may still be on its way to replace the old files. A node that has sent one to be published does not resume.

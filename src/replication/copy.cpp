@@ -46,6 +46,7 @@ Instant Copy::turn(Instant now, bool contested) {
     case Snapshotter::Outcome::kPublished:
       ++counters_.snapshots;
       whole_ = true;
+      replacing_old_files_ = false;
       on_disk_.reset();
       log_index_.trim(LogMark(log_end_.value - disk_.log_bytes()));
       compaction_.published(now);
@@ -76,6 +77,7 @@ void Copy::publish_snapshot(bool contested) {
     QUORATE_PROBE("snapshot_holds_lone_writes");
     write(log::Applied{in_snapshot_ = stream_.applied});
   }
+  replacing_old_files_ = !whole_;
   snapshotter_.publish();
 }
 
@@ -91,7 +93,7 @@ void Copy::load(Instant now) {
   loader_.reset();
   compaction_.loaded(now);
   in_snapshot_ = stream_.applied;
-  if (reread_after_) return end_rereading();
+  if (reread_after_) return end_rereading(loaded->resumable);
   identity_.log_proofs = std::move(loaded->log_proofs);
   loaded_ = std::move(loaded->files);
   logged_ = end();
@@ -104,11 +106,18 @@ void Copy::load(Instant now) {
   began_ = flush(true);
 }
 
-// The log cannot go on from the old files, so the copy is not whole until it has written a snapshot.
-void Copy::end_rereading() {
+// If the log cannot go on from the old files, the copy is not whole until it has written a snapshot.
+void Copy::end_rereading(bool resumable) {
   reread_after_ = {};
   logged_ = end();
   if (!stream_.shard) on_disk_.reset();
+  if (!stream_.shard || !resumable || replacing_old_files_ || level_ < kSecondProtocolLevel) return;
+  QUORATE_PROBE("old_files_resumed");
+  write(log::Resumed{});
+  write(log::Began{identity_});
+  flush(true);
+  whole_ = true;
+  on_disk_.reset();
 }
 
 void Copy::start_anew() {

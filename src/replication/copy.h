@@ -126,7 +126,7 @@ class Copy {
 
  private:
   void load(Instant now);
-  void end_rereading();
+  void end_rereading(bool resumable);
   void log_commit(Instant now);
   void write(const log::Record& record, std::string_view bytes = {}, const Backlog::Chunk& owner = {});
   void begin_snapshot(bool walk);
@@ -149,6 +149,8 @@ class Copy {
   bool partial_ = false;
   bool whole_ = true;
   bool free_disk_ = false;
+  // A snapshot of other data was sent to be published, which cancelling it may be too late to stop.
+  bool replacing_old_files_ = false;
   ProtocolLevel level_ = kFirstProtocolLevel;
 
   std::unique_ptr<DirtyKeys> dirty_keys_;

@@ -38,7 +38,7 @@ class Disk {
   };
   enum class Ending {
     kAfterLastRecord,
-    kBeforeLastRecord,
+    kBeforeMarkedRecord,
     kUnusable,  // The same as the first, but what was loaded has been thrown away.
   };
   struct Space {
@@ -55,6 +55,8 @@ class Disk {
   virtual std::optional<std::string_view> load_piece() = 0;
   // The next record of the log after the snapshot's start.
   virtual std::optional<std::string_view> load_record() = 0;
+  // Remembers where the record that it gave last begins.
+  virtual void mark_record() = 0;
   // Whether the snapshot has turned out to be damaged or missing.
   virtual bool snapshot_damaged() const = 0;
   // The first call opens the log for appending.

@@ -54,7 +54,9 @@ Loader::Progress Loader::advance(std::size_t& bytes) {
   if (!next) return Progress::kEnded;
   bytes += next->size();
   const std::optional<log::Record> record = from_stored<log::Record>(*next);
-  return record ? replay(*record) : Progress::kDamaged;
+  if (!discarded_) return record ? replay(*record) : Progress::kDamaged;
+  discarded_ = !record || !std::holds_alternative<log::Resumed>(*record);
+  return Progress::kMore;
 }
 
 bool Loader::fetch_piece() {
@@ -93,7 +95,11 @@ Loader::Progress Loader::replay(const log::Record& record) {
                  [&](const log::Syncs& rule) { identity_.syncs = rule.syncs; },
                  [&](const log::Applied& applied) { in_snapshot_ = applied.end; },
                  [&](const log::Stopped&) { stopped_ = true; },
-                 [&](const log::Discarded&) { progress = Progress::kDiscarded; },
+                 [&](const log::Discarded&) {
+                   discarded_ = true;
+                   disk_.mark_record();
+                 },
+                 [&](const log::Resumed&) { progress = Progress::kDamaged; },
              },
              record);
   return progress;
@@ -101,18 +107,17 @@ Loader::Progress Loader::replay(const log::Record& record) {
 
 Loader::Result Loader::finish(Progress progress) {
   const bool damaged = progress == Progress::kDamaged || stamp_ || disk_.snapshot_damaged();
-  const Disk::Loaded loaded =
-      disk_.finish_loading(damaged                            ? Disk::Ending::kUnusable
-                           : progress == Progress::kDiscarded ? Disk::Ending::kBeforeLastRecord
-                                                              : Disk::Ending::kAfterLastRecord);
+  const Disk::Loaded loaded = disk_.finish_loading(damaged      ? Disk::Ending::kUnusable
+                                                   : discarded_ ? Disk::Ending::kBeforeMarkedRecord
+                                                                : Disk::Ending::kAfterLastRecord);
   if (damaged) {
     QUORATE_PROBE("load_damaged");
     stream_.clear({});
     return {.damaged = true, .files = loaded};
   }
-  if (progress == Progress::kDiscarded) {
+  if (discarded_) {
     QUORATE_PROBE("load_before_unfinished_rebuild");
-    return {};
+    return {.resumable = loaded.gapless, .files = loaded};
   }
   std::vector<LogProof> log_proofs = std::move(identity_.log_proofs);
   const LogProof last{.copy = identity_.copy,

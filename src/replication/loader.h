@@ -12,6 +12,8 @@ class Loader {
   struct Result {
     std::vector<LogProof> log_proofs;
     bool damaged = false;  // Nothing could be loaded, and the disk needs a new snapshot.
+    // It stopped at a Discarded, and a later load would reach a Resumed at the log's end.
+    bool resumable = false;
     Disk::Loaded files;
   };
 
@@ -21,7 +23,7 @@ class Loader {
   std::optional<Result> step();
 
  private:
-  enum class Progress { kMore, kEnded, kDiscarded, kDamaged };
+  enum class Progress { kMore, kEnded, kDamaged };
 
   Progress advance(std::size_t& bytes);
   bool fetch_piece();
@@ -35,6 +37,7 @@ class Loader {
   log::Identity identity_;
   bool stopped_ = false;
   Offset in_snapshot_;
+  bool discarded_ = false;       // So it passes over records.
   std::optional<Offset> stamp_;  // Of the next piece.
   std::string_view piece_;
 };

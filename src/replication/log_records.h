@@ -64,7 +64,8 @@ struct Alone {
 // The copy shut down cleanly.
 struct Stopped {};
 
-// The copy ended and its data was dropped. What follows makes sense only with a later snapshot.
+// The copy ended and its data was dropped. What follows makes sense only with a later snapshot, or from
+// Resumed on.
 struct Discarded {};
 
 // From here on, Identity::syncs is this (N2).
@@ -81,7 +82,11 @@ struct Applied {
   QUORATE_FIELDS(end)
 };
 
-using Record = std::variant<Began, Adopted, Appended, Alone, Stopped, Discarded, Syncs, Applied>;
+// The copy has gone back to the data that it had before it was discarded. The records since then do not
+// count.
+struct Resumed {};
+
+using Record = std::variant<Began, Adopted, Appended, Alone, Stopped, Discarded, Syncs, Applied, Resumed>;
 
 // Sets `head` to the stored form of the record. An Appended is given with no bytes and the `size` that it
 // will have, so that they can follow with no copy. It has the same form in every format, and so needs no

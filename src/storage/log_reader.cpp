@@ -150,8 +150,8 @@ void LogReader::reach_end_of_files() {
 
 // A run that crashed may have left its last block in a cache alone. If its sync failed, the kernel counts the
 // block as written, so another sync is not enough.
-LogResumption LogReader::resumption(bool drop_last) const {
-  const std::uint64_t end = drop_last ? last_position_ : position_;
+LogResumption LogReader::resumption(bool before_mark) const {
+  const std::uint64_t end = before_mark ? marked_position_ : position_;
   const std::uint64_t start = std::min(end, position_ + records_.size() - tail_.size());
   return {{last_number_ + 1, start}, tail_.substr(0, end - start), overhead_, old_ring_, earlier_rings_};
 }

@@ -35,6 +35,7 @@ class LogReader {
   bool start_is_missing() const { return !live_.empty() && live_.front().start > start_; }
   // The next record, valid until the next call.
   std::optional<std::string_view> next();
+  void mark_record() { marked_position_ = last_position_; }
 
   // These hold once next() has returned nothing.
   bool gapless() const { return stage_ == Stage::kEnded && gapless_; }
@@ -45,7 +46,7 @@ class LogReader {
   // The file and the offset of the last record's block.
   std::string place() const;
   // After the last record returned, or before it.
-  LogResumption resumption(bool drop_last) const;
+  LogResumption resumption(bool before_mark) const;
 
  private:
   enum class Stage { kFiles, kRing, kEnded };
@@ -72,6 +73,7 @@ class LogReader {
   std::string_view records_;     // Not yet returned.
   std::uint64_t position_;       // Of records_.
   std::uint64_t last_position_;
+  std::uint64_t marked_position_ = 0;
   // The last records read, from the latest place that a block calls synced. It ends with records_.
   std::string tail_;
   bool gapless_ = false;

@@ -29,13 +29,14 @@ class Store::Parts final : public replication::Disk {
 
   std::optional<std::string_view> load_piece() override { return snapshot_reader_->next(); }
   std::optional<std::string_view> load_record() override { return log_reader_->next(); }
+  void mark_record() override { log_reader_->mark_record(); }
   bool snapshot_damaged() const override {
     return snapshot_reader_->damaged() || (!snapshot_reader_->exists() && log_reader_->start_is_missing());
   }
   Loaded finish_loading(Ending ending) override {
     Loaded loaded{log_reader_->gapless(), log_reader_->complete()};
     if (!std::exchange(appending_, true)) {
-      LogResumption resumption = log_reader_->resumption(ending == Ending::kBeforeLastRecord);
+      LogResumption resumption = log_reader_->resumption(ending == Ending::kBeforeMarkedRecord);
       resumption.damage = ending == Ending::kUnusable ? all_files() : log_reader_->damage();
       if (resumption.damage) loaded.damage = resumption.damage->what;
       loaded.torn_block = log_reader_->torn_block();

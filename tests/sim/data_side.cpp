@@ -14,8 +14,14 @@ DataSide::DataSide(World& world, Process& process, replication::Disk& disk)
       process_(process),
       replica_(process.machine_.folder.id, world.plan.replication, lists_, disk, *this, world.stage.random()),
       front_(world, process.number(), replica_, lists_, process.clock_.now()) {
+  routing_changed();
   read_routing();
   replica_.ask_for(process.machine_.ack_after.value_or(world.plan.replication.ack_after));
+}
+
+void DataSide::routing_changed() {
+  routing_stale_ = true;
+  replica_.set_level(process_.agent_->map().roll().level);
 }
 
 void DataSide::read_routing() {

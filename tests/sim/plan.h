@@ -5,6 +5,7 @@
 #include <map>
 #include <string>
 
+#include "base/protocol.h"
 #include "cluster/options.h"
 #include "replication/options.h"
 #include "storage/options.h"
@@ -43,6 +44,7 @@ struct Plan {
   unsigned spares = 0;
   unsigned racks = 3;
   unsigned nodes_per_host = 1;
+  ProtocolLevel level = highest_protocol_level();  // Of the release that every machine starts with.
 
   cluster::Options cluster;
   replication::Options replication{.frame_bytes = 2048};

@@ -25,7 +25,7 @@ class DataSide final : private replication::Host {
   DataSide(World& world, Process& process, replication::Disk& disk);
 
   void submit(Command command) { front_.submit(std::move(command)); }
-  void routing_changed() { routing_stale_ = true; }
+  void routing_changed();
   void order(replication::Order order);
   // Reads an export as a backup does. It must end equal to the data.
   void begin_export();

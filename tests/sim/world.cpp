@@ -28,6 +28,7 @@ World::World(const Plan& plan, Detail detail)
     machine.number = node;
     machine.rack = plan.rack_of(node);
     machine.host = plan.host_of(node);
+    machine.highest_level = plan.level;
     machine.sync_time = plan.sync_time;
     if (node < kSeeds) by_port_[node + 1] = node;
     change_address(node);

@@ -113,8 +113,34 @@ STORY(Survivors, AFullCopyThatIsBrokenOffGoesBackToItsOldFiles) {
   story.heal();
 }
 
-STORY(Survivors, OneThatWentBackToItsOldFilesLeadsOnlyOnceItCanServe) {
+STORY(Survivors, OneThatWentBackToItsOldFilesServesWithNoRoomForASnapshot) {
   Story story(with_short_memory());
+  const Nodes copies = story.copies(0);
+  leave_behind(story, copies[2]);
+  story.set_disk_size(copies[2], 500);
+  story.start(copies[2]);
+  story.await("rebuilding", copies[2]);
+  lose_folders(story, {copies[0], copies[1]});
+  story.run_for(5s);
+
+  agree(story, story.primary(1));
+  ASSERT_EQ(story.primary(0), copies[2]);
+  ASSERT_EQ(story.write(copies[2], 0), Outcome::kDone);
+  const replication::Stats stats = story.process(copies[2])->data().replica().stats();
+  ASSERT_EQ(stats.counters.snapshots, 0);
+  story.cut_power(copies[2]);
+  story.start(copies[2]);
+  story.await("remnants", copies[2]);
+  EXPECT_EQ(story.process(copies[2])->data().replica().stats().status.position, stats.status.position);
+  story.set_disk_size(copies[2], 1 << 20);
+  story.heal();
+}
+
+// The earlier release, to which the node may still go back, would read no further than the old data.
+STORY(Survivors, OneThatWentBackToItsOldFilesDuringAnUpgradeLeadsOnlyWithASnapshot) {
+  Plan plan = with_short_memory();
+  plan.level = kFirstProtocolLevel;
+  Story story(plan);
   const Nodes copies = story.copies(0);
   leave_behind(story, copies[2]);
   story.start(copies[2]);
@@ -123,6 +149,26 @@ STORY(Survivors, OneThatWentBackToItsOldFilesLeadsOnlyOnceItCanServe) {
   const auto status = [&] { return story.process(copies[2])->data().replica().stats().status; };
   ASSERT_TRUE(story.run_until([&] { return status().phase == Phase::kIdle && status().shard; }, 10s, 10us));
   story.set_disk(copies[2], DiskTrouble::kFull, story.plan.sync_time);
+  story.run_for(5s);
+  ASSERT_FALSE(status().on_disk);
+  EXPECT_THAT(ask(story, story.primary(1), "RECOVER", "{}").text, HasSubstr("yet to write a snapshot"));
+
+  story.set_disk(copies[2], DiskTrouble::kNone, story.plan.sync_time);
+  story.run_for(5s);
+  agree(story, story.primary(1));
+  story.heal();
+}
+
+STORY(Survivors, OneWhoseFullCopyIsNotSavedLeadsOnlyOnceItCanServe) {
+  Story story(with_short_memory());
+  const Nodes copies = story.copies(0);
+  leave_behind(story, copies[2]);
+  story.start(copies[2]);
+  story.await("rebuilding", copies[2]);
+  const auto status = [&] { return story.process(copies[2])->data().replica().stats().status; };
+  ASSERT_TRUE(story.run_until([&] { return status().phase == Phase::kFollowing; }, 10s, 10us));
+  story.set_disk(copies[2], DiskTrouble::kFull, story.plan.sync_time);
+  lose_folders(story, {copies[0], copies[1]});
   story.run_for(5s);
   ASSERT_FALSE(status().on_disk);
   EXPECT_THAT(ask(story, story.primary(1), "RECOVER", "{}").text, HasSubstr("yet to write a snapshot"));

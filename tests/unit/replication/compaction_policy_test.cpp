@@ -25,6 +25,7 @@ class MockDisk : public Disk {
  public:
   MOCK_METHOD(std::optional<std::string_view>, load_piece, (), (override));
   MOCK_METHOD(std::optional<std::string_view>, load_record, (), (override));
+  MOCK_METHOD(void, mark_record, (), (override));
   MOCK_METHOD(bool, snapshot_damaged, (), (const, override));
   MOCK_METHOD(Loaded, finish_loading, (Ending), (override));
   MOCK_METHOD(void, rewind, (), (override));
