@@ -190,11 +190,13 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Messages were lost with their hub](bug-messages-lost-with-their-hub.md)
 - [Migrate wrote to the target after it had sent the clients there, and ignored nohup](bug-migrate-writes-after-its-all-clear.md)
 - [A move's source served a range again after the target had taken it](bug-move-two-owners.md)
+- [A gateway's subscribers missed messages as they moved, and stayed open](bug-moving-subscribers-miss-messages.md)
 - [A new cluster changed its voters with no fault](bug-new-cluster-moves-its-seats.md)
 - [Older folders served old data, and overwrote intact copies](bug-older-folders.md)
 - [One user could take all of a node's connections](bug-one-user-fills-the-node.md)
 - [Reads and deletions got OOM behind a refused write](bug-oom-refuses-reads.md)
 - [Overload failed healthy nodes, and kept shards down](bug-overload.md)
+- [A timer decided a publisher's order, and dropped other clients' messages](bug-overtaken-messages.md)
 - [A node's own files filled its disk](bug-own-files-fill-the-disk.md)
 - [Tools sent the password in the clear to nodes that want TLS](bug-password-in-the-clear.md)
 - [One rack under two spellings](bug-rack-labels.md)

@@ -21,7 +21,7 @@ And after a cut, publishers resumed before a subscriber's dial was answered (bre
 
 The same tester found the other half of each: the old link's backlog from another node (break13-old-feeds-messages-are-dropped-as-late), and a new link that was open already (break13-publishers-do-not-wait-for-a-stalled-feed). Both rules now cover those.
 
-**Still open.** A pattern, or a channel with no hash tag, misses messages in silence if both of its nodes fail while the gateway is cut off.
+[A later fix](bug-moving-subscribers-miss-messages.md) replaced the rule of 5 s, and covers the failure of both nodes.
 
 **Tests.** `test_a_subscriber_is_closed_although_its_gateways_next_dials_fail` and `test_a_link_that_joined_after_a_gap_does_not_cover_it`. The simulator used to excuse a closed subscriber after any broken link or crash in the whole run.
 Now only a subscriber's link that broke while its node went on, or stalled for a second, excuses it, and only once, as does a message that it has really skipped.

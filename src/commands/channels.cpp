@@ -91,14 +91,16 @@ void Channels::send(const Subscribers& subscribers, std::initializer_list<std::s
                     MessageId id, Instant published_at) {
   resp::Buffer encoded;
   resp::Writer(encoded).bulks(message);
-  resp::Buffer with_id;
+  std::array<resp::Buffer, 2> with_ids;
   for (Session* session : subscribers) {
     if (published_at < session->subscriptions->since) continue;
     if (session->gateway && id.origin != 0) {
+      resp::Buffer& with_id = with_ids[session->hears_turns];
       if (resp::Writer writer(with_id, resp::Protocol::kResp3); with_id.empty()) {
         writer.push(message.size() + 1);
         for (const std::string_view part : message) writer.bulk(part);
-        writer.bulk({reinterpret_cast<const char*>(&id), sizeof id});
+        writer.bulk({reinterpret_cast<const char*>(&id),
+                     session->hears_turns ? sizeof id : offsetof(MessageId, turn)});
       }
       outlet_.push(*session, with_id.view());
       continue;

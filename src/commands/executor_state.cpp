@@ -93,6 +93,7 @@ void Executor::set_time(Instant now, std::int64_t unix_micros) {
   parts.now = now;
   parts.now_us = unix_micros;
   parts.now_ms = unix_micros / 1000;
+  parts.shard_backlog.trim(now);
   if (parts.lua && !parts.lua->reusable()) parts.lua.reset();
   parts.db.set_prompt_expiry(parts.notifier.reports_expiry());
   if (parts.listening && !parts.notifier.enabled() && parts.transactions.watched_keys() == 0 &&
@@ -105,10 +106,7 @@ void Executor::set_time(Instant now, std::int64_t unix_micros) {
 void Executor::set_served(Tenure tenure, const SlotSet& slots) {
   Parts& parts = *parts_;
   const SlotSet kept = std::exchange(parts.tenure, tenure) == tenure ? slots : SlotSet();
-  const Instant now = parts.host.clock();
-  std::erase_if(parts.gained, [&](const auto& each) { return now > each.first + kTimeToFollow; });
-  if (SlotSet fresh = slots - (kept & parts.db.served()); !fresh.empty())
-    parts.gained.emplace_back(now, std::move(fresh));
+  parts.shard_backlog.begin(slots - (kept & parts.db.served()));
   parts.db.set_served(slots);
   keep_waiters_of(kept);
 }
@@ -121,17 +119,21 @@ void Executor::keep_waiters_of(const SlotSet& slots) {
 std::vector<Message> Executor::take_messages() { return std::exchange(messages_, {}); }
 
 void Executor::send(const Message& message) {
-  if (message.reach == Message::Reach::kShard)
+  if (message.reach == Message::Reach::kShard) {
+    parts_->shard_backlog.keep(message.channel, message.text, parts_->now);
     return parts_->channels.publish_to_shard(message.channel, message.text);
+  }
   if (message.reach == Message::Reach::kNode) return deliver(message.channel, message.text);
   if (!parts_->host.may_broadcast(message.made_at)) return;
-  const MessageId id{parts_->options.seed | 1, ++broadcasts_};
+  const MessageId id{parts_->options.seed | 1, ++broadcasts_, message.turn};
   parts_->host.broadcast(message.channel, message.text, id);
   deliver(message.channel, message.text, id);
 }
 
 void Executor::deliver(std::string_view channel, std::string_view message, MessageId id,
                        Instant published_at) {
+  if (!parts_->publisher_order.admit(std::hash<std::string_view>()(channel), id.turn))
+    return miss(channel, false);
   parts_->channels.publish(channel, message, id, published_at);
 }
 

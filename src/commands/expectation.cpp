@@ -1,5 +1,6 @@
 #include "commands/expectation.h"
 
+#include "base/bytes.h"
 #include "commands/families.h"
 #include "commands/parts.h"
 
@@ -28,6 +29,7 @@ void limit(Call& call) {
 
 void run(Call& call) {
   if (!call.session.gateway) return call.fail(kNotGateway);
+  call.session.hears_turns = true;
   call.reply.integer(static_cast<std::int64_t>(call.executor.options().seed >> 1));
 }
 
@@ -36,13 +38,16 @@ void served(Call& call) {
   const auto slot = call.integer_between(2, -1, kSlotCount - 1);
   if (!slot) return;
   const Executor::Parts& parts = call.executor.parts();
-  SlotSet settled = !parts.tenure ? SlotSet()
-                    : *slot < 0   ? parts.db.served()
-                                  : parts.db.served() & SlotSet(*slot, *slot);
-  for (const auto& [at, slots] : parts.gained) {
-    if (parts.now < at + kTimeToFollow) settled = settled - slots;
-  }
-  call.reply.integer(settled.empty() ? 0 : 1);
+  const SlotSet& slots = parts.db.served();
+  call.reply.integer(parts.tenure && (*slot < 0 ? !slots.empty() : slots.contains(*slot)) ? 1 : 0);
+}
+
+void resume(Call& call) {
+  if (!call.session.gateway) return call.fail(kNotGateway);
+  const auto epoch = call.non_negative(2);
+  if (!epoch) return;
+  call.session.resumes_from = Epoch(*epoch);
+  call.reply.ok();
 }
 
 void delivered(Call& call) {
@@ -76,10 +81,14 @@ constexpr Command kCommands[] = {
     {"gateway|place", 3, kFlags, Group::kConnection, kNoKeys, place, "place",
      "For gateways: gives the next blocking command this place in the queue, or with 0 the last, and returns "
      "it."},
+    {"gateway|resume", 3, kFlags, Group::kConnection, kNoKeys, resume, "epoch",
+     "For gateways: has the next SSUBSCRIBE bring what was published since its channel left the primary of "
+     "that epoch, or fail. With 0 it is a new one."},
     {"gateway|run", 2, kFlags, Group::kConnection, kNoKeys, run, "",
-     "For gateways: gives a number that changes when this node restarts."},
+     "For gateways: gives a number that changes when this node restarts, and adds turns to this link's "
+     "messages."},
     {"gateway|served", 3, kFlags, Group::kConnection, kNoKeys, served, "slot",
-     "For gateways: says whether this node has served the slot, or with -1 any, for five seconds."},
+     "For gateways: says whether this node serves the slot, or with -1 any."},
 };
 
 }  // namespace
@@ -96,6 +105,8 @@ void expect(Call& call) {
   expectation.watched = take("watched");
   expectation.tells_of_messages = take("messages");
   expectation.large = take("large");
+  if (at + 1 < call.size() && call[at + 1].size() == sizeof(Turn) && take("turn"))
+    expectation.turn = load<Turn>(call[at++].data());
   const std::size_t left = call.size() - at;
   if (left >= 2 && call.is(at, "scripts")) {
     for (const std::string_view sha : call.args.subspan(at + 1)) expectation.scripts.push_back(lower(sha));

@@ -9,10 +9,18 @@
 
 namespace quorate::commands {
 
+// A gateway's client takes a new turn whenever it publishes at another shard than before, or in another
+// epoch.
+struct Turn {
+  std::uint64_t publisher = 0;  // 0 for any other client.
+  std::uint64_t number = 0;
+};
+
 // Tells one PUBLISH from another wherever it arrives, for gateways, which move subscribers from node to node.
 struct MessageId {
   std::uint64_t origin = 0;  // The run of the node where it was published, or 0 if it goes to no other node.
   std::uint64_t number = 0;  // Rises with each.
+  Turn turn;
 };
 
 // One origin's messages reach every node in order if their channels are in the same lane.
@@ -37,6 +45,7 @@ struct Message {
   std::string channel;
   std::string text;
   Instant made_at{};
+  Turn turn;
 
   std::size_t bytes() const { return sizeof *this + channel.size() + text.size(); }
 };

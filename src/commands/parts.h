@@ -13,6 +13,8 @@
 #include "commands/lua/time_budget.h"
 #include "commands/notifier.h"
 #include "commands/once.h"
+#include "commands/publisher_order.h"
+#include "commands/shard_backlog.h"
 #include "commands/table.h"
 #include "commands/transaction.h"
 #include "commands/waiters.h"
@@ -116,7 +118,6 @@ struct Executor::Parts final : keyspace::Listener, Channels::Outlet {
   std::int64_t now_us = 0;
   std::int64_t now_ms = 0;
   Tenure tenure;
-  std::vector<std::pair<Instant, SlotSet>> gained;  // The slots that it has begun to serve lately, and when.
   bool listening = false;
   Options options;
   resp::Buffer own_pushes;  // For the current session. They follow its reply.
@@ -135,6 +136,8 @@ struct Executor::Parts final : keyspace::Listener, Channels::Outlet {
   Waiters waiters;
   keyspace::KeyList keys_read;
   Channels channels;
+  PublisherOrder publisher_order;
+  ShardBacklog shard_backlog;
   std::vector<Message> messages;  // Published, and not yet taken by the server.
   std::size_t messages_before_undo = 0;
   Notifier notifier{db, channels, messages};

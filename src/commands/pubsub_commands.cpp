@@ -9,6 +9,20 @@ constexpr std::size_t kMaxSubscriptionBytes = 64 << 20;
 
 Channels& channels_of(const Call& call) { return call.executor.parts().channels; }
 
+// The subscription goes on from one at the slot's former primary.
+void resume(Call& call, Epoch from) {
+  Executor::Parts& parts = call.executor.parts();
+  const ShardBacklog::Texts* const missed = parts.shard_backlog.find(call[1]);
+  if (missed == nullptr || !parts.host.follows(key_slot(call[1]), from))
+    return call.fail("ERR The subscription may have missed messages");
+  parts.channels.subscribe(call.session, kShardChannel, call[1], call.reply);
+  for (const std::string& text : *missed) {
+    call.reply.push(3);
+    for (const std::string_view part : {std::string_view("smessage"), call[1], std::string_view(text)})
+      call.reply.bulk(part);
+  }
+}
+
 template <ChannelKind kKind>
 void subscribe(Call& call) {
   for (const std::string_view name : call.args.subspan(1)) {
@@ -17,6 +31,8 @@ void subscribe(Call& call) {
   if (call.session.subscriptions && call.session.subscriptions->bytes > kMaxSubscriptionBytes) {
     return call.fail("ERR too many subscriptions on this connection");
   }
+  if (kKind == kShardChannel && call.session.resumes_from && call.size() == 2)
+    return resume(call, std::exchange(call.session.resumes_from, {}));
   for (const std::string_view name : call.args.subspan(1)) {
     channels_of(call).subscribe(call.session, kKind, name, call.reply);
   }

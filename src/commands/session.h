@@ -10,6 +10,7 @@
 
 #include "base/ids.h"
 #include "base/slots.h"
+#include "commands/message.h"
 #include "resp/writer.h"
 
 namespace quorate::commands {
@@ -26,6 +27,7 @@ struct Expectation {
   std::optional<Tenure> recovery;    // Its latest recovery.
   std::vector<std::string> scripts;  // It has them.
   std::vector<std::string> fences;   // Tags of writes that must not run after the request.
+  Turn turn;                         // Of the messages that it publishes.
   // It is an EXEC that aborts unless the link has watches, which a refusal therefore need not end.
   bool watched = false;
   bool tells_of_messages = false;  // Its answer shows whether it may have published.
@@ -57,9 +59,11 @@ struct Session {
   bool authenticated = false;
   bool readonly = false;  // It sent READONLY, so a replica answers its reads.
   bool in_multi = false;
-  bool gateway = false;     // It is a link of a gateway, which routes a transaction as a whole.
-  bool closing = false;     // It sent QUIT: read no more, and close once its replies have left.
-  std::uint64_t place = 0;  // Among blocked clients, for its next wait, if GATEWAY PLACE has set one.
+  bool gateway = false;      // It is a link of a gateway, which routes a transaction as a whole.
+  bool hears_turns = false;  // It has sent GATEWAY RUN, so its messages' ids are whole.
+  bool closing = false;      // It sent QUIT: read no more, and close once its replies have left.
+  std::uint64_t place = 0;   // Among blocked clients, for its next wait, if GATEWAY PLACE has set one.
+  Epoch resumes_from;        // For its next SSUBSCRIBE, by GATEWAY RESUME.
   std::size_t largest_reply = SIZE_MAX;  // To a read, by GATEWAY LIMIT.
   std::shared_ptr<const User> user;
   std::uint64_t password = 0;  // User::tag_of the one with which it logged in.

@@ -94,7 +94,8 @@ constexpr Command kCommands[] = {
     {"gateway|cancel", 2, kFlags, Group::kConnection, kNoKeys, cancel, "",
      "For gateways: under a request's tag, gives that request's reply or else keeps it from running."},
     {"gateway|expect", -4, kFlags, Group::kConnection, kNoKeys, expect,
-     "tag [FENCE tag ...] [WATCHED] [MESSAGES] [LARGE] [SLOTS ranges [recovery] | SCRIPTS sha1 [sha1 ...]]",
+     "tag [FENCE tag ...] [WATCHED] [MESSAGES] [LARGE] [TURN turn] [SLOTS ranges [recovery] | SCRIPTS sha1 "
+     "[sha1 ...]]",
      "For gateways: lets the request with this tag run only if the shard has these slots or scripts, and no "
      "fenced one after it."},
 };
@@ -159,6 +160,9 @@ Outcome execute_tagged(Executor& executor, Session& session, const Prepared& req
     executor.refused(session, request);
   } else {
     executor.answer(session, request, out);
+  }
+  if (session.expectation) {
+    for (Message& message : parts.messages) message.turn = session.expectation->turn;
   }
   if (stores && !parts.must_retry()) cancel_fenced(parts, session, request);
   if (parts.current.blocked) {

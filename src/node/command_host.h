@@ -44,6 +44,9 @@ class CommandHost final : public FamilyHost {
   std::uint64_t undelivered(std::uint64_t through) override {
     return parts_.broadcaster.undelivered(through);
   }
+  bool follows(Slot slot, Epoch epoch) override {
+    return parts_.broadcaster.slot_history().follows(slot, epoch);
+  }
   std::size_t audience_beyond(ShardId shard, std::string_view channel) override {
     return parts_.broadcaster.hub().audience_beyond(shard, channel);
   }

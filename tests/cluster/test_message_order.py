@@ -26,6 +26,10 @@ def heal():
     subprocess.run(["nft", "flush", "ruleset"], check=True)
 
 
+def is_readable(client):
+    return bool(select.select([client.socket], [], [], 0.05)[0])
+
+
 def texts(subscriber, count):
     return [subscriber.read()[-1] for _ in range(count)]
 
@@ -54,6 +58,54 @@ def test_messages_from_several_shards_keep_their_order_while_their_hub_fails(clu
                     assert texts(subscriber, 1) == [str(n)]
                 whole += 1
         assert whole > 0
+
+
+def publish_with(client, key, channel, text):
+    replies = client.pipeline([("MULTI",), ("SET", key, 1), ("PUBLISH", channel, text), ("EXEC",)])
+    assert replies[-1][0] == "OK"
+
+
+def test_a_stalled_hub_changes_no_publishers_order(make_cluster):
+    cluster = make_cluster(replicas=0, node_timeout="60s")
+    keys, hub = [cluster.key(1), cluster.key(2)], cluster.primary(0)
+    with cluster.add_gateway().connect() as client, cluster.primary(2).connect() as subscriber:
+        assert subscriber.call("SUBSCRIBE", CHANNEL) and client.call("MGET", *keys) == [None, None]
+        publish_with(client, keys[0], CHANNEL, 0)
+        assert texts(subscriber, 1) == ["0"]
+        hub.pause()
+        publish_with(client, keys[0], CHANNEL, 1)
+        publish_with(client, keys[1], CHANNEL, 2)
+        assert texts(subscriber, 1) == ["2"]
+        hub.resume()
+        with pytest.raises(ConnectionError):
+            subscriber.read()
+
+
+@pytest.mark.slow
+def test_one_publishers_wait_for_a_hub_drops_no_message_of_another(make_cluster):
+    cluster = make_cluster(node_timeout="1500ms")
+    keys, hub, origin = [cluster.key(1), cluster.key(2)], cluster.primary(0), cluster.primary(1)
+    other = next(name for n in range(99) if key_slot(name := f"other{n}") % 8 == 7)
+    with cluster.add_gateway().connect() as client, origin.connect() as direct:
+        with cluster.primary(2).connect() as subscriber:
+            assert subscriber.call("SUBSCRIBE", CHANNEL) and client.call("MGET", *keys) == [None, None]
+            hub.pause()
+            assert direct.call("PUBLISH", CHANNEL, "kept") == 0
+            for key in keys:
+                publish_with(client, key, other, 1)
+            assert texts(subscriber, 1) == ["kept"]
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_a_publisher_does_not_wait_long_for_a_shard_that_it_has_left(make_cluster, fault):
+    cluster = make_cluster(replicas=0, node_timeout="60s")
+    keys = [cluster.key(1), cluster.key(2)]
+    with cluster.add_gateway(hold_time=60).connect(20) as client:
+        assert client.call("MGET", *keys) == [None, None]
+        publish_with(client, keys[0], CHANNEL, 0)
+        cluster.primary(0).kill()  # So that no majority can call the shard down.
+        getattr(cluster.primary(1), fault)()
+        publish_with(client, keys[1], CHANNEL, 1)
 
 
 def test_a_failed_primarys_message_does_not_follow_its_heirs(network, cluster):
@@ -136,7 +188,7 @@ def test_a_subscriber_is_closed_although_its_gateways_next_dials_fail(network, m
             rules = subprocess.run(["nft", "list", "ruleset"], capture_output=True, text=True).stdout
             return max(map(int, re.findall(r"packets (\d+)", rules)))
 
-        wait_until(lambda: failed_dials() > 3, "dials to fail")
+        wait_until(lambda: failed_dials() > 3 or is_readable(subscriber), "dials to fail")
         heal()
         with pytest.raises(ConnectionError):
             subscriber.read()
@@ -181,7 +233,7 @@ def test_a_new_link_does_not_pass_an_older_one_whose_node_lags(network, make_clu
         assert primary.call("CLIENT", "KILL", "TYPE", "pubsub") == 1 and primary.call("PUBLISH", "a", 1) == 0
         gateway.resume()
         with contextlib.suppress(ConnectionError):  # It is closed, or else it has the first message first.
-            while not select.select([subscriber.socket], [], [], 0.05)[0]:
+            while not is_readable(subscriber):
                 primary.call("PUBLISH", "a", 2)
             heal()
             if texts(subscriber, 1) != ["1"]:
@@ -200,11 +252,13 @@ def test_a_subscriber_is_closed_if_its_gateway_hears_late_of_a_failover(make_clu
         old.kill()
         heir = cluster.wait_for_heir(0, old)
         wait_until(lambda: heir.call("SPUBLISH", "a", "missed") == 0, "the heir to serve")
+        heir.call("PUBLISH", "{a}", "by the spare")
         time.sleep(5.1)
         gateway.resume()
-        for subscriber in by_tag, by_slot:
-            with pytest.raises(ConnectionError):
-                subscriber.read()
+        with pytest.raises(ConnectionError):
+            by_slot.read()
+        with contextlib.suppress(ConnectionError):  # If the spare came too late.
+            assert texts(by_tag, 1) == ["by the spare"]
 
 
 def test_a_hub_that_stays_silent_delays_a_publisher_only_once(make_cluster):
@@ -268,23 +322,26 @@ def test_a_publisher_that_changes_shard_needs_no_new_link(network, make_cluster)
             ]
 
 
-def test_a_backlog_from_another_node_comes_or_closes_its_subscriber(network, make_cluster):
+@pytest.mark.parametrize("spare_stalls", [False, True])
+def test_a_backlog_from_another_node_comes_or_closes_its_subscriber(network, make_cluster, spare_stalls):
     cluster = make_cluster(shards=2)
-    gateway, (old, heir, _), publisher = cluster.add_gateway(), cluster.copies(), cluster.primary(1)
+    gateway, (old, spare, heir), publisher = cluster.add_gateway(), cluster.copies(), cluster.primary(1)
     channel = cluster.key(0)
     with gateway.connect() as subscriber, old.connect() as witness:
         assert subscriber.call("SUBSCRIBE", channel)
         (port,) = re.findall(r" addr=\S+:(\d+)", old.call("CLIENT", "LIST", "TYPE", "pubsub"))
         assert witness.call("SUBSCRIBE", channel)
         drop_packets(f"tcp sport {old.port} tcp dport {port}")
+        for node in (spare, heir) if spare_stalls else ():
+            for port in re.findall(r" addr=\S+:(\d+)", node.call("CLIENT", "LIST", "TYPE", "pubsub")):
+                drop_packets(f"tcp sport {node.port} tcp dport {port}")
         assert publisher.call("PUBLISH", channel, "first") == 0 and texts(witness, 1) == ["first"]
         assert heir.call("CLUSTER", "FAILOVER") == "OK"
-        while not select.select([subscriber.socket], [], [], 0.05)[0]:
+        while not is_readable(subscriber):
             publisher.call("PUBLISH", channel, "later")
         heal()
-        with pytest.raises(ConnectionError):
-            while texts(subscriber, 1) == ["later"]:
-                pass
+        with contextlib.suppress(ConnectionError):
+            assert texts(subscriber, 1) == ["first"]
 
 
 def test_a_message_waits_for_a_subscriber_whose_open_link_is_stalled(network, make_cluster):

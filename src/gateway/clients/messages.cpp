@@ -1,7 +1,6 @@
 // How a subscriber makes one stream of the messages that its feeds bring, with no repeat and no gap.
 #include <algorithm>
 
-#include "base/bytes.h"
 #include "base/testing.h"
 #include "gateway/clients/subscriber.h"
 
@@ -10,10 +9,17 @@ namespace {
 
 constexpr std::size_t kMaxOrigins = 16384;
 constexpr std::size_t kMaxHeldBytes = 8 << 20;
-constexpr std::size_t kEncodedId = sizeof "$16\r\n\r\n" - 1 + sizeof(commands::MessageId);
 
-commands::MessageId id_of(std::string_view elements) {
-  return load<commands::MessageId>(elements.end() - sizeof(commands::MessageId) - 2);
+// Takes the last element off. A node of an earlier release leaves the turn out.
+commands::MessageId take_id(std::string_view& elements, std::int64_t count) {
+  std::string_view left = elements;
+  resp::Token token;
+  while (--count > 0) resp::read_token(left, token);
+  elements.remove_suffix(left.size());
+  resp::read_token(left, token);
+  commands::MessageId id;
+  token.text.copy(reinterpret_cast<char*>(&id), sizeof id);
+  return id;
 }
 
 }  // namespace
@@ -40,13 +46,13 @@ Subscriber::Stream& Subscriber::stream_of(Entry& entry, const Message& message) 
 void Subscriber::take_message(Entry& entry, Feed& feed, std::string_view channel, std::int64_t count,
                               std::string_view elements) {
   const Placement& placement = entry.feeds.at(&feed);
-  if (elements.size() < kEncodedId || !placement.confirmed()) return;
-  const Message message{id_of(elements), commands::lane_of(channel), count - 1};
-  elements.remove_suffix(kEncodedId);
+  if (!placement.confirmed()) return;
+  const Message message{take_id(elements, count), commands::lane_of(channel), count - 1,
+                        std::hash<std::string_view>()(channel)};
   const std::uint64_t number = message.id.number;
   if (Stream& stream = stream_of(entry, message); placement.leads_at > stream.youngest) {
     const bool has_elders = entry.lead(Instant::min()) < placement.leads_at;
-    stream = {stream.latest, placement.leads_at, number, stream.latest, has_elders && number > stream.latest};
+    stream = {stream.latest, placement.leads_at, number, has_elders && number > stream.latest};
   } else if (placement.leads_at < stream.youngest && number >= stream.first) {
     stream.owed = false;
   }
@@ -62,26 +68,10 @@ void Subscriber::take_message(Entry& entry, Feed& feed, std::string_view channel
   due_ = std::min(due_, placement.leads_at);
 }
 
-// From a former primary in this run, which had it before the subscription left. What it published itself must
-// not follow the new primary's messages.
-void Subscriber::take_last_message(Entry& entry, std::int64_t run, std::string_view channel,
-                                   std::int64_t count, std::string_view elements, bool has_id) {
-  if (!has_id) return entry.moved_on ? user_.on_subscription_broken() : user_.on_message(count, elements);
-  const Message message{id_of(elements), commands::lane_of(channel), count - 1};
-  const bool is_its_own = std::cmp_equal(message.id.origin >> 1, run);
-  const Stream& stream = stream_of(entry, message);
-  const std::uint64_t number = message.id.number;
-  const bool skipped = number > stream.before_first && number < stream.first;
-  if (entry.moved_on && (skipped || (is_its_own && number > stream.latest)))
-    return user_.on_subscription_broken();
-  deliver(entry, message, elements.substr(0, elements.size() - kEncodedId));
-}
-
-// If the older feeds have not caught up with its start, what they still bring will be dropped as late.
-void Subscriber::let_lead(Entry& entry, Instant leads_at) {
-  for (auto& [feed, placement] : entry.feeds) {
-    if (placement.leads_at == leads_at && !std::exchange(placement.whole, true))
-      suspect_older_feeds(entry, leads_at);
+// If the older feeds have not caught up with its start, what they still bring would be dropped as late.
+void Subscriber::let_lead(const Entry& entry, Instant leads_at) {
+  for (const auto& [feed, placement] : entry.feeds) {
+    if (placement.leads_at == leads_at && !placement.whole) user_.on_subscription_broken();
   }
 }
 
@@ -102,6 +92,10 @@ void Subscriber::deliver(Entry& entry, const Message& message, std::string_view 
   Stream& stream = stream_of(entry, message);
   if (id.number > stream.skipped_after && id.number < stream.first) return user_.on_subscription_broken();
   if (id.number <= stream.latest && !QUORATE_BROKEN("late_message")) return;
+  bytes_ -= entry.order.bytes();
+  const bool in_order = entry.order.admit(message.channel, id.turn);
+  bytes_ += entry.order.bytes();
+  if (!in_order) return user_.on_subscription_broken();
   if (stream.owed && id.number == stream.first) stream.skipped_after = stream.latest;
   stream.latest = id.number;
   if (heard_.size() > kMaxOrigins) heard_.clear();

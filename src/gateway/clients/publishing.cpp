@@ -20,13 +20,14 @@ Request& aside(const Call& call, ShardIndex shard, std::initializer_list<std::st
   Request& request = call.parts.forwarder.blank();
   request.origin = &call.client;
   request.pinned_shard = shard;
-  request.worth = Request::Worth::kAside;
+  request.worth = Request::Worth::kHasty;
   request.argument_count = words.size();
   append_bulks(request.arguments, words);
   return request;
 }
 
 // A reply does not show that its messages have arrived, so those of another shard could overtake them.
+// Their subscribers would then be closed.
 bool await_delivery(Call& call, Request::Route route) {
   auto& published = call.client.published;
   std::erase_if(published, [&](const auto& each) {
@@ -87,7 +88,6 @@ void publish(Call& call) {
       map[hub].state != Shard::State::kServing || is_of_events(ChannelKind::kPlain, channel))
     return call.send(message);
   Request& count = aside(call, hub, {"GATEWAY", "AUDIENCE", channel, std::to_string(map[call.shard()].id)});
-  count.worth = Request::Worth::kHasty;
   call.send_all(std::array{&message, &count}, [](std::span<const std::string> parts, resp::Writer& reply) {
     parts[0].starts_with(':') && parts[1].starts_with(':')
         ? reply.integer(integer_of(parts[0]) + integer_of(parts[1]))

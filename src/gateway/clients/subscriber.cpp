@@ -12,32 +12,29 @@ constexpr std::string_view kUnsubscribe[] = {"unsubscribe", "punsubscribe", "sun
 constexpr Duration kLongestPause = 250ms;
 constexpr Duration kKeepUnusedFeed = 1s;
 constexpr Duration kOverlap = 1s;
+constexpr Duration kWaitForSpares = 50ms;
+// For an answer that would show that a subscription has no gap, or for a link that it cannot do without.
+constexpr Duration kPatience = 2s;
 
 std::size_t index_of(ChannelKind kind) { return static_cast<std::size_t>(kind); }
 
 // Any node has its messages.
 bool is_everywhere(const std::pair<ChannelKind, std::string>& key) {
-  const auto& [kind, name] = key;
-  return !is_of_events(kind, name) &&
-         (kind == ChannelKind::kPattern || (kind == ChannelKind::kPlain && !has_hash_tag(name)));
+  return key.first != ChannelKind::kShard && !is_of_events(key.first, key.second);
 }
 
-bool is_by_slot(const std::pair<ChannelKind, std::string>& key) {
-  return !is_everywhere(key) && !is_of_events(key.first, key.second);
-}
-
-// Of the primary that has its messages, if only one has.
+// Of the primary that it needs, if not any will do.
 std::optional<Slot> slot_of(const std::pair<ChannelKind, std::string>& key) {
   constexpr std::string_view kOfOneKey = "__keyspace@0__:";
   const auto& [kind, name] = key;
   if (kind == ChannelKind::kPlain && name.starts_with(kOfOneKey))
     return key_slot(name.substr(kOfOneKey.size()));
-  if (is_of_events(kind, name) || is_everywhere(key)) return std::nullopt;
-  return key_slot(name);
+  const bool tagged = kind == ChannelKind::kPlain && has_hash_tag(name) && !is_of_events(kind, name);
+  return tagged || kind == ChannelKind::kShard ? std::optional(key_slot(name)) : std::nullopt;
 }
 
-constexpr auto is_pending = [](const auto& placed) {
-  return placed.second.needed && !placed.second.confirmed();
+constexpr auto is_needed_and_whole = [](const auto& placed) {
+  return placed.second.needed && placed.second.whole;
 };
 
 }  // namespace
@@ -69,23 +66,37 @@ class Subscriber::Feed final : public Link {
     moving ? void(++count) : --count == 0 ? void(moving_feeds_.erase(node())) : void();
   }
 
+  void request(std::initializer_list<std::string_view> command, Asked what) {
+    if (asked.empty()) owes_since_ = subscriber_.dialler_.host.now();
+    send(command);
+    asked.push_back(std::move(what));
+  }
+
+  bool is_silent(Instant now) const {
+    return !asked.empty() && now > std::max(owes_since_, heard_at()) + kPatience &&
+           !subscriber_.dialler_.is_busy(node());
+  }
+
   void ask(const Key& key, bool subscribes) {
     if (!ready()) return;
-    send({(subscribes ? kSubscribe : kUnsubscribe)[index_of(key.first)], key.second});
-    asked.push_back({key, subscribes});
+    if (subscribes && key.first == ChannelKind::kShard) {
+      const Entry& entry = subscriber_.entries_.at(key);
+      request(
+          {"GATEWAY", "RESUME", std::to_string(entry.awaited ? 0 : std::max<std::int64_t>(entry.epoch, 1))},
+          {});
+    }
+    request({(subscribes ? kSubscribe : kUnsubscribe)[index_of(key.first)], key.second}, {key, subscribes});
   }
 
   void ask_for_run() {
     if (!ready() || std::exchange(questioned, true)) return;
-    send({"GATEWAY", "RUN"});
-    asked.push_back({.for_run_at = subscriber_.dialler_.host.now()});
+    request({"GATEWAY", "RUN"}, {.for_run_at = subscriber_.dialler_.host.now()});
   }
 
-  // The subscription has just come to this node, which may have been publishing its messages for long.
+  // The subscription has just come to this node, which may have had events for it already.
   void ask_whether_late(const Key& key) {
     const std::optional<Slot> slot = slot_of(key);
-    send({"GATEWAY", "SERVED", slot ? std::to_string(*slot) : "-1"});
-    asked.push_back({.whether_late = true});
+    request({"GATEWAY", "SERVED", slot ? std::to_string(*slot) : "-1"}, {.whether_late = true});
   }
 
   std::deque<Asked> asked;
@@ -109,6 +120,7 @@ class Subscriber::Feed final : public Link {
   std::size_t& count_;
   std::map<Address, std::size_t>& moving_feeds_ = subscriber_.dialler_.moving_feeds;
   bool moving_ = false;
+  Instant owes_since_;
 };
 
 bool Subscriber::OldestFirst::operator()(const Feed* left, const Feed* right) const {
@@ -118,13 +130,6 @@ bool Subscriber::OldestFirst::operator()(const Feed* left, const Feed* right) co
 void Subscriber::Entry::drop(Feed& feed) {
   const auto gone = feeds.extract(&feed);
   if (gone && gone.mapped().needed) placed = false;
-  make_oldest_whole();
-}
-
-void Subscriber::Entry::make_oldest_whole() {
-  const auto oldest =
-      std::ranges::min_element(feeds, {}, [](const auto& each) { return each.second.leads_at; });
-  if (oldest != feeds.end() && oldest->second.confirmed()) oldest->second.whole = true;
 }
 
 Subscriber::Subscriber(Dialler& dialler, const ShardMap& map, Directory& directory,
@@ -146,6 +151,7 @@ bool Subscriber::add(ChannelKind kind, std::string_view name) {
     ++command_;
   }
   entry->second.command = command_;
+  entry->second.awaits_spares_until = now + kWaitForSpares;
   if (!copy_of_heard_) copy_of_heard_ = std::make_shared<Heard>(heard_);
   entry->second.heard_before = copy_of_heard_;
   due_ = std::min(due_, deadline_);
@@ -157,7 +163,7 @@ bool Subscriber::remove(ChannelKind kind, std::string_view name) {
   const auto entry = entries_.find({kind, std::string(name)});
   if (entry == entries_.end()) return false;
   --counts_[index_of(kind)];
-  bytes_ -= name.size() + kOverhead * (1 + entry->second.heard.size());
+  bytes_ -= name.size() + kOverhead * (1 + entry->second.heard.size()) + entry->second.order.bytes();
   for (const auto& [at, held] : entry->second.held) held_bytes_ -= held.second.size() + kOverhead;
   if (entry->second.awaited && --awaited_ == 0) deadline_ = kNever;
   withdraw(entry->first, entry->second);
@@ -174,8 +180,7 @@ void Subscriber::log_in(std::shared_ptr<Login> login) {
       lose(feed);
       continue;
     }
-    feed.send({"AUTH", login_->user, login_->password});
-    feed.asked.push_back({.logs_in = true});
+    feed.request({"AUTH", login_->user, login_->password}, {.logs_in = true});
   }
 }
 
@@ -204,6 +209,10 @@ std::vector<Subscriber::Source> Subscriber::sources_of(const Key& key) const {
   return sources;
 }
 
+bool Subscriber::is_short_of_links() const {
+  return dialler_.subscriber_links > dialler_.options.max_subscriber_links / 4 * 3;
+}
+
 void Subscriber::place(const Key& key, Entry& entry, Instant now) {
   const std::vector<Source> sources = sources_of(key);
   if (sources.empty()) {  // Its slot is on its way to another shard.
@@ -213,12 +222,15 @@ void Subscriber::place(const Key& key, Entry& entry, Instant now) {
   }
   Placements kept;
   bool complete = true;
+  bool starved = false;
   for (const auto& [node, needed] : sources) {
-    // Half of the links are kept for feeds that are needed.
-    if (!feeds_.contains(node) &&
-        dialler_.subscriber_links >= dialler_.options.max_subscriber_links / (needed ? 1 : 2)) {
+    // Half of the links are kept for feeds that are needed, and spares give way before those run out.
+    if (feeds_.contains(node)
+            ? !needed && is_short_of_links()
+            : dialler_.subscriber_links >= dialler_.options.max_subscriber_links / (needed ? 1 : 2)) {
       dialler_.warn_seldom("Subscribers are short of links, because of the descriptor limit");
       complete &= !needed;
+      starved |= needed;
       due_ = std::min(due_, now + kLongestPause);
       continue;
     }
@@ -236,17 +248,39 @@ void Subscriber::place(const Key& key, Entry& entry, Instant now) {
     const auto old = entry.feeds.extract(feed.get());
     Placement& placement = kept[feed.get()] = old ? old.mapped() : Placement();
     placement.needed = needed;
+    has_spares_ |= !needed;
     if (!old) feed->ask(key, true);
-    if (is_by_slot(key) && !entry.awaited && !placement.confirmed()) feed->set_moving(true);
+    if (key.first != ChannelKind::kShard || placement.confirmed()) continue;
+    if (!old) placement.epoch = map_[map_.owner(key_slot(key.second))].epoch;
+    if (!entry.awaited) feed->set_moving(true);
   }
-  // Its old feeds stay until the new one leads and they have caught up with it, but not at a node that has
-  // failed: that would bring its last messages late if it woke.
+  entry.starved_since = starved && !entry.awaited ? std::min(entry.starved_since, now) : kNever;
+  if (is_everywhere(key)) {
+    bridge(entry, kept, complete, now);
+  } else if (now - kPatience > entry.starved_since) {
+    user_.on_subscription_broken();
+  }
+  for (const auto& [feed, placement] : entry.feeds) {
+    if (key.first != ChannelKind::kShard || !placement.confirmed()) continue;
+    feed->leaving.insert(key);
+    entry.moved_on = false;
+  }
+  withdraw(key, entry);
+  entry.feeds = std::move(kept);
+  entry.placed = complete && !entry.feeds.empty();
+  if (!entry.placed) retry_soon();
+  if (entry.awaited && now < entry.awaits_spares_until) due_ = std::min(due_, entry.awaits_spares_until);
+}
+
+// Its old feeds stay until the new one leads and they have caught up with it, but not at a node that has
+// failed: that would bring its last messages late if it woke. Some whole feed must be at work throughout.
+void Subscriber::bridge(Entry& entry, Placements& kept, bool complete, Instant now) {
   const auto is_new = [&](const auto& placed) {
     return placed.second.needed && now < placed.second.leads_at;
   };
   const auto owes = [&](const auto& placed) { return entry.is_owed_by(placed.second); };
-  if (is_everywhere(key) &&
-      (!complete || std::ranges::any_of(kept, is_new) || std::ranges::any_of(entry.feeds, owes))) {
+  const bool arrived = std::ranges::any_of(kept, is_needed_and_whole);
+  if (!complete || !arrived || std::ranges::any_of(kept, is_new) || std::ranges::any_of(entry.feeds, owes)) {
     for (auto next = entry.feeds.begin(); next != entry.feeds.end();) {
       const auto old = next++;
       if (!old->second.confirmed() || !std::ranges::binary_search(map_.nodes(), old->first->node())) continue;
@@ -256,18 +290,15 @@ void Subscriber::place(const Key& key, Entry& entry, Instant now) {
       due_ = std::min(due_, now + kLongestPause);
     }
   }
-  if (is_everywhere(key) && std::ranges::none_of(kept, [](const auto& each) { return each.second.whole; }))
-    suspect_older_feeds(entry, kNever);
-  for (const auto& [feed, placement] : entry.feeds) {
-    if (!is_by_slot(key) || !placement.confirmed()) continue;
-    feed->leaving.insert(key);
-    entry.moved_on = false;
+  if (arrived || entry.awaited) return;
+  bool covered = false;
+  for (const auto& [feed, placement] : kept) {
+    if (!placement.whole) continue;
+    feed->ask_for_run();
+    covered |= !feed->is_silent(now);
   }
-  withdraw(key, entry);
-  entry.feeds = std::move(kept);
-  entry.make_oldest_whole();
-  entry.placed = complete && !entry.feeds.empty();
-  if (!entry.placed) retry_soon();
+  due_ = std::min(due_, now + kLongestPause);
+  if (!covered) user_.on_subscription_broken();
 }
 
 void Subscriber::withdraw(const Key& key, Entry& entry) {
@@ -281,17 +312,11 @@ void Subscriber::note_break(Feed& feed) {
     const auto placement = entry.feeds.find(&feed);
     if (placement == entry.feeds.end() || !placement->second.confirmed()) continue;
     const auto covers = [&](const auto& other) { return other.first != &feed && other.second.whole; };
-    if (is_everywhere(key) ? std::ranges::none_of(entry.feeds, covers) || entry.is_owed_by(placement->second)
-                           : placement->second.needed)
+    if (is_everywhere(key) && !entry.awaited && std::ranges::none_of(entry.feeds, covers))
+      return user_.on_subscription_broken();
+    if (is_everywhere(key) ? entry.is_owed_by(placement->second) : placement->second.needed)
       suspects_.emplace(feed.node(), feed.run);
   }
-}
-
-void Subscriber::suspect_older_feeds(const Entry& entry, Instant than) {
-  for (const auto& [feed, placement] : entry.feeds) {
-    if (placement.leads_at < than) suspects_.emplace(feed->node(), feed->run);
-  }
-  if (!suspects_.empty()) due_ = std::min(due_, dialler_.host.now() + kLongestPause);
 }
 
 // The answer came behind all that its node had for this feed when it was asked.
@@ -329,7 +354,10 @@ void Subscriber::take_up(Feed& feed) {
   }
 }
 
-bool Subscriber::settle(Entry& entry) {
+bool Subscriber::settle(Entry& entry, Instant now) {
+  const auto is_pending = [&](const auto& placed) {
+    return !placed.second.confirmed() && (placed.second.needed || now < entry.awaits_spares_until);
+  };
   if (!entry.awaited || !entry.placed || std::ranges::any_of(entry.feeds, is_pending)) return false;
   entry.awaited = false;
   if (--awaited_ == 0) deadline_ = kNever;
@@ -343,6 +371,7 @@ void Subscriber::place_all(Instant now) {
     return user_.on_subscribed("TRYAGAIN The gateway reaches no node for the subscription");
   due_ = deadline_;
   awaits_room_at_.clear();
+  has_spares_ = false;
   for (auto next = feeds_.begin(); next != feeds_.end();) {
     Feed& feed = *(next++)->second;
     feed.wanted = false;
@@ -352,13 +381,14 @@ void Subscriber::place_all(Instant now) {
   for (auto& [key, entry] : entries_) {
     place(key, entry, now);
     release_held(entry, entry.lead(now));
-    subscribed |= settle(entry);
+    subscribed |= settle(entry, now);
   }
   question_suspects(now);
   for (auto next = feeds_.begin(); next != feeds_.end();) {
     const auto each = next++;
     Feed& feed = *each->second;
     if (!feed.leaving.empty() && !std::ranges::binary_search(map_.nodes(), feed.node())) feed.leaving.clear();
+    if (!feed.leaving.empty() && feed.is_silent(now)) user_.on_subscription_broken();
     if (!feed.leaving.empty()) due_ = std::min(due_, now + kLongestPause);
     if (!feed.wanted && feed.leaving.empty()) dialler_.retire(std::move(feeds_.extract(each).mapped()));
   }
@@ -384,10 +414,10 @@ void Subscriber::take(Feed& feed, std::string_view reply) {
       const bool has_id = tokens[0].integer > (kind == ChannelKind::kPattern ? 4 : 3);
       resp::Token channel = tokens[2];
       if (kind == ChannelKind::kPattern) resp::read_token(left, channel);
-      if (has_left)
-        return take_last_message(entry->second, feed.run, channel.text, tokens[0].integer, elements, has_id);
-      entry->second.moved_on = true;
-      // Events have no id, and come from the one node where they happen.
+      // A former primary's messages must not follow the new one's.
+      if (has_left && entry->second.moved_on) return user_.on_subscription_broken();
+      entry->second.moved_on = !has_left;
+      // Events and shard channels' messages have no id, and come from the one node where they happen.
       has_id ? take_message(entry->second, feed, channel.text, tokens[0].integer, elements)
              : user_.on_message(tokens[0].integer, elements);
     }
@@ -426,15 +456,18 @@ void Subscriber::take(Feed& feed, std::string_view reply) {
   }
   pause_ = {};
   Placement& placement = entry->second.feeds[&feed];
+  // It has left this node and come back before the first answer, so its backlog would come again.
+  if (asked.key.first == ChannelKind::kShard && placement.confirmed() && !entry->second.awaited)
+    return user_.on_subscription_broken();
+  entry->second.epoch = placement.epoch;
   placement.leads_at = feed.heard_at() + kOverlap;
   placement.whole = entry->second.awaited || !is_everywhere(asked.key);
-  if (!entry->second.awaited && placement.needed && !is_everywhere(asked.key))
+  if (!entry->second.awaited && is_of_events(asked.key.first, asked.key.second))
     feed.ask_whether_late(asked.key);
-  entry->second.make_oldest_whole();
   for (const auto& [other, older] : entry->second.feeds) {
     if (older.whole && !placement.whole) other->ask_for_run();
   }
-  if (settle(entry->second)) user_.on_subscribed("");
+  if (settle(entry->second, feed.heard_at())) user_.on_subscribed("");
 }
 
 void Subscriber::lose(Feed& feed) {

@@ -6,15 +6,14 @@
 #include <map>
 #include <set>
 
-#include "commands/message.h"
+#include "commands/publisher_order.h"
 #include "gateway/core/directory.h"
 
 namespace quorate::gateway {
 
 enum class ChannelKind : std::uint8_t { kPlain, kPattern, kShard };
 
-// A plain channel with a hash tag is published and heard at its slot's primary. While that fails over,
-// nothing is published to the channel, so its subscribers miss nothing.
+// A plain channel with a hash tag is published and heard at its slot's primary.
 inline bool has_hash_tag(std::string_view channel) {
   const std::size_t open = channel.find('{');
   const std::size_t close = channel.find('}', open);
@@ -57,7 +56,7 @@ class Subscriber {
 
   // Call it when the map has changed, and at due().
   void place_all(Instant now);
-  Instant due() const { return due_; }
+  Instant due() const { return has_spares_ && is_short_of_links() ? Instant::min() : due_; }
   // Nodes that it needs, and has not dialled because they are crowded.
   const std::set<Address>& awaits_room_at() const { return awaits_room_at_; }
 
@@ -76,9 +75,10 @@ class Subscriber {
     // A feed joins a stream of messages midway. If it got ahead of an older feed at once, what only that one
     // has would be dropped as late. So its messages are held until this time, or until it is the oldest.
     Instant leads_at = kNever;
-    // The client has all that came before its start: it is the oldest, or a whole one has answered a question
-    // since.
+    // The client has all that came before its start: the client was still waiting, or a whole one has
+    // answered a question since.
     bool whole = false;
+    std::int64_t epoch = 0;  // Of its slot's shard, when it was made.
 
     bool confirmed() const { return leads_at != kNever; }
   };
@@ -91,6 +91,7 @@ class Subscriber {
     commands::MessageId id;
     std::size_t lane;
     std::int64_t count;
+    std::size_t channel;  // Its hash.
   };
   using Heard = std::map<std::uint64_t, std::uint64_t>;  // The highest number of a message, by its origin.
   // One origin's messages in one lane. Their numbers rise, but not by one, so no number shows a gap.
@@ -98,14 +99,12 @@ class Subscriber {
     std::uint64_t latest = 0;           // That the client has had.
     Instant youngest = Instant::min();  // The `leads_at` of the last feed that began to bring them,
     std::uint64_t first = 0;            // and its first.
-    std::uint64_t before_first = 0;     // What `latest` was when that came.
     bool owed = false;                  // The older feeds have yet to get that far.
     std::uint64_t skipped_after =
         UINT64_MAX;  // What `latest` was, if the client had `first` before they did.
   };
   struct Entry {
     void drop(Feed& feed);
-    void make_oldest_whole();
     // Whether that feed may have messages to bring from before a younger one's start.
     bool is_owed_by(const Placement& placement) const;
     // Feeds whose `leads_at` is no later than this may deliver.
@@ -114,25 +113,30 @@ class Subscriber {
     Placements feeds;     // It has been asked for on those that are ready.
     bool placed = false;  // It has every feed that it needs.
     bool awaited = true;
-    bool moved_on = false;      // Since it last left a primary, the new one has brought a message.
-    std::uint64_t command = 0;  // The one that added it.
+    Instant awaits_spares_until;
+    Instant starved_since = kNever;  // It needs a link, and none is free.
+    std::int64_t epoch = 0;          // Of its latest placement that was confirmed.
+    bool moved_on = false;           // Since it last left a primary, the new one has brought a message.
+    std::uint64_t command = 0;       // The one that added it.
     // When it was added. A message can reach a node late, after an earlier subscription has had it from
     // another.
     std::shared_ptr<const Heard> heard_before;
+    commands::PublisherOrder order;
     std::map<std::pair<std::uint64_t, std::size_t>, Stream> heard;  // By origin and lane.
     std::multimap<Instant, std::pair<Message, std::string>> held;   // By their feed's `leads_at`.
   };
 
   std::vector<Source> sources_of(const Key& key) const;
+  bool is_short_of_links() const;
   void place(const Key& key, Entry& entry, Instant now);
+  void bridge(Entry& entry, Placements& kept, bool complete, Instant now);
   void withdraw(const Key& key, Entry& entry);
   void note_break(Feed& feed);
   void note_answer(Feed& feed, Instant asked_at);
-  void suspect_older_feeds(const Entry& entry, Instant than);
   void question_suspects(Instant now);
   void take_up(Feed& feed);
   // Returns whether the client's wait has just ended.
-  bool settle(Entry& entry);
+  bool settle(Entry& entry, Instant now);
   void take(Feed& feed, std::string_view reply);
   void lose(Feed& feed);
   void retry_soon();
@@ -141,9 +145,7 @@ class Subscriber {
   void take_message(Entry& entry, Feed& feed, std::string_view channel, std::int64_t count,
                     std::string_view elements);
   Stream& stream_of(Entry& entry, const Message& message);
-  void take_last_message(Entry& entry, std::int64_t run, std::string_view channel, std::int64_t count,
-                         std::string_view elements, bool has_id);
-  void let_lead(Entry& entry, Instant leads_at);
+  void let_lead(const Entry& entry, Instant leads_at);
   void release_held(Entry& entry, Instant lead);
   void deliver(Entry& entry, const Message& message, std::string_view elements);
 
@@ -155,7 +157,7 @@ class Subscriber {
   std::map<Key, Entry> entries_;
   std::map<Address, std::unique_ptr<Feed>> feeds_;
   // Nodes whose messages it may have missed, each with its run at that time. One that is still in that run
-  // has gone on. One that has failed published nothing until its subscribers had moved.
+  // has gone on. One that has failed has lost only what it had in hand.
   std::map<Address, std::int64_t> suspects_;
   std::set<Address> awaits_room_at_;
   std::array<std::size_t, 3> counts_{};
@@ -168,6 +170,7 @@ class Subscriber {
   Instant deadline_ = kNever;  // For those awaited.
   Instant due_ = kNever;
   Duration pause_{};
+  bool has_spares_ = false;
 };
 
 }  // namespace quorate::gateway

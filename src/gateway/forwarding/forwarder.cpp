@@ -34,7 +34,18 @@ std::vector<std::string_view> switches_of(const Request& request) {
   if (request.carrier == Carrier::kWatched && !QUORATE_BROKEN("N7_watch")) words.emplace_back("WATCHED");
   if (request.route == Request::kByKeys) words.emplace_back("MESSAGES");
   if (request.progress.large_reply > 0) words.emplace_back("LARGE");
+  if (const commands::Turn& turn = request.origin->turn; request.route != Request::kNoRoute)
+    words.insert(words.end(), {"TURN", {reinterpret_cast<const char*>(&turn), sizeof turn}});
   return words;
+}
+
+void take_turn(Origin& origin, std::pair<ShardIndex, std::int64_t> at, const std::string& gateway_id) {
+  if (origin.turn.publisher == 0) {
+    origin.turn.publisher = (std::hash<std::string>()(gateway_id) + 2 * origin.id) | 1;
+  } else if (at != origin.turn_at) {
+    ++origin.turn.number;
+  }
+  origin.turn_at = at;
 }
 
 // A write waits for the reads before it in its chain. Those that have not left yet can go as writes instead,
@@ -280,6 +291,8 @@ void Forwarder::send(Request& request, ShardIndex shard, DataLink& link) {
   progress.fences = request.session && !QUORATE_BROKEN("N7_fence") ? fences_for(request).size() : 0;
   progress.expects = !request.expectation.empty() || progress.fences > 0 || !switches_of(request).empty();
   progress.sent_at = now_;
+  if (request.route != Request::kNoRoute)
+    take_turn(*request.origin, {shard, progress.epoch}, dialler_.gateway_id);
   if (request.carrier == Carrier::kBlocking && !link.shared) {
     link.borrower = request.origin;
     request.origin->blocked_links_.push_back(&link);

@@ -29,6 +29,9 @@ constexpr Duration kSilenceOfSickShard = 1s;
 constexpr Duration kLongestQueue = 1s;
 constexpr Duration kLongestHastyWait = 200ms;
 
+// To give up on a poll can cost subscribers their connections.
+Duration hasty_wait(const Request& request) { return request.polls ? kLongestQueue : kLongestHastyWait; }
+
 bool is_served(const DataLink& link, Instant now) { return now < link.served_at + kSilenceOfSickShard; }
 
 // A restore withholds some slots, and its refusal says nothing about the shard's others.
@@ -104,7 +107,9 @@ void Forwarder::find_silent_links() {
 
 void Forwarder::answer_hasty_requests(DataLink& link) {
   for (Request* const request : link.in_flight) {
-    if (request->worth != Request::Worth::kHasty || request->origin == &nobody_) continue;
+    if (request->worth != Request::Worth::kHasty || request->origin == &nobody_ ||
+        now_ <= link.in_flight.front()->progress.sent_at + hasty_wait(*request))
+      continue;
     Origin& origin = *std::exchange(request->origin, &nobody_);
     --origin.requests_;
     ++nobody_.requests_;
@@ -231,7 +236,7 @@ bool Forwarder::overdue(const DataLink& link) const {
 bool Forwarder::must_queue(const Request& request, const DataLink& link) const {
   if (link.in_flight.empty()) return false;
   const Duration behind = now_ - link.in_flight.front()->progress.sent_at;
-  if (request.worth == Request::Worth::kHasty) return behind > kLongestHastyWait;
+  if (request.worth == Request::Worth::kHasty) return behind > hasty_wait(request);
   return behind > kLongestQueue && is_served(link, now_) && !request.progress.ever_sent;
 }
 
@@ -251,7 +256,7 @@ bool Forwarder::queue(Request& request) {
 bool Forwarder::worth_waiting(const Request& request, bool shard_failed) {
   const Request::Progress& progress = request.progress;
   Instant since = progress.troubled_since;
-  if (request.worth == Request::Worth::kHasty) return !shard_failed && now_ < since + kLongestHastyWait;
+  if (request.worth == Request::Worth::kHasty) return !shard_failed && now_ < since + hasty_wait(request);
   if (shard_failed) {
     // Once one request has waited in vain, the next ones do not wait at all.
     const std::size_t kind = request.kind == Request::Kind::kWrite && !progress.stored_read ? 1 : 0;

@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 
+#include "commands/message.h"
 #include "gateway/forwarding/written_shards.h"
 #include "sessions/tag.h"
 
@@ -74,6 +75,8 @@ class Origin {
   std::uint64_t id = 0;
   std::map<ShardIndex, Published> published;  // Where its messages may still be on their way from.
   Profile* profile = nullptr;                 // It may change only while there is no request and no watch.
+  commands::Turn turn;
+  std::pair<ShardIndex, std::int64_t> turn_at;  // With its epoch.
   WrittenShards written_shards;
   bool doubted = false;           // A write has been left in doubt since its last WAIT or WAITAOF.
   bool denied = false;            // A request has failed because the nodes no longer accept its login.
@@ -120,8 +123,9 @@ struct Request {
   };
   enum class Worth : std::uint8_t {
     kFull,
-    kAside,  // The gateway asks it for itself, and the client hears of no failure.
-    kHasty,  // The same, and it is worth no wait for a shard in trouble. It is a read on the shared link.
+    // The gateway asks it for itself, and the client hears of no failure. It is worth no wait for a shard in
+    // trouble, and is a read on the shared link.
+    kHasty,
   };
   // What chose the shard at which it sends messages through a hub.
   enum Route : std::uint8_t {

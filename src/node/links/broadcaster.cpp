@@ -43,6 +43,7 @@ void Broadcaster::update(const cluster::Routing& routing) {
   const Instant now = os::now();
   level_ = routing.level;
   late_.update(routing);
+  slot_history_.update(routing);
   const auto led = std::exchange(leads_, late_.own() ? std::optional(late_.own()->shard) : std::nullopt);
   if (led != leads_) {
     for (const auto& [hub, uplink] : uplinks_) sender_.send(uplink.link, messages::Role{leads_});
@@ -203,11 +204,12 @@ void Broadcaster::send(const Lane& lane, Unconfirmed& message, Instant now) {
   const commands::MessageId id = message.id;
   const messages::FullMessage full{{message.channel, message.text, id.origin, id.number},
                                    static_cast<std::uint32_t>((now - message.published_at).count()),
-                                   message.from};
-  sender_.send_message(uplink->link, message.channel,
-                       encoded(message.overtaken ? messages::Frame(messages::Dropped{message.channel})
-                               : level_ < kSecondProtocolLevel ? messages::Frame(full.message)
-                                                               : messages::Frame(full)));
+                                   message.from,
+                                   id.turn.publisher,
+                                   id.turn.number};
+  sender_.send_message(
+      uplink->link, message.channel,
+      encoded(level_ < kSecondProtocolLevel ? messages::Frame(full.message) : messages::Frame(full)));
   message.link = uplink->link;
   message.probe = receipts_.sent(uplink->link);
 }
@@ -244,17 +246,12 @@ std::uint64_t Broadcaster::undelivered(std::uint64_t through) {
   receipts_.ask(now);
   const bool done = std::ranges::all_of(lanes_, [&](Lane& lane) {
     forget_confirmed(lane, now);
-    if (const Unconfirmed& unkept = lane.last_unkept;
-        unkept.link && !receipts_.is_echoed(unkept.link, unkept.probe) && unkept.id.number <= number &&
-        now < unkept.published_at + kWaitForSilentHub)
-      return false;
-    if (lane.unconfirmed.empty() || lane.unconfirmed.front().id.number > number) return true;
-    if (now < lane.unconfirmed.front().published_at + kWaitForSilentHub) return false;
-    auto message = std::ranges::upper_bound(lane.unconfirmed, number, {},
-                                            [](const auto& each) { return each.id.number; });
-    while (message != lane.unconfirmed.begin() && !std::exchange((--message)->overtaken, true)) {
-    }
-    return true;
+    const auto is_awaited = [&](const Unconfirmed& message) {
+      return message.id.number <= number && now < message.published_at + kWaitForSilentHub;
+    };
+    const Unconfirmed& unkept = lane.last_unkept;
+    if (unkept.link && !receipts_.is_echoed(unkept.link, unkept.probe) && is_awaited(unkept)) return false;
+    return lane.unconfirmed.empty() || !is_awaited(lane.unconfirmed.front());
   });
   return done ? 0 : number;
 }
@@ -329,7 +326,7 @@ void Broadcaster::take_message(const messages::FullMessage& full) {
     ++stats_.broadcasts_dropped;
     return miss_(message.channel, false);
   }
-  deliver_(message.channel, message.text, {message.origin, message.number},
+  deliver_(message.channel, message.text, {message.origin, message.number, {full.publisher, full.turn}},
            full.age_micros == 0 ? kNever : os::now() - Duration(full.age_micros));
 }
 

@@ -11,6 +11,7 @@
 #include "cluster/routing.h"
 #include "node/links/hub.h"
 #include "node/links/late_messages.h"
+#include "node/links/slot_history.h"
 
 namespace quorate::node {
 
@@ -28,13 +29,14 @@ class Broadcaster final : LinkUser {
   // Comes before publish(). False if the message must be dropped.
   bool admit(Instant made_at);
   void publish(std::string_view channel, std::string_view message, commands::MessageId id);
-  // As commands::Host has it. It gives up the messages for a hub that has long been silent.
+  // As commands::Host has it. It does not wait for a hub that has long been silent.
   std::uint64_t undelivered(std::uint64_t through);
   // Returns true if they are its first.
   bool set_interest(std::string_view name, bool pattern, std::size_t subscribers);
   // Whether every hub that can be reached knows all that this node wants.
   bool settled() const;
   const Hub& hub() const { return hub_; }
+  const SlotHistory& slot_history() const { return slot_history_; }
   // Call it every turn. Returns when it is next due.
   Instant tick(Instant now);
 
@@ -53,9 +55,7 @@ class Broadcaster final : LinkUser {
     commands::MessageId id;
     Instant published_at;
     std::optional<messages::Primacy> from;
-    bool overtaken =
-        false;    // Its publisher may have gone on, so only a notice of its loss is sent from now on.
-    LinkId link;  // Of its last send,
+    LinkId link;              // Of its last send,
     std::uint64_t probe = 0;  // and the probe that follows it there.
   };
   // A hub with no port is missing.
@@ -99,6 +99,7 @@ class Broadcaster final : LinkUser {
   Hub hub_{sender_};
   Receipts receipts_;
   LateMessages late_;
+  SlotHistory slot_history_;
   ProtocolLevel level_ = kFirstProtocolLevel;
   std::array<Lane, commands::kMessageLanes> lanes_;
   std::map<Address, Uplink> uplinks_;

@@ -37,7 +37,9 @@ struct FullMessage {
   Message message;
   std::uint32_t age_micros = 0;  // If it is sent again, or late.
   std::optional<Primacy> from;   // If a primary published it.
-  QUORATE_FIELDS(message, age_micros, from)
+  std::uint64_t publisher = 0;   // With `turn`, a commands::Turn.
+  std::uint64_t turn = 0;
+  QUORATE_FIELDS(message, age_micros, from, publisher, turn)
 };
 // A node echoes a probe at once. A hub does so once the nodes have had all that it got before the probe.
 struct Probe {};

@@ -19,6 +19,7 @@ Cluster::Cluster(Stage& stage, unsigned shards, Duration latency)
     origin->carry = [this, &from = *origin](std::string channel, std::string message,
                                             commands::MessageId id) {
       messages_[message] = id;
+      left_at_[message] = stage_.now();
       for (const auto& node : nodes_) {
         if (node.get() == &from) continue;
         Instant& last = last_arrivals_[{from.number, node->number}];
@@ -37,6 +38,12 @@ std::multimap<Instant, std::string> Cluster::take_fed_messages() {
   std::multimap<Instant, std::string> all;
   for (const auto& node : nodes_) all.merge(node->fed_messages);
   return all;
+}
+
+unsigned Cluster::feeds_harmed() const {
+  unsigned count = feeds_harmed_;
+  for (const auto& node : nodes_) count += node->feeds_closed;
+  return count;
 }
 
 std::vector<Address> Cluster::addresses() const {
@@ -178,6 +185,11 @@ void Cluster::strike(Duration longest, bool harsh) {
   if (truth.busy) return;
   if (kind == 2) {
     fail_over(truth, length / 2, length / 2);
+    const auto covers = [&](const auto& node) {
+      return node.get() != &primary &&
+             node->listens_since <= std::max(stage_.now() - 1s, primary.listens_since);
+    };
+    feeds_harmed_ += primary.listens_since != kNever && std::ranges::none_of(nodes_, covers) ? 1 : 0;
     primary.crash();
   } else if (kind == 3) {
     primary.freeze_until(stage_.now() + length);

@@ -23,12 +23,15 @@ class Cluster {
   // Runs a read on the data that the key's shard has confirmed.
   resp::Reply read(const std::vector<std::string>& command);
 
-  // How often a subscriber's link has broken while its node went on, or has stalled for a second.
-  unsigned feeds_harmed() const { return feeds_harmed_; }
+  // How often a subscriber's link has broken while its node went on, or has stalled for a second, or its node
+  // has closed it. A crash counts only if any other node that had the subscription got it later, and within
+  // the last second.
+  unsigned feeds_harmed() const;
   // The texts of the messages that nodes have put on subscribers' links since the last call, by time.
   std::multimap<Instant, std::string> take_fed_messages();
   // Every message that has left its node, by its text.
   const std::map<std::string, commands::MessageId>& messages() const { return messages_; }
+  Instant left_at(const std::string& text) const { return left_at_.at(text); }
   // Whether one node's messages reach another in order, as real nodes promise. If not, a gateway may drop
   // late ones or close their subscriber, but must neither repeat them nor pass them on out of order.
   bool keeps_order() const { return keeps_order_; }
@@ -62,6 +65,7 @@ class Cluster {
   std::vector<std::unique_ptr<Node>> nodes_;
   std::map<std::pair<NodeNumber, NodeNumber>, Instant> last_arrivals_;
   std::map<std::string, commands::MessageId> messages_;
+  std::map<std::string, Instant> left_at_;
   std::int64_t last_epoch_ = 0;
 };
 

@@ -199,10 +199,15 @@ bool Node::is_open(std::optional<Slot> slot, bool write) {
 }
 
 void Node::push(commands::Session& session, std::string_view message) {
+  if (static_cast<Connection&>(session).ended) return;
   static_cast<Connection&>(session).held.push_back({std::string(message)});
   resp::Reply push;
   resp::read_reply(message, push);
   if (push.elements.at(0).text == "message") fed_messages.emplace(stage_.now(), push.elements.at(2).text);
+}
+
+void Node::disconnect(commands::Session& session) {
+  feeds_closed += std::exchange(static_cast<Connection&>(session).ended, true) ? 0 : 1;
 }
 
 // Empty if the request is to wait.

@@ -54,6 +54,8 @@ class Node final : public commands::Host {
   Instant frozen_until{};
   std::deque<std::string> tail;  // One for each request that has run and is not confirmed.
   std::multimap<Instant, std::string> fed_messages;
+  Instant listens_since = kNever;  // To a classic channel.
+  unsigned feeds_closed = 0;       // For a message that had been overtaken.
   keyspace::Keyspace db;
   std::vector<Shard> map;
 
@@ -74,7 +76,10 @@ class Node final : public commands::Host {
   void broadcast(std::string_view channel, std::string_view message, commands::MessageId id) override {
     carry(std::string(channel), std::string(message), id);
   }
-  void disconnect(commands::Session& /*session*/) override {}
+  void interest(std::string_view /*name*/, bool /*pattern*/, std::size_t subscribers) override {
+    listens_since = subscribers > 0 ? stage_.now() : kNever;
+  }
+  void disconnect(commands::Session& session) override;
   void log(std::string_view /*line*/) override {}
 
   Stage& stage_;

@@ -131,8 +131,14 @@ class Trial {
   // The first and last number that the subscriber has heard, by origin.
   using Spans = std::map<std::uint64_t, std::pair<std::uint64_t, std::uint64_t>>;
 
+  // Texts are numbered in the order in which they were sent.
+  static bool is_later(const std::string& text, const std::string& than) {
+    return std::pair(text.size(), text) > std::pair(than.size(), than);
+  }
+
   Spans check_order_of_messages() const {
     Spans spans;
+    std::map<std::uint64_t, std::string> latest;  // By publisher.
     for (const std::string& text : subscriber_->heard()) {
       const auto found = cluster_.messages().find(text);
       if (found == cluster_.messages().end()) continue;  // A shard channel's.
@@ -140,6 +146,8 @@ class Trial {
       const auto [span, fresh] = spans.try_emplace(id.origin, id.number, id.number);
       if (!fresh && id.number <= std::exchange(span->second.second, id.number))
         throw Violation{"one node's messages changed order", text};
+      if (is_later(std::exchange(latest[id.turn.publisher], text), text))
+        throw Violation{"one client's messages changed order", text};
     }
     return spans;
   }
@@ -147,22 +155,28 @@ class Trial {
   bool has_heard(const std::string& text) const { return std::ranges::count(subscriber_->heard(), text) > 0; }
 
   // Whether it never got a message that a node sent it, and a later one of the same origin was sent before
-  // that or was heard.
+  // that or was heard, or one of the same client was heard.
   bool has_skipped_a_message() {
     Spans spans = check_order_of_messages();
     for (const auto& [at, text] : cluster_.take_fed_messages()) {
       const commands::MessageId id = cluster_.messages().at(text);
       std::uint64_t& latest = spans[id.origin].second;
       if (id.number < latest && !has_heard(text)) return true;
+      const auto overtook = [&](const std::string& other) {
+        const auto found = cluster_.messages().find(other);
+        return found != cluster_.messages().end() && found->second.turn.publisher == id.turn.publisher &&
+               is_later(other, text);
+      };
+      if (!has_heard(text) && std::ranges::any_of(subscriber_->heard(), overtook)) return true;
       latest = std::max(latest, id.number);
     }
     return false;
   }
 
   std::optional<std::string> message_missed_in_silence() const {
-    const Spans spans = check_order_of_messages();
+    check_order_of_messages();
     for (const auto& [text, id] : cluster_.messages()) {
-      if (cluster_.keeps_order() && spans.contains(id.origin) && id.number > spans.at(id.origin).first &&
+      if (cluster_.keeps_order() && news_->done() && cluster_.left_at(text) > news_->answered_at &&
           !has_heard(text))
         return text;
     }
@@ -180,7 +194,7 @@ class Trial {
     subscriber_ = &add_application(gateways_.front());
     subscriber_->stop();
     subscription_ = &subscriber_->send({"SSUBSCRIBE", keys_.front()});
-    subscriber_->send({"SUBSCRIBE", "news"});
+    news_ = &subscriber_->send({"SUBSCRIBE", "news"});
   }
 
   void strike() {
@@ -232,6 +246,7 @@ class Trial {
   Application* subscriber_ = nullptr;
   unsigned feeds_harmed_before_ = 0;
   const Operation* subscription_ = nullptr;
+  const Operation* news_ = nullptr;
 };
 
 }  // namespace

@@ -1,0 +1,132 @@
+"""A gateway's subscriber that moves to another node gets every message, or is closed."""
+
+import contextlib
+import re
+
+import pytest
+from harness import key_slot, wait_until
+from harness.network import drop_packets, private_network
+from test_message_order import texts
+
+KINDS = ["", "S"]
+
+
+@pytest.fixture
+def network():
+    with private_network():
+        yield
+
+
+def hand_over(old, heir):
+    wait_until(lambda: heir.call("CLUSTER", "FAILOVER") == "OK", "a hand-over to begin")
+    wait_until(lambda: old.call("ROLE")[0] == "slave" and heir.call("ROLE")[0] == "master", "the hand-over")
+
+
+def publish(node, kind, text):
+    wait_until(lambda: isinstance(node.call(f"{kind}PUBLISH", "{a}", text), int), "the node to publish")
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_a_gateway_that_is_paused_through_a_hand_over_misses_nothing(make_cluster, kind):
+    cluster = make_cluster(shards=1, node_timeout="60s")
+    gateway, (old, _, heir) = cluster.add_gateway(), cluster.copies()
+    with gateway.connect() as subscriber:
+        assert subscriber.call(f"{kind}SUBSCRIBE", "{a}")
+        publish(old, kind, 0)
+        assert texts(subscriber, 1) == ["0"]
+        gateway.pause()
+        hand_over(old, heir)
+        for n in 1, 2:
+            publish(heir, kind, n)
+        gateway.resume()
+        assert texts(subscriber, 2) == ["1", "2"]
+        publish(heir, kind, 3)
+        assert texts(subscriber, 1) == ["3"]
+
+
+def test_a_channel_with_a_hash_tag_misses_nothing_while_its_primary_fails(cluster):
+    channel = next(
+        tag for n in range(999) if key_slot(tag := f"{{{n}}}") % 8 == 0 and cluster.shard_of(tag) == 1
+    )
+    gateway, old, publisher = cluster.add_gateway(), cluster.primary(1), cluster.primary(2)
+    with gateway.connect() as subscriber:
+        assert subscriber.call("SUBSCRIBE", channel)
+        wait_until(
+            lambda: any(n.call("PUBSUB", "NUMSUB", channel)[1] for n in cluster.replicas(1)), "a spare"
+        )
+        assert publisher.call("PUBLISH", channel, 0) == 0 and texts(subscriber, 1) == ["0"]
+        old.pause()
+        publisher.call("PUBLISH", channel, 1)
+        cluster.wait_for_heir(1, old)
+        publisher.call("PUBLISH", channel, 2)
+        assert texts(subscriber, 2) == ["1", "2"]
+
+
+@pytest.mark.parametrize("loss", ["a primary in between", "too much"])
+def test_a_shard_subscriber_is_closed_if_the_new_primary_lacks_its_messages(make_cluster, loss):
+    cluster = make_cluster(shards=1, node_timeout="60s")
+    gateway, (old, heir, third) = cluster.add_gateway(), cluster.copies()
+    with gateway.connect() as subscriber:
+        assert subscriber.call("SSUBSCRIBE", "{a}")
+        gateway.pause()
+        hand_over(old, heir)
+        publish(heir, "S", "x" * 9_000_000 if loss == "too much" else "missed")
+        if loss == "a primary in between":
+            hand_over(heir, third)
+        gateway.resume()
+        with pytest.raises(ConnectionError):
+            subscriber.read()
+
+
+@pytest.mark.parametrize("subscribe", [("SUBSCRIBE", "a"), ("PSUBSCRIBE", "a*")])
+def test_a_subscriber_is_closed_if_both_of_its_nodes_fail_unseen(make_cluster, subscribe):
+    cluster = make_cluster(shards=1, replicas=2, spares=4)
+    gateway, copies = cluster.add_gateway(), cluster.copies()
+    with gateway.connect() as subscriber:
+        assert subscriber.call(*subscribe)
+        wait_until(
+            lambda: sum(bool(n.call("CLIENT", "LIST", "TYPE", "pubsub")) for n in copies) == 2, "a spare"
+        )
+        gateway.pause()
+        for node in [node for node in copies if node.call("CLIENT", "LIST", "TYPE", "pubsub")]:
+            node.kill()
+            node.start()
+            cluster.wait_healthy()
+        cluster.primary().call("PUBLISH", "a", "missed")
+        gateway.resume()
+        with pytest.raises(ConnectionError):
+            subscriber.read()
+
+
+def test_a_subscriber_to_events_is_closed_if_it_reaches_a_primary_after_its_take_over(make_cluster):
+    cluster = make_cluster(shards=1, replicas=0, spares=2, notify_keyspace_events="E$")
+    gateway, node = cluster.add_gateway(), cluster.primary()
+    with gateway.connect() as subscriber:
+        assert subscriber.call("SUBSCRIBE", "__keyevent@0__:set")
+        gateway.pause()
+        node.terminate()
+        node.start()
+        wait_until(lambda: node.call("SET", "missed", 1) == "OK", "the node to serve")
+        gateway.resume()
+        with pytest.raises(ConnectionError):
+            subscriber.read()
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("kind", KINDS)
+def test_subscribers_that_cannot_leave_a_silent_node_hear_or_are_closed(network, make_cluster, kind):
+    cluster = make_cluster(shards=1)
+    gateway, (old, heir, _) = cluster.add_gateway(start=False), cluster.copies()
+    join = ["--port", str(gateway.port), "--join", heir.address]
+    gateway.spawn(["prlimit", "--nofile=240", gateway.program, "gateway", *join])  # 40 links for subscribers.
+    wait_until(lambda: gateway.call("PING") == "PONG", "the gateway")
+    with contextlib.ExitStack() as stack:
+        crowd = [stack.enter_context(gateway.connect()) for _ in range(40)]
+        assert all(subscriber.call(f"{kind}SUBSCRIBE", "{a}") for subscriber in crowd)
+        ports = re.findall(r" addr=\S+:(\d+)", old.call("CLIENT", "LIST", "TYPE", "pubsub"))
+        drop_packets(f"tcp sport {old.port} tcp dport {{ {', '.join(ports)} }}")
+        hand_over(old, heir)
+        publish(heir, kind, "moved")
+        for subscriber in crowd:
+            with contextlib.suppress(ConnectionError):
+                assert texts(subscriber, 1) == ["moved"]
