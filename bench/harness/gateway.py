@@ -21,12 +21,13 @@ class Gateway(Server):
         self.program = cluster.program
         self.settings = settings
         self.env: dict[str, str] = {}
+        self.wrapper: list[str] = []
         self.password = cluster.password
         self.tls: ssl.SSLContext | None = None
 
     def start(self, wait: bool = True) -> None:
         settings = {"port": self.port, "join": ",".join(self.seeds)} | self.settings
-        self.spawn([self.program, "gateway", *flags(settings)], self.env)
+        self.spawn([*self.wrapper, self.program, "gateway", *flags(settings)], self.env)
 
         def ready() -> bool:
             assert self.running, f"the gateway stopped:\n{self.log()[-2000:]}"

@@ -4,7 +4,7 @@ import re
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
-from itertools import permutations
+from itertools import product
 
 import pytest
 from harness import wait_until
@@ -87,6 +87,12 @@ def test_a_long_transfer_outlasts_short_drops(make_cluster, direction):
         assert reply.result() == expected
 
 
+def cut(some, others):
+    """Each node's group must be its port."""
+    for a, b in [*product(some, others), *product(others, some)]:
+        add_rules("output", f"meta skgid {a.port} th dport {{{b.port}, {b.port + 10000}}} drop")
+
+
 def test_a_gateway_leaves_the_nodes_that_a_recovery_has_left_out(make_cluster):
     cluster = make_cluster(shards=1, start=False)
     for node in cluster.nodes:
@@ -96,8 +102,7 @@ def test_a_gateway_leaves_the_nodes_that_a_recovery_has_left_out(make_cluster):
     gateway, (*others, survivor) = cluster.add_gateway(), cluster.copies()
     assert gateway.call("SET", "k", "old") == "OK"
     with gateway.connect() as through, others[0].connect() as direct:
-        for a, b in [pair for node in others for pair in permutations((node, survivor))]:
-            add_rules("output", f"meta skgid {a.port} th dport {{{b.port}, {b.port + 10000}}} drop")
+        cut([survivor], others)
         wait_until(lambda: str(survivor.address) not in str(others[0].call("GATEWAY", "MAP")))
         fetched = gateway.metric("map_updates_total")
         wait_until(lambda: gateway.metric("map_updates_total") > fetched + 1, "the gateway to forget it")
@@ -111,3 +116,26 @@ def test_a_gateway_leaves_the_nodes_that_a_recovery_has_left_out(make_cluster):
             with pytest.raises(ConnectionError):
                 subscriber.read()
     assert others[0].call("SUBSCRIBE", "news").code == "TRYAGAIN"
+
+
+def test_a_gateway_does_not_follow_a_recovery_that_serves_nothing(make_cluster):
+    cluster = make_cluster(shards=1, spares=1, start=False)
+    for node in cluster.nodes:
+        node.wrapper = in_group(node.port)
+    cluster.start()
+    cluster.create(1, 2)
+    copies = cluster.copies()
+    (spare,) = set(cluster.nodes) - set(copies)
+    gateway = cluster.add_gateway(start=False)
+    gateway.wrapper = spare.wrapper
+    gateway.start()
+    assert gateway.call("SET", "k", 1) == "OK"
+    cut([spare], copies)
+    recover = "recover", spare.address, "--yes", "--timeout", 5
+    wait_until(lambda: "The roll is recovered" in cluster.run(*recover, check=False).stdout)
+    wait_until(
+        lambda: "under a new id" in gateway.log() or not gateway.metric("ready"), "it to meet the spare"
+    )
+    subprocess.run(["nft", "flush ruleset"], check=True)
+    spare.kill()
+    assert wait_until(lambda: gateway.call("GET", "k"), "the gateway to serve again") == "1"

@@ -154,19 +154,13 @@ void Directory::take(Watch& link, std::string_view bytes) {
     if (const auto shard = Shard::parse(fields[1])) map_.learn(*shard);
     return;
   }
-  if (fields.size() < 3) return lose(link, "its map is malformed", false);
-  if (const std::string_view fault = dialler_.check_cluster(fields[0].text); !fault.empty())
+  std::optional<FetchedMap> fetched = FetchedMap::parse(reply);
+  if (!fetched) return lose(link, "its map is malformed", false);
+  if (const std::string_view fault = dialler_.check_cluster(fetched->cluster, fetched->serves_any_slot());
+      !fault.empty())
     return lose(link, fault, false);
   link.asked_at = kNever;
-  std::vector<Shard> shards;
-  for (const resp::Reply& entry : fields[1].elements) {
-    if (auto shard = Shard::parse(entry)) shards.push_back(std::move(*shard));
-  }
-  std::vector<Address> spares;
-  for (const resp::Reply& entry : fields[2].elements) {
-    if (auto address = Address::parse(entry.text)) spares.push_back(std::move(*address));
-  }
-  if (!shards.empty()) map_.learn_all(shards, std::move(spares));
+  if (!fetched->shards.empty()) map_.learn_all(fetched->shards, std::move(fetched->spares));
 }
 
 void Directory::lose(Watch& link, std::string_view why, bool denied) {

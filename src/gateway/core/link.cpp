@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <charconv>
 
+#include "gateway/core/shard_map.h"
 #include "resp/errors.h"
 
 namespace quorate::gateway {
@@ -14,6 +15,12 @@ constexpr Duration kGreetingTime = 2s;
 constexpr int kProbeAndGreetings = 3;
 constexpr std::size_t kMostGreetings = 16;
 constexpr Duration kComplainEvery = 5s;
+
+ClusterId parse_cluster(std::string_view text) {
+  ClusterId id;
+  std::from_chars(text.begin(), text.end(), id.value, 16);
+  return id;
+}
 
 }  // namespace
 
@@ -28,11 +35,13 @@ void Dialler::retire(std::unique_ptr<Link> link) {
   retired.push_back(std::move(link));
 }
 
-std::string_view Dialler::check_cluster(std::string_view id) {
-  ClusterId theirs;
-  std::from_chars(id.begin(), id.end(), theirs.value, 16);
+std::string_view Dialler::check_cluster(std::string_view id, bool serves) {
+  const ClusterId theirs = parse_cluster(id);
   if (!theirs) return "it is in no cluster yet";
-  if (cluster && succeeds(theirs, cluster)) recovered = true;
+  if (cluster && succeeds(theirs, cluster)) {
+    if (!serves) return "quorate recover has put it in a new cluster, which serves no slot";
+    recovered = true;
+  }
   if (!cluster || succeeds(theirs, cluster)) cluster = theirs;
   return theirs == cluster ? "" : "it is in another cluster than this gateway first met";
 }
@@ -142,9 +151,15 @@ void Link::take_greeting(std::string_view reply) {
     return fail(error_text(reply), denied && password_ == login_->password_for_links());
   }
   if (greetings_left_ > 1) return void(--greetings_left_);
-  resp::Token id;
-  resp::read_token(reply, id);
-  if (const std::string_view fault = dialler_.check_cluster(id.text); !fault.empty()) return fail(fault);
+  if (reply.starts_with('>')) return;
+  resp::Reply answer;
+  resp::read_reply(reply, answer);
+  const std::optional<FetchedMap> map = FetchedMap::parse(answer);
+  if (!map && dialler_.cluster && succeeds(parse_cluster(answer.text), dialler_.cluster))
+    return send({"GATEWAY", "MAP"});
+  const std::string_view fault =
+      dialler_.check_cluster(map ? map->cluster : answer.text, map && map->serves_any_slot());
+  if (!fault.empty()) return fail(fault);
   greetings_left_ = 0;
   end_greeting();
   ++login_->links;

@@ -48,7 +48,8 @@ struct Dialler {
   // Closes a link, and keeps its object until the next turn, since it may be in the middle of a callback.
   void retire(std::unique_ptr<Link> link);
   // Takes a node's word for its cluster's id, and returns why the node must not be used, or nothing.
-  std::string_view check_cluster(std::string_view id);
+  // There is no way back from a recovery, so it follows only one that `serves` a slot, as the nodes do.
+  std::string_view check_cluster(std::string_view id, bool serves);
   // Whether the node has lately said that its clients queue, so that it may be long in getting to any one
   // link.
   bool is_busy(const Address& node) const;

@@ -34,6 +34,24 @@ std::optional<Shard> Shard::parse(const resp::Reply& reply) {
   return shard;
 }
 
+std::optional<FetchedMap> FetchedMap::parse(const resp::Reply& reply) {
+  const std::vector<resp::Reply>& fields = reply.elements;
+  if (fields.size() < 3) return std::nullopt;
+  FetchedMap map{fields[0].text};
+  for (const resp::Reply& entry : fields[1].elements) {
+    if (auto shard = Shard::parse(entry)) map.shards.push_back(std::move(*shard));
+  }
+  for (const resp::Reply& entry : fields[2].elements) {
+    if (auto address = Address::parse(entry.text)) map.spares.push_back(std::move(*address));
+  }
+  return map;
+}
+
+bool FetchedMap::serves_any_slot() const {
+  return std::ranges::any_of(
+      shards, [](const Shard& shard) { return shard.state != Shard::State::kDown && !shard.slots.empty(); });
+}
+
 bool ShardMap::merge(const Shard& shard) {
   const auto known = std::ranges::find(shards_, shard.id, &Shard::id);
   if (known == shards_.end()) {

@@ -31,6 +31,17 @@ struct Shard {
   friend bool operator==(const Shard&, const Shard&) = default;
 };
 
+// A node's answer to GATEWAY MAP.
+struct FetchedMap {
+  static std::optional<FetchedMap> parse(const resp::Reply& reply);
+
+  bool serves_any_slot() const;
+
+  std::string cluster;
+  std::vector<Shard> shards;
+  std::vector<Address> spares;
+};
+
 // A shard's place in the map, which it keeps for good.
 using ShardIndex = std::uint16_t;
 inline constexpr ShardIndex kNoShard = UINT16_MAX;
