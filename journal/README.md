@@ -183,6 +183,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [After a recovery, a dead node's log vouched for an earlier one](bug-later-log-vouches-for-an-earlier.md)
 - [A limit fell below what was in use](bug-limit-falls-below-use.md)
 - [A request that was refused for an unconfirmed login could be overtaken](bug-login-refusal-is-overtaken.md)
+- [A lone primary that was cut off kept its clients](bug-lone-primary-keeps-its-clients.md)
 - [A long list kept a full copy from ending, and doubled its memory in a snapshot](bug-long-list-in-a-snapshot.md)
 - [A write ran behind a refused one in a long pipeline](bug-long-pipeline-passes-refusal.md)
 - [Lost packets cost healthy copies, and a lossy primary was replaced late](bug-lost-packets-cost-healthy-copies.md)

@@ -34,15 +34,25 @@ void Router::set_cut_off(std::span<const NodeId> followers) {
 void Router::show() {
   shown_ = known_;
   const auto own = known_->nodes[known_->self].shard;
-  if (!own || known_->shards[*own].contact != known_->self) return;
-  for (const Routing::NodeIndex replica : known_->shards[*own].replicas) {
-    if (std::ranges::count(out_of_reach_, known_->nodes[replica].id) == 0) continue;
-    QUORATE_PROBE("cut_off_primary_redirects");
-    auto changed = std::make_shared<Routing>(*known_);
-    changed->shards[*own].contact = replica;
-    shown_ = std::move(changed);
-    return;
+  if (!cut_off() || !own || known_->shards[*own].contact != known_->self) return;
+  const std::optional<Routing::NodeIndex> contact = node_beyond_the_cut(known_->shards[*own]);
+  if (!contact) return;
+  QUORATE_PROBE("cut_off_primary_redirects");
+  auto changed = std::make_shared<Routing>(*known_);
+  changed->shards[*own].contact = *contact;
+  shown_ = std::move(changed);
+}
+
+// One on this side would only send clients back, and one that has failed may hold them for good.
+std::optional<Routing::NodeIndex> Router::node_beyond_the_cut(const Shard& own) const {
+  for (const Routing::NodeIndex replica : own.replicas) {
+    if (std::ranges::count(out_of_reach_, known_->nodes[replica].id) != 0) return replica;
   }
+  if (!known_->isolated || !own.replicas.empty()) return std::nullopt;
+  for (Routing::NodeIndex index = 0; index < known_->nodes.size(); ++index) {
+    if (index != known_->self && !known_->nodes[index].failed) return index;
+  }
+  return std::nullopt;
 }
 
 Address Router::address_of(const NodeId& node) const {

@@ -54,6 +54,7 @@ class Router {
 
  private:
   void show();
+  std::optional<cluster::Routing::NodeIndex> node_beyond_the_cut(const cluster::Routing::Shard& own) const;
   const cluster::Routing::Shard* owner(std::optional<Slot> slot) const;
   bool served_elsewhere(const cluster::Routing::Shard* shard) const;
   Refusal::Reason reason(replication::Gate gate, const Need& need) const;
