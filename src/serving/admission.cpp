@@ -33,7 +33,8 @@ Instant Admission::hold_until(const Client& client, const Need& need, Gate gate,
 }
 
 std::optional<Refusal> Admission::earlier_refusal(const Client& client, const Need& need) const {
-  if (!client.unaware_ || !need.slot || QUORATE_BROKEN("S6_order")) return std::nullopt;
+  if (!client.unaware_ || !need.slot || need.keeps_own_order || QUORATE_BROKEN("S6_order"))
+    return std::nullopt;
   const auto earlier = client.unaware_->by_slot.find(*need.slot);
   if (earlier == client.unaware_->by_slot.end() || client.position >= earlier->second.until)
     return std::nullopt;

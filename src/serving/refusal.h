@@ -15,6 +15,7 @@ struct Need {
   bool during_restore = false;    // It has no slot, and may run while some are being restored.
   bool reads_lone_write = false;  // As things stood when it was last offered.
   bool may_overtake = false;      // It adds no data, and shares no key with those that were refused for that.
+  bool keeps_own_order = false;   // A gateway's read, whose reply it drops if that has overtaken a request.
 };
 
 struct Refusal {

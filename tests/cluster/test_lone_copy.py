@@ -86,3 +86,14 @@ def test_a_repeat_is_answered_only_once_a_lent_replica_has_caught_up(cluster):
 
         wait_until(answered, "a replica to catch up")
     assert primary.call("WAIT", 0, 1) > 0
+
+
+def test_a_refused_read_fails_no_other_read_on_a_gateways_link(make_cluster):
+    cluster = make_cluster(shards=1)
+    primary, _ = strand_a_write(cluster)
+    cluster.run("recover", primary.address, "--yes")
+    assert_hidden(primary)
+    with primary.connect() as link:
+        assert link.call("GATEWAY", "HELLO", "test")
+        hidden, other = link.pipeline([("GET", "{k}"), ("GET", "{k}other")])
+        assert hidden.code == "TRYAGAIN" and other == "1"

@@ -199,8 +199,12 @@ bool Dispatcher::run(Connection& client, const Prepared& request) {
     }
   }
   if (need.access != Access::kNone) {
-    client.need = {need.slot, need.access == Access::kWrite, !need.slot && runs_during_restore(request),
-                   reads_lone_write(request, need), may_overtake(client, request)};
+    client.need = {need.slot,
+                   need.access == Access::kWrite,
+                   !need.slot && runs_during_restore(request),
+                   reads_lone_write(request, need),
+                   may_overtake(client, request),
+                   client.gateway && need.access == Access::kRead};
     if (lost_slots_.could_mislead(client, request)) [[unlikely]] {
       client.map_fetched_at = now_;
       return refuse(client, request, LostSlots::kError), true;
