@@ -148,12 +148,14 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A migration ended with success while writes were missing](bug-cut-over-leaves-writes-behind.md)
 - [Damage to the log was not named, and what lay behind it was deleted](bug-damage-is-not-named.md)
 - [A dead shard that held nothing stopped a resharding](bug-dead-empty-shard.md)
+- [A gateway's dead link held a popped element for 20 s](bug-dead-link-holds-a-popped-job.md)
 - [A node led by a time that too few hosts backed](bug-disputed-time.md)
 - [Replicas that had every acknowledged write were not promoted](bug-dropped-replicas-are-not-promoted.md)
 - [An emptied node forgot that it stood for a lost folder](bug-emptied-node-forgets-its-birth.md)
 - [A failover kept half of a request that changed several slots](bug-failover-splits-a-request.md)
 - [A full copy of lone writes raised a false alarm of lost data](bug-false-alarm-of-a-full-copy.md)
 - [A link that was opened with a stolen secret outlasted the secret](bug-false-link-outlasts-the-secret.md)
+- [A write in doubt undid that of its connection's next user](bug-fence-of-another-user.md)
 - [A flipped bit took back a vote, a map or a change of users](bug-flipped-bit-takes-a-save-back.md)
 - [A gateway admitted clients with no password after a lock-down](bug-gateway-admits-after-a-lock-down.md)
 - [A gateway's confirmations and refusals did not fit the writes](bug-gateway-confirms-lost-write.md)
@@ -206,6 +208,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`recover` took nodes for empty whose data it did not know](bug-recover-misses-survivors.md)
 - [`recover` waited for ever for a snapshot](bug-recover-waits-for-a-commit-mark.md)
 - [A gateway that refused MULTI ran the transaction's commands one by one](bug-refused-multi-lets-its-commands-run.md)
+- [One client's refused read starved a gateway's other reads of the slot](bug-refused-read-starves-others.md)
 - [On a full shard, one client's transaction got a gateway's other clients OOM](bug-refused-transaction-fails-other-clients.md)
 - [A repeat under ONCE confirmed a write that one copy held](bug-reply-rests-on-one-copy.md)
 - [`quorate reshard` said Done while the freed nodes held the roll](bug-reshard-done-before-the-roll.md)

@@ -3,8 +3,11 @@
 import contextlib
 import ctypes
 import os
+import re
 import subprocess
 from collections.abc import Iterator
+
+from .process import Server
 
 CLONE_NEWNET = 0x40000000
 
@@ -38,3 +41,9 @@ def drop_packets(*matches: str) -> None:
 def in_group(number: int) -> list[str]:
     """A wrapper for a process, whose packets then fit `meta skgid` with this number."""
     return ["setpriv", "--clear-groups", "--regid", str(number)]
+
+
+def ports_of(dialler: Server, node: Server) -> list[str]:
+    """The dialler's own, of its connections to the node's client port."""
+    sockets = subprocess.check_output(["ss", "-Htnp", "dport", f"= :{node.port}"], text=True)
+    return re.findall(rf":(\d+) +\S+ +users:.*pid={dialler.pid},", sockets)

@@ -167,7 +167,7 @@ Outcome execute_tagged(Executor& executor, Session& session, const Prepared& req
   if (stores && !parts.must_retry()) cancel_fenced(parts, session, request);
   if (parts.current.blocked) {
     out.truncate(start);
-    if (!was_blocked) session.blocked->tag.assign(request.tag, Tag::kSize);
+    if (!was_blocked) parts.waiters.set_tag(session, {request.tag, Tag::kSize});
     return {parts.db.end(), parts.current.wrote, true};
   }
   if (parts.must_retry()) {

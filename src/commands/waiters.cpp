@@ -38,6 +38,12 @@ std::uint64_t Waiters::last_place(std::int64_t now_ms) {
   return arrivals_ = std::max<std::uint64_t>(arrivals_ + 1, now_ms * 1000);
 }
 
+void Waiters::set_tag(Session& session, std::string_view tag) {
+  session.blocked->tag = tag;
+  const auto send = sessions::Tag::decode(tag.data());
+  if (send.sequence != 0) sends_.emplace(send.session, send.sequence, session.blocked->arrival);
+}
+
 void Waiters::remove(Session& session) {
   const std::unique_ptr<Blocked> blocked = std::move(session.blocked);
   for (const std::string& key : blocked->keys) {
@@ -48,6 +54,13 @@ void Waiters::remove(Session& session) {
   }
   deadlines_.erase({blocked->deadline, blocked->arrival});
   sessions_.erase(blocked->arrival);
+  if (!blocked->tag.empty()) {
+    const auto send = sessions::Tag::decode(blocked->tag.data());
+    sends_.erase({send.session, send.sequence, blocked->arrival});
+    const auto twin = sends_.lower_bound({send.session, send.sequence, 0});
+    if (twin != sends_.upper_bound({send.session, send.sequence, UINT64_MAX}))
+      wake(*sessions_.at(std::get<2>(*twin)));
+  }
   if (sessions_.empty()) {
     woken_.clear();
     changed_.clear();

@@ -10,6 +10,7 @@
 #include "commands/call.h"
 #include "commands/session.h"
 #include "commands/string_map.h"
+#include "sessions/tag.h"
 
 namespace quorate::commands {
 
@@ -37,6 +38,8 @@ class Waiters {
   // A session that is blocked already keeps its place and its deadline.
   std::uint64_t last_place(std::int64_t now_ms);
   void block(const Call& call, const Wait& wait, Instant now);
+  void set_tag(Session& session, std::string_view tag);
+  // It wakes the next with the same tag, whose reply may now be stored.
   void remove(Session& session);
   void wake(Session& session);
   void wake_in(SlotTest chosen);
@@ -68,6 +71,8 @@ class Waiters {
   ByArrival sessions_;
   StringMap<Queue> queues_;
   std::set<std::pair<Instant, std::uint64_t>> deadlines_;
+  // A gateway sends a write again on a new link, while this node may not know that the old one is dead.
+  std::set<std::tuple<sessions::SessionId, sessions::Sequence, std::uint64_t>> sends_;
   std::deque<std::uint64_t> woken_;
   std::deque<std::string> changed_;
   std::optional<std::string> serving_;  // The changed key whose queue is being walked,

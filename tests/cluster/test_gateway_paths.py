@@ -1,6 +1,5 @@
 """A gateway's clients go on as soon as there is a path to their primary, wherever that is."""
 
-import re
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -8,7 +7,7 @@ from itertools import product
 
 import pytest
 from harness import wait_until
-from harness.network import add_rules, drop_packets, in_group, private_network
+from harness.network import add_rules, drop_packets, in_group, ports_of, private_network
 
 
 @pytest.fixture(autouse=True)
@@ -26,11 +25,7 @@ def test_links_that_a_firewall_has_forgotten_are_replaced(make_cluster, blocked)
         if blocked:
             client.send(("BLPOP", "jobs", 0))
             wait_until(lambda: node.info()["blocked_clients"] == "1", "the wait")
-        sockets = subprocess.run(
-            ["ss", "-Htnp", "dport", f"= :{node.port}"], capture_output=True, text=True
-        ).stdout
-        ports = re.findall(rf":(\d+) +\S+ +users:.*pid={gateway.pid},", sockets)
-        drop_packets(*(f"tcp sport {node.port} tcp dport {port}" for port in ports))
+        drop_packets(*(f"tcp sport {node.port} tcp dport {port}" for port in ports_of(gateway, node)))
         if blocked:
             assert node.call("RPUSH", "jobs", "a", "b") == 2
             assert client.read() == ["jobs", "a"] and node.call("LRANGE", "jobs", 0, -1) == ["b"]
@@ -139,3 +134,15 @@ def test_a_gateway_does_not_follow_a_recovery_that_serves_nothing(make_cluster):
     subprocess.run(["nft", "flush ruleset"], check=True)
     spare.kill()
     assert wait_until(lambda: gateway.call("GET", "k"), "the gateway to serve again") == "1"
+
+
+def test_an_element_that_a_dead_link_has_popped_comes_at_once(make_cluster):
+    cluster = make_cluster(shards=1, replicas=0)
+    gateway, node = cluster.add_gateway(), cluster.primary()
+    with gateway.connect(8) as client:
+        client.send(("BLPOP", "jobs", 0))
+        wait_until(lambda: node.info()["blocked_clients"] == "1", "the wait")
+        drop_packets(*(f"tcp sport {port}" for port in ports_of(gateway, node)))
+        wait_until(lambda: node.info()["blocked_clients"] == "2", "the second send")
+        assert node.call("RPUSH", "jobs", "a") == 1
+        assert client.read() == ["jobs", "a"] and node.info()["blocked_clients"] == "0"

@@ -97,3 +97,7 @@ def test_a_refused_read_fails_no_other_read_on_a_gateways_link(make_cluster):
         assert link.call("GATEWAY", "HELLO", "test")
         hidden, other = link.pipeline([("GET", "{k}"), ("GET", "{k}other")])
         assert hidden.code == "TRYAGAIN" and other == "1"
+    with cluster.add_gateway(hold_time=2).connect() as client:
+        wait_until(lambda: client.call("GET", "{k}other") == "1", "the gateway to serve")
+        assert client.call("GET", "{k}").code == client.call("GET", "{k}").code == "TRYAGAIN"
+        assert client.call("GET", "{k}other") == "1"

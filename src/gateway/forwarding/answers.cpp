@@ -180,8 +180,8 @@ void Forwarder::take_refusal(Request& request, const DataLink& link, std::string
 
   Request* const later = progress.later;
   if (progress.earlier != nullptr) return advance(&request);
-  // A node also refuses what lies right behind a refused write for its slot, whichever client sent it. So a
-  // read must not come back in step with that write.
+  // A node also refuses the writes that lie right behind a refused one for its slot, whichever client sent
+  // them. So one that may only read must not come back in step with that write.
   const Duration step = request.surely_writes() ? 500us : 375us;
   progress.retry_at = now_ + step * (1 << std::min<int>(progress.failures, 6));
   if (hopeless) give_up(request);

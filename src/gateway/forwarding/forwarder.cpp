@@ -77,6 +77,7 @@ Forwarder::Forwarder(Dialler& dialler, const ShardMap& map, Directory& directory
 void Forwarder::assign(Origin& origin, const std::shared_ptr<Login>& login, resp::Protocol protocol) {
   QUORATE_CHECK(origin.requests_ == 0);
   Profile* const old = std::exchange(origin.profile, login ? &pool_.join(login, protocol) : nullptr);
+  if (old != nullptr && login) leave_fences(origin, *old);
   if (old != nullptr) LinkPool::leave(*old);
   if (old == origin.profile || origin.watch_link_ == nullptr) return;
   end_watch(origin);
@@ -153,6 +154,10 @@ bool Forwarder::try_send(Request& request) {
   if (request.publishes && now_ < publish_from(shard)) {
     progress.retry_at = publish_from(shard);
     return wait_or_give_up(request, false);
+  }
+  if (request.kind == Kind::kWrite && !formers_.empty() && awaits_former(request, shard)) {
+    progress.shard = shard;
+    return origin.denied ? (give_up(request), true) : wait_or_give_up(request, false);
   }
   NodeLinks& links = request.pinned_node ? pool_.want(*origin.profile, *request.pinned_node, now_)
                                          : pool_.primary_of(*origin.profile, shard);
@@ -315,20 +320,6 @@ sessions::Tag Forwarder::tag_of(const Request& request) const {
 
 Slot Forwarder::target_of(const Request& request) const {
   return request.slot == kNoSlot ? sessions::Tag::for_shard(map_[request.progress.shard].id) : request.slot;
-}
-
-// A request with no key may touch any slot of its shard.
-std::vector<std::string_view> Forwarder::fences_for(const Request& request) const {
-  const auto& fences = request.origin->fences_;
-  std::vector<std::string_view> tags;
-  if (fences.empty()) return tags;
-  const ShardIndex shard = request.progress.shard;
-  const Slot whole_shard = sessions::Tag::for_shard(map_[shard].id);
-  for (const auto& [target, tag] : fences) {
-    const bool covered = request.slot == kNoSlot && target < kSlotCount && map_.owner(target) == shard;
-    if (covered || target == request.slot || target == whole_shard) tags.push_back(tag);
-  }
-  return tags;
 }
 
 void Forwarder::encode(const Request& request, resp::Buffer& out) const {

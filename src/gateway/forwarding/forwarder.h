@@ -56,6 +56,7 @@ class Forwarder final : LinkPool::User {
   struct Receipt final : Internal {
     std::shared_ptr<Session> session;
   };
+  struct Former final : Internal {};  // Keeps the fences that a client had under an earlier login.
   struct ShardState {
     std::array<Outage, 2> outages;
     std::int64_t epoch = 0;
@@ -80,7 +81,6 @@ class Forwarder final : LinkPool::User {
   void send(Request& request, ShardIndex shard, DataLink& link);
   sessions::Tag tag_of(const Request& request) const;
   Slot target_of(const Request& request) const;  // As its tag gives it.
-  std::vector<std::string_view> fences_for(const Request& request) const;
   void encode(const Request& request, resp::Buffer& out) const;
   void unnumber(Request& request);
   void settle(Request& request, std::string_view reply);
@@ -105,7 +105,15 @@ class Forwarder final : LinkPool::User {
   void put_off_large(Request& request, std::string_view error);
   bool may_fetch_large(Request& request, const DataLink& link);
 
+  // In fences.cpp.
+  std::vector<std::string_view> fences_of(const Origin& origin, Slot slot, ShardIndex shard) const;
+  std::vector<std::string_view> fences_for(const Request& request) const;
+  void leave_fences(Origin& origin, const Profile& old);
+  bool awaits_former(Request& request, ShardIndex shard);
+  void cancel_fences();
+
   // In receipts.cpp.
+  Request& empty_write(Origin& origin, ShardIndex shard);
   void note_delivery(const Request& request, std::size_t bytes);
   void send_receipts();
 
@@ -142,6 +150,7 @@ class Forwarder final : LinkPool::User {
   std::vector<Request*> free_requests_;
   absl::flat_hash_map<std::uint64_t, Request*> chain_ends_;  // By client and slot.
   std::map<std::pair<sessions::SessionId, ShardIndex>, Receipt> receipts_;
+  std::multimap<std::uint64_t, Former> formers_;  // By client.
   Internal nobody_;  // It takes over requests that are sent, and no longer awaited.
   std::vector<ShardState> shards_;
   std::vector<Request*> submitted_;

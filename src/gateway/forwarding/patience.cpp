@@ -34,8 +34,11 @@ Duration hasty_wait(const Request& request) { return request.polls ? kLongestQue
 
 bool is_served(const DataLink& link, Instant now) { return now < link.served_at + kSilenceOfSickShard; }
 
-// A restore withholds some slots, and its refusal says nothing about the shard's others.
-bool is_of_a_restore(std::string_view error) { return error.starts_with("TRYAGAIN A restore has not ended"); }
+// A restore withholds some slots, and a lone copy some keys. That says nothing about the shard's others.
+bool is_partial(std::string_view error) {
+  return error.starts_with("TRYAGAIN A restore has not ended") ||
+         error.starts_with("TRYAGAIN The reply may show a write");
+}
 
 }  // namespace
 
@@ -46,6 +49,7 @@ Instant Forwarder::turn(Instant now) {
     next_tending_ = now + kTendEvery;
     find_silent_links();
     send_receipts();
+    cancel_fences();
     pool_.tend(now);
     paths_.tend(now);
   }
@@ -209,7 +213,7 @@ bool Forwarder::past_hope(Request& request, ShardIndex shard) {
     return retired || (progress.troubled_since != kNever && now_ >= end_of_doubt(request));
   }
   const Outage& outage = state_of(shard).outages[request.surely_writes() ? 1 : 0];
-  if (outage.since != kNever && now_ < outage.seen_at + kProbeEvery && !is_of_a_restore(outage.error) &&
+  if (outage.since != kNever && now_ < outage.seen_at + kProbeEvery && !is_partial(outage.error) &&
       outage.seen_at >= end_of_patience(shard, outage.since)) {
     request.trouble = outage.error;
     request.progress.shard = shard;
@@ -261,7 +265,7 @@ bool Forwarder::worth_waiting(const Request& request, bool shard_failed) {
     // Once one request has waited in vain, the next ones do not wait at all.
     const std::size_t kind = request.kind == Request::Kind::kWrite && !progress.stored_read ? 1 : 0;
     Outage& outage = state_of(progress.shard).outages[kind];
-    if (is_of_a_restore(outage.error) != is_of_a_restore(request.trouble)) outage.since = kNever;
+    if (is_partial(outage.error) != is_partial(request.trouble)) outage.since = kNever;
     // One that has outlasted a request is remembered while that client waits as long for something else.
     const bool proven =
         outage.since != kNever && outage.seen_at >= end_of_patience(progress.shard, outage.since);
@@ -292,7 +296,7 @@ void Forwarder::give_up(Request& request) {
   if (progress.shard != kNoShard && error.starts_with("TRYAGAIN") &&
       map_[progress.shard].state == Shard::State::kDown)
     error = "TRYAGAIN " + map_[progress.shard].why;
-  if (progress.in_doubt) {
+  if (progress.in_doubt && !request.origin->is_internal) {
     QUORATE_PROBE("a gateway answers INDOUBT");
     request.origin->doubted = true;
     const sessions::Tag tag{request.session->id(), progress.sequence, progress.floor, 0,
@@ -333,6 +337,7 @@ void Forwarder::end_wait(DataLink& link) { pool_.drop(link, "the wait was ended"
 void Forwarder::abandon(Origin& origin) {
   origin.gone_ = true;
   origin.patient_until_ = Instant::min();
+  for (auto [each, end] = formers_.equal_range(origin.id); each != end; ++each) each->second.gone_ = true;
   // Closing the link takes the waiter off the node, which would otherwise hand it the next element.
   unblock(origin);
 }

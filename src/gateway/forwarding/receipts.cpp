@@ -19,6 +19,16 @@ void Forwarder::note_delivery(const Request& request, std::size_t bytes) {
   receipt->second.session = request.session;
 }
 
+Request& Forwarder::empty_write(Origin& origin, ShardIndex shard) {
+  Request& request = blank();
+  request.origin = &origin;
+  request.kind = Request::Kind::kWrite;
+  request.pinned_shard = shard;
+  request.argument_count = 2;
+  request.arguments = "$7\r\nGATEWAY\r\n$6\r\nCANCEL\r\n";
+  return request;
+}
+
 void Forwarder::send_receipts() {
   for (auto next = receipts_.begin(); next != receipts_.end();) {
     const auto entry = next++;
@@ -32,12 +42,7 @@ void Forwarder::send_receipts() {
     } else if (receipt.session->floor() > kept.through) {
       QUORATE_PROBE("a gateway sends a receipt");
       kept.bytes = 0;
-      Request& request = blank();
-      request.origin = &receipt;
-      request.kind = Request::Kind::kWrite;
-      request.pinned_shard = shard;
-      request.argument_count = 2;
-      request.arguments = "$7\r\nGATEWAY\r\n$6\r\nCANCEL\r\n";
+      Request& request = empty_write(receipt, shard);
       request.session = receipt.session;
       request.progress.sequence = request.session->take_number();
       request.progress.stamp = stamp();
