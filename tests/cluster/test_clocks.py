@@ -269,3 +269,45 @@ def test_a_clock_that_is_ahead_and_a_dead_host_do_not_stop_a_restart(with_clocks
     clocks.set(copies[1].rack, HOUR)
     cluster.start(copies)
     check()
+
+
+@pytest.mark.parametrize(
+    "outage", [0, 2 * HOUR], ids=["behind-the-last-time", "behind-by-less-than-the-outage"]
+)
+def test_three_slow_hosts_and_two_right_ones_restart_before_the_rest(with_clocks, outage):
+    cluster, clocks = with_clocks(shards=5, replicas=0, spares=4, racks="abcdefghi")
+    first = [cluster.primary(shard) for shard in range(5)]
+    wait_until(lambda: all((node.dir / "time").exists() for node in first), "the clocks to agree")
+    slow, key = first[0], cluster.key(0)
+    cluster.kill()
+    for node in cluster.nodes:
+        clocks.set(node.rack, outage - HOUR * (node in first[:3]))
+    cluster.start(first)
+
+    def held():
+        return slow.call("SET", key, 1, "EX", HOLD) == "OK"
+
+    wait_until(lambda: held() or "will not lead" in slow.log(), "a write, or a wait for the time")
+    written = held()
+    cluster.start([node for node in cluster.nodes if node not in first])
+    wait_until(lambda: time_is_right(slow, outage), "the time to be learned")
+    if not written:
+        wait_until(held, "a write")
+    assert cluster.call("GET", key) == "1"
+
+
+def test_one_wrong_clock_ends_no_failover_while_half_of_the_hosts_are_gone(with_clocks):
+    cluster, clocks = with_clocks(shards=1, spares=3, racks="abcdef")
+    check = hold(cluster, "a")
+    copies = cluster.copies()
+    cluster.kill()
+    cluster.start(copies)
+    check()
+    primary, odd, _ = wait_until(lambda: len(found := cluster.copies()) == 3 and found, "the copies")
+    odd.kill()
+    clocks.set(odd.rack, HOUR)
+    odd.start()
+    wait_until(lambda: odd in cluster.copies() and odd.admin("NODE")["ready"], "it to rejoin")
+    primary.kill()
+    cluster.wait_for_heir(0, primary)
+    check()

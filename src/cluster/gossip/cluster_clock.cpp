@@ -74,7 +74,6 @@ void ClusterClock::weigh() {
     estimate_ = corrected_time(known_, readings, hosts);
     checked_ = true;
   } else {
-    if (was_checked_) passed_ = *estimate_ - kToleratedError;
     const Duration guess = guessed_time(readings, *wall_, passed_);
     // The hosts that start first may be one rack, with one bad time server.
     confirmed_ = settles_median(readings, hosts);
@@ -82,6 +81,7 @@ void ClusterClock::weigh() {
     // It may be leading by its last sound guess.
     if (sound || !was_checked_) estimate_ = known_ = guess;
     checked_ |= sound;
+    confirmed_ |= sound && half_back(guess, readings, hosts);
   }
   was_checked_ |= checked_;
 
@@ -93,8 +93,8 @@ void ClusterClock::weigh() {
 
   if (!trusted() && all_answered && !std::exchange(noted_dispute_, true)) {
     log_.add({.kind = EventKind::kNote,
-              .text = "the clocks of the hosts that have answered disagree: this node will not lead until "
-                      "another host starts, or the wrong clock is set right",
+              .text = "the clocks of the hosts that have answered disagree, or give a time that has passed: "
+                      "this node will not lead until another host starts, or the wrong clock is set right",
               .node = map_.id});
   }
 }

@@ -28,7 +28,9 @@ class ClusterClock {
   void turn();
 
   std::optional<Duration> estimate() const { return estimate_; }
-  bool confirmed() const { return confirmed_; }  // Most hosts, or a peer, have vouched for it, in this run.
+  bool confirmed() const {
+    return confirmed_;
+  }  // Half of the hosts, or a peer, have vouched for it, in this run.
   // One wrong clock cannot have misled it, or no other is left to ask. Until then the node must not lead.
   bool trusted() const { return !wall_ || checked_ || no_one_to_ask_; }
 

@@ -3,6 +3,11 @@
 #include <algorithm>
 
 namespace quorate::cluster {
+namespace {
+
+bool backs(Duration reading, Duration guess) { return std::chrono::abs(reading - guess) <= kToleratedError; }
+
+}  // namespace
 
 Duration corrected_time(Duration known, std::vector<Duration> readings, std::size_t hosts) {
   std::ranges::sort(readings);
@@ -32,15 +37,21 @@ bool settles_median(std::vector<Duration> readings, std::size_t hosts) {
          readings[majority - 1] - readings[readings.size() - majority] <= kToleratedError;
 }
 
+bool half_back(Duration guess, const std::vector<Duration>& readings, std::size_t hosts) {
+  const std::size_t backers =
+      std::ranges::count_if(readings, [&](Duration each) { return backs(each, guess); });
+  return 2 * backers > readings.size() && 2 * backers >= hosts;
+}
+
 bool can_tell_time(Duration guess, const std::vector<Duration>& readings, std::size_t hosts,
                    std::optional<Duration> passed) {
   if (readings.size() < 2) return false;
   if (readings.size() == hosts && (hosts > 2 || !passed)) return true;
-  const auto backs = [&](Duration reading) { return std::chrono::abs(reading - guess) <= kToleratedError; };
-  const bool most_back_it = 2 * std::ranges::count_if(readings, backs) > std::ssize(readings);
+  if (passed && guess < *passed - kToleratedError) return false;
+  const bool backed = half_back(guess, readings, hosts);
   return std::ranges::all_of(readings, [&](Duration reading) {
-    return backs(reading) ||
-           (reading > guess ? most_back_it : passed && reading < *passed && *passed <= guess);
+    return backs(reading, guess) ||
+           (reading > guess ? backed : passed && reading < *passed && *passed <= guess);
   });
 }
 

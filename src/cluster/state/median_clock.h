@@ -26,9 +26,13 @@ Duration guessed_time(std::vector<Duration> readings, Duration own, std::optiona
 // Whether the median of all the `hosts` is known to within a second, whatever the clocks of the others say.
 bool settles_median(std::vector<Duration> readings, std::size_t hosts);
 
-// Whether a guess is the best to be had: all hosts have answered, or each that disputes it is ahead of most
-// that have, or gives a time that has `passed`. Two hosts that once agreed and now differ wait for the wrong
-// one to be set right.
+// Whether most of the readings, and half of all the `hosts`, agree with a guess. It is then right unless half
+// of all clocks are wrong.
+bool half_back(Duration guess, const std::vector<Duration>& readings, std::size_t hosts);
+
+// Whether a guess is the best to be had. It is if all hosts have answered. Otherwise it must not have
+// `passed`, and each host that disputes it must give a time that has, or be ahead of a guess that half back.
+// Two hosts that once agreed and now differ wait for the wrong one to be set right.
 bool can_tell_time(Duration guess, const std::vector<Duration>& readings, std::size_t hosts,
                    std::optional<Duration> passed);
 

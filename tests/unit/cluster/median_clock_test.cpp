@@ -49,6 +49,12 @@ TEST(MedianClock, ADisputedGuessNeedsMostOfAllHosts) {
   EXPECT_FALSE(settles_median({1h, 0ms}, 3));
 }
 
+TEST(MedianClock, UnderHalfOfAllHostsOverruleNoOne) {
+  EXPECT_FALSE(can_tell_time(-30s, {-30s, -30s, -30s, 0ms, 0ms}, 9, -1min));
+  EXPECT_FALSE(can_tell_time(-1h, {-1h, -1h, -1h}, 9, -1min));
+  EXPECT_TRUE(can_tell_time(0ms, {0ms, 0ms, 0ms}, 9, -1min));
+}
+
 TEST(MedianClock, OneClockThatIsAheadStopsNoOne) {
   EXPECT_TRUE(can_tell_time(0ms, {0ms, 0ms, 2s}, 4, -1min));
   EXPECT_FALSE(can_tell_time(0ms, {0ms, 2s}, 3, -1min));
