@@ -311,3 +311,22 @@ def test_one_wrong_clock_ends_no_failover_while_half_of_the_hosts_are_gone(with_
     primary.kill()
     cluster.wait_for_heir(0, primary)
     check()
+
+
+def test_recover_makes_no_node_lead_by_a_disputed_clock(with_clocks):
+    cluster, clocks = with_clocks()
+    check = hold(cluster, "a")
+    slow, right, _ = cluster.copies()
+    wait_until(lambda: all((node.dir / "time").exists() for node in (slow, right)), "the clocks to agree")
+    cluster.kill()
+    clocks.set(slow.rack, 60)
+    clocks.set(right.rack, 120)  # As after an outage of two minutes.
+    cluster.start([slow, right])
+    wait_until(lambda: all("will not lead" in node.log() for node in (slow, right)), "a wait for the time")
+    done = cluster.run("recover", right.address, "--yes", check=False)
+    assert done.returncode == 1 and "clocks" in done.stderr
+
+    for node in slow, right:
+        clocks.set(node.rack, 0)
+    wait_until(lambda: cluster.run("recover", right.address, "--yes", check=False).returncode == 0)
+    check()

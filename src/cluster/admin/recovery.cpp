@@ -37,6 +37,10 @@ std::string Recovery::describe_lost_roll(bool slots_in_question) const {
 
 std::string Recovery::conclude(const RecoveryScope& scope, const std::string& token) {
   if (call_.overtaken()) throw Refused("the roll has just been renewed; ask again");
+  if (clock_.disputed())
+    throw Refused(
+        "the clocks of the hosts that answer disagree, or give a time that has passed, so no node would "
+        "lead. Set them right, or start another host");
   const bool lost = !may_renew(map_, call_.tally(), call_.present());
   const RevivalPlanner planner(map_, call_.holdings());
   const std::vector<RevivalPlan> dead = lost ? std::vector<RevivalPlan>() : planner.plan(scope);

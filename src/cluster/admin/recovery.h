@@ -7,6 +7,7 @@
 
 #include "cluster/admin/revival_plan.h"
 #include "cluster/admin/roll_call.h"
+#include "cluster/gossip/cluster_clock.h"
 #include "cluster/gossip/learner.h"
 #include "cluster/runtime/event_log.h"
 #include "cluster/runtime/timers.h"
@@ -19,14 +20,15 @@ namespace quorate::cluster {
 class Recovery {
  public:
   Recovery(const LocalMap& map, const Timing& timing, Timers& timers, Random& random, Outbox& outbox,
-           Learner& learner, EventLog& log)
+           Learner& learner, EventLog& log, const ClusterClock& clock)
       : map_(map),
         timing_(timing),
         timers_(timers),
         random_(random),
         outbox_(outbox),
         learner_(learner),
-        log_(log) {}
+        log_(log),
+        clock_(clock) {}
 
   void begin_call() { call_.begin(); }
   bool calling() const { return call_.calling(); }
@@ -50,6 +52,7 @@ class Recovery {
   Outbox& outbox_;
   Learner& learner_;
   EventLog& log_;
+  const ClusterClock& clock_;
   RollCall call_{map_, timing_, timers_, random_, outbox_, RollCall::Scope::kEveryone};
   std::vector<RevivalPlan> revivals_;
   ClusterId former_;

@@ -33,6 +33,7 @@ class ClusterClock {
   }  // Half of the hosts, or a peer, have vouched for it, in this run.
   // One wrong clock cannot have misled it, or no other is left to ask. Until then the node must not lead.
   bool trusted() const { return !wall_ || checked_ || no_one_to_ask_; }
+  bool disputed() const { return !trusted() && noted_dispute_; }  // And not for lack of answers.
 
  private:
   static constexpr Duration kShortestWait = 100ms;
