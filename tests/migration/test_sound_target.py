@@ -105,3 +105,20 @@ def test_a_tool_that_ends_leaves_nothing_for_the_kernel_to_send(folder, ports):
             tool.kill()
             with pytest.raises(ConnectionResetError):
                 connection.recv(65536)
+
+
+def test_a_target_that_was_recovered_is_not_cut_over_to(make_peers, make_cluster, follow):
+    (peer,), cluster = make_peers(), make_cluster(shards=3, replicas=0)
+    assert peer.call("SET", cluster.key(2), "kept") == "OK"
+    migration = ready(follow, [peer], [cluster.primary(0)])
+    lost = cluster.primary(2)
+    lost.kill()
+    lost.wipe()
+    lost.start()
+    asked = cluster.primary(0)
+    wait_until(lambda: any(shard["choice"] for shard in (asked.admin("RECOVER") or {}).get("shards", [])))
+    cluster.run("recover", asked.address, "--yes")
+    migration.wait_for("Problem: the target has been recovered")
+    migration.signal(signal.SIGINT)
+    migration.wait_for("(?s)No cut-over: .*Still following")
+    assert peer.call("SET", "more", 1) == "OK"

@@ -41,6 +41,7 @@ class Report {
                    {"epoch", map_.top_epoch().value},
                    {"protocol_level", map_.roll().level},
                    {"roll", roll()},
+                   {"recoveries", recoveries()},
                    {"reshard", resharding()}};
     for (const Record& record : map_.active_records()) report["shards"].push_back(shard(record));
     for (const NodeEntry& entry : map_.nodes()) report["nodes"].push_back(node(entry));
@@ -112,6 +113,16 @@ class Report {
     };
     const std::vector<Seat>& seats = map_.roll().seats;
     return wanted_seats(map_) == seats && std::ranges::all_of(seats, holds_no_stale_claim);
+  }
+
+  // A shard that has been emptied since counts too, as its slots live on.
+  Json recoveries() const {
+    Json latest = Json::array();
+    for (const Record& record : map_.records()) {
+      if (record.revivals.empty()) continue;
+      latest.push_back({{"shard", record.shard().value}, {"tenure", record.revivals.back().tenure.value}});
+    }
+    return latest;
   }
 
   Json resharding() const {

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "os/clock.h"
+#include "tools/admin/session.h"
 #include "tools/migrate/survey.h"
 
 namespace quorate::migrate {
@@ -20,7 +21,20 @@ Obstacles or_error(std::string_view what, absl::FunctionRef<Obstacles()> look) t
   return {fmt::format("{}: {}", what, error.what())};
 }
 
+// Quorate loses writes only in a recovery, which also gives a cluster that has lost its roll a new id.
+std::string lineage_of(const Side& side) {
+  if (!side.is_quorate()) return "";
+  const tools::Json status = tools::Session(side.shards().front().primary, side.access()).status();
+  return status.at("cluster").dump() + status.value("recoveries", tools::Json::array()).dump();
+}
+
 }  // namespace
+
+CutOver::CutOver(Job& job, std::vector<SlotSet> slots, const std::deque<ShardProgress>& shards)
+    : job_(job),
+      slots_(std::move(slots)),
+      shards_(shards),
+      lineage_(job.mode == Mode::kCompare ? "" : lineage_of(job.to)) {}
 
 Phase CutOver::slowest_phase() const {
   Phase slowest = Phase::kDone;
@@ -36,6 +50,11 @@ Obstacles CutOver::inspect_sides() {
     const Survey from(job_.from, sources, kInspectionTimeout),
         to(job_.to, job_.to.shards(), kInspectionTimeout);
     Obstacles found = job_.mode == Mode::kCompare ? unseen_differences(from, to) : unseen_losses(from, to);
+    if (!lineage_.empty() && lineage_of(job_.to) != lineage_) {
+      found.emplace_back(
+          "the target has been recovered or created anew, and may have lost keys. Empty it, and run the "
+          "migration again");
+    }
     // One that cannot be carried has been named, with the reason.
     if (slowest_phase() == Phase::kDone && job_.progress.libraries.size() == 0)
       append(found, differing_libraries(from, to));

@@ -13,8 +13,7 @@ namespace quorate::migrate {
 class CutOver {
  public:
   // `slots` are those of the source's shards when the migration began.
-  CutOver(Job& job, std::vector<SlotSet> slots, const std::deque<ShardProgress>& shards)
-      : job_(job), slots_(std::move(slots)), shards_(shards) {}
+  CutOver(Job& job, std::vector<SlotSet> slots, const std::deque<ShardProgress>& shards);
 
   Phase slowest_phase() const;
   // Waits for a round of every shard, and says whether the target then has all that the source had at the
@@ -37,6 +36,7 @@ class CutOver {
   Job& job_;
   const std::vector<SlotSet> slots_;
   const std::deque<ShardProgress>& shards_;
+  const std::string lineage_;  // Of a target that is Quorate, before anything was written to it.
   Servers other_side_{job_.from.is_quorate() ? job_.to : job_.from};
   const std::unique_ptr<Fence> fence_ = Fence::around(job_.from);
   std::vector<std::string> fence_gaps_;
