@@ -80,3 +80,21 @@ def test_the_restore_that_recover_names_spares_other_shards_after_a_resharding(m
     cluster.run("reshard", cluster.address, "--shards", 1, "--yes")
     cluster.run(*advice, "--yes")
     assert [cluster.call("GET", key) for key in (kept, lost)] == ["later", "saved"]
+
+
+def test_a_restore_ends_beside_a_move_that_waits_for_some_of_its_slots(make_cluster, folder):
+    cluster = make_cluster(shards=2, replicas=0)
+    keys = [cluster.key(shard) for shard in range(2)]
+    assert [cluster.call("SET", key, "saved") for key in keys] == ["OK"] * 2
+    cluster.run("backup", cluster.address, folder / "backup")
+    first, second = cluster.primary(0), cluster.primary(1)
+    token = second.call("QUORATE", "IMPORT", "OPEN")[0]
+    some_of_each_move = ",".join(map(str, range(8192, 16384, 64)))
+    assert second.call("QUORATE", "IMPORT", "BEGIN", token, some_of_each_move, "REPLACE") == "OK"
+    first.admin("RESHARD", shards=1, confirm=True)
+    wait_until(lambda: cluster.shard(1)["move"], "a move to begin")
+    wait_until(lambda: "restore" in str(first.admin("STATUS")["problems"]), "a problem")
+
+    cluster.run("restore", first.address, folder / "backup", "--replace", "--yes")
+    wait_until(lambda: cluster.status()["reshard"] is None, "the resharding")
+    assert [cluster.call("GET", key) for key in keys] == ["saved"] * 2

@@ -123,7 +123,9 @@ void begin_restore(Call& call) {
   const SlotSet served = slots - call.db.restores().slots();
   if (slots.empty() || !(slots - view.slots).empty())
     return call.fail("ERR This node does not serve those slots");
-  if (view.outgoing && !(view.outgoing->slots & served).empty())
+  // A move that has a withheld slot has not started, and waits for a restore to end.
+  const bool held_up = view.outgoing && !(view.outgoing->slots & call.db.restores().slots()).empty();
+  if (view.outgoing && !held_up && !(view.outgoing->slots & slots).empty())
     return call.fail("ERR Those slots are moving");
   std::size_t keys = 0;
   served.for_each([&](Slot slot) { keys += call.db.count(slot); });

@@ -23,6 +23,19 @@ keyspace::UnixMillis cluster_time(const BackupJob& job) {
   return time.is_error() ? 0 : std::stoll(time.elements.at(0).text) * 1000;
 }
 
+// Whether restores that have stopped are all that holds a resharding up, so that no slot moves.
+bool waits_for_restores(const Json& status) {
+  bool waits = false;
+  for (const Json& shard : status.at("shards")) {
+    if (shard.at("move").is_null()) continue;
+    waits = std::ranges::any_of(status.at("problems"), [&](const Json& problem) {
+      return problem.at("kind") == "restore" && problem.at("node") == shard.at("primary");
+    });
+    if (!waits) break;
+  }
+  return waits;
+}
+
 std::string entry_that_drops_the_library() {
   std::string entry;
   keyspace::EntryWriter writer(entry);
@@ -65,9 +78,7 @@ void Restore::check() {
         "those that are gone for good. Until then, use the earlier release's quorate restore");
   }
   client::fan_out(targets_.size(), [&](std::size_t index) { check(targets_[index]); });
-  // A restore that stopped may be what holds the resharding up, and its slots do not move.
-  const auto of_a_restore = [](const Json& problem) { return problem.at("kind") == "restore"; };
-  if (!status.at("reshard").is_null() && std::ranges::none_of(status.at("problems"), of_a_restore))
+  if (!status.at("reshard").is_null() && !waits_for_restores(status))
     throw std::runtime_error("a resharding is under way, so nothing was changed. Restore once it has ended");
   std::vector<Address> nodes = nodes_;
   const std::vector<ShardSlots> shards = fetch_shards(nodes, job_.access, {});
