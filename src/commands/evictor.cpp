@@ -14,6 +14,9 @@ using keyspace::Keyspace;
 
 // The work of one call, in keys or buckets looked at.
 constexpr std::int64_t kBudget = 20'000;
+// A search that frees memory earns more, so that it keeps pace with large writes.
+constexpr std::int64_t kBytesPerWork = 8;
+constexpr std::int64_t kMostEarned = 64 * kBudget;
 constexpr std::int64_t kCostOfFreeing = 512;
 constexpr std::size_t kSample = 32;
 // Small keys go in batches, so that not every write pays for a sample.
@@ -47,7 +50,7 @@ bool Evictor::may_evict(const Item& item) const {
 void Evictor::make_room(Instant now) {
   if (host_.out_of_memory() && now >= next_search_ && !db_.served().empty()) {
     if (!full_at_bytes_) full_at_bytes_ = Keyspace::used_bytes();
-    for (std::int64_t budget = kBudget; budget > 0 && host_.out_of_memory();) {
+    for (std::int64_t budget = kBudget, to_earn = kMostEarned; budget > 0 && host_.out_of_memory();) {
       // A large value is freed in steps, and no other key should go for the room that it still takes.
       if (db_.store().has_garbage()) {
         db_.free_step();
@@ -65,6 +68,10 @@ void Evictor::make_room(Instant now) {
         db_.evict(slot, *item);
         if (db_.store().has_garbage() || Keyspace::used_bytes() + kBatchBytes <= before) break;
       }
+      const auto freed = static_cast<std::int64_t>(before - std::min(before, Keyspace::used_bytes()));
+      const std::int64_t earned = std::min({freed / kBytesPerWork, kBudget - budget, to_earn});
+      budget += earned;
+      to_earn -= earned;
     }
     if (barren_slots_ > db_.served().size() && host_.out_of_memory()) {
       barren_slots_ = 0;

@@ -18,8 +18,8 @@ class Evictor {
   // Globs, separated by spaces.
   void set_patterns(std::string_view patterns);
 
-  // Call it before a write, between the keyspace's begin() and end(). It works for about a millisecond at
-  // most.
+  // Call it before a write, between the keyspace's begin() and end(). It searches in vain for about a
+  // millisecond at most.
   void make_room(Instant now);
 
   // False once it has been through every key and found nothing.

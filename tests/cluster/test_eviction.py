@@ -112,3 +112,17 @@ def test_one_subscription_at_a_gateway_hears_each_event_of_every_shard_once(make
         assert client.call("PFADD", "riders", "a", "b") == 1
         assert client.call("PFCOUNT", "riders") == 2
     wait_until(lambda: not any(node.call("PUBSUB", "NUMPAT") for node in cluster.awake()), "the end")
+
+
+def test_eviction_keeps_pace_with_large_values(make_cluster):
+    node = make_cluster(shards=1, replicas=0, maxmemory="48mb", evictable_keys="cache:*").primary()
+    fill = "for i = 1, 20000 do redis.call('SET', KEYS[1] .. i, ARGV[1], 'EX', 600) end"
+    with node.connect() as client:
+        for batch in range(20):
+            assert client.call("EVAL", fill, 1, f"cache:{{{batch}}}", "x" * 100) is None
+            if int(node.info()["evicted_keys"]):
+                break
+        for number in range(8):
+            assert client.call("SET", f"cache:large:{number}", "x" * 4_000_000, "EX", 3600) == "OK"
+            assert client.call("SET", f"fare:{number}", 1) == "OK"
+    assert int(node.info()["evicted_keys"]) > 100_000
