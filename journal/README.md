@@ -190,14 +190,17 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A write ran behind a refused one in a long pipeline](bug-long-pipeline-passes-refusal.md)
 - [Lost packets cost healthy copies, and a lossy primary was replaced late](bug-lost-packets-cost-healthy-copies.md)
 - [A roll that was lost as a range changed owner took the target's writes with it](bug-lost-roll-amid-a-hand-over.md)
+- [Strict clients refused the manual's certificate authority](bug-manuals-authority-is-refused.md)
 - [Messages from two nodes changed order, or were missed in silence](bug-messages-change-order.md)
 - [Messages were lost with their hub](bug-messages-lost-with-their-hub.md)
+- [`migrate` exited with 0 after the target had lost a shard](bug-migrate-misses-a-recovered-target.md)
 - [Migrate wrote to the target after it had sent the clients there, and ignored nohup](bug-migrate-writes-after-its-all-clear.md)
 - [A move's source served a range again after the target had taken it](bug-move-two-owners.md)
 - [A gateway's subscribers missed messages as they moved, and stayed open](bug-moving-subscribers-miss-messages.md)
 - [A new cluster changed its voters with no fault](bug-new-cluster-moves-its-seats.md)
 - [Older folders served old data, and overwrote intact copies](bug-older-folders.md)
 - [One user could take all of a node's connections](bug-one-user-fills-the-node.md)
+- [A shard full of evictable keys refused writes](bug-oom-beside-a-full-cache.md)
 - [Reads and deletions got OOM behind a refused write](bug-oom-refuses-reads.md)
 - [Overload failed healthy nodes, and kept shards down](bug-overload.md)
 - [A timer decided a publisher's order, and dropped other clients' messages](bug-overtaken-messages.md)
@@ -205,6 +208,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Tools sent the password in the clear to nodes that want TLS](bug-password-in-the-clear.md)
 - [One rack under two spellings](bug-rack-labels.md)
 - [`recover` ignored slot moves, and forgot earlier recoveries](bug-recover-ignores-moves.md)
+- [`recover` made nodes lead by one wrong clock](bug-recover-leads-by-a-disputed-clock.md)
 - [`recover` took nodes for empty whose data it did not know](bug-recover-misses-survivors.md)
 - [`recover` waited for ever for a snapshot](bug-recover-waits-for-a-commit-mark.md)
 - [A gateway that refused MULTI ran the transaction's commands one by one](bug-refused-multi-lets-its-commands-run.md)
@@ -213,6 +217,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A repeat under ONCE confirmed a write that one copy held](bug-reply-rests-on-one-copy.md)
 - [`quorate reshard` said Done while the freed nodes held the roll](bug-reshard-done-before-the-roll.md)
 - [The advised restore rolled back healthy slots, and a restore needed a new right](bug-restore-advice-and-rights.md)
+- [A restore and a move waited for each other](bug-restore-and-move-wait-for-each-other.md)
 - [A restore served half of its data, or deleted and then could not load](bug-restore-serves-half.md)
 - [A restore reached further than it should](bug-restore-where-it-should-not.md)
 - [Revocations that did not hold](bug-revocations-that-did-not-hold.md)

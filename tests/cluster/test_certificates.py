@@ -8,6 +8,7 @@ import socket
 import ssl
 import subprocess
 import time
+from pathlib import Path
 
 import pytest
 from harness import Connection, quorate, wait_until
@@ -186,3 +187,11 @@ def test_up_works_with_tls_for_replication_only(folder, ports, files):
     )
     with Connection("127.0.0.1", port) as client:
         assert client.call("PING") == "PONG"
+
+
+def test_the_manuals_certificates_pass_a_strict_check(folder):
+    manual = (Path(__file__).parents[2] / "docs/operations.md").read_text()
+    (block,) = (part.removeprefix("sh") for part in manual.split("```") if "-keyout authority.key" in part)
+    subprocess.run(["bash", "-ec", block], cwd=folder, check=True, capture_output=True)
+    verify = ["openssl", "verify", "-x509_strict", "-CAfile", "authority.pem", "m1.example.pem"]
+    assert subprocess.run(verify, cwd=folder).returncode == 0
