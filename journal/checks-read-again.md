@@ -13,6 +13,8 @@ The runs were on a shared 32-core machine at a load average of 40 to 60.
 | Gateway: messages between nodes | They had come to arrive in order in every seed. Real nodes promise that, but 1ca9f06 also tried repeats under disorder | A quarter of the seeds have disorder again, and there are 400 seeds for 300. A subscriber may be closed in that quarter | Nothing |
 | Gateway: a subscriber that is closed | Any message that it had not heard excused it, if any publisher's later one had come. With lags of up to 2 s, that was nearly always so | The later message must be of the same origin | Nothing in 3,000 seeds |
 | Gateway: order and gaps | Neither was checked, though the excuse above rests on gaps | One origin's messages must come in order, and an open subscriber must have all of them since its first | Order holds. 42 of 3,000 seeds have a gap. That is a known issue, and those seeds are expected failures |
+| A copy that starts anew and keeps its log | It was never a discard, on the product's word | Only in a tenure from before a cold renewal, which is when R5 asks for it | Nothing in 3,000 seeds |
+| Data that is set aside at a shard that once had no slots | Excused for good, so at every shard that a resharding had added | Only if the shard was bare in a later tenure than the data's | Nothing of this kind. The sweep did find [a lost write](bug-later-log-vouches-for-an-earlier.md) |
 
 ## Left as they are
 
@@ -37,6 +39,9 @@ The runs were on a shared 32-core machine at a load average of 40 to 60.
 | --- | --- |
 | Streams with long names are taken on a small disk, where the test expected `OOM` | Stricter: the same load and disk, with three copies of the stream added. The old behaviour remains during an upgrade, and has a script |
 | The test of reserved seats first gives `app` its one sure seat | The same assertions, on a user who is past its share |
+| A survivor that went back to its old files leads with no snapshot | The old story runs unchanged at protocol level 1 |
+| Three tests of messages accept the message where they demanded a close | As strict: a gap with the subscriber left open still fails |
+| The gateway's simulator excuses a close after the crash of a subscriber's only proven node | It follows the product, which cannot prove that nothing was missed. The changelog gives that cost |
 
 ## Known issues that could not be reproduced
 

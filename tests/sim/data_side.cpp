@@ -70,7 +70,8 @@ bool DataSide::set_aside(const replication::Overruled& data) {
   for (const Slot slot : lists_.slots()) {
     if (data.slots.contains(slot)) process_.machine_.set_aside[slot] = lists_.read(slot);
   }
-  if (!world_.history.has_accepted_loss() && !world_.records.has_been_bare(*data.stream.shard))
+  if (!world_.history.has_accepted_loss() &&
+      !world_.records.has_been_bare_since(data.stream.position().tenure))
     world_.stage.violate("committed data is overruled", fmt::format("n{}", process_.number()));
   world_.reach("set-aside", process_.number());
   return true;

@@ -96,8 +96,9 @@ void Records::check_majority(NodeNumber node, const cluster::Event& event) {
 }
 
 // A copy may be admitted just as it is sent away. That does no harm only if its shard is full without it.
-void Records::check_discard(NodeNumber node) {
+void Records::check_discard(NodeNumber node, bool keeps_log) {
   for (const auto& [shard, record] : newest_) {
+    if (keeps_log && is_in_doubt(record)) continue;  // R5 has it start anew.
     if (record.in_sync.size() <= full_size_ && !record.slots.empty() &&
         record.find(live_copies_[node]) != nullptr) {
       stage_.violate("an in-sync copy discards its data",
@@ -107,11 +108,10 @@ void Records::check_discard(NodeNumber node) {
 }
 
 void Records::saw(NodeNumber node, const replication::Status& status, bool disk_troubled) {
-  // A copy that starts anew keeps its log, and says so (R5).
   const bool kept =
       std::ranges::count(status.log_proofs, live_copies_[node], &replication::LogProof::copy) > 0;
-  if (status.phase != replication::Status::Phase::kLoading && !copies_.contains(status.copy) && !kept)
-    check_discard(node);
+  if (status.phase != replication::Status::Phase::kLoading && !copies_.contains(status.copy))
+    check_discard(node, kept);
   copies_[status.copy].node = node;
   live_copies_[node] = status.copy;
   for (const replication::LogProof& log_proof : status.log_proofs) {
@@ -173,8 +173,10 @@ std::pair<std::set<NodeId>, std::set<NodeId>> Records::nodes_since(ShardId shard
   return {always, ever};
 }
 
-bool Records::has_been_bare(ShardId shard) const {
-  return std::ranges::any_of(chosen_.at(shard) | std::views::values, &Record::has_no_slots);
+bool Records::has_been_bare_since(Tenure tenure) const {
+  const auto chain = chosen_.at(cluster::shard_of(Epoch(tenure.value))) | std::views::values;
+  return std::ranges::any_of(
+      chain, [&](const Record& record) { return record.tenure > tenure && record.has_no_slots(); });
 }
 
 const Record* Records::owner(Slot slot) const {

@@ -60,15 +60,15 @@ class Records {
   bool ever_dropped(const cluster::Record& since, CopyId copy) const;
   // The nodes that every record of that shard since this one has named, and those that any has.
   std::pair<std::set<NodeId>, std::set<NodeId>> nodes_since(ShardId shard, Epoch since) const;
-  // The shard has had no slots at some time, so it may have been formed again with no data.
-  bool has_been_bare(ShardId shard) const;
+  // The shard has had no slots in a later tenure, so it may have been formed again with no data.
+  bool has_been_bare_since(Tenure tenure) const;
   // The newest of each shard that has not retired.
   const std::map<ShardId, cluster::Record>& newest() const { return newest_; }
   // Null while the slot is between owners.
   const cluster::Record* owner(Slot slot) const;
 
  private:
-  void check_discard(NodeNumber node);
+  void check_discard(NodeNumber node, bool keeps_log = false);
   void check_order(const cluster::Record& earlier, const cluster::Record& later);
 
   Stage& stage_;
