@@ -1,4 +1,4 @@
-"""A primary has dropped both its replicas, and is then cut off. One of them takes over. The old primary's CLUSTER SLOTS must stop naming it.
+"""A primary has dropped both its replicas, and is then cut off with one other node. A replica takes over. The old primary's CLUSTER SLOTS must stop naming it.
 
 With --control its replicas were in sync.
 """
@@ -17,7 +17,8 @@ with Fleet() as fleet:
     if not CONTROL:
         fleet.signal(replicas, 19)
         assert until(lambda: reply(lone, "GET", "b") is None and shards(lone)[slots] == [lone], 15)
-    cut([lone], [port for port in NODES if port != lone])
+    side = [lone, others[0][1][1]]
+    cut(side, [port for port in NODES if port not in side])
     fleet.signal(replicas, 18)
     assert until(lambda: shards(replicas[0])[slots][0] in replicas, 15)
     end(until(lambda: shards(lone)[slots][0] != lone, 10), f"it lists {shards(lone)[slots]}, and is {lone}")

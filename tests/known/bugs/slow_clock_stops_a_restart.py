@@ -1,6 +1,6 @@
 """Every node is killed, and three hosts of four start again 6 s later, with all of a shard's copies. One clock is 3 s behind. The shard must serve.
 
-With --control that clock is 3 s ahead.
+With --control that clock is right.
 """
 
 import time
@@ -15,6 +15,6 @@ with Fleet() as fleet:
     assert reply(9000, "SET", "hold", "12", "EX", 600) == "OK"
     fleet.kill([*COPIES, SPARE])
     time.sleep(6)
-    fleet.ahead = lambda port: (3 if CONTROL else -3) if port == 9001 else 0
+    fleet.ahead = lambda port: -3 if port == 9001 and not CONTROL else 0
     fleet.start(COPIES)
     end(until(lambda: reply(9000, "GET", "hold") == "12", 12), f"GET gives {reply(9000, 'GET', 'hold')!r}")
