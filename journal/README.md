@@ -151,12 +151,14 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A gateway's dead link held a popped element for 20 s](bug-dead-link-holds-a-popped-job.md)
 - [A node led by a time that too few hosts backed](bug-disputed-time.md)
 - [Replicas that had every acknowledged write were not promoted](bug-dropped-replicas-are-not-promoted.md)
+- [A dropped replica was promoted only if its log proved itself complete](bug-eligible-only-with-a-complete-log.md)
 - [An emptied node forgot that it stood for a lost folder](bug-emptied-node-forgets-its-birth.md)
 - [A failover kept half of a request that changed several slots](bug-failover-splits-a-request.md)
 - [A full copy of lone writes raised a false alarm of lost data](bug-false-alarm-of-a-full-copy.md)
 - [A link that was opened with a stolen secret outlasted the secret](bug-false-link-outlasts-the-secret.md)
 - [A write in doubt undid that of its connection's next user](bug-fence-of-another-user.md)
 - [A flipped bit took back a vote, a map or a change of users](bug-flipped-bit-takes-a-save-back.md)
+- [A primary outlived an admission that the voters had forgotten](bug-forgotten-admission.md)
 - [A gateway admitted clients with no password after a lock-down](bug-gateway-admits-after-a-lock-down.md)
 - [A gateway's confirmations and refusals did not fit the writes](bug-gateway-confirms-lost-write.md)
 - [With TLS, a failover sent a gateway into a storm of handshakes](bug-gateway-dials-in-a-storm.md)

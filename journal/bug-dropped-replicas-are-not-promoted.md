@@ -32,11 +32,11 @@ So while a copy is eligible, a key that expires gives `TRYAGAIN`. The first read
 
 Three more finds of that tester came from rules that looked only at in-sync replicas.
 
-- After a cold renewal on two older folders, a lone primary that had been cut off and replaced went on, and an acknowledged write was set aside. R5 had asked its replicas, of which it had none. A record in question with an eligible copy now ends its primary's copy, so that the logs are compared (`DoesNotOutliveItsHeirOnTheWordOfOlderVoters`). No Spin model has both rules.
+- After a cold renewal on two older folders, a lone primary that had been cut off and replaced went on, and an acknowledged write was set aside. R5 had asked its replicas, of which it had none. A record in question with an eligible copy now ends its primary's copy, so that the logs are compared (`DoesNotOutliveItsHeirOnTheWordOfOlderVoters`).
 - A lone primary that was cut off stayed ready and named itself. After 3 s with no word from the voters it now counts as cut off, and sends clients to the replicas that it dropped (`KnowsWhenItIsCutOff`).
 - Eligible copies that could still link to a primary with no voters followed it for ever. It now closes their links at that point (`LetsGoOfItsFollowersWhenOnlyTheirLinksReachIt`).
 
-**Still open.** A restarted copy stops being eligible once the lone primary has welcomed it, even if it is never admitted. A replica that stalls through one take-over is not eligible for the next, if that heir dies before any copy has followed it. Nor is one that has lost power since it was dropped.
+Three kinds of copy were still not promoted. [A later fix](bug-eligible-only-with-a-complete-log.md) has those.
 
 ## A crash on the way
 

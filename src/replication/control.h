@@ -229,6 +229,7 @@ struct Abdicate {
 
 struct Paused {
   PauseId id;
+  Position shown;  // As a primary, it has shown nothing beyond this, and shows no more while it is alone.
 };
 
 // The target has committed the last change and the slots are stopped here: drop them (S15). With `copied`

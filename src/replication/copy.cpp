@@ -273,7 +273,7 @@ bool Copy::apply_committed() { return stream_.apply_through(stream_.commit); }
 void Copy::set_alone(bool alone, bool contested) {
   if (!alone || (!contested && lone_writes_ && !lone_writes_->touch({}))) return lone_writes_.reset();
   if (lone_writes_) return;
-  const Offset from = std::max(stream_.commit, received_);
+  const Offset from = lone_from();
   std::string tail;
   const bool at_hand = from >= stream_.backlog.start();  // Otherwise a snapshot holds part of it.
   if (at_hand) stream_.backlog.copy(from, end(), tail);

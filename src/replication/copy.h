@@ -91,6 +91,8 @@ class Copy {
   // For a primary: whether it is below the minimum of copies. Its log then calls no lone write committed, so
   // that a restart finds them again, nor anything else that an eligible copy may lack.
   void set_alone(bool alone, bool contested);
+  // Where its lone writes would begin, were it left alone now.
+  Offset lone_from() const { return std::max(stream_.commit, received_); }
   // For a contested primary's further entries. False if they touch no key.
   bool add_lone_writes(std::string_view entries);
   Offset commit_to_log() const;  // Short of all those.

@@ -31,8 +31,7 @@ std::vector<replication::LogProof> proofs_to_show(const replication::Status& sta
   for (std::size_t place = 0; place < status.log_proofs.size(); ++place) {
     const replication::LogProof& log_proof = status.log_proofs[place];
     const bool recent = status.log_proofs.size() - place <= kMaxLogProofs - 2;
-    const bool named = record && (record->find(log_proof.copy) ||
-                                  std::ranges::count(record->eligible, log_proof.copy, &Member::copy) > 0);
+    const bool named = record && record->find(log_proof.copy);
     if (place == 0 || recent || named) shown.push_back(log_proof);
   }
   return shown;

@@ -20,6 +20,7 @@ class Pauses {
 
   // Asks for the mark if that has not been done. Returns its id once it is synced.
   replication::PauseId mark_alone();
+  Position shown() const { return pause_->shown; }  // Once it is.
   // Starts to drain for this candidate, or tells it that the drain is done. Another candidate is ignored
   // meanwhile.
   void yield_to(const NodeId& candidate, const Record& record);
@@ -40,6 +41,7 @@ class Pauses {
     NodeId candidate;
     Instant deadline;
     bool paused = false;
+    Position shown;
   };
 
   void begin(replication::Pause::Kind kind, const NodeId& candidate);

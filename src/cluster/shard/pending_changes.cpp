@@ -101,6 +101,18 @@ void PendingChanges::tell_primary() {
   timers_.wake_by(next_word_ = timers_.now() + timing_.ask_again);
 }
 
+// R5. The joiner may have been admitted, and have taken over, in records that the voters have since
+// forgotten.
+void PendingChanges::end_if_claim_may_be_forgotten(const Record& record) {
+  const bool in_doubt = std::ranges::any_of(pending_.admissions, [&](const Admission& admission) {
+    return admission.claimed && !record.find(admission.member.copy) &&
+           cold_starts_before(ballot_number_of(admission.claimed)) <
+               cold_starts_before(map_.top_ballot_number());
+  });
+  if (in_doubt && !std::exchange(pending_.ending, true))
+    orders_.add(replication::StartAnew{map_.self().copy});
+}
+
 const Record* PendingChanges::source_with_drop() const {
   const std::optional<Move>& move = map_.led_record()->incoming;
   const Record* source = move ? map_.record(move->peer) : nullptr;
@@ -178,6 +190,7 @@ WantedChanges PendingChanges::wanted_changes() const {
     }
   }
   wanted_changes.replicas_stand_by =
+      !pending_.ending &&
       std::ranges::all_of(map_.led_record()->in_sync | std::views::drop(1), [&](const Member& member) {
         const auto said = pending_.standing_by.find(member.copy);
         return said != pending_.standing_by.end() && said->second == map_.roll().number;
@@ -186,8 +199,9 @@ WantedChanges PendingChanges::wanted_changes() const {
 }
 
 void PendingChanges::claimed(const Record& record) {
-  for (Admission& admission : pending_.admissions)
-    admission.claimed |= record.find(admission.member.copy) != nullptr;
+  for (Admission& admission : pending_.admissions) {
+    if (!admission.claimed && record.find(admission.member.copy)) admission.claimed = proposer_.epoch();
+  }
   if (record.outgoing && record.outgoing->dropped && !QUORATE_BROKEN("S15_claimed"))
     pending_.drop_until = kNever;
 }
@@ -217,6 +231,7 @@ void PendingChanges::review(bool unsettled) {
   follow_tenure();
   const Record* record = map_.led_record();
   if (!record) return tell_primary();
+  end_if_claim_may_be_forgotten(*record);
   std::erase_if(pending_.admissions, [&](const Admission& admission) {
     // Replies wait for the joiner meanwhile, and with no votes nothing could declare it FAIL.
     const Instant until =

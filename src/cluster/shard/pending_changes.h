@@ -52,7 +52,7 @@ class PendingChanges {
   struct Admission {
     replication::Member member;
     Instant since;
-    bool claimed = false;
+    Epoch claimed;  // When it first was.
   };
   struct Eviction {
     WantedChanges::Eviction wish;
@@ -76,6 +76,7 @@ class PendingChanges {
     Instant ask_savers_at{};
     Instant savers_due = kNever;
     std::map<CopyId, std::uint64_t> standing_by;  // Under which roll each replica last said so.
+    bool ending = false;                          // This copy has been told to start anew.
   };
 
   void follow_tenure();  // Drops what was asked in another.
@@ -85,6 +86,7 @@ class PendingChanges {
   Duration slowness() const;
   const NodeId& next_detour();
   void tell_primary();
+  void end_if_claim_may_be_forgotten(const Record& record);
   const Record* source_with_drop() const;
   std::vector<NodeId> awaited_savers() const;
   void ask_savers();

@@ -94,6 +94,7 @@ void list_eligible(const Map& map, Change& change, const Record& base) {
     const NodeEntry* entry = map.node(member.node);
     return entry && entry->forgotten();
   });
+  if (eligible.empty()) change.record.shown.reset();
   if (change.events.empty() && eligible.empty() && !base.eligible.empty())
     note(change, EventKind::kSettle, base.primary().node, "no other copy may take over now");
 }
@@ -173,6 +174,7 @@ Change new_tenure(const Map& map, const Record& base, const NodeEntry& self, Epo
   record.tenure = Tenure(epoch.value);
   record.alone = {};
   record.eligible.clear();
+  record.shown.reset();
   record.in_sync.erase(record.in_sync.begin());
   std::erase_if(record.in_sync, [&](const Member& member) { return member.node == self.id; });
   record.in_sync.insert(record.in_sync.begin(), self.member());

@@ -90,6 +90,7 @@ struct Record {
   Epoch outlived;  // In this epoch, the primary said that it had lived through a cold renewal (R3).
   // While the primary is alone below min-copies: the copies that it dropped last, which may take over (S18).
   std::vector<Member> eligible;
+  std::optional<Position> shown;  // With those: no reply has shown the stream beyond this.
 
   ShardId shard() const { return shard_of(epoch); }
   bool retired() const { return in_sync.empty(); }  // Emptied by resharding. Its number is not used again.
@@ -106,7 +107,7 @@ struct Record {
   }
 
   QUORATE_FIELDS(epoch, tenure, in_sync, slots, alone, outgoing, incoming, added, revivals, sidelined,
-                 ack_after, outlived, eligible)
+                 ack_after, outlived, eligible, shown)
   static constexpr std::size_t kFormat1Fields = 8;
   bool valid() const {
     return ballot_number_of(epoch) > 0 && tenure.value <= epoch.value && revivals.size() <= kMaxRevivals &&

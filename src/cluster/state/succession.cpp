@@ -121,14 +121,15 @@ Assurance assurance_of(const Map& map, const Record& record, Position latest) {
   return synced >= 2 && !unmarked ? Assurance::kSynced : Assurance::kNone;
 }
 
-// A copy that has not followed this tenure may hold writes that the primary has shown to be absent.
+// The record says how far the log must reach, so it does not matter how old the folder is. What an earlier
+// tenure wrote beyond that, the primary may have shown to be absent.
 bool is_eligible(const Map& map, const Record& record, const NodeEntry& entry, const IdleData& log) {
-  const auto listed = std::ranges::find(record.eligible, entry.id, &Member::node);
-  if (listed == record.eligible.end() || !map.roll().vouches_for(record) ||
-      (log.position.tenure != record.tenure && !QUORATE_BROKEN("S18_tenure")))
+  if (std::ranges::count(record.eligible, entry.id, &Member::node) == 0 || !record.shown ||
+      !map.roll().vouches_for(record))
     return false;
-  const auto earlier = std::ranges::find(log.log_proofs, listed->copy, &LogProof::copy);
-  return listed->copy == entry.copy || (earlier != log.log_proofs.end() && earlier->complete);
+  if (log.position.tenure != record.tenure)
+    return log.position == *record.shown || QUORATE_BROKEN("S18_tenure");
+  return log.position >= *record.shown || QUORATE_BROKEN("S18_shown");
 }
 
 std::string_view proof_from_logs(const Map& map, const Record& record, const NodeEntry& entry) {
@@ -139,7 +140,7 @@ std::string_view proof_from_logs(const Map& map, const Record& record, const Nod
   const IdleData* log = log_of(entry, record);
   if (!log) return {};
   if (is_eligible(map, record, entry, *log))
-    return "no write has been acknowledged since this copy was dropped";
+    return "its log reaches the last write that the shard has acknowledged";
   // A proof is about one copy. Only voters that have forgotten nothing can say that it is still in sync (R3).
   const LogProof* log_proof = named_proof(entry, record);
   if (log_proof && (map.roll().vouches_for(record) || QUORATE_BROKEN("R3_alone"))) {

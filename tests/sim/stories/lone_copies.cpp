@@ -63,6 +63,80 @@ STORY(LoneCopy, ReplicasThatWereKilledInTurnSucceedAPrimaryThatIsLost) {
   story.heal();
 }
 
+STORY(LoneCopy, ReplicasThatLostPowerSucceedAPrimaryThatIsLost) {
+  Story story({.shards = 5});
+  const Nodes copies = leave_the_primary_alone(story);
+  story.lose(copies, Loss::kPowerCut);
+  for (const NodeNumber node : {copies[2], copies[1]}) story.start(node);
+
+  EXPECT_LT(story.outage(), 4);
+  story.heal();
+}
+
+STORY(LoneCopy, AReplicaThatRestartedAndFollowedSucceedsAPrimaryThatNeverAdmittedIt) {
+  Story story({.shards = 5});
+  const Nodes copies = leave_the_primary_alone(story);
+  story.network.impair({copies[0]}, story.all(), {Story::kinds<cluster::Prepare, cluster::RelayBatch>()});
+  story.kill(copies[1]);
+  story.start(copies[1]);
+  story.await("caught-up", copies[0]);
+  story.kill(copies[0]);
+
+  EXPECT_TRUE(story.run_until([&] { return story.primary(0) == copies[1]; }, 4s));
+  wake(story, {copies[2]});
+  story.heal();
+}
+
+STORY(LoneCopy, AReplicaThatStalledThroughATakeOverSucceedsAnHeirThatHadNoMore) {
+  Story story({.shards = 5});
+  story.clients.stop();
+  story.run_for(100ms);
+  const Nodes copies = story.copies(0);
+  lend_no_copies(story);
+  story.network.impair({copies[2]}, story.all(), {kLinkPackets});
+  story.kill(copies[0]);
+  story.await("take-over", copies[1]);
+  story.lose({copies[2]}, Loss::kPause);
+  await_one_copy(story);
+  story.kill(copies[1]);
+  wake(story, {copies[2]});
+
+  EXPECT_TRUE(story.run_until([&] { return story.primary(0) == copies[2]; }, 4s));
+  story.heal();
+}
+
+STORY(LoneCopy, DoesNotOutliveAnAdmissionThatOlderVotersHaveForgotten) {
+  Story story({});
+  story.clients.stop();
+  lend_no_copies(story);
+  const Nodes copies = story.copies(0), mates{copies[0], copies[2]}, older = story.all_but(copies);
+  story.lose(mates, Loss::kKill);
+  story.run_for(8s);
+  ASSERT_EQ(story.copies(0), Nodes{copies[1]});
+  for (const NodeNumber node : older) story.back_up(node);
+  bool claimed = false;
+  story.filter = [&](NodeNumber from, NodeNumber to, std::string_view bytes) {
+    const bool claims = from == copies[1] && std::holds_alternative<cluster::Accept>(message_in(bytes));
+    claimed |= claims;
+    return claims || !claimed || (from != copies[1] && to != copies[1]);
+  };
+  story.regain(mates, Loss::kKill);
+  ASSERT_TRUE(story.run_until([&] { return claimed; }, 5s, 1ms));
+  story.run_for(10ms);
+  const auto cut = story.network.impair({copies[1]}, story.all(), {});
+  story.filter = nullptr;
+  ASSERT_LT(story.outage(story.record(0).slots), 10);
+
+  for (const NodeNumber node : story.all_but({copies[1]})) story.cut_power(node);
+  for (const NodeNumber node : older) story.damage(node, World::Damage::kOlder);
+  story.records.voters_may_forget();
+  story.network.mend(cut);
+  for (const NodeNumber node : older) story.start(node);
+  story.run_for(10s);
+  EXPECT_NE(story.read(copies[1], 0), Outcome::kDone);
+  story.heal();
+}
+
 STORY(LoneCopy, GivesWayIfNoCopyCanLinkToIt) {
   Story story({.shards = 5});
   const Nodes copies = keep_the_primary_alone(story);
@@ -236,6 +310,21 @@ void a_copy_that_was_once_eligible_has_missed_writes() {
   story.run_for(5s);
   story.read(copies[2], 0);
   wake(story, {copies[0]});
+  story.heal();
+}
+
+void a_dropped_copy_comes_back_on_an_older_folder() {
+  Story story({.shards = 5});
+  const NodeNumber older = story.candidate(0);
+  story.back_up(older);
+  story.run_for(1s);
+  const Nodes copies = leave_the_primary_alone(story);
+  story.lose({copies[0], older}, Loss::kPowerCut);
+  story.damage(older, World::Damage::kOlder);
+  story.start(older);
+  story.run_for(5s);
+  story.read(older, 0);
+  wake(story, {copies[2]});
   story.heal();
 }
 

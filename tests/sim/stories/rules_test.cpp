@@ -530,6 +530,7 @@ const std::map<std::string, Telling> kStories{
     {"N10_seen", {[] { a_write_is_left_on_one_copy(1); }, "a reply rests on one copy"}},
     {"N10_logged", {[] { a_write_is_left_on_one_copy(2); }, "a reply rests on one copy"}},
     {"S18_ends", {a_copy_that_was_once_eligible_has_missed_writes, kLostWrite}},
+    {"S18_shown", {a_dropped_copy_comes_back_on_an_older_folder, kLostWrite}},
     {"S18_tenure", {a_dropped_copy_never_followed_the_primary_that_dropped_it, kLostWrite}},
     {"S19_voters", {a_lone_primary_is_deposed_by_an_eligible_copy, "a stale read"}},
     {"S19_accepted", {a_lone_primary_meets_a_take_over_that_only_its_voters_know, "a stale read"}},
