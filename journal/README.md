@@ -182,6 +182,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A hung ext4 journal stopped the data thread](bug-hung-journal-stops-reads.md)
 - [`idle-timeout` closed the connections of `quorate user`](bug-idle-timeout-closes-a-tool.md)
 - [A key that a listing showed gone came back](bug-key-seen-gone-comes-back.md)
+- [Large replies to writes took a gateway past its memory](bug-large-replies-of-writes.md)
 - [Work on large values that was out of proportion](bug-large-values.md)
 - [A node lost the last replies of a client that was still sending](bug-last-replies-lost-at-close.md)
 - [After a recovery, a dead node's log vouched for an earlier one](bug-later-log-vouches-for-an-earlier.md)

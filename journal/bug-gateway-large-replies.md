@@ -22,7 +22,7 @@ Counting the records as their clients' memory closed those clients, so they wait
 
 **Cost.** A node runs a read with a large reply twice, and it takes one more round trip. One client's large reads of one slot go one at a time.
 
-**Still open.** A write, script or transaction cannot be run twice, so its large reply comes unasked. A pipeline of those after small replies can still pass `--memory`, and its client is then closed.
+Writes, scripts and transactions [followed later](bug-large-replies-of-writes.md).
 
 **Tests.** `tests/cluster/test_gateway_large_replies.py`. A fifth of the simulator's gateways take any reply of a few bytes for large.
 Two tests need a client whose replies pile up without bound. Plain `GET`s no longer do, so they wrap them in transactions.

@@ -46,6 +46,7 @@ enum Flag : std::uint32_t {
   kOnReplicas = 1 << 16,  // With kRead or kWrite: a node that leads no shard answers it too, from its copy.
   // It can be stopped half-way, or its effects can far outgrow its arguments. So it runs under an undo log.
   kUndoable = 1 << 24,
+  kReturnsValue = 1 << 25,    // A write whose reply can be as large as the value of one of its keys.
   kReadsOtherKeys = 1 << 28,  // Besides those that its arguments name.
 };
 

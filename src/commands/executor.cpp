@@ -113,7 +113,7 @@ void Parts::run(Call& call) {
     stop("ERR This cluster is set to read-only, and refuses every write; see quorate unfence");
     return call.fail(stop_error);
   }
-  if (call.command.has(kUndoable) && !db.undoable()) begin_undo(call);
+  if (!db.undoable() && (call.command.has(kUndoable) || may_be_too_large(call))) begin_undo(call);
   try {
     // A wait that has run out has had nothing to take, whatever its keys hold by now.
     const bool timed_out = call.session.blocked && call.session.blocked->end == Blocked::End::kTimeout;
@@ -192,7 +192,6 @@ Outcome Executor::execute(Session& session, const Prepared& request, resp::Buffe
   Parts::Current& current = parts_->current;
   current.out_of_memory = false;
   if (!answer(session, request, out)) return {.out_of_memory = current.out_of_memory};
-  if (session.gateway) refuse_if_large(session, request, out, start);
   // A script may have caught the refusal and gone on.
   const bool out_of_memory =
       current.out_of_memory && !current.wrote && out.view().substr(start).starts_with('-');
@@ -234,6 +233,7 @@ bool Executor::answer(Session& session, const Prepared& request, resp::Buffer& o
   Call call{*request.command, request.args, slot, parts.db, reply, parts.now_ms, session, *this, may_block};
   parts.run(call);
   parts.current.session = nullptr;
+  if (session.gateway) put_off_if_large(call, out.size() - start);
   if (parts.db.undoable() || parts.current.stopped) {
     parts.conclude(call, out, start);
   } else if (reply.overflowed()) [[unlikely]] {
@@ -241,7 +241,7 @@ bool Executor::answer(Session& session, const Prepared& request, resp::Buffer& o
     resp::Writer(out).error(
         fmt::format("ERR The command ran, but its reply exceeds {} bytes", parts.options.max_reply_bytes));
   }
-  if (out.view().substr(start).starts_with('-')) [[unlikely]] {
+  if (out.view().substr(start).starts_with('-') && !parts.current.put_off) [[unlikely]] {
     count_error(parts, out.view().substr(start));
   }
 

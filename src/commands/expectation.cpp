@@ -77,7 +77,7 @@ constexpr Command kCommands[] = {
      "For gateways: gives 0 if this node's messages up to that one, or with 0 all, have arrived, and else "
      "the number to ask about again."},
     {"gateway|limit", 3, kFlags, Group::kConnection, kNoKeys, limit, "bytes",
-     "For gateways: refuses this link's reads whose replies are larger."},
+     "For gateways: refuses this link's requests whose replies are larger."},
     {"gateway|place", 3, kFlags, Group::kConnection, kNoKeys, place, "place",
      "For gateways: gives the next blocking command this place in the queue, or with 0 the last, and returns "
      "it."},
@@ -126,17 +126,31 @@ void expect(Call& call) {
   call.reply.ok();
 }
 
-bool refuse_if_large(const Session& session, const Prepared& request, resp::Buffer& out, std::size_t start) {
-  const std::size_t size = out.size() - start;
-  if (size <= session.largest_reply || request.command == nullptr ||
-      (request.command->flags & (kRead | kWrite | kRunsOthers)) != kRead)
-    return false;
-  if (const Expectation* const expected = session.expectation.get();
-      expected != nullptr && expected->in_force && expected->large)
-    return false;
-  out.truncate(start);
-  resp::Writer(out).error("LARGE " + std::to_string(size));
-  return true;
+bool is_too_large(const Session& session, std::size_t reply_bytes) {
+  if (reply_bytes <= session.largest_reply) return false;
+  const Expectation* const expected = session.expectation.get();
+  return expected == nullptr || !expected->in_force || !expected->large;
+}
+
+bool may_be_too_large(const Call& call) {
+  if (call.session.largest_reply == SIZE_MAX || !call.command.has(kReturnsValue)) return false;
+  bool large = false;
+  call.executor.parts().table.for_each_key(call.command, call.args, [&](std::string_view key) {
+    const keyspace::Item* const item = call.db.peek(call.slot, key);
+    large |= item != nullptr &&
+             is_too_large(call.session, item->boxed() ? item->object().bytes() : item->payload().size());
+  });
+  return large;
+}
+
+void put_off_if_large(const Call& call, std::size_t reply_bytes) {
+  Executor::Parts& parts = call.executor.parts();
+  if (!is_too_large(call.session, reply_bytes) || parts.current.stopped || call.reply.overflowed()) return;
+  const bool only_read = call.command.has(kRead) ||
+                         (call.command.has(kRunsOthers) && !(parts.current.wrote && call.db.recorded()));
+  if (!only_read && !call.db.undoable()) return;
+  parts.stop("LARGE " + std::to_string(reply_bytes));
+  parts.current.put_off = true;
 }
 
 bool require_own_shard(const Call& call) {

@@ -8,8 +8,12 @@ namespace quorate::commands {
 
 void expect(Call& call);
 
-// Replaces a read's reply, which begins at `start`, if the gateway has yet to make room for it.
-bool refuse_if_large(const Session& session, const Prepared& request, resp::Buffer& out, std::size_t start);
+// Whether the gateway has yet to make room for such a reply.
+bool is_too_large(const Session& session, std::size_t reply_bytes);
+// The same for what a write may answer, which must then run under an undo log.
+bool may_be_too_large(const Call& call);
+// Gives up the request that has just run, if its reply is too large and it can leave no trace.
+void put_off_if_large(const Call& call, std::size_t reply_bytes);
 // False, after an error, if the client takes this node for a shard that is or was down.
 bool require_own_shard(const Call& call);
 // For a command on all keys, or with `only` on those of one slot: the slots that it is to cover. It replies

@@ -115,7 +115,7 @@ void refine_once(Executor& executor, const Session& /*session*/, Args args, Need
 constexpr Command kCommands[] = {
     {"once",
      -4,
-     kWrite | kGrows | kRunsOthers | kNoScript,
+     kWrite | kGrows | kRunsOthers | kNoScript | kReturnsValue,
      Group::kTransactions,
      {.first = 1, .last = 1, .inner_at = kInnerAt},
      once,

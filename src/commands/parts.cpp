@@ -149,8 +149,9 @@ void Executor::Parts::conclude(const Call& call, resp::Buffer& out, std::size_t 
   std::erase_if(messages, [](const Message& message) { return message.reach != Message::Reach::kNode; });
   current.wrote = false;
   out.truncate(start);
-  resp::Writer(out).error(call.command.name == "exec" && !must_retry() ? discarded_error(stop_error)
-                                                                       : stop_error);
+  resp::Writer(out).error(call.command.name == "exec" && !must_retry() && !current.put_off
+                              ? discarded_error(stop_error)
+                              : stop_error);
 }
 
 void Executor::Parts::listen() {

@@ -101,6 +101,7 @@ struct Executor::Parts final : keyspace::Listener, Channels::Outlet {
     bool flushed = false;
     int logged_lines = 0;
     bool stopped = false;
+    bool put_off = false;  // It was stopped for the size of its reply, and its gateway will send it again.
     bool out_of_memory = false;  // Something in it was refused for that reason.
     // Once the data has grown to this, the limit of memory stops even a request that has written.
     std::size_t far_bytes = SIZE_MAX;

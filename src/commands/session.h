@@ -64,7 +64,7 @@ struct Session {
   bool closing = false;      // It sent QUIT: read no more, and close once its replies have left.
   std::uint64_t place = 0;   // Among blocked clients, for its next wait, if GATEWAY PLACE has set one.
   Epoch resumes_from;        // For its next SSUBSCRIBE, by GATEWAY RESUME.
-  std::size_t largest_reply = SIZE_MAX;  // To a read, by GATEWAY LIMIT.
+  std::size_t largest_reply = SIZE_MAX;  // By GATEWAY LIMIT.
   std::shared_ptr<const User> user;
   std::uint64_t password = 0;  // User::tag_of the one with which it logged in.
 

@@ -170,11 +170,10 @@ Outcome execute_tagged(Executor& executor, Session& session, const Prepared& req
     if (!was_blocked) parts.waiters.set_tag(session, {request.tag, Tag::kSize});
     return {parts.db.end(), parts.current.wrote, true};
   }
-  if (parts.must_retry()) {
+  if (parts.must_retry() || parts.current.put_off) {
     out.replace(start, sessions::kFinalReply.size(), {});
-    return {.entries = parts.db.end(), .needed_stopped_slot = true};
+    return {.entries = parts.db.end(), .needed_stopped_slot = parts.must_retry()};
   }
-  if (verdict == Verdict::kRun && refuse_if_large(session, request, out, start)) return {parts.db.end()};
   if (session.expectation && session.expectation->tells_of_messages &&
       (verdict == Verdict::kRepeat ||
        std::ranges::count(parts.messages, Message::Reach::kCluster, &Message::reach) != 0))

@@ -252,7 +252,7 @@ def test_clients_that_do_not_read_are_closed_and_the_others_go_on(cluster):
     assert gateway.call("SET", "large", "x" * 1_000_000) == "OK"
     hoarders = [gateway.connect() for _ in range(8)]
     for hoarder in hoarders:
-        hoarder.send(*[("MULTI",), ("GET", "large"), ("EXEC",)] * 100)  # Plain reads would wait for it.
+        hoarder.send(("MULTI",), *[("GET", "large")] * 50, ("EXEC",))  # Several replies would wait for it.
     wait_until(lambda: gateway.metric("clients_closed_for_memory_total") >= 8, "the hoarders to be closed")
     assert gateway.call("STRLEN", "large") == 1_000_000
     wait_until(lambda: gateway.metric("memory_clients_bytes") < 1_000_000, "their memory to be free")

@@ -96,7 +96,7 @@ def test_a_client_that_does_not_read_does_not_keep_the_gateway_from_stopping(mak
     gateway = make_cluster(shards=1, replicas=0).add_gateway(hold_time=1)
     with gateway.connect() as client:
         assert client.call("SET", "large", "x" * 1_000_000) == "OK"
-        client.send(*[("MULTI",), ("GET", "large"), ("EXEC",)] * 200)  # Plain reads would wait for it.
+        client.send(*[("MULTI",), *[("GET", "large")] * 20, ("EXEC",)] * 10)
         wait_until(lambda: gateway.metric("memory_clients_bytes") > 2_000_000, "replies to pile up")
         gateway.signal(15)
         assert gateway.wait_down(20) == 0

@@ -31,6 +31,36 @@ def test_large_replies_after_small_ones_come_at_their_readers_pace(cluster):
         assert all(len(client.read()) == LARGE for _ in range(100))
 
 
+COUNT = ("INCR", "{large}n")
+SCRIPT = "return {redis.call('INCR', KEYS[1]), redis.call('GET', KEYS[2])}"
+
+
+@pytest.mark.parametrize(
+    "commands",
+    [
+        [("GETEX", "large"), COUNT],
+        [("RPOPLPUSH", "{large}list", "{large}list"), COUNT],
+        [("MULTI",), COUNT, ("GET", "large"), ("EXEC",)],
+        [("MULTI",), ("SPUBLISH", "large", "hi"), ("GET", "large"), ("EXEC",), COUNT],
+        [("EVAL", SCRIPT, 2, "{large}n", "large")],
+    ],
+    ids=["string", "list", "transaction", "message", "script"],
+)
+def test_writes_with_large_replies_wait_for_their_reader_and_run_once(cluster, commands):
+    gateway, node = cluster.add_gateway(memory=32), cluster.primary()
+    assert node.call("RPUSH", "{large}list", "x" * LARGE) == 1
+    with gateway.connect() as client, node.connect() as subscriber:
+        assert subscriber.call("SSUBSCRIBE", "large")
+        pile_up(gateway, client, commands * 60)
+        assert gateway.call("INCR", "other") == 1
+        replies = [str(client.read()) for _ in commands * 60]
+        assert sum(len(reply) >= LARGE for reply in replies) == 60
+        assert node.call("GET", "{large}n") == "60"
+        assert node.call("SPUBLISH", "large", "end") == 1
+        heard = list(iter(lambda: subscriber.read()[2], "end"))
+        assert heard == [command[2] for command in commands if command[0] == "SPUBLISH"] * 60
+
+
 def test_a_slow_reader_between_writes_keeps_its_order_and_no_reply_at_the_shard(cluster):
     gateway, node = cluster.add_gateway(memory=32), cluster.primary()
     assert node.call("SET", "cart", "y" * 15_000) == "OK"

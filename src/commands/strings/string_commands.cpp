@@ -207,7 +207,7 @@ constexpr Keys kPairs{1, -1, 2};
 
 constexpr Command kCommands[] = {
     {"get", 2, kRead | kFast, kGroup, kOneKey, get, "key", "Returns a string."},
-    {"set", -3, kStores, kGroup, kOneKey, set,
+    {"set", -3, kStores | kReturnsValue, kGroup, kOneKey, set,
      "key value [NX | XX | IFEQ value] [GET] [EX seconds | PX ms | EXAT seconds | PXAT ms | KEEPTTL]",
      "Stores a string in place of any value."},
     {"setex", 4, kStores, kGroup, kOneKey, setex<TimeForm::kSeconds>, "key seconds value",
@@ -216,10 +216,11 @@ constexpr Command kCommands[] = {
      "Stores a string that lasts some milliseconds."},
     {"setnx", 3, kStores | kFast, kGroup, kOneKey, setnx, "key value",
      "Stores a string if the key is absent."},
-    {"getset", 3, kStores | kFast, kGroup, kOneKey, getset, "key value",
+    {"getset", 3, kStores | kFast | kReturnsValue, kGroup, kOneKey, getset, "key value",
      "Stores a string and returns the old one."},
-    {"getdel", 2, kWrite | kFast, kGroup, kOneKey, getdel, "key", "Returns a string and deletes it."},
-    {"getex", -2, kWrite | kFast, kGroup, kOneKey, getex,
+    {"getdel", 2, kWrite | kFast | kReturnsValue, kGroup, kOneKey, getdel, "key",
+     "Returns a string and deletes it."},
+    {"getex", -2, kWrite | kFast | kReturnsValue, kGroup, kOneKey, getex,
      "key [EX seconds | PX ms | EXAT seconds | PXAT ms | PERSIST]",
      "Returns a string and changes its expiry."},
     {"delifeq", 3, kWrite | kFast, kGroup, kOneKey, delifeq, "key value",

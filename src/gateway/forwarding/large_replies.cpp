@@ -1,6 +1,6 @@
-// A shared link cannot be paused, and nothing shows beforehand how large a read's reply will be. So a node
-// answers LARGE in place of a large one. The forwarder sends that read again once its client has room, and
-// only a few such at a time, since other clients' replies wait behind them.
+// A shared link cannot be paused, and nothing shows beforehand how large a reply will be. So a node
+// undoes a request that has a large one, and answers LARGE. The forwarder sends it again once its client has
+// room, and only a few such at a time, since other clients' replies wait behind them.
 #include "base/numbers.h"
 #include "base/testing.h"
 #include "gateway/forwarding/forwarder.h"
