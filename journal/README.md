@@ -209,6 +209,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A timer decided a publisher's order, and dropped other clients' messages](bug-overtaken-messages.md)
 - [A node's own files filled its disk](bug-own-files-fill-the-disk.md)
 - [Tools sent the password in the clear to nodes that want TLS](bug-password-in-the-clear.md)
+- [After a restart of the cluster, a gateway gave up on a shard that had almost loaded](bug-pipeline-refused-by-a-loading-shard.md)
 - [One rack under two spellings](bug-rack-labels.md)
 - [`recover` ignored slot moves, and forgot earlier recoveries](bug-recover-ignores-moves.md)
 - [`recover` made nodes lead by one wrong clock](bug-recover-leads-by-a-disputed-clock.md)

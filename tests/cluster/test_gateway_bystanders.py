@@ -136,6 +136,24 @@ def test_a_loading_shard_is_waited_for_unless_others_wait_behind_it(make_cluster
         assert patient.read() == 2
 
 
+@pytest.mark.slow
+def test_the_wait_for_a_loading_shard_counts_from_when_others_wait_behind_it(make_cluster):
+    cluster = make_cluster(shards=2, replicas=0, spares=3, node_timeout="30s")
+    gateway, node, other = cluster.add_gateway(hold_time=60), cluster.primary(0), cluster.primary(1)
+    writes = [("INCR", cluster.key(0)), ("INCR", cluster.key(1))]
+    with gateway.connect() as client:
+        assert client.pipeline(writes) == [1, 1]
+        with stuck_loading(node, cluster.key(0), other):
+            wait_until(lambda: 'shards{state="down"} 1' in gateway.http("/metrics"), "the gateway to hear")
+            other.pause()
+            client.send(*writes)
+            time.sleep(2.5)
+            resumed = time.monotonic()
+            other.resume()
+            assert "is loading" in client.read() and time.monotonic() > resumed + 1.5
+            assert client.read() == 2
+
+
 def test_an_mget_of_large_values_takes_no_link_for_each(make_cluster):
     gateway = make_cluster(shards=1, replicas=0).add_gateway()
     keys = [f"page{i}" for i in range(60)]

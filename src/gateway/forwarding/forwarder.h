@@ -64,6 +64,7 @@ class Forwarder final : LinkPool::User {
     SlotSet slots;
     Instant down_since = kNever;  // When the gateway heard of it.
     bool loading = false;
+    Instant holds_up_since = kNever;  // When its loading first kept back another shard's reply.
     Instant loaded_at = Instant::min();
     Instant publish_from = Instant::min();
   };
@@ -123,6 +124,7 @@ class Forwarder final : LinkPool::User {
   bool worth_waiting(const Request& request, bool shard_failed);
   Instant end_of_hold(ShardIndex shard, Instant since);
   Instant end_of_doubt(const Request& request);
+  Instant end_of_holding_up(ShardIndex shard, Instant since);
   bool holds_up_others(const Request& request) const;
   void leave_failing_home(std::size_t kind);
   bool past_hope(Request& request, ShardIndex shard);

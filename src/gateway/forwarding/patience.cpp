@@ -68,6 +68,7 @@ void Forwarder::follow_map() {
     ShardState& state = state_of(shard);
     const Shard& latest = map_[shard];
     state.down_since = latest.state == Shard::State::kDown ? std::min(state.down_since, now_) : kNever;
+    if (latest.state == Shard::State::kServing) state.holds_up_since = kNever;
     if (std::exchange(state.loading, latest.loading) && !latest.loading) state.loaded_at = now_;
     if (std::exchange(state.epoch, latest.epoch) == latest.epoch) continue;
     state.outages = {};
@@ -163,7 +164,7 @@ Instant Forwarder::end_of_patience(ShardIndex shard, Instant since, bool holds_u
   const ShardState& state = state_of(shard);
   const bool down = state.down_since != kNever;
   if (holds_up_others)
-    return since + std::min(options_.hold_time, down ? options_.down_time : options_.hold_time);
+    return std::min(since + options_.hold_time, down ? end_of_holding_up(shard, since) : kNever);
   const Instant end = end_of_hold(shard, since);
   return down && !map_[shard].loading
              ? std::min(end, std::max({since, state.down_since, state.loaded_at}) + options_.down_time)
@@ -181,8 +182,15 @@ Instant Forwarder::end_of_hold(ShardIndex shard, Instant since) {
 Instant Forwarder::end_of_doubt(const Request& request) {
   const Request::Progress& progress = request.progress;
   const bool costly = map_[progress.shard].state == Shard::State::kDown && holds_up_others(request);
-  return progress.troubled_since +
-         (costly ? std::min(options_.down_time, options_.doubt_time) : options_.doubt_time);
+  return std::min(progress.troubled_since + options_.doubt_time,
+                  costly ? end_of_holding_up(progress.shard, progress.troubled_since) : kNever);
+}
+
+// After a restart of the whole cluster, the time for which no shard served has held up no one.
+Instant Forwarder::end_of_holding_up(ShardIndex shard, Instant since) {
+  Instant& began = state_of(shard).holds_up_since;
+  if (map_[shard].loading) began = std::min(began, now_);
+  return (began == kNever ? since : std::max(since, began)) + options_.down_time;
 }
 
 bool Forwarder::holds_up_others(const Request& request) const {
