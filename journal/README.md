@@ -236,6 +236,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A short log took minutes to load](bug-short-log-loads-slowly.md)
 - [While one of three hosts was down, a slow clock dragged the cluster's time with it](bug-slow-clock-drags-the-cluster.md)
 - [After a restart, one rack's slow clocks outvoted the right ones](bug-slow-rack-outvotes-right-clocks.md)
+- [Slow disks stopped a moving range, or had it copied again](bug-slow-disks-in-a-move.md)
 - [A gateway resumed seconds after a cut had ended](bug-slow-return-after-a-cut.md)
 - [Small wrong answers](bug-small-wrong-answers.md)
 - [Shared names made a snapshot several times its data](bug-snapshot-outgrows-its-data.md)

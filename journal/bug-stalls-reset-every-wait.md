@@ -14,4 +14,5 @@ With a move's target frozen and one such read a second, the range stayed refused
 **With no pause between the slow reads,** that clock hardly ran, and a replica's hung disk stayed hidden for 10 to 30 s or more. But an answer to a round shows the follower's disk as it was after that round was sealed, however late the answer is read.
 So the time between two such answers with no new sync now counts in full, once the primary's own disk has that sync. `Stalls.WithHardlyAPauseDoNotHideAReplicasHungDisk` fails without this.
 
-**Still open.** The primary's own disk is timed by the stopping clock alone, so such reads should still hide its hang. That was not tried.
+**The primary's own disk** was timed by the stopping clock alone, so such reads hid its hang too. This was found by reading, and `Stalls.WithHardlyAPauseDoNotHideThePrimarysHungDisk` shows it.
+A write goes on while the loop is busy, though not while the whole process is paused. So each stall now counts against that disk for up to a quarter of the deadline: one long pause still convicts no one, and four stalls with no sync between them do.

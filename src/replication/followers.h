@@ -54,6 +54,9 @@ class Followers {
   // How much of it the whole wait set had synced at the last count.
   void count_syncs() { wait_set_.count_syncs(context_.copy.synced()); }
   Offset synced() const { return wait_set_.synced(); }
+  bool two_have_synced(Offset end) const;  // This copy, and one of the record.
+  // For a move: asks to go on without the followers that have not synced this much.
+  void drop_those_without(Offset synced, Instant now);
   // The oldest part of the stream that a linked follower lacks.
   Offset needs() const { return links_.needs(); }
   std::vector<FollowerStats> stats() const;

@@ -22,7 +22,7 @@ bool InboundMove::receive(const wire::MoveChunk& chunk) {
   return true;
 }
 
-bool InboundMove::turn(bool may_write) {
+bool InboundMove::turn(bool may_write, Instant now) {
   if (may_write && frames_executed_ < frames_received_ && !execute()) return false;
   std::uint64_t confirmed = 0;
   for (; !unconfirmed_.empty(); unconfirmed_.pop_front()) {
@@ -31,7 +31,19 @@ bool InboundMove::turn(bool may_write) {
     confirmed = oldest.frames;
   }
   if (confirmed != 0) wire::send(context_.host, link_, wire::Receipt{confirmed});
+  if (!unconfirmed_.empty()) drop_laggards(unconfirmed_.front(), now);
   return true;
+}
+
+// Under `ack-after memory`, nothing else shows up a slow disk.
+void InboundMove::drop_laggards(Executed& awaited, Instant now) {
+  if (!followers_.two_have_synced(awaited.end)) return;
+  const Timing& timing = context_.timing();
+  awaited.laggards_due =
+      std::min(awaited.laggards_due, now + std::max(timing.slowest_sync, timing.silence_limit));
+  if (now < awaited.laggards_due) return;
+  awaited.laggards_due = now + timing.judge_every;
+  followers_.drop_those_without(awaited.end, now);
 }
 
 bool InboundMove::execute() {
@@ -41,6 +53,7 @@ bool InboundMove::execute() {
     // And a library, which no client has kept up to date while this shard had no slots.
     if (context_.view->slots.empty())
       context_.copy.stream().dataset.describe_drop({kLibrarySlot, kLibrarySlot}, drop);
+    end_entry(drop, begin_entry(drop, kLibrarySlot));  // So that even an empty range tries every disk.
     rounds_.execute(drop);
   }
   std::string_view rest = waiting_;

@@ -19,7 +19,7 @@ class InboundMove {
   // Each is false if the link must be closed.
   bool receive(const wire::MoveChunk& chunk);
   // Executes what has come, if `may_write`, and confirms what its rounds have.
-  bool turn(bool may_write);
+  bool turn(bool may_write, Instant now);
 
  private:
   // Frames are confirmed once they are synced too, since the source may have promised that of them.
@@ -27,9 +27,11 @@ class InboundMove {
     Round round;
     Offset end;
     std::uint64_t frames;
+    Instant laggards_due = kNever;
   };
 
   bool execute();
+  void drop_laggards(Executed& awaited, Instant now);
 
   Context& context_;
   Rounds& rounds_;

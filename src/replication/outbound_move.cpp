@@ -30,6 +30,7 @@ bool OutboundMove::over() const {
 
 bool OutboundMove::receive(const wire::Receipt& receipt, Instant now) {
   if (receipt.frames < frames_confirmed_ || receipt.frames > frames_sent_) return false;
+  if (stage_ == Stage::kCopying) longest_wait_ = std::max(longest_wait_, now - progress_at_);
   if (stage_ == Stage::kOffering) stage_ = Stage::kCopying;
   frames_confirmed_ = receipt.frames;
   progress_at_ = now;
@@ -55,10 +56,21 @@ void OutboundMove::end(Stage stage, std::string_view why) {
   context_.host.report(TransferEnded{context_.view->tenure, transfer_.id, stage == Stage::kCopied});
 }
 
+// Clients wait while the slots are stopped, so the target gets less time then. If its disks have been slow,
+// it may have to finish one sync before it begins the next.
+Duration OutboundMove::patience() const {
+  const Timing& timing = context_.timing();
+  if (stage_ == Stage::kCopying) return timing.bulk_patience;
+  return timing.link_patience + 2 * std::min(longest_wait_, timing.link_patience);
+}
+
 Instant OutboundMove::turn(Instant now) {
   if (stage_ == Stage::kCopied || stage_ == Stage::kFailed) return kNever;
-  // Clients wait while the slots are stopped, so the target gets less time then.
-  const Instant give_up = progress_at_ + context_.timing().patience(stage_ == Stage::kCopying);
+  // Only this shard's own rounds are left to wait for.
+  if (std::exchange(committed_, rounds_.committed()) != rounds_.committed() && stage_ == Stage::kConfirming &&
+      frames_confirmed_ == frames_sent_)
+    progress_at_ = now;
+  const Instant give_up = progress_at_ + patience();
   if (now >= give_up) {
     end(Stage::kFailed, "the target is not confirming");
     return now;
@@ -89,11 +101,12 @@ Instant OutboundMove::send_chunks(Instant now) {
     }
     if (step == Export::Step::kDone && chunk_.size() <= context_.options.frame_bytes) {
       last = stage_ == Stage::kDraining;
-      // Whatever is in flight at the stop lengthens it, so a large backlog goes first.
-      if (frames_sent_ - frames_confirmed_ <= 2) stage_ = Stage::kDraining;
-      if (chunk_.empty() && !last) return stage_ == Stage::kDraining ? now : kNever;
+      // Whatever is in flight at the stop lengthens it, so a large backlog goes first. So does the first
+      // frame, which shows how slow the target is, and makes it drop a copy that holds it up.
+      if (frames_sent_ - frames_confirmed_ <= 2 && frames_confirmed_ > 0) stage_ = Stage::kDraining;
+      if (chunk_.empty() && !last && frames_sent_ > 0) return stage_ == Stage::kDraining ? now : kNever;
     }
-    if (chunk_.empty() && !last) {
+    if (chunk_.empty() && !last && (frames_sent_ > 0 || step != Export::Step::kDone)) {
       progress_at_ = frames_sent_ == frames_confirmed_ ? now : progress_at_;
       return now;
     }

@@ -39,6 +39,7 @@ class OutboundMove {
     kFailed,
   };
 
+  Duration patience() const;
   Instant send_chunks(Instant now);
   void end(Stage stage, std::string_view why);
 
@@ -50,6 +51,8 @@ class OutboundMove {
   LinkId link_;
   Instant retry_at_{};
   Instant progress_at_;
+  Duration longest_wait_{};  // For a receipt, while the slots were served.
+  Round committed_;
   std::string chunk_;
   std::size_t chunks_sent_ = 0;
   std::uint64_t frames_sent_ = 0;

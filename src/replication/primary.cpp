@@ -223,7 +223,7 @@ Instant Primary::move_slots(Instant now) {
         context_.copy.stream().describe_purge(kept_slots_, std::exchange(lost_slots_, {}));
     if (!drop.empty()) QUORATE_CHECK(rounds_.execute(drop));
   }
-  if (inbound_ && !inbound_->turn(may_write && !out_of_disk_)) close_inbound();
+  if (inbound_ && !inbound_->turn(may_write && !out_of_disk_, now)) close_inbound();
   // The target would serve a partly restored slot.
   const SlotSet* withheld = context_.copy.stream().dataset.withheld();
   if (view.outgoing && view.outgoing->target && !outbound_ &&
@@ -291,6 +291,9 @@ void Primary::stalled(Instant now, Duration length) {
   const Duration to_apply(unconfirmed / kSlowestBytesPerMicrosecond);
   const bool wrote = unconfirmed > 0 && rounds_.fresh(true, now - length);
   followers_.excuse(now - length, wrote ? now + 2 * length + to_apply : now);
+  // A write goes on while the loop is busy, but not while the whole process is paused. So one stall proves
+  // little against its own disk, and several do.
+  log_wait_began_ -= std::min(length, context_.timing().abdicate_again);
   if (outbound_) outbound_->stalled(now, length);
 }
 

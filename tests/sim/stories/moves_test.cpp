@@ -133,6 +133,35 @@ STORY(Moves, AReplicaThatIsSlowToSaveTheDropHoldsNoRangeUpForLong) {
   EXPECT_TRUE(story.run_until([&] { return story.records.newest().size() == 2; }, 60s));
 }
 
+STORY(Moves, AReplicaWithASlowDiskGoesBeforeTheRangeIsStopped) {
+  for (const Duration sync : {1500ms, 2000ms, 3000ms}) {
+    Plan plan = with_memory_acks({.keys_per_shard = 100});
+    plan.storage.ring_bytes = 1 << 20;
+    Story story(plan);
+    const NodeNumber slow = story.candidate(0);
+    story.set_disk(slow, DiskTrouble::kNone, sync);
+    ask(story, story.primary(1), "RESHARD", R"({"shards": 2, "confirm": true})");
+    EXPECT_LT(to_millis(story.clients.longest_outage(5s)), 1000) << to_millis(sync);
+    EXPECT_EQ(story.records.newest().size(), 2);
+    EXPECT_TRUE(story.run_until([&] { return std::ranges::count(story.copies(0), slow) == 1; }, 10s));
+  }
+}
+
+STORY(Moves, ARangeThatIsBeingWrittenToMovesAtTheFirstTryThoughAllDisksAreSlow) {
+  for (const Plan& plan : {Plan{.keys_per_shard = 100}, with_memory_acks({.keys_per_shard = 100})}) {
+    Story story(plan);
+    for (const NodeNumber node : story.all()) story.set_disk(node, DiskTrouble::kNone, 1600ms);
+    story.run_for(10s);
+    ask(story, 0, "RESHARD", R"({"shards": 2, "confirm": true})");
+    const auto moving = [&] { return story.record(2).outgoing; };
+    for (int range = 0; range < 8; ++range) {
+      ASSERT_TRUE(story.run_until([&] { return moving() && !moving()->dropped; }, 60s));
+      ASSERT_TRUE(story.run_until([&] { return !moving() || moving()->dropped; }, 60s));
+      ASSERT_TRUE(moving()) << "range " << range << " is abandoned";
+    }
+  }
+}
+
 STORY(Moves, ANewShardThatDiesDuringItsFirstCopyIsFormedAgain) {
   Story story({.replicas = 0, .spares = 3});
   const Move move = stage_a_move(story, 4);

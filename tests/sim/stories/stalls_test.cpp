@@ -40,6 +40,16 @@ STORY(Stalls, WithHardlyAPauseDoNotHideAReplicasHungDisk) {
   story.heal();
 }
 
+STORY(Stalls, WithHardlyAPauseDoNotHideThePrimarysHungDisk) {
+  Story story({.command_gap = 5ms});
+  const NodeNumber hung = story.primary(0);
+  story.process(hung)->pause(Process::Part::kLog);
+  const auto replaced = [&] { return story.primary(0) != hung; };
+  EXPECT_TRUE(stall_until(story, hung, replaced, 5s, 2ms));
+  story.process(hung)->resume(Process::Part::kLog);
+  story.heal();
+}
+
 STORY(Stalls, DoNotKeepAMoveWaitingForASilentTarget) {
   Story story({.spares = 3, .keys_per_shard = 20, .command_gap = 5ms});
   ask(story, 0, "RESHARD", R"({"shards": 4, "confirm": true})");
