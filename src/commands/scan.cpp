@@ -127,10 +127,8 @@ void Scan::run_on_keys() {
   finish(mark, 0);
 }
 
-// Returns whether it got past slot `last`. Items are found in batches before they are read, so that their
-// cache misses overlap.
-// The cursor covers the whole cluster. The gate has seen to it that this node serves the slot where it goes
-// on.
+// The cursor covers the whole cluster. The gate has passed only the slot where it goes on, so the page ends
+// before any that is stopped for a move or withheld for a restore.
 void Scan::run_for_gateway() {
   const std::optional<Slot> only = slot_of_pattern(pattern_);
   const SlotSet slots = only ? SlotSet(*only, *only) : SlotSet::all();
@@ -140,12 +138,17 @@ void Scan::run_for_gateway() {
   const std::size_t mark = call_.reply.mark();
   for (const SlotSet own = slots & call_.db.served(); const SlotRange range : own.ranges()) {
     if (range.first > cursor->slot || cursor->slot > range.last) continue;
-    add_keys_of(*cursor, range.last);
+    Host& host = call_.executor.host();
+    Slot last = host.is_open(std::nullopt, false) ? range.last : cursor->slot;
+    while (last < range.last && host.is_open(last + 1, false)) ++last;
+    add_keys_of(*cursor, last);
     break;
   }
   finish(mark, slots.contains(cursor->slot) ? cursor->encode(slots) : 0);
 }
 
+// Returns whether it got past slot `last`. Items are found in batches before they are read, so that their
+// cache misses overlap.
 bool Scan::add_keys_of(ScanCursor& cursor, Slot last) {
   constexpr std::size_t kBatch = 64;
   const keyspace::Store& store = call_.db.store();

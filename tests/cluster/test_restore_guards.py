@@ -98,3 +98,17 @@ def test_a_restore_ends_beside_a_move_that_waits_for_some_of_its_slots(make_clus
     cluster.run("restore", first.address, folder / "backup", "--replace", "--yes")
     wait_until(lambda: cluster.status()["reshard"] is None, "the resharding")
     assert [cluster.call("GET", key) for key in keys] == ["saved"] * 2
+
+
+def test_a_gateways_scan_stops_before_the_slots_of_a_restore(make_cluster):
+    cluster = make_cluster(shards=1, replicas=0)
+    node, gateway = cluster.primary(), cluster.add_gateway(hold_time=1)
+    before, withheld, after = sorted(("a", "b", "c"), key=key_slot)
+    assert [node.call("SET", key, 1) for key in (before, after)] == ["OK"] * 2
+    token = node.call("QUORATE", "IMPORT", "OPEN")[0]
+    assert node.call("QUORATE", "IMPORT", "BEGIN", token, key_slot(withheld)) == "OK"
+    cursor, keys = gateway.call("SCAN", 0)
+    assert cursor != "0" and keys == [before]
+    assert "restore has not ended" in gateway.call("SCAN", cursor)
+    assert node.call("QUORATE", "IMPORT", "END", token, "") == "OK"
+    assert gateway.call("SCAN", cursor) == ["0", [after]]
