@@ -330,3 +330,41 @@ def test_recover_makes_no_node_lead_by_a_disputed_clock(with_clocks):
         clocks.set(node.rack, 0)
     wait_until(lambda: cluster.run("recover", right.address, "--yes", check=False).returncode == 0)
     check()
+
+
+def test_a_clock_that_is_a_little_behind_the_last_time_is_not_overruled(with_clocks):
+    cluster, clocks = with_clocks(shards=3, replicas=0)
+    check = hold(cluster, "a")
+    odd = cluster.primary(cluster.shard_of("{a}"))
+    right, last = (node for node in cluster.nodes if node is not odd)
+    wait_until(lambda: all((node.dir / "time").exists() for node in cluster.nodes), "the clocks to agree")
+    cluster.kill()
+    clocks.set(odd.rack, HOUR)
+    for node in odd, right:  # As if the cluster's time had been 0.9 s ahead of the right clock.
+        (node.dir / "time").write_text(f"{int((time.time() + 0.9) * 1e6):020}\n")
+    cluster.start([odd, right])
+    wait_until(lambda: "will not lead" in odd.log() or odd.call("EXISTS", "{a}key") in (0, 1), "a decision")
+    assert time_is_right(odd)
+    last.start()
+    check()
+
+
+def test_a_node_on_the_last_host_learns_the_time_from_its_neighbours(with_clocks):
+    cluster, clocks = with_clocks(shards=3, replicas=0, racks="aaa")
+    others = [cluster.add_node(rack) for rack in "bc"]
+    wait_until(lambda: len(cluster.status()["nodes"]) == 5, "the other hosts to join")
+    check = hold(cluster, "a")
+    node = cluster.primary(cluster.shard_of("{a}"))
+    wait_until(lambda: all(len(each.admin("STATUS")["nodes"]) == 5 for each in cluster.nodes), "the news")
+    saved = [bytes.fromhex(other.id) for other in others]
+    wait_until(
+        lambda: any(all(each in path.read_bytes() for each in saved) for path in node.dir.glob("map*")),
+        "the node to save its map",
+    )
+    wait_until(lambda: all((each.dir / "time").exists() for each in cluster.nodes), "the clocks to agree")
+    cluster.kill(others)
+    wait_until(lambda: sum(each["failed"] for each in node.admin("STATUS")["nodes"]) == 2, "both to fail")
+    clocks.set("a", HOUR)
+    node.kill()
+    node.start()
+    check()

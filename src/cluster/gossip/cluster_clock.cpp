@@ -12,7 +12,8 @@ std::int64_t micros_of(Instant time) { return time.time_since_epoch().count(); }
 ClusterClock::ClusterClock(const LocalMap& map, Timers& timers, Outbox& outbox, EventLog& log,
                            std::optional<std::int64_t> passed_us)
     : map_(map), timers_(timers), outbox_(outbox), log_(log) {
-  if (passed_us) passed_ = Duration(*passed_us - micros_of(timers.now()));
+  // A clock that is right may be a little behind the cluster's.
+  if (passed_us) passed_ = Duration(*passed_us - micros_of(timers.now())) - kToleratedError;
 }
 
 // If all nodes are on one host, there is no other to compare with, and each counts for itself.
@@ -48,7 +49,6 @@ void ClusterClock::on(const Sender& from, const TellTime& answer) {
   const NodeEntry* teller = map_.node(from.node);
   const Duration round_trip(micros_of(timers_.now()) - answer.asked_us);
   if (!wall_ || !teller || round_trip < 0us) return;
-  if (clock_of(*teller) == clock_of(map_.self())) return;
   // It was read at some moment of the round trip. Take the one that agrees best with this machine.
   const auto offset_of = [&](std::int64_t time_us) {
     const Duration most(time_us - answer.asked_us);
@@ -57,10 +57,16 @@ void ClusterClock::on(const Sender& from, const TellTime& answer) {
   // A slow answer cannot correct a clock. But on a network that is always slow it has to bear one out.
   const bool bears_out = !trusted() && round_trip <= kSlowestNetwork && offset_of(answer.wall_us) == *wall_;
   if (round_trip > kSlowestAnswer && !bears_out) return;
-  readings_[clock_of(*teller)] = offset_of(answer.wall_us);
   if (!confirmed_ && answer.cluster_us) {
     known_ = offset_of(*answer.cluster_us);
     confirmed_ = true;
+  }
+  if (clock_of(*teller) != clock_of(map_.self())) {
+    readings_[clock_of(*teller)] = offset_of(answer.wall_us);
+  } else if (!confirmed_) {
+    heard_neighbours_.insert(from.node);
+    std::erase(unheard_neighbours_, from.node);
+    return;
   }
   weigh();
 }
@@ -105,6 +111,18 @@ void ClusterClock::ask(std::size_t count) {
   unasked_.resize(left);
 }
 
+// With no other host left, a node on this one may still know the time from when there were.
+void ClusterClock::ask_neighbours() {
+  unheard_neighbours_.clear();
+  if (confirmed_ || one_host_ || hosts_ == 1 || !unasked_.empty()) return;
+  for (const NodeEntry& node : map_.nodes()) {
+    if (node.id != map_.id && node.alive() && node.highest_level >= kSecondProtocolLevel &&
+        node.host == map_.self().host && !heard_neighbours_.contains(node.id))
+      unheard_neighbours_.push_back(node.id);
+  }
+  outbox_.send(unheard_neighbours_, AskTime{.asked_us = micros_of(timers_.now())});
+}
+
 void ClusterClock::begin_poll() {
   struct Host {
     NodeId node;  // One of its live ones, at random.
@@ -130,6 +148,7 @@ void ClusterClock::begin_poll() {
   live_nodes_ = count_live_nodes();
   hosts_ = std::min(others.size() + 1, kMostHosts);
   no_one_to_ask_ = one_host_ || (unasked_.empty() && !noted_dispute_) || hosts_ == 1;
+  ask_neighbours();
   readings_.clear();
   known_ = *estimate_;
   polled_wall_ = *wall_;

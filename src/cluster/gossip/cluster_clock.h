@@ -5,6 +5,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -32,7 +33,7 @@ class ClusterClock {
     return confirmed_;
   }  // Half of the hosts, or a peer, have vouched for it, in this run.
   // One wrong clock cannot have misled it, or no other is left to ask. Until then the node must not lead.
-  bool trusted() const { return !wall_ || checked_ || no_one_to_ask_; }
+  bool trusted() const { return !wall_ || checked_ || (no_one_to_ask_ && unheard_neighbours_.empty()); }
   bool disputed() const { return !trusted() && noted_dispute_; }  // And not for lack of answers.
 
  private:
@@ -49,6 +50,7 @@ class ClusterClock {
   void poll_soon();
   void begin_poll();
   void ask(std::size_t count);
+  void ask_neighbours();
   void weigh();
 
   const LocalMap& map_;
@@ -63,6 +65,7 @@ class ClusterClock {
   bool checked_ = false;
   bool was_checked_ = false;
   bool noted_dispute_ = false;
+  std::set<NodeId> heard_neighbours_;  // Those on this host that did not know the time either.
   std::vector<std::pair<Sender, AskTime>> questions_;
 
   // The latest poll.
@@ -74,6 +77,7 @@ class ClusterClock {
   std::size_t live_hosts_ = 1;
   std::size_t live_nodes_ = 0;
   std::vector<NodeId> unasked_;
+  std::vector<NodeId> unheard_neighbours_;
   std::map<std::string, Duration> readings_;  // Of the other hosts.
   Revision revision_;
   Instant next_poll_{};

@@ -47,7 +47,7 @@ bool can_tell_time(Duration guess, const std::vector<Duration>& readings, std::s
                    std::optional<Duration> passed) {
   if (readings.size() < 2) return false;
   if (readings.size() == hosts && (hosts > 2 || !passed)) return true;
-  if (passed && guess < *passed - kToleratedError) return false;
+  if (passed && guess < *passed) return false;
   const bool backed = half_back(guess, readings, hosts);
   return std::ranges::all_of(readings, [&](Duration reading) {
     return backs(reading, guess) ||
