@@ -169,6 +169,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A gateway that was given a password admitted anyone](bug-gateway-opens-cluster.md)
 - [A gateway blamed healthy shards, and let one shard's trouble spread](bug-gateway-patience.md)
 - [A gateway sent a harmful request again and again](bug-gateway-resends-poison.md)
+- [A gateway's `SCAN` walked into slots that were closed](bug-gateway-scan-passes-the-gate.md)
 - [Small faults of a gateway](bug-gateway-small-ones.md)
 - [A gateway stayed with the nodes that a recovery had left out](bug-gateway-stays-with-barred-nodes.md)
 - [A gateway treated closing and blocked clients worse than a node does](bug-gateway-unlike-a-node.md)
@@ -220,6 +221,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [On a full shard, one client's transaction got a gateway's other clients OOM](bug-refused-transaction-fails-other-clients.md)
 - [A repeat under ONCE confirmed a write that one copy held](bug-reply-rests-on-one-copy.md)
 - [`quorate reshard` said Done while the freed nodes held the roll](bug-reshard-done-before-the-roll.md)
+- [Two more restarts took the time of one wrong clock](bug-restart-takes-one-wrong-clock.md)
 - [The advised restore rolled back healthy slots, and a restore needed a new right](bug-restore-advice-and-rights.md)
 - [A restore and a move waited for each other](bug-restore-and-move-wait-for-each-other.md)
 - [A restore served half of its data, or deleted and then could not load](bug-restore-serves-half.md)
@@ -248,6 +250,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [One user could read and forge another's stored replies](bug-stored-replies-are-not-private.md)
 - [The supervisor never restarted a node that froze just after its start](bug-supervisor-misses-an-early-freeze.md)
 - [A survivor with whole files needed room to write them again](bug-survivor-needs-a-second-copy.md)
+- [Four tools failed at a plain gateway in front of TLS nodes](bug-tools-fail-at-a-plain-gateway.md)
 - [Small ways in which the tools misled](bug-tools-mislead.md)
 - [A torn write took back acknowledged writes that shared its page](bug-torn-write-harms-synced-ones.md)
 - [Half a transaction ran for lack of its script](bug-transaction-without-its-script.md)

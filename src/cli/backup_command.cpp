@@ -20,7 +20,7 @@ struct Settings {
   }
 
   tools::BackupJob job() const {
-    return {client::parse_address(target.address), client::Access::load(target.access), folder, parallel};
+    return {client::parse_address(target.address), target.load_access(), folder, parallel};
   }
 
   Target target;

@@ -60,10 +60,9 @@ bool run(const Arguments& arguments, Options& options) {
   }
   if (options.scenario == "observe") {
     if (drill.fleet.gateway) throw std::runtime_error("--gateway does not go with observe");
-    return drill::observe(
-        {client::parse_address(options.target.address), client::Access::load(options.target.access),
-         from_seconds(options.outage_limit), from_seconds(options.clock_error)},
-        drill, evidence);
+    return drill::observe({client::parse_address(options.target.address), options.target.load_access(),
+                           from_seconds(options.outage_limit), from_seconds(options.clock_error)},
+                          drill, evidence);
   }
 
   const drill::Scenarios scenarios = all_scenarios(drill.faults);

@@ -16,7 +16,10 @@ struct End : Target {
     access.variable_prefix = "QUORATE_" + absl::AsciiStrToUpper(word) + '_';
     declare_access(arguments, access, "--" + word + '-');
   }
-  migrate::Side side() const { return {client::parse_address(address), client::Access::load(access)}; }
+  migrate::Side side() const {
+    const Address first = client::parse_address(address);
+    return {first, client::Access::load(access, first)};
+  }
 };
 
 struct MigrateOptions {
@@ -71,7 +74,7 @@ Action define_unfence(Arguments& arguments) {
   arguments.footer(
       "Name any node of a Quorate, Redis or Valkey cluster, or the primary of a server that is in none.");
   return [target] {
-    const migrate::Side side(client::parse_address(target->address), client::Access::load(target->access));
+    const migrate::Side side(client::parse_address(target->address), target->load_access());
     migrate::Fence::around(side)->remove();
     fmt::print("{} at {} takes writes.\n", side.product(), target->address);
     return 0;

@@ -21,14 +21,15 @@ void Target::declare(Arguments& arguments) {
   declare_access(arguments, access);
 }
 
-client::Client Target::connect(Duration timeout) const {
-  return {client::parse_address(address), client::Access::load(access), timeout};
+client::Access Target::load_access() const {
+  return client::Access::load(access, client::parse_address(address));
 }
 
-tools::Session Target::open() const {
-  const Address first = client::parse_address(address);
-  return {first, client::Access::load(access, first)};
+client::Client Target::connect(Duration timeout) const {
+  return {client::parse_address(address), load_access(), timeout};
 }
+
+tools::Session Target::open() const { return {client::parse_address(address), load_access()}; }
 
 void confirm(const std::string& question, bool assumed) {
   if (assumed) return;

@@ -10,6 +10,7 @@ void declare_access(Arguments& arguments, client::AccessSettings& settings, cons
 
 struct Target {
   void declare(Arguments& arguments);  // The first positional argument, and the access options.
+  client::Access load_access() const;
   client::Client connect(Duration timeout = 15s) const;
   tools::Session open() const;
 

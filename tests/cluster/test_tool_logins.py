@@ -78,6 +78,8 @@ def test_a_plain_gateway_on_this_machine_leads_to_nodes_with_tls(secure_cluster,
     assert "on all 2 nodes" in cluster.run("set", gateway.address, "maxclients", 500).stdout
     assert "on all 2 nodes" in cluster.run("user", gateway.address, "ann", "on").stdout
     assert "2 nodes have read" in cluster.run("reload", gateway.address).stdout
+    cluster.run("backup", gateway.address, folder / "backup")
+    cluster.run("restore", gateway.address, folder / "backup", "--yes")
 
     def hot():
         with gateway.connect() as connection:
