@@ -1,8 +1,10 @@
 // One unit of load, and the mixes that workloads make of them.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
+#include <deque>
 #include <string>
 #include <string_view>
 
@@ -87,5 +89,12 @@ struct Operation {
 
   bool write() const { return info(kind).write; }
 };
+
+// One that has been redirected keeps its place, or under overload it would wait through the backlog twice.
+inline void queue_by_age(std::deque<Operation>& queue, const Operation& operation) {
+  const bool youngest = queue.empty() || queue.back().due <= operation.due;
+  const auto older = [&](const Operation& each) { return each.due <= operation.due; };
+  queue.insert(youngest ? queue.end() : std::partition_point(queue.begin(), queue.end(), older), operation);
+}
 
 }  // namespace quorate::tools::bench

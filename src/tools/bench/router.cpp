@@ -35,7 +35,7 @@ void Router::enqueue(const Operation& operation) {
   Pool& pool = *routes_[operation.slot];
   if (pool.load() == 0 && !pool.stalled) pool.progress_at = std::max(now_, operation.due);
   if (pool.stalled) ++stalled_load_;
-  pool.queue.push_back(operation);
+  queue_by_age(pool.queue, operation);
   list_sendable(pool);
 }
 

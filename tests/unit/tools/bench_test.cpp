@@ -149,5 +149,16 @@ TEST_F(Judging, AFareHoldIsWonOnceUntilItExpires) {
   EXPECT_EQ(answer(send(Kind::kHold), {Type::kNull}), Verdict::kRight);
 }
 
+TEST(Backlog, ARedirectedOperationGoesAheadOfYoungerOnes) {
+  std::deque<Operation> queue;
+  for (const Duration due : {2s, 4s, 1s, 3s}) {
+    Operation operation{};
+    operation.due = Instant() + due;
+    queue_by_age(queue, operation);
+  }
+  EXPECT_EQ(queue.size(), 4U);
+  EXPECT_TRUE(std::ranges::is_sorted(queue, {}, &Operation::due));
+}
+
 }  // namespace
 }  // namespace quorate::tools::bench
