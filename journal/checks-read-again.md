@@ -42,6 +42,7 @@ The runs were on a shared 32-core machine at a load average of 40 to 60.
 | A survivor that went back to its old files leads with no snapshot | The old story runs unchanged at protocol level 1 |
 | Three tests of messages accept the message where they demanded a close | As strict: a gap with the subscriber left open still fails |
 | The gateway's simulator excuses a close after the crash of a subscriber's only proven node | It follows the product, which cannot prove that nothing was missed. The changelog gives that cost |
+| Two tests of clients that do not read send large transactions, since small ones no longer pile up | The same assertions. Each client still asks for 50 to 200 MB |
 
 ## Known issues that could not be reproduced
 
