@@ -42,7 +42,10 @@ STORY(OpenBugs, AReplicaThatStalledThroughOneTakeOverWinsTheNext) {
   Story story({.shards = 5});
   const Nodes copies = story.copies(0);
   story.network.impair(story.all(), story.all(), {Story::kinds<Assign, RelayBatch>()});
+  story.network.impair({copies[0]}, {copies[2]}, {kLinkPackets});
   story.lose({copies[2]}, Loss::kPause);
+  story.process(copies[0])->submit({story.key_of(0), true});
+  story.run_for(10ms);
   story.kill(copies[0]);
   ASSERT_TRUE(story.run_until([&] { return story.copies(0) == Nodes{copies[1]}; }, 10s));
   story.lose({copies[1]}, Loss::kPowerCut);
