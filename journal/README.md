@@ -145,6 +145,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Blocked clients waited for ever at a primary that was cut off](bug-blocked-clients-of-a-cut-off-primary.md)
 - [A gateway aborted transactions whose watched keys had not changed](bug-busy-shard-aborts-watch.md)
 - [A command for every shard missed slots](bug-commands-for-every-shard.md)
+- [A gateway trusted a node that lagged behind its hub](bug-covering-node-lags-its-hub.md)
 - [A gateway's subscribers missed messages, and stayed open](bug-cut-off-gateway-leaves-subscribers-open.md)
 - [A migration ended with success while writes were missing](bug-cut-over-leaves-writes-behind.md)
 - [Damage to the log was not named, and what lay behind it was deleted](bug-damage-is-not-named.md)

@@ -9,10 +9,10 @@ Model testers found these, the first two by reading. The last two were regressio
 | A hub's failover took 1.5 s, and a direct publisher's kept messages were dropped | To give up meant to drop all of the lane's messages, since the node did not know whose they were |
 | A transaction at a healthy shard waited 10 s | The question about the earlier shard's messages had a client's patience, because the order rested on it |
 
-**Fix.** The order no longer rests on the wait. Each message of a gateway's client names that client and its turn, which rises when it changes shard or epoch. A node or gateway that gets a message after one of a later turn on the same channel drops it and
+**Fix.** The order no longer rests on the wait. Each message of a gateway's client names that client and its turn, which is its request's place among that client's. A node or gateway that gets a message after one of a later turn on the same channel drops it and
 closes that channel's subscribers. So the wait only spares them that, drops nothing, and ends after a second, or at once if the earlier shard refuses the dial. The gateway checks too, since it merges two nodes' streams.
 
-A turn for each change of node was not enough. The simulator showed a node that restarted and led again, whose old run's message came last.
+A turn for each change of node, or of epoch, was not enough. The simulator showed a node that restarted and led again, whose old run's message came last.
 
 **Cost.** Each `PUBLISH` through a gateway carries an expectation, and each message 16 more bytes. A node keeps up to 3 MB of turns.
 

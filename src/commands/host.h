@@ -56,6 +56,9 @@ class Host {
   // Of this node's messages up to this number, or with 0 of all: the last one's number, or 0 once they have
   // arrived or are given up.
   virtual std::uint64_t undelivered(std::uint64_t /*through*/) { return 0; }
+  // 0 once this node has all that these lanes' hubs had passed on by the time `mark`, or with 0 by now, and
+  // they have passed on all of its own. Else the mark to ask about again.
+  virtual std::uint64_t unheard(Lanes /*lanes*/, std::uint64_t /*mark*/) { return 0; }
   // As a channel's hub: how many subscriptions at the primaries of other shards than this its message would
   // reach.
   virtual std::size_t audience_beyond(ShardId /*shard*/, std::string_view /*channel*/) { return 0; }

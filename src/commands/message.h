@@ -9,11 +9,12 @@
 
 namespace quorate::commands {
 
-// A gateway's client takes a new turn whenever it publishes at another shard than before, or in another
-// epoch.
+// A request's place among those of a gateway's client.
 struct Turn {
+  bool may_overtake() const { return number % 2 == 1; }
+
   std::uint64_t publisher = 0;  // 0 for any other client.
-  std::uint64_t number = 0;
+  std::uint64_t number = 0;  // Twice that place, plus 1 once the client has published on more than one link.
 };
 
 // Tells one PUBLISH from another wherever it arrives, for gateways, which move subscribers from node to node.
@@ -26,6 +27,8 @@ struct MessageId {
 // One origin's messages reach every node in order if their channels are in the same lane.
 inline constexpr std::size_t kMessageLanes = 8;
 inline std::size_t lane_of(std::string_view channel) { return key_slot(channel) % kMessageLanes; }
+using Lanes = std::uint8_t;  // A bit for each.
+inline constexpr Lanes kAllLanes = (1 << kMessageLanes) - 1;
 // The primary that serves this slot is the lane's hub.
 inline Slot slot_of_hub(std::size_t lane) { return lane * kSlotCount / kMessageLanes; }
 

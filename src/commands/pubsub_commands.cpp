@@ -86,6 +86,13 @@ void count_patterns(Call& call) {
   call.reply.integer(static_cast<std::int64_t>(channels_of(call).all(kChannelPattern).size()));
 }
 
+void heard(Call& call) {
+  if (!call.session.gateway) return call.fail("ERR This connection is not a gateway's link");
+  const auto lanes = call.integer_between(2, 0, kAllLanes);
+  const auto mark = lanes ? call.non_negative(3) : std::nullopt;
+  if (mark) call.reply.integer(static_cast<std::int64_t>(call.executor.host().unheard(*lanes, *mark)));
+}
+
 constexpr std::uint32_t kListening = kNoScript | kSubscribed;
 constexpr Group kGroup = Group::kPubSub;
 constexpr Command kCommands[] = {
@@ -105,6 +112,9 @@ constexpr Command kCommands[] = {
      "Sends a message to a channel's subscribers on every node, and counts those on this one."},
     {"spublish", 3, kFast | kChannels | kRouted, kGroup, kOneKey, publish<Message::Reach::kShard>,
      "channel message", "Sends a message to a shard channel's subscribers."},
+    {"gateway|heard", 4, kNoAuth | kNoScript | kNoMulti, Group::kConnection, kNoKeys, heard, "lanes mark",
+     "For gateways: gives 0 if this node has caught up with these lanes' hubs since that mark, and else the "
+     "mark to ask about again. 0 is now."},
     {"pubsub|channels", -2, 0, kGroup, kNoKeys, list_channels<kPlainChannel>, "[pattern]",
      "Lists the channels with subscribers on this node."},
     {"pubsub|shardchannels", -2, 0, kGroup, kNoKeys, list_channels<kShardChannel>, "[pattern]",

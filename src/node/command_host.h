@@ -44,6 +44,9 @@ class CommandHost final : public FamilyHost {
   std::uint64_t undelivered(std::uint64_t through) override {
     return parts_.broadcaster.undelivered(through);
   }
+  std::uint64_t unheard(commands::Lanes lanes, std::uint64_t mark) override {
+    return parts_.broadcaster.unheard(lanes, mark);
+  }
   bool follows(Slot slot, Epoch epoch) override {
     return parts_.broadcaster.slot_history().follows(slot, epoch);
   }

@@ -2,11 +2,13 @@
 
 import contextlib
 import re
+import time
 
 import pytest
 from harness import key_slot, wait_until
 from harness.network import drop_packets, private_network
-from test_message_order import texts
+from test_links import dialled_ports
+from test_message_order import is_readable, texts
 
 KINDS = ["", "S"]
 
@@ -130,3 +132,29 @@ def test_subscribers_that_cannot_leave_a_silent_node_hear_or_are_closed(network,
         for subscriber in crowd:
             with contextlib.suppress(ConnectionError):
                 assert texts(subscriber, 1) == ["moved"]
+
+
+def test_a_subscriber_is_closed_if_the_node_that_covered_a_gap_fails_behind_its_hub(network, make_cluster):
+    cluster = make_cluster(shards=2, node_timeout="60s")
+    gateway = cluster.add_gateway()
+
+    def listeners(channel):
+        return [node for node in cluster.nodes if node.call("PUBSUB", "NUMSUB", channel)[1]]
+
+    with gateway.connect() as subscriber:
+        assert subscriber.call("SUBSCRIBE", "scout")
+        home = int(cluster.primary(1) in listeners("scout"))
+        primary, hub = cluster.primary(home), cluster.primary(1 - home)
+        channel = next(name for n in range(99) if key_slot(name := f"news{n}") % 8 == 4 * (1 - home))
+        assert subscriber.call("SUBSCRIBE", channel) and subscriber.call("UNSUBSCRIBE", "scout")
+        (spare,) = wait_until(lambda: set(listeners(channel)) - {primary}, "a spare")
+        time.sleep(1.2)  # From then on it may lead.
+        drop_packets(*(f"tcp sport {hub.port + 10000} tcp dport {port}" for port in dialled_ports(spare)))
+        gateway.pause()
+        assert primary.call("CLIENT", "KILL", "TYPE", "pubsub") == 1 and hub.call("PUBLISH", channel, 1) == 0
+        gateway.resume()
+        wait_until(lambda: primary in listeners(channel) or is_readable(subscriber), "a new link")
+        time.sleep(0.3)  # The spare has answered any question by then.
+        spare.kill()
+        with pytest.raises(ConnectionError):
+            subscriber.read()

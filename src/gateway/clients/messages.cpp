@@ -26,8 +26,13 @@ commands::MessageId take_id(std::string_view& elements, std::int64_t count) {
 
 Instant Subscriber::Entry::lead(Instant now) const {
   Instant oldest = kNever;
-  for (const auto& [feed, placement] : feeds) oldest = std::min(oldest, placement.leads_at);
-  return std::max(now, oldest);
+  Instant unproven = kNever;
+  for (const auto& [feed, placement] : feeds) {
+    oldest = std::min(oldest, placement.leads_at);
+    if (placement.confirmed() && !placement.whole && now < placement.leads_at + commands::kTimeToFollow)
+      unproven = std::min(unproven, placement.leads_at);
+  }
+  return std::min(std::max(now, oldest), unproven - 1us);
 }
 
 bool Subscriber::Entry::is_owed_by(const Placement& placement) const {
@@ -59,7 +64,7 @@ void Subscriber::take_message(Entry& entry, Feed& feed, std::string_view channel
   const Instant lead = held_bytes_ > kMaxHeldBytes ? kNever : entry.lead(dialler_.host.now());
   release_held(entry, lead);
   if (placement.leads_at <= lead) {
-    let_lead(entry, placement.leads_at);
+    let_lead(entry, placement.leads_at, message);
     return deliver(entry, message, elements);
   }
   if (number <= stream_of(entry, message).latest) return;
@@ -69,15 +74,23 @@ void Subscriber::take_message(Entry& entry, Feed& feed, std::string_view channel
 }
 
 // If the older feeds have not caught up with its start, what they still bring would be dropped as late.
-void Subscriber::let_lead(const Entry& entry, Instant leads_at) {
+void Subscriber::let_lead(Entry& entry, Instant leads_at, const Message& message) {
+  if (message.id.number <= stream_of(entry, message).latest) return;
   for (const auto& [feed, placement] : entry.feeds) {
     if (placement.leads_at == leads_at && !placement.whole) user_.on_subscription_broken();
   }
 }
 
+// They could pass messages that only the older feeds have, which will bring these too.
+void Subscriber::discard_held(Entry& entry, const Placement& gone) {
+  if (gone.whole) return;
+  while (const auto held = entry.held.extract(gone.leads_at))
+    held_bytes_ -= held.mapped().second.size() + kOverhead;
+}
+
 void Subscriber::release_held(Entry& entry, Instant lead) {
   while (!entry.held.empty() && entry.held.begin()->first <= lead) {
-    let_lead(entry, entry.held.begin()->first);
+    let_lead(entry, entry.held.begin()->first, entry.held.begin()->second.first);
     const auto [message, elements] = std::move(entry.held.extract(entry.held.begin()).mapped());
     held_bytes_ -= elements.size() + kOverhead;
     deliver(entry, message, elements);

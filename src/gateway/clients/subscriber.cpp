@@ -12,6 +12,7 @@ constexpr std::string_view kUnsubscribe[] = {"unsubscribe", "punsubscribe", "sun
 constexpr Duration kLongestPause = 250ms;
 constexpr Duration kKeepUnusedFeed = 1s;
 constexpr Duration kOverlap = 1s;
+constexpr int kQuickAnswers = 8;  // In a round. It then asks less and less often.
 constexpr Duration kWaitForSpares = 50ms;
 // For an answer that would show that a subscription has no gap, or for a link that it cannot do without.
 constexpr Duration kPatience = 2s;
@@ -33,6 +34,13 @@ std::optional<Slot> slot_of(const std::pair<ChannelKind, std::string>& key) {
   return tagged || kind == ChannelKind::kShard ? std::optional(key_slot(name)) : std::nullopt;
 }
 
+commands::Lanes lanes_of(const std::pair<ChannelKind, std::string>& key) {
+  return key.first == ChannelKind::kPattern ? commands::kAllLanes : 1 << commands::lane_of(key.second);
+}
+
+constexpr auto is_unproven = [](const auto& placed) {
+  return placed.second.confirmed() && !placed.second.whole;
+};
 constexpr auto is_needed_and_whole = [](const auto& placed) {
   return placed.second.needed && placed.second.whole;
 };
@@ -46,8 +54,17 @@ class Subscriber::Feed final : public Link {
     Key key;
     bool subscribes;
     bool logs_in = false;
-    Instant for_run_at = kNever;
+    bool for_run = false;
+    bool whether_caught_up = false;
     bool whether_late = false;
+  };
+
+  struct Round {
+    Instant since;
+    commands::Lanes lanes = 0;
+    std::int64_t mark = 0;  // The node's name for `since`.
+    int answers = 0;
+    bool asking = false;
   };
 
   Feed(Subscriber& subscriber, const Address& node)
@@ -90,7 +107,17 @@ class Subscriber::Feed final : public Link {
 
   void ask_for_run() {
     if (!ready() || std::exchange(questioned, true)) return;
-    request({"GATEWAY", "RUN"}, {.for_run_at = subscriber_.dialler_.host.now()});
+    request({"GATEWAY", "RUN"}, {.for_run = true});
+  }
+
+  // Its node has a round at a time, and is asked until that ends.
+  void ask_to_catch_up(commands::Lanes lanes) {
+    if (!ready() || round.asking) return;
+    if (round.mark == 0) round = {.since = subscriber_.dialler_.host.now()};
+    round.lanes |= lanes;
+    round.asking = true;
+    request({"GATEWAY", "HEARD", std::to_string(round.lanes), std::to_string(round.mark)},
+            {.whether_caught_up = true});
   }
 
   // The subscription has just come to this node, which may have had events for it already.
@@ -102,6 +129,7 @@ class Subscriber::Feed final : public Link {
   std::deque<Asked> asked;
   std::int64_t run = 0;  // Its node's.
   bool questioned = false;
+  Round round;
   std::set<Key> leaving;  // They have moved to another primary, and this node has yet to confirm their end.
   bool wanted = true;
 
@@ -125,11 +153,6 @@ class Subscriber::Feed final : public Link {
 
 bool Subscriber::OldestFirst::operator()(const Feed* left, const Feed* right) const {
   return left->number() < right->number();
-}
-
-void Subscriber::Entry::drop(Feed& feed) {
-  const auto gone = feeds.extract(&feed);
-  if (gone && gone.mapped().needed) placed = false;
 }
 
 Subscriber::Subscriber(Dialler& dialler, const ShardMap& map, Directory& directory,
@@ -164,9 +187,9 @@ bool Subscriber::remove(ChannelKind kind, std::string_view name) {
   if (entry == entries_.end()) return false;
   --counts_[index_of(kind)];
   bytes_ -= name.size() + kOverhead * (1 + entry->second.heard.size()) + entry->second.order.bytes();
-  for (const auto& [at, held] : entry->second.held) held_bytes_ -= held.second.size() + kOverhead;
   if (entry->second.awaited && --awaited_ == 0) deadline_ = kNever;
   withdraw(entry->first, entry->second);
+  for (const auto& [at, held] : entry->second.held) held_bytes_ -= held.second.size() + kOverhead;
   entries_.erase(entry);
   due_ = std::min(due_, dialler_.host.now() + kKeepUnusedFeed);
   return true;
@@ -267,6 +290,7 @@ void Subscriber::place(const Key& key, Entry& entry, Instant now) {
   }
   withdraw(key, entry);
   entry.feeds = std::move(kept);
+  prove(entry, lanes_of(key));
   entry.placed = complete && !entry.feeds.empty();
   if (!entry.placed) retry_soon();
   if (entry.awaited && now < entry.awaits_spares_until) due_ = std::min(due_, entry.awaits_spares_until);
@@ -280,7 +304,8 @@ void Subscriber::bridge(Entry& entry, Placements& kept, bool complete, Instant n
   };
   const auto owes = [&](const auto& placed) { return entry.is_owed_by(placed.second); };
   const bool arrived = std::ranges::any_of(kept, is_needed_and_whole);
-  if (!complete || !arrived || std::ranges::any_of(kept, is_new) || std::ranges::any_of(entry.feeds, owes)) {
+  if (!complete || !arrived || std::ranges::any_of(kept, is_unproven) || std::ranges::any_of(kept, is_new) ||
+      std::ranges::any_of(entry.feeds, owes)) {
     for (auto next = entry.feeds.begin(); next != entry.feeds.end();) {
       const auto old = next++;
       if (!old->second.confirmed() || !std::ranges::binary_search(map_.nodes(), old->first->node())) continue;
@@ -302,7 +327,17 @@ void Subscriber::bridge(Entry& entry, Placements& kept, bool complete, Instant n
 }
 
 void Subscriber::withdraw(const Key& key, Entry& entry) {
-  for (const auto& [feed, placement] : std::exchange(entry.feeds, {})) feed->ask(key, false);
+  for (const auto& [feed, placement] : std::exchange(entry.feeds, {})) {
+    feed->ask(key, false);
+    discard_held(entry, placement);
+  }
+}
+
+void Subscriber::drop(Entry& entry, Feed& feed) {
+  const auto gone = entry.feeds.extract(&feed);
+  if (!gone) return;
+  if (gone.mapped().needed) entry.placed = false;
+  discard_held(entry, gone.mapped());
 }
 
 // What its node sends from now on is lost, unless another feed brings that too.
@@ -319,16 +354,31 @@ void Subscriber::note_break(Feed& feed) {
   }
 }
 
-// The answer came behind all that its node had for this feed when it was asked.
-void Subscriber::note_answer(Feed& feed, Instant asked_at) {
-  for (auto& [key, entry] : entries_) {
-    const auto own = entry.feeds.find(&feed);
-    if (!is_everywhere(key) || own == entry.feeds.end() || !own->second.whole) continue;
-    for (auto& [other, placement] : entry.feeds) {
-      placement.whole |= placement.leads_at <= asked_at + kOverlap;
-      if (placement.confirmed() && !placement.whole) feed.ask_for_run();
+// What a new feed has missed has passed the hubs once its node has caught up with them. A whole feed has
+// brought it once its own node has done so after that.
+void Subscriber::prove(const Entry& entry, commands::Lanes lanes) {
+  for (const auto& young : entry.feeds) {
+    if (!is_unproven(young)) continue;
+    for (const auto& [feed, placement] : entry.feeds) {
+      if (young.second.caught_up_at == kNever ? feed == young.first : placement.whole)
+        feed->ask_to_catch_up(lanes);
     }
   }
+}
+
+void Subscriber::note_catching_up(Feed& feed, commands::Lanes lanes, Instant since) {
+  commands::Lanes next = 0;  // So that one round serves for all that are left.
+  for (auto& [key, entry] : entries_) {
+    const auto own = entry.feeds.find(&feed);
+    if (own == entry.feeds.end() || std::ranges::none_of(entry.feeds, is_unproven)) continue;
+    next |= lanes_of(key);
+    if ((lanes_of(key) & ~lanes) != 0) continue;
+    if (own->second.leads_at <= since + kOverlap)
+      own->second.caught_up_at = std::min(own->second.caught_up_at, feed.heard_at());
+    for (auto& [other, placement] : entry.feeds)
+      placement.whole |= own->second.whole && placement.caught_up_at <= since;
+  }
+  for (const auto& [key, entry] : entries_) prove(entry, next);
 }
 
 // It dials each until that answers, or has failed.
@@ -436,9 +486,15 @@ void Subscriber::take(Feed& feed, std::string_view reply) {
   if (asked.subscribes) feed.set_moving(false);
   if (!asked.subscribes) feed.leaving.erase(asked.key);
   if (asked.whether_late) return tokens[0].integer == 1 ? user_.on_subscription_broken() : void();
-  if (asked.for_run_at != kNever) {
+  if (asked.whether_caught_up) {
+    Feed::Round& round = feed.round;
+    round.asking = false;
+    round.mark = tokens[0].integer;
+    if (round.mark == 0) return note_catching_up(feed, round.lanes, round.since);
+    return ++round.answers < kQuickAnswers ? feed.ask_to_catch_up(0) : retry_soon();
+  }
+  if (asked.for_run) {
     feed.questioned = false;
-    note_answer(feed, asked.for_run_at);
     feed.run = tokens[0].integer;
     const auto suspect = suspects_.extract(feed.node());
     if (suspect && suspect.mapped() == feed.run) user_.on_subscription_broken();
@@ -450,7 +506,7 @@ void Subscriber::take(Feed& feed, std::string_view reply) {
   if (error && !resp::worth_retrying(reply))
     return entry->second.awaited ? user_.on_subscribed(tokens[0].text) : user_.on_subscription_broken();
   if (error || unasked) {
-    entry->second.drop(feed);
+    drop(entry->second, feed);
     directory_.refresh();
     return retry_soon();
   }
@@ -460,18 +516,23 @@ void Subscriber::take(Feed& feed, std::string_view reply) {
   if (asked.key.first == ChannelKind::kShard && placement.confirmed() && !entry->second.awaited)
     return user_.on_subscription_broken();
   entry->second.epoch = placement.epoch;
+  discard_held(entry->second, placement);
   placement.leads_at = feed.heard_at() + kOverlap;
+  placement.caught_up_at = kNever;
+  // It names the feed's held messages.
+  const auto ties = [&](const auto& other) {
+    return other.first != &feed && other.second.leads_at == placement.leads_at;
+  };
+  while (std::ranges::any_of(entry->second.feeds, ties)) placement.leads_at += 1us;
   placement.whole = entry->second.awaited || !is_everywhere(asked.key);
   if (!entry->second.awaited && is_of_events(asked.key.first, asked.key.second))
     feed.ask_whether_late(asked.key);
-  for (const auto& [other, older] : entry->second.feeds) {
-    if (older.whole && !placement.whole) other->ask_for_run();
-  }
+  prove(entry->second, lanes_of(asked.key));
   if (settle(entry->second, feed.heard_at())) user_.on_subscribed("");
 }
 
 void Subscriber::lose(Feed& feed) {
-  for (auto& [key, entry] : entries_) entry.drop(feed);
+  for (auto& [key, entry] : entries_) drop(entry, feed);
   dialler_.retire(std::move(feeds_.extract(feed.node()).mapped()));
   retry_soon();
 }

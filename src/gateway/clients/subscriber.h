@@ -75,9 +75,10 @@ class Subscriber {
     // A feed joins a stream of messages midway. If it got ahead of an older feed at once, what only that one
     // has would be dropped as late. So its messages are held until this time, or until it is the oldest.
     Instant leads_at = kNever;
-    // The client has all that came before its start: the client was still waiting, or a whole one has
-    // answered a question since.
+    // The client has all that came before its start. Either it was still waiting then, or this feed's node
+    // caught up with the hubs, and then a whole feed's did.
     bool whole = false;
+    Instant caught_up_at = kNever;
     std::int64_t epoch = 0;  // Of its slot's shard, when it was made.
 
     bool confirmed() const { return leads_at != kNever; }
@@ -104,7 +105,6 @@ class Subscriber {
         UINT64_MAX;  // What `latest` was, if the client had `first` before they did.
   };
   struct Entry {
-    void drop(Feed& feed);
     // Whether that feed may have messages to bring from before a younger one's start.
     bool is_owed_by(const Placement& placement) const;
     // Feeds whose `leads_at` is no later than this may deliver.
@@ -121,7 +121,7 @@ class Subscriber {
     // When it was added. A message can reach a node late, after an earlier subscription has had it from
     // another.
     std::shared_ptr<const Heard> heard_before;
-    commands::PublisherOrder order;
+    commands::PublisherOrder order{800};  // Each node keeps the order of its own stream.
     std::map<std::pair<std::uint64_t, std::size_t>, Stream> heard;  // By origin and lane.
     std::multimap<Instant, std::pair<Message, std::string>> held;   // By their feed's `leads_at`.
   };
@@ -131,8 +131,10 @@ class Subscriber {
   void place(const Key& key, Entry& entry, Instant now);
   void bridge(Entry& entry, Placements& kept, bool complete, Instant now);
   void withdraw(const Key& key, Entry& entry);
+  void drop(Entry& entry, Feed& feed);
   void note_break(Feed& feed);
-  void note_answer(Feed& feed, Instant asked_at);
+  void prove(const Entry& entry, commands::Lanes lanes);
+  void note_catching_up(Feed& feed, commands::Lanes lanes, Instant since);
   void question_suspects(Instant now);
   void take_up(Feed& feed);
   // Returns whether the client's wait has just ended.
@@ -145,7 +147,8 @@ class Subscriber {
   void take_message(Entry& entry, Feed& feed, std::string_view channel, std::int64_t count,
                     std::string_view elements);
   Stream& stream_of(Entry& entry, const Message& message);
-  void let_lead(const Entry& entry, Instant leads_at);
+  void let_lead(Entry& entry, Instant leads_at, const Message& message);
+  void discard_held(Entry& entry, const Placement& gone);
   void release_held(Entry& entry, Instant lead);
   void deliver(Entry& entry, const Message& message, std::string_view elements);
 

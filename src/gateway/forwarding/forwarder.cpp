@@ -39,13 +39,14 @@ std::vector<std::string_view> switches_of(const Request& request) {
   return words;
 }
 
-void take_turn(Origin& origin, std::pair<ShardIndex, std::int64_t> at, const std::string& gateway_id) {
+void take_turn(const Request& request, const Link& link, const std::string& gateway_id) {
+  Origin& origin = *request.origin;
   if (origin.turn.publisher == 0) {
     origin.turn.publisher = (std::hash<std::string>()(gateway_id) + 2 * origin.id) | 1;
-  } else if (at != origin.turn_at) {
-    ++origin.turn.number;
+    origin.publishes_on = link.number();
   }
-  origin.turn_at = at;
+  origin.turn.number =
+      2 * request.ticket + (origin.turn.may_overtake() || link.number() != origin.publishes_on ? 1 : 0);
 }
 
 // A write waits for the reads before it in its chain. Those that have not left yet can go as writes instead,
@@ -296,8 +297,7 @@ void Forwarder::send(Request& request, ShardIndex shard, DataLink& link) {
   progress.fences = request.session && !QUORATE_BROKEN("N7_fence") ? fences_for(request).size() : 0;
   progress.expects = !request.expectation.empty() || progress.fences > 0 || !switches_of(request).empty();
   progress.sent_at = now_;
-  if (request.route != Request::kNoRoute)
-    take_turn(*request.origin, {shard, progress.epoch}, dialler_.gateway_id);
+  if (request.route != Request::kNoRoute) take_turn(request, link, dialler_.gateway_id);
   if (request.carrier == Carrier::kBlocking && !link.shared) {
     link.borrower = request.origin;
     request.origin->blocked_links_.push_back(&link);

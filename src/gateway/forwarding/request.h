@@ -76,7 +76,7 @@ class Origin {
   std::map<ShardIndex, Published> published;  // Where its messages may still be on their way from.
   Profile* profile = nullptr;                 // It may change only while there is no request and no watch.
   commands::Turn turn;
-  std::pair<ShardIndex, std::int64_t> turn_at;  // With its epoch.
+  std::uint64_t publishes_on = 0;  // The number of a link.
   WrittenShards written_shards;
   bool doubted = false;           // A write has been left in doubt since its last WAIT or WAITAOF.
   bool denied = false;            // A request has failed because the nodes no longer accept its login.

@@ -256,6 +256,24 @@ std::uint64_t Broadcaster::undelivered(std::uint64_t through) {
   return done ? 0 : number;
 }
 
+std::uint64_t Broadcaster::unheard(commands::Lanes lanes, std::uint64_t mark) {
+  if (level_ < kSecondProtocolLevel) return 0;
+  const Instant now = os::now();
+  const Instant then = mark == 0 ? now : std::min(now, Instant(Duration(mark)));
+  bool done = true;
+  for (std::size_t i = 0; i < lanes_.size(); ++i) {
+    Lane& lane = lanes_[i];
+    if ((lanes >> i & 1) == 0 || lane.hub.port == 0) continue;
+    done &= receipts_.is_echoed_since(uplink_to(lane.hub)->link, then, now);
+    for (const auto& [former, until] : lane.former) {
+      if (uplinks_.contains(former)) done &= receipts_.is_echoed_since(uplinks_.at(former).link, then, now);
+    }
+    forget_confirmed(lane, now);
+    done &= lane.unconfirmed.empty() || lane.unconfirmed.front().published_at > then;
+  }
+  return done ? 0 : then.time_since_epoch().count();
+}
+
 bool Broadcaster::set_interest(std::string_view name, bool pattern, std::size_t subscribers) {
   const bool first = !wanted_[pattern].contains(name);
   for (const Address& hub : hubs_for(name, pattern)) {

@@ -31,6 +31,8 @@ class Broadcaster final : LinkUser {
   void publish(std::string_view channel, std::string_view message, commands::MessageId id);
   // As commands::Host has it. It does not wait for a hub that has long been silent.
   std::uint64_t undelivered(std::uint64_t through);
+  // As commands::Host has it.
+  std::uint64_t unheard(commands::Lanes lanes, std::uint64_t mark);
   // Returns true if they are its first.
   bool set_interest(std::string_view name, bool pattern, std::size_t subscribers);
   // Whether every hub that can be reached knows all that this node wants.

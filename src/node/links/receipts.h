@@ -34,8 +34,17 @@ class Receipts {
   void echoed(LinkId link) {
     const auto found = links_.find(link);
     if (found == links_.end() || found->second.owed.empty()) return;
+    found->second.last_echoed = found->second.owed.front();
     found->second.owed.pop_front();
     ++found->second.echoes;
+  }
+  // Whether a probe that left then or later has been echoed. If none has left, one does.
+  bool is_echoed_since(LinkId id, Instant then, Instant now) {
+    Link& link = links_[id];
+    if (link.last_echoed >= then) return true;
+    if (link.owed.empty() || (link.owed.back() < then && now < link.owed.front() + patience_))
+      send_probe(id, link, now);
+    return false;
   }
   void forget(LinkId link) { links_.erase(link); }
 
@@ -44,10 +53,7 @@ class Receipts {
     Wait wait;
     for (auto& [id, link] : links_) {
       if (!link.owed.empty() && now >= link.owed.front() + patience_) continue;
-      if (std::exchange(link.unprobed, false)) {
-        link.owed.push_back(now);
-        probe_(id);
-      }
+      if (link.unprobed) send_probe(id, link, now);
       if (!link.owed.empty()) wait.emplace_back(id, link.echoes + link.owed.size());
     }
     return wait;
@@ -67,8 +73,15 @@ class Receipts {
   struct Link {
     bool unprobed = false;
     std::uint64_t echoes = 0;
-    std::deque<Instant> owed;  // When each unanswered probe was sent.
+    std::deque<Instant> owed;              // When each unanswered probe was sent.
+    Instant last_echoed = Instant::min();  // When that probe was sent.
   };
+
+  void send_probe(LinkId id, Link& link, Instant now) {
+    link.unprobed = false;
+    link.owed.push_back(now);
+    probe_(id);
+  }
 
   const Duration patience_;
   const std::function<void(LinkId)> probe_;

@@ -24,6 +24,7 @@ Cluster::Cluster(Stage& stage, unsigned shards, Duration latency)
         if (node.get() == &from) continue;
         Instant& last = last_arrivals_[{from.number, node->number}];
         last = std::max(keeps_order_ ? last + 1us : Instant(), stage_.now() + stage_.any_scale(10us, 2s));
+        node->last_arrival = std::max(node->last_arrival, last);
         stage_.after(last - stage_.now(), [=, &to = *node] { to.deliver(channel, message, id); });
       }
     };
@@ -193,6 +194,8 @@ void Cluster::strike(Duration longest, bool harsh) {
     primary.crash();
   } else if (kind == 3) {
     primary.freeze_until(stage_.now() + length);
+    // Unlike a real one, this map lists it as a replica while it is silent for two more seconds.
+    feeds_harmed_ += length >= 4s && primary.has_shard_subscriber() ? 1 : 0;
     fail_over(truth, length / 2, length);
   } else if (kind == 4) {
     fail_over(truth, 1us, length);

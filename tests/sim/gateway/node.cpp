@@ -178,6 +178,7 @@ void Node::confirm(std::size_t count) {
 }
 
 void Node::deliver(std::string_view channel, std::string_view message, commands::MessageId id) {
+  note_given(message, id);
   executor_.deliver(channel, message, id);
   serve();
 }
@@ -206,8 +207,14 @@ void Node::push(commands::Session& session, std::string_view message) {
   if (push.elements.at(0).text == "message") fed_messages.emplace(stage_.now(), push.elements.at(2).text);
 }
 
+void Node::note_given(std::string_view text, commands::MessageId id) {
+  std::string& latest = latest_[id.turn.publisher];
+  overtaken_ = is_later(latest, text);
+  if (!overtaken_) latest = text;
+}
+
 void Node::disconnect(commands::Session& session) {
-  feeds_closed += std::exchange(static_cast<Connection&>(session).ended, true) ? 0 : 1;
+  feeds_closed += std::exchange(static_cast<Connection&>(session).ended, true) || !overtaken_ ? 0 : 1;
 }
 
 // Empty if the request is to wait.

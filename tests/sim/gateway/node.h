@@ -18,6 +18,11 @@ using gateway::Shard;
 
 inline constexpr unsigned kCopies = 3;
 
+// Texts are numbered in the order in which they were sent.
+inline bool is_later(std::string_view text, std::string_view than) {
+  return std::pair(text.size(), text) > std::pair(than.size(), than);
+}
+
 class Node final : public commands::Host {
  public:
   Node(Stage& stage, NodeNumber number, std::vector<Shard> map, std::function<void(Node&)> wants_round);
@@ -30,6 +35,7 @@ class Node final : public commands::Host {
   void crash();
   // Whether this is its end of a link that a gateway has for a subscriber.
   static bool is_feed(const Wire& wire);
+  bool has_shard_subscriber() const { return executor_.counts().shard_channels > 0; }
   void freeze_until(Instant until);
   // What it tells gateways and redirects by, which may be old or wrong.
   void hear(const Shard& shard);
@@ -54,6 +60,7 @@ class Node final : public commands::Host {
   Instant frozen_until{};
   std::deque<std::string> tail;  // One for each request that has run and is not confirmed.
   std::multimap<Instant, std::string> fed_messages;
+  Instant last_arrival{};          // Of the messages that are on their way to it.
   Instant listens_since = kNever;  // To a classic channel.
   unsigned feeds_closed = 0;       // For a message that had been overtaken.
   keyspace::Keyspace db;
@@ -67,6 +74,7 @@ class Node final : public commands::Host {
   void serve(Connection& connection);
   void release(Connection& connection);
   void close(Connection& connection);
+  void note_given(std::string_view text, commands::MessageId id);
 
   Instant clock() override { return stage_.now(); }
   ShardId shard() override { return ShardId(number / kCopies); }
@@ -74,10 +82,15 @@ class Node final : public commands::Host {
   bool is_open(std::optional<Slot> slot, bool write) override;
   void push(commands::Session& session, std::string_view message) override;
   void broadcast(std::string_view channel, std::string_view message, commands::MessageId id) override {
+    note_given(message, id);
     carry(std::string(channel), std::string(message), id);
   }
   void interest(std::string_view /*name*/, bool /*pattern*/, std::size_t subscribers) override {
     listens_since = subscribers > 0 ? stage_.now() : kNever;
+  }
+  std::uint64_t unheard(commands::Lanes /*lanes*/, std::uint64_t mark) override {
+    const Instant then = mark == 0 ? last_arrival : Instant(Duration(mark));
+    return stage_.now() > then ? 0 : then.time_since_epoch().count();
   }
   void disconnect(commands::Session& session) override;
   void log(std::string_view /*line*/) override {}
@@ -87,6 +100,8 @@ class Node final : public commands::Host {
   commands::Executor executor_;
   std::list<Connection> connections_;
   std::deque<std::pair<std::uint64_t, commands::Message>> messages_;  // Each waits for that many entries.
+  std::map<std::uint64_t, std::string> latest_;  // The text of each publisher's latest message.
+  bool overtaken_ = false;                       // The message that it was last given.
   Tenure tenure_;
   SlotSet slots_;
   std::uint64_t confirmed_ = 0;  // How many entries have left the tail.

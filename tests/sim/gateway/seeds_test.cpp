@@ -16,9 +16,7 @@ TEST(Gateways, KeepEveryRule) {
   for (unsigned long seed = first; seed <= last; ++seed) {
     const Result result = run_trial(seed, first == last ? Detail::kCommands : Detail::kSilent);
     operations += result.operations;
-    if (result.violation && result.violation->kind == kMissedInSilence)
-      fmt::print("SEEDS={} fails as expected: {}: {}\n", seed, kMissedInSilence, result.violation->detail);
-    else if (result.violation)
+    if (result.violation)
       ADD_FAILURE() << "SEEDS=" << seed << ": " << result.violation->kind << ": " << result.violation->detail;
   }
   fmt::print("{} operations\n", operations);

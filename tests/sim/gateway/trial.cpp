@@ -131,11 +131,6 @@ class Trial {
   // The first and last number that the subscriber has heard, by origin.
   using Spans = std::map<std::uint64_t, std::pair<std::uint64_t, std::uint64_t>>;
 
-  // Texts are numbered in the order in which they were sent.
-  static bool is_later(const std::string& text, const std::string& than) {
-    return std::pair(text.size(), text) > std::pair(than.size(), than);
-  }
-
   Spans check_order_of_messages() const {
     Spans spans;
     std::map<std::uint64_t, std::string> latest;  // By publisher.
@@ -226,14 +221,14 @@ class Trial {
     stage_.run_to(stage_.now() + 1s);
     if (subscription_->done() && subscriber_->shard_messages != 1)
       throw Violation{"a subscriber was not carried over"};
-    const std::optional<std::string> missed = message_missed_in_silence();
+    if (const auto missed = message_missed_in_silence())
+      throw Violation{"an open subscriber missed a message", *missed};
     for (Application& application : applications_) application.hang_up();
     stage_.run_to(stage_.now() + 2s);
     for (const GatewayProcess& gateway : gateways_) {
       if (!gateway.core.clients().all().empty() || gateway.core.clients().memory() != 0)
         throw Violation{"a closed client was not freed"};
     }
-    if (missed) throw Violation{kMissedInSilence, *missed};
   }
 
   Stage& stage_;

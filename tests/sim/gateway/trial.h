@@ -7,9 +7,6 @@
 
 namespace quorate::sim::gateways {
 
-// An open bug, which about one seed in seventy shows. It is checked last, so that it hides nothing.
-inline constexpr const char* kMissedInSilence = "an open subscriber missed a message";
-
 struct Result {
   std::optional<Violation> violation;
   std::uint64_t fingerprint = 0;
