@@ -14,6 +14,18 @@ after which clients fetch the map. The loss counts as 2 s later than it was, for
 **What remains.** A node cannot see how old the map of a new connection is. So a client that scans the primaries in turn, and connects to each only then, can still miss a range that moved more than 2 s before.
 Its requests are the same as those of a client with a new map.
 
+A model tester later found that redis-rb and phpredis fetch no map after `CLUSTERDOWN`, and nor do ioredis and node-redis. With no other traffic, their second scan missed the moved keys: 34 of 50 came.
+
+**Why that stays.** Take two clients, one with the old map and one with the new, which it fetched at another node. Each sends the source the same bytes, on a new connection or an old one, so both get the same answer.
+
+| That answer | What follows |
+| --- | --- |
+| The source's own keys | The first client misses keys |
+| An error | The second can never scan. This was tried for old connections. ioredis, node-redis, redis-rb and phpredis then failed every scan, and Glide, which had been right, hung |
+| Also the keys of every range that has left | `KEYS` gives the second client each of them twice, so for `KEYS` no answer is right for both |
+
+`SCAN` may repeat keys, so the last would do for it. That was not built. Each node would need its shard's whole history of slots and a way to read at other shards, and scans would repeat keys for good after a resharding.
+
 **Cost.** Those commands fail at a source while its ranges leave, and once more on each older connection.
 
 **Tests.** `tests/cluster/test_all_keys.py`, and `test_a_client_that_only_scans_gets_over_a_hand_over_and_a_resharding` in `tests/clients/test_scanning.py`. All failed without the fix. Both testers' scripts pass.

@@ -1,0 +1,26 @@
+# Three faults of the gateway that stay open
+
+Model testers confirmed each. Their scripts are in `tests/known/bugs/`. None of the fixes below was built.
+
+## A rotated password (J20)
+
+A gateway whose clients all logged in with the old password gives them `WRONGPASS` once it needs a new link.
+
+Take a second history, in which the old password was stolen and the thief runs a gateway. Both gateways know the same secret, hold the same open links and send the same requests.
+So a node that lets the first open a link lets the second, and a removed password must open none. A ticket issued over an open link changes nothing, since the thief gets one too, and would then outlast restarts.
+
+The histories differ only if the gateway has a credential of its own that may act as other users. That is a new right, which would have to lie on every application machine.
+
+## One blocked path (J15)
+
+A gateway that cannot reach one primary has no way round. A fix is possible, but each of the two needs a new mechanism.
+
+| Way | Why not |
+| --- | --- |
+| The gateway asks a replica to take over | It needs an administrator's right. One machine with a bad network, or a primary at `maxclients`, would move primaries for everyone. Two gateways, or one and the rebalancer, would move them back and forth |
+| A replica relays the gateway's links | Tags make any path safe for writes. But the primary would see the replica's address and certificate in place of the gateway's, and both decide who is let in |
+
+## Glide's timeout (J17)
+
+Glide gives up after 250 ms, and a frozen rack costs 450 ms. No true reply exists until the shard has gone on without the frozen copy, and a gateway cannot change a client's timeout.
+So the only fix is to detect, vote and take over within 250 ms every time. [The node timeout](node-timeout.md) has what shorter waits cost in false failovers.
