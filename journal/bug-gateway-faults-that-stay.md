@@ -18,7 +18,7 @@ A gateway that cannot reach one primary has no way round. A fix is possible, but
 | Way | Why not |
 | --- | --- |
 | The gateway asks a replica to take over | It needs an administrator's right. One machine with a bad network, or a primary at `maxclients`, would move primaries for everyone. Two gateways, or one and the rebalancer, would move them back and forth |
-| A replica relays the gateway's links | Tags make any path safe for writes. But the primary would see the replica's address and certificate in place of the gateway's, and both decide who is let in |
+| A replica relays the gateway's links | Tags make any path safe for writes. But it is a new kind of link between nodes, and with TLS the primary would check the replica's certificate in place of the gateway's |
 
 ## Glide's timeout (J17)
 
