@@ -142,6 +142,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The side that a recovery left out went on taking writes](bug-abandoned-side-goes-on.md)
 - [A copy was admitted just as it discarded its data](bug-admitted-as-it-discards.md)
 - [The load tool timed out a few requests at a hand-over on a saturated machine](bug-bench-redirects-to-the-back.md)
+- [A replica was admitted with seconds of work ahead of it](bug-admitted-before-it-has-applied.md)
 - [Blocked clients waited for ever at a primary that was cut off](bug-blocked-clients-of-a-cut-off-primary.md)
 - [A gateway aborted transactions whose watched keys had not changed](bug-busy-shard-aborts-watch.md)
 - [A command for every shard missed slots](bug-commands-for-every-shard.md)

@@ -74,6 +74,12 @@ void check_sizes(const Json& plan, const tools::ReshardSizes& sizes) {
   fmt::print("{}", tools::table(rows));
   if (outcomes.size() > kMovesShown) fmt::print("  and {} smaller shards\n", outcomes.size() - kMovesShown);
   if (outcomes.empty() || outcomes.front().second.fits()) return;
+  if (const auto& [shard, outcome] = outcomes.front(); outcome.fits_memory()) {
+    throw std::runtime_error(fmt::format(
+        "the data does not fit: shard {} would pass {}% of the {} that one of its nodes has on disk, and so "
+        "have no room for its snapshots. Nothing was changed. Make room, or choose more shards",
+        shard, tools::kPlannedPercentOfDisk, tools::shown_bytes(outcome.disk)));
+  }
   throw std::runtime_error(fmt::format(
       "the data does not fit: shard {} would pass {}% of its maxmemory. Nothing was changed. Raise "
       "maxmemory, choose more shards, or try --by data",

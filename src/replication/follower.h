@@ -47,6 +47,7 @@ class Follower {
   void end_pieces();
   void report_advance(Instant now);
   bool acknowledge();
+  bool apply_now(Instant now);  // False if that spoiled the copy.
   Instant apply(Instant now, bool output_is_queued);
   void spoiled();
 

@@ -1,6 +1,7 @@
 #include "storage/segment_writer.h"
 
 #include <algorithm>
+#include <system_error>
 
 #include "base/testing.h"
 #include "storage/space_gauge.h"
@@ -37,10 +38,12 @@ void SegmentWriter::write(const Ring::Slice& payload) {
   const bool first = durable_.in_file == 0;
   if (!tidied_) {
     files_.remove(kUnfinishedSnapshotName);
-    if (const auto space = files_.space(); space && space->free < kReserveBytes) files_.remove(kReserveName);
+    if (const auto space = files_.space(); space && space->free < kReserveBytes + carried_.size())
+      files_.remove(kReserveName);
     if (damage_) files_.set_aside(damage_->files, damage_->what);
     tidied_ = true;
   }
+  reserve_for(carried_.size() + payload.size());
   if (first) file_ = files_.create(kUnfinishedSegmentName);
   if (payload.size() > options_.small_block_bytes && carried_.empty()) {
     const std::vector<std::string_view> parts = lay_out_in_place(payload);
@@ -58,6 +61,15 @@ void SegmentWriter::write(const Ring::Slice& payload) {
   }
   prepared_ = written;
   advance();
+}
+
+// The next run begins by writing this one's last block again.
+void SegmentWriter::reserve_for(std::uint64_t block) {
+  if (block <= std::max(reserved_for_, options_.small_block_bytes)) return;
+  const std::uint64_t wanted = round_up(block, kReserveBytes);
+  if (const auto space = files_.space(); !space || space->free <= 4 * (kReserveBytes + wanted)) return;
+  reserved_for_ = wanted;
+  files_.reserve(kReserveName, kReserveBytes + wanted);
 }
 
 bool SegmentWriter::begin_write(const Ring::Slice& payload) {
@@ -145,7 +157,12 @@ std::uint64_t SegmentWriter::prepare() {
   const std::uint64_t wanted = std::min(
       {std::clamp(kBlocksAhead * block, most / 4, most), kMaxGrowth * from, options_.segment_bytes - from});
   const std::size_t size = round_up(wanted, file_->sector_bytes());
-  file_->write_sectors(from, {{zero_pages().substr(0, size)}});
+  try {
+    file_->write_sectors(from, {{zero_pages().substr(0, size)}});
+  } catch (const std::system_error& error) {
+    if (error.code() != std::errc::no_space_on_device) throw;
+    return from;  // The block itself has fitted.
+  }
   return from + size;
 }
 

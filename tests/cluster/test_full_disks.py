@@ -1,5 +1,6 @@
 """Small disks, and disks that fill with the node's own files or with others'."""
 
+import os
 import random
 import subprocess
 import tempfile
@@ -13,11 +14,11 @@ VALUE = "x" * 100_000
 
 @pytest.fixture
 def on_small_disks(make_cluster, with_mount):
-    """on_small_disks(SIZE, **settings) gives one shard whose nodes each have a tmpfs that outlives them."""
+    """on_small_disks(SIZE, **settings) gives a cluster whose nodes each have a tmpfs that outlives them."""
     holders = []
 
-    def make(size, replicas=2, **settings):
-        cluster = make_cluster(shards=1, replicas=replicas, start=False, **settings)
+    def make(size, replicas=2, shards=1, **settings):
+        cluster = make_cluster(shards=shards, replicas=replicas, start=False, **settings)
         for node in cluster.nodes:
             node.dir.mkdir()
             command = [*with_mount(f"-t tmpfs -o size={size} disk {node.dir}"), "sh", "-c", "echo; read _"]
@@ -32,7 +33,7 @@ def on_small_disks(make_cluster, with_mount):
             ]
             node.disk = Path(f"/proc/{holder.pid}/root{node.dir}")
         cluster.start()
-        cluster.create(1, replicas)
+        cluster.create(shards, replicas)
         return cluster
 
     yield make
@@ -53,6 +54,15 @@ def send(cluster, commands):
 
 def write(cluster, numbers):
     return send(cluster, (("SET", f"key{n}", VALUE) for n in numbers))
+
+
+def leave_free(node, size):
+    space = os.statvfs(node.disk)
+    (node.disk / "filler").write_bytes(bytes(space.f_bavail * space.f_frsize - size))
+    wait_until(
+        lambda: node.admin("SIZES").get("disk", 1 << 60) < space.f_bavail * space.f_frsize // 2,
+        "the disk to be measured",
+    )
 
 
 def fill(node):
@@ -185,7 +195,28 @@ def test_a_restore_onto_a_small_disk_ends_or_changes_nothing(on_small_disks, mak
     if keys == 170:
         assert result.returncode == 0 and cluster.call("DBSIZE") == keys
     else:
-        assert "its disk has room for" in result.stderr and cluster.call("GET", "live") == "1"
+        assert "disk has room for" in result.stderr and cluster.call("GET", "live") == "1"
+
+
+def test_a_restore_that_a_replicas_disk_cannot_hold_changes_nothing(on_small_disks, make_cluster, folder):
+    source = make_cluster(shards=1, replicas=0)
+    assert write(source, range(100)) is None
+    source.run("backup", source.address, folder / "backup")
+    cluster = on_small_disks("32m", slow_margin="10s")
+    assert cluster.call("SET", "live", 1) == "OK"
+    leave_free(cluster.replicas()[-1], 8 << 20)
+    result = cluster.run("restore", cluster.address, folder / "backup", "--replace", "--yes", check=False)
+    assert "disk has room for" in result.stderr and cluster.call("GET", "live") == "1"
+
+
+def test_a_resharding_that_a_disk_cannot_hold_is_refused(on_small_disks):
+    cluster = on_small_disks("32m", shards=2, slow_margin="10s")
+    for n in range(40):
+        assert cluster.call("SET", f"key{n}", VALUE) == "OK"
+    cluster.run("reshard", cluster.address, "--shards", 1, "--plan")
+    leave_free(cluster.replicas(0)[-1], 8 << 20)
+    result = cluster.run("reshard", cluster.address, "--shards", 1, "--yes", check=False)
+    assert "no room for its snapshots" in result.stderr and len(cluster.status()["shards"]) == 2
 
 
 @pytest.fixture
@@ -194,14 +225,15 @@ def rings():
         yield Path(path)
 
 
-def test_a_shard_comes_back_though_its_longest_log_is_on_a_full_disk(rings, on_small_disks):
+@pytest.mark.parametrize("padding", [0, 2_000_000])
+def test_a_shard_comes_back_though_its_longest_log_is_on_a_full_disk(rings, on_small_disks, padding):
     cluster = on_small_disks("32m", ring_folder=rings)
     assert write(cluster, range(5)) is None
     primary, *replicas = cluster.copies()
     for node in replicas:
         node.pause()
     with primary.connect() as connection:
-        connection.send(("SET", "late", "in flight"))
+        connection.send(("SET", "late", "x" * padding + "in flight"))
         wait_until(
             lambda: any(b"in flight" in log.read_bytes() for log in primary.disk.glob("log-*")),
             "the write to be logged",

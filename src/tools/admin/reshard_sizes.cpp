@@ -19,7 +19,12 @@ ReshardSizes::ReshardSizes(const Session& session) {
     } catch (const client::ConnectionError&) {
       if (leads) throw;
     }
+    if (leads) {
+      const Address primary = client::parse_address(node.at("address"));
+      sizes.disk = std::min(sizes.disk, least_disk_of_replicas(primary, session));
+    }
     const std::lock_guard lock(mutex);
+    if (!leads) spare_disk_ = std::min(spare_disk_, sizes.disk);
     if (leads) {
       shards_[node.at("shard")] = std::move(sizes);
     } else if (sizes.maxmemory != 0 && (spare_maxmemory_ == 0 || sizes.maxmemory < spare_maxmemory_)) {
@@ -46,8 +51,11 @@ std::uint64_t ReshardSizes::bytes_of(const Json& move) const {
 std::map<unsigned, ReshardSizes::Outcome> ReshardSizes::outcomes(const Json& plan) const {
   std::map<unsigned, Outcome> outcomes;
   for (const auto& [shard, sizes] : shards_)
-    outcomes[shard] = {.now = sizes.bytes(), .maxmemory = sizes.maxmemory};
-  for (const Json& shard : plan.at("form")) outcomes[shard].maxmemory = spare_maxmemory_;
+    outcomes[shard] = {.now = sizes.bytes(), .maxmemory = sizes.maxmemory, .disk = sizes.disk};
+  for (const Json& shard : plan.at("form")) {
+    outcomes[shard].maxmemory = spare_maxmemory_;
+    outcomes[shard].disk = spare_disk_;
+  }
   for (const Json& move : plan.at("moves")) {
     const std::uint64_t bytes = bytes_of(move);
     outcomes[move.at("from")].lost += bytes;

@@ -1,4 +1,4 @@
-// What a reshard would do to each shard's memory.
+// What a reshard would do to each shard's memory and disks.
 #pragma once
 
 #include <map>
@@ -16,12 +16,15 @@ class ReshardSizes {
     std::uint64_t gained = 0;
     std::uint64_t lost = 0;
     std::uint64_t maxmemory = 0;
+    std::uint64_t disk = UINT64_MAX;  // The least of its copies'.
 
     // Moves run in no fixed order, so a shard may gain all before it loses any.
-    bool fits() const { return gained == 0 || tools::fits(now + gained, maxmemory); }
+    bool fits_memory() const { return gained == 0 || tools::fits(now + gained, maxmemory); }
+    bool fits_disk() const { return gained == 0 || now + gained <= disk / 100 * kPlannedPercentOfDisk; }
+    bool fits() const { return fits_memory() && fits_disk(); }
   };
 
-  // Asks every primary and every spare.
+  // Asks every copy and every spare.
   explicit ReshardSizes(const Session& session);
 
   Weights weights() const;
@@ -31,6 +34,7 @@ class ReshardSizes {
  private:
   std::map<unsigned, Sizes> shards_;
   std::uint64_t spare_maxmemory_ = 0;  // The least, since any spare may come to lead a new shard.
+  std::uint64_t spare_disk_ = UINT64_MAX;
 };
 
 }  // namespace quorate::tools

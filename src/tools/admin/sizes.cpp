@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <numeric>
 
 namespace quorate::tools {
@@ -21,6 +22,24 @@ Sizes Sizes::fetch(const Address& node, const client::Access& access) {
   Sizes sizes{.maxmemory = answer.at("maxmemory"), .disk = answer.value("disk", UINT64_MAX)};
   for (const Json& slot : answer.at("slots")) sizes.slots.push_back({slot.at(0), slot.at(1), slot.at(2)});
   return sizes;
+}
+
+std::uint64_t least_disk_of_replicas(const Address& primary, const Session& session) {
+  const Json& nodes = session.status().at("nodes");
+  const auto leader = std::ranges::find_if(nodes, [&](const Json& node) {
+    return node.at("role") == "primary" && node.at("address") == primary.text();
+  });
+  std::uint64_t least = UINT64_MAX;
+  for (const Json& node : nodes) {
+    if (leader == nodes.end() || node.at("role") != "replica" || node.at("failed") ||
+        node.at("shard") != leader->at("shard"))
+      continue;
+    try {
+      least = std::min(least, Sizes::fetch(client::parse_address(node.at("address")), session.access()).disk);
+    } catch (const client::ConnectionError&) {
+    }
+  }
+  return least;
 }
 
 std::uint64_t Sizes::keys_in(const SlotSet& wanted) const { return sum(*this, wanted, &OfSlot::keys); }

@@ -7,7 +7,7 @@
 
 #include "base/slots.h"
 #include "client/client.h"
-#include "tools/admin/admin.h"
+#include "tools/admin/session.h"
 
 namespace quorate::tools {
 
@@ -30,11 +30,17 @@ struct Sizes {
   std::vector<OfSlot> slots;        // Those that hold keys.
 };
 
+// The least `disk` of the replicas of the shard that this node leads. Those that do not answer are left out.
+std::uint64_t least_disk_of_replicas(const Address& primary, const Session& session);
+
 // Sizes are estimates and a shard needs room to work in, so a plan may fill only this much of maxmemory.
 inline constexpr unsigned kPlannedPercent = 95;
 inline bool fits(std::uint64_t bytes, std::uint64_t maxmemory) {
   return maxmemory == 0 || bytes <= maxmemory / 100 * kPlannedPercent;
 }
+
+// A node needs room for its snapshot, the next one and a margin, or its shard stops growing.
+inline constexpr unsigned kPlannedPercentOfDisk = 40;
 
 std::string shown_bytes(std::uint64_t bytes);      // "12.3 MB"
 std::string shown_limit(std::uint64_t maxmemory);  // The same, or "none".

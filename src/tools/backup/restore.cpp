@@ -54,6 +54,7 @@ Restore::Restore(BackupJob job, const std::optional<SlotSet>& slots, bool replac
     if (SlotSet restored = shard.slots & this->slots(); !restored.empty())
       targets_.push_back({shard, std::move(restored)});
   }
+  const Session session(job_.seed, job_.access);
   client::fan_out(targets_.size(), [&](std::size_t index) {
     Target& target = targets_[index];
     const Sizes sizes = Sizes::fetch(target.shard.primary, job_.access);
@@ -62,7 +63,7 @@ Restore::Restore(BackupJob job, const std::optional<SlotSet>& slots, bool replac
     target.bytes_after =
         sizes.bytes() - sizes.bytes_in(target.restored) + contents_.bytes_in(target.restored);
     target.maxmemory = sizes.maxmemory;
-    target.disk = sizes.disk;
+    target.disk = std::min(sizes.disk, least_disk_of_replicas(target.shard.primary, session));
   });
 }
 
@@ -102,9 +103,10 @@ void Restore::check(Target& target) const {
                     name, shown_bytes(target.bytes_after), kPlannedPercent, shown_bytes(target.maxmemory)));
   }
   if (target.bytes_after > target.disk) {
-    throw std::runtime_error(fmt::format(
-        "the backup does not fit: {} would hold {}, and its disk has room for {}. Nothing was changed", name,
-        shown_bytes(target.bytes_after), shown_bytes(target.disk)));
+    throw std::runtime_error(
+        fmt::format("the backup does not fit: {} would hold {}, and its shard's smallest disk has room for "
+                    "{}. Nothing was changed",
+                    name, shown_bytes(target.bytes_after), shown_bytes(target.disk)));
   }
   Importer importer = importer_for(target);
   importer.probe();
