@@ -144,6 +144,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The load tool timed out a few requests at a hand-over on a saturated machine](bug-bench-redirects-to-the-back.md)
 - [A replica was admitted with seconds of work ahead of it](bug-admitted-before-it-has-applied.md)
 - [Blocked clients waited for ever at a primary that was cut off](bug-blocked-clients-of-a-cut-off-primary.md)
+- [A blocked path stalled a resharding](bug-blocked-path-stalls-a-move.md)
 - [A gateway aborted transactions whose watched keys had not changed](bug-busy-shard-aborts-watch.md)
 - [A command for every shard missed slots](bug-commands-for-every-shard.md)
 - [A gateway trusted a node that lagged behind its hub](bug-covering-node-lags-its-hub.md)
@@ -206,6 +207,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A move's source served a range again after the target had taken it](bug-move-two-owners.md)
 - [A gateway's subscribers missed messages as they moved, and stayed open](bug-moving-subscribers-miss-messages.md)
 - [A new cluster changed its voters with no fault](bug-new-cluster-moves-its-seats.md)
+- [Older folders won in cases that the nodes could tell apart](bug-older-folders-that-could-be-told.md)
 - [Older folders served old data, and overwrote intact copies](bug-older-folders.md)
 - [One user could take all of a node's connections](bug-one-user-fills-the-node.md)
 - [A shard full of evictable keys refused writes](bug-oom-beside-a-full-cache.md)
@@ -253,11 +255,13 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Stopping the spares after a shrink lost the roll](bug-stopped-spares-take-the-roll.md)
 - [One user could read and forge another's stored replies](bug-stored-replies-are-not-private.md)
 - [The supervisor never restarted a node that froze just after its start](bug-supervisor-misses-an-early-freeze.md)
+- [A survivor that missed its cluster's new id was stranded](bug-survivor-misses-the-new-id.md)
 - [A survivor with whole files needed room to write them again](bug-survivor-needs-a-second-copy.md)
 - [Four tools failed at a plain gateway in front of TLS nodes](bug-tools-fail-at-a-plain-gateway.md)
 - [Small ways in which the tools misled](bug-tools-mislead.md)
 - [A torn write took back acknowledged writes that shared its page](bug-torn-write-harms-synced-ones.md)
 - [Half a transaction ran for lack of its script](bug-transaction-without-its-script.md)
+- [Two nodes from one folder never settled](bug-two-nodes-from-one-folder.md)
 - [WAITAOF confirmed a write that had been refused](bug-waitaof-covers-refused-write.md)
 - [A write in doubt overwrote its client's later write](bug-write-in-doubt-runs-late.md)
 - [Heavy writes outran snapshots, full copies and moves](bug-writes-outrun-work-that-must-end.md)

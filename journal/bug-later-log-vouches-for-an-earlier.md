@@ -16,6 +16,8 @@ And the proof that some log lacks nothing was taken from that very node, with no
 
 **Tests.** `Changes.ALaterLogVouchesForNoEarlierOneAfterARecovery`, `Changes.ARecoveryGivesUpOnlyTheNodesThatItLeftOut`, and the seed's plan.
 
+A model tester read a sibling: a node outside the record counted as heard, but its later log was passed over once it had failed. It now counts until the node is forgotten or replaced, and the error names it (`Changes.AnOutsidersLaterLogStillCountsOnceItsNodeHasFailed`).
+
 ## The lone write
 
 **How it showed.** A primary came back on an older folder, whose log was still the shard's latest, and led alone. A read showed a write that no other copy had ever had.

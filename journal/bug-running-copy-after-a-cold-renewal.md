@@ -17,7 +17,7 @@ and R3 does the rest. So there is one comparison, and `recover` sees an ordinary
 A first design had live copies publish their positions and give way to later logs. It needed a second comparison, and left `recover` a shard that was neither dead nor serving.
 
 **Cost.** After most voters lose power, a shard that lost any node begins a new tenure, and waits for that node, for an empty one at its address, or for `recover`. Before, every shard waited for it.
-A shard that was short of a copy waits for that copy's node too. The rule is off until every node is upgraded.
+A shard that was short of a copy waits for that copy's node too. The rule was at first off until every node was upgraded, which [a later fix](bug-older-folders-that-could-be-told.md) changed.
 
 **Tests.** `restore.pml` with `LIVE`, which also has the primary's mark (`BREAK_R5_LIVE`, `DRAFT_R5_UNASKED`). Four stories of `OlderFolders` fail without the fix: `ARunningCopyWhoseEvictionIsForgottenDoesNotTakeOver`,
 `ADeposedPrimaryThatMissesAColdRenewalDropsNoCopy`, `OneOlderVoterStopsNoShardBesideNodesThatOutlivedThePowerCut` and `ANodeThatNeverReturnsFromAPowerCutStopsOnlyItsOwnShard`.

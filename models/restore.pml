@@ -183,7 +183,11 @@ inline start(n) { d_step { !IN(n, heard); printf("> node %d starts\n", n); heard
 #else
 #define KNOWN(n) true
 #endif
+#ifdef LIMIT_R3_NO_WITNESS      /* with every folder put back, the nodes start as if no write had followed */
+#define OWED(n) true
+#else
 #define OWED(n) (IN(n, witnesses) && KNOWN(n) && (disk[n].has == promised || disk[n].last > R.tenure))
+#endif
 
 #ifdef BREAK_R4_SET_ASIDE
 #define SETS_ASIDE(m, stream) false

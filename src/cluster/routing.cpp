@@ -2,7 +2,6 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "cluster/state/local_map.h"
 #include "cluster/state/seating.h"
 #include "cluster/state/sidelining.h"
 #include "cluster/state/succession.h"
@@ -141,14 +140,14 @@ class Builder {
 
 }  // namespace
 
-std::shared_ptr<const Routing> make_routing(const Map& map, bool isolated, bool barred) {
+std::shared_ptr<const Routing> make_routing(const Map& map, bool isolated, std::string_view barred) {
   auto routing = std::make_shared<Routing>();
   routing->isolated = isolated;
-  if (barred) routing->barred = kWhyBarred;
+  routing->barred = barred;
   Builder(map, *routing).build();
-  for (Routing::Shard& shard : barred ? std::span(routing->shards) : std::span<Routing::Shard>()) {
+  for (Routing::Shard& shard : !barred.empty() ? std::span(routing->shards) : std::span<Routing::Shard>()) {
     shard.state = Routing::Shard::State::kDown;
-    shard.why = kWhyBarred;
+    shard.why = barred;
     shard.contact = routing->self;
   }
   return routing;

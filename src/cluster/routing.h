@@ -61,7 +61,7 @@ struct Routing {
   NodeIndex self = 0;
   bool isolated = false;        // This node has long heard from no other, so all of this may be old.
   bool too_few_voters = false;  // Most have failed or restarted, so no election can end.
-  std::string_view barred;      // If a recovery has left this node out, words for the error.
+  std::string_view barred;      // If this node takes part in nothing, words for the error.
   std::vector<Node> nodes;
   std::vector<Shard> shards;
   std::array<std::uint16_t, kSlotCount> owners;  // Into `shards`, or kNoShard.
@@ -71,6 +71,7 @@ struct Routing {
 };
 
 class Map;
-std::shared_ptr<const Routing> make_routing(const Map& map, bool isolated = false, bool barred = false);
+std::shared_ptr<const Routing> make_routing(const Map& map, bool isolated = false,
+                                            std::string_view barred = {});
 
 }  // namespace quorate::cluster

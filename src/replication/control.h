@@ -238,6 +238,7 @@ struct TransferEnded {
   Tenure tenure;
   MoveId id;
   bool copied = false;
+  bool unreached = false;  // The target never took the offer.
 };
 
 // A follower that is not in sync has got further, or is keeping up. Repeated a few times a second at most.

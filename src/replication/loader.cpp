@@ -120,11 +120,12 @@ Loader::Result Loader::finish(Progress progress) {
     return {.resumable = loaded.gapless, .files = loaded};
   }
   std::vector<LogProof> log_proofs = std::move(identity_.log_proofs);
-  const LogProof last{.copy = identity_.copy,
-                      .complete = stopped_ || loaded.complete || QUORATE_BROKEN("S14_any_log"),
-                      .synced = identity_.syncs && loaded.gapless,
-                      .alone = identity_.alone,
-                      .unmarked = !identity_.syncs};
+  const LogProof last{
+      .copy = identity_.copy,
+      .complete = (stopped_ && loaded.gapless) || loaded.complete || QUORATE_BROKEN("S14_any_log"),
+      .synced = identity_.syncs && loaded.gapless,
+      .alone = identity_.alone,
+      .unmarked = !identity_.syncs};
   if (last.copy) log_proofs.push_back(last);  // One that proves nothing still shows who wrote the log.
   if (log_proofs.size() > kMaxLogProofs) {
     const auto unmarked = std::find_if(log_proofs.begin() + 1, log_proofs.end() - 1,

@@ -48,12 +48,13 @@ void OutboundMove::close_link() {
 }
 
 void OutboundMove::end(Stage stage, std::string_view why) {
-  stage_ = stage;
+  const bool unreached = std::exchange(stage_, stage) == Stage::kOffering;
   close_link();
   source_->lose();
   if (stage == Stage::kFailed) QUORATE_PROBE("move_failed");
   context_.note("moving slots {}: {}, after {} bytes", transfer_.slots.text(), why, bytes_sent_);
-  context_.host.report(TransferEnded{context_.view->tenure, transfer_.id, stage == Stage::kCopied});
+  context_.host.report(
+      TransferEnded{context_.view->tenure, transfer_.id, stage == Stage::kCopied, unreached});
 }
 
 // Clients wait while the slots are stopped, so the target gets less time then. If its disks have been slow,

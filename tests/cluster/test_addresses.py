@@ -1,5 +1,7 @@
 """Nodes go by their ids, and clusters by theirs."""
 
+import shutil
+
 from harness import wait_until
 
 
@@ -134,3 +136,24 @@ def test_values_that_are_outranked_or_that_kubernetes_set_are_not_read(make_clus
     }
     node.start()
     assert node.call("CONFIG", "GET", "maxclients") == ["maxclients", "99"]
+
+
+def test_of_two_nodes_from_one_folder_one_gives_way(cluster):
+    original, key = cluster.primary(0), cluster.key(0)
+    assert cluster.call("SET", key, "kept") == "OK"
+    twin = cluster.add_node(rack=original.rack, start=False)
+    original.pause()
+    shutil.copytree(original.dir, twin.dir, dirs_exist_ok=True)
+    original.resume()
+    twin.start()
+
+    def gave_way(node):
+        return any("this node's id" in problem["text"] for problem in node.admin("STATUS")["problems"])
+
+    (loser,) = wait_until(lambda: list(filter(gave_way, (original, twin))), "one of them to give way")
+    cluster.nodes.remove(loser)
+    try:
+        cluster.wait_healthy()
+        assert cluster.call("GET", key) == "kept"
+    finally:
+        cluster.nodes.append(loser)

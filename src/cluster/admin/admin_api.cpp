@@ -65,7 +65,7 @@ AdminApi::Work AdminApi::start_create(const Json& request) {
 
 // With no majority of the voters nothing is declared FAIL, so a map that shows no trouble proves nothing.
 AdminApi::Work AdminApi::start_status() {
-  const bool isolated = map_.barred || gossip_.isolated() || has_heard_no_one(map_);
+  const bool isolated = map_.barred() || gossip_.isolated() || has_heard_no_one(map_);
   if (!map_.formed() || isolated) return answer(describe_cluster(map_, isolated));
   voters_.begin();
   return [this]() -> std::optional<std::string> {

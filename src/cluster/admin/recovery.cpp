@@ -104,6 +104,7 @@ void Recovery::replace_roll(const std::map<ShardId, Record>& records) {
   Roll roll = founding_roll(map_, old.number + kBallotNumbersSkipped, old.replicas);
   roll.level = std::max(roll.level, old.level);
   roll.recovered = true;
+  roll.survivors = Survivors{old.number, {call_.present().begin(), call_.present().end()}};
   learner_.learn(std::move(roll));
   log_.add({.kind = EventKind::kRecover,
             .text = fmt::format("an operator replaced the lost roll: {} nodes go on as cluster {}",

@@ -25,7 +25,7 @@ class RollCall {
            Scope scope)
       : map_(map), timing_(timing), timers_(timers), random_(random), outbox_(outbox), scope_(scope) {}
 
-  void begin();  // Joins a call that is under way. One lasts a node timeout at most.
+  void begin();  // Joins a call that is under way.
   void on(const Sender& from, const PreVoteReply& present);
   void turn();
   bool calling() const { return until_ != kNever; }

@@ -67,8 +67,8 @@ class Report {
 
   void check_reach() {
     const Roll& roll = map_.roll();
-    if (map_.barred) {
-      problem("isolated", std::string(kWhyBarred));
+    if (map_.barred()) {
+      problem("isolated", std::string(map_.why_barred));
     } else if (isolated_) {
       problem("isolated", "this node hears from no other, so what it reports may be old");
     } else if (failed_call_ && failed_call_->seats_present() < roll.majority()) {

@@ -29,10 +29,12 @@ class Learner {
   void learn(const News& news);
   void heard_from(const Header& sender) { map_.note_heard(sender.node, sender.run); }
 
+  void outlived(const Record& record) { map_.note_outlived(record); }
+
   void publish(const NodeEntry& self) { map_.overwrite(self); }
   void set_home(std::optional<ShardId> home) { map_.home = home; }
   void join(ClusterId cluster);  // Any roll of a former cluster goes.
-  void bar();
+  void bar(std::string_view why);
   // From the folder, so none of it is news.
   void restore(ClusterId cluster, std::span<const Record> records, std::span<const NodeEntry> others,
                const Goal& goal, const Roll& roll);

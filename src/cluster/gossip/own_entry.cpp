@@ -8,7 +8,9 @@
 namespace quorate::cluster {
 namespace {
 
-constexpr unsigned kRivalsBeforeAlarm = 8;
+// How often a run refutes another before it gives way. One whose copy was at work first holds out longer.
+constexpr unsigned kRefutations = 8;
+constexpr unsigned kRefutationsIfFirst = 32;
 
 NodeEntry::Activity activity_of(replication::Status::Phase phase) {
   using Phase = replication::Status::Phase;
@@ -76,8 +78,22 @@ NodeEntry OwnEntry::describe(const OwnFacts& facts) const {
   return entry;
 }
 
+// An earlier run's entry is met once or twice after a restart. One that keeps coming back is alive, on a copy
+// of this folder. The run that gives way falls silent below the other's entry, so they never both do.
+void OwnEntry::meet_rival(const NodeEntry& rival) {
+  Rival& known =
+      rivals_.try_emplace(rival.run, Rival{was_in_sync_ ? kRefutationsIfFirst : kRefutations}).first->second;
+  if (++known.met == kRefutations / 2) {
+    log_.add({.kind = EventKind::kRefused,
+              .text = fmt::format("another process, at {}, is using this node's id", rival.address.text()),
+              .node = map_.id});
+  }
+  if (known.met == known.limit) learner_.bar(kWhyTwin);
+}
+
 void OwnEntry::refresh(const OwnFacts& facts) {
   const NodeEntry& shown = map_.self();
+  if (const Record* record = map_.home_record(); record && record->find(published_.copy)) was_in_sync_ = true;
   NodeEntry entry = describe(facts);
   entry.version = std::max(shown.version, facts.least_version);
   entry.from_create = shown.from_create;
@@ -86,14 +102,7 @@ void OwnEntry::refresh(const OwnFacts& facts) {
 
   const bool refuting = !shown.alive() || shown.run != entry.run;
   if (refuting) QUORATE_PROBE("entry_refuted");
-  // An earlier run's entry is met once or twice after a restart. One that keeps coming back is alive.
-  if (shown.run != entry.run && ++rivals_met_ == kRivalsBeforeAlarm) {
-    log_.add(
-        {.kind = EventKind::kRefused,
-         .text = fmt::format("another process, at {}, is using this node's id; stop it and empty its folder",
-                             shown.address.text()),
-         .node = map_.id});
-  }
+  if (shown.run != entry.run) meet_rival(shown);
   const bool pressing = entry.leaving != shown.leaving || entry.draining != shown.draining ||
                         entry.abdicated != shown.abdicated || entry.stalled != shown.stalled;
   const bool notable = refuting || entry.copy != shown.copy || entry.can_vote != shown.can_vote ||

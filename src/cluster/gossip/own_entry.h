@@ -1,6 +1,8 @@
 // Keeps this node's own entry true, and tells those who need to know when it changes.
 #pragma once
 
+#include <map>
+
 #include "cluster/gossip/learner.h"
 #include "cluster/runtime/event_log.h"
 #include "cluster/runtime/timers.h"
@@ -39,8 +41,14 @@ class OwnEntry {
 
  private:
   enum class Audience { kNone, kConcerned, kEveryone, kEveryoneNow };
+  // Another run with this node's id.
+  struct Rival {
+    unsigned limit;
+    unsigned met = 0;
+  };
 
   NodeEntry describe(const OwnFacts& facts) const;
+  void meet_rival(const NodeEntry& rival);
   Duration broadcast_delay() const;
 
   const LocalMap& map_;
@@ -53,7 +61,8 @@ class OwnEntry {
   Audience owed_ = Audience::kEveryone;
   Instant broadcast_at_ = kNever;
   Instant next_broadcast_{};  // At the earliest.
-  unsigned rivals_met_ = 0;
+  std::map<RunId, Rival> rivals_;
+  bool was_in_sync_ = false;
 };
 
 }  // namespace quorate::cluster

@@ -69,9 +69,28 @@ bool PeerFilter::may_invite(const Sender& from, const NotHere& answer) const {
          });
 }
 
+// The sender is of the cluster that a recovery replaced by this one. False if there is nothing to tell it.
+bool PeerFilter::answer_former_node(const Sender& from, std::uint64_t addressee) {
+  const std::optional<Survivors>& survivors = map_.roll().survivors;
+  // It has missed the new id. With a later roll, it has gone on with the other side since.
+  if (survivors && from.roll <= survivors->lost_roll && std::ranges::count(survivors->nodes, from.node) > 0) {
+    Header former = outbox_.header();
+    former.cluster = from.cluster;
+    outbox_.reply(from, Reborn{map_.cluster}, former);
+    outbox_.reply(from, Probe{});
+    return true;
+  }
+  // The others may be enough to go on by themselves, and would take writes for this cluster's slots.
+  const NodeEntry* entry = map_.node(from.node);
+  if (!(survivors || (entry && entry->left_out())) || !serves_any_slot(map_)) return false;
+  refuse(from, "a recovery has left it out of this cluster");
+  outbox_.reply(from, NotHere{.key = addressee, .barred = true});
+  return true;
+}
+
 bool PeerFilter::admit(const Sender& from, std::uint64_t addressee, const Message& message) {
   if (from.run == map_.run) return false;  // This node is among its own seeds.
-  if (map_.barred) return false;
+  if (map_.barred()) return false;
   const bool for_me = addressee == key_of(map_.id);
   const bool foreign = map_.cluster && from.cluster && from.cluster != map_.cluster;
   const bool newcomer = !from.cluster && map_.formed();
@@ -89,15 +108,9 @@ bool PeerFilter::admit(const Sender& from, std::uint64_t addressee, const Messag
     if (wants_answer) outbox_.reply(from, NotHere{});  // Its header says why.
     return false;
   }
-  // Those that a recovery left out may be enough to go on by themselves, and would take writes for its slots.
-  const NodeEntry* former = foreign && succeeds(map_.cluster, from.cluster) ? map_.node(from.node) : nullptr;
-  if (former && former->left_out() && serves_any_slot(map_)) {
-    refuse(from, "a recovery has left it out of this cluster");
-    outbox_.reply(from, NotHere{.key = addressee, .barred = true});
-    return false;
-  }
+  if (foreign && succeeds(map_.cluster, from.cluster) && answer_former_node(from, addressee)) return false;
   if (const auto* answer = std::get_if<NotHere>(&message); answer && for_me) {
-    if (answer->barred && foreign && succeeds(from.cluster, map_.cluster)) learner_.bar();
+    if (answer->barred && foreign && succeeds(from.cluster, map_.cluster)) learner_.bar(kWhyLeftOut);
     if (newcomer && may_invite(from, *answer)) outbox_.reply(from, make_probe(map_, true, true));
     return true;
   }

@@ -1,7 +1,10 @@
 #include "cluster/shard/pending_changes.h"
 
+#include <bit>
+
 #include "base/testing.h"
 #include "cluster/state/doubt.h"
+#include "cluster/state/succession.h"
 
 namespace quorate::cluster {
 
@@ -52,6 +55,21 @@ void PendingChanges::on(const replication::TransferEnded& ended) {
   if (!leads(ended.tenure)) return;
   (ended.copied ? pending_.drop_move : pending_.abandon_move) = ended.id;
   if (ended.copied) pending_.drop_until = timers_.now() + timing_.claim_patience + slowness();
+  go_round_target(ended);
+}
+
+// The path to its primary may be blocked, so another copy is asked to lead. The cause may lie elsewhere, so
+// each request waits twice as long as the last.
+void PendingChanges::go_round_target(const replication::TransferEnded& ended) {
+  constexpr unsigned kTries = 4;
+  const std::optional<Move>& move = map_.led_record()->outgoing;
+  const Record* target = move && move->id == ended.id ? map_.record(move->peer) : nullptr;
+  if (!target) return;
+  unsigned& failures = pending_.unreached[move->peer];
+  failures = ended.unreached ? failures + 1 : 0;
+  if (failures < kTries || !std::has_single_bit(failures)) return;
+  const std::vector<const NodeEntry*> candidates = live_candidates(map_, *target);
+  if (!candidates.empty()) outbox_.send(candidates.front()->id, Succeed{target->tenure});
 }
 
 void PendingChanges::on(const Sender&, const BeginMove& begin) {
@@ -93,7 +111,7 @@ const NodeId& PendingChanges::next_detour() { return map_.roll().seats[detours_+
 void PendingChanges::tell_primary() {
   const Record* record = map_.home_record();
   if (!record || !record->find(map_.self().copy) || !in_question(map_, *record) ||
-      !timers_.reached_or_wake(next_word_))
+      map_.roll().level < kSecondProtocolLevel || !timers_.reached_or_wake(next_word_))
     return;
   const StandBy word{record->tenure, map_.self().copy};
   outbox_.send(record->primary().node, word);

@@ -71,7 +71,8 @@ class PendingChanges {
     MoveId drop_move;
     Instant drop_until = kNever;  // To claim it. Never, once it is claimed.
     MoveId abandon_move;
-    MoveId saved_drop;  // Of an incoming move.
+    std::map<ShardId, unsigned> unreached;  // How often in a row each target has taken no offer.
+    MoveId saved_drop;                      // Of an incoming move.
     std::set<NodeId> savers;
     Instant ask_savers_at{};
     Instant savers_due = kNever;
@@ -82,6 +83,7 @@ class PendingChanges {
   void follow_tenure();  // Drops what was asked in another.
   bool leads(Tenure tenure) const { return tenure && tenure == pending_.tenure; }
   std::optional<Member> admissible(const replication::Member& member) const;
+  void go_round_target(const replication::TransferEnded& ended);
   void review_move(const Record& record);
   Duration slowness() const;
   const NodeId& next_detour();

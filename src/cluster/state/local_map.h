@@ -10,9 +10,13 @@
 
 namespace quorate::cluster {
 
-inline constexpr std::string_view kWhyBarred =
+inline constexpr std::string_view kWhyLeftOut =
     "quorate recover has made a new cluster without this node; stop it and keep its folder. To go back "
     "instead, stop the new cluster's nodes and restart the others";
+inline constexpr std::string_view kWhyTwin =
+    "another process is using this node's id, so this one takes no part; stop it, and empty whichever folder "
+    "is "
+    "the copy";
 
 class LocalMap : public Map {
  public:
@@ -21,8 +25,9 @@ class LocalMap : public Map {
   const NodeId id;
   const RunId run;              // For a moment, self() may show news of another run with this id.
   std::optional<ShardId> home;  // The shard that this node holds or is joining.
-  bool barred = false;          // A recovery has left this node out, so it takes part in nothing.
+  std::string_view why_barred;  // One of the two above.
 
+  bool barred() const { return !why_barred.empty(); }  // This node takes part in nothing.
   const Record* home_record() const { return home ? record(*home) : nullptr; }
   const Record* led_record() const;  // The same, if it makes this node's copy the primary.
   bool leading() const { return led_record() != nullptr; }

@@ -113,6 +113,14 @@ class Map {
   // Since the last cold renewal. What it said before may be as stale as the records.
   bool has_heard_afresh(const NodeEntry& entry) const;
 
+  // Stands in for Record::outlived below protocol level 2. It is neither saved nor passed on.
+  void note_outlived(const Record& record) {
+    outlived_ = {record.tenure, cold_starts_before(roll_.ballot_number)};
+  }
+  bool has_outlived(const Record& record) const {
+    return outlived_ == std::pair(record.tenure, cold_starts_before(roll_.ballot_number));
+  }
+
   void overwrite(const NodeEntry& entry);
   void drop_roll();
 
@@ -130,6 +138,7 @@ class Map {
   std::vector<std::pair<RunId, std::uint64_t>> heard_;  // By place, with the cold starts until then.
   std::size_t population_ = 0;                          // The rest of `listed_` are tombstones.
   std::deque<Record> records_;                          // By shard. A zero epoch marks a gap.
+  std::pair<Tenure, std::uint64_t> outlived_;
   std::set<ShardId> own_shards_;
   std::set<ShardId> sources_;
   Roll roll_;

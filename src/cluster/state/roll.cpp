@@ -31,6 +31,7 @@ Roll Roll::after(const Renewal& renewal) const {
   Roll next{renewal.next_roll(),   replicas, renewal.seated,  renewal.margin,
             renewal.ballot_number, floors,   renewal.pending, std::max(level, renewal.level)};
   next.recovered = recovered && cold_starts_before(next.ballot_number) == cold_starts_before(ballot_number);
+  next.survivors = survivors;
   for (std::size_t seat = 0; seat < seats.size(); ++seat) {
     if (!std::ranges::binary_search(renewal.unseated, seat)) next.seats.push_back(seats[seat]);
   }

@@ -45,6 +45,14 @@ struct Renewal {
   static constexpr std::size_t kFormat1Fields = 7;
 };
 
+// Whom the last recovery of a lost roll went on with.
+struct Survivors {
+  std::uint64_t lost_roll = 0;
+  std::vector<NodeId> nodes;
+
+  QUORATE_FIELDS(lost_roll, nodes)
+};
+
 // The starting table is not spelled out. A chosen record may stand in for any earlier accepted one, and any
 // vote for a lower one, so three fields say all that the old voters' tables held.
 struct Roll {
@@ -57,6 +65,7 @@ struct Roll {
   std::vector<Record> pending;        // Accepted above a floor, and perhaps chosen.
   ProtocolLevel level = kFirstProtocolLevel;  // In force: every node knows it. It never falls.
   bool recovered = false;  // Since the last cold renewal, an operator has given up the nodes that were away.
+  std::optional<Survivors> survivors;
 
   std::size_t majority() const { return seats.size() / 2 + 1; }
   std::optional<std::size_t> seat_of(const NodeId& node) const;
@@ -70,7 +79,7 @@ struct Roll {
   }
   Roll after(const Renewal& renewal) const;
 
-  QUORATE_FIELDS(number, replicas, seats, margin, ballot_number, floors, pending, level, recovered)
+  QUORATE_FIELDS(number, replicas, seats, margin, ballot_number, floors, pending, level, recovered, survivors)
   static constexpr std::size_t kFormat1Fields = 7;
   bool valid() const;
 };

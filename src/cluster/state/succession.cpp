@@ -85,15 +85,16 @@ bool is_latest_log(const Map& map, const Record& record, const IdleData& own, As
   for (const NodeEntry& other : holders(map, record)) {
     const IdleData* log = log_of(other, record);
     if (!log || replaced(map, other) || given_up(other.id) ||
-        !(record.find(other.id) || (other.alive() && map.has_heard(other))))
+        !(record.find(other.id) || map.has_heard(other)))
       continue;
     if (log->position > own.position || log->known > record.epoch) return false;
   }
   // Any other node may show that the voters have forgotten a whole tenure.
   return std::ranges::none_of(map.nodes(), [&](const NodeEntry& other) {
     const IdleData* log = log_of(other, record);
-    return log && log->position.tenure > std::max(record.tenure, own.position.tenure) && other.alive() &&
-           map.has_heard(other) && !QUORATE_BROKEN("R3_outsiders");
+    return log && log->position.tenure > std::max(record.tenure, own.position.tenure) &&
+           map.has_heard(other) && !other.left_out() && !replaced(map, other) &&
+           !QUORATE_BROKEN("R3_outsiders");
   });
 }
 
@@ -176,6 +177,20 @@ const NodeEntry* unwritable_latest_log(const Map& map, const Record& record) {
       latest = entry;
   }
   return latest && latest->disk_failing ? latest : nullptr;
+}
+
+// It has shown a later log than any live node has, and has failed since.
+const NodeEntry* failed_latest_log(const Map& map, const Record& record) {
+  const NodeEntry* latest = nullptr;
+  const auto rank = [](const NodeEntry* entry) {
+    return std::pair(entry->idle_data->position, entry->alive());
+  };
+  for (const NodeEntry& entry : map.nodes()) {
+    if (log_of(entry, record) && !entry.left_out() && !replaced(map, entry) &&
+        (!latest || rank(&entry) > rank(latest)))
+      latest = &entry;
+  }
+  return latest && !latest->alive() ? latest : nullptr;
 }
 
 bool any_loading(const Map& map, const Record& record) {
@@ -300,11 +315,15 @@ Condition condition_of(const Map& map, const Record& record) {
                         "there, or stop that node and see quorate recover",
                         shard, stuck->name())};
   }
-  const std::vector<NodeId> awaited = awaited_logs(map, record);
+  std::vector<NodeId> awaited = awaited_logs(map, record);
+  if (const NodeEntry* failed = failed_latest_log(map, record)) awaited.push_back(failed->id);
   std::string advice;
   if (!awaited.empty()) {
     advice = fmt::format("start {}, whose log may be later, {}or ", map.name(awaited.front()),
-                         record.find(awaited.front()) ? "" : "or forget it if it is gone for good, ");
+                         record.find(awaited.front()) ? "or an empty node at its address, "
+                                                      : "or forget it if it is gone for good, ");
+  } else if (record.in_sync.size() == 1) {
+    advice = "after a loss of power, a single log looks the same as an older folder; ";
   }
   return {State::kDown,
           fmt::format("shard {} is down: no restarted copy can prove that its disk holds every acknowledged "

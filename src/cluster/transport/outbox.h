@@ -34,7 +34,7 @@ class Outbox {
   // To every other live node, this one's shard peers first.
   void broadcast(const Message& message, Reach reach = Reach::kEveryone);
   void send_by_way_of(const NodeId& via, const NodeId& to, const Message& message) {
-    direct_.send(via, RelayBatch{{{.to = {to}, .body = encoded(message)}}});
+    relay_.send_by_way_of(via, to, message);
   }
   void tell_seated_neighbours(const Message& message) { relay_.tell_seated_neighbours(message); }
 

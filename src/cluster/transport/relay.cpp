@@ -52,6 +52,11 @@ void Relay::send(std::span<const NodeId> to, const Message& message) {
   direct_.send(direct, message);
 }
 
+void Relay::send_by_way_of(const NodeId& via, const NodeId& to, const Message& message) {
+  for (std::string& body : datagram_bodies(message, kRelayedRoom))
+    direct_.send(via, RelayBatch{{{.to = {to}, .body = std::move(body)}}});
+}
+
 std::vector<Delivery> Relay::open(const Sender& from, const RelayBatch& batch) {
   const NodeEntry* bearer = map_.node(from.node);
   std::vector<Delivery> deliveries;

@@ -28,6 +28,7 @@ class Relay {
   bool in_use() const { return map_.seats() > large_roll_; }
   // Goes by relays where that saves packets, and otherwise directly.
   void send(std::span<const NodeId> to, const Message& message);
+  void send_by_way_of(const NodeId& via, const NodeId& to, const Message& message);
   // These have not answered a request. Until one is heard from, it is a relay only if there is no other.
   void doubt(std::span<const NodeId> nodes) { doubted_.insert(nodes.begin(), nodes.end()); }
   void heard_from(const NodeId& node) { doubted_.erase(node); }

@@ -1,6 +1,8 @@
 #include "sim/stories/moves.h"
 
 #include "cluster/healing/resharding.h"
+#include "cluster/wire/datagram.h"
+#include "cluster/wire/fragments.h"
 
 namespace quorate::sim {
 namespace {
@@ -119,6 +121,38 @@ STORY(Moves, OneBadPathInTheTargetStopsNoRange) {
   story.network.impair({story.primary(0)}, {story.candidate(0)}, {~kLinkPackets});
   ask(story, story.primary(1), "RESHARD", R"({"shards": 2, "confirm": true})");
   expect(story, "the resharding does not end", [&] { return story.records.newest().size() == 2; });
+}
+
+// The source's record lists so many ranges that it takes several datagrams.
+STORY(Moves, OneBadPathInTheTargetStopsNoRangeOfScatteredSlots) {
+  Story story({});
+  story.network.impair({story.primary(0)}, {story.candidate(0)}, {~kLinkPackets});
+  const Record before = story.record(0);
+  SlotSet scattered;
+  for (Slot slot = kSlotCount - 2000; slot < kSlotCount; slot += 2)
+    scattered = scattered | SlotSet(slot, slot);
+  const Map& map = story.process(story.primary(1))->agent().map();
+  const Header header{.cluster = map.cluster,
+                      .node = map.self().id,
+                      .run = map.self().run,
+                      .version = map.self().version,
+                      .roll = map.roll().number,
+                      .level = map.roll().level,
+                      .highest_level = map.roll().level};
+  for (const std::string& body : datagram_bodies(BeginMove{story.record(2).epoch, ShardId(0), scattered})) {
+    story.send(*story.process(story.primary(1)),
+               {story.machine(story.primary(2)).address,
+                make_datagram(key_of(story.record(2).primary().node), encoded(header), body)});
+  }
+  ASSERT_TRUE(story.run_until([&] { return story.record(0).slots != before.slots; }, 20s, 100us));
+  EXPECT_EQ(story.record(0).in_sync, before.in_sync);
+}
+
+STORY(Moves, ABlockedPathBetweenTwoPrimariesIsGoneRound) {
+  Story story({});
+  story.network.impair({story.primary(0)}, {story.primary(2)}, {});
+  ask(story, story.primary(1), "RESHARD", R"({"shards": 2, "confirm": true})");
+  EXPECT_TRUE(story.run_until([&] { return story.records.newest().size() == 2; }, 60s));
 }
 
 STORY(Moves, AReplicaThatIsSlowToSaveTheDropHoldsNoRangeUpForLong) {

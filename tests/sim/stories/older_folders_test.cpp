@@ -345,6 +345,44 @@ STORY(OlderFolders, ANodeThatNeverReturnsFromAPowerCutStopsOnlyItsOwnShard) {
   EXPECT_LT(story.outage(), 10);
 }
 
+STORY(OlderFolders, ACleanStopProvesNothingBesideTheRingOfALaterRun) {
+  Story story({});
+  stop_cleanly(story);
+  copy_folders(story);
+  story.heal();
+  story.stage.overlook_violations();
+  stop_and_put_back(story, story.all(), false);
+  start_nodes(story, story.all());
+  story.run_for(10s);
+  for (const NodeNumber node : story.all()) EXPECT_FALSE(story.process(node)->data().replica().leading());
+  ASSERT_TRUE(recover(story, 0));
+  EXPECT_LT(story.outage(), 10);
+}
+
+STORY(OlderFolders, DuringAnUpgradeARunningCopyWhoseEvictionIsForgottenDoesNotTakeOver) {
+  Story story({.level = kFirstProtocolLevel});
+  story.run_for(7s);
+  const Nodes older = voters(story), stale{story.candidate(0)};
+  copy_folders(story);
+  story.lose(stale, Loss::kPartition);
+  ASSERT_LT(story.outage(), 1.5);
+  for (const NodeNumber node : story.all_but(stale)) story.cut_power(node);
+  for (const NodeNumber node : older) story.damage(node, Damage::kOlder);
+  story.records.voters_may_forget();
+  story.heal();
+}
+
+STORY(OlderFolders, DuringAnUpgradeAShardThatLivedThroughAColdRenewalStillFailsOver) {
+  Story story({.level = kFirstProtocolLevel});
+  const Tenure tenure = story.record(0).tenure;
+  for (const unsigned shard : {1, 2}) story.cut_power(story.primary(shard));
+  story.run_for(2s);
+  story.heal();
+  ASSERT_EQ(story.record(0).tenure, tenure);
+  story.kill(story.primary(0));
+  EXPECT_LT(story.outage(), 2);
+}
+
 STORY(OlderFolders, OneBadPathKeepsNoRecordInQuestion) {
   Story story({});
   story.network.impair({story.primary(0)}, {story.candidate(0)}, {~kLinkPackets});

@@ -172,6 +172,57 @@ STORY(Recovery, TheSideThatARecoveryLeftOutStopsWhenItReachesASurvivor) {
     EXPECT_THAT(ask(story, node, "STATUS").text, testing::Not(testing::HasSubstr("without this node")));
 }
 
+STORY(Recovery, ANodeThatJoinedTheSideThatWasLeftOutStopsToo) {
+  Story story({.replicas = 1, .racks = 3});
+  story.clients.stop();
+  const Nodes kept = story.rack(0), away = story.all_but(kept);
+  story.stage.overlook_violations();
+  const auto cut = story.network.impair(kept, away, {});
+  story.run_for(4s);
+  ASSERT_TRUE(recover(story, kept[0]));
+  const NodeNumber joiner = *std::ranges::find_if(
+      away, [&](NodeNumber node) { return !story.process(node)->agent().stats().seated; });
+  story.kill(joiner);
+  story.damage(joiner, Damage::kEmpty);
+  story.start(joiner);
+  story.run_for(10s);
+  ASSERT_TRUE(story.process(joiner)->agent().map().formed());
+  story.network.mend(cut);
+  story.run_for(10s);
+  EXPECT_THAT(ask(story, joiner, "STATUS").text, testing::HasSubstr("a new cluster without this node"));
+}
+
+STORY(Recovery, ASurvivorThatMissesTheNewIdJoinsWhenItReturns) {
+  Story story({});
+  const Nodes kept = story.rack(0);
+  story.stage.overlook_violations();
+  story.lose(story.all_but(kept), Loss::kKill);
+  story.run_for(4s);
+  const auto deaf = story.network.impair({kept[1]}, kept, {Story::kinds<cluster::Reborn>()});
+  ASSERT_TRUE(recover(story, kept[0]));
+  story.kill(kept[1]);
+  story.run_for(30s);
+  story.network.mend(deaf);
+  story.start(kept[1]);
+  story.run_for(5s);
+  const cluster::Map& map = story.process(kept[1])->agent().map();
+  EXPECT_EQ(map.cluster, story.process(kept[0])->agent().map().cluster);
+  EXPECT_TRUE(map.formed());
+}
+
+STORY(Recovery, TwoVotersWithReceiptsGoOnOnceEveryOtherNodeIsBack) {
+  Story story({});
+  const NodeNumber emptied = story.primary(0), late = story.candidate(1);
+  for (const NodeNumber node : story.all()) story.kill(node);
+  story.damage(emptied, Damage::kEmpty);
+  for (const NodeNumber node : story.all_but({late})) story.start(node);
+  story.run_for(10s);
+  EXPECT_EQ(story.events("renewal"), 0);  // A recovery may have gone on with that node.
+  story.start(late);
+  EXPECT_LT(story.outage(), 5);
+  story.heal();
+}
+
 STORY(Recovery, ARecoveredClusterThatServesNothingStopsNoOne) {
   Story story({.shards = 1, .spares = 1});
   const Nodes copies = story.copies(0), spare = story.all_but(copies);

@@ -152,6 +152,12 @@ TEST_F(AgentTest, AVoteAndItsRepeatWaitForTheSync) {
   EXPECT_TRUE(sent<Promise>());
 }
 
+TEST(Timing, AnOperatorsRollCallIsNotStretchedWithoutBound) {
+  EXPECT_EQ(Timing{{.node_timeout = 500ms}}.stretched(8).roll_call_lasts, 4s);
+  EXPECT_EQ(Timing{{.node_timeout = 2s}}.stretched(8).roll_call_lasts, 8s);
+  EXPECT_EQ(Timing{{.node_timeout = 10s}}.stretched(8).roll_call_lasts, 10s);
+}
+
 TEST_F(AgentTest, AReportCarriesAPromiseOnlyOnceItIsSynced) {
   create();
   const NodeEntry suspect = *agent_->map().node(id_of(2));

@@ -138,6 +138,20 @@ TEST_F(Changes, ARecoveryGivesUpOnlyTheNodesThatItLeftOut) {
   EXPECT_TRUE(stand(1));
 }
 
+// The voters have forgotten that it was admitted.
+TEST_F(Changes, AnOutsidersLaterLogStillCountsOnceItsNodeHasFailed) {
+  Record two = record(0);
+  two.in_sync.pop_back();
+  choose(two);
+  for (const unsigned number : {0, 1}) restart(number, {.synced = true}, 50);
+  restart(2, {.synced = true}, 90);
+  fail(2);
+  EXPECT_FALSE(stand(1));
+  EXPECT_THAT(make_routing(map)->owner(0)->why, testing::HasSubstr("start " + node(2).name()));
+  map.merge(map.tombstone_for(node(2)));
+  EXPECT_TRUE(stand(1));
+}
+
 TEST_F(Changes, OnlyAFullShardLendsAReplica) {
   for (const unsigned number : {1, 2}) edit(number, [](NodeEntry& entry) { entry.reassigned = true; });
   EXPECT_TRUE(step(0));

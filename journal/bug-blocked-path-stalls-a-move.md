@@ -1,0 +1,18 @@
+# A blocked path stalled a resharding
+
+**Found by** model testers: one on real processes, and one by reading.
+
+**How it showed.** A source could open no link to its target's primary. The move was abandoned and begun again for ever, though both shards were healthy.
+
+**Cause.** Nothing told a target that was never reached from any other failed move.
+
+**Fix.** After four such tries the source asks the target's first replica to lead, and again after 8, 16 and so on, in case the cause lies elsewhere.
+
+**Cost.** A planned hand-over. A target that has no replica, or a source that can dial no one, still stalls.
+
+**Test.** `Moves.ABlockedPathBetweenTwoPrimariesIsGoneRound`.
+
+## A detour that lost large messages
+
+A message by way of a third node was wrapped first and cut into datagrams afterwards, and the third node ignored the reassembled wrapper. So with scattered slots, a replica that its primary could reach only that way never saved a drop, and was evicted.
+The message is now cut first (`Moves.OneBadPathInTheTargetStopsNoRangeOfScatteredSlots`).
