@@ -8,6 +8,8 @@ A model tester found it.
 
 **Fix.** The budget bounds only a search in vain. Freed bytes earn it back, up to 64 budgets for one write.
 
+At first the steps that free a collection earned nothing, and another model tester got the same refusals from a cache of hashes.
+
 **Cost.** The write after a large one can wait some tens of milliseconds. Values of over about 40 MB in a row can still outrun the eviction of tiny keys.
 
 **Test.** `test_eviction_keeps_pace_with_large_values` in `tests/cluster/test_eviction.py` failed without the fix.

@@ -51,23 +51,8 @@ void Evictor::make_room(Instant now) {
   if (host_.out_of_memory() && now >= next_search_ && !db_.served().empty()) {
     if (!full_at_bytes_) full_at_bytes_ = Keyspace::used_bytes();
     for (std::int64_t budget = kBudget, to_earn = kMostEarned; budget > 0 && host_.out_of_memory();) {
-      // A large value is freed in steps, and no other key should go for the room that it still takes.
-      if (db_.store().has_garbage()) {
-        db_.free_step();
-        budget -= kCostOfFreeing;
-        continue;
-      }
-      sample(budget);
-      if (candidates_.empty()) break;
-      exhausted_at_.reset();
-      barren_slots_ = 0;
-      std::ranges::sort(candidates_, {},
-                        [](const Candidate& candidate) { return candidate.item->deadline(); });
       const std::size_t before = Keyspace::used_bytes();
-      for (const auto& [slot, item] : std::span(candidates_).first((candidates_.size() + 3) / 4)) {
-        db_.evict(slot, *item);
-        if (db_.store().has_garbage() || Keyspace::used_bytes() + kBatchBytes <= before) break;
-      }
+      if (!free_some(budget)) break;
       const auto freed = static_cast<std::int64_t>(before - std::min(before, Keyspace::used_bytes()));
       const std::int64_t earned = std::min({freed / kBytesPerWork, kBudget - budget, to_earn});
       budget += earned;
@@ -83,6 +68,26 @@ void Evictor::make_room(Instant now) {
   full_at_bytes_.reset();
   barren_slots_ = 0;
   if (exhausted_at_ && now >= *exhausted_at_ + kExhaustedFor) exhausted_at_.reset();
+}
+
+bool Evictor::free_some(std::int64_t& budget) {
+  // A large value is freed in steps, and no other key should go for the room that it still takes.
+  if (db_.store().has_garbage()) {
+    db_.free_step();
+    budget -= kCostOfFreeing;
+    return true;
+  }
+  sample(budget);
+  if (candidates_.empty()) return false;
+  exhausted_at_.reset();
+  barren_slots_ = 0;
+  std::ranges::sort(candidates_, {}, [](const Candidate& candidate) { return candidate.item->deadline(); });
+  const std::size_t before = Keyspace::used_bytes();
+  for (const auto& [slot, item] : std::span(candidates_).first((candidates_.size() + 3) / 4)) {
+    db_.evict(slot, *item);
+    if (db_.store().has_garbage() || Keyspace::used_bytes() + kBatchBytes <= before) break;
+  }
+  return true;
 }
 
 void Evictor::sample(std::int64_t& budget) {

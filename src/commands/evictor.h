@@ -34,6 +34,7 @@ class Evictor {
   };
 
   bool may_evict(const keyspace::Item& item) const;
+  bool free_some(std::int64_t& budget);  // False if it has found nothing.
   void sample(std::int64_t& budget);
   void go_to_next_slot();
 

@@ -1,5 +1,7 @@
 """A cache shares a full shard with data that must stay, and subscribers hear only of changes that last."""
 
+import itertools
+
 import pytest
 import redis
 from harness import wait_until
@@ -114,15 +116,27 @@ def test_one_subscription_at_a_gateway_hears_each_event_of_every_shard_once(make
     wait_until(lambda: not any(node.call("PUBSUB", "NUMPAT") for node in cluster.awake()), "the end")
 
 
-def test_eviction_keeps_pace_with_large_values(make_cluster):
+FILLS = {
+    "strings": "for i = 1, 5000 do redis.call('SET', KEYS[1] .. i, ARGV[1], 'EX', 600) end",
+    "hashes": """local fields = {}
+        for i = 1, 400 do fields[i] = i .. string.sub(ARGV[1], 85) end
+        for i = 1, 100 do
+          redis.call('HSET', KEYS[1] .. i, unpack(fields))
+          redis.call('EXPIRE', KEYS[1] .. i, 600)
+        end""",
+}
+
+
+@pytest.mark.parametrize("kind", FILLS)
+def test_eviction_keeps_pace_with_large_values(make_cluster, kind):
     node = make_cluster(shards=1, replicas=0, maxmemory="48mb", evictable_keys="cache:*").primary()
-    fill = "for i = 1, 20000 do redis.call('SET', KEYS[1] .. i, ARGV[1], 'EX', 600) end"
     with node.connect() as client:
-        for batch in range(20):
-            assert client.call("EVAL", fill, 1, f"cache:{{{batch}}}", "x" * 100) is None
+        for batch in itertools.count():
+            assert client.call("EVAL", FILLS[kind], 1, f"cache:{{{batch}}}", "x" * 100) is None
             if int(node.info()["evicted_keys"]):
                 break
+        before = client.call("DBSIZE")
         for number in range(8):
             assert client.call("SET", f"cache:large:{number}", "x" * 4_000_000, "EX", 3600) == "OK"
             assert client.call("SET", f"fare:{number}", 1) == "OK"
-    assert int(node.info()["evicted_keys"]) > 100_000
+        assert client.call("DBSIZE") < before * 0.6
