@@ -61,6 +61,14 @@ def test_writes_with_large_replies_wait_for_their_reader_and_run_once(cluster, c
         assert heard == [command[2] for command in commands if command[0] == "SPUBLISH"] * 60
 
 
+def test_a_pipeline_is_not_sent_again_for_each_large_reply(cluster):
+    gateway, value = cluster.add_gateway(), "x" * 140_000
+    with gateway.connect() as client:
+        assert client.call("SET", "k", value) == "OK"
+        assert client.pipeline([("GETSET", "k", value)] * 40) == [value] * 40
+    assert gateway.metric("requests_resent_total") <= 3 * 40
+
+
 def test_a_slow_reader_between_writes_keeps_its_order_and_no_reply_at_the_shard(cluster):
     gateway, node = cluster.add_gateway(memory=32), cluster.primary()
     assert node.call("SET", "cart", "y" * 15_000) == "OK"

@@ -107,6 +107,7 @@ void Forwarder::take_final(Request& request, std::string_view reply, bool after_
     published.at = now_;
     published.routes |= request.route;
   }
+  if (progress.large_reply == 0) ++request.origin->small_replies_;
   if (request.session) note_delivery(request, reply.size());
   if (request.timeout.offset != 0 && is_null(reply) && now_ < request.timeout.at) {
     QUORATE_PROBE("a gateway sends a blocking command anew");

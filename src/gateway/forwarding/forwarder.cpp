@@ -190,7 +190,7 @@ bool Forwarder::try_to_follow(Request& request, ShardIndex shard) {
   if (ahead.state != State::kSent || ahead.overtaken || !ahead.link->shared || ahead.shard != shard ||
       request.carrier != Carrier::kShared || request.origin->gone_ || request.progress.hopeless ||
       !request.progress.last_word.empty() || request.progress.large_reply > 0 || ends_nodes(request) ||
-      must_queue(request, *ahead.link)) {
+      must_queue(request, *ahead.link) || is_too_far_ahead(request)) {
     return false;
   }
   if (request.publishes && now_ < publish_from(shard)) return false;

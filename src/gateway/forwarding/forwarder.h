@@ -104,6 +104,7 @@ class Forwarder final : LinkPool::User {
 
   // In large_replies.cpp.
   void put_off_large(Request& request, std::string_view error);
+  bool is_too_far_ahead(const Request& request) const;
   bool may_fetch_large(Request& request, const DataLink& link);
 
   // In fences.cpp.

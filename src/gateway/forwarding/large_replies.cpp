@@ -32,8 +32,19 @@ void Forwarder::put_off_large(Request& request, std::string_view error) {
   progress.troubled_since = kNever;
   if (request.kind == Kind::kRead) request.kind = Kind::kScriptedRead;  // Its expectation needs a tag.
   request.origin->reply_size_ = std::max(request.origin->reply_size_, progress.large_reply);
+  request.origin->small_replies_ = 0;
   take_back(request);
   advance(&request);
+}
+
+// All that is sent behind a large reply goes in vain. So after one, a chain starts again with one request at
+// a time, and doubles that with each round of small replies.
+bool Forwarder::is_too_far_ahead(const Request& request) const {
+  std::size_t allowed = request.origin->small_replies_;
+  if (allowed >= options_.requests_per_client) return false;
+  const Request* ahead = request.progress.earlier;
+  for (; ahead != nullptr && allowed > 0; --allowed) ahead = ahead->progress.earlier;
+  return ahead != nullptr;
 }
 
 // For the first of a chain. If not, it waits, which counts towards no limit.

@@ -93,7 +93,8 @@ class Origin {
   std::size_t requests_ = 0;
   std::size_t request_bytes_ = 0;
   std::size_t reply_size_ = 256 << 10;
-  Instant patient_until_ = kNever;  // After this, nothing of its own waits for a shard.
+  std::size_t small_replies_ = SIZE_MAX / 2;  // Since a node last put one off as large.
+  Instant patient_until_ = kNever;            // After this, nothing of its own waits for a shard.
   Instant answered_at_ = Instant::min();
   bool gone_ = false;                   // Nothing more is sent for it.
   bool unblocked_ = false;              // Its blocking commands are to end.
