@@ -1,4 +1,4 @@
-"""One node is still on the last release. A replica is cut off and evicted, and the other nodes lose power just after a write.
+"""One replica is still on the last release. It is cut off and evicted, and the other nodes lose power just after a write.
 
 The voters return on older folders, and the cut ends. The write must not be missing. With --control every node is upgraded.
 """
@@ -8,17 +8,17 @@ import time
 
 from kit import CONTROL, EARLIER, Fleet, cut, end, heal, reply, shards, status, until
 
-NODES, SPARE = list(range(9000, 9009)), 9009
+NODES = list(range(9000, 9009))
 with Fleet() as fleet:
-    fleet.binary = dict.fromkeys([*NODES, SPARE], EARLIER)
+    fleet.binary = dict.fromkeys(NODES, EARLIER)
     fleet.create(NODES)
-    fleet.start([SPARE])
-    fleet.upgrade([*NODES, SPARE] if CONTROL else NODES)
+    stale = shards()[min(shards())][2]
+    fleet.upgrade([port for port in NODES if port != stale or CONTROL])
     time.sleep(15)
     assert reply(9000, "SET", "b", "old") == "OK"
     voters = [int(node["address"].rpartition(":")[2]) for node in status(9000)["nodes"] if node["seat"]]
-    primary, *replicas = shards()[min(shards())]
-    stale = next(port for port in replicas if port not in voters)
+    primary = shards()[min(shards())][0]
+    assert stale not in voters
     others = [port for port in fleet.procs if port != stale]
     time.sleep(7)  # So that every map is saved.
     fleet.signal(voters, 19)
