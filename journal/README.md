@@ -178,6 +178,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Small faults of a gateway](bug-gateway-small-ones.md)
 - [A gateway stayed with the nodes that a recovery had left out](bug-gateway-stays-with-barred-nodes.md)
 - [A gateway treated closing and blocked clients worse than a node does](bug-gateway-unlike-a-node.md)
+- [A node gave messages up in silence](bug-given-up-messages.md)
 - [Good backups were refused, and a damaged one was not](bug-good-backup-refused.md)
 - [A small hash whose values grew crashed every copy](bug-grown-hash.md)
 - [Guards that tested something else](bug-guards-that-tested-something-else.md)

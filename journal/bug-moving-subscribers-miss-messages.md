@@ -17,3 +17,13 @@ To close every subscriber whose channel had had a message at the new primary wou
 
 **Tests.** `tests/cluster/test_moving_subscribers.py`. Three older tests expected a subscriber to be closed, or to dial first, where it now has its message or is closed at once. They now ask for the message.
 The simulator now demands every message that left after the subscription's confirmation. It excuses a closed subscriber after a crash only if no other node had had the subscription as long, or for a second.
+
+A model tester then found three faults of shard channels, each of which has a test there.
+
+| How it showed | Cause | Rule now |
+| --- | --- | --- |
+| A shard went from A to B and back to A, which had restarted, and B's messages were missed | A's history began with B, which it took for the subscriber's primary | That primary's tenure must have begun by the subscriber's epoch |
+| A subscriber was closed when its primary restarted and led again | The history knew primaries, and not tenures | Each tenure is another primary |
+| A primary got SIGTERM while the gateway lagged it, and its last messages were missed | Any node that left the map passed for a failed one | If the old link ends early, the new primary says whether that was a hand-over |
+
+**Still open.** The last of these also loses keyspace notifications in silence. Their links have no end of a subscription to wait for, and a question after the hand-over would race with the node's exit and close subscribers that had missed nothing.

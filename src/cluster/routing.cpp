@@ -51,7 +51,8 @@ class Builder {
   void add_shard(const Record& record) {
     using State = Routing::Shard::State;
     const std::uint16_t place = places_[record.shard().value] = routing_.shards.size();
-    Routing::Shard shard{.id = record.shard(), .epoch = record.epoch, .slots = record.slots};
+    Routing::Shard shard{
+        .id = record.shard(), .epoch = record.epoch, .slots = record.slots, .tenure = record.tenure};
     if (!record.revivals.empty()) shard.recovery = record.revivals.back().tenure;
     shard.primary = shard.contact = index_of(record.primary().node);
     for (const Member& member : record.in_sync) {

@@ -49,7 +49,8 @@ struct Routing {
     State state = State::kServing;
     std::string why;
     bool loading = false;  // One of its copies is reading its disk.
-    Tenure recovery;       // That an operator's latest recovery began, or zero.
+    Tenure tenure;
+    Tenure recovery;  // That an operator's latest recovery began, or zero.
 
     // Its contact holds none of its data.
     bool has_stand_in() const { return contact != primary && replicas.empty(); }

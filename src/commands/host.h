@@ -62,8 +62,10 @@ class Host {
   // As a channel's hub: how many subscriptions at the primaries of other shards than this its message would
   // reach.
   virtual std::size_t audience_beyond(ShardId /*shard*/, std::string_view /*channel*/) { return 0; }
-  // Whether this node has the slot straight from another, which had it in that epoch.
+  // Whether this node has the slot straight from the primary that had it in that epoch.
   virtual bool follows(Slot /*slot*/, Epoch /*epoch*/) { return true; }
+  // Whether the slot's last primary gave it up without having failed.
+  virtual bool was_handed_over(Slot /*slot*/) { return false; }
   // The client, as CLIENT INFO shows it.
   virtual std::string describe(const Session& /*session*/) { return {}; }
   // Closes the connection soon, because its user was removed.

@@ -5,6 +5,7 @@
 namespace quorate::commands {
 namespace {
 
+constexpr std::string_view kNotGateway = "ERR This connection is not a gateway's link";
 constexpr std::size_t kMaxSubscriptionBytes = 64 << 20;
 
 Channels& channels_of(const Call& call) { return call.executor.parts().channels; }
@@ -86,8 +87,14 @@ void count_patterns(Call& call) {
   call.reply.integer(static_cast<std::int64_t>(channels_of(call).all(kChannelPattern).size()));
 }
 
+void handed(Call& call) {
+  if (!call.session.gateway) return call.fail(kNotGateway);
+  if (const auto slot = call.integer_between(2, 0, kSlotCount - 1))
+    call.reply.integer(call.executor.host().was_handed_over(*slot) ? 1 : 0);
+}
+
 void heard(Call& call) {
-  if (!call.session.gateway) return call.fail("ERR This connection is not a gateway's link");
+  if (!call.session.gateway) return call.fail(kNotGateway);
   const auto lanes = call.integer_between(2, 0, kAllLanes);
   const auto mark = lanes ? call.non_negative(3) : std::nullopt;
   if (mark) call.reply.integer(static_cast<std::int64_t>(call.executor.host().unheard(*lanes, *mark)));
@@ -112,6 +119,8 @@ constexpr Command kCommands[] = {
      "Sends a message to a channel's subscribers on every node, and counts those on this one."},
     {"spublish", 3, kFast | kChannels | kRouted, kGroup, kOneKey, publish<Message::Reach::kShard>,
      "channel message", "Sends a message to a shard channel's subscribers."},
+    {"gateway|handed", 3, kNoAuth | kNoScript | kNoMulti, Group::kConnection, kNoKeys, handed, "slot",
+     "For gateways: says whether the slot's last primary gave it up without having failed."},
     {"gateway|heard", 4, kNoAuth | kNoScript | kNoMulti, Group::kConnection, kNoKeys, heard, "lanes mark",
      "For gateways: gives 0 if this node has caught up with these lanes' hubs since that mark, and else the "
      "mark to ask about again. 0 is now."},

@@ -47,6 +47,7 @@ class CommandHost final : public FamilyHost {
   std::uint64_t unheard(commands::Lanes lanes, std::uint64_t mark) override {
     return parts_.broadcaster.unheard(lanes, mark);
   }
+  bool was_handed_over(Slot slot) override { return parts_.broadcaster.slot_history().was_handed_over(slot); }
   bool follows(Slot slot, Epoch epoch) override {
     return parts_.broadcaster.slot_history().follows(slot, epoch);
   }

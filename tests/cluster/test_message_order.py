@@ -108,6 +108,39 @@ def test_a_publisher_does_not_wait_long_for_a_shard_that_it_has_left(make_cluste
         publish_with(client, keys[1], CHANNEL, 1)
 
 
+@pytest.mark.parametrize("way", ["gateway", "direct"])
+def test_a_hand_over_drops_no_message_in_silence(network, make_cluster, way):
+    cluster = make_cluster(node_timeout="60s")
+    (old, heir, _), hub, key = cluster.copies(1), cluster.primary(0), cluster.key(1)
+    server = cluster.add_gateway() if way == "gateway" else old
+    with server.connect() as client, cluster.primary(2).connect() as subscriber:
+        assert subscriber.call("SUBSCRIBE", CHANNEL)
+        publish_with(client, key, CHANNEL, 0)
+        assert texts(subscriber, 1) == ["0"]
+        to_hub = [f"tcp sport {port} tcp dport {hub.port + 10000}" for port in dialled_ports(old)]
+        drop_packets(*to_hub)
+        publish_with(client, key, CHANNEL, 1)
+        assert heir.call("CLUSTER", "FAILOVER") == "OK"
+        wait_until(lambda: old.call("ROLE")[0] == "slave", "the hand-over")
+        add_rules("output", *(f"{match} reject with tcp reset" for match in to_hub))
+        with contextlib.suppress(ConnectionError):
+            assert texts(subscriber, 1) == ["1"]
+
+
+@pytest.mark.slow
+def test_a_message_that_waits_too_long_for_its_hub_closes_its_subscribers(network, make_cluster):
+    cluster = make_cluster(replicas=0, node_timeout="60s")
+    hub, origin = cluster.primary(0), cluster.primary(1)
+    with cluster.primary(2).connect() as subscriber:
+        assert subscriber.call("SUBSCRIBE", CHANNEL)
+        drop_packets(f"tcp dport {hub.port + 10000} tcp flags syn")
+        assert origin.call("PUBLISH", CHANNEL, "lost") == 0
+        time.sleep(5.5)
+        heal()
+        with contextlib.suppress(ConnectionError):
+            assert texts(subscriber, 1) == ["lost"]
+
+
 def test_a_failed_primarys_message_does_not_follow_its_heirs(network, cluster):
     old, hub = cluster.primary(1), cluster.primary(0)
     with cluster.primary(2).connect() as subscriber:

@@ -158,3 +158,44 @@ def test_a_subscriber_is_closed_if_the_node_that_covered_a_gap_fails_behind_its_
         spare.kill()
         with pytest.raises(ConnectionError):
             subscriber.read()
+
+
+def test_a_shard_subscriber_is_closed_if_a_restarted_node_follows_a_primary_in_between(make_cluster):
+    cluster = make_cluster(shards=1)
+    gateway, old = cluster.add_gateway(), cluster.primary()
+    with gateway.connect() as subscriber:
+        assert subscriber.call("SSUBSCRIBE", "{a}")
+        gateway.pause()
+        old.terminate()
+        old.start()
+        cluster.wait_healthy()
+        publish(between := cluster.primary(), "S", "missed")
+        hand_over(between, old)
+        gateway.resume()
+        with pytest.raises(ConnectionError):
+            subscriber.read()
+
+
+def test_a_shard_subscriber_is_closed_if_a_primary_stops_with_its_messages_unsent(network, make_cluster):
+    cluster = make_cluster(shards=1)
+    gateway, old = cluster.add_gateway(), cluster.primary()
+    with gateway.connect() as subscriber:
+        assert subscriber.call("SSUBSCRIBE", "{a}")
+        (port,) = re.findall(r" addr=\S+:(\d+)", old.call("CLIENT", "LIST", "TYPE", "pubsub"))
+        drop_packets(f"tcp sport {old.port} tcp dport {port}")
+        publish(old, "S", "unsent")
+        old.terminate()
+        with pytest.raises(ConnectionError):
+            subscriber.read()
+
+
+def test_a_shard_subscriber_stays_while_its_primary_restarts_and_leads_again(make_cluster):
+    cluster = make_cluster(shards=1, replicas=0, spares=2)
+    gateway, node = cluster.add_gateway(), cluster.primary()
+    with gateway.connect() as subscriber:
+        assert subscriber.call("SSUBSCRIBE", "{a}")
+        node.kill()
+        node.start()
+        wait_until(lambda: node.call("PUBSUB", "SHARDNUMSUB", "{a}")[1], "the subscription to return")
+        publish(node, "S", "again")
+        assert texts(subscriber, 1) == ["again"]

@@ -343,14 +343,33 @@ void Subscriber::drop(Entry& entry, Feed& feed) {
 // What its node sends from now on is lost, unless another feed brings that too.
 void Subscriber::note_break(Feed& feed) {
   if (!feed.leaving.empty()) suspects_.emplace(feed.node(), feed.run);
-  for (const auto& [key, entry] : entries_) {
+  abandon_leaving(feed);
+  for (auto& [key, entry] : entries_) {
     const auto placement = entry.feeds.find(&feed);
     if (placement == entry.feeds.end() || !placement->second.confirmed()) continue;
+    entry.cut_short |= key.first == ChannelKind::kShard;
     const auto covers = [&](const auto& other) { return other.first != &feed && other.second.whole; };
     if (is_everywhere(key) && !entry.awaited && std::ranges::none_of(entry.feeds, covers))
       return user_.on_subscription_broken();
     if (is_everywhere(key) ? entry.is_owed_by(placement->second) : placement->second.needed)
       suspects_.emplace(feed.node(), feed.run);
+  }
+}
+
+void Subscriber::abandon_leaving(Feed& feed) {
+  for (const Key& key : std::exchange(feed.leaving, {})) {
+    const auto entry = entries_.find(key);
+    if (entry == entries_.end()) continue;
+    entry->second.cut_short = true;
+    ask_why_cut_short(key, entry->second);
+  }
+}
+
+// Only a failure excuses the loss of a primary's last messages.
+void Subscriber::ask_why_cut_short(const Key& key, Entry& entry) {
+  for (const auto& [feed, placement] : entry.feeds) {
+    if (placement.confirmed() && feed->ready() && std::exchange(entry.cut_short, false) && !entry.awaited)
+      feed->request({"GATEWAY", "HANDED", std::to_string(key_slot(key.second))}, {.whether_late = true});
   }
 }
 
@@ -437,7 +456,8 @@ void Subscriber::place_all(Instant now) {
   for (auto next = feeds_.begin(); next != feeds_.end();) {
     const auto each = next++;
     Feed& feed = *each->second;
-    if (!feed.leaving.empty() && !std::ranges::binary_search(map_.nodes(), feed.node())) feed.leaving.clear();
+    if (!feed.leaving.empty() && !std::ranges::binary_search(map_.nodes(), feed.node()))
+      abandon_leaving(feed);
     if (!feed.leaving.empty() && feed.is_silent(now)) user_.on_subscription_broken();
     if (!feed.leaving.empty()) due_ = std::min(due_, now + kLongestPause);
     if (!feed.wanted && feed.leaving.empty()) dialler_.retire(std::move(feeds_.extract(each).mapped()));
@@ -515,7 +535,10 @@ void Subscriber::take(Feed& feed, std::string_view reply) {
   // It has left this node and come back before the first answer, so its backlog would come again.
   if (asked.key.first == ChannelKind::kShard && placement.confirmed() && !entry->second.awaited)
     return user_.on_subscription_broken();
-  entry->second.epoch = placement.epoch;
+  // Its node may have restarted and taken over again since the placement was made.
+  const ShardIndex owner = map_.owner(key_slot(asked.key.second));
+  entry->second.epoch =
+      owner != kNoShard && map_[owner].primary == feed.node() ? map_[owner].epoch : placement.epoch;
   discard_held(entry->second, placement);
   placement.leads_at = feed.heard_at() + kOverlap;
   placement.caught_up_at = kNever;
@@ -528,6 +551,7 @@ void Subscriber::take(Feed& feed, std::string_view reply) {
   if (!entry->second.awaited && is_of_events(asked.key.first, asked.key.second))
     feed.ask_whether_late(asked.key);
   prove(entry->second, lanes_of(asked.key));
+  ask_why_cut_short(asked.key, entry->second);
   if (settle(entry->second, feed.heard_at())) user_.on_subscribed("");
 }
 

@@ -116,6 +116,7 @@ class Subscriber {
     Instant awaits_spares_until;
     Instant starved_since = kNever;  // It needs a link, and none is free.
     std::int64_t epoch = 0;          // Of its latest placement that was confirmed.
+    bool cut_short = false;          // A former primary's link has ended before its subscription did.
     bool moved_on = false;           // Since it last left a primary, the new one has brought a message.
     std::uint64_t command = 0;       // The one that added it.
     // When it was added. A message can reach a node late, after an earlier subscription has had it from
@@ -133,6 +134,8 @@ class Subscriber {
   void withdraw(const Key& key, Entry& entry);
   void drop(Entry& entry, Feed& feed);
   void note_break(Feed& feed);
+  void abandon_leaving(Feed& feed);
+  void ask_why_cut_short(const Key& key, Entry& entry);
   void prove(const Entry& entry, commands::Lanes lanes);
   void note_catching_up(Feed& feed, commands::Lanes lanes, Instant since);
   void question_suspects(Instant now);

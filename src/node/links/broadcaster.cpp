@@ -23,6 +23,8 @@ constexpr Duration kConfirmEvery = 50ms;
 constexpr Duration kWaitForSilentHub = 1s;
 constexpr Duration kKeepUnconfirmed = 5s;
 constexpr std::size_t kMaxUnconfirmedBytes = 8 << 20;  // In a lane.
+constexpr std::size_t kMaxGivenUp = 4096;              // Channels in a lane,
+constexpr std::size_t kLongestGivenUp = 1024;          // and bytes in the name of one.
 constexpr std::size_t kMaxOriginLanes = 1 << 16;
 
 }  // namespace
@@ -48,14 +50,7 @@ void Broadcaster::update(const cluster::Routing& routing) {
   if (led != leads_) {
     for (const auto& [hub, uplink] : uplinks_) sender_.send(uplink.link, messages::Role{leads_});
   }
-  // Its clients have gone on at the new primary, whose messages must not be followed by older ones.
-  if (led && !leads_) {
-    deposed_at_ = now;
-    for (Lane& lane : lanes_) {
-      lane.unconfirmed.clear();
-      lane.unconfirmed_bytes = 0;
-    }
-  }
+  if (led && !leads_) step_down(routing.nodes[routing.self].in_sync, now);
   const auto is_alive = [&](const Address& hub) {
     return std::ranges::any_of(routing.nodes, [&](const cluster::Routing::Node& node) {
       return node.address == hub && !node.failed && (node.in_sync || !node.shard);
@@ -88,6 +83,29 @@ void Broadcaster::update(const cluster::Routing& routing) {
   miss(missed);
 }
 
+// Its clients have gone on at the new primary, whose messages must not be followed by older ones. A turn sees
+// to that.
+void Broadcaster::step_down(bool handed_over, Instant now) {
+  deposed_at_ = now;
+  for (Lane& lane : lanes_) {
+    std::erase_if(lane.unconfirmed, [&](const Unconfirmed& message) {
+      if (handed_over && message.id.turn.publisher != 0) return false;
+      give_up(lane, message);
+      return true;
+    });
+    if (!handed_over) lane.given_up.clear();
+  }
+}
+
+void Broadcaster::give_up(Lane& lane, const Unconfirmed& message) {
+  lane.unconfirmed_bytes -= message.bytes();
+  if (receipts_.is_echoed(message.link, message.probe)) return;
+  if (!message.link) ++stats_.broadcasts_dropped;
+  const bool has_room = lane.given_up.size() < kMaxGivenUp && message.channel.size() <= kLongestGivenUp;
+  if (has_room || lane.given_up.contains(message.channel))
+    lane.given_up[message.channel] = {message.link, message.probe};
+}
+
 void Broadcaster::lose_outlet(Lane& lane, Instant now) {
   lane.outlet = {};
   lane.switch_at = std::min(lane.switch_at, level_ < kSecondProtocolLevel ? now : now + kTimeToListen);
@@ -102,6 +120,7 @@ Instant Broadcaster::follow_hubs(Instant now) {
       lane.outlet = lane.hub;
       lane.switch_at = kNever;
       forget_confirmed(lane, now);
+      tell_of_given_up(lane);
       for (Unconfirmed& message : lane.unconfirmed) send(lane, message, now);
     }
     due = std::min(due, lane.switch_at);
@@ -214,6 +233,22 @@ void Broadcaster::send(const Lane& lane, Unconfirmed& message, Instant now) {
   message.probe = receipts_.sent(uplink->link);
 }
 
+void Broadcaster::tell_of_given_up(Lane& lane) {
+  forget_arrived(lane);
+  const Uplink* const uplink = lane.given_up.empty() ? nullptr : uplink_to(lane.outlet);
+  if (uplink == nullptr) return;
+  for (auto& [channel, last] : lane.given_up) {
+    if (last.first == uplink->link) continue;  // It may yet arrive.
+    sender_.send(uplink->link, messages::Dropped{channel});
+    last = {uplink->link, receipts_.sent(uplink->link)};
+  }
+}
+
+void Broadcaster::forget_arrived(Lane& lane) {
+  std::erase_if(lane.given_up,
+                [&](const auto& each) { return receipts_.is_echoed(each.second.first, each.second.second); });
+}
+
 // And those that are too old or too many.
 void Broadcaster::forget_confirmed(Lane& lane, Instant now) {
   for (; !lane.unconfirmed.empty(); lane.unconfirmed.pop_front()) {
@@ -221,11 +256,10 @@ void Broadcaster::forget_confirmed(Lane& lane, Instant now) {
     if (!receipts_.is_echoed(oldest.link, oldest.probe) && now < oldest.published_at + kKeepUnconfirmed &&
         lane.unconfirmed_bytes <= kMaxUnconfirmedBytes)
       return;
-    if (!oldest.link) ++stats_.broadcasts_dropped;
     if (oldest.link && lane.unconfirmed_bytes > kMaxUnconfirmedBytes)
       lane.last_unkept = {
           .id = oldest.id, .published_at = oldest.published_at, .link = oldest.link, .probe = oldest.probe};
-    lane.unconfirmed_bytes -= oldest.bytes();
+    give_up(lane, oldest);
   }
 }
 
@@ -235,7 +269,8 @@ Instant Broadcaster::confirm(Instant now) {
   receipts_.ask(now);
   for (Lane& lane : lanes_) {
     forget_confirmed(lane, now);
-    if (!lane.unconfirmed.empty()) confirm_at_ = now + kConfirmEvery;
+    forget_arrived(lane);
+    if (!lane.unconfirmed.empty() || !lane.given_up.empty()) confirm_at_ = now + kConfirmEvery;
   }
   return confirm_at_;
 }

@@ -72,6 +72,9 @@ class Broadcaster final : LinkUser {
     std::deque<Unconfirmed> unconfirmed;
     std::size_t unconfirmed_bytes = 0;
     Unconfirmed last_unkept;  // With no text. It was sent, and there was no room to keep it.
+    // Channels with unconfirmed messages that are no longer kept, and the link and probe of the last. If
+    // those do not arrive, their subscribers are closed.
+    std::map<std::string, std::pair<LinkId, std::uint64_t>> given_up;
   };
 
   std::size_t on_link_input(LinkId link, std::string_view bytes) override;
@@ -87,6 +90,10 @@ class Broadcaster final : LinkUser {
   void tell_lane(const Address& hub, std::size_t lane, bool wanted);
   void take_message(const messages::FullMessage& full);
   void send(const Lane& lane, Unconfirmed& message, Instant now);
+  void step_down(bool handed_over, Instant now);
+  void give_up(Lane& lane, const Unconfirmed& message);
+  void tell_of_given_up(Lane& lane);
+  void forget_arrived(Lane& lane);
   void lose_outlet(Lane& lane, Instant now);
   void forget_confirmed(Lane& lane, Instant now);
   Instant confirm(Instant now);

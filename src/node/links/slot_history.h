@@ -13,50 +13,78 @@ class SlotHistory {
  public:
   void update(const cluster::Routing& routing) {
     if (std::exchange(cluster_, routing.cluster) != routing.cluster) changes_.clear();
-    std::map<NodeId, Holding> latest;
-    for (const cluster::Routing::Shard& shard : routing.shards)
-      latest[routing.nodes[shard.primary].id] = {shard.slots, shard.epoch};
-    for (const auto& [node, held] : holdings_) note(held.slots - latest[node].slots, held.epoch, false);
-    const NodeId& self = routing.nodes[routing.self].id;
-    note(latest[self].slots - own_, latest[self].epoch, true);
-    own_ = latest[self].slots;
-    std::erase_if(latest, [](const auto& each) { return each.second.slots.empty(); });
+    std::map<ShardId, Holding> latest;
+    for (const cluster::Routing::Shard& shard : routing.shards) {
+      Holding& now =
+          latest[shard.id] = {routing.nodes[shard.primary].id, shard.tenure, shard.epoch, shard.slots,
+                              shard.state == cluster::Routing::Shard::State::kServing};
+      const Holding was = std::exchange(holdings_[shard.id], {});
+      const SlotSet kept = was.tenure == now.tenure ? was.slots & now.slots : SlotSet();
+      const auto is_former = [&](auto replica) { return routing.nodes[replica].id == was.primary; };
+      const bool orderly =
+          was.tenure == now.tenure || (was.serving && std::ranges::any_of(shard.replicas, is_former));
+      note({was.slots - kept, was.tenure, was.epoch, orderly ? Change::kHandedOver : Change::kTaken});
+      if (shard.primary == routing.self) note({now.slots - kept, now.tenure, now.epoch, Change::kGained});
+    }
+    for (const auto& [id, gone] : holdings_) note({gone.slots, gone.tenure, gone.epoch, Change::kHandedOver});
     holdings_ = std::move(latest);
+    self_ = routing.nodes[routing.self].id;
   }
 
-  // Whether this node has the slot straight from another, which had it in that epoch.
+  // Whether this node has the slot straight from the primary that had it in that epoch.
   bool follows(Slot slot, Epoch epoch) const {
-    unsigned others = own_.contains(slot) ? 0 : 1;  // The map may lag behind a take-over.
-    bool gained = !own_.contains(slot);
+    unsigned others = 0;
+    bool gained = false;
+    const auto count = [&](Tenure tenure) { others += tenure.value > epoch.value ? 2 : 1; };
     for (const Change& change : changes_) {
       if (!change.slots.contains(slot)) continue;
-      if (change.own_gain) gained = !own_.contains(slot) || change.epoch > epoch;
-      others += !change.own_gain && change.epoch >= epoch ? 1 : 0;
+      if (change.kind == Change::kGained) gained = change.epoch > epoch;
+      if (change.kind != Change::kGained && change.epoch >= epoch) count(change.tenure);
     }
-    return gained && others <= 1;
+    bool own = false;  // The map may lag behind a take-over or a move.
+    for (const auto& [id, held] : holdings_) {
+      if (held.slots.contains(slot)) held.primary == self_ ? void(own = true) : count(held.tenure);
+    }
+    return (gained || !own) && others <= 1;
+  }
+
+  // Whether the slot's last primary gave it up without having failed.
+  bool was_handed_over(Slot slot) const {
+    const auto last = std::find_if(changes_.rbegin(), changes_.rend(), [&](const Change& change) {
+      return change.kind != Change::kGained && change.slots.contains(slot);
+    });
+    const auto is_own = [&](const auto& held) {
+      return held.second.primary == self_ && held.second.slots.contains(slot);
+    };
+    return last != changes_.rend() && last->kind == Change::kHandedOver &&
+           std::ranges::any_of(holdings_, is_own);
   }
 
  private:
   static constexpr std::size_t kMaxChanges = 4096;
 
   struct Holding {
-    SlotSet slots;
+    NodeId primary;
+    Tenure tenure;
     Epoch epoch;
+    SlotSet slots;
+    bool serving = false;
   };
   struct Change {
     SlotSet slots;
+    Tenure tenure;
     Epoch epoch;  // The last in which some primary had them, or the first in which this node did.
-    bool own_gain;
+    enum Kind : std::uint8_t { kGained, kHandedOver, kTaken } kind;
   };
 
-  void note(SlotSet slots, Epoch epoch, bool own_gain) {
-    if (!slots.empty()) changes_.push_back({std::move(slots), epoch, own_gain});
+  void note(Change change) {
+    if (!change.slots.empty()) changes_.push_back(std::move(change));
     if (changes_.size() > kMaxChanges) changes_.pop_front();
   }
 
   ClusterId cluster_;
-  std::map<NodeId, Holding> holdings_;
-  SlotSet own_;
+  NodeId self_;
+  std::map<ShardId, Holding> holdings_;
   std::deque<Change> changes_;
 };
 

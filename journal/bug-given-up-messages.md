@@ -1,0 +1,12 @@
+# A node gave messages up in silence
+
+A load test lost one message in 150 planned hand-overs on a saturated machine, with its subscriber left open. That run was not traced. Reading gave the two causes below, and tests show both.
+
+**Cause.** A primary that stepped down forgot every message that its hub had not confirmed. A node also forgot one after 5 s, or when its lane was full, and told nobody.
+
+**Fix.** After a hand-over, messages that bear [a turn](bug-overtaken-messages.md) are kept, since they cannot change a publisher's order. For any other that it gives up, a node keeps the channel's name until the hub confirms the message.
+If the lane gets a new link first, it sends a notice that closes the channel's subscribers.
+
+A primary that has failed still tells of none. Most of what it holds has arrived, so each pause would close the subscribers of every busy channel.
+
+**Tests.** `test_a_hand_over_drops_no_message_in_silence` and `test_a_message_that_waits_too_long_for_its_hub_closes_its_subscribers`.
