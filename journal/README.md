@@ -255,6 +255,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Status called a fenced cluster healthy](bug-status-hides-the-fence.md)
 - [Stopping the spares after a shrink lost the roll](bug-stopped-spares-take-the-roll.md)
 - [One user could read and forge another's stored replies](bug-stored-replies-are-not-private.md)
+- [A replica that answered in bursts was never dropped](bug-stuttering-replica-stays.md)
 - [The supervisor never restarted a node that froze just after its start](bug-supervisor-misses-an-early-freeze.md)
 - [A survivor that missed its cluster's new id was stranded](bug-survivor-misses-the-new-id.md)
 - [A survivor with whole files needed room to write them again](bug-survivor-needs-a-second-copy.md)

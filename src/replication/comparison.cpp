@@ -282,6 +282,22 @@ std::optional<Verdicts::Eviction> Comparison::constant_delay(const Follower& fol
       disk ? Symptom::kSlowDisk : Symptom::kLateAnswers};
 }
 
+// Each long silence may be one lost packet, and a quick answer may end it. But this link has lost
+// none.
+std::optional<Verdicts::Eviction> Comparison::stutter(const Follower& follower, std::size_t witnesses) const {
+  const auto steady = [&](const Follower& other) {
+    return &other != &follower && other.in_record &&
+           other.pace.longest(kSlicesOfConstantDelay, 0) < timing_.blind_bar;
+  };
+  if (!follower.pace.stalls_without_pause() || follower.losses.lost_among_last(kPacketsToRuleOutLoss) ||
+      std::cmp_less(std::ranges::count_if(followers_, steady), witnesses))
+    return std::nullopt;
+  QUORATE_PROBE("follower_stutters");
+  return Verdicts::Eviction{follower.member.copy,
+                            "it fell silent again and again, while another replica kept pace",
+                            Symptom::kLateAnswers};
+}
+
 // Its recent losses, if they stand out from those of enough others. Otherwise none.
 PacketCounts Comparison::lossiness(const Follower& follower, unsigned lossy_slices,
                                    std::size_t witnesses) const {
@@ -298,7 +314,8 @@ std::optional<Verdicts::Eviction> Comparison::sickness(const Follower& follower,
   const PacketCounts spell = lossiness(follower, kLossesToEvict, witnesses);
   if (spell.lost == 0) {
     const bool in_doubt = doubts_itself(now) || others_lose(follower, kPacketsOfDoubt);
-    const auto slow = in_doubt ? std::nullopt : slowness(follower.pace, &follower, witnesses, now);
+    auto slow = in_doubt ? std::nullopt : slowness(follower.pace, &follower, witnesses, now);
+    if (!slow && !in_doubt) slow = stutter(follower, witnesses);
     return slow ? slow : constant_delay(follower, witnesses);
   }
   QUORATE_PROBE("follower_lossy");

@@ -66,6 +66,7 @@ class Comparison {
   std::optional<Verdicts::Eviction> slowness(const Pace& pace, const Follower* of, std::size_t witnesses,
                                              Instant now) const;
   std::optional<Verdicts::Eviction> constant_delay(const Follower& follower, std::size_t witnesses) const;
+  std::optional<Verdicts::Eviction> stutter(const Follower& follower, std::size_t witnesses) const;
   PacketCounts lossiness(const Follower& follower, unsigned lossy_slices, std::size_t witnesses) const;
   std::optional<Verdicts::Eviction> sickness(const Follower& follower, std::size_t witnesses,
                                              Instant now) const;

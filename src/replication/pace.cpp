@@ -98,6 +98,15 @@ bool Pace::recurs(std::size_t last, Duration bar) const {
   return false;
 }
 
+bool Pace::stalls_without_pause() const {
+  std::size_t excused = 0, stalls = 0;
+  for (std::size_t age = 0; age < std::min(kSlices, count_ - forgiven_); ++age) {
+    excused += slice(age).excused;
+    stalls += slice(age).excused && slice(age).progressed;
+  }
+  return 4 * excused >= 3 * kSlices && stalls >= 4;
+}
+
 bool Pace::waits_for_disk(std::size_t last) const {
   Duration excess{};
   for (std::size_t age = 0; age < std::min(last, count_); ++age)

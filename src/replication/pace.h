@@ -59,6 +59,8 @@ class Pace {
   std::size_t count_over(std::size_t last, Duration bar) const;
   // More than one stall is needed to explain those.
   bool recurs(std::size_t last, Duration bar) const;
+  // Excused stalls fill three quarters of all the slices, and there were at least four of them.
+  bool stalls_without_pause() const;
   bool waits_for_disk(std::size_t last) const;
 
  private:

@@ -149,3 +149,8 @@
 "seed=100001045 mix=restarts scenario=faults shards=2 replicas=1 spares=2 racks=4 node_timeout=50ms slow_margin=2ms perturbation=2977401146613547787 rebuilds_per_host=1 frame_bytes=100 unconfirmed_bytes=2000 compact_after_bytes=1000 small_block_bytes=0 unsynced_bytes=200 queued_piece_bytes=500 latency=30us first_retransmit=200ms thread_lag=4ms link_window=200 spells=6 fault_gap=758804us longest_fault=20000ms faults=censor:5,change_ack_after:2,crash_loop:3,cut_power:2,degrade_network:1,drain:1,forget:3,hand_over:2,kill:5,kill_during_disk_work:1,partition:3,pause:2,readdress:2,reshard:3,restart_all:6,spoil_folder:6,terminate:2,trouble_disk:3",
 // A primary's own log that proved nothing passed for one that it had received, so it showed a lone write.
 "seed=100003881 mix=restarts scenario=faults shards=5 unconfirmed_bytes=2000 idle_backlog_bytes=2000 compact_after_bytes=20000 unsynced_bytes=200 queue_stall=40ms spells=6 fault_gap=1406911us longest_fault=20000ms aims=true faults=change_ack_after:2,cold_start:4,crash_loop:3,degrade_network:1,drain:1,forget:3,kill_during_disk_work:1,partition:3,readdress:2,restart_all:6",
+// A replica whose answers came in bursts stayed, since each silence passed for one lost packet.
+"seed=10407 scenario=sickness shards=1 first_retransmit=200ms",
+"seed=10882 scenario=sickness shards=1 first_retransmit=200ms",
+"seed=10910 scenario=sickness shards=1 first_retransmit=200ms",
+"seed=11310 scenario=sickness shards=1 first_retransmit=200ms",

@@ -11,5 +11,5 @@
 {"latency does not recover", "seed=1600000344 scenario=sickness shards=1 spares=3 node_timeout=2000ms fresh_for=25ms perturbation=9532112747023244331 rebuilds_per_host=1 few_writes=1 idle_backlog_bytes=200 compact_after_bytes=1048576 small_block_bytes=0 first_retransmit=200ms queue_stall=40ms link_window=200"},
 {"latency does not recover", "seed=1200000067 scenario=sickness shards=2 replicas=3 spares=1 racks=4 ack_after=memory frame_bytes=64 backlog_bytes=20000 idle_backlog_bytes=2000 compact_after_bytes=5000 first_retransmit=200ms link_window=1500"},
 {"latency does not recover", "seed=800000799 scenario=sickness shards=5 nodes_per_host=2 node_timeout=400ms evict_after=1000ms slow_margin=2ms replace_after=1000ms perturbation=1152433321205194898 backlog_bytes=4000 compact_after_bytes=1048576 small_block_bytes=0 unsynced_bytes=2000 queued_piece_bytes=50 latency=1ms first_retransmit=200ms queue_stall=2ms link_window=200"},
-// A replica with a long delay stays, soon after the other replica has lost packets.
-{"latency does not recover", "seed=10407 scenario=sickness shards=1 first_retransmit=200ms"},
+// A replica whose link flaps stays, soon after the other replica's did.
+{"latency does not recover", "seed=10581 scenario=sickness shards=1 first_retransmit=200ms"},
