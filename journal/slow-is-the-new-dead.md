@@ -151,3 +151,14 @@ It now allows none after 6 s. For the first 6 s, another allows five in ten seed
 - 5% loss, a capped primary (0.42, 0.45 and 0.69 s) and a primary with 200 ms of delay (0.70 s) miss the aim of 0.5 s.
 - A request once waited 6.3 s at a gateway in the audit's `slow_machine`, and its cause was not traced. In 68 more episodes at 705acfa, on a busy machine, the longest wait was 1.64 s and the next 0.83 s.
 - Each shard judges alone. What other shards have found about a host only limits evictions and guides the rebalancer.
+
+## Two copies and one slow link: still open
+
+With one replica on a link of 20 KB a second, the healthy primary gives way to it, and the sick node is then the only copy (`tests/known/bugs/trickle_holds_the_shard.py`).
+Three cures were weighed on paper, and none was built.
+
+| Cure | Why not |
+| --- | --- |
+| Drop the replica, and stay | Both nodes see the same trickle whichever machine is sick, and datagrams pass either way. This would only move the bug to a sick primary |
+| Wait for both while bytes still pass | No write would rest on the sick node alone, but every write would take seconds until an operator came |
+| Let a spare join first, and compare the two followers | This would tell the two cases apart. It needs the rebalancer to give a spare to a full shard, and a primary that waits for that, which slows the relief of one that really is sick |

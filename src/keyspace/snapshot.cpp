@@ -253,6 +253,8 @@ void describe(const Item& item, Recorder out) {
 
 // Each key has an entry of its own, so an entry's first effect tells its type.
 bool repeats_names(std::string_view piece) {
+  constexpr std::size_t kHasHugeValue = 1 << 20;  // Which is not worth copying again.
+  if (piece.size() > kHasHugeValue) return false;
   const std::size_t negligible = piece.size() / 8;
   std::size_t bytes = 0;
   while (const std::optional<Entry> entry = take_entry(piece)) {

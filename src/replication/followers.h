@@ -45,7 +45,7 @@ class Followers {
   void round_sealed(Instant now);
   void commands_ran() { policy_.commands_ran(); }
   // Sends, admits and evicts. Returns when to call again.
-  Instant turn(Instant now);
+  Instant turn(bool slots_arrive, Instant now);
   // As Brake::holds_until, for the copies that are on their way in.
   Instant holds_writes_until(Instant now);
 
@@ -66,7 +66,7 @@ class Followers {
   void drop(LinkId link, Instant now);
   void drop_useless_links(Instant now);
   bool is_near(const wire::Ack& acked, Instant now) const;
-  void admit(const FollowerLinks::Link& link, Instant now);
+  void admit(const FollowerLinks::Link& link, bool slots_arrive, Instant now);
   void judge(Instant now);
   bool only_reads_possible(Instant now) const;
 

@@ -23,7 +23,10 @@ bool InboundMove::receive(const wire::MoveChunk& chunk) {
 }
 
 bool InboundMove::turn(bool may_write, Instant now) {
-  if (may_write && frames_executed_ < frames_received_ && !execute()) return false;
+  if (may_write && frames_executed_ < frames_received_) {
+    if (!execute()) return false;
+    active_until_ = now + context_.timing().link_patience;
+  }
   std::uint64_t confirmed = 0;
   for (; !unconfirmed_.empty(); unconfirmed_.pop_front()) {
     const Executed& oldest = unconfirmed_.front();
@@ -37,7 +40,7 @@ bool InboundMove::turn(bool may_write, Instant now) {
 
 // Under `ack-after memory`, nothing else shows up a slow disk.
 void InboundMove::drop_laggards(Executed& awaited, Instant now) {
-  if (!followers_.two_have_synced(awaited.end)) return;
+  if (context_.view->ack_after != AckAfter::kMemory || !followers_.two_have_synced(awaited.end)) return;
   const Timing& timing = context_.timing();
   awaited.laggards_due =
       std::min(awaited.laggards_due, now + std::max(timing.slowest_sync, timing.silence_limit));

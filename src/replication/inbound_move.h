@@ -15,6 +15,7 @@ class InboundMove {
   LinkId link() const { return link_; }
   MoveId id() const { return transfer_.id; }
   bool started() const { return frames_received_ > 0; }
+  bool active(Instant now) const { return now < active_until_; }  // It has executed a frame lately.
 
   // Each is false if the link must be closed.
   bool receive(const wire::MoveChunk& chunk);
@@ -44,6 +45,7 @@ class InboundMove {
   std::uint64_t frames_received_ = 0;
   std::uint64_t frames_executed_ = 0;
   std::deque<Executed> unconfirmed_;
+  Instant active_until_{};
 };
 
 }  // namespace quorate::replication

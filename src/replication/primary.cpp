@@ -163,8 +163,8 @@ Instant Primary::turn(Instant now) {
   }
   if (context_.view->contested) ask_voters(now);
   // Regular turns are what tells a stall from a quiet spell.
-  next = std::min(
-      {next, followers_.turn(now), rounds_.due(), doubt_own_disk(now), now + context_.timing().heartbeat});
+  next = std::min({next, followers_.turn(inbound_ && inbound_->active(now), now), rounds_.due(),
+                   doubt_own_disk(now), now + context_.timing().heartbeat});
   trim(now);
   return std::min(next, hold_writes(now));
 }

@@ -181,6 +181,24 @@ STORY(Moves, AReplicaWithASlowDiskGoesBeforeTheRangeIsStopped) {
   }
 }
 
+STORY(Moves, AMoveThatIsStuckKeepsNoReplicaOut) {
+  const Plan plan{.keys_per_shard = 20, .command_gap = 5ms};
+  for (const Plan& each : {plan, with_memory_acks(plan)}) {
+    Story story(each);
+    story.run_for(2s);
+    ask(story, 0, "RESHARD", R"({"shards": 2, "confirm": true})");
+    expect(story, "no move is staged", [&] { return story.record(0).incoming.has_value(); });
+    story.run_for(1ms);
+    story.lose(story.copies(2), Loss::kPause);
+    const NodeNumber replica = story.candidate(0);
+    story.process(replica)->pause(Process::Part::kData);
+    expect(story, "no replica is dropped", [&] { return !story.record(0).sidelined.empty(); });
+    story.process(replica)->resume(Process::Part::kData);
+    EXPECT_TRUE(story.run_until([&] { return story.copies(0).size() == 3; }, 5s));
+    EXPECT_TRUE(story.record(0).incoming);
+  }
+}
+
 STORY(Moves, ARangeThatIsBeingWrittenToMovesAtTheFirstTryThoughAllDisksAreSlow) {
   for (const Plan& plan : {Plan{.keys_per_shard = 100}, with_memory_acks({.keys_per_shard = 100})}) {
     Story story(plan);
