@@ -17,3 +17,6 @@ Starting the log again at the Discarded, as a restart does, was rejected: the ri
 **What failed on the way.** The record was first written at any level, and was taken back. A model tester had shown that 0.2.0 stops reading such a log early, so a survivor that went back to that release lost writes which it had acknowledged.
 `OneThatWentBackToItsOldFilesDuringAnUpgradeLeadsOnlyWithASnapshot` shows the wait at level 1.
 Reading the fix again showed one more risk: a finished full copy's snapshot may still be on its way to replace the old files. A node that has sent one to be published does not resume.
+
+**Still open.** A full copy that has ended in memory and cannot be saved keeps `recover` waiting, as a model tester showed (break15-unsaved-full-copy-blocks-recover). That data is newer than the old files, so the node does not give it up unasked.
+The advice was to try again in a moment, which never helped. It now names the two ways out: making room, or a restart that leaves only the older files.

@@ -172,6 +172,7 @@ class Keyspace final : public replication::Dataset {
   std::unique_ptr<replication::LibraryImport> import_library() const override;
   std::uint64_t snapshot_bytes() const override { return used_bytes(); }
   bool repeats_names(std::string_view piece) const override;
+  std::uint64_t repeated_bytes() const override { return keyspace::repeated_bytes; }
   std::uint64_t hidden_work() const override { return keyspace::hidden_work; }
 
  private:

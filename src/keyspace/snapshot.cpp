@@ -7,6 +7,7 @@
 #include "base/entry.h"
 #include "keyspace/hash/packed_hash.h"
 #include "keyspace/session_effects.h"
+#include "keyspace/work.h"
 #include "os/entropy.h"
 
 namespace quorate::keyspace {
@@ -248,7 +249,9 @@ void describe(const Item& item, Recorder out) {
   operands.varint(item.deadline());
   if (item.boxed()) return operands.fixed(item.type());
   if (item.type() == Type::kString) return operands.string(item.payload());
-  operands.string(SpelledHash(PackedHash(item.payload())).bytes());
+  const SpelledHash spelled{PackedHash(item.payload())};
+  repeated_bytes += spelled.bytes().size() - item.payload().size();
+  operands.string(spelled.bytes());
 }
 
 // Each key has an entry of its own, so an entry's first effect tells its type.

@@ -9,4 +9,7 @@ namespace quorate::keyspace {
 
 inline constinit thread_local std::uint64_t hidden_work = 0;
 
+// Counts the bytes of names that descriptions of values have spelled out, and that are shared in memory.
+inline constinit thread_local std::uint64_t repeated_bytes = 0;
+
 }  // namespace quorate::keyspace

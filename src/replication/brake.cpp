@@ -20,9 +20,10 @@ Brake::Brake(const Options& options, Offset end)
 
 Instant Brake::holds_until(Offset end, Instant now) {
   const std::uint64_t handled = std::exchange(handled_, 0);
+  const std::uint64_t lasting = std::exchange(lasting_, 0);
   const std::uint64_t grown = end - std::min(end, std::exchange(end_, end));
   debt_ += grown;
-  debt_ = std::min(debt_ - std::min(debt_, handled / 2), 2 * allowance_);
+  debt_ = std::min(debt_ - std::min(debt_, lasting / 2), 2 * allowance_);
   earned_until_ = std::min(std::max(earned_until_, now) + Duration(handled / kBytesPerMicrosecondHeld),
                            now + kLongestHold);
   if (debt_ <= allowance_ || now < let_go_until_) {

@@ -2,6 +2,8 @@
 // snapshot, a full copy, a catch-up, a backup or a move. None of this bears on safety.
 #pragma once
 
+#include <algorithm>
+
 #include "base/ids.h"
 #include "base/time.h"
 #include "replication/options.h"
@@ -18,7 +20,11 @@ class Brake {
   // `end` is the stream's end as the work begins.
   Brake(const Options& options, Offset end);
 
-  void handled(std::uint64_t bytes) { handled_ += bytes; }
+  // Of those bytes, the `repeated` names take time but no space in a snapshot, and make none for the stream.
+  void handled(std::uint64_t bytes, std::uint64_t repeated = 0) {
+    handled_ += bytes;
+    lasting_ += bytes - std::min(bytes, repeated);
+  }
   // Until when writes should wait, which is usually in the past. Call it in every turn.
   Instant holds_until(Offset end, Instant now);
   // The work has caught up, and owes nothing.
@@ -36,6 +42,7 @@ class Brake {
   std::uint64_t allowance_;
   Offset end_;
   std::uint64_t handled_ = 0;  // Since the last turn.
+  std::uint64_t lasting_ = 0;
   std::uint64_t debt_ = 0;
   Instant earned_until_{};
   Trial trial_;

@@ -85,6 +85,8 @@ class Dataset {
   virtual std::uint64_t snapshot_bytes() const = 0;
   // Whether a piece may be much larger than its data, since it spells out names that are shared in memory.
   virtual bool repeats_names(std::string_view /*piece*/) const { return false; }
+  // Grows by the bytes of such names as a cursor spells them out.
+  virtual std::uint64_t repeated_bytes() const { return 0; }
   // Grows when an entry takes long for its size, by the bytes of ordinary entries that would take as long.
   virtual std::uint64_t hidden_work() const { return 0; }
 };

@@ -117,8 +117,10 @@ bool Downstream::send_piece(Instant now) {
   if (piece_frames_ - acked_.piece_frames >= kPieceFramesInFlight || !has_room()) return false;
 
   piece_.clear();
+  const Dataset& dataset = context_->copy.stream().dataset;
+  const std::uint64_t repeated = dataset.repeated_bytes();
   const SnapshotCursor::Step step = cursor_->next(piece_, 2 * context_->options.step_bytes());
-  brake_.handled(piece_.size());
+  brake_.handled(piece_.size(), dataset.repeated_bytes() - repeated);
   pinned_ = step == SnapshotCursor::Step::kPinned;
   const bool done = step == SnapshotCursor::Step::kDone;
   using Ends = wire::Piece::Ends;

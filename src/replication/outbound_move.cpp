@@ -90,7 +90,8 @@ Instant OutboundMove::turn(Instant now) {
 }
 
 Instant OutboundMove::send_chunks(Instant now) {
-  if (frames_sent_ - frames_confirmed_ >= kFramesInFlight) return kNever;
+  // A small range stops at the first receipt, so its changes must not fill the window meanwhile.
+  if (frames_sent_ - frames_confirmed_ >= (frames_confirmed_ > 0 ? kFramesInFlight : 2)) return kNever;
   bool last = false;
   if (chunks_sent_ == chunk_.size()) {
     chunk_.clear();

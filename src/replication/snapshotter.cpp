@@ -10,6 +10,7 @@ namespace {
 // A walk takes a step this often. It also goes twice as fast as the stream, so that it outruns the log.
 constexpr Duration kStepEvery = 500us;
 constexpr std::uint64_t kMostStepsInATurn = 128;
+constexpr std::uint64_t kMostStepsForOne = 16;
 
 }  // namespace
 
@@ -61,18 +62,25 @@ Instant Snapshotter::walk(Instant now) {
   }
   stepped_at_ = now;
   const Offset from = std::min(stream_.applied, std::exchange(stepped_to_, stream_.applied));
-  std::uint64_t steps =
+  const std::uint64_t wanted =
       std::clamp<std::uint64_t>(2 * (stream_.applied - from) / step_bytes_, 1, kMostStepsInATurn);
-  for (; steps > 0 && cursor_ && disk_.snapshot_has_room(); --steps) step();
+  // Repeated names bring it no nearer to its end.
+  const std::uint64_t before = stream_.dataset.repeated_bytes();
+  const auto due = [&] {
+    const std::uint64_t in_vain = (stream_.dataset.repeated_bytes() - before + step_bytes_ / 2) / step_bytes_;
+    return std::min({wanted + in_vain, wanted * kMostStepsForOne, kMostStepsInATurn});
+  };
+  for (std::uint64_t steps = 0; steps < due() && cursor_ && disk_.snapshot_has_room(); ++steps) step();
   return now + kStepEvery;
 }
 
 void Snapshotter::step() {
   std::string piece = stamped();
   piece.reserve(step_bytes_ + step_bytes_ / 8);
+  const std::uint64_t repeated = stream_.dataset.repeated_bytes();
   const SnapshotCursor::Step step = cursor_->next(piece, step_bytes_);
   pinned_ = step == SnapshotCursor::Step::kPinned;
-  brake_.handled(piece.size());
+  brake_.handled(piece.size(), stream_.dataset.repeated_bytes() - repeated);
   pass_on(std::move(piece));
   if (step == SnapshotCursor::Step::kDone) end();
 }

@@ -92,8 +92,11 @@ RevivalPlanner::Nodes RevivalPlanner::out_of_reach_of(const Record& record) cons
 std::string RevivalPlanner::why_leave_alone(const Record& record, const RecoveryScope& scope) const {
   for (const auto& [id, holding] : holdings_) {
     if (holding.may_have_data_of(record.shard())) {
-      return fmt::format("{} {}, and may hold its data. Run recover again in a moment, or stop that node",
-                         map_.name(id), why_unknown(holding.state));
+      return fmt::format("{} {}, and may hold its data. {}", map_.name(id), why_unknown(holding.state),
+                         holding.state == State::kUnsaved
+                             ? "Make room there and run recover again. If you restart that node instead, it "
+                               "has only its older files"
+                             : "Run recover again in a moment, or stop that node");
     }
   }
   if (const Record* rival = rival_for_slots(map_, record);

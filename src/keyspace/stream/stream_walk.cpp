@@ -1,8 +1,10 @@
 // Describes a stream while it changes. The walk keeps its place by id and by name, and stops where each part
 // ended when it got there, since the effects bring whatever came later.
 #include <string>
+#include <utility>
 
 #include "keyspace/stream/stream.h"
+#include "keyspace/work.h"
 
 namespace quorate::keyspace {
 namespace {
@@ -64,8 +66,11 @@ class StreamWalk final : public Walk {
 
   void next_entries(Recorder out, auto has_room) {
     bool paused = false;
+    const char* names = nullptr;
     stream_.entries().walk(next_id_, last_id_, [&](const StreamEntry& entry) {
       record(out, Restore{entry});
+      if (std::exchange(names, entry.names.data()) == entry.names.data())
+        repeated_bytes += entry.names.size();
       paused = pass(entry.id) && !has_room();
       return !paused;
     });
@@ -94,6 +99,7 @@ class StreamWalk final : public Walk {
       if (const auto found = group->pending.lower_bound(next_id_); found != group->pending.end()) {
         const auto& [id, pending] = *found;
         record(out, SetPending{group->name, pending.owner->name, id, pending.delivered, pending.deliveries});
+        repeated_bytes += group->name.size() + pending.owner->name.size();
         if (pass(id)) return;
       }
     }

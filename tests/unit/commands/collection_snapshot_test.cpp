@@ -188,6 +188,26 @@ TEST_F(ListSnapshotTest, AShortListMayChangeBetweenItsHeaderAndItsElements) {
   }
 }
 
+using SharedNamesTest = CommandTest;
+
+TEST_F(SharedNamesTest, ASnapshotLessItsRepeatedNamesIsNoLargerThanTheData) {
+  const std::size_t empty = db.used_bytes();
+  const std::string name(30, 'n'), group(500, 'g');
+  for (int i = 0; i < 2000; ++i) {
+    run(fmt::format("xadd s * {0}1{0} 1 {0}2{0} 2 {0}3{0} 3", name));
+    run(fmt::format("hset h{1} {0}1 1 {0}2 2 {0}3 3 {0}4 4 {0}5 5 {0}6 6", name, i));
+  }
+  run(fmt::format("xgroup create s {} 0", group));
+  run(fmt::format("xreadgroup group {} c streams s >", group));
+  const std::uint64_t before = db.repeated_bytes();
+  std::string pieces;
+  for (const auto cursor = db.snapshot(SlotSet::all()); cursor->next(pieces, 64 << 10) != Step::kDone;)
+    continue;
+  const std::uint64_t repeated = db.repeated_bytes() - before;
+  ASSERT_LT(repeated, pieces.size());
+  EXPECT_LT(pieces.size() - repeated, db.used_bytes() - empty);
+}
+
 // As the target of a move does.
 TEST_F(ListSnapshotTest, AReaderMayTakeASnapshotOfItsOwnMeanwhile) {
   run("rename q {q}jobs");

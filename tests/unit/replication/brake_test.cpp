@@ -14,7 +14,7 @@ struct Outcome {
 
 // Ten seconds of writers that would add a megabyte each millisecond, beside work that handles this much in
 // each.
-Outcome write_beside(std::uint64_t handled) {
+Outcome write_beside(std::uint64_t handled, std::uint64_t repeated = 0) {
   Brake brake(Options(), {});
   WriteHold hold;
   Outcome outcome;
@@ -22,7 +22,7 @@ Outcome write_beside(std::uint64_t handled) {
   for (Instant now = start, open_at = now; now < start + 10s; now += 1ms) {
     if (!hold.holding()) outcome.written += kMegabyte, open_at = now;
     outcome.longest_hold = std::max(outcome.longest_hold, now - open_at);
-    brake.handled(handled);
+    brake.handled(handled, repeated);
     hold.turn(brake.holds_until(Offset(outcome.written), now), now);
   }
   return outcome;
@@ -34,6 +34,12 @@ TEST(Brake, WorkThatGainsOnTheStreamHoldsNoWrite) {
 
 TEST(Brake, TheStreamGrowsByHalfOfWhatSlowerWorkHandles) {
   const Outcome outcome = write_beside(kMegabyte / 10);
+  EXPECT_GT(outcome.written, 500 * kMegabyte);
+  EXPECT_LT(outcome.written, 500 * kMegabyte + Options().backlog_bytes / 4);
+}
+
+TEST(Brake, RepeatedNamesMakeNoRoomForTheStream) {
+  const Outcome outcome = write_beside(kMegabyte, kMegabyte - kMegabyte / 10);
   EXPECT_GT(outcome.written, 500 * kMegabyte);
   EXPECT_LT(outcome.written, 500 * kMegabyte + Options().backlog_bytes / 4);
 }
