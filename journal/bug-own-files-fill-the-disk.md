@@ -40,13 +40,14 @@ The refusal also stopped a restore after it had deleted the live keys (break9-re
 That plan at first knew only the primary's disk, and a resharding's knew none, so its moves failed again and again. Both now ask every copy. A resharding may fill 40% of the smallest disk, which leaves room for a second snapshot and the margin.
 That can refuse a plan whose data is much smaller on disk than in memory. `test_a_restore_that_a_replicas_disk_cannot_hold_changes_nothing` and `test_a_resharding_that_a_disk_cannot_hold_is_refused` fail without this.
 
-The reserve was too small if the log's last block was large, since a new run writes that block again. It now grows, before such a block is written, by as much as the block takes, which is a few MiB at most.
-A write also no longer fails because the zeros after it do not fit. The larger case of `test_a_shard_comes_back_though_its_longest_log_is_on_a_full_disk` fails without this.
+The reserve is too small if the log's last block was over 1 MiB, since a new run writes that block again. Growing it before each larger block cured that, and was taken back: it never shrank, and
+`test_compaction_bounds_the_folder_and_loses_nothing` saw a folder stay over its bound on a busy machine. To shrink it, an idle log would first have to write an empty block, which was not tried.
+What stays is that a write no longer fails because the zeros after it do not fit.
 
 On a saturated machine, two of the five loads above later had a write refused with `TRYAGAIN`, after it had waited for `hold-time`.
 
 **Still open.** If another program takes the last byte of every disk, the shard serves reads of the keys that have no write in doubt, but no deletions until that program's files go. A copy whose own files fill a smaller disk than its peers' stays out until it has room or is emptied.
-A folder of 0.2.0 has no reserve.
+The reserve does not help if the log's last write was larger than it is, and a folder of 0.2.0 has none.
 
 Giving up the reserve for deletions was weighed. It would hold 256 of them, and they free nothing until a snapshot of the remaining data fits. The reserve would then be missing at the next start.
 Letting a copy that is out delete its own files was weighed too: they may be the shard's last, if the others are lost before its full copy ends.

@@ -43,7 +43,6 @@ void SegmentWriter::write(const Ring::Slice& payload) {
     if (damage_) files_.set_aside(damage_->files, damage_->what);
     tidied_ = true;
   }
-  reserve_for(carried_.size() + payload.size());
   if (first) file_ = files_.create(kUnfinishedSegmentName);
   if (payload.size() > options_.small_block_bytes && carried_.empty()) {
     const std::vector<std::string_view> parts = lay_out_in_place(payload);
@@ -61,15 +60,6 @@ void SegmentWriter::write(const Ring::Slice& payload) {
   }
   prepared_ = written;
   advance();
-}
-
-// The next run begins by writing this one's last block again.
-void SegmentWriter::reserve_for(std::uint64_t block) {
-  if (block <= std::max(reserved_for_, options_.small_block_bytes)) return;
-  const std::uint64_t wanted = round_up(block, kReserveBytes);
-  if (const auto space = files_.space(); !space || space->free <= 4 * (kReserveBytes + wanted)) return;
-  reserved_for_ = wanted;
-  files_.reserve(kReserveName, kReserveBytes + wanted);
 }
 
 bool SegmentWriter::begin_write(const Ring::Slice& payload) {

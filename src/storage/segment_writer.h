@@ -40,7 +40,6 @@ class SegmentWriter {
   std::vector<std::string_view> lay_out_in_place(const Ring::Slice& payload);
   void add_padding(std::uint64_t to);
   void end_layout(const Ring::Slice& payload, std::uint64_t skipped);
-  void reserve_for(std::uint64_t block);
   std::uint64_t prepare();
   void advance();
 
@@ -59,7 +58,6 @@ class SegmentWriter {
   End durable_;
   End pending_;
   std::uint64_t prepared_ = 0;  // The file has been written, and synced, up to here.
-  std::uint64_t reserved_for_ = 0;
   std::atomic<std::uint64_t> overhead_;
   BlockBuffer buffer_;
   std::unique_ptr<File> file_;  // Last, since its destructor waits for a write from the buffer.

@@ -225,7 +225,7 @@ def rings():
         yield Path(path)
 
 
-@pytest.mark.parametrize("padding", [0, 2_000_000])
+@pytest.mark.parametrize("padding", [0, 120_000])
 def test_a_shard_comes_back_though_its_longest_log_is_on_a_full_disk(rings, on_small_disks, padding):
     cluster = on_small_disks("32m", ring_folder=rings)
     assert write(cluster, range(5)) is None
