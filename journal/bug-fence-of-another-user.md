@@ -9,6 +9,7 @@ If the shard had not seen the first user's session yet, all of her clients at th
 
 **Fix.** At a change of user, the gateway cancels the connection's fences under the old login, and the new user's writes to those slots wait for that.
 Letting the node take any user's fence would have been shorter, but it would let one user cancel another's writes.
+The first fix missed `RESET`, which ends one login before the next begins. A model tester found that too (break14-write-in-doubt-undoes-a-write-after-reset).
 
 **Cost.** Such a write waits up to 100 ms. If the old login no longer works, it gets `TRYAGAIN` and the connection is closed.
 

@@ -56,8 +56,9 @@ def test_a_setting_whose_link_was_given_up_is_in_doubt(make_cluster):
 
 
 @pytest.mark.slow
+@pytest.mark.parametrize("resets", [False, True])
 @pytest.mark.parametrize("session", ["known", "new"])
-def test_a_write_in_doubt_does_not_undo_that_of_the_connections_next_user(make_cluster, session):
+def test_a_write_in_doubt_does_not_undo_that_of_the_connections_next_user(make_cluster, session, resets):
     cluster = make_cluster(shards=1, replicas=0)
     gateway, node = cluster.add_gateway(hold_time=1, doubt_time=1), cluster.primary()
     for user in "ann", "bob":
@@ -69,6 +70,8 @@ def test_a_write_in_doubt_does_not_undo_that_of_the_connections_next_user(make_c
         cut_links(gateway, node)
         assert client.call("SET", "k", "late").code == "INDOUBT"
         run("nft", "flush chain ip test output")
+        if resets:
+            assert client.call("RESET") == "RESET"
         wait_until(lambda: client.call("AUTH", "bob", "bob") == "OK", "the next user")
         wait_until(lambda: client.call("SET", "k", "next") == "OK", "the next write")
         run("nft", "flush ruleset")

@@ -23,7 +23,8 @@ std::vector<std::string_view> Forwarder::fences_for(const Request& request) cons
 
 void Forwarder::leave_fences(Origin& origin, const Profile& old) {
   const auto user = [](const Profile& of) { return of.login->user.empty() ? "default" : of.login->user; };
-  if (origin.fences_.empty() || user(old) == user(*origin.profile)) return;
+  if (origin.fences_.empty() || origin.gone_) return;
+  if (origin.profile != nullptr && user(old) == user(*origin.profile)) return;
   Former& former = formers_.emplace(origin.id, Former())->second;
   former.fences_.swap(origin.fences_);
   assign(former, old.login, old.protocol);

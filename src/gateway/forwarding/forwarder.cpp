@@ -78,7 +78,7 @@ Forwarder::Forwarder(Dialler& dialler, const ShardMap& map, Directory& directory
 void Forwarder::assign(Origin& origin, const std::shared_ptr<Login>& login, resp::Protocol protocol) {
   QUORATE_CHECK(origin.requests_ == 0);
   Profile* const old = std::exchange(origin.profile, login ? &pool_.join(login, protocol) : nullptr);
-  if (old != nullptr && login) leave_fences(origin, *old);
+  if (old != nullptr) leave_fences(origin, *old);
   if (old != nullptr) LinkPool::leave(*old);
   if (old == origin.profile || origin.watch_link_ == nullptr) return;
   end_watch(origin);
