@@ -42,7 +42,6 @@ That can refuse a plan whose data is much smaller on disk than in memory. `test_
 
 The reserve is too small if the log's last block was over 1 MiB, since a new run writes that block again. Growing it before each larger block cured that, and was taken back: it never shrank, and
 `test_compaction_bounds_the_folder_and_loses_nothing` saw a folder stay over its bound on a busy machine. To shrink it, an idle log would first have to write an empty block, which was not tried.
-What stays is that a write no longer fails because the zeros after it do not fit.
 
 On a saturated machine, two of the five loads above later had a write refused with `TRYAGAIN`, after it had waited for `hold-time`.
 

@@ -1,7 +1,6 @@
 #include "storage/segment_writer.h"
 
 #include <algorithm>
-#include <system_error>
 
 #include "base/testing.h"
 #include "storage/space_gauge.h"
@@ -38,8 +37,7 @@ void SegmentWriter::write(const Ring::Slice& payload) {
   const bool first = durable_.in_file == 0;
   if (!tidied_) {
     files_.remove(kUnfinishedSnapshotName);
-    if (const auto space = files_.space(); space && space->free < kReserveBytes + carried_.size())
-      files_.remove(kReserveName);
+    if (const auto space = files_.space(); space && space->free < kReserveBytes) files_.remove(kReserveName);
     if (damage_) files_.set_aside(damage_->files, damage_->what);
     tidied_ = true;
   }
@@ -147,12 +145,7 @@ std::uint64_t SegmentWriter::prepare() {
   const std::uint64_t wanted = std::min(
       {std::clamp(kBlocksAhead * block, most / 4, most), kMaxGrowth * from, options_.segment_bytes - from});
   const std::size_t size = round_up(wanted, file_->sector_bytes());
-  try {
-    file_->write_sectors(from, {{zero_pages().substr(0, size)}});
-  } catch (const std::system_error& error) {
-    if (error.code() != std::errc::no_space_on_device) throw;
-    return from;  // The block itself has fitted.
-  }
+  file_->write_sectors(from, {{zero_pages().substr(0, size)}});
   return from + size;
 }
 
