@@ -219,6 +219,17 @@ def test_a_resharding_that_a_disk_cannot_hold_is_refused(on_small_disks):
     assert "no room for its snapshots" in result.stderr and len(cluster.status()["shards"]) == 2
 
 
+def test_a_resharding_is_refused_for_its_spares_only_if_too_few_have_room(on_small_disks):
+    cluster = on_small_disks("32m", replicas=0, spares=2)
+    assert write(cluster, range(90)) is None
+    first, second = (node for node in cluster.nodes if node is not cluster.primary())
+    leave_free(first, 8 << 20)
+    cluster.run("reshard", cluster.address, "--shards", 2, "--plan")
+    leave_free(second, 8 << 20)
+    result = cluster.run("reshard", cluster.address, "--shards", 2, "--plan", check=False)
+    assert "no room for its snapshots" in result.stderr
+
+
 @pytest.fixture
 def rings():
     with tempfile.TemporaryDirectory(dir="/dev/shm") as path:

@@ -1,12 +1,14 @@
 #include "tools/admin/reshard_sizes.h"
 
+#include <algorithm>
 #include <mutex>
 
 #include "client/fan_out.h"
 
 namespace quorate::tools {
 
-ReshardSizes::ReshardSizes(const Session& session) {
+ReshardSizes::ReshardSizes(const Session& session)
+    : copies_(session.status().at("replicas").get<std::size_t>() + 1) {
   const Json& nodes = session.status().at("nodes");
   std::mutex mutex;
   client::fan_out(nodes.size(), [&](std::size_t index) {
@@ -24,13 +26,14 @@ ReshardSizes::ReshardSizes(const Session& session) {
       sizes.disk = std::min(sizes.disk, least_disk_of_replicas(primary, session));
     }
     const std::lock_guard lock(mutex);
-    if (!leads) spare_disk_ = std::min(spare_disk_, sizes.disk);
+    if (!leads) spare_disks_.push_back(sizes.disk);
     if (leads) {
       shards_[node.at("shard")] = std::move(sizes);
     } else if (sizes.maxmemory != 0 && (spare_maxmemory_ == 0 || sizes.maxmemory < spare_maxmemory_)) {
       spare_maxmemory_ = sizes.maxmemory;
     }
   });
+  std::ranges::sort(spare_disks_, std::greater());
 }
 
 Weights ReshardSizes::weights() const {
@@ -52,9 +55,11 @@ std::map<unsigned, ReshardSizes::Outcome> ReshardSizes::outcomes(const Json& pla
   std::map<unsigned, Outcome> outcomes;
   for (const auto& [shard, sizes] : shards_)
     outcomes[shard] = {.now = sizes.bytes(), .maxmemory = sizes.maxmemory, .disk = sizes.disk};
+  // Which spares will be taken is not known, and one that is full must not bar every plan.
+  const std::size_t needed = std::min(plan.at("form").size() * copies_, spare_disks_.size());
   for (const Json& shard : plan.at("form")) {
     outcomes[shard].maxmemory = spare_maxmemory_;
-    outcomes[shard].disk = spare_disk_;
+    if (needed > 0) outcomes[shard].disk = spare_disks_[needed - 1];
   }
   for (const Json& move : plan.at("moves")) {
     const std::uint64_t bytes = bytes_of(move);

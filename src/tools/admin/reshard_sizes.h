@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <vector>
 
 #include "tools/admin/session.h"
 #include "tools/admin/sizes.h"
@@ -33,8 +34,9 @@ class ReshardSizes {
 
  private:
   std::map<unsigned, Sizes> shards_;
-  std::uint64_t spare_maxmemory_ = 0;  // The least, since any spare may come to lead a new shard.
-  std::uint64_t spare_disk_ = UINT64_MAX;
+  std::uint64_t spare_maxmemory_ = 0;       // The least, since any spare may come to lead a new shard.
+  std::vector<std::uint64_t> spare_disks_;  // The largest first.
+  std::size_t copies_;
 };
 
 }  // namespace quorate::tools
