@@ -177,6 +177,8 @@ class Executor {
     std::size_t script_memory, scripts;
   };
   Counts counts() const;
+  // A gateway keeps asking while a subscriber that is moving has no other node to rely on.
+  Instant questioned_at() const;
   std::span<const Command> commands() const;
   std::span<CommandStats> stats();                 // By Command::id.
   std::map<std::string, std::uint64_t>& errors();  // How many replies have had each error code.

@@ -160,6 +160,7 @@ std::span<CommandStats> Executor::stats() { return parts_->stats; }
 std::map<std::string, std::uint64_t>& Executor::errors() { return parts_->errors; }
 Host& Executor::host() { return parts_->host; }
 Options& Executor::options() { return parts_->options; }
+Instant Executor::questioned_at() const { return parts_->questioned_at; }
 Instant Executor::now() const { return parts_->now; }
 const HotKeys& Executor::hot_keys() const { return parts_->hot_keys; }
 const Users& Executor::users() const { return parts_->users; }

@@ -30,6 +30,7 @@ void limit(Call& call) {
 void run(Call& call) {
   if (!call.session.gateway) return call.fail(kNotGateway);
   call.session.hears_turns = true;
+  call.executor.parts().questioned_at = call.executor.now();
   call.reply.integer(static_cast<std::int64_t>(call.executor.options().seed >> 1));
 }
 

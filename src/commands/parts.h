@@ -119,6 +119,7 @@ struct Executor::Parts final : keyspace::Listener, Channels::Outlet {
   std::int64_t now_us = 0;
   std::int64_t now_ms = 0;
   Tenure tenure;
+  Instant questioned_at;  // By a gateway, for a subscriber.
   bool listening = false;
   Options options;
   resp::Buffer own_pushes;  // For the current session. They follow its reply.

@@ -2,6 +2,7 @@
 
 #include <sys/signalfd.h>
 
+#include <algorithm>
 #include <csignal>
 
 #include "os/clock.h"
@@ -15,6 +16,7 @@ constexpr Duration kCheckEvery = 2ms;
 constexpr Duration kLeaveSlack = 1s;
 constexpr Duration kClientsMovedAfter = 200ms;
 constexpr Duration kMaxRedirecting = 2s;
+constexpr Duration kSubscribersMovedAfter = 600ms;
 // When a whole cluster stops, replicas acknowledge for this long, so that primaries can answer what they
 // hold.
 constexpr Duration kLeastConfirming = 50ms;
@@ -46,7 +48,10 @@ void Shutdown::leave() {
   os::log_info("Handing over before stopping");
   enter(Stage::kLeaving, parts_.settings.leave_timeout + kLeaveSlack);
   parts_.agent.ask("LEAVE", "", [this](const cluster::Answer&) {
-    if (stage_ == Stage::kLeaving) enter(Stage::kRedirecting, kMaxRedirecting);
+    if (stage_ != Stage::kLeaving) return;
+    feeds_gateways_ = std::ranges::any_of(parts_.clients.all(),
+                                          [](const auto& client) { return client.second->hears_turns; });
+    enter(Stage::kRedirecting, commands::kTimeToFollow);
   });
 }
 
@@ -68,7 +73,10 @@ bool Shutdown::stage_complete(Instant now) const {
   const Duration spent = now - entered_at_;
   switch (stage_) {
     case Stage::kRedirecting:
-      return std::min(spent, now - parts_.service.admission.last_redirect()) >= kClientsMovedAfter;
+      if (feeds_gateways_ && std::min(spent, now - parts_.executor.questioned_at()) < kSubscribersMovedAfter)
+        return false;
+      return spent >= kMaxRedirecting ||
+             std::min(spent, now - parts_.service.admission.last_redirect()) >= kClientsMovedAfter;
     case Stage::kConfirming:
       return spent >= kLeastConfirming && parts_.service.replies.empty();
     case Stage::kClosing:

@@ -47,6 +47,7 @@ class Shutdown {
   const Parts parts_;
   net::ReadWatch signals_;
   Stage stage_ = Stage::kServing;
+  bool feeds_gateways_ = false;
   Instant entered_at_;
   Instant deadline_;
 };

@@ -2,13 +2,14 @@
 
 import contextlib
 import re
+import signal
 import time
 
 import pytest
 from harness import key_slot, wait_until
 from harness.network import drop_packets, private_network
 from test_links import dialled_ports
-from test_message_order import is_readable, texts
+from test_message_order import heal, is_readable, texts
 
 KINDS = ["", "S"]
 
@@ -199,3 +200,49 @@ def test_a_shard_subscriber_stays_while_its_primary_restarts_and_leads_again(mak
         wait_until(lambda: node.call("PUBSUB", "SHARDNUMSUB", "{a}")[1], "the subscription to return")
         publish(node, "S", "again")
         assert texts(subscriber, 1) == ["again"]
+
+
+@pytest.mark.slow
+def test_a_primary_that_stops_waits_for_a_subscriber_with_no_other_link(network, make_cluster):
+    cluster = make_cluster(shards=1)
+    gateway, (old, *replicas) = cluster.add_gateway(), cluster.copies()
+    drop_packets(*(f"tcp dport {node.port} tcp flags syn" for node in replicas))
+    with gateway.connect() as subscriber:
+        assert subscriber.call("SUBSCRIBE", "{a}")
+        old.signal(signal.SIGTERM)
+        time.sleep(0.8)
+        heal()
+        old.wait_down()
+        publish(cluster.wait_for_heir(0, old), "", "moved")
+        assert texts(subscriber, 1) == ["moved"]
+
+
+@pytest.mark.slow
+def test_a_shard_subscriber_waits_for_the_last_word_of_a_primary_that_stops(network, make_cluster):
+    cluster = make_cluster(shards=1)
+    gateway = cluster.add_gateway()
+
+    def lag_for_under_a_second():
+        old, *replicas = cluster.copies()
+        with gateway.connect() as subscriber:
+            assert subscriber.call("SSUBSCRIBE", "{a}")
+            (port,) = re.findall(r" addr=\S+:(\d+)", old.call("CLIENT", "LIST", "TYPE", "pubsub"))
+            drop_packets(f"tcp sport {old.port} tcp dport {port}")
+            began = time.monotonic()
+            old.signal(signal.SIGTERM)
+            (heir,) = wait_until(lambda: [n for n in replicas if n.call("ROLE")[0] == "master"], "an heir")
+            time.sleep(0.2)
+            gateway.pause()
+            heal()
+            in_time = time.monotonic() - began < 0.8
+            old.wait_down()
+            time.sleep(1)  # Until the packets have been sent again.
+            gateway.resume()
+            publish(heir, "S", "moved")
+            if in_time:
+                assert texts(subscriber, 1) == ["moved"] and subscriber.call("PING") == ["pong", ""]
+        old.start()
+        cluster.wait_healthy()
+        return in_time
+
+    assert any(lag_for_under_a_second() for _ in range(10))

@@ -41,6 +41,7 @@ commands::Lanes lanes_of(const std::pair<ChannelKind, std::string>& key) {
 constexpr auto is_unproven = [](const auto& placed) {
   return placed.second.confirmed() && !placed.second.whole;
 };
+constexpr auto is_whole = [](const auto& placed) { return placed.second.whole; };
 constexpr auto is_needed_and_whole = [](const auto& placed) {
   return placed.second.needed && placed.second.whole;
 };
@@ -89,8 +90,8 @@ class Subscriber::Feed final : public Link {
     asked.push_back(std::move(what));
   }
 
-  bool is_silent(Instant now) const {
-    return !asked.empty() && now > std::max(owes_since_, heard_at()) + kPatience &&
+  bool is_silent(Instant now, Duration patience = kPatience) const {
+    return !asked.empty() && now > std::max(owes_since_, heard_at()) + patience &&
            !subscriber_.dialler_.is_busy(node());
   }
 
@@ -296,25 +297,32 @@ void Subscriber::place(const Key& key, Entry& entry, Instant now) {
   if (entry.awaited && now < entry.awaits_spares_until) due_ = std::min(due_, entry.awaits_spares_until);
 }
 
-// Its old feeds stay until the new one leads and they have caught up with it, but not at a node that has
-// failed: that would bring its last messages late if it woke. Some whole feed must be at work throughout.
+// Its old feeds stay until the new one leads and they have caught up with it. One at a node that has left the
+// map stays only if no other is whole, since it could bring its last messages late. Some whole feed must be
+// at work throughout.
 void Subscriber::bridge(Entry& entry, Placements& kept, bool complete, Instant now) {
   const auto is_new = [&](const auto& placed) {
-    return placed.second.needed && now < placed.second.leads_at;
+    return placed.second.needed && now < placed.second.leads_at && !is_short_of_links();
   };
   const auto owes = [&](const auto& placed) { return entry.is_owed_by(placed.second); };
-  const bool arrived = std::ranges::any_of(kept, is_needed_and_whole);
-  if (!complete || !arrived || std::ranges::any_of(kept, is_unproven) || std::ranges::any_of(kept, is_new) ||
-      std::ranges::any_of(entry.feeds, owes)) {
+  const auto keep = [&](const auto& suits) {
     for (auto next = entry.feeds.begin(); next != entry.feeds.end();) {
       const auto old = next++;
-      if (!old->second.confirmed() || !std::ranges::binary_search(map_.nodes(), old->first->node())) continue;
+      if (!suits(*old)) continue;
       old->first->wanted = true;
       old->second.needed = false;
       kept.insert(entry.feeds.extract(old));
       due_ = std::min(due_, now + kLongestPause);
     }
+  };
+  const bool arrived = std::ranges::any_of(kept, is_needed_and_whole);
+  if (!complete || !arrived || std::ranges::any_of(kept, is_unproven) || std::ranges::any_of(kept, is_new) ||
+      std::ranges::any_of(entry.feeds, owes)) {
+    keep([&](const auto& old) {
+      return old.second.confirmed() && std::ranges::binary_search(map_.nodes(), old.first->node());
+    });
   }
+  if (std::ranges::none_of(kept, is_whole)) keep(is_whole);
   if (arrived || entry.awaited) return;
   bool covered = false;
   for (const auto& [feed, placement] : kept) {
@@ -456,7 +464,9 @@ void Subscriber::place_all(Instant now) {
   for (auto next = feeds_.begin(); next != feeds_.end();) {
     const auto each = next++;
     Feed& feed = *each->second;
-    if (!feed.leaving.empty() && !std::ranges::binary_search(map_.nodes(), feed.node()))
+    // A node that is stopping leaves the map, and still answers.
+    if (!feed.leaving.empty() && feed.is_silent(now, kPatience / 2) &&
+        !std::ranges::binary_search(map_.nodes(), feed.node()))
       abandon_leaving(feed);
     if (!feed.leaving.empty() && feed.is_silent(now)) user_.on_subscription_broken();
     if (!feed.leaving.empty()) due_ = std::min(due_, now + kLongestPause);
