@@ -57,6 +57,21 @@ STORY(HeavyWrites, ACopyOnANarrowerLinkComesBack) {
   story.heal();
 }
 
+// A known issue: the brake lets go of work that is this slow.
+STORY(OpenBugs, ACopyOnAVeryNarrowLinkComesBack) {
+  Story story(with_wide_links(1));
+  const NodeNumber away = story.candidate(0);
+  Writers writers(story, 0);
+  story.kill(away);
+  writers.write_until([] { return false; }, 500ms);
+  ASSERT_EQ(story.copies(0).size(), 2);
+  story.network.impair({story.primary(0)}, {away}, {.packets = kLinkPackets, .loss = 0, .least_delay = 40ms});
+  story.start(away);
+  expect_failure(writers.write_until([&] { return story.copies(0).size() == 3; }, 5s),
+                 "the copy is admitted");
+  story.heal();
+}
+
 STORY(HeavyWrites, ARangeMovesOverANarrowerLink) {
   Story story(with_wide_links(2));
   const Slot slot = story.key_of(1);

@@ -10,10 +10,6 @@ using cluster::Accept;
 using cluster::Assign;
 using cluster::RelayBatch;
 
-void expect_failure(bool right, std::string_view outcome) {
-  fmt::print("{}: {}\n", right ? "passes" : "fails as expected", outcome);
-}
-
 // Kills most voters when the node first asks them to accept a record, so that it cannot tell whether they
 // did.
 void lose_the_voters_at_the_next_proposal(Story& story, NodeNumber node, const Nodes& voters) {

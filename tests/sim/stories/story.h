@@ -17,6 +17,11 @@ inline Plan with_memory_acks(Plan plan) {
   return plan;
 }
 
+// For a story of OpenBugs. A change of timing may let it pass.
+inline void expect_failure(bool right, std::string_view outcome) {
+  fmt::print("{}: {}\n", right ? "passes" : "fails as expected", outcome);
+}
+
 class Story : public World {
  public:
   explicit Story(const Plan& plan);
