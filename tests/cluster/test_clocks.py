@@ -368,3 +368,16 @@ def test_a_node_on_the_last_host_learns_the_time_from_its_neighbours(with_clocks
     node.kill()
     node.start()
     check()
+
+
+def test_recover_is_not_refused_for_the_clock_of_a_host_that_has_died(with_clocks):
+    cluster, clocks = with_clocks()
+    check = hold(cluster, "a")
+    fast, right, _ = cluster.copies()
+    cluster.kill()
+    clocks.set(fast.rack, HOUR)
+    cluster.start([fast, right])
+    wait_until(lambda: "clocks" in cluster.run("recover", right.address, check=False).stderr, "a dispute")
+    fast.kill()
+    wait_until(lambda: cluster.run("recover", right.address, "--yes", check=False).returncode == 0)
+    check()

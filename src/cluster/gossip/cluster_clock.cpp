@@ -83,7 +83,8 @@ void ClusterClock::weigh() {
     const Duration guess = guessed_time(readings, *wall_, passed_);
     // The hosts that start first may be one rack, with one bad time server.
     confirmed_ = settles_median(readings, hosts);
-    const bool sound = confirmed_ || (all_answered && can_tell_time(guess, readings, hosts, passed_));
+    disputed_ = !can_tell_time(guess, readings, hosts, passed_);
+    const bool sound = confirmed_ || (all_answered && !disputed_);
     // It may be leading by its last sound guess.
     if (sound || !was_checked_) estimate_ = known_ = guess;
     checked_ |= sound;
@@ -147,6 +148,9 @@ void ClusterClock::begin_poll() {
   live_hosts_ = unasked_.size() + 1;
   live_nodes_ = count_live_nodes();
   hosts_ = std::min(others.size() + 1, kMostHosts);
+  disputed_ &= !readings_.empty();
+  // A recovery of the roll gives up the hosts that did not answer, and with them their clocks.
+  if (std::exchange(cluster_, map_.cluster) != map_.cluster) noted_dispute_ = false;
   no_one_to_ask_ = one_host_ || (unasked_.empty() && !noted_dispute_) || hosts_ == 1;
   ask_neighbours();
   readings_.clear();

@@ -34,7 +34,7 @@ class ClusterClock {
   }  // Half of the hosts, or a peer, have vouched for it, in this run.
   // One wrong clock cannot have misled it, or no other is left to ask. Until then the node must not lead.
   bool trusted() const { return !wall_ || checked_ || (no_one_to_ask_ && unheard_neighbours_.empty()); }
-  bool disputed() const { return !trusted() && noted_dispute_; }  // And not for lack of answers.
+  bool disputed() const { return !trusted() && disputed_; }  // By the hosts that answer now.
 
  private:
   static constexpr Duration kShortestWait = 100ms;
@@ -64,7 +64,9 @@ class ClusterClock {
   bool confirmed_ = false;
   bool checked_ = false;
   bool was_checked_ = false;
+  bool disputed_ = false;
   bool noted_dispute_ = false;
+  ClusterId cluster_;
   std::set<NodeId> heard_neighbours_;  // Those on this host that did not know the time either.
   std::vector<std::pair<Sender, AskTime>> questions_;
 
