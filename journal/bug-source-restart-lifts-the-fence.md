@@ -12,3 +12,6 @@ A model tester found it with Valkey as the source.
 
 **Test.** `test_a_source_that_dies_before_its_fence_is_saved_fails_the_cut_over` in `tests/migration/test_fence.py` failed without the fix.
 A first form of the test stopped the tool once the fence showed, and restarted the source then. It passed without the fix, because the restart fell before the last round.
+
+**What failed on the way.** The early save brought a bug, which another model tester found: a source that was down as a failed cut-over lifted its fence came back fenced for good. The tool now remembers such servers, and lifts their fence at each inspection.
+`test_a_fence_that_a_failed_cut_over_left_is_lifted_when_its_server_returns` failed without that.

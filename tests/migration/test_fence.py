@@ -281,3 +281,25 @@ def test_a_source_that_dies_before_its_fence_is_saved_fails_the_cut_over(
     migration.finish()
     restart_with_file(source, folder)
     assert source.call("SET", "key", "lost").code == "NOREPLICAS"
+
+
+DIES_AFTER_ITS_SAVE = """
+#include <fcntl.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int rename(const char* from, const char* to) { syscall(SYS_renameat2, AT_FDCWD, from, AT_FDCWD, to, 0), _exit(1); }
+"""
+
+
+def test_a_fence_that_a_failed_cut_over_left_is_lifted_when_its_server_returns(
+    make_peers, make_cluster, follow, folder
+):
+    (source,), target = make_peers(), make_cluster(shards=1, replicas=0).nodes[0]
+    restart_with_file(source, folder, DIES_AFTER_ITS_SAVE)
+    migration = ready(follow, [source], [target])
+    migration.signal(signal.SIGINT)
+    migration.wait_for("(?s)may still refuse writes.*Still following")
+    assert "min-replicas-to-write" in (folder / "source.conf").read_text()
+    restart_with_file(source, folder)
+    wait_until(lambda: source.call("SET", "key", "late") == "OK", "the fence to be lifted")
+    assert "as it was" not in migration.log()

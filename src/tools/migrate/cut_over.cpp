@@ -70,7 +70,18 @@ Obstacles CutOver::inspect_sides() {
   });
 }
 
+Obstacles CutOver::lower_fence() {
+  Obstacles found = or_error(
+      "part of the source may still refuse writes. The command goes on trying to end that, and after its "
+      "exit quorate unfence does",
+      [&] { return fence_->lower(), Obstacles(); });
+  if (std::exchange(fence_left_, !found.empty()) && found.empty())
+    fmt::print("The source takes writes again.\n");
+  return found;
+}
+
 Obstacles CutOver::inspect() {
+  if (fence_left_) lower_fence();  // A server that stays away is no obstacle to another cut-over.
   Obstacles found = inspect_sides();
   if (job_.mode == Mode::kFollow && job_.fences) {
     append(found, or_error("the source cannot be made to refuse writes (see --no-fence)",
@@ -132,10 +143,7 @@ Obstacles CutOver::make(bool only_if_quiet) {
     found = {"only Ctrl-C may make the source refuse writes"};
   if (found.empty()) {
     found = or_error("the source could not be made to refuse writes", [&] { return carry_last_changes(); });
-    if (!found.empty() && job_.fences) {
-      append(found, or_error("part of the source may still refuse writes; run quorate unfence on it",
-                             [&] { return fence_->lower(), Obstacles(); }));
-    }
+    if (!found.empty() && job_.fences) append(found, lower_fence());
   }
   job_.cutting_over = false;
   return found;

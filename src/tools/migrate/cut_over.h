@@ -26,9 +26,11 @@ class CutOver {
   Obstacles make(bool only_if_quiet);
   // After that has succeeded: where the fence may not last.
   const std::vector<std::string>& fence_gaps() const { return fence_gaps_; }
+  bool fence_left() const { return fence_left_; }  // By one that failed. inspect() tries again to lift it.
 
  private:
   Obstacles inspect_sides();
+  Obstacles lower_fence();
   Obstacles await_round();
   Obstacles await_quiet();
   Obstacles carry_last_changes();
@@ -40,6 +42,7 @@ class CutOver {
   Servers other_side_{job_.from.is_quorate() ? job_.to : job_.from};
   const std::unique_ptr<Fence> fence_ = Fence::around(job_.from);
   std::vector<std::string> fence_gaps_;
+  bool fence_left_ = false;
 };
 
 }  // namespace quorate::migrate

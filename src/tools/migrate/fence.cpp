@@ -21,7 +21,7 @@ class QuorateFence final : public Fence {
   }
   void raise() override {
     tools::EveryNode nodes = connect();
-    raised_ = count_fenced(nodes).first == 0;
+    raised_ |= count_fenced(nodes).first == 0;
     tools::share_setting(nodes, kName, "yes");
     require_fenced(nodes);
   }
@@ -30,7 +30,8 @@ class QuorateFence final : public Fence {
     require_fenced(nodes);
   }
   void lower() override {
-    if (std::exchange(raised_, false)) remove();
+    if (raised_) remove();
+    raised_ = false;
   }
   std::vector<std::string> keep() override { return {}; }
   void remove() override {
@@ -88,7 +89,9 @@ class RedisFence final : public Fence {
     });
   }
   void raise() override {
+    fenced_.clear();
     on_each([&](const Address& address, client::Client& server) {
+      locked([&] { return fenced_.insert(address); });
       const Limits limits = read(server);
       if (limits.fenced()) return;
       locked([&] { return raised_.insert(address); });
@@ -98,19 +101,19 @@ class RedisFence final : public Fence {
   void confirm() override {
     servers_.look();
     for (auto& [address, server] : servers_.all()) {
-      if (server.client ? read(*server.client).fenced() : !raised_.contains(address)) continue;
+      if (server.client ? read(*server.client).fenced() : !fenced_.contains(address)) continue;
       throw std::runtime_error(server.client ? address.text() + " has restarted, and takes writes"
                                              : server.trouble);
     }
   }
   void lower() override {
+    if (raised_.empty()) return;
     on_each([&](const Address& address, client::Client& server) {
       if (!locked([&] { return raised_.contains(address); })) return;
       lift(address, server);
       locked([&] { return raised_.erase(address); });
     });
-    if (const auto left = std::exchange(raised_, {}); !left.empty())
-      throw std::runtime_error(servers_.all().at(*left.begin()).trouble);
+    if (!raised_.empty()) throw std::runtime_error(servers_.all().at(*raised_.begin()).trouble);
   }
   std::vector<std::string> keep() override {
     std::vector<std::string> gaps;
@@ -202,7 +205,8 @@ class RedisFence final : public Fence {
   Servers servers_;
   std::mutex mutex_;
   std::set<Address> tried_;
-  std::set<Address> raised_;
+  std::set<Address> fenced_;  // As of the last raise().
+  std::set<Address> raised_;  // By this run, and not yet lowered.
 };
 
 }  // namespace

@@ -16,7 +16,7 @@ class Fence {
   virtual void raise() = 0;
   // Throws unless all that raise() fenced still refuse writes. A restart can lift a fence that is not kept.
   virtual void confirm() = 0;
-  // Takes back what raise() and keep() did, also if that failed.
+  // Takes back what raise() and keep() did, also if that failed. It may be called until it succeeds.
   virtual void lower() = 0;
   // Makes a raised fence outlast restarts, and says where it could not.
   virtual std::vector<std::string> keep() = 0;

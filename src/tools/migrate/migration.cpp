@@ -90,8 +90,8 @@ class Migration {
     name_findings();
     for (const std::string& obstacle : obstacles) fmt::print("No cut-over: {}\n", obstacle);
     if (signal != SIGINT || insists) throw std::runtime_error("it was stopped before its end");
-    fmt::print("Still following, with the source as it was. To give up, press Ctrl-C again within {} s.\n",
-               to_millis(kTimeToInsist) / 1000);
+    fmt::print("Still following{}. To give up, press Ctrl-C again within {} s.\n",
+               cut_over_.fence_left() ? "" : ", with the source as it was", to_millis(kTimeToInsist) / 1000);
     refused_at_ = os::now();
     ready_ = false;
     next_inspection_ = {};
