@@ -9,7 +9,8 @@ A model tester found it.
 **Fix.** The budget bounds only a search in vain. Freed bytes earn it back, up to 64 budgets for one write.
 
 At first the steps that free a collection earned nothing, and another model tester got the same refusals from a cache of hashes.
+A unit of work for each 8 bytes also paid only where nearly every expiring key was evictable, so a byte now earns two.
 
-**Cost.** The write after a large one can wait some tens of milliseconds. Values of over about 40 MB in a row can still outrun the eviction of tiny keys.
+**Cost.** The write after a large one can wait for the search, which a tester saw take 0.5 s after 8 MB on a busy machine. Values of many megabytes in a row can still outrun the eviction of tiny keys.
 
 **Test.** `test_eviction_keeps_pace_with_large_values` in `tests/cluster/test_eviction.py` failed without the fix.

@@ -15,7 +15,7 @@ using keyspace::Keyspace;
 // The work of one call, in keys or buckets looked at.
 constexpr std::int64_t kBudget = 20'000;
 // A search that frees memory earns more, so that it keeps pace with large writes.
-constexpr std::int64_t kBytesPerWork = 8;
+constexpr std::int64_t kWorkPerByte = 2;
 constexpr std::int64_t kMostEarned = 64 * kBudget;
 constexpr std::int64_t kCostOfFreeing = 512;
 constexpr std::size_t kSample = 32;
@@ -54,7 +54,7 @@ void Evictor::make_room(Instant now) {
       const std::size_t before = Keyspace::used_bytes();
       if (!free_some(budget)) break;
       const auto freed = static_cast<std::int64_t>(before - std::min(before, Keyspace::used_bytes()));
-      const std::int64_t earned = std::min({freed / kBytesPerWork, kBudget - budget, to_earn});
+      const std::int64_t earned = std::min({freed * kWorkPerByte, kBudget - budget, to_earn});
       budget += earned;
       to_earn -= earned;
     }

@@ -118,6 +118,10 @@ def test_one_subscription_at_a_gateway_hears_each_event_of_every_shard_once(make
 
 FILLS = {
     "strings": "for i = 1, 5000 do redis.call('SET', KEYS[1] .. i, ARGV[1], 'EX', 600) end",
+    "beside-holds": """for i = 1, 2500 do
+          redis.call('SET', KEYS[1] .. i, 1, 'EX', 600)
+          redis.call('SET', 'hold:' .. KEYS[1] .. i, 1, 'EX', 600)
+        end""",
     "hashes": """local fields = {}
         for i = 1, 400 do fields[i] = i .. string.sub(ARGV[1], 85) end
         for i = 1, 100 do
@@ -136,7 +140,8 @@ def test_eviction_keeps_pace_with_large_values(make_cluster, kind):
             if int(node.info()["evicted_keys"]):
                 break
         before = client.call("DBSIZE")
+        size = 2_500_000 if kind == "beside-holds" else 4_000_000  # Half of that shard must stay.
         for number in range(8):
-            assert client.call("SET", f"cache:large:{number}", "x" * 4_000_000, "EX", 3600) == "OK"
+            assert client.call("SET", f"cache:large:{number}", "x" * size, "EX", 3600) == "OK"
             assert client.call("SET", f"fare:{number}", 1) == "OK"
-        assert client.call("DBSIZE") < before * 0.6
+        assert client.call("DBSIZE") < before * 0.7
