@@ -5,6 +5,7 @@
 #include <ranges>
 #include <thread>
 
+#include "base/protocol.h"
 #include "cli/target.h"
 #include "os/clock.h"
 #include "tools/admin/reshard_sizes.h"
@@ -18,6 +19,7 @@ using tools::shown;
 
 constexpr std::size_t kMovesShown = 20;
 constexpr Duration kLoadWindow = 5s;
+constexpr Duration kTimeToRenew = 60s;
 
 struct Options {
   Target target;
@@ -86,10 +88,18 @@ void check_sizes(const Json& plan, const tools::ReshardSizes& sizes) {
       outcomes.front().first, tools::kPlannedPercent));
 }
 
-// The nodes that were freed may be stopped next, so they must have given up their seats.
+// The nodes that were freed may be stopped next, so they must have given up their seats. Below protocol level
+// 2, some voters may choose seats by other rules, and the roll never settles.
 void await_roll(tools::Session& session) {
-  for (Instant next_line = os::now() + 1s; !session.ask("STATUS").at("roll").value("settled", true);
-       std::this_thread::sleep_for(100ms)) {
+  const Instant deadline = os::now() + kTimeToRenew;
+  for (Instant next_line = os::now() + 1s;; std::this_thread::sleep_for(100ms)) {
+    const Json status = session.ask("STATUS");
+    if (status.value("protocol_level", 0U) < kSecondProtocolLevel || status.at("roll").at("settled") == true)
+      return;
+    if (os::now() > deadline)
+      throw std::runtime_error(
+          "no slot is left to move, but the roll of voters has not been renewed. See quorate status before "
+          "you stop any node");
     if (os::now() < next_line) continue;
     fmt::print("Every slot has moved. Waiting for the roll of voters to be renewed\n");
     next_line = os::now() + 5s;
