@@ -130,6 +130,37 @@ def test_a_user_who_fills_the_node_gives_way_to_another_up_to_its_share(make_clu
         assert [is_stopped(client, "PING") for client in readers] == [True] * 3 + [False] * 45
 
 
+def test_a_user_who_fills_the_reserved_seats_keeps_no_other_out(make_cluster, folder):
+    cluster = make_cluster(shards=1, replicas=0, env=ROOT, maxclients=10)
+    define(cluster, folder, "watcher", "on +ping +role")
+    node = cluster.primary()
+    with contextlib.ExitStack() as stack:
+        fill_seats(stack, 10, lambda: connect_as(node, "watcher"))
+        roles = []
+        for _ in range(50):
+            client = stack.enter_context(Connection(node.host, node.port))
+            roles.append(client.pipeline([("AUTH", "watcher", "watcher"), ("ROLE",)])[1])
+        assert roles[32:] == [FULL] * 18 and FULL not in roles[:32]
+        assert node.call("SET", "k", 1) == "OK"
+
+
+def test_a_second_login_takes_no_second_share(make_cluster, folder):
+    cluster = make_cluster(shards=1, replicas=0, maxclients=32)
+    for user in "trips", "reader":
+        define(cluster, folder, user, "on +ping")
+    node = cluster.primary()
+    with contextlib.ExitStack() as stack:
+        trips = []
+        fill_seats(stack, 32, lambda: trips.append(connect_as(node, "trips")) or trips[-1])
+        trips = [client for client in trips if not is_stopped(client, "PING")]
+        for _ in range(12):
+            time.sleep(0.01)  # The seats are counted anew.
+            client = stack.enter_context(Connection(node.host, node.port))
+            with contextlib.suppress(ConnectionError):
+                client.pipeline([("PING",), ("AUTH", "reader", "reader")])
+        assert sum(is_stopped(client, "PING") for client in trips) == 2
+
+
 def test_the_environment_outranks_the_file(make_cluster, folder):
     config = write(folder / "conf", f"password-file {write(folder / 'old', 'old')}\nevictable-keys *\n")
     env = {"QUORATE_PASSWORD": "new", "QUORATE_EVICTABLE_KEYS": ""}

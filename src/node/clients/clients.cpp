@@ -14,6 +14,7 @@ namespace {
 
 constexpr std::size_t kMaxReservedDescriptors = 1024;  // For links, knocks and files.
 constexpr std::size_t kReservedSeats = 32;
+constexpr std::size_t kSeatsOnlyForTrials = 8;  // So that any user can log in, and claim its share.
 // Clients that have taken none of a large reply for this many seconds may together hold about this much.
 constexpr int kStalledAfterChecks = 2;
 constexpr std::size_t kLargeUnread = 1 << 20;
@@ -30,8 +31,16 @@ std::size_t Clients::limit() const {
   return std::min(settings_.maxclients, descriptors_ - std::min(descriptors_ / 4, kMaxReservedDescriptors));
 }
 
+std::size_t Clients::reserved_seats() const { return std::min(kReservedSeats, descriptors_ / 16); }
+
+bool Clients::reserve_seat(Connection& client) {
+  const std::size_t taken = std::ranges::count(past_limit_, Connection::Seat::kReserved, &Connection::seat);
+  if (taken < reserved_seats()) client.seat = Connection::Seat::kReserved;
+  return taken < reserved_seats();
+}
+
 bool Clients::make_room() {
-  if (has_ordinary_seat() || past_limit_.size() < std::min(kReservedSeats, descriptors_ / 16)) return true;
+  if (has_ordinary_seat() || past_limit_.size() < reserved_seats() + kSeatsOnlyForTrials) return true;
   Connection* const oldest = longest_on_trial();
   if (oldest != nullptr) end_trial(*oldest);
   return oldest != nullptr;
@@ -83,7 +92,7 @@ bool Clients::may_run_past_limit(Connection& client, const commands::Prepared* r
   const bool operates = command->has(commands::kAdmin) || command->name.starts_with("quorate");
   if (operates && client.authenticated && request->fault == commands::Prepared::Fault::kNone &&
       executor_.permits(client, *request))
-    client.seat = Connection::Seat::kReserved;
+    return reserve_seat(client);
   return operates || command->has(commands::kNoAuth) || command->group == kCluster ||
          command->group == kServer;
 }

@@ -27,6 +27,7 @@ class Clients {
   // and a reserved one for an operator's command that it has the right to run. A reserved seat serves no
   // keys.
   bool may_run(Connection& client, const commands::Prepared* request);
+  bool reserve_seat(Connection& client);  // For one on trial. False if none is left.
   // Counts a connection that is about to be closed because the node is full, and tells it so.
   void turn_away(int socket, bool silently);
   const ById& all() const { return open_; }
@@ -57,6 +58,7 @@ class Clients {
  private:
   bool has_ordinary_seat() const { return open_.size() - past_limit_.size() < limit(); }
   bool may_run_past_limit(Connection& client, const commands::Prepared* request);
+  std::size_t reserved_seats() const;
   Connection* longest_on_trial() const;
   void end_trial(Connection& client);
   Instant end_long_trials(Instant now);

@@ -53,6 +53,7 @@ struct Connection final : net::Stream, commands::Session, serving::Client {
     std::uint64_t publish_from = 0;    // Its requests before this followed a write that was refused.
     RefusedKeys refused_keys;
     net::Linger linger;
+    std::string share_of;  // The user as whom it took another's seat, whoever it has become since.
     std::string library_name;
     std::string library_version;
   };

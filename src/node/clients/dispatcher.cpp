@@ -91,8 +91,7 @@ std::size_t Dispatcher::on_input(Connection& client, std::string_view input) {
     replies_.begin_pipeline(client);
     consumed = browses ? serve_http(client, input) : run_requests(client, input);
     replies_.end_pipeline();
-    if (browses && consumed > 0 && client.seat == Connection::Seat::kOnTrial)
-      client.seat = Connection::Seat::kReserved;
+    if (browses && consumed > 0 && client.seat == Connection::Seat::kOnTrial) clients_.reserve_seat(client);
     reading_ = nullptr;
     stats_.client_bytes_in += consumed;
   }

@@ -10,8 +10,16 @@ namespace {
 constexpr std::size_t kShares = 16;
 constexpr Duration kTimePerSeat = 10us;  // A count visits every connection, so a large one stands for longer.
 
+bool took_seat(const Connection& client) {
+  return client.extras_or_null && !client.extras_or_null->share_of.empty();
+}
+
 bool is_seated(const Connection& client) {
-  return client.seat == Connection::Seat::kOrdinary && client.authenticated;
+  return client.seat == Connection::Seat::kOrdinary && (client.authenticated || took_seat(client));
+}
+
+const std::string& holder_of(const Connection& client) {
+  return took_seat(client) ? client.extras_or_null->share_of : client.user->name;
 }
 
 }  // namespace
@@ -29,13 +37,13 @@ void SeatShares::count(const Connections& open) {
   });
   holders_.clear();
   for (const Connection* client : seated) {
-    Holder& holder = holders_[client->user->name];
-    holder.powerless = client->user->powerless;
+    Holder& holder = holders_[holder_of(*client)];
+    holder.powerless |= !took_seat(*client) && client->user->powerless;
     holder.seated.push_back(client->id);
   }
 }
 
-Connection* SeatShares::yield_to(const Connection& newcomer, const Connections& open, std::size_t seats,
+Connection* SeatShares::yield_to(Connection& newcomer, const Connections& open, std::size_t seats,
                                  Instant now) {
   if (!newcomer.authenticated || newcomer.user->powerless) return nullptr;
   if (now >= count_again_at_) {
@@ -53,8 +61,9 @@ Connection* SeatShares::yield_to(const Connection& newcomer, const Connections& 
   while (must_yield()) {
     const auto found = open.find(most.seated.back());
     most.seated.pop_back();
-    if (found == open.end() || !is_seated(*found->second) || found->second->user->name != name) continue;
+    if (found == open.end() || !is_seated(*found->second) || holder_of(*found->second) != name) continue;
     own.seated.insert(own.seated.begin(), newcomer.id);
+    newcomer.extras().share_of = newcomer.user->name;
     return found->second.get();
   }
   return nullptr;

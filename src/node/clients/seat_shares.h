@@ -19,7 +19,7 @@ class SeatShares {
   using Connections = absl::flat_hash_map<std::uint64_t, std::unique_ptr<Connection>>;
 
   // The connection to close for `newcomer`, if any. The caller must then seat the newcomer.
-  Connection* yield_to(const Connection& newcomer, const Connections& open, std::size_t seats, Instant now);
+  Connection* yield_to(Connection& newcomer, const Connections& open, std::size_t seats, Instant now);
 
  private:
   struct Holder {
