@@ -7,6 +7,7 @@ The rolling upgrade in `tests/cluster/test_upgrade.py` once gave its load 8 erro
 **Cause.** It was in `quorate bench`, and not in the cluster. The load ran 15 s behind its schedule. The 8 requests in flight at a hand-over got `MOVED`, and went to the back of that backlog.
 
 **Fix.** A redirected request keeps its place by age. At twice a shard's capacity, with one hand-over, the slowest write took 9.7 s against a p99 of 6.6 s before, and 6.9 s against 6.9 s after. That is one run each.
+Beside busy loops, the upgrade then passed 6 runs of 6, and a resharding 8 of 8. So few runs prove little by themselves.
 
 **Not shown.** The logs of the first two sightings are gone. Their counts fit this cause, but a direct client that is too starved to follow a redirect before its node stops would also lose a write on each connection.
 
