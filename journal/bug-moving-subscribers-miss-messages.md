@@ -26,7 +26,7 @@ A model tester then found three faults of shard channels, each of which has a te
 | A subscriber was closed when its primary restarted and led again | The history knew primaries, and not tenures | Each tenure is another primary |
 | A primary got SIGTERM while the gateway lagged it, and its last messages were missed | Any node that left the map passed for a failed one | If the old link ends early, the new primary says whether that was a hand-over |
 
-**Still open.** The last of these also loses keyspace notifications in silence. Their links have no end of a subscription to wait for, and a question after the hand-over would race with the node's exit and close subscribers that had missed nothing.
+Keyspace notifications had the last fault too. Their links have no end of a subscription to wait for, so the gateway asks a former primary one more question.
 
 **Closed for nothing.** The same tester's rolling restart closed 1,843 of 2,000 subscribers that had missed nothing. They had no spare link, or an unproven one, and their primary left the map and exited before they had moved.
 A link at a node that has left the map now stays while no other is whole, and a node that is stopping waits while gateways ask it for that proof. So SIGTERM takes 0.4 s longer at a node that feeds a gateway, and up to 5 s.

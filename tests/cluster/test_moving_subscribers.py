@@ -177,17 +177,36 @@ def test_a_shard_subscriber_is_closed_if_a_restarted_node_follows_a_primary_in_b
             subscriber.read()
 
 
-def test_a_shard_subscriber_is_closed_if_a_primary_stops_with_its_messages_unsent(network, make_cluster):
-    cluster = make_cluster(shards=1)
+@pytest.mark.parametrize(
+    "subscribe", [("SSUBSCRIBE", "{a}"), ("SUBSCRIBE", "__keyspace@0__:a"), ("PSUBSCRIBE", "__key*")]
+)
+def test_a_subscriber_is_closed_if_a_primary_stops_with_its_messages_unsent(network, make_cluster, subscribe):
+    cluster = make_cluster(shards=1, notify_keyspace_events="K$")
     gateway, old = cluster.add_gateway(), cluster.primary()
     with gateway.connect() as subscriber:
-        assert subscriber.call("SSUBSCRIBE", "{a}")
+        assert subscriber.call(*subscribe)
         (port,) = re.findall(r" addr=\S+:(\d+)", old.call("CLIENT", "LIST", "TYPE", "pubsub"))
         drop_packets(f"tcp sport {old.port} tcp dport {port}")
         publish(old, "S", "unsent")
+        assert old.call("SET", "a", 1) == "OK"
         old.terminate()
         with pytest.raises(ConnectionError):
             subscriber.read()
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("fault", ["kill", "pause", "terminate"])
+def test_a_subscriber_to_events_stays_through_a_change_of_primary(make_cluster, fault):
+    cluster = make_cluster(shards=1, notify_keyspace_events="K$")
+    gateway, (old, *replicas) = cluster.add_gateway(), cluster.copies()
+    with gateway.connect() as subscriber:
+        assert subscriber.call("PSUBSCRIBE", "__key*")
+        wait_until(lambda: all(node.call("PUBSUB", "NUMPAT") for node in replicas), "the spare links")
+        getattr(old, fault)()
+        cluster.wait_for_heir(0, old)
+        time.sleep(1.5 * (fault == "pause"))  # Until the gateway has given the old link up.
+        for _ in range(3):
+            assert gateway.call("SET", "a", 1) == "OK" and texts(subscriber, 1) == ["set"]
 
 
 def test_a_shard_subscriber_stays_while_its_primary_restarts_and_leads_again(make_cluster):

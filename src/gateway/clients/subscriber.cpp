@@ -58,6 +58,7 @@ class Subscriber::Feed final : public Link {
     bool for_run = false;
     bool whether_caught_up = false;
     bool whether_late = false;
+    std::optional<Slot> after_events_of;
   };
 
   struct Round {
@@ -133,6 +134,7 @@ class Subscriber::Feed final : public Link {
   Round round;
   std::set<Key> leaving;  // They have moved to another primary, and this node has yet to confirm their end.
   bool wanted = true;
+  std::multiset<Slot> owes_events_of;  // Its node has ceased to serve them, and has not answered since.
 
  private:
   void on_ready() override { subscriber_.take_up(*this); }
@@ -227,8 +229,10 @@ std::vector<Subscriber::Source> Subscriber::sources_of(const Key& key) const {
   if (!of_events) return {{map_[first].primary, true}};
   // Every other node too, so that nothing is missed when one takes over or is given slots.
   std::vector<Source> sources;
-  for (const ShardIndex index : slot ? std::vector{first} : map_.active())
-    sources.push_back({map_[index].primary, index == first || map_[index].state == Shard::State::kServing});
+  for (const ShardIndex index : slot ? std::vector{first} : map_.active()) {
+    sources.push_back({map_[index].primary, index == first || map_[index].state == Shard::State::kServing,
+                       slot.value_or(map_.slots_of(index).ranges().front().first)});
+  }
   for (const Address& node : map_.nodes()) sources.push_back({node, false});
   return sources;
 }
@@ -247,7 +251,7 @@ void Subscriber::place(const Key& key, Entry& entry, Instant now) {
   Placements kept;
   bool complete = true;
   bool starved = false;
-  for (const auto& [node, needed] : sources) {
+  for (const auto& [node, needed, events_of] : sources) {
     // Half of the links are kept for feeds that are needed, and spares give way before those run out.
     if (feeds_.contains(node)
             ? !needed && is_short_of_links()
@@ -272,6 +276,8 @@ void Subscriber::place(const Key& key, Entry& entry, Instant now) {
     const auto old = entry.feeds.extract(feed.get());
     Placement& placement = kept[feed.get()] = old ? old.mapped() : Placement();
     placement.needed = needed;
+    if (placement.events_of != events_of) await_last_events(*feed, placement);
+    placement.events_of = events_of;
     has_spares_ |= !needed;
     if (!old) feed->ask(key, true);
     if (key.first != ChannelKind::kShard || placement.confirmed()) continue;
@@ -284,8 +290,10 @@ void Subscriber::place(const Key& key, Entry& entry, Instant now) {
   } else if (now - kPatience > entry.starved_since) {
     user_.on_subscription_broken();
   }
-  for (const auto& [feed, placement] : entry.feeds) {
-    if (key.first != ChannelKind::kShard || !placement.confirmed()) continue;
+  for (auto& [feed, placement] : entry.feeds) {
+    await_last_events(*feed, placement);
+    const bool owes_events = is_of_events(key.first, key.second) && !feed->owes_events_of.empty();
+    if ((key.first != ChannelKind::kShard && !owes_events) || !placement.confirmed()) continue;
     feed->leaving.insert(key);
     entry.moved_on = false;
   }
@@ -356,6 +364,7 @@ void Subscriber::note_break(Feed& feed) {
     const auto placement = entry.feeds.find(&feed);
     if (placement == entry.feeds.end() || !placement->second.confirmed()) continue;
     entry.cut_short |= key.first == ChannelKind::kShard;
+    if (const auto slot = placement->second.events_of) lost_events_.emplace(feed.node(), *slot);
     const auto covers = [&](const auto& other) { return other.first != &feed && other.second.whole; };
     if (is_everywhere(key) && !entry.awaited && std::ranges::none_of(entry.feeds, covers))
       return user_.on_subscription_broken();
@@ -364,10 +373,32 @@ void Subscriber::note_break(Feed& feed) {
   }
 }
 
+// The answer comes behind them.
+void Subscriber::await_last_events(Feed& feed, Placement& placement) {
+  const std::optional<Slot> slot = std::exchange(placement.events_of, {});
+  if (!slot || !placement.confirmed() || !feed.ready()) return;
+  feed.owes_events_of.insert(*slot);
+  feed.request({"GATEWAY", "RUN"}, {.after_events_of = slot});
+}
+
+// As for a shard channel, once the slot has another primary.
+void Subscriber::ask_about_lost_events() {
+  std::erase_if(lost_events_, [&](const auto& lost) {
+    const auto& [node, slot] = lost;
+    if (map_.owner(slot) == kNoShard || map_[map_.owner(slot)].primary == node) return false;
+    const auto feed = feeds_.find(map_[map_.owner(slot)].primary);
+    if (feed == feeds_.end() || !feed->second->ready()) return false;
+    feed->second->request({"GATEWAY", "HANDED", std::to_string(slot)}, {.whether_late = true});
+    return true;
+  });
+}
+
 void Subscriber::abandon_leaving(Feed& feed) {
+  for (const Slot slot : std::exchange(feed.owes_events_of, {})) lost_events_.emplace(feed.node(), slot);
+  if (!lost_events_.empty()) retry_soon();
   for (const Key& key : std::exchange(feed.leaving, {})) {
     const auto entry = entries_.find(key);
-    if (entry == entries_.end()) continue;
+    if (entry == entries_.end() || key.first != ChannelKind::kShard) continue;
     entry->second.cut_short = true;
     ask_why_cut_short(key, entry->second);
   }
@@ -461,6 +492,7 @@ void Subscriber::place_all(Instant now) {
     subscribed |= settle(entry, now);
   }
   question_suspects(now);
+  ask_about_lost_events();
   for (auto next = feeds_.begin(); next != feeds_.end();) {
     const auto each = next++;
     Feed& feed = *each->second;
@@ -495,7 +527,8 @@ void Subscriber::take(Feed& feed, std::string_view reply) {
       resp::Token channel = tokens[2];
       if (kind == ChannelKind::kPattern) resp::read_token(left, channel);
       // A former primary's messages must not follow the new one's.
-      if (has_left && entry->second.moved_on) return user_.on_subscription_broken();
+      if (has_left && entry->second.moved_on && kind == ChannelKind::kShard)
+        return user_.on_subscription_broken();
       entry->second.moved_on = !has_left;
       // Events and shard channels' messages have no id, and come from the one node where they happen.
       has_id ? take_message(entry->second, feed, channel.text, tokens[0].integer, elements)
@@ -516,6 +549,11 @@ void Subscriber::take(Feed& feed, std::string_view reply) {
   if (asked.subscribes) feed.set_moving(false);
   if (!asked.subscribes) feed.leaving.erase(asked.key);
   if (asked.whether_late) return tokens[0].integer == 1 ? user_.on_subscription_broken() : void();
+  if (asked.after_events_of) {
+    const auto owed = feed.owes_events_of.find(*asked.after_events_of);
+    if (owed != feed.owes_events_of.end()) feed.owes_events_of.erase(owed);
+    return;
+  }
   if (asked.whether_caught_up) {
     Feed::Round& round = feed.round;
     round.asking = false;

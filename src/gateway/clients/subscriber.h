@@ -69,6 +69,7 @@ class Subscriber {
   struct Source {
     Address node;
     bool needed;  // The client waits for its confirmation.
+    std::optional<Slot> events_of;
   };
   struct Placement {
     bool needed = false;
@@ -79,7 +80,8 @@ class Subscriber {
     // caught up with the hubs, and then a whole feed's did.
     bool whole = false;
     Instant caught_up_at = kNever;
-    std::int64_t epoch = 0;  // Of its slot's shard, when it was made.
+    std::optional<Slot> events_of;  // One of its node's slots, if it is needed for their events.
+    std::int64_t epoch = 0;         // Of its slot's shard, when it was made.
 
     bool confirmed() const { return leads_at != kNever; }
   };
@@ -134,6 +136,8 @@ class Subscriber {
   void withdraw(const Key& key, Entry& entry);
   void drop(Entry& entry, Feed& feed);
   void note_break(Feed& feed);
+  void await_last_events(Feed& feed, Placement& placement);
+  void ask_about_lost_events();
   void abandon_leaving(Feed& feed);
   void ask_why_cut_short(const Key& key, Entry& entry);
   void prove(const Entry& entry, commands::Lanes lanes);
@@ -165,6 +169,8 @@ class Subscriber {
   // Nodes whose messages it may have missed, each with its run at that time. One that is still in that run
   // has gone on. One that has failed has lost only what it had in hand.
   std::map<Address, std::int64_t> suspects_;
+  // A slot of each primary whose last events it may have lost with a link.
+  std::set<std::pair<Address, Slot>> lost_events_;
   std::set<Address> awaits_room_at_;
   std::array<std::size_t, 3> counts_{};
   Heard heard_;
