@@ -42,10 +42,11 @@ bool InboundMove::turn(bool may_write, Instant now) {
 void InboundMove::drop_laggards(Executed& awaited, Instant now) {
   if (context_.view->ack_after != AckAfter::kMemory || !followers_.two_have_synced(awaited.end)) return;
   const Timing& timing = context_.timing();
+  const Duration clock = followers_.clock().read(now);
   awaited.laggards_due =
-      std::min(awaited.laggards_due, now + std::max(timing.slowest_sync, timing.silence_limit));
-  if (now < awaited.laggards_due) return;
-  awaited.laggards_due = now + timing.judge_every;
+      std::min(awaited.laggards_due, clock + std::max(timing.slowest_sync, timing.silence_limit));
+  if (clock < awaited.laggards_due) return;
+  awaited.laggards_due = clock + timing.judge_every;
   followers_.drop_those_without(awaited.end, now);
 }
 

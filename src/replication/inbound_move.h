@@ -28,7 +28,7 @@ class InboundMove {
     Round round;
     Offset end;
     std::uint64_t frames;
-    Instant laggards_due = kNever;
+    Duration laggards_due = Duration::max();  // By the followers' clock.
   };
 
   bool execute();
