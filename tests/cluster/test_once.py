@@ -25,6 +25,7 @@ def test_a_retry_after_a_lost_reply_and_a_failover_gets_the_first_reply(make_clu
     cluster.wait_healthy()
     cluster.kill()
     cluster.start()
+    cluster.wait_healthy()  # Until the shard serves, a repeat is rightly in doubt.
     assert cluster.call(*charge) == 250
     assert cluster.call("GET", "{rider}:charged") == "250"
 

@@ -138,7 +138,7 @@ std::string PathTest::describe(Instant now) const {
   const auto late = [&](Path path) {
     return std::ranges::count_if(echoes_, [&](const Echo& echo) { return echo.wait(path, now) > limit; });
   };
-  return fmt::format("{} of {} probes to it were lost or took over {} ms, against {} to a replica",
+  return fmt::format("{} of {} probes to it were lost or took over {} ms, against {} to another replica",
                      late(kSuspect), echoes_.size(), to_millis(limit), late(kControl));
 }
 

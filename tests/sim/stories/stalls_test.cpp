@@ -50,6 +50,22 @@ STORY(Stalls, WithHardlyAPauseDoNotHideThePrimarysHungDisk) {
   story.heal();
 }
 
+STORY(Stalls, OfAMovesTargetAreNotBlamedOnItsReplicasDisk) {
+  Story story(with_memory_acks({}));
+  const Nodes copies = story.copies(0);
+  story.process(copies[2])->pause(Process::Part::kLog);
+  ask(story, 0, "RESHARD", R"({"shards": 2, "confirm": true})");
+  ASSERT_TRUE(story.run_until([&] { return story.record(0).incoming.has_value(); }, 10s, 10us));
+  story.run_for(50ms);
+  story.process(copies[0])->pause(Process::Part::kData);
+  story.run_for(1s);
+  story.process(copies[0])->resume(Process::Part::kData);
+  story.run_for(100ms);
+  EXPECT_EQ(story.copies(0), copies);
+  story.process(copies[2])->resume(Process::Part::kLog);
+  story.heal();
+}
+
 STORY(Stalls, DoNotKeepAMoveWaitingForASilentTarget) {
   Story story({.spares = 3, .keys_per_shard = 20, .command_gap = 5ms});
   ask(story, 0, "RESHARD", R"({"shards": 4, "confirm": true})");
