@@ -40,6 +40,7 @@ The refusal also stopped a restore after it had deleted the live keys (break9-re
 That plan at first knew only the primary's disk, and a resharding's knew none, so its moves failed again and again. Both now ask every copy. A resharding may fill 40% of the smallest disk, which leaves room for a second snapshot and the margin.
 That can refuse a plan whose data is much smaller on disk than in memory. `test_a_restore_that_a_replicas_disk_cannot_hold_changes_nothing` and `test_a_resharding_that_a_disk_cannot_hold_is_refused` fail without this.
 At first one full spare barred every new shard, as a model tester showed (break18-one-full-spare-blocks-every-resharding). Now only as many spares as are needed must have room (`test_a_resharding_is_refused_for_its_spares_only_if_too_few_have_room`). The cluster may still pick a full one, which then fails as any full disk does.
+A plan also waited a minute for a replica that had just frozen (break18-plan-waits-a-minute-for-a-frozen-replica). It now gives each 3 s (`test_a_plan_does_not_wait_long_for_a_frozen_replicas_disk`).
 
 The reserve is too small if the log's last block was over 1 MiB, since a new run writes that block again. Growing it before each larger block cured that, and was taken back: it never shrank, and
 `test_compaction_bounds_the_folder_and_loses_nothing` saw a folder stay over its bound on a busy machine. To shrink it, an idle log would first have to write an empty block, which was not tried.

@@ -230,6 +230,13 @@ def test_a_resharding_is_refused_for_its_spares_only_if_too_few_have_room(on_sma
     assert "no room for its snapshots" in result.stderr
 
 
+def test_a_plan_does_not_wait_long_for_a_frozen_replicas_disk(make_cluster):
+    cluster = make_cluster(shards=1, node_timeout="60s", evict_after="60s", slow_margin="10s")
+    primary, _, frozen = cluster.copies()
+    frozen.pause()
+    cluster.run("reshard", primary.address, "--shards", 1, "--plan", timeout=30)
+
+
 @pytest.fixture
 def rings():
     with tempfile.TemporaryDirectory(dir="/dev/shm") as path:

@@ -16,8 +16,8 @@ std::uint64_t sum(const Sizes& sizes, const SlotSet& wanted, std::uint64_t Sizes
 
 }  // namespace
 
-Sizes Sizes::fetch(const Address& node, const client::Access& access) {
-  client::Client client(node, access, 60s);
+Sizes Sizes::fetch(const Address& node, const client::Access& access, Duration timeout) {
+  client::Client client(node, access, timeout);
   const Json answer = administer(client, "SIZES");
   Sizes sizes{.maxmemory = answer.at("maxmemory"), .disk = answer.value("disk", UINT64_MAX)};
   for (const Json& slot : answer.at("slots")) sizes.slots.push_back({slot.at(0), slot.at(1), slot.at(2)});
@@ -35,8 +35,9 @@ std::uint64_t least_disk_of_replicas(const Address& primary, const Session& sess
         node.at("shard") != leader->at("shard"))
       continue;
     try {
-      least = std::min(least, Sizes::fetch(client::parse_address(node.at("address")), session.access()).disk);
-    } catch (const client::ConnectionError&) {
+      least =
+          std::min(least, Sizes::fetch(client::parse_address(node.at("address")), session.access(), 3s).disk);
+    } catch (const client::Error&) {
     }
   }
   return least;

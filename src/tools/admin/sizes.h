@@ -19,7 +19,7 @@ struct Sizes {
     std::uint64_t bytes;
   };
 
-  static Sizes fetch(const Address& node, const client::Access& access);
+  static Sizes fetch(const Address& node, const client::Access& access, Duration timeout = 60s);
 
   std::uint64_t keys_in(const SlotSet& wanted) const;
   std::uint64_t bytes_in(const SlotSet& wanted) const;
@@ -30,7 +30,8 @@ struct Sizes {
   std::vector<OfSlot> slots;        // Those that hold keys.
 };
 
-// The least `disk` of the replicas of the shard that this node leads. Those that do not answer are left out.
+// The least `disk` of the replicas of the shard that this node leads. Those that do not answer soon are left
+// out.
 std::uint64_t least_disk_of_replicas(const Address& primary, const Session& session);
 
 // Sizes are estimates and a shard needs room to work in, so a plan may fill only this much of maxmemory.
