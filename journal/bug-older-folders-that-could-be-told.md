@@ -10,6 +10,9 @@ The README listed two ways in which older folders lose writes, and several waits
 | During an upgrade, a running copy whose eviction older voters had forgotten took over | A model tester | R5 needs a new message and a new field, so it was off below protocol level 2 | Each copy asks only that all its mates speak to it, and keeps the answer to itself | `OlderFolders.DuringAnUpgradeARunningCopyWhoseEvictionIsForgottenDoesNotTakeOver` |
 | Every node was killed, and one of three voters had an emptied folder (D4, and J9 after `kill -9`). The roll waited for `recover` | Model testers | The other two had receipts. The margin was kept only so that nodes which a recovery left out could not start by themselves | There has been no such recovery if every node is back, or an empty one is at its address | `Recovery.TwoVotersWithReceiptsGoOnOnceEveryOtherNodeIsBack` |
 
+A model tester then got round the first fix with folders from a stop of one node after another. The last copy's mark of being alone still vouched for its log. After a cold renewal, a log that is known to be cut short now vouches for nothing.
+If one of the shard's nodes has no ring, its older log still passes. The others' rings show only that their own logs grew, as they do in a restart with no write, so they cannot overrule it.
+
 **Cost.** Whoever puts a whole cluster back on purpose, after killing it, must run `recover`. During an upgrade, a shard that loses a node across a cold renewal waits for it, as it does afterwards.
 
 Saving the map at each eviction was the other way to guard an upgrade. It was not built, since a write can still be acknowledged before the save.

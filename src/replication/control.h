@@ -144,8 +144,9 @@ struct LogProof {
   bool synced = false;    // The log has no gap, and no write was acknowledged before it had synced it.
   std::vector<PauseId> alone;  // The copy's last few kAlone marks in the log.
   bool unmarked = false;       // Writes may have been acknowledged that no log has synced (N2).
+  bool cut_short = false;      // The log is known to have gone further once, perhaps as a later copy's.
 
-  QUORATE_FIELDS(copy, complete, synced, alone, unmarked)
+  QUORATE_FIELDS(copy, complete, synced, alone, unmarked, cut_short)
   static constexpr std::size_t kFormat1Fields = 4;
   friend bool operator==(const LogProof&, const LogProof&) = default;
 };

@@ -114,6 +114,8 @@ Assurance assurance_of(const Map& map, const Record& record, Position latest) {
     if (!log_proof) continue;
     unmarked |= log_proof->unmarked && !log_proof->complete && !QUORATE_BROKEN("N2_unmarked_peer");
     if (replaced(map, holder) || log->position > latest) continue;
+    // What is missing may be of a record that the voters have forgotten.
+    if (log_proof->cut_short && !map.roll().vouches_for(record)) continue;
     if (outrun ? log_proof->complete && log->position.tenure == latest.tenure
                : log_proof->complete || reaches_mark(record, *log_proof))
       return Assurance::kComplete;

@@ -346,17 +346,26 @@ STORY(OlderFolders, ANodeThatNeverReturnsFromAPowerCutStopsOnlyItsOwnShard) {
 }
 
 STORY(OlderFolders, ACleanStopProvesNothingBesideTheRingOfALaterRun) {
-  Story story({});
-  stop_cleanly(story);
-  copy_folders(story);
-  story.heal();
-  story.stage.overlook_violations();
-  stop_and_put_back(story, story.all(), false);
-  start_nodes(story, story.all());
-  story.run_for(10s);
-  for (const NodeNumber node : story.all()) EXPECT_FALSE(story.process(node)->data().replica().leading());
-  ASSERT_TRUE(recover(story, 0));
-  EXPECT_LT(story.outage(), 10);
+  for (const bool last_is_alone : {false, true}) {
+    Story story({});
+    if (last_is_alone) {
+      story.lose(story.all_but(voters(story)), Loss::kKill);
+      story.run_for(3s);
+    }
+    for (const NodeNumber node : story.all()) {
+      if (story.process(node)) story.process(node)->stop(false);
+    }
+    story.run_for(1s);
+    copy_folders(story);
+    story.heal();
+    story.stage.overlook_violations();
+    stop_and_put_back(story, story.all(), false);
+    start_nodes(story, story.all());
+    story.run_for(10s);
+    for (const NodeNumber node : story.all()) EXPECT_FALSE(story.process(node)->data().replica().leading());
+    ASSERT_TRUE(recover(story, 0)) << last_is_alone;
+    EXPECT_LT(story.outage(), 10);
+  }
 }
 
 STORY(OlderFolders, DuringAnUpgradeARunningCopyWhoseEvictionIsForgottenDoesNotTakeOver) {
