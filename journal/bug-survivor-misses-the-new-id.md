@@ -13,6 +13,11 @@ The absence of a mark was not taken as proof of a survivor, since a node can hol
 
 **Tests.** `Recovery.ASurvivorThatMissesTheNewIdJoinsWhenItReturns` and `Recovery.ANodeThatJoinedTheSideThatWasLeftOutStopsToo`.
 
+## Two recoveries of one cluster
+
+A model tester recovered two sides apart from each other. When they met, neither id was the later, so both took writes for good. The greater id now prevails, and the other side is barred with its data untouched (`Recovery.OfTwoRecoveriesOfOneClusterOneStops`).
+That need not be the side that the operator recovered last. A gateway of the barred side gives errors until it is restarted.
+
 ## A roll call that outlasted its caller
 
 The simulator's seed 107002891 got no answer to `RECOVER` for 15 s. A few late answers had stretched the node's timers eightfold, and the roll call waited that long for a dead node. Stretching now takes it to 8 s at most (`Timing.AnOperatorsRollCallIsNotStretchedWithoutBound`).

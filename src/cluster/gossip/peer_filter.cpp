@@ -15,6 +15,12 @@ std::uint64_t hash_of(const Address& address) {
   return XXH3_64bits_withSeed(address.host.data(), address.host.size(), address.port);
 }
 
+// Two recoveries of one cluster succeed the same ids. Both must agree on which of them goes on.
+bool prevails(ClusterId one, ClusterId other) {
+  const bool siblings = successor_of(one, 0) == successor_of(other, 0);
+  return siblings ? one > other : succeeds(one, other);
+}
+
 bool serves_any_slot(const Map& map) {
   return std::ranges::any_of(map.active_records(), [&](const Record& record) {
     return !record.slots.empty() && !map.gone(record.primary());
@@ -108,9 +114,9 @@ bool PeerFilter::admit(const Sender& from, std::uint64_t addressee, const Messag
     if (wants_answer) outbox_.reply(from, NotHere{});  // Its header says why.
     return false;
   }
-  if (foreign && succeeds(map_.cluster, from.cluster) && answer_former_node(from, addressee)) return false;
+  if (foreign && prevails(map_.cluster, from.cluster) && answer_former_node(from, addressee)) return false;
   if (const auto* answer = std::get_if<NotHere>(&message); answer && for_me) {
-    if (answer->barred && foreign && succeeds(from.cluster, map_.cluster)) learner_.bar(kWhyLeftOut);
+    if (answer->barred && foreign && prevails(from.cluster, map_.cluster)) learner_.bar(kWhyLeftOut);
     if (newcomer && may_invite(from, *answer)) outbox_.reply(from, make_probe(map_, true, true));
     return true;
   }

@@ -192,6 +192,28 @@ STORY(Recovery, ANodeThatJoinedTheSideThatWasLeftOutStopsToo) {
   EXPECT_THAT(ask(story, joiner, "STATUS").text, testing::HasSubstr("a new cluster without this node"));
 }
 
+STORY(Recovery, OfTwoRecoveriesOfOneClusterOneStops) {
+  Story story({.shards = 1});
+  story.stage.overlook_violations();
+  story.clients.stop();
+  story.kill(2);
+  const auto cut = story.network.impair({0}, {1}, {});
+  story.run_for(4s);
+  for (const NodeNumber node : {0, 1}) {
+    ASSERT_TRUE(recover(story, node));
+    story.run_for(3s);
+    recover(story, node);
+  }
+  story.run_for(3s);
+  const auto leading = [&] {
+    return story.process(0)->data().replica().leading() + story.process(1)->data().replica().leading();
+  };
+  ASSERT_EQ(leading(), 2);
+  story.network.mend(cut);
+  story.run_for(10s);
+  EXPECT_EQ(leading(), 1);
+}
+
 STORY(Recovery, ASurvivorThatMissesTheNewIdJoinsWhenItReturns) {
   Story story({});
   const Nodes kept = story.rack(0);
