@@ -6,7 +6,7 @@
 
 **Cause.** Nothing told a target that was never reached from any other failed move.
 
-**Fix.** After four such tries the source asks the target's first replica to lead, and again after 8, 16 and so on, in case the cause lies elsewhere.
+**Fix.** After four such tries the source asks the target's first replica to lead, and again after 8, 16 and so on, in case the cause lies elsewhere. It takes the replicas in turn, since a model tester blocked the path to the first one too.
 
 **Cost.** A planned hand-over. A target that has no replica, or a source that can dial no one, still stalls.
 

@@ -115,7 +115,7 @@ void Renewer::on(const Sender& from, const RenewalAccepted& accepted) {
 
 void Renewer::advance() {
   if (!may_renew(map_, tally_, witnesses_.present())) {
-    if (tally_.enough_folders() || tally_.remembers()) witnesses_.repeat();
+    if (tally_.enough_folders()) witnesses_.repeat();
   } else if (step_ == Step::kClaiming) {
     finish();
   } else if (step_ == Step::kSealing) {

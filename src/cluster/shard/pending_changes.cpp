@@ -69,7 +69,9 @@ void PendingChanges::go_round_target(const replication::TransferEnded& ended) {
   failures = ended.unreached ? failures + 1 : 0;
   if (failures < kTries || !std::has_single_bit(failures)) return;
   const std::vector<const NodeEntry*> candidates = live_candidates(map_, *target);
-  if (!candidates.empty()) outbox_.send(candidates.front()->id, Succeed{target->tenure});
+  if (candidates.empty()) return;
+  const std::size_t turn = std::countr_zero(failures / kTries);
+  outbox_.send(candidates[turn % candidates.size()]->id, Succeed{target->tenure});
 }
 
 void PendingChanges::on(const Sender&, const BeginMove& begin) {

@@ -63,13 +63,10 @@ bool may_renew(const Map& map, const Tally& voters, const std::set<NodeId>& pres
   if (voters.majority()) return true;
   // With no seated run, the margin keeps a few nodes that a recovery left out from starting by themselves.
   if (voters.remembers() && (voters.seated() > 0 || voters.has_cold_quorum())) return true;
-  if (!voters.enough_folders() && !voters.remembers()) return false;
+  if (!voters.enough_folders()) return false;
   if (QUORATE_BROKEN("R2_witnesses") && voters.has_cold_quorum()) return true;
   const auto [copies, heard, any_live, whole_shard, lone_witness, every_node] = attendance_of(map, present);
-  // No recovery has gone on without them if every node is back.
-  if (voters.remembers() && every_node) return true;
-  if (!voters.enough_folders()) return false;
-  // R5 is not in force yet, so a live copy that was dropped unawares would lead with no comparison.
+  // A live copy of the release before that was dropped unawares would lead with no comparison.
   if (map.common_level() < kSecondProtocolLevel && any_live && (lone_witness || !voters.has_cold_quorum()))
     return false;
   // Then each shard compares its logs (R3, R5), so it does no harm if the voters have forgotten a record.

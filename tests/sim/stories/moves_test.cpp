@@ -149,10 +149,13 @@ STORY(Moves, OneBadPathInTheTargetStopsNoRangeOfScatteredSlots) {
 }
 
 STORY(Moves, ABlockedPathBetweenTwoPrimariesIsGoneRound) {
-  Story story({});
-  story.network.impair({story.primary(0)}, {story.primary(2)}, {});
-  ask(story, story.primary(1), "RESHARD", R"({"shards": 2, "confirm": true})");
-  EXPECT_TRUE(story.run_until([&] { return story.records.newest().size() == 2; }, 60s));
+  for (const bool replica_too : {false, true}) {
+    Story story({});
+    story.network.impair({story.primary(2)}, {story.primary(0)}, {});
+    if (replica_too) story.network.impair({story.primary(2)}, {story.candidate(0)}, {});
+    ask(story, story.primary(1), "RESHARD", R"({"shards": 2, "confirm": true})");
+    EXPECT_TRUE(story.run_until([&] { return story.records.newest().size() == 2; }, 60s)) << replica_too;
+  }
 }
 
 STORY(Moves, AReplicaThatIsSlowToSaveTheDropHoldsNoRangeUpForLong) {

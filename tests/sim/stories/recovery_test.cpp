@@ -232,17 +232,15 @@ STORY(Recovery, ASurvivorThatMissesTheNewIdJoinsWhenItReturns) {
   EXPECT_TRUE(map.formed());
 }
 
-STORY(Recovery, TwoVotersWithReceiptsGoOnOnceEveryOtherNodeIsBack) {
+// The emptied node may have been a recovery's only survivor, and that cluster may have grown since.
+STORY(Recovery, TwoVotersWithReceiptsDoNotStartBesideAnEmptiedThird) {
   Story story({});
-  const NodeNumber emptied = story.primary(0), late = story.candidate(1);
+  const NodeNumber emptied = story.primary(0);
   for (const NodeNumber node : story.all()) story.kill(node);
   story.damage(emptied, Damage::kEmpty);
-  for (const NodeNumber node : story.all_but({late})) story.start(node);
+  for (const NodeNumber node : story.all()) story.start(node);
   story.run_for(10s);
-  EXPECT_EQ(story.events("renewal"), 0);  // A recovery may have gone on with that node.
-  story.start(late);
-  EXPECT_LT(story.outage(), 5);
-  story.heal();
+  EXPECT_EQ(story.events("renewal"), 0);
 }
 
 STORY(Recovery, ARecoveredClusterThatServesNothingStopsNoOne) {
