@@ -141,8 +141,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 
 - [The side that a recovery left out went on taking writes](bug-abandoned-side-goes-on.md)
 - [A copy was admitted just as it discarded its data](bug-admitted-as-it-discards.md)
-- [The load tool timed out a few requests at a hand-over on a saturated machine](bug-bench-redirects-to-the-back.md)
 - [A replica was admitted with seconds of work ahead of it](bug-admitted-before-it-has-applied.md)
+- [The load tool timed out a few requests at a hand-over on a saturated machine](bug-bench-redirects-to-the-back.md)
 - [Blocked clients waited for ever at a primary that was cut off](bug-blocked-clients-of-a-cut-off-primary.md)
 - [A blocked path stalled a resharding](bug-blocked-path-stalls-a-move.md)
 - [A gateway aborted transactions whose watched keys had not changed](bug-busy-shard-aborts-watch.md)
@@ -227,6 +227,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [One client's refused read starved a gateway's other reads of the slot](bug-refused-read-starves-others.md)
 - [On a full shard, one client's transaction got a gateway's other clients OOM](bug-refused-transaction-fails-other-clients.md)
 - [A repeat under ONCE confirmed a write that one copy held](bug-reply-rests-on-one-copy.md)
+- [A message that was sent again looked an hour old](bug-resent-message-looks-an-hour-old.md)
 - [`quorate reshard` said Done while the freed nodes held the roll](bug-reshard-done-before-the-roll.md)
 - [Two more restarts took the time of one wrong clock](bug-restart-takes-one-wrong-clock.md)
 - [The advised restore rolled back healthy slots, and a restore needed a new right](bug-restore-advice-and-rights.md)
@@ -244,8 +245,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Short drops made a large transfer start over for good](bug-short-drops-restart-a-transfer.md)
 - [A short log took minutes to load](bug-short-log-loads-slowly.md)
 - [While one of three hosts was down, a slow clock dragged the cluster's time with it](bug-slow-clock-drags-the-cluster.md)
-- [After a restart, one rack's slow clocks outvoted the right ones](bug-slow-rack-outvotes-right-clocks.md)
 - [Slow disks stopped a moving range, or had it copied again](bug-slow-disks-in-a-move.md)
+- [After a restart, one rack's slow clocks outvoted the right ones](bug-slow-rack-outvotes-right-clocks.md)
 - [A gateway resumed seconds after a cut had ended](bug-slow-return-after-a-cut.md)
 - [Small wrong answers](bug-small-wrong-answers.md)
 - [Shared names made a snapshot several times its data](bug-snapshot-outgrows-its-data.md)

@@ -69,8 +69,11 @@ class Process:
         return self.wait_down()
 
     def pause(self) -> None:
+        """The kernel can lose a SIGSTOP that closely follows a SIGCONT, so it is sent until it holds."""
         self.signal(signal.SIGSTOP)
-        os.waitid(os.P_PID, self.pid, os.WSTOPPED | os.WNOWAIT)
+        while not os.waitid(os.P_PID, self.pid, os.WSTOPPED | os.WNOWAIT | os.WNOHANG):
+            time.sleep(0.0002)
+            self.signal(signal.SIGSTOP)
 
     def resume(self) -> None:
         self.signal(signal.SIGCONT)

@@ -221,8 +221,10 @@ void Broadcaster::send(const Lane& lane, Unconfirmed& message, Instant now) {
   const Uplink* const uplink = uplink_to(lane.outlet);
   if (uplink == nullptr) return;
   const commands::MessageId id = message.id;
+  // A turn's time can be earlier than a message of that turn.
+  const Duration age = std::max<Duration>(now - message.published_at, 0us);
   const messages::FullMessage full{{message.channel, message.text, id.origin, id.number},
-                                   static_cast<std::uint32_t>((now - message.published_at).count()),
+                                   static_cast<std::uint32_t>(age.count()),
                                    message.from,
                                    id.turn.publisher,
                                    id.turn.number};
