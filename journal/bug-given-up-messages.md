@@ -10,3 +10,7 @@ If the lane gets a new link first, it sends a notice that closes the channel's s
 A primary that has failed still tells of none. Most of what it holds has arrived, so each pause would close the subscribers of every busy channel.
 
 **Tests.** `test_a_hand_over_drops_no_message_in_silence` and `test_a_message_that_waits_too_long_for_its_hub_closes_its_subscribers`.
+
+A model tester found that the first version closed subscribers at each SIGTERM. The stopping node was its own hub, and closed that link before it had asked for a receipt. It now asks as it steps down, and keeps the link until the lane switches.
+
+The load also lost a message in 2 of about 250 reshardings. A witness at two other nodes missed one of them too. By reading, a node dropped a message while its hub's slot had no owner in its map, and it now goes on using the former hub. That window was not shown in a test.

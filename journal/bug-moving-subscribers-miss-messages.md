@@ -32,3 +32,6 @@ Keyspace notifications had the last fault too. Their links have no end of a subs
 A link at a node that has left the map now stays while no other is whole, and a node that is stopping waits while gateways ask it for that proof. So SIGTERM takes 0.4 s longer at a node that feeds a gateway, and up to 5 s.
 The first version of the question about a hand-over also closed shard subscribers in a rolling restart, since their old link was dropped as its node left the map. That link now has a second to answer.
 A subscriber to notifications that has no spare links is still closed at each change of primary, whether or not it has missed one.
+
+Another model tester then cut such a node off from the cluster. By its old map it was still a hub, so it caught up with itself and vouched for a gap. And a subscriber that found no free link stayed with it, deaf, for good.
+`GATEWAY HEARD` now demands a map as recent as the gateway's, and a node outside the map counts for 5 s at most. With every link in use, no subscriber can move, so all are closed then.

@@ -58,7 +58,10 @@ class Host {
   virtual std::uint64_t undelivered(std::uint64_t /*through*/) { return 0; }
   // 0 once this node has all that these lanes' hubs had passed on by the time `mark`, or with 0 by now, and
   // they have passed on all of its own. Else the mark to ask about again.
-  virtual std::uint64_t unheard(Lanes /*lanes*/, std::uint64_t /*mark*/) { return 0; }
+  // Its map must be so recent that the epochs of those hubs' shards add up to `epochs`.
+  virtual std::uint64_t unheard(Lanes /*lanes*/, std::uint64_t /*epochs*/, std::uint64_t /*mark*/) {
+    return 0;
+  }
   // As a channel's hub: how many subscriptions at the primaries of other shards than this its message would
   // reach.
   virtual std::size_t audience_beyond(ShardId /*shard*/, std::string_view /*channel*/) { return 0; }

@@ -96,8 +96,10 @@ void handed(Call& call) {
 void heard(Call& call) {
   if (!call.session.gateway) return call.fail(kNotGateway);
   const auto lanes = call.integer_between(2, 0, kAllLanes);
-  const auto mark = lanes ? call.non_negative(3) : std::nullopt;
-  if (mark) call.reply.integer(static_cast<std::int64_t>(call.executor.host().unheard(*lanes, *mark)));
+  const auto epochs = lanes ? call.non_negative(3) : std::nullopt;
+  const auto mark = epochs ? call.non_negative(4) : std::nullopt;
+  if (mark)
+    call.reply.integer(static_cast<std::int64_t>(call.executor.host().unheard(*lanes, *epochs, *mark)));
 }
 
 constexpr std::uint32_t kListening = kNoScript | kSubscribed;
@@ -121,7 +123,8 @@ constexpr Command kCommands[] = {
      "channel message", "Sends a message to a shard channel's subscribers."},
     {"gateway|handed", 3, kNoAuth | kNoScript | kNoMulti, Group::kConnection, kNoKeys, handed, "slot",
      "For gateways: says whether the slot's last primary gave it up without having failed."},
-    {"gateway|heard", 4, kNoAuth | kNoScript | kNoMulti, Group::kConnection, kNoKeys, heard, "lanes mark",
+    {"gateway|heard", 5, kNoAuth | kNoScript | kNoMulti, Group::kConnection, kNoKeys, heard,
+     "lanes epochs mark",
      "For gateways: gives 0 if this node has caught up with these lanes' hubs since that mark, and else the "
      "mark to ask about again. 0 is now."},
     {"pubsub|channels", -2, 0, kGroup, kNoKeys, list_channels<kPlainChannel>, "[pattern]",

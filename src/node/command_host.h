@@ -44,8 +44,8 @@ class CommandHost final : public FamilyHost {
   std::uint64_t undelivered(std::uint64_t through) override {
     return parts_.broadcaster.undelivered(through);
   }
-  std::uint64_t unheard(commands::Lanes lanes, std::uint64_t mark) override {
-    return parts_.broadcaster.unheard(lanes, mark);
+  std::uint64_t unheard(commands::Lanes lanes, std::uint64_t epochs, std::uint64_t mark) override {
+    return parts_.broadcaster.unheard(lanes, epochs, mark);
   }
   bool was_handed_over(Slot slot) override { return parts_.broadcaster.slot_history().was_handed_over(slot); }
   bool follows(Slot slot, Epoch epoch) override {

@@ -3,11 +3,12 @@
 import contextlib
 import re
 import signal
+import subprocess
 import time
 
 import pytest
 from harness import key_slot, wait_until
-from harness.network import drop_packets, private_network
+from harness.network import add_rules, drop_packets, private_network
 from test_links import dialled_ports
 from test_message_order import heal, is_readable, texts
 
@@ -265,3 +266,43 @@ def test_a_shard_subscriber_waits_for_the_last_word_of_a_primary_that_stops(netw
         return in_time
 
     assert any(lag_for_under_a_second() for _ in range(10))
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("moves", [True, False])
+def test_a_primary_that_is_cut_off_keeps_no_subscriber_open(network, make_cluster, moves):
+    cluster = make_cluster(shards=1)
+    gateway, (old, *replicas) = cluster.add_gateway(), cluster.copies()
+    refuse = [f"tcp dport {node.port} tcp flags syn reject with tcp reset" for node in replicas]
+    with contextlib.ExitStack() as stack:
+        subscriber, *admins = (stack.enter_context(server.connect()) for server in (gateway, *replicas))
+        assert gateway.call("SET", "key", 1) == "OK"
+        add_rules("output", *refuse)
+        assert subscriber.call("SUBSCRIBE", "a")
+        bus, buses = old.port + 10000, ", ".join(str(node.port + 10000) for node in replicas)
+        drop_packets(f"udp dport {bus}", f"udp sport {bus}")
+        drop_packets(*(f"tcp sport {port} tcp dport {{ {buses} }}" for port in dialled_ports(old)))
+        (heir,) = wait_until(lambda: [c for c in admins if c.call("ROLE")[0] == "master"], "an heir")
+        assert heir.call("PUBLISH", "a", "missed") == 0
+        if moves:
+            subprocess.run(["nft", "flush", "chain", "ip", "test", "output"], check=True)
+        with contextlib.suppress(ConnectionError):  # It may yet come through the former hub.
+            assert texts(subscriber, 1) == ["missed"]
+
+
+@pytest.mark.slow
+def test_a_primary_that_stops_closes_no_subscriber_of_its_publishers(make_cluster):
+    cluster = make_cluster(shards=1)
+    gateway, old = cluster.add_gateway(), cluster.primary()
+    with gateway.connect() as subscriber, old.connect() as client:
+        assert subscriber.call("SUBSCRIBE", "a")
+        assert client.call("PUBLISH", "a", "early") == 1
+        old.signal(signal.SIGTERM)
+        with contextlib.suppress(ConnectionError):
+            while True:
+                client.call("PUBLISH", "a", "early")
+                time.sleep(0.001)
+        old.wait_down()
+        cluster.wait_for_heir(0, old).call("PUBLISH", "a", "last")
+        while texts(subscriber, 1) != ["last"]:
+            pass

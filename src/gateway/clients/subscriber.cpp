@@ -118,8 +118,15 @@ class Subscriber::Feed final : public Link {
     if (round.mark == 0) round = {.since = subscriber_.dialler_.host.now()};
     round.lanes |= lanes;
     round.asking = true;
-    request({"GATEWAY", "HEARD", std::to_string(round.lanes), std::to_string(round.mark)},
-            {.whether_caught_up = true});
+    // A node that is cut off would catch up with the hubs of an old map, such as itself.
+    std::int64_t epochs = 0;
+    for (std::size_t lane = 0; lane < commands::kMessageLanes; ++lane) {
+      const ShardIndex hub = subscriber_.map_.owner(commands::slot_of_hub(lane));
+      if ((round.lanes >> lane & 1) != 0 && hub != kNoShard) epochs += subscriber_.map_[hub].epoch;
+    }
+    request(
+        {"GATEWAY", "HEARD", std::to_string(round.lanes), std::to_string(epochs), std::to_string(round.mark)},
+        {.whether_caught_up = true});
   }
 
   // The subscription has just come to this node, which may have had events for it already.
@@ -330,7 +337,9 @@ void Subscriber::bridge(Entry& entry, Placements& kept, bool complete, Instant n
       return old.second.confirmed() && std::ranges::binary_search(map_.nodes(), old.first->node());
     });
   }
-  if (std::ranges::none_of(kept, is_whole)) keep(is_whole);
+  const bool stranded = std::ranges::none_of(kept, is_whole);
+  if (stranded) keep(is_whole);
+  entry.stranded_since = stranded && !entry.awaited ? std::min(entry.stranded_since, now) : kNever;
   if (arrived || entry.awaited) return;
   bool covered = false;
   for (const auto& [feed, placement] : kept) {
@@ -339,7 +348,7 @@ void Subscriber::bridge(Entry& entry, Placements& kept, bool complete, Instant n
     covered |= !feed->is_silent(now);
   }
   due_ = std::min(due_, now + kLongestPause);
-  if (!covered) user_.on_subscription_broken();
+  if (!covered || now - commands::kTimeToFollow > entry.stranded_since) user_.on_subscription_broken();
 }
 
 void Subscriber::withdraw(const Key& key, Entry& entry) {

@@ -116,11 +116,12 @@ class Subscriber {
     bool placed = false;  // It has every feed that it needs.
     bool awaited = true;
     Instant awaits_spares_until;
-    Instant starved_since = kNever;  // It needs a link, and none is free.
-    std::int64_t epoch = 0;          // Of its latest placement that was confirmed.
-    bool cut_short = false;          // A former primary's link has ended before its subscription did.
-    bool moved_on = false;           // Since it last left a primary, the new one has brought a message.
-    std::uint64_t command = 0;       // The one that added it.
+    Instant stranded_since = kNever;  // It is whole only at nodes that have left the map, and may be cut off.
+    Instant starved_since = kNever;   // It needs a link, and none is free.
+    std::int64_t epoch = 0;           // Of its latest placement that was confirmed.
+    bool cut_short = false;           // A former primary's link has ended before its subscription did.
+    bool moved_on = false;            // Since it last left a primary, the new one has brought a message.
+    std::uint64_t command = 0;        // The one that added it.
     // When it was added. A message can reach a node late, after an earlier subscription has had it from
     // another.
     std::shared_ptr<const Heard> heard_before;

@@ -62,6 +62,7 @@ void Broadcaster::update(const cluster::Routing& routing) {
     const auto* const shard = routing.owner(commands::slot_of_hub(i));
     const Address hub =
         shard != nullptr && routing.nodes.size() > 1 ? routing.nodes[shard->contact].address : Address();
+    if (shard != nullptr) lane.epoch = shard->epoch;
     hub_.set_serving(i, hub == routing.nodes[routing.self].address);
     if (hub != lane.hub) {
       // The new hub knows nothing of the messages that passed any other in between.
@@ -69,7 +70,7 @@ void Broadcaster::update(const cluster::Routing& routing) {
       if (lane.hub.port != 0) lane.former[lane.hub] = now + kListenAtFormerHub;
       lane.switch_at = now + (lane.outlet.port != 0 ? kSendToFormerHub : kTimeToListen);
       // Nodes of an earlier level listen only at the new hub.
-      if (lane.hub.port == 0 || level_ < kSecondProtocolLevel) lane.switch_at = now;
+      if (lane.is_unused() || level_ < kSecondProtocolLevel) lane.switch_at = now;
       if (lane.former.erase(lane.hub = hub) == 0) tell_lane(hub, i, true);
       changing_ = true;
       redial_at_ = {};
@@ -95,6 +96,7 @@ void Broadcaster::step_down(bool handed_over, Instant now) {
     });
     if (!handed_over) lane.given_up.clear();
   }
+  receipts_.ask(now);
 }
 
 void Broadcaster::give_up(Lane& lane, const Unconfirmed& message) {
@@ -131,7 +133,9 @@ Instant Broadcaster::follow_hubs(Instant now) {
   }
   std::erase_if(uplinks_, [&](const auto& uplink) {
     const auto uses = [&](const Lane& lane) {
-      return lane.listens_at(uplink.first) || lane.outlet == uplink.first;
+      const auto awaits_echo = [&](const auto& each) { return each.second.first == uplink.second.link; };
+      return lane.listens_at(uplink.first) || lane.outlet == uplink.first ||
+             (lane.switch_at != kNever && std::ranges::any_of(lane.given_up, awaits_echo));
     };
     if (std::ranges::any_of(lanes_, uses)) return false;
     links_.close(uplink.second.link);
@@ -201,7 +205,7 @@ void Broadcaster::publish(std::string_view channel, std::string_view message, co
   Lane& lane = lanes_[commands::lane_of(channel)];
   late_.admit(channel, late_.own());
   last_published_ = id.number;
-  if (lane.hub.port == 0) return;
+  if (lane.is_unused()) return;
   const Instant now = os::now();
   Unconfirmed fresh{std::string(channel), std::string(message), id, now, late_.own()};
   // What can no longer be kept goes to the hub at once, though some node may not listen there yet.
@@ -293,14 +297,16 @@ std::uint64_t Broadcaster::undelivered(std::uint64_t through) {
   return done ? 0 : number;
 }
 
-std::uint64_t Broadcaster::unheard(commands::Lanes lanes, std::uint64_t mark) {
+std::uint64_t Broadcaster::unheard(commands::Lanes lanes, std::uint64_t epochs, std::uint64_t mark) {
   if (level_ < kSecondProtocolLevel) return 0;
   const Instant now = os::now();
   const Instant then = mark == 0 ? now : std::min(now, Instant(Duration(mark)));
   bool done = true;
   for (std::size_t i = 0; i < lanes_.size(); ++i) {
     Lane& lane = lanes_[i];
-    if ((lanes >> i & 1) == 0 || lane.hub.port == 0) continue;
+    if ((lanes >> i & 1) == 0) continue;
+    epochs -= std::min(epochs, lane.epoch.value);
+    if (lane.hub.port == 0) continue;
     done &= receipts_.is_echoed_since(uplink_to(lane.hub)->link, then, now);
     for (const auto& [former, until] : lane.former) {
       if (uplinks_.contains(former)) done &= receipts_.is_echoed_since(uplinks_.at(former).link, then, now);
@@ -308,7 +314,7 @@ std::uint64_t Broadcaster::unheard(commands::Lanes lanes, std::uint64_t mark) {
     forget_confirmed(lane, now);
     done &= lane.unconfirmed.empty() || lane.unconfirmed.front().published_at > then;
   }
-  return done ? 0 : then.time_since_epoch().count();
+  return done && epochs == 0 ? 0 : then.time_since_epoch().count();
 }
 
 bool Broadcaster::set_interest(std::string_view name, bool pattern, std::size_t subscribers) {

@@ -32,7 +32,7 @@ class Broadcaster final : LinkUser {
   // As commands::Host has it. It does not wait for a hub that has long been silent.
   std::uint64_t undelivered(std::uint64_t through);
   // As commands::Host has it.
-  std::uint64_t unheard(commands::Lanes lanes, std::uint64_t mark);
+  std::uint64_t unheard(commands::Lanes lanes, std::uint64_t epochs, std::uint64_t mark);
   // Returns true if they are its first.
   bool set_interest(std::string_view name, bool pattern, std::size_t subscribers);
   // Whether every hub that can be reached knows all that this node wants.
@@ -63,8 +63,11 @@ class Broadcaster final : LinkUser {
   // A hub with no port is missing.
   struct Lane {
     bool listens_at(const Address& node) const { return node == hub || former.contains(node); }
+    // Its slot has no owner for a moment as it moves.
+    bool is_unused() const { return hub.port == 0 && former.empty(); }
 
     Address hub;
+    Epoch epoch;                        // Of the hub's shard.
     std::map<Address, Instant> former;  // Hubs at which it still listens, and until when.
     // Messages go here. Until the other nodes have had time to listen at the hub, it is a former one or none.
     Address outlet;

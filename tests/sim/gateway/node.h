@@ -88,7 +88,7 @@ class Node final : public commands::Host {
   void interest(std::string_view /*name*/, bool /*pattern*/, std::size_t subscribers) override {
     listens_since = subscribers > 0 ? stage_.now() : kNever;
   }
-  std::uint64_t unheard(commands::Lanes /*lanes*/, std::uint64_t mark) override {
+  std::uint64_t unheard(commands::Lanes /*lanes*/, std::uint64_t /*epochs*/, std::uint64_t mark) override {
     const Instant then = mark == 0 ? last_arrival : Instant(Duration(mark));
     return stage_.now() > then ? 0 : then.time_since_epoch().count();
   }
