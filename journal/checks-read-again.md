@@ -45,6 +45,7 @@ The runs were on a shared 32-core machine at a load average of 40 to 60.
 | Two tests of clients that do not read send large transactions, since small ones no longer pile up | The same assertions. Each client still asks for 50 to 200 MB |
 | The gateway's simulator excuses a close after a shard subscriber's primary has frozen for 4 s | It is a limit of the simulated map, and covers only the longest fifth of the harsh faults. The gap that the stricter check found has been fixed, so that check is no longer expected to fail |
 | `quorate bench` keeps a redirected request's place in its backlog | No limit or count has changed. A request that the cluster does not serve in time still fails |
+| The test of a repeat under `ONCE` waits for a restarted cluster to serve | The test was wrong, since the manual gives `INDOUBT` until then. The repeat must still get the first reply |
 
 ## Known issues that could not be reproduced
 
