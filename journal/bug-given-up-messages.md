@@ -14,3 +14,5 @@ A primary that has failed still tells of none. Most of what it holds has arrived
 A model tester found that the first version closed subscribers at each SIGTERM. The stopping node was its own hub, and closed that link before it had asked for a receipt. It now asks as it steps down, and keeps the link until the lane switches.
 
 The load also lost a message in 2 of about 180 reshardings. A witness at two other nodes missed one of them too. By reading, a node dropped a message while its hub's slot had no owner in its map, and it now goes on using the former hub. That window was not shown in a test.
+
+A resent message's age could also be negative, and wrapped round, so that subscribers were spared it as older than themselves. That may explain those losses too. A model tester's quick hand-overs lost messages in 3 runs of 9 before it was mended, and in none of 12 after.
