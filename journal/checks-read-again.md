@@ -54,3 +54,11 @@ The runs were on a shared 32-core machine at a load average of 40 to 60.
 | Copies are dropped again after a partition heals, or a dead node goes unreported after a long cut | Nine cuts of 3 to 25 s among nine real nodes, each followed by a primary's pause, beside an earlier tester's seven. The pause was always noticed within 2.1 s. No eviction followed in the 6 s after the three short cuts, or in three simulated cuts of 210 nodes |
 | A one-way cut stops healthy shards on a saturated machine | Six `one-way` drills, of two cuts each, at 10,000 requests a second on two shared cores. The longest outage was 0.86 s |
 | A seed that 1,500 nodes join through, and a kernel with no memory for io_uring | Not tried. One needs about 30 GB, and the other a kernel that is out of memory |
+
+## Failures that were not explained
+
+Both come from full runs of the tests on a machine that other work had saturated, and both are among the known issues.
+
+- Under ThreadSanitizer, at a load average of over 60, five tests failed with timeouts, `INDOUBT` or `MOVED`: two of rotations under load, the rolling restart, reads of 20 MB at a replica, and a write after a primary was cut off. All pass on a quiet machine.
+- At a load average of over 100, `winner-dies` served no read for 10 s after a primary and its heir were killed. The nodes' logs were lost. By the timeline, the third copy had most likely just been dropped as slow, which would make the wait right.
+  Sixteen copies of that drill on 12 cores did not show it again, but eleven of them stalled healthy shards for 3 to 34 s.
