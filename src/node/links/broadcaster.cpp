@@ -69,6 +69,9 @@ void Broadcaster::update(const cluster::Routing& routing) {
       missed[i] = lane.hub.port != 0 && seemed_dead_since_(now - kTimeToCatchUp);
       if (lane.hub.port != 0) lane.former[lane.hub] = now + kListenAtFormerHub;
       lane.switch_at = now + (lane.outlet.port != 0 ? kSendToFormerHub : kTimeToListen);
+      // However often the hub changes, messages leave a former one while the other nodes still listen there.
+      if (const auto former = lane.former.find(lane.outlet); former != lane.former.end())
+        lane.switch_at = std::min(lane.switch_at, former->second - kListenAtFormerHub / 2);
       // Nodes of an earlier level listen only at the new hub.
       if (lane.is_unused() || level_ < kSecondProtocolLevel) lane.switch_at = now;
       if (lane.former.erase(lane.hub = hub) == 0) tell_lane(hub, i, true);
