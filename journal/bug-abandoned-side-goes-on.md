@@ -11,7 +11,7 @@ A survivor that has yet to hear of the new id can be FAIL too, hence the mark. T
 
 **Cost.** While the sides cannot reach each other both still take writes, and for a second or so afterwards.
 
-**What that broke.** A model tester ran `recover` at one cut-off spare, which then stopped the whole healthy cluster (`break12-recovered-spare-stops-the-cluster`). Survivors that serve no slot now stop no one,
+**What that broke.** A model tester ran `recover` at one cut-off spare, which then stopped the whole healthy cluster. Survivors that serve no slot now stop no one,
 and the error gives the way back. `Recovery.ARecoveredClusterThatServesNothingStopsNoOne` shows it. A mistaken recovery that does serve a slot still stops the other side.
 
 **Tests.** `Recovery.TheSideThatARecoveryLeftOutStopsWhenItReachesASurvivor`. The `split-brain` drill expected both sides to go on. It now expects the old one to stop, and then goes back to it, so that its data is checked as before.

@@ -15,11 +15,11 @@ its slots. Inside a script, a command on all keys fails unless the shard has the
 that others had named before it knew. So from protocol level 2 a replica passes `SCRIPT LOAD` and `SCRIPT FLUSH` to its primary.
 A stand-in's error for `KEYS` is now a final reply, so it no longer counts as an outage of the healthy shard (25).
 
-The refused draft checked that the sets were equal, which made a read start again and could leave `FLUSHALL` in doubt.
+The draft of 0.3.0 checked that the sets were equal, which made a read start again and could leave `FLUSHALL` in doubt.
 
-A tester then found that an abandoned move left its library at a new shard, where later changes missed it (break2-retried-move-keeps-an-old-function). A shard with no slots now drops its library as a move begins.
+A tester then found that an abandoned move left its library at a new shard, where later changes missed it. A shard with no slots now drops its library as a move begins.
 
-Another found that a replica answered `READONLY` to a `SCRIPT FLUSH` that its slow primary then ran (break6-refused-script-flush-ran). With no answer in `hold-time` it now says `INDOUBT`.
+Another found that a replica answered `READONLY` to a `SCRIPT FLUSH` that its slow primary then ran. With no answer in `hold-time` it now says `INDOUBT`.
 If the link breaks, it still sends the command again, and may refuse it in the end although the first try ran.
 
 **Cost.** One more small command for each part. A script that scanned one shard through a gateway now gets an error.

@@ -1,6 +1,6 @@
 # A gateway's subscribers missed messages, and stayed open
 
-Bugs: gate2-cut-off-gateway-leaves-subscribers-open and gate2-burst-leaves-gaps-in-open-subscribers. A model tester found them.
+Bugs: cut-off-gateway-leaves-subscribers-open and burst-leaves-gaps-in-open-subscribers. A model tester found them.
 
 **How it showed.** A gateway lost its network for 20 s while every node went on. Its subscribers missed 101 of 135 messages, and later ones came on the same connections. A burst that the gateway could not keep up with left gaps of hundreds.
 
@@ -14,12 +14,12 @@ The older links stay until they have got that far. The subscriber is closed if o
 
 If the node failed during the cut, or only the gateway was paused, the subscriber came to the new primary long after its messages had begun. That node now says whether it has served the slot for 5 s, and the subscriber is then closed.
 
-A model tester found two more ways for a channel that one primary serves. A hand-over during a short cut dropped the old link with its backlog (break8-hand-over-in-a-cut-loses-messages).
+A model tester found two more ways for a channel that one primary serves. A hand-over during a short cut dropped the old link with its backlog.
 That link now stays until its node has confirmed the end of the subscription. Its last messages are delivered, or close the subscriber if the new primary's have come first.
-And after a cut, publishers resumed before a subscriber's dial was answered (break8-publishers-resume-before-subscribers). They now wait for such a link, for up to 5 s.
+And after a cut, publishers resumed before a subscriber's dial was answered. They now wait for such a link, for up to 5 s.
 `tests/cluster/test_message_order.py` has both. The second test failed once in twenty runs at first. By reading, a message that came in the same turn as the new map did not wait at all, and now it does.
 
-The same tester found the other half of each: the old link's backlog from another node (break13-old-feeds-messages-are-dropped-as-late), and a new link that was open already (break13-publishers-do-not-wait-for-a-stalled-feed). Both rules now cover those.
+The same tester found the other half of each: the old link's backlog from another node, and a new link that was open already. Both rules now cover those.
 
 [A later fix](bug-moving-subscribers-miss-messages.md) replaced the rule of 5 s, and covers the failure of both nodes.
 

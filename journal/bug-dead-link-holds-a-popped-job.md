@@ -1,6 +1,6 @@
 # A gateway's dead link held a popped element for 20 s
 
-A model tester found it (gate3-dead-link-holds-a-popped-job).
+A model tester found it.
 
 **How it showed.** After a cut of 4 s, a pushed element left its list at once, and reached the blocked client 19 s later.
 

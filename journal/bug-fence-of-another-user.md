@@ -1,6 +1,6 @@
 # A write in doubt undid that of its connection's next user
 
-A model tester found both forms (gate3-late-write-undoes-next-users-write and gate3-fence-takes-another-users-session).
+A model tester found both forms.
 
 **How it showed.** A write got `INDOUBT`, and the connection logged in as another user and overwrote the key. The first write then arrived, and ran.
 If the shard had not seen the first user's session yet, all of her clients at that gateway got `NOPERM` for five minutes.
@@ -9,7 +9,7 @@ If the shard had not seen the first user's session yet, all of her clients at th
 
 **Fix.** At a change of user, the gateway cancels the connection's fences under the old login, and the new user's writes to those slots wait for that.
 Letting the node take any user's fence would have been shorter, but it would let one user cancel another's writes.
-The first fix missed `RESET`, which ends one login before the next begins. A model tester found that too (break14-write-in-doubt-undoes-a-write-after-reset).
+The first fix missed `RESET`, which ends one login before the next begins. A model tester found that too.
 
 **Cost.** Such a write waits up to 100 ms. If the old login no longer works, it gets `TRYAGAIN` and the connection is closed.
 

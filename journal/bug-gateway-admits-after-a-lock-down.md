@@ -1,6 +1,6 @@
 # A gateway admitted clients with no password after a lock-down
 
-Bug: break2-gateway-admits-strangers-after-a-lock-down. A model tester found it.
+Bug: gateway-admits-strangers-after-a-lock-down. A model tester found it.
 
 **How it showed.** For 10 s after an open cluster got its first password, a new client of a gateway could read and write with none, and it kept that access.
 

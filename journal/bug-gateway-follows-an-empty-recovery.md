@@ -1,6 +1,6 @@
 # A gateway stayed with a recovered cluster that served nothing
 
-A model tester found it (core3-gateway-stays-with-a-recovery-that-serves-nothing).
+A model tester found it.
 
 **How it showed.** A spare and a gateway were cut off together, and `recover` was run at the spare. The real cluster went on, but the gateway gave errors until it was restarted.
 

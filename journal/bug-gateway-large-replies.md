@@ -28,4 +28,4 @@ Writes, scripts and transactions [followed later](bug-large-replies-of-writes.md
 Two tests need a client whose replies pile up without bound. Plain `GET`s no longer do, so they wrap them in transactions.
 
 A model tester saw a gateway spin beside 520 readers that had stalled, since each waiting read was looked at every 2 ms. After 100 ms it is now looked at ten times a second.
-That first made a client that read at full speed stand still for 100 ms at a time (break13-pipelined-large-replies-crawl), so the 100 ms now count from its last reply.
+That first made a client that read at full speed stand still for 100 ms at a time, so the 100 ms now count from its last reply.

@@ -6,7 +6,7 @@ Bugs: suspects-dead-blocked-client-takes-a-job, and J14. Model testers found the
 
 **Fix.** A blocked client is always read, within the limit on clients' memory. Watching for a hang-up would not do, since it cannot arrive behind a full receive buffer. With `--unix-socket`, `--io auto` means epoll.
 
-The first fix read on during any blocking command, and a loader that pipelined `WAIT` grew the gateway to 2.4 GB (break2-loader-with-wait-is-closed). A gateway now reads on only once a wait for a key has lasted 100 ms.
+The first fix read on during any blocking command, and a loader that pipelined `WAIT` grew the gateway to 2.4 GB. A gateway now reads on only once a wait for a key has lasted 100 ms.
 
 **Cost.** A blocked client's pipeline waits in the gateway's memory. A gateway with a Unix socket makes more system calls.
 

@@ -1,6 +1,6 @@
 # With TLS links, nodes that started flooded each other with handshakes
 
-A model tester found it (core2-tls-links-storm). It is in 1ca9f06 too.
+A model tester found it. It is in 1ca9f06 too.
 
 **How it showed.** An idle cluster of 90 nodes on three cores, with `tls replication`, took 33 s to serve after a restart, against 2 s with no TLS. `create` failed, and a rack's return stalled every shard.
 

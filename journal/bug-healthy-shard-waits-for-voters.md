@@ -13,5 +13,5 @@ Asking for votes was not enough by itself, since the first try kept a joiner for
 
 **Tests.** `Moves.ARangeIsServedAgainIfItsDropGetsNoVotes`, `Membership.AJoinerStopsNoShardWhileTheVotersAreOutOfReach`, and `S15_claimed` for a withdrawal that comes too late. `models/move.pml` has the withdrawal.
 
-**What that broke.** A model tester made every sync take 1.2 s, and each drop was withdrawn before its votes could be saved (`break6-slow-voters-withdraw-every-drop`). The limit now grows by twice the time that votes have lately taken,
+**What that broke.** A model tester made every sync take 1.2 s, and each drop was withdrawn before its votes could be saved. The limit now grows by twice the time that votes have lately taken,
 up to 10 s more. `Moves.SlowVotersAreNotTakenForAbsentOnes` shows it. A range that is being written to may still be copied again on such disks, since its target has only `evict-after` to sync the last writes.

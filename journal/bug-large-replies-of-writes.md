@@ -11,7 +11,7 @@ The other writes that return a value open the log when that value is large. The 
 
 Keeping the reply at the shard until the client has room was considered. It would hold back the session's floor, which is what sank the first fix for reads.
 
-**What that broke.** A model tester found that each large reply had the rest of its pipeline refused and sent again: 1,527 MB for 40 MB of `GETSET`s (break14-large-replies-resend-the-whole-pipeline).
+**What that broke.** A model tester found that each large reply had the rest of its pipeline refused and sent again: 1,527 MB for 40 MB of `GETSET`s.
 After `LARGE`, a chain now goes one request at a time, and doubles that with each round of small replies. `test_a_pipeline_is_not_sent_again_for_each_large_reply` shows it.
 
 **Cost.** Through a gateway, a write, script or transaction with a reply of over 128 KiB runs twice, and takes one more round trip. One client's such requests for one slot go one at a time. A pop from a list of over 128 KiB runs under the undo log.

@@ -13,7 +13,7 @@ or deleted if the list has gone. Only existing effects are used, so 0.2.0 reads 
 
 **Two bugs that the first fix made,** both found by a model tester, and each with a test that failed before its cure:
 
-- `break5-short-list-gains-elements`. A short list skips the stage. If its header ended a piece, the stream's pushes reached it before its elements did, and it was saved with too many. Now only a list that fits in its header's own piece skips it.
-- `break5-moved-list-loses-its-head`. A stage was named after its key, so a move's target that took a snapshot reused the name of the stage that it was receiving, and saved the list without its head. The name is now random.
+- `short-list-gains-elements`. A short list skips the stage. If its header ended a piece, the stream's pushes reached it before its elements did, and it was saved with too many. Now only a list that fits in its header's own piece skips it.
+- `moved-list-loses-its-head`. A stage was named after its key, so a move's target that took a snapshot reused the name of the stage that it was receiving, and saved the list without its head. The name is now random.
 
 **Test.** `ListSnapshotTest`, whose cases failed before the fix.

@@ -1,6 +1,6 @@
 # Messages from two nodes changed order, or were missed in silence
 
-Bugs: break6-hub-crash-reorders-messages, the rest of 14, and J28. Model testers found them, some by reading.
+Bugs: hub-crash-reorders-messages, the rest of 14, and J28. Model testers found them, some by reading.
 
 | How it showed | Cause | Rule now |
 | --- | --- | --- |
@@ -12,13 +12,13 @@ Bugs: break6-hub-crash-reorders-messages, the rest of 14, and J28. Model testers
 Holding a reply until its message had arrived would have stalled every client of a shared link. Numbering each publisher's messages keeps the order only by dropping them.
 Dropping every message of a failed primary would lose one that is merely slow, in any quick failover.
 
-A model tester then found that the wait for a hub that stays silent, as when the voters have no majority, made every such transaction on healthy shards take 5 s (break8-lost-hub-stalls-publishing-transactions).
+A model tester then found that the wait for a hub that stays silent, as when the voters have no majority, made every such transaction on healthy shards take 5 s.
 It now ends once the lane's oldest message has waited for a second. Those messages are not sent again, and their subscribers are closed if a hub returns within 5 s.
 Messages that already lie in the socket of a hub which stalls for longer than that second, and is not replaced, can still change order.
 
-The question first waited on a private link, and took 10 s when blocked clients held them all (break8-publisher-waits-for-a-private-link). It is now repeated on the shared link.
+The question first waited on a private link, and took 10 s when blocked clients held them all. It is now repeated on the shared link.
 
-A message too large to be kept passed for one that had arrived (break13-busy-lane-skips-the-wait-for-delivery). A lane now remembers the last such message. One that other clients' later messages push out can still be overtaken.
+A message too large to be kept passed for one that had arrived. A lane now remembers the last such message. One that other clients' later messages push out can still be overtaken.
 
 **Cost.** A client that publishes from scripts or transactions on several shards pays a round trip to the hub for each change of shard. While the hub fails over, it waits for that too.
 A `PUBLISH` through a gateway is two requests, and its reply waits up to 0.3 s for a silent hub. It then counts only one node, as it does while the hub's shard is not serving. Subscribers at replicas are not counted.

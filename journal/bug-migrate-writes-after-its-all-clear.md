@@ -1,6 +1,6 @@
 # Migrate wrote to the target after it had sent the clients there, and ignored nohup
 
-A model tester found both (tools2-migrate-writes-after-its-all-clear and tools2-migrate-ignores-nohup).
+A model tester found both.
 
 **How they showed.** A client renewed fare holds at the target as soon as the tool said "Send the clients there now". The old holds then expired at the source, and the tool deleted about 20 of 200 renewed ones, and exited with 0.
 Under `nohup`, a closed terminal still made the tool give up.

@@ -1,6 +1,6 @@
 # After a restart of the cluster, a gateway gave up on a shard that had almost loaded
 
-A model tester found it (gate3-pipeline-is-refused-by-a-loading-shard).
+A model tester found it.
 
 **How it showed.** Every node was killed and restarted 2 s later. A client had pipelined writes to two shards. The first got `TRYAGAIN` 0.3 s before its shard served.
 

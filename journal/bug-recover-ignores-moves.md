@@ -23,8 +23,8 @@ A merged entry may make a copy set aside data that nothing overruled.
 **Tests.** `Survivors.ALostRollUndoesNoMove` and `Survivors.TheReportNamesSlotsThatMovedInAfterTheSurvivorLeft` among the stories, and `tests/unit/cluster/recovery_test.cpp`.
 
 **What failed on the way.** The first fix took a slot for purged if the target had keys in it and the source had none. A model tester showed that this brought back keys that clients had deleted during the move
-(break3-roll-recovery-undoes-deletions). A purge now ends with an empty entry for each slot, six bytes that every release ignores, and only that mark counts. `Disaster.ARangeWhoseKeysClientsHaveDeletedStays` shows it.
+(roll-recovery-undoes-deletions). A purge now ends with an empty entry for each slot, six bytes that every release ignores, and only that mark counts. `Disaster.ARangeWhoseKeysClientsHaveDeletedStays` shows it.
 A snapshot does not keep the marks, and the target may take writes before the source's replicas have them. [That gap is closed too](bug-lost-roll-amid-a-hand-over.md).
 
 The entry for a target's stray keys was also the first that named only some of a shard's slots. A copy saved the slots of the first entry that overruled it, and so could discard writes that a second recovery gave up
-(break3-move-hides-a-later-recovery). It now saves those of all, and the backup's name counts them. `test_a_copy_that_two_recoveries_overrule_saves_the_slots_of_both` shows it.
+(move-hides-a-later-recovery). It now saves those of all, and the backup's name counts them. `test_a_copy_that_two_recoveries_overrule_saves_the_slots_of_both` shows it.

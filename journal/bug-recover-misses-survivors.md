@@ -31,8 +31,8 @@ there is room or that node is stopped. A copy that is out of sync and out of rea
 **What failed on the way.** Not choosing the other shard's survivor was not enough. It had been lent to the first shard, so it took a full copy as soon as that had a primary, and overwrote its data all the same.
 The rule had to be the node's own.
 
-**Still open** (break3-full-disk-with-the-longest-log). If the log on the full disk is the longest, the shard waits until that disk has room. The other two look just like older folders, so they would have to fetch
+**Still open**. If the log on the full disk is the longest, the shard waits until that disk has room. The other two look just like older folders, so they would have to fetch
 its tail, which nothing does yet. The error and `quorate status` name the disk.
 
-A model tester then found that a survivor which had gone back to its old files was made primary before it had written its snapshot, and served nothing meanwhile (break3-reread-survivor-needs-a-second-copy).
+A model tester then found that a survivor which had gone back to its old files was made primary before it had written its snapshot, and served nothing meanwhile.
 It now says that its data is unsaved, and `recover` leaves the shard alone and names the disk. `Survivors.OneThatWentBackToItsOldFilesLeadsOnlyOnceItCanServe` shows it.

@@ -1,6 +1,6 @@
 # One client's refused read starved a gateway's other reads of the slot
 
-A model tester found it (core3-expired-key-starves-live-reads-at-a-gateway).
+A model tester found it.
 
 **How it showed.** A lone primary refuses to show that a key has expired. Through a gateway, reads of live keys in the same slot then waited 10 s and failed.
 

@@ -1,6 +1,6 @@
 # On a full shard, one client's transaction got a gateway's other clients OOM
 
-A model tester found it (break8-refused-transaction-fails-other-clients-reads). It is in 1ca9f06 too.
+A model tester found it. It is in 1ca9f06 too.
 
 **How it showed.** While some clients retried `MULTI`, `SET`, `EXEC`, three in four of other clients' reads and deletions in that slot got `OOM`.
 

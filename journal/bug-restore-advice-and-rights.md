@@ -1,6 +1,6 @@
 # The advised restore rolled back healthy slots, and a restore needed a new right
 
-A model tester found both (tools2-restore-shard-after-a-reshard and tools2-restore-needs-a-new-right).
+A model tester found both.
 
 **How they showed.** A shard was lost during a resharding. The manual said to fill it with `restore --shard N`, which had to wait for the resharding's end, and then put back 491 keys that a healthy shard had given it meanwhile.
 And an administrator who could restore under 1ca9f06 got `NOPERM` for `TIME`.

@@ -7,8 +7,8 @@ Model testers found these:
 | J12 | After a primary died in a restore, the shard said that keys were absent which both it and the backup had |
 | 38 | Without `--replace` a restore stopped at a hand-over. It also announced keys that had expired long ago |
 | tools-restore-wipes-then-cannot-load | With `max-request-size 1mb`, every run deleted all and then failed |
-| tools1-restore-dies-of-idle-timeout | The same with `idle-timeout`, since a connection waited for the rest of a file |
-| tools1-restore-ghost-write | A request of a run that had failed in a network cut was applied after the repeat had succeeded |
+| restore-dies-of-idle-timeout | The same with `idle-timeout`, since a connection waited for the rest of a file |
+| restore-ghost-write | A request of a run that had failed in a network cut was applied after the repeat had succeeded |
 
 **Cause.** A restore was only a series of writes. The shard did not know that one was under way, and only a connection stood for it.
 

@@ -1,7 +1,7 @@
 # A running copy led on a record that the voters had forgotten
 
 A model tester found that two older voters and a rack that had been cut off rolled every shard back. The first cure made a cold renewal hear every mate of each live copy. Reading it showed two ways
-round that, and the same tester found what it cost (`break4-one-older-voter-stops-all-beside-a-survivor`).
+round that, and the same tester found what it cost.
 
 | | How it showed |
 | --- | --- |
@@ -26,8 +26,8 @@ A shard that was short of a copy waits for that copy's node too. The rule was at
 
 | Find | Cause | Fix |
 | --- | --- | --- |
-| `break10-running-copy-does-not-wait-for-a-dropped-one` | A process that ran on counted a dropped mate as heard, by what it had said before it died | Only a word since the cold renewal counts |
-| `break10-older-folders-win-during-an-upgrade` | R5 is off below level 2, but the renewal's guards had gone at every level | They stay below level 2 |
-| `break10-stopped-replica-is-not-waited-for` | A node that SIGTERM had drained was not taken for one of its shard's | It is, so a short shard waits for it too after a cold start |
+| `running-copy-does-not-wait-for-a-dropped-one` | A process that ran on counted a dropped mate as heard, by what it had said before it died | Only a word since the cold renewal counts |
+| `older-folders-win-during-an-upgrade` | R5 is off below level 2, but the renewal's guards had gone at every level | They stay below level 2 |
+| `stopped-replica-is-not-waited-for` | A node that SIGTERM had drained was not taken for one of its shard's | It is, so a short shard waits for it too after a cold start |
 
 `OlderFolders.ACopyThatRanOnWaitsForAMateThatItLastKnewAsDropped` shows the first and the last, and `Witnesses.DuringAnUpgradeALiveCopyNeedsItsMates` the second.

@@ -8,9 +8,9 @@ Bug: 11. A model tester found it.
 A client that visits every primary then visits that node once, and misses nothing that it knows of. A node cannot tell how old a client's map is; only the address that the client dials can show it.
 
 **Fix.** The stand-in is listed at a second port, where it serves as usual but refuses what is meant for a whole shard. From protocol level 2, nodes gossip that port and all list the same one, since Glide
-compares their maps. The design and the tests are those of the refused draft. Listing another shard's replica would not do, since it answers scans after `READONLY`, and a cluster may have none.
+compares their maps. The design and the tests are those of [the draft of 0.3.0](prototypes/draft-0.3.0.patch). Listing another shard's replica would not do, since it answers scans after `READONLY`, and a cluster may have none.
 
-A model tester then found that a stand-in which had become a replica passed a `READONLY` client's scan to its primary, which cannot see the port (break6-stand-in-answers-readonly). It now refuses such commands.
+A model tester then found that a stand-in which had become a replica passed a `READONLY` client's scan to its primary, which cannot see the port. It now refuses such commands.
 
 **Cost.** It takes a new setting, `stand-in-port`. Clients must be able to reach that port while a shard is down. Where they cannot, they see what Redis Cluster shows them for a dead primary.
 

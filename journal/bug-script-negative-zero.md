@@ -1,6 +1,6 @@
 # A script that subtracted an amount of 0 failed half way
 
-**Found by** a model tester (`gate1-script-negative-zero`). `redis.call('HINCRBY', key, 'balance', -fare)` with a fare of 0 got "value is not an integer", and the script's earlier writes stayed.
+**Found by** a model tester. `redis.call('HINCRBY', key, 'balance', -fare)` with a fare of 0 got "value is not an integer", and the script's earlier writes stayed.
 
 **Cause.** Lua's negative zero was passed to the command as `-0`.
 

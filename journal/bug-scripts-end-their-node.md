@@ -16,7 +16,7 @@ One instruction that allocates over half of the room left can still be refused f
 
 **Two bugs that the first fix made,** both found by a model tester, and each with a test that failed before its cure:
 
-- `break1-coroutine-loop-hangs-node`. Setting a hook restarts its count of instructions, so a loop that resumed a coroutine often was never checked, and hung its node. Each resume now reads the clock.
-- `break1-collection-overruns-lua-stack`. Inside a hook, Lua 5.1 lowers the frame's top, so a collection there could shrink the stack under a large frame. The sandbox now reserves a whole frame before it collects.
+- `coroutine-loop-hangs-node`. Setting a hook restarts its count of instructions, so a loop that resumed a coroutine often was never checked, and hung its node. Each resume now reads the clock.
+- `collection-overruns-lua-stack`. Inside a hook, Lua 5.1 lowers the frame's top, so a collection there could shrink the stack under a large frame. The sandbox now reserves a whole frame before it collects.
 
 **Not kept.** A panic function that throws would save the node from unknown cases, but Lua's own `catch` would then leave a stale value on a coroutine's stack.

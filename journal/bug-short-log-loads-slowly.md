@@ -1,6 +1,6 @@
 # A short log took minutes to load
 
-**Found by** a model tester (`core1-short-log-takes-long-to-replay`). After 20,000 `LREM`s on a list of a million jobs, a restart took 96 s for 1 MB of log, in one step that outlasted the service's watchdog.
+**Found by** a model tester. After 20,000 `LREM`s on a list of a million jobs, a restart took 96 s for 1 MB of log, in one step that outlasted the service's watchdog.
 
 **Cause.** Compaction and the loader's steps counted only bytes, and some effects repeat a search or a copy that is far larger than they are.
 

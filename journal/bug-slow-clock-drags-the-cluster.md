@@ -1,6 +1,6 @@
 # While one of three hosts was down, a slow clock dragged the cluster's time with it
 
-A model tester found it (core2-slow-clock-drags-the-cluster), in the fix of fault 6.
+A model tester found it, in the fix of fault 6.
 
 **How it showed.** With one host down and another's clock running slow, the cluster's time fell 2.5 s behind, and status blamed the good host. When the third returned the time jumped, and a hold of 2 s lasted 0.11 s.
 

@@ -16,7 +16,7 @@ The stop's limit grows with the waits that the source has seen, and does not run
 **Tests.** `Moves.AReplicaWithASlowDiskGoesBeforeTheRangeIsStopped` saw stops of 3.1 to 3.6 s without the fix, and sees 0.54 s at most with it. `Moves.ARangeThatIsBeingWrittenToMovesAtTheFirstTryThoughAllDisksAreSlow` fails without it too.
 In the tester's script one range now waits 1.1 to 1.3 s, until the replica is dropped for saving its map slowly.
 
-**A regression.** A model tester ran commands of a second each at the target, and a healthy replica was dropped for its disk (break18-move-drops-a-healthy-replica-beside-slow-commands).
+**A regression.** A model tester ran commands of a second each at the target, and a healthy replica was dropped for its disk.
 The half second is now timed by the clock that stands still for such commands (`Stalls.OfAMovesTargetAreNotBlamedOnItsReplicasDisk`), and the rule no longer applies under `ack-after disk`.
 
 **Still open.** A target with two copies cannot spare the slow one, and the range must be on both disks before it is served. So it still stops for up to four of that disk's syncs.

@@ -8,7 +8,7 @@ Bug: 29. A model tester found it.
 
 **Fix.** A link that owes a reply and is silent gets a blank line, which the node's kernel acknowledges whatever the node is doing. If the kernel has had to send again and has had no acknowledgement
 for 200 ms, at two looks in a row, the link is stalled. The gateway then dials the primary every 100 ms, and replaces its stalled links when one of those connections is answered.
-The idea is that of the refused draft, which judged after 55 ms. A delayed acknowledgement can take that long.
+The idea is that of [the draft of 0.3.0](prototypes/draft-0.3.0.patch), which judged after 55 ms. A delayed acknowledgement can take that long.
 
 Closing a link after a short silence would close it for every slow script. Closing it while the path is still cut would leave the new dial to TCP's own first retry, after a second.
 

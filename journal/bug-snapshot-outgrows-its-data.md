@@ -19,6 +19,6 @@ Shorter effects were the other choice. They would have needed three new codes, a
 **Tests.** `test_a_snapshot_is_no_larger_than_data_that_shares_its_names` and `test_streams_whose_names_would_outgrow_the_disk_are_taken_and_copied` fail without the fix.
 The second replaces a test that sent the same writes to the same disk and expected `OOM`. It keeps that test's other checks.
 
-**What that missed.** A model tester kept adding to a capped stream on the advised disk, and got stalls of 5 s and then `OOM` (break15-steady-stream-writes-get-oom). The brake let the log grow by half of the pieces' size before compression, which was six times the data.
+**What that missed.** A model tester kept adding to a capped stream on the advised disk, and got stalls of 5 s and then `OOM`. The brake let the log grow by half of the pieces' size before compression, which was six times the data.
 A walk and a full copy now count only the bytes that are not repeated names, and a walk takes up to 16 steps for one to make up for them. So a turn during a snapshot of such data is longer, and writes are slowed more.
 The script then saw no error at 100 or 300 MB, and never under 20,000 writes a second. `Brake.RepeatedNamesMakeNoRoomForTheStream` and `SharedNamesTest` check the two halves.

@@ -1,6 +1,6 @@
 # Status called a fenced cluster healthy
 
-A model tester found it (tools2-status-hides-the-fence).
+A model tester found it.
 
 **How it showed.** After a cut-over out of Quorate every write was refused, and `quorate status --strict` said "Nothing is wrong".
 
@@ -10,5 +10,5 @@ A model tester found it (tools2-status-hides-the-fence).
 
 **Test.** `test_a_cluster_that_is_fenced` in `tests/cluster/test_problems.py` failed without the fix. The tester's script passes.
 
-The same tester found that `unfence` said "takes writes" where `read-only` was the nodes' own setting (tools2-unfence-says-so-untruly), since it never read the setting back. It now does, and fails.
+The same tester found that `unfence` said "takes writes" where `read-only` was the nodes' own setting, since it never read the setting back. It now does, and fails.
 `test_unfence_fails_where_the_nodes_own_setting_refuses_writes` failed without that.

@@ -1,6 +1,6 @@
 # A survivor with whole files needed room to write them again
 
-**Found by** a model tester (break3-reread-survivor-needs-a-second-copy). A replica's full copy was broken off by its shard's death, and it went back to its old files. It had 60 MB free beside 100 MB of data. `recover` made it primary, and it served nothing.
+**Found by** a model tester. A replica's full copy was broken off by its shard's death, and it went back to its old files. It had 60 MB free beside 100 MB of data. `recover` made it primary, and it served nothing.
 
 **Cause.** Its log had a Discarded record, at which any later load would stop. So nothing that it logged counted until it had written a snapshot.
 
@@ -18,5 +18,5 @@ Starting the log again at the Discarded, as a restart does, was rejected: the ri
 `OneThatWentBackToItsOldFilesDuringAnUpgradeLeadsOnlyWithASnapshot` shows the wait at level 1.
 Reading the fix again showed one more risk: a finished full copy's snapshot may still be on its way to replace the old files. A node that has sent one to be published does not resume.
 
-**Still open.** A full copy that has ended in memory and cannot be saved keeps `recover` waiting, as a model tester showed (break15-unsaved-full-copy-blocks-recover). That data is newer than the old files, so the node does not give it up unasked.
+**Still open.** A full copy that has ended in memory and cannot be saved keeps `recover` waiting, as a model tester showed. That data is newer than the old files, so the node does not give it up unasked.
 The advice was to try again in a moment, which never helped. It now names the two ways out: making room, or a restart that leaves only the older files.

@@ -1,6 +1,6 @@
 # A write in doubt overwrote its client's later write
 
-Bug: gate1-large-write-overtaken. A model tester found it.
+Bug: large-write-overtaken. A model tester found it.
 
 **How it showed.** A large `SET` got `INDOUBT` during a cut. After the repair the same connection set the key again, and 20 s later the old value was back.
 
@@ -8,7 +8,7 @@ Bug: gate1-large-write-overtaken. A model tester found it.
 
 **Fix.** The gateway keeps the tag of each write that it leaves in doubt, and names it with that client's next write to the slot. The node cancels it in that write's entry.
 
-A model tester found that a `FLUSHALL` in doubt still wiped a later write, and the reverse, since fences were kept only by slot (break6-flushall-in-doubt-runs-late). A request with no key now counts for all of its shard's slots.
+A model tester found that a `FLUSHALL` in doubt still wiped a later write, and the reverse, since fences were kept only by slot. A request with no key now counts for all of its shard's slots.
 
 **Cost.** 42 bytes for each such write, until then.
 

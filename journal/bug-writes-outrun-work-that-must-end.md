@@ -23,7 +23,7 @@ a replica that was only stopped for a moment under the second script's load was 
 
 **What it does not cure.** Work that handles under 8 MB a second slows writes only for that share of the time, so much faster writers still outrun it. The same goes for a copy that was dropped for being slow. Both are on purpose, since one sick machine must not set a shard's pace.
 
-**A regression.** A model tester returned a copy on a link of 12 MB a second (break9-slow-joiner-throttles-the-shard-for-good). What clients had queued passed between two holds, 15 MB a second in all, so the shard stayed at a fifth of its pace and the copy never got in.
+**A regression.** A model tester returned a copy on a link of 12 MB a second. What clients had queued passed between two holds, 15 MB a second in all, so the shard stayed at a fifth of its pace and the copy never got in.
 Longer holds would have brought refusals. So a brake that has not made its work gain in 2 s lets go for a minute, and that node's later links earn no hold meanwhile. Such work is then outrun, as it was before (`Brake.ItLetsGoOfWorkThatIsOutrunAllTheSame`).
 
 **Tests.** Both stories of `HeavyWrites` fail without the hold, and `brake_test.cpp` has the rule's bounds. Their first drafts used links that carried about 1 and 6 MB a second, and so showed the limit above.

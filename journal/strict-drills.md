@@ -1,6 +1,6 @@
 # The drills could not see a log that never syncs
 
-A model's review of the checks found these gaps. The drive, the sick drills' limits and their tests come from the refused draft.
+A model's review of the checks found these gaps. The drive, the sick drills' limits and their tests come from [the draft of 0.3.0](prototypes/draft-0.3.0.patch).
 
 **A log that never syncs.** A server with `RWF_DSYNC` cleared passed every drill. The power cut came from a preloaded library, which cannot see io_uring, so it tore only what the node itself had noted as unsynced.
 For the same reason, drills with slow or full disks ran with direct I/O off.
