@@ -12,7 +12,7 @@ SANITIZE ?=
 WORKERS := $(shell echo $$(( ($(JOBS) + 3) / 4 + 1 )))
 # Tests that break a network make namespaces, which takes root. With SUDO= the other tests run as you.
 SUDO ?= $(if $(filter 0,$(shell id -u)),,sudo -E env PATH="$$PATH:/usr/sbin" PYTHONDONTWRITEBYTECODE=1)
-# Under ThreadSanitizer a few cores cannot carry the tests' usual load, so an endless load is limited for each core.
+# Under ThreadSanitizer a few cores cannot carry the tests' usual load, so an endless load above this rate becomes a closed loop.
 RATE_LIMIT := $(if $(filter thread,$(SANITIZE)),QUORATE_TEST_RATE=$(JOBS)00)
 PYTEST = $(SUDO) env QUORATE=$(abspath $(BUILD))/quorate $(RATE_LIMIT) /usr/bin/python3 -m pytest -n $(WORKERS)
 CONFIGURE := cmake -S . -B $(BUILD) -G Ninja -DQUORATE_SANITIZE=$(SANITIZE) --log-level=WARNING

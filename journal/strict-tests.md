@@ -1,7 +1,7 @@
 # Making eased checks strict again
 
 A model reviewer listed about twenty checks that were eased between 56c292e and 1ca9f06, and five more were eased along with the first fixes after it.
-This entry covers the simulator, the models, the audit and the cluster tests. [The drills](strict-drills.md) have their own. Several of the strict forms come from the refused draft.
+This entry covers the simulator, the models, the audit and the cluster tests. [The drills](strict-drills.md) have their own. Several of the strict forms come from [the draft of 0.3.0](prototypes/draft-0.3.0.patch).
 The runs were on a shared 32-core machine under heavy load.
 
 ## The simulator
@@ -40,10 +40,23 @@ The full case has 67.9 million states, takes 9 GB and about seven minutes, and f
 | UBSan's check of virtual calls | Off | On, but for the nodes of the one test that takes away all descriptors | |
 | Scans while a shard is down | Three checks went with the old error | Every live shard can be listed, the errors are named, and a connection from the outage is still refused after it | The error for a scan no longer names the shard, since one port stands in for all. A key's error does |
 
-## Not restored
+## Restored later
 
-- Random sickness seeds still leave out tiny buffers. Ten such plans are in `open_plans.inc`, and two of them still fail.
-- The `COPY` snapshot test stays at 10,000 fields. With 200,000 it passed, but took 48 s on the loaded machine against a limit of 60, and 7 s on a quiet one.
-- Under ThreadSanitizer the load is still 100 operations a second for each core. A closed loop with a ceiling would need a new option of `quorate bench`.
-- `quorate bench` still leaves overtaken writes out of an outage, and reports no second figure. So its outages cannot be compared with those of 56c292e.
-- The unit limits of `comparison_test.cpp` and `path_test_test.cpp` were not moved back. They record the product's real sensitivity.
+| Check | Was | Is | What it showed |
+| --- | --- | --- | --- |
+| Sickness with tiny buffers | Left out, but for ten stored plans | `Seeds.SickMachinesWithTinyBuffers` plays 60 drawn plans against the usual bar. They are a test of their own, so no seed of the general mix lost its faults | Four of the 60 miss the bar, so the test is expected to fail for up to twelve. Of five more from a sweep, one was traced: a primary with an MTU hole drops and admits its replicas in turn |
+| Load under ThreadSanitizer | Cut to 100 operations a second for each core | A load above that rate becomes a closed loop of six connections. On 32 cores the usual 2,000 a second is below it, and runs as in the plain build | Nothing |
+| Large values in the upgrade, under sanitizers | 40 a second | A closed loop, until every node has compacted. ThreadSanitizer carried 255 a second | Nothing |
+| The `COPY` snapshot test | 10,000 fields | 200,000 too, in the plain build | It took 18 s of its 60 at a load average of 240 |
+| The outage that `quorate bench` reports | Left out overtaken writes | The report has both figures. The failover tests hold both, and the slowest request, to 10 s | Nothing |
+
+The unit limits of `comparison_test.cpp` and `path_test_test.cpp` were not moved back. They record the product's real sensitivity.
+
+## Two more changes, read a second time
+
+**The wait in `test_once.py` stays.** The test restarts every node and repeats a charge, which must give the first reply. A repeat at a shard that cannot serve yet gets `INDOUBT`, as the manual says, and that is never a wrong answer.
+The test now waits for the shard first. Both assertions are unchanged, so a token that a restart lost would still show as a second charge.
+
+**The gateway's simulator may close a shard channel's subscriber once its primary has been frozen for 4 s.** That stays. The heir takes over halfway through the freeze, and the manual closes a subscriber whose old link is then silent for 2 s.
+The excuse needs both that length and such a subscriber at the frozen node, and covers only closing: a gap at an open subscriber is still a violation. The same commit made such gaps fail the test, where they had been expected.
+The real map drops a frozen primary, so there the subscriber stays: it did in three runs of three with a pause of 6 s.

@@ -97,8 +97,9 @@ def load(make_cluster, folder):
     with contextlib.ExitStack() as cleanup:
 
         def start(cluster, **options):
-            if (limit := os.environ.get("QUORATE_TEST_RATE")) and "duration" not in options:
-                options["rate"] = min(options.get("rate", Bench.RATE), int(limit))
+            limit = int(os.environ.get("QUORATE_TEST_RATE", 0))
+            if 0 < limit < options.get("rate", Bench.RATE) and "duration" not in options:
+                options |= {"rate": 0, "connections": 6}
             bench = Bench([node.address for node in cluster.awake()[:3]], folder, cluster.env, **options)
             cleanup.callback(bench.close)
             bench.wait_running()

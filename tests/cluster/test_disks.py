@@ -214,7 +214,14 @@ def fill_hash(connection, name, fields):
         connection.call("HSET", name, *(word for n in range(first, first + 1000) for word in (n, "x" * 100)))
 
 
-@pytest.mark.parametrize(("command", "fields"), [("RENAME {} {}", 200_000), ("COPY {} {} REPLACE", 10_000)])
+@pytest.mark.parametrize(
+    ("command", "fields"),
+    [
+        ("RENAME {} {}", 200_000),
+        ("COPY {} {} REPLACE", 10_000),
+        pytest.param("COPY {} {} REPLACE", 200_000, marks=pytest.mark.slow),
+    ],
+)
 def test_a_snapshot_ends_while_a_large_value_changes_keys(make_cluster, command, fields):
     cluster = make_cluster(shards=1, replicas=0)
     node, names = cluster.primary(), ["{a}0", "{a}1"]

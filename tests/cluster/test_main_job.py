@@ -47,7 +47,9 @@ def test_every_shard_takes_writes_again_and_loses_nothing(cluster, load, fault, 
         (node.start if fault == "kill" else node.resume)()
     cluster.wait_healthy()
 
-    assert traffic.finish()["longest_write_outage_ms"] < PROMISED_MS
+    report = traffic.finish()
+    assert report["longest_write_outage_ms"] <= report["longest_write_outage_with_overtaken_ms"] < PROMISED_MS
+    assert report["all"]["max_ms"] < PROMISED_MS
     cluster.wait_identical()
 
 

@@ -5,6 +5,7 @@ import itertools
 import os
 import socket
 import struct
+import time
 
 import pytest
 from harness import QUORATE, wait_until
@@ -24,13 +25,24 @@ def cluster(make_cluster):
     return cluster
 
 
-# Under a sanitizer the nodes cannot carry 2,000 large values a second, and the backlog would time out.
+# Under a sanitizer the nodes cannot carry 2,000 large values a second, so they get a closed loop.
 @pytest.fixture(
-    params=[(100, 2000), (40_000, 40), pytest.param((40_000, 2000), marks=pytest.mark.slow)], ids=str
+    params=[(100, 2000), (40_000, 0), pytest.param((40_000, 2000), marks=pytest.mark.slow)], ids=str
 )
 def traffic(request, cluster, load):
     size, rate = request.param
-    return load(cluster, value_size=size, rate=rate, keys=min(50_000, 40_000_000 // size), timeout=30)
+    keys = min(50_000, 40_000_000 // size)
+    bench = load(cluster, value_size=size, rate=rate, connections=24 if rate else 3, keys=keys, timeout=30)
+    began = time.time()
+
+    def await_compactions():
+        """So that a closed loop writes at least `compact-after` bytes to each shard, however slow it is."""
+        snapshots = [node.dir / "snapshot" for node in cluster.nodes if not rate]
+        saved = lambda: all(path.exists() and path.stat().st_mtime > began for path in snapshots)  # noqa: E731
+        wait_until(saved, "every node to compact", 120)
+
+    bench.await_compactions = await_compactions
+    return bench
 
 
 def levels(cluster):
@@ -58,6 +70,7 @@ def test_a_rolling_upgrade_under_load_costs_no_error(cluster, traffic):
     later = nodes[0].admin("NODE")["protocol_level"]
     assert later > present
     wait_until(lambda: levels(cluster) == {later}, "the level to rise")
+    traffic.await_compactions()
     traffic.wait_served()
     assert traffic.finish()["errors"] == 0, traffic.log()[-4000:]
     cluster.wait_identical()

@@ -26,12 +26,15 @@ bool can_do_without(const World& world, const Nodes& copies, NodeNumber sick) {
 
 }  // namespace
 
+bool has_tiny_buffers(const Plan& plan) {
+  const replication::Options& options = plan.replication;
+  return plan.link_window < 8192 || plan.storage.ring_bytes <= 8192 || options.frame_bytes < 2048 ||
+         options.unconfirmed_bytes < 8192 || options.backlog_bytes < 1 << 20;
+}
+
 bool suits_sickness(const Plan& plan) {
   const replication::Options& options = plan.replication;
-  const bool roomy = plan.link_window >= 8192 && plan.storage.ring_bytes > 8192 &&
-                     options.frame_bytes >= 2048 && options.unconfirmed_bytes >= 8192 &&
-                     options.backlog_bytes >= 1 << 20;
-  return plan.mix == Mix::kGeneral && plan.replicas >= 2 && plan.racks >= 3 && roomy && plan.latency <= 1ms &&
+  return plan.mix == Mix::kGeneral && plan.replicas >= 2 && plan.racks >= 3 && plan.latency <= 1ms &&
          plan.thread_lag <= 500us && plan.sync_time <= 2ms && options.timing.given.slow_margin <= 5ms &&
          options.timing.given.evict_after <= Timeouts().evict_after;
 }

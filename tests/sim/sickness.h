@@ -5,6 +5,8 @@
 
 namespace quorate::sim {
 
+bool has_tiny_buffers(const Plan& plan);
+
 // Whether a copy can be spared, and a healthy shard is quick enough for every ailment to stand out.
 bool suits_sickness(const Plan& plan);
 

@@ -32,7 +32,9 @@ Plan perturbed(Plan plan) {
 
 Scenario draw_scenario(Random& random, const Plan& plan) {
   if (plan.mix == Mix::kGeneral && plan.replicas > 0 && random.chance(0.1)) return Scenario::kPromotions;
-  return suits_sickness(plan) && random.chance(0.25) ? Scenario::kSickness : Scenario::kFaults;
+  // Sickness with tiny buffers is a known issue, which Seeds.SickMachinesWithTinyBuffers plays.
+  const bool sick = suits_sickness(plan) && !has_tiny_buffers(plan) && random.chance(0.25);
+  return sick ? Scenario::kSickness : Scenario::kFaults;
 }
 
 class Trial {

@@ -88,7 +88,11 @@ Json make_report(const Options& options, const Result& result) {
   const std::uint64_t operations = result.total.reads.count() + result.total.writes.count();
   const double seconds = millis(result.elapsed) / 1000;
   Duration worst{};
-  for (const ShardTally& shard : tally.shards) worst = std::max(worst, shard.longest.length);
+  Duration worst_with_overtaken{};
+  for (const ShardTally& shard : tally.shards) {
+    worst = std::max(worst, shard.longest.length);
+    worst_with_overtaken = std::max(worst_with_overtaken, shard.longest_with_overtaken);
+  }
   return {{"seed", options.seed},
           {"keys", options.keys},
           {"threads", options.threads},
@@ -108,6 +112,7 @@ Json make_report(const Options& options, const Result& result) {
           {"errors_by_cause", tally.errors},
           {"retries_by_cause", tally.retries},
           {"longest_write_outage_ms", millis(worst)},
+          {"longest_write_outage_with_overtaken_ms", millis(worst_with_overtaken)},
           {"checks",
            {{"lost_writes", tally.count(Verdict::kLost)},
             {"stale_reads", tally.count(Verdict::kStale)},

@@ -39,6 +39,7 @@ void ShardTally::write_wanted(Instant due) {
   ++unanswered_;
   last_wanted_ = std::max(last_wanted_, due);
   waiting_since_ = std::min(waiting_since_, due);
+  any_waiting_since_ = std::min(any_waiting_since_, due);
 }
 
 // A write that later ones have overtaken, as when it is stranded on a frozen primary, does not show that the
@@ -46,10 +47,15 @@ void ShardTally::write_wanted(Instant due) {
 void ShardTally::write_acknowledged(Instant due, Instant now) {
   close(now);
   last_acknowledged_ = std::max(last_acknowledged_, due);
-  if (--unanswered_ > 0 && last_wanted_ > last_acknowledged_) waiting_since_ = now;
+  if (--unanswered_ <= 0) return;
+  any_waiting_since_ = now;
+  if (last_wanted_ > last_acknowledged_) waiting_since_ = now;
 }
 
 void ShardTally::close(Instant now) {
+  if (any_waiting_since_ != kNever)
+    longest_with_overtaken =
+        std::max(longest_with_overtaken, now - std::exchange(any_waiting_since_, kNever));
   if (waiting_since_ == kNever) return;
   const Outage outage{waiting_since_, now - waiting_since_};
   if (outage.length > longest.length) longest = outage;
@@ -65,6 +71,7 @@ ShardTally& ShardTally::operator+=(const ShardTally& other) {
   errors += other.errors;
   failing.insert(other.failing.begin(), other.failing.end());
   if (other.longest.length > longest.length) longest = other.longest;
+  longest_with_overtaken = std::max(longest_with_overtaken, other.longest_with_overtaken);
 
   // Threads see the same outage; of those that overlap, keep the longest.
   std::vector<Outage> all = std::exchange(outages, {});

@@ -78,12 +78,14 @@ class ShardTally {
   std::uint64_t errors = 0;
   std::set<std::size_t> failing;  // The intervals in which those errors came.
   Outage longest;
-  std::vector<Outage> outages;  // Those of 20 ms or more; of very many, the longest.
+  Duration longest_with_overtaken{};  // As if a write that later ones have overtaken were still waiting.
+  std::vector<Outage> outages;        // Those of 20 ms or more; of very many, the longest.
 
  private:
   static constexpr std::size_t kOutagesKept = 50;
 
   Instant waiting_since_ = kNever;
+  Instant any_waiting_since_ = kNever;
   std::int64_t unanswered_ = 0;
   Instant last_wanted_{};  // When the newest write fell due, and the newest acknowledged one.
   Instant last_acknowledged_{};

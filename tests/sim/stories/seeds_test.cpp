@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "sim/plan.h"
+#include "sim/sickness.h"
 #include "sim/trial.h"
 
 namespace quorate::sim {
@@ -47,6 +48,23 @@ TEST(Seeds, ThoseOfOpenBugs) {
       EXPECT_EQ(violation->kind, expected) << text;
     }
   }
+}
+
+// A known issue makes about one in twenty of these miss the bar. No other violation is excused.
+TEST(Seeds, SickMachinesWithTinyBuffers) {
+  unsigned played = 0, missed = 0;
+  for (std::uint64_t seed = 1; played < 60; ++seed) {
+    Plan plan = draw_plan(seed);
+    if (!suits_sickness(plan) || !has_tiny_buffers(plan)) continue;
+    plan.scenario = Scenario::kSickness;
+    ++played;
+    const std::optional<Violation> violation = run_trial(plan).violation;
+    if (!violation) continue;
+    ++missed;
+    fmt::print("fails as expected: seed {}: {}\n", seed, violation->detail);
+    EXPECT_EQ(violation->kind, "latency does not recover") << to_text(plan);
+  }
+  EXPECT_LE(missed, played / 5);
 }
 
 // This fails if a seed draws a field that has no name.

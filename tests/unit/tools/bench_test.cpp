@@ -59,6 +59,7 @@ TEST(ShardTally, AWaitingWriteCountsUntilALaterOneIsAcknowledged) {
   shard.write_wanted(Instant(2s));  // The first is still unanswered.
   shard.write_acknowledged(Instant(2s), Instant(2001ms));
   EXPECT_EQ(shard.longest.length, 200ms);
+  EXPECT_EQ(shard.longest_with_overtaken, 791ms);
 }
 
 TEST(ShardTally, AnOutageRunsFromTheFirstWantedWriteToTheNextAcknowledged) {
