@@ -18,4 +18,4 @@ The load also lost a message in 2 of about 180 reshardings. A witness at two oth
 A resent message's age could also be negative, and wrapped round, so that subscribers were spared it as older than themselves. That may explain those losses too. A model tester's quick hand-overs lost messages in 3 runs of 9 before it was mended, and in none of 12 after.
 
 Each change of a lane's hub also put off its switch by 500 ms. After 3 s of quick changes, messages still went to a hub at which nobody listened. The switch now comes within 1.5 s of the first change.
-A load of repeated reshardings lost messages in 2 runs of 30 before this, and in none of 30 after. It has no test of its own.
+A load of repeated reshardings lost messages in 2 runs of 30 before this, and in none of 30 after. `test_no_message_is_lost_while_its_hub_changes_again_and_again` fails without it.

@@ -11,7 +11,7 @@ If that copy arrived first, the subscriber's node held it back as older than the
 
 **Test.** `test_a_message_that_is_sent_again_in_its_own_turn_arrives` in `tests/cluster/test_hubs.py` failed in 4 runs of 4 without the fix. With it, 46 of 48 runs with the paused publisher passed. One failed, and its output was lost.
 On a quicker machine, where hubs moved under half a second apart, that load then lost messages in 16 runs of 60, and in 7 of 40. Each move had put off the turn to the new hub, until no node listened at the old one.
-Once that was mended too, 48 runs of 48 passed. That mend has no test of its own.
+Once that was mended too, 48 runs of 48 passed.
 
 **What failed on the way.** The first guesses were a hub that had joined another shard, and a slot with no owner. The times of the losses ruled both out.
 The other of those two runs hung in the harness, which waited for a node to stop that was running with no signal pending. The harness now repeats its SIGSTOP. How the kernel lost the first was not traced.

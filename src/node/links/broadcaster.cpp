@@ -12,6 +12,8 @@ constexpr Duration kRedialAfter = 100ms;
 // After a lane has left a live hub, by when every node should have heard of that.
 constexpr Duration kSendToFormerHub = 500ms;
 constexpr Duration kListenAtFormerHub = 3s;
+// Another node may have heard of a new hub this much sooner.
+constexpr Duration kHeadStart = 500ms;
 // Messages wait this long for the other nodes to dial a hub, when the last one is out of reach.
 constexpr Duration kTimeToListen = 2 * kRedialAfter;
 // A primary that has kept a message for this long may have been paused, and replaced.
@@ -50,10 +52,15 @@ void Broadcaster::update(const cluster::Routing& routing) {
   if (led != leads_) {
     for (const auto& [hub, uplink] : uplinks_) sender_.send(uplink.link, messages::Role{leads_});
   }
-  if (led && !leads_) step_down(routing.nodes[routing.self].in_sync, now);
-  const auto is_alive = [&](const Address& hub) {
+  const auto has_its_slots = [&](const auto& shard) { return shard.id == led && !shard.slots.empty(); };
+  if (led && !leads_)
+    step_down(routing.nodes[routing.self].in_sync || std::ranges::none_of(routing.shards, has_its_slots),
+              now);
+  self_ = routing.nodes[routing.self].address;
+  // A node that is out of sync may have failed, or may be joining another shard.
+  const auto is_alive = [&](const Address& hub, bool surely) {
     return std::ranges::any_of(routing.nodes, [&](const cluster::Routing::Node& node) {
-      return node.address == hub && !node.failed && (node.in_sync || !node.shard);
+      return node.address == hub && !node.failed && (node.in_sync || !node.shard || !surely);
     });
   };
   LaneSet missed{};
@@ -63,7 +70,7 @@ void Broadcaster::update(const cluster::Routing& routing) {
     const Address hub =
         shard != nullptr && routing.nodes.size() > 1 ? routing.nodes[shard->contact].address : Address();
     if (shard != nullptr) lane.epoch = shard->epoch;
-    hub_.set_serving(i, hub == routing.nodes[routing.self].address);
+    hub_.set_serving(i, hub == self_);
     if (hub != lane.hub) {
       // The new hub knows nothing of the messages that passed any other in between.
       missed[i] = lane.hub.port != 0 && seemed_dead_since_(now - kTimeToCatchUp);
@@ -78,10 +85,10 @@ void Broadcaster::update(const cluster::Routing& routing) {
       changing_ = true;
       redial_at_ = {};
     }
-    if (lane.outlet.port != 0 && lane.outlet != hub && !is_alive(lane.outlet)) lose_outlet(lane, now);
-    for (auto& [former, until] : lane.former) {
-      if (!is_alive(former)) until = now;
-    }
+    if (lane.outlet.port != 0 && lane.outlet != hub && !is_alive(lane.outlet, true)) lose_outlet(lane, now);
+    std::erase_if(lane.former, [&](const auto& former) {
+      return !is_alive(former.first, false) && (tell_lane(former.first, i, false), true);
+    });
   }
   if (changing_) follow_hubs(now);
   miss(missed);
@@ -119,6 +126,7 @@ void Broadcaster::lose_outlet(Lane& lane, Instant now) {
 
 Instant Broadcaster::follow_hubs(Instant now) {
   Instant due = kNever;
+  LaneSet missed{};
   for (std::size_t i = 0; i < lanes_.size(); ++i) {
     Lane& lane = lanes_[i];
     if (now >= lane.switch_at) {
@@ -130,8 +138,17 @@ Instant Broadcaster::follow_hubs(Instant now) {
     }
     due = std::min(due, lane.switch_at);
     std::erase_if(lane.former, [&](const auto& former) {
-      now >= former.second ? tell_lane(former.first, i, false) : void(due = std::min(due, former.second));
-      return now >= former.second;
+      const auto& [node, until] = former;
+      // It is probed at once, and again when the others have left it. That echo follows its last messages.
+      const Instant quiet_at = until - kListenAtFormerHub / 2;
+      const auto uplink = uplinks_.find(node);
+      const Instant since = now < quiet_at ? until - kListenAtFormerHub : quiet_at;
+      const bool drained = uplink == uplinks_.end() || level_ < kSecondProtocolLevel ||
+                           receipts_.is_echoed_since(uplink->second.link, since, now);
+      if (now < until) return due = std::min(due, now < quiet_at ? quiet_at : until), false;
+      missed[i] |= !drained;
+      tell_lane(node, i, false);
+      return true;
     });
   }
   std::erase_if(uplinks_, [&](const auto& uplink) {
@@ -147,6 +164,7 @@ Instant Broadcaster::follow_hubs(Instant now) {
     return true;
   });
   changing_ = due != kNever;
+  miss(missed);
   return due;
 }
 
@@ -355,14 +373,28 @@ std::size_t Broadcaster::on_link_input(LinkId link, std::string_view bytes) {
     used = bytes.size() - in.left();
     const std::optional<messages::Frame> frame = decoded<messages::Frame>(body);
     if (!frame) continue;  // From a later version.
-    uplink == uplinks_.end() ? hub_.take(link, *frame, body) : take(uplink->second, *frame);
+    uplink == uplinks_.end() ? take_as_hub(link, *frame, body) : take(uplink->second, *frame);
   }
+}
+
+// A sender that is late to hear of a new hub takes its message for delivered, though nobody listens here.
+void Broadcaster::take_as_hub(LinkId link, const messages::Frame& frame, std::string_view bytes) {
+  hub_.take(link, frame, bytes);
+  const auto* const full = std::get_if<messages::FullMessage>(&frame);
+  if (full == nullptr) return;
+  const std::string_view channel = full->message.channel;
+  const Lane& lane = lanes_[commands::lane_of(channel)];
+  if (lane.hub == self_ || lane.hub.port == 0) return;
+  const auto former = lane.former.find(self_);
+  if (former != lane.former.end() && os::now() < former->second - kHeadStart) return;
+  sender_.send(uplink_to(lane.hub)->link, messages::Dropped{channel});
+  miss_(channel, false);
 }
 
 void Broadcaster::take(Uplink& uplink, const messages::Frame& frame) {
   std::visit(Overloaded{[&](const messages::Noted&) { --uplink.unanswered; },
-                        [&](const messages::Message& message) { take_message({message}); },
-                        [&](const messages::FullMessage& full) { take_message(full); },
+                        [&](const messages::Message& message) { take_message(uplink.link, {message}); },
+                        [&](const messages::FullMessage& full) { take_message(uplink.link, full); },
                         [&](const messages::Dropped& dropped) { miss_(dropped.channel, false); },
                         [&](const messages::Missed& missed) { miss_(missed.name, missed.pattern); },
                         [&](const messages::Probe&) { sender_.send(uplink.link, messages::Echo{}); },
@@ -380,13 +412,23 @@ void Broadcaster::miss(const LaneSet& missed) {
   }
 }
 
-void Broadcaster::take_message(const messages::FullMessage& full) {
+bool Broadcaster::leads_to_hub(LinkId link, const Lane& lane) const {
+  const auto uplink = uplinks_.find(lane.hub);
+  return uplink != uplinks_.end() && uplink->second.link == link;
+}
+
+void Broadcaster::take_message(LinkId link, const messages::FullMessage& full) {
   const messages::Message& message = full.message;
   if (received_.size() > kMaxOriginLanes) received_.clear();
-  std::uint64_t& latest = received_[{message.origin, commands::lane_of(message.channel)}];
-  if (message.number <= latest) return;
-  latest = message.number;
-  if (!late_.admit(message.channel, full.from)) {
+  Received& received = received_[{message.origin, commands::lane_of(message.channel)}];
+  const bool overtaken = received.last_before < message.number && message.number < received.first_on_link &&
+                         !leads_to_hub(link, lanes_[commands::lane_of(message.channel)]);
+  if (message.number <= received.latest && !overtaken) return;
+  if (!overtaken) {
+    if (link != received.link) received = {link, received.latest, message.number};
+    received.latest = message.number;
+  }
+  if (overtaken || !late_.admit(message.channel, full.from)) {
     ++stats_.broadcasts_dropped;
     return miss_(message.channel, false);
   }
@@ -399,12 +441,15 @@ void Broadcaster::on_link_closed(LinkId link) {
   const auto uplink = std::ranges::find(uplinks_, link, [](const auto& entry) { return entry.second.link; });
   if (uplink == uplinks_.end()) return hub_.forget(link);
   const Address hub = uplinks_.extract(uplink).key();
+  const bool stalled = receipts_.is_overdue(link, os::now());  // As opposed to ending with its node.
   receipts_.forget(link);
   redial_at_ = std::min(redial_at_, os::now() + kRedialAfter);
-  for (Lane& lane : lanes_) {
-    lane.former.erase(hub);
-    if (lane.outlet == hub) lose_outlet(lane, os::now());
+  LaneSet missed{};
+  for (std::size_t i = 0; i < lanes_.size(); ++i) {
+    missed[i] = lanes_[i].former.erase(hub) != 0 && stalled;
+    if (lanes_[i].outlet == hub) lose_outlet(lanes_[i], os::now());
   }
+  miss(missed);
 }
 
 }  // namespace quorate::node

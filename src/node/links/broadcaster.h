@@ -79,10 +79,19 @@ class Broadcaster final : LinkUser {
     // those do not arrive, their subscribers are closed.
     std::map<std::string, std::pair<LinkId, std::uint64_t>> given_up;
   };
+  // The numbers of one origin's messages in one lane. A hub confirms a message without waiting long for a
+  // node that lags, so the next hub may start past what is still on its way from the last.
+  struct Received {
+    LinkId link;                    // That brought the latest.
+    std::uint64_t last_before = 0;  // None between these two has come.
+    std::uint64_t first_on_link = 0;
+    std::uint64_t latest = 0;
+  };
 
   std::size_t on_link_input(LinkId link, std::string_view bytes) override;
   void on_link_closed(LinkId link) override;
   void take(Uplink& uplink, const messages::Frame& frame);
+  void take_as_hub(LinkId link, const messages::Frame& frame, std::string_view bytes);
   void miss(const LaneSet& missed);
   bool wants_any() const { return !wanted_[0].empty() || !wanted_[1].empty(); }
 
@@ -91,7 +100,8 @@ class Broadcaster final : LinkUser {
   void tell(Uplink& uplink, std::string_view name, bool pattern, std::size_t subscribers,
             bool resumed = false);
   void tell_lane(const Address& hub, std::size_t lane, bool wanted);
-  void take_message(const messages::FullMessage& full);
+  bool leads_to_hub(LinkId link, const Lane& lane) const;
+  void take_message(LinkId link, const messages::FullMessage& full);
   void send(const Lane& lane, Unconfirmed& message, Instant now);
   void step_down(bool handed_over, Instant now);
   void give_up(Lane& lane, const Unconfirmed& message);
@@ -112,6 +122,7 @@ class Broadcaster final : LinkUser {
   Receipts receipts_;
   LateMessages late_;
   SlotHistory slot_history_;
+  Address self_;
   ProtocolLevel level_ = kFirstProtocolLevel;
   std::array<Lane, commands::kMessageLanes> lanes_;
   std::map<Address, Uplink> uplinks_;
@@ -122,8 +133,7 @@ class Broadcaster final : LinkUser {
   std::uint64_t last_published_ = 0;
   Instant deposed_at_ = Instant::min();
   bool changing_ = false;  // Some lane has a former hub, or an outlet that is not its hub.
-  // The number of the latest message, by origin and lane.
-  absl::flat_hash_map<std::pair<std::uint64_t, std::size_t>, std::uint64_t> received_;
+  absl::flat_hash_map<std::pair<std::uint64_t, std::size_t>, Received> received_;  // By origin and lane.
 };
 
 }  // namespace quorate::node

@@ -46,13 +46,18 @@ class Receipts {
       send_probe(id, link, now);
     return false;
   }
+  bool is_overdue(LinkId link, Instant now) const {
+    const auto found = links_.find(link);
+    return found != links_.end() && !found->second.owed.empty() &&
+           now >= found->second.owed.front() + patience_;
+  }
   void forget(LinkId link) { links_.erase(link); }
 
   // For all that has been sent so far.
   Wait ask(Instant now) {
     Wait wait;
     for (auto& [id, link] : links_) {
-      if (!link.owed.empty() && now >= link.owed.front() + patience_) continue;
+      if (is_overdue(id, now)) continue;
       if (link.unprobed) send_probe(id, link, now);
       if (!link.owed.empty()) wait.emplace_back(id, link.echoes + link.owed.size());
     }
