@@ -237,6 +237,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A restore reached further than it should](bug-restore-where-it-should-not.md)
 - [Revocations that did not hold](bug-revocations-that-did-not-hold.md)
 - [A ring kept values after its folder was deleted](bug-ring-outlives-its-folder.md)
+- [A node stopped if the kernel had no memory for a completion](bug-lost-completion-stops-the-node.md)
 - [A node removed another's ring, and let its own pile up](bug-rings-of-other-runs.md)
 - [A running copy led on a record that the voters had forgotten](bug-running-copy-after-a-cold-renewal.md)
 - [A direct client's scan or flush passed over a shard that was down](bug-scan-skips-a-dead-shard.md)

@@ -1,9 +1,13 @@
 #include "net/stream.h"
 
 #include <gtest/gtest.h>
+#include <sys/resource.h>
 #include <sys/socket.h>
 
 #include <array>
+#include <deque>
+#include <filesystem>
+#include <fstream>
 #include <functional>
 #include <string>
 
@@ -30,10 +34,14 @@ class Paired final : public Stream {
   }
 
   os::Fd peer;
+  std::string input;
   std::function<void()> when_broken = [] {};
 
  private:
-  std::size_t on_input(std::string_view bytes) override { return bytes.size(); }
+  std::size_t on_input(std::string_view bytes) override {
+    input += bytes;
+    return bytes.size();
+  }
   void on_broken() override { when_broken(); }
 };
 
@@ -53,6 +61,59 @@ TEST_P(Streams, WhatIsSentWhenAnotherBreaksRepeatsNothing) {
   EXPECT_EQ(arrived.substr(0, 12), "firstsecondx");
   EXPECT_EQ(arrived.size(), 11 + large.size());
   EXPECT_EQ(sound.unsent(), 0);
+}
+
+// What the kernel says of this process's io_uring. Both are 0 if it has none.
+struct KernelsView {
+  KernelsView() {
+    for (const auto& file : std::filesystem::directory_iterator("/proc/self/fdinfo")) {
+      std::ifstream lines(file.path());
+      for (std::string line; std::getline(lines, line);) {
+        if (line.starts_with("CqMask:")) completions = std::stoul(line.substr(7), nullptr, 16) + 1;
+        if (line.starts_with("  op=")) ++waiting_requests;
+      }
+    }
+  }
+
+  std::size_t completions = 0;
+  std::size_t waiting_requests = 0;
+};
+
+TEST_P(Streams, MoreThanTheRingHoldsAreServedAndCannotOverflowIt) {
+  rlimit files{};
+  ::getrlimit(RLIMIT_NOFILE, &files);
+  files.rlim_cur = files.rlim_max;
+  ::setrlimit(RLIMIT_NOFILE, &files);
+  Loop loop;
+  loop.choose_io(GetParam());
+  const auto settle = [&] {
+    for (int turn = 0; turn < 1000; ++turn) loop.turn(os::now());
+  };
+  std::deque<Paired> streams;
+  std::size_t at_first = 0;
+  for (int generation = 0; generation < 3; ++generation) {
+    streams.clear();
+    // The third opens while the reads of the second are still in flight.
+    if (generation == 1) settle();
+    while (streams.size() < 4500) streams.emplace_back(loop);
+    loop.turn(os::now());
+    for (Paired& stream : streams) {
+      ASSERT_EQ(::send(stream.peer.get(), "ping", 4, 0), 4);
+      stream.send("pong");
+    }
+    settle();
+    for (Paired& stream : streams) {
+      std::array<char, 8> reply{};
+      ASSERT_EQ(stream.input, "ping");
+      ASSERT_EQ(::recv(stream.peer.get(), reply.data(), reply.size(), 0), 4);
+    }
+    const KernelsView kernel;
+    EXPECT_LE(kernel.waiting_requests, kernel.completions / 8 * 7);
+    if (generation == 0) at_first = kernel.waiting_requests;
+    if (generation == 1) {
+      EXPECT_EQ(kernel.waiting_requests, at_first);
+    }
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(, Streams, testing::Values(Io::kAuto, Io::kEpoll));
