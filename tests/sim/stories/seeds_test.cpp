@@ -29,13 +29,13 @@ TEST(Seeds, LargerClusters) {
   for (std::uint64_t seed = 1; seed <= 4; ++seed) expect_pass(draw_plan(seed, 60));
 }
 
-TEST(Seeds, ThoseThatOnceFailed) {
-  for (const char* text : {
+constexpr const char* kFailedPlans[] = {
 #include "sim/failed_plans.inc"
-       }) {
-    expect_pass(parse_plan(text));
-  }
-}
+};
+
+using Plans = ::testing::TestWithParam<const char*>;
+TEST_P(Plans, ThatOnceFailed) { expect_pass(parse_plan(GetParam())); }
+INSTANTIATE_TEST_SUITE_P(Seeds, Plans, ::testing::ValuesIn(kFailedPlans));
 
 // These are expected to fail, but a change of timing may let one pass. No other violation is excused.
 TEST(Seeds, ThoseOfOpenBugs) {
