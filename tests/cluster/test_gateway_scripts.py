@@ -129,3 +129,18 @@ def test_a_script_flush_holds_while_slots_move(cluster):
             replies = client.pipeline(("EVALSHA", sha, 1, n) for n in range(20))
             assert {str(reply)[:8] for reply in replies} == {"NOSCRIPT"}
         changing.result()
+
+
+def test_a_full_shard_keeps_no_script_from_the_others(make_cluster):
+    cluster = make_cluster(replicas=0, maxmemory="30mb")
+    full, other = cluster.key(0), cluster.key(1)
+    with cluster.add_gateway().connect() as client:
+        for i in itertools.count():
+            if (refusal := client.call("SET", f"{{{full}}}{i}", "x" * 500_000)) != "OK":
+                break
+        assert refusal.code == "OOM"
+        assert client.call("SCRIPT", "LOAD", ADD) == SHA and client.call("EVALSHA", SHA, 1, other) == 1
+        release = "return redis.call('exists', KEYS[1])"
+        assert client.call("EVAL", release, 1, full) == 0
+        by_hash = ("EVALSHA", hashlib.sha1(release.encode()).hexdigest(), 1, full)
+        assert [client.call(*by_hash) for _ in range(3)] == [0, 0, 0]

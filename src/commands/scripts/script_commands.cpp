@@ -7,6 +7,7 @@
 #include "commands/lua/engine.h"
 #include "commands/parts.h"
 #include "commands/scripts/library_slot.h"
+#include "keyspace/slot_size.h"
 #include "keyspace/strings.h"
 
 namespace quorate::commands {
@@ -18,6 +19,7 @@ constexpr std::string_view kNoSuchScript = "NOSCRIPT No matching script. Please 
 using keyspace::kEvaluatedScript;
 using keyspace::kLoadedScript;
 constexpr std::size_t kScriptsBeforeEviction = 4096;
+constexpr std::size_t kScriptBytesWhenFull = 4 << 20;
 
 // A hash as the client gave it, in lower case.
 class Sha {
@@ -53,13 +55,29 @@ void evict_scripts(Call& call) {
   for (const std::string& sha : victims) LibrarySlot(call.db).erase(kScript, sha);
 }
 
-void store(Call& call, std::string_view sha, char arrival, std::string_view body) {
+// Clients load a script on all shards before they run it on one, and may need it to free a full shard.
+bool has_room_for(const Call& call, std::string_view body) {
+  if (!call.executor.parts().out_of_memory()) return true;
+  std::size_t bytes = body.size();
+  std::uint64_t cursor = 0;
+  do {
+    cursor = call.db.scan_slot(kLibrarySlot, cursor,
+                               [&](const keyspace::Item& item) { bytes += keyspace::estimate_bytes(item); });
+  } while (cursor != 0 && bytes <= kScriptBytesWhenFull);
+  return bytes <= kScriptBytesWhenFull;
+}
+
+// Returns whether the shard has the script.
+bool store(Call& call, std::string_view sha, char arrival, std::string_view body) {
   LibrarySlot library(call.db);
   const auto stored = library.get(kScript, sha);
-  if (stored && (arrival == kEvaluatedScript || stored->starts_with(kLoadedScript))) return;
-  if (arrival == kEvaluatedScript && call.executor.parts().out_of_memory()) return;
+  if (stored && (arrival == kEvaluatedScript || stored->starts_with(kLoadedScript))) return true;
+  // A script that only reads must not come to depend on a full disk.
+  if (arrival == kEvaluatedScript && call.executor.host().out_of_disk()) return false;
+  if (!stored && !has_room_for(call, body)) return false;
   if (call.db.count(kLibrarySlot) >= kScriptsBeforeEviction) evict_scripts(call);
   library.set(kScript, sha, fmt::format("{}{}", arrival, body));
+  return true;
 }
 
 bool run_script(Call& call, std::string_view sha, std::string_view body) {
@@ -89,7 +107,8 @@ bool leads(const Call& call) { return static_cast<bool>(call.executor.parts().te
 void load(Call& call) {
   const std::string sha = sha1_hex(call[2]);
   if (lua::Engine::of(call).compile_script(call, sha, call[2]) == nullptr) return;
-  if (leads(call)) store(call, sha, kLoadedScript, call[2]);
+  if (leads(call) && !store(call, sha, kLoadedScript, call[2]))
+    return call.fail(call.executor.parts().refuse_for_memory());
   call.reply.bulk(sha);
 }
 
@@ -124,7 +143,7 @@ constexpr Command kCommands[] = {
      "sha1 numkeys [key ...] [argument ...]", "Runs a stored script."},
     {"evalsha_ro", -3, kRead | kRuns, kGroup, kCountedKeys, evalsha, "sha1 numkeys [key ...] [argument ...]",
      "Runs a stored script, which may not write."},
-    {"script|load", 3, kWrite | kGrows | kManages, kGroup, kNoKeys, load, "script",
+    {"script|load", 3, kWrite | kManages, kGroup, kNoKeys, load, "script",
      "Stores a script on every copy of this shard, and returns its SHA-1."},
     {"script|flush", -2, kWrite | kManages, kGroup, kNoKeys, flush, "[ASYNC | SYNC]",
      "Removes this shard's scripts."},

@@ -108,6 +108,31 @@ TEST_F(ScriptTest, EvaluatedScriptsAreBoundedAndLoadedOnesStay) {
   EXPECT_EQ(run_args({"evalsha", sha1_hex("return -1"), "0"}), "-1");
 }
 
+TEST_F(ScriptTest, AFullShardStillStoresAFewMegabytesOfScripts) {
+  const auto large = [](int number) { return fmt::format("return {} --{:{}}", number, "", 1 << 20); };
+  memory_full = true;
+  EXPECT_EQ(eval("return 7"), "7");
+  EXPECT_EQ(run_args({"evalsha", sha1_hex("return 7"), "0"}), "7");
+  for (int i = 0; i < 3; ++i)
+    EXPECT_THAT(run_args({"script", "load", large(i)}), HasSubstr(sha1_hex(large(i))));
+  EXPECT_THAT(run_args({"script", "load", large(3)}), StartsWith("-OOM "));
+  EXPECT_THAT(run_args({"script", "load", large(0)}), HasSubstr(sha1_hex(large(0))));
+  EXPECT_EQ(eval(large(3)), "3");
+  EXPECT_THAT(run_args({"evalsha", sha1_hex(large(3)), "0"}), StartsWith("-NOSCRIPT "));
+}
+
+TEST_F(ScriptTest, AScriptThatFindsNoRoomUndoesItsTransaction) {
+  run("set k v");
+  memory_full = true;
+  run("multi");
+  run("del k");
+  run("script load 'return 1'");
+  run_args({"script", "load", fmt::format("return 2 --{:{}}", "", 4 << 20)});
+  EXPECT_THAT(run("exec"), AllOf(StartsWith("-EXECABORT "), HasSubstr("OOM")));
+  EXPECT_EQ(run("exists k"), "1");
+  EXPECT_EQ(db.count(kLibrarySlot), 0);
+}
+
 TEST_F(ScriptTest, NothingOutsideIsReachableAndNothingIsLeftBehind) {
   for (const char* name :
        {"io", "require", "dofile", "loadfile", "load", "debug", "setfenv", "newproxy", "print"}) {

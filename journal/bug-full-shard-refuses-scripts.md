@@ -1,0 +1,15 @@
+# One full shard kept scripts from running on the others
+
+**Found by** a model tester, with one of three shards at `maxmemory`.
+
+**How it showed.** redis-py took a lock on an empty shard and could not release it: it answers `NOSCRIPT` with `SCRIPT LOAD`, which goes to every shard and got the full one's `OOM`.
+That happened also for a script that every shard had. And after an `EVAL` on the full shard, every second `EVALSHA` through a gateway got `NOSCRIPT`.
+
+**Cause.** Scripts counted as data that grows, so a full shard stored none. Valkey stores them at `maxmemory`, and clients rely on that.
+
+**Fix.** A full shard stores a script while its scripts and libraries take up to 4 MiB, and loading a script that it has needs no room. Storing them without a bound, as Valkey does, would let `SCRIPT LOAD` exhaust a node's memory.
+`EVAL` still stores nothing while the disks are full, so that a script which only reads does not become a write there. Past these limits, a gateway's client can still get a `NOSCRIPT` after its `EVAL`.
+
+**Cost.** A shard can pass `maxmemory` by 4 MiB more. While it is full, each script that is new to it takes one pass over the others' sizes.
+
+**Tests.** `test_a_full_shard_keeps_no_script_from_the_others` failed without the fix. `ScriptTest.AFullShardStillStoresAFewMegabytesOfScripts` and `AScriptThatFindsNoRoomUndoesItsTransaction` cover the bound. Both of the tester's scripts pass.
