@@ -148,6 +148,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A gateway aborted transactions whose watched keys had not changed](bug-busy-shard-aborts-watch.md)
 - [A command for every shard missed slots](bug-commands-for-every-shard.md)
 - [A gateway trusted a node that lagged behind its hub](bug-covering-node-lags-its-hub.md)
+- [`quorate create` failed although the cluster had formed](bug-create-gives-up-on-a-busy-seed.md)
 - [A gateway's subscribers missed messages, and stayed open](bug-cut-off-gateway-leaves-subscribers-open.md)
 - [A migration ended with success while writes were missing](bug-cut-over-leaves-writes-behind.md)
 - [Damage to the log was not named, and what lay behind it was deleted](bug-damage-is-not-named.md)
@@ -163,6 +164,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A write in doubt undid that of its connection's next user](bug-fence-of-another-user.md)
 - [A flipped bit took back a vote, a map or a change of users](bug-flipped-bit-takes-a-save-back.md)
 - [A primary outlived an admission that the voters had forgotten](bug-forgotten-admission.md)
+- [One full shard kept scripts from running on the others](bug-full-shard-refuses-scripts.md)
 - [A gateway admitted clients with no password after a lock-down](bug-gateway-admits-after-a-lock-down.md)
 - [A gateway's confirmations and refusals did not fit the writes](bug-gateway-confirms-lost-write.md)
 - [With TLS, a failover sent a gateway into a storm of handshakes](bug-gateway-dials-in-a-storm.md)

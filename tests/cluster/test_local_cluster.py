@@ -2,9 +2,13 @@
 
 import json
 import os
+import select
 import signal
 import socket
+import socketserver
 import subprocess
+import threading
+import time
 from pathlib import Path
 
 import pytest
@@ -161,6 +165,28 @@ def test_create_takes_names_and_refuses_bad_lists(make_cluster):
     quorate("create", first, second, third)
     assert cluster.call("SET", "key", "value") == "OK"
     assert "already in a cluster" in quorate("create", first, second, third, check=False).stderr
+
+
+def test_create_waits_for_a_first_node_that_is_slow_to_answer(make_cluster):
+    cluster = make_cluster(shards=1, start=False)
+    cluster.start()
+    first, *others = cluster.nodes
+
+    class SlowToCreate(socketserver.BaseRequestHandler):
+        def handle(self):
+            with socket.create_connection(("127.0.0.1", first.port)) as node:
+                across = {node: self.request, self.request: node}
+                while data := (source := select.select(list(across), [], [])[0][0]).recv(65536):
+                    across[source].sendall(data)
+                    time.sleep(11 if b"CREATE" in data else 0)
+
+    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), SlowToCreate) as relay:
+        threading.Thread(target=relay.serve_forever, daemon=True).start()
+        try:
+            quorate("create", f"127.0.0.1:{relay.server_address[1]}", *(node.address for node in others))
+        finally:
+            relay.shutdown()
+    assert cluster.call("SET", "key", "value") == "OK"
 
 
 @pytest.mark.parametrize(

@@ -65,7 +65,8 @@ std::vector<std::string> create_cluster(const std::vector<Address>& nodes, unsig
       throw client::RefusedError(earlier->second.text() + " and " + address.text() + " are the same node");
     }
   }
-  client::Client first(nodes.front(), access, kCallTimeout);
+  // It cannot be repeated, and its answer competes with every node that joins.
+  client::Client first(nodes.front(), access, std::max(timeout, kCallTimeout));
   const Json created = administer(first, "CREATE", request);
 
   const Instant deadline = os::now() + timeout;
