@@ -10,7 +10,6 @@ Bug: the rest of J19. A model tester confirmed it.
 rejected, because a minor user could then close half of an application's connections. Seats that are held back were rejected too, because they would lower the limit for a cluster with one user.
 
 **Cost.** At the limit, a connection of the largest user can be closed, with any write on it in doubt. A count of the seats visits every connection, and stands for 10 microseconds for each.
-A gateway's own `--maxclients` has no shares, since it turns a client away before its login.
 
 **Test.** `test_a_user_who_fills_the_node_gives_way_to_another_up_to_its_share` in `tests/cluster/test_guards.py` failed without the fix.
 The test of reserved seats expected a user with no seat at all to be refused, which was this bug. That user now holds its share first, and the assertions are the same.
@@ -18,3 +17,12 @@ The test of reserved seats expected a user with no seat at all to be refused, wh
 **What failed on the way.** Another model tester filled the 32 reserved seats with a user who may run one administrator's command, and then no one could log in to claim a share. Eight more seats are now only for connections on trial.
 `test_a_user_who_fills_the_reserved_seats_keeps_no_other_out` failed without that.
 That tester also took half of the seats by claiming each as the open `default` user and then logging in as another. A seat now counts for the user who claimed it (`test_a_second_login_takes_no_second_share`).
+
+## At a gateway
+
+A gateway turned a client away before its login, so its `--maxclients` had no shares. A client past the limit is now on trial for a second, in which a node judges its login, and the node's `SeatShares` then decides.
+Clients that owe a login count as one user. A gateway knows no rights, so a user who may run nothing gets a share too.
+
+**Cost.** As at a node. A client of a full gateway gets its error one round trip to a node later. Private links are not shared out, so a user's blocked clients can still make another's wait.
+
+**Tests.** `tests/cluster/test_gateway_seats.py`.

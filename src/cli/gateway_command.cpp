@@ -37,11 +37,11 @@ gateway::Settings settings_from(const GatewayOptions& options) {
   client::Access access = client::Access::load(options.access);
   gateway::Settings settings{.unix_socket = options.unix_socket,
                              .tls_for_nodes = std::move(access.tls),
-                             .max_clients = options.max_clients,
                              .io = options.io == "auto"    ? net::Io::kAuto
                                    : options.io == "epoll" ? net::Io::kEpoll
                                                            : net::Io::kUring};
   gateway::Options& core = settings.core;
+  core.max_clients = options.max_clients;
   for (const std::string& list : options.join) {
     for (const auto seed : absl::StrSplit(list, absl::ByAnyChar(", "), absl::SkipEmpty()))
       core.seeds.push_back(client::parse_address(std::string(seed)));

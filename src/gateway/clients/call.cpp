@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/testing.h"
+#include "gateway/clients/clients.h"
 
 namespace quorate::gateway {
 
@@ -112,7 +113,8 @@ bool Call::await_verdict(std::string_view user, std::string_view password) {
 
 bool Call::admits(const Login& login) const {
   if (!login.accepted()) return fail(login.refusal), false;
-  if (!client.endpoints.remote || !(login.user.empty() || login.needs_no_password)) return true;
+  if (!client.endpoints.remote || !(login.user.empty() || login.needs_no_password))
+    return client.clients.claim_seat(client, login) || (fail(kFull), false);
   parts.dialler.warn_seldom(
       fmt::format("Refused the client at {}, since the cluster demands no password", client.endpoints.peer));
   fail(

@@ -24,8 +24,7 @@ SocketUser& Clients::add(Socket& socket, Endpoints endpoints) {
   Client& client = *(clients_[++last_id_] = std::make_unique<Client>(*this, socket, std::move(endpoints)));
   client.id = last_id_;
   client.opened_at = client.active_at = client.trusted_at = parts_.dialler.host.now();
-  ++open_;
-  ++parts_.dialler.stats.connections;
+  seat_or_try(client);
   return client;
 }
 
@@ -108,7 +107,7 @@ void Clients::look_again(Client& client) {
 Instant Clients::turn(Instant now) {
   if (memory_ > options_.memory) shed_largest();
   if (now >= next_stranger_check_) close_strangers(now);
-  const Instant due = std::min(next_stranger_check_, tend_subscribers(now));
+  const Instant due = std::min({next_stranger_check_, end_long_trials(now), tend_subscribers(now)});
   more_to_do_ = false;
   looking_.swap(listed_);
   for (Client* const client : looking_) {
@@ -154,7 +153,7 @@ void Clients::look_at(Client& client) {
 void Clients::close(Client& client) {
   if (std::exchange(client.closed, true)) return;
   if (client.socket != nullptr) std::exchange(client.socket, nullptr)->drop();
-  --open_;
+  unseat(client);
   client.replies.detach();
   client.transaction.reset();
   client.subscribing.reset();

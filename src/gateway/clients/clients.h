@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "base/seat_shares.h"
 #include "gateway/clients/call.h"
 
 namespace quorate::gateway {
@@ -25,7 +26,7 @@ class Clients {
 
   // Closed ones stay until their requests have ended.
   const ById& all() const { return clients_; }
-  std::size_t open() const { return open_; }
+  std::size_t open() const { return open_; }  // Not counting those on trial.
   std::size_t memory() const { return memory_; }
   Parts& parts() { return parts_; }
 
@@ -35,11 +36,19 @@ class Clients {
   bool has_room_for_records() const { return parts_.forwarder.record_bytes() < options_.memory / 4; }
   void look_again(Client& client);
   void count(Client& client, std::size_t unread = 0);
+  // For one whose login was accepted. If it has no seat and gets none, it is closed after its next reply.
+  bool claim_seat(Client& client, const Login& login);
   void shed(Client& client);
   void close(Client& client);
   void note_subscriber(Client& client) { subscribers_.insert(client.id); }
 
  private:
+  void seat_or_try(Client& client);
+  void seat(Client& client);
+  void unseat(Client& client);
+  void end_trial(Client& client);
+  Instant end_long_trials(Instant now);
+  std::optional<SeatShares::Seat> seat_of(std::uint64_t id) const;
   bool has_room(const Client& client) const;
   static bool is_slow_reader(const Client& client);
   bool must_wait(Client& client) const;
@@ -61,6 +70,8 @@ class Clients {
   std::map<Address, std::vector<std::uint64_t>> awaiting_room_;  // Subscribers, by the node.
   std::uint64_t last_id_ = 0;
   std::size_t open_ = 0;
+  std::vector<Client*> on_trial_;  // Oldest first.
+  SeatShares shares_;
   std::size_t memory_ = 0;
   std::vector<Client*> listed_;
   std::vector<Client*> looking_;

@@ -126,10 +126,6 @@ void setinfo(Call& call) {
   call.reply.ok();
 }
 
-std::string_view user_name(const Client& client) {
-  return client.login->user.empty() ? "default" : std::string_view(client.login->user);
-}
-
 std::string describe(const Client& client, Instant now) {
   const auto count = [&](ChannelKind kind) { return client.subscriber ? client.subscriber->count(kind) : 0; };
   return fmt::format(
@@ -143,7 +139,7 @@ std::string describe(const Client& client, Instant now) {
                            : 'N',
       count(ChannelKind::kPlain), count(ChannelKind::kPattern), count(ChannelKind::kShard),
       client.transaction ? static_cast<int>(client.transaction->count) - 1 : -1, client.memory(),
-      user_name(client), static_cast<int>(client.protocol), client.library_name, client.library_version);
+      client.login->name(), static_cast<int>(client.protocol), client.library_name, client.library_version);
 }
 
 void info(Call& call) { call.reply.verbatim(describe(call.client, call.now)); }
@@ -157,7 +153,7 @@ void list(Call& call) {
     const Client& client = *entry.second;
     if (!client.closed && client.login == call.client.login &&
         filter->passes({client.id, [&] { return client.endpoints.peer; },
-                        [&] { return client.endpoints.local.text(); }, user_name(client), client.name,
+                        [&] { return client.endpoints.local.text(); }, client.login->name(), client.name,
                         to_millis(call.now - client.opened_at) / 1000, client.subscribed(),
                         &client == &call.client}))
       text += describe(client, call.now);

@@ -34,6 +34,7 @@ struct Login {
   std::size_t links =
       0;  // That are logged in. With none, it could miss being thrown out, and so loses `passwords`.
 
+  std::string_view name() const { return user.empty() ? "default" : std::string_view(user); }
   const std::string& password_for_links() const { return passwords.empty() ? password : passwords.front(); }
   bool accepted() const { return judged_at != Instant::min() && refusal.empty(); }
 };

@@ -28,6 +28,7 @@ struct Options {
   // A blocking command waits at a node for this long at most, and is then sent anew.
   Duration longest_block = 20s;
 
+  std::size_t max_clients = 65000;
   std::size_t memory = std::size_t{1} << 30;  // For all clients' requests and replies.
   std::size_t max_request_bytes = 512 << 20;
   std::size_t max_private_links = 8192;

@@ -9,6 +9,7 @@ namespace quorate::gateway {
 
 struct Stats {
   std::uint64_t connections = 0;
+  std::uint64_t rejected = 0;
   std::uint64_t clients_closed_for_memory = 0;
   std::uint64_t commands = 0;
   std::uint64_t resends = 0;

@@ -22,8 +22,8 @@ constexpr Duration kCheckFilesEvery = 1s;
 // Half of the descriptors are for clients, and a sixth each for private links, subscribers' and the others.
 Settings within_descriptors(Settings settings) {
   const std::size_t descriptors = os::raise_descriptor_limit();
-  settings.max_clients = std::min(settings.max_clients, descriptors / 2);
-  settings.core.max_private_links = std::min(settings.max_clients, descriptors / 6);
+  settings.core.max_clients = std::min(settings.core.max_clients, descriptors / 2);
+  settings.core.max_private_links = std::min(settings.core.max_clients, descriptors / 6);
   settings.core.max_subscriber_links = descriptors / 6;
   return settings;
 }
@@ -35,9 +35,7 @@ class Server {
         signals_(loop_, os::take_stop_signals(), [this](std::uint32_t) { on_signal(); }),
         sockets_(loop_, settings_.tls_for_nodes ? &*settings_.tls_for_nodes : nullptr,
                  settings_.core.hold_time,
-                 [this](std::string_view input) {
-                   return serve_http(input, gateway_, settings_.core, sockets_.turned_away());
-                 }),
+                 [this](std::string_view input) { return serve_http(input, gateway_, settings_.core); }),
         gateway_(sockets_, settings_.core, table) {
     // On a Unix socket, some kernels' io_uring misses an end of input that follows data at once. A client
     // that has gone would then stay blocked, and take an element.
@@ -68,8 +66,6 @@ class Server {
   void accept(os::Fd socket, bool tcp) {
     const bool secure = tcp && settings_.tls_for_clients;
     auto tls = secure ? settings_.tls_for_clients->accept(settings_.demand_certificates) : nullptr;
-    if (gateway_.clients().open() >= settings_.max_clients)
-      return sockets_.accept_on_trial(std::move(socket), std::move(tls));
     Endpoints endpoints{settings_.unix_socket + ":0", settings_.address.value_or(Address{"127.0.0.1"})};
     if (tcp) {
       const os::Endpoint peer = os::Endpoint::peer_of(socket.get());

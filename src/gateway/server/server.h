@@ -20,7 +20,6 @@ struct Settings {
   std::optional<net::TlsContext> tls_for_nodes;
   std::optional<net::TlsContext> tls_for_clients;  // On `address`.
   bool demand_certificates = false;
-  std::size_t max_clients = 65000;
   net::Io io = net::Io::kAuto;
 };
 

@@ -9,7 +9,7 @@
 namespace quorate::gateway {
 namespace {
 
-std::string metrics(const Gateway& gateway, const Options& options, std::uint64_t rejected) {
+std::string metrics(const Gateway& gateway, const Options& options) {
   const Stats& stats = gateway.stats();
   net::Exposition out;
   out.family("gateway_info", "Always 1. The labels describe the gateway.");
@@ -18,7 +18,7 @@ std::string metrics(const Gateway& gateway, const Options& options, std::uint64_
   out.add("gateway_cpu_seconds_total", "Processor time.", static_cast<double>(std::clock()) / CLOCKS_PER_SEC);
   out.add("gateway_clients", "Open client connections.", gateway.clients().open());
   out.add("gateway_connections_total", "Client connections.", "outcome",
-          {{"accepted", stats.connections}, {"rejected", rejected}});
+          {{"accepted", stats.connections}, {"rejected", stats.rejected}});
   out.add("gateway_memory_clients_bytes", "Memory held for clients.", gateway.clients().memory());
   out.add("gateway_clients_closed_for_memory_total", "Clients closed for holding too much.",
           stats.clients_closed_for_memory);
@@ -50,25 +50,24 @@ std::string metrics(const Gateway& gateway, const Options& options, std::uint64_
   return std::move(out.text);
 }
 
-net::http::Response route(const net::http::Request& request, const Gateway& gateway, const Options& options,
-                          std::uint64_t rejected) {
+net::http::Response route(const net::http::Request& request, const Gateway& gateway, const Options& options) {
   if (request.status == net::http::Request::Status::kMalformed)
     return {HTTP_STATUS_BAD_REQUEST, "The request is malformed, or too long\n"};
   if (request.path == "/live") return {HTTP_STATUS_OK, "live\n"};
   if (request.path == "/ready" && gateway.ready()) return {HTTP_STATUS_OK, "ready\n"};
   if (request.path == "/ready") return {HTTP_STATUS_SERVICE_UNAVAILABLE, "not in touch with the cluster\n"};
   if (request.path == "/metrics")
-    return {HTTP_STATUS_OK, metrics(gateway, options, rejected), "text/plain; version=0.0.4"};
+    return {HTTP_STATUS_OK, metrics(gateway, options), "text/plain; version=0.0.4"};
   return {HTTP_STATUS_NOT_FOUND, "Not found. Try /metrics, /live or /ready\n"};
 }
 
 }  // namespace
 
-std::optional<std::string> serve_http(std::string_view input, const Gateway& gateway, const Options& options,
-                                      std::uint64_t rejected) {
+std::optional<std::string> serve_http(std::string_view input, const Gateway& gateway,
+                                      const Options& options) {
   const auto request = net::http::Request::parse(input);
   if (request.status == net::http::Request::Status::kIncomplete) return std::nullopt;
-  return route(request, gateway, options, rejected).encoded(request.head);
+  return route(request, gateway, options).encoded(request.head);
 }
 
 }  // namespace quorate::gateway

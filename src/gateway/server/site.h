@@ -9,7 +9,6 @@
 namespace quorate::gateway {
 
 // The whole response, or nothing if the request is incomplete. `rejected` counts connections over the limit.
-std::optional<std::string> serve_http(std::string_view input, const Gateway& gateway, const Options& options,
-                                      std::uint64_t rejected);
+std::optional<std::string> serve_http(std::string_view input, const Gateway& gateway, const Options& options);
 
 }  // namespace quorate::gateway

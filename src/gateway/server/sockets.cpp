@@ -1,5 +1,6 @@
 #include "gateway/server/sockets.h"
 
+#include <fmt/core.h>
 #include <sys/socket.h>
 
 #include <cstring>
@@ -16,8 +17,6 @@ namespace {
 constexpr auto kLinkKeepAlive = 6s;
 // Closing on unread input would reset the connection and lose replies, so it is read for this long first.
 constexpr auto kLongSilence = 200ms;
-constexpr Duration kLongestTrial = 1s;
-constexpr std::size_t kMaxOnTrial = 32;
 
 }  // namespace
 
@@ -48,15 +47,14 @@ class Sockets::Connection final : public net::Stream, public Socket {
     close();
     move_to(sockets_.closed_);
   }
+  void turn_away() override {
+    const std::string error = fmt::format("-{}\r\n", kFull);
+    if (!secure && unsent() == 0) ::send(fd(), error.data(), error.size(), MSG_NOSIGNAL);
+    drop();
+  }
 
   void move_to(std::list<Connection>& other) {
     other.splice(other.end(), *std::exchange(list, &other), place);
-  }
-  void turn_away() {
-    constexpr std::string_view kFull = "-ERR max number of clients reached\r\n";
-    ++sockets_.turned_away_;
-    if (!secure) ::send(fd(), kFull.data(), kFull.size(), MSG_NOSIGNAL);
-    drop();
   }
   void break_off(std::string_view why) {
     SocketUser* const told = user;
@@ -70,18 +68,13 @@ class Sockets::Connection final : public net::Stream, public Socket {
   Address node;
   std::optional<std::size_t> turn;  // Which of its name's addresses was dialled, if there are several.
   bool answered = false;
-  Instant deadline = kNever;
   bool fresh_client;  // Nothing of its input has been consumed.
   net::Linger linger;
   bool output_ended = false;
-  bool secure = false;  // Set only on trial.
+  bool secure = false;  // It is a client with TLS.
 
  private:
   std::size_t on_input(std::string_view bytes) override {
-    if (list == &sockets_.on_trial_) {
-      if (net::http::is_request(bytes)) return serve_http(bytes);
-      turn_away();
-    }
     answered = true;
     if (user == nullptr) return bytes.size();
     if (fresh_client && net::http::is_request(bytes)) return serve_http(bytes);
@@ -133,17 +126,9 @@ Sockets::Connection& Sockets::add(bool to_node) {
 
 void Sockets::accept(os::Fd socket, std::unique_ptr<net::TlsSession> tls, const Adopt& adopt) {
   Connection& connection = add(false);
+  connection.secure = tls != nullptr;
   connection.open(std::move(socket), std::move(tls));
   connection.user = &adopt(connection);
-}
-
-void Sockets::accept_on_trial(os::Fd socket, std::unique_ptr<net::TlsSession> tls) {
-  if (on_trial_.size() == kMaxOnTrial) on_trial_.front().turn_away();
-  Connection& connection = add(false);
-  connection.secure = tls != nullptr;
-  connection.deadline = os::now() + kLongestTrial;
-  connection.move_to(on_trial_);
-  connection.open(std::move(socket), std::move(tls));
 }
 
 Socket& Sockets::dial(const Address& node, SocketUser& user) {
@@ -182,8 +167,7 @@ bool Sockets::finishing() const { return !finishing_.empty(); }
 
 Instant Sockets::tick(Instant now) {
   closed_.clear();
-  while (!on_trial_.empty() && now >= on_trial_.front().deadline) on_trial_.front().turn_away();
-  Instant due = on_trial_.empty() ? kNever : on_trial_.front().deadline;
+  Instant due = kNever;
   // A user that hears of a failure may drop other connections, so each step starts from the list's head.
   for (std::size_t left = undialled_.size(); left > 0 && !undialled_.empty(); --left) {
     Connection& connection = undialled_.front();

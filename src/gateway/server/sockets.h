@@ -25,10 +25,6 @@ class Sockets final : public Host {
   ~Sockets();
 
   void accept(os::Fd socket, std::unique_ptr<net::TlsSession> tls, const Adopt& adopt);
-  // For a gateway that is full. The connection may make an HTTP request within a second, and is otherwise
-  // turned away.
-  void accept_on_trial(os::Fd socket, std::unique_ptr<net::TlsSession> tls);
-  std::uint64_t turned_away() const { return turned_away_; }
   // Call it every turn. It returns when it is next due.
   Instant tick(Instant now);
   // Some have replies that are still on their way out.
@@ -55,10 +51,8 @@ class Sockets final : public Host {
   // A connection moves from list to list, and is freed in the turn after it closes.
   std::list<Connection> open_;
   std::list<Connection> undialled_;
-  std::list<Connection> on_trial_;  // Oldest first.
   std::list<Connection> finishing_;
   std::list<Connection> closed_;
-  std::uint64_t turned_away_ = 0;
 };
 
 }  // namespace quorate::gateway

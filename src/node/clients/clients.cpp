@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "commands/access/users.h"
 #include "os/clock.h"
 #include "os/log.h"
 #include "os/socket.h"
@@ -70,12 +71,27 @@ Instant Clients::end_long_trials(Instant now) {
   return kNever;
 }
 
+std::optional<SeatShares::Seat> Clients::seat_of(std::uint64_t id) const {
+  const auto found = open_.find(id);
+  if (found == open_.end()) return std::nullopt;
+  const Connection& client = *found->second;
+  const bool taken = client.extras_or_null && !client.extras_or_null->share_of.empty();
+  if (client.seat != Connection::Seat::kOrdinary || !(client.authenticated || taken)) return std::nullopt;
+  const bool in_use = client.state != Connection::State::kRunning || client.has_held_replies() ||
+                      client.subscriptions || client.gateway;
+  return SeatShares::Seat{taken ? client.extras_or_null->share_of : client.user->name,
+                          !taken && client.user->powerless, in_use, client.active_at};
+}
+
 bool Clients::may_run(Connection& client, const commands::Prepared* request) {
   if (!has_ordinary_seat()) {
     if (may_run_past_limit(client, request)) return true;
-    Connection* const other = shares_.yield_to(client, open_, limit(), os::now());
-    if (other == nullptr) return false;
-    drop(*other);
+    if (!client.authenticated || client.user->powerless) return false;
+    const auto other = shares_.yield_to(client.id, client.user->name, open_,
+                                        std::bind_front(&Clients::seat_of, this), limit(), os::now());
+    if (!other) return false;
+    client.extras().share_of = client.user->name;
+    drop(*open_.at(*other));
   }
   client.seat = Connection::Seat::kOrdinary;
   std::erase(past_limit_, &client);

@@ -1,11 +1,13 @@
 // Owns the client connections, and keeps them within their limits of number, memory and idle time.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <memory>
 #include <vector>
 
+#include "base/seat_shares.h"
 #include "node/clients/connection.h"
-#include "node/clients/seat_shares.h"
 #include "node/settings/settings.h"
 #include "node/stats.h"
 
@@ -15,7 +17,7 @@ class Clients {
  public:
   static constexpr std::string_view kFull = "ERR max number of clients reached";
 
-  using ById = SeatShares::Connections;
+  using ById = absl::flat_hash_map<std::uint64_t, std::unique_ptr<Connection>>;
 
   Clients(commands::Executor& executor, const Settings& settings, Stats& stats);
 
@@ -59,6 +61,7 @@ class Clients {
   bool has_ordinary_seat() const { return open_.size() - past_limit_.size() < limit(); }
   bool may_run_past_limit(Connection& client, const commands::Prepared* request);
   std::size_t reserved_seats() const;
+  std::optional<SeatShares::Seat> seat_of(std::uint64_t id) const;
   Connection* longest_on_trial() const;
   void end_trial(Connection& client);
   Instant end_long_trials(Instant now);

@@ -1,0 +1,64 @@
+"""No user can keep another out of a gateway by taking all of its seats."""
+
+import contextlib
+import time
+
+from harness import Connection, wait_until
+from test_guards import FULL
+from test_revocation import ROOT, define, is_stopped
+
+
+def take_seats(stack, gateway, count, *commands):
+    """The harness's own connections may hold some at first."""
+
+    def arrive():
+        client = stack.enter_context(Connection(gateway.host, gateway.port))
+        with contextlib.suppress(ConnectionError):
+            return FULL not in [client.call(*command) for command in commands] and client
+
+    return [wait_until(arrive, "a seat") for _ in range(count)]
+
+
+def verdict(stack, gateway, *login):
+    time.sleep(0.01)  # The seats are counted anew.
+    return stack.enter_context(Connection(gateway.host, gateway.port)).call(*login)
+
+
+def test_a_user_who_fills_a_gateway_gives_way_to_another_up_to_its_share(make_cluster, folder):
+    cluster = make_cluster(shards=1, replicas=0, env=ROOT)
+    define(cluster, folder, "reader", "on ~* +get +ping")
+    define(cluster, folder, "trips", "on ~* +@all -@dangerous")
+    gateway = cluster.add_gateway(maxclients=48)
+    with contextlib.ExitStack() as stack:
+        readers = take_seats(stack, gateway, 48, ("AUTH", "reader", "reader"))
+        assert verdict(stack, gateway, "AUTH", "reader", "reader") == FULL
+        assert verdict(stack, gateway, "AUTH", "trips", "wrong").code in ("WRONGPASS", "ERR")
+        trips = take_seats(stack, gateway, 3, ("HELLO", 2, "AUTH", "trips", "trips"))
+        assert verdict(stack, gateway, "AUTH", "trips", "trips") == FULL
+        assert verdict(stack, gateway, "AUTH", "reader", "reader") == FULL
+        assert [client.call("SET", "k", 1) for client in trips] == ["OK"] * 3
+        assert [is_stopped(client, "PING") for client in readers] == [True] * 3 + [False] * 45
+        assert gateway.metric("clients") == 48
+
+
+def test_a_second_login_at_a_gateway_takes_no_second_share(make_cluster, folder):
+    cluster = make_cluster(shards=1, replicas=0)
+    for user in "trips", "reader":
+        define(cluster, folder, user, "on +ping")
+    gateway = cluster.add_gateway(maxclients=32)
+    with contextlib.ExitStack() as stack:
+        take_seats(stack, gateway, 32, ("AUTH", "trips", "trips"))
+        take_seats(stack, gateway, 2, ("PING",), ("AUTH", "reader", "reader"))
+        assert verdict(stack, gateway, "PING") == FULL
+
+
+def test_clients_that_never_log_in_keep_no_user_out_of_a_gateway(make_cluster, folder):
+    cluster = make_cluster(shards=1, replicas=0, env=ROOT)
+    define(cluster, folder, "trips", "on ~* +set")
+    gateway = cluster.add_gateway(maxclients=16)
+    wait_until(lambda: gateway.metric("clients") <= 1, "the harness's connections to close")
+    with contextlib.ExitStack() as stack:
+        for _ in range(60):
+            stack.enter_context(Connection(gateway.host, gateway.port))
+        (client,) = take_seats(stack, gateway, 1, ("AUTH", "trips", "trips"))
+        assert client.call("SET", "k", 1) == "OK"
