@@ -241,6 +241,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A ring kept values after its folder was deleted](bug-ring-outlives-its-folder.md)
 - [A node stopped if the kernel had no memory for a completion](bug-lost-completion-stops-the-node.md)
 - [A node removed another's ring, and let its own pile up](bug-rings-of-other-runs.md)
+- [Clusters on one machine each took half of its memory](bug-clusters-outgrow-their-machine.md)
 - [A running copy led on a record that the voters had forgotten](bug-running-copy-after-a-cold-renewal.md)
 - [A direct client's scan or flush passed over a shard that was down](bug-scan-skips-a-dead-shard.md)
 - [A direct client's scans missed keys after a move, and failed for good after a hand-over](bug-scans-by-an-old-map.md)
@@ -281,3 +282,4 @@ These were not landed, or were taken back. Each patch names the commit that it a
 
 - [draft-0.3.0](prototypes/draft-0.3.0.patch)
 - [large-replies](prototypes/large-replies.patch)
+- [give-up-old-files](prototypes/give-up-old-files.patch)

@@ -20,7 +20,7 @@ Nine nodes on one machine each took half of it as `maxmemory`.
 | The cluster's own map: the same `host` label, or loopback | Chosen |
 
 A control group's limit is divided only among the nodes in that group, so a limit for each unit stays whole. A percentage that an operator wrote keeps its meaning,
-because it may have been divided by hand already. Two clusters on one machine still do not know of each other.
+because it may have been divided by hand already. Locked rings were [later counted as well](bug-clusters-outgrow-their-machine.md), so that two clusters know of each other.
 
 ## Files that cannot be read
 

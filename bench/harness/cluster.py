@@ -2,9 +2,11 @@
 
 import json
 import re
+import shutil
 import signal
 import ssl
 import subprocess
+import uuid
 from collections.abc import Sequence
 from functools import partial
 from pathlib import Path
@@ -34,6 +36,8 @@ class Cluster:
     ) -> None:
         self.dir = Path(dir)
         self.dir.mkdir(parents=True)
+        # Nodes that share one also share out the machine's memory, so tests would change each other's limits.
+        self.ring_folder = Path(f"/dev/shm/quorate-cluster-{uuid.uuid4().hex}")
         self.settings = settings or {}  # For every node: node_timeout=500 gives --node-timeout 500.
         self.env = env or {}  # For every node, and for run().
         self.program = QUORATE  # For nodes that are added later, and for run().
@@ -208,5 +212,6 @@ class Cluster:
         self.kill()
         for gateway in self.gateways:
             gateway.kill()
+        shutil.rmtree(self.ring_folder, ignore_errors=True)
         crashed += [node for node in everyone if node.started and CRASH.search(node.log())]
         assert not crashed, f"{crashed[0]} crashed:\n{crashed[0].log()[-6000:]}"

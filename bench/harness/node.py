@@ -1,6 +1,7 @@
 """One `quorate node`."""
 
 import contextlib
+import glob
 import json
 import os
 import re
@@ -43,6 +44,8 @@ class Node(Server):
 
     def start(self, wait: bool = True) -> None:
         settings = {"dir": self.dir, "port": self.port, "rack": self.rack, "host": self.rack}
+        self.cluster.ring_folder.mkdir(exist_ok=True)
+        settings["ring_folder"] = self.cluster.ring_folder
         settings |= self.cluster.settings | self.settings
         seeds = self.seeds or [node.address for node in self.cluster.nodes if node is not self][:3]
         self.spawn([*self.wrapper, *node_command(settings, seeds, self.program)], self.cluster.env | self.env)
@@ -83,7 +86,8 @@ class Node(Server):
 def remove_rings(folder: Path | str) -> None:
     """Removes the shared memory of the nodes under `folder`. Each ring starts with its folder's path."""
     owner = re.compile(re.escape(os.fsencode(os.path.realpath(folder))) + rb"(?![\w.-])")
-    for ring in Path("/dev/shm").glob("quorate-ring-*"):
+    rings = [*glob.glob("/dev/shm/quorate-ring-*"), *glob.glob("/dev/shm/quorate-cluster-*/quorate-ring-*")]
+    for ring in map(Path, rings):
         with contextlib.suppress(OSError), ring.open("rb") as file:
             if owner.search(file.read(4096)):
                 ring.unlink()

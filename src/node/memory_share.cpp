@@ -3,12 +3,16 @@
 #include "cluster/state/machine.h"
 #include "keyspace/keyspace.h"
 #include "node/memory_limits.h"
+#include "storage/posix_shared_memory.h"
 
 namespace quorate::node {
 namespace {
 
 // Neighbours in a control group come and go without any news.
 constexpr Duration kMeasureEvery = 10s;
+// A count opens a file for each node, so many nodes count seldom.
+constexpr Duration kRecountAfter = 1s;
+constexpr Duration kRecountAfterEach = 50ms;
 // Data fits a lower limit if it fills no more of it than this. The alert of a full shard sounds above it.
 constexpr std::uint64_t kFitsPercent = 80;
 // A full shard's last write passes its limit a little.
@@ -18,11 +22,26 @@ std::uint64_t maxmemory_among(unsigned nodes) { return automatic_size("maxmemory
 
 }  // namespace
 
+bool MemoryShare::recount_running(Instant now) {
+  if (!settings_.automatic.contains("maxmemory")) return std::exchange(running_, 0) != 0;
+  if (now < recount_at_) return false;
+  const unsigned before = running_;
+  try {
+    running_ = storage::count_running_nodes(settings_.ring_folder);
+  } catch (const std::system_error&) {
+    // It may be out of descriptors. The last count stands.
+  }
+  recount_at_ = now + kRecountAfter + running_ * kRecountAfterEach;
+  return running_ != before;
+}
+
 bool MemoryShare::follow(const cluster::Routing& routing, bool leading, Instant now) {
-  if (routing.nodes.size() == nodes_ && leading == leading_ && now < measure_at_) return false;
+  const bool recounted = recount_running(now);
+  if (!recounted && routing.nodes.size() == nodes_ && leading == leading_ && now < measure_at_) return false;
   nodes_ = routing.nodes.size();
   measure_at_ = now + kMeasureEvery;
-  const unsigned sharers = cluster::nodes_on_machine(routing.nodes, routing.nodes[routing.self]);
+  const unsigned sharers =
+      std::max(running_, cluster::nodes_on_machine(routing.nodes, routing.nodes[routing.self]));
   const auto holds_over = [used = keyspace::Keyspace::used_bytes()](std::uint64_t percent, unsigned nodes) {
     return used > maxmemory_among(nodes) / 100 * percent;
   };

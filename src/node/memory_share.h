@@ -18,10 +18,14 @@ class MemoryShare {
   bool follow(const cluster::Routing& routing, bool leading, Instant now);
 
  private:
+  bool recount_running(Instant now);
+
   Settings& settings_;
   std::size_t nodes_ = 0;  // In the cluster, when the memory was last measured.
   bool leading_ = false;
   Instant measure_at_{};
+  unsigned running_ = 0;  // On the machine, in any cluster. They count only for an automatic maxmemory.
+  Instant recount_at_{};
   unsigned counted_ = 1;  // How many of the machine's nodes maxmemory makes room for.
 };
 

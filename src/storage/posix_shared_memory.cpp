@@ -28,6 +28,19 @@ os::Fd open_own(const std::filesystem::path& path) {
 
 bool run_is_dead(const os::Fd& fd) { return ::flock(fd.get(), LOCK_SH | LOCK_NB) == 0; }
 
+template <typename Visit>
+void for_each_own(const std::filesystem::path& ring_folder, Visit visit) {
+  for (const auto& entry : std::filesystem::directory_iterator(ring_folder)) {
+    const bool named = entry.path().filename().string().starts_with(kPrefix);
+    if (const os::Fd fd = named ? open_own(entry.path()) : os::Fd()) visit(entry.path(), fd);
+  }
+}
+
+// The other files are receipts.
+bool holds_a_log(const os::Fd& fd) {
+  return std::cmp_greater(::lseek(fd.get(), 0, SEEK_END), 2 * kOwnerBytes);
+}
+
 std::string owner_of(const os::Fd& ring) {
   std::string owner(kOwnerBytes, '\0');
   if (::pread(ring.get(), owner.data(), owner.size(), 0) < 0) owner.clear();
@@ -113,14 +126,20 @@ void PosixSharedMemory::remove(RingId ring) {
 
 std::vector<RingId> PosixSharedMemory::list() {
   std::vector<RingId> rings;
-  for (const auto& entry : std::filesystem::directory_iterator(ring_folder_)) {
-    const std::string name = entry.path().filename();
-    const os::Fd fd = name.starts_with(kPrefix) ? open_own(entry.path()) : os::Fd();
-    if (!fd) continue;
+  for_each_own(ring_folder_, [&](const std::filesystem::path& path, const os::Fd& fd) {
+    const std::string name = path.filename();
     if (owner_of(fd).starts_with(owner_) && run_is_dead(fd))
       rings.emplace_back(std::strtoull(&name[kPrefix.size()], nullptr, 16));
-  }
+  });
   return rings;
+}
+
+unsigned count_running_nodes(const std::filesystem::path& ring_folder) {
+  unsigned count = 0;
+  for_each_own(ring_folder, [&](const std::filesystem::path&, const os::Fd& fd) {
+    if (holds_a_log(fd) && !run_is_dead(fd)) ++count;
+  });
+  return count;
 }
 
 }  // namespace quorate::storage

@@ -36,4 +36,8 @@ class PosixSharedMemory final : public SharedMemory {
   std::span<char> mapping_;  // Within that.
 };
 
+// How many of this user's nodes are running with their rings there, whatever their cluster. Throws
+// std::system_error.
+unsigned count_running_nodes(const std::filesystem::path& ring_folder);
+
 }  // namespace quorate::storage

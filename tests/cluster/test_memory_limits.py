@@ -1,6 +1,7 @@
 """No limit falls below its use unless an operator insists."""
 
 import contextlib
+import os
 
 import pytest
 from harness import wait_until
@@ -57,6 +58,20 @@ def test_a_new_neighbour_does_not_take_memory_that_is_in_use(make_cluster, with_
         assert cluster.call("SET", "more", 3) == "OK"
     wait_until(lambda: cluster.primary().call("FLUSHALL") == "OK")
     wait_until(lambda: limit(cluster.primary()) < before * 0.7, "the limit to fall once the data fits")
+
+
+def test_clusters_on_one_machine_share_its_memory(make_cluster):
+    half = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") / 2
+    first = make_cluster(shards=2, replicas=0)
+    second = make_cluster(shards=1, replicas=0, ring_folder=first.ring_folder)
+    fixed = make_cluster(shards=1, replicas=0, ring_folder=first.ring_folder, maxmemory="40%")
+    wait_until(lambda: all(limit(node) <= half / 4 for node in first.nodes + second.nodes), "four shares")
+    among_four = limit(first.nodes[0])
+    for cluster in first, second, fixed:
+        wait_until(lambda c=cluster: "Nothing is wrong" in c.run("status", c.address, check=False).stdout)
+    second.kill()
+    fixed.stop()
+    wait_until(lambda: all(limit(node) > among_four * 1.9 for node in first.nodes), "the memory to come back")
 
 
 def test_set_lowers_no_limit_below_its_use_unless_forced(make_cluster):
