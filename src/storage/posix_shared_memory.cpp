@@ -6,6 +6,8 @@
 #include <sys/mman.h>
 #include <sys/stat.h>
 
+#include <array>
+
 #include "base/check.h"
 #include "os/pages.h"
 #include "storage/posix_file.h"
@@ -47,6 +49,19 @@ std::string owner_of(const os::Fd& ring) {
   return owner;
 }
 
+// A dead run's ring may still be needed, though its folder is not in sight. But what it has synced is zeros,
+// and a hole reads the same.
+void shrink_if_dead(const std::filesystem::path& path, const os::Fd& fd) {
+  if (!holds_a_log(fd) || !run_is_dead(fd)) return;
+  const os::Fd writable(::open(path.c_str(), O_RDWR | O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK));
+  std::array<char, kOwnerBytes> page{};
+  for (off_t at = 0; std::cmp_equal(::pread(writable.get(), page.data(), page.size(), at), page.size());
+       at += page.size()) {
+    if (page == decltype(page){})
+      ::fallocate(writable.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, at, page.size());
+  }
+}
+
 void* map(void* at, std::size_t size, int access, int flags, int fd, const std::string& doing) {
   void* const start = ::mmap(at, size, access, flags, fd, 0);
   os::checked(start == MAP_FAILED ? -1 : 0, doing);
@@ -85,7 +100,11 @@ std::span<char> PosixSharedMemory::create(RingId ring, std::size_t size) {
     lock_ = open_file(path, O_RDONLY);
     os::checked(::flock(lock_.get(), LOCK_EX), doing);
     // With the pages reserved now, a full tmpfs cannot kill the process later with SIGBUS.
-    os::checked(::fallocate(fd.get(), 0, 0, static_cast<off_t>(kOwnerBytes + size)), doing);
+    const auto reserve = [&] { return ::fallocate(fd.get(), 0, 0, static_cast<off_t>(kOwnerBytes + size)); };
+    if (reserve() < 0) {
+      for_each_own(ring_folder_, shrink_if_dead);
+      os::checked(reserve(), doing);
+    }
     os::checked(::pwrite(fd.get(), owner_.data(), owner_.size(), 0), doing);
     // Only a mapping that begins at a huge page can be moved onto such pages.
     std::size_t room = kOwnerBytes + size + os::kHugePageBytes;

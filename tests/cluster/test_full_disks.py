@@ -2,6 +2,7 @@
 
 import os
 import random
+import shutil
 import subprocess
 import tempfile
 from pathlib import Path
@@ -270,3 +271,25 @@ def test_deleted_data_leaves_the_folder(make_cluster):
     take_snapshot(node)
     assert node.call("FLUSHALL") == "OK"
     wait_until(lambda: (node.dir / "snapshot").stat().st_size < 5 << 20, "the snapshot to shrink")
+
+
+def test_the_rings_of_deleted_folders_leave_room_and_that_of_a_moved_one_stays_whole(on_small_disks, folder):
+    (node,) = on_small_disks("24m", replicas=0).nodes
+    cluster, moved = node.cluster, folder / "moved"
+    node.kill()
+    node.settings |= {"ring_folder": node.dir, "ack_after": "memory", "dir": folder / "first"}
+    node.start()
+    cluster.create(1, 0)
+    assert cluster.call("SET", "fare", "\0" * 20_000 + "12.50") == "OK"
+    node.kill()
+    shutil.copytree(folder / "first", moved)
+    shutil.rmtree(folder / "first")
+
+    for _ in range(8):
+        node.start()
+        node.kill()
+        shutil.rmtree(folder / "first")
+
+    node.settings["dir"] = moved
+    node.start()
+    assert cluster.call("GET", "fare") == "\0" * 20_000 + "12.50"
