@@ -191,6 +191,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A hung ext4 journal stopped the data thread](bug-hung-journal-stops-reads.md)
 - [`idle-timeout` closed the connections of `quorate user`](bug-idle-timeout-closes-a-tool.md)
 - [A key that a listing showed gone came back](bug-key-seen-gone-comes-back.md)
+- [A planned change lost messages when a node lagged](bug-lagging-nodes-lose-messages.md)
 - [Large replies to writes took a gateway past its memory](bug-large-replies-of-writes.md)
 - [Work on large values that was out of proportion](bug-large-values.md)
 - [A node lost the last replies of a client that was still sending](bug-last-replies-lost-at-close.md)
@@ -200,11 +201,11 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A lone primary that was cut off kept its clients](bug-lone-primary-keeps-its-clients.md)
 - [A long list kept a full copy from ending, and doubled its memory in a snapshot](bug-long-list-in-a-snapshot.md)
 - [A write ran behind a refused one in a long pipeline](bug-long-pipeline-passes-refusal.md)
+- [A node stopped if the kernel had no memory for a completion](bug-lost-completion-stops-the-node.md)
 - [Lost packets cost healthy copies, and a lossy primary was replaced late](bug-lost-packets-cost-healthy-copies.md)
 - [A roll that was lost as a range changed owner took the target's writes with it](bug-lost-roll-amid-a-hand-over.md)
 - [Strict clients refused the manual's certificate authority](bug-manuals-authority-is-refused.md)
 - [Messages from two nodes changed order, or were missed in silence](bug-messages-change-order.md)
-- [A planned change lost messages when a node lagged](bug-lagging-nodes-lose-messages.md)
 - [Messages were lost with their hub](bug-messages-lost-with-their-hub.md)
 - [`migrate` exited with 0 after the target had lost a shard](bug-migrate-misses-a-recovered-target.md)
 - [Migrate wrote to the target after it had sent the clients there, and ignored nohup](bug-migrate-writes-after-its-all-clear.md)
@@ -234,12 +235,12 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`quorate reshard` said Done while the freed nodes held the roll](bug-reshard-done-before-the-roll.md)
 - [Two more restarts took the time of one wrong clock](bug-restart-takes-one-wrong-clock.md)
 - [The advised restore rolled back healthy slots, and a restore needed a new right](bug-restore-advice-and-rights.md)
+- [A restore failed at a silent primary, and succeeded after a recovery](bug-restore-and-a-silent-or-recovered-shard.md)
 - [A restore and a move waited for each other](bug-restore-and-move-wait-for-each-other.md)
 - [A restore served half of its data, or deleted and then could not load](bug-restore-serves-half.md)
 - [A restore reached further than it should](bug-restore-where-it-should-not.md)
 - [Revocations that did not hold](bug-revocations-that-did-not-hold.md)
 - [A ring kept values after its folder was deleted](bug-ring-outlives-its-folder.md)
-- [A node stopped if the kernel had no memory for a completion](bug-lost-completion-stops-the-node.md)
 - [A node removed another's ring, and let its own pile up](bug-rings-of-other-runs.md)
 - [Clusters on one machine each took half of its memory](bug-clusters-outgrow-their-machine.md)
 - [A running copy led on a record that the voters had forgotten](bug-running-copy-after-a-cold-renewal.md)

@@ -317,6 +317,18 @@ def test_a_restore_outlasts_its_primary(half_restored):
     check_whole()
 
 
+@pytest.mark.slow
+def test_a_restore_outlasts_a_primary_that_falls_silent(half_restored):
+    cluster, restore, check_whole = half_restored()
+    old = cluster.primary()
+    old.pause()
+    cluster.wait_for_heir(0, old)
+    restore.resume()
+    assert restore.wait_down(120) == 0, restore.log()
+    old.kill()
+    check_whole()
+
+
 def test_a_restore_that_stops_leaves_its_slots_refused_until_it_is_run_again(half_restored, folder):
     cluster, restore, check_whole = half_restored("--replace", "--yes")
     restore.kill()

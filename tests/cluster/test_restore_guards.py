@@ -112,3 +112,28 @@ def test_a_gateways_scan_stops_before_the_slots_of_a_restore(make_cluster):
     assert "restore has not ended" in gateway.call("SCAN", cursor)
     assert node.call("QUORATE", "IMPORT", "END", token, "") == "OK"
     assert gateway.call("SCAN", cursor) == ["0", [after]]
+
+
+def test_a_restore_cannot_end_at_a_shard_that_was_recovered_meanwhile(make_cluster, folder):
+    cluster = make_cluster(shards=3)
+    key, primary, (early, other) = cluster.key(0), cluster.primary(0), cluster.replicas(0)
+    assert cluster.call("SET", key, "saved") == "OK"
+    cluster.run("backup", cluster.address, folder / "backup")
+    token = primary.call("QUORATE", "IMPORT", "OPEN")[0]
+    assert primary.call("QUORATE", "IMPORT", "BEGIN", token, key_slot(key), "REPLACE") == "OK"
+    early.kill()
+    wait_until(lambda: len(cluster.replicas(0)) == 1, "the replica to be dropped")
+    assert primary.call("QUORATE", "IMPORT", "LOAD", token, "") == "OK"
+    for node in primary, other:
+        node.kill()
+    for node in primary, other:
+        node.wipe()
+    for node in early, primary, other:
+        node.start()
+    wait_until(
+        lambda: cluster.run("recover", early.address, "--shard", 0, "--yes", check=False).returncode == 0
+    )
+    cluster.wait_healthy()
+    assert "recovered" in cluster.primary(0).call("QUORATE", "IMPORT", "END", token, "")
+    cluster.run("restore", cluster.address, folder / "backup", "--replace", "--yes")
+    assert cluster.call("GET", key) == "saved"

@@ -102,6 +102,16 @@ std::string token_prefix(const Call& call) {
   return fmt::format("{}-", parts_of(call).replica.view()->tenure.value);
 }
 
+// A recovery may have kept the restore's mark, and only some of what it had loaded.
+bool refuse_after_recovery(Call& call) {
+  const std::optional<Tenure> recovery = call.executor.host().latest_recovery();
+  const auto began = parse_decimal<std::uint64_t>(call[3].substr(0, call[3].find('-')));
+  if (recovery && (!began || Tenure(*began) >= *recovery)) return false;
+  call.fail(recovery ? "ERR This shard has been recovered since the restore began"
+                     : "TRYAGAIN This node has only just taken over");
+  return true;
+}
+
 bool use_token(const Call& call) {
   const std::string prefix = token_prefix(call);
   const auto ticket = call[3].starts_with(prefix)
@@ -159,6 +169,7 @@ void go_on_with_restore(Call& call, bool end) {
   auto& importing = client_of(call).extras().importing;
   const std::string entries = (importing ? std::move(importing->begun) : std::string()).append(call[4]);
   importing.reset();
+  if (refuse_after_recovery(call)) return;
   const SlotSet* const own = call.db.restores().slots_of(call[3]);
   if (own == nullptr) return call.fail("NORESTORE That restore has ended, or another has taken its slots");
   if (!well_formed(entries)) return call.fail(kMalformed);

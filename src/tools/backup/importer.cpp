@@ -9,7 +9,38 @@ constexpr std::size_t kBatchBytes = 128 << 10;
 // A node may close a connection that is idle for longer, and a request that finds that out is in doubt.
 constexpr Duration kBriefPause = 20ms;
 
+// One try at a silent node can take all of the patience, so that counts from the first failure.
+void persist(absl::FunctionRef<void()> attempt) try { attempt(); } catch (const client::Error& error) {
+  if (error.lasting) throw;
+  client::retry_until(os::now() + kBackupTimeout, attempt, 50ms);
+}
+
+// The same for a step that is safe to repeat when it is in doubt.
+void settle(absl::FunctionRef<void()> attempt) {
+  for (Instant deadline = kNever;;) {
+    try {
+      return attempt();
+    } catch (const InDoubt&) {
+      deadline = std::min(deadline, os::now() + kBackupTimeout);
+      if (os::now() > deadline) throw;
+    }
+  }
+}
+
 }  // namespace
+
+Address KnownPrimary::address() const {
+  const std::lock_guard lock(mutex_);
+  return primary_;
+}
+
+void KnownPrimary::ask_again() try {
+  Address found = fetch_primary(nodes_, access_, slot_, asked_++);
+  const std::lock_guard lock(mutex_);
+  primary_ = std::move(found);
+} catch (const client::Error&) {
+  // The next try asks again, and the shard's own error says more.
+}
 
 void Importer::probe() {
   request([&] { return open(); }, false);
@@ -26,14 +57,8 @@ std::string Importer::begin(const SlotSet& slots, bool replace) {
     if (replace) command.emplace_back("REPLACE");
     return client_->call(command);
   };
-  for (const Instant deadline = os::now() + kBackupTimeout;;) {
-    try {
-      request(exchange);
-      return token;
-    } catch (const InDoubt&) {
-      if (os::now() > deadline) throw;
-    }
-  }
+  settle([&] { request(exchange); });
+  return token;
 }
 
 void Importer::add(const std::string& token, std::string_view entries) {
@@ -47,26 +72,24 @@ void Importer::flush(const std::string& token) {
 
 // If the shard no longer knows the token, a try that was in doubt has ended the restore.
 void Importer::end(const std::string& token, std::string_view library) {
-  bool doubted = false;
-  for (const Instant deadline = os::now() + kBackupTimeout;; doubted = true) {
+  unsigned tries = 0;
+  settle([&] {
     try {
-      return request([&] { return send("END", token, library); });
-    } catch (const InDoubt&) {
-      if (os::now() > deadline) throw;
+      ++tries;
+      request([&] { return send("END", token, library); });
     } catch (const client::RefusedError& error) {
-      if (doubted && std::string_view(error.what()).find("NORESTORE") != std::string_view::npos) return;
-      throw;
+      if (tries == 1 || std::string_view(error.what()).find("NORESTORE") == std::string_view::npos) throw;
     }
-  }
+  });
 }
 
 void Importer::request(absl::FunctionRef<resp::Reply()> exchange, bool patient) {
   const auto attempt = [&] {
     try {
-      if (!client_) client_.emplace(primary_, access_, kBackupTimeout);
+      if (!client_) client_.emplace(primary_.address(), access_, kBackupTimeout);
       const resp::Reply reply = exchange();
       if (!reply.is_error()) return;
-      const std::string error = primary_.text() + ": " + reply.text;
+      const std::string error = client_->address().text() + ": " + reply.text;
       const std::string_view code = std::string_view(reply.text).substr(0, reply.text.find(' '));
       if (code == "INDOUBT") throw InDoubt(error);
       // The keys that were replaced hold their memory until they have been freed.
@@ -75,11 +98,11 @@ void Importer::request(absl::FunctionRef<resp::Reply()> exchange, bool patient) 
     } catch (const std::runtime_error&) {
       client_.reset();
       trusted_until_ = {};
-      find_primary();
+      primary_.ask_again();
       throw;
     }
   };
-  client::retry_until(os::now() + kBackupTimeout, attempt, 50ms);
+  persist(attempt);
 }
 
 // Changes nothing. Half of the node's limit on a request leaves ample room for the other arguments.
@@ -102,14 +125,6 @@ resp::Reply Importer::send(const char* step, const std::string& token, std::stri
   }
   trusted_until_ = os::now() + kBriefPause;
   return reply;
-}
-
-void Importer::find_primary() {
-  try {
-    primary_ = fetch_primary(nodes_, access_, slot_, failures_++);
-  } catch (const client::Error&) {
-    // The next try asks again, and the shard's own error says more.
-  }
 }
 
 }  // namespace quorate::tools

@@ -3,6 +3,9 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <atomic>
+#include <mutex>
+
 #include "tools/backup/shards.h"
 
 namespace quorate::tools {
@@ -12,14 +15,28 @@ struct InDoubt : std::runtime_error {
   using runtime_error::runtime_error;
 };
 
+// The primary of the shard that has `slot`, as far as any of a restore's threads has found out.
+class KnownPrimary {
+ public:
+  KnownPrimary(const std::vector<Address>& nodes, const client::Access& access, Address primary, Slot slot)
+      : nodes_(nodes), access_(access), slot_(slot), primary_(std::move(primary)) {}
+
+  Address address() const;
+  void ask_again();
+
+ private:
+  const std::vector<Address>& nodes_;
+  const client::Access& access_;
+  const Slot slot_;
+  std::atomic<std::size_t> asked_ = 0;
+  mutable std::mutex mutex_;
+  Address primary_;
+};
+
 // A request that is refused for the moment is repeated, also at the next primary. All else is thrown.
 class Importer {
  public:
-  // The shard is the one that has `slot`.
-  Importer(const std::vector<Address>& nodes, const client::Access& access, Address primary, Slot slot)
-      : nodes_(nodes), access_(access), primary_(std::move(primary)), slot_(slot) {}
-
-  const Address& primary() const { return primary_; }
+  Importer(KnownPrimary& primary, const client::Access& access) : primary_(primary), access_(access) {}
 
   // Throws unless the shard takes a restore now.
   void probe();
@@ -33,13 +50,9 @@ class Importer {
   void request(absl::FunctionRef<resp::Reply()> exchange, bool patient = true);
   resp::Reply open();
   resp::Reply send(const char* step, const std::string& token, std::string_view entries);
-  void find_primary();
 
-  const std::vector<Address>& nodes_;
+  KnownPrimary& primary_;
   const client::Access& access_;
-  Address primary_;
-  const Slot slot_;
-  std::size_t failures_ = 0;
   std::optional<client::Client> client_;
   std::size_t request_bytes_ = 0;  // Of entries.
   Instant trusted_until_{};        // That the connection is still open.

@@ -51,8 +51,11 @@ Restore::Restore(BackupJob job, const std::optional<SlotSet>& slots, bool replac
       replace_(replace),
       contents_(job_, slots, std::min(cluster_time(job_), os::unix_micros() / 1000)) {
   for (const ShardSlots& shard : fetch_shards(nodes_, job_.access, this->slots())) {
-    if (SlotSet restored = shard.slots & this->slots(); !restored.empty())
-      targets_.push_back({shard, std::move(restored)});
+    const SlotSet restored = shard.slots & this->slots();
+    if (restored.empty()) continue;
+    const Slot first = restored.ranges().front().first;
+    targets_.push_back(
+        {shard, restored, std::make_unique<KnownPrimary>(nodes_, job_.access, shard.primary, first)});
   }
   const Session session(job_.seed, job_.access);
   client::fan_out(targets_.size(), [&](std::size_t index) {
@@ -65,10 +68,6 @@ Restore::Restore(BackupJob job, const std::optional<SlotSet>& slots, bool replac
     target.maxmemory = sizes.maxmemory;
     target.disk = std::min(sizes.disk, least_disk_of_replicas(target.shard.primary, session));
   });
-}
-
-Importer Restore::importer_for(const Target& target) const {
-  return {nodes_, job_.access, target.shard.primary, target.restored.ranges().front().first};
 }
 
 void Restore::check() {
@@ -89,7 +88,7 @@ void Restore::check() {
   }
 }
 
-void Restore::check(Target& target) const {
+void Restore::check(const Target& target) const {
   const std::string name = target.shard.primary.text();
   if (target.keys_deleted != 0 && !replace_) {
     throw std::runtime_error(
@@ -108,19 +107,15 @@ void Restore::check(Target& target) const {
                     "{}. Nothing was changed",
                     name, shown_bytes(target.bytes_after), shown_bytes(target.disk)));
   }
-  Importer importer = importer_for(target);
-  importer.probe();
-  target.shard.primary = importer.primary();
+  importer_for(target).probe();
   if (replace_ || target.restored != target.shard.slots || !contents_.has_functions()) return;
-  client::Client primary(target.shard.primary, job_.access, kBackupTimeout);
+  client::Client primary(target.primary->address(), job_.access, kBackupTimeout);
   if (!primary.demand({"FUNCTION", "LIST"}).elements.empty())
     throw std::runtime_error(name + " holds functions, and so does the backup: give --replace");
 }
 
 void Restore::begin(Target& target) const {
-  Importer importer = importer_for(target);
-  target.token = importer.begin(target.restored, replace_);
-  target.shard.primary = importer.primary();
+  target.token = importer_for(target).begin(target.restored, replace_);
 }
 
 // A shard's scripts and functions serve all of its slots, so they stay if any slot does.
@@ -141,9 +136,9 @@ void Restore::run(BackupProgress& progress) {
       client::fan_out(left.size(), [&](std::size_t index) { begin(*left[index]); });
       left = load(left, progress);
       for (const Target* target : left) {
-        const std::string news = target->shard.primary.text() + " has left a request in doubt";
+        const std::string news = "a request for slots " + target->restored.text() + " is in doubt";
         if (loads == kMaxLoads) throw std::runtime_error(news);
-        fmt::print(stderr, "{}, so its shard is restored again from its start\n", news);
+        fmt::print(stderr, "Since {}, their shard is restored again from its start\n", news);
       }
     }
     client::fan_out(targets_.size(), [&](std::size_t index) { end(targets_[index]); });

@@ -13,6 +13,7 @@ class Restore {
   struct Target {
     ShardSlots shard;
     SlotSet restored;
+    std::unique_ptr<KnownPrimary> primary;
     std::uint64_t keys_deleted = 0;
     std::uint64_t bytes_now = 0;
     std::uint64_t bytes_after = 0;
@@ -33,8 +34,8 @@ class Restore {
   void run(BackupProgress& progress);
 
  private:
-  Importer importer_for(const Target& target) const;
-  void check(Target& target) const;
+  Importer importer_for(const Target& target) const { return {*target.primary, job_.access}; }
+  void check(const Target& target) const;
   void begin(Target& target) const;
   void end(const Target& target) const;
   // Returns those that may lack some of their data.
