@@ -146,6 +146,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Blocked clients waited for ever at a primary that was cut off](bug-blocked-clients-of-a-cut-off-primary.md)
 - [A blocked path stalled a resharding](bug-blocked-path-stalls-a-move.md)
 - [A gateway aborted transactions whose watched keys had not changed](bug-busy-shard-aborts-watch.md)
+- [Clusters on one machine each took half of its memory](bug-clusters-outgrow-their-machine.md)
 - [A command for every shard missed slots](bug-commands-for-every-shard.md)
 - [A gateway trusted a node that lagged behind its hub](bug-covering-node-lags-its-hub.md)
 - [`quorate create` failed although the cluster had formed](bug-create-gives-up-on-a-busy-seed.md)
@@ -155,6 +156,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A dead shard that held nothing stopped a resharding](bug-dead-empty-shard.md)
 - [A gateway's dead link held a popped element for 20 s](bug-dead-link-holds-a-popped-job.md)
 - [A node led by a time that too few hosts backed](bug-disputed-time.md)
+- [`quorate drill` reported lost writes where a node had refused a connection](bug-drill-takes-a-refused-connection-for-a-write.md)
 - [Replicas that had every acknowledged write were not promoted](bug-dropped-replicas-are-not-promoted.md)
 - [A dropped replica was promoted only if its log proved itself complete](bug-eligible-only-with-a-complete-log.md)
 - [An emptied node forgot that it stood for a lost folder](bug-emptied-node-forgets-its-birth.md)
@@ -242,7 +244,6 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Revocations that did not hold](bug-revocations-that-did-not-hold.md)
 - [A ring kept values after its folder was deleted](bug-ring-outlives-its-folder.md)
 - [A node removed another's ring, and let its own pile up](bug-rings-of-other-runs.md)
-- [Clusters on one machine each took half of its memory](bug-clusters-outgrow-their-machine.md)
 - [A running copy led on a record that the voters had forgotten](bug-running-copy-after-a-cold-renewal.md)
 - [A direct client's scan or flush passed over a shard that was down](bug-scan-skips-a-dead-shard.md)
 - [A direct client's scans missed keys after a move, and failed for good after a hand-over](bug-scans-by-an-old-map.md)

@@ -9,6 +9,9 @@
 
 namespace quorate::resp {
 
+// A server with no seat for a connection says this in place of a reply, and hangs up.
+inline constexpr std::string_view kNoSeat = "ERR max number of clients reached";
+
 // The first word, such as MOVED.
 std::string_view error_code(std::string_view error);
 

@@ -7,6 +7,7 @@
 #include "base/address.h"
 #include "base/time.h"
 #include "resp/buffer.h"
+#include "resp/errors.h"
 
 namespace quorate::gateway {
 
@@ -24,7 +25,7 @@ class SocketUser {
   ~SocketUser() = default;
 };
 
-inline constexpr std::string_view kFull = "ERR max number of clients reached";
+inline constexpr std::string_view kFull = resp::kNoSeat;
 
 // The host owns it. It must not be used after drop(), finish() or on_broken(), and no callback follows those.
 class Socket {

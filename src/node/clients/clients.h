@@ -10,12 +10,13 @@
 #include "node/clients/connection.h"
 #include "node/settings/settings.h"
 #include "node/stats.h"
+#include "resp/errors.h"
 
 namespace quorate::node {
 
 class Clients {
  public:
-  static constexpr std::string_view kFull = "ERR max number of clients reached";
+  static constexpr std::string_view kFull = resp::kNoSeat;
 
   using ById = absl::flat_hash_map<std::uint64_t, std::unique_ptr<Connection>>;
 

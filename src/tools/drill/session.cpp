@@ -6,6 +6,8 @@
 #include "os/clock.h"
 #include "tools/check/model.h"
 
+#include "resp/errors.h"
+
 namespace quorate::drill {
 namespace {
 
@@ -18,9 +20,8 @@ std::string code_of(const Reply& reply) {
 }
 
 bool refuses(const Reply& reply) {
-  constexpr std::string_view kRefusals[] = {"MOVED",   "ASK", "TRYAGAIN", "CLUSTERDOWN", "NOREPLICAS",
-                                            "LOADING", "OOM", "READONLY", "MASTERDOWN"};
-  return std::ranges::count(kRefusals, code_of(reply)) > 0;
+  return reply.is_error() &&
+         (resp::worth_retrying(reply.text) || code_of(reply) == "OOM" || reply.text == resp::kNoSeat);
 }
 
 // The reply in the model's notation. Hashes and sets may come in any order.
