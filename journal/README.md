@@ -208,6 +208,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A roll that was lost as a range changed owner took the target's writes with it](bug-lost-roll-amid-a-hand-over.md)
 - [Strict clients refused the manual's certificate authority](bug-manuals-authority-is-refused.md)
 - [Messages from two nodes changed order, or were missed in silence](bug-messages-change-order.md)
+- [A planned change lost messages when a node lagged](bug-lagging-nodes-lose-messages.md)
+- [A live primary dropped messages in silence](bug-live-primary-drops-messages.md)
 - [Messages were lost with their hub](bug-messages-lost-with-their-hub.md)
 - [`migrate` exited with 0 after the target had lost a shard](bug-migrate-misses-a-recovered-target.md)
 - [Migrate wrote to the target after it had sent the clients there, and ignored nohup](bug-migrate-writes-after-its-all-clear.md)

@@ -9,7 +9,7 @@ Whether they explain those losses is not known.
 | The same, for over 3 s | The node closed that link with the message still in it | It probes a former hub at once and after 1.5 s. It closes the lane's subscribers if an echo is owed when it leaves, or overdue when the link breaks |
 | A publisher's node heard of a new hub over 3 s late | The former hub confirmed messages that nobody listened for | From 2.5 s on, it has the new hub close their subscribers |
 | A resharding removed a shard, whose primary had unconfirmed messages | It was out of sync, so it passed for a failed primary, which tells of none | To lose a shard that has no slots left counts as a hand-over |
-| Not shown in a test | Nodes stopped listening at a former hub as soon as it began to join another shard, while others still sent there | They stop early only at a hub that has failed |
+| A model tester lost a message at about one SIGTERM of a primary in four | Nodes stopped listening at a former hub as soon as it was out of sync, while others still sent there | They stop early only at a hub that has failed |
 
 The first version probed only after 1.5 s and ignored a link that broke. Its test then failed now and then, when the kernel ended the link first.
 
@@ -21,4 +21,4 @@ To close subscribers at each such failure would close those of every busy channe
 
 **Cost.** More subscribers are closed, some of which missed nothing: all of a lane's at a node whose former hub stalls from 1.5 to 3 s after a change, and those of a channel whose message is late at a former hub.
 
-**Tests.** `tests/cluster/test_hub_changes.py`.
+**Tests.** `tests/cluster/test_hub_changes.py`. The tester's script lost none in 14 stops of a primary and 12 of a rack.

@@ -121,14 +121,17 @@ void Channels::publish(std::string_view channel, std::string_view message, Messa
   }
 }
 
-void Channels::disconnect_audience(std::string_view name, bool is_pattern) {
+void Channels::disconnect_audience(ChannelKind kind, std::string_view name, bool for_good) {
   const auto disconnect = [&](const Subscribers& subscribers) {
-    for (Session* session : subscribers) host_.disconnect(*session);
+    for (Session* session : subscribers) {
+      if (for_good && session->hears_turns) outlet_.push(*session, ">1\r\n$4\r\nlost\r\n");
+      host_.disconnect(*session);
+    }
   };
-  const StringMap<Subscribers>& named = subscribers_[is_pattern ? kChannelPattern : kPlainChannel];
+  const StringMap<Subscribers>& named = subscribers_[kind];
   if (const auto found = named.find(name); found != named.end()) disconnect(found->second);
   for (const auto& [pattern, subscribers] : subscribers_[kChannelPattern]) {
-    if (!is_pattern && glob_match(pattern, name)) disconnect(subscribers);
+    if (kind == kPlainChannel && glob_match(pattern, name)) disconnect(subscribers);
   }
 }
 

@@ -164,6 +164,8 @@ class Executor {
   // What commands and expiry have published since the last call. Pass each to send() when it may leave.
   std::vector<Message> take_messages();
   void send(const Message& message);
+  // Or to this, if it never may. Its write may stand all the same, so its subscribers are closed.
+  void drop(const Message& message);
   // A PUBLISH that came from another node.
   void deliver(std::string_view channel, std::string_view message, MessageId id = {},
                Instant published_at = kNever);

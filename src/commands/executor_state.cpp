@@ -130,6 +130,13 @@ void Executor::send(const Message& message) {
   deliver(message.channel, message.text, id);
 }
 
+void Executor::drop(const Message& message) {
+  using enum Message::Reach;
+  if (message.reach == kCluster) parts_->host.broadcast_loss(message.channel, message.made_at);
+  parts_->channels.disconnect_audience(message.reach == kShard ? kShardChannel : kPlainChannel,
+                                       message.channel, message.reach != kCluster);
+}
+
 void Executor::deliver(std::string_view channel, std::string_view message, MessageId id,
                        Instant published_at) {
   if (!parts_->publisher_order.admit(std::hash<std::string_view>()(channel), id.turn))
@@ -138,7 +145,7 @@ void Executor::deliver(std::string_view channel, std::string_view message, Messa
 }
 
 void Executor::miss(std::string_view name, bool pattern) {
-  parts_->channels.disconnect_audience(name, pattern);
+  parts_->channels.disconnect_audience(pattern ? kChannelPattern : kPlainChannel, name, false);
 }
 
 Executor::Counts Executor::counts() const {

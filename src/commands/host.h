@@ -51,6 +51,8 @@ class Host {
   virtual bool may_broadcast(Instant /*made_at*/) { return true; }
   // Carries a PUBLISH to the other nodes, each of which passes it to Executor::deliver.
   virtual void broadcast(std::string_view channel, std::string_view message, MessageId id) = 0;
+  // Has the other nodes close the subscribers of a PUBLISH that will never leave.
+  virtual void broadcast_loss(std::string_view /*channel*/, Instant /*made_at*/) {}
   // A classic channel or pattern now has this many subscribers on this node.
   virtual void interest(std::string_view /*name*/, bool /*pattern*/, std::size_t /*subscribers*/) {}
   // Of this node's messages up to this number, or with 0 of all: the last one's number, or 0 once they have

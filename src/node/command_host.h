@@ -40,6 +40,9 @@ class CommandHost final : public FamilyHost {
   void push(commands::Session& session, std::string_view message) override;
   bool may_broadcast(Instant made_at) override { return parts_.broadcaster.admit(made_at); }
   void broadcast(std::string_view channel, std::string_view message, commands::MessageId id) override;
+  void broadcast_loss(std::string_view channel, Instant made_at) override {
+    parts_.broadcaster.tell_of_loss(channel, made_at);
+  }
   void interest(std::string_view name, bool pattern, std::size_t subscribers) override;
   std::uint64_t undelivered(std::uint64_t through) override {
     return parts_.broadcaster.undelivered(through);

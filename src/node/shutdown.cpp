@@ -22,6 +22,7 @@ constexpr Duration kSubscribersMovedAfter = 600ms;
 constexpr Duration kLeastConfirming = 50ms;
 constexpr Duration kMaxConfirming = 500ms;
 constexpr Duration kMaxWaitForClients = 250ms;
+constexpr Duration kMaxWaitForHubs = 1s;
 constexpr Duration kMaxClosing = 30s;
 
 }  // namespace
@@ -80,7 +81,8 @@ bool Shutdown::stage_complete(Instant now) const {
     case Stage::kConfirming:
       return spent >= kLeastConfirming && parts_.service.replies.empty();
     case Stage::kClosing:
-      return parts_.replica.stopped() && (parts_.clients.all().empty() || spent >= kMaxWaitForClients);
+      return parts_.replica.stopped() && (parts_.clients.all().empty() || spent >= kMaxWaitForClients) &&
+             (spent >= kMaxWaitForHubs || parts_.broadcaster.flushed());
     default:
       return false;
   }

@@ -23,10 +23,10 @@ std::vector<Reply> with_reads_before_writes_doubted(std::span<const Reply> held)
 
 }  // namespace
 
-void Replies::hold_messages(const Barrier& barrier, std::size_t bytes, std::function<void()> send) {
-  if (progress_.passes(barrier) || QUORATE_BROKEN("S1_message")) return send();
+void Replies::hold_messages(const Barrier& barrier, std::size_t bytes, std::function<void(bool send)> end) {
+  if (progress_.passes(barrier) || QUORATE_BROKEN("S1_message")) return end(true);
   latest_ = latest_.joined(barrier);
-  messages_.push_back({barrier, bytes, std::move(send)});
+  messages_.push_back({barrier, bytes, std::move(end)});
   message_bytes_ += bytes;
 }
 
@@ -40,7 +40,8 @@ void Replies::release(const replication::Progress& progress, Instant now) {
 void Replies::send_messages() {
   for (; !messages_.empty() && progress_.passes(messages_.front().barrier); messages_.pop_front()) {
     message_bytes_ -= messages_.front().bytes;
-    messages_.front().send();
+    messages_.front().end(true);
+    ++messages_ended_;
   }
 }
 
@@ -68,7 +69,8 @@ void Replies::release_oldest(Client& client, Instant now) {
 }
 
 void Replies::abandon(const std::function<Refusal(Client&, std::optional<Slot>)>& refuse) {
-  messages_.clear();
+  const std::deque<Messages> dropped = std::exchange(messages_, {});
+  messages_ended_ += dropped.size();
   message_bytes_ = 0;
   latest_ = {};
   std::vector<Waiting> all = std::exchange(for_disk_, {});
@@ -89,6 +91,7 @@ void Replies::abandon(const std::function<Refusal(Client&, std::optional<Slot>)>
     client->held_.remove(verdicts.size());
     client->take_back(verdicts);
   }
+  for (const Messages& messages : dropped) messages.end(false);
 }
 
 }  // namespace quorate::serving

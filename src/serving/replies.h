@@ -64,8 +64,11 @@ class Replies {
   Barrier barrier_for_messages(const Client& client, const Barrier& own) const {
     return own.round || client.has_held_replies() ? own.joined(latest_) : own;
   }
-  // `send` runs once the barrier is passed, and never if it is abandoned. It may call pass().
-  void hold_messages(const Barrier& barrier, std::size_t bytes, std::function<void()> send);
+  // `end` gets true once the barrier is passed, or false if it is abandoned. It may call pass().
+  void hold_messages(const Barrier& barrier, std::size_t bytes, std::function<void(bool send)> end);
+  // Counts of the calls of hold_messages() that had to wait, and of those that have ended since.
+  std::uint64_t messages_begun() const { return messages_ended_ + messages_.size(); }
+  std::uint64_t messages_ended() const { return messages_ended_; }
   std::size_t message_bytes() const { return message_bytes_; }
 
   void release(const replication::Progress& progress, Instant now);
@@ -83,7 +86,7 @@ class Replies {
   struct Messages {
     Barrier barrier;
     std::size_t bytes;
-    std::function<void()> send;
+    std::function<void(bool send)> end;
   };
 
   void begin_waiting(Client& client, const Barrier& barrier) {
@@ -107,6 +110,7 @@ class Replies {
   std::vector<Waiting> visited_;
   std::deque<Messages> messages_;
   std::size_t message_bytes_ = 0;
+  std::uint64_t messages_ended_ = 0;
   Client* gathering_ = nullptr;
   std::uint32_t gathered_ = 0;  // Free bytes, before its first held reply.
   Barrier gathered_barrier_;

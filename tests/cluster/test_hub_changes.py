@@ -103,6 +103,26 @@ def test_a_message_to_a_hub_that_all_others_have_left_closes_its_subscribers(net
             assert texts(subscriber, 1) == ["1"]
 
 
+def test_nodes_go_on_listening_at_a_former_hub_that_is_out_of_sync(network, make_cluster):
+    cluster = make_cluster(shards=1, spares=2, node_timeout="60s")
+    (listener, sender), old = spares_of(cluster, 1), cluster.primary()
+    with listener.connect() as subscriber, old.connect() as client:
+        assert subscriber.call("SUBSCRIBE", CHANNEL)
+        assert sender.call("PUBLISH", CHANNEL, 0) == 0 and texts(subscriber, 1) == ["0"]
+        drop_packets(f"udp dport {sender.port + 10000}")
+        old.signal(15)
+        wait_until(
+            lambda: old.port not in [n[1] for n in listener.call("CLUSTER", "SLOTS")[0][2:]], "its eviction"
+        )
+        with contextlib.suppress(ConnectionError):
+            client.call("GET", "k")  # It stays while it redirects.
+        assert sender.call("PUBLISH", CHANNEL, 1) == 0
+        await_delivery(sender)
+        heal()
+        with contextlib.suppress(ConnectionError):
+            assert texts(subscriber, 1) == ["1"]
+
+
 def test_the_primary_of_a_removed_shard_drops_no_message_in_silence(network, make_cluster):
     cluster = make_cluster(shards=2, replicas=0, node_timeout="60s")
     hub, leaver = cluster.primary(0), cluster.primary(1)

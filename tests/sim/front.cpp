@@ -79,7 +79,9 @@ void Front::execute(Pipeline& pipeline, const Command& command, Instant now) {
   pipeline.replies.push_back({command, execution, end, view->tenure});
   replies.hold(pipeline, 1, barrier, {command.slot, command.write || command.publishes}, now);
   if (command.publishes)
-    replies.hold_messages(barrier, 1, [this, execution] { world_.history.answer(execution); });
+    replies.hold_messages(barrier, 1, [this, execution](bool send) {
+      if (send) world_.history.answer(execution);
+    });
 }
 
 void Front::Pipeline::let_go(std::size_t size) {

@@ -521,6 +521,7 @@ void Subscriber::take(Feed& feed, std::string_view reply) {
   std::array<resp::Token, 3> tokens;  // The header, the word and the channel.
   for (resp::Token& token : tokens) resp::read_token(left, token);
   const bool error = tokens[0].type == resp::Type::kError;
+  if (reply.starts_with('>') && tokens[1].text == "lost") return user_.on_subscription_broken();
   if (!error && tokens[1].text.ends_with("message")) {
     const ChannelKind kind = tokens[1].text == "pmessage"   ? ChannelKind::kPattern
                              : tokens[1].text == "smessage" ? ChannelKind::kShard

@@ -28,15 +28,16 @@ using LateAnswer = std::function<std::optional<Instant>(resp::Writer& reply, Ins
 struct Connection final : net::Stream, commands::Session, serving::Client {
   enum class State : std::uint8_t {
     kRunning,
-    kYielded,    // It has had its share of this turn.
-    kQueued,     // Its next request is for a large value, and others were waiting.
-    kCongested,  // It has too much output unsent.
-    kDoubted,    // Its next request waits for this node to learn whether its login still stands.
-    kParked,     // Its next request waits, unexecuted, for the gate.
-    kBlocked,    // In a blocking command.
-    kDeferred,   // Waiting for a LateAnswer.
-    kClosing,    // Its last replies are leaving.
-    kLingering,  // All is sent. Closing on unread input would reset the connection and lose replies.
+    kYielded,         // It has had its share of this turn.
+    kQueued,          // Its next request is for a large value, and others were waiting.
+    kCongested,       // It has too much output unsent.
+    kDoubted,         // Its next request waits for this node to learn whether its login still stands.
+    kBehindMessages,  // Its next request waits until the messages that were held have left.
+    kParked,          // Its next request waits, unexecuted, for the gate.
+    kBlocked,         // In a blocking command.
+    kDeferred,        // Waiting for a LateAnswer.
+    kClosing,         // Its last replies are leaving.
+    kLingering,       // All is sent. Closing on unread input would reset the connection and lose replies.
     kClosed,
   };
   enum class Replies : std::uint8_t { kOn, kOff, kSkipNext, kSkipThis };
@@ -48,9 +49,11 @@ struct Connection final : net::Stream, commands::Session, serving::Client {
     LateAnswer late_answer;
     std::shared_ptr<replication::Export> export_source;
     std::optional<Imports::Guard> importing;
-    std::size_t answered_input = 0;    // How much of its next input the primary has answered.
-    std::uint64_t redirect_until = 0;  // Its requests before this are not to be forwarded.
-    std::uint64_t publish_from = 0;    // Its requests before this followed a write that was refused.
+    std::size_t answered_input = 0;         // How much of its next input the primary has answered.
+    std::uint64_t redirect_until = 0;       // Its requests before this are not to be forwarded.
+    std::uint64_t publish_from = 0;         // Its requests before this followed a write that was refused.
+    std::uint64_t awaited_messages = 0;     // As Replies counts them.
+    std::uint64_t past_messages_until = 0;  // Its requests before this have waited for those.
     RefusedKeys refused_keys;
     net::Linger linger;
     std::string share_of;  // The user as whom it took another's seat, whoever it has become since.

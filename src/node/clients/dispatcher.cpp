@@ -173,6 +173,8 @@ bool Dispatcher::run(Connection& client, const Prepared& request) {
     fail(client, Clients::kFull);
     return true;
   }
+  if (client.gateway && client.subscriptions && awaits_messages(client, request)) [[unlikely]]
+    return wait(client, State::kBehindMessages), false;
   commands::Need need = executor_.need(client, request);
   if (publishes_behind_refusal(client, request) &&
       !client.is_behind_refusal(request.slot.value_or(kSlotCount))) [[unlikely]] {
@@ -225,6 +227,18 @@ bool Dispatcher::run(Connection& client, const Prepared& request) {
     }
   }
   execute(client, request, need);
+  return true;
+}
+
+// A gateway that has heard of a new primary takes the answers to these for the end of this node's messages.
+bool Dispatcher::awaits_messages(Connection& client, const Prepared& request) {
+  const std::string_view name = request.command != nullptr ? request.command->name : std::string_view();
+  if ((name != "sunsubscribe" && name != "gateway|run") ||
+      replies_.messages_ended() == replies_.messages_begun() ||
+      client.position < client.extras().past_messages_until)
+    return false;
+  client.extras().past_messages_until = input_end(client);
+  client.extras().awaited_messages = replies_.messages_begun();
   return true;
 }
 
@@ -314,8 +328,9 @@ void Dispatcher::hold_messages(const replication::Barrier& barrier) {
   if (messages.empty()) return;
   std::size_t bytes = 0;
   for (const commands::Message& message : messages) bytes += message.bytes();
-  replies_.hold_messages(barrier, bytes, [this, messages = std::move(messages)] {
-    for (const commands::Message& message : messages) executor_.send(message);
+  replies_.hold_messages(barrier, bytes, [this, messages = std::move(messages)](bool send) {
+    for (const commands::Message& message : messages)
+      send ? executor_.send(message) : executor_.drop(message);
   });
 }
 

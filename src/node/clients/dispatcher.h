@@ -39,6 +39,7 @@ class Dispatcher {
   // Sends what the executor has published once the barrier is passed.
   void hold_messages(const replication::Barrier& barrier);
   // Whether a request that is about to run may show a write that only this copy has had (N10).
+  bool awaits_messages(Connection& client, const commands::Prepared& request);
   bool reads_lone_write(const commands::Prepared& request, const commands::Need& need);
   FirstWrite& first_write() { return first_write_; }
   LostSlots& lost_slots() { return lost_slots_; }

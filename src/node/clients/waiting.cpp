@@ -127,6 +127,9 @@ std::optional<Instant> Dispatcher::poll(Connection& client) {
       return judge_login(client.stake, now_) == LoginVerdict::kWait
                  ? std::optional(now_ + kAskAboutLoginsEvery)
                  : std::nullopt;
+    case State::kBehindMessages:
+      return replies_.messages_ended() < client.extras().awaited_messages ? std::optional(kNever)
+                                                                          : std::nullopt;
     case State::kParked:
       return poll_parked(client);
     case State::kDeferred:

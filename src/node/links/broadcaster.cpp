@@ -113,9 +113,31 @@ void Broadcaster::give_up(Lane& lane, const Unconfirmed& message) {
   lane.unconfirmed_bytes -= message.bytes();
   if (receipts_.is_echoed(message.link, message.probe)) return;
   if (!message.link) ++stats_.broadcasts_dropped;
-  const bool has_room = lane.given_up.size() < kMaxGivenUp && message.channel.size() <= kLongestGivenUp;
-  if (has_room || lane.given_up.contains(message.channel))
-    lane.given_up[message.channel] = {message.link, message.probe};
+  note_given_up(lane, message.channel, message.link, message.probe);
+}
+
+void Broadcaster::note_given_up(Lane& lane, const std::string& channel, LinkId link, std::uint64_t probe) {
+  const bool has_room = lane.given_up.size() < kMaxGivenUp && channel.size() <= kLongestGivenUp;
+  if (has_room || lane.given_up.contains(channel)) lane.given_up[channel] = {link, probe};
+}
+
+// After a pause it waits for news of a successor, as in admit(), since a primary that has failed tells of
+// none.
+void Broadcaster::tell_of_loss(std::string_view channel, Instant made_at) {
+  Lane& lane = lanes_[commands::lane_of(channel)];
+  const bool paused = seemed_dead_since_(made_at);
+  if (lane.is_unused() || level_ < kSecondProtocolLevel || (paused && !leads_)) return;
+  const Instant now = os::now();
+  if (paused && lane.outlet.port != 0) lose_outlet(lane, now);
+  ++stats_.broadcasts_dropped;
+  note_given_up(lane, std::string(channel), {}, 0);
+  lane.untold = true;
+  confirm_at_ = now;
+}
+
+bool Broadcaster::flushed() {
+  return undelivered(0) == 0 &&
+         std::ranges::all_of(lanes_, [](const Lane& lane) { return lane.given_up.empty(); });
 }
 
 void Broadcaster::lose_outlet(Lane& lane, Instant now) {
@@ -295,6 +317,7 @@ Instant Broadcaster::confirm(Instant now) {
   confirm_at_ = kNever;
   receipts_.ask(now);
   for (Lane& lane : lanes_) {
+    if (std::exchange(lane.untold, false)) tell_of_given_up(lane);
     forget_confirmed(lane, now);
     forget_arrived(lane);
     if (!lane.unconfirmed.empty() || !lane.given_up.empty()) confirm_at_ = now + kConfirmEvery;

@@ -29,6 +29,9 @@ class Broadcaster final : LinkUser {
   // Comes before publish(). False if the message must be dropped.
   bool admit(Instant made_at);
   void publish(std::string_view channel, std::string_view message, commands::MessageId id);
+  void tell_of_loss(std::string_view channel, Instant made_at);
+  // Whether the hubs have had all of its messages, and word of those that it has given up.
+  bool flushed();
   // As commands::Host has it. It does not wait for a hub that has long been silent.
   std::uint64_t undelivered(std::uint64_t through);
   // As commands::Host has it.
@@ -78,6 +81,7 @@ class Broadcaster final : LinkUser {
     // Channels with unconfirmed messages that are no longer kept, and the link and probe of the last. If
     // those do not arrive, their subscribers are closed.
     std::map<std::string, std::pair<LinkId, std::uint64_t>> given_up;
+    bool untold = false;  // Some of those were never sent, so their notices need not wait for a new link.
   };
   // The numbers of one origin's messages in one lane. A hub confirms a message without waiting long for a
   // node that lags, so the next hub may start past what is still on its way from the last.
@@ -105,6 +109,7 @@ class Broadcaster final : LinkUser {
   void send(const Lane& lane, Unconfirmed& message, Instant now);
   void step_down(bool handed_over, Instant now);
   void give_up(Lane& lane, const Unconfirmed& message);
+  static void note_given_up(Lane& lane, const std::string& channel, LinkId link, std::uint64_t probe);
   void tell_of_given_up(Lane& lane);
   void forget_arrived(Lane& lane);
   void lose_outlet(Lane& lane, Instant now);

@@ -22,7 +22,9 @@ class RepliesTest : public testing::Test {
   void publish(Client& client, Barrier own, const std::string& text) {
     const Barrier barrier = replies.barrier_for_messages(client, own);
     write(client, 1, barrier);
-    replies.hold_messages(barrier, text.size(), [this, text] { heard.push_back(text); });
+    replies.hold_messages(barrier, text.size(), [this, text](bool send) {
+      if (send) heard.push_back(text);
+    });
   }
   void reach(std::uint64_t round, std::uint64_t durable = 0) {
     replies.release({Round(round), Offset(durable)}, {});
