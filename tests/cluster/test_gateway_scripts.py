@@ -2,10 +2,13 @@
 
 import hashlib
 import itertools
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import wait_until
+from harness.connection import key_in
+from harness.network import drop_packets, private_network
 
 ADD = "return redis.call('incr', KEYS[1])"
 SHA = hashlib.sha1(ADD.encode()).hexdigest()
@@ -144,3 +147,23 @@ def test_a_full_shard_keeps_no_script_from_the_others(make_cluster):
         assert client.call("EVAL", release, 1, full) == 0
         by_hash = ("EVALSHA", hashlib.sha1(release.encode()).hexdigest(), 1, full)
         assert [client.call(*by_hash) for _ in range(3)] == [0, 0, 0]
+
+
+@pytest.fixture
+def network():
+    with private_network():
+        yield
+
+
+def test_an_eval_that_follows_its_slot_is_not_taken_for_one_at_the_source(network, make_cluster):
+    cluster = make_cluster(shards=1, replicas=0, spares=1)
+    gateway, source = cluster.add_gateway(hold_time=60, doubt_time=60), cluster.primary()
+    moved = key_in(source.admin("RESHARD", shards=2)["moves"][0]["slots"])
+    with gateway.connect(60) as client:
+        assert client.call("GET", moved) is None
+        drop_packets(f"tcp dport {source.port} ip length > 1000 ip length < 3000")
+        client.send(("EVAL", ADD, 1, moved, "x" * 1500))
+        cluster.run("reshard", cluster.address, "--shards", 2, "--yes")
+        subprocess.run(["nft", "flush", "ruleset"], check=True)
+        assert client.read() == 1
+        assert client.call("EVALSHA", SHA, 1, cluster.key(0)) == 1

@@ -70,21 +70,22 @@ void run_script(Call& call) {
     if (!script.by_hash && !script.given.empty()) call.run_alone();
     return call.send(request);
   }
-  call.send_all(
-      std::array{&request},
-      [&cache = call.parts.scripts, login = call.client.login, sha = std::string(script.use->sha),
-       shard = call.shard(), once = call.command.keys.inner_at != 0](PartReplies parts, resp::Writer& reply) {
-        reply.raw(parts.front());
-        ScriptCache::Use* const use = cache.find(login->user, sha);
-        if (use == nullptr) return;
-        const bool failed = parts.front().starts_with('-');
-        // A ONCE that is a repeat runs nothing, so it shows nothing about its shard.
-        const bool ran = !failed && !once;
-        if (failed) use->ran_on.erase(shard);
-        if (ran) use->ran_on.insert(shard);
-        if (ran) use->missed.erase(shard);
-        if (resp::eval_denied(parts.front())) use->stop_rewriting();
-      });
+  call.send_all(std::array{&request},
+                [&cache = call.parts.scripts, &map = call.parts.map, version = call.parts.map.version(),
+                 login = call.client.login, sha = std::string(script.use->sha), shard = call.shard(),
+                 once = call.command.keys.inner_at != 0](PartReplies parts, resp::Writer& reply) {
+                  reply.raw(parts.front());
+                  ScriptCache::Use* const use = cache.find(login->user, sha);
+                  if (use == nullptr) return;
+                  const bool failed = parts.front().starts_with('-');
+                  // A ONCE that is a repeat runs nothing, and under a newer map the script may have run at
+                  // another shard.
+                  const bool ran = !failed && !once && map.version() == version;
+                  if (failed) use->ran_on.erase(shard);
+                  if (ran) use->ran_on.insert(shard);
+                  if (ran) use->missed.erase(shard);
+                  if (resp::eval_denied(parts.front())) use->stop_rewriting();
+                });
 }
 
 bool is_down(const std::string& part) {
