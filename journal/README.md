@@ -156,10 +156,12 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A dead shard that held nothing stopped a resharding](bug-dead-empty-shard.md)
 - [A gateway's dead link held a popped element for 20 s](bug-dead-link-holds-a-popped-job.md)
 - [A node led by a time that too few hosts backed](bug-disputed-time.md)
+- [`quorate drain` said more than its node knew](bug-drain-trusts-an-old-map.md)
 - [`quorate drill` reported lost writes where a node had refused a connection](bug-drill-takes-a-refused-connection-for-a-write.md)
 - [Replicas that had every acknowledged write were not promoted](bug-dropped-replicas-are-not-promoted.md)
 - [A dropped replica was promoted only if its log proved itself complete](bug-eligible-only-with-a-complete-log.md)
 - [An emptied node forgot that it stood for a lost folder](bug-emptied-node-forgets-its-birth.md)
+- [After an `EVAL` that met a move, `EVALSHA` got `NOSCRIPT` through a gateway](bug-eval-at-a-move-is-misplaced.md)
 - [A failover kept half of a request that changed several slots](bug-failover-splits-a-request.md)
 - [A full copy of lone writes raised a false alarm of lost data](bug-false-alarm-of-a-full-copy.md)
 - [A link that was opened with a stolen secret outlasted the secret](bug-false-link-outlasts-the-secret.md)

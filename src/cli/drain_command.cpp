@@ -30,6 +30,17 @@ Json drain_request(const Options& options) {
   return request;
 }
 
+void report(const Options& options, std::size_t nodes, std::size_t failed) {
+  if (const std::size_t done = options.undo ? nodes - failed : nodes; done > 0) {
+    fmt::print("{}: {}.\n", done == 1 ? "1 node" : fmt::format("{} nodes", done),
+               options.undo ? "back in service" : "drained, and safe to stop");
+  }
+  if (failed == 0) return;
+  fmt::print("{} of the nodes are FAIL and were not told. {}\n", failed,
+             options.undo ? "If they return without a restart, run this again."
+                          : "Stop those before they return, or drain again.");
+}
+
 int drain(const Options& options) {
   Json request = drain_request(options);
   tools::Session session = options.target.open();
@@ -37,21 +48,15 @@ int drain(const Options& options) {
   if (options.undo) request["undo"] = true;
 
   const Instant deadline = os::now() + std::chrono::seconds(options.timeout_seconds);
-  for (std::size_t last_shown = 0;; std::this_thread::sleep_for(100ms)) {
+  for (std::string last_shown;; std::this_thread::sleep_for(100ms)) {
     const Json answer = session.ask("DRAIN", request);
     const std::size_t nodes = answer.at("nodes").size();
-    const std::size_t remaining = answer.at("remaining").size();
-    if (answer.at("done")) {
-      fmt::print("{}: {}.\n", nodes == 1 ? "1 node" : fmt::format("{} nodes", nodes),
-                 options.undo ? "back in service" : "drained, and safe to stop");
-      if (const std::size_t failed = answer.value("failed", Json::array()).size();
-          failed > 0 && !options.undo)
-        fmt::print("{} of them are FAIL and were not told. Stop those before they return, or drain again.\n",
-                   failed);
-      return 0;
-    }
-    if (std::exchange(last_shown, remaining) != remaining)
-      fmt::print("Waiting for {} of {} nodes\n", remaining, nodes);
+    if (answer.at("done")) return report(options, nodes, answer.value("failed", Json::array()).size()), 0;
+    const std::string news =
+        answer.value("isolated", false)
+            ? "Waiting for the node that was asked to reach a majority of the voters; or ask another"
+            : fmt::format("Waiting for {} of {} nodes", answer.at("remaining").size(), nodes);
+    if (std::exchange(last_shown, news) != news) fmt::print("{}\n", news);
     if (os::now() > deadline) {
       throw std::runtime_error(
           "the drain has not finished, and goes on until --undo. A copy stays while its shard "

@@ -47,6 +47,21 @@ def test_draining_a_rack_costs_no_errors(cluster, load):
     assert quorate("drain", cluster.address, "--rack", "no-such-rack", check=False).returncode == 1
 
 
+def test_the_end_of_a_drain_does_not_count_a_node_that_was_not_told(cluster):
+    away = cluster.replicas(0)[0]
+    asked = cluster.primary(1)
+    quorate("drain", asked.address, "--node", away.address)
+    away.pause()
+    wait_until(lambda: any(node["failed"] for node in asked.admin("STATUS")["nodes"]), "a FAIL")
+    said = quorate("drain", asked.address, "--node", away.address, "--undo").stdout
+    assert "back in service" not in said and "run this again" in said
+    away.resume()
+    wait_until(
+        lambda: "back in service" in quorate("drain", asked.address, "--node", away.address, "--undo").stdout
+    )
+    cluster.wait_healthy()
+
+
 @pytest.mark.parametrize("scope", ["node", "host"])
 def test_a_spare_relieves_a_drained_primary(make_cluster, load, scope):
     cluster = make_cluster(shards=1)

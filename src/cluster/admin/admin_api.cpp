@@ -81,11 +81,28 @@ AdminApi::Work AdminApi::start_reshard(const Json& request) {
   voters_.begin();
   return [this, request]() -> std::optional<std::string> {
     if (voters_.calling()) return std::nullopt;
-    if (!voters_.overtaken() && 2 * voters_.seats_present() <= map_.seats())
+    if (!voters_.overtaken() && voters_.most_absent())
       throw Refused("this node cannot reach a majority of the voters, so nothing was started; ask another");
     const Json plan = fleet_.reshard(request);
     store_.save_map();
     return text_of(plan);
+  };
+}
+
+// Out of the voters' reach, the map may not show that a shard has come to need the nodes.
+AdminApi::Work AdminApi::start_drain(const Json& request) {
+  if (const Json progress = fleet_.drain(request); !progress.at("done") || request.value("undo", false))
+    return answer(progress);
+  voters_.begin();
+  return [this, request]() -> std::optional<std::string> {
+    if (voters_.calling()) return std::nullopt;
+    Json progress = fleet_.drain(request);
+    if (voters_.overtaken() || voters_.most_absent()) {
+      progress["remaining"] = progress.at("nodes");
+      progress["done"] = false;
+      progress["isolated"] = !voters_.overtaken();
+    }
+    return text_of(progress);
   };
 }
 
@@ -128,7 +145,7 @@ AdminApi::Work AdminApi::start(const std::string& verb, const std::string& json)
     throw Refused(fmt::format("unknown verb '{}'", verb));
   if (!map_.formed()) throw Refused("this node is in no cluster yet");
   if (verb == "FAILOVER") return start_failover();
-  if (verb == "DRAIN") return answer(fleet_.drain(request));
+  if (verb == "DRAIN") return start_drain(request);
   if (verb == "FORGET") return answer(fleet_.forget(request));
   if (verb == "RESHARD") return start_reshard(request);
   const std::string token = request.value("confirm", "");

@@ -60,6 +60,7 @@ class AdminApi {
   Work start_create(const Json& request);
   Work start_status();
   Work start_reshard(const Json& request);
+  Work start_drain(const Json& request);
   Work start_failover();
   bool finish(Open& open);
 

@@ -37,6 +37,7 @@ class RollCall {
   const Tally& tally() const { return tally_; }
   const std::set<NodeId>& present() const { return present_; }
   std::size_t seats_present() const;  // Whether or not they can vote.
+  bool most_absent() const { return 2 * seats_present() <= map_.seats(); }
   const std::map<ShardId, Record>& accepted() const { return accepted_; }
   const Holdings& holdings() const { return holdings_; }
 

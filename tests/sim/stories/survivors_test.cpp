@@ -291,6 +291,23 @@ STORY(Survivors, AnOnlyCopyThatIsFailIsNotDrained) {
   EXPECT_FALSE(json::parse(ask(story, story.primary(1), "DRAIN", drain).text)["done"]);
 }
 
+STORY(Survivors, ANodeThatIsCutOffCallsNoOtherSafeToStop) {
+  Story story({.shards = 5, .racks = 5});
+  const NodeNumber drained = story.copies(0)[2], asked = story.candidate(1);
+  const std::string drain = json{{"node", story.machine(drained).folder.id.hex()}}.dump();
+  const auto progress = [&] { return json::parse(ask(story, asked, "DRAIN", drain).text); };
+  progress();
+  story.run_for(3s);
+  ASSERT_TRUE(progress()["done"]);
+  story.lose({asked}, Loss::kPartition);
+  const json cut_off = progress();
+  EXPECT_FALSE(cut_off["done"]);
+  EXPECT_TRUE(cut_off.value("isolated", false));
+  story.regain({asked}, Loss::kPartition);
+  story.run_for(3s);
+  EXPECT_TRUE(progress()["done"]);
+}
+
 STORY(Survivors, ADrainLeavesAMajorityOfTheVoters) {
   Story story({.shards = 1, .replicas = 1, .spares = 1, .racks = 2});
   EXPECT_THAT(ask(story, 1, "DRAIN", json{{"rack", story.process(0)->agent().map().self().rack}}.dump()).text,
