@@ -233,6 +233,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`recover` made nodes lead by one wrong clock](bug-recover-leads-by-a-disputed-clock.md)
 - [`recover` took nodes for empty whose data it did not know](bug-recover-misses-survivors.md)
 - [`recover` waited for ever for a snapshot](bug-recover-waits-for-a-commit-mark.md)
+- [A recovered cluster did not come back from a clean stop](bug-recovered-cluster-waits-after-a-stop.md)
 - [A gateway that refused MULTI ran the transaction's commands one by one](bug-refused-multi-lets-its-commands-run.md)
 - [One client's refused read starved a gateway's other reads of the slot](bug-refused-read-starves-others.md)
 - [On a full shard, one client's transaction got a gateway's other clients OOM](bug-refused-transaction-fails-other-clients.md)

@@ -12,6 +12,7 @@
  * later. Such a node can be no witness, and only R4 keeps its writes.
  * With LIVE defined, any nodes may run on through the stop, knowing only the records that they proposed and the
  * tenure of their logs.
+ * With RECOVERED defined, a recovery has left node 2 out. An empty node may take its place, and be admitted.
  * With MEMORY defined, a log proves nothing after a loss of power, and may have lost its last write.
  * BREAK_* breaks a rule. DRAFT_* is a looser reading that fails; FIX marks what the code does. */
 #include "common.h"
@@ -130,6 +131,8 @@ inline back_up(n) {
 
 #if defined(DRAFT_R3_MEMBERS) || defined(STRANGERS)     /* only the nodes that the record names are asked */
 #define ASKED(m)    MEMBER(m)
+#elif defined(DRAFT_R3_LEFT_OUT)        /* no one waits at the address of a node that was left out */
+#define ASKED(m)    (MEMBER(m) || m != 2)
 #else                           /* FIX: all of the shard's, if the record is short of any */
 #define ASKED(m)    true
 #endif
@@ -187,6 +190,12 @@ inline start(n) { d_step { !IN(n, heard); printf("> node %d starts\n", n); heard
 #define OWED(n) true
 #else
 #define OWED(n) (IN(n, witnesses) && KNOWN(n) && (disk[n].has == promised || disk[n].last > R.tenure))
+#endif
+
+#ifdef LIMIT_R3_LEFT_OUT        /* they would come back without receipts too */
+#define KEPT_RECEIPTS true
+#else
+#define KEPT_RECEIPTS !from_disks
 #endif
 
 #ifdef BREAK_R4_SET_ASIDE
@@ -260,7 +269,11 @@ inline end_run(n) {
 }
 
 init {
+#ifdef RECOVERED
+  rec[0].members = ALL & ~BIT(2); witnesses = MEMBERS; stopped = BIT(2);
+#else
   rec[0].members = ALL;
+#endif
   do
   :: write()
   :: d_step { !roll; roll = true }
@@ -308,5 +321,11 @@ init {
        heard == ALL && !lost_power && restored == 0 && live == 0;
        CHECK(comes_back, MAY_STAND(0) || MAY_STAND(1) || MAY_STAND(2))
      }
+#ifdef RECOVERED                /* with receipts, the survivors need no one else */
+  :: d_step {
+       newest == 0 && SUB(MEMBERS, heard) && KEPT_RECEIPTS && restored == 0;
+       CHECK(comes_back, MAY_STAND(0) || MAY_STAND(1))
+     }
+#endif
   od
 }

@@ -211,7 +211,12 @@ class Report {
     const std::array phases = {running, "loading", "waiting", "rebuilding"};
 
     if (!entry.alive()) {
-      problem("failed", fmt::format("{} on rack {} is FAIL", entry.name(), entry.rack), shard, entry.id);
+      const char* advice =
+          entry.left_out()
+              ? ": a recovery left it out. Forget it, or its shard may wait for it after a reboot"
+              : "";
+      problem("failed", fmt::format("{} on rack {} is FAIL{}", entry.name(), entry.rack, advice), shard,
+              entry.id);
     } else if (entry.disk_failing || !entry.can_vote) {
       problem("disk",
               fmt::format("{} cannot write its {}", entry.name(), entry.disk_failing ? "log" : "vote table"),

@@ -320,7 +320,11 @@ Condition condition_of(const Map& map, const Record& record) {
   std::vector<NodeId> awaited = awaited_logs(map, record);
   if (const NodeEntry* failed = failed_latest_log(map, record)) awaited.push_back(failed->id);
   std::string advice;
-  if (!awaited.empty()) {
+  const NodeEntry* first = awaited.empty() ? nullptr : map.node(awaited.front());
+  if (first && first->left_out()) {
+    advice = fmt::format("a recovery left {} out, so start the node that took its place, {}or ",
+                         first->name(), record.find(first->id) ? "" : "or forget it if none did, ");
+  } else if (!awaited.empty()) {
     advice = fmt::format("start {}, whose log may be later, {}or ", map.name(awaited.front()),
                          record.find(awaited.front()) ? "or an empty node at its address, "
                                                       : "or forget it if it is gone for good, ");

@@ -232,6 +232,50 @@ STORY(Recovery, ASurvivorThatMissesTheNewIdJoinsWhenItReturns) {
   EXPECT_TRUE(map.formed());
 }
 
+Nodes recover_one_rack(Story& story) {
+  const Nodes kept = story.rack(story.machine(story.primary(0)).rack);
+  story.clients.stop();
+  story.run_for(1s);
+  story.lose(story.all_but(kept), Loss::kKill);
+  for (int step = 0; step < 2; ++step) {
+    story.run_for(4s);
+    recover(story, kept[0]);
+  }
+  story.run_for(10s);
+  return kept;
+}
+
+STORY(Recovery, ARecoveredClusterComesBackFromACleanStop) {
+  for (const unsigned replicas : {1, 2}) {
+    Story story({.replicas = replicas, .spares = 3, .racks = 3});
+    const Nodes kept = recover_one_rack(story);
+    for (int stop = 0; stop < 2; ++stop) {
+      for (const NodeNumber node : kept) story.process(node)->stop(true);
+      story.run_for(10s);
+      for (const NodeNumber node : kept) story.start(node);
+      story.run_for(10s);
+      for (unsigned shard = 0; shard < 3; ++shard)
+        EXPECT_EQ(story.read(story.primary(shard), shard), Outcome::kDone);
+    }
+  }
+}
+
+// The survivors' folders may be from before a node took the place of one that was left out.
+STORY(Recovery, ARecoveredClusterSaysWhomToForgetAfterAPowerCut) {
+  Story story({.spares = 3, .racks = 3});
+  const Nodes kept = recover_one_rack(story);
+  EXPECT_THAT(ask(story, kept[0], "STATUS").text, testing::HasSubstr("a recovery left it out"));
+  for (const NodeNumber node : kept) story.cut_power(node);
+  for (const NodeNumber node : kept) story.start(node);
+  story.run_for(10s);
+  EXPECT_THAT(ask(story, kept[0], "STATUS").text, testing::HasSubstr("or forget it if none did"));
+  for (const NodeNumber node : story.all_but(kept))
+    ask(story, kept[0], "FORGET", fmt::format(R"({{"node": "{}"}})", story.machine(node).folder.id.hex()));
+  story.run_for(10s);
+  for (unsigned shard = 0; shard < 3; ++shard)
+    EXPECT_EQ(story.read(story.primary(shard), shard), Outcome::kDone);
+}
+
 // The emptied node may have been a recovery's only survivor, and that cluster may have grown since.
 STORY(Recovery, TwoVotersWithReceiptsDoNotStartBesideAnEmptiedThird) {
   Story story({});

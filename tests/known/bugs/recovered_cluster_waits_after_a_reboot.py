@@ -1,5 +1,5 @@
-"""Two racks are lost, and the third is recovered and serves. Its nodes are then stopped with SIGTERM and started again, and must serve again.
-In the control they are killed instead. With --two-copies, the roll itself is never renewed."""
+"""Two racks are lost, and the third is recovered and serves. Its machines then reboot, and it must serve again.
+In the control its nodes are only stopped and started. With --two-copies, the roll itself is never renewed."""
 
 import sys
 import time
@@ -19,6 +19,6 @@ with Fleet() as fleet:
         tool("recover", f"127.0.0.1:{seed}", "--yes", "--timeout", 4)
     time.sleep(3)
     assert ask(seed, "GET", "b") == "kept"
-    fleet.kill(rack, 9 if CONTROL else 15)
+    fleet.kill(rack, 15, power=not CONTROL)
     fleet.start(rack)
     end(until(lambda: reply(seed, "GET", "b") == "kept", 15), f"GET gives {reply(seed, 'GET', 'b')!r}")
