@@ -141,10 +141,12 @@ class Builder {
 
 }  // namespace
 
-std::shared_ptr<const Routing> make_routing(const Map& map, bool isolated, std::string_view barred) {
+std::shared_ptr<const Routing> make_routing(const Map& map, bool isolated, std::string_view barred,
+                                            std::optional<NodeId> beyond_the_cut) {
   auto routing = std::make_shared<Routing>();
   routing->isolated = isolated;
   routing->barred = barred;
+  routing->beyond_the_cut = beyond_the_cut;
   Builder(map, *routing).build();
   for (Routing::Shard& shard : !barred.empty() ? std::span(routing->shards) : std::span<Routing::Shard>()) {
     shard.state = Routing::Shard::State::kDown;

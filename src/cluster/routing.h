@@ -63,6 +63,8 @@ struct Routing {
   bool isolated = false;        // This node has long heard from no other, so all of this may be old.
   bool too_few_voters = false;  // Most have failed or restarted, so no election can end.
   std::string_view barred;      // If this node takes part in nothing, words for the error.
+  // A voter that this node, a lone primary, has long asked in vain.
+  std::optional<NodeId> beyond_the_cut;
   std::vector<Node> nodes;
   std::vector<Shard> shards;
   std::array<std::uint16_t, kSlotCount> owners;  // Into `shards`, or kNoShard.
@@ -73,6 +75,7 @@ struct Routing {
 
 class Map;
 std::shared_ptr<const Routing> make_routing(const Map& map, bool isolated = false,
-                                            std::string_view barred = {});
+                                            std::string_view barred = {},
+                                            std::optional<NodeId> beyond_the_cut = {});
 
 }  // namespace quorate::cluster

@@ -48,9 +48,11 @@ std::optional<Routing::NodeIndex> Router::node_beyond_the_cut(const Shard& own) 
   for (const Routing::NodeIndex replica : own.replicas) {
     if (std::ranges::count(out_of_reach_, known_->nodes[replica].id) != 0) return replica;
   }
-  if (!known_->isolated || !own.replicas.empty()) return std::nullopt;
+  if (!own.replicas.empty()) return std::nullopt;
   for (Routing::NodeIndex index = 0; index < known_->nodes.size(); ++index) {
-    if (index != known_->self && !known_->nodes[index].failed) return index;
+    const Routing::Node& node = known_->nodes[index];
+    const bool unheard = known_->isolated || node.id == known_->beyond_the_cut;
+    if (index != known_->self && unheard && !node.failed) return index;
   }
   return std::nullopt;
 }

@@ -2,6 +2,7 @@
 
 import time
 
+import pytest
 from harness import wait_until
 from harness.network import add_rules, in_group, private_network
 
@@ -53,7 +54,8 @@ def test_replicas_that_stalled_together_succeed_their_primary(cluster):
     assert_served(cluster, replicas, key)
 
 
-def test_a_lone_primary_that_is_cut_off_sends_its_clients_elsewhere(make_cluster):
+@pytest.mark.parametrize("companions", [0, 1])
+def test_a_lone_primary_that_is_cut_off_sends_its_clients_elsewhere(make_cluster, companions):
     with private_network():
         cluster = make_cluster(start=False)
         for node in cluster.nodes:
@@ -62,16 +64,17 @@ def test_a_lone_primary_that_is_cut_off_sends_its_clients_elsewhere(make_cluster
         cluster.create(3, 2)
         primary, replicas, key = leave_alone(cluster, lambda node: node.pause())
         wait_until(lambda: primary.call("CLUSTER", "NODES").count(",fail") == 4, "the replicas to fail")
-        add_rules(
-            "output",
-            f"th dport {primary.port + 10000} drop",
-            f"meta skgid {primary.port} th dport {{{','.join(str(node.port + 10000) for node in cluster.nodes)}}} drop",
-        )
+        near = [primary, *cluster.replicas(1)[:companions]]
+        far = [node for node in cluster.nodes if node not in near]
+        for senders, targets in ((near, far), (far, near)):
+            groups = ",".join(str(node.port) for node in senders)
+            ports = ",".join(str(node.port + 10000) for node in targets)
+            add_rules("output", f"meta skgid {{{groups}}} th dport {{{ports}}} drop")
         for node in replicas:
             node.resume()
         assert_served(cluster, replicas, key)
         wait_until(lambda: primary.call("GET", key).code == "MOVED", "a redirect")
         assert primary.call("CLUSTER", "MYID") not in str(primary.call("CLUSTER", "SLOTS"))
-        at = {str(node.port): node for node in cluster.nodes}
+        at = {str(node.port): node for node in far}
         elsewhere = at[primary.call("GET", key).rpartition(":")[2]]
         wait_until(lambda: elsewhere.call("GET", key).endswith(("new", *(str(n.port) for n in replicas))))

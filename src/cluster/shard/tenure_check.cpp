@@ -1,6 +1,7 @@
 #include "cluster/shard/tenure_check.h"
 
 #include "base/testing.h"
+#include "cluster/gossip/gossip.h"
 #include "cluster/paxos/proposer.h"
 #include "cluster/state/doubt.h"
 
@@ -24,6 +25,24 @@ void TenureCheck::on(const Sender& from, const TenureAnswer& answer) {
   asked_.reset();
 }
 
+void TenureCheck::heard_from(const NodeId& node) {
+  if (silence_ && silence_->voter == node) silence_.reset();
+}
+
+std::optional<NodeId> TenureCheck::voter_beyond_the_cut() const {
+  if (!silence_ || !timers_.reached(silence_->since + timing_.isolated_after)) return std::nullopt;
+  return silence_->voter;
+}
+
+// A voter that has restarted ignores the question too, but it would send clients back here.
+void TenureCheck::probe_one_of(std::vector<NodeId> voters) {
+  std::erase(voters, map_.id);
+  if (silence_ && std::ranges::count(voters, silence_->voter) == 0) silence_.reset();
+  if (voters.empty()) return;
+  if (!silence_) silence_ = {voters[voters_tried_++ % voters.size()], timers_.now()};
+  outbox_.send(silence_->voter, make_probe(map_, false, false));
+}
+
 void TenureCheck::turn() {
   const Record* record = map_.led_record();
   if (wanted_ && (!record || record->tenure != wanted_->tenure || record->eligible.empty() ||
@@ -31,6 +50,7 @@ void TenureCheck::turn() {
     wanted_.reset();
   if (asked_ && (!wanted_ || asked_->tenure != wanted_->tenure || roll_ != map_.roll().number))
     asked_.reset();
+  if (!asked_) silence_.reset();
   if (wanted_ && !asked_ && timers_.reached_or_wake(next_question_)) {
     asked_ = wanted_;
     ++nonce_;
@@ -40,8 +60,10 @@ void TenureCheck::turn() {
     canvass_.start(timing_.first_repeat(map_.seats()), timing_.longest_repeat(map_.seats()));
   }
   if (!asked_) return;
-  if (canvass_.fire())
+  if (canvass_.fire()) {
     canvass_.ask(silent_seats(map_, tally_, canvass_.repeated()), TenureQuestion{asked_->tenure, nonce_});
+    if (canvass_.repeated()) probe_one_of(silent_seats(map_, tally_, false));
+  }
   canvass_.follow_up();
 }
 

@@ -10,19 +10,35 @@ namespace quorate::cluster {
 class TenureCheck {
  public:
   TenureCheck(const LocalMap& map, const Timing& timing, Timers& timers, Outbox& outbox, Orders& orders)
-      : map_(map), timing_(timing), timers_(timers), orders_(orders), canvass_(map, timing, timers, outbox) {}
+      : map_(map),
+        timing_(timing),
+        timers_(timers),
+        outbox_(outbox),
+        orders_(orders),
+        canvass_(map, timing, timers, outbox) {}
 
   void on(const replication::Confirm& confirm) { wanted_ = confirm; }
   void on(const Sender& from, const TenureAnswer& answer);
+  void heard_from(const NodeId& node);
   void turn();
 
   // A rival's claim keeps the voters from confirming it, and only a ballot can tell what became of that.
   bool challenged(const Record& record) const { return challenged_ == record.epoch; }
+  // While the voters confirm nothing: one of them that has long answered no probe, and is not FAIL.
+  std::optional<NodeId> voter_beyond_the_cut() const;
 
  private:
+  struct Silence {
+    NodeId voter;
+    Instant since;
+  };
+
+  void probe_one_of(std::vector<NodeId> voters);
+
   const LocalMap& map_;
   const Timing& timing_;
   Timers& timers_;
+  Outbox& outbox_;
   Orders& orders_;
   Canvass canvass_;
   std::optional<replication::Confirm> wanted_;
@@ -32,6 +48,8 @@ class TenureCheck {
   Tally tally_;
   Instant next_question_{};
   Epoch challenged_;
+  std::optional<Silence> silence_;
+  std::size_t voters_tried_ = 0;
 };
 
 }  // namespace quorate::cluster

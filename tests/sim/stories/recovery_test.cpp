@@ -299,6 +299,23 @@ STORY(Recovery, ARecoveredClusterThatServesNothingStopsNoOne) {
   EXPECT_TRUE(story.process(copies[0])->data().replica().leading());
 }
 
+STORY(Recovery, ALonePrimarySendsItsClientsToNoVoterThatItHears) {
+  Story story({});
+  const Nodes copies = story.copies(0);
+  story.lose({story.candidate(1), story.candidate(2), copies[1], copies[2]}, Loss::kKill);
+  story.run_for(5s);
+  ASSERT_EQ(story.copies(0).size(), 1);
+  const auto named = [&] { return story.process(copies[0])->agent().routing()->beyond_the_cut.has_value(); };
+  story.drop<cluster::TenureAnswer>([](NodeNumber, NodeNumber, const auto&) { return true; });
+  EXPECT_FALSE(story.run_until(named, 10s));
+  const auto cut = story.network.impair(story.all_but({copies[0]}), {copies[0]}, {});
+  EXPECT_TRUE(story.run_until(named, 5s));
+  story.network.mend(cut);
+  story.run_for(1s);
+  EXPECT_FALSE(named());
+  story.heal();
+}
+
 STORY(Recovery, SyncedCopiesStopWaitingForALaterLogThatIsLost) {
   Story story({.command_gap = 5ms});
   const Nodes copies = story.copies(0);
