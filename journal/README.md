@@ -206,6 +206,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A long list kept a full copy from ending, and doubled its memory in a snapshot](bug-long-list-in-a-snapshot.md)
 - [A write ran behind a refused one in a long pipeline](bug-long-pipeline-passes-refusal.md)
 - [A node stopped if the kernel had no memory for a completion](bug-lost-completion-stops-the-node.md)
+- [No node led after a restart on a network with a round trip of 2.4 s](bug-long-round-trip.md)
 - [Lost packets cost healthy copies, and a lossy primary was replaced late](bug-lost-packets-cost-healthy-copies.md)
 - [A roll that was lost as a range changed owner took the target's writes with it](bug-lost-roll-amid-a-hand-over.md)
 - [Strict clients refused the manual's certificate authority](bug-manuals-authority-is-refused.md)

@@ -12,6 +12,9 @@
 
 **Test.** `Moves.ABlockedPathBetweenTwoPrimariesIsGoneRound`.
 
+Where no replica can go round it, `quorate status` said that nothing was wrong. The source now shows a `stalled` problem from its fourth failed try until a range gets through, and `quorate reshard` prints it
+(`Moves.StatusNamesABlockedPathThatNothingCanGoRound`, and the tester's script). The move itself still needs the path.
+
 ## A detour that lost large messages
 
 A message by way of a third node was wrapped first and cut into datagrams afterwards, and the third node ignored the reassembled wrapper. So with scattered slots, a replica that its primary could reach only that way never saved a drop, and was evicted.

@@ -3,6 +3,7 @@
 
 #include <numeric>
 #include <ranges>
+#include <set>
 #include <thread>
 
 #include "base/protocol.h"
@@ -109,12 +110,17 @@ void await_roll(tools::Session& session) {
 // Another node may not have heard of the reshard yet, so its silence alone does not mean the end.
 void follow(tools::Session& session, const Json& shards) {
   Json last_shown;
+  std::set<std::string> told;
   for (Instant next_line = os::now();; std::this_thread::sleep_for(100ms)) {
     const Json status = session.ask("STATUS");
     const Json& reshard = status.at("reshard");
     if (reshard.is_null() && status.at("shards").size() == shards) break;
     if (reshard.is_null()) continue;
     if (reshard.at("shards") != shards) throw std::runtime_error("another reshard has replaced this one");
+    for (const Json& problem : status.at("problems")) {
+      if (problem.at("kind") == "stalled" && told.insert(shown(problem.at("text"))).second)
+        fmt::print("{}\n", shown(problem.at("text")));
+    }
     if (os::now() < next_line || reshard == last_shown) continue;
     fmt::print("{} slots left to move\n", shown(reshard.at("slots_left")));
     last_shown = reshard;

@@ -49,6 +49,7 @@ void ClusterClock::on(const Sender& from, const TellTime& answer) {
   const NodeEntry* teller = map_.node(from.node);
   const Duration round_trip(micros_of(timers_.now()) - answer.asked_us);
   if (!wall_ || !teller || round_trip < 0us) return;
+  answers_late_ = round_trip > kSlowestNetwork;
   // It was read at some moment of the round trip. Take the one that agrees best with this machine.
   const auto offset_of = [&](std::int64_t time_us) {
     const Duration most(time_us - answer.asked_us);
@@ -69,6 +70,12 @@ void ClusterClock::on(const Sender& from, const TellTime& answer) {
     return;
   }
   weigh();
+}
+
+std::optional<Vitals::Problem> ClusterClock::problem() const {
+  if (trusted() || !answers_late_) return std::nullopt;
+  return Vitals::Problem{
+      "clock", "will not lead, since it cannot check its clock: other hosts take over 2 s to answer"};
 }
 
 void ClusterClock::weigh() {

@@ -35,13 +35,14 @@ class ClusterClock {
   // One wrong clock cannot have misled it, or no other is left to ask. Until then the node must not lead.
   bool trusted() const { return !wall_ || checked_ || (no_one_to_ask_ && unheard_neighbours_.empty()); }
   bool disputed() const { return !trusted() && disputed_; }  // By the hosts that answer now.
+  std::optional<Vitals::Problem> problem() const;            // Its answers come too late to be of use.
 
  private:
   static constexpr Duration kShortestWait = 100ms;
   static constexpr Duration kLongestWait = 10s;
   static constexpr Duration kLongestWaitUnchecked = 1s;
   static constexpr Duration kSlowestAnswer = 500ms;
-  static constexpr Duration kSlowestNetwork = 2s;
+  static constexpr Duration kSlowestNetwork = 2s;  // Beyond that, no reading is good to a second.
   static constexpr std::size_t kAskedFirst = 3;
   static constexpr std::size_t kMostHosts = 65;  // Beyond that, a random sample stands for all.
 
@@ -65,6 +66,7 @@ class ClusterClock {
   bool checked_ = false;
   bool was_checked_ = false;
   bool disputed_ = false;
+  bool answers_late_ = false;
   bool noted_dispute_ = false;
   ClusterId cluster_;
   std::set<NodeId> heard_neighbours_;  // Those on this host that did not know the time either.

@@ -1,5 +1,7 @@
 #include "cluster/shard/pending_changes.h"
 
+#include <fmt/format.h>
+
 #include <bit>
 
 #include "base/testing.h"
@@ -7,6 +9,11 @@
 #include "cluster/state/succession.h"
 
 namespace quorate::cluster {
+namespace {
+
+constexpr unsigned kTries = 4;  // Of offers to a target, before the path to it is doubted.
+
+}  // namespace
 
 void PendingChanges::follow_tenure() {
   const Record* record = map_.led_record();
@@ -61,7 +68,6 @@ void PendingChanges::on(const replication::TransferEnded& ended) {
 // The path to its primary may be blocked, so another copy is asked to lead. The cause may lie elsewhere, so
 // each request waits twice as long as the last.
 void PendingChanges::go_round_target(const replication::TransferEnded& ended) {
-  constexpr unsigned kTries = 4;
   const std::optional<Move>& move = map_.led_record()->outgoing;
   const Record* target = move && move->id == ended.id ? map_.record(move->peer) : nullptr;
   if (!target) return;
@@ -72,6 +78,21 @@ void PendingChanges::go_round_target(const replication::TransferEnded& ended) {
   if (candidates.empty()) return;
   const std::size_t turn = std::countr_zero(failures / kTries);
   outbox_.send(candidates[turn % candidates.size()]->id, Succeed{target->tenure});
+}
+
+std::optional<Vitals::Problem> PendingChanges::problem() const {
+  const Record* record = map_.led_record();
+  if (!record || !leads(record->tenure)) return std::nullopt;
+  for (const auto& [shard, failures] : pending_.unreached) {
+    const auto share = std::ranges::find(map_.goal().shares, shard, &Goal::Share::shard);
+    if (failures < kTries || share == map_.goal().shares.end() || (share->slots & record->slots).empty())
+      continue;
+    return Vitals::Problem{"stalled",
+                           fmt::format("cannot move slots to shard {}, whose primary takes no offer "
+                                       "of them. Check the path to that node's bus port, for TCP",
+                                       shard.value)};
+  }
+  return std::nullopt;
 }
 
 void PendingChanges::on(const Sender&, const BeginMove& begin) {

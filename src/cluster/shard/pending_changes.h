@@ -42,6 +42,8 @@ class PendingChanges {
   void on(const Sender& from, const StandBy& stand_by);
   void on(const Sender& from, const DropSaved& saved);
 
+  std::optional<Vitals::Problem> problem() const;  // A move that gets nowhere.
+
   // Forgets what is done or no longer wanted, and answers Admits.
   void review(bool unsettled);
   WantedChanges wanted_changes() const;

@@ -158,6 +158,22 @@ STORY(Moves, ABlockedPathBetweenTwoPrimariesIsGoneRound) {
   }
 }
 
+STORY(Moves, StatusNamesABlockedPathThatNothingCanGoRound) {
+  Story story({.replicas = 0});
+  const NodeNumber witness = story.primary(1);
+  const auto named = [&] {
+    return ask(story, witness, "STATUS").text.find("cannot move slots to shard 0") != std::string::npos;
+  };
+  const auto cut = story.network.impair({story.primary(2)}, {story.primary(0)}, {kLinkPackets});
+  ask(story, witness, "RESHARD", R"({"shards": 2, "confirm": true})");
+  story.run_for(20s);
+  EXPECT_TRUE(named());
+  story.network.mend(cut);
+  EXPECT_TRUE(story.run_until([&] { return story.record(0).slots.size() > kSlotCount / 3 + 1; }, 10s));
+  story.run_for(100ms);
+  EXPECT_FALSE(named());
+}
+
 STORY(Moves, AReplicaThatIsSlowToSaveTheDropHoldsNoRangeUpForLong) {
   Story story({});
   const NodeNumber slow = story.candidate(0);

@@ -70,6 +70,16 @@ STORY(Recovery, ALargeRollFinishesARenewalThatACrashCutShort) {
   EXPECT_LT(story.outage(), 5);
 }
 
+STORY(Recovery, ALongNodeTimeoutLetsARenewalFinishOnASlowNetwork) {
+  Plan plan{.shards = 1};
+  plan.cluster.timing = {Timeouts{.node_timeout = 20s}};
+  Story story(plan);
+  for (const NodeNumber node : story.all()) story.kill(node);
+  story.network.impair(story.all(), story.all(), {.loss = 0, .least_delay = 600ms});
+  for (const NodeNumber node : story.all()) story.start(node);
+  EXPECT_TRUE(story.run_until([&] { return story.events("renewal") > 0; }, 30s));
+}
+
 STORY(Recovery, RivalsLetASlowRenewalFinish) {
   Story story({.shards = 30, .replicas = 0, .racks = 7, .keys_per_shard = 1, .command_gap = 1s});
   std::map<NodeNumber, Instant> next_answer;
