@@ -159,9 +159,11 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`quorate drain` said more than its node knew](bug-drain-trusts-an-old-map.md)
 - [`quorate drill` reported lost writes where a node had refused a connection](bug-drill-takes-a-refused-connection-for-a-write.md)
 - [Replicas that had every acknowledged write were not promoted](bug-dropped-replicas-are-not-promoted.md)
+- [An earlier recovery stopped the later one](bug-earlier-recovery-bars-the-later.md)
 - [A dropped replica was promoted only if its log proved itself complete](bug-eligible-only-with-a-complete-log.md)
 - [An emptied node forgot that it stood for a lost folder](bug-emptied-node-forgets-its-birth.md)
 - [After an `EVAL` that met a move, `EVALSHA` got `NOSCRIPT` through a gateway](bug-eval-at-a-move-is-misplaced.md)
+- [A slot's epoch fell after the recovery of a lost roll](bug-epoch-falls-after-a-recovery.md)
 - [A failover kept half of a request that changed several slots](bug-failover-splits-a-request.md)
 - [A full copy of lone writes raised a false alarm of lost data](bug-false-alarm-of-a-full-copy.md)
 - [A link that was opened with a stolen secret outlasted the secret](bug-false-link-outlasts-the-secret.md)

@@ -35,10 +35,26 @@ constexpr ClusterId successor_of(ClusterId former, std::uint64_t random) {
   return ClusterId((former.value & 0xffffffff00000000) | ((former.value + (1 << 24)) & 0xff000000) |
                    (random & 0xffffff) | 1);
 }
-constexpr bool succeeds(ClusterId later, ClusterId former) {
-  return later.value >> 32 == former.value >> 32 &&
-         static_cast<std::int8_t>((later.value >> 24) - (former.value >> 24)) > 0;
+// Two ids of one cluster, of which a recovery has made one or both.
+constexpr bool related(ClusterId one, ClusterId other) {
+  return one != other && one.value >> 32 == other.value >> 32;
 }
+constexpr bool succeeds(ClusterId later, ClusterId former) {
+  return related(later, former) && static_cast<std::int8_t>((later.value >> 24) - (former.value >> 24)) > 0;
+}
+
+// Sides that were recovered apart from each other have ids that do not show which came last.
+struct ClusterSide {
+  ClusterId id;
+  std::uint64_t recovered_ms = 0;  // Unix time, or zero if it was never recovered or that is not known.
+
+  constexpr bool replaces(const ClusterSide& other) const {
+    if (recovered_ms == 0 || other.recovered_ms == 0) return succeeds(id, other.id);
+    return related(id, other.id) &&
+           (recovered_ms != other.recovered_ms ? recovered_ms > other.recovered_ms : id > other.id);
+  }
+};
+
 using RunId = Strong<struct RunTag>;
 using CopyId = Strong<struct CopyTag>;
 using Epoch = Strong<struct EpochTag>;

@@ -15,6 +15,7 @@ class Builder {
 
   void build() {
     routing_.cluster = map_.formed() ? map_.cluster : ClusterId();
+    routing_.recovered_ms = map_.roll().recovered_ms();
     routing_.current_epoch = map_.top_epoch();
     routing_.level = map_.roll().level;
     routing_.owners.fill(Routing::kNoShard);

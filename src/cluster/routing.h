@@ -57,6 +57,7 @@ struct Routing {
   };
 
   ClusterId cluster;  // Zero until the node is in a cluster. Until then it lists itself alone, and no shard.
+  std::uint64_t recovered_ms = 0;  // As in ClusterSide.
   Epoch current_epoch;
   ProtocolLevel level = kFirstProtocolLevel;
   NodeIndex self = 0;

@@ -146,3 +146,24 @@ def test_an_element_that_a_dead_link_has_popped_comes_at_once(make_cluster):
         wait_until(lambda: node.info()["blocked_clients"] == "2", "the second send")
         assert node.call("RPUSH", "jobs", "a") == 1
         assert client.read() == ["jobs", "a"] and node.info()["blocked_clients"] == "0"
+
+
+def test_a_gateway_follows_the_later_of_two_recoveries_and_does_not_go_back(make_cluster):
+    cluster = make_cluster(shards=1)
+    _, first, second = cluster.copies()
+    gateway = cluster.add_gateway()
+    assert gateway.call("SET", "k", "old") == "OK"
+    cluster.kill(cluster.nodes)
+
+    def serve_alone(node):
+        node.start()
+        recover = "recover", node.address, "--yes", "--timeout", 5
+        wait_until(lambda: cluster.run(*recover, check=False) and node.call("GET", "k") == "old")
+
+    for node in first, second:
+        serve_alone(node)
+        wait_until(lambda: gateway.call("GET", "k") == "old", "the gateway to follow")
+        node.kill()
+    first.start()
+    wait_until(lambda: first.call("GET", "k") == "old", "the first side to serve again")
+    assert gateway.call("GET", "k").code == "TRYAGAIN"

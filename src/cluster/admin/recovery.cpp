@@ -11,9 +11,16 @@
 namespace quorate::cluster {
 namespace {
 
-// Far above any round that the abandoned side may have reached, since a copy follows no lower tenure than its
-// own.
-constexpr std::uint64_t kBallotNumbersSkipped = 1'000'000;
+constexpr std::uint64_t kRollNumbersSkipped = 1'000'000;
+
+// Epochs are fencing tokens, so they must pass those of the abandoned side. That may have made many cold
+// starts, or have been recovered itself a while ago, so the time since the last recovery counts too.
+std::uint64_t ballot_numbers_skipped(const Roll& lost, std::uint64_t now_ms) {
+  constexpr std::uint64_t kColdStarts = 1000, kMillisPerBallot = 10;
+  constexpr std::uint64_t kStartOf2026 = 1'767'225'600'000;  // It keeps epochs far below 2^53.
+  const std::uint64_t since = std::min(std::max(lost.recovered_ms(), kStartOf2026), now_ms);
+  return kColdStarts * kBallotsPerColdStart + (now_ms - since) / kMillisPerBallot;
+}
 
 }  // namespace
 
@@ -54,7 +61,8 @@ std::string Recovery::conclude(const RecoveryScope& scope, const std::string& to
     }
     records = latest_records();
     roll += describe_lost_roll(
-        settle_slots(records, map_, call_.holdings(), map_.top_ballot_number() + kBallotNumbersSkipped));
+        settle_slots(records, map_, call_.holdings(),
+                     map_.top_ballot_number() + ballot_numbers_skipped(map_.roll(), log_.unix_ms())));
   }
   Json report = {{"roll_lost", lost}, {"roll", roll}, {"shards", Json::array()}, {"started", !token.empty()}};
   for (const RevivalPlan& plan : dead) report["shards"].push_back(planner.describe(plan));
@@ -101,10 +109,12 @@ void Recovery::replace_roll(const std::map<ShardId, Record>& records) {
   learner_.join(successor_of(former_, random_()));
   reborn_.assign(call_.present().begin(), call_.present().end());
   std::erase(reborn_, map_.id);
-  Roll roll = founding_roll(map_, old.number + kBallotNumbersSkipped, old.replicas);
+  Roll roll = founding_roll(map_, old.number + kRollNumbersSkipped, old.replicas);
   roll.level = std::max(roll.level, old.level);
   roll.recovered = true;
-  roll.survivors = Survivors{old.number, {call_.present().begin(), call_.present().end()}};
+  roll.survivors = Survivors{old.number,
+                             {call_.present().begin(), call_.present().end()},
+                             std::max(log_.unix_ms(), old.recovered_ms() + 1)};
   learner_.learn(std::move(roll));
   log_.add({.kind = EventKind::kRecover,
             .text = fmt::format("an operator replaced the lost roll: {} nodes go on as cluster {}",

@@ -15,12 +15,6 @@ std::uint64_t hash_of(const Address& address) {
   return XXH3_64bits_withSeed(address.host.data(), address.host.size(), address.port);
 }
 
-// Two recoveries of one cluster succeed the same ids. Both must agree on which of them goes on.
-bool prevails(ClusterId one, ClusterId other) {
-  const bool siblings = successor_of(one, 0) == successor_of(other, 0);
-  return siblings ? one > other : succeeds(one, other);
-}
-
 bool serves_any_slot(const Map& map) {
   return std::ranges::any_of(map.active_records(), [&](const Record& record) {
     return !record.slots.empty() && !map.gone(record.primary());
@@ -75,11 +69,12 @@ bool PeerFilter::may_invite(const Sender& from, const NotHere& answer) const {
          });
 }
 
-// The sender is of the cluster that a recovery replaced by this one. False if there is nothing to tell it.
+// The sender is of another side of this cluster. False if there is nothing to tell it.
 bool PeerFilter::answer_former_node(const Sender& from, std::uint64_t addressee) {
   const std::optional<Survivors>& survivors = map_.roll().survivors;
   // It has missed the new id. With a later roll, it has gone on with the other side since.
-  if (survivors && from.roll <= survivors->lost_roll && std::ranges::count(survivors->nodes, from.node) > 0) {
+  if (survivors && succeeds(map_.cluster, from.cluster) && from.roll <= survivors->lost_roll &&
+      std::ranges::count(survivors->nodes, from.node) > 0) {
     Header former = outbox_.header();
     former.cluster = from.cluster;
     outbox_.reply(from, Reborn{map_.cluster}, former);
@@ -90,8 +85,20 @@ bool PeerFilter::answer_former_node(const Sender& from, std::uint64_t addressee)
   const NodeEntry* entry = map_.node(from.node);
   if (!(survivors || (entry && entry->left_out())) || !serves_any_slot(map_)) return false;
   refuse(from, "a recovery has left it out of this cluster");
-  outbox_.reply(from, NotHere{.key = addressee, .barred = true});
+  outbox_.reply(from, NotHere{.key = addressee, .barred = true, .recovered_ms = map_.roll().recovered_ms()});
   return true;
+}
+
+// Each recovered side that serves tells the other when it was recovered, and the earlier one stops.
+bool PeerFilter::meet_other_side(const Sender& from, std::uint64_t addressee, const Message& message) {
+  const auto* answer = std::get_if<NotHere>(&message);
+  if (answer && answer->barred) {
+    const ClusterSide ours{map_.cluster, map_.roll().recovered_ms()},
+        theirs{from.cluster, answer->recovered_ms};
+    if (theirs.replaces(ours) && addressee == key_of(map_.id)) learner_.bar(kWhyLeftOut);
+    if (!ours.replaces(theirs)) return true;
+  }
+  return answer_former_node(from, addressee);
 }
 
 bool PeerFilter::admit(const Sender& from, std::uint64_t addressee, const Message& message) {
@@ -114,9 +121,9 @@ bool PeerFilter::admit(const Sender& from, std::uint64_t addressee, const Messag
     if (wants_answer) outbox_.reply(from, NotHere{});  // Its header says why.
     return false;
   }
-  if (foreign && prevails(map_.cluster, from.cluster) && answer_former_node(from, addressee)) return false;
+  if (map_.formed() && related(map_.cluster, from.cluster) && meet_other_side(from, addressee, message))
+    return false;
   if (const auto* answer = std::get_if<NotHere>(&message); answer && for_me) {
-    if (answer->barred && foreign && prevails(from.cluster, map_.cluster)) learner_.bar(kWhyLeftOut);
     if (newcomer && may_invite(from, *answer)) outbox_.reply(from, make_probe(map_, true, true));
     return true;
   }

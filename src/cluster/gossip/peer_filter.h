@@ -26,6 +26,7 @@ class PeerFilter {
 
  private:
   bool may_invite(const Sender& from, const NotHere& answer) const;
+  bool meet_other_side(const Sender& from, std::uint64_t addressee, const Message& message);
   bool answer_former_node(const Sender& from, std::uint64_t addressee);
   NotHere not_here(std::uint64_t addressee) const;
   void refuse(const Sender& from, std::string_view why);

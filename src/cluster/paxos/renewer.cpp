@@ -105,7 +105,7 @@ void Renewer::start_afresh(Renewal& renewal) const {
   renewal.ballot_number =
       next_open_number(million * kBallotsPerColdStart + random_.below(kBallotsPerColdStart / 2));
   if (renewal.level < kSecondProtocolLevel || QUORATE_BROKEN("R2_number")) return;
-  const auto millis = static_cast<std::uint64_t>(std::max<std::int64_t>(log_.unix_us(), 0)) / 1000;
+  const std::uint64_t millis = log_.unix_ms();
   renewal.skipped = millis > renewal.number ? millis - renewal.number : random_.below(kBallotsPerColdStart);
 }
 

@@ -21,6 +21,7 @@ class EventLog {
       : timers_(timers), unix_offset_us_(unix_us - timers.now().time_since_epoch().count()) {}
 
   std::int64_t unix_us() const { return unix_offset_us_ + timers_.now().time_since_epoch().count(); }
+  std::uint64_t unix_ms() const { return unix_us() > 0 ? unix_us() / 1000 : 0; }
 
   void set_offset(Duration offset) { unix_offset_us_ = offset.count(); }  // From the monotonic clock.
   void add(Event event);

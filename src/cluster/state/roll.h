@@ -49,8 +49,9 @@ struct Renewal {
 struct Survivors {
   std::uint64_t lost_roll = 0;
   std::vector<NodeId> nodes;
+  std::uint64_t unix_ms = 0;  // When. It is later than the recovery before, whatever the clocks say.
 
-  QUORATE_FIELDS(lost_roll, nodes)
+  QUORATE_FIELDS(lost_roll, nodes, unix_ms)
 };
 
 // The starting table is not spelled out. A chosen record may stand in for any earlier accepted one, and any
@@ -68,6 +69,7 @@ struct Roll {
   std::optional<Survivors> survivors;
 
   std::size_t majority() const { return seats.size() / 2 + 1; }
+  std::uint64_t recovered_ms() const { return survivors ? survivors->unix_ms : 0; }
   std::optional<std::size_t> seat_of(const NodeId& node) const;
   bool seats_run(const NodeId& node, RunId run) const;
   Epoch floor(ShardId shard) const;

@@ -35,15 +35,17 @@ void Dialler::retire(std::unique_ptr<Link> link) {
   retired.push_back(std::move(link));
 }
 
-std::string_view Dialler::check_cluster(std::string_view id, bool serves) {
-  const ClusterId theirs = parse_cluster(id);
-  if (!theirs) return "it is in no cluster yet";
-  if (cluster && succeeds(theirs, cluster)) {
-    if (!serves) return "quorate recover has put it in a new cluster, which serves no slot";
+std::string_view Dialler::check_cluster(const FetchedMap& map) {
+  const ClusterSide theirs{parse_cluster(map.cluster), map.recovered_ms};
+  if (!theirs.id) return "it is in no cluster yet";
+  if (cluster.id && theirs.replaces(cluster)) {
+    if (!map.serves_any_slot()) return "quorate recover has put it in a new cluster, which serves no slot";
     recovered = true;
+    cluster = theirs;
   }
-  if (!cluster || succeeds(theirs, cluster)) cluster = theirs;
-  return theirs == cluster ? "" : "it is in another cluster than this gateway first met";
+  if (cluster.id && theirs.id != cluster.id) return "it is in another cluster than this gateway first met";
+  cluster = {theirs.id, std::max(cluster.recovered_ms, theirs.recovered_ms)};
+  return "";
 }
 
 bool Dialler::is_busy(const Address& node) const {
@@ -87,7 +89,7 @@ Link::Link(Dialler& dialler, Address node, std::shared_ptr<Login> login, resp::P
   dialler_.open_links[number_] = this;
   ++dialler_.greeting[node_];
   // A node that wants TLS hangs up on this, and so the password is never sent to it in the clear.
-  const bool probes = !dialler_.cluster && !login_->user.empty();
+  const bool probes = !dialler_.cluster.id && !login_->user.empty();
   greetings_left_ = probes ? kProbeAndGreetings : kProbeAndGreetings - 1;
   probes ? send({"HELLO"}) : greet();
 }
@@ -155,10 +157,9 @@ void Link::take_greeting(std::string_view reply) {
   resp::Reply answer;
   resp::read_reply(reply, answer);
   const std::optional<FetchedMap> map = FetchedMap::parse(answer);
-  if (!map && dialler_.cluster && succeeds(parse_cluster(answer.text), dialler_.cluster))
+  if (!map && dialler_.cluster.id && related(parse_cluster(answer.text), dialler_.cluster.id))
     return send({"GATEWAY", "MAP"});
-  const std::string_view fault =
-      dialler_.check_cluster(map ? map->cluster : answer.text, map && map->serves_any_slot());
+  const std::string_view fault = dialler_.check_cluster(map.value_or(FetchedMap{answer.text}));
   if (!fault.empty()) return fail(fault);
   greetings_left_ = 0;
   end_greeting();

@@ -10,6 +10,7 @@
 #include "base/random.h"
 #include "gateway/core/host.h"
 #include "gateway/core/options.h"
+#include "gateway/core/shard_map.h"
 #include "gateway/core/stats.h"
 #include "resp/reply.h"
 #include "resp/writer.h"
@@ -50,7 +51,7 @@ struct Dialler {
   void retire(std::unique_ptr<Link> link);
   // Takes a node's word for its cluster's id, and returns why the node must not be used, or nothing.
   // There is no way back from a recovery, so it follows only one that `serves` a slot, as the nodes do.
-  std::string_view check_cluster(std::string_view id, bool serves);
+  std::string_view check_cluster(const FetchedMap& map);
   // Whether the node has lately said that its clients queue, so that it may be long in getting to any one
   // link.
   bool is_busy(const Address& node) const;
@@ -68,7 +69,7 @@ struct Dialler {
   Stats& stats;
   const std::string gateway_id;
   // Of the first node that answered, or its successor. Nodes of any other cluster are turned down.
-  ClusterId cluster;
+  ClusterSide cluster;
   bool recovered = false;  // The cluster has a new id, so what its old nodes said is void.
   std::map<std::uint64_t, Link*> open_links;
   std::map<Address, Instant> busy_until;

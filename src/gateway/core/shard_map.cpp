@@ -44,6 +44,7 @@ std::optional<FetchedMap> FetchedMap::parse(const resp::Reply& reply) {
   for (const resp::Reply& entry : fields[2].elements) {
     if (auto address = Address::parse(entry.text)) map.spares.push_back(std::move(*address));
   }
+  if (fields.size() > 3) map.recovered_ms = fields[3].integer;
   return map;
 }
 

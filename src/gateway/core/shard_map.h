@@ -40,6 +40,7 @@ struct FetchedMap {
   std::string cluster;
   std::vector<Shard> shards;
   std::vector<Address> spares;
+  std::uint64_t recovered_ms = 0;
 };
 
 // A shard's place in the map, which it keeps for good.

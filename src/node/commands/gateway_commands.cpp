@@ -35,7 +35,7 @@ void hello(Call& call) {
 void map(Call& call) {
   if (!call.session.authenticated) return call.fail(kNotLoggedIn);
   const cluster::Routing& routing = parts_of(call).service.router.routing();
-  call.reply.array(3);
+  call.reply.array(4);
   call.reply.bulk(cluster_id(call));
   call.reply.array(routing.shards.size());
   for (const cluster::Routing::Shard& shard : routing.shards) write_shard(call.reply, routing, shard);
@@ -45,6 +45,7 @@ void map(Call& call) {
     if (node.failed ? !routing.barred.empty() : !node.in_sync) others.push_back(node.address.text());
   }
   call.reply.bulks(others);
+  call.reply.integer(static_cast<std::int64_t>(routing.recovered_ms));
 }
 
 constexpr std::uint32_t kFlags = kNoAuth | kNoScript | kNoMulti;

@@ -202,26 +202,64 @@ STORY(Recovery, ANodeThatJoinedTheSideThatWasLeftOutStopsToo) {
   EXPECT_THAT(ask(story, joiner, "STATUS").text, testing::HasSubstr("a new cluster without this node"));
 }
 
-STORY(Recovery, OfTwoRecoveriesOfOneClusterOneStops) {
-  Story story({.shards = 1});
+void recover_alone(Story& story, NodeNumber node) {
+  story.run_for(4s);
+  ASSERT_TRUE(recover(story, node));
+  story.run_for(3s);
+  recover(story, node);
+  story.run_for(3s);
+}
+
+// The first side may have been recovered twice, and so have counted its id further up.
+void recover_two_sides(std::uint64_t seed, bool twice) {
+  Story story({.seed = seed, .shards = 1, .spares = 1});
+  const Nodes copies = story.copies(0);
+  const NodeNumber first = copies[0], second = copies[1];
   story.stage.overlook_violations();
   story.clients.stop();
-  story.kill(2);
-  const auto cut = story.network.impair({0}, {1}, {});
-  story.run_for(4s);
-  for (const NodeNumber node : {0, 1}) {
-    ASSERT_TRUE(recover(story, node));
-    story.run_for(3s);
-    recover(story, node);
+  story.lose(story.all_but(copies), Loss::kKill);
+  if (!twice) story.kill(copies[2]);
+  story.network.impair({second}, {first, copies[2]}, {});
+  story.network.impair({first, copies[2]}, {second}, {});
+  if (twice) {
+    story.lose({first, copies[2]}, Loss::kPowerCut);
+    for (const NodeNumber node : {first, copies[2]}) story.start(node);
+    recover_alone(story, first);
+    story.kill(copies[2]);
   }
-  story.run_for(3s);
-  const auto leading = [&] {
-    return story.process(0)->data().replica().leading() + story.process(1)->data().replica().leading();
-  };
-  ASSERT_EQ(leading(), 2);
-  story.network.mend(cut);
+  recover_alone(story, first);
+  recover_alone(story, second);
+  const auto leads = [&](NodeNumber node) { return story.process(node)->data().replica().leading(); };
+  ASSERT_TRUE(leads(first) && leads(second));
+  story.network.mend_all();
   story.run_for(10s);
-  EXPECT_EQ(leading(), 1);
+  EXPECT_FALSE(leads(first)) << seed;
+  EXPECT_TRUE(leads(second)) << seed;
+}
+
+STORY(Recovery, OfTwoRecoveriesOfOneClusterTheEarlierStops) {
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) recover_two_sides(seed, seed > 6);
+}
+
+STORY(Recovery, EpochsPassThoseOfColdStartsThatTheSurvivorMissed) {
+  Story story({.shards = 1, .spares = 1});
+  const NodeNumber survivor = story.candidate(0);
+  const Nodes others = story.all_but({survivor});
+  story.clients.stop();
+  story.kill(survivor);
+  story.run_for(15s);
+  for (int start = 0; start < 3; ++start) {
+    story.lose(others, Loss::kPowerCut);
+    story.regain(others, Loss::kPowerCut);
+    story.run_for(5s);
+  }
+  const Epoch before = story.record(0).epoch;
+  ASSERT_GE(cluster::cold_starts_before(cluster::ballot_number_of(before)), 3);
+  story.stage.overlook_violations();
+  story.lose(others, Loss::kKill);
+  story.start(survivor);
+  recover_alone(story, survivor);
+  EXPECT_GT(story.process(survivor)->agent().map().epoch(ShardId(0)), before);
 }
 
 STORY(Recovery, ASurvivorThatMissesTheNewIdJoinsWhenItReturns) {
