@@ -27,6 +27,13 @@ request would have closed that too, at up to eight new links for each `PUBLISH`.
 A model tester broke the first form of this fix twice. It took four answers of a random eight for proof, so six nodes of 18 that were cut off together soon renewed each other's lease.
 And the record of removed passwords made old and new nodes store different texts for one change, which failed removals during an upgrade; it now waits for protocol level 2.
 
+## Subscribers
+
+A subscriber that was there before a short, unnoticed cut went on hearing messages until its node's next comparison, up to 5 s later. A classic message now needs the lease too.
+Without it, the subscriber's output waits, and is discarded if the comparison closes that subscriber. Shard messages and notifications pass a primary's round, so they need none.
+To close a subscriber whenever the lease had lapsed would have been simpler, but would have closed many at each failover.
+The first message after a pause now waits for a comparison, and a node that has none for 3 s closes those subscribers. The test is `test_a_deleted_user_hears_no_message_after_a_short_cut`.
+
 ## Costs
 
 - While logins, messages or administrators' commands arrive with a password, a node opens up to eight short links every 1.5 s. The first such request after a pause waits for them. In a cluster of over nine nodes that has just lost a rack, it waits until a shard has dropped its dead copy.
@@ -37,7 +44,6 @@ And the record of removed passwords made old and new nodes store different texts
 ## What is left
 
 - A cut-off node still lets an old password in to run `status`, `recover` and the like. It cannot tell that operator from a real one.
-- A subscriber that was there before a short, unnoticed cut goes on until the node's next comparison, 5 s at most after the cut.
 - A link that a thief of the old secret opened in a live node's name was [closed later](bug-false-link-outlasts-the-secret.md).
 - A change cannot be confirmed while a shard is out of reach, because that shard may be serving by itself.
 

@@ -94,6 +94,7 @@ void Channels::send(const Subscribers& subscribers, std::initializer_list<std::s
   std::array<resp::Buffer, 2> with_ids;
   for (Session* session : subscribers) {
     if (published_at < session->subscriptions->since) continue;
+    if (id.origin != 0) host_.guard_message(*session);
     if (session->gateway && id.origin != 0) {
       resp::Buffer& with_id = with_ids[session->hears_turns];
       if (resp::Writer writer(with_id, resp::Protocol::kResp3); with_id.empty()) {

@@ -47,6 +47,8 @@ class Host {
   // Queues an encoded message behind the replies that the session already has. Never called for the session
   // whose command is running.
   virtual void push(Session& session, std::string_view message) = 0;
+  // Comes before the push of a PUBLISH, which no primary has passed for this subscriber.
+  virtual void guard_message(Session& /*subscriber*/) {}
   // Whether a PUBLISH that has waited for its writes since then could still keep its publisher's order.
   virtual bool may_broadcast(Instant /*made_at*/) { return true; }
   // Carries a PUBLISH to the other nodes, each of which passes it to Executor::deliver.

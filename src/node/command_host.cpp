@@ -68,6 +68,10 @@ void CommandHost::push(commands::Session& session, std::string_view message) {
   parts_.dispatcher.push(static_cast<Connection&>(session), message);
 }
 
+void CommandHost::guard_message(commands::Session& subscriber) {
+  parts_.dispatcher.guard_message(static_cast<Connection&>(subscriber));
+}
+
 void CommandHost::broadcast(std::string_view channel, std::string_view message, commands::MessageId id) {
   parts_.broadcaster.publish(channel, message, id);
 }

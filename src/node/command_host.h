@@ -38,6 +38,7 @@ class CommandHost final : public FamilyHost {
   bool has_stood_in_for(Slot slot) override { return parts_.stand_in.covers(slot); }
   bool may_evict(Slot slot) override;
   void push(commands::Session& session, std::string_view message) override;
+  void guard_message(commands::Session& subscriber) override;
   bool may_broadcast(Instant made_at) override { return parts_.broadcaster.admit(made_at); }
   void broadcast(std::string_view channel, std::string_view message, commands::MessageId id) override;
   void broadcast_loss(std::string_view channel, Instant made_at) override {

@@ -21,13 +21,16 @@ std::uint64_t Connection::input_end() { return dispatcher.input_end(*this); }
 
 void Connection::let_go(std::size_t size) {
   if (size == 0 || !is_open()) return;
+  if (is_withheld()) [[unlikely]]
+    return void(*extras().withheld += size);
   dispatcher.count_output(size);
   release(size);
 }
 
 void Connection::take_back(std::span<const serving::Verdict> verdicts) {
   if (!is_open()) return;
-  const std::string held(out().view().substr(out().size() - unreleased()));
+  const std::size_t withheld = is_withheld() ? *extras().withheld : 0;
+  const std::string held(out().view().substr(out().size() - unreleased() + withheld));
   out().truncate(out().size() - held.size());
   std::string_view rest = held;
   for (const auto& [size, instead] : verdicts) {
@@ -35,7 +38,7 @@ void Connection::take_back(std::span<const serving::Verdict> verdicts) {
     if (instead && size != 0) dispatcher.write_refusal(*this, *instead);
     rest.remove_prefix(size);
   }
-  let_go(unreleased());
+  let_go(unreleased() - withheld);
 }
 
 }  // namespace quorate::node

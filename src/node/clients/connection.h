@@ -54,6 +54,9 @@ struct Connection final : net::Stream, commands::Session, serving::Client {
     std::uint64_t publish_from = 0;         // Its requests before this followed a write that was refused.
     std::uint64_t awaited_messages = 0;     // As Replies counts them.
     std::uint64_t past_messages_until = 0;  // Its requests before this have waited for those.
+    // How much output is ready to leave, while it waits for this node to learn whether its login still
+    // stands.
+    std::optional<std::size_t> withheld;
     RefusedKeys refused_keys;
     net::Linger linger;
     std::string share_of;  // The user as whom it took another's seat, whoever it has become since.
@@ -66,6 +69,8 @@ struct Connection final : net::Stream, commands::Session, serving::Client {
   bool ending() const { return state >= State::kClosing; }
   // Whether a replica may pass the request to its primary, rather than redirect or refuse it.
   bool may_forward(const commands::Prepared& request) const;
+  bool is_withheld() const { return extras_or_null && extras_or_null->withheld; }
+  void let_go(std::size_t size) override;
   Extras& extras() {
     return *(extras_or_null ? extras_or_null : extras_or_null = std::make_unique<Extras>());
   }
@@ -99,7 +104,6 @@ struct Connection final : net::Stream, commands::Session, serving::Client {
 
   std::uint64_t input_end() override;
   bool has_hung_up() const override { return input_ended(); }
-  void let_go(std::size_t size) override;
   void take_back(std::span<const serving::Verdict> verdicts) override;
 };
 

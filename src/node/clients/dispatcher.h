@@ -39,6 +39,7 @@ class Dispatcher {
   // Sends what the executor has published once the barrier is passed.
   void hold_messages(const replication::Barrier& barrier);
   // Whether a request that is about to run may show a write that only this copy has had (N10).
+  Instant release_withheld(Instant now);
   bool awaits_messages(Connection& client, const commands::Prepared& request);
   bool reads_lone_write(const commands::Prepared& request, const commands::Need& need);
   FirstWrite& first_write() { return first_write_; }
@@ -47,6 +48,8 @@ class Dispatcher {
   // These four are safe inside the executor.
   // Queues a message behind the client's replies.
   void push(Connection& client, std::string_view message);
+  // Comes before the push of a classic message, which then waits if the login may have been revoked.
+  void guard_message(Connection& subscriber);
   // Runs no more of its requests, and closes it once its replies have left.
   void finish(Connection& client);
   // For a handler that has written no reply.
@@ -58,7 +61,7 @@ class Dispatcher {
   Instant resume(Instant now);
   // Grows with every command and late answer, either of which may leave replication something to do.
   std::uint64_t work_done() const { return work_done_; }
-  bool has_waiting() const { return !waiting_.empty(); }
+  bool has_waiting() const { return !waiting_.empty() || !withheld_.empty(); }
   std::size_t deferred() const;
 
  private:
@@ -131,6 +134,7 @@ class Dispatcher {
   std::vector<Connection*> polled_;
   // Once a turn has run out of time, requests for large values take turns here, and the others go first.
   std::deque<Connection*> queued_;
+  std::vector<std::uint64_t> withheld_;  // The ids of subscribers whose output waits.
   const Connection* dequeued_ = nullptr;
   Instant next_pass_{};
   LateAnswer reply_delay_;

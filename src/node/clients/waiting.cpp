@@ -34,7 +34,7 @@ void Dispatcher::withhold_reply(Connection& client, std::size_t size, LateAnswer
   if (client.has_held_replies() || client.state != State::kRunning) return replies_.pass(client, size);
   defer(client, [&client, size, ready = std::move(ready)](resp::Writer& reply, Instant now) {
     const std::optional<Instant> next = ready(reply, now);
-    if (!next) client.release(size);
+    if (!next) client.let_go(size);
     return next;
   });
 }
@@ -65,6 +65,7 @@ Instant Dispatcher::resume(Instant now) {
   if (now >= executor_.next_timeout()) read_clocks();
   run_woken();
   Instant due = waiting_.empty() ? kNever : now < next_pass_ ? next_pass_ : pass_over_waiting();
+  if (!withheld_.empty()) due = std::min(due, release_withheld(now));
   if (!queued_.empty()) {
     run_queued();
     if (!queued_.empty()) on_backlog(now_);
@@ -72,6 +73,29 @@ Instant Dispatcher::resume(Instant now) {
   }
   turn_ends_at_ = kNever;
   return std::min(due, executor_.next_timeout());
+}
+
+void Dispatcher::guard_message(Connection& subscriber) {
+  if (!has_revocable_login(subscriber) || subscriber.is_withheld() || subscriber.ending() ||
+      judge_login(LoginStake::kSecrecy, os::now()) == LoginVerdict::kRun)
+    return;
+  subscriber.extras().withheld = 0;
+  withheld_.push_back(subscriber.id);
+}
+
+// News of a revocation comes before the verdict, and has closed its subscribers.
+Instant Dispatcher::release_withheld(Instant now) {
+  const LoginVerdict verdict = judge_login(LoginStake::kSecrecy, now);
+  if (verdict == LoginVerdict::kWait) return now + kAskAboutLoginsEvery;
+  for (const std::uint64_t id : std::exchange(withheld_, {})) {
+    const auto found = clients_.all().find(id);
+    if (found == clients_.all().end()) continue;
+    Connection& client = *found->second;
+    verdict == LoginVerdict::kRefuse || client.ending()
+        ? clients_.drop(client)
+        : client.let_go(*std::exchange(client.extras().withheld, {}));
+  }
+  return kNever;
 }
 
 void Dispatcher::enqueue(Connection& client) {
@@ -175,6 +199,7 @@ std::optional<Instant> Dispatcher::poll_deferred(Connection& client) {
 
 std::optional<Instant> Dispatcher::poll_closing(Connection& client) {
   clients_.end_session(client);
+  if (client.is_withheld()) return clients_.drop(client), std::nullopt;
   client.turn_after_writes();
   client.pause_reading(false);
   if (!client.has_held_replies() && client.unreleased() > 0) client.release(client.unreleased());

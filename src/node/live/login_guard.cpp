@@ -13,6 +13,10 @@ constexpr std::string_view kSecretOperations[] = {"config|set", "config|share", 
 
 }  // namespace
 
+bool has_revocable_login(const Session& session) {
+  return session.authenticated && (session.password != 0 || session.user->name != kDefaultUser);
+}
+
 LoginStake stake_of(const Session& session, const Prepared& request, bool gated) {
   using enum LoginStake;
   if (request.command == nullptr) return kNone;
@@ -21,8 +25,7 @@ LoginStake stake_of(const Session& session, const Prepared& request, bool gated)
     const bool greets = command.name == "hello" && request.args.size() >= kShortestHelloWithLogin;
     return greets || command.name == "auth" ? kLogin : kNone;
   }
-  // Where anyone may come in, there is no login to revoke.
-  if (!session.authenticated || (session.password == 0 && session.user->name == kDefaultUser)) return kNone;
+  if (!has_revocable_login(session)) return kNone;
   if (command.group == Group::kPubSub) return command.name.ends_with("unsubscribe") ? kNone : kSecrecy;
   if (gated) return kNone;
   if (command.has(kOnReplicas) && command.has(kRead)) return kSecrecy;

@@ -18,6 +18,9 @@ enum class LoginStake : std::uint8_t {
 };
 enum class LoginVerdict { kRun, kWait, kRefuse };
 
+// Where anyone may come in, there is no login to revoke.
+bool has_revocable_login(const commands::Session& session);
+
 // `gated`: a primary must confirm its reply.
 LoginStake stake_of(const commands::Session& session, const commands::Prepared& request, bool gated);
 

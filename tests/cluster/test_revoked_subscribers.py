@@ -1,0 +1,49 @@
+"""A subscriber hears a message only while its login is known to stand."""
+
+import time
+
+import pytest
+from harness.network import add_rules, private_network
+from test_message_order import heal, texts
+from test_revocation import ROOT, connect_as, define
+
+pytestmark = pytest.mark.slow
+
+
+@pytest.fixture
+def network():
+    with private_network():
+        yield
+
+
+def test_a_deleted_user_hears_no_message_after_a_short_cut(network, make_cluster, folder):
+    """The cut spares the links that are open, so the node notices nothing."""
+    cluster = make_cluster(shards=1, spares=1, node_timeout="60s")
+    for user in "gone", "stays":
+        define(cluster, folder, user)
+    (away,), hub = (node for node in cluster.nodes if node not in cluster.copies()), cluster.primary()
+    with connect_as(away, "gone") as gone, connect_as(away, "stays") as stays, hub.connect() as client:
+        assert gone.call("SUBSCRIBE", "news") and stays.call("SUBSCRIBE", "news")
+        assert client.call("PUBLISH", "news", 0) == 0 and texts(gone, 1) == texts(stays, 1) == ["0"]
+        ports = [away.port, *(node.port + 10000 for node in cluster.nodes)]
+        add_rules(
+            "output",
+            *(f"tcp dport {port} tcp flags syn reject with tcp reset" for port in ports),
+        )
+        cluster.run("user", f"{hub.host}:{hub.port}", "gone", "--delete")
+        heal()
+        assert client.call("PUBLISH", "news", 1) == 0
+        with pytest.raises(ConnectionError):
+            gone.read()
+        assert texts(stays, 1) == ["1"]
+
+
+def test_messages_that_wait_for_a_comparison_keep_their_place_among_replies(make_cluster, folder):
+    cluster = make_cluster(shards=1, env=ROOT)
+    define(cluster, folder, "app")
+    with connect_as(cluster.replicas()[0], "app") as subscriber, cluster.primary().connect() as client:
+        assert subscriber.call("SUBSCRIBE", "news")
+        time.sleep(2.1)  # Its node's lease ends.
+        client.pipeline(("PUBLISH", "news", n) for n in range(100))
+        assert texts(subscriber, 100) == [str(n) for n in range(100)]
+        assert subscriber.call("PING") == ["pong", ""]
