@@ -1,0 +1,155 @@
+// One of a subscriber's links, and what the subscriber's own files share.
+#pragma once
+
+#include <algorithm>
+
+#include "gateway/clients/subscriber.h"
+
+namespace quorate::gateway {
+
+inline constexpr std::string_view kSubscribe[] = {"subscribe", "psubscribe", "ssubscribe"};
+inline constexpr std::string_view kUnsubscribe[] = {"unsubscribe", "punsubscribe", "sunsubscribe"};
+inline constexpr Duration kLongestFeedPause = 250ms;
+inline constexpr Duration kOverlap = 1s;
+// For an answer that would show that a subscription has no gap, or for a link that it cannot do without.
+inline constexpr Duration kFeedPatience = 2s;
+
+inline std::size_t index_of(ChannelKind kind) { return static_cast<std::size_t>(kind); }
+
+// Any node has its messages.
+inline bool is_everywhere(const std::pair<ChannelKind, std::string>& key) {
+  return key.first != ChannelKind::kShard && !is_of_events(key.first, key.second);
+}
+
+// Of the primary that it needs, if not any will do.
+inline std::optional<Slot> slot_of(const std::pair<ChannelKind, std::string>& key) {
+  constexpr std::string_view kOfOneKey = "__keyspace@0__:";
+  const auto& [kind, name] = key;
+  if (kind == ChannelKind::kPlain && name.starts_with(kOfOneKey))
+    return key_slot(name.substr(kOfOneKey.size()));
+  const bool tagged = kind == ChannelKind::kPlain && has_hash_tag(name) && !is_of_events(kind, name);
+  return tagged || kind == ChannelKind::kShard ? std::optional(key_slot(name)) : std::nullopt;
+}
+
+inline commands::Lanes lanes_of(const std::pair<ChannelKind, std::string>& key) {
+  return key.first == ChannelKind::kPattern ? commands::kAllLanes : 1 << commands::lane_of(key.second);
+}
+
+inline constexpr auto is_unproven = [](const auto& placed) {
+  return placed.second.confirmed() && !placed.second.whole;
+};
+
+// Each command on it names one channel, and so has one reply.
+class Subscriber::Feed final : public Link {
+ public:
+  struct Asked {
+    Key key;
+    bool subscribes;
+    bool logs_in = false;
+    bool for_run = false;
+    bool whether_caught_up = false;
+    bool whether_late = false;
+    std::optional<Slot> after_events_of;
+  };
+
+  struct Round {
+    Instant since;
+    commands::Lanes lanes = 0;
+    std::int64_t mark = 0;  // The node's name for `since`.
+    int answers = 0;
+    bool asking = false;
+  };
+
+  Feed(Subscriber& subscriber, const Address& node)
+      : Link(subscriber.dialler_, node, subscriber.login_, resp::Protocol::kResp3),
+        subscriber_(subscriber),
+        count_(++subscriber.dialler_.subscriber_links) {}
+  ~Feed() override {
+    --count_;
+    set_moving(false);
+  }
+
+  // Messages for its node wait meanwhile.
+  void set_moving(bool moving) {
+    if (std::exchange(moving_, moving) == moving) return;
+    std::size_t& count = moving_feeds_[node()];
+    moving ? void(++count) : --count == 0 ? void(moving_feeds_.erase(node())) : void();
+  }
+
+  void request(std::initializer_list<std::string_view> command, Asked what) {
+    if (asked.empty()) owes_since_ = subscriber_.dialler_.host.now();
+    send(command);
+    asked.push_back(std::move(what));
+  }
+
+  bool is_silent(Instant now, Duration patience = kFeedPatience) const {
+    return !asked.empty() && now > std::max(owes_since_, heard_at()) + patience &&
+           !subscriber_.dialler_.is_busy(node());
+  }
+
+  void ask(const Key& key, bool subscribes) {
+    if (!ready()) return;
+    if (subscribes && key.first == ChannelKind::kShard) {
+      const Entry& entry = subscriber_.entries_.at(key);
+      request(
+          {"GATEWAY", "RESUME", std::to_string(entry.awaited ? 0 : std::max<std::int64_t>(entry.epoch, 1))},
+          {});
+    }
+    request({(subscribes ? kSubscribe : kUnsubscribe)[index_of(key.first)], key.second}, {key, subscribes});
+  }
+
+  void ask_for_run() {
+    if (!ready() || std::exchange(questioned, true)) return;
+    request({"GATEWAY", "RUN"}, {.for_run = true});
+  }
+
+  // Its node has a round at a time, and is asked until that ends.
+  void ask_to_catch_up(commands::Lanes lanes) {
+    if (!ready() || round.asking) return;
+    if (round.mark == 0) round = {.since = subscriber_.dialler_.host.now()};
+    round.lanes |= lanes;
+    round.asking = true;
+    // A node that is cut off would catch up with the hubs of an old map, such as itself.
+    std::int64_t epochs = 0;
+    for (std::size_t lane = 0; lane < commands::kMessageLanes; ++lane) {
+      const ShardIndex hub = subscriber_.map_.owner(commands::slot_of_hub(lane));
+      if ((round.lanes >> lane & 1) != 0 && hub != kNoShard) epochs += subscriber_.map_[hub].epoch;
+    }
+    request(
+        {"GATEWAY", "HEARD", std::to_string(round.lanes), std::to_string(epochs), std::to_string(round.mark)},
+        {.whether_caught_up = true});
+  }
+
+  // The subscription has just come to this node, which may have had events for it already.
+  void ask_whether_late(const Key& key) {
+    const std::optional<Slot> slot = slot_of(key);
+    request({"GATEWAY", "SERVED", slot ? std::to_string(*slot) : "-1"}, {.whether_late = true});
+  }
+
+  std::deque<Asked> asked;
+  std::int64_t run = 0;  // Its node's.
+  bool questioned = false;
+  Round round;
+  std::set<Key> leaving;  // They have moved to another primary, and this node has yet to confirm their end.
+  bool wanted = true;
+  std::multiset<Slot> owes_events_of;  // Its node has ceased to serve them, and has not answered since.
+
+ private:
+  void on_ready() override { subscriber_.take_up(*this); }
+  void on_reply(std::string_view reply) override { subscriber_.take(*this, reply); }
+  void on_lost(std::string_view why, bool denied) override {
+    subscriber_.note_break(*this);
+    subscriber_.lose(*this);
+    if (denied)
+      subscriber_.awaited_ > 0 ? subscriber_.user_.on_subscribed(why)
+                               : subscriber_.user_.on_subscription_broken();
+  }
+
+  Subscriber& subscriber_;
+  std::size_t& count_;
+  std::map<Address, std::size_t>& moving_feeds_ = subscriber_.dialler_.moving_feeds;
+  bool moving_ = false;
+  Instant owes_since_;
+};
+
+}  // namespace quorate::gateway

@@ -1,0 +1,111 @@
+// What a subscriber makes of each reply and push on its links.
+#include <algorithm>
+
+#include "gateway/clients/feed.h"
+#include "resp/errors.h"
+
+namespace quorate::gateway {
+namespace {
+
+constexpr int kQuickAnswers = 8;  // In a round. It then asks less and less often.
+
+}  // namespace
+
+void Subscriber::take(Feed& feed, std::string_view reply) {
+  std::string_view left = reply;
+  std::array<resp::Token, 3> tokens;  // The header, the word and the channel.
+  for (resp::Token& token : tokens) resp::read_token(left, token);
+  const bool error = tokens[0].type == resp::Type::kError;
+  if (reply.starts_with('>') && tokens[1].text == "lost") return user_.on_subscription_broken();
+  if (!error && tokens[1].text.ends_with("message")) {
+    const ChannelKind kind = tokens[1].text == "pmessage"   ? ChannelKind::kPattern
+                             : tokens[1].text == "smessage" ? ChannelKind::kShard
+                                                            : ChannelKind::kPlain;
+    const auto entry = entries_.find({kind, std::string(tokens[2].text)});
+    // Its command may yet fail, and the client would then take the message for a later command's reply.
+    const bool early = entry != entries_.end() && awaited_ > 0 && entry->second.command == command_;
+    if (entry == entries_.end() || early) return;
+    const bool has_left = feed.leaving.contains(entry->first);
+    if (has_left || entry->second.feeds.contains(&feed)) {
+      const std::string_view elements = reply.substr(reply.find('\n') + 1);
+      const bool has_id = tokens[0].integer > (kind == ChannelKind::kPattern ? 4 : 3);
+      resp::Token channel = tokens[2];
+      if (kind == ChannelKind::kPattern) resp::read_token(left, channel);
+      // A former primary's messages must not follow the new one's.
+      if (has_left && entry->second.moved_on && kind == ChannelKind::kShard)
+        return user_.on_subscription_broken();
+      entry->second.moved_on = !has_left;
+      // Events and shard channels' messages have no id, and come from the one node where they happen.
+      has_id ? take_message(entry->second, feed, channel.text, tokens[0].integer, elements)
+             : user_.on_message(tokens[0].integer, elements);
+    }
+    return;
+  }
+
+  // A node that loses a slot ends its shard channels unasked.
+  const bool expected = !feed.asked.empty() && !feed.asked.front().subscribes &&
+                        feed.asked.front().key == Key(ChannelKind::kShard, tokens[2].text);
+  const bool unasked = tokens[1].text == "sunsubscribe" && !expected;
+  if (!unasked && feed.asked.empty()) return lose(feed);
+  const Feed::Asked asked = unasked ? Feed::Asked{{ChannelKind::kShard, std::string(tokens[2].text)}, true}
+                                    : std::move(feed.asked.front());
+  if (!unasked) feed.asked.pop_front();
+  if (asked.logs_in && error) return lose(feed);
+  if (asked.subscribes) feed.set_moving(false);
+  if (!asked.subscribes) feed.leaving.erase(asked.key);
+  if (asked.whether_late) return tokens[0].integer == 1 ? user_.on_subscription_broken() : void();
+  if (asked.after_events_of) {
+    const auto owed = feed.owes_events_of.find(*asked.after_events_of);
+    if (owed != feed.owes_events_of.end()) feed.owes_events_of.erase(owed);
+    return;
+  }
+  if (asked.whether_caught_up) {
+    Feed::Round& round = feed.round;
+    round.asking = false;
+    round.mark = tokens[0].integer;
+    if (round.mark == 0) return note_catching_up(feed, round.lanes, round.since);
+    return ++round.answers < kQuickAnswers ? feed.ask_to_catch_up(0) : retry_soon();
+  }
+  if (asked.for_run) {
+    feed.questioned = false;
+    feed.run = tokens[0].integer;
+    const auto suspect = suspects_.extract(feed.node());
+    if (suspect && suspect.mapped() == feed.run) user_.on_subscription_broken();
+    return;
+  }
+  const auto entry = entries_.find(asked.key);
+  if (!asked.subscribes || entry == entries_.end() || !entry->second.feeds.contains(&feed)) return;
+
+  if (error && !resp::worth_retrying(reply))
+    return entry->second.awaited ? user_.on_subscribed(tokens[0].text) : user_.on_subscription_broken();
+  if (error || unasked) {
+    drop(entry->second, feed);
+    directory_.refresh();
+    return retry_soon();
+  }
+  pause_ = {};
+  Placement& placement = entry->second.feeds[&feed];
+  // It has left this node and come back before the first answer, so its backlog would come again.
+  if (asked.key.first == ChannelKind::kShard && placement.confirmed() && !entry->second.awaited)
+    return user_.on_subscription_broken();
+  // Its node may have restarted and taken over again since the placement was made.
+  const ShardIndex owner = map_.owner(key_slot(asked.key.second));
+  entry->second.epoch =
+      owner != kNoShard && map_[owner].primary == feed.node() ? map_[owner].epoch : placement.epoch;
+  discard_held(entry->second, placement);
+  placement.leads_at = feed.heard_at() + kOverlap;
+  placement.caught_up_at = kNever;
+  // It names the feed's held messages.
+  const auto ties = [&](const auto& other) {
+    return other.first != &feed && other.second.leads_at == placement.leads_at;
+  };
+  while (std::ranges::any_of(entry->second.feeds, ties)) placement.leads_at += 1us;
+  placement.whole = entry->second.awaited || !is_everywhere(asked.key);
+  if (!entry->second.awaited && is_of_events(asked.key.first, asked.key.second))
+    feed.ask_whether_late(asked.key);
+  prove(entry->second, lanes_of(asked.key));
+  ask_why_cut_short(asked.key, entry->second);
+  if (settle(entry->second, feed.heard_at())) user_.on_subscribed("");
+}
+
+}  // namespace quorate::gateway

@@ -1,0 +1,107 @@
+// How a subscriber finds out whether it has missed messages with a link that ended, or before one began.
+#include <algorithm>
+
+#include "gateway/clients/feed.h"
+
+namespace quorate::gateway {
+
+// What its node sends from now on is lost, unless another feed brings that too.
+void Subscriber::note_break(Feed& feed) {
+  if (!feed.leaving.empty()) suspects_.emplace(feed.node(), feed.run);
+  abandon_leaving(feed);
+  for (auto& [key, entry] : entries_) {
+    const auto placement = entry.feeds.find(&feed);
+    if (placement == entry.feeds.end() || !placement->second.confirmed()) continue;
+    entry.cut_short |= key.first == ChannelKind::kShard;
+    if (const auto slot = placement->second.events_of) lost_events_.emplace(feed.node(), *slot);
+    const auto covers = [&](const auto& other) { return other.first != &feed && other.second.whole; };
+    if (is_everywhere(key) && !entry.awaited && std::ranges::none_of(entry.feeds, covers))
+      return user_.on_subscription_broken();
+    if (is_everywhere(key) ? entry.is_owed_by(placement->second) : placement->second.needed)
+      suspects_.emplace(feed.node(), feed.run);
+  }
+}
+
+// The answer comes behind them.
+void Subscriber::await_last_events(Feed& feed, Placement& placement) {
+  const std::optional<Slot> slot = std::exchange(placement.events_of, {});
+  if (!slot || !placement.confirmed() || !feed.ready()) return;
+  feed.owes_events_of.insert(*slot);
+  feed.request({"GATEWAY", "RUN"}, {.after_events_of = slot});
+}
+
+// As for a shard channel, once the slot has another primary.
+void Subscriber::ask_about_lost_events() {
+  std::erase_if(lost_events_, [&](const auto& lost) {
+    const auto& [node, slot] = lost;
+    if (map_.owner(slot) == kNoShard || map_[map_.owner(slot)].primary == node) return false;
+    const auto feed = feeds_.find(map_[map_.owner(slot)].primary);
+    if (feed == feeds_.end() || !feed->second->ready()) return false;
+    feed->second->request({"GATEWAY", "HANDED", std::to_string(slot)}, {.whether_late = true});
+    return true;
+  });
+}
+
+void Subscriber::abandon_leaving(Feed& feed) {
+  for (const Slot slot : std::exchange(feed.owes_events_of, {})) lost_events_.emplace(feed.node(), slot);
+  if (!lost_events_.empty()) retry_soon();
+  for (const Key& key : std::exchange(feed.leaving, {})) {
+    const auto entry = entries_.find(key);
+    if (entry == entries_.end() || key.first != ChannelKind::kShard) continue;
+    entry->second.cut_short = true;
+    ask_why_cut_short(key, entry->second);
+  }
+}
+
+// Only a failure excuses the loss of a primary's last messages.
+void Subscriber::ask_why_cut_short(const Key& key, Entry& entry) {
+  for (const auto& [feed, placement] : entry.feeds) {
+    if (placement.confirmed() && feed->ready() && std::exchange(entry.cut_short, false) && !entry.awaited)
+      feed->request({"GATEWAY", "HANDED", std::to_string(key_slot(key.second))}, {.whether_late = true});
+  }
+}
+
+// What a new feed has missed has passed the hubs once its node has caught up with them. A whole feed has
+// brought it once its own node has done so after that.
+void Subscriber::prove(const Entry& entry, commands::Lanes lanes) {
+  for (const auto& young : entry.feeds) {
+    if (!is_unproven(young)) continue;
+    for (const auto& [feed, placement] : entry.feeds) {
+      if (young.second.caught_up_at == kNever ? feed == young.first : placement.whole)
+        feed->ask_to_catch_up(lanes);
+    }
+  }
+}
+
+void Subscriber::note_catching_up(Feed& feed, commands::Lanes lanes, Instant since) {
+  commands::Lanes next = 0;  // So that one round serves for all that are left.
+  for (auto& [key, entry] : entries_) {
+    const auto own = entry.feeds.find(&feed);
+    if (own == entry.feeds.end() || std::ranges::none_of(entry.feeds, is_unproven)) continue;
+    next |= lanes_of(key);
+    if ((lanes_of(key) & ~lanes) != 0) continue;
+    if (own->second.leads_at <= since + kOverlap)
+      own->second.caught_up_at = std::min(own->second.caught_up_at, feed.heard_at());
+    for (auto& [other, placement] : entry.feeds)
+      placement.whole |= own->second.whole && placement.caught_up_at <= since;
+  }
+  for (const auto& [key, entry] : entries_) prove(entry, next);
+}
+
+// It dials each until that answers, or has failed.
+void Subscriber::question_suspects(Instant now) {
+  if (suspects_.empty()) return;
+  const std::vector<Address> live = map_.nodes();
+  std::erase_if(suspects_,
+                [&](const auto& suspect) { return !std::ranges::binary_search(live, suspect.first); });
+  for (const auto& [node, run] : suspects_) {
+    due_ = std::min(due_, now + kLongestFeedPause);
+    if (!feeds_.contains(node) && dialler_.is_crowded(node)) continue;
+    std::unique_ptr<Feed>& feed = feeds_[node];
+    if (!feed) feed = std::make_unique<Feed>(*this, node);
+    feed->wanted = true;
+    feed->ask_for_run();
+  }
+}
+
+}  // namespace quorate::gateway
