@@ -259,6 +259,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Scripts that ended or held their node](bug-scripts-end-their-node.md)
 - [Short drops made a large transfer start over for good](bug-short-drops-restart-a-transfer.md)
 - [A short log took minutes to load](bug-short-log-loads-slowly.md)
+- [`recover` at several survivors at once split them](bug-simultaneous-recoveries.md)
 - [While one of three hosts was down, a slow clock dragged the cluster's time with it](bug-slow-clock-drags-the-cluster.md)
 - [Slow disks stopped a moving range, or had it copied again](bug-slow-disks-in-a-move.md)
 - [After a restart, one rack's slow clocks outvoted the right ones](bug-slow-rack-outvotes-right-clocks.md)

@@ -42,6 +42,7 @@ class AdminApi {
   void request(RequestId id, std::string_view verb, std::string_view json);
 
   void on(const Sender& from, const PreVoteReply& present);
+  void on(const Sender& from, const PreVote& call) { recovery_.on(from, call); }
   void on(const Sender& from, const MapSaved& saved) { founding_.on(from, saved); }
   void turn();
   std::vector<Answer> take_answers() { return std::exchange(answers_, {}); }

@@ -42,7 +42,17 @@ std::string Recovery::describe_lost_roll(bool slots_in_question) const {
                         : "");
 }
 
+// Two survivors that replaced the roll at once would each make a cluster of their own. One that counts this
+// node in has called it first, so the node with the higher id can give way until that call has had its
+// effect.
+void Recovery::on(const Sender& from, const PreVote& call) {
+  if (!call.with_table || from.node >= map_.id) return;
+  rival_ = from.node;
+  rival_until_ = timers_.now() + 2 * timing_.roll_call_lasts;
+}
+
 std::string Recovery::conclude(const RecoveryScope& scope, const std::string& token) {
+  if (map_.barred()) throw Refused(std::string(map_.why_barred));
   if (call_.overtaken()) throw Refused("the roll has just been renewed; ask again");
   if (clock_.disputed())
     throw Refused(
@@ -74,6 +84,8 @@ std::string Recovery::conclude(const RecoveryScope& scope, const std::string& to
   if (!token.empty()) {
     if (report["token"] != token) throw Refused("the cluster has changed since that report; look again");
     if (!lost && dead.empty()) throw Refused("there is nothing to recover");
+    if (lost && !timers_.reached(rival_until_))
+      throw Refused(fmt::format("{} has just been asked to recover too; ask again", map_.name(rival_)));
     if (lost) replace_roll(records);
     revivals_ = dead;
     for (const RevivalPlan& revival : revivals_) {

@@ -33,6 +33,7 @@ class Recovery {
   void begin_call() { call_.begin(); }
   bool calling() const { return call_.calling(); }
   void on(const Sender& from, const PreVoteReply& reply) { call_.on(from, reply); }
+  void on(const Sender& from, const PreVote& call);
 
   // The JSON answer, once the call is over. It acts if `token` is that of the report, and throws if it is
   // another.
@@ -55,6 +56,8 @@ class Recovery {
   const ClusterClock& clock_;
   RollCall call_{map_, timing_, timers_, random_, outbox_, RollCall::Scope::kEveryone};
   std::vector<RevivalPlan> revivals_;
+  NodeId rival_;  // A node with a lower id that has been asked to recover too.
+  Instant rival_until_{};
   ClusterId former_;
   std::vector<NodeId> reborn_;
   Instant orders_until_{};

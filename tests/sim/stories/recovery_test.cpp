@@ -1,4 +1,6 @@
 // Tangles from which a cluster once failed to recover by itself.
+#include <nlohmann/json.hpp>
+
 #include "sim/stories/story.h"
 
 namespace quorate::sim {
@@ -177,6 +179,7 @@ STORY(Recovery, TheSideThatARecoveryLeftOutStopsWhenItReachesASurvivor) {
     EXPECT_FALSE(story.process(node)->data().replica().leading());
     EXPECT_FALSE(story.process(node)->data().lists().slots().empty());
     EXPECT_THAT(ask(story, node, "STATUS").text, testing::HasSubstr("a new cluster without this node"));
+    EXPECT_FALSE(ask(story, node, "RECOVER", "{}").ok);
   }
   for (const NodeNumber node : kept)
     EXPECT_THAT(ask(story, node, "STATUS").text, testing::Not(testing::HasSubstr("without this node")));
@@ -239,6 +242,24 @@ void recover_two_sides(std::uint64_t seed, bool twice) {
 
 STORY(Recovery, OfTwoRecoveriesOfOneClusterTheEarlierStops) {
   for (std::uint64_t seed = 1; seed <= 8; ++seed) recover_two_sides(seed, seed > 6);
+}
+
+STORY(Recovery, OfSurvivorsThatAreToldToRecoverAtOnceOneActs) {
+  Story story({});
+  const Nodes kept = story.rack(0);
+  story.clients.stop();
+  story.lose(story.all_but(kept), Loss::kKill);
+  story.run_for(4s);
+  const auto report = nlohmann::json::parse(ask(story, kept[0], "RECOVER", "{}").text);
+  unsigned started = 0;
+  for (const NodeNumber node : kept) {
+    story.process(node)->request("RECOVER", nlohmann::json{{"confirm", report["token"]}}.dump(),
+                                 [&](const cluster::Answer& answer) { started += answer.ok; });
+  }
+  story.run_for(10s);
+  EXPECT_EQ(started, 1);
+  for (const NodeNumber node : kept)
+    EXPECT_EQ(story.process(node)->agent().map().cluster, story.process(kept[0])->agent().map().cluster);
 }
 
 STORY(Recovery, EpochsPassThoseOfColdStartsThatTheSurvivorMissed) {
