@@ -21,3 +21,8 @@ That need not be the side that the operator recovered last. A gateway of the bar
 ## A roll call that outlasted its caller
 
 The simulator's seed 107002891 got no answer to `RECOVER` for 15 s. A few late answers had stretched the node's timers eightfold, and the roll call waited that long for a dead node. Stretching now takes it to 8 s at most (`Timing.AnOperatorsRollCallIsNotStretchedWithoutBound`).
+
+## Still open: replacements that join a late survivor
+
+A model tester started empty nodes beside a survivor that had missed the new id, while the other survivors were stopped. They joined the old id, and were barred when those returned, so they had to be emptied again
+(`tests/known/bugs/replacements_join_a_late_survivor.py`). Telling them the new id was considered and not built. The survivors cannot tell them from nodes that joined the abandoned side, whose records they would bring along.

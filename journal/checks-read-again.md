@@ -62,3 +62,5 @@ Both come from full runs of the tests on a machine that other work had saturated
 - Under ThreadSanitizer, at a load average of over 60, five tests failed with timeouts, `INDOUBT` or `MOVED`: two of rotations under load, the rolling restart, reads of 20 MB at a replica, and a write after a primary was cut off. All pass on a quiet machine.
 - At a load average of over 100, `winner-dies` served no read for 10 s after a primary and its heir were killed. The nodes' logs were lost. By the timeline, the third copy had most likely just been dropped as slow, which would make the wait right.
   Sixteen copies of that drill on 12 cores did not show it again, but eleven of them stalled healthy shards for 3 to 34 s.
+  The simulator then played that drill 1,500 times, with the third copy or every node paused at random for up to 1 s at a time. In 555 the shard was already short before the first kill, and of the rest 21 stayed down.
+  In all 21 the third copy had been dropped as slow, so it could lack acknowledged writes and the wait was right. The two whose reason was read were dropped for a plain silence, and not by the rule for stuttering. No shard stayed down beside a copy that was in sync or eligible.
