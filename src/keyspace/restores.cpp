@@ -17,13 +17,14 @@ const SlotSet* Restores::slots_of(std::string_view token) const {
   return token.empty() || found == restores_.end() ? nullptr : &found->slots;
 }
 
-std::string Restores::value_with(std::string_view token, const SlotSet& slots) const {
+std::string Restores::value_with(std::string_view token, const SlotSet& slots, const SlotSet& owned) const {
   std::vector<Restore> restores;
   SlotSet abandoned;
   for (const Restore& other : restores_) {
     if (other.token == token) continue;
-    if (other.token.empty() || !(other.slots & slots).empty()) {
-      abandoned = abandoned | (other.slots - slots);
+    const SlotSet left = (other.slots & owned) - slots;
+    if (other.token.empty() || left != other.slots) {
+      abandoned = abandoned | left;
     } else {
       restores.push_back(other);
     }

@@ -21,8 +21,9 @@ class Restores {
   const SlotSet& slots() const { return slots_; }
   const SlotSet* slots_of(std::string_view token) const;
   // The key's value once that restore has exactly those slots. Another that had any of them can no longer
-  // end, so what else it had stays withheld until a later one takes it.
-  std::string value_with(std::string_view token, const SlotSet& slots) const;
+  // end, so what else it had stays withheld until a later one takes it. A recovered copy can bring back
+  // a restore of slots that the shard no longer owns, which no later one could take, so they are left out.
+  std::string value_with(std::string_view token, const SlotSet& slots, const SlotSet& owned) const;
 
  private:
   struct Restore {

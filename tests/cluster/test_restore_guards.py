@@ -137,3 +137,39 @@ def test_a_restore_cannot_end_at_a_shard_that_was_recovered_meanwhile(make_clust
     assert "recovered" in cluster.primary(0).call("QUORATE", "IMPORT", "END", token, "")
     cluster.run("restore", cluster.address, folder / "backup", "--replace", "--yes")
     assert cluster.call("GET", key) == "saved"
+
+
+@pytest.mark.slow
+def test_a_restore_clears_a_recovered_mark_on_slots_that_have_left(make_cluster, folder):
+    cluster = make_cluster(shards=2)
+    primary, (early, _), other_shard = cluster.primary(0), cluster.replicas(0), cluster.primary(1)
+    cluster.run("backup", cluster.address, folder / "backup")
+    token = primary.call("QUORATE", "IMPORT", "OPEN")[0]
+    assert primary.call("QUORATE", "IMPORT", "BEGIN", token, "0-8191") == "OK"
+    early.kill()
+    wait_until(lambda: early not in cluster.copies(0), "the replica to be dropped")
+    assert wait_until(lambda: primary.call("QUORATE", "IMPORT", "END", token, "")) == "OK"
+    for rack in early.rack, *(node.rack for node in cluster.copies(1)):
+        cluster.add_node(rack)
+    wait_until(lambda: len(cluster.copies(0)) == 3, "a new replica")
+    wait_until(
+        lambda: (
+            cluster.run("reshard", other_shard.address, "--shards", 3, "--yes", check=False).returncode == 0
+        )
+    )
+    lost = cluster.copies(0)
+    for node in lost:
+        node.kill()
+    for node in lost:
+        node.wipe()
+    for node in early, *lost:
+        node.start()
+
+    def recovered():  # The lost nodes may have held most seats, and then the roll is recovered first.
+        cluster.run("recover", early.address, "--yes", check=False)
+        return early.call("ROLE")[0] == "master" and "restore has not ended" in str(early.call("SCAN", 0))
+
+    wait_until(recovered)
+    cluster.wait_healthy()
+    cluster.run("restore", cluster.address, folder / "backup", "--replace", "--yes")
+    assert cluster.primary(0).call("SCAN", 0) == ["0", []]

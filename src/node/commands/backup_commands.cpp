@@ -81,7 +81,8 @@ void execute(Call& call, std::string_view entries) {
 
 // One entry, which has those effects of the library slot and then gives the restore its slots.
 std::string entry_for_restore(const Call& call, std::string_view effects, const SlotSet& slots) {
-  const std::string value = call.db.restores().value_with(call[3], slots);
+  const std::string value =
+      call.db.restores().value_with(call[3], slots, parts_of(call).replica.view()->slots);
   std::string mark, entry;
   keyspace::EntryWriter writer(mark);
   ByteWriter operands = writer.add(kLibrarySlot, keyspace::Restores::kKey,
