@@ -87,6 +87,22 @@ def test_a_message_that_the_next_hubs_overtake_closes_its_subscribers(network, m
             assert sorted(texts(subscriber, 2)) == ["1", "2"]
 
 
+def test_a_hub_that_fails_ahead_of_a_lagging_node_costs_only_that_nodes_subscribers(network, make_cluster):
+    cluster = make_cluster(shards=1, spares=2)
+    (listener, sender), (hub, *replicas) = spares_of(cluster, 1), cluster.copies()
+    with listener.connect() as lagging, replicas[1].connect() as timely:
+        assert lagging.call("SUBSCRIBE", CHANNEL) and timely.call("SUBSCRIBE", CHANNEL)
+        assert sender.call("PUBLISH", CHANNEL, 0) == 0 and texts(lagging, 1) == ["0"]
+        drop_packets(*(f"tcp sport {hub.port + 10000} tcp dport {port}" for port in dialled_ports(listener)))
+        assert sender.call("PUBLISH", CHANNEL, 1) == 0
+        await_delivery(sender)
+        hub.kill()
+        cluster.wait_for_heir(0, hub)
+        with contextlib.suppress(ConnectionError):
+            assert texts(lagging, 1) == ["1"]
+        assert sender.call("PUBLISH", CHANNEL, 2) == 0 and texts(timely, 3) == ["0", "1", "2"]
+
+
 def test_a_message_to_a_hub_that_all_others_have_left_closes_its_subscribers(network, make_cluster):
     cluster = make_cluster(shards=1, spares=2, node_timeout="60s")
     (listener, sender), (_, heir, _) = spares_of(cluster, 1), cluster.copies()

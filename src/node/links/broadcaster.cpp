@@ -29,6 +29,10 @@ constexpr std::size_t kMaxGivenUp = 4096;              // Channels in a lane,
 constexpr std::size_t kLongestGivenUp = 1024;          // and bytes in the name of one.
 constexpr std::size_t kMaxOriginLanes = 1 << 16;
 
+bool has_room_for(const auto& channels, const std::string& channel) {
+  return (channels.size() < kMaxGivenUp && channel.size() <= kLongestGivenUp) || channels.contains(channel);
+}
+
 }  // namespace
 
 Broadcaster::Broadcaster(Links& links, Stats& stats, Deliver deliver, Miss miss,
@@ -117,8 +121,7 @@ void Broadcaster::give_up(Lane& lane, const Unconfirmed& message) {
 }
 
 void Broadcaster::note_given_up(Lane& lane, const std::string& channel, LinkId link, std::uint64_t probe) {
-  const bool has_room = lane.given_up.size() < kMaxGivenUp && channel.size() <= kLongestGivenUp;
-  if (has_room || lane.given_up.contains(channel)) lane.given_up[channel] = {link, probe};
+  if (has_room_for(lane.given_up, channel)) lane.given_up[channel] = {link, probe};
 }
 
 // After a pause it waits for news of a successor, as in admit(), since a primary that has failed tells of
@@ -156,6 +159,7 @@ Instant Broadcaster::follow_hubs(Instant now) {
       lane.switch_at = kNever;
       forget_confirmed(lane, now);
       tell_of_given_up(lane);
+      tell_of_partly_confirmed(lane, now);
       for (Unconfirmed& message : lane.unconfirmed) send(lane, message, now);
     }
     due = std::min(due, lane.switch_at);
@@ -293,6 +297,15 @@ void Broadcaster::tell_of_given_up(Lane& lane) {
   }
 }
 
+// It comes before any message on the new link, so each node can tell whether it lacks them.
+void Broadcaster::tell_of_partly_confirmed(Lane& lane, Instant now) {
+  if (lane.outlet.port == 0) return;
+  for (const auto& [channel, id] : std::exchange(lane.partly_confirmed, {})) {
+    if (now < lane.partly_confirmed_at + kKeepUnconfirmed)
+      sender_.send(uplink_to(lane.outlet)->link, messages::Dropped{channel, id.origin, id.number});
+  }
+}
+
 void Broadcaster::forget_arrived(Lane& lane) {
   std::erase_if(lane.given_up,
                 [&](const auto& each) { return receipts_.is_echoed(each.second.first, each.second.second); });
@@ -418,12 +431,34 @@ void Broadcaster::take(Uplink& uplink, const messages::Frame& frame) {
   std::visit(Overloaded{[&](const messages::Noted&) { --uplink.unanswered; },
                         [&](const messages::Message& message) { take_message(uplink.link, {message}); },
                         [&](const messages::FullMessage& full) { take_message(uplink.link, full); },
-                        [&](const messages::Dropped& dropped) { miss_(dropped.channel, false); },
+                        [&](const messages::Dropped& dropped) { take_dropped(dropped); },
                         [&](const messages::Missed& missed) { miss_(missed.name, missed.pattern); },
                         [&](const messages::Probe&) { sender_.send(uplink.link, messages::Echo{}); },
-                        [&](const messages::Echo&) { receipts_.echoed(uplink.link); },
+                        [&](const messages::Echo& echo) { take_echo(uplink.link, echo.partial); },
                         [](const auto& /*for_a_hub*/) {}},
              frame);
+}
+
+void Broadcaster::take_echo(LinkId link, bool partial) {
+  const Instant now = os::now();
+  receipts_.echoed(link);
+  for (Lane& lane : lanes_) {
+    const auto outlet = uplinks_.find(lane.outlet);
+    if (!partial && outlet != uplinks_.end() && outlet->second.link == link) lane.partly_confirmed.clear();
+    if (!partial) continue;
+    for (const Unconfirmed& message : lane.unconfirmed) {
+      if (message.link != link || !receipts_.is_echoed(link, message.probe)) break;
+      if (has_room_for(lane.partly_confirmed, message.channel))
+        lane.partly_confirmed[message.channel] = message.id;
+      lane.partly_confirmed_at = now;
+    }
+  }
+}
+
+void Broadcaster::take_dropped(const messages::Dropped& dropped) {
+  const auto received = received_.find({dropped.origin, commands::lane_of(dropped.channel)});
+  if (dropped.origin == 0 || received == received_.end() || received->second.latest < dropped.number)
+    miss_(dropped.channel, false);
 }
 
 void Broadcaster::miss(const LaneSet& missed) {

@@ -81,6 +81,9 @@ class Broadcaster final : LinkUser {
     // Channels with unconfirmed messages that are no longer kept, and the link and probe of the last. If
     // those do not arrive, their subscribers are closed.
     std::map<std::string, std::pair<LinkId, std::uint64_t>> given_up;
+    // The last message of each channel that the outlet confirmed without some node's receipt, and when.
+    std::map<std::string, commands::MessageId> partly_confirmed;
+    Instant partly_confirmed_at;
     bool untold = false;  // Some of those were never sent, so their notices need not wait for a new link.
   };
   // The numbers of one origin's messages in one lane. A hub confirms a message without waiting long for a
@@ -95,6 +98,9 @@ class Broadcaster final : LinkUser {
   std::size_t on_link_input(LinkId link, std::string_view bytes) override;
   void on_link_closed(LinkId link) override;
   void take(Uplink& uplink, const messages::Frame& frame);
+  void take_echo(LinkId link, bool partial);
+  void take_dropped(const messages::Dropped& dropped);
+  void tell_of_partly_confirmed(Lane& lane, Instant now);
   void take_as_hub(LinkId link, const messages::Frame& frame, std::string_view bytes);
   void miss(const LaneSet& missed);
   bool wants_any() const { return !wanted_[0].empty() || !wanted_[1].empty(); }

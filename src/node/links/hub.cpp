@@ -79,7 +79,7 @@ void Hub::forward(LinkId from, std::string_view channel, std::string_view bytes)
 Instant Hub::echo_probes(Instant now) {
   for (; !probes_.empty(); probes_.pop_front()) {
     if (const Instant end = receipts_.end_of(probes_.front().second); now < end) return end;
-    sender_.send(probes_.front().first, messages::Echo{});
+    sender_.send(probes_.front().first, messages::Echo{receipts_.is_any_overdue(now)});
   }
   return kNever;
 }

@@ -43,11 +43,17 @@ struct FullMessage {
 };
 // A node echoes a probe at once. A hub does so once the nodes have had all that it got before the probe.
 struct Probe {};
-struct Echo {};
-// It stands for messages that found their link full.
+struct Echo {
+  bool partial = false;  // The hub has stopped waiting for some node.
+  QUORATE_FIELDS(partial)
+};
+// It stands for messages that found their link full, or were given up.
 struct Dropped {
   std::string_view channel;
-  QUORATE_FIELDS(channel)
+  // If it stands for a message that only some nodes may lack.
+  std::uint64_t origin = 0;
+  std::uint64_t number = 0;
+  QUORATE_FIELDS(channel, origin, number)
 };
 // A node opens each link with one, and sends another when its role changes.
 struct Role {

@@ -51,6 +51,9 @@ class Receipts {
     return found != links_.end() && !found->second.owed.empty() &&
            now >= found->second.owed.front() + patience_;
   }
+  bool is_any_overdue(Instant now) const {
+    return std::ranges::any_of(links_, [&](const auto& link) { return is_overdue(link.first, now); });
+  }
   void forget(LinkId link) { links_.erase(link); }
 
   // For all that has been sent so far.
