@@ -23,6 +23,9 @@ That tester also took half of the seats by claiming each as the open `default` u
 A gateway turned a client away before its login, so its `--maxclients` had no shares. A client past the limit is now on trial for a second, in which a node judges its login, and the node's `SeatShares` then decides.
 Clients that owe a login count as one user. A gateway knows no rights, so a user who may run nothing gets a share too.
 
-**Cost.** As at a node. A client of a full gateway gets its error one round trip to a node later. Private links are not shared out, so a user's blocked clients can still make another's wait.
+**Cost.** As at a node. A client of a full gateway gets its error one round trip to a node later.
+
+A model tester then showed that one user's blocked clients could take every private link, so that another's `WATCH` got `TRYAGAIN`. A user with under a sixteenth of them may now pass their limit, by up to a quarter for all users together.
+Taking a link away would have ended a blocked command or a watch. Subscribers' links are not shared out.
 
 **Tests.** `tests/cluster/test_gateway_seats.py`.

@@ -3,9 +3,10 @@
 import contextlib
 import time
 
+import pytest
 from harness import Connection, wait_until
 from test_guards import FULL
-from test_revocation import ROOT, define, is_stopped
+from test_revocation import ROOT, connect_as, define, is_stopped
 
 
 def take_seats(stack, gateway, count, *commands):
@@ -62,3 +63,20 @@ def test_clients_that_never_log_in_keep_no_user_out_of_a_gateway(make_cluster, f
             stack.enter_context(Connection(gateway.host, gateway.port))
         (client,) = take_seats(stack, gateway, 1, ("AUTH", "trips", "trips"))
         assert client.call("SET", "k", 1) == "OK"
+
+
+@pytest.mark.slow
+def test_one_users_blocked_clients_leave_a_private_link_for_another(make_cluster, folder):
+    cluster = make_cluster(shards=1, replicas=0)
+    for user in "worker", "trips":
+        define(cluster, folder, user)
+    gateway = cluster.add_gateway(start=False)
+    join = ["--port", str(gateway.port), "--join", cluster.address]
+    gateway.spawn(["prlimit", "--nofile=240", gateway.program, "gateway", *join])  # 40 private links.
+    wait_until(lambda: gateway.call("PING") == "PONG", "the gateway")
+    with contextlib.ExitStack() as stack:
+        for _ in range(45):
+            stack.enter_context(connect_as(gateway, "worker")).send(("BLPOP", "jobs", 0))
+        wait_until(lambda: cluster.primary().info()["blocked_clients"] == "40", "all links to be taken")
+        assert stack.enter_context(connect_as(gateway, "trips")).call("WATCH", "k") == "OK"
+        assert cluster.primary().info()["blocked_clients"] == "40"

@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kLongestBackoff = 250ms;
 constexpr Duration kKeepUnused = 60s;  // A profile with no client, and an idle private link.
 constexpr Duration kKeepUnwanted = 1s;
+constexpr std::size_t kPrivateShares = 16;
+constexpr std::size_t kSharesPastLimit = 4;
 
 }  // namespace
 
@@ -96,15 +98,37 @@ DataLink* LinkPool::borrow(Profile& profile, NodeLinks& links, std::uint64_t& di
   const bool needed = links.dialling == 0 || (dialled != links.dials_ended && !links.backoff.failing() &&
                                               !dialler_.is_crowded(links.node));
   if (!needed || !links.backoff.allows(now)) return nullptr;
-  if (private_links_ >= dialler_.options.max_private_links) {
-    const auto idle =
-        std::ranges::find_if(links_, [](const auto& link) { return !link->links.idle.empty(); });
-    if (idle == links_.end()) return nullptr;
-    remove(*(*idle)->links.idle.front());
-  }
+  if (!make_room() && !may_pass_limit(profile)) return nullptr;
   dialled = links.dials_ended;
   dial(profile, links, false);
   return nullptr;
+}
+
+// It closes idle links only if that brings the private ones below their limit.
+bool LinkPool::make_room() {
+  const std::size_t limit = dialler_.options.max_private_links;
+  if (private_links_ < limit) return true;
+  std::vector<DataLink*> idle;
+  const auto suffice = [&] { return private_links_ - idle.size() < limit; };
+  for (auto next = links_.begin(); next != links_.end() && !suffice(); ++next) {
+    if (std::ranges::count((*next)->links.idle, next->get()) != 0) idle.push_back(next->get());
+  }
+  if (!suffice()) return false;
+  for (DataLink* const link : idle) remove(*link);
+  return true;
+}
+
+// So that one user's blocked clients cannot hold up all the others.
+bool LinkPool::may_pass_limit(const Profile& profile) const {
+  const std::size_t limit = dialler_.options.max_private_links;
+  const std::size_t share = limit / kPrivateShares;
+  if (private_links_ >= limit + kSharesPastLimit * share) return false;
+  std::size_t held = 0;
+  for (const Profile& each : profiles_) {
+    if (each.login->name() != profile.login->name()) continue;
+    for (const auto& [node, links] : each.nodes) held += links.count - (links.shared != nullptr ? 1 : 0);
+  }
+  return held < share;
 }
 
 void LinkPool::give_back(DataLink& link, bool watching, Instant now) {

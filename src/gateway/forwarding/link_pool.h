@@ -123,6 +123,8 @@ class LinkPool {
   friend class DataLink;
 
   NodeLinks& find_route(Profile& profile, ShardIndex shard);
+  bool make_room();
+  bool may_pass_limit(const Profile& profile) const;
   void dial(Profile& profile, NodeLinks& links, bool shared);
   void fail_dial(DataLink& link, std::string_view why, bool denied);
   void remove(DataLink& link);
