@@ -28,3 +28,13 @@ If the link breaks, it still sends the command again, and may refuse it in the e
 
 Two tests of `test_scanning.py` then failed in the full CI, and in about half of the runs beside each other. A node told of its stand-in's port only at its first checkup after the cluster was created, a second later, and only by slow gossip.
 Until then each node named itself, replicas too, and a replica refuses a scan of a healthy shard. The port now goes to every node as soon as the protocol level allows it. Sending it to all was not enough by itself; with the earlier checkup too, 60 runs of 60 passed.
+
+## A shrink and a growth during one load
+
+A model tester's checked load ran old code 7 times after a `FUNCTION LOAD` had said OK. One shard had answered, and its slots moved to another that had not, which kept its own library. A new shard was then made from that one.
+The gateway took the first answer to cover those slots for good. Now every shard of its map must answer for itself.
+
+That costs an `INDOUBT` where a new shard inherits a change that cannot be repeated, such as a `FUNCTION DELETE`, while the command still waits for another shard.
+A gateway that has not yet heard of the new shard when the last answer comes can still miss it. That was not reproduced, and closing it needs an expectation that no slot has left the shard since a given epoch.
+
+`test_a_function_reaches_a_shard_that_is_made_from_one_that_has_yet_to_load_it` failed without the fix, and the tester's script passes.

@@ -167,3 +167,25 @@ def test_an_eval_that_follows_its_slot_is_not_taken_for_one_at_the_source(networ
         subprocess.run(["nft", "flush", "ruleset"], check=True)
         assert client.read() == 1
         assert client.call("EVALSHA", SHA, 1, cluster.key(0)) == 1
+
+
+def test_a_function_reaches_a_shard_that_is_made_from_one_that_has_yet_to_load_it(network, make_cluster):
+    cluster = make_cluster(shards=2, replicas=0, spares=1)
+    gateway, first, second = (
+        cluster.add_gateway(hold_time=60, doubt_time=60),
+        cluster.primary(0),
+        cluster.primary(1),
+    )
+    keys = [cluster.key(0), cluster.key(1)]
+    code = "#!lua name=lib\nredis.register_function('f', function() return {} end) --" + "x" * 1500
+    with gateway.connect(60) as client:
+        assert client.call("FUNCTION", "LOAD", code.format(1)) == "lib"
+        drop_packets(f"tcp dport {first.port} ip length > 1000")
+        client.send(("FUNCTION", "LOAD", "REPLACE", code.format(2)))
+        wait_until(lambda: second.call("FCALL", "f", 1, keys[1]) == 2, "the load at the second shard")
+        for shards in 1, 2:
+            cluster.run("reshard", first.address, "--shards", shards, "--yes")
+        assert gateway.call("FCALL", "f", 1, keys[1]) == 1
+        subprocess.run(["nft", "flush", "ruleset"], check=True)
+        assert client.read() == "lib"
+        assert [client.call("FCALL", "f", 1, key) for key in keys] == [2, 2]

@@ -17,14 +17,17 @@ struct Target {
   SlotSet slots;
 };
 
-// A shard that has answered for itself has thereby answered for the slots that it gets later.
+// A shard that has answered for itself has thereby answered for the slots that it gets later. One that has
+// not is asked even if its slots are covered: they may have come by way of a shard that had yet to answer.
 std::vector<Target> next_targets(const ShardMap& map, FanOut& fan_out, Cover cover) {
   std::vector<Target> targets;
   for (const ShardIndex shard : map.active()) {
-    if (cover == Cover::kShards && std::ranges::count(fan_out.shards, shard) != 0)
-      fan_out.left = fan_out.left - map.slots_of(shard);
-    if (SlotSet slots = map.slots_of(shard) & fan_out.left; !slots.empty())
+    SlotSet slots = cover == Cover::kShards ? map.slots_of(shard) : map.slots_of(shard) & fan_out.left;
+    if (cover == Cover::kShards && std::ranges::count(fan_out.shards, shard) != 0) {
+      fan_out.left = fan_out.left - slots;
+    } else if (!slots.empty()) {
       targets.push_back({shard, std::move(slots)});
+    }
   }
   return targets;
 }
