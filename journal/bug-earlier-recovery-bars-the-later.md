@@ -11,7 +11,9 @@
 **Cause.** [The rule for two recoveries](bug-survivor-misses-the-new-id.md) ordered them by the random bits of their ids, and gateways had no rule. A side that had been recovered twice also beat any that was recovered once.
 
 **Fix.** The roll has the time of its recovery. Each recovered side that serves tells the other that time, and the earlier stops. `GATEWAY MAP` gives it too, and gateways use the same comparison.
-Without both times, as after a recovery by the release before, only the count in the ids decides, and equal counts stop neither side.
+Without both times, as after a recovery by the release before, the count in the ids decides.
+At first equal counts then stopped neither side, and a model tester showed both taking writes (break20-two-recoveries-across-the-upgrade-both-serve). The side that has a time now wins that tie (`ClusterSide.ARecoveryWithNoTimeReplacesOnlyALowerCount`).
+A side that the release before recovered stops no one.
 
 The time was not put into the id. Gateways of the release before leave 24 bits free, and two sides that were recovered in the same tick would share an id.
 Nor must a side show that it has a majority before it stops the other. A recovered cluster that has just restarted would then let the side that it left out serve old data. So a survivor that boots still stops a cluster to which an operator has gone back.

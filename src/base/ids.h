@@ -49,9 +49,11 @@ struct ClusterSide {
   std::uint64_t recovered_ms = 0;  // Unix time, or zero if it was never recovered or that is not known.
 
   constexpr bool replaces(const ClusterSide& other) const {
-    if (recovered_ms == 0 || other.recovered_ms == 0) return succeeds(id, other.id);
-    return related(id, other.id) &&
-           (recovered_ms != other.recovered_ms ? recovered_ms > other.recovered_ms : id > other.id);
+    if (!related(id, other.id)) return false;
+    if (recovered_ms != 0 && other.recovered_ms != 0)
+      return recovered_ms != other.recovered_ms ? recovered_ms > other.recovered_ms : id > other.id;
+    // Of equal counts, the one with no time was made by the release before.
+    return succeeds(id, other.id) || (recovered_ms != 0 && !succeeds(other.id, id));
   }
 };
 
