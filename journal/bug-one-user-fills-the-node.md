@@ -25,6 +25,9 @@ Clients that owe a login count as one user. A gateway knows no rights, so a user
 
 **Cost.** As at a node. A client of a full gateway gets its error one round trip to a node later.
 
+Another model tester found the 32 places on trial too few: a pool that opened 80 connections at once, or another user's retries, pushed logins out before their verdict. There are now enough for a whole share.
+A node also ended its oldest trial for a new arrival without letting it claim its share, and now it does.
+
 A model tester then showed that one user's blocked clients could take every private link, so that another's `WATCH` got `TRYAGAIN`. A user with under a sixteenth of them may now pass their limit, by up to a quarter for all users together.
 Taking a link away would have ended a blocked command or a watch. Subscribers' links are not shared out.
 

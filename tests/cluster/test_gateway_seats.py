@@ -80,3 +80,22 @@ def test_one_users_blocked_clients_leave_a_private_link_for_another(make_cluster
         wait_until(lambda: cluster.primary().info()["blocked_clients"] == "40", "all links to be taken")
         assert stack.enter_context(connect_as(gateway, "trips")).call("WATCH", "k") == "OK"
         assert cluster.primary().info()["blocked_clients"] == "40"
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("kind", ["node", "gateway"])
+def test_a_pool_within_its_share_gets_into_a_full_server(make_cluster, folder, kind):
+    cluster = make_cluster(shards=1, replicas=0, env=ROOT, maxclients=800)
+    for user in "reader", "trips":
+        define(cluster, folder, user)
+    server = cluster.add_gateway(maxclients=800) if kind == "gateway" else cluster.primary()
+    with contextlib.ExitStack() as stack:
+        take_seats(stack, server, 800, ("AUTH", "reader", "reader"), ("PING",), ("GET", "k"))
+        if kind == "node":  # It claims a seat only after the login.
+            pool = [stack.enter_context(connect_as(server, "trips")) for _ in range(48)]
+        else:
+            pool = [stack.enter_context(Connection(server.host, server.port)) for _ in range(48)]
+            for client in pool:
+                client.send(("AUTH", "trips", "trips"))
+            assert [client.read() for client in pool] == ["OK"] * 48
+        assert [client.call("GET", "k") for client in pool] == [None] * 48

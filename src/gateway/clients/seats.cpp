@@ -6,13 +6,12 @@ namespace quorate::gateway {
 namespace {
 
 constexpr Duration kLongestTrial = 1s;
-constexpr std::size_t kMaxOnTrial = 32;
 
 }  // namespace
 
 void Clients::seat_or_try(Client& client) {
   if (open_ < options_.max_clients) return seat(client);
-  if (on_trial_.size() == kMaxOnTrial) end_trial(*on_trial_.front());
+  if (on_trial_.size() == options_.max_on_trial) end_trial(*on_trial_.front());
   on_trial_.push_back(&client);
 }
 

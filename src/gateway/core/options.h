@@ -29,6 +29,7 @@ struct Options {
   Duration longest_block = 20s;
 
   std::size_t max_clients = 65000;
+  std::size_t max_on_trial = 32;              // Further ones, which may yet claim a share.
   std::size_t memory = std::size_t{1} << 30;  // For all clients' requests and replies.
   std::size_t max_request_bytes = 512 << 20;
   std::size_t max_private_links = 8192;

@@ -18,12 +18,14 @@ namespace {
 
 constexpr auto kClientKeepAlive = 120s;
 constexpr Duration kCheckFilesEvery = 1s;
+constexpr std::size_t kMostOnTrial = 4096;
 
 // Half of the descriptors are for clients, and a sixth each for private links, subscribers' and the others.
 Settings within_descriptors(Settings settings) {
   const std::size_t descriptors = os::raise_descriptor_limit();
   settings.core.max_clients = std::min(settings.core.max_clients, descriptors / 2);
   settings.core.max_private_links = std::min(settings.core.max_clients, descriptors / 6);
+  settings.core.max_on_trial = std::clamp(descriptors / 32, settings.core.max_on_trial, kMostOnTrial);
   settings.core.max_subscriber_links = descriptors / 6;
   return settings;
 }

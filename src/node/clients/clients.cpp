@@ -43,7 +43,7 @@ bool Clients::reserve_seat(Connection& client) {
 bool Clients::make_room() {
   if (has_ordinary_seat() || past_limit_.size() < reserved_seats() + kSeatsOnlyForTrials) return true;
   Connection* const oldest = longest_on_trial();
-  if (oldest != nullptr) end_trial(*oldest);
+  if (oldest != nullptr && !may_run(*oldest, nullptr)) end_trial(*oldest);
   return oldest != nullptr;
 }
 
