@@ -5,11 +5,13 @@
 **Cause.** Each connection has a read in flight, and nothing tied their number to the size of the completion ring. A kernel that posts every arrival at once puts the excess on a list, and drops what it cannot allocate.
 A short send would then pass for a whole one, so the node stopped.
 
-**Fix.** The ring cannot overflow any more. It has 4,096 entries, and reads at most 3,454 connections, which leaves room for all else that one call can post. Further connections are read through epoll, and still written through the ring.
-A closed connection keeps its place until its read has ended.
+**Fix, in part.** The ring has 16,384 entries, where it had 2,048, so it cannot overflow below about 15,700 connections. With more, the node can still stop.
 
-Recovering from a drop was rejected. Closing every connection would do for sockets, but a direct write to the log cannot be cancelled, and its end would be unknown. A ring for `maxclients` would count against the user's limit of locked memory on recent kernels.
+**Cost.** The ring is 224 KiB larger. Recent kernels count it against the user's limit of locked memory, so with a limit of 8 MiB, nodes beyond about 25 would use epoll. That was not tried.
 
-**Cost.** Each read of a connection beyond those takes a system call, as with `io epoll`. The ring is 32 KiB larger.
+**What failed on the way.** The first fix read connections beyond the ring's room through epoll, so that no number could overflow it. But the two ways have no order between them.
+A model tester closed a blocked consumer while the node was busy, and a later push on a newer connection was read first: the job was lost in 10 runs of 10 (break21-closed-consumer-takes-a-job-beyond-3454-connections). It was taken back.
 
-**Test.** `Streams.MoreThanTheRingHoldsAreServedAndCannotOverflowIt` asks the kernel how many requests wait, and fails without the limit. It does not make the kernel run out of memory.
+Recovering from a drop was rejected. Closing every connection would do for sockets, but a direct write to the log cannot be cancelled, and its end would be unknown.
+
+**Test.** `Streams.ThousandsCannotOverflowTheRing` asks the kernel how many requests wait, and how many completions fit. It does not make the kernel run out of memory.

@@ -32,7 +32,6 @@ void Stream::open(os::Fd socket, std::unique_ptr<TlsSession> tls) {
   socket_ = std::move(socket);
   tls_ = std::move(tls);
   all_received_ = all_consumed_ = 0;
-  if (socket_ && loop_.uring_) loop_.uring_->adopt(*this);
   update_watch();
   if (tls_ || released_ > sent_) queue_output();
 }
@@ -59,8 +58,7 @@ void Stream::fail(int error) {
 void Stream::update_watch() {
   if (!socket_) return;
   const bool reading = !paused_ && !input_ended_;
-  if (!loop_.uring_ || !loop_.uring_->reads(*this))
-    return loop_.watch(fd(), (reading ? EPOLLIN : 0U) | (congested_ ? EPOLLOUT : 0U), *this);
+  if (!loop_.uring_) return loop_.watch(fd(), (reading ? EPOLLIN : 0U) | (congested_ ? EPOLLOUT : 0U), *this);
   loop_.uring_->set_reading(*this, reading);
   congested_ ? loop_.watch(fd(), EPOLLOUT, *this) : loop_.forget(fd());
 }

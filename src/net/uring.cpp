@@ -14,12 +14,10 @@ namespace quorate::net {
 namespace {
 
 constexpr unsigned kEntries = 512;
-constexpr unsigned kCompletions = 4096;
+// One call can post a completion for each entry, each buffer and each connection. Those that do not fit need
+// the kernel's memory. The ring counts as locked memory on recent kernels, so it is no larger.
+constexpr unsigned kCompletions = 16384;
 constexpr unsigned kBufferCount = 128;
-// A completion that does not fit the ring needs memory, and the kernel drops it if there is none. So all that
-// one call can post must fit: one for each entry submitted, one for each buffer, and the last of each request
-// that was in flight, which are the reads, the poll and the file's write.
-constexpr std::size_t kMaxReads = kCompletions - kEntries - kBufferCount - 2;
 constexpr unsigned kBufferBytes = 32 << 10;
 constexpr std::size_t kMaxRequests = 100;  // Of each kind but writes, in one submission.
 constexpr std::size_t kLargestWrite = 1 << 30;
@@ -91,17 +89,10 @@ io_uring_sqe* Uring::next_entry() {
   return entry;
 }
 
-void Uring::adopt(Stream& stream) {
-  const int fd = stream.fd();
-  if (std::cmp_greater_equal(fd, readers_.size())) readers_.resize(fd + 1);
-  if (reads_ < kMaxReads) readers_[fd].stream = &stream;
-  ++(reads(stream) ? reads_ : left_to_epoll_);
-}
-
-bool Uring::reads(const Stream& stream) const { return readers_[stream.fd()].stream != nullptr; }
-
 void Uring::set_reading(Stream& stream, bool reading) {
   const int fd = stream.fd();
+  if (std::cmp_greater_equal(fd, readers_.size())) readers_.resize(fd + 1);
+  readers_[fd].stream = &stream;
   if (std::exchange(readers_[fd].wanted, reading) == reading) return;
   reading ? to_arm_.push_back(fd) : cancel_read(fd);
 }
@@ -121,7 +112,6 @@ void Uring::cancel_read(int fd) {
 void Uring::forget(Stream& stream) {
   cancel_read(stream.fd());
   Reader& reader = readers_[stream.fd()];
-  if (!reader.armed) --(reads(stream) ? reads_ : left_to_epoll_);
   reader = {.generation = reader.generation + 1};
 }
 
@@ -182,9 +172,11 @@ void Uring::exchange(bool sleep) {
   queue_requests();
   sleep = sleep && !has_arrivals() && to_cancel_.empty();
   enter(sleep);
-  // A write counts as done unless it posts a completion, so none may be left unsubmitted, and none dropped.
+  // A write counts as done unless it posts a completion, so none may be left unsubmitted or in the kernel's
+  // overflow list. Some kernels post every connection's arrival at once, which is more than the ring holds.
   for (collect(); io_uring_sq_ready(ring_.get()) > 0 || io_uring_cq_has_overflow(ring_.get()); collect())
     enter(false);
+  // The kernel drops a completion only when it is out of memory, and there is no telling which.
   QUORATE_CHECK(IO_URING_READ_ONCE(*ring_->cq.koverflow) == 0);
   // Failures go last: an owner that hears of one may send on another stream, which must know what it has
   // sent.
@@ -244,8 +236,7 @@ bool Uring::dispatch() {
     enter(false);
     collect();
   }
-  // The poll's completion queues behind every other arrival, which would starve the streams there.
-  return !epoll_armed_ || left_to_epoll_ > 0;
+  return !epoll_armed_;
 }
 
 void Uring::preview(const Arrival& arrival) {
@@ -270,8 +261,6 @@ void Uring::deliver(const Arrival& arrival) {
     } else if (arrival.result != -ENOBUFS && arrival.result != -ECANCELED && arrival.result != -EINTR) {
       reader->stream->fail(-arrival.result);
     }
-  } else if ((arrival.flags & IORING_CQE_F_MORE) == 0) {
-    --reads_;
   }
   if ((arrival.flags & IORING_CQE_F_BUFFER) != 0) offer_buffer(arrival.flags >> IORING_CQE_BUFFER_SHIFT);
 }

@@ -32,9 +32,6 @@ class Uring {
 
   std::array<std::span<std::byte>, 2> mappings() const;
 
-  // Follows opening the stream's socket. It reads only so many streams, and leaves the others to epoll.
-  void adopt(Stream& stream);
-  bool reads(const Stream& stream) const;
   void set_reading(Stream& stream, bool reading);
   // What it has taken from the stream's socket, and not yet begun to hand over.
   std::size_t undelivered(const Stream& stream) const;
@@ -52,7 +49,7 @@ class Uring {
   void await_file();
   // Submits what is queued, sleeps until something arrives if asked to, and tells streams what was written.
   void exchange(bool sleep);
-  // Hands streams what has arrived. Returns whether to ask the epoll descriptor.
+  // Hands streams what has arrived. Returns whether the epoll descriptor is ready.
   bool dispatch();
   bool has_arrivals() const { return !arrivals_.empty() || !to_arm_.empty(); }
 
@@ -100,8 +97,6 @@ class Uring {
   int epoll_;
   bool epoll_armed_ = false;
   std::vector<Reader> readers_;  // By descriptor.
-  std::size_t reads_ = 0;        // The streams that it reads, and closed ones whose reads have yet to end.
-  std::size_t left_to_epoll_ = 0;
   std::deque<int> to_arm_;
   std::vector<std::uint64_t> to_cancel_;
   std::vector<Write> writes_;
