@@ -3,7 +3,6 @@
 #include "cluster/state/machine.h"
 #include "keyspace/keyspace.h"
 #include "node/memory_limits.h"
-#include "storage/posix_shared_memory.h"
 
 namespace quorate::node {
 namespace {
@@ -13,6 +12,7 @@ constexpr Duration kMeasureEvery = 10s;
 // A count opens a file for each node, so many nodes count seldom.
 constexpr Duration kRecountAfter = 1s;
 constexpr Duration kRecountAfterEach = 50ms;
+constexpr Duration kStepAfter = 100ms;
 // Data fits a lower limit if it fills no more of it than this. The alert of a full shard sounds above it.
 constexpr std::uint64_t kFitsPercent = 80;
 // A full shard's last write passes its limit a little.
@@ -27,10 +27,15 @@ bool MemoryShare::recount_running(Instant now) {
   if (now < recount_at_) return false;
   const unsigned before = running_;
   try {
-    running_ = storage::count_running_nodes(settings_.ring_folder);
+    if (!recount_) recount_.emplace(settings_.ring_folder);
+    const std::optional<unsigned> count = recount_->step();
+    recount_at_ = now + kStepAfter;
+    if (!count) return false;
+    running_ = *count;
   } catch (const std::system_error&) {
     // It may be out of descriptors. The last count stands.
   }
+  recount_.reset();
   recount_at_ = now + kRecountAfter + running_ * kRecountAfterEach;
   return running_ != before;
 }

@@ -7,6 +7,7 @@
 #include "base/time.h"
 #include "cluster/routing.h"
 #include "node/settings/settings.h"
+#include "storage/posix_shared_memory.h"
 
 namespace quorate::node {
 
@@ -25,6 +26,7 @@ class MemoryShare {
   bool leading_ = false;
   Instant measure_at_{};
   unsigned running_ = 0;  // On the machine, in any cluster. They count only for an automatic maxmemory.
+  std::optional<storage::NodeCount> recount_;
   Instant recount_at_{};
   unsigned counted_ = 1;  // How many of the machine's nodes maxmemory makes room for.
 };

@@ -30,11 +30,14 @@ os::Fd open_own(const std::filesystem::path& path) {
 
 bool run_is_dead(const os::Fd& fd) { return ::flock(fd.get(), LOCK_SH | LOCK_NB) == 0; }
 
+os::Fd open_if_ring(const std::filesystem::path& path) {
+  return path.filename().string().starts_with(kPrefix) ? open_own(path) : os::Fd();
+}
+
 template <typename Visit>
 void for_each_own(const std::filesystem::path& ring_folder, Visit visit) {
   for (const auto& entry : std::filesystem::directory_iterator(ring_folder)) {
-    const bool named = entry.path().filename().string().starts_with(kPrefix);
-    if (const os::Fd fd = named ? open_own(entry.path()) : os::Fd()) visit(entry.path(), fd);
+    if (const os::Fd fd = open_if_ring(entry.path())) visit(entry.path(), fd);
   }
 }
 
@@ -153,12 +156,14 @@ std::vector<RingId> PosixSharedMemory::list() {
   return rings;
 }
 
-unsigned count_running_nodes(const std::filesystem::path& ring_folder) {
-  unsigned count = 0;
-  for_each_own(ring_folder, [&](const std::filesystem::path&, const os::Fd& fd) {
-    if (holds_a_log(fd) && !run_is_dead(fd)) ++count;
-  });
-  return count;
+std::optional<unsigned> NodeCount::step() {
+  constexpr int kFilesInStep = 1000;
+  for (int left = kFilesInStep; next_ != std::filesystem::directory_iterator(); ++next_) {
+    if (left-- == 0) return std::nullopt;
+    const os::Fd fd = open_if_ring(next_->path());
+    if (fd && holds_a_log(fd) && !run_is_dead(fd)) ++count_;
+  }
+  return count_;
 }
 
 }  // namespace quorate::storage

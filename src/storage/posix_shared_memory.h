@@ -5,6 +5,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 
 #include "os/fd.h"
 #include "storage/file_system.h"
@@ -36,8 +37,18 @@ class PosixSharedMemory final : public SharedMemory {
   std::span<char> mapping_;  // Within that.
 };
 
-// How many of this user's nodes are running with their rings there, whatever their cluster. Throws
-// std::system_error.
-unsigned count_running_nodes(const std::filesystem::path& ring_folder);
+// Counts this user's nodes that are running with their rings in a folder, whatever their cluster. Other
+// programs may keep any number of files there, so it goes in short steps.
+class NodeCount {
+ public:
+  // Both throw std::system_error.
+  explicit NodeCount(const std::filesystem::path& ring_folder) : next_(ring_folder) {}
+  // The count, once it is done.
+  std::optional<unsigned> step();
+
+ private:
+  std::filesystem::directory_iterator next_;
+  unsigned count_ = 0;
+};
 
 }  // namespace quorate::storage

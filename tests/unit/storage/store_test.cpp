@@ -416,6 +416,16 @@ TEST_F(StoreTest, RunsThatDieWhileLoadingLeaveOneRingBetweenThem) {
   EXPECT_THAT(records_, ElementsAre("a", "b"));
 }
 
+TEST_F(StoreTest, NodesAreCountedInShortStepsAmongManyOtherFiles) {
+  options_.ring_bytes = 16 << 10;
+  restart();
+  for (int i = 0; i < 2500; ++i) std::ofstream(rings() / std::to_string(i)).flush();
+  NodeCount count(rings());
+  EXPECT_EQ(count.step(), std::nullopt);
+  EXPECT_EQ(count.step(), std::nullopt);
+  EXPECT_EQ(count.step(), 1);
+}
+
 TEST_F(StoreTest, ACopyOfAFolderLeavesTheOriginalsRingAlone) {
   restart();
   append_synced("a");
