@@ -47,3 +47,24 @@ def test_messages_that_wait_for_a_comparison_keep_their_place_among_replies(make
         client.pipeline(("PUBLISH", "news", n) for n in range(100))
         assert texts(subscriber, 100) == [str(n) for n in range(100)]
         assert subscriber.call("PING") == ["pong", ""]
+
+
+def test_a_comparison_that_outlasts_its_lease_releases_the_messages_before_it(network, make_cluster, folder):
+    cluster = make_cluster(shards=1, replicas=1, spares=1, node_timeout="60s", evict_after="60s")
+    define(cluster, folder, "app")
+    node = cluster.replicas()[0]
+    others = [other for other in cluster.nodes if other is not node]
+    with connect_as(node, "app") as subscriber, node.connect() as client:
+        assert subscriber.call("SUBSCRIBE", "news")
+        time.sleep(3.1)  # Its node's lease ends, and so does its renewal.
+        for other in others:
+            other.pause()
+        assert client.call("PUBLISH", "news", 1) == 1
+        lease_ends = time.monotonic() + 2.05
+        time.sleep(1)
+        # No later comparison can end.
+        add_rules("output", *(f"tcp dport {other.port + 10000} tcp flags syn drop" for other in others))
+        time.sleep(max(0, lease_ends - time.monotonic()))
+        for other in others:
+            other.resume()
+        assert texts(subscriber, 1) == ["1"]

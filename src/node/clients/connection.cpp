@@ -1,6 +1,7 @@
 #include "node/clients/connection.h"
 
 #include "node/clients/dispatcher.h"
+#include "os/clock.h"
 
 namespace quorate::node {
 
@@ -21,15 +22,27 @@ std::uint64_t Connection::input_end() { return dispatcher.input_end(*this); }
 
 void Connection::let_go(std::size_t size) {
   if (size == 0 || !is_open()) return;
-  if (is_withheld()) [[unlikely]]
-    return void(*extras().withheld += size);
   dispatcher.count_output(size);
-  release(size);
+  if (!is_withheld()) [[likely]]
+    return release(size);
+  constexpr Duration kLongestPart = 20ms;
+  auto& [bytes, parts] = *extras().withheld;
+  if (const Instant now = os::now(); parts.empty() || now > parts.back().first)
+    parts.emplace_back(now + kLongestPart, 0);
+  parts.back().second += size;
+  bytes += size;
+}
+
+void Connection::let_oldest_withheld_go() {
+  auto& [bytes, parts] = *extras().withheld;
+  bytes -= parts.front().second;
+  release(parts.front().second);
+  parts.pop_front();
 }
 
 void Connection::take_back(std::span<const serving::Verdict> verdicts) {
   if (!is_open()) return;
-  const std::size_t withheld = is_withheld() ? *extras().withheld : 0;
+  const std::size_t withheld = is_withheld() ? extras().withheld->bytes : 0;
   const std::string held(out().view().substr(out().size() - unreleased() + withheld));
   out().truncate(out().size() - held.size());
   std::string_view rest = held;

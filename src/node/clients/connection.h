@@ -1,6 +1,7 @@
 // One client: its socket, its session, and what it is waiting for.
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -44,6 +45,11 @@ struct Connection final : net::Stream, commands::Session, serving::Client {
   // A few connections are let in past maxclients, for health checks and operators.
   enum class Seat : std::uint8_t { kOrdinary, kOnTrial, kReserved };
 
+  // Output that is ready to leave, and waits for this node to learn whether its login still stands.
+  struct Withheld {
+    std::size_t bytes = 0;
+    std::deque<std::pair<Instant, std::size_t>> parts;  // Each was ready by that time.
+  };
   // What few connections need.
   struct Extras {
     LateAnswer late_answer;
@@ -54,9 +60,7 @@ struct Connection final : net::Stream, commands::Session, serving::Client {
     std::uint64_t publish_from = 0;         // Its requests before this followed a write that was refused.
     std::uint64_t awaited_messages = 0;     // As Replies counts them.
     std::uint64_t past_messages_until = 0;  // Its requests before this have waited for those.
-    // How much output is ready to leave, while it waits for this node to learn whether its login still
-    // stands.
-    std::optional<std::size_t> withheld;
+    std::unique_ptr<Withheld> withheld;
     RefusedKeys refused_keys;
     net::Linger linger;
     std::string share_of;  // The user as whom it took another's seat, whoever it has become since.
@@ -71,6 +75,7 @@ struct Connection final : net::Stream, commands::Session, serving::Client {
   bool may_forward(const commands::Prepared& request) const;
   bool is_withheld() const { return extras_or_null && extras_or_null->withheld; }
   void let_go(std::size_t size) override;
+  void let_oldest_withheld_go();
   Extras& extras() {
     return *(extras_or_null ? extras_or_null : extras_or_null = std::make_unique<Extras>());
   }

@@ -35,6 +35,7 @@ class Dispatcher {
   std::function<LateAnswer(Connection&, std::string_view, Instant)> forward_reads;
   // What becomes of a request, given that the node may have missed changes to users.
   std::function<LoginVerdict(LoginStake, Instant)> judge_login;
+  std::function<Instant()> logins_trusted_until;
 
   // Sends what the executor has published once the barrier is passed.
   void hold_messages(const replication::Barrier& barrier);

@@ -79,23 +79,27 @@ void Dispatcher::guard_message(Connection& subscriber) {
   if (!has_revocable_login(subscriber) || subscriber.is_withheld() || subscriber.ending() ||
       judge_login(LoginStake::kSecrecy, os::now()) == LoginVerdict::kRun)
     return;
-  subscriber.extras().withheld = 0;
+  subscriber.extras().withheld = std::make_unique<Connection::Withheld>();
   withheld_.push_back(subscriber.id);
 }
 
-// News of a revocation comes before the verdict, and has closed its subscribers.
+// News of a revocation comes before the verdict, and has closed its subscribers. A comparison that took too
+// long to vouch for the present still does so for what had come by its start.
 Instant Dispatcher::release_withheld(Instant now) {
   const LoginVerdict verdict = judge_login(LoginStake::kSecrecy, now);
-  if (verdict == LoginVerdict::kWait) return now + kAskAboutLoginsEvery;
-  for (const std::uint64_t id : std::exchange(withheld_, {})) {
+  const Instant trusted_until = verdict == LoginVerdict::kRun ? kNever : logins_trusted_until();
+  std::erase_if(withheld_, [&](std::uint64_t id) {
     const auto found = clients_.all().find(id);
-    if (found == clients_.all().end()) continue;
+    if (found == clients_.all().end()) return true;
     Connection& client = *found->second;
-    verdict == LoginVerdict::kRefuse || client.ending()
-        ? clients_.drop(client)
-        : client.let_go(*std::exchange(client.extras().withheld, {}));
-  }
-  return kNever;
+    if (verdict == LoginVerdict::kRefuse || client.ending()) return clients_.drop(client), true;
+    const auto& parts = client.extras().withheld->parts;
+    while (!parts.empty() && parts.front().first <= trusted_until) client.let_oldest_withheld_go();
+    if (verdict == LoginVerdict::kWait && client.unreleased() > 0) return false;
+    client.extras().withheld.reset();
+    return true;
+  });
+  return withheld_.empty() ? kNever : now + kAskAboutLoginsEvery;
 }
 
 void Dispatcher::enqueue(Connection& client) {

@@ -149,6 +149,8 @@ LoginVerdict LiveConfig::judge(LoginStake stake, Instant now) {
   return LoginVerdict::kRun;
 }
 
+Instant LiveConfig::logins_trusted_until() const { return store.confirmed_at() + kLoginLease; }
+
 void LiveConfig::load_users(std::string_view password, bool dry_run) {
   std::string text = settings_.acl_file.empty() ? "" : os::read_text_file(settings_.acl_file);
   commands::Users users = users_in(password, text);

@@ -31,6 +31,7 @@ class LiveConfig {
   std::string rules_in_files(std::string_view user) const;  // Empty if they have no such user.
 
   LoginVerdict judge(LoginStake stake, Instant now);
+  Instant logins_trusted_until() const;
 
   // Reads the ACL file again, and replaces all users. A `dry_run` only checks it.
   void load_users(std::string_view password, bool dry_run = false);

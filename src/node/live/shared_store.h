@@ -36,6 +36,7 @@ class SharedStore final : LinkUser {
   // Whether it has every change that was complete at `since`. If not, or if it is asked for long enough, it
   // sets out to make sure, by comparing with several nodes.
   bool confirm(Instant since, Instant now);
+  Instant confirmed_at() const { return confirmed_at_; }
   // For how long it has been asked that in vain.
   Duration unconfirmed_for(Instant now) const { return now - std::min(now, unconfirmed_since_); }
   bool isolated() const { return isolated_; }
