@@ -174,7 +174,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A gateway admitted clients with no password after a lock-down](bug-gateway-admits-after-a-lock-down.md)
 - [A gateway's confirmations and refusals did not fit the writes](bug-gateway-confirms-lost-write.md)
 - [With TLS, a failover sent a gateway into a storm of handshakes](bug-gateway-dials-in-a-storm.md)
-- [Three faults of the gateway that stay open](bug-gateway-faults-that-stay.md)
+- [Faults of the gateway that stay open](bug-gateway-faults-that-stay.md)
 - [A gateway stayed with a recovered cluster that served nothing](bug-gateway-follows-an-empty-recovery.md)
 - [Large replies took a gateway past its memory, and held up its other clients](bug-gateway-large-replies.md)
 - [Messages through a gateway overtook writes, or vanished](bug-gateway-messages.md)

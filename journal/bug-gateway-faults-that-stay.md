@@ -1,4 +1,4 @@
-# Three faults of the gateway that stay open
+# Faults of the gateway that stay open
 
 Model testers confirmed each. Their scripts are in `tests/known/bugs/`. None of the fixes below was built.
 
@@ -24,3 +24,11 @@ A gateway that cannot reach one primary has no way round. A fix is possible, but
 
 Glide gives up after 250 ms, and a frozen rack costs 450 ms. No true reply exists until the shard has gone on without the frozen copy, and a gateway cannot change a client's timeout.
 So the only fix is to detect, vote and take over within 250 ms every time. [The node timeout](node-timeout.md) has what shorter waits cost in false failovers.
+
+## A pop for a consumer that has closed
+
+While a gateway is stalled, a blocked consumer closes and a producer pushes. The node serves the pop, and nobody gets the element. A model tester showed it 20 times of 20 with a pause of 130 ms.
+
+If the producer uses another gateway or a node, no fix exists: the node cannot tell this from a stall in which the consumer stays, and that one must be served.
+If both use the same gateway, the close and the push travel on different links. The gateway would have to hold every client's writes to that slot until the node had confirmed the end of the wait. That was not built.
+`BLMOVE` and streams keep the element in either case.
