@@ -14,6 +14,7 @@ A model tester found it.
 
 A primary that still heard some nodes went on answering `TRYAGAIN`. That looks the same as a lost majority with no take-over, where a node that it hears would only send clients back.
 So it now probes the voters that do not confirm its rounds, one at a time, and names the first that stays silent for four node timeouts.
+A model tester showed that an emptied voter passed for a silent one, and sent clients back. An answer from another node at its address now ends the silence too.
 
 **Cost.** If that voter is dead, and too few are left to declare it FAIL, the shard's clients get a failed connection where they got `TRYAGAIN`. So do those of a primary with replicas.
 

@@ -101,7 +101,7 @@ Json recover_step(client::Client& client, const Options& options) {
   } else {
     std::ranges::for_each(shards, show_shard);
     if (std::ranges::all_of(shards, [](const Json& shard) { return shard.at("choice").is_null(); })) {
-      throw std::runtime_error("no shard can be recovered as things stand, so nothing was changed");
+      throw std::runtime_error("no shard can be recovered as things stand, so none was changed");
     }
   }
   confirm("Acknowledged writes may be lost.", options.yes);

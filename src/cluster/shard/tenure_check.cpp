@@ -25,6 +25,11 @@ void TenureCheck::on(const Sender& from, const TenureAnswer& answer) {
   asked_.reset();
 }
 
+// The node that has the voter's address would send clients back.
+void TenureCheck::on(const Sender&, const NotHere& not_here) {
+  if (silence_ && key_of(silence_->voter) == not_here.key) silence_.reset();
+}
+
 void TenureCheck::heard_from(const NodeId& node) {
   if (silence_ && silence_->voter == node) silence_.reset();
 }

@@ -19,6 +19,7 @@ class TenureCheck {
 
   void on(const replication::Confirm& confirm) { wanted_ = confirm; }
   void on(const Sender& from, const TenureAnswer& answer);
+  void on(const Sender& from, const NotHere& not_here);
   void heard_from(const NodeId& node);
   void turn();
 

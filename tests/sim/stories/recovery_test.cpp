@@ -382,7 +382,12 @@ STORY(Recovery, ALonePrimarySendsItsClientsToNoVoterThatItHears) {
   story.network.mend(cut);
   story.run_for(1s);
   EXPECT_FALSE(named());
-  story.heal();
+
+  const Nodes voters{story.primary(1), story.primary(2)};
+  story.lose(voters, Loss::kKill);
+  for (const NodeNumber node : voters) story.damage(node, Damage::kEmpty);
+  story.regain(voters, Loss::kKill);
+  EXPECT_FALSE(story.run_until(named, 10s));
 }
 
 STORY(Recovery, SyncedCopiesStopWaitingForALaterLogThatIsLost) {
