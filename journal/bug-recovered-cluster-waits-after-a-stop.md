@@ -17,3 +17,6 @@ could never return. With two, the roll was not renewed. After `kill -9` the same
 **What cannot be fixed.** After a reboot the wait remains, until the nodes are forgotten. Passing over them for good was modelled first, and loses a write (`restore`, `DRAFT_R3_LEFT_OUT`).
 In one history the survivors' folders are intact. In the other they were copied just after the recovery, an empty node then took a lost one's place, and it holds later writes but is slow to start.
 The survivors see the same in both. Only the operator knows that no node has taken those places, and `quorate forget` is how to say so.
+
+**Still open.** The release before does not mark the nodes that its recovery leaves out, so they look like any that have failed. A model tester showed that such a cluster waits for them during its upgrade, and after a clean stop
+(`tests/known/bugs/cluster_recovered_by_the_last_release_waits.py`). Forgetting them ends the wait, and should come before the upgrade. No fix was tried.
