@@ -96,7 +96,11 @@ def test_a_primary_that_is_cut_off_answers_all_that_it_holds_and_sends_clients_a
             for replica in replicas:
                 replica.resume()
             assert cluster.call("SET", "k", 2) == "OK"
-            assert subscriber.call("PING") == ["pong", ""]
+            if charged.code == "INDOUBT":  # The write may stand, so the subscriber must learn of a gap.
+                with pytest.raises(ConnectionError):
+                    subscriber.read()
+            else:
+                assert subscriber.call("PING") == ["pong", ""]
         wait_until(lambda: http_status(primary, "/ready") == 200)
         assert "cluster_state:ok" in primary.call("CLUSTER", "INFO")
         # If the primary doubted itself before it read the script, that was held unexecuted.
