@@ -12,3 +12,6 @@ A model tester found both.
 **Cost.** A drain ends one round trip later, and not at all while the voters have no majority.
 
 **Tests.** `Survivors.ANodeThatIsCutOffCallsNoOtherSafeToStop` and `test_the_end_of_a_drain_does_not_count_a_node_that_was_not_told` failed without the fixes. Both of the tester's scripts pass.
+
+**What is left.** A second model tester showed that the roll call proves reach, and not that the map is current. A drain that waits through a cut gives the wrong answer just as the cut heals (3 runs of 3).
+And `--undo` at a cut-off node that has not heard of the drain still says "back in service". The voters' answers would have to carry their records, and no time was left to build and test that.

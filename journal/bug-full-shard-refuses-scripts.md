@@ -13,3 +13,6 @@ That happened also for a script that every shard had. And after an `EVAL` on the
 **Cost.** A shard can pass `maxmemory` by 4 MiB more. While it is full, each script that is new to it takes one pass over the others' sizes.
 
 **Tests.** `test_a_full_shard_keeps_no_script_from_the_others` failed without the fix. `ScriptTest.AFullShardStillStoresAFewMegabytesOfScripts` and `AScriptThatFindsNoRoomUndoesItsTransaction` cover the bound. Both of the tester's scripts pass.
+
+**What failed on the way.** A model tester put `SCRIPT LOAD` before an `EVAL` in a transaction, and filled a shard of 20 MiB to 120. The load counted as a first write, after which a request may not be stopped for memory.
+Changes of scripts and functions no longer count so (`ScriptTest.LoadingAScriptDoesNotLetAnotherGrowAFullShard`).

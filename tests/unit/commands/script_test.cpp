@@ -133,6 +133,15 @@ TEST_F(ScriptTest, AScriptThatFindsNoRoomUndoesItsTransaction) {
   EXPECT_EQ(db.count(kLibrarySlot), 0);
 }
 
+TEST_F(ScriptTest, LoadingAScriptDoesNotLetAnotherGrowAFullShard) {
+  memory_full = true;
+  run("multi");
+  run("script load 'return 1'");
+  run_args({"eval", "redis.call('set', KEYS[1], 1)", "1", "k"});
+  EXPECT_THAT(run("exec"), HasSubstr("OOM"));
+  EXPECT_EQ(run("exists k"), "0");
+}
+
 TEST_F(ScriptTest, NothingOutsideIsReachableAndNothingIsLeftBehind) {
   for (const char* name :
        {"io", "require", "dofile", "loadfile", "load", "debug", "setfenv", "newproxy", "print"}) {
