@@ -15,6 +15,7 @@
 **What stays.** A replica that never followed the heir is promoted only if its log ends exactly there. If it is shorter, the heir may have shown a write that it lacks. If it is longer, the heir may have shown one of its writes to be absent.
 The replica and the voters see the same whether or not a client asked, so the shard waits (`BREAK_S18_TENURE` and `DRAFT_S18_BEYOND` in `models/eligible.pml`). A longer log could be cut first, which was not tried.
 An heir that takes over alone lists no eligible copy, since its reads would then need the voters after every double failure.
+So that shard needs `recover` if the heir's folder is then lost: four runs of four did, with and without load or a power cut. The manual had not said so. `lone_heir_is_lost_beside_two_whole_copies.py` shows it.
 
 **Cost.** One more field in such a record, at protocol level 2.
 
