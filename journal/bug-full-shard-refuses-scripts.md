@@ -8,7 +8,7 @@ That happened also for a script that every shard had. And after an `EVAL` on the
 **Cause.** Scripts counted as data that grows, so a full shard stored none. Valkey stores them at `maxmemory`, and clients rely on that.
 
 **Fix.** A full shard stores a script while its scripts and libraries take up to 4 MiB, and loading a script that it has needs no room. Storing them without a bound, as Valkey does, would let `SCRIPT LOAD` exhaust a node's memory.
-`EVAL` still stores nothing while the disks are full, so that a script which only reads does not become a write there. Past these limits, a gateway's client can still get a `NOSCRIPT` after its `EVAL`.
+Nothing is stored while the disks are full. Then, and past the bound, one shard still fails a new script's `SCRIPT LOAD`, and a gateway's client can get `NOSCRIPT` after its `EVAL`.
 
 **Cost.** A shard can pass `maxmemory` by 4 MiB more. While it is full, each script that is new to it takes one pass over the others' sizes.
 
@@ -16,3 +16,4 @@ That happened also for a script that every shard had. And after an `EVAL` on the
 
 **What failed on the way.** A model tester put `SCRIPT LOAD` before an `EVAL` in a transaction, and filled a shard of 20 MiB to 120. The load counted as a first write, after which a request may not be stopped for memory.
 Changes of scripts and functions no longer count so (`ScriptTest.LoadingAScriptDoesNotLetAnotherGrowAFullShard`).
+The first form also let `SCRIPT LOAD` write on full disks. The tester filled disks of 48 MB to the last byte by loading and flushing, so that part was taken back (`ScriptTest.NoScriptIsWrittenWhileTheDisksAreFull`).

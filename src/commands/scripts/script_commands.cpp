@@ -72,9 +72,7 @@ bool store(Call& call, std::string_view sha, char arrival, std::string_view body
   LibrarySlot library(call.db);
   const auto stored = library.get(kScript, sha);
   if (stored && (arrival == kEvaluatedScript || stored->starts_with(kLoadedScript))) return true;
-  // A script that only reads must not come to depend on a full disk.
-  if (arrival == kEvaluatedScript && call.executor.host().out_of_disk()) return false;
-  if (!stored && !has_room_for(call, body)) return false;
+  if (call.executor.host().out_of_disk() || (!stored && !has_room_for(call, body))) return false;
   if (call.db.count(kLibrarySlot) >= kScriptsBeforeEviction) evict_scripts(call);
   library.set(kScript, sha, fmt::format("{}{}", arrival, body));
   return true;

@@ -54,6 +54,7 @@ class CommandTest : public ::testing::Test, public Host {
 
   Instant clock() override { return Instant(1ms * elapsed_ms_) + (clock_drift_ += clock_step); }
   bool out_of_memory() override { return memory_full || db.used_bytes() > memory_limit; }
+  bool out_of_disk() override { return disk_full; }
   bool is_open(std::optional<Slot> slot, bool /*write*/) override {
     return slot ? db.served().contains(*slot) && !stopped.contains(*slot) : stopped.empty();
   }
@@ -67,6 +68,7 @@ class CommandTest : public ::testing::Test, public Host {
   Executor executor{db, *this, {}};
 
   bool memory_full = false;
+  bool disk_full = false;
   std::size_t memory_limit = SIZE_MAX;  // For this keyspace and the follower together.
   SlotSet stopped;
   Duration clock_step{};  // Added by each reading of clock().

@@ -142,6 +142,15 @@ TEST_F(ScriptTest, LoadingAScriptDoesNotLetAnotherGrowAFullShard) {
   EXPECT_EQ(run("exists k"), "0");
 }
 
+TEST_F(ScriptTest, NoScriptIsWrittenWhileTheDisksAreFull) {
+  run("script load 'return 1'");
+  disk_full = true;
+  EXPECT_THAT(run("script load 'return 1'"), HasSubstr(sha1_hex("return 1")));
+  EXPECT_THAT(run("script load 'return 2'"), StartsWith("-OOM "));
+  EXPECT_EQ(eval("return 3"), "3");
+  EXPECT_EQ(db.count(kLibrarySlot), 1);
+}
+
 TEST_F(ScriptTest, NothingOutsideIsReachableAndNothingIsLeftBehind) {
   for (const char* name :
        {"io", "require", "dofile", "loadfile", "load", "debug", "setfenv", "newproxy", "print"}) {
