@@ -28,6 +28,8 @@ Clients that owe a login count as one user. A gateway knows no rights, so a user
 Another model tester found the 32 places on trial too few: a pool that opened 80 connections at once, or another user's retries, pushed logins out before their verdict. There are now enough for a whole share.
 A node also ended its oldest trial for a new arrival without letting it claim its share, and now it does.
 
+One full replica also failed a gateway's subscriptions, which took its refusal of their spare link as final. They now go on without that link, and dial again.
+
 A model tester then showed that one user's blocked clients could take every private link, so that another's `WATCH` got `TRYAGAIN`. A user with under a sixteenth of them may now pass their limit, by up to a quarter for all users together.
 Taking a link away would have ended a blocked command or a watch. Subscribers' links are not shared out.
 

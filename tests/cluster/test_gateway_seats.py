@@ -99,3 +99,13 @@ def test_a_pool_within_its_share_gets_into_a_full_server(make_cluster, folder, k
                 client.send(("AUTH", "trips", "trips"))
             assert [client.read() for client in pool] == ["OK"] * 48
         assert [client.call("GET", "k") for client in pool] == [None] * 48
+
+
+def test_a_full_replica_fails_no_subscription_at_a_gateway(make_cluster):
+    cluster = make_cluster(shards=1, replicas=1, spares=1, maxclients=20)
+    gateway, (replica,) = cluster.add_gateway(), cluster.replicas()
+    with contextlib.ExitStack() as stack:
+        wait_until(lambda: stack.enter_context(replica.connect()).call("GET", "k") == FULL, "a full replica")
+        subscriber = stack.enter_context(gateway.connect())
+        assert subscriber.call("SUBSCRIBE", "news") == ["subscribe", "news", 1]
+        assert gateway.call("PUBLISH", "news", "a") == 1 and subscriber.read()[-1] == "a"

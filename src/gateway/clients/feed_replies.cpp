@@ -76,6 +76,8 @@ void Subscriber::take(Feed& feed, std::string_view reply) {
   const auto entry = entries_.find(asked.key);
   if (!asked.subscribes || entry == entries_.end() || !entry->second.feeds.contains(&feed)) return;
 
+  // That node closes the link, and a spare can wait for a seat.
+  if (error && tokens[0].text == kFull && !entry->second.feeds[&feed].needed) return;
   if (error && !resp::worth_retrying(reply))
     return entry->second.awaited ? user_.on_subscribed(tokens[0].text) : user_.on_subscription_broken();
   if (error || unasked) {
