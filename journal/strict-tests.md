@@ -52,7 +52,7 @@ The full case has 67.9 million states, takes 9 GB and about seven minutes, and f
 
 The unit limits of `comparison_test.cpp` and `path_test_test.cpp` were not moved back. They record the product's real sensitivity.
 
-## Two more changes, read a second time
+## Three more changes, read a second time
 
 **The wait in `test_once.py` stays.** The test restarts every node and repeats a charge, which must give the first reply. A repeat at a shard that cannot serve yet gets `INDOUBT`, as the manual says, and that is never a wrong answer.
 The test now waits for the shard first. Both assertions are unchanged, so a token that a restart lost would still show as a second charge.
@@ -60,3 +60,6 @@ The test now waits for the shard first. Both assertions are unchanged, so a toke
 **The gateway's simulator may close a shard channel's subscriber once its primary has been frozen for 4 s.** That stays. The heir takes over halfway through the freeze, and the manual closes a subscriber whose old link is then silent for 2 s.
 The excuse needs both that length and such a subscriber at the frozen node, and covers only closing: a gap at an open subscriber is still a violation. The same commit made such gaps fail the test, where they had been expected.
 The real map drops a frozen primary, so there the subscriber stays: it did in three runs of three with a pause of 6 s.
+
+**In `test_unconfirmed.py`, a cut-off primary's subscriber is now expected to be closed.** That stays. The test used to demand that it stay open with no message, which is the silent gap that [has since been fixed](bug-live-primary-drops-messages.md).
+It now demands the close exactly when the publishing script got `INDOUBT`, and the old outcome otherwise. A message that arrived, or a connection that merely stayed silent, would still fail it.
