@@ -11,3 +11,8 @@
 **Cost.** For two node timeouts after a report at one node, a confirmation at another may be told to ask again, which `quorate recover` does.
 
 **Tests.** `Recovery.OfSurvivorsThatAreToldToRecoverAtOnceOneActs` and `Recovery.TheSideThatARecoveryLeftOutStopsWhenItReachesASurvivor` fail without the fix.
+
+## A survivor that froze
+
+Another model tester froze a survivor during its confirmation's roll call, and recovered the others (break23-paused-recover-bars-the-live-cluster). The first finished its recovery when it woke, counted as the later, and stopped the live cluster.
+A call that ends over a node timeout late now replaces no roll, and a recovery is dated from the start of its call. `Recovery.ASurvivorThatFreezesAmidARecoveryDoesNotFinishIt` fails without the fix.

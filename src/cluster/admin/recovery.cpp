@@ -84,6 +84,7 @@ std::string Recovery::conclude(const RecoveryScope& scope, const std::string& to
   if (!token.empty()) {
     if (report["token"] != token) throw Refused("the cluster has changed since that report; look again");
     if (!lost && dead.empty()) throw Refused("there is nothing to recover");
+    if (lost && call_.stale()) throw Refused("this node stalled while it called the others; ask again");
     if (lost && !timers_.reached(rival_until_))
       throw Refused(fmt::format("{} has just been asked to recover too; ask again", map_.name(rival_)));
     if (lost) replace_roll(records);
@@ -124,9 +125,12 @@ void Recovery::replace_roll(const std::map<ShardId, Record>& records) {
   Roll roll = founding_roll(map_, old.number + kRollNumbersSkipped, old.replicas);
   roll.level = std::max(roll.level, old.level);
   roll.recovered = true;
+  // A recovery that began since, while this node stalled, must count as the later.
+  const std::uint64_t age_ms = to_millis(timers_.now() - call_.began());
+  const std::uint64_t called_ms = log_.unix_ms() - std::min(age_ms, log_.unix_ms());
   roll.survivors = Survivors{old.number,
                              {call_.present().begin(), call_.present().end()},
-                             std::max(log_.unix_ms(), old.recovered_ms() + 1)};
+                             std::max(called_ms, old.recovered_ms() + 1)};
   learner_.learn(std::move(roll));
   log_.add({.kind = EventKind::kRecover,
             .text = fmt::format("an operator replaced the lost roll: {} nodes go on as cluster {}",

@@ -22,7 +22,8 @@ void RollCall::begin() {
   present_.clear();
   accepted_.clear();
   holdings_.clear();
-  until_ = timers_.now() + timing_.roll_call_lasts;
+  began_ = timers_.now();
+  until_ = began_ + timing_.roll_call_lasts;
   timer_.start(timers_.now(), timing_.probe_every, timing_.probe_window / 2);
   turn();
 }
@@ -59,6 +60,7 @@ void RollCall::turn() {
   if (!calling()) return;
   const std::vector<NodeId> nodes = awaited();
   if (nodes.empty() || timers_.reached_or_wake(until_)) {
+    stale_ = timers_.reached(until_ + timing_.roll_call_lasts);
     until_ = kNever;
     ended_ = timers_.now();
   } else if (timer_.fire(timers_)) {

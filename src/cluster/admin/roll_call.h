@@ -31,7 +31,9 @@ class RollCall {
   bool calling() const { return until_ != kNever; }
 
   // Of the last call.
+  Instant began() const { return began_; }
   Instant ended() const { return ended_; }
+  bool stale() const { return stale_; }  // This node stalled, and ended it long after it was due.
   // By a renewal, so it shows nothing.
   bool overtaken() const { return roll_ != map_.roll().number; }
   const Tally& tally() const { return tally_; }
@@ -54,7 +56,9 @@ class RollCall {
   std::uint64_t nonce_ = 0;
   std::uint64_t roll_ = 0;
   Instant until_ = kNever;
+  Instant began_{};
   Instant ended_{};
+  bool stale_ = false;
   Backoff timer_;
   Tally tally_;
   std::set<NodeId> present_;

@@ -262,6 +262,29 @@ STORY(Recovery, OfSurvivorsThatAreToldToRecoverAtOnceOneActs) {
     EXPECT_EQ(story.process(node)->agent().map().cluster, story.process(kept[0])->agent().map().cluster);
 }
 
+STORY(Recovery, ASurvivorThatFreezesAmidARecoveryDoesNotFinishIt) {
+  Story story({});
+  const Nodes kept = story.rack(0);
+  story.clients.stop();
+  story.stage.overlook_violations();
+  story.lose(story.all_but(kept), Loss::kKill);
+  story.run_for(4s);
+  const auto report = nlohmann::json::parse(ask(story, kept[0], "RECOVER", "{}").text);
+  std::optional<bool> started;
+  story.process(kept[0])->request("RECOVER", nlohmann::json{{"confirm", report["token"]}}.dump(),
+                                  [&](const cluster::Answer& answer) { started = answer.ok; });
+  story.run_for(300ms);
+  story.lose({kept[0]}, Loss::kPause);
+  story.lose({kept[0]}, Loss::kPartition);  // Or word of the other recovery would be waiting for it.
+  recover_alone(story, kept[1]);
+  story.process(kept[0])->resume(Process::Part::kAll);
+  story.run_for(100ms);
+  story.network.mend_all();
+  story.run_for(5s);
+  EXPECT_EQ(started, false);
+  EXPECT_THAT(ask(story, kept[1], "STATUS").text, testing::Not(testing::HasSubstr("without this node")));
+}
+
 STORY(Recovery, EpochsPassThoseOfColdStartsThatTheSurvivorMissed) {
   Story story({.shards = 1, .spares = 1});
   const NodeNumber survivor = story.candidate(0);
