@@ -14,6 +14,8 @@ Whether they explain those losses is not known.
 
 The first version probed only after 1.5 s and ignored a link that broke. Its test then failed now and then, when the kernel ended the link first.
 
+A model tester then found subscribers closed in an upgrade, since a hub of 0.2.0 echoes no probe and so passed for stalled. That rule now needs protocol level 2.
+
 **Not a bug.** `Broadcaster::admit` drops a message that was held for 100 ms if its node has stepped down since. A hand-over cannot reach that rule, because the primary yields only once every round is committed, and its messages leave with those rounds.
 `test_a_message_that_is_held_as_a_hand_over_begins_arrives` passes before and after these changes.
 

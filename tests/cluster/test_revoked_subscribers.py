@@ -1,5 +1,6 @@
 """A subscriber hears a message only while its login is known to stand."""
 
+import contextlib
 import time
 
 import pytest
@@ -16,7 +17,8 @@ def network():
         yield
 
 
-def test_a_deleted_user_hears_no_message_after_a_short_cut(network, make_cluster, folder):
+@pytest.mark.parametrize("resets", [False, True])
+def test_a_deleted_user_hears_no_message_after_a_short_cut(network, make_cluster, folder, resets):
     """The cut spares the links that are open, so the node notices nothing."""
     cluster = make_cluster(shards=1, spares=1, node_timeout="60s")
     for user in "gone", "stays":
@@ -31,10 +33,15 @@ def test_a_deleted_user_hears_no_message_after_a_short_cut(network, make_cluster
             *(f"tcp dport {port} tcp flags syn reject with tcp reset" for port in ports),
         )
         cluster.run("user", f"{hub.host}:{hub.port}", "gone", "--delete")
-        heal()
+        if not resets:
+            heal()
         assert client.call("PUBLISH", "news", 1) == 0
-        with pytest.raises(ConnectionError):
-            gone.read()
+        if resets:
+            time.sleep(0.1)
+            gone.send(("RESET",))
+            heal()
+        with contextlib.suppress(ConnectionError):
+            assert gone.read() == "RESET"  # If that has outrun the message, nothing is left to close.
         assert texts(stays, 1) == ["1"]
 
 

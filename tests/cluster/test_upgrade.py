@@ -161,3 +161,16 @@ def test_a_release_before_protocol_levels_is_refused_by_name(make_cluster):
         link.sendall(b"QRLINK1".ljust(32, b"\0"))
         assert link.recv(1) == b""
     wait_until(lambda: node.log().count(advice) == 2, "the link's refusal")
+
+
+@pytest.mark.skipif(not EARLIER, reason="it needs a release whose hubs echo no probe")
+def test_the_stop_of_an_earlier_hub_closes_no_subscriber(cluster):
+    node = cluster.replicas(1)[0]
+    install(cluster, node, NEW)
+    with node.connect() as subscriber, node.connect() as client:
+        assert subscriber.call("PSUBSCRIBE", "quiet*") and client.call("GATEWAY", "HELLO", "test")
+        client.pipeline([*(("PUBLISH", n, 1) for n in range(32)), ("GATEWAY", "DELIVERED", 0)])
+        time.sleep(0.6)  # Its probes are overdue.
+        assert cluster.primary(0).terminate() == 0
+        time.sleep(0.2)
+        assert subscriber.call("PING") == ["pong", ""]

@@ -37,6 +37,14 @@ bool runs_during_restore(const Prepared& request) {
          request.command->name == "dbsize";
 }
 
+// A revocation would then find nothing to close, and the messages that were withheld would leave.
+bool may_shed_login(const Prepared& request) {
+  using enum commands::Group;
+  const commands::Command* const command = request.command;
+  return command != nullptr &&
+         (command->has(commands::kNoAuth) || command->group == kPubSub || command->group == kTransactions);
+}
+
 // It would tell of a write that has not happened. A gateway sees to this for its own clients.
 bool publishes_behind_refusal(Connection& client, const Prepared& request) {
   return client.extras_or_null && client.position < client.extras().publish_from &&
@@ -173,7 +181,8 @@ bool Dispatcher::run(Connection& client, const Prepared& request) {
     fail(client, Clients::kFull);
     return true;
   }
-  if (client.gateway && client.subscriptions && awaits_messages(client, request)) [[unlikely]]
+  if ((client.is_withheld() && may_shed_login(request)) ||
+      (client.gateway && client.subscriptions && awaits_messages(client, request))) [[unlikely]]
     return wait(client, State::kBehindMessages), false;
   commands::Need need = executor_.need(client, request);
   if (publishes_behind_refusal(client, request) &&

@@ -156,6 +156,7 @@ std::optional<Instant> Dispatcher::poll(Connection& client) {
                  ? std::optional(now_ + kAskAboutLoginsEvery)
                  : std::nullopt;
     case State::kBehindMessages:
+      if (client.is_withheld()) return now_ + kAskAboutLoginsEvery;
       return replies_.messages_ended() < client.extras().awaited_messages ? std::optional(kNever)
                                                                           : std::nullopt;
     case State::kParked:

@@ -499,7 +499,8 @@ void Broadcaster::on_link_closed(LinkId link) {
   const auto uplink = std::ranges::find(uplinks_, link, [](const auto& entry) { return entry.second.link; });
   if (uplink == uplinks_.end()) return hub_.forget(link);
   const Address hub = uplinks_.extract(uplink).key();
-  const bool stalled = receipts_.is_overdue(link, os::now());  // As opposed to ending with its node.
+  // As opposed to ending with its node. A hub of an earlier level echoes no probe.
+  const bool stalled = level_ >= kSecondProtocolLevel && receipts_.is_overdue(link, os::now());
   receipts_.forget(link);
   redial_at_ = std::min(redial_at_, os::now() + kRedialAfter);
   LaneSet missed{};
