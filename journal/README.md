@@ -293,4 +293,5 @@ These were not landed, or were taken back. Each patch names the commit that it a
 
 - [draft-0.3.0](prototypes/draft-0.3.0.patch)
 - [large-replies](prototypes/large-replies.patch)
+- [firmer-brake](prototypes/firmer-brake.patch)
 - [give-up-old-files](prototypes/give-up-old-files.patch)

@@ -28,19 +28,12 @@ Longer holds would have brought refusals. So a brake that has not made its work 
 
 **Tests.** Both stories of `HeavyWrites` fail without the hold, and `brake_test.cpp` has the rule's bounds. Their first drafts used links that carried about 1 and 6 MB a second, and so showed the limit above.
 
-## Backups and moves on slower links
+## A firmer brake for backups and moves was taken back
 
-On real processes, 50 clients wrote values of 60 KB at over 60 MB a second. Over a link of 5 MB a second a backup failed, and a move had not ended after 50 s. With 150 clients a backup failed at 25 MB a second too.
+On real processes, 50 clients wrote values of 60 KB at over 60 MB a second. Over a link of 5 MB a second a backup failed, and a move had not ended after 50 s.
+With [a brake](prototypes/firmer-brake.patch) that was full from 2 MB a second and held writes for up to 1 s, both ended in 29 to 37 s. Beside 400 such clients a backup was still outrun, and 1,993 writes got `TRYAGAIN` until an overdue write was made to end the hold.
 
-**Fix.** An operator has asked for these two, so their brake is firmer: full from 2 MB a second, with holds of up to 1 s. The backup and the move then ended in 29 to 37 s, and the backup beside 150 clients in 6 to 10 s.
+A model tester then ran a backup at 3 MB a second beside a gateway's writes of 7 MB a second. A held write parks the gateway's shared link, so another client's `GET` waited 5.6 to 6.0 s, where it had waited 0.2 s at most.
+redis-py with a timeout of 2 s retried, and counted twice. That is worse than a backup that fails with an error. Writes can be slowed further only once a gateway's reads no longer queue behind them.
 
-**What failed on the way.** With 400 clients, some missed the opening between two holds, and 1,993 writes got `TRYAGAIN`. Letting only an overdue write pass was rejected, since a command asks the gate again as it runs.
-A write that has waited for `hold-time` now ends the hold for all, and that run had no error.
-
-**Cost.** While such work is behind, writes wait about 1 s, where they waited 200 ms. A gateway's requests queue behind each other: the longest wait there was 2.2 s at 5 MB a second, and 5 s at half of that.
-
-**Still open.** Each waiting client gets a turn every second. So work that handles less in a second than the clients have in flight is still outrun, as the backup beside 400 clients was, at 24 MB against 12. Holding them longer means refusing them.
-Work under 2 MB a second, and a move whose link opens more slowly than the writers fill `backlog-memory`, can be outrun too.
-A joining copy keeps the gentle brake. In sync, it would bind the shard to its link's speed and be dropped again, and a shard that cannot write without it has no writes to outrun it.
-
-**Tests.** `HeavyWrites.ARangeMovesOverAVeryNarrowLink` fails with the gentle brake, and `test_writes_that_are_slowed_for_a_backup_are_not_refused` without the early end of a hold.
+**Still open.** The gentle brake has that stall too under heavier load: the tester saw a `GET` wait 6.7 s beside a backup at 10 MB a second and 50 writers.

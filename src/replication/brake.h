@@ -15,20 +15,10 @@ namespace quorate::replication {
 // If the stream outruns it all the same, the brake lets go for a while.
 class Brake {
  public:
-  struct Strength {
-    Duration longest_hold;
-    std::uint64_t
-        bytes_per_microsecond;  // Work that goes at this rate or faster can hold writes all the time.
-  };
-  // For copies, since a sick machine must not set its shard's pace.
-  static constexpr Strength kGentle{200ms, 8};
-  // For what an operator has asked for.
-  static constexpr Strength kFirm{1s, 2};
+  static constexpr Duration kLongestHold = 200ms;
 
   // `end` is the stream's end as the work begins.
-  Brake(const Options& options, Offset end, Strength strength = kGentle);
-
-  Duration longest_hold() const { return strength_.longest_hold; }
+  Brake(const Options& options, Offset end);
 
   // Of those bytes, the `repeated` names take time but no space in a snapshot, and make none for the stream.
   void handled(std::uint64_t bytes, std::uint64_t repeated = 0) {
@@ -49,7 +39,6 @@ class Brake {
     std::uint64_t handled = 0;
   };
 
-  Strength strength_;
   std::uint64_t allowance_;
   Offset end_;
   std::uint64_t handled_ = 0;  // Since the last turn.
@@ -66,9 +55,7 @@ class WriteHold {
  public:
   bool holding() const { return since_ != kNever; }
   // Returns when to call again.
-  Instant turn(Instant wanted_until, Instant now, Duration longest = Brake::kGentle.longest_hold);
-  // Ends the present hold.
-  void open(Instant now);
+  Instant turn(Instant wanted_until, Instant now, Duration longest = Brake::kLongestHold);
 
  private:
   Instant since_ = kNever;

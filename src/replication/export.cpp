@@ -10,7 +10,7 @@ Export::Export(Copy& copy, SlotSet slots)
       slots_(std::move(slots)),
       sent_(copy.end()),
       cursor_(copy.stream().dataset.snapshot(slots_)),
-      brake_(copy.options(), sent_, Brake::kFirm) {}
+      brake_(copy.options(), sent_) {}
 
 Export::Export(Copy& copy, Position from)
     : copy_(&copy),

@@ -179,21 +179,14 @@ Instant Primary::hold_writes(Instant now) {
   if (const std::optional<Disk::Space> space = context_.copy.disk().space())
     most_unconfirmed_ = std::min<std::uint64_t>(context_.options.unconfirmed_bytes, space->margin / 2);
   out_of_disk_ = copies_with(Room::kNone) >= context_.view->in_sync.size();
-  const Instant until = std::max(context_.copy.holds_writes_until(now), followers_.holds_writes_until(now));
-  Instant firm_until = outbound_ ? outbound_->holds_writes_until(now) : Instant();
+  Instant until = std::max(context_.copy.holds_writes_until(now), followers_.holds_writes_until(now));
+  if (outbound_) until = std::max(until, outbound_->holds_writes_until(now));
   for (const std::weak_ptr<Export>& weak : exports_) {
     if (const std::shared_ptr<Export> reader = weak.lock(); reader && !reader->finished())
-      firm_until = std::max(firm_until, reader->holds_writes_until(now));
+      until = std::max(until, reader->holds_writes_until(now));
   }
-  const bool for_room = copies_with(Room::kSoon) > 0;
-  holds_firmly_ = !for_room && firm_until > now;
-  if (for_room) return write_hold_.turn(kNever, now, kLongestHoldForRoom);
-  return write_hold_.turn(std::max(until, firm_until), now,
-                          (holds_firmly_ ? Brake::kFirm : Brake::kGentle).longest_hold);
-}
-
-void Primary::relent(Instant now) {
-  if (holds_firmly_ && write_hold_.holding()) write_hold_.open(now);
+  return copies_with(Room::kSoon) > 0 ? write_hold_.turn(kNever, now, kLongestHoldForRoom)
+                                      : write_hold_.turn(until, now);
 }
 
 bool Primary::has_lost_the_voters(Instant now) const {

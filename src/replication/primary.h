@@ -21,7 +21,6 @@ class Primary {
   }
 
   Gate gate(std::optional<Slot> slot, bool write, Instant now) const;
-  void relent(Instant now);
   Barrier executed(std::string_view entries, const Footprint& keys) {
     followers_.commands_ran();
     // A read has deleted what had expired. An eligible copy would have that, and may have an earlier clock.
@@ -71,7 +70,6 @@ class Primary {
   Rounds rounds_;
   Followers followers_;
   WriteHold write_hold_;
-  bool holds_firmly_ = false;
   std::uint64_t most_unconfirmed_ = context_.options.unconfirmed_bytes;
   bool out_of_disk_ = false;
   bool was_below_min_copies_;

@@ -48,8 +48,6 @@ class ShardCopy {
 
   // Asked before a command runs. `slot` is empty for one that has no key but touches data.
   Gate gate(std::optional<Slot> slot, bool write, Instant now);
-  // A write can wait no longer. This ends any hold that slows writes for a backup or a move.
-  void relent(Instant now);
   // Whether commands that add data must be refused, since no copy has room for another snapshot.
   bool out_of_disk() const;
   // Whether any of these keys has a write that no reply may show yet (N10).

@@ -33,8 +33,6 @@ class Service {
     return need.reads_lone_write && replica_.has_lone_writes() ? kLoneWrite : kOpen;
   }
   Decision admit(Client& client, const Need& need, Instant now) {
-    if (need.write && client.waiting_since <= now - router.options().hold_time) [[unlikely]]
-      replica_.relent(now);
     return admission.decide(client, need, gate(need, now), now);
   }
   void abandon() { replies.abandon(std::bind_front(&Admission::refuse_unconfirmed, &admission)); }

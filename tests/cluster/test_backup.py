@@ -432,20 +432,3 @@ def test_a_damaged_manifest_is_refused(make_cluster, folder):
             "damaged"
             in cluster.run("restore", cluster.address, backup, "--replace", "--yes", check=False).stderr
         )
-
-
-@pytest.mark.slow
-def test_writes_that_are_slowed_for_a_backup_are_not_refused(make_cluster):
-    cluster = make_cluster(shards=1, replicas=0, backlog_memory="64mb", hold_time="400ms")
-    value = "x" * 1_000_000
-    with cluster.primary().connect() as reader, cluster.primary().connect() as writer:
-        for n in range(10):
-            assert writer.call("SET", n, value) == "OK"
-        assert reader.call("QUORATE", "EXPORT")[0] == 0
-        for n in range(20):
-            assert writer.call("SET", n, value) == "OK"
-        # That earns a hold of a second, and leaves the backup behind.
-        received = 0
-        while received < 4_000_000:
-            received += len(reader.call("QUORATE", "EXPORT")[2])
-        assert writer.call("SET", "fare", 12) == "OK"

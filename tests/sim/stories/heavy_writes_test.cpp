@@ -72,26 +72,18 @@ STORY(OpenBugs, ACopyOnAVeryNarrowLinkComesBack) {
   story.heal();
 }
 
-void move_a_range(const Plan& plan, const Impairment& link, Duration limit) {
-  Story story(plan);
+STORY(HeavyWrites, ARangeMovesOverANarrowerLink) {
+  Story story(with_wide_links(2));
   const Slot slot = story.key_of(1);
   Writers writers(story, 1);
-  story.network.impair(story.copies(1), story.copies(0), link);
+  story.network.impair(story.copies(1), story.copies(0), kNarrow);
   // The move cannot begin before the writers are at work.
   const Network::ImpairmentId cut = story.network.impair(story.copies(1), story.copies(0), {kLinkPackets});
   ASSERT_TRUE(ask(story, story.primary(0), "RESHARD", R"({"shards": 1, "confirm": true})").ok);
   writers.write_until([] { return false; }, 50ms);
   story.network.mend(cut);
-  EXPECT_TRUE(writers.write_until([&] { return story.record(0).slots.contains(slot); }, limit));
+  EXPECT_TRUE(writers.write_until([&] { return story.record(0).slots.contains(slot); }, 3s));
   story.heal();
-}
-
-STORY(HeavyWrites, ARangeMovesOverANarrowerLink) { move_a_range(with_wide_links(2), kNarrow, 3s); }
-
-STORY(HeavyWrites, ARangeMovesOverAVeryNarrowLink) {
-  Plan plan = with_wide_links(2);
-  plan.sync_time = 8ms;  // Quicker writers would outrun this small backlog while the link opens.
-  move_a_range(plan, {.packets = kLinkPackets, .loss = 0, .least_delay = 20ms}, 10s);
 }
 
 STORY(HeavyWrites, ACrowdDoesNotFillSmallDisks) {

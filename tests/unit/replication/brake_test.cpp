@@ -44,9 +44,7 @@ TEST(Brake, RepeatedNamesMakeNoRoomForTheStream) {
   EXPECT_LT(outcome.written, 500 * kMegabyte + Options().backlog_bytes / 4);
 }
 
-TEST(Brake, NoWriteWaitsForLong) {
-  EXPECT_EQ(write_beside(10'000).longest_hold, Brake::kGentle.longest_hold);
-}
+TEST(Brake, NoWriteWaitsForLong) { EXPECT_EQ(write_beside(10'000).longest_hold, Brake::kLongestHold); }
 
 // What gets through between two holds is already more than it handles.
 TEST(Brake, ItLetsGoOfWorkThatIsOutrunAllTheSame) {
