@@ -129,10 +129,8 @@ void Parts::run(Call& call) {
   CommandStats& counted = stats[call.command.id];
   counted.calls += current.blocked ? 0 : 1;
   counted.failed += call.reply.since(mark).starts_with('-') ? 1 : 0;
-  if ((call.command.flags & (kWrite | kRunsOthers)) == kWrite && db.recorded()) {
-    current.wrote = true;
-    current.changed_data |= call.command.group != Group::kScripting;
-  }
+  if ((call.command.flags & (kWrite | kRunsOthers)) == kWrite && db.recorded())
+    current.wrote = current.changed_data = true;
 }
 
 Prepared Executor::prepare(Args args) {

@@ -56,9 +56,10 @@ void evict_scripts(Call& call) {
 }
 
 // Clients load a script on all shards before they run it on one, and may need it to free a full shard.
-bool has_room_for(const Call& call, std::string_view body) {
+// In a transaction it would be a first write, after which the others are not refused for memory.
+bool has_room_for(const Call& call, std::size_t bytes) {
   if (!call.executor.parts().out_of_memory()) return true;
-  std::size_t bytes = body.size();
+  if (call.executor.host().out_of_disk() || call.session.in_multi) return false;
   std::uint64_t cursor = 0;
   do {
     cursor = call.db.scan_slot(kLibrarySlot, cursor,
@@ -72,7 +73,7 @@ bool store(Call& call, std::string_view sha, char arrival, std::string_view body
   LibrarySlot library(call.db);
   const auto stored = library.get(kScript, sha);
   if (stored && (arrival == kEvaluatedScript || stored->starts_with(kLoadedScript))) return true;
-  if (call.executor.host().out_of_disk() || (!stored && !has_room_for(call, body))) return false;
+  if (!has_room_for(call, stored ? 0 : body.size())) return false;
   if (call.db.count(kLibrarySlot) >= kScriptsBeforeEviction) evict_scripts(call);
   library.set(kScript, sha, fmt::format("{}{}", arrival, body));
   return true;

@@ -137,7 +137,17 @@ TEST_F(ScriptTest, LoadingAScriptDoesNotLetAnotherGrowAFullShard) {
   memory_full = true;
   run("multi");
   run("script load 'return 1'");
+  run("del k");
   run_args({"eval", "redis.call('set', KEYS[1], 1)", "1", "k"});
+  EXPECT_THAT(run("exec"), HasSubstr("OOM"));
+  EXPECT_EQ(run("exists k"), "0");
+}
+
+TEST_F(ScriptTest, RunningANewScriptDoesNotLetAnotherGrowAFullShard) {
+  memory_full = true;
+  run("multi");
+  run("eval 'return 1' 0");
+  run_args({"eval", "redis.call('del', KEYS[1]) redis.call('set', KEYS[1], 1)", "1", "k"});
   EXPECT_THAT(run("exec"), HasSubstr("OOM"));
   EXPECT_EQ(run("exists k"), "0");
 }
