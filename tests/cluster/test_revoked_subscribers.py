@@ -61,12 +61,13 @@ def test_a_comparison_that_outlasts_its_lease_releases_the_messages_before_it(ne
     define(cluster, folder, "app")
     node = cluster.replicas()[0]
     others = [other for other in cluster.nodes if other is not node]
-    with connect_as(node, "app") as subscriber, node.connect() as client:
+    with connect_as(node, "app") as subscriber, connect_as(node, "app") as app, node.connect() as client:
         assert subscriber.call("SUBSCRIBE", "news")
         time.sleep(3.1)  # Its node's lease ends, and so does its renewal.
         for other in others:
             other.pause()
         assert client.call("PUBLISH", "news", 1) == 1
+        app.send(("PUBLISH", "other", 1))
         lease_ends = time.monotonic() + 2.05
         time.sleep(1)
         # No later comparison can end.
@@ -74,4 +75,4 @@ def test_a_comparison_that_outlasts_its_lease_releases_the_messages_before_it(ne
         time.sleep(max(0, lease_ends - time.monotonic()))
         for other in others:
             other.resume()
-        assert texts(subscriber, 1) == ["1"]
+        assert texts(subscriber, 1) == ["1"] and app.read() == 0

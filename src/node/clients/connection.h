@@ -61,6 +61,9 @@ struct Connection final : net::Stream, commands::Session, serving::Client {
     std::uint64_t awaited_messages = 0;     // As Replies counts them.
     std::uint64_t past_messages_until = 0;  // Its requests before this have waited for those.
     std::unique_ptr<Withheld> withheld;
+    // The place in its input of the last request that waited for that, and when it began to.
+    std::optional<std::uint64_t> doubted_position;
+    Instant doubted_since;
     RefusedKeys refused_keys;
     net::Linger linger;
     std::string share_of;  // The user as whom it took another's seat, whoever it has become since.

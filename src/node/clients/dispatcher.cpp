@@ -200,8 +200,12 @@ bool Dispatcher::run(Connection& client, const Prepared& request) {
   if (!client.in_multi) client.stake = LoginStake::kNone;
   if (const LoginStake stake = stake_in(client, request, need); stake != LoginStake::kNone) [[unlikely]] {
     client.stake = std::max(client.stake, stake);
-    const LoginVerdict verdict = judge_login(client.stake, now_);
-    if (verdict == LoginVerdict::kWait) return wait(client, State::kDoubted), false;
+    const LoginVerdict verdict = judge_request(client);
+    if (verdict == LoginVerdict::kWait) {
+      if (std::exchange(client.extras().doubted_position, client.position) != client.position)
+        client.extras().doubted_since = now_;
+      return wait(client, State::kDoubted), false;
+    }
     if (verdict == LoginVerdict::kRefuse) {
       client.need = {need.slot, need.access == Access::kWrite};
       serving::Admission::spread(client, {serving::Refusal::Reason::kUnconfirmed, need.slot});

@@ -40,6 +40,7 @@ class Dispatcher {
   // Sends what the executor has published once the barrier is passed.
   void hold_messages(const replication::Barrier& barrier);
   // Whether a request that is about to run may show a write that only this copy has had (N10).
+  LoginVerdict judge_request(const Connection& client);
   Instant release_withheld(Instant now);
   bool awaits_messages(Connection& client, const commands::Prepared& request);
   bool reads_lone_write(const commands::Prepared& request, const commands::Need& need);

@@ -75,6 +75,14 @@ Instant Dispatcher::resume(Instant now) {
   return std::min(due, executor_.next_timeout());
 }
 
+// A comparison that took too long to vouch for the present still does so for a request that waited for it.
+LoginVerdict Dispatcher::judge_request(const Connection& client) {
+  const Connection::Extras* const extras = client.extras_or_null.get();
+  const bool covered = extras != nullptr && extras->doubted_position == client.position &&
+                       extras->doubted_since <= logins_trusted_until();
+  return covered ? LoginVerdict::kRun : judge_login(client.stake, now_);
+}
+
 void Dispatcher::guard_message(Connection& subscriber) {
   if (!has_revocable_login(subscriber) || subscriber.is_withheld() || subscriber.ending() ||
       judge_login(LoginStake::kSecrecy, os::now()) == LoginVerdict::kRun)
@@ -152,9 +160,8 @@ std::optional<Instant> Dispatcher::poll(Connection& client) {
     case State::kCongested:
       return is_congested(client) ? std::optional(kNever) : std::nullopt;
     case State::kDoubted:
-      return judge_login(client.stake, now_) == LoginVerdict::kWait
-                 ? std::optional(now_ + kAskAboutLoginsEvery)
-                 : std::nullopt;
+      return judge_request(client) == LoginVerdict::kWait ? std::optional(now_ + kAskAboutLoginsEvery)
+                                                          : std::nullopt;
     case State::kBehindMessages:
       if (client.is_withheld()) return now_ + kAskAboutLoginsEvery;
       return replies_.messages_ended() < client.extras().awaited_messages ? std::optional(kNever)
