@@ -95,7 +95,11 @@ def test_a_primary_that_is_cut_off_answers_all_that_it_holds_and_sends_clients_a
 
             for replica in replicas:
                 replica.resume()
-            assert cluster.call("SET", "k", 2) == "OK"
+            if (written := cluster.call("SET", "k", 2)) != "OK":
+                # The primary has asked to be replaced, and may serve for a moment before it is.
+                assert written.code == "INDOUBT"
+                cluster.wait_for_heir(0, primary)
+                assert cluster.call("SET", "k", 2) == "OK"
             if charged.code == "INDOUBT":  # The write may stand, so the subscriber must learn of a gap.
                 with pytest.raises(ConnectionError):
                     subscriber.read()
