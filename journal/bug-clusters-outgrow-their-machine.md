@@ -11,6 +11,6 @@ A limit [no longer falls below its data](bug-limit-falls-below-use.md), which an
 
 **What it cannot see.** Nodes of another user, or with another ring folder, such as in another container. Counting other users' files would let anyone lower a node's limit.
 
-**A regression.** A model tester put 300,000 other files in `/dev/shm`, and each count stalled the data thread for 0.4 s (break21-files-in-dev-shm-stall-every-node). A count now reads 1,000 names a second, so among that many files it takes five minutes to notice a neighbour.
+**A regression.** A model tester put 300,000 other files in `/dev/shm`, and each count stalled the data thread for 0.4 s. A count now reads 1,000 names a second, so among that many files it takes five minutes to notice a neighbour.
 
 **Tests.** `StoreTest.NodesAreCountedInShortStepsAmongManyOtherFiles` and `test_clusters_on_one_machine_share_its_memory`.

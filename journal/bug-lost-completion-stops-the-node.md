@@ -10,7 +10,7 @@ A short send would then pass for a whole one, so the node stopped.
 **Cost.** The ring is 224 KiB larger. Recent kernels count it against the user's limit of locked memory, so with a limit of 8 MiB, nodes beyond about 25 would use epoll. That was not tried.
 
 **What failed on the way.** The first fix read connections beyond the ring's room through epoll, so that no number could overflow it. But the two ways have no order between them.
-A model tester closed a blocked consumer while the node was busy, and a later push on a newer connection was read first: the job was lost in 10 runs of 10 (break21-closed-consumer-takes-a-job-beyond-3454-connections). It was taken back.
+A model tester closed a blocked consumer while the node was busy, and a later push on a newer connection was read first: the job was lost in 10 runs of 10. It was taken back.
 
 Recovering from a drop was rejected. Closing every connection would do for sockets, but a direct write to the log cannot be cancelled, and its end would be unknown.
 

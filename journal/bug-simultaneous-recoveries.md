@@ -1,6 +1,6 @@
 # `recover` at several survivors at once split them
 
-**Found by** a model tester (core4-simultaneous-recoveries-strand-a-survivor), as a script that runs on every surviving host would.
+**Found by** a model tester, as a script that runs on every surviving host would.
 
 **How it showed.** Two or three survivors each made a new cluster, and one of them stopped another, which had a shard's only copy. A node that had been stopped so also accepted `recover`, and made yet another cluster of itself.
 
@@ -14,5 +14,5 @@
 
 ## A survivor that froze
 
-Another model tester froze a survivor during its confirmation's roll call, and recovered the others (break23-paused-recover-bars-the-live-cluster). The first finished its recovery when it woke, counted as the later, and stopped the live cluster.
+Another model tester froze a survivor during its confirmation's roll call, and recovered the others. The first finished its recovery when it woke, counted as the later, and stopped the live cluster.
 A call that ends over a node timeout late now replaces no roll, and a recovery is dated from the start of its call. `Recovery.ASurvivorThatFreezesAmidARecoveryDoesNotFinishIt` fails without the fix.

@@ -63,3 +63,6 @@ The real map drops a frozen primary, so there the subscriber stays: it did in th
 
 **In `test_unconfirmed.py`, a cut-off primary's subscriber is now expected to be closed.** That stays. The test used to demand that it stay open with no message, which is the silent gap that [has since been fixed](bug-live-primary-drops-messages.md).
 It now demands the close exactly when the publishing script got `INDOUBT`, and the old outcome otherwise. A message that arrived, or a connection that merely stayed silent, would still fail it.
+
+The same test's first write after the cut may also get `INDOUBT`, which one attempt in about 80 did. That stays too. The primary has asked to be replaced by then, and the manual leaves such a primary's writes in doubt, so the test demanded more than is promised.
+It accepts that one error only if another node then takes over, and the repeat must succeed.
