@@ -1,6 +1,6 @@
 """A client that asks each primary for all its keys learns when its map is out of date."""
 
-from harness import Error, wait_until
+from harness import Error, key_slot, wait_until
 
 
 def answer(client, *command):
@@ -46,3 +46,22 @@ def test_a_client_that_takes_a_replica_or_a_spare_for_a_primary_is_answered_or_s
         assert client.call("GET", "k").code == "MOVED"
     (spare,) = set(cluster.nodes) - set(cluster.copies())
     assert [spare.call(*command).code for command in commands] == ["CLUSTERDOWN"] * 3
+
+
+def test_a_shard_lists_all_that_a_map_gives_it_while_ranges_arrive(make_cluster):
+    cluster = make_cluster(shards=2)
+    target, source = cluster.primary(0), cluster.primary(1)
+    slots = {f"trip:{n}": key_slot(f"trip:{n}") for n in range(200)}
+    for key in slots:
+        assert cluster.call("SET", key, 1) == "OK"
+    with source.connect() as mapper, target.connect() as lister:
+
+        def listed_all():
+            ranges = [row[:2] for row in mapper.call("CLUSTER", "SLOTS") if row[2][1] == target.port]
+            if isinstance(keys := lister.call("KEYS", "*"), Error):
+                return False
+            assert {key for key, slot in slots.items() for a, b in ranges if a <= slot <= b} <= set(keys)
+            return len(keys) == len(slots)
+
+        target.admin("RESHARD", shards=1, confirm=True)
+        wait_until(lambda: any(listed_all() for _ in range(1000)), "the last range")

@@ -10,14 +10,15 @@ constexpr Duration kNewsTakes = 2s;
 
 }  // namespace
 
-void LostSlots::update(const SlotSet& slots, Instant now) {
-  if (!(slots_ - slots).empty()) in_every_map_at_ = now + kNewsTakes;
-  slots_ = slots;
+void LostSlots::update(const replication::View& view, Instant now) {
+  if (!(slots_ - view.slots).empty()) in_every_map_at_ = now + kNewsTakes;
+  slots_ = view.slots;
+  arriving_ = view.incoming && !(view.incoming->slots - view.slots).empty();
 }
 
 // A gateway names the slots that it expects, and a scan's later pages have them in their cursor.
 bool LostSlots::could_mislead(const Connection& client, const commands::Prepared& request) const {
-  if (client.map_fetched_at >= in_every_map_at_ || client.gateway || client.in_multi ||
+  if ((client.map_fetched_at >= in_every_map_at_ && !arriving_) || client.gateway || client.in_multi ||
       request.fault != commands::Prepared::Fault::kNone)
     return false;
   const auto beyond_own = [&](std::optional<Slot> only) { return !only || !slots_.contains(*only); };
