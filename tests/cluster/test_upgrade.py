@@ -163,7 +163,6 @@ def test_a_release_before_protocol_levels_is_refused_by_name(make_cluster):
     wait_until(lambda: node.log().count(advice) == 2, "the link's refusal")
 
 
-@pytest.mark.skipif(not EARLIER, reason="it needs a release whose hubs echo no probe")
 def test_the_stop_of_an_earlier_hub_closes_no_subscriber(cluster):
     node = cluster.replicas(1)[0]
     install(cluster, node, NEW)
