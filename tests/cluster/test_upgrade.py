@@ -164,6 +164,7 @@ def test_a_release_before_protocol_levels_is_refused_by_name(make_cluster):
 
 
 def test_the_stop_of_an_earlier_hub_closes_no_subscriber(cluster):
+    """The hubs of 0.2.0 echo no probe, so `make upgrade-test` is the run that tells."""
     node = cluster.replicas(1)[0]
     install(cluster, node, NEW)
     with node.connect() as subscriber, node.connect() as client:
