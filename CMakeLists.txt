@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(quorate VERSION 0.2.0 LANGUAGES C CXX)
+project(quorate VERSION 0.3.0 LANGUAGES C CXX)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
@@ -11,6 +11,7 @@ set(QUORATE_SANITIZE "" CACHE STRING "Sanitizers to build with: address,undefine
 
 add_compile_options(-O2 -g1 -Wall -Wextra -Wno-missing-field-initializers -fno-omit-frame-pointer
                     -ffile-prefix-map=${CMAKE_SOURCE_DIR}/=)
+add_link_options(LINKER:--compress-debug-sections=zlib)
 if(QUORATE_SANITIZE)
   add_compile_options(-Og -fsanitize=${QUORATE_SANITIZE} -fno-sanitize-recover=all)
   add_link_options(-fsanitize=${QUORATE_SANITIZE})
@@ -18,10 +19,11 @@ if(QUORATE_SANITIZE)
 endif()
 
 include(cmake/libraries.cmake)
+include(cmake/unity.cmake)
 include(cmake/layer.cmake)
 
 # Each layer depends only on those before it.
-foreach(layer base os resp rdb sessions net client replication cluster serving keyspace commands storage gateway node tools cli)
+foreach(layer base os resp rdb sessions net client replication cluster serving keyspace commands storage gateway node tools check drill cli)
   add_subdirectory(src/${layer})
 endforeach()
 

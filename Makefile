@@ -7,6 +7,8 @@ PREFIX ?= /usr/local
 JOBS ?= $(shell nproc)
 # address,undefined or thread; use it with a BUILD folder of its own.
 SANITIZE ?=
+# About how many files are compiled together. 1 compiles each alone, which takes twice as long.
+UNITY ?= 9
 
 # A test cluster keeps a few cores busy.
 WORKERS := $(shell echo $$(( ($(JOBS) + 3) / 4 + 1 )))
@@ -15,14 +17,14 @@ SUDO ?= $(if $(filter 0,$(shell id -u)),,sudo -E env PATH="$$PATH:/usr/sbin" PYT
 # Under ThreadSanitizer a few cores cannot carry the tests' usual load, so an endless load above this rate becomes a closed loop.
 RATE_LIMIT := $(if $(filter thread,$(SANITIZE)),QUORATE_TEST_RATE=$(JOBS)00)
 PYTEST = $(SUDO) env QUORATE=$(abspath $(BUILD))/quorate $(RATE_LIMIT) /usr/bin/python3 -m pytest -n $(WORKERS)
-CONFIGURE := cmake -S . -B $(BUILD) -G Ninja -DQUORATE_SANITIZE=$(SANITIZE) --log-level=WARNING
+CONFIGURE := cmake -S . -B $(BUILD) -G Ninja -DQUORATE_SANITIZE=$(SANITIZE) -DQUORATE_UNITY=$(UNITY) --log-level=WARNING
 
 .PHONY: build install package run test build-tests unit-test cluster-programs cluster-test upgrade-test clients client-test known-test lint format clean
 
 build:
 	@scripts/install-packages build
 	test -f $(BUILD)/build.ninja || $(CONFIGURE) -DQUORATE_TESTS=OFF
-	cmake --build $(BUILD) -j $(JOBS) --target quorate
+	cmake --build $(BUILD) -j $(JOBS) --target quorate quorate-drill
 
 install: build
 	packaging/install $(BUILD)/quorate "$(PREFIX)" "$(DESTDIR)"

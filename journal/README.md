@@ -1,7 +1,7 @@
 # The journal
 
 Each entry gives one design decision: the problem, the options that were tried, their figures, and the reason for the choice. An entry describes the code of its day,
-and [the design pages](../docs/design.md) describe today's. [Records of runs](#records-of-runs) and [bugs](#bugs) come last.
+and [the design pages](../docs/dev/design.md) describe today's. [Records of runs](#records-of-runs) and [bugs](#bugs) come last.
 
 ## Failure detection and failover
 
@@ -137,7 +137,7 @@ These say what was measured or found at one commit.
 
 ## Bugs
 
-Each entry says who found the bug, how it showed, its cause, its fix and its test. The open ones are in the README's [known issues](../README.md#known-issues).
+Each entry says who found the bug, how it showed, its cause, its fix and its test. The open ones are in the README's [known issues](../docs/known-issues.md).
 
 - [The side that a recovery left out went on taking writes](bug-abandoned-side-goes-on.md)
 - [A copy was admitted just as it discarded its data](bug-admitted-as-it-discards.md)

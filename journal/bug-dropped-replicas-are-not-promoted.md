@@ -8,7 +8,7 @@
 
 **Cause.** A primary drops its last replicas so as to go on serving reads, and only a copy in the record could take over. Yet it acknowledges no write after that, so they miss none.
 
-**Fix.** Rules S18 and S19 of [the design](../docs/design-replication.md#eviction), after the draft of 0.3.0 and Kafka's KIP-966. The record lists those copies as eligible, and the voters confirm the lone primary's reads.
+**Fix.** Rules S18 and S19 of [the design](../docs/dev/design-replication.md#eviction), after the draft of 0.3.0 and Kafka's KIP-966. The record lists those copies as eligible, and the voters confirm the lone primary's reads.
 A lone primary that two nodes cannot link to asks to be replaced. It needs protocol level 2.
 
 | Option | Verdict |

@@ -6,7 +6,7 @@ A primary that lost a fifth of its packets stayed for over 0.5 s in 24 seeds of 
 **Cause.** A follower was judged by its stream alone. There one lost packet looks like 200 ms of silence, or eight late slices, and three in a row on the primary's own link look like a dead replica.
 A hand-over also repeated its datagrams only every 50 ms, over the very link that was losing them.
 
-**Fix.** [The design](../docs/design-slow-copies.md#lost-packets) has the rules. The primary asks a silent follower on the bus, and waits 250 ms for one that answers. A long silence counts as one slice. Losses on another link excuse more.
+**Fix.** [The design](../docs/dev/design-slow-copies.md#lost-packets) has the rules. The primary asks a silent follower on the bus, and waits 250 ms for one that answers. A long silence counts as one slice. Losses on another link excuse more.
 The primary asks to be examined when any link loses packets, and a hand-over repeats itself after 5 ms, doubling.
 
 | In the simulator | Before | After |

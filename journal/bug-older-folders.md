@@ -22,7 +22,7 @@ for granted, or allowed one older voter. And logs were compared only among the c
 
 ## Fix
 
-The rules are R1 to R4 in [the design](../docs/design-restarts.md#older-folders). They come from an unlanded draft, with these changes.
+The rules are R1 to R4 in [the design](../docs/dev/design-restarts.md#older-folders). They come from an unlanded draft, with these changes.
 
 - A record that is short of copies is compared with all of the shard's nodes, and the latest log leads, whether or not the record names it. That closes J2 and D3 (`DRAFT_R3_MEMBERS`).
 - A voter whose folder is known to be bad no longer counts towards the margin (J1, `DRAFT_S13_OUTVOTED`). The draft's comparison protected only shards with no live copy.

@@ -8,7 +8,7 @@ This covers J5 and D8, seen at 1,500 nodes on busy machines, and a slow election
 
 **Cause.** Every wait and every repeat had a fixed length. With round trips of a second, a probe was sent twenty times, its target was suspected, and seventy voters probed it too. That kept the queues full for good.
 
-**Fix.** A probe bears the time. A node whose answers from two others are late stretches its waits and its repeats alike, up to eight times ([design](../docs/design-detection.md#overload)).
+**Fix.** A probe bears the time. A node whose answers from two others are late stretches its waits and its repeats alike, up to eight times ([design](../docs/dev/design-detection.md#overload)).
 [An earlier try](a-failover-on-a-full-network.md) thinned the probes alone, and so failed lossy nodes more often. Each cell is the worst shard's outage in seconds over seeds 1 to 5, and then the most healthy nodes failed.
 
 | Stretched | `kill`, 1,300 | `kill`, 1,000 | `power`, 1,000 | `kill`, 850 |

@@ -8,7 +8,7 @@ Model testers found three bugs in how a node uses its disk.
 | deleted-data-stays-in-the-folder | After `FLUSHALL` the snapshot kept 800 MiB, and each restart loaded it, far past `maxmemory` | Only the log's size made a compaction due |
 | full-disk-with-the-longest-log | After a power cut a shard stayed down, since the copy with the longest log could not begin a new one | It had no space at all, and the others must not pass it |
 
-**Fix.** The rules for free space follow the draft of 0.3.0, and [the manual](../docs/file-formats.md#disks-that-fill) has them. A node compacts while the snapshot still fits, and counts deleted data as it counts its log.
+**Fix.** The rules for free space follow the draft of 0.3.0, and [the manual](../docs/dev/file-formats.md#disks-that-fill) has them. A node compacts while the snapshot still fits, and counts deleted data as it counts its log.
 When no copy has room for a snapshot, the shard refuses to grow, by the same path as at `maxmemory`. It so stops at a point from which deletions can free it. A reserve of 1 MiB lets a node start on a full disk and be elected.
 
 The draft put each node's room into the cluster's map, and dropped or replaced copies by it. Here a follower says it in its acknowledgements, and a copy that the shard can do without is still dropped only when its log fails. A node of 1ca9f06 says nothing, and counts as having room.

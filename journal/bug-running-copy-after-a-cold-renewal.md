@@ -11,7 +11,7 @@ round that, and the same tester found what it cost.
 
 **Cause.** R3 doubted the record only for restarted copies. A live copy that it named led with no comparison, so the renewal had to guard it, and could not.
 
-**Fix.** R5 in [the design](../docs/design-restarts.md#older-folders). A shard whose copies are all running and know of no later tenure goes on. In any other, each live copy becomes a new one with a complete log, in place,
+**Fix.** R5 in [the design](../docs/dev/design-restarts.md#older-folders). A shard whose copies are all running and know of no later tenure goes on. In any other, each live copy becomes a new one with a complete log, in place,
 and R3 does the rest. So there is one comparison, and `recover` sees an ordinary dead shard. The renewal's two guards for live copies are gone.
 
 A first design had live copies publish their positions and give way to later logs. It needed a second comparison, and left `recover` a shard that was neither dead nor serving.

@@ -10,14 +10,14 @@ cores and 16 GB; their speeds differ by up to a factor of two. The network is a 
 A `PING` takes 2 ms on it when idle. At 2,000,000 ops/s the generators' tunnels are saturated, and a `PING` takes 17 ms at the median. That sets the latencies
 here: the busiest node used about a quarter of a core.
 
-Unless a section says otherwise, [`bench/fleet`](../docs/bench.md#benchfleet) ran each test:
+Unless a section says otherwise, [`bench/fleet`](../docs/dev/bench.md#benchfleet) ran each test:
 
 ```sh
 bench/fleet load --at $T --history --rate 2000000 --connections 60000 --keys 500000 \
     --seconds 8 --faults 'kill-rack*5,pause-rack*5' --every 25 -- --threads 1 --pipeline 8
 ```
 
-A connection sends several operations at once only when they have backed up. An outage is the worst shard's [write outage](../docs/bench.md#the-client), as the
+A connection sends several operations at once only when they have backed up. An outage is the worst shard's [write outage](../docs/dev/bench.md#the-client), as the
 unluckiest generator saw it.
 
 ## The peak
@@ -111,7 +111,7 @@ these are lower bounds.
 
 ## Overload
 
-This ran in [network namespaces](../docs/bench.md#benchfleet-here) on one machine: 84 nodes on 14 hosts, with a 1,500-byte MTU and 1% packet loss. The nodes, a
+This ran in [network namespaces](../docs/dev/bench.md#benchfleet-here) on one machine: 84 nodes on 14 hosts, with a 1,500-byte MTU and 1% packet loss. The nodes, a
 flat-out load and four busy loops shared four cores.
 
 ```sh

@@ -22,7 +22,7 @@ These were judged by arithmetic from the figures above. Only the last was built.
 
 ## The choice
 
-The budget (50c79e5); [file formats](../docs/file-formats.md#disk-use) has the rule. While the budget allows, the log is
+The budget (50c79e5); [file formats](../docs/dev/file-formats.md#disk-use) has the rule. While the budget allows, the log is
 compacted at an eighth of the data. Otherwise it grows to the old limit or, for little data, to eight times that at most.
 
 It was a quarter until a 17 GB shard was timed. Its 20 GB snapshot loaded in 42 s and its log at 4.7 s a gigabyte, so the longest log, 7.5 GB, would have made a

@@ -4,7 +4,8 @@
 //
 // A struct carries its length, so it may gain fields at the end of its list. A reader skips the fields that
 // it does not know, and gives those that are missing their defaults. Never reorder, retype or remove a field,
-// nor an alternative of a variant. docs/protocol.md says when a new field also needs a new protocol level.
+// nor an alternative of a variant. docs/dev/protocol.md says when a new field also needs a new protocol
+// level.
 #pragma once
 
 #include <optional>

@@ -1,4 +1,4 @@
-// Protocol levels, by which releases agree on what they may send each other. See docs/protocol.md.
+// Protocol levels, by which releases agree on what they may send each other. See docs/dev/protocol.md.
 #pragma once
 
 #include <string>
@@ -9,6 +9,7 @@ namespace quorate {
 using ProtocolLevel = unsigned;
 inline constexpr ProtocolLevel kFirstProtocolLevel = 1;
 inline constexpr ProtocolLevel kSecondProtocolLevel = 2;
+inline constexpr ProtocolLevel kThirdProtocolLevel = 3;
 
 ProtocolLevel highest_protocol_level();  // That this program knows.
 

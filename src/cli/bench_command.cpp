@@ -71,7 +71,7 @@ int run_bench(const Arguments& arguments, BenchArguments& given) {
   return 0;
 }
 
-Action define(Arguments& arguments) {
+Action define_bench(Arguments& arguments) {
   auto given = std::make_shared<BenchArguments>();
   bench::Options& options = given->options;
   arguments.required("addresses", given->addresses,
@@ -129,7 +129,7 @@ Action define(Arguments& arguments) {
   return [arguments, given] { return run_bench(arguments, *given); };
 }
 
-const Subcommand kBench("bench", "Drive load at a cluster and check its answers", define);
+const Subcommand kBench("bench", "Drive load at a cluster and check its answers", define_bench);
 
 }  // namespace
 }  // namespace quorate::cli

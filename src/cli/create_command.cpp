@@ -32,7 +32,7 @@ int create(const CreateOptions& options) {
   return 0;
 }
 
-Action define(Arguments& arguments) {
+Action define_create(Arguments& arguments) {
   auto options = std::make_shared<CreateOptions>();
   arguments.required("nodes", options->nodes, "HOST:PORT of each node. None may be in a cluster yet");
   arguments.optional("--replicas", options->replicas, "Replicas of each primary").within(0, 8);
@@ -47,7 +47,7 @@ Action define(Arguments& arguments) {
   return [options] { return create(*options); };
 }
 
-const Subcommand kCreate("create", "Form a cluster from running nodes", define);
+const Subcommand kCreate("create", "Form a cluster from running nodes", define_create);
 
 }  // namespace
 }  // namespace quorate::cli

@@ -12,7 +12,7 @@ namespace {
 
 using tools::Json;
 
-struct Options {
+struct DrainArguments {
   Target target;
   std::string node;
   std::string host;
@@ -21,7 +21,7 @@ struct Options {
   bool undo = false;
 };
 
-Json drain_request(const Options& options) {
+Json drain_request(const DrainArguments& options) {
   Json request = Json::object();
   if (!options.node.empty()) request["node"] = options.node;
   if (!options.host.empty()) request["host"] = options.host;
@@ -30,7 +30,7 @@ Json drain_request(const Options& options) {
   return request;
 }
 
-void report(const Options& options, std::size_t nodes, std::size_t failed) {
+void report(const DrainArguments& options, std::size_t nodes, std::size_t failed) {
   if (const std::size_t done = options.undo ? nodes - failed : nodes; done > 0) {
     fmt::print("{}: {}.\n", done == 1 ? "1 node" : fmt::format("{} nodes", done),
                options.undo ? "back in service" : "drained, and safe to stop");
@@ -41,7 +41,7 @@ void report(const Options& options, std::size_t nodes, std::size_t failed) {
                           : "Stop those before they return, or drain again.");
 }
 
-int drain(const Options& options) {
+int drain(const DrainArguments& options) {
   Json request = drain_request(options);
   tools::Session session = options.target.open();
   if (request.empty()) request["node"] = session.status().at("self");
@@ -66,7 +66,7 @@ int drain(const Options& options) {
 }
 
 Action define_drain(Arguments& arguments) {
-  auto options = std::make_shared<Options>();
+  auto options = std::make_shared<DrainArguments>();
   options->target.declare(arguments);
   arguments.optional("--node", options->node, "The id or address of the node to drain");
   arguments.optional("--host", options->host, "Drain every node with this host label");
@@ -78,7 +78,7 @@ Action define_drain(Arguments& arguments) {
 }
 
 Action define_forget(Arguments& arguments) {
-  auto options = std::make_shared<Options>();
+  auto options = std::make_shared<DrainArguments>();
   options->target.declare(arguments);
   arguments.required("node", options->node, "The id or address of the failed node");
   arguments.footer(

@@ -82,7 +82,7 @@ int run_gateway(const GatewayOptions& options) {
   return 0;
 }
 
-Action define(Arguments& arguments) {
+Action define_gateway(Arguments& arguments) {
   auto options = std::make_shared<GatewayOptions>();
   arguments.required("--join", options->join, "HOST:PORT of a few nodes, with commas between them");
   arguments.optional("--port", options->port, "The port for clients, or 0 for none");
@@ -114,7 +114,7 @@ Action define(Arguments& arguments) {
 }
 
 const Subcommand kGateway("gateway", "Carry any Redis client through failovers, with every write run once",
-                          define);
+                          define_gateway);
 
 }  // namespace
 }  // namespace quorate::cli

@@ -7,13 +7,13 @@
 namespace quorate::cli {
 namespace {
 
-struct Options {
+struct HotkeysArguments {
   Target target;
   unsigned top = 10;
   bool json = false;
 };
 
-int show(const Options& options) {
+int show(const HotkeysArguments& options) {
   const tools::Json spots = tools::find_hot_spots(options.target.open(), options.top);
   // A key need not be UTF-8.
   const auto as_json = [&] {
@@ -23,8 +23,8 @@ int show(const Options& options) {
   return 0;
 }
 
-Action define(Arguments& arguments) {
-  auto options = std::make_shared<Options>();
+Action define_hotkeys(Arguments& arguments) {
+  auto options = std::make_shared<HotkeysArguments>();
   options->target.declare(arguments);
   arguments.optional("--top", options->top, "How many of each to show").within(1, 1000);
   arguments.flag("--json", options->json, "Print JSON");
@@ -33,7 +33,7 @@ Action define(Arguments& arguments) {
   return [options] { return show(*options); };
 }
 
-const Subcommand kHotKeys("hotkeys", "Show the cluster's busiest shards, slots and keys", define);
+const Subcommand kHotKeys("hotkeys", "Show the cluster's busiest shards, slots and keys", define_hotkeys);
 
 }  // namespace
 }  // namespace quorate::cli

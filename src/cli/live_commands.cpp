@@ -10,7 +10,7 @@ namespace {
 
 using tools::UserChange;
 
-struct Options {
+struct LiveArguments {
   Target target;
   std::string name;
   std::string value;
@@ -23,7 +23,7 @@ struct Options {
 };
 
 Action define_set(Arguments& arguments) {
-  auto options = std::make_shared<Options>();
+  auto options = std::make_shared<LiveArguments>();
   options->target.declare(arguments);
   arguments.optional("name", options->name, "A live setting. With none, it lists those that are set");
   arguments.optional("value", options->value, "Its value");
@@ -47,7 +47,7 @@ Action define_set(Arguments& arguments) {
   };
 }
 
-UserChange change_of(const Options& options) {
+UserChange change_of(const LiveArguments& options) {
   using enum UserChange::Kind;
   UserChange change{options.name, options.erase ? kDelete : options.reset ? kReset : kApplyRules};
   for (const std::string& rules : options.rules) {
@@ -69,7 +69,7 @@ UserChange change_of(const Options& options) {
 }
 
 Action define_user(Arguments& arguments) {
-  auto options = std::make_shared<Options>();
+  auto options = std::make_shared<LiveArguments>();
   options->target.declare(arguments);
   arguments.optional("name", options->name, "The user. With none, it lists those that are defined");
   arguments.optional("rules", options->rules, "ACL rules to apply, such as 'on ~trip:* +@all -@dangerous'");

@@ -13,7 +13,7 @@
 namespace quorate::cli {
 namespace {
 
-Action define(Arguments& arguments) {
+Action define_node(Arguments& arguments) {
   CLI::App& app = arguments.app();
   auto file = std::make_shared<std::string>();
   auto flags = std::make_shared<node::Flags>();
@@ -48,7 +48,7 @@ Action define(Arguments& arguments) {
   };
 }
 
-const Subcommand kNode("node", "Run one node in the foreground", define);
+const Subcommand kNode("node", "Run one node in the foreground", define_node);
 
 }  // namespace
 }  // namespace quorate::cli

@@ -13,7 +13,7 @@ namespace {
 using tools::Json;
 using tools::shown;
 
-struct Options {
+struct RecoverArguments {
   Target target;
   unsigned timeout_seconds = 120;
   std::vector<std::string> shards;
@@ -80,7 +80,7 @@ bool recovered(const Json& report, const Json& status) {
 }
 
 // Nodes that have just restarted renew the roll, which cuts a recovery's roll call short.
-Json ask_to_recover(client::Client& client, const Json& request, const Options& options) {
+Json ask_to_recover(client::Client& client, const Json& request, const RecoverArguments& options) {
   for (const Instant deadline = os::now() + std::chrono::seconds(options.timeout_seconds);;) {
     try {
       return tools::administer(client, "RECOVER", request);
@@ -91,7 +91,7 @@ Json ask_to_recover(client::Client& client, const Json& request, const Options& 
 }
 
 // Shows one step, and takes it once it is confirmed. Returns what was recovered.
-Json recover_step(client::Client& client, const Options& options) {
+Json recover_step(client::Client& client, const RecoverArguments& options) {
   Json request = options.request();
   const Json report = ask_to_recover(client, request, options);
   const Json& shards = report.at("shards");
@@ -120,7 +120,7 @@ Json recover_step(client::Client& client, const Options& options) {
   return report;
 }
 
-int recover(const Options& options) {
+int recover(const RecoverArguments& options) {
   client::Client client = options.target.connect();
   Json done = recover_step(client, options);
   if (done.is_null()) {
@@ -161,8 +161,8 @@ int recover(const Options& options) {
   return status;
 }
 
-Action define(Arguments& arguments) {
-  auto options = std::make_shared<Options>();
+Action define_recover(Arguments& arguments) {
+  auto options = std::make_shared<RecoverArguments>();
   options->target.declare(arguments);
   arguments.optional("--shard", options->shards, "Recover only this shard. May be repeated");
   arguments.flag("--all", options->all,
@@ -176,7 +176,7 @@ Action define(Arguments& arguments) {
 }
 
 const Subcommand kRecover("recover", "After a disaster, revive a dead shard or a lost roll, accepting a loss",
-                          define);
+                          define_recover);
 
 }  // namespace
 }  // namespace quorate::cli

@@ -22,7 +22,7 @@ constexpr std::size_t kMovesShown = 20;
 constexpr Duration kLoadWindow = 5s;
 constexpr Duration kTimeToRenew = 60s;
 
-struct Options {
+struct ReshardArguments {
   Target target;
   unsigned shards = 0;
   std::string by = "count";
@@ -30,7 +30,7 @@ struct Options {
   bool plan_only = false;
 };
 
-tools::Weights weigh_load(const Options& options, const client::Access& access) {
+tools::Weights weigh_load(const ReshardArguments& options, const client::Access& access) {
   client::Client client = options.target.connect();
   fmt::print("Measuring each slot's load\n");
   return tools::weigh_load(client::SlotMap::fetch(client), access, kLoadWindow);
@@ -130,7 +130,7 @@ void follow(tools::Session& session, const Json& shards) {
   fmt::print("Done: {} shards serve every slot.\n", shown(shards));
 }
 
-int reshard(const Options& options) {
+int reshard(const ReshardArguments& options) {
   tools::Session session = options.target.open();
   const Json& status = session.status();
   const std::size_t shards_now = status.value("shards", Json::array()).size();
@@ -163,8 +163,8 @@ int reshard(const Options& options) {
   return 0;
 }
 
-Action define(Arguments& arguments) {
-  auto options = std::make_shared<Options>();
+Action define_reshard(Arguments& arguments) {
+  auto options = std::make_shared<ReshardArguments>();
   options->target.declare(arguments);
   arguments.optional("--shards", options->shards, "The number of shards to end with; 0 keeps it")
       .within(0, 9999);
@@ -176,7 +176,7 @@ Action define(Arguments& arguments) {
   return [options] { return reshard(*options); };
 }
 
-const Subcommand kReshard("reshard", "Grow, shrink or even out the shards, online", define);
+const Subcommand kReshard("reshard", "Grow, shrink or even out the shards, online", define_reshard);
 
 }  // namespace
 }  // namespace quorate::cli

@@ -11,7 +11,7 @@
 namespace quorate::cli {
 namespace {
 
-struct Options {
+struct StatusArguments {
   Target target;
   bool json = false;
   bool all = false;
@@ -27,7 +27,7 @@ int exit_status(const tools::Json& status, bool strict) {
 }
 
 Action define_status(Arguments& arguments) {
-  auto options = std::make_shared<Options>();
+  auto options = std::make_shared<StatusArguments>();
   options->target.declare(arguments);
   arguments.flag("--json", options->json, "Print the node's answer as JSON");
   arguments.flag("--all", options->all, "List every shard, node and problem");
@@ -41,7 +41,7 @@ Action define_status(Arguments& arguments) {
   };
 }
 
-int show_events(const Options& options) {
+int show_events(const StatusArguments& options) {
   tools::Session session = options.target.open();
   const auto span = static_cast<std::int64_t>(options.last_seconds * 1e6);
   tools::EventReader reader(session, span == 0 ? 0 : os::unix_micros() - span, options.all);
@@ -56,7 +56,7 @@ int show_events(const Options& options) {
 }
 
 Action define_events(Arguments& arguments) {
-  auto options = std::make_shared<Options>();
+  auto options = std::make_shared<StatusArguments>();
   options->target.declare(arguments);
   arguments
       .optional("--last", options->last_seconds,

@@ -3,8 +3,12 @@
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>
+#include <csignal>
 #include <map>
 #include <nlohmann/json.hpp>
+
+#include "cli/version.h"
+#include "os/socket.h"
 
 namespace quorate::cli {
 namespace {
@@ -95,15 +99,23 @@ void Arguments::footer(const std::string& text) { app_.footer(text); }
 
 bool Arguments::given(const std::string& name) const { return app_.count(name) > 0; }
 
+void Arguments::leave_unparsed() { app_.prefix_command()->set_help_flag(); }
+
+std::vector<std::string> Arguments::unparsed() const { return app_.remaining(); }
+
 Subcommand::Subcommand(const char* name, const char* summary, Define define)
     : name(name), summary(summary), define(define) {
   registry()[name] = this;
 }
 
-int run(int argc, char** argv) {
+int run(int argc, const char* const* argv) {
+  std::signal(SIGPIPE, SIG_IGN);
+  std::setvbuf(stdout, nullptr, _IOLBF, 0);
+  os::raise_descriptor_limit();
+
   CLI::App app("Quorate: a Redis-Cluster-compatible store that never loses an acknowledged write", "quorate");
   app.formatter(std::make_shared<HelpFormatter>());
-  app.set_version_flag("--version", "quorate " QUORATE_VERSION);
+  app.set_version_flag("--version", fmt::format("quorate {} ({})", QUORATE_VERSION, kCommit));
   app.require_subcommand(0, 1);
   app.failure_message([](const CLI::App*, const CLI::Error& error) {
     return fmt::format("quorate: {} (see --help)\n", error.what());

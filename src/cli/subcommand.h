@@ -1,11 +1,11 @@
 // How a file of this folder adds a subcommand to the executable:
 //
-//   Action define(Arguments& arguments) {
+//   Action define_down(Arguments& arguments) {
 //     auto dir = std::make_shared<std::string>();
 //     arguments.required("--dir", *dir, "The cluster's folder");
 //     return [dir] { stop(*dir); return 0; };
 //   }
-//   const Subcommand kDown("down", "Stop a local cluster", define);
+//   const Subcommand kDown("down", "Stop a local cluster", define_down);
 #pragma once
 
 #include <cstdint>
@@ -54,6 +54,9 @@ class Arguments {
   void flag(const std::string& name, bool& variable, const std::string& help);
   void footer(const std::string& text);
   bool given(const std::string& name) const;  // After parsing; an Action may keep a copy of this object.
+  // Declares nothing, not even --help. After parsing, unparsed() has every argument.
+  void leave_unparsed();
+  std::vector<std::string> unparsed() const;
   CLI::App& app() { return app_; }
 
  private:
@@ -71,7 +74,7 @@ struct Subcommand {
 };
 
 // Parses the command line and runs the subcommand that it names.
-int run(int argc, char** argv);
+int run(int argc, const char* const* argv);
 
 inline Duration from_seconds(double seconds) { return Duration(static_cast<std::int64_t>(seconds * 1e6)); }
 

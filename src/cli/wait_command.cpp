@@ -12,7 +12,7 @@ namespace {
 
 using tools::Json;
 
-struct Options {
+struct WaitArguments {
   Target target;
   unsigned timeout_seconds = 600;
 };
@@ -35,7 +35,7 @@ std::string obstacle(const Target& target) {
                                                                               : "the roll is being renewed";
 }
 
-int wait(const Options& options) {
+int wait(const WaitArguments& options) {
   const Instant deadline = os::now() + std::chrono::seconds(options.timeout_seconds);
   Instant next_report = os::now() + 1s;
   for (std::string reason;; std::this_thread::sleep_for(50ms)) {
@@ -54,15 +54,16 @@ int wait(const Options& options) {
   return 0;
 }
 
-Action define(Arguments& arguments) {
-  auto options = std::make_shared<Options>();
+Action define_wait(Arguments& arguments) {
+  auto options = std::make_shared<WaitArguments>();
   options->target.declare(arguments);
   arguments.optional("--timeout", options->timeout_seconds, "Seconds to wait").within(1, 86400);
   arguments.footer("Name the node that has just restarted. It is then safe to stop the next one.");
   return [options] { return wait(*options); };
 }
 
-const Subcommand kWait("wait", "Wait until a node has caught up and the cluster is at full strength", define);
+const Subcommand kWait("wait", "Wait until a node has caught up and the cluster is at full strength",
+                       define_wait);
 
 }  // namespace
 }  // namespace quorate::cli

@@ -8,7 +8,7 @@
 namespace quorate::client {
 namespace {
 
-constexpr Duration kPause = 10ms;
+constexpr Duration kPauseBetweenAsks = 10ms;
 constexpr Duration kPatience = 200ms;  // For one node. It grows when several in a row are too slow.
 constexpr Duration kSameSource = 1s;   // A node that answers may still be cut off, with an old map.
 constexpr Duration kShunFor = 250ms;   // Users name a node again at each tick while its trouble lasts.
@@ -57,7 +57,7 @@ std::shared_ptr<const SlotMap> MapWatcher::map() const {
 }
 
 void MapWatcher::run(const std::stop_token& stop) {
-  for (; !stop.stop_requested(); std::this_thread::sleep_for(kPause)) {
+  for (; !stop.stop_requested(); std::this_thread::sleep_for(kPauseBetweenAsks)) {
     {
       std::unique_lock lock(mutex_);
       if (!wake_.wait(lock, stop, [&] { return std::exchange(wanted_, false); })) return;

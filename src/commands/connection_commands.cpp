@@ -126,27 +126,31 @@ void time(Call& call) {
 }
 
 constexpr std::uint32_t kAnyone = kNoAuth | kNoScript | kFast;
-constexpr Group kGroup = Group::kConnection;
-constexpr Command kCommands[] = {
-    {"auth", -2, kAnyone | kSecret, kGroup, kNoKeys, auth, "[user] password", "Logs in."},
-    {"hello", -1, kAnyone | kSecret, kGroup, kNoKeys, hello, "[2 | 3 [AUTH user password] [SETNAME name]]",
-     "Chooses the protocol, and describes the server."},
-    {"ping", -1, kFast | kSubscribed, kGroup, kNoKeys, ping, "[message]", "Returns PONG or the message."},
-    {"echo", 2, kFast, kGroup, kNoKeys, echo, "message", "Returns the message."},
-    {"quit", -1, kAnyone | kUnqueued | kSubscribed, kGroup, kNoKeys, quit, "", "Closes the connection."},
-    {"reset", 1, kAnyone | kUnqueued | kSubscribed, kGroup, kNoKeys, reset, "",
+constexpr Group kConnectionGroup = Group::kConnection;
+constexpr Command kConnectionCommands[] = {
+    {"auth", -2, kAnyone | kSecret, kConnectionGroup, kNoKeys, auth, "[user] password", "Logs in."},
+    {"hello", -1, kAnyone | kSecret, kConnectionGroup, kNoKeys, hello,
+     "[2 | 3 [AUTH user password] [SETNAME name]]", "Chooses the protocol, and describes the server."},
+    {"ping", -1, kFast | kSubscribed, kConnectionGroup, kNoKeys, ping, "[message]",
+     "Returns PONG or the message."},
+    {"echo", 2, kFast, kConnectionGroup, kNoKeys, echo, "message", "Returns the message."},
+    {"quit", -1, kAnyone | kUnqueued | kSubscribed, kConnectionGroup, kNoKeys, quit, "",
+     "Closes the connection."},
+    {"reset", 1, kAnyone | kUnqueued | kSubscribed, kConnectionGroup, kNoKeys, reset, "",
      "Makes the connection as it was when it opened."},
-    {"select", 2, kFast, kGroup, kNoKeys, select, "0", "Chooses the only database."},
-    {"asking", 1, kFast, kGroup, kNoKeys, asking, "", "Does nothing: slots move without an ASK phase."},
-    {"readonly", 1, kFast | kNoScript, kGroup, kNoKeys, set_readonly<true>, "",
+    {"select", 2, kFast, kConnectionGroup, kNoKeys, select, "0", "Chooses the only database."},
+    {"asking", 1, kFast, kConnectionGroup, kNoKeys, asking, "",
+     "Does nothing: slots move without an ASK phase."},
+    {"readonly", 1, kFast | kNoScript, kConnectionGroup, kNoKeys, set_readonly<true>, "",
      "Lets a replica answer reads, which are as fresh as the primary's."},
-    {"readwrite", 1, kFast | kNoScript, kGroup, kNoKeys, set_readonly<false>, "", "Undoes READONLY."},
+    {"readwrite", 1, kFast | kNoScript, kConnectionGroup, kNoKeys, set_readonly<false>, "",
+     "Undoes READONLY."},
     {"time", 1, kFast, Group::kServer, kNoKeys, time, "",
      "Returns the cluster's time in seconds and microseconds."},
 };
 
 }  // namespace
 
-Family connection_commands() { return kCommands; }
+Family connection_commands() { return kConnectionCommands; }
 
 }  // namespace quorate::commands

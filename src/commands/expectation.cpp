@@ -70,7 +70,7 @@ void audience(Call& call) {
 }
 
 constexpr std::uint32_t kFlags = kNoAuth | kNoScript | kNoMulti;
-constexpr Command kCommands[] = {
+constexpr Command kExpectationCommands[] = {
     {"gateway|audience", 4, kFlags, Group::kConnection, kNoKeys, audience, "channel shard",
      "For gateways: at a channel's hub, counts its subscribers at the primaries of all other shards than "
      "this."},
@@ -94,7 +94,7 @@ constexpr Command kCommands[] = {
 
 }  // namespace
 
-Family expectation_commands() { return kCommands; }
+Family expectation_commands() { return kExpectationCommands; }
 
 void expect(Call& call) {
   if (!call.session.gateway) return call.fail(kNotGateway);

@@ -51,14 +51,14 @@ void hotkeys(Call& call) {
   }
 }
 
-constexpr Command kCommands[] = {
+constexpr Command kHotKeysCommands[] = {
     {"quorate|hotkeys", -2, kNoScript | kDangerous, Group::kCluster, kNoKeys, hotkeys, "[count]",
      "Estimates the reads and writes a second of this node, and of its busiest slots and keys."},
 };
 
 }  // namespace
 
-Family hot_key_commands() { return kCommands; }
+Family hot_key_commands() { return kHotKeysCommands; }
 
 void HotKeys::take_sample(const Prepared& request, Instant now) {
   std::size_t keys = 0;

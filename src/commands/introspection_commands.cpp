@@ -195,23 +195,25 @@ void getkeys(Call& call) {
   }
 }
 
-constexpr Group kGroup = Group::kConnection;
-constexpr Command kCommands[] = {
-    {"command", -1, 0, kGroup, kNoKeys, whole_table, "", "Describes every command's arity, flags and keys."},
-    {"command|info", -2, 0, kGroup, kNoKeys, info, "[name ...]",
+constexpr Group kIntrospectionGroup = Group::kConnection;
+constexpr Command kIntrospectionCommands[] = {
+    {"command", -1, 0, kIntrospectionGroup, kNoKeys, whole_table, "",
+     "Describes every command's arity, flags and keys."},
+    {"command|info", -2, 0, kIntrospectionGroup, kNoKeys, info, "[name ...]",
      "Describes commands' arity, flags and keys."},
-    {"command|docs", -2, 0, kGroup, kNoKeys, docs, "[name ...]", "Returns commands' summaries and usage."},
-    {"command|count", 2, 0, kGroup, kNoKeys, count, "", "Counts the commands."},
-    {"command|list", -2, 0, kGroup, kNoKeys, list, "[FILTERBY ACLCAT category | FILTERBY PATTERN pattern]",
-     "Lists the commands' names."},
-    {"command|getkeys", -3, 0, kGroup, kNoKeys, getkeys<false>, "command [argument ...]",
+    {"command|docs", -2, 0, kIntrospectionGroup, kNoKeys, docs, "[name ...]",
+     "Returns commands' summaries and usage."},
+    {"command|count", 2, 0, kIntrospectionGroup, kNoKeys, count, "", "Counts the commands."},
+    {"command|list", -2, 0, kIntrospectionGroup, kNoKeys, list,
+     "[FILTERBY ACLCAT category | FILTERBY PATTERN pattern]", "Lists the commands' names."},
+    {"command|getkeys", -3, 0, kIntrospectionGroup, kNoKeys, getkeys<false>, "command [argument ...]",
      "Picks out the keys of a request."},
-    {"command|getkeysandflags", -3, 0, kGroup, kNoKeys, getkeys<true>, "command [argument ...]",
+    {"command|getkeysandflags", -3, 0, kIntrospectionGroup, kNoKeys, getkeys<true>, "command [argument ...]",
      "Picks out the keys of a request, and says whether it may write."},
 };
 
 }  // namespace
 
-Family introspection_commands() { return kCommands; }
+Family introspection_commands() { return kIntrospectionCommands; }
 
 }  // namespace quorate::commands

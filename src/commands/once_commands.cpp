@@ -112,7 +112,7 @@ void refine_once(Executor& executor, const Session& /*session*/, Args args, Need
   if (need.repeats) need.access = Access::kRead;
 }
 
-constexpr Command kCommands[] = {
+constexpr Command kOnceCommands[] = {
     {"once",
      -4,
      kWrite | kGrows | kRunsOthers | kNoScript | kReturnsValue,
@@ -140,6 +140,6 @@ std::uint32_t flags_of_once(Executor& executor, Slot slot, Args args) {
   return frees ? kWrite : kWrite | kGrows;
 }
 
-Family once_commands() { return kCommands; }
+Family once_commands() { return kOnceCommands; }
 
 }  // namespace quorate::commands

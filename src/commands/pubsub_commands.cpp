@@ -5,7 +5,7 @@
 namespace quorate::commands {
 namespace {
 
-constexpr std::string_view kNotGateway = "ERR This connection is not a gateway's link";
+constexpr std::string_view kOnlyForGateways = "ERR This connection is not a gateway's link";
 constexpr std::size_t kMaxSubscriptionBytes = 64 << 20;
 
 Channels& channels_of(const Call& call) { return call.executor.parts().channels; }
@@ -88,13 +88,13 @@ void count_patterns(Call& call) {
 }
 
 void handed(Call& call) {
-  if (!call.session.gateway) return call.fail(kNotGateway);
+  if (!call.session.gateway) return call.fail(kOnlyForGateways);
   if (const auto slot = call.integer_between(2, 0, kSlotCount - 1))
     call.reply.integer(call.executor.host().was_handed_over(*slot) ? 1 : 0);
 }
 
 void heard(Call& call) {
-  if (!call.session.gateway) return call.fail(kNotGateway);
+  if (!call.session.gateway) return call.fail(kOnlyForGateways);
   const auto lanes = call.integer_between(2, 0, kAllLanes);
   const auto epochs = lanes ? call.non_negative(3) : std::nullopt;
   const auto mark = epochs ? call.non_negative(4) : std::nullopt;
@@ -103,23 +103,23 @@ void heard(Call& call) {
 }
 
 constexpr std::uint32_t kListening = kNoScript | kSubscribed;
-constexpr Group kGroup = Group::kPubSub;
-constexpr Command kCommands[] = {
-    {"subscribe", -2, kListening, kGroup, kNoKeys, subscribe<kPlainChannel>, "channel [channel ...]",
+constexpr Group kPubsubGroup = Group::kPubSub;
+constexpr Command kPubsubCommands[] = {
+    {"subscribe", -2, kListening, kPubsubGroup, kNoKeys, subscribe<kPlainChannel>, "channel [channel ...]",
      "Listens to channels, on any node."},
-    {"psubscribe", -2, kListening, kGroup, kNoKeys, subscribe<kChannelPattern>, "pattern [pattern ...]",
+    {"psubscribe", -2, kListening, kPubsubGroup, kNoKeys, subscribe<kChannelPattern>, "pattern [pattern ...]",
      "Listens to the channels that match patterns."},
-    {"ssubscribe", -2, kListening | kChannels | kRouted, kGroup, kAllKeys, subscribe<kShardChannel>,
+    {"ssubscribe", -2, kListening | kChannels | kRouted, kPubsubGroup, kAllKeys, subscribe<kShardChannel>,
      "channel [channel ...]", "Listens to shard channels, on the primary of their slot."},
-    {"unsubscribe", -1, kListening, kGroup, kNoKeys, unsubscribe<kPlainChannel>, "[channel ...]",
+    {"unsubscribe", -1, kListening, kPubsubGroup, kNoKeys, unsubscribe<kPlainChannel>, "[channel ...]",
      "Stops listening to channels."},
-    {"punsubscribe", -1, kListening, kGroup, kNoKeys, unsubscribe<kChannelPattern>, "[pattern ...]",
+    {"punsubscribe", -1, kListening, kPubsubGroup, kNoKeys, unsubscribe<kChannelPattern>, "[pattern ...]",
      "Stops listening to patterns."},
-    {"sunsubscribe", -1, kListening | kChannels, kGroup, kAllKeys, unsubscribe<kShardChannel>,
+    {"sunsubscribe", -1, kListening | kChannels, kPubsubGroup, kAllKeys, unsubscribe<kShardChannel>,
      "[channel ...]", "Stops listening to shard channels."},
-    {"publish", 3, kFast, kGroup, kNoKeys, publish<Message::Reach::kCluster>, "channel message",
+    {"publish", 3, kFast, kPubsubGroup, kNoKeys, publish<Message::Reach::kCluster>, "channel message",
      "Sends a message to a channel's subscribers on every node, and counts those on this one."},
-    {"spublish", 3, kFast | kChannels | kRouted, kGroup, kOneKey, publish<Message::Reach::kShard>,
+    {"spublish", 3, kFast | kChannels | kRouted, kPubsubGroup, kOneKey, publish<Message::Reach::kShard>,
      "channel message", "Sends a message to a shard channel's subscribers."},
     {"gateway|handed", 3, kNoAuth | kNoScript | kNoMulti, Group::kConnection, kNoKeys, handed, "slot",
      "For gateways: says whether the slot's last primary gave it up without having failed."},
@@ -127,19 +127,20 @@ constexpr Command kCommands[] = {
      "lanes epochs mark",
      "For gateways: gives 0 if this node has caught up with these lanes' hubs since that mark, and else the "
      "mark to ask about again. 0 is now."},
-    {"pubsub|channels", -2, 0, kGroup, kNoKeys, list_channels<kPlainChannel>, "[pattern]",
+    {"pubsub|channels", -2, 0, kPubsubGroup, kNoKeys, list_channels<kPlainChannel>, "[pattern]",
      "Lists the channels with subscribers on this node."},
-    {"pubsub|shardchannels", -2, 0, kGroup, kNoKeys, list_channels<kShardChannel>, "[pattern]",
+    {"pubsub|shardchannels", -2, 0, kPubsubGroup, kNoKeys, list_channels<kShardChannel>, "[pattern]",
      "Lists the shard channels with subscribers on this node."},
-    {"pubsub|numsub", -2, 0, kGroup, kNoKeys, count_subscribers<kPlainChannel>, "[channel ...]",
+    {"pubsub|numsub", -2, 0, kPubsubGroup, kNoKeys, count_subscribers<kPlainChannel>, "[channel ...]",
      "Counts each channel's subscribers on this node."},
-    {"pubsub|shardnumsub", -2, 0, kGroup, kNoKeys, count_subscribers<kShardChannel>, "[channel ...]",
+    {"pubsub|shardnumsub", -2, 0, kPubsubGroup, kNoKeys, count_subscribers<kShardChannel>, "[channel ...]",
      "Counts each shard channel's subscribers on this node."},
-    {"pubsub|numpat", 2, 0, kGroup, kNoKeys, count_patterns, "", "Counts the patterns in use on this node."},
+    {"pubsub|numpat", 2, 0, kPubsubGroup, kNoKeys, count_patterns, "",
+     "Counts the patterns in use on this node."},
 };
 
 }  // namespace
 
-Family pubsub_commands() { return kCommands; }
+Family pubsub_commands() { return kPubsubCommands; }
 
 }  // namespace quorate::commands

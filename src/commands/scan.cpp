@@ -11,15 +11,14 @@
 namespace quorate::commands {
 namespace {
 
-using keyspace::Type;
-
 // Each reply waits for a round of confirmation, which costs as much as finding hundreds of keys. So COUNT,
 // which is a hint, is followed closely only for a scan's first page: a client that asks for more is likely to
 // want them all.
 constexpr std::size_t kKeysByDefault = 100;
 constexpr std::size_t kFewestKeysLater = 256;
 
-std::optional<Type> type_named(std::string_view name) {
+std::optional<keyspace::Type> type_named(std::string_view name) {
+  using keyspace::Type;
   for (const Type type :
        {Type::kString, Type::kHash, Type::kSortedSet, Type::kList, Type::kSet, Type::kStream}) {
     if (is_word(name, type_name(type))) return type;

@@ -87,13 +87,13 @@ void reject(Call& call) { call.fail(kBadTag); }
 // Its reply is stored like any other, and so the request whose tag it bears can no longer run.
 void cancel(Call& call) { call.fail(kCancelled); }
 
-constexpr std::uint32_t kFlags = kNoAuth | kNoScript | kNoMulti;
-constexpr Command kCommands[] = {
-    {"tagged", -3, kFlags, Group::kConnection, kNoKeys, reject, "tag command [argument ...]",
+constexpr std::uint32_t kTaggedFlags = kNoAuth | kNoScript | kNoMulti;
+constexpr Command kTaggedCommands[] = {
+    {"tagged", -3, kTaggedFlags, Group::kConnection, kNoKeys, reject, "tag command [argument ...]",
      "For gateways: runs a command at most once, and gives every repeat the first reply."},
-    {"gateway|cancel", 2, kFlags, Group::kConnection, kNoKeys, cancel, "",
+    {"gateway|cancel", 2, kTaggedFlags, Group::kConnection, kNoKeys, cancel, "",
      "For gateways: under a request's tag, gives that request's reply or else keeps it from running."},
-    {"gateway|expect", -4, kFlags, Group::kConnection, kNoKeys, expect,
+    {"gateway|expect", -4, kTaggedFlags, Group::kConnection, kNoKeys, expect,
      "tag [FENCE tag ...] [WATCHED] [MESSAGES] [LARGE] [TURN turn] [SLOTS ranges [recovery] | SCRIPTS sha1 "
      "[sha1 ...]]",
      "For gateways: lets the request with this tag run only if the shard has these slots or scripts, and no "
@@ -102,7 +102,7 @@ constexpr Command kCommands[] = {
 
 }  // namespace
 
-Family tagged_commands() { return kCommands; }
+Family tagged_commands() { return kTaggedCommands; }
 
 bool stores_reply(const Prepared& request) {
   return request.tag != nullptr && Tag::decode(request.tag).sequence != 0;

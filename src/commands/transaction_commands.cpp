@@ -143,19 +143,19 @@ void exec(Call& call) {
 }
 
 constexpr std::uint32_t kControl = kUnqueued | kNoScript;
-constexpr Group kGroup = Group::kTransactions;
-constexpr Command kCommands[] = {
-    {"multi", 1, kControl | kNoMulti | kFast, kGroup, kNoKeys, multi, "", "Starts a transaction."},
-    {"exec", 1, kControl | kRunsOthers, kGroup, kNoKeys, exec, "",
+constexpr Group kTransactionGroup = Group::kTransactions;
+constexpr Command kTransactionCommands[] = {
+    {"multi", 1, kControl | kNoMulti | kFast, kTransactionGroup, kNoKeys, multi, "", "Starts a transaction."},
+    {"exec", 1, kControl | kRunsOthers, kTransactionGroup, kNoKeys, exec, "",
      "Runs the queued commands as one write, unless a watched key has changed.", refine_exec},
-    {"discard", 1, kControl | kFast, kGroup, kNoKeys, discard, "", "Drops the queued commands."},
-    {"watch", -2, kControl | kNoMulti | kRouted | kFast, kGroup, kAllKeys, watch, "key [key ...]",
+    {"discard", 1, kControl | kFast, kTransactionGroup, kNoKeys, discard, "", "Drops the queued commands."},
+    {"watch", -2, kControl | kNoMulti | kRouted | kFast, kTransactionGroup, kAllKeys, watch, "key [key ...]",
      "Makes the next EXEC fail if one of the keys changes first.", refine_watch},
-    {"unwatch", 1, kNoScript | kFast, kGroup, kNoKeys, unwatch, "", "Forgets all watched keys."},
+    {"unwatch", 1, kNoScript | kFast, kTransactionGroup, kNoKeys, unwatch, "", "Forgets all watched keys."},
 };
 
 }  // namespace
 
-Family transaction_commands() { return kCommands; }
+Family transaction_commands() { return kTransactionCommands; }
 
 }  // namespace quorate::commands

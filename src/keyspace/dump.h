@@ -1,4 +1,4 @@
-// One value as a self-contained string, for DUMP and RESTORE. docs/effects.md gives the format.
+// One value as a self-contained string, for DUMP and RESTORE. docs/dev/effects.md gives the format.
 #pragma once
 
 #include <string>

@@ -1,4 +1,4 @@
-// Writes effects: the changes to single keys that make up entries. docs/effects.md gives the format.
+// Writes effects: the changes to single keys that make up entries. docs/dev/effects.md gives the format.
 #pragma once
 
 #include <cstdint>

@@ -14,7 +14,7 @@ namespace quorate::node {
 class Clients;
 class Dispatcher;
 
-// Writes a shard as docs/gateway-protocol.md describes it.
+// Writes a shard as docs/dev/gateway-protocol.md describes it.
 void write_shard(resp::Writer& out, const cluster::Routing& routing, const cluster::Routing::Shard& shard);
 
 class Gateways {

@@ -8,7 +8,7 @@
 namespace quorate::node {
 namespace {
 
-constexpr Duration kRemembered = 10s;
+constexpr Duration kTrustRemembered = 10s;
 constexpr Duration kTimeToJoin = 10s;
 constexpr std::int64_t kLongestNotice = 14 * 24 * 3600;
 
@@ -21,7 +21,7 @@ std::string date_of(std::int64_t unix_seconds) {
 const std::string& Trust::Episode::follow(std::uint64_t count, std::string description, Instant now) {
   if (now >= until_) description_.clear();
   if (count <= std::exchange(seen_, count)) return description_;
-  until_ = now + kRemembered;
+  until_ = now + kTrustRemembered;
   if (description_.empty()) description_ = std::move(description);
   return description_;
 }

@@ -1,4 +1,4 @@
-// What a copy writes to its disk. This is a stored format: see docs/file-formats.md before changing it.
+// What a copy writes to its disk. This is a stored format: see docs/dev/file-formats.md before changing it.
 #pragma once
 
 #include <variant>

@@ -1,5 +1,5 @@
 // What a gateway puts before a request so that the request runs at most once, and in its client's order.
-// docs/gateway-protocol.md gives the rules for both sides.
+// docs/dev/gateway-protocol.md gives the rules for both sides.
 #pragma once
 
 #include <cstdint>

@@ -1,4 +1,4 @@
-// Log and snapshot files are runs of checksummed blocks. See docs/file-formats.md.
+// Log and snapshot files are runs of checksummed blocks. See docs/dev/file-formats.md.
 #pragma once
 
 #include <memory>

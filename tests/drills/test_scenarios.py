@@ -1,4 +1,4 @@
-"""Plays every scenario of `quorate drill` on real processes. docs/drills.md says what each one expects."""
+"""Plays every scenario of `quorate drill` on real processes. docs/dev/drills.md says what each one expects."""
 
 import os
 import re

@@ -13,6 +13,7 @@ add_custom_command(
   VERBATIM)
 
 add_library(simulator STATIC ${machines} ${harness} PROBE.inc BROKEN.inc)
+compile_together(simulator)
 target_compile_definitions(simulator PUBLIC QUORATE_TESTING)
 target_include_directories(simulator PUBLIC ${src} ${PROJECT_SOURCE_DIR}/tests PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
 target_link_libraries(simulator PUBLIC lib::absl lib::zstd)

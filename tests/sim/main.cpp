@@ -1,4 +1,4 @@
-// The simulator's command line. docs/simulator.md describes it.
+// The simulator's command line. docs/dev/simulator.md describes it.
 #include <getopt.h>
 
 #include <array>

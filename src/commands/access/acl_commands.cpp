@@ -130,28 +130,28 @@ void dryrun(Call& call) {
   denial ? call.reply.bulk(denial->substr(denial->find(' ') + 1)) : call.reply.ok();
 }
 
-constexpr Group kGroup = Group::kServer;
-constexpr Command kCommands[] = {
-    {"acl|whoami", 2, kNoScript, kGroup, kNoKeys, whoami, "", "Returns the connection's user."},
-    {"acl|cat", -2, kNoScript, kGroup, kNoKeys, cat, "[category]",
+constexpr Group kAclGroup = Group::kServer;
+constexpr Command kAclCommands[] = {
+    {"acl|whoami", 2, kNoScript, kAclGroup, kNoKeys, whoami, "", "Returns the connection's user."},
+    {"acl|cat", -2, kNoScript, kAclGroup, kNoKeys, cat, "[category]",
      "Lists the categories, or the commands in one."},
-    {"acl|genpass", -2, kNoScript, kGroup, kNoKeys, genpass, "[bits]",
+    {"acl|genpass", -2, kNoScript, kAclGroup, kNoKeys, genpass, "[bits]",
      "Returns a random password, of 256 bits by default."},
-    {"acl|log", -2, kAdmin, kGroup, kNoKeys, log, "[count | RESET]",
+    {"acl|log", -2, kAdmin, kAclGroup, kNoKeys, log, "[count | RESET]",
      "Returns this node's latest refused logins and requests."},
-    {"acl|users", 2, kAdmin, kGroup, kNoKeys, users, "", "Lists the users' names."},
-    {"acl|list", 2, kAdmin, kGroup, kNoKeys, list, "", "Lists the users as lines of an ACL file."},
-    {"acl|getuser", 3, kAdmin, kGroup, kNoKeys, getuser, "name", "Describes a user."},
-    {"acl|setuser", -3, kAdmin | kSecret, kGroup, kNoKeys, setuser, "name [rule ...]",
+    {"acl|users", 2, kAdmin, kAclGroup, kNoKeys, users, "", "Lists the users' names."},
+    {"acl|list", 2, kAdmin, kAclGroup, kNoKeys, list, "", "Lists the users as lines of an ACL file."},
+    {"acl|getuser", 3, kAdmin, kAclGroup, kNoKeys, getuser, "name", "Describes a user."},
+    {"acl|setuser", -3, kAdmin | kSecret, kAclGroup, kNoKeys, setuser, "name [rule ...]",
      "Creates or changes a user on this node, until it restarts."},
-    {"acl|deluser", -3, kAdmin, kGroup, kNoKeys, deluser, "name [name ...]",
+    {"acl|deluser", -3, kAdmin, kAclGroup, kNoKeys, deluser, "name [name ...]",
      "Removes users from this node, until it restarts, and closes their connections."},
-    {"acl|dryrun", -4, kAdmin | kSecret, kGroup, kNoKeys, dryrun, "name command [argument ...]",
+    {"acl|dryrun", -4, kAdmin | kSecret, kAclGroup, kNoKeys, dryrun, "name command [argument ...]",
      "Says whether a user may run a command."},
 };
 
 }  // namespace
 
-Family acl_commands() { return kCommands; }
+Family acl_commands() { return kAclCommands; }
 
 }  // namespace quorate::commands

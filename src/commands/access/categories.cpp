@@ -14,16 +14,16 @@ bool data_with(const Command& command) {
   return command.has(kFlags) && !command.has(kAdmin | kRunsOthers) && command.group != Group::kScripting;
 }
 
-template <Group kGroup>
+template <Group kCategoriesGroup>
 bool in_group(const Command& command) {
-  return command.group == kGroup && !command.has(kAdmin);
+  return command.group == kCategoriesGroup && !command.has(kAdmin);
 }
 
 bool sorts(const Command& command) { return command.name.starts_with("sort"); }
 
-template <Group kGroup>
+template <Group kCategoriesGroup>
 bool of_collection(const Command& command) {
-  return in_group<kGroup>(command) || sorts(command);
+  return in_group<kCategoriesGroup>(command) || sorts(command);
 }
 
 // A script is judged by the commands that it runs, and storing one changes no answer. Storing a function

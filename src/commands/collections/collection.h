@@ -14,6 +14,8 @@
 
 namespace quorate::commands {
 
+enum class SetOperation { kUnion, kIntersection, kDifference };
+
 // A key that should hold a T. If it holds something else, the constructor replies with WRONGTYPE:
 //   Collection<List> list(call, call[1]);
 //   if (list.refused()) return;

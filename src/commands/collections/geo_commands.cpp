@@ -68,7 +68,7 @@ void geodist(Call& call) {
   from&& to ? write_distance(call.reply, geo::distance(*from, *to) / *unit) : call.reply.null();
 }
 
-constexpr Command kCommands[] = {
+constexpr Command kGeoCommands[] = {
     {"geoadd", -5, kWrite | kGrows, Group::kGeo, kOneKey, geoadd,
      "key [NX | XX] [CH] longitude latitude member [longitude latitude member ...]",
      "Adds or moves members."},
@@ -120,6 +120,6 @@ void write_distance(resp::Writer& reply, double distance) {
   reply.bulk({buffer, end});
 }
 
-Family geo_commands() { return kCommands; }
+Family geo_commands() { return kGeoCommands; }
 
 }  // namespace quorate::commands

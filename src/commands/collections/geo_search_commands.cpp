@@ -221,7 +221,7 @@ void find_destination(Args args, std::vector<int>& indexes) {
 }
 
 constexpr Keys kKeyAndDestination = {.first = 1, .last = 1, .find = find_destination};
-constexpr Command kCommands[] = {
+constexpr Command kGeoSearchCommands[] = {
     {"geosearch", -7, kRead, Group::kGeo, kOneKey, search<Form::kSearch>,
      "key [FROMMEMBER member | FROMLONLAT longitude latitude] BYRADIUS radius unit | BYBOX width height unit "
      "| "
@@ -252,6 +252,6 @@ constexpr Command kCommands[] = {
 
 }  // namespace
 
-Family geo_search_commands() { return kCommands; }
+Family geo_search_commands() { return kGeoSearchCommands; }
 
 }  // namespace quorate::commands

@@ -87,16 +87,14 @@ void srandmember(Call& call) {
   if (set) sample->draw(call, *set, [&](std::string_view name) { call.reply.bulk(name); });
 }
 
-enum class Operation { kUnion, kIntersection, kDifference };
-
 // Nothing after WRONGTYPE. The work stops soon after `limit` names have been found.
-std::optional<Names> combine(Call& call, Args keys, Operation operation, std::size_t limit = SIZE_MAX) {
+std::optional<Names> combine(Call& call, Args keys, SetOperation operation, std::size_t limit = SIZE_MAX) {
   std::vector<Collection<Set>> sets;
   for (const std::string_view key : keys) {
     if (sets.emplace_back(call, key).refused()) return std::nullopt;
   }
   Names names;
-  if (operation == Operation::kUnion) {
+  if (operation == SetOperation::kUnion) {
     // Only what the largest set lacks needs remembering.
     std::iter_swap(sets.begin(), std::ranges::max_element(sets, {}, &Collection<Set>::size));
     if (!sets[0]) return names;
@@ -112,7 +110,7 @@ std::optional<Names> combine(Call& call, Args keys, Operation operation, std::si
     }
     return names;
   }
-  const bool wanted_in_others = operation == Operation::kIntersection;
+  const bool wanted_in_others = operation == SetOperation::kIntersection;
   if (wanted_in_others) std::ranges::sort(sets, {}, &Collection<Set>::size);
   if (!sets[0]) return names;
   const auto test = [&](std::string_view name) {
@@ -129,7 +127,7 @@ std::optional<Names> combine(Call& call, Args keys, Operation operation, std::si
   return names;
 }
 
-template <Operation kOperation>
+template <SetOperation kOperation>
 void reply_combined(Call& call) {
   const auto names = combine(call, call.args.subspan(1), kOperation);
   if (!names) return;
@@ -137,7 +135,7 @@ void reply_combined(Call& call) {
   for (const std::string_view name : *names) call.reply.bulk(name);
 }
 
-template <Operation kOperation>
+template <SetOperation kOperation>
 void store_combined(Call& call) {
   auto names = combine(call, call.args.subspan(2), kOperation);
   if (!names) return;
@@ -164,44 +162,46 @@ void sintercard(Call& call) {
     if (!given) return;
     limit = *given == 0 ? SIZE_MAX : *given;
   }
-  const auto names = combine(call, call.args.subspan(2, *key_count), Operation::kIntersection, limit);
+  const auto names = combine(call, call.args.subspan(2, *key_count), SetOperation::kIntersection, limit);
   if (names) call.reply.integer(std::min(names->size(), limit));
 }
 
-using enum Operation;
-constexpr Group kGroup = Group::kSet;
+constexpr Group kSetGroup = Group::kSet;
 constexpr std::string_view kMembersUsage = "key member [member ...]";
 constexpr std::string_view kKeysUsage = "key [key ...]";
 constexpr std::string_view kStoreUsage = "destination key [key ...]";
-constexpr Command kCommands[] = {
-    {"sadd", -3, kWrite | kGrows | kFast, kGroup, kOneKey, sadd, kMembersUsage, "Adds members."},
-    {"srem", -3, kWrite | kFast, kGroup, kOneKey, remove_members<Set>, kMembersUsage, "Removes members."},
-    {"scard", 2, kRead | kFast, kGroup, kOneKey, reply_with_size<Set>, "key", "Counts the members."},
-    {"sismember", 3, kRead | kFast, kGroup, kOneKey, sismember<false>, "key member", "Tests for a member."},
-    {"smismember", -3, kRead | kFast, kGroup, kOneKey, sismember<true>, kMembersUsage, "Tests for members."},
-    {"smembers", 2, kRead, kGroup, kOneKey, smembers, "key", "Returns all members."},
-    {"sscan", -3, kRead, kGroup, kOneKey, scan_members<Set>, "key cursor [MATCH pattern] [COUNT count]",
+constexpr Command kSetCommands[] = {
+    {"sadd", -3, kWrite | kGrows | kFast, kSetGroup, kOneKey, sadd, kMembersUsage, "Adds members."},
+    {"srem", -3, kWrite | kFast, kSetGroup, kOneKey, remove_members<Set>, kMembersUsage, "Removes members."},
+    {"scard", 2, kRead | kFast, kSetGroup, kOneKey, reply_with_size<Set>, "key", "Counts the members."},
+    {"sismember", 3, kRead | kFast, kSetGroup, kOneKey, sismember<false>, "key member",
+     "Tests for a member."},
+    {"smismember", -3, kRead | kFast, kSetGroup, kOneKey, sismember<true>, kMembersUsage,
+     "Tests for members."},
+    {"smembers", 2, kRead, kSetGroup, kOneKey, smembers, "key", "Returns all members."},
+    {"sscan", -3, kRead, kSetGroup, kOneKey, scan_members<Set>, "key cursor [MATCH pattern] [COUNT count]",
      "Returns the members a few at a time."},
-    {"smove", 4, kWrite | kFast, kGroup, kTwoKeys, smove, "source destination member",
+    {"smove", 4, kWrite | kFast, kSetGroup, kTwoKeys, smove, "source destination member",
      "Moves a member from one set to another."},
-    {"spop", -2, kWrite | kFast | kUndoable, kGroup, kOneKey, spop, "key [count]", "Takes random members."},
-    {"srandmember", -2, kRead, kGroup, kOneKey, srandmember, "key [count]", "Returns random members."},
-    {"sunion", -2, kRead, kGroup, kAllKeys, reply_combined<kUnion>, kKeysUsage,
+    {"spop", -2, kWrite | kFast | kUndoable, kSetGroup, kOneKey, spop, "key [count]",
+     "Takes random members."},
+    {"srandmember", -2, kRead, kSetGroup, kOneKey, srandmember, "key [count]", "Returns random members."},
+    {"sunion", -2, kRead, kSetGroup, kAllKeys, reply_combined<SetOperation::kUnion>, kKeysUsage,
      "Returns the members of any set."},
-    {"sinter", -2, kRead, kGroup, kAllKeys, reply_combined<kIntersection>, kKeysUsage,
+    {"sinter", -2, kRead, kSetGroup, kAllKeys, reply_combined<SetOperation::kIntersection>, kKeysUsage,
      "Returns the members of every set."},
-    {"sdiff", -2, kRead, kGroup, kAllKeys, reply_combined<kDifference>, kKeysUsage,
+    {"sdiff", -2, kRead, kSetGroup, kAllKeys, reply_combined<SetOperation::kDifference>, kKeysUsage,
      "Returns the members of only the first set."},
-    {"sunionstore", -3, kWrite | kGrows | kUndoable, kGroup, kAllKeys, store_combined<kUnion>, kStoreUsage,
-     "Stores the members of any set."},
-    {"sinterstore", -3, kWrite | kGrows | kUndoable, kGroup, kAllKeys, store_combined<kIntersection>,
-     kStoreUsage, "Stores the members of every set."},
-    {"sdiffstore", -3, kWrite | kGrows | kUndoable, kGroup, kAllKeys, store_combined<kDifference>,
-     kStoreUsage, "Stores the members of only the first set."},
+    {"sunionstore", -3, kWrite | kGrows | kUndoable, kSetGroup, kAllKeys,
+     store_combined<SetOperation::kUnion>, kStoreUsage, "Stores the members of any set."},
+    {"sinterstore", -3, kWrite | kGrows | kUndoable, kSetGroup, kAllKeys,
+     store_combined<SetOperation::kIntersection>, kStoreUsage, "Stores the members of every set."},
+    {"sdiffstore", -3, kWrite | kGrows | kUndoable, kSetGroup, kAllKeys,
+     store_combined<SetOperation::kDifference>, kStoreUsage, "Stores the members of only the first set."},
     {"sintercard",
      -3,
      kRead,
-     kGroup,
+     kSetGroup,
      {.count_at = 1},
      sintercard,
      "numkeys key [key ...] [LIMIT limit]",
@@ -210,6 +210,6 @@ constexpr Command kCommands[] = {
 
 }  // namespace
 
-Family set_commands() { return kCommands; }
+Family set_commands() { return kSetCommands; }
 
 }  // namespace quorate::commands

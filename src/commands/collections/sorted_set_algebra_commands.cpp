@@ -13,7 +13,6 @@
 namespace quorate::commands {
 namespace {
 
-enum class Operation { kUnion, kIntersection, kDifference };
 enum class Output { kReply, kStore, kCount };
 enum class Aggregate { kSum, kMin, kMax };
 
@@ -41,7 +40,7 @@ struct Input {
 };
 
 struct Combination {
-  Operation operation;
+  SetOperation operation;
   Output output;
   std::vector<Input> inputs;
   Aggregate aggregate = Aggregate::kSum;
@@ -71,7 +70,7 @@ struct Combination {
   }
 
   bool parse_option(const Call& call, std::size_t& next) {
-    const bool scored = operation != Operation::kDifference && output != Output::kCount;
+    const bool scored = operation != SetOperation::kDifference && output != Output::kCount;
     const std::string_view option = call[next++];
     const std::size_t left = call.size() - next;
     if (scored && left >= inputs.size() && is_word(option, "weights")) {
@@ -129,7 +128,7 @@ struct Combination {
       score = or_zero(score * inputs[0].weight);
       for (const Input& other : std::span(inputs).subspan(1)) {
         const auto found = other.score(name);
-        if (found.has_value() != (operation == Operation::kIntersection)) return;
+        if (found.has_value() != (operation == SetOperation::kIntersection)) return;
         if (found) score = merged(score, *found * other.weight);
       }
       members.push_back({name, score});
@@ -141,8 +140,8 @@ struct Combination {
   void run(Call& call) {
     if (!parse(call)) return;
     // Smallest first, which also fixes the order in which sums are rounded.
-    if (operation != Operation::kDifference) std::ranges::stable_sort(inputs, {}, &Input::size);
-    std::vector<Scored> members = operation == Operation::kUnion ? unite(call) : filter(call);
+    if (operation != SetOperation::kDifference) std::ranges::stable_sort(inputs, {}, &Input::size);
+    std::vector<Scored> members = operation == SetOperation::kUnion ? unite(call) : filter(call);
     if (output == Output::kCount) return call.reply.integer(std::min(members.size(), limit));
     // A set that will not keep its order gains nothing from getting its members in order.
     const bool ordered = output == Output::kReply || members.size() > SortedSet::kMaxUnordered;
@@ -155,41 +154,41 @@ struct Combination {
   }
 };
 
-template <Operation kOperation, Output kOutput>
+template <SetOperation kOperation, Output kOutput>
 void combine(Call& call) {
   Combination{kOperation, kOutput}.run(call);
 }
 
-using enum Operation;
+using enum SetOperation;
 using enum Output;
-constexpr Group kGroup = Group::kSortedSet;
+constexpr Group kSortedSetAlgebraGroup = Group::kSortedSet;
 constexpr Keys kInputs = {.count_at = 1};
 constexpr Keys kDestinationAndInputs = {.first = 1, .last = 1, .count_at = 2};
 constexpr std::string_view kUsage =
     "numkeys key [key ...] [WEIGHTS weight [weight ...]] [AGGREGATE SUM | MIN | MAX] [WITHSCORES]";
-constexpr std::string_view kStoreUsage =
+constexpr std::string_view kWeightedStoreUsage =
     "destination numkeys key [key ...] [WEIGHTS weight [weight ...]] [AGGREGATE SUM | MIN | MAX]";
 
-constexpr Command kCommands[] = {
-    {"zunion", -3, kRead, kGroup, kInputs, combine<kUnion, kReply>, kUsage,
+constexpr Command kSortedSetAlgebraCommands[] = {
+    {"zunion", -3, kRead, kSortedSetAlgebraGroup, kInputs, combine<kUnion, kReply>, kUsage,
      "Returns the members of any input."},
-    {"zinter", -3, kRead, kGroup, kInputs, combine<kIntersection, kReply>, kUsage,
+    {"zinter", -3, kRead, kSortedSetAlgebraGroup, kInputs, combine<kIntersection, kReply>, kUsage,
      "Returns the members of every input."},
-    {"zdiff", -3, kRead, kGroup, kInputs, combine<kDifference, kReply>, "numkeys key [key ...] [WITHSCORES]",
-     "Returns the members of only the first input."},
-    {"zunionstore", -4, kWrite | kGrows | kUndoable, kGroup, kDestinationAndInputs, combine<kUnion, kStore>,
-     kStoreUsage, "Stores the members of any input."},
-    {"zinterstore", -4, kWrite | kGrows | kUndoable, kGroup, kDestinationAndInputs,
-     combine<kIntersection, kStore>, kStoreUsage, "Stores the members of every input."},
-    {"zdiffstore", -4, kWrite | kGrows | kUndoable, kGroup, kDestinationAndInputs,
+    {"zdiff", -3, kRead, kSortedSetAlgebraGroup, kInputs, combine<kDifference, kReply>,
+     "numkeys key [key ...] [WITHSCORES]", "Returns the members of only the first input."},
+    {"zunionstore", -4, kWrite | kGrows | kUndoable, kSortedSetAlgebraGroup, kDestinationAndInputs,
+     combine<kUnion, kStore>, kWeightedStoreUsage, "Stores the members of any input."},
+    {"zinterstore", -4, kWrite | kGrows | kUndoable, kSortedSetAlgebraGroup, kDestinationAndInputs,
+     combine<kIntersection, kStore>, kWeightedStoreUsage, "Stores the members of every input."},
+    {"zdiffstore", -4, kWrite | kGrows | kUndoable, kSortedSetAlgebraGroup, kDestinationAndInputs,
      combine<kDifference, kStore>, "destination numkeys key [key ...]",
      "Stores the members of only the first input."},
-    {"zintercard", -3, kRead, kGroup, kInputs, combine<kIntersection, kCount>,
+    {"zintercard", -3, kRead, kSortedSetAlgebraGroup, kInputs, combine<kIntersection, kCount>,
      "numkeys key [key ...] [LIMIT limit]", "Counts the members of every input."},
 };
 
 }  // namespace
 
-Family sorted_set_algebra_commands() { return kCommands; }
+Family sorted_set_algebra_commands() { return kSortedSetAlgebraCommands; }
 
 }  // namespace quorate::commands

@@ -131,35 +131,36 @@ void zmpop(Call& call) {
   });
 }
 
-constexpr Group kGroup = Group::kSortedSet;
-constexpr Command kCommands[] = {
-    {"zadd", -4, kWrite | kGrows | kFast, kGroup, kOneKey, zadd,
+constexpr Group kSortedSetGroup = Group::kSortedSet;
+constexpr Command kSortedSetCommands[] = {
+    {"zadd", -4, kWrite | kGrows | kFast, kSortedSetGroup, kOneKey, zadd,
      "key [NX | XX] [GT | LT] [CH] [INCR] score member [score member ...]",
      "Adds members or sets their scores."},
-    {"zincrby", 4, kWrite | kGrows | kFast, kGroup, kOneKey, zincrby, "key increment member",
+    {"zincrby", 4, kWrite | kGrows | kFast, kSortedSetGroup, kOneKey, zincrby, "key increment member",
      "Adds to a member's score."},
-    {"zrem", -3, kWrite | kFast, kGroup, kOneKey, remove_members<SortedSet>, "key member [member ...]",
-     "Removes members."},
-    {"zcard", 2, kRead | kFast, kGroup, kOneKey, reply_with_size<SortedSet>, "key", "Counts the members."},
-    {"zscore", 3, kRead | kFast, kGroup, kOneKey, zscore, "key member", "Returns a member's score."},
-    {"zmscore", -3, kRead | kFast, kGroup, kOneKey, zmscore, "key member [member ...]",
+    {"zrem", -3, kWrite | kFast, kSortedSetGroup, kOneKey, remove_members<SortedSet>,
+     "key member [member ...]", "Removes members."},
+    {"zcard", 2, kRead | kFast, kSortedSetGroup, kOneKey, reply_with_size<SortedSet>, "key",
+     "Counts the members."},
+    {"zscore", 3, kRead | kFast, kSortedSetGroup, kOneKey, zscore, "key member", "Returns a member's score."},
+    {"zmscore", -3, kRead | kFast, kSortedSetGroup, kOneKey, zmscore, "key member [member ...]",
      "Returns several members' scores."},
-    {"zrank", -3, kRead | kFast, kGroup, kOneKey, zrank<false>, "key member [WITHSCORE]",
+    {"zrank", -3, kRead | kFast, kSortedSetGroup, kOneKey, zrank<false>, "key member [WITHSCORE]",
      "Returns a member's position from the lowest score."},
-    {"zrevrank", -3, kRead | kFast, kGroup, kOneKey, zrank<true>, "key member [WITHSCORE]",
+    {"zrevrank", -3, kRead | kFast, kSortedSetGroup, kOneKey, zrank<true>, "key member [WITHSCORE]",
      "Returns a member's position from the highest score."},
-    {"zrandmember", -2, kRead, kGroup, kOneKey, zrandmember, "key [count [WITHSCORES]]",
+    {"zrandmember", -2, kRead, kSortedSetGroup, kOneKey, zrandmember, "key [count [WITHSCORES]]",
      "Returns random members."},
-    {"zscan", -3, kRead, kGroup, kOneKey, scan_members<SortedSet>,
+    {"zscan", -3, kRead, kSortedSetGroup, kOneKey, scan_members<SortedSet>,
      "key cursor [MATCH pattern] [COUNT count] [NOSCORES]", "Returns the members a few at a time."},
-    {"zpopmin", -2, kWrite | kFast | kUndoable, kGroup, kOneKey, zpop<false>, "key [count]",
+    {"zpopmin", -2, kWrite | kFast | kUndoable, kSortedSetGroup, kOneKey, zpop<false>, "key [count]",
      "Takes the lowest members."},
-    {"zpopmax", -2, kWrite | kFast | kUndoable, kGroup, kOneKey, zpop<true>, "key [count]",
+    {"zpopmax", -2, kWrite | kFast | kUndoable, kSortedSetGroup, kOneKey, zpop<true>, "key [count]",
      "Takes the highest members."},
     {"bzpopmin",
      -3,
      kWrite | kFast | kBlocking | kUndoable,
-     kGroup,
+     kSortedSetGroup,
      {1, -2},
      bzpop<false>,
      "key [key ...] timeout",
@@ -167,7 +168,7 @@ constexpr Command kCommands[] = {
     {"bzpopmax",
      -3,
      kWrite | kFast | kBlocking | kUndoable,
-     kGroup,
+     kSortedSetGroup,
      {1, -2},
      bzpop<true>,
      "key [key ...] timeout",
@@ -175,7 +176,7 @@ constexpr Command kCommands[] = {
     {"zmpop",
      -4,
      kWrite | kUndoable,
-     kGroup,
+     kSortedSetGroup,
      {.count_at = 1},
      zmpop,
      "numkeys key [key ...] MIN | MAX [COUNT count]",
@@ -183,7 +184,7 @@ constexpr Command kCommands[] = {
     {"bzmpop",
      -5,
      kWrite | kBlocking | kUndoable,
-     kGroup,
+     kSortedSetGroup,
      {.count_at = 2},
      zmpop,
      "timeout numkeys key [key ...] MIN | MAX [COUNT count]",
@@ -229,6 +230,6 @@ void store_members(Call& call, std::string_view key, std::vector<Scored> members
   }
 }
 
-Family sorted_set_commands() { return kCommands; }
+Family sorted_set_commands() { return kSortedSetCommands; }
 
 }  // namespace quorate::commands

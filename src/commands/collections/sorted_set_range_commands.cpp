@@ -177,38 +177,38 @@ void zremrange(Call& call) {
   count_range(call, kBy, true);
 }
 
-constexpr Group kGroup = Group::kSortedSet;
-constexpr Command kCommands[] = {
-    {"zrange", -4, kRead, kGroup, kOneKey, zrange,
+constexpr Group kSortedSetRangeGroup = Group::kSortedSet;
+constexpr Command kSortedSetRangeCommands[] = {
+    {"zrange", -4, kRead, kSortedSetRangeGroup, kOneKey, zrange,
      "key start stop [BYSCORE | BYLEX] [REV] [LIMIT offset count] [WITHSCORES]",
      "Returns a range of members."},
-    {"zrangestore", -5, kWrite | kGrows | kUndoable, kGroup, kTwoKeys, zrangestore,
+    {"zrangestore", -5, kWrite | kGrows | kUndoable, kSortedSetRangeGroup, kTwoKeys, zrangestore,
      "destination source start stop [BYSCORE | BYLEX] [REV] [LIMIT offset count]",
      "Stores a range of members."},
-    {"zrevrange", -4, kRead, kGroup, kOneKey, fixed_range<By::kRank, true>, "key start stop [WITHSCORES]",
-     "Returns members by position, from the highest score."},
-    {"zrangebyscore", -4, kRead, kGroup, kOneKey, fixed_range<By::kScore, false>,
+    {"zrevrange", -4, kRead, kSortedSetRangeGroup, kOneKey, fixed_range<By::kRank, true>,
+     "key start stop [WITHSCORES]", "Returns members by position, from the highest score."},
+    {"zrangebyscore", -4, kRead, kSortedSetRangeGroup, kOneKey, fixed_range<By::kScore, false>,
      "key min max [WITHSCORES] [LIMIT offset count]", "Returns members by score."},
-    {"zrevrangebyscore", -4, kRead, kGroup, kOneKey, fixed_range<By::kScore, true>,
+    {"zrevrangebyscore", -4, kRead, kSortedSetRangeGroup, kOneKey, fixed_range<By::kScore, true>,
      "key max min [WITHSCORES] [LIMIT offset count]", "Returns members by score, from the highest."},
-    {"zrangebylex", -4, kRead, kGroup, kOneKey, fixed_range<By::kName, false>,
+    {"zrangebylex", -4, kRead, kSortedSetRangeGroup, kOneKey, fixed_range<By::kName, false>,
      "key min max [LIMIT offset count]", "Returns members of equal score by name."},
-    {"zrevrangebylex", -4, kRead, kGroup, kOneKey, fixed_range<By::kName, true>,
+    {"zrevrangebylex", -4, kRead, kSortedSetRangeGroup, kOneKey, fixed_range<By::kName, true>,
      "key max min [LIMIT offset count]", "Returns members of equal score by name, from the last."},
-    {"zcount", 4, kRead | kFast, kGroup, kOneKey, zcount<By::kScore>, "key min max",
+    {"zcount", 4, kRead | kFast, kSortedSetRangeGroup, kOneKey, zcount<By::kScore>, "key min max",
      "Counts members by score."},
-    {"zlexcount", 4, kRead | kFast, kGroup, kOneKey, zcount<By::kName>, "key min max",
+    {"zlexcount", 4, kRead | kFast, kSortedSetRangeGroup, kOneKey, zcount<By::kName>, "key min max",
      "Counts members of equal score by name."},
-    {"zremrangebyrank", 4, kWrite | kUndoable, kGroup, kOneKey, zremrange<By::kRank>, "key start stop",
-     "Removes members by position."},
-    {"zremrangebyscore", 4, kWrite | kUndoable, kGroup, kOneKey, zremrange<By::kScore>, "key min max",
-     "Removes members by score."},
-    {"zremrangebylex", 4, kWrite | kUndoable, kGroup, kOneKey, zremrange<By::kName>, "key min max",
-     "Removes members of equal score by name."},
+    {"zremrangebyrank", 4, kWrite | kUndoable, kSortedSetRangeGroup, kOneKey, zremrange<By::kRank>,
+     "key start stop", "Removes members by position."},
+    {"zremrangebyscore", 4, kWrite | kUndoable, kSortedSetRangeGroup, kOneKey, zremrange<By::kScore>,
+     "key min max", "Removes members by score."},
+    {"zremrangebylex", 4, kWrite | kUndoable, kSortedSetRangeGroup, kOneKey, zremrange<By::kName>,
+     "key min max", "Removes members of equal score by name."},
 };
 
 }  // namespace
 
-Family sorted_set_range_commands() { return kCommands; }
+Family sorted_set_range_commands() { return kSortedSetRangeCommands; }
 
 }  // namespace quorate::commands

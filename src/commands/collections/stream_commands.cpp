@@ -216,25 +216,25 @@ void xsetid(Call& call) {
   call.reply.ok();
 }
 
-constexpr Group kGroup = Group::kStream;
-constexpr Command kCommands[] = {
-    {"xadd", -5, kWrite | kGrows | kFast, kGroup, kOneKey, xadd,
+constexpr Group kStreamGroup = Group::kStream;
+constexpr Command kStreamCommands[] = {
+    {"xadd", -5, kWrite | kGrows | kFast, kStreamGroup, kOneKey, xadd,
      "key [NOMKSTREAM] [MAXLEN | MINID [= | ~] threshold [LIMIT count]] * | id field value [field value ...]",
      "Appends an entry."},
-    {"xtrim", -4, kWrite, kGroup, kOneKey, xtrim, "key MAXLEN | MINID [= | ~] threshold [LIMIT count]",
+    {"xtrim", -4, kWrite, kStreamGroup, kOneKey, xtrim, "key MAXLEN | MINID [= | ~] threshold [LIMIT count]",
      "Removes the oldest entries."},
-    {"xlen", 2, kRead | kFast, kGroup, kOneKey, reply_with_size<Stream>, "key", "Counts the entries."},
-    {"xrange", -4, kRead, kGroup, kOneKey, xrange<false>, "key start end [COUNT count]",
+    {"xlen", 2, kRead | kFast, kStreamGroup, kOneKey, reply_with_size<Stream>, "key", "Counts the entries."},
+    {"xrange", -4, kRead, kStreamGroup, kOneKey, xrange<false>, "key start end [COUNT count]",
      "Returns a range of entries."},
-    {"xrevrange", -4, kRead, kGroup, kOneKey, xrange<true>, "key end start [COUNT count]",
+    {"xrevrange", -4, kRead, kStreamGroup, kOneKey, xrange<true>, "key end start [COUNT count]",
      "Returns a range of entries, newest first."},
-    {"xdel", -3, kWrite | kFast, kGroup, kOneKey, xdel, "key id [id ...]", "Removes entries by id."},
-    {"xsetid", -3, kWrite | kGrows | kFast, kGroup, kOneKey, xsetid,
+    {"xdel", -3, kWrite | kFast, kStreamGroup, kOneKey, xdel, "key id [id ...]", "Removes entries by id."},
+    {"xsetid", -3, kWrite | kGrows | kFast, kStreamGroup, kOneKey, xsetid,
      "key last-id [ENTRIESADDED count] [MAXDELETEDID id]", "Sets a stream's last id and counters."},
 };
 
 }  // namespace
 
-Family stream_commands() { return kCommands; }
+Family stream_commands() { return kStreamCommands; }
 
 }  // namespace quorate::commands

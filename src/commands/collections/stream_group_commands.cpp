@@ -189,27 +189,28 @@ void xinfo(Call& call) {
   if (!stream.refused()) stream ? kDescribe(call, stream) : call.fail(kNoSuchKey);
 }
 
-constexpr Group kGroup = Group::kStream;
+constexpr Group kStreamGroupGroup = Group::kStream;
 constexpr Keys kKey = {2, 2};
-constexpr Command kCommands[] = {
-    {"xgroup|create", -5, kWrite | kGrows, kGroup, kKey, set_group<true>,
+constexpr Command kStreamGroupCommands[] = {
+    {"xgroup|create", -5, kWrite | kGrows, kStreamGroupGroup, kKey, set_group<true>,
      "key group id | $ [MKSTREAM] [ENTRIESREAD count]", "Creates a consumer group."},
-    {"xgroup|setid", -5, kWrite, kGroup, kKey, set_group<false>, "key group id | $ [ENTRIESREAD count]",
-     "Sets the last id delivered to a group."},
-    {"xgroup|destroy", 4, kWrite, kGroup, kKey, destroy_group, "key group", "Removes a group."},
-    {"xgroup|createconsumer", 5, kWrite | kGrows, kGroup, kKey, change_consumer<true>, "key group consumer",
-     "Adds a consumer to a group."},
-    {"xgroup|delconsumer", 5, kWrite, kGroup, kKey, change_consumer<false>, "key group consumer",
+    {"xgroup|setid", -5, kWrite, kStreamGroupGroup, kKey, set_group<false>,
+     "key group id | $ [ENTRIESREAD count]", "Sets the last id delivered to a group."},
+    {"xgroup|destroy", 4, kWrite, kStreamGroupGroup, kKey, destroy_group, "key group", "Removes a group."},
+    {"xgroup|createconsumer", 5, kWrite | kGrows, kStreamGroupGroup, kKey, change_consumer<true>,
+     "key group consumer", "Adds a consumer to a group."},
+    {"xgroup|delconsumer", 5, kWrite, kStreamGroupGroup, kKey, change_consumer<false>, "key group consumer",
      "Removes a consumer and its pending entries."},
-    {"xinfo|stream", -3, kRead, kGroup, kKey, xinfo<describe_stream>, "key [FULL [COUNT count]]",
+    {"xinfo|stream", -3, kRead, kStreamGroupGroup, kKey, xinfo<describe_stream>, "key [FULL [COUNT count]]",
      "Describes a stream."},
-    {"xinfo|groups", 3, kRead, kGroup, kKey, xinfo<describe_groups>, "key", "Describes a stream's groups."},
-    {"xinfo|consumers", 4, kRead, kGroup, kKey, xinfo<describe_consumers>, "key group",
+    {"xinfo|groups", 3, kRead, kStreamGroupGroup, kKey, xinfo<describe_groups>, "key",
+     "Describes a stream's groups."},
+    {"xinfo|consumers", 4, kRead, kStreamGroupGroup, kKey, xinfo<describe_consumers>, "key group",
      "Describes a group's consumers."},
 };
 
 }  // namespace
 
-Family stream_group_commands() { return kCommands; }
+Family stream_group_commands() { return kStreamGroupCommands; }
 
 }  // namespace quorate::commands

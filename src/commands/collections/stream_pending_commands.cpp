@@ -208,23 +208,23 @@ void xautoclaim(Call& call) {
   for (const StreamId id : deleted) write_id(call.reply, id);
 }
 
-constexpr Group kGroup = Group::kStream;
-constexpr Command kCommands[] = {
-    {"xack", -4, kWrite | kFast | kUndoable, kGroup, kOneKey, xack, "key group id [id ...]",
+constexpr Group kStreamPendingGroup = Group::kStream;
+constexpr Command kStreamPendingCommands[] = {
+    {"xack", -4, kWrite | kFast | kUndoable, kStreamPendingGroup, kOneKey, xack, "key group id [id ...]",
      "Acknowledges pending entries."},
-    {"xpending", -3, kRead, kGroup, kOneKey, xpending,
+    {"xpending", -3, kRead, kStreamPendingGroup, kOneKey, xpending,
      "key group [[IDLE milliseconds] start end count [consumer]]", "Describes a group's pending entries."},
-    {"xclaim", -6, kWrite | kFast | kUndoable, kGroup, kOneKey, xclaim,
+    {"xclaim", -6, kWrite | kFast | kUndoable, kStreamPendingGroup, kOneKey, xclaim,
      "key group consumer min-idle-time id [id ...] [IDLE milliseconds] [TIME unix-milliseconds] "
      "[RETRYCOUNT count] [FORCE] [JUSTID] [LASTID id]",
      "Hands pending entries to another consumer."},
-    {"xautoclaim", -6, kWrite | kFast | kUndoable, kGroup, kOneKey, xautoclaim,
+    {"xautoclaim", -6, kWrite | kFast | kUndoable, kStreamPendingGroup, kOneKey, xautoclaim,
      "key group consumer min-idle-time start [COUNT count] [JUSTID]",
      "Finds and claims idle pending entries."},
 };
 
 }  // namespace
 
-Family stream_pending_commands() { return kCommands; }
+Family stream_pending_commands() { return kStreamPendingCommands; }
 
 }  // namespace quorate::commands

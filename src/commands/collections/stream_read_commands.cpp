@@ -213,7 +213,7 @@ void find_streams(Args args, std::vector<int>& indexes) {
     indexes.push_back(static_cast<int>(i + key));
 }
 
-constexpr Command kCommands[] = {
+constexpr Command kStreamReadCommands[] = {
     {"xread",
      -4,
      kRead | kBlocking,
@@ -234,6 +234,6 @@ constexpr Command kCommands[] = {
 
 }  // namespace
 
-Family stream_read_commands() { return kCommands; }
+Family stream_read_commands() { return kStreamReadCommands; }
 
 }  // namespace quorate::commands

@@ -122,41 +122,44 @@ void hscan(Call& call) {
   });
 }
 
-constexpr Group kGroup = Group::kHash;
+constexpr Group kHashGroup = Group::kHash;
 constexpr std::uint32_t kStores = kWrite | kGrows | kFast;
 
-constexpr Command kCommands[] = {
-    {"hset", -4, kStores, kGroup, kOneKey, hset<true>, "key field value [field value ...]",
+constexpr Command kHashCommands[] = {
+    {"hset", -4, kStores, kHashGroup, kOneKey, hset<true>, "key field value [field value ...]",
      "Sets fields, and counts the new ones."},
-    {"hmset", -4, kStores, kGroup, kOneKey, hset<false>, "key field value [field value ...]", "Sets fields."},
-    {"hsetnx", 4, kStores, kGroup, kOneKey, on_hash<hsetnx>, "key field value",
+    {"hmset", -4, kStores, kHashGroup, kOneKey, hset<false>, "key field value [field value ...]",
+     "Sets fields."},
+    {"hsetnx", 4, kStores, kHashGroup, kOneKey, on_hash<hsetnx>, "key field value",
      "Sets a field if it is absent."},
-    {"hget", 3, kRead | kFast, kGroup, kOneKey, on_hash<hget>, "key field", "Returns a field's value."},
-    {"hmget", -3, kRead | kFast, kGroup, kOneKey, on_hash<hmget>, "key field [field ...]",
+    {"hget", 3, kRead | kFast, kHashGroup, kOneKey, on_hash<hget>, "key field", "Returns a field's value."},
+    {"hmget", -3, kRead | kFast, kHashGroup, kOneKey, on_hash<hmget>, "key field [field ...]",
      "Returns the values of several fields."},
-    {"hgetall", 2, kRead, kGroup, kOneKey, on_hash<list_fields<true, true>>, "key",
+    {"hgetall", 2, kRead, kHashGroup, kOneKey, on_hash<list_fields<true, true>>, "key",
      "Returns every field with its value."},
-    {"hkeys", 2, kRead, kGroup, kOneKey, on_hash<list_fields<true, false>>, "key",
+    {"hkeys", 2, kRead, kHashGroup, kOneKey, on_hash<list_fields<true, false>>, "key",
      "Returns the name of every field."},
-    {"hvals", 2, kRead, kGroup, kOneKey, on_hash<list_fields<false, true>>, "key",
+    {"hvals", 2, kRead, kHashGroup, kOneKey, on_hash<list_fields<false, true>>, "key",
      "Returns the value of every field."},
-    {"hdel", -3, kWrite | kFast, kGroup, kOneKey, on_hash<hdel>, "key field [field ...]", "Deletes fields."},
-    {"hlen", 2, kRead | kFast, kGroup, kOneKey, on_hash<hlen>, "key", "Counts the fields."},
-    {"hexists", 3, kRead | kFast, kGroup, kOneKey, on_hash<hexists>, "key field",
+    {"hdel", -3, kWrite | kFast, kHashGroup, kOneKey, on_hash<hdel>, "key field [field ...]",
+     "Deletes fields."},
+    {"hlen", 2, kRead | kFast, kHashGroup, kOneKey, on_hash<hlen>, "key", "Counts the fields."},
+    {"hexists", 3, kRead | kFast, kHashGroup, kOneKey, on_hash<hexists>, "key field",
      "Tells whether a field exists."},
-    {"hstrlen", 3, kRead | kFast, kGroup, kOneKey, on_hash<hstrlen>, "key field",
+    {"hstrlen", 3, kRead | kFast, kHashGroup, kOneKey, on_hash<hstrlen>, "key field",
      "Returns the length of a field's value."},
-    {"hincrby", 4, kStores, kGroup, kOneKey, hincrby, "key field increment", "Adds to a counter in a field."},
-    {"hincrbyfloat", 4, kStores, kGroup, kOneKey, hincrbyfloat, "key field increment",
+    {"hincrby", 4, kStores, kHashGroup, kOneKey, hincrby, "key field increment",
+     "Adds to a counter in a field."},
+    {"hincrbyfloat", 4, kStores, kHashGroup, kOneKey, hincrbyfloat, "key field increment",
      "Adds to a decimal number in a field."},
-    {"hrandfield", -2, kRead, kGroup, kOneKey, hrandfield, "key [count [WITHVALUES]]",
+    {"hrandfield", -2, kRead, kHashGroup, kOneKey, hrandfield, "key [count [WITHVALUES]]",
      "Returns fields at random."},
-    {"hscan", -3, kRead, kGroup, kOneKey, hscan, "key cursor [MATCH pattern] [COUNT count] [NOVALUES]",
+    {"hscan", -3, kRead, kHashGroup, kOneKey, hscan, "key cursor [MATCH pattern] [COUNT count] [NOVALUES]",
      "Lists the fields, a few at a time."},
 };
 
 }  // namespace
 
-Family hash_commands() { return kCommands; }
+Family hash_commands() { return kHashCommands; }
 
 }  // namespace quorate::commands

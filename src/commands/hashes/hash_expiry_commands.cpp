@@ -136,7 +136,7 @@ void hsetex(Call& call) {
 }
 
 using enum TimeForm;
-constexpr Group kGroup = Group::kHash;
+constexpr Group kHashExpiryGroup = Group::kHash;
 constexpr std::uint32_t kChanges = kWrite | kFast;
 constexpr std::uint32_t kReads = kRead | kFast;
 constexpr std::string_view kFieldsUsage = "key FIELDS numfields field [field ...]";
@@ -144,30 +144,31 @@ constexpr std::string_view kSecondsUsage =
     "key seconds [NX | XX | GT | LT] FIELDS numfields field [field ...]";
 constexpr std::string_view kMillisUsage = "key ms [NX | XX | GT | LT] FIELDS numfields field [field ...]";
 
-constexpr Command kCommands[] = {
-    {"hexpire", -6, kChanges, kGroup, kOneKey, hexpire<kSeconds>, kSecondsUsage,
+constexpr Command kHashExpiryCommands[] = {
+    {"hexpire", -6, kChanges, kHashExpiryGroup, kOneKey, hexpire<kSeconds>, kSecondsUsage,
      "Makes fields expire after some seconds."},
-    {"hpexpire", -6, kChanges, kGroup, kOneKey, hexpire<kMillis>, kMillisUsage,
+    {"hpexpire", -6, kChanges, kHashExpiryGroup, kOneKey, hexpire<kMillis>, kMillisUsage,
      "Makes fields expire after some milliseconds."},
-    {"hexpireat", -6, kChanges, kGroup, kOneKey, hexpire<kUnixSeconds>, kSecondsUsage,
+    {"hexpireat", -6, kChanges, kHashExpiryGroup, kOneKey, hexpire<kUnixSeconds>, kSecondsUsage,
      "Makes fields expire at a Unix time in seconds."},
-    {"hpexpireat", -6, kChanges, kGroup, kOneKey, hexpire<kUnixMillis>, kMillisUsage,
+    {"hpexpireat", -6, kChanges, kHashExpiryGroup, kOneKey, hexpire<kUnixMillis>, kMillisUsage,
      "Makes fields expire at a Unix time in milliseconds."},
-    {"httl", -5, kReads, kGroup, kOneKey, httl<kSeconds>, kFieldsUsage,
+    {"httl", -5, kReads, kHashExpiryGroup, kOneKey, httl<kSeconds>, kFieldsUsage,
      "Returns the seconds that fields have left."},
-    {"hpttl", -5, kReads, kGroup, kOneKey, httl<kMillis>, kFieldsUsage,
+    {"hpttl", -5, kReads, kHashExpiryGroup, kOneKey, httl<kMillis>, kFieldsUsage,
      "Returns the milliseconds that fields have left."},
-    {"hexpiretime", -5, kReads, kGroup, kOneKey, httl<kUnixSeconds>, kFieldsUsage,
+    {"hexpiretime", -5, kReads, kHashExpiryGroup, kOneKey, httl<kUnixSeconds>, kFieldsUsage,
      "Returns fields' deadlines in Unix seconds."},
-    {"hpexpiretime", -5, kReads, kGroup, kOneKey, httl<kUnixMillis>, kFieldsUsage,
+    {"hpexpiretime", -5, kReads, kHashExpiryGroup, kOneKey, httl<kUnixMillis>, kFieldsUsage,
      "Returns fields' deadlines in Unix milliseconds."},
-    {"hpersist", -5, kChanges, kGroup, kOneKey, hpersist, kFieldsUsage, "Removes fields' deadlines."},
-    {"hgetdel", -5, kChanges | kUndoable, kGroup, kOneKey, hgetdel, kFieldsUsage,
+    {"hpersist", -5, kChanges, kHashExpiryGroup, kOneKey, hpersist, kFieldsUsage,
+     "Removes fields' deadlines."},
+    {"hgetdel", -5, kChanges | kUndoable, kHashExpiryGroup, kOneKey, hgetdel, kFieldsUsage,
      "Returns fields and deletes them."},
-    {"hgetex", -5, kChanges | kUndoable, kGroup, kOneKey, hgetex,
+    {"hgetex", -5, kChanges | kUndoable, kHashExpiryGroup, kOneKey, hgetex,
      "key [EX seconds | PX ms | EXAT seconds | PXAT ms | PERSIST] FIELDS numfields field [field ...]",
      "Returns fields and changes their expiry."},
-    {"hsetex", -6, kChanges | kGrows, kGroup, kOneKey, hsetex,
+    {"hsetex", -6, kChanges | kGrows, kHashExpiryGroup, kOneKey, hsetex,
      "key [NX | XX] [FNX | FXX] [EX seconds | PX ms | EXAT seconds | PXAT ms | KEEPTTL] FIELDS numfields "
      "field value [field value ...]",
      "Sets fields with one expiry."},
@@ -175,6 +176,6 @@ constexpr Command kCommands[] = {
 
 }  // namespace
 
-Family hash_expiry_commands() { return kCommands; }
+Family hash_expiry_commands() { return kHashExpiryCommands; }
 
 }  // namespace quorate::commands

@@ -20,7 +20,7 @@ using keyspace::Type;
 // Bounds what STORE makes, which is the product of two sizes that the client chooses.
 constexpr std::size_t kMaxStoredBytes = std::size_t{1} << 30;
 
-struct Options {
+struct SortOptions {
   bool descending = false;
   bool alphabetic = false;
   bool unsorted = false;
@@ -52,8 +52,8 @@ bool may_follow(const Call& call, const std::string& option, std::string_view pa
   return false;
 }
 
-std::optional<Options> read_options(const Call& call) {
-  Options options;
+std::optional<SortOptions> read_options(const Call& call) {
+  SortOptions options;
   for (std::size_t i = 2; i < call.size(); ++i) {
     const std::size_t left = call.size() - i - 1;
     if (call.is(i, "asc") || call.is(i, "desc")) {
@@ -117,7 +117,7 @@ bool gather(const Item& item, std::vector<Element>& elements) {
 }
 
 // Returns false if a weight is not a number.
-bool order(const Call& call, const Options& options, std::vector<Element>& elements) {
+bool order(const Call& call, const SortOptions& options, std::vector<Element>& elements) {
   for (Element& element : elements) {
     element.weight = options.by ? follow(call, *options.by, element.text) : element.text;
     if (options.alphabetic) continue;
@@ -132,7 +132,7 @@ bool order(const Call& call, const Options& options, std::vector<Element>& eleme
   return true;
 }
 
-void store(Call& call, std::span<const Element> elements, const Options& options) {
+void store(Call& call, std::span<const Element> elements, const SortOptions& options) {
   std::vector<std::string> values;
   std::size_t bytes = 0;
   for (const Element& element : elements) {
@@ -152,7 +152,7 @@ void store(Call& call, std::span<const Element> elements, const Options& options
 }  // namespace
 
 void sort(Call& call) {
-  std::optional<Options> options = read_options(call);
+  std::optional<SortOptions> options = read_options(call);
   if (!options) return;
   std::vector<Element> elements;
   const Item* item = call.db.find(call[1]);

@@ -112,7 +112,7 @@ double number_from(const Field& field, std::string bytes) {
                   : static_cast<double>(load<std::uint64_t>(bytes.data()));
 }
 
-int pack(lua_State* lua) {
+int pack_struct(lua_State* lua) {
   Format format(lua);
   std::string packed;
   int argument = 1;
@@ -150,7 +150,7 @@ std::size_t size_in_data(lua_State* lua, const Field& field, std::string_view re
   return size;
 }
 
-int unpack(lua_State* lua) {
+int unpack_struct(lua_State* lua) {
   Format format(lua);
   const std::string_view data = check_text(lua, 2);
   luaL_argcheck(lua, luaL_optinteger(lua, 3, 1) > 0, 3, "offset must be 1 or greater");
@@ -189,7 +189,7 @@ int size(lua_State* lua) {
 }  // namespace
 
 void push_struct(lua_State* lua) {
-  constexpr luaL_Reg kFunctions[] = {{"pack", pack}, {"unpack", unpack}, {"size", size}, {}};
+  constexpr luaL_Reg kFunctions[] = {{"pack", pack_struct}, {"unpack", unpack_struct}, {"size", size}, {}};
   lua_newtable(lua);
   luaL_register(lua, nullptr, kFunctions);
 }

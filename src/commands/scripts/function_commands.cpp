@@ -174,12 +174,12 @@ void restore(Call& call) {
 
 constexpr std::uint32_t kChanges = kWrite | kNoScript;
 constexpr std::uint32_t kShows = kRead | kNoScript | kOnReplicas;
-constexpr Group kGroup = Group::kScripting;
-constexpr Command kCommands[] = {
+constexpr Group kFunctionGroup = Group::kScripting;
+constexpr Command kFunctionCommands[] = {
     {"fcall",
      -3,
      kWrite | kNoScript | kRunsOthers | kUndoable,
-     kGroup,
+     kFunctionGroup,
      {.count_at = 2},
      fcall,
      "function numkeys [key ...] [argument ...]",
@@ -187,28 +187,29 @@ constexpr Command kCommands[] = {
     {"fcall_ro",
      -3,
      kRead | kNoScript | kRunsOthers,
-     kGroup,
+     kFunctionGroup,
      {.count_at = 2},
      fcall,
      "function numkeys [key ...] [argument ...]",
      "Runs a function that has the no-writes flag."},
-    {"function|load", -3, kChanges | kGrows, kGroup, kNoKeys, load, "[REPLACE] code",
+    {"function|load", -3, kChanges | kGrows, kFunctionGroup, kNoKeys, load, "[REPLACE] code",
      "Stores a library of functions on every copy of this shard."},
-    {"function|delete", 3, kChanges, kGroup, kNoKeys, erase, "library", "Removes a library."},
-    {"function|flush", -2, kChanges, kGroup, kNoKeys, flush, "[ASYNC | SYNC]",
+    {"function|delete", 3, kChanges, kFunctionGroup, kNoKeys, erase, "library", "Removes a library."},
+    {"function|flush", -2, kChanges, kFunctionGroup, kNoKeys, flush, "[ASYNC | SYNC]",
      "Removes this shard's libraries."},
-    {"function|restore", -3, kChanges | kGrows, kGroup, kNoKeys, restore, "dump [FLUSH | APPEND | REPLACE]",
-     "Stores the libraries of a dump."},
-    {"function|list", -2, kShows, kGroup, kNoKeys, list, "[LIBRARYNAME pattern] [WITHCODE]",
+    {"function|restore", -3, kChanges | kGrows, kFunctionGroup, kNoKeys, restore,
+     "dump [FLUSH | APPEND | REPLACE]", "Stores the libraries of a dump."},
+    {"function|list", -2, kShows, kFunctionGroup, kNoKeys, list, "[LIBRARYNAME pattern] [WITHCODE]",
      "Describes the libraries."},
-    {"function|stats", 2, kShows, kGroup, kNoKeys, stats, "", "Counts the libraries and functions."},
-    {"function|dump", 2, kShows, kGroup, kNoKeys, dump, "", "Returns all libraries, for FUNCTION RESTORE."},
-    {"function|kill", 2, kNoScript, kGroup, kNoKeys, reply_not_busy, "",
+    {"function|stats", 2, kShows, kFunctionGroup, kNoKeys, stats, "", "Counts the libraries and functions."},
+    {"function|dump", 2, kShows, kFunctionGroup, kNoKeys, dump, "",
+     "Returns all libraries, for FUNCTION RESTORE."},
+    {"function|kill", 2, kNoScript, kFunctionGroup, kNoKeys, reply_not_busy, "",
      "Replies NOTBUSY: a function is stopped at its time limit instead."},
 };
 
 }  // namespace
 
-Family function_commands() { return kCommands; }
+Family function_commands() { return kFunctionCommands; }
 
 }  // namespace quorate::commands

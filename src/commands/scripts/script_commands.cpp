@@ -103,7 +103,7 @@ void evalsha(Call& call) {
 // Some clients send these to replicas too. A replica answers, but gets its scripts from its primary.
 bool leads(const Call& call) { return static_cast<bool>(call.executor.parts().tenure); }
 
-void load(Call& call) {
+void load_script(Call& call) {
   const std::string sha = sha1_hex(call[2]);
   if (lua::Engine::of(call).compile_script(call, sha, call[2]) == nullptr) return;
   if (leads(call) && !store(call, sha, kLoadedScript, call[2]))
@@ -111,7 +111,7 @@ void load(Call& call) {
   call.reply.bulk(sha);
 }
 
-void flush(Call& call) {
+void flush_scripts(Call& call) {
   if (!has_flush_options(call)) return call.fail("ERR SCRIPT FLUSH only support SYNC|ASYNC option");
   if (leads(call)) LibrarySlot(call.db).clear(kScript);
   call.executor.parts().lua.reset();
@@ -132,29 +132,29 @@ void show(Call& call) {
 constexpr std::uint32_t kRuns = kNoScript | kRunsOthers;
 constexpr std::uint32_t kManages = kNoScript | kOnReplicas;
 constexpr Keys kCountedKeys{.count_at = 2};
-constexpr Group kGroup = Group::kScripting;
-constexpr Command kCommands[] = {
-    {"eval", -3, kWrite | kRuns | kUndoable, kGroup, kCountedKeys, eval,
+constexpr Group kScriptGroup = Group::kScripting;
+constexpr Command kScriptCommands[] = {
+    {"eval", -3, kWrite | kRuns | kUndoable, kScriptGroup, kCountedKeys, eval,
      "script numkeys [key ...] [argument ...]", "Runs a Lua script, whose writes form one entry."},
-    {"eval_ro", -3, kRead | kRuns, kGroup, kCountedKeys, eval, "script numkeys [key ...] [argument ...]",
-     "Runs a Lua script that may not write."},
-    {"evalsha", -3, kWrite | kRuns | kUndoable, kGroup, kCountedKeys, evalsha,
+    {"eval_ro", -3, kRead | kRuns, kScriptGroup, kCountedKeys, eval,
+     "script numkeys [key ...] [argument ...]", "Runs a Lua script that may not write."},
+    {"evalsha", -3, kWrite | kRuns | kUndoable, kScriptGroup, kCountedKeys, evalsha,
      "sha1 numkeys [key ...] [argument ...]", "Runs a stored script."},
-    {"evalsha_ro", -3, kRead | kRuns, kGroup, kCountedKeys, evalsha, "sha1 numkeys [key ...] [argument ...]",
-     "Runs a stored script, which may not write."},
-    {"script|load", 3, kWrite | kManages, kGroup, kNoKeys, load, "script",
+    {"evalsha_ro", -3, kRead | kRuns, kScriptGroup, kCountedKeys, evalsha,
+     "sha1 numkeys [key ...] [argument ...]", "Runs a stored script, which may not write."},
+    {"script|load", 3, kWrite | kManages, kScriptGroup, kNoKeys, load_script, "script",
      "Stores a script on every copy of this shard, and returns its SHA-1."},
-    {"script|flush", -2, kWrite | kManages, kGroup, kNoKeys, flush, "[ASYNC | SYNC]",
+    {"script|flush", -2, kWrite | kManages, kScriptGroup, kNoKeys, flush_scripts, "[ASYNC | SYNC]",
      "Removes this shard's scripts."},
-    {"script|exists", -3, kRead | kManages, kGroup, kNoKeys, exists, "sha1 [sha1 ...]",
+    {"script|exists", -3, kRead | kManages, kScriptGroup, kNoKeys, exists, "sha1 [sha1 ...]",
      "Says which scripts are stored."},
-    {"script|show", 3, kRead | kManages, kGroup, kNoKeys, show, "sha1", "Returns a stored script."},
-    {"script|kill", 2, kNoScript, kGroup, kNoKeys, reply_not_busy, "",
+    {"script|show", 3, kRead | kManages, kScriptGroup, kNoKeys, show, "sha1", "Returns a stored script."},
+    {"script|kill", 2, kNoScript, kScriptGroup, kNoKeys, reply_not_busy, "",
      "Replies NOTBUSY: a script is stopped at its time limit instead."},
 };
 
 }  // namespace
 
-Family script_commands() { return kCommands; }
+Family script_commands() { return kScriptCommands; }
 
 }  // namespace quorate::commands

@@ -259,34 +259,34 @@ void bitfield(Call& call) {
   for (const FieldOperation& operation : operations) operation.run(call, key);
 }
 
-constexpr Group kGroup = Group::kBitmap;
+constexpr Group kBitmapGroup = Group::kBitmap;
 
-constexpr Command kCommands[] = {
-    {"getbit", 3, kRead | kFast, kGroup, kOneKey, getbit, "key offset", "Returns one bit of a string."},
-    {"setbit", 4, kWrite | kGrows, kGroup, kOneKey, setbit, "key offset bit",
+constexpr Command kBitmapCommands[] = {
+    {"getbit", 3, kRead | kFast, kBitmapGroup, kOneKey, getbit, "key offset", "Returns one bit of a string."},
+    {"setbit", 4, kWrite | kGrows, kBitmapGroup, kOneKey, setbit, "key offset bit",
      "Sets one bit and returns the old one."},
-    {"bitcount", -2, kRead, kGroup, kOneKey, bitcount, "key [start [end [BYTE | BIT]]]",
+    {"bitcount", -2, kRead, kBitmapGroup, kOneKey, bitcount, "key [start [end [BYTE | BIT]]]",
      "Counts the bits that are set."},
-    {"bitpos", -3, kRead, kGroup, kOneKey, bitpos, "key bit [start [end [BYTE | BIT]]]",
+    {"bitpos", -3, kRead, kBitmapGroup, kOneKey, bitpos, "key bit [start [end [BYTE | BIT]]]",
      "Finds the first set or clear bit."},
     {"bitop",
      -4,
      kWrite | kGrows,
-     kGroup,
+     kBitmapGroup,
      {2, -1},
      bitop,
      "AND | OR | XOR | NOT destination key [key ...]",
      "Combines strings bit by bit."},
-    {"bitfield", -2, kWrite | kGrows, kGroup, kOneKey, bitfield,
+    {"bitfield", -2, kWrite | kGrows, kBitmapGroup, kOneKey, bitfield,
      "key [GET type offset | SET type offset value | INCRBY type offset increment | "
      "OVERFLOW WRAP | SAT | FAIL] ...",
      "Reads and changes integers of any width."},
-    {"bitfield_ro", -2, kRead | kFast, kGroup, kOneKey, bitfield, "key [GET type offset ...]",
+    {"bitfield_ro", -2, kRead | kFast, kBitmapGroup, kOneKey, bitfield, "key [GET type offset ...]",
      "Reads integers of any width."},
 };
 
 }  // namespace
 
-Family bitmap_commands() { return kCommands; }
+Family bitmap_commands() { return kBitmapCommands; }
 
 }  // namespace quorate::commands

@@ -104,18 +104,18 @@ void pfmerge(Call& call) {
   call.reply.ok();
 }
 
-constexpr Group kGroup = Group::kHyperLogLog;
-constexpr Command kCommands[] = {
-    {"pfadd", -2, kWrite | kGrows | kFast, kGroup, kOneKey, pfadd, "key [element ...]",
+constexpr Group kHyperloglogGroup = Group::kHyperLogLog;
+constexpr Command kHyperloglogCommands[] = {
+    {"pfadd", -2, kWrite | kGrows | kFast, kHyperloglogGroup, kOneKey, pfadd, "key [element ...]",
      "Adds elements to a sketch that counts distinct ones."},
-    {"pfcount", -2, kRead, kGroup, kAllKeys, pfcount, "key [key ...]",
+    {"pfcount", -2, kRead, kHyperloglogGroup, kAllKeys, pfcount, "key [key ...]",
      "Estimates how many distinct elements the sketches have seen, with a standard error of 0.81%."},
-    {"pfmerge", -2, kWrite | kGrows, kGroup, kAllKeys, pfmerge, "destination [source ...]",
+    {"pfmerge", -2, kWrite | kGrows, kHyperloglogGroup, kAllKeys, pfmerge, "destination [source ...]",
      "Adds the sources' elements to a sketch."},
 };
 
 }  // namespace
 
-Family hyperloglog_commands() { return kCommands; }
+Family hyperloglog_commands() { return kHyperloglogCommands; }
 
 }  // namespace quorate::commands

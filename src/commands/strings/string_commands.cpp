@@ -201,61 +201,63 @@ void length(Call& call) {
   if (!key.refuse_other_type()) call.reply.integer(std::ssize(key.value()));
 }
 
-constexpr Group kGroup = Group::kString;
+constexpr Group kStringGroup = Group::kString;
 constexpr std::uint32_t kStores = kWrite | kGrows;
 constexpr Keys kPairs{1, -1, 2};
 
-constexpr Command kCommands[] = {
-    {"get", 2, kRead | kFast, kGroup, kOneKey, get, "key", "Returns a string."},
-    {"set", -3, kStores | kReturnsValue, kGroup, kOneKey, set,
+constexpr Command kStringCommands[] = {
+    {"get", 2, kRead | kFast, kStringGroup, kOneKey, get, "key", "Returns a string."},
+    {"set", -3, kStores | kReturnsValue, kStringGroup, kOneKey, set,
      "key value [NX | XX | IFEQ value] [GET] [EX seconds | PX ms | EXAT seconds | PXAT ms | KEEPTTL]",
      "Stores a string in place of any value."},
-    {"setex", 4, kStores, kGroup, kOneKey, setex<TimeForm::kSeconds>, "key seconds value",
+    {"setex", 4, kStores, kStringGroup, kOneKey, setex<TimeForm::kSeconds>, "key seconds value",
      "Stores a string that lasts some seconds."},
-    {"psetex", 4, kStores, kGroup, kOneKey, setex<TimeForm::kMillis>, "key ms value",
+    {"psetex", 4, kStores, kStringGroup, kOneKey, setex<TimeForm::kMillis>, "key ms value",
      "Stores a string that lasts some milliseconds."},
-    {"setnx", 3, kStores | kFast, kGroup, kOneKey, setnx, "key value",
+    {"setnx", 3, kStores | kFast, kStringGroup, kOneKey, setnx, "key value",
      "Stores a string if the key is absent."},
-    {"getset", 3, kStores | kFast | kReturnsValue, kGroup, kOneKey, getset, "key value",
+    {"getset", 3, kStores | kFast | kReturnsValue, kStringGroup, kOneKey, getset, "key value",
      "Stores a string and returns the old one."},
-    {"getdel", 2, kWrite | kFast | kReturnsValue, kGroup, kOneKey, getdel, "key",
+    {"getdel", 2, kWrite | kFast | kReturnsValue, kStringGroup, kOneKey, getdel, "key",
      "Returns a string and deletes it."},
-    {"getex", -2, kWrite | kFast | kReturnsValue, kGroup, kOneKey, getex,
+    {"getex", -2, kWrite | kFast | kReturnsValue, kStringGroup, kOneKey, getex,
      "key [EX seconds | PX ms | EXAT seconds | PXAT ms | PERSIST]",
      "Returns a string and changes its expiry."},
-    {"delifeq", 3, kWrite | kFast, kGroup, kOneKey, delifeq, "key value",
+    {"delifeq", 3, kWrite | kFast, kStringGroup, kOneKey, delifeq, "key value",
      "Deletes a string if it has this value."},
-    {"mget", -2, kRead | kFast, kGroup, kAllKeys, mget, "key [key ...]", "Returns several strings."},
-    {"mset", -3, kStores, kGroup, kPairs, mset, "key value [key value ...]",
+    {"mget", -2, kRead | kFast, kStringGroup, kAllKeys, mget, "key [key ...]", "Returns several strings."},
+    {"mset", -3, kStores, kStringGroup, kPairs, mset, "key value [key value ...]",
      "Stores several strings at once."},
-    {"msetnx", -3, kStores, kGroup, kPairs, msetnx, "key value [key value ...]",
+    {"msetnx", -3, kStores, kStringGroup, kPairs, msetnx, "key value [key value ...]",
      "Stores several strings if all the keys are absent."},
     {"msetex",
      -4,
      kStores,
-     kGroup,
+     kStringGroup,
      {.find = msetex_keys},
      msetex,
      "numkeys key value [key value ...] [NX | XX] [EX seconds | PX ms | EXAT seconds | PXAT ms | KEEPTTL]",
      "Stores several strings with one expiry."},
-    {"incr", 2, kStores | kFast, kGroup, kOneKey, incr, "key", "Adds one to a counter."},
-    {"decr", 2, kStores | kFast, kGroup, kOneKey, decr, "key", "Takes one from a counter."},
-    {"incrby", 3, kStores | kFast, kGroup, kOneKey, incrby, "key increment", "Adds to a counter."},
-    {"decrby", 3, kStores | kFast, kGroup, kOneKey, decrby, "key decrement", "Takes from a counter."},
-    {"incrbyfloat", 3, kStores | kFast, kGroup, kOneKey, incrbyfloat, "key increment",
+    {"incr", 2, kStores | kFast, kStringGroup, kOneKey, incr, "key", "Adds one to a counter."},
+    {"decr", 2, kStores | kFast, kStringGroup, kOneKey, decr, "key", "Takes one from a counter."},
+    {"incrby", 3, kStores | kFast, kStringGroup, kOneKey, incrby, "key increment", "Adds to a counter."},
+    {"decrby", 3, kStores | kFast, kStringGroup, kOneKey, decrby, "key decrement", "Takes from a counter."},
+    {"incrbyfloat", 3, kStores | kFast, kStringGroup, kOneKey, incrbyfloat, "key increment",
      "Adds to a decimal number."},
-    {"append", 3, kStores | kFast, kGroup, kOneKey, append, "key value",
+    {"append", 3, kStores | kFast, kStringGroup, kOneKey, append, "key value",
      "Adds bytes to the end of a string."},
-    {"setrange", 4, kStores, kGroup, kOneKey, setrange, "key offset value", "Overwrites part of a string."},
-    {"getrange", 4, kRead, kGroup, kOneKey, getrange, "key start end", "Returns part of a string."},
-    {"substr", 4, kRead, kGroup, kOneKey, getrange, "key start end", "An older name for GETRANGE."},
-    {"strlen", 2, kRead | kFast, kGroup, kOneKey, length, "key", "Returns a string's length."},
-    {"lcs", -3, kRead, kGroup, kTwoKeys, lcs, "key1 key2 [LEN] [IDX] [MINMATCHLEN length] [WITHMATCHLEN]",
+    {"setrange", 4, kStores, kStringGroup, kOneKey, setrange, "key offset value",
+     "Overwrites part of a string."},
+    {"getrange", 4, kRead, kStringGroup, kOneKey, getrange, "key start end", "Returns part of a string."},
+    {"substr", 4, kRead, kStringGroup, kOneKey, getrange, "key start end", "An older name for GETRANGE."},
+    {"strlen", 2, kRead | kFast, kStringGroup, kOneKey, length, "key", "Returns a string's length."},
+    {"lcs", -3, kRead, kStringGroup, kTwoKeys, lcs,
+     "key1 key2 [LEN] [IDX] [MINMATCHLEN length] [WITHMATCHLEN]",
      "Finds the longest common subsequence of two strings."},
 };
 
 }  // namespace
 
-Family string_commands() { return kCommands; }
+Family string_commands() { return kStringCommands; }
 
 }  // namespace quorate::commands

@@ -82,7 +82,7 @@ void read_streams(Call& call) {
   block(call, args, timeout_at, true);
 }
 
-constexpr Rule kRules[] = {
+constexpr Rule kBlockingRules[] = {
     {"blpop", timeout_last, Rule::kQueueable},    {"brpop", timeout_last, Rule::kQueueable},
     {"blmove", timeout_last, Rule::kQueueable},   {"brpoplpush", timeout_last, Rule::kQueueable},
     {"bzpopmin", timeout_last, Rule::kQueueable}, {"bzpopmax", timeout_last, Rule::kQueueable},
@@ -92,6 +92,6 @@ constexpr Rule kRules[] = {
 
 }  // namespace
 
-Rules blocking_rules() { return kRules; }
+Rules blocking_rules() { return kBlockingRules; }
 
 }  // namespace quorate::gateway

@@ -86,6 +86,7 @@ struct Rule {
     kAlone = 1 << 1,        // What follows starts once it is answered.
     kQueueable = 1 << 2,    // In a transaction it is sent as it is, since it changes nothing about a link.
     kSpansSlots = 1 << 3,   // Its keys may be in several slots.
+    kBarrier = kAfterOthers | kAlone,
   };
 
   std::string_view name;  // Of a command, or of a container for all of its subcommands that have no rule.

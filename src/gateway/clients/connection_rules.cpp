@@ -161,7 +161,7 @@ void list(Call& call) {
   call.reply.verbatim(text);
 }
 
-constexpr Rule kRules[] = {
+constexpr Rule kConnectionRules[] = {
     {"auth", auth, Rule::kAfterOthers},
     {"hello", hello, Rule::kAfterOthers},
     {"reset", reset, Rule::kAfterOthers},
@@ -187,6 +187,6 @@ constexpr Rule kRules[] = {
 
 }  // namespace
 
-Rules connection_rules() { return kRules; }
+Rules connection_rules() { return kConnectionRules; }
 
 }  // namespace quorate::gateway

@@ -102,10 +102,11 @@ void wait(Call& call) {
   call.fail(kNoOwner);
 }
 
-constexpr Rule kRules[] = {{"wait", wait, Rule::kAfterOthers}, {"waitaof", wait, Rule::kAfterOthers}};
+constexpr Rule kDurabilityRules[] = {{"wait", wait, Rule::kAfterOthers},
+                                     {"waitaof", wait, Rule::kAfterOthers}};
 
 }  // namespace
 
-Rules durability_rules() { return kRules; }
+Rules durability_rules() { return kDurabilityRules; }
 
 }  // namespace quorate::gateway

@@ -127,18 +127,17 @@ void point_to_tool(Call& call) {
                         call.command.name));
 }
 
-constexpr std::uint8_t kBarrier = Rule::kAfterOthers | Rule::kAlone;
-constexpr Rule kRules[] = {
+constexpr Rule kInspectionRules[] = {
     {"cluster|slot-stats", slot_stats, Rule::kAfterOthers},
     {"quorate|hotkeys", hotkeys, Rule::kAfterOthers},
     {"acl|log", acl_log, Rule::kAfterOthers},
     {"slowlog|get", slowlog_get, Rule::kAfterOthers},
     {"lastsave", lastsave},
     {"cluster|links", no_links},
-    {"config|set", send_to_nodes, kBarrier},
-    {"config|resetstat", send_to_nodes, kBarrier},
-    {"slowlog|reset", send_to_nodes, kBarrier},
-    {"acl|load", send_to_nodes, kBarrier},
+    {"config|set", send_to_nodes, Rule::kBarrier},
+    {"config|resetstat", send_to_nodes, Rule::kBarrier},
+    {"slowlog|reset", send_to_nodes, Rule::kBarrier},
+    {"acl|load", send_to_nodes, Rule::kBarrier},
     {"acl|users", forward},
     {"acl|list", forward},
     {"acl|getuser", forward},
@@ -149,6 +148,6 @@ constexpr Rule kRules[] = {
 
 }  // namespace
 
-Rules inspection_rules() { return kRules; }
+Rules inspection_rules() { return kInspectionRules; }
 
 }  // namespace quorate::gateway

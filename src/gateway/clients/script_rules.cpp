@@ -143,13 +143,12 @@ void write_changed(PartReplies parts, resp::Writer& reply) {
 void change_everywhere(Call& call) { send_to_shards(call, write_changed); }
 
 // Slots that move bring their shard's scripts, so a shard that gets some is flushed again.
-void flush(Call& call) {
+void flush_scripts(Call& call) {
   call.parts.scripts.clear();
   send_to_shards(call, write_changed, Cover::kSlots);
 }
 
-constexpr std::uint8_t kBarrier = Rule::kAfterOthers | Rule::kAlone;
-constexpr Rule kRules[] = {
+constexpr Rule kScriptRules[] = {
     {"eval", run_script, Rule::kQueueable},
     {"eval_ro", run_script, Rule::kQueueable},
     {"evalsha", run_script, Rule::kQueueable},
@@ -157,18 +156,18 @@ constexpr Rule kRules[] = {
     {"fcall", run_script, Rule::kQueueable},
     {"fcall_ro", run_script, Rule::kQueueable},
     {"once", run_script, Rule::kQueueable},
-    {"script|load", load, kBarrier},
-    {"script|exists", exists, kBarrier},
-    {"script|flush", flush, kBarrier},
-    {"function|load", change_everywhere, kBarrier},
-    {"function|delete", change_everywhere, kBarrier},
-    {"function|flush", change_everywhere, kBarrier},
-    {"function|restore", change_everywhere, kBarrier},
+    {"script|load", load, Rule::kBarrier},
+    {"script|exists", exists, Rule::kBarrier},
+    {"script|flush", flush_scripts, Rule::kBarrier},
+    {"function|load", change_everywhere, Rule::kBarrier},
+    {"function|delete", change_everywhere, Rule::kBarrier},
+    {"function|flush", change_everywhere, Rule::kBarrier},
+    {"function|restore", change_everywhere, Rule::kBarrier},
 };
 
 }  // namespace
 
-Rules script_rules() { return kRules; }
+Rules script_rules() { return kScriptRules; }
 
 void append_to_transaction(Call& call) {
   Client::Transaction& transaction = *call.client.transaction;

@@ -83,7 +83,7 @@ void role(Call& call) {
 }
 
 // One node's figures, less those that would send a client to other nodes or pass for the whole cluster's.
-void info(Call& call) {
+void server_info(Call& call) {
   const std::string own = fmt::format("connected_clients:{}\r\n", call.client.clients.open());
   const std::string port = fmt::format("tcp_port:{}\r\n", call.client.endpoints.local.port);
   const std::array requests{&call.request()};
@@ -115,7 +115,7 @@ void forward_privately(Call& call) {
   call.send(request);
 }
 
-constexpr Rule kRules[] = {
+constexpr Rule kServerRules[] = {
     {"cluster", refuse},
     {"cluster|slots", slots},
     {"cluster|shards", shards},
@@ -129,7 +129,7 @@ constexpr Rule kRules[] = {
     {"cluster|countkeysinslot", ask_slots_owner},
     {"cluster|getkeysinslot", ask_slots_owner},
     {"role", role},
-    {"info", info, Rule::kQueueable},
+    {"info", server_info, Rule::kQueueable},
     {"config|get", forward, Rule::kQueueable},
     {"gateway|map", forward},
     {"quorate", refuse},
@@ -138,6 +138,6 @@ constexpr Rule kRules[] = {
 
 }  // namespace
 
-Rules server_rules() { return kRules; }
+Rules server_rules() { return kServerRules; }
 
 }  // namespace quorate::gateway

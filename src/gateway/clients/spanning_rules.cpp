@@ -132,29 +132,28 @@ void count_subscribers(Call& call) {
 }
 
 constexpr std::uint8_t kSplit = Rule::kSpansSlots | Rule::kQueueable;
-constexpr std::uint8_t kBarrier = Rule::kAfterOthers | Rule::kAlone;
-constexpr Rule kRules[] = {
+constexpr Rule kSpanningRules[] = {
     {"mget", mget, kSplit},
     {"del", count_keys, kSplit},
     {"unlink", count_keys, kSplit},
     {"exists", count_keys, kSplit},
     {"touch", count_keys, kSplit},
-    {"scan", scan, kBarrier},
-    {"keys", keys, kBarrier},
-    {"randomkey", randomkey, kBarrier},
-    {"dbsize", dbsize, kBarrier},
-    {"slowlog|len", sum_over_shards, kBarrier},
-    {"flushall", flush, kBarrier},
-    {"flushdb", flush, kBarrier},
-    {"pubsub|channels", union_over_shards, kBarrier},
-    {"pubsub|shardchannels", union_over_shards, kBarrier},
-    {"pubsub|numsub", count_subscribers, kBarrier},
-    {"pubsub|shardnumsub", count_subscribers, kBarrier},
-    {"pubsub|numpat", sum_over_shards, kBarrier},
+    {"scan", scan, Rule::kBarrier},
+    {"keys", keys, Rule::kBarrier},
+    {"randomkey", randomkey, Rule::kBarrier},
+    {"dbsize", dbsize, Rule::kBarrier},
+    {"slowlog|len", sum_over_shards, Rule::kBarrier},
+    {"flushall", flush, Rule::kBarrier},
+    {"flushdb", flush, Rule::kBarrier},
+    {"pubsub|channels", union_over_shards, Rule::kBarrier},
+    {"pubsub|shardchannels", union_over_shards, Rule::kBarrier},
+    {"pubsub|numsub", count_subscribers, Rule::kBarrier},
+    {"pubsub|shardnumsub", count_subscribers, Rule::kBarrier},
+    {"pubsub|numpat", sum_over_shards, Rule::kBarrier},
 };
 
 }  // namespace
 
-Rules spanning_rules() { return kRules; }
+Rules spanning_rules() { return kSpanningRules; }
 
 }  // namespace quorate::gateway

@@ -57,11 +57,11 @@ void unsubscribe(Call& call) {
   if (subscriber && subscriber->empty()) subscriber.reset();
 }
 
-constexpr std::uint8_t kBarrier = Rule::kAfterOthers | Rule::kAlone | Rule::kSpansSlots;
-constexpr Rule kRules[] = {
-    {"subscribe", subscribe<ChannelKind::kPlain>, kBarrier},
-    {"psubscribe", subscribe<ChannelKind::kPattern>, kBarrier},
-    {"ssubscribe", subscribe<ChannelKind::kShard>, kBarrier},
+constexpr std::uint8_t kSubscribes = Rule::kBarrier | Rule::kSpansSlots;
+constexpr Rule kSubscriptionRules[] = {
+    {"subscribe", subscribe<ChannelKind::kPlain>, kSubscribes},
+    {"psubscribe", subscribe<ChannelKind::kPattern>, kSubscribes},
+    {"ssubscribe", subscribe<ChannelKind::kShard>, kSubscribes},
     {"unsubscribe", unsubscribe<ChannelKind::kPlain>},
     {"punsubscribe", unsubscribe<ChannelKind::kPattern>},
     {"sunsubscribe", unsubscribe<ChannelKind::kShard>, Rule::kSpansSlots},
@@ -71,6 +71,6 @@ constexpr Rule kRules[] = {
 
 }  // namespace
 
-Rules subscription_rules() { return kRules; }
+Rules subscription_rules() { return kSubscriptionRules; }
 
 }  // namespace quorate::gateway

@@ -106,7 +106,7 @@ void exec(Call& call) {
   end_transaction(call);
 }
 
-constexpr Rule kRules[] = {
+constexpr Rule kTransactionRules[] = {
     {"multi", multi},
     {"exec", exec},
     {"discard", discard},
@@ -116,7 +116,7 @@ constexpr Rule kRules[] = {
 
 }  // namespace
 
-Rules transaction_rules() { return kRules; }
+Rules transaction_rules() { return kTransactionRules; }
 
 void enqueue(Call& call) {
   Client::Transaction& transaction = *call.client.transaction;

@@ -2,7 +2,7 @@
 //
 // A write bears a tag, under which the shard stores its reply, so sending it again is safe (N5). A client's
 // requests for one slot form a chain, and take effect in that order (N7). A write is refused only if no send
-// of it has run or still can (N8). docs/gateway-protocol.md has the rules.
+// of it has run or still can (N8). docs/dev/gateway-protocol.md has the rules.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

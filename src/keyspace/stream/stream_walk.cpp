@@ -27,7 +27,7 @@ class StreamWalk final : public Walk {
         case Part::kEntries:
           next_entries(out, has_room);
           break;
-        case Part::kGroup:
+        case Part::kStreamWalkGroup:
           if (!next_group(out)) return true;
           break;
         case Part::kConsumers:
@@ -41,7 +41,7 @@ class StreamWalk final : public Walk {
   }
 
  private:
-  enum class Part { kHistory, kEntries, kGroup, kConsumers, kPending };
+  enum class Part { kHistory, kEntries, kStreamWalkGroup, kConsumers, kPending };
 
   // Moves `name` to the next one in the map, and returns its value.
   template <typename Value>
@@ -74,7 +74,7 @@ class StreamWalk final : public Walk {
       paused = pass(entry.id) && !has_room();
       return !paused;
     });
-    if (!paused) part_ = Part::kGroup;
+    if (!paused) part_ = Part::kStreamWalkGroup;
   }
 
   bool next_group(Recorder out) {
@@ -103,7 +103,7 @@ class StreamWalk final : public Walk {
         if (pass(id)) return;
       }
     }
-    part_ = Part::kGroup;
+    part_ = Part::kStreamWalkGroup;
   }
 
   const Stream& stream_;

@@ -11,7 +11,7 @@ namespace {
 
 using namespace commands;  // NOLINT(google-build-using-namespace)
 
-const FamilyParts::Admin& parts_of(const Call& call) { return families_of(call).admin; }
+const FamilyParts::Admin& admin_parts(const Call& call) { return families_of(call).admin; }
 
 constexpr std::size_t kLongestArgument = 4 << 20;
 constexpr Duration kFirstDigestStep = 100ms;
@@ -34,7 +34,7 @@ void status(Call& call) {
   if (call.size() > 3) return call.fail_arity();
   client_of(call).tool = true;
   relay_to_agent(call, "STATUS", "",
-                 [&gateways = parts_of(call).gateways](resp::Writer& reply, std::string_view answer) {
+                 [&gateways = admin_parts(call).gateways](resp::Writer& reply, std::string_view answer) {
                    reply.bulk(fmt::format(R"({{"gateways":{},{})", gateways.count(), answer.substr(1)));
                  });
 }
@@ -42,7 +42,7 @@ void status(Call& call) {
 // A small shard is read in one step, so under writes too. A large one takes more, and must be at rest.
 void digest(Call& call) {
   if (!call.may_block) return call.fail(kNotAlone);
-  const auto& parts = parts_of(call);
+  const auto& parts = admin_parts(call);
   answer_when(call,
               [&parts, &data = call.db, begun = parts.replica.stats(), slot = Slot{0},
                sum = std::uint64_t{0}](resp::Writer& reply, Instant) mutable -> std::optional<Instant> {
@@ -63,37 +63,39 @@ void digest(Call& call) {
               });
 }
 
-constexpr Group kGroup = Group::kCluster;
+constexpr Group kAdminGroup = Group::kCluster;
 constexpr std::uint32_t kLooks = kNoMulti | kNoScript | kDangerous;
 constexpr std::uint32_t kChanges = kNoMulti | kAdmin;
-constexpr Command kCommands[] = {
-    {"quorate", -2, kChanges, kGroup, kNoKeys, verb, "verb [json]", "Administers the cluster."},
-    {"quorate|node", -2, kLooks, kGroup, kNoKeys, verb, "", "Describes this node."},
-    {"quorate|status", -2, kLooks, kGroup, kNoKeys, status, "",
+constexpr Command kAdminCommands[] = {
+    {"quorate", -2, kChanges, kAdminGroup, kNoKeys, verb, "verb [json]", "Administers the cluster."},
+    {"quorate|node", -2, kLooks, kAdminGroup, kNoKeys, verb, "", "Describes this node."},
+    {"quorate|status", -2, kLooks, kAdminGroup, kNoKeys, status, "",
      "Describes the cluster as this node knows it."},
-    {"quorate|events", -2, kLooks, kGroup, kNoKeys, verb, "[json]",
+    {"quorate|events", -2, kLooks, kAdminGroup, kNoKeys, verb, "[json]",
      "Lists this node's recent election steps."},
-    {"quorate|create", 3, kChanges, kGroup, kNoKeys, verb, "json", "Forms a cluster."},
-    {"quorate|failover", -2, kChanges, kGroup, kNoKeys, verb, "", "Makes this replica its shard's primary."},
-    {"quorate|leave", -2, kChanges, kGroup, kNoKeys, verb, "", "Hands over before a stop."},
-    {"quorate|drain", -2, kChanges, kGroup, kNoKeys, verb, "json", "Moves work off a node, host or rack."},
-    {"quorate|forget", -2, kChanges, kGroup, kNoKeys, verb, "json", "Removes a dead node."},
-    {"quorate|recover", -2, kChanges, kGroup, kNoKeys, verb, "[json]",
+    {"quorate|create", 3, kChanges, kAdminGroup, kNoKeys, verb, "json", "Forms a cluster."},
+    {"quorate|failover", -2, kChanges, kAdminGroup, kNoKeys, verb, "",
+     "Makes this replica its shard's primary."},
+    {"quorate|leave", -2, kChanges, kAdminGroup, kNoKeys, verb, "", "Hands over before a stop."},
+    {"quorate|drain", -2, kChanges, kAdminGroup, kNoKeys, verb, "json",
+     "Moves work off a node, host or rack."},
+    {"quorate|forget", -2, kChanges, kAdminGroup, kNoKeys, verb, "json", "Removes a dead node."},
+    {"quorate|recover", -2, kChanges, kAdminGroup, kNoKeys, verb, "[json]",
      "Accepts a loss, to revive a dead shard or a lost roll."},
-    {"quorate|reshard", -2, kChanges, kGroup, kNoKeys, verb, "json",
+    {"quorate|reshard", -2, kChanges, kAdminGroup, kNoKeys, verb, "json",
      "Changes the number of shards, or evens out their slots."},
-    {"quorate|digest", 2, kChanges, kGroup, kNoKeys, digest, "",
+    {"quorate|digest", 2, kChanges, kAdminGroup, kNoKeys, digest, "",
      "Returns this copy's stream offset and a digest of its data. It fails if the data changes meanwhile."},
 };
 
 }  // namespace
 
-Family admin_commands() { return kCommands; }
+Family admin_commands() { return kAdminCommands; }
 
 void relay_to_agent(Call& call, std::string verb, std::string json,
                     std::function<void(resp::Writer&, std::string_view)> write) {
   if (!call.may_block) return call.fail(kNotAlone);
-  const auto& parts = parts_of(call);
+  const auto& parts = admin_parts(call);
   auto answer = std::make_shared<std::optional<cluster::Answer>>();
   parts.agent.ask(std::move(verb), std::move(json),
                   [answer](cluster::Answer given) { *answer = std::move(given); });

@@ -18,7 +18,7 @@ namespace {
 using namespace commands;  // NOLINT(google-build-using-namespace)
 using Step = replication::Export::Step;
 
-const FamilyParts::Backup& parts_of(const Call& call) { return families_of(call).backup; }
+const FamilyParts::Backup& backup_parts(const Call& call) { return families_of(call).backup; }
 
 constexpr std::size_t kLargestImport = 600 << 20;
 constexpr std::size_t kLargestInParts = 1100 << 20;  // An entry may be as long as the longest request.
@@ -46,7 +46,7 @@ std::optional<Position> read_start(Call& call, Position end) {
 // The reply waits for its round like any read, so what it carries is confirmed.
 void export_entries(Call& call) {
   if (call.db.withheld() != nullptr) return call.fail(kRestoring);
-  replication::ShardCopy& replica = parts_of(call).replica;
+  replication::ShardCopy& replica = backup_parts(call).replica;
   std::shared_ptr<replication::Export>& source = client_of(call).extras().export_source;
   if (call.size() > 2) {
     const std::optional<Position> from = read_start(call, replica.stats().status.position);
@@ -75,14 +75,14 @@ bool well_formed(std::string_view entries) {
 
 void execute(Call& call, std::string_view entries) {
   QUORATE_CHECK(call.db.apply(entries));
-  parts_of(call).replica.executed(entries);
+  backup_parts(call).replica.executed(entries);
   call.executor.parts().current.wrote = true;
 }
 
 // One entry, which has those effects of the library slot and then gives the restore its slots.
 std::string entry_for_restore(const Call& call, std::string_view effects, const SlotSet& slots) {
   const std::string value =
-      call.db.restores().value_with(call[3], slots, parts_of(call).replica.view()->slots);
+      call.db.restores().value_with(call[3], slots, backup_parts(call).replica.view()->slots);
   std::string mark, entry;
   keyspace::EntryWriter writer(mark);
   ByteWriter operands = writer.add(kLibrarySlot, keyspace::Restores::kKey,
@@ -100,7 +100,7 @@ std::string entry_for_restore(const Call& call, std::string_view effects, const 
 
 // A token is the tenure and a ticket, so no two of a shard are alike.
 std::string token_prefix(const Call& call) {
-  return fmt::format("{}-", parts_of(call).replica.view()->tenure.value);
+  return fmt::format("{}-", backup_parts(call).replica.view()->tenure.value);
 }
 
 // A recovery may have kept the restore's mark, and only some of what it had loaded.
@@ -118,7 +118,7 @@ bool use_token(const Call& call) {
   const auto ticket = call[3].starts_with(prefix)
                           ? parse_decimal<std::uint64_t>(call[3].substr(prefix.size()))
                           : std::nullopt;
-  return ticket && parts_of(call).imports.use_ticket(*ticket);
+  return ticket && backup_parts(call).imports.use_ticket(*ticket);
 }
 
 void begin_restore(Call& call) {
@@ -130,7 +130,7 @@ void begin_restore(Call& call) {
   } catch (const std::invalid_argument&) {
     return call.fail(kSyntaxError);
   }
-  const replication::View& view = *parts_of(call).replica.view();
+  const replication::View& view = *backup_parts(call).replica.view();
   const SlotSet served = slots - call.db.restores().slots();
   if (slots.empty() || !(slots - view.slots).empty())
     return call.fail("ERR This node does not serve those slots");
@@ -150,13 +150,13 @@ void begin_restore(Call& call) {
 
 void open_restore(Call& call) {
   call.reply.array(2);
-  call.reply.bulk(token_prefix(call) + std::to_string(parts_of(call).imports.issue_ticket()));
+  call.reply.bulk(token_prefix(call) + std::to_string(backup_parts(call).imports.issue_ticket()));
   call.reply.integer(static_cast<std::int64_t>(families_of(call).size.settings.largest_request()));
 }
 
 void take_part(Call& call) {
   auto& importing = client_of(call).extras().importing;
-  if (!importing) importing.emplace(parts_of(call).imports, parts_of(call).replica.view()->tenure);
+  if (!importing) importing.emplace(backup_parts(call).imports, backup_parts(call).replica.view()->tenure);
   if (importing->begun.size() + call[3].size() > kLargestInParts) {
     importing.reset();
     return call.fail("ERR Too many entries at once");
@@ -193,7 +193,7 @@ void go_on_with_restore(Call& call, bool end) {
 }
 
 void import_entries(Call& call) {
-  const auto& parts = parts_of(call);
+  const auto& parts = backup_parts(call);
   if (call.db.withheld() != nullptr) return call.fail(kRestoring);
   const std::string_view entries = call[2];
   if (entries.size() > kLargestImport) return call.fail("ERR Too many entries at once");
@@ -244,7 +244,7 @@ void import(Call& call) {
 }
 
 constexpr std::uint32_t kFlags = kNoMulti | kAdmin;
-constexpr Command kCommands[] = {
+constexpr Command kBackupCommands[] = {
     {"quorate|export", -2, kFlags, Group::kCluster, kNoKeys, export_entries, "[CHANGES [tenure offset]]",
      "Returns the next part of a backup of this primary's slots, or of its stream of changes.",
      needs<Access::kRead>},
@@ -254,6 +254,6 @@ constexpr Command kCommands[] = {
 
 }  // namespace
 
-Family backup_commands() { return kCommands; }
+Family backup_commands() { return kBackupCommands; }
 
 }  // namespace quorate::node

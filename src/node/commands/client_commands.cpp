@@ -13,7 +13,7 @@ namespace {
 
 using namespace commands;  // NOLINT(google-build-using-namespace)
 
-const FamilyParts::Client& parts_of(const Call& call) { return families_of(call).client; }
+const FamilyParts::Client& client_parts(const Call& call) { return families_of(call).client; }
 
 std::string peer_text(const Connection& client) {
   return os::Endpoint::peer_of(client.fd()).address().text();
@@ -52,7 +52,7 @@ std::optional<std::vector<Connection*>> select(const Call& call, bool skip_calle
   const auto filter = ClientFilter::read(call.args, skip_caller, call.reply);
   if (!filter) return std::nullopt;
   std::vector<Connection*> chosen;
-  for (const auto& entry : parts_of(call).clients.all()) {
+  for (const auto& entry : client_parts(call).clients.all()) {
     Connection& client = *entry.second;
     if (!client.ending() &&
         filter->passes({client.id, [&] { return peer_text(client); }, [&] { return local_text(client); },
@@ -74,7 +74,7 @@ void list(Call& call) {
 
 // A client that is reading gets the replies that it is owed.
 void close_client(const Call& call, Connection& client) {
-  const auto& parts = parts_of(call);
+  const auto& parts = client_parts(call);
   const bool stuck =
       client.unsent() > client.unreleased() && client.congested() && &client != &client_of(call);
   stuck ? parts.clients.drop(client) : client.dispatcher.finish(client);
@@ -82,7 +82,7 @@ void close_client(const Call& call, Connection& client) {
 
 void kill(Call& call) {
   if (call.size() == 3) {
-    for (const auto& [id, client] : parts_of(call).clients.all()) {
+    for (const auto& [id, client] : client_parts(call).clients.all()) {
       if (peer_text(*client) != call[2]) continue;
       close_client(call, *client);
       return call.reply.ok();
@@ -97,7 +97,7 @@ void kill(Call& call) {
 
 void id(Call& call) { call.reply.integer(static_cast<std::int64_t>(call.session.id)); }
 
-void info(Call& call) { call.reply.verbatim(describe(client_of(call))); }
+void client_info(Call& call) { call.reply.verbatim(describe(client_of(call))); }
 
 void getname(Call& call) {
   call.session.name.empty() ? call.reply.null() : call.reply.bulk(call.session.name);
@@ -141,7 +141,7 @@ void unblock(Call& call) {
     return call.fail("ERR CLIENT UNBLOCK reason should be TIMEOUT or ERROR");
   const auto target = call.integer(2);
   if (!target) return;
-  const Clients::ById& clients = parts_of(call).clients.all();
+  const Clients::ById& clients = client_parts(call).clients.all();
   const auto found = clients.find(*target);
   call.reply.integer(found != clients.end() && call.executor.unblock(*found->second, with_error) ? 1 : 0);
 }
@@ -150,27 +150,27 @@ void accept_switch(Call& call) {
   call.is(2, "on") || call.is(2, "off") ? call.reply.ok() : call.fail(kSyntaxError);
 }
 
-constexpr Group kGroup = Group::kConnection;
+constexpr Group kClientGroup = Group::kConnection;
 constexpr std::string_view kFilters =
     "[ID id ...] [TYPE type] [USER user] [NAME name] [ADDR address] [LADDR address] [MAXAGE seconds] [SKIPME "
     "yes | no]";
-constexpr Command kCommands[] = {
-    {"client|id", 2, kNoScript, kGroup, kNoKeys, id, "", "Returns the connection's id."},
-    {"client|info", 2, kNoScript, kGroup, kNoKeys, info, "", "Describes the connection."},
-    {"client|getname", 2, kNoScript, kGroup, kNoKeys, getname, "", "Returns the connection's name."},
-    {"client|setname", 3, kNoScript, kGroup, kNoKeys, setname, "name", "Names the connection."},
-    {"client|setinfo", 4, kNoScript, kGroup, kNoKeys, setinfo, "LIB-NAME name | LIB-VER version",
+constexpr Command kClientCommands[] = {
+    {"client|id", 2, kNoScript, kClientGroup, kNoKeys, id, "", "Returns the connection's id."},
+    {"client|info", 2, kNoScript, kClientGroup, kNoKeys, client_info, "", "Describes the connection."},
+    {"client|getname", 2, kNoScript, kClientGroup, kNoKeys, getname, "", "Returns the connection's name."},
+    {"client|setname", 3, kNoScript, kClientGroup, kNoKeys, setname, "name", "Names the connection."},
+    {"client|setinfo", 4, kNoScript, kClientGroup, kNoKeys, setinfo, "LIB-NAME name | LIB-VER version",
      "Names the client's library."},
-    {"client|reply", 3, kNoScript | kNoMulti, kGroup, kNoKeys, reply_mode, "ON | OFF | SKIP",
+    {"client|reply", 3, kNoScript | kNoMulti, kClientGroup, kNoKeys, reply_mode, "ON | OFF | SKIP",
      "Turns replies on or off."},
-    {"client|list", -2, kAdmin, kGroup, kNoKeys, list, kFilters, "Describes this node's clients."},
-    {"client|kill", -3, kAdmin, kGroup, kNoKeys, kill, kFilters,
+    {"client|list", -2, kAdmin, kClientGroup, kNoKeys, list, kFilters, "Describes this node's clients."},
+    {"client|kill", -3, kAdmin, kClientGroup, kNoKeys, kill, kFilters,
      "Closes clients, once they have their replies."},
-    {"client|unblock", -3, kAdmin, kGroup, kNoKeys, unblock, "id [TIMEOUT | ERROR]",
+    {"client|unblock", -3, kAdmin, kClientGroup, kNoKeys, unblock, "id [TIMEOUT | ERROR]",
      "Ends a client's blocking command."},
-    {"client|no-evict", 3, kAdmin, kGroup, kNoKeys, accept_switch, "ON | OFF",
+    {"client|no-evict", 3, kAdmin, kClientGroup, kNoKeys, accept_switch, "ON | OFF",
      "Does nothing: the memory limit holds for every client."},
-    {"client|no-touch", 3, kNoScript, kGroup, kNoKeys, accept_switch, "ON | OFF",
+    {"client|no-touch", 3, kNoScript, kClientGroup, kNoKeys, accept_switch, "ON | OFF",
      "Does nothing: keys have no access times."},
 };
 
@@ -178,6 +178,6 @@ constexpr Command kCommands[] = {
 
 std::string describe_client(const Connection& client) { return describe(client); }
 
-Family client_commands() { return kCommands; }
+Family client_commands() { return kClientCommands; }
 
 }  // namespace quorate::node

@@ -14,11 +14,11 @@ namespace {
 using namespace commands;  // NOLINT(google-build-using-namespace)
 using cluster::Routing;
 
-const FamilyParts::Cluster& parts_of(const Call& call) { return families_of(call).cluster; }
+const FamilyParts::Cluster& cluster_parts(const Call& call) { return families_of(call).cluster; }
 
 template <Topology::Form form>
 void show_map(Call& call) {
-  const auto& parts = parts_of(call);
+  const auto& parts = cluster_parts(call);
   parts.topology.write(form, parts.service.router.shown(), call.reply);
 }
 
@@ -27,8 +27,8 @@ const Routing::Shard* own_shard(const Routing& routing) {
   return index ? &routing.shards[*index] : nullptr;
 }
 
-void info(Call& call) {
-  const auto& parts = parts_of(call);
+void cluster_info(Call& call) {
+  const auto& parts = cluster_parts(call);
   const Routing& routing = parts.service.router.routing();
   std::array<std::size_t, 3> slots{};  // By Shard::State.
   std::size_t size = 0;
@@ -49,17 +49,17 @@ void info(Call& call) {
 
 void keyslot(Call& call) { call.reply.integer(key_slot(call[2])); }
 
-void myid(Call& call) { call.reply.bulk(parts_of(call).folder.id().hex()); }
+void myid(Call& call) { call.reply.bulk(cluster_parts(call).folder.id().hex()); }
 
 void myshardid(Call& call) {
-  const Routing& routing = parts_of(call).service.router.routing();
+  const Routing& routing = cluster_parts(call).service.router.routing();
   const Routing::Shard* const own = own_shard(routing);
   if (own == nullptr) return myid(call);
   call.reply.bulk(fmt::format("{:016x}{:024x}", routing.cluster.value, own->id.value));
 }
 
 void replicas(Call& call) {
-  const Routing& routing = parts_of(call).service.router.routing();
+  const Routing& routing = cluster_parts(call).service.router.routing();
   const auto node = std::ranges::find(routing.nodes, NodeId::parse(call[2]), &Routing::Node::id);
   if (node == routing.nodes.end())
     return call.fail(fmt::format("ERR Unknown node {}", call[2].substr(0, 64)));
@@ -100,7 +100,7 @@ void getkeysinslot(Call& call) {
 }
 
 void links(Call& call) {
-  const std::vector<Links::Description> described = parts_of(call).links.describe();
+  const std::vector<Links::Description> described = cluster_parts(call).links.describe();
   call.reply.array(described.size());
   const auto text = [&](std::string_view name, std::string_view value) {
     call.reply.bulk(name);
@@ -130,7 +130,7 @@ void failover(Call& call) {
 }
 
 void role(Call& call) {
-  const auto& parts = parts_of(call);
+  const auto& parts = cluster_parts(call);
   const replication::Stats copy = parts.replica.stats();
   const replication::View* const view = parts.replica.view();
   const auto offset = static_cast<std::int64_t>(copy.applied.value);
@@ -154,44 +154,46 @@ void role(Call& call) {
 }
 
 void fence(Call& call) {
-  const auto& parts = parts_of(call);
+  const auto& parts = cluster_parts(call);
   call.reply.array(2);
   call.reply.bulk(parts.folder.id().hex());
   call.reply.integer(static_cast<std::int64_t>(parts.replica.view()->epoch.value));
 }
 
-constexpr Group kGroup = Group::kCluster;
-constexpr Command kCommands[] = {
-    {"cluster|slots", 2, 0, kGroup, kNoKeys, show_map<Topology::kSlots>, "",
+constexpr Group kClusterGroup = Group::kCluster;
+constexpr Command kClusterCommands[] = {
+    {"cluster|slots", 2, 0, kClusterGroup, kNoKeys, show_map<Topology::kSlots>, "",
      "Lists the nodes that serve each range of slots."},
-    {"cluster|shards", 2, 0, kGroup, kNoKeys, show_map<Topology::kShards>, "",
+    {"cluster|shards", 2, 0, kClusterGroup, kNoKeys, show_map<Topology::kShards>, "",
      "Lists each shard's slots and nodes."},
-    {"cluster|nodes", 2, 0, kGroup, kNoKeys, show_map<Topology::kNodes>, "",
+    {"cluster|nodes", 2, 0, kClusterGroup, kNoKeys, show_map<Topology::kNodes>, "",
      "Lists every node, failed ones too."},
-    {"cluster|info", 2, 0, kGroup, kNoKeys, info, "", "Sums up the cluster as this node knows it."},
-    {"cluster|links", 2, 0, kGroup, kNoKeys, links, "",
+    {"cluster|info", 2, 0, kClusterGroup, kNoKeys, cluster_info, "",
+     "Sums up the cluster as this node knows it."},
+    {"cluster|links", 2, 0, kClusterGroup, kNoKeys, links, "",
      "Lists this node's TCP links with other nodes. Gossip uses none."},
-    {"cluster|keyslot", 3, 0, kGroup, kNoKeys, keyslot, "key", "Returns a key's slot."},
-    {"cluster|myid", 2, 0, kGroup, kNoKeys, myid, "", "Returns this node's id."},
-    {"cluster|myshardid", 2, 0, kGroup, kNoKeys, myshardid, "", "Returns an id for this node's shard."},
-    {"cluster|replicas", 3, kAdmin, kGroup, kNoKeys, replicas, "node-id",
+    {"cluster|keyslot", 3, 0, kClusterGroup, kNoKeys, keyslot, "key", "Returns a key's slot."},
+    {"cluster|myid", 2, 0, kClusterGroup, kNoKeys, myid, "", "Returns this node's id."},
+    {"cluster|myshardid", 2, 0, kClusterGroup, kNoKeys, myshardid, "",
+     "Returns an id for this node's shard."},
+    {"cluster|replicas", 3, kAdmin, kClusterGroup, kNoKeys, replicas, "node-id",
      "Lists a primary's in-sync replicas."},
-    {"cluster|slaves", 3, kAdmin, kGroup, kNoKeys, replicas, "node-id",
+    {"cluster|slaves", 3, kAdmin, kClusterGroup, kNoKeys, replicas, "node-id",
      "An older name for CLUSTER REPLICAS."},
-    {"cluster|countkeysinslot", 3, kRead | kOnReplicas, kGroup, kNoKeys, countkeysinslot, "slot",
+    {"cluster|countkeysinslot", 3, kRead | kOnReplicas, kClusterGroup, kNoKeys, countkeysinslot, "slot",
      "Counts a slot's keys on this node.", refine_by_slot},
-    {"cluster|getkeysinslot", 4, kRead | kOnReplicas | kDangerous, kGroup, kNoKeys, getkeysinslot,
+    {"cluster|getkeysinslot", 4, kRead | kOnReplicas | kDangerous, kClusterGroup, kNoKeys, getkeysinslot,
      "slot count", "Lists a slot's keys on this node.", refine_by_slot},
-    {"cluster|failover", -2, kAdmin | kNoMulti, kGroup, kNoKeys, failover, "",
+    {"cluster|failover", -2, kAdmin | kNoMulti, kClusterGroup, kNoKeys, failover, "",
      "Makes this replica its shard's primary, with no errors, and answers when it is."},
     {"role", 1, kFast | kAdmin, Group::kServer, kNoKeys, role, "",
      "Says whether this node is a primary or a replica."},
-    {"fence", 2, kRead | kFast, kGroup, kOneKey, fence, "key",
+    {"fence", 2, kRead | kFast, kClusterGroup, kOneKey, fence, "key",
      "Returns the id and config epoch of the node that serves a key, as a fencing token."},
 };
 
 }  // namespace
 
-Family cluster_commands() { return kCommands; }
+Family cluster_commands() { return kClusterCommands; }
 
 }  // namespace quorate::node

@@ -11,7 +11,7 @@ namespace {
 
 using namespace commands;  // NOLINT(google-build-using-namespace)
 
-const FamilyParts::Config& parts_of(const Call& call) { return families_of(call).config; }
+const FamilyParts::Config& config_parts(const Call& call) { return families_of(call).config; }
 
 // Redis's settings that tools ask about, with the values that describe this server.
 constexpr std::pair<std::string_view, std::string_view> kFixed[] = {
@@ -46,13 +46,14 @@ void get(Call& call) {
     call.reply.bulk(name);
     call.reply.bulk(value);
   };
-  for (const Setting& setting : all_settings()) offer(setting.name, setting.show(parts_of(call).settings));
+  for (const Setting& setting : all_settings())
+    offer(setting.name, setting.show(config_parts(call).settings));
   for (const auto& [name, value] : kFixed) offer(name, value);
-  offer(
-      "timeout",
-      std::to_string(std::chrono::ceil<std::chrono::seconds>(parts_of(call).settings.idle_timeout).count()));
-  offer("maxmemory-policy", parts_of(call).settings.maxmemory_policy());
-  const auto& given = parts_of(call).settings.ignored;
+  offer("timeout",
+        std::to_string(
+            std::chrono::ceil<std::chrono::seconds>(config_parts(call).settings.idle_timeout).count()));
+  offer("maxmemory-policy", config_parts(call).settings.maxmemory_policy());
+  const auto& given = config_parts(call).settings.ignored;
   for (const auto& [name, value] : kIgnored) offer(name, given.contains(name) ? given.at(name) : value);
   call.reply.map_at(mark, count);
 }
@@ -85,7 +86,7 @@ const Setting* change(Settings& settings, std::string_view name, std::string_vie
 // gateway tells every live node, and the one that knows of the latest earlier change outranks that.
 void make_lasting(Call& call, std::vector<SharedValue> values) {
   constexpr std::uint64_t kPastUnfinishedChange = 2;
-  SharedStore& store = parts_of(call).live.store;
+  SharedStore& store = config_parts(call).live.store;
   for (SharedValue& value : values) {
     const SharedValue* const earlier = store.values().find(value.kind, value.name);
     if (earlier != nullptr && earlier->value == value.value) continue;
@@ -104,7 +105,7 @@ void make_lasting(Call& call, std::vector<SharedValue> values) {
 
 void set(Call& call) {
   if (call.size() % 2 != 0) return call.fail_arity();
-  const auto& parts = parts_of(call);
+  const auto& parts = config_parts(call);
   Settings changed = parts.settings;
   std::vector<SharedValue> lasting;
   for (std::size_t i = 2; i < call.size(); i += 2) {
@@ -129,12 +130,12 @@ void resetstat(Call& call) {
   std::ranges::fill(call.executor.stats(), CommandStats());
   call.executor.errors().clear();
   reset_info_totals(call);
-  std::ranges::fill(parts_of(call).stats.command_time, Histogram());
+  std::ranges::fill(config_parts(call).stats.command_time, Histogram());
   call.reply.ok();
 }
 
 void acl_load(Call& call) {
-  const auto& parts = parts_of(call);
+  const auto& parts = config_parts(call);
   if (parts.settings.acl_file.empty()) return call.fail("ERR This node has no acl-file");
   try {
     parts.live.load_users(parts.settings.password);
@@ -144,7 +145,7 @@ void acl_load(Call& call) {
   }
 }
 
-constexpr Command kCommands[] = {
+constexpr Command kConfigCommands[] = {
     {"acl|load", 2, kAdmin, Group::kServer, kNoKeys, acl_load, "",
      "Reads this node's ACL file again, and replaces its users."},
     {"config|get", -3, kAdmin, Group::kServer, kNoKeys, get, "pattern [pattern ...]", "Returns settings."},
@@ -156,6 +157,6 @@ constexpr Command kCommands[] = {
 
 }  // namespace
 
-Family config_commands() { return kCommands; }
+Family config_commands() { return kConfigCommands; }
 
 }  // namespace quorate::node

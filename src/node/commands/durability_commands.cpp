@@ -7,7 +7,7 @@ namespace {
 
 using namespace commands;  // NOLINT(google-build-using-namespace)
 
-const FamilyParts::Durability& parts_of(const Call& call) { return families_of(call).durability; }
+const FamilyParts::Durability& durability_parts(const Call& call) { return families_of(call).durability; }
 
 std::optional<Instant> deadline_at(const Call& call, std::size_t index) {
   constexpr std::int64_t kForever = std::int64_t{1} << 40;
@@ -34,7 +34,7 @@ void wait(Call& call) {
   const auto wanted = call.integer(1);
   const auto deadline = wanted ? deadline_at(call, 2) : std::nullopt;
   if (!deadline) return;
-  const replication::ShardCopy& replica = parts_of(call).replica;
+  const replication::ShardCopy& replica = durability_parts(call).replica;
   if (!replica.leading()) return call.fail("ERR WAIT cannot be used with replica instances.");
   answer_when(call,
               [&replica, &client = client_of(call), wanted = *wanted, deadline = *deadline,
@@ -53,7 +53,7 @@ void waitaof(Call& call) {
   const auto wanted = local ? call.non_negative(2) : std::nullopt;
   const auto deadline = wanted ? deadline_at(call, 3) : std::nullopt;
   if (!deadline) return;
-  replication::ShardCopy& replica = parts_of(call).replica;
+  replication::ShardCopy& replica = durability_parts(call).replica;
   if (!replica.leading()) return call.fail("ERR WAITAOF cannot be used with replica instances.");
   // Inside a transaction, what it has written is not in the stream yet, so nothing can be promised.
   const Offset target = call.may_block ? replica.request_sync() : Offset{UINT64_MAX};
@@ -75,17 +75,17 @@ void waitaof(Call& call) {
 }
 
 void compact(Call& call) {
-  parts_of(call).replica.compact();
+  durability_parts(call).replica.compact();
   call.reply.simple("Background saving started");
 }
 
 void lastsave(Call& call) {
-  const auto& parts = parts_of(call);
+  const auto& parts = durability_parts(call);
   parts.stats.note_snapshots(parts.replica.stats().counters.snapshots);
   call.reply.integer(parts.stats.last_snapshot_micros / 1'000'000);
 }
 
-constexpr Command kCommands[] = {
+constexpr Command kDurabilityCommands[] = {
     {"bgsave", -1, kAdmin, Group::kServer, kNoKeys, compact, "",
      "Replaces this node's log with a snapshot, in small steps and with no fork."},
     {"bgrewriteaof", 1, kAdmin, Group::kServer, kNoKeys, compact, "", "The same as BGSAVE."},
@@ -99,6 +99,6 @@ constexpr Command kCommands[] = {
 
 }  // namespace
 
-Family durability_commands() { return kCommands; }
+Family durability_commands() { return kDurabilityCommands; }
 
 }  // namespace quorate::node

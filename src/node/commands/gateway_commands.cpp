@@ -11,13 +11,13 @@ namespace {
 
 using namespace commands;  // NOLINT(google-build-using-namespace)
 
-const FamilyParts::Gateway& parts_of(const Call& call) { return families_of(call).gateway; }
+const FamilyParts::Gateway& gateway_parts(const Call& call) { return families_of(call).gateway; }
 
 constexpr std::size_t kLongestId = 64;
 constexpr std::string_view kNotLoggedIn = "NOAUTH Authentication required.";
 
 std::string cluster_id(const Call& call) {
-  const ClusterId cluster = parts_of(call).service.router.routing().cluster;
+  const ClusterId cluster = gateway_parts(call).service.router.routing().cluster;
   return cluster ? fmt::format("{:016x}", cluster.value) : "";
 }
 
@@ -28,13 +28,13 @@ void hello(Call& call) {
     return call.fail("ERR A gateway's id is 1 to 64 printable characters, with no spaces");
   call.session.gateway = true;
   os::retransmit_soon(client_of(call).fd());
-  parts_of(call).gateways.add_link(call.session.id, std::string(call[2]), call.size() == 4);
+  gateway_parts(call).gateways.add_link(call.session.id, std::string(call[2]), call.size() == 4);
   call.reply.bulk(cluster_id(call));
 }
 
 void map(Call& call) {
   if (!call.session.authenticated) return call.fail(kNotLoggedIn);
-  const cluster::Routing& routing = parts_of(call).service.router.routing();
+  const cluster::Routing& routing = gateway_parts(call).service.router.routing();
   call.reply.array(4);
   call.reply.bulk(cluster_id(call));
   call.reply.array(routing.shards.size());
@@ -48,16 +48,16 @@ void map(Call& call) {
   call.reply.integer(static_cast<std::int64_t>(routing.recovered_ms));
 }
 
-constexpr std::uint32_t kFlags = kNoAuth | kNoScript | kNoMulti;
-constexpr Command kCommands[] = {
-    {"gateway|hello", -3, kFlags, Group::kConnection, kNoKeys, hello, "id [WATCH]",
+constexpr std::uint32_t kGatewayFlags = kNoAuth | kNoScript | kNoMulti;
+constexpr Command kGatewayCommands[] = {
+    {"gateway|hello", -3, kGatewayFlags, Group::kConnection, kNoKeys, hello, "id [WATCH]",
      "For gateways: names the gateway, and with WATCH asks to hear when this node's shard changes."},
-    {"gateway|map", 2, kFlags, Group::kConnection, kNoKeys, map, "",
+    {"gateway|map", 2, kGatewayFlags, Group::kConnection, kNoKeys, map, "",
      "For gateways: gives the cluster's id, every shard, and the live nodes that are in sync with none."},
 };
 
 }  // namespace
 
-Family gateway_commands() { return kCommands; }
+Family gateway_commands() { return kGatewayCommands; }
 
 }  // namespace quorate::node

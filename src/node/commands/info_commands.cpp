@@ -15,7 +15,7 @@ namespace {
 using namespace commands;  // NOLINT(google-build-using-namespace)
 using Phase = replication::Status::Phase;
 
-const FamilyParts::Info& parts_of(const Call& call) { return families_of(call).info; }
+const FamilyParts::Info& info_parts(const Call& call) { return families_of(call).info; }
 
 struct Page {
   template <typename Value>
@@ -242,8 +242,8 @@ constexpr Section kSections[] = {
 };
 
 void info(Call& call) {
-  const Figures node = parts_of(call).figures();
-  Page page{parts_of(call).stats.totals_at_reset};
+  const Figures node = info_parts(call).figures();
+  Page page{info_parts(call).stats.totals_at_reset};
   for (const Section& section : kSections) {
     const auto asks = [&](std::string_view word) {
       return glob_match(section.title, word, true) || is_word(word, "all") || is_word(word, "everything") ||
@@ -258,7 +258,7 @@ void info(Call& call) {
 
 // Redis's names, for the figures that mean something here.
 void memory_stats(Call& call) {
-  const Figures node = parts_of(call).figures();
+  const Figures node = info_parts(call).figures();
   const std::size_t data = keyspace::Keyspace::used_bytes();
   const std::size_t keys = node.data.counts().keys;
   const std::size_t backlog = node.copy.backlog_bytes;
@@ -284,7 +284,7 @@ void memory_stats(Call& call) {
   }
 }
 
-constexpr Command kCommands[] = {
+constexpr Command kInfoCommands[] = {
     {"info", -1, kDangerous, Group::kServer, kNoKeys, info, "[section ...]", "Returns this node's figures."},
     {"memory|stats", 2, 0, Group::kServer, kNoKeys, memory_stats, "", "Says what this node's memory holds."},
 };
@@ -292,10 +292,10 @@ constexpr Command kCommands[] = {
 }  // namespace
 
 void reset_info_totals(const Call& call) {
-  Page page{parts_of(call).stats.totals_at_reset, true};
-  stats_section(parts_of(call).figures(), page);
+  Page page{info_parts(call).stats.totals_at_reset, true};
+  stats_section(info_parts(call).figures(), page);
 }
 
-Family info_commands() { return kCommands; }
+Family info_commands() { return kInfoCommands; }
 
 }  // namespace quorate::node

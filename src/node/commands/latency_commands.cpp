@@ -9,7 +9,7 @@ namespace {
 
 using namespace commands;  // NOLINT(google-build-using-namespace)
 
-const FamilyParts::Latency& parts_of(const Call& call) { return families_of(call).latency; }
+const FamilyParts::Latency& latency_parts(const Call& call) { return families_of(call).latency; }
 
 void write_arguments(Call& call, const SlowLog::Entry& entry) {
   if (call.executor.users().may_see_arguments(*call.session.user, entry.user, *entry.command)) {
@@ -28,7 +28,7 @@ void slowlog_get(Call& call) {
           ? 10
           : call.integer_between(2, -1, INT64_MAX, "ERR count should be greater than or equal to -1");
   if (!wanted) return;
-  const auto& entries = parts_of(call).slow_log.entries;
+  const auto& entries = latency_parts(call).slow_log.entries;
   const std::size_t count = std::min(entries.size(), static_cast<std::size_t>(*wanted));
   call.reply.array(count);
   for (std::size_t i = 0; i < count; ++i) {
@@ -43,16 +43,16 @@ void slowlog_get(Call& call) {
   }
 }
 
-void slowlog_len(Call& call) { call.reply.integer(std::ssize(parts_of(call).slow_log.entries)); }
+void slowlog_len(Call& call) { call.reply.integer(std::ssize(latency_parts(call).slow_log.entries)); }
 
 void slowlog_reset(Call& call) {
-  parts_of(call).slow_log.entries.clear();
+  latency_parts(call).slow_log.entries.clear();
   call.reply.ok();
 }
 
 // The one kind of event is "command": an entry of the slow log.
 void latest(Call& call) {
-  const auto& spikes = parts_of(call).slow_log.spikes;
+  const auto& spikes = latency_parts(call).slow_log.spikes;
   call.reply.array(spikes.empty() ? 0 : 1);
   if (spikes.empty()) return;
   call.reply.array(4);
@@ -65,7 +65,7 @@ void latest(Call& call) {
 
 void history(Call& call) {
   if (!call.is(2, "command")) return call.reply.array(0);
-  const auto& spikes = parts_of(call).slow_log.spikes;
+  const auto& spikes = latency_parts(call).slow_log.spikes;
   call.reply.array(spikes.size());
   for (const auto& [second, took] : spikes) {
     call.reply.array(2);
@@ -81,7 +81,7 @@ bool named(const Call& call, std::string_view name) {
 }
 
 void reset(Call& call) {
-  auto& spikes = parts_of(call).slow_log.spikes;
+  auto& spikes = latency_parts(call).slow_log.spikes;
   call.reply.integer(named(call, "command") && !std::exchange(spikes, {}).empty() ? 1 : 0);
 }
 
@@ -103,7 +103,7 @@ void histogram(Call& call) {
   const std::size_t mark = call.reply.mark();
   std::size_t count = 0;
   for (const Command& command : call.executor.commands()) {
-    const Histogram& times = parts_of(call).stats.command_time[command.id];
+    const Histogram& times = latency_parts(call).stats.command_time[command.id];
     if (times.count() == 0 || !named(call, command.name)) continue;
     ++count;
     call.reply.bulk(command.name);
@@ -112,22 +112,23 @@ void histogram(Call& call) {
   call.reply.map_at(mark, count);
 }
 
-constexpr Group kGroup = Group::kServer;
-constexpr Command kCommands[] = {
-    {"slowlog|get", -2, kAdmin, kGroup, kNoKeys, slowlog_get, "[count]", "Returns the latest slow commands."},
-    {"slowlog|len", 2, kAdmin, kGroup, kNoKeys, slowlog_len, "", "Counts the slow log's entries."},
-    {"slowlog|reset", 2, kAdmin, kGroup, kNoKeys, slowlog_reset, "", "Empties the slow log."},
-    {"latency|latest", 2, kAdmin, kGroup, kNoKeys, latest, "",
+constexpr Group kLatencyGroup = Group::kServer;
+constexpr Command kLatencyCommands[] = {
+    {"slowlog|get", -2, kAdmin, kLatencyGroup, kNoKeys, slowlog_get, "[count]",
+     "Returns the latest slow commands."},
+    {"slowlog|len", 2, kAdmin, kLatencyGroup, kNoKeys, slowlog_len, "", "Counts the slow log's entries."},
+    {"slowlog|reset", 2, kAdmin, kLatencyGroup, kNoKeys, slowlog_reset, "", "Empties the slow log."},
+    {"latency|latest", 2, kAdmin, kLatencyGroup, kNoKeys, latest, "",
      "Returns the latest and the longest slow command's time."},
-    {"latency|history", 3, kAdmin, kGroup, kNoKeys, history, "event",
+    {"latency|history", 3, kAdmin, kLatencyGroup, kNoKeys, history, "event",
      "Returns the slowest command's time in each recent second that had one."},
-    {"latency|reset", -2, kAdmin, kGroup, kNoKeys, reset, "[event ...]", "Forgets those times."},
-    {"latency|histogram", -2, kAdmin, kGroup, kNoKeys, histogram, "[command ...]",
+    {"latency|reset", -2, kAdmin, kLatencyGroup, kNoKeys, reset, "[event ...]", "Forgets those times."},
+    {"latency|histogram", -2, kAdmin, kLatencyGroup, kNoKeys, histogram, "[command ...]",
      "Returns how long commands have taken to run."},
 };
 
 }  // namespace
 
-Family latency_commands() { return kCommands; }
+Family latency_commands() { return kLatencyCommands; }
 
 }  // namespace quorate::node

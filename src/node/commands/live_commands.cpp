@@ -13,13 +13,13 @@ namespace {
 using namespace commands;  // NOLINT(google-build-using-namespace)
 using Kind = SharedValue::Kind;
 
-const FamilyParts::Live& parts_of(const Call& call) { return families_of(call).live; }
+const FamilyParts::Live& live_parts(const Call& call) { return families_of(call).live; }
 
 template <Kind kind>
 void shared(Call& call) {
   const std::size_t mark = call.reply.mark();
   std::size_t count = 0;
-  for (const SharedValue& value : parts_of(call).live.store.values().all()) {
+  for (const SharedValue& value : live_parts(call).live.store.values().all()) {
     if (value.kind != kind) continue;
     ++count;
     call.reply.array(3);
@@ -93,7 +93,7 @@ void share(Call& call) try {
   if (!reset && !deletes && !(call.is(4, "set") && call.size() > 5)) return call.fail(kSyntaxError);
   if (!call.may_block) return call.fail("ERR This command must be sent by itself");
 
-  LiveConfig& live = parts_of(call).live;
+  LiveConfig& live = live_parts(call).live;
   SharedValue value = live.checked(kind, call[2], reset ? std::nullopt : std::optional(call.args.subspan(5)));
   const std::string outcome =
       value.value || kind == Kind::kSetting ? value.value.value_or("") : live.rules_in_files(call[2]);
@@ -105,13 +105,13 @@ void share(Call& call) try {
   if (*version == 0) return call.reply.bulks(std::array{value.name, outcome});
 
   value.version = *version;
-  answer_when(call, Sharing{live.store, parts_of(call).replica, std::move(value)});
+  answer_when(call, Sharing{live.store, live_parts(call).replica, std::move(value)});
 } catch (const std::runtime_error& error) {
   call.fail(fmt::format("ERR {}", error.what()));
 }
 
 void reload(Call& call) try {
-  Reloader& reloader = parts_of(call).reloader;
+  Reloader& reloader = live_parts(call).reloader;
   if (call.is(2, "read") && call.size() == 3) {
     const auto [secret, password] = reloader.read();
     return call.reply.bulks(std::array{secret, password});
@@ -123,24 +123,24 @@ void reload(Call& call) try {
   call.fail(fmt::format("ERR {}", error.what()));
 }
 
-constexpr std::uint32_t kChanges = kAdmin | kNoMulti | kSecret;
-constexpr Command kCommands[] = {
+constexpr std::uint32_t kChangesSettings = kAdmin | kNoMulti | kSecret;
+constexpr Command kLiveCommands[] = {
     {"config|shared", 2, kAdmin, Group::kServer, kNoKeys, shared<Kind::kSetting>, "",
      "Lists the settings that were set for the whole cluster."},
-    {"config|share", -5, kChanges, Group::kServer, kNoKeys, share<Kind::kSetting>,
+    {"config|share", -5, kChangesSettings, Group::kServer, kNoKeys, share<Kind::kSetting>,
      "name version SET value|RESET", "Sets a live setting for the whole cluster, for quorate set."},
     {"acl|shared", 2, kAdmin, Group::kServer, kNoKeys, shared<Kind::kUser>, "",
      "Lists the users that were defined for the whole cluster."},
-    {"acl|share", -5, kChanges, Group::kServer, kNoKeys, share<Kind::kUser>,
+    {"acl|share", -5, kChangesSettings, Group::kServer, kNoKeys, share<Kind::kUser>,
      "user version SET rule [rule ...]|DELETE|RESET",
      "Defines a user for the whole cluster, for quorate user."},
-    {"quorate|reload", -3, kChanges, Group::kCluster, kNoKeys, reload,
+    {"quorate|reload", -3, kChangesSettings, Group::kCluster, kNoKeys, reload,
      "READ|USE fingerprint|RETIRE fingerprint",
      "Takes one step in reading the secret, password and ACL files again, for quorate reload."},
 };
 
 }  // namespace
 
-Family live_commands() { return kCommands; }
+Family live_commands() { return kLiveCommands; }
 
 }  // namespace quorate::node

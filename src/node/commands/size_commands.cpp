@@ -9,7 +9,7 @@ namespace {
 
 using namespace commands;  // NOLINT(google-build-using-namespace)
 
-const FamilyParts::Size& parts_of(const Call& call) { return families_of(call).size; }
+const FamilyParts::Size& size_parts(const Call& call) { return families_of(call).size; }
 
 constexpr Duration kStep = 500us;
 
@@ -59,17 +59,17 @@ class Survey {
 
 void sizes(Call& call) {
   if (!call.may_block) return call.fail("ERR This command must be sent by itself");
-  answer_when(call,
-              Survey(call.db, parts_of(call).settings, families_of(call).backup.replica.stats().disk_bytes));
+  answer_when(
+      call, Survey(call.db, size_parts(call).settings, families_of(call).backup.replica.stats().disk_bytes));
 }
 
-constexpr Command kCommands[] = {
+constexpr Command kSizeCommands[] = {
     {"quorate|sizes", 2, kNoMulti | kNoScript | kDangerous, Group::kCluster, kNoKeys, sizes, "",
      "Returns maxmemory, and the keys and memory of each slot on this node."},
 };
 
 }  // namespace
 
-Family size_commands() { return kCommands; }
+Family size_commands() { return kSizeCommands; }
 
 }  // namespace quorate::node

@@ -6,7 +6,7 @@ namespace {
 
 using namespace commands;  // NOLINT(google-build-using-namespace)
 
-const FamilyParts::SlotStats& parts_of(const Call& call) { return families_of(call).slot_stats; }
+const FamilyParts::SlotStats& slot_stats_parts(const Call& call) { return families_of(call).slot_stats; }
 
 struct Metric {
   std::string_view name;
@@ -15,7 +15,8 @@ struct Metric {
 
 constexpr Metric kMetrics[] = {
     {"key-count", [](const Call& call, Slot slot) { return call.db.count(slot); }},
-    {"commands", [](const Call& call, Slot slot) { return parts_of(call).stats.slot_commands[slot]; }},
+    {"commands",
+     [](const Call& call, Slot slot) { return slot_stats_parts(call).stats.slot_commands[slot]; }},
 };
 
 void write_slots(Call& call, std::span<const Slot> slots) {
@@ -74,7 +75,7 @@ void slot_stats(Call& call) {
   call.is(2, "slotsrange") && call.size() == 5 ? in_range(call) : call.fail(kSyntaxError);
 }
 
-constexpr Command kCommands[] = {
+constexpr Command kSlotStatsCommands[] = {
     {"cluster|slot-stats", -4, 0, Group::kCluster, kNoKeys, slot_stats,
      "SLOTSRANGE first last | ORDERBY metric [LIMIT count] [ASC | DESC]",
      "Counts each slot's keys (`key-count`), and the `commands` that it has had on this node."},
@@ -82,6 +83,6 @@ constexpr Command kCommands[] = {
 
 }  // namespace
 
-Family slot_stats_commands() { return kCommands; }
+Family slot_stats_commands() { return kSlotStatsCommands; }
 
 }  // namespace quorate::node

@@ -5,13 +5,13 @@
 namespace quorate::tools {
 namespace {
 
-constexpr Duration kTimeout = 10s;
+constexpr Duration kWeighingTimeout = 10s;
 
 Weights slot_statistic(const client::SlotMap& map, const client::Access& access, std::string_view name) {
   Weights values(kSlotCount);
   for (const client::SlotMap::Range& range : map.ranges) {
     const resp::Reply reply =
-        client::Client(range.primary, access, kTimeout)
+        client::Client(range.primary, access, kWeighingTimeout)
             .demand({"CLUSTER", "SLOT-STATS", "SLOTSRANGE", std::to_string(range.slots.first),
                      std::to_string(range.slots.last)});
     for (const resp::Reply& slot : reply.elements) {

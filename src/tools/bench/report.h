@@ -1,4 +1,4 @@
-// A run's result, for programs and for people. docs/bench.md describes the fields.
+// A run's result, for programs and for people. docs/dev/bench.md describes the fields.
 #pragma once
 
 #include <string>

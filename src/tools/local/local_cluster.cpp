@@ -159,7 +159,7 @@ void LocalCluster::start(LocalNode& node) {
   settings = merge(node.settings, merge(plan_.settings, settings));
 
   std::vector<std::string> command = node.wrapper;
-  command.insert(command.end(), {fs::read_symlink("/proc/self/exe"), "node", "--dir", node.dir});
+  command.insert(command.end(), {plan_.program, "node", "--dir", node.dir});
   for (const auto& [name, value] : settings) command.insert(command.end(), {"--" + name, value});
   for (std::size_t index = 0, seeds = 0; index < nodes_.size() && seeds < kSeeds; ++index) {
     if (nodes_[index].address == node.address) continue;

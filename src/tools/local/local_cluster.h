@@ -26,6 +26,7 @@ struct LocalPlan {
   unsigned spares = 0;
   std::uint16_t port = 7000;          // Of the first node.
   std::vector<std::string> settings;  // NAME=VALUE, given to every node as --NAME VALUE.
+  std::filesystem::path program = std::filesystem::read_symlink("/proc/self/exe");  // Not saved.
 
   unsigned nodes() const { return shards * (replicas + 1) + spares; }
 };

@@ -10,12 +10,8 @@
 namespace quorate::tools {
 
 LocalGateway::LocalGateway(LocalCluster& cluster, const Address& address) {
-  std::vector<std::string> command{std::filesystem::read_symlink("/proc/self/exe"),
-                                   "gateway",
-                                   "--bind",
-                                   address.host,
-                                   "--port",
-                                   std::to_string(address.port)};
+  std::vector<std::string> command{cluster.plan().program, "gateway", "--bind",
+                                   address.host,           "--port",  std::to_string(address.port)};
   for (const LocalNode& node : cluster.nodes())
     command.insert(command.end(), {"--join", node.address.text()});
   for (const std::string& setting : cluster.plan().settings) {

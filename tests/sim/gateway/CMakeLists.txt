@@ -11,6 +11,7 @@ add_custom_command(
   VERBATIM)
 
 add_executable(gateway_seeds ${machines} ${harness} ../hooks.cpp ../stage.cpp PROBE.inc BROKEN.inc)
+compile_together(gateway_seeds)
 target_compile_definitions(gateway_seeds PRIVATE QUORATE_TESTING)
 target_include_directories(gateway_seeds PRIVATE ${PROJECT_SOURCE_DIR}/tests ${CMAKE_CURRENT_BINARY_DIR})
 target_link_libraries(gateway_seeds quorate_commands GTest::gtest_main)

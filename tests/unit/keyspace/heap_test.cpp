@@ -10,14 +10,14 @@
 namespace quorate::keyspace {
 namespace {
 
-constexpr UnixMillis kStart = 1'800'000'000'000;
+constexpr UnixMillis kHeapStart = 1'800'000'000'000;
 
 template <typename Body>
 void with_fresh_heap(Body body) {
   std::thread(body).join();
 }
 
-struct Node {
+struct HeapNode {
   Keyspace db;
   Defragmenter defragmenter{db.store()};
   Instant now{};
@@ -26,12 +26,12 @@ struct Node {
   // A few slots have tables of many segments, and the others small ones.
   static Slot slot_of(int number) { return number % 2 == 0 ? number % 6 : number % 999; }
   void set(int number, std::size_t size) {
-    db.begin(slot_of(number), kStart);
+    db.begin(slot_of(number), kHeapStart);
     const std::string& value = model[number] = std::string(size, static_cast<char>('a' + number % 26));
-    set_string(db, std::to_string(number), value, number % 3 == 0 ? kStart + 10 : kNoDeadline);
+    set_string(db, std::to_string(number), value, number % 3 == 0 ? kHeapStart + 10 : kNoDeadline);
   }
   void erase(int number) {
-    db.begin(slot_of(number), kStart);
+    db.begin(slot_of(number), kHeapStart);
     EXPECT_EQ(db.erase(std::to_string(number)), model.erase(number) == 1);
   }
   bool step() { return (now = std::min(defragmenter.step(now), now + 1h)) < Instant(1h); }
@@ -76,7 +76,7 @@ TEST(Heap, BlocksOfEverySizeAreDistinctAndAligned) {
 
 TEST(Defragmenter, ReturnsTheMemoryOfKeysDeletedAtRandom) {
   with_fresh_heap([] {
-    Node node;
+    HeapNode node;
     Random random(2);
     for (int number = 0; number < 150000; ++number) node.set(number, 50 + random.below(300));
     for (int number = 0; number < 150000; ++number) {
@@ -90,15 +90,15 @@ TEST(Defragmenter, ReturnsTheMemoryOfKeysDeletedAtRandom) {
     EXPECT_LT(heap.resident_bytes(), used + 2 * os::kHugePageBytes);
     node.expect_intact();
 
-    node.db.begin(0, kStart + 20);
-    while (node.db.expire_step([](Slot) { return true; }) < 100ms) node.db.begin(0, kStart + 20);
+    node.db.begin(0, kHeapStart + 20);
+    while (node.db.expire_step([](Slot) { return true; }) < 100ms) node.db.begin(0, kHeapStart + 20);
     EXPECT_EQ(node.db.expired_keys(), expiring);
   });
 }
 
 TEST(Defragmenter, KeepsEveryKeyWhileWritesGoOn) {
   with_fresh_heap([] {
-    Node node;
+    HeapNode node;
     Random random(3);
     for (int round = 0; round < 4000; ++round) {
       const std::size_t least = 20 + round / 500 % 3 * 400;
@@ -116,7 +116,7 @@ TEST(Defragmenter, KeepsEveryKeyWhileWritesGoOn) {
 
 TEST(Defragmenter, ComesToRestAmongBlocksThatCannotMove) {
   with_fresh_heap([] {
-    Node node;
+    HeapNode node;
     const std::string value(200, 'v');
     for (int number = 0; number < 80000; ++number) {
       node.set(number, value.size());

@@ -7,7 +7,7 @@ namespace {
 
 using testing::Return;
 
-constexpr std::uint64_t kMegabyte = 1 << 20;
+constexpr std::uint64_t kMebibyte = 1 << 20;
 
 class MockDataset : public Dataset {
  public:
@@ -55,11 +55,11 @@ class MockDisk : public Disk {
 // 400 MB of data, for which a copy wants 628 MB.
 class CompactionPolicyTest : public testing::Test {
  protected:
-  CompactionPolicyTest() { ON_CALL(dataset_, snapshot_bytes).WillByDefault(Return(400 * kMegabyte)); }
+  CompactionPolicyTest() { ON_CALL(dataset_, snapshot_bytes).WillByDefault(Return(400 * kMebibyte)); }
 
   Room room_in_a_snapshot(std::uint64_t available, std::uint64_t log, Duration after = 0s) {
-    ON_CALL(disk_, space).WillByDefault(Return(Disk::Space{available * kMegabyte, 64 * kMegabyte}));
-    ON_CALL(disk_, log_space).WillByDefault(Return(log * kMegabyte));
+    ON_CALL(disk_, space).WillByDefault(Return(Disk::Space{available * kMebibyte, 64 * kMebibyte}));
+    ON_CALL(disk_, log_space).WillByDefault(Return(log * kMebibyte));
     policy_.judge_room(true, Instant() + after);
     return policy_.room();
   }
@@ -83,7 +83,7 @@ TEST_F(CompactionPolicyTest, WritesThatOutranASnapshotWaitForItButNotForLong) {
 }
 
 TEST_F(CompactionPolicyTest, AnUncompressedSnapshotSaysNothingOfTheNextCompressedOne) {
-  ON_CALL(disk_, snapshot_bytes).WillByDefault(Return(2000 * kMegabyte));
+  ON_CALL(disk_, snapshot_bytes).WillByDefault(Return(2000 * kMebibyte));
   policy_.loaded({});
   EXPECT_EQ(room_in_a_snapshot(650, 30), Room::kNone);
   policy_.allow_compression(true);

@@ -1,0 +1,1 @@
+quorate_layer(check quorate_base)
