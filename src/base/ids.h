@@ -52,7 +52,7 @@ struct ClusterSide {
     if (!related(id, other.id)) return false;
     if (recovered_ms != 0 && other.recovered_ms != 0)
       return recovered_ms != other.recovered_ms ? recovered_ms > other.recovered_ms : id > other.id;
-    // Of equal counts, the one with no time was made by the release before.
+    // Of equal counts, the one with no time was made by release 0.2.0.
     return succeeds(id, other.id) || (recovered_ms != 0 && !succeeds(other.id, id));
   }
 };

@@ -7,7 +7,7 @@ namespace quorate {
 
 // Level 0 stands for the releases before there were levels, with which no later one can talk.
 using ProtocolLevel = unsigned;
-inline constexpr ProtocolLevel kFirstProtocolLevel = 1;
+inline constexpr ProtocolLevel kFirstProtocolLevel = 1;  // Stored maps may have it, but it is not spoken.
 inline constexpr ProtocolLevel kSecondProtocolLevel = 2;
 inline constexpr ProtocolLevel kThirdProtocolLevel = 3;
 

@@ -6,7 +6,6 @@
 #include <set>
 #include <thread>
 
-#include "base/protocol.h"
 #include "cli/target.h"
 #include "os/clock.h"
 #include "tools/admin/reshard_sizes.h"
@@ -89,14 +88,12 @@ void check_sizes(const Json& plan, const tools::ReshardSizes& sizes) {
       outcomes.front().first, tools::kPlannedPercent));
 }
 
-// The nodes that were freed may be stopped next, so they must have given up their seats. Below protocol level
-// 2, some voters may choose seats by other rules, and the roll never settles.
+// The nodes that were freed may be stopped next, so they must have given up their seats.
 void await_roll(tools::Session& session) {
   const Instant deadline = os::now() + kTimeToRenew;
   for (Instant next_line = os::now() + 1s;; std::this_thread::sleep_for(100ms)) {
     const Json status = session.ask("STATUS");
-    if (status.value("protocol_level", 0U) < kSecondProtocolLevel || status.at("roll").at("settled") == true)
-      return;
+    if (status.at("roll").at("settled") == true) return;
     if (os::now() > deadline)
       throw std::runtime_error(
           "no slot is left to move, but the roll of voters has not been renewed. See quorate status before "

@@ -17,7 +17,7 @@ class Builder {
     routing_.cluster = map_.formed() ? map_.cluster : ClusterId();
     routing_.recovered_ms = map_.roll().recovered_ms();
     routing_.current_epoch = map_.top_epoch();
-    routing_.level = map_.roll().level;
+    routing_.level = map_.level();
     routing_.owners.fill(Routing::kNoShard);
     if (!map_.formed()) return add_node(map_.self().id, &map_.self());
     routing_.too_few_voters = able_voters(map_) < map_.roll().majority();

@@ -59,7 +59,7 @@ struct Routing {
   ClusterId cluster;  // Zero until the node is in a cluster. Until then it lists itself alone, and no shard.
   std::uint64_t recovered_ms = 0;  // As in ClusterSide.
   Epoch current_epoch;
-  ProtocolLevel level = kFirstProtocolLevel;
+  ProtocolLevel level = kSecondProtocolLevel;
   NodeIndex self = 0;
   bool isolated = false;        // This node has long heard from no other, so all of this may be old.
   bool too_few_voters = false;  // Most have failed or restarted, so no election can end.

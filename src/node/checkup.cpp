@@ -74,7 +74,7 @@ void Checkup::publish(const Figures& node) {
   if (routing.nodes[routing.self].in_sync && settings.maxmemory != 0 &&
       drift > settings.maxmemory / Vitals::kDataSteps)
     vitals.data_bytes = used;
-  if (routing.level >= kSecondProtocolLevel) vitals.stand_in_port = settings.stand_in_port;
+  vitals.stand_in_port = settings.stand_in_port;
   for (const auto& [kind, problem] : health_.problems()) {
     if (problem.reach == Reach::kNode || vitals.problems.size() == Vitals::kMaxProblems) continue;
     const bool refuses_clients =

@@ -44,9 +44,7 @@ std::optional<Tenure> CommandHost::latest_recovery() {
   return std::nullopt;
 }
 
-bool CommandHost::forwards_writes() {
-  return parts_.replica.view() != nullptr && parts_.service.router.routing().level >= kSecondProtocolLevel;
-}
+bool CommandHost::forwards_writes() { return parts_.replica.view() != nullptr; }
 
 bool CommandHost::is_listed_as_primary() {
   const cluster::Routing& routing = parts_.service.router.routing();

@@ -93,7 +93,6 @@ class Server {
   serving::Service service_;
   Topology topology_;
   StandIn stand_in_;
-  ProtocolLevel level_ = 0;
   Clients clients_;
   SlowLog slow_log_;
   Dispatcher dispatcher_;

@@ -21,11 +21,6 @@ CompactionPolicy::CompactionPolicy(const Options& options, const Dataset& datase
                                    Random& random)
     : options_(options), dataset_(dataset), disk_(disk), random_(random), slack_(1 + random.fraction() / 2) {}
 
-void CompactionPolicy::loaded(Instant now) {
-  compacted_at_ = now;
-  data_then_ = std::max(most_data_, dataset_.snapshot_bytes());
-}
-
 void CompactionPolicy::began() {
   work_at_snapshot_ = dataset_.hidden_work();
   most_before_ = std::max(most_before_, std::exchange(most_data_, dataset_.snapshot_bytes()));
@@ -33,7 +28,6 @@ void CompactionPolicy::began() {
 
 void CompactionPolicy::published(Instant now) {
   most_before_ = 0;
-  data_then_ = dataset_.snapshot_bytes();
   compacted_at_ = now;
   slack_ = 1 + random_.fraction() / 2;
 }
@@ -43,19 +37,8 @@ std::uint64_t CompactionPolicy::reclaimable() const {
   return disk_.log_space() + std::max({most_before_, most_data_, data}) - data;
 }
 
-// Uncompressed, streams and small hashes can take far more in a file than in memory. The last snapshot shows
-// by what ratio, and what has been added since takes no more than its log.
-std::uint64_t CompactionPolicy::snapshot_bytes() const {
-  const std::uint64_t data = dataset_.snapshot_bytes(), last = disk_.snapshot_bytes();
-  if (may_compress_) return data;
-  const double ratio =
-      static_cast<double>(last) / static_cast<double>(std::max<std::uint64_t>(data_then_, 1));
-  return std::max(data, std::min(static_cast<std::uint64_t>(ratio * static_cast<double>(data)),
-                                 last + disk_.log_bytes()));
-}
-
 std::uint64_t CompactionPolicy::space_needed(const Disk::Space& space) const {
-  return snapshot_bytes() / 4 * 5 + 2 * space.margin;
+  return dataset_.snapshot_bytes() / 4 * 5 + 2 * space.margin;
 }
 
 // The log grows by up to half the data while a snapshot is written. It may take half of the space beyond
@@ -63,11 +46,8 @@ std::uint64_t CompactionPolicy::space_needed(const Disk::Space& space) const {
 bool CompactionPolicy::short_of_space() const {
   const std::optional<Disk::Space> space = disk_.space();
   if (!space) return false;
-  const std::uint64_t data = snapshot_bytes();
-  // New data may be of a kind that takes as much again in this snapshot and the next as it does in the log.
-  const bool grown = !may_compress_ && dataset_.snapshot_bytes() > data_then_ + data_then_ / 16;
-  const auto log =
-      static_cast<std::uint64_t>(static_cast<double>(disk_.log_space()) * slack_) * (grown ? 3 : 1);
+  const std::uint64_t data = dataset_.snapshot_bytes();
+  const auto log = static_cast<std::uint64_t>(static_cast<double>(disk_.log_space()) * slack_);
   if (log + data / 2 + space_needed(*space) < space->available) return false;
   // Near the end of its room it takes what little it can get.
   const bool last_chance = space->available < space_needed(*space);
@@ -90,7 +70,7 @@ bool CompactionPolicy::due(Instant now) const {
 void CompactionPolicy::judge_room(bool compacting, Instant now) {
   const std::optional<Disk::Space> space = disk_.space();
   const bool enough = !space || space->available >= space_needed(*space);
-  const bool outrun = !enough && compacting && disk_.log_space() > snapshot_bytes() / 2 &&
+  const bool outrun = !enough && compacting && disk_.log_space() > dataset_.snapshot_bytes() / 2 &&
                       space->available + disk_.log_space() >= space_needed(*space);
   waited_for_since_ = outrun ? std::min(waited_for_since_, now) : kNever;
   room_ = enough                                                    ? Room::kEnough

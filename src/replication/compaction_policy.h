@@ -15,8 +15,7 @@ class CompactionPolicy {
 
   // Call it in every turn, also while loading.
   void note_data() { most_data_ = std::max(most_data_, dataset_.snapshot_bytes()); }
-  void allow_compression(bool allowed) { may_compress_ = allowed; }
-  void loaded(Instant now);
+  void loaded(Instant now) { compacted_at_ = now; }
   void began();
   void published(Instant now);
   bool due(Instant now) const;
@@ -26,7 +25,6 @@ class CompactionPolicy {
 
  private:
   std::uint64_t reclaimable() const;
-  std::uint64_t snapshot_bytes() const;
   std::uint64_t space_needed(const Disk::Space& space) const;
   bool short_of_space() const;
 
@@ -38,9 +36,7 @@ class CompactionPolicy {
   std::uint64_t work_at_snapshot_ = 0;  // Dataset::hidden_work, as the last one began.
   std::uint64_t most_data_ = 0;         // Since then. The files hold that much, though it may be deleted.
   std::uint64_t most_before_ = 0;       // The same, for the snapshot that is being replaced.
-  std::uint64_t data_then_ = 0;         // As the last snapshot ended, or was loaded.
   Instant compacted_at_{};              // Or loaded.
-  bool may_compress_ = false;
   Room room_ = Room::kEnough;
   Instant waited_for_since_ = kNever;
 };

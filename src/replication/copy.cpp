@@ -81,12 +81,6 @@ void Copy::publish_snapshot(bool contested) {
   snapshotter_.publish();
 }
 
-void Copy::set_level(ProtocolLevel level) {
-  level_ = level;
-  snapshotter_.allow_compression(level_ >= kSecondProtocolLevel);
-  compaction_.allow_compression(level_ >= kSecondProtocolLevel);
-}
-
 void Copy::load(Instant now) {
   std::optional<Loader::Result> loaded = loader_->step();
   if (!loaded) return;
@@ -111,7 +105,7 @@ void Copy::end_rereading(bool resumable) {
   reread_after_ = {};
   logged_ = end();
   if (!stream_.shard) on_disk_.reset();
-  if (!stream_.shard || !resumable || replacing_old_files_ || level_ < kSecondProtocolLevel) return;
+  if (!stream_.shard || !resumable || replacing_old_files_) return;
   QUORATE_PROBE("old_files_resumed");
   write(log::Resumed{});
   write(log::Began{identity_});

@@ -4,7 +4,6 @@
 
 #include <deque>
 
-#include "base/protocol.h"
 #include "base/random.h"
 #include "replication/compaction_policy.h"
 #include "replication/loader.h"
@@ -46,8 +45,6 @@ class Copy {
 
   // Loads and compacts. `contested` is the View's. Returns when to call again.
   Instant turn(Instant now, bool contested);
-  // As ShardCopy::set_level.
-  void set_level(ProtocolLevel level);
   void compact() { compaction_asked_ = true; }
   // As Brake::holds_until, for its own snapshot.
   Instant holds_writes_until(Instant now) { return snapshotter_.holds_writes_until(now); }
@@ -153,7 +150,6 @@ class Copy {
   bool free_disk_ = false;
   // A snapshot of other data was sent to be published, which cancelling it may be too late to stop.
   bool replacing_old_files_ = false;
-  ProtocolLevel level_ = kFirstProtocolLevel;
 
   std::unique_ptr<DirtyKeys> dirty_keys_;
   Offset received_;  // When it last took over from another copy, that one held the stream up to here too.

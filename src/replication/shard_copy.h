@@ -6,7 +6,6 @@
 #include <optional>
 #include <string_view>
 
-#include "base/protocol.h"
 #include "replication/control.h"
 #include "replication/dataset.h"
 #include "replication/disk.h"
@@ -37,8 +36,6 @@ class ShardCopy {
   // Returns when it wants the next turn.
   Instant turn(Instant now);
 
-  // The protocol level in force. Its files hold nothing that a release of that level could not read.
-  void set_level(ProtocolLevel level);
   // Keeps a primary's rounds at least this far apart.
   void set_pace(Duration pace);
   // What the loop may sleep through.

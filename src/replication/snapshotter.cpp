@@ -39,8 +39,7 @@ void Snapshotter::add(std::string_view entries) {
 }
 
 void Snapshotter::pass_on(std::string piece) {
-  const bool compress =
-      may_compress_ && stream_.dataset.repeats_names(std::string_view(piece).substr(sizeof stamp_));
+  const bool compress = stream_.dataset.repeats_names(std::string_view(piece).substr(sizeof stamp_));
   disk_.add_piece(std::move(piece), compress);
 }
 

@@ -21,7 +21,6 @@ class Snapshotter {
   void add(std::string_view entries);
   void end();
   void cancel();
-  void allow_compression(bool allowed) { may_compress_ = allowed; }
 
   // Makes the next pieces of a walk, if they are due. Returns when to call again.
   Instant walk(Instant now);
@@ -49,7 +48,6 @@ class Snapshotter {
   Offset stamp_;  // Of the latest piece.
   std::unique_ptr<SnapshotCursor> cursor_;
   bool pinned_ = false;
-  bool may_compress_ = false;
   Instant stepped_at_{};
   Offset stepped_to_;
   Brake brake_{options_, {}};

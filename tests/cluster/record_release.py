@@ -108,7 +108,8 @@ def kill_after_a_write(cluster, rings, needs_ring):
             assert connection.call("SET", key, number) == "OK"
             for node in cluster.nodes:
                 node.signal(signal.SIGSTOP)
-        ends = [struct.unpack_from("<Q56xQ", ring.read_bytes(), 4096) for ring in rings.iterdir()]
+        logs = [ring.read_bytes() for ring in rings.iterdir() if ring.stat().st_size > 1 << 20]
+        ends = [struct.unpack_from("<Q56xQ", ring, 4096) for ring in logs]
         if not needs_ring or sum(head > tail for head, tail in ends) >= 3:
             cluster.kill()
             return [["GET", key], str(number)]

@@ -12,7 +12,7 @@ import pytest
 FIXTURES = Path(__file__).parents[1] / "fixtures"
 RING_PATH_BYTES = 4096
 
-pytestmark = pytest.mark.parametrize("release", ["56c292e"])
+pytestmark = pytest.mark.parametrize("release", ["56c292e", "1ca9f06", "119f35b"])
 
 
 @pytest.fixture
@@ -35,11 +35,12 @@ def check_answers(cluster, saved):
 
 
 def move_ring(ring, old_folder, new_folder, rings):
-    """A ring of format 1 begins with its folder's path."""
+    """A ring begins with its folder's path, and then perhaps a zero byte and its node's id."""
     contents = ring.read_bytes()
-    if contents[:RING_PATH_BYTES].rstrip(b"\0") == os.fsencode(old_folder):
-        path = os.fsencode(new_folder).ljust(RING_PATH_BYTES, b"\0")
-        (rings / ring.name).write_bytes(path + contents[RING_PATH_BYTES:])
+    path, zero, node = contents[:RING_PATH_BYTES].rstrip(b"\0").partition(b"\0")
+    if path == os.fsencode(old_folder):
+        owner = (os.fsencode(new_folder) + zero + node).ljust(RING_PATH_BYTES, b"\0")
+        (rings / ring.name).write_bytes(owner + contents[RING_PATH_BYTES:])
 
 
 @pytest.mark.parametrize(

@@ -2,10 +2,15 @@
 
 import hmac
 import itertools
+import json
 import os
+import re
+import shutil
 import socket
 import struct
+import tarfile
 import time
+from pathlib import Path
 
 import pytest
 from harness import QUORATE, wait_until
@@ -163,14 +168,47 @@ def test_a_release_before_protocol_levels_is_refused_by_name(make_cluster):
     wait_until(lambda: node.log().count(advice) == 2, "the link's refusal")
 
 
-def test_the_stop_of_an_earlier_hub_closes_no_subscriber(cluster):
-    """The hubs of 0.2.0 echo no probe, so `make upgrade-test` is the run that tells."""
-    node = cluster.replicas(1)[0]
-    install(cluster, node, NEW)
-    with node.connect() as subscriber, node.connect() as client:
-        assert subscriber.call("PSUBSCRIBE", "quiet*") and client.call("GATEWAY", "HELLO", "test")
-        client.pipeline([*(("PUBLISH", n, 1) for n in range(32)), ("GATEWAY", "DELIVERED", 0)])
-        time.sleep(0.6)  # Its probes are overdue.
-        assert cluster.primary(0).terminate() == 0
-        time.sleep(0.2)
-        assert subscriber.call("PING") == ["pong", ""]
+def test_a_node_of_level_1_is_refused_by_name(make_cluster):
+    node = make_cluster(shards=1, start=False).nodes[0]
+    node.start()
+    old = node.admin("NODE") | {"protocol_level": 1}
+    refusal = node.admin("CREATE", nodes=[old], shards=1, replicas=0)
+    assert "upgrade every node to 0.2.1 first" in str(refusal)
+
+
+if EARLIER:
+
+    def test_a_cluster_that_is_still_at_level_1_is_not_joined_until_its_old_node_is_forgotten(
+        make_cluster, folder
+    ):
+        """Five nodes of 0.2.0 have been upgraded to the last release, and the sixth is dead."""
+        with tarfile.open(Path(__file__).parents[1] / "fixtures/1ca9f06/disk-stopped.tar.xz") as tar:
+            tar.extractall(folder / "saved")
+        cluster = make_cluster(shards=2, start=False)
+        recorded = json.loads((folder / "saved/nodes.json").read_text())
+        for node, old in zip(cluster.nodes, recorded, strict=True):
+            node.rack, node.program = old["rack"], OLD
+            shutil.copytree(folder / "saved" / old["id"], node.dir)
+        cluster.nodes.pop()
+        dead, upgraded = recorded[-1]["id"], cluster.nodes[-1]
+        cluster.start()
+        wait_until(lambda: len(cluster.status()["nodes"]) == 6 and levels(cluster) == {1})
+
+        upgraded.kill()
+        upgraded.program = NEW
+        upgraded.start()
+        wait_until(lambda: "so this node takes no part" in upgraded.log(), "the node to say why")
+        assert re.search(f"quorate forget it:.* {dead[:8]}", upgraded.log())
+
+        # The way on that the node gave.
+        upgraded.kill()
+        upgraded.program = OLD
+        upgraded.start()
+        wait_until(lambda: cluster.nodes[0].admin("FORGET", node=dead), "the old node to be forgotten")
+        wait_until(lambda: levels(cluster) == {2}, "the level to rise")
+        upgraded.kill()
+        upgraded.program = NEW
+        upgraded.start()
+        highest = lambda: {node["protocol_level"] for node in cluster.nodes[0].admin("STATUS")["nodes"]}  # noqa: E731
+        wait_until(lambda: max(highest()) > 2, "the others to hear of the upgraded node")
+        assert upgraded.log().count("so this node takes no part") == 1

@@ -19,10 +19,7 @@ DataSide::DataSide(World& world, Process& process, replication::Disk& disk)
   replica_.ask_for(process.machine_.ack_after.value_or(world.plan.replication.ack_after));
 }
 
-void DataSide::routing_changed() {
-  routing_stale_ = true;
-  replica_.set_level(process_.agent_->map().roll().level);
-}
+void DataSide::routing_changed() { routing_stale_ = true; }
 
 void DataSide::read_routing() {
   routing_stale_ = false;

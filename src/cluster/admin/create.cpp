@@ -11,9 +11,11 @@ namespace quorate::cluster {
 namespace {
 
 NodeEntry parse_entry(const Json& node) {
-  if (!node.contains("protocol_level"))
+  const auto level = static_cast<ProtocolLevel>(
+      node.contains("protocol_level") ? whole_number(node, "protocol_level", 0, 1 << 20) : 0);
+  if (level < kSecondProtocolLevel)
     throw Refused(fmt::format("{:.300} cannot join: {}", node.value("address", "a node"),
-                              why_too_old(0, kFirstProtocolLevel)));
+                              why_too_old(level, kSecondProtocolLevel)));
   const auto id = NodeId::parse(node.at("id").get<std::string>());
   const auto address = Address::parse(node.at("address").get<std::string>());
   const auto bus = Address::parse(node.at("bus").get<std::string>());
@@ -28,8 +30,7 @@ NodeEntry parse_entry(const Json& node) {
                   .rack = node.at("rack"),
                   .first_run = node.at("first_run"),
                   .from_create = true,
-                  .highest_level = static_cast<ProtocolLevel>(
-                      whole_number(node, "protocol_level", kFirstProtocolLevel, 1 << 20))};
+                  .highest_level = level};
   if (!entry.valid()) throw Refused(fmt::format("a label is longer than {} bytes", kMaxLabel));
   if (!node.value("cluster", Json()).is_null())
     throw Refused(fmt::format("{} is in a cluster already", entry.name()));

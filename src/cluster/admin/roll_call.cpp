@@ -1,18 +1,6 @@
 #include "cluster/admin/roll_call.h"
 
 namespace quorate::cluster {
-namespace {
-
-// During an upgrade, a node of the release before says no more than its entry does.
-replication::Holding holding_in(const NodeEntry* entry) {
-  using State = replication::Holding::State;
-  if (entry && entry->idle_data) return {State::kAtRest, entry->idle_data->shard, entry->idle_data->position};
-  if (!entry || entry->activity == NodeEntry::Activity::kLoading) return {State::kUnread};
-  if (entry->activity == NodeEntry::Activity::kRunning) return {State::kAtRest};
-  return {State::kShelved, entry->shard};
-}
-
-}  // namespace
 
 void RollCall::begin() {
   if (calling()) return;
@@ -34,7 +22,8 @@ void RollCall::on(const Sender& from, const PreVoteReply& present) {
   if (const auto seat = map_.roll().seat_of(from.node)) tally_.count(*seat, present.voice, present.receipt);
   for (const Record& record : present.accepted) keep_latest(accepted_, record);
   if (scope_ == Scope::kEveryone)
-    holdings_[from.node] = present.holding ? *present.holding : holding_in(map_.node(from.node));
+    holdings_[from.node] =
+        present.holding.value_or(replication::Holding{replication::Holding::State::kUnread});
 }
 
 std::size_t RollCall::seats_present() const {

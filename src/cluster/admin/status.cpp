@@ -39,7 +39,7 @@ class Report {
                    {"replicas", map_.roll().replicas},
                    {"min_copies", map_.min_copies()},
                    {"epoch", map_.top_epoch().value},
-                   {"protocol_level", map_.roll().level},
+                   {"protocol_level", map_.level()},
                    {"roll", roll()},
                    {"recoveries", recoveries()},
                    {"reshard", resharding()}};

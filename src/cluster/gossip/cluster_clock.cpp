@@ -124,8 +124,8 @@ void ClusterClock::ask_neighbours() {
   unheard_neighbours_.clear();
   if (confirmed_ || one_host_ || hosts_ == 1 || !unasked_.empty()) return;
   for (const NodeEntry& node : map_.nodes()) {
-    if (node.id != map_.id && node.alive() && node.highest_level >= kSecondProtocolLevel &&
-        node.host == map_.self().host && !heard_neighbours_.contains(node.id))
+    if (node.id != map_.id && node.alive() && node.host == map_.self().host &&
+        !heard_neighbours_.contains(node.id))
       unheard_neighbours_.push_back(node.id);
   }
   outbox_.send(unheard_neighbours_, AskTime{.asked_us = micros_of(timers_.now())});
@@ -140,7 +140,6 @@ void ClusterClock::begin_poll() {
       std::ranges::all_of(map_.nodes(), [&](const NodeEntry& node) { return node.host == map_.self().host; });
   std::map<std::string, Host> others;
   for (const NodeEntry& node : map_.nodes()) {
-    if (node.highest_level < kSecondProtocolLevel) continue;
     Host& host = others[clock_of(node)];
     if (node.alive() && random_.below(++host.live) == 0) host.node = node.id;
   }

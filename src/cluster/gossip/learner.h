@@ -29,8 +29,6 @@ class Learner {
   void learn(const News& news);
   void heard_from(const Header& sender) { map_.note_heard(sender.node, sender.run); }
 
-  void outlived(const Record& record) { map_.note_outlived(record); }
-
   void publish(const NodeEntry& self) { map_.overwrite(self); }
   void set_home(std::optional<ShardId> home) { map_.home = home; }
   void join(ClusterId cluster);  // Any roll of a former cluster goes.

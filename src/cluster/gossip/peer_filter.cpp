@@ -21,6 +21,16 @@ bool serves_any_slot(const Map& map) {
   });
 }
 
+// Such as ": a1b2c3d4 at 10.0.0.7:7000". It is empty at a node that has no map.
+std::string nodes_of_first_level(const Map& map) {
+  std::string list;
+  for (const NodeEntry& node : map.nodes()) {
+    if (node.highest_level < kSecondProtocolLevel)
+      list += fmt::format("{} {} at {}", list.empty() ? ":" : ",", node.id.brief(), node.address.text());
+  }
+  return list;
+}
+
 }  // namespace
 
 PeerFilter::PeerFilter(const LocalMap& map, const Timing& timing, const Timers& timers, Outbox& outbox,
@@ -41,8 +51,22 @@ void PeerFilter::refuse(const Sender& from, std::string_view why) {
             .node = node});
 }
 
-void PeerFilter::refuse_too_old(const Sender& from) {
-  refuse(from, why_too_old(from.highest_level, map_.roll().level));
+bool PeerFilter::refuse_first_level(const Sender& from) {
+  // Once this node has seen a later level in force, a sender at level 1 is merely behind.
+  const bool unraised = map_.roll().level < kSecondProtocolLevel;
+  if (from.highest_level < kSecondProtocolLevel) {
+    refuse(from, why_too_old(from.highest_level, kSecondProtocolLevel));
+  } else if (unraised && from.roll != 0 && from.level < kSecondProtocolLevel) {
+    refuse(from,
+           fmt::format("its cluster is at protocol level 1 while it lists a node of release 0.2.0; upgrade "
+                       "each such node to 0.2.1, or quorate forget it{}",
+                       nodes_of_first_level(map_)));
+  } else {
+    return false;
+  }
+  if (unraised && map_.formed() && from.cluster == map_.cluster && !map_.barred())
+    learner_.bar(kWhyFirstLevel);
+  return true;
 }
 
 // The seeds have the first word, since a node that they do not know must join their cluster and no other.
@@ -117,7 +141,7 @@ bool PeerFilter::admit(const Sender& from, std::uint64_t addressee, const Messag
     return false;
   }
   if (!foreign && from.highest_level < map_.roll().level) {
-    refuse_too_old(from);
+    refuse(from, why_too_old(from.highest_level, map_.roll().level));
     if (wants_answer) outbox_.reply(from, NotHere{});  // Its header says why.
     return false;
   }

@@ -21,7 +21,8 @@ class PeerFilter {
 
   // Whether to take the message. A node that is in no cluster joins the first that addresses it by its id.
   bool admit(const Sender& from, std::uint64_t addressee, const Message& message);
-  void refuse_too_old(const Sender& from);
+  // True if the sender cannot speak level 2, or its cluster does not yet. A node of that cluster is barred.
+  bool refuse_first_level(const Sender& from);
   std::uint64_t refused() const { return refused_; }
 
  private:

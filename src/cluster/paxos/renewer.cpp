@@ -104,7 +104,7 @@ void Renewer::start_afresh(Renewal& renewal) const {
   const std::uint64_t million = cold_starts_before(renewal.ballot_number) + 1;
   renewal.ballot_number =
       next_open_number(million * kBallotsPerColdStart + random_.below(kBallotsPerColdStart / 2));
-  if (renewal.level < kSecondProtocolLevel || QUORATE_BROKEN("R2_number")) return;
+  if (QUORATE_BROKEN("R2_number")) return;
   const std::uint64_t millis = log_.unix_ms();
   renewal.skipped = millis > renewal.number ? millis - renewal.number : random_.below(kBallotsPerColdStart);
 }

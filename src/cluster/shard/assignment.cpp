@@ -238,9 +238,6 @@ void Assignment::turn() {
     if (std::exchange(view_, std::nullopt)) orders_.add(replication::Unassign{});
     return;
   }
-  if (const Record* record = map_.home_record();
-      record && in_question(map_, *record) && all_copies_speak(map_, *record))
-    learner_.outlived(*record);
   if (revision_.advance(map_) || stale_) {
     stale_ = false;
     choose_home();

@@ -134,7 +134,7 @@ const NodeId& PendingChanges::next_detour() { return map_.roll().seats[detours_+
 void PendingChanges::tell_primary() {
   const Record* record = map_.home_record();
   if (!record || !record->find(map_.self().copy) || !in_question(map_, *record) ||
-      map_.roll().level < kSecondProtocolLevel || !timers_.reached_or_wake(next_word_))
+      !timers_.reached_or_wake(next_word_))
     return;
   const StandBy word{record->tenure, map_.self().copy};
   outbox_.send(record->primary().node, word);
@@ -166,7 +166,7 @@ const Record* PendingChanges::source_with_drop() const {
 std::vector<NodeId> PendingChanges::awaited_savers() const {
   std::vector<NodeId> awaited;
   const Record* source = source_with_drop();
-  if (!source || map_.roll().level < kSecondProtocolLevel) return awaited;
+  if (!source) return awaited;
   for (const Member& member : map_.led_record()->in_sync) {
     const NodeEntry* entry = map_.node(member.node);
     const bool saved = pending_.saved_drop == source->outgoing->id && pending_.savers.contains(member.node);

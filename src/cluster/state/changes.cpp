@@ -86,7 +86,7 @@ void list_eligible(const Map& map, Change& change, const Record& base) {
   std::vector<Member>& eligible = change.record.eligible;
   if (change.record.in_sync.size() >= map.min_copies()) {
     if (!QUORATE_BROKEN("S18_ends")) eligible.clear();
-  } else if (base.in_sync.size() > 1 && map.roll().level >= kSecondProtocolLevel) {
+  } else if (base.in_sync.size() > 1) {
     eligible.assign(base.in_sync.begin() + 1, base.in_sync.end());
     eligible.resize(std::min<std::size_t>(eligible.size(), kMaxReplicas));
   }

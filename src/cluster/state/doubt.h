@@ -8,10 +8,6 @@ namespace quorate::cluster {
 
 bool in_question(const Map& map, const Record& record);
 
-// Each has spoken since the renewal. That settles the question below protocol level 2, where no copy can be
-// asked and no record can be marked.
-bool all_copies_speak(const Map& map, const Record& record);
-
 // One of its copies is gone or only eligible, and its log may be the latest. The others then end, and their
 // logs are compared with it (R3).
 bool copies_must_end(const Map& map, const Record& record);

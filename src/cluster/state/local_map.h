@@ -15,8 +15,13 @@ inline constexpr std::string_view kWhyLeftOut =
     "instead, stop the new cluster's nodes and restart the others";
 inline constexpr std::string_view kWhyTwin =
     "another process is using this node's id, so this one takes no part; stop it, and empty whichever folder "
-    "is "
-    "the copy";
+    "is the copy";
+inline constexpr std::string_view kWhyFirstLevel =
+    "other nodes of this cluster run at protocol level 1, which this release does not speak, so this node "
+    "takes "
+    "no part; run release 0.2.1 on it until the cluster is at level 2, or stop every node and start them all "
+    "on "
+    "this release";
 
 class LocalMap : public Map {
  public:
@@ -25,7 +30,7 @@ class LocalMap : public Map {
   const NodeId id;
   const RunId run;              // For a moment, self() may show news of another run with this id.
   std::optional<ShardId> home;  // The shard that this node holds or is joining.
-  std::string_view why_barred;  // One of the two above.
+  std::string_view why_barred;  // One of those above.
 
   bool barred() const { return !why_barred.empty(); }  // This node takes part in nothing.
   const Record* home_record() const { return home ? record(*home) : nullptr; }

@@ -95,7 +95,9 @@ class Map {
   bool gone(const Member& member) const;
   const Record* recorded(const NodeId& node) const;  // A record that names any copy of the node.
   std::size_t live_copies(const Record& record) const;
-  ProtocolLevel common_level() const;  // The roll's, or a higher one that every node knows, failed ones too.
+  // In force. A roll that release 0.2.0 stored says 1 until its next renewal, but no node speaks that.
+  ProtocolLevel level() const { return std::max(roll_.level, kSecondProtocolLevel); }
+  ProtocolLevel common_level() const;  // That, or a higher one that every node knows, failed ones too.
   bool holds(const Roll& roll) const;  // It has the records that the roll's floors stand for.
 
   std::uint64_t digest() const { return digest_; }      // Of all but the roll.
@@ -112,14 +114,6 @@ class Map {
   bool has_heard(const NodeEntry& entry) const;
   // Since the last cold renewal. What it said before may be as stale as the records.
   bool has_heard_afresh(const NodeEntry& entry) const;
-
-  // Stands in for Record::outlived below protocol level 2. It is neither saved nor passed on.
-  void note_outlived(const Record& record) {
-    outlived_ = {record.tenure, cold_starts_before(roll_.ballot_number)};
-  }
-  bool has_outlived(const Record& record) const {
-    return outlived_ == std::pair(record.tenure, cold_starts_before(roll_.ballot_number));
-  }
 
   void overwrite(const NodeEntry& entry);
   void drop_roll();
@@ -138,7 +132,6 @@ class Map {
   std::vector<std::pair<RunId, std::uint64_t>> heard_;  // By place, with the cold starts until then.
   std::size_t population_ = 0;                          // The rest of `listed_` are tombstones.
   std::deque<Record> records_;                          // By shard. A zero epoch marks a gap.
-  std::pair<Tenure, std::uint64_t> outlived_;
   std::set<ShardId> own_shards_;
   std::set<ShardId> sources_;
   Roll roll_;

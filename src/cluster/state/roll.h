@@ -37,7 +37,7 @@ struct Renewal {
   std::vector<Epoch> floors;  // Those that rose.
   std::vector<Record> pending;
   ProtocolLevel level = kFirstProtocolLevel;
-  std::uint64_t skipped = 0;  // Numbers that the next roll passes over (R2). Zero below level 2.
+  std::uint64_t skipped = 0;  // Numbers that the next roll passes over (R2).
 
   std::uint64_t next_roll() const { return number + skipped; }
 

@@ -30,9 +30,9 @@ struct Vitals {
   std::uint64_t node_timeout_ms = 0;
   std::uint64_t maxmemory = 0;
   std::vector<Problem> problems;
-  unsigned memory_sharers = 1;      // The nodes that it then knew of on its machine.
-  std::uint64_t data_bytes = 0;     // Of an in-sync copy, to within maxmemory / kDataSteps.
-  std::uint16_t stand_in_port = 0;  // Zero before protocol level 2.
+  unsigned memory_sharers = 1;   // The nodes that it then knew of on its machine.
+  std::uint64_t data_bytes = 0;  // Of an in-sync copy, to within maxmemory / kDataSteps.
+  std::uint16_t stand_in_port = 0;
 
   QUORATE_FIELDS(node_timeout_ms, maxmemory, problems, memory_sharers, data_bytes, stand_in_port)
   bool valid() const { return problems.size() <= kMaxProblems; }

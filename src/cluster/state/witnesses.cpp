@@ -9,10 +9,9 @@ namespace {
 struct Attendance {
   std::size_t copies = 0;
   std::size_t heard = 0;
-  bool any_live = false;      // One has not restarted, so it is no older folder.
-  bool whole_shard = false;   // So if that shard has an intact copy, it has spoken.
-  bool lone_witness = false;  // A live copy has spoken, and a mate of it has not.
-  bool every_node = false;    // Spares too, since one may have replaced a copy in a forgotten record.
+  bool any_live = false;     // One has not restarted, so it is no older folder.
+  bool whole_shard = false;  // So if that shard has an intact copy, it has spoken.
+  bool every_node = false;   // Spares too, since one may have replaced a copy in a forgotten record.
 };
 
 Attendance attendance_of(const Map& map, const std::set<NodeId>& present) {
@@ -41,7 +40,6 @@ Attendance attendance_of(const Map& map, const std::set<NodeId>& present) {
     attendance.copies += record.in_sync.size();
     attendance.heard += heard;
     attendance.any_live |= live;
-    attendance.lone_witness |= live && heard < record.in_sync.size();
     attendance.whole_shard |=
         heard == record.in_sync.size() && heard >= map.min_copies() && !record.slots.empty();
   }
@@ -65,10 +63,7 @@ bool may_renew(const Map& map, const Tally& voters, const std::set<NodeId>& pres
   if (voters.remembers() && (voters.seated() > 0 || voters.has_cold_quorum())) return true;
   if (!voters.enough_folders()) return false;
   if (QUORATE_BROKEN("R2_witnesses") && voters.has_cold_quorum()) return true;
-  const auto [copies, heard, any_live, whole_shard, lone_witness, every_node] = attendance_of(map, present);
-  // A live copy of the release before that was dropped unawares would lead with no comparison.
-  if (map.common_level() < kSecondProtocolLevel && any_live && (lone_witness || !voters.has_cold_quorum()))
-    return false;
+  const auto [copies, heard, any_live, whole_shard, every_node] = attendance_of(map, present);
   // Then each shard compares its logs (R3, R5), so it does no harm if the voters have forgotten a record.
   if (heard == copies &&
       (voters.has_cold_quorum() || (every_node && all_in_reach_answer(map, voters, present))))

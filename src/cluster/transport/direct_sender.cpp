@@ -12,7 +12,7 @@ Header DirectSender::header() const {
           .run = map_.run,
           .version = map_.self().version,
           .roll = map_.roll().number,
-          .level = map_.roll().level,
+          .level = map_.level(),
           .highest_level = map_.self().highest_level};
 }
 

@@ -232,9 +232,6 @@ void import(Call& call) {
   if (families_of(call).size.settings.read_only)
     return call.fail("ERR This cluster is set to read-only, and imports nothing; see quorate unfence");
   if (call.size() == 3 && !call.is(2, "open")) return import_entries(call);
-  // A node of an earlier release would serve the withheld slots if it took over.
-  if (families_of(call).cluster.service.router.routing().level < kSecondProtocolLevel)
-    return call.fail("ERR A restore needs protocol level 2; upgrade every node first");
   if (call.size() == 3) return open_restore(call);
   if (call.is(2, "begin")) return begin_restore(call);
   if (call.is(2, "more") && call.size() == 4) return take_part(call);

@@ -121,9 +121,7 @@ SharedValue LiveConfig::checked(Kind kind, std::string_view name, std::optional<
     commands::Users trial = executor_.users().fresh();
     trial.define(name, *words);
     if (name == commands::kDefaultUser) require_closed(trial);
-    // Release 0.2.0 would store another text for the same change. A value that has the pairs keeps them.
-    const bool pairs = level_ >= kSecondProtocolLevel || (words->size() > 1 && (*words)[1].starts_with('!'));
-    shared.value = (pairs ? removals_among(*words, trial.find(name).get()) : "") + rules_of(trial, name);
+    shared.value = removals_among(*words, trial.find(name).get()) + rules_of(trial, name);
   }
   require(shared.value.value_or("").size() <= kMaxValueBytes,
           fmt::format("a value has {} bytes at most", kMaxValueBytes));
@@ -223,7 +221,6 @@ void LiveConfig::update_followers(const cluster::Routing& routing, const replica
 }
 
 Instant LiveConfig::tick(const cluster::Routing& routing, replication::ShardCopy& replica, Instant now) {
-  level_ = routing.level;
   const Instant due = store.tick(routing, now);
   // A primary that cannot save them must still admit the copies that will take over from it.
   replica.set_users(replica.leading() ? store.values().users_digest() : store.saved_users());

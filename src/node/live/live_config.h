@@ -59,7 +59,6 @@ class LiveConfig {
   std::map<std::string, std::string> unusable_;  // Why, for each shared value that this node cannot use.
   std::vector<NodeId> differing_;                // The followers that had other users at the last look.
   Instant look_at_followers_{};
-  ProtocolLevel level_ = kFirstProtocolLevel;
   bool health_stale_ = true;
 };
 

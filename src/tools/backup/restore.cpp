@@ -4,7 +4,6 @@
 
 #include <deque>
 
-#include "base/protocol.h"
 #include "client/fan_out.h"
 #include "keyspace/effects.h"
 #include "os/clock.h"
@@ -72,11 +71,6 @@ Restore::Restore(BackupJob job, const std::optional<SlotSet>& slots, bool replac
 
 void Restore::check() {
   const Json status = Session(job_.seed, job_.access).status();
-  if (status.value("protocol_level", 0U) < kSecondProtocolLevel) {
-    throw std::runtime_error(
-        "the cluster is not yet at protocol level 2, so nothing was changed. Upgrade every node, and forget "
-        "those that are gone for good. Until then, use the earlier release's quorate restore");
-  }
   client::fan_out(targets_.size(), [&](std::size_t index) { check(targets_[index]); });
   if (!status.at("reshard").is_null() && !waits_for_restores(status))
     throw std::runtime_error("a resharding is under way, so nothing was changed. Restore once it has ended");

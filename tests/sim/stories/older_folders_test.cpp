@@ -369,7 +369,7 @@ STORY(OlderFolders, ACleanStopProvesNothingBesideTheRingOfALaterRun) {
 }
 
 STORY(OlderFolders, DuringAnUpgradeARunningCopyWhoseEvictionIsForgottenDoesNotTakeOver) {
-  Story story({.level = kFirstProtocolLevel});
+  Story story({.level = kSecondProtocolLevel});
   story.run_for(7s);
   const Nodes older = voters(story), stale{story.candidate(0)};
   copy_folders(story);
@@ -382,7 +382,7 @@ STORY(OlderFolders, DuringAnUpgradeARunningCopyWhoseEvictionIsForgottenDoesNotTa
 }
 
 STORY(OlderFolders, DuringAnUpgradeAShardThatLivedThroughAColdRenewalStillFailsOver) {
-  Story story({.level = kFirstProtocolLevel});
+  Story story({.level = kSecondProtocolLevel});
   const Tenure tenure = story.record(0).tenure;
   for (const unsigned shard : {1, 2}) story.cut_power(story.primary(shard));
   story.run_for(2s);

@@ -136,29 +136,6 @@ STORY(Survivors, OneThatWentBackToItsOldFilesServesWithNoRoomForASnapshot) {
   story.heal();
 }
 
-// The earlier release, to which the node may still go back, would read no further than the old data.
-STORY(Survivors, OneThatWentBackToItsOldFilesDuringAnUpgradeLeadsOnlyWithASnapshot) {
-  Plan plan = with_short_memory();
-  plan.level = kFirstProtocolLevel;
-  Story story(plan);
-  const Nodes copies = story.copies(0);
-  leave_behind(story, copies[2]);
-  story.start(copies[2]);
-  story.await("rebuilding", copies[2]);
-  lose_folders(story, {copies[0], copies[1]});
-  const auto status = [&] { return story.process(copies[2])->data().replica().stats().status; };
-  ASSERT_TRUE(story.run_until([&] { return status().phase == Phase::kIdle && status().shard; }, 10s, 10us));
-  story.set_disk(copies[2], DiskTrouble::kFull, story.plan.sync_time);
-  story.run_for(5s);
-  ASSERT_FALSE(status().on_disk);
-  EXPECT_THAT(ask(story, story.primary(1), "RECOVER", "{}").text, HasSubstr("yet to write a snapshot"));
-
-  story.set_disk(copies[2], DiskTrouble::kNone, story.plan.sync_time);
-  story.run_for(5s);
-  agree(story, story.primary(1));
-  story.heal();
-}
-
 STORY(Survivors, OneWhoseFullCopyIsNotSavedLeadsOnlyOnceItCanServe) {
   Story story(with_short_memory());
   const Nodes copies = story.copies(0);

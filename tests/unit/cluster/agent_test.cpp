@@ -69,7 +69,7 @@ class AgentTest : public testing::Test {
                                   {"incarnation", 0},
                                   {"version", 2},
                                   {"first_run", false},
-                                  {"protocol_level", 1}});
+                                  {"protocol_level", 2}});
     }
     return request;
   }

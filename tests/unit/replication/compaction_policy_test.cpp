@@ -85,8 +85,6 @@ TEST_F(CompactionPolicyTest, WritesThatOutranASnapshotWaitForItButNotForLong) {
 TEST_F(CompactionPolicyTest, AnUncompressedSnapshotSaysNothingOfTheNextCompressedOne) {
   ON_CALL(disk_, snapshot_bytes).WillByDefault(Return(2000 * kMebibyte));
   policy_.loaded({});
-  EXPECT_EQ(room_in_a_snapshot(650, 30), Room::kNone);
-  policy_.allow_compression(true);
   EXPECT_EQ(room_in_a_snapshot(650, 30), Room::kEnough);
 }
 
