@@ -68,7 +68,7 @@ clients:
 client-test: build clients
 	QUORATE_PEERS=build-clients/bin/valkey-server:build-redis/bin/redis-server $(PYTEST) tests/clients tests/migration
 
-# Tries each open bug of the README's known issues. Some load the machine on purpose, so run it alone.
+# Tries each open bug of docs/known-issues.md. Some load the machine on purpose, so run it alone.
 known-test: WORKERS := $(shell echo $$(( ($(JOBS) + 3) / 4 )))
 known-test: build clients
 	$(PYTEST) -rxX tests/known $(TESTS)

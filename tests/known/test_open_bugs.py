@@ -1,4 +1,4 @@
-"""Runs each script in bugs/, which shows one open bug of the README's known issues on real processes.
+"""Runs each script in bugs/, which shows one open bug of docs/known-issues.md on real processes.
 
 A script exits with 10 where its bug shows, and with 0 on the right outcome, which a race can give by luck.
 With --control, most leave their trigger out. When a bug is fixed, its script gives way to an ordinary test.

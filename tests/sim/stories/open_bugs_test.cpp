@@ -1,4 +1,4 @@
-// Known issues of the README that need an exact moment. Each story is expected to miss its outcome, and must
+// Known issues that need an exact moment. Each story is expected to miss its outcome, and must
 // keep every rule of safety. Once a bug is fixed, its story asserts the outcome and moves to its own subject.
 #include "sim/rack_loss.h"
 #include "sim/stories/story.h"
