@@ -53,7 +53,7 @@ and its longest wait for a write was 25 ms. The README's first commands, the ins
 
 ## What the fixes cost together
 
-[Performance](../docs/performance.md#beside-020) has the figures. A whole run took 90 s of processor time (86 to 95), where 1ca9f06 took 88 (85 to 88).
+[Performance](../docs/dev/performance.md#beside-020) has the figures. A whole run took 90 s of processor time (86 to 95), where 1ca9f06 took 88 (85 to 88).
 
 ## Failures of the full CI on the way
 

@@ -65,7 +65,7 @@ too, and no number of rounds changes it.
 
 ## Against the aims
 
-Measured at 6462d8b, by [the manual](../docs/performance.md)'s method. [Later work](one-acknowledgement-a-round.md) has newer figures. Rates are thousands of operations per CPU-second.
+Measured at 6462d8b, by [the manual](../docs/dev/performance.md)'s method. [Later work](one-acknowledgement-a-round.md) has newer figures. Rates are thousands of operations per CPU-second.
 
 | Aim | At 56c292e | Now | |
 | --- | --- | --- | --- |

@@ -11,7 +11,7 @@ p99 of 2 to 18 ms), the p99 from half a second on was:
 | Replica | 194 | 246 | 455 | 43 | 442 | 113 | 1,691 | 1,631 | 1,618 | 81 | 200 |
 | Primary | 35 | 235 | 417 | 43 | 459 | 240 | 1,695 | 1,984 | 1,986 | 80 | 200 |
 
-Status named nothing. [The manual](../docs/slow-machines.md#figures) has the figures now.
+Status named nothing. [The manual](../docs/dev/design-slow-copies.md#figures) has the figures now.
 
 ## Options for a follower
 

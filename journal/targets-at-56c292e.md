@@ -5,7 +5,7 @@ The manual states the figures. This page keeps what they were measured against: 
 
 ## One shard
 
-Measured at c9e8737, by the method in [the manual](../docs/performance.md). The target is a multiple of the better peer's
+Measured at c9e8737, by the method in [the manual](../docs/dev/performance.md). The target is a multiple of the better peer's
 operations per CPU-second.
 
 | Row | Quorate | Times the peer | Times 8e8a720 | Target | Outcome |

@@ -1,6 +1,6 @@
 # The peak on real machines
 
-[The manual](../docs/scale.md) has the figures. Those on 135 servers are from b6095a8, and those on 42 from f9080fb. The final code, 7b4fd1e, has run on nine machines and no more,
+[The manual](../docs/dev/scale.md) has the figures. Those on 135 servers are from b6095a8, and those on 42 from f9080fb. The final code, 7b4fd1e, has run on nine machines and no more,
 since the allowance for real machines was spent. This page has the runs before them, the mistakes, and the comparison with the targets.
 
 ## What the rehearsals changed

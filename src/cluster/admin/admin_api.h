@@ -1,4 +1,4 @@
-// Takes administration requests (docs/admin-api.md), and answers each at once or when its work is done.
+// Takes administration requests (docs/dev/admin-api.md), and answers each at once or when its work is done.
 #pragma once
 
 #include <functional>

@@ -11,7 +11,7 @@
 
 namespace quorate::cluster {
 
-// docs/admin-api.md describes each.
+// docs/dev/admin-api.md describes each.
 enum class EventKind : std::uint8_t {
   kNote,
   kCreate,

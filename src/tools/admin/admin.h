@@ -1,4 +1,4 @@
-// The client's side of the administration verbs. docs/admin-api.md describes their JSON.
+// The client's side of the administration verbs. docs/dev/admin-api.md describes their JSON.
 #pragma once
 
 #include <nlohmann/json.hpp>
