@@ -20,11 +20,12 @@ ScriptCache::Use* ScriptCache::add(std::string_view user, std::string_view body)
   if (found == by_body_.end()) {
     if (bytes_ > kMaxBytes) clear();
     bytes_ += body.size() + kOverhead;
-    found = by_body_.try_emplace(std::string(body), Script{commands::sha1_hex(body)}).first;
+    const auto kept = std::make_shared<const std::string>(body);
+    found = by_body_.try_emplace(key_of(*kept), Script{kept, commands::sha1_hex(body)}).first;
     by_sha_[found->second.sha] = &found->second;
   }
   const auto [use, fresh] =
-      found->second.by_user.try_emplace(key_of(user), Use{found->first, found->second.sha});
+      found->second.by_user.try_emplace(key_of(user), Use{found->second.body, found->second.sha});
   if (fresh) {
     bytes_ += user.size() + kOverhead;
     use->second.publishes = commands::lower(body).find("publish") != std::string::npos;

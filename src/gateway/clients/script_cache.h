@@ -7,6 +7,7 @@
 #include <absl/container/flat_hash_set.h>
 #include <absl/container/node_hash_map.h>
 
+#include <memory>
 #include <string>
 
 #include "gateway/core/shard_map.h"
@@ -23,7 +24,7 @@ class ScriptCache {
       missed.clear();
     }
 
-    std::string_view body;
+    std::shared_ptr<const std::string> body;  // Requests under way share it.
     std::string_view sha;
     bool publishes = false;                  // Its text has that word.
     bool evaluated = false;                  // It has sent the body with EVAL.
@@ -38,11 +39,12 @@ class ScriptCache {
 
  private:
   struct Script {
+    std::shared_ptr<const std::string> body;
     std::string sha;
     absl::flat_hash_map<std::string, Use> by_user;
   };
 
-  absl::node_hash_map<std::string, Script> by_body_;
+  absl::node_hash_map<absl::string_view, Script> by_body_;
   absl::flat_hash_map<std::string, Script*> by_sha_;
   std::size_t bytes_ = 0;
 };

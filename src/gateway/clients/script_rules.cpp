@@ -1,6 +1,7 @@
 // Scripts and functions. Each shard has its own, so what manages them goes to every shard.
 #include <algorithm>
 
+#include "base/testing.h"
 #include "commands/keys/digest.h"
 #include "gateway/clients/call.h"
 #include "resp/errors.h"
@@ -18,6 +19,7 @@ struct ScriptCall {
   std::string_view given;                 // Its hash or its body, or empty if the call runs no script.
   ScriptCache::Use* use = nullptr;        // If the gateway knows it.
   std::vector<std::string_view> as_eval;  // The call's arguments, if its shard may lack the script.
+  std::string_view eval_name;             // What takes the place of EVALSHA or EVALSHA_RO.
 };
 
 // A transaction takes no chance, since its script's reply cannot be acted on.
@@ -33,11 +35,12 @@ ScriptCall find_script(Call& call) {
       script.by_hash ? cache.find(user, inner[1]) : cache.add(user, inner[1]);
   if (use == nullptr) return script;
   use->evaluated |= !script.by_hash;
+  script.eval_name = command->name.ends_with("_ro") ? "EVAL_RO" : "EVAL";
   const bool sure = !call.client.transaction && call.slot != kNoSlot && use->ran_on.contains(call.shard());
   if (!script.by_hash || !(use->missed.contains(call.shard()) || (use->evaluated && !sure))) return script;
   script.as_eval.assign(call.args.begin(), call.args.end());
-  script.as_eval[at] = command->name.ends_with("_ro") ? "EVAL_RO" : "EVAL";
-  script.as_eval[at + 1] = use->body;
+  script.as_eval[at] = script.eval_name;
+  script.as_eval[at + 1] = *use->body;
   return script;
 }
 
@@ -70,6 +73,8 @@ void run_script(Call& call) {
     if (!script.by_hash && !script.given.empty()) call.run_alone();
     return call.send(request);
   }
+  if (script.by_hash && script.as_eval.empty() && script.use->evaluated && !QUORATE_BROKEN("script_body"))
+    request.script = {script.use->body, script.eval_name, call.command.keys.inner_at, call.shard()};
   call.send_all(std::array{&request},
                 [&cache = call.parts.scripts, &map = call.parts.map, version = call.parts.map.version(),
                  login = call.client.login, sha = std::string(script.use->sha), shard = call.shard(),

@@ -49,6 +49,18 @@ void take_turn(const Request& request, const Link& link, const std::string& gate
       2 * request.ticket + (origin.turn.may_overtake() || link.number() != origin.publishes_on ? 1 : 0);
 }
 
+void write_as_eval(std::string_view arguments, const Request::Script& script, resp::Writer& writer) {
+  QUORATE_PROBE("a gateway brings a script to another shard");
+  std::string_view rest = arguments;
+  for (int i = 0; i < script.name_at; ++i) resp::skip_reply(rest);
+  writer.raw(arguments.substr(0, arguments.size() - rest.size()));
+  for (const std::string_view word : {script.eval_name, std::string_view(*script.body)}) {
+    resp::skip_reply(rest);
+    writer.bulk(word);
+  }
+  writer.raw(rest);
+}
+
 // A write waits for the reads before it in its chain. Those that have not left yet can go as writes instead,
 // whose replies are stored, so that a pipeline that mixes the two need not wait.
 void store_reads_before(const Request& write) {
@@ -354,6 +366,8 @@ void Forwarder::encode(const Request& request, resp::Buffer& out) const {
   }
   if (progress.cancelling) return writer.raw("$7\r\nGATEWAY\r\n$6\r\nCANCEL\r\n");
   const std::string_view arguments = request.arguments;
+  if (request.script.body && request.script.known_at != progress.shard)
+    return write_as_eval(arguments, request.script, writer);
   if (request.timeout.offset == 0) return writer.raw(arguments);
 
   const Duration left = std::min(request.timeout.at, now_ + options_.longest_block) - now_;
@@ -396,6 +410,7 @@ void Forwarder::settle(Request& request, std::string_view reply) {
   request.part = request.preamble_commands = 0;
   request.polls = request.publishes = request.runs_others = request.may_only_read = false;
   request.timeout = {};
+  request.script = {};
   request.place = 0;
   request.progress = {};
   empty_out(request.preamble);

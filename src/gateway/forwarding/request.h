@@ -141,6 +141,13 @@ struct Request {
     std::uint32_t offset = 0;  // Where its argument goes in `arguments`, or 0 if there is none.
     bool in_millis = false;
   };
+  // For an EVALSHA whose script only one shard is known to have. At any other shard it goes as an EVAL.
+  struct Script {
+    std::shared_ptr<const std::string> body;
+    std::string_view eval_name;
+    int name_at = 0;  // The argument that says EVALSHA. The hash follows it.
+    ShardIndex known_at = kNoShard;
+  };
 
   // What the client's side fills in.
   Origin* origin = nullptr;
@@ -170,6 +177,7 @@ struct Request {
   std::uint32_t preamble_commands = 0;
   std::uint32_t argument_count = 0;
   Timeout timeout;
+  Script script;
   std::string preamble;
   std::string arguments;
 

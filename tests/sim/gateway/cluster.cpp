@@ -6,14 +6,15 @@
 
 namespace quorate::sim::gateways {
 
-Cluster::Cluster(Stage& stage, unsigned shards, Duration latency)
-    : stage_(stage), latency_(latency), shards_(shards) {
+Cluster::Cluster(Stage& stage, unsigned shards, Duration latency, unsigned unborn)
+    : stage_(stage), latency_(latency), shards_(shards + unborn) {
   std::vector<Shard> map;
-  for (unsigned id = 0; id < shards; ++id) {
-    const SlotSet slots(id * kSlotCount / shards, (id + 1) * kSlotCount / shards - 1);
+  for (unsigned id = 0; id < shards_.size(); ++id) {
+    const SlotSet slots =
+        id < shards ? SlotSet(id * kSlotCount / shards, (id + 1) * kSlotCount / shards - 1) : SlotSet();
     map.push_back(shards_[id].shard = {.id = id, .slots = slots, .primary = Node::address_of(id * kCopies)});
   }
-  for (NodeNumber number = 0; number < shards * kCopies; ++number)
+  for (NodeNumber number = 0; number < shards_.size() * kCopies; ++number)
     nodes_.push_back(std::make_unique<Node>(stage, number, map, [this](Node& node) { start_round(node); }));
   for (const auto& origin : nodes_) {
     origin->carry = [this, &from = *origin](std::string channel, std::string message,
@@ -132,8 +133,10 @@ void Cluster::move_slots(Truth& from, Truth& to, SlotSet slots) {
     }
     std::string& arriving = to.log.emplace_back();
     std::string_view left = pieces;
+    const auto library = target.db.import_library();
     while (const std::optional<Entry> entry = take_entry(left))
-      arriving += slots.contains(entry->slot) ? entry->whole : "";
+      entry->slot == kLibrarySlot ? void(library->apply(entry->whole)) : void(arriving += entry->whole);
+    library->describe(arriving);
     source.db.describe_drop(slots, from.log.emplace_back());
     QUORATE_CHECK(target.db.apply(to.log.back()) && source.db.apply(from.log.back()));
     from.shard.slots = from.shard.slots - slots;
@@ -145,6 +148,15 @@ void Cluster::move_slots(Truth& from, Truth& to, SlotSet slots) {
       announce(truth->shard);
     }
   });
+}
+
+void Cluster::move(unsigned from, unsigned to, const SlotSet& slots) {
+  move_slots(shards_[from], shards_[to], slots);
+  while (shards_[to].busy) stage_.run_to(stage_.now() + 100us);
+}
+
+void Cluster::delay_requests(unsigned shard, Duration length) {
+  primary_of(shards_[shard]).delay_input(stage_.now() + length);
 }
 
 void Cluster::disturb_links(Duration length) {
@@ -227,8 +239,12 @@ resp::Reply Cluster::read(const std::vector<std::string>& command) {
   const Slot slot = key_slot(command.at(1));
   const auto owner =
       std::ranges::find_if(shards_, [&](const Truth& truth) { return truth.shard.slots.contains(slot); });
+  return read_at(owner->shard.id, command);
+}
+
+resp::Reply Cluster::read_at(unsigned shard, const std::vector<std::string>& command) {
   commands::QuietHost host;
-  commands::Executor executor(primary_of(*owner).db, host, {});
+  commands::Executor executor(primary_of(shards_[shard]).db, host, {});
   commands::Session session;
   executor.open(session);
   const std::vector<std::string_view> args(command.begin(), command.end());

@@ -12,7 +12,8 @@ namespace quorate::sim::gateways {
 
 class Cluster {
  public:
-  Cluster(Stage& stage, unsigned shards, Duration latency);
+  // The `unborn` shards come after the others, and have no slots until a move gives them some.
+  Cluster(Stage& stage, unsigned shards, Duration latency, unsigned unborn = 0);
 
   // Connects a gateway's end to the node at that address.
   void dial(Wire& from, const Address& to);
@@ -22,6 +23,14 @@ class Cluster {
   void strike(Duration longest, bool harsh);
   // Runs a read on the data that the key's shard has confirmed.
   resp::Reply read(const std::vector<std::string>& command);
+  resp::Reply read_at(unsigned shard, const std::vector<std::string>& command);
+
+  // For scenarios, which choose their own faults.
+  const SlotSet& slots_of(unsigned shard) const { return shards_[shard].shard.slots; }
+  // Returns once the target serves the slots.
+  void move(unsigned from, unsigned to, const SlotSet& slots);
+  // What gateways have sent to the shard's primary on their present links arrives only after this long.
+  void delay_requests(unsigned shard, Duration length);
 
   // How often a subscriber's link has broken while its node went on, or has stalled for a second, or its node
   // has closed it. A crash counts only if any other node that had the subscription got it later, and within

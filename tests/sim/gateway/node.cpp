@@ -121,8 +121,12 @@ void Node::crash() {
 
 void Node::freeze_until(Instant until) {
   frozen_until = std::max(frozen_until, until);
-  for (Connection& connection : connections_) connection.wire.stall_until(until);
+  delay_input(until);
   stage_.after(until - stage_.now(), [this] { serve(); });
+}
+
+void Node::delay_input(Instant until) {
+  for (Connection& connection : connections_) connection.wire.stall_until(until);
 }
 
 void Node::hear(const Shard& shard) {

@@ -37,6 +37,7 @@ class Node final : public commands::Host {
   static bool is_feed(const Wire& wire);
   bool has_shard_subscriber() const { return executor_.counts().shard_channels > 0; }
   void freeze_until(Instant until);
+  void delay_input(Instant until);
   // What it tells gateways and redirects by, which may be old or wrong.
   void hear(const Shard& shard);
 

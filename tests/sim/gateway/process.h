@@ -1,0 +1,63 @@
+// A gateway's core, on simulated sockets and simulated time.
+#pragma once
+
+#include "gateway/gateway.h"
+#include "sim/gateway/cluster.h"
+
+namespace quorate::sim::gateways {
+
+class GatewayProcess final : gateway::Host {
+ public:
+  GatewayProcess(Stage& stage, Cluster& cluster, Duration latency, const gateway::Options& options)
+      : stage_(stage),
+        cluster_(cluster),
+        latency_(latency),
+        random_(options.seed),
+        core(*this, options, Node::table()) {
+    turn();
+  }
+
+  // Returns the application's end.
+  Wire& accept() {
+    Wire& own = new_wire(20us);
+    Wire& other = wires_.emplace_back(stage_, 20us, [] {});
+    Wire::join(own, other);
+    own.user = &core.accept(own, {});
+    return other;
+  }
+  void turn() {
+    const Instant due = std::max(core.turn(), stage_.now() + 1us);
+    if (wakes_at_ > stage_.now() && wakes_at_ <= due) return;
+    wakes_at_ = due;
+    stage_.after(due - stage_.now(), [this, due] { wakes_at_ == due ? turn() : void(); });
+  }
+
+ private:
+  Wire& new_wire(Duration latency) {
+    // A turn may follow one event or several.
+    return wires_.emplace_back(stage_, latency, [this] {
+      stage_.random.chance(0.5) ? turn() : stage_.after(10us, [this] { turn(); });
+    });
+  }
+  Instant now() override { return stage_.now(); }
+  gateway::Socket& dial(const Address& node, gateway::SocketUser& user) override {
+    Wire& wire = new_wire(latency_);
+    wire.user = &user;
+    cluster_.dial(wire, node);
+    return wire;
+  }
+  std::uint64_t entropy() override { return random_(); }
+  void warn(std::string_view line) override { stage_.trace(Detail::kSteps, kNobody, "{}", line); }
+
+  Stage& stage_;
+  Cluster& cluster_;
+  const Duration latency_;
+  Random random_;
+  std::deque<Wire> wires_;
+  Instant wakes_at_ = kNever;
+
+ public:
+  gateway::Gateway core;
+};
+
+}  // namespace quorate::sim::gateways

@@ -1,0 +1,98 @@
+#include "sim/gateway/scenarios.h"
+
+#include "commands/keys/digest.h"
+#include "sim/gateway/application.h"
+#include "sim/gateway/process.h"
+
+namespace quorate::sim::gateways {
+namespace {
+
+// Two shards, a third that has no slots yet, and two gateways with the default options.
+class Scene {
+ public:
+  static constexpr unsigned kUnborn = 2;
+
+  explicit Scene(Stage& stage)
+      : stage(stage), latency_(stage.any_scale(50us, 2ms)), cluster(stage, kUnborn, latency_, 1) {
+    for (int i = 0; i < 2; ++i) {
+      gateways_.emplace_back(
+          stage, cluster, latency_,
+          gateway::Options{
+              .seeds = cluster.addresses(), .seed = stage.random(), .unix_millis = 1'800'000'000'000});
+    }
+    pass(1s);
+  }
+
+  Application& connect(unsigned gateway = 0) {
+    Application& client =
+        applications_.emplace_back(stage, history, applications_.size(), gateways_[gateway].accept(), keys_);
+    client.stop();
+    return client;
+  }
+  void pass(Duration time) { stage.run_to(stage.now() + time); }
+  const resp::Reply& await(const Operation& operation) {
+    while (operation.answered_at == kNever) {
+      if (stage.now() > operation.sent_at + 60s) throw Violation{"a request was never answered"};
+      pass(200us);
+    }
+    return operation.reply;
+  }
+  const resp::Reply& call(Application& client, std::vector<std::string> command) {
+    return await(client.send(std::move(command)));
+  }
+  std::string key_in(const SlotSet& slots) {
+    std::string key;
+    while (key.empty() || !slots.contains(key_slot(key))) key = std::to_string(stage.random());
+    return key;
+  }
+
+  Stage& stage;
+
+ private:
+  const Duration latency_;
+
+ public:
+  Cluster cluster;
+  History history;
+
+ private:
+  const std::vector<std::string> keys_;
+  std::deque<GatewayProcess> gateways_;
+  std::deque<Application> applications_;
+};
+
+// The script reaches a shard that has just given slots away, of which the gateway may not have heard.
+void evalsha_follows_a_moved_slot(Scene& scene) {
+  const SlotSet moved(0, 999);
+  const std::string body = "return redis.call('incr', KEYS[1])";
+  const std::string key = scene.key_in(moved);
+  Application& client = scene.connect();
+  scene.cluster.move(0, 1 + scene.stage.random.below(2), moved);
+  scene.call(client, {"EVAL", body, "1", scene.key_in(scene.cluster.slots_of(0))});
+  const Operation& script = client.send({"EVALSHA", commands::sha1_hex(body), "1", key});
+  const resp::Reply& next = scene.call(client, {"INCR", key});
+  if (script.reply.integer != 1 || next.integer != 2)
+    scene.stage.violate("an EVALSHA missed its script or its turn", script.reply.describe());
+}
+
+}  // namespace
+
+Result run_scenarios(std::uint64_t seed, Detail detail) {
+  Result result;
+  for (const auto scenario : {evalsha_follows_a_moved_slot}) {
+    Stage stage(seed, detail);
+    try {
+      Scene scene(stage);
+      scenario(scene);
+      scene.pass(1us);  // Throws what the scenario has found.
+      result.operations += scene.history.size();
+    } catch (const Violation& violation) {
+      result.violation = violation;
+      break;
+    }
+    result.fingerprint += stage.fingerprint();
+  }
+  return result;
+}
+
+}  // namespace quorate::sim::gateways
