@@ -26,7 +26,9 @@ struct Session;
 // Writes exactly one reply, unless Call::block returned true.
 using Handler = void (*)(Call& call);
 
-enum Flag : std::uint32_t {
+using Flags = std::uint64_t;
+
+enum Flag : Flags {
   kRead = 1 << 0,         // Depends on data: needs an open gate, and its reply waits for confirmation.
   kWrite = 1 << 1,        // May change data. Not combined with kRead.
   kGrows = 1 << 2,        // May use more memory, so it is refused with OOM at the limit.
@@ -45,9 +47,36 @@ enum Flag : std::uint32_t {
   kRunsOthers = 1 << 15,  // Runs other commands, which decide its ACL category and whether it grows.
   kOnReplicas = 1 << 16,  // With kRead or kWrite: a node that leads no shard answers it too, from its copy.
   // It can be stopped half-way, or its effects can far outgrow its arguments. So it runs under an undo log.
-  kUndoable = 1 << 24,
-  kReturnsValue = 1 << 25,    // A write whose reply can be as large as the value of one of its keys.
-  kReadsOtherKeys = 1 << 28,  // Besides those that its arguments name.
+  kUndoable = 1 << 17,
+  kReturnsValue = 1 << 18,    // A write whose reply can be as large as the value of one of its keys.
+  kReadsOtherKeys = 1 << 19,  // Besides those that its arguments name.
+
+  // Logic asks for these flags, and never for a command's name.
+  kPublishes = 1 << 20,
+  kSubscribes = 1 << 21,
+  kUnsubscribes = 1 << 22,
+  kTakesPatterns = 1 << 23,   // Its channels are patterns.
+  kAwaitsMessages = 1 << 24,  // On a gateway's link, its reply follows all messages that the node holds.
+  kScriptByBody = 1 << 25,    // Its first argument is a script,
+  kScriptByHash = 1 << 26,    // or a script's SHA-1,
+  kCallsFunction = 1 << 27,   // or a function's name.
+  kManagesScripts = 1 << 28,  // It shows or changes the stored scripts, which are the same on all shards.
+  kBeginsTransaction = 1 << 29,
+  kRunsTransaction = 1 << 30,
+  kLogsIn = 1ULL << 31,
+  kGreets = 1ULL << 32,         // It logs in too, if it has the arguments for that.
+  kResetsSession = 1ULL << 33,  // It returns the connection to its first state.
+  kListsKeys = 1ULL << 34,      // It lists the keys of a whole shard,
+  kPaged = 1ULL << 35,          // by a cursor.
+  kFlushes = 1ULL << 36,
+  kDuringRestore = 1ULL << 37,  // It has no key and shows none, so it may run while slots are restored.
+  kOperates = 1ULL << 38,       // An operator's tool sends it, so it may run past maxclients.
+  kConfidential = 1ULL << 39,   // It shows or changes users, settings or other clients' keys.
+  kIrrevocable = 1ULL << 40,    // A transaction that is rolled back cannot undo it.
+  kAwaitsDisks = 1ULL << 41,
+  kSorts = 1ULL << 42,        // It takes a list, a set or a sorted set.
+  kRepeatsKeys = 1ULL << 43,  // It may write one key twice, and each write has its event.
+  kMovesData = 1ULL << 44,    // From its first key to its second.
 };
 
 // The family that documentation lists it under. Most are ACL categories too.
@@ -91,7 +120,7 @@ inline constexpr Keys kAllKeys{1, -1};
 struct Command {
   std::string_view name;  // In lower case.
   int arity;              // Counts the name. Negative means at least that many.
-  std::uint32_t flags;
+  Flags flags;
   Group group;
   Keys keys;
   Handler handler;
@@ -105,7 +134,7 @@ struct Command {
   std::uint16_t first_subcommand = 0;
   std::uint16_t subcommand_count = 0;
 
-  bool has(std::uint32_t any_of) const { return (flags & any_of) != 0; }
+  bool has(Flags any_of) const { return (flags & any_of) != 0; }
   bool accepts(std::size_t count) const {
     return arity >= 0 ? count == static_cast<std::size_t>(arity) : count >= static_cast<std::size_t>(-arity);
   }

@@ -13,7 +13,7 @@ bool log_in(Call& call, std::string_view name, std::string_view password) {
     // A name that is no user's may be a password that was typed in the wrong place.
     call.executor.parts().denials.add({"auth", "AUTH"}, "toplevel", user ? name : "(unknown)",
                                       call.executor.host().describe(call.session), call.now_ms);
-    call.fail("WRONGPASS invalid username-password pair or user is disabled.");
+    call.fail(text_of(resp::Reason::kWrongPass));
     return false;
   }
   call.session.password = user->tag_of(password);
@@ -125,18 +125,18 @@ void time(Call& call) {
   call.reply.bulk_integer(micros % 1'000'000);
 }
 
-constexpr std::uint32_t kAnyone = kNoAuth | kNoScript | kFast;
+constexpr Flags kAnyone = kNoAuth | kNoScript | kFast;
 constexpr Group kConnectionGroup = Group::kConnection;
 constexpr Command kConnectionCommands[] = {
-    {"auth", -2, kAnyone | kSecret, kConnectionGroup, kNoKeys, auth, "[user] password", "Logs in."},
-    {"hello", -1, kAnyone | kSecret, kConnectionGroup, kNoKeys, hello,
+    {"auth", -2, kAnyone | kSecret | kLogsIn, kConnectionGroup, kNoKeys, auth, "[user] password", "Logs in."},
+    {"hello", -1, kAnyone | kSecret | kGreets, kConnectionGroup, kNoKeys, hello,
      "[2 | 3 [AUTH user password] [SETNAME name]]", "Chooses the protocol, and describes the server."},
     {"ping", -1, kFast | kSubscribed, kConnectionGroup, kNoKeys, ping, "[message]",
      "Returns PONG or the message."},
     {"echo", 2, kFast, kConnectionGroup, kNoKeys, echo, "message", "Returns the message."},
     {"quit", -1, kAnyone | kUnqueued | kSubscribed, kConnectionGroup, kNoKeys, quit, "",
      "Closes the connection."},
-    {"reset", 1, kAnyone | kUnqueued | kSubscribed, kConnectionGroup, kNoKeys, reset, "",
+    {"reset", 1, kAnyone | kUnqueued | kSubscribed | kResetsSession, kConnectionGroup, kNoKeys, reset, "",
      "Makes the connection as it was when it opened."},
     {"select", 2, kFast, kConnectionGroup, kNoKeys, select, "0", "Chooses the only database."},
     {"asking", 1, kFast, kConnectionGroup, kNoKeys, asking, "",

@@ -17,7 +17,7 @@ using Parts = Executor::Parts;
 constexpr std::size_t kMaxQueuedCommands = 1 << 20;
 
 bool is_exec(const Prepared& request) {
-  return request.command != nullptr && request.command->name == "exec";
+  return request.command != nullptr && request.command->has(kRunsTransaction);
 }
 
 bool is_queued(const Session& session, const Command& command) {
@@ -72,12 +72,12 @@ bool would_exceed_memory(Parts& parts, const Command& command) {
 std::optional<std::string> objection(Parts& parts, const Session& session, const Prepared& request) {
   if (request.fault != Fault::kNone && request.fault != Fault::kCrossSlot) return fault_error(request);
   const Command& command = *request.command;
-  if (!session.authenticated && !command.has(kNoAuth)) return "NOAUTH Authentication required.";
+  if (!session.authenticated && !command.has(kNoAuth)) return std::string(text_of(resp::Reason::kNoAuth));
   if (session.in_multi && command.has(kNoMulti)) {
     return fmt::format("ERR Command '{}' not allowed inside a transaction", command.name);
   }
   // A gateway has already sent the transaction's commands, which would otherwise run one by one.
-  if (session.gateway && command.name == "multi") return std::nullopt;
+  if (session.gateway && command.has(kBeginsTransaction)) return std::nullopt;
   if (auto denial = parts.deny(session, command, request.args)) return denial;
   if (request.fault == Fault::kCrossSlot) return fault_error(request);
   // A gateway has answered QUEUED already, and a refusal here would spread to the link's other clients.

@@ -69,7 +69,7 @@ void audience(Call& call) {
         static_cast<std::int64_t>(call.executor.host().audience_beyond(ShardId(*shard), call[2])));
 }
 
-constexpr std::uint32_t kFlags = kNoAuth | kNoScript | kNoMulti;
+constexpr Flags kFlags = kNoAuth | kNoScript | kNoMulti;
 constexpr Command kExpectationCommands[] = {
     {"gateway|audience", 4, kFlags, Group::kConnection, kNoKeys, audience, "channel shard",
      "For gateways: at a channel's hub, counts its subscribers at the primaries of all other shards than "
@@ -85,7 +85,7 @@ constexpr Command kExpectationCommands[] = {
     {"gateway|resume", 3, kFlags, Group::kConnection, kNoKeys, resume, "epoch",
      "For gateways: has the next SSUBSCRIBE bring what was published since its channel left the primary of "
      "that epoch, or fail. With 0 it is a new one."},
-    {"gateway|run", 2, kFlags, Group::kConnection, kNoKeys, run, "",
+    {"gateway|run", 2, kFlags | kAwaitsMessages, Group::kConnection, kNoKeys, run, "",
      "For gateways: gives a number that changes when this node restarts, and adds turns to this link's "
      "messages."},
     {"gateway|served", 3, kFlags, Group::kConnection, kNoKeys, served, "slot",
@@ -150,7 +150,7 @@ void put_off_if_large(const Call& call, std::size_t reply_bytes) {
   const bool only_read = call.command.has(kRead) ||
                          (call.command.has(kRunsOthers) && !(parts.current.wrote && call.db.recorded()));
   if (!only_read && !call.db.undoable()) return;
-  parts.stop("LARGE " + std::to_string(reply_bytes));
+  parts.stop(resp::Refusal(resp::Reason::kLarge, {std::to_string(reply_bytes)}).text);
   parts.current.put_off = true;
 }
 

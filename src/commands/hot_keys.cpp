@@ -52,7 +52,8 @@ void hotkeys(Call& call) {
 }
 
 constexpr Command kHotKeysCommands[] = {
-    {"quorate|hotkeys", -2, kNoScript | kDangerous, Group::kCluster, kNoKeys, hotkeys, "[count]",
+    {"quorate|hotkeys", -2, kNoScript | kDangerous | kOperates | kConfidential, Group::kCluster, kNoKeys,
+     hotkeys, "[count]",
      "Estimates the reads and writes a second of this node, and of its busiest slots and keys."},
 };
 

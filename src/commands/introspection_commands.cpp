@@ -10,15 +10,15 @@ namespace {
 
 using resp::Writer;
 
-constexpr std::pair<std::uint32_t, std::string_view> kFlagNames[] = {{kWrite, "write"},
-                                                                     {kRead, "readonly"},
-                                                                     {kGrows, "denyoom"},
-                                                                     {kAdmin, "admin"},
-                                                                     {kNoScript | kAdmin, "noscript"},
-                                                                     {kBlocking, "blocking"},
-                                                                     {kFast, "fast"},
-                                                                     {kNoAuth, "no_auth"},
-                                                                     {kNoMulti, "no_multi"}};
+constexpr std::pair<Flags, std::string_view> kFlagNames[] = {{kWrite, "write"},
+                                                             {kRead, "readonly"},
+                                                             {kGrows, "denyoom"},
+                                                             {kAdmin, "admin"},
+                                                             {kNoScript | kAdmin, "noscript"},
+                                                             {kBlocking, "blocking"},
+                                                             {kFast, "fast"},
+                                                             {kNoAuth, "no_auth"},
+                                                             {kNoMulti, "no_multi"}};
 
 const Table& table_of(const Call& call) { return call.executor.parts().table; }
 

@@ -77,7 +77,7 @@ void Notifier::report_changes(const Call& call) {
   if (call.command.has(kRunsOthers)) changes_.clear();
   absl::InlinedVector<std::string_view, 4> reported;                     // Of the key in hand.
   absl::InlinedVector<std::pair<KeyEvent, std::string_view>, 4> events;  // Each with its key.
-  const bool sets_many = call.command.name.starts_with("mset");          // It may name a key twice.
+  const bool sets_many = call.command.has(kRepeatsKeys);
   for (std::size_t i = 0; i < changes_.size(); ++i) {
     const auto& [key, code, existed, consumers] = changes_[i];
     if (i == 0 || key != changes_[i - 1].key || sets_many) {

@@ -9,7 +9,7 @@ namespace quorate::commands {
 bool is_once_token(const keyspace::Item& item);
 bool is_once(const Command& command);
 // The flags that stand for what this ONCE would do now: only read, for a repeat.
-std::uint32_t flags_of_once(Executor& executor, Slot slot, Args args);
+Flags flags_of_once(Executor& executor, Slot slot, Args args);
 
 // On a full shard, a command that may free memory must not be kept from it by its token. This bounds what
 // such tokens take, until they have expired or the shard has room again.

@@ -20,8 +20,8 @@ constexpr std::string_view kTokenMark = "ONCE1";
 // The mark and a hash of the request. EVAL and EVALSHA of one script count as the same request, because
 // clients switch between them by themselves.
 std::string token_header(const Command& command, Args args) {
-  const bool by_body = command.name == "eval" || command.name == "eval_ro";
-  const bool script = command.name.starts_with("eval");
+  const bool by_body = command.has(kScriptByBody);
+  const bool script = command.has(kScriptByBody | kScriptByHash);
   std::string name(command.name);
   if (script) name = by_body ? sha1_hex(args[1]) : lower(args[1]);
   XXH3_state_t state;
@@ -132,7 +132,7 @@ bool is_once_token(const keyspace::Item& item) {
 
 bool is_once(const Command& command) { return command.handler == once; }
 
-std::uint32_t flags_of_once(Executor& executor, Slot slot, Args args) {
+Flags flags_of_once(Executor& executor, Slot slot, Args args) {
   const Executor::Parts& parts = executor.parts();
   if (is_repeat(parts, slot, args)) return kRead;
   const Command* const inner = parts.table.find(args.subspan(kInnerAt));

@@ -15,7 +15,7 @@ std::string fault_error(const Prepared& request) {
     case Prepared::Fault::kArity:
       return arity_error(*request.command);
     case Prepared::Fault::kCrossSlot:
-      return std::string(kCrossSlot);
+      return std::string(text_of(resp::Reason::kCrossSlot));
     default:
       break;
   }
@@ -29,12 +29,12 @@ std::string fault_error(const Prepared& request) {
 }
 
 std::string discarded_error(std::string_view why) {
-  return fmt::format("EXECABORT Transaction discarded because of: {}",
-                     why.substr(why.starts_with("ERR ") ? 4 : 0));
+  const bool plain = is_kind_of(resp::reason_of(why), resp::Reason::kError);
+  return resp::Refusal(resp::Reason::kDiscarded, {plain ? why.substr(why.find(' ') + 1) : why}).text;
 }
 
 bool is_refusal(std::string_view reply) {
-  return reply.starts_with('-') && resp::did_not_happen(reply.substr(1, reply.find('\r') - 1));
+  return reply.starts_with('-') && invites_repeat(resp::reason_of(reply));
 }
 
 Executor::Parts::Parts(keyspace::Keyspace& keyspace, Host& server, Options settings,
@@ -80,7 +80,8 @@ void Executor::Parts::close_revoked(Session* own) {
 }
 
 std::string_view Executor::Parts::refuse_for_memory() {
-  const std::string_view error = host.out_of_disk() ? kOutOfDisk : kOutOfMemory;
+  const std::string_view error =
+      text_of(host.out_of_disk() ? resp::Reason::kOutOfDisk : resp::Reason::kOutOfMemory);
   current.out_of_memory = true;
   if (current.session != nullptr && current.session->in_multi) stop(std::string(error));
   return error;
@@ -101,7 +102,7 @@ void Executor::Parts::run_inside(const Call& outer, const Command& command, Args
   const bool whole_shard = command.has(kRead | kWrite) && !command.has(kRunsOthers) &&
                            command.keys.first == 0 && !command.keys.movable();
   if (whole_shard && current.slot && !host.is_open(std::nullopt, command.has(kWrite))) {
-    stop("TRYAGAIN Some of this shard's slots cannot be served at the moment");
+    stop(std::string(text_of(resp::Reason::kSlotsStopped)));
   }
   if (command.has(kGrows) && db.used_bytes() > current.far_bytes && host.out_of_memory())
     stop(std::string(refuse_for_memory()));
@@ -149,7 +150,7 @@ void Executor::Parts::conclude(const Call& call, resp::Buffer& out, std::size_t 
   std::erase_if(messages, [](const Message& message) { return message.reach != Message::Reach::kNode; });
   current.wrote = false;
   out.truncate(start);
-  resp::Writer(out).error(call.command.name == "exec" && !must_retry() && !current.put_off
+  resp::Writer(out).error(call.command.has(kRunsTransaction) && !must_retry() && !current.put_off
                               ? discarded_error(stop_error)
                               : stop_error);
 }

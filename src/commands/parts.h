@@ -19,6 +19,7 @@
 #include "commands/transaction.h"
 #include "commands/waiters.h"
 #include "keyspace/prefetcher.h"
+#include "resp/errors.h"
 
 namespace quorate::commands {
 
@@ -26,11 +27,7 @@ namespace lua {
 class Engine;
 }
 
-inline constexpr std::string_view kOutOfMemory = "OOM command not allowed when used memory > 'maxmemory'.";
-inline constexpr std::string_view kOutOfDisk = "OOM command not allowed when the shard's disks are full.";
-inline constexpr std::string_view kCrossSlot = "CROSSSLOT Keys in request don't hash to the same slot";
-
-constexpr Access access_for(std::uint32_t flags) {
+constexpr Access access_for(Flags flags) {
   if ((flags & kWrite) != 0) return Access::kWrite;
   if ((flags & kRead) != 0) return Access::kRead;
   return (flags & kRouted) != 0 ? Access::kRoute : Access::kNone;
@@ -71,7 +68,9 @@ struct Executor::Parts final : keyspace::Listener, Channels::Outlet {
   void stop_script_at(std::string_view limit);
   // Stops the request, or the script that is running, if it has used up its processor time.
   void check_time();
-  bool must_retry() const { return current.stopped && stop_error.starts_with("TRYAGAIN"); }
+  bool must_retry() const {
+    return current.stopped && is_kind_of(resp::reason_of(stop_error), resp::Reason::kTryAgain);
+  }
   // Commits the request or rolls it back, if it is undoable or stopped. Its reply begins at `start` of `out`.
   void conclude(const Call& call, resp::Buffer& out, std::size_t start);
 

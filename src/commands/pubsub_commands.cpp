@@ -102,25 +102,27 @@ void heard(Call& call) {
     call.reply.integer(static_cast<std::int64_t>(call.executor.host().unheard(*lanes, *epochs, *mark)));
 }
 
-constexpr std::uint32_t kListening = kNoScript | kSubscribed;
+constexpr Flags kListening = kNoScript | kSubscribed;
 constexpr Group kPubsubGroup = Group::kPubSub;
 constexpr Command kPubsubCommands[] = {
-    {"subscribe", -2, kListening, kPubsubGroup, kNoKeys, subscribe<kPlainChannel>, "channel [channel ...]",
-     "Listens to channels, on any node."},
-    {"psubscribe", -2, kListening, kPubsubGroup, kNoKeys, subscribe<kChannelPattern>, "pattern [pattern ...]",
-     "Listens to the channels that match patterns."},
-    {"ssubscribe", -2, kListening | kChannels | kRouted, kPubsubGroup, kAllKeys, subscribe<kShardChannel>,
-     "channel [channel ...]", "Listens to shard channels, on the primary of their slot."},
-    {"unsubscribe", -1, kListening, kPubsubGroup, kNoKeys, unsubscribe<kPlainChannel>, "[channel ...]",
-     "Stops listening to channels."},
-    {"punsubscribe", -1, kListening, kPubsubGroup, kNoKeys, unsubscribe<kChannelPattern>, "[pattern ...]",
-     "Stops listening to patterns."},
-    {"sunsubscribe", -1, kListening | kChannels, kPubsubGroup, kAllKeys, unsubscribe<kShardChannel>,
-     "[channel ...]", "Stops listening to shard channels."},
-    {"publish", 3, kFast, kPubsubGroup, kNoKeys, publish<Message::Reach::kCluster>, "channel message",
+    {"subscribe", -2, kListening | kSubscribes, kPubsubGroup, kNoKeys, subscribe<kPlainChannel>,
+     "channel [channel ...]", "Listens to channels, on any node."},
+    {"psubscribe", -2, kListening | kSubscribes | kTakesPatterns, kPubsubGroup, kNoKeys,
+     subscribe<kChannelPattern>, "pattern [pattern ...]", "Listens to the channels that match patterns."},
+    {"ssubscribe", -2, kListening | kChannels | kRouted | kSubscribes, kPubsubGroup, kAllKeys,
+     subscribe<kShardChannel>, "channel [channel ...]",
+     "Listens to shard channels, on the primary of their slot."},
+    {"unsubscribe", -1, kListening | kUnsubscribes, kPubsubGroup, kNoKeys, unsubscribe<kPlainChannel>,
+     "[channel ...]", "Stops listening to channels."},
+    {"punsubscribe", -1, kListening | kUnsubscribes | kTakesPatterns, kPubsubGroup, kNoKeys,
+     unsubscribe<kChannelPattern>, "[pattern ...]", "Stops listening to patterns."},
+    {"sunsubscribe", -1, kListening | kChannels | kUnsubscribes | kAwaitsMessages, kPubsubGroup, kAllKeys,
+     unsubscribe<kShardChannel>, "[channel ...]", "Stops listening to shard channels."},
+    {"publish", 3, kFast | kPublishes, kPubsubGroup, kNoKeys, publish<Message::Reach::kCluster>,
+     "channel message",
      "Sends a message to a channel's subscribers on every node, and counts those on this one."},
-    {"spublish", 3, kFast | kChannels | kRouted, kPubsubGroup, kOneKey, publish<Message::Reach::kShard>,
-     "channel message", "Sends a message to a shard channel's subscribers."},
+    {"spublish", 3, kFast | kChannels | kRouted | kPublishes, kPubsubGroup, kOneKey,
+     publish<Message::Reach::kShard>, "channel message", "Sends a message to a shard channel's subscribers."},
     {"gateway|handed", 3, kNoAuth | kNoScript | kNoMulti, Group::kConnection, kNoKeys, handed, "slot",
      "For gateways: says whether the slot's last primary gave it up without having failed."},
     {"gateway|heard", 5, kNoAuth | kNoScript | kNoMulti, Group::kConnection, kNoKeys, heard,

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/protocol.h"
 #include "base/slots.h"
 #include "commands/message.h"
 #include "resp/writer.h"
@@ -51,6 +52,7 @@ struct Session {
     bool operator==(const SubscriptionCounts&) const = default;
   };
   SubscriptionCounts subscription_counts() const;
+  bool takes_codes() const { return gateway_level >= kThirdProtocolLevel; }  // With its refusals.
   std::size_t held_bytes() const;  // Memory taken by queued commands, watches, subscriptions and a wait.
 
   std::uint64_t id = 0;  // Set by the server.
@@ -59,11 +61,12 @@ struct Session {
   bool authenticated = false;
   bool readonly = false;  // It sent READONLY, so a replica answers its reads.
   bool in_multi = false;
-  bool gateway = false;      // It is a link of a gateway, which routes a transaction as a whole.
-  bool hears_turns = false;  // It has sent GATEWAY RUN, so its messages' ids are whole.
-  bool closing = false;      // It sent QUIT: read no more, and close once its replies have left.
-  std::uint64_t place = 0;   // Among blocked clients, for its next wait, if GATEWAY PLACE has set one.
-  Epoch resumes_from;        // For its next SSUBSCRIBE, by GATEWAY RESUME.
+  bool gateway = false;             // It is a link of a gateway, which routes a transaction as a whole.
+  bool hears_turns = false;         // It has sent GATEWAY RUN, so its messages' ids are whole.
+  bool closing = false;             // It sent QUIT: read no more, and close once its replies have left.
+  ProtocolLevel gateway_level = 0;  // By GATEWAY HELLO, from the third level on.
+  std::uint64_t place = 0;          // Among blocked clients, for its next wait, if GATEWAY PLACE has set one.
+  Epoch resumes_from;               // For its next SSUBSCRIBE, by GATEWAY RESUME.
   std::size_t largest_reply = SIZE_MAX;  // By GATEWAY LIMIT.
   std::shared_ptr<const User> user;
   std::uint64_t password = 0;  // User::tag_of the one with which it logged in.

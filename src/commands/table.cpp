@@ -37,11 +37,13 @@ Table::Table(const std::vector<Family>& families) {
   }
   for (auto& [name, subcommands] : nested) {
     const Group group = subcommands.begin()->second.group;
+    Flags shared = 0;
+    for (const auto& [full_name, subcommand] : subcommands) shared |= subcommand.flags & kOperates;
     top_level.emplace(name,
-                      Command{name, -2, 0, group, kNoKeys, nullptr, "subcommand", "Holds subcommands."});
+                      Command{name, -2, shared, group, kNoKeys, nullptr, "subcommand", "Holds subcommands."});
     const std::string_view help_name = made_names_.emplace_back(fmt::format("{}|help", name));
     subcommands.emplace(help_name,
-                        Command{help_name, 2, 0, group, kNoKeys, help, "", "Lists the subcommands."});
+                        Command{help_name, 2, shared, group, kNoKeys, help, "", "Lists the subcommands."});
   }
 
   top_level_count_ = top_level.size();

@@ -11,39 +11,40 @@
 namespace quorate::commands {
 namespace {
 
+using resp::Reason;
 using sessions::Tag;
 using Verdict = sessions::SessionTable::Verdict;
 
 // No stamp may be further ahead than this, so that no client can push the horizon out of others' reach.
 constexpr sessions::Stamp kCenturyMillis = 100ULL * 365 * 24 * 3600 * 1000;
-constexpr std::string_view kCancelled = "CANCELLED The request had not run";
-constexpr std::string_view kBadTag = "ERR The tag is not valid";
+constexpr std::string_view kCancelled = text_of(Reason::kCancelled);
+constexpr std::string_view kBadTag = "The tag is not valid";
 
-std::optional<std::string> objection(const Executor::Parts& parts, const Session& session,
-                                     const Prepared& request, const Tag& tag) {
-  if (!session.authenticated) return "NOAUTH Authentication required.";
+std::optional<resp::Refusal> objection(const Executor::Parts& parts, const Session& session,
+                                       const Prepared& request, const Tag& tag) {
+  if (!session.authenticated) return Reason::kNoAuth;
   const auto latest = std::max<sessions::Stamp>(parts.now_ms, parts.db.sessions().horizon());
-  if (!tag.valid() || tag.stamp > latest + kCenturyMillis) return std::string(kBadTag);
+  if (!tag.valid() || tag.stamp > latest + kCenturyMillis) return resp::Refusal(Reason::kError, {kBadTag});
   if (tag.slot >= kSlotCount && tag.slot != Tag::kNoSlot &&
       tag.slot != Tag::for_shard(parts.host.shard().value))
-    return "TRYAGAIN This node leads another shard";
-  if (session.in_multi && (request.command == nullptr || request.command->name != "exec"))
-    return "ERR Only EXEC may be tagged inside a transaction";
+    return Reason::kOtherShard;
+  if (session.in_multi && (request.command == nullptr || !request.command->has(kRunsTransaction)))
+    return resp::Refusal(Reason::kError, {"Only EXEC may be tagged inside a transaction"});
   return std::nullopt;
 }
 
-std::string error_for(Verdict verdict, sessions::Stamp horizon) {
+resp::Refusal error_for(Verdict verdict, sessions::Stamp horizon) {
   switch (verdict) {
     case Verdict::kSettled:
-      return "SETTLED The sender has settled this request";
+      return Reason::kSettled;
     case Verdict::kForgotten:
-      return fmt::format("FORGOTTEN {}", horizon);
+      return {Reason::kForgotten, {std::to_string(horizon)}};
     case Verdict::kOutOfOrder:
-      return "OUTOFORDER The write that this request follows has not run";
+      return Reason::kOutOfOrder;
     case Verdict::kForeign:
-      return "NOPERM This session belongs to another user";
+      return Reason::kForeignSession;
     default:
-      return "TRYAGAIN This shard holds too many replies for gateways";
+      return Reason::kTooManyReplies;
   }
 }
 
@@ -82,12 +83,12 @@ void cancel_fenced(Executor::Parts& parts, const Session& session, const Prepare
 }
 
 // Reached only if the tag has the wrong size, or lies inside another.
-void reject(Call& call) { call.fail(kBadTag); }
+void reject(Call& call) { call.fail(resp::Refusal(Reason::kError, {kBadTag}).text); }
 
 // Its reply is stored like any other, and so the request whose tag it bears can no longer run.
 void cancel(Call& call) { call.fail(kCancelled); }
 
-constexpr std::uint32_t kTaggedFlags = kNoAuth | kNoScript | kNoMulti;
+constexpr Flags kTaggedFlags = kNoAuth | kNoScript | kNoMulti;
 constexpr Command kTaggedCommands[] = {
     {"tagged", -3, kTaggedFlags, Group::kConnection, kNoKeys, reject, "tag command [argument ...]",
      "For gateways: runs a command at most once, and gives every repeat the first reply."},
@@ -128,8 +129,8 @@ Need tagged_need(Executor& executor, const Session& session, const Prepared& req
 Outcome execute_tagged(Executor& executor, Session& session, const Prepared& request, resp::Buffer& out) {
   Executor::Parts& parts = executor.parts();
   const Tag tag = Tag::decode(request.tag);
-  const auto refuse = [&](std::string_view error) {
-    resp::Writer(out).error(error);
+  const auto refuse = [&](const resp::Refusal& refusal) {
+    write_refusal(out, refusal, session.takes_codes());
     executor.refused(session, request);
     return Outcome();
   };
@@ -140,8 +141,7 @@ Outcome execute_tagged(Executor& executor, Session& session, const Prepared& req
   const auto [verdict, stored] = parts.db.sessions().judge(tag, session.user_name(), session.user->powerless);
   if (verdict != Verdict::kRun && verdict != Verdict::kRepeat)
     return refuse(error_for(verdict, parts.db.sessions().horizon()));
-  if (verdict == Verdict::kRun && !has_expected_slots(parts, session))
-    return refuse("OTHERSLOTS This node does not serve the slots as the gateway expects");
+  if (verdict == Verdict::kRun && !has_expected_slots(parts, session)) return refuse(Reason::kOtherSlots);
 
   if (session.expectation) session.expectation->in_force = true;
   const bool stores = tag.sequence != 0 && executor.need(session, request).access == Access::kWrite;
@@ -156,7 +156,7 @@ Outcome execute_tagged(Executor& executor, Session& session, const Prepared& req
     out.append(stored->bytes);
     executor.refused(session, request);
   } else if (!has_expected_scripts(parts, session)) {
-    resp::Writer(out).error(discarded_error("NOSCRIPT No matching script. Please use EVAL."));
+    resp::Writer(out).error(discarded_error(text_of(Reason::kNoScript)));
     executor.refused(session, request);
   } else {
     executor.answer(session, request, out);

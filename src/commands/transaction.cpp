@@ -5,15 +5,6 @@
 #include "commands/once.h"
 
 namespace quorate::commands {
-namespace {
-
-bool is_lasting(const Command& command) {
-  constexpr std::string_view kNames[] = {"config|set", "acl|setuser", "acl|deluser",
-                                         "acl|load",   "client|kill", "client|unblock"};
-  return command.has(kAdmin) && std::ranges::count(kNames, command.name) != 0;
-}
-
-}  // namespace
 
 void Transaction::add(const Prepared& request) {
   const Command& command = *request.command;
@@ -24,7 +15,7 @@ void Transaction::add(const Prepared& request) {
   }
   is_once(command) ? void(has_once = true) : void(flags |= command.flags);
   data_after_lasting |= lasting != nullptr && command.has(kRead | kWrite | kRouted);
-  if (lasting == nullptr && is_lasting(command)) lasting = &command;
+  if (lasting == nullptr && command.has(kIrrevocable)) lasting = &command;
   if (!request.slot) return;
   cross_slot |= slot && slot != request.slot;
   slot = request.slot;

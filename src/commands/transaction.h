@@ -30,7 +30,7 @@ struct Transaction {
   std::vector<Queued> queued;
   std::vector<std::uint32_t> sizes;  // Of every queued argument,
   resp::Buffer text;                 // and their bytes.
-  std::uint32_t flags = 0;           // Of all the queued commands together, but for ONCE.
+  Flags flags = 0;                   // Of all the queued commands together, but for ONCE.
   std::optional<Slot> slot;
   bool cross_slot = false;
   bool rejected = false;  // A command could not be queued.

@@ -64,8 +64,8 @@ void for_each_queued(const Transaction& transaction, std::vector<std::string_vie
   }
 }
 
-std::uint32_t flags_of(Executor& executor, const Transaction& transaction) {
-  std::uint32_t flags = transaction.flags;
+Flags flags_of(Executor& executor, const Transaction& transaction) {
+  Flags flags = transaction.flags;
   if (!transaction.has_once) return flags;
   for_each_queued(transaction, executor.parts().queued_args, [&](const Command& command, Args args) {
     if (is_once(command)) flags |= flags_of_once(executor, *transaction.slot, args);
@@ -103,9 +103,9 @@ bool watches_hold(Call& call, const Transaction& transaction) {
 
 void run_queued(Call& call, const Transaction& transaction) {
   Executor::Parts& parts = call.executor.parts();
-  if (transaction.rejected) return call.fail("EXECABORT Transaction discarded because of previous errors.");
-  if (transaction.cross_slot) return call.fail(kCrossSlot);
-  const std::uint32_t flags = flags_of(call.executor, transaction);
+  if (transaction.rejected) return call.fail(text_of(resp::Reason::kAborted));
+  if (transaction.cross_slot) return call.fail(text_of(resp::Reason::kCrossSlot));
+  const Flags flags = flags_of(call.executor, transaction);
   const bool may_be_given_up = transaction.slot || (flags & (kWrite | kRunsOthers)) != 0;
   if (transaction.data_after_lasting && may_be_given_up) {
     return call.fail(discarded_error(fmt::format(
@@ -142,11 +142,12 @@ void exec(Call& call) {
   call.executor.parts().transactions.end(call.session);
 }
 
-constexpr std::uint32_t kControl = kUnqueued | kNoScript;
+constexpr Flags kControl = kUnqueued | kNoScript;
 constexpr Group kTransactionGroup = Group::kTransactions;
 constexpr Command kTransactionCommands[] = {
-    {"multi", 1, kControl | kNoMulti | kFast, kTransactionGroup, kNoKeys, multi, "", "Starts a transaction."},
-    {"exec", 1, kControl | kRunsOthers, kTransactionGroup, kNoKeys, exec, "",
+    {"multi", 1, kControl | kNoMulti | kFast | kBeginsTransaction, kTransactionGroup, kNoKeys, multi, "",
+     "Starts a transaction."},
+    {"exec", 1, kControl | kRunsOthers | kRunsTransaction, kTransactionGroup, kNoKeys, exec, "",
      "Runs the queued commands as one write, unless a watched key has changed.", refine_exec},
     {"discard", 1, kControl | kFast, kTransactionGroup, kNoKeys, discard, "", "Drops the queued commands."},
     {"watch", -2, kControl | kNoMulti | kRouted | kFast, kTransactionGroup, kAllKeys, watch, "key [key ...]",

@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "cluster/routing.h"
+#include "resp/refusals.h"
 
 namespace quorate::node {
 
@@ -25,8 +26,7 @@ class StandIn {
   bool covers(Slot slot) const { return slots_.empty() || slots_.contains(slot); }
   // After CLUSTERDOWN clients fetch the map again, and one of them never stops doing so.
   std::string_view error() const {
-    return listed_ ? "TRYAGAIN This address only stands in for a shard that is down"
-                   : "CLUSTERDOWN This address only stood in for a shard that is back; fetch the map again";
+    return text_of(listed_ ? resp::Reason::kStandingIn : resp::Reason::kStoodIn);
   }
 
  private:

@@ -1,4 +1,5 @@
-// What an error reply says about its request. Each function takes the error's text, with or without the '-'.
+// Finds the Reason of an error reply. This is the only code that reads an error's words. Each function takes
+// the error's text or its whole encoded reply.
 #pragma once
 
 #include <optional>
@@ -6,28 +7,41 @@
 
 #include "base/address.h"
 #include "base/slots.h"
+#include "resp/buffer.h"
+#include "resp/refusals.h"
 
 namespace quorate::resp {
 
-// A server with no seat for a connection says this in place of a reply, and hangs up.
-inline constexpr std::string_view kNoSeat = "ERR max number of clients reached";
+inline constexpr std::string_view kNoSeat = text_of(Reason::kNoSeat);
 
-// The first word, such as MOVED.
+struct Error {
+  Reason reason = Reason::kOther;
+  // What stands for the {} of the reason's text, from the first to the last. If the text is not the table's,
+  // it is all that follows the first word.
+  std::string_view detail;
+};
+
+// For errors of any node or of Redis. One that has no row of its own gets the row of its first word.
+Error parse_error(std::string_view error);
+inline Reason reason_of(std::string_view error) { return parse_error(error).reason; }
+// The first word, for counting and showing errors.
 std::string_view error_code(std::string_view error);
-
-// The request did not run and never will, so it is safe to send again.
-bool did_not_happen(std::string_view error);
-// It did not happen because of the cluster's state, so it may succeed unchanged, later or at another node.
-bool worth_retrying(std::string_view error);
-// The client lacks a login or a right, so repeating the request is of no use.
-bool access_denied(std::string_view error);
-// The right that it lacks is that to EVAL or EVAL_RO.
-bool eval_denied(std::string_view error);
 
 struct Redirect {
   Slot slot;
   Address owner;
 };
 std::optional<Redirect> parse_redirect(std::string_view error);  // Of a MOVED.
+
+// From the third protocol level on, a gateway may ask for refusals with their Reason's number, so that it
+// does not depend on their words. Such a reply is a blob error, which no command or script can produce. Its
+// body is the number and then the plain reply: "!18\r\n2-TRYAGAIN Not now\r\n".
+void write_refusal(Buffer& out, const Refusal& refusal, bool coded);
+// If `reply` is coded, makes it the plain reply and returns its reason, unless that is new to this release.
+std::optional<Reason> take_code(std::string_view& reply);
+
+inline bool worth_retrying(std::string_view error) { return worth_retrying(reason_of(error)); }
+inline bool access_denied(std::string_view error) { return access_denied(reason_of(error)); }
+inline bool eval_denied(std::string_view error) { return eval_denied(reason_of(error)); }
 
 }  // namespace quorate::resp

@@ -89,6 +89,7 @@ ReadStatus read_token(std::string_view& input, Token& token) {
       if (!read_number(token.text, token.integer)) return ReadStatus::kMalformed;
       break;
     case Type::kBulk:
+    case Type::kBlobError:
     case Type::kVerbatim:
     case Type::kArray:
     case Type::kMap:
@@ -138,6 +139,7 @@ std::string Reply::describe() const {
     case Type::kBigNumber:
       return text;
     case Type::kError:
+    case Type::kBlobError:
       return "-" + text;
     case Type::kInteger:
       return std::to_string(integer);

@@ -24,6 +24,7 @@ void append_request(std::string& out, const Strings& args) {
 enum class Type : char {
   kSimple = '+',
   kError = '-',
+  kBlobError = '!',  // Only gateways get it: see write_refusal().
   kInteger = ':',
   kBulk = '$',
   kNull = '_',  // RESP2's null string and null array too.

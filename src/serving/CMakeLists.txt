@@ -1,1 +1,1 @@
-quorate_layer(serving quorate_cluster)
+quorate_layer(serving quorate_cluster quorate_resp)

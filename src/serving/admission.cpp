@@ -4,7 +4,7 @@
 
 namespace quorate::serving {
 
-using Reason = Refusal::Reason;
+using resp::Reason;
 
 Decision Admission::examine(Client& client, const Need& need, Gate gate, Instant now) {
   if (client.unaware_ && client.position >= client.unaware_->until) client.unaware_.reset();

@@ -1,10 +1,10 @@
 // Why a request gets no answer of its own. Router::error() puts it into words.
 #pragma once
 
-#include <cstdint>
 #include <optional>
 
 #include "base/slots.h"
+#include "resp/refusals.h"
 
 namespace quorate::serving {
 
@@ -19,27 +19,7 @@ struct Need {
 };
 
 struct Refusal {
-  // All but the first promise that the request did not take effect, and never will (S6).
-  enum class Reason : std::uint8_t {
-    kInDoubt,
-    kMoved,
-    kBehindRedirect,  // An earlier request was redirected, and the slot has since come back or lost its
-                      // owner.
-    kTooFewCopies,
-    kLoneWrite,  // A read that may see a write which too few copies hold (N10).
-    kDiskFailing,
-    kOutOfMemory,
-    kRestoring,
-    kUnconfirmed,  // This node leads, but cannot prove it.
-    kNoCluster,
-    kReadOnly,    // A write with no key, at a node that leads nothing.
-    kNotPrimary,  // The same, for a read.
-    kNoShard,
-    kShardDown,
-    kElecting,
-  };
-
-  Reason reason = Reason::kInDoubt;
+  resp::Reason reason = resp::Reason::kUnconfirmedWrite;
   std::optional<Slot> slot;
 
   friend bool operator==(const Refusal&, const Refusal&) = default;

@@ -83,7 +83,7 @@ void Replies::abandon(const std::function<Refusal(Client&, std::optional<Slot>)>
       if (reply.kind == Reply::Kind::kWrite && !QUORATE_BROKEN("S6_redirect")) {
         ++stats_.in_doubt;
         client->doubted = true;
-        verdict.instead = {Refusal::Reason::kInDoubt, slot};
+        verdict.instead = {resp::Reason::kUnconfirmedWrite, slot};
       } else if (reply.kind != Reply::Kind::kFree) {
         verdict.instead = refuse(*client, slot);
       }

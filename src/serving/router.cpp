@@ -1,7 +1,5 @@
 #include "serving/router.h"
 
-#include <fmt/core.h>
-
 #include <algorithm>
 
 #include "base/testing.h"
@@ -10,7 +8,7 @@ namespace quorate::serving {
 
 using cluster::Routing;
 using replication::Gate;
-using Reason = Refusal::Reason;
+using resp::Reason;
 using Shard = Routing::Shard;
 
 void Router::update(std::shared_ptr<const Routing> routing, Instant now) {
@@ -94,7 +92,7 @@ Refusal Router::refusal(Gate gate, const Need& need) const { return {reason(gate
 
 Reason Router::reason(Gate gate, const Need& need) const {
   if (need.slot && has_moved(*need.slot)) return Reason::kMoved;
-  if (gate == Gate::kTooFewCopies) return Reason::kTooFewCopies;
+  if (gate == Gate::kTooFewCopies) return Reason::kNoReplicas;
   if (gate == Gate::kLoneWrite) return Reason::kLoneWrite;
   if (gate == Gate::kDiskFailing) return Reason::kDiskFailing;
   if (gate == Gate::kRestoring) return Reason::kRestoring;
@@ -107,54 +105,25 @@ Reason Router::reason(Gate gate, const Need& need) const {
   return shard->state == Shard::State::kDown ? Reason::kShardDown : Reason::kElecting;
 }
 
-std::string Router::error(const Refusal& refusal) const {
+resp::Refusal Router::error(const Refusal& refusal) const {
   const Shard* const shard = owner(refusal.slot);
   switch (refusal.reason) {
-    case Reason::kInDoubt:
-      return "INDOUBT This node could not confirm the command with its replicas; it may or may not have "
-             "taken "
-             "effect";
     case Reason::kMoved: {
-      // Clients split at the last colon, and expect no brackets around an IPv6 address.
       const Address& address = shown_->nodes[shard->contact].address;
-      return fmt::format("MOVED {} {}:{}", *refusal.slot, address.host, address.port);
+      return {Reason::kMoved, {std::to_string(*refusal.slot), address.host, std::to_string(address.port)}};
     }
-    case Reason::kBehindRedirect:
-      return "TRYAGAIN An earlier command for this slot was redirected";
-    case Reason::kTooFewCopies:
-      return "NOREPLICAS Not enough good replicas to write.";
-    case Reason::kLoneWrite:
-      return "TRYAGAIN The reply may show a write that only one copy holds, until a replica has caught up";
-    case Reason::kDiskFailing:
-      return "TRYAGAIN This node cannot write its log, so it refuses writes";
     case Reason::kOutOfMemory:
-      if (out_of_disk_) return "OOM command not allowed when the shard's disks are full.";
-      return "OOM command not allowed when used memory > 'maxmemory'.";
-    case Reason::kRestoring:
-      return "TRYAGAIN A restore has not ended here. If it has stopped, run it again with --replace";
-    case Reason::kUnconfirmed:
-      return "TRYAGAIN This node cannot confirm that it still leads the shard";
-    case Reason::kNoCluster:
-      return "CLUSTERDOWN This node is in no cluster yet; see quorate create";
-    case Reason::kReadOnly:
-      return "READONLY You can't write against a read only replica.";
-    case Reason::kNotPrimary:
-      // With no slot there can be no MOVED, and this is the only other error after which clients fetch the
-      // map.
-      return "CLUSTERDOWN This node is not a primary; fetch the map again";
-    case Reason::kNoShard:
+      return out_of_disk_ ? Reason::kOutOfDisk : Reason::kOutOfMemory;
     case Reason::kShardDown:
     case Reason::kElecting:
-      break;
+      // A request behind a refused one gets the same reason, though the shard's state may have changed.
+      if (shard == nullptr) return Reason::kNoShard;
+      if (shard->state == Shard::State::kDown) return {Reason::kShardDown, {shard->why}};
+      return {shown_->too_few_voters ? Reason::kTooFewVoters : Reason::kElecting,
+              {std::to_string(shard->id.value)}};
+    default:
+      return refusal.reason;
   }
-  if (shard == nullptr || refusal.reason == Reason::kNoShard)
-    return "TRYAGAIN No shard serves this slot at present";
-  if (shard->state == Shard::State::kDown) return "TRYAGAIN " + shard->why;
-  if (shown_->too_few_voters)
-    return fmt::format(
-        "TRYAGAIN Shard {} has no primary, and too few voters are seated to elect one; see quorate status",
-        shard->id.value);
-  return fmt::format("TRYAGAIN Shard {} is changing its primary", shard->id.value);
 }
 
 }  // namespace quorate::serving

@@ -48,7 +48,7 @@ class Router {
   // Whether another node is known to serve the slot.
   bool has_moved(Slot slot) const;
   // The error that a client gets, for a refusal that has just been decided.
-  std::string error(const Refusal& refusal) const;
+  resp::Refusal error(const Refusal& refusal) const;
 
   void note_open_for_writes() { writes_barred_since_ = kNever; }
 
@@ -57,7 +57,7 @@ class Router {
   std::optional<cluster::Routing::NodeIndex> node_beyond_the_cut(const cluster::Routing::Shard& own) const;
   const cluster::Routing::Shard* owner(std::optional<Slot> slot) const;
   bool served_elsewhere(const cluster::Routing::Shard* shard) const;
-  Refusal::Reason reason(replication::Gate gate, const Need& need) const;
+  resp::Reason reason(replication::Gate gate, const Need& need) const;
 
   Options options_;
   const Instant started_at_;

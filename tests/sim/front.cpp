@@ -39,7 +39,8 @@ Instant Front::serve(Instant now) {
       }
       if (const auto* refusal = std::get_if<serving::Refusal>(&decision)) {
         world_.stage.trace(Detail::kCommands, node_, "    refuses a {} of slot {}: {}",
-                           command.write ? "write" : "read", command.slot, service_.router.error(*refusal));
+                           command.write ? "write" : "read", command.slot,
+                           service_.router.error(*refusal).text);
         pipeline.refused = pipeline.refused | SlotSet(command.slot, command.slot);
         pipeline.replies.push_back({std::move(command)});
         service_.replies.pass(pipeline, 1);
@@ -112,8 +113,8 @@ void Front::answer(Reply reply) {
 
 void Front::replace(Pipeline& pipeline, const Reply& reply, const serving::Refusal& refusal) {
   world_.stage.trace(Detail::kCommands, node_, "    abandons {}: {}", execution_words(*reply.execution),
-                     service_.router.error(refusal));
-  if (refusal.reason == serving::Refusal::Reason::kInDoubt) {
+                     service_.router.error(refusal).text);
+  if (refusal.reason == resp::Reason::kUnconfirmedWrite) {
     world_.history.abandon(*reply.execution);
     return tell(reply.command, Outcome::kInDoubt);
   }

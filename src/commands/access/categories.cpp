@@ -9,7 +9,7 @@ namespace quorate::commands {
 namespace {
 
 // An administrative command is in no category of data, so that +@read or +@write never grants one.
-template <std::uint32_t kFlags>
+template <Flags kFlags>
 bool data_with(const Command& command) {
   return command.has(kFlags) && !command.has(kAdmin | kRunsOthers) && command.group != Group::kScripting;
 }
@@ -19,22 +19,20 @@ bool in_group(const Command& command) {
   return command.group == kCategoriesGroup && !command.has(kAdmin);
 }
 
-bool sorts(const Command& command) { return command.name.starts_with("sort"); }
-
 template <Group kCategoriesGroup>
 bool of_collection(const Command& command) {
-  return in_group<kCategoriesGroup>(command) || sorts(command);
+  return in_group<kCategoriesGroup>(command) || command.has(kSorts);
 }
 
 // A script is judged by the commands that it runs, and storing one changes no answer. Storing a function
 // does.
 bool writes(const Command& command) {
-  return command.has(kWrite) && !command.has(kAdmin) &&
-         (command.group != Group::kScripting || container_name(command) == "function");
+  return command.has(kWrite) &&
+         !command.has(kAdmin | kScriptByBody | kScriptByHash | kCallsFunction | kManagesScripts);
 }
 
 constexpr Category kCategories[] = {
-    {"keyspace", [](const Command& c) { return in_group<Group::kGeneric>(c) && !sorts(c); }},
+    {"keyspace", [](const Command& c) { return in_group<Group::kGeneric>(c) && !c.has(kSorts); }},
     {"read", data_with<kRead>},
     {"write", writes},
     {"set", of_collection<Group::kSet>},

@@ -9,6 +9,7 @@
 #include "commands/arguments.h"
 #include "commands/keys/digest.h"
 #include "os/text_file.h"
+#include "resp/refusals.h"
 
 namespace quorate::commands {
 namespace {
@@ -69,11 +70,10 @@ bool may_use_key(const User& user, std::string_view key, bool write) {
 }
 
 std::optional<Denial> check_channels(const User& user, const Command& command, Args args) {
-  const bool publishes = command.name.ends_with("publish");
-  if (!publishes && (!command.name.ends_with("subscribe") || command.name.ends_with("unsubscribe")))
-    return std::nullopt;
+  const bool publishes = command.has(kPublishes);
+  if (!publishes && !command.has(kSubscribes)) return std::nullopt;
   // A pattern could match anything, so it must be granted word for word.
-  const bool patterns = command.name == "psubscribe";
+  const bool patterns = command.has(kTakesPatterns);
   for (const std::string_view name : publishes ? args.subspan(1, 1) : args.subspan(1)) {
     const auto grants = [&](const std::string& glob) {
       return patterns ? glob == "*" || glob == name : glob_match(glob, name);
@@ -316,7 +316,7 @@ std::optional<std::string> Users::denial(const User& user, const Command& comman
 
 std::string Denial::error(const User& user) const {
   if (reason != "command") return fmt::format("NOPERM No permissions to access a {}", reason);
-  return fmt::format("NOPERM User {} has no permissions to run the '{}' command", user.name, object);
+  return resp::Refusal(resp::Reason::kCommandDenied, {user.name, object}).text;
 }
 
 }  // namespace quorate::commands

@@ -123,7 +123,7 @@ void hscan(Call& call) {
 }
 
 constexpr Group kHashGroup = Group::kHash;
-constexpr std::uint32_t kStores = kWrite | kGrows | kFast;
+constexpr Flags kStores = kWrite | kGrows | kFast;
 
 constexpr Command kHashCommands[] = {
     {"hset", -4, kStores, kHashGroup, kOneKey, hset<true>, "key field value [field value ...]",

@@ -137,8 +137,8 @@ void hsetex(Call& call) {
 
 using enum TimeForm;
 constexpr Group kHashExpiryGroup = Group::kHash;
-constexpr std::uint32_t kChanges = kWrite | kFast;
-constexpr std::uint32_t kReads = kRead | kFast;
+constexpr Flags kChanges = kWrite | kFast;
+constexpr Flags kReads = kRead | kFast;
 constexpr std::string_view kFieldsUsage = "key FIELDS numfields field [field ...]";
 constexpr std::string_view kSecondsUsage =
     "key seconds [NX | XX | GT | LT] FIELDS numfields field [field ...]";

@@ -43,7 +43,7 @@ std::string_view enter_slot(const Context& context, Slot slot) {
   if (!parts.db.served().contains(slot))
     return "ERR Script attempted to access a non local key in a cluster node";
   if (!parts.host.is_open(slot, !context.read_only)) {
-    parts.stop("TRYAGAIN The slot that the script needs cannot be served at the moment");
+    parts.stop(std::string(text_of(resp::Reason::kScriptSlotStopped)));
     return parts.stop_error;
   }
   parts.current.slot = slot;
@@ -73,8 +73,7 @@ void dispatch(lua_State* lua, Context& context, resp::Writer& reply) {
   if (const auto denial = parts.deny(outer.session, command, request.args, true)) {
     return reject(fmt::format("ERR ACL failure in script: {}", denial->substr(denial->find(' ') + 1)));
   }
-  if (context.read_only &&
-      (command.has(kWrite) || (command.group == Group::kPubSub && command.name.ends_with("publish")))) {
+  if (context.read_only && command.has(kWrite | kPublishes)) {
     return reject("ERR Write commands are not allowed from read-only scripts.");
   }
   if (command.has(kGrows) && context.checks_memory && !parts.current.changed_data && parts.out_of_memory()) {

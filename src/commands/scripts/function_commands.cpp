@@ -172,13 +172,13 @@ void restore(Call& call) {
   if (install(call, libraries, policy)) call.reply.ok();
 }
 
-constexpr std::uint32_t kChanges = kWrite | kNoScript;
-constexpr std::uint32_t kShows = kRead | kNoScript | kOnReplicas;
+constexpr Flags kChanges = kWrite | kNoScript;
+constexpr Flags kShows = kRead | kNoScript | kOnReplicas;
 constexpr Group kFunctionGroup = Group::kScripting;
 constexpr Command kFunctionCommands[] = {
     {"fcall",
      -3,
-     kWrite | kNoScript | kRunsOthers | kUndoable,
+     kWrite | kNoScript | kRunsOthers | kUndoable | kCallsFunction,
      kFunctionGroup,
      {.count_at = 2},
      fcall,
@@ -186,7 +186,7 @@ constexpr Command kFunctionCommands[] = {
      "Runs a function, whose writes form one entry."},
     {"fcall_ro",
      -3,
-     kRead | kNoScript | kRunsOthers,
+     kRead | kNoScript | kRunsOthers | kCallsFunction,
      kFunctionGroup,
      {.count_at = 2},
      fcall,

@@ -60,7 +60,7 @@ void LibrarySlot::clear(Kind kind) {
 }
 
 std::optional<std::size_t> read_key_count(const Call& call) {
-  const bool function = call.command.name.starts_with("fcall");
+  const bool function = call.command.has(kCallsFunction);
   const auto count = call.integer(2, function ? "ERR Bad number of keys provided" : kNotInteger);
   if (!count) return std::nullopt;
   if (*count >= 0 && static_cast<std::size_t>(*count) <= call.size() - 3) return *count;

@@ -14,7 +14,7 @@ namespace quorate::commands {
 namespace {
 
 constexpr auto kScript = LibrarySlot::Kind::kScript;
-constexpr std::string_view kNoSuchScript = "NOSCRIPT No matching script. Please use EVAL.";
+constexpr std::string_view kNoSuchScript = text_of(resp::Reason::kNoScript);
 
 using keyspace::kEvaluatedScript;
 using keyspace::kLoadedScript;
@@ -129,18 +129,18 @@ void show(Call& call) {
   body ? call.reply.bulk(*body) : call.fail(kNoSuchScript);
 }
 
-constexpr std::uint32_t kRuns = kNoScript | kRunsOthers;
-constexpr std::uint32_t kManages = kNoScript | kOnReplicas;
+constexpr Flags kRuns = kNoScript | kRunsOthers;
+constexpr Flags kManages = kManagesScripts | kNoScript | kOnReplicas;
 constexpr Keys kCountedKeys{.count_at = 2};
 constexpr Group kScriptGroup = Group::kScripting;
 constexpr Command kScriptCommands[] = {
-    {"eval", -3, kWrite | kRuns | kUndoable, kScriptGroup, kCountedKeys, eval,
+    {"eval", -3, kWrite | kRuns | kUndoable | kScriptByBody, kScriptGroup, kCountedKeys, eval,
      "script numkeys [key ...] [argument ...]", "Runs a Lua script, whose writes form one entry."},
-    {"eval_ro", -3, kRead | kRuns, kScriptGroup, kCountedKeys, eval,
+    {"eval_ro", -3, kRead | kRuns | kScriptByBody, kScriptGroup, kCountedKeys, eval,
      "script numkeys [key ...] [argument ...]", "Runs a Lua script that may not write."},
-    {"evalsha", -3, kWrite | kRuns | kUndoable, kScriptGroup, kCountedKeys, evalsha,
+    {"evalsha", -3, kWrite | kRuns | kUndoable | kScriptByHash, kScriptGroup, kCountedKeys, evalsha,
      "sha1 numkeys [key ...] [argument ...]", "Runs a stored script."},
-    {"evalsha_ro", -3, kRead | kRuns, kScriptGroup, kCountedKeys, evalsha,
+    {"evalsha_ro", -3, kRead | kRuns | kScriptByHash, kScriptGroup, kCountedKeys, evalsha,
      "sha1 numkeys [key ...] [argument ...]", "Runs a stored script, which may not write."},
     {"script|load", 3, kWrite | kManages, kScriptGroup, kNoKeys, load_script, "script",
      "Stores a script on every copy of this shard, and returns its SHA-1."},

@@ -202,7 +202,7 @@ void length(Call& call) {
 }
 
 constexpr Group kStringGroup = Group::kString;
-constexpr std::uint32_t kStores = kWrite | kGrows;
+constexpr Flags kStores = kWrite | kGrows;
 constexpr Keys kPairs{1, -1, 2};
 
 constexpr Command kStringCommands[] = {
@@ -226,13 +226,13 @@ constexpr Command kStringCommands[] = {
     {"delifeq", 3, kWrite | kFast, kStringGroup, kOneKey, delifeq, "key value",
      "Deletes a string if it has this value."},
     {"mget", -2, kRead | kFast, kStringGroup, kAllKeys, mget, "key [key ...]", "Returns several strings."},
-    {"mset", -3, kStores, kStringGroup, kPairs, mset, "key value [key value ...]",
+    {"mset", -3, kStores | kRepeatsKeys, kStringGroup, kPairs, mset, "key value [key value ...]",
      "Stores several strings at once."},
-    {"msetnx", -3, kStores, kStringGroup, kPairs, msetnx, "key value [key value ...]",
+    {"msetnx", -3, kStores | kRepeatsKeys, kStringGroup, kPairs, msetnx, "key value [key value ...]",
      "Stores several strings if all the keys are absent."},
     {"msetex",
      -4,
-     kStores,
+     kStores | kRepeatsKeys,
      kStringGroup,
      {.find = msetex_keys},
      msetex,

@@ -42,9 +42,11 @@ std::string_view Dialler::check_cluster(const FetchedMap& map) {
     if (!map.serves_any_slot()) return "quorate recover has put it in a new cluster, which serves no slot";
     recovered = true;
     cluster = theirs;
+    level = 0;
   }
   if (cluster.id && theirs.id != cluster.id) return "it is in another cluster than this gateway first met";
   cluster = {theirs.id, std::max(cluster.recovered_ms, theirs.recovered_ms)};
+  level = std::max(level, std::min(map.level, highest_protocol_level()));
   return "";
 }
 
@@ -84,6 +86,7 @@ Link::Link(Dialler& dialler, Address node, std::shared_ptr<Login> login, resp::P
       password_(login_->password_for_links()),
       protocol_(protocol),
       watches_(watches),
+      level_(watches ? 0 : dialler.level),
       socket_(&dialler.host.dial(node_, *this)),
       heard_at_(dialler.host.now()) {
   dialler_.open_links[number_] = this;
@@ -97,6 +100,8 @@ Link::Link(Dialler& dialler, Address node, std::shared_ptr<Login> login, resp::P
 void Link::greet() {
   const std::string_view version = protocol_ == resp::Protocol::kResp3 ? "3" : "2";
   login_->user.empty() ? send({"HELLO", version}) : send({"HELLO", version, "AUTH", login_->user, password_});
+  if (level_ >= kThirdProtocolLevel)
+    return send({"GATEWAY", "HELLO", dialler_.gateway_id, "LEVEL", std::to_string(level_)});
   watches_ ? send({"GATEWAY", "HELLO", dialler_.gateway_id, "WATCH"})
            : send({"GATEWAY", "HELLO", dialler_.gateway_id});
 }
@@ -140,6 +145,7 @@ std::size_t Link::on_input(std::string_view bytes) {
     const resp::ReadStatus status = scanner_.next(left, reply);
     if (status == resp::ReadStatus::kMalformed) fail_garbled();
     if (status != resp::ReadStatus::kComplete) break;
+    code_ = resp::take_code(reply);
     greetings_left_ == 0 ? on_reply(reply) : take_greeting(reply);
   }
   return bytes.size() - left.size();

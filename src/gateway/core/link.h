@@ -7,11 +7,13 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/protocol.h"
 #include "base/random.h"
 #include "gateway/core/host.h"
 #include "gateway/core/options.h"
 #include "gateway/core/shard_map.h"
 #include "gateway/core/stats.h"
+#include "resp/errors.h"
 #include "resp/reply.h"
 #include "resp/writer.h"
 
@@ -70,7 +72,8 @@ struct Dialler {
   const std::string gateway_id;
   // Of the first node that answered, or its successor. Nodes of any other cluster are turned down.
   ClusterSide cluster;
-  bool recovered = false;  // The cluster has a new id, so what its old nodes said is void.
+  ProtocolLevel level = 0;  // The highest that is in force there, and that this gateway knows.
+  bool recovered = false;   // The cluster has a new id, so what its old nodes said is void.
   std::map<std::uint64_t, Link*> open_links;
   std::map<Address, Instant> busy_until;
   std::map<Address, std::size_t> greeting;  // Links that are not ready yet.
@@ -101,6 +104,10 @@ class Link : SocketUser {
   bool borrows_for(const Login& login) const { return login_.get() == &login && password_ != login.password; }
   bool slow_to_greet(Instant now) const;
   bool garbled() const { return garbled_; }
+  // What the node was told that this link speaks. It stays as it is when the level in force rises.
+  ProtocolLevel level() const { return level_; }
+  // For the error reply that on_reply() has been given: the node's code for it, or else what its words say.
+  resp::Reason reason_of(std::string_view reply) const { return code_ ? *code_ : resp::reason_of(reply); }
   // When the node last sent anything, or else when the link was dialled.
   Instant heard_at() const { return heard_at_; }
 
@@ -141,9 +148,11 @@ class Link : SocketUser {
   const std::string password_;
   const resp::Protocol protocol_;
   const bool watches_;
+  const ProtocolLevel level_;
   Socket* socket_;
   int greetings_left_;
   bool garbled_ = false;
+  std::optional<resp::Reason> code_;
   Instant heard_at_;
   resp::ReplyScanner scanner_;
 };

@@ -45,6 +45,7 @@ std::optional<FetchedMap> FetchedMap::parse(const resp::Reply& reply) {
     if (auto address = Address::parse(entry.text)) map.spares.push_back(std::move(*address));
   }
   if (fields.size() > 3) map.recovered_ms = fields[3].integer;
+  if (fields.size() > 4) map.level = static_cast<ProtocolLevel>(fields[4].integer);
   return map;
 }
 

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/address.h"
+#include "base/protocol.h"
 #include "base/slots.h"
 #include "resp/reply.h"
 
@@ -41,6 +42,7 @@ struct FetchedMap {
   std::vector<Shard> shards;
   std::vector<Address> spares;
   std::uint64_t recovered_ms = 0;
+  ProtocolLevel level = 0;  // In force. Nodes below the third do not say.
 };
 
 // A shard's place in the map, which it keeps for good.

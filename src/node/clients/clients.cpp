@@ -105,7 +105,7 @@ bool Clients::may_run_past_limit(Connection& client, const commands::Prepared* r
     return !request->slot || request->command->has(commands::kAdmin);
   const commands::Command* const command = request->command;
   if (command == nullptr) return false;
-  const bool operates = command->has(commands::kAdmin) || command->name.starts_with("quorate");
+  const bool operates = command->has(commands::kAdmin | commands::kOperates);
   if (operates && client.authenticated && request->fault == commands::Prepared::Fault::kNone &&
       executor_.permits(client, *request))
     return reserve_seat(client);

@@ -5,12 +5,14 @@
 #include "net/http.h"
 #include "os/clock.h"
 #include "os/cluster_time.h"
+#include "resp/errors.h"
 
 namespace quorate::node {
 namespace {
 
 using commands::Access;
 using commands::Prepared;
+using resp::Reason;
 using Status = resp::RequestParser::Status;
 
 constexpr std::size_t kInputPerTurn = 128 << 10;
@@ -22,8 +24,6 @@ constexpr Duration kTimePerClient = 1ms;
 constexpr Duration kTimePerTurn = 10ms;
 // With this much input waiting on the node, the socket is left unread, which slows the client down.
 constexpr std::size_t kReadAhead = 1 << 20;
-constexpr std::string_view kUnconfirmed =
-    "TRYAGAIN This node is out of touch with the cluster, and cannot tell whether your login still stands";
 
 // A web page can make a browser post commands to a node on its machine.
 bool is_http(const Prepared& request) {
@@ -34,7 +34,7 @@ bool is_http(const Prepared& request) {
 bool runs_during_restore(const Prepared& request) {
   using namespace commands;  // NOLINT(google-build-using-namespace)
   return request.command == nullptr || !request.command->has(kRead | kWrite | kRunsOthers) ||
-         request.command->name == "dbsize";
+         request.command->has(kDuringRestore);
 }
 
 // A revocation would then find nothing to close, and the messages that were withheld would leave.
@@ -48,8 +48,7 @@ bool may_shed_login(const Prepared& request) {
 // It would tell of a write that has not happened. A gateway sees to this for its own clients.
 bool publishes_behind_refusal(Connection& client, const Prepared& request) {
   return client.extras_or_null && client.position < client.extras().publish_from &&
-         request.command != nullptr && request.command->group == commands::Group::kPubSub &&
-         request.command->name.ends_with("publish");
+         request.command != nullptr && request.command->has(commands::kPublishes);
 }
 
 }  // namespace
@@ -188,13 +187,11 @@ bool Dispatcher::run(Connection& client, const Prepared& request) {
   if (publishes_behind_refusal(client, request) &&
       !client.is_behind_refusal(request.slot.value_or(kSlotCount))) [[unlikely]] {
     client.need = {need.slot, true};
-    return refuse(client, request,
-                  "TRYAGAIN An earlier write of this connection was refused, so nothing was published"),
-           true;
+    return refuse(client, request, Reason::kBehindRefusedWrite), true;
   }
   if (barred_ && request.command != nullptr && request.command->group == commands::Group::kPubSub)
       [[unlikely]]
-    return refuse(client, request, "TRYAGAIN " + std::string(service_.router.routing().barred)), true;
+    return refuse(client, request, {Reason::kTryAgain, {service_.router.routing().barred}}), true;
   // A client that only ever picks replicas would never get as far as the primary's NOPERM.
   if (client.readonly && need.access == Access::kRead && !executor_.permits(client, request)) need = {};
   if (!client.in_multi) client.stake = LoginStake::kNone;
@@ -208,8 +205,8 @@ bool Dispatcher::run(Connection& client, const Prepared& request) {
     }
     if (verdict == LoginVerdict::kRefuse) {
       client.need = {need.slot, need.access == Access::kWrite};
-      serving::Admission::spread(client, {serving::Refusal::Reason::kUnconfirmed, need.slot});
-      return refuse(client, request, kUnconfirmed), true;
+      serving::Admission::spread(client, {resp::Reason::kUnconfirmed, need.slot});
+      return refuse(client, request, Reason::kLoginUnconfirmed), true;
     }
   }
   if (need.access != Access::kNone) {
@@ -221,7 +218,7 @@ bool Dispatcher::run(Connection& client, const Prepared& request) {
                    client.gateway && need.access == Access::kRead};
     if (lost_slots_.could_mislead(client, request)) [[unlikely]] {
       client.map_fetched_at = now_;
-      return refuse(client, request, LostSlots::kError), true;
+      return refuse(client, request, Reason::kSlotsChanging), true;
     }
     const serving::Decision decision = service_.admit(client, client.need, now_);
     if (std::holds_alternative<serving::Wait>(decision)) {
@@ -230,12 +227,12 @@ bool Dispatcher::run(Connection& client, const Prepared& request) {
     }
     if (const auto* refusal = std::get_if<serving::Refusal>(&decision)) {
       if (client.need.write && !client.gateway) client.extras().publish_from = input_end(client);
-      using enum serving::Refusal::Reason;
+      using enum resp::Reason;
       if (refusal->reason == kOutOfMemory) note_refused_keys(client, request, *need.slot);
       const bool in_doubt = need.repeats && refusal->reason != kMoved;
       client.doubted |= in_doubt;
       refuse(client, request,
-             service_.router.error(in_doubt ? serving::Refusal{kInDoubt, need.slot} : *refusal));
+             service_.router.error(in_doubt ? serving::Refusal{kUnconfirmedWrite, need.slot} : *refusal));
       return true;
     }
   }
@@ -245,8 +242,7 @@ bool Dispatcher::run(Connection& client, const Prepared& request) {
 
 // A gateway that has heard of a new primary takes the answers to these for the end of this node's messages.
 bool Dispatcher::awaits_messages(Connection& client, const Prepared& request) {
-  const std::string_view name = request.command != nullptr ? request.command->name : std::string_view();
-  if ((name != "sunsubscribe" && name != "gateway|run") ||
+  if (request.command == nullptr || !request.command->has(commands::kAwaitsMessages) ||
       replies_.messages_ended() == replies_.messages_begun() ||
       client.position < client.extras().past_messages_until)
     return false;
@@ -279,7 +275,8 @@ void Dispatcher::note_refused_keys(Connection& client, const Prepared& request, 
 LoginStake Dispatcher::stake_in(const Connection& client, const Prepared& request,
                                 const commands::Need& need) const {
   if (client.blocked) return LoginStake::kNone;
-  if (client.in_multi && request.command != nullptr && request.command->name == "exec") return client.stake;
+  if (client.in_multi && request.command != nullptr && request.command->has(commands::kRunsTransaction))
+    return client.stake;
   return stake_of(client, request, need.access != Access::kNone);
 }
 
@@ -308,17 +305,17 @@ void Dispatcher::execute(Connection& client, const Prepared& request, const comm
 
   if (!woken) record_time(client, request, outcome.entries.empty() && out.size() - mark <= kLargestBrief);
   if (outcome.out_of_memory && need.slot) [[unlikely]] {
-    serving::Admission::spread(client, {serving::Refusal::Reason::kOutOfMemory, need.slot});
+    serving::Admission::spread(client, {resp::Reason::kOutOfMemory, need.slot});
     note_refused_keys(client, woken ? Prepared() : request, *need.slot);
   }
   if (outcome.needed_stopped_slot && need.slot) [[unlikely]]
-    serving::Admission::spread(client, {serving::Refusal::Reason::kBehindRedirect, need.slot});
+    serving::Admission::spread(client, {resp::Reason::kBehindRedirect, need.slot});
   if ((outcome.out_of_memory || outcome.needed_stopped_slot) && need.slot && need.access == Access::kWrite &&
       !client.gateway) [[unlikely]]
     client.extras().publish_from = input_end(client);
   if (client.replies != Connection::Replies::kOn && !outcome.blocked && client.state != State::kDeferred)
       [[unlikely]] {
-    if (request.args.size() == 1 && commands::is_word(request.args[0], "reset"))
+    if (request.fault == Prepared::Fault::kNone && request.command->has(commands::kResetsSession))
       client.replies = Connection::Replies::kOn;
     apply_reply_mode(client, mark);
     client.doubted |=
@@ -347,7 +344,7 @@ void Dispatcher::hold_messages(const replication::Barrier& barrier) {
   });
 }
 
-void Dispatcher::refuse(Connection& client, const Prepared& request, std::string_view error) {
+void Dispatcher::refuse(Connection& client, const Prepared& request, const resp::Refusal& error) {
   const std::size_t mark = client.out().size();
   const bool may_write = client.need.write || client.in_multi;
   write_error(client, error);
@@ -362,9 +359,9 @@ void Dispatcher::write_refusal(Connection& client, const serving::Refusal& refus
   write_error(client, service_.router.error(refusal));
 }
 
-void Dispatcher::write_error(Connection& client, std::string_view error) {
-  ++executor_.errors()[std::string(error.substr(0, error.find(' ')))];
-  resp::Writer(client.out()).error(error);
+void Dispatcher::write_error(Connection& client, const resp::Refusal& error) {
+  ++executor_.errors()[std::string(word_of(error.reason))];
+  resp::write_refusal(client.out(), error, client.takes_codes());
 }
 
 std::uint64_t Dispatcher::input_end(const Connection& client) {
@@ -394,7 +391,7 @@ void Dispatcher::apply_reply_mode(Connection& client, std::size_t mark) {
   // Confirmations of subscriptions are pushes, though RESP2 writes them as arrays.
   const std::string_view reply = client.out().view().substr(mark);
   const bool confirms = reply.starts_with('*') && client.last_command != nullptr &&
-                        client.last_command->name.ends_with("subscribe");
+                        client.last_command->has(commands::kSubscribes | commands::kUnsubscribes);
   if (!reply.starts_with('>') && !confirms) client.out().truncate(mark);
   if (client.replies != kOff) client.replies = client.replies == kSkipNext ? kSkipThis : kOn;
 }

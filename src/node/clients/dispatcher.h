@@ -92,8 +92,8 @@ class Dispatcher {
   void note_refused_keys(Connection& client, const commands::Prepared& request, Slot slot);
   LoginStake stake_in(const Connection& client, const commands::Prepared& request,
                       const commands::Need& need) const;
-  void refuse(Connection& client, const commands::Prepared& request, std::string_view error);
-  void write_error(Connection& client, std::string_view error);
+  void refuse(Connection& client, const commands::Prepared& request, const resp::Refusal& error);
+  void write_error(Connection& client, const resp::Refusal& error);
   void record_time(const Connection& client, const commands::Prepared& request, bool did_little);
   void apply_reply_mode(Connection& client, std::size_t mark);
   void withhold_reply(Connection& client, std::size_t size, LateAnswer ready);

@@ -22,10 +22,11 @@ bool LostSlots::could_mislead(const Connection& client, const commands::Prepared
       request.fault != commands::Prepared::Fault::kNone)
     return false;
   const auto beyond_own = [&](std::optional<Slot> only) { return !only || !slots_.contains(*only); };
-  const std::string_view name = request.command->name;
-  if (name == "scan") return request.args[1] == "0" && beyond_own(commands::only_slot_of_scan(request.args));
-  if (name == "keys") return beyond_own(commands::slot_of_pattern(request.args[1]));
-  return name == "flushall" || name == "flushdb";
+  const commands::Command& command = *request.command;
+  if (command.has(commands::kPaged))
+    return request.args[1] == "0" && beyond_own(commands::only_slot_of_scan(request.args));
+  if (command.has(commands::kListsKeys)) return beyond_own(commands::slot_of_pattern(request.args[1]));
+  return command.has(commands::kFlushes);
 }
 
 }  // namespace quorate::node

@@ -4,8 +4,6 @@
 // until it serves them, since maps name it once the old one has given them up.
 #pragma once
 
-#include <string_view>
-
 #include "node/clients/connection.h"
 #include "replication/control.h"
 
@@ -13,10 +11,6 @@ namespace quorate::node {
 
 class LostSlots {
  public:
-  static constexpr std::string_view kError =
-      "CLUSTERDOWN Slots have left this node or are on their way to it; fetch the map, and start again at "
-      "every primary";
-
   void update(const replication::View& view, Instant now);
   // Whether the request begins to cover all keys, for a client that may not know of the latest loss.
   bool could_mislead(const Connection& client, const commands::Prepared& request) const;

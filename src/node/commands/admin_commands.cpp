@@ -64,8 +64,8 @@ void digest(Call& call) {
 }
 
 constexpr Group kAdminGroup = Group::kCluster;
-constexpr std::uint32_t kLooks = kNoMulti | kNoScript | kDangerous;
-constexpr std::uint32_t kChanges = kNoMulti | kAdmin;
+constexpr Flags kLooks = kOperates | kNoMulti | kNoScript | kDangerous;
+constexpr Flags kChanges = kNoMulti | kAdmin;
 constexpr Command kAdminCommands[] = {
     {"quorate", -2, kChanges, kAdminGroup, kNoKeys, verb, "verb [json]", "Administers the cluster."},
     {"quorate|node", -2, kLooks, kAdminGroup, kNoKeys, verb, "", "Describes this node."},

@@ -11,6 +11,7 @@
 #include "keyspace/apply.h"
 #include "keyspace/keyspace.h"
 #include "node/commands/families.h"
+#include "resp/refusals.h"
 
 namespace quorate::node {
 namespace {
@@ -22,10 +23,10 @@ const FamilyParts::Backup& backup_parts(const Call& call) { return families_of(c
 
 constexpr std::size_t kLargestImport = 600 << 20;
 constexpr std::size_t kLargestInParts = 1100 << 20;  // An entry may be as long as the longest request.
-constexpr std::string_view kRestoring = "TRYAGAIN A restore has not ended here";
+constexpr std::string_view kRestoring = text_of(resp::Reason::kExportWhileRestoring);
 constexpr std::string_view kNotServed = "ERR An entry is for a slot that this node does not serve";
 constexpr std::string_view kMalformed = "ERR The entries are malformed";
-constexpr std::string_view kOutOfMemory = "OOM command not allowed when used memory > 'maxmemory'.";
+constexpr std::string_view kOutOfMemory = text_of(resp::Reason::kOutOfMemory);
 // A full node takes entries that hold only this, which empties a slot.
 constexpr std::string_view kDropEffect("\x01\0", 2);
 
@@ -172,7 +173,7 @@ void go_on_with_restore(Call& call, bool end) {
   importing.reset();
   if (refuse_after_recovery(call)) return;
   const SlotSet* const own = call.db.restores().slots_of(call[3]);
-  if (own == nullptr) return call.fail("NORESTORE That restore has ended, or another has taken its slots");
+  if (own == nullptr) return call.fail(text_of(resp::Reason::kNoRestore));
   if (!well_formed(entries)) return call.fail(kMalformed);
   std::string effects;
   for (std::string_view rest = entries; const std::optional<Entry> entry = take_entry(rest);) {
@@ -219,7 +220,7 @@ void import_entries(Call& call) {
     return call.reply.ok();
   }
   if (call.executor.host().out_of_memory()) return call.fail(kOutOfMemory);
-  if (call.executor.host().out_of_disk()) return call.fail(commands::kOutOfDisk);
+  if (call.executor.host().out_of_disk()) return call.fail(text_of(resp::Reason::kOutOfDisk));
   if (!well_formed(entries)) return call.fail(kMalformed);
 
   execute(call, entries);
@@ -240,7 +241,7 @@ void import(Call& call) {
   call.fail(kSyntaxError);
 }
 
-constexpr std::uint32_t kFlags = kNoMulti | kAdmin;
+constexpr Flags kFlags = kNoMulti | kAdmin;
 constexpr Command kBackupCommands[] = {
     {"quorate|export", -2, kFlags, Group::kCluster, kNoKeys, export_entries, "[CHANGES [tenure offset]]",
      "Returns the next part of a backup of this primary's slots, or of its stream of changes.",

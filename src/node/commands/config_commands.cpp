@@ -146,11 +146,11 @@ void acl_load(Call& call) {
 }
 
 constexpr Command kConfigCommands[] = {
-    {"acl|load", 2, kAdmin, Group::kServer, kNoKeys, acl_load, "",
+    {"acl|load", 2, kAdmin | kConfidential | kIrrevocable, Group::kServer, kNoKeys, acl_load, "",
      "Reads this node's ACL file again, and replaces its users."},
     {"config|get", -3, kAdmin, Group::kServer, kNoKeys, get, "pattern [pattern ...]", "Returns settings."},
-    {"config|set", -4, kAdmin | kSecret, Group::kServer, kNoKeys, set, "name value [name value ...]",
-     "Changes settings on this node until it restarts."},
+    {"config|set", -4, kAdmin | kSecret | kConfidential | kIrrevocable, Group::kServer, kNoKeys, set,
+     "name value [name value ...]", "Changes settings on this node until it restarts."},
     {"config|resetstat", 2, kAdmin, Group::kServer, kNoKeys, resetstat, "",
      "Zeroes the counts and times of commands."},
 };

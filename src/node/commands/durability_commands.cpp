@@ -93,7 +93,7 @@ constexpr Command kDurabilityCommands[] = {
      "Returns the Unix time of this node's latest snapshot, or else of its start."},
     {"wait", 3, kBlocking, Group::kConnection, kNoKeys, wait, "replicas timeout",
      "Counts the in-sync replicas, all of which have every acknowledged write."},
-    {"waitaof", 4, kBlocking, Group::kConnection, kNoKeys, waitaof, "local replicas timeout",
+    {"waitaof", 4, kBlocking | kAwaitsDisks, Group::kConnection, kNoKeys, waitaof, "local replicas timeout",
      "Waits until every in-sync copy has synced all earlier writes to its disk."},
 };
 

@@ -5,6 +5,7 @@
 #include "node/commands/families.h"
 #include "node/gateways.h"
 #include "os/socket.h"
+#include "resp/refusals.h"
 
 namespace quorate::node {
 namespace {
@@ -14,7 +15,7 @@ using namespace commands;  // NOLINT(google-build-using-namespace)
 const FamilyParts::Gateway& gateway_parts(const Call& call) { return families_of(call).gateway; }
 
 constexpr std::size_t kLongestId = 64;
-constexpr std::string_view kNotLoggedIn = "NOAUTH Authentication required.";
+constexpr std::string_view kNotLoggedIn = text_of(resp::Reason::kNoAuth);
 
 std::string cluster_id(const Call& call) {
   const ClusterId cluster = gateway_parts(call).service.router.routing().cluster;
@@ -23,19 +24,25 @@ std::string cluster_id(const Call& call) {
 
 void hello(Call& call) {
   if (!call.session.authenticated) return call.fail(kNotLoggedIn);
-  if (call.size() > 4 || (call.size() == 4 && !call.is(3, "watch"))) return call.fail(kSyntaxError);
+  const bool watches = call.size() > 3 && call.is(3, "watch");
+  const std::size_t level_at = watches ? 4 : 3;
+  const bool has_level = call.size() == level_at + 2 && call.is(level_at, "level");
+  if (call.size() > level_at && !has_level) return call.fail(kSyntaxError);
+  const auto level = has_level ? call.integer_between(level_at + 1, 0, highest_protocol_level()) : 0;
+  if (!level) return;
   if (call[2].empty() || call[2].size() > kLongestId || !is_printable_word(call[2]))
     return call.fail("ERR A gateway's id is 1 to 64 printable characters, with no spaces");
   call.session.gateway = true;
+  call.session.gateway_level = static_cast<ProtocolLevel>(*level);
   os::retransmit_soon(client_of(call).fd());
-  gateway_parts(call).gateways.add_link(call.session.id, std::string(call[2]), call.size() == 4);
+  gateway_parts(call).gateways.add_link(call.session.id, std::string(call[2]), watches);
   call.reply.bulk(cluster_id(call));
 }
 
 void map(Call& call) {
   if (!call.session.authenticated) return call.fail(kNotLoggedIn);
   const cluster::Routing& routing = gateway_parts(call).service.router.routing();
-  call.reply.array(4);
+  call.reply.array(5);
   call.reply.bulk(cluster_id(call));
   call.reply.array(routing.shards.size());
   for (const cluster::Routing::Shard& shard : routing.shards) write_shard(call.reply, routing, shard);
@@ -46,11 +53,12 @@ void map(Call& call) {
   }
   call.reply.bulks(others);
   call.reply.integer(static_cast<std::int64_t>(routing.recovered_ms));
+  call.reply.integer(routing.level);
 }
 
-constexpr std::uint32_t kGatewayFlags = kNoAuth | kNoScript | kNoMulti;
+constexpr Flags kGatewayFlags = kNoAuth | kNoScript | kNoMulti;
 constexpr Command kGatewayCommands[] = {
-    {"gateway|hello", -3, kGatewayFlags, Group::kConnection, kNoKeys, hello, "id [WATCH]",
+    {"gateway|hello", -3, kGatewayFlags, Group::kConnection, kNoKeys, hello, "id [WATCH] [LEVEL level]",
      "For gateways: names the gateway, and with WATCH asks to hear when this node's shard changes."},
     {"gateway|map", 2, kGatewayFlags, Group::kConnection, kNoKeys, map, "",
      "For gateways: gives the cluster's id, every shard, and the live nodes that are in sync with none."},

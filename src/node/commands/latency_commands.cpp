@@ -114,7 +114,7 @@ void histogram(Call& call) {
 
 constexpr Group kLatencyGroup = Group::kServer;
 constexpr Command kLatencyCommands[] = {
-    {"slowlog|get", -2, kAdmin, kLatencyGroup, kNoKeys, slowlog_get, "[count]",
+    {"slowlog|get", -2, kAdmin | kConfidential, kLatencyGroup, kNoKeys, slowlog_get, "[count]",
      "Returns the latest slow commands."},
     {"slowlog|len", 2, kAdmin, kLatencyGroup, kNoKeys, slowlog_len, "", "Counts the slow log's entries."},
     {"slowlog|reset", 2, kAdmin, kLatencyGroup, kNoKeys, slowlog_reset, "", "Empties the slow log."},

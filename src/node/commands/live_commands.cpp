@@ -6,6 +6,7 @@
 #include "node/commands/families.h"
 #include "node/live/harm.h"
 #include "node/live/reloader.h"
+#include "resp/refusals.h"
 
 namespace quorate::node {
 namespace {
@@ -63,7 +64,7 @@ struct Sharing {
     if (!std::exchange(merged, true)) {
       store.merge(value);
       if (*store.values().find(value.kind, value.name) != value)
-        return reply.error("ERR A later change has replaced this one"), std::nullopt;
+        return reply.error(text_of(resp::Reason::kSuperseded)), std::nullopt;
       return now;  // The next turn starts to save it.
     }
     if (!store.saved() && store.save_failure().empty()) return kNever;
@@ -123,15 +124,15 @@ void reload(Call& call) try {
   call.fail(fmt::format("ERR {}", error.what()));
 }
 
-constexpr std::uint32_t kChangesSettings = kAdmin | kNoMulti | kSecret;
+constexpr Flags kChangesSettings = kAdmin | kNoMulti | kSecret;
 constexpr Command kLiveCommands[] = {
     {"config|shared", 2, kAdmin, Group::kServer, kNoKeys, shared<Kind::kSetting>, "",
      "Lists the settings that were set for the whole cluster."},
-    {"config|share", -5, kChangesSettings, Group::kServer, kNoKeys, share<Kind::kSetting>,
+    {"config|share", -5, kChangesSettings | kConfidential, Group::kServer, kNoKeys, share<Kind::kSetting>,
      "name version SET value|RESET", "Sets a live setting for the whole cluster, for quorate set."},
-    {"acl|shared", 2, kAdmin, Group::kServer, kNoKeys, shared<Kind::kUser>, "",
+    {"acl|shared", 2, kAdmin | kConfidential, Group::kServer, kNoKeys, shared<Kind::kUser>, "",
      "Lists the users that were defined for the whole cluster."},
-    {"acl|share", -5, kChangesSettings, Group::kServer, kNoKeys, share<Kind::kUser>,
+    {"acl|share", -5, kChangesSettings | kConfidential, Group::kServer, kNoKeys, share<Kind::kUser>,
      "user version SET rule [rule ...]|DELETE|RESET",
      "Defines a user for the whole cluster, for quorate user."},
     {"quorate|reload", -3, kChangesSettings, Group::kCluster, kNoKeys, reload,

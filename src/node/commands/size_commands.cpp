@@ -64,7 +64,7 @@ void sizes(Call& call) {
 }
 
 constexpr Command kSizeCommands[] = {
-    {"quorate|sizes", 2, kNoMulti | kNoScript | kDangerous, Group::kCluster, kNoKeys, sizes, "",
+    {"quorate|sizes", 2, kNoMulti | kNoScript | kDangerous | kOperates, Group::kCluster, kNoKeys, sizes, "",
      "Returns maxmemory, and the keys and memory of each slot on this node."},
 };
 

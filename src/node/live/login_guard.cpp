@@ -8,8 +8,6 @@ namespace {
 using namespace commands;  // NOLINT(google-build-using-namespace)
 
 constexpr std::size_t kShortestHelloWithLogin = 5;
-constexpr std::string_view kSecretOperations[] = {"config|set", "config|share", "quorate|hotkeys",
-                                                  "slowlog|get"};
 
 }  // namespace
 
@@ -22,17 +20,15 @@ LoginStake stake_of(const Session& session, const Prepared& request, bool gated)
   if (request.command == nullptr) return kNone;
   const Command& command = *request.command;
   if (command.has(kNoAuth)) {
-    const bool greets = command.name == "hello" && request.args.size() >= kShortestHelloWithLogin;
-    return greets || command.name == "auth" ? kLogin : kNone;
+    const bool greets = command.has(kGreets) && request.args.size() >= kShortestHelloWithLogin;
+    return greets || command.has(kLogsIn) ? kLogin : kNone;
   }
   if (!has_revocable_login(session)) return kNone;
-  if (command.group == Group::kPubSub) return command.name.ends_with("unsubscribe") ? kNone : kSecrecy;
+  if (command.group == Group::kPubSub) return command.has(kUnsubscribes) ? kNone : kSecrecy;
   if (gated) return kNone;
   if (command.has(kOnReplicas) && command.has(kRead)) return kSecrecy;
   if (!command.has(kAdmin | kDangerous)) return kNone;
-  const bool secret =
-      container_name(command) == "acl" || std::ranges::count(kSecretOperations, command.name) > 0;
-  return secret ? kSecrecy : kOperation;
+  return command.has(kConfidential) ? kSecrecy : kOperation;
 }
 
 }  // namespace quorate::node

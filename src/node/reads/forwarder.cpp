@@ -7,8 +7,7 @@ using commands::Group;
 
 constexpr Duration kRetryAfter = 5ms;
 constexpr std::size_t kEnoughBytes = 64 << 10;
-constexpr std::string_view kUnanswered =
-    "INDOUBT This replica's primary has not answered the command; it may or may not have taken effect";
+constexpr std::string_view kUnanswered = text_of(resp::Reason::kUnansweredByPrimary);
 
 }  // namespace
 
@@ -28,7 +27,7 @@ bool Forwarder::belongs_here(const Connection& client, const commands::Prepared&
   if (need.slot && (!replica_.view()->slots.contains(*need.slot) || client.is_behind_refusal(*need.slot)))
     return false;
   // The primary cannot see that the client takes this node for another shard's. Scripts are the same on all.
-  if (!need.slot && !request.command->name.starts_with("script|") &&
+  if (!need.slot && !request.command->has(commands::kManagesScripts) &&
       !executor_.host().stand_in_error(client).empty())
     return false;
   return !lost_slots_.could_mislead(client, request) && executor_.permits(client, request);

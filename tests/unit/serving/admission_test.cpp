@@ -17,7 +17,8 @@ class AdmissionTest : public testing::Test {
     if (const auto* wait = std::get_if<Wait>(&decision))
       return "wait " + std::to_string(to_millis(wait->until - now));
     ++client.position;
-    return std::holds_alternative<serving::Run>(decision) ? "run" : router.error(std::get<Refusal>(decision));
+    return std::holds_alternative<serving::Run>(decision) ? "run"
+                                                          : router.error(std::get<Refusal>(decision)).text;
   }
   void set_far_shard(State state) {
     const auto routing = two_shards();

@@ -8,7 +8,7 @@
 
 namespace quorate::serving {
 
-using Reason = Refusal::Reason;
+using resp::Reason;
 
 struct TestClient final : Client {
   std::uint64_t input_end() override { return sent; }

@@ -98,8 +98,8 @@ TEST_F(RepliesTest, AbandonedWritesAreInDoubtAndSoAreTheReadsBeforeThem) {
   read(a, 1, at(1, 9));
   read(b, 1, at(1, 9));
   abandon();
-  EXPECT_THAT(a.replaced, ElementsAre(Reason::kInDoubt, Reason::kUnconfirmed, std::nullopt, Reason::kInDoubt,
-                                      Reason::kUnconfirmed));
+  EXPECT_THAT(a.replaced, ElementsAre(Reason::kUnconfirmedWrite, Reason::kUnconfirmed, std::nullopt,
+                                      Reason::kUnconfirmedWrite, Reason::kUnconfirmed));
   EXPECT_THAT(b.replaced, ElementsAre(Reason::kUnconfirmed));
   EXPECT_TRUE(a.doubted && !b.doubted && replies.empty());
   reach(1, 9);
