@@ -230,16 +230,14 @@ std::uint64_t Keyspace::digest() const {
 
 bool Keyspace::apply(std::string_view entries) {
   const bool applied = apply_entries(store_, entries);
-  const Item* const item = peek(kLibrarySlot, Restores::kKey);
-  const std::string_view value = item != nullptr && item->type() == Type::kString ? string_value(*item) : "";
-  if (value != restores_.value()) restores_ = Restores(value);
+  if (const std::string_view value = holds_value(store_); value != holds_.value()) holds_ = Holds(value);
   return applied;
 }
 
 void Keyspace::clear() {
   for (Slot slot = 0; slot <= kLibrarySlot; ++slot) store_.drop(slot);
   store_.sessions().clear();
-  restores_ = Restores();
+  holds_ = Holds();
 }
 
 std::unique_ptr<replication::SnapshotCursor> Keyspace::snapshot(const SlotSet& slots) {

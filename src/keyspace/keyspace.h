@@ -16,7 +16,7 @@
 
 #include "base/random.h"
 #include "base/time.h"
-#include "keyspace/restores.h"
+#include "keyspace/holds.h"
 #include "keyspace/store.h"
 #include "keyspace/undo.h"
 #include "keyspace/work.h"
@@ -157,15 +157,15 @@ class Keyspace final : public replication::Dataset {
   std::uint64_t digest() const;
   // The digests of all the slots, the library's too, add up to that.
   std::uint64_t digest(Slot slot) const;
-  const Restores& restores() const { return restores_; }
+  const Holds& holds() const { return holds_; }
 
   bool apply(std::string_view entries) override;
   void clear() override;
   std::unique_ptr<replication::SnapshotCursor> snapshot(const SlotSet& slots) override;
   std::unique_ptr<replication::DirtyKeys> forget(std::string_view entries) override;
   std::unique_ptr<replication::SnapshotCursor> snapshot_of(std::string_view names) override;
-  const SlotSet* withheld() const override {
-    return restores_.slots().empty() ? nullptr : &restores_.slots();
+  const replication::Withheld* withheld() const override {
+    return holds_.all().empty() ? nullptr : &holds_.withheld();
   }
   std::optional<std::vector<std::uint64_t>> keys_in(std::string_view entries) const override;
   void describe_drop(const SlotSet& slots, std::string& entries) const override;
@@ -185,7 +185,7 @@ class Keyspace final : public replication::Dataset {
   void transfer(std::string_view from, std::string_view to, EffectCode code);
 
   Store store_;
-  Restores restores_;  // Only apply() changes their key.
+  Holds holds_;  // Only apply() changes their key.
   Undo undo_{store_};
   SlotSet served_ = SlotSet::all();
   Slot slot_ = 0;

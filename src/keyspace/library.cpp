@@ -3,6 +3,7 @@
 #include <map>
 
 #include "keyspace/apply.h"
+#include "keyspace/holds.h"
 #include "keyspace/strings.h"
 
 namespace quorate::keyspace {
@@ -18,7 +19,10 @@ class Import final : public replication::LibraryImport {
 
   bool apply(std::string_view entry) override { return apply_entries(source_, entry); }
 
-  void describe(std::string& entries) const override {
+  void describe(const SlotSet& moved, std::string& entries) const override {
+    const Holds before(holds_value(target_)), after = before.after_move(Holds(holds_value(source_)), moved);
+    if (after.value() != before.value()) after.describe(entries);
+
     EntryWriter out(entries);
     std::map<std::string_view, std::vector<const Item*>> libraries;  // Each with its functions.
     source_.slot(kLibrarySlot).table.for_each([&](const Item* item) {
@@ -61,6 +65,11 @@ class Import final : public replication::LibraryImport {
 };
 
 }  // namespace
+
+std::string_view holds_value(const Store& store) {
+  const Item* const item = store.locate(kLibrarySlot, Holds::kKey).item;
+  return item != nullptr && item->type() == Type::kString ? string_value(*item) : "";
+}
 
 std::unique_ptr<replication::LibraryImport> import_library_into(const Store& target) {
   return std::make_unique<Import>(target);

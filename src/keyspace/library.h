@@ -12,14 +12,18 @@ enum class LibraryKey : char {
   kLibrary = 'l',   // By name: the SHA-1 of its code, then its encoded description.
   kFunction = 'f',  // By lower-case name: the name of its library.
   kDeleted = 'd',   // By name, and empty: a library that was deleted here, which no move may bring back.
-  // 'r' alone is the list of restores.h.
+  // 'r' alone is the list of holds.h.
 };
 
 // How a script arrived. Only those of EVAL are ever evicted: their clients know what to do on NOSCRIPT.
 inline constexpr char kLoadedScript = 'L';
 inline constexpr char kEvaluatedScript = 'E';
 
-// The target gets the scripts that it lacks, and each library that shares no name with what it has or had.
+// The value from which the store's Holds are made.
+std::string_view holds_value(const Store& store);
+
+// The target gets the scripts that it lacks, each library that shares no name with what it has or had, and
+// the holds of migrations on the slots that move.
 std::unique_ptr<replication::LibraryImport> import_library_into(const Store& target);
 
 }  // namespace quorate::keyspace

@@ -77,8 +77,8 @@ void Checkup::publish(const Figures& node) {
   vitals.stand_in_port = settings.stand_in_port;
   for (const auto& [kind, problem] : health_.problems()) {
     if (problem.reach == Reach::kNode || vitals.problems.size() == Vitals::kMaxProblems) continue;
-    const bool refuses_clients =
-        kind == "memory" || kind == "disk-full" || kind == "clients" || kind == "restore" || kind == "fence";
+    const bool refuses_clients = kind == "memory" || kind == "disk-full" || kind == "clients" ||
+                                 kind == "restore" || kind == "migration" || kind == "fence";
     vitals.problems.push_back({kind, problem.text.substr(0, Vitals::kMaxText), refuses_clients});
   }
   if (std::exchange(published_, vitals) != vitals) bus_.set_vitals(std::move(vitals));
@@ -128,12 +128,16 @@ void Checkup::check_copy(const Figures& node, Instant now) {
   health_.set("snapshot", failed_snapshots_.grew(node.copy.counters.snapshot_failures, now)
                               ? "cannot write a snapshot, so its log keeps growing"
                               : "");
-  const SlotSet* const withheld = node.leading ? node.data.withheld() : nullptr;
-  health_.set("restore", withheld == nullptr
+  const auto [restoring, migrating] = node.leading ? node.data.holds().withheld() : replication::Withheld();
+  health_.set("migration", (migrating & node.data.served()).empty()
+                               ? ""
+                               : "refuses its slots until a migration cuts over. If the migration has "
+                                 "stopped, quorate accept serves what it has copied");
+  health_.set("restore", restoring.empty()
                              ? ""
                              : fmt::format("refuses slots {:.100} until their restore ends. If it has "
                                            "stopped, run it again with --replace",
-                                           withheld->text()));
+                                           restoring.text()));
   health_.set("fence", node.leading && node.settings.read_only
                            ? "refuses every write, since read-only is set. quorate unfence lifts that"
                            : "");

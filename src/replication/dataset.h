@@ -50,8 +50,15 @@ class LibraryImport {
 
   // Returns false if the entry is malformed.
   virtual bool apply(std::string_view /*entry*/) { return true; }
-  // Appends entries that give the target what it lacks, and change nothing that it has. Applies nothing.
-  virtual void describe(std::string& /*entries*/) const {}
+  // Appends entries that give the target the code that it lacks, and have it withhold those of `moved` that
+  // the source withholds. Applies nothing.
+  virtual void describe(const SlotSet& /*moved*/, std::string& /*entries*/) const {}
+};
+
+// Slots that hold only part of their keys, and so are not served.
+struct Withheld {
+  SlotSet restoring;  // They are not moved either.
+  SlotSet migrating;  // They may include slots that the shard does not own.
 };
 
 class Dataset {
@@ -76,8 +83,8 @@ class Dataset {
   virtual std::unique_ptr<SnapshotCursor> snapshot_of(std::string_view names) = 0;
   // Appends entries that empty those of `slots` that hold keys. Applies nothing.
   virtual void describe_drop(const SlotSet& slots, std::string& entries) const = 0;
-  // The slots that are only partly restored, and so must be neither served nor moved. Null if there are none.
-  virtual const SlotSet* withheld() const { return nullptr; }
+  // Null if no slot is.
+  virtual const Withheld* withheld() const { return nullptr; }
   // The result must not outlive the dataset.
   virtual std::unique_ptr<LibraryImport> import_library() const { return std::make_unique<LibraryImport>(); }
 

@@ -11,6 +11,7 @@ enum class Gate {
   kLoneWrite,     // A read that may see a write which too few copies hold (N10).
   kDiskFailing,   // A write, while the log cannot be written.
   kRestoring,     // It would be open, but the slot, or one of the shard's, is only partly restored.
+  kMigrating,     // The same, for a slot that a migration holds.
 };
 
 }  // namespace quorate::replication

@@ -68,7 +68,7 @@ bool InboundMove::execute() {
     if (entry->slot != kLibrarySlot) entries += entry->whole;
   }
   if (complete_ && !rest.empty()) return false;
-  if (complete_) library_->describe(entries);
+  if (complete_) library_->describe(transfer_.slots, entries);
   const std::optional<Round> round = rounds_.execute(entries);
   if (!round) return false;
   waiting_.erase(0, waiting_.size() - rest.size());

@@ -62,8 +62,12 @@ Gate Primary::gate(std::optional<Slot> slot, bool write, Instant now) const {
   if (slot && *slot != kLibrarySlot && !context_.view->slots.contains(*slot)) return Gate::kNotMine;
   if (outbound_ && outbound_->stops(slot)) return Gate::kWait;
   const Gate gate = admits(write, now);
-  const SlotSet* withheld = context_.copy.stream().dataset.withheld();
-  return gate == Gate::kOpen && withheld && (!slot || withheld->contains(*slot)) ? Gate::kRestoring : gate;
+  const Withheld* withheld = context_.copy.stream().dataset.withheld();
+  if (gate != Gate::kOpen || withheld == nullptr) return gate;
+  if (slot ? withheld->restoring.contains(*slot) : !withheld->restoring.empty()) return Gate::kRestoring;
+  const SlotSet& migrating = withheld->migrating;
+  return (slot ? migrating.contains(*slot) : !(migrating & context_.view->slots).empty()) ? Gate::kMigrating
+                                                                                          : Gate::kOpen;
 }
 
 Gate Primary::admits(bool write, Instant now) const {
@@ -225,9 +229,9 @@ Instant Primary::move_slots(Instant now) {
   }
   if (inbound_ && !inbound_->turn(may_write && !out_of_disk_, now)) close_inbound();
   // The target would serve a partly restored slot.
-  const SlotSet* withheld = context_.copy.stream().dataset.withheld();
+  const Withheld* withheld = context_.copy.stream().dataset.withheld();
   if (view.outgoing && view.outgoing->target && !outbound_ &&
-      (!withheld || (*withheld & view.outgoing->slots).empty())) {
+      (!withheld || (withheld->restoring & view.outgoing->slots).empty())) {
     outbound_.emplace(context_, rounds_, *view.outgoing, begin_export(view.outgoing->slots), now);
   }
   return outbound_ ? outbound_->turn(now) : kNever;

@@ -12,10 +12,11 @@ namespace quorate::serving {
 struct Need {
   std::optional<Slot> slot;  // None for a command on this node's whole shard.
   bool write = false;
-  bool during_restore = false;    // It has no slot, and may run while some are being restored.
+  bool during_restore = false;    // It has no slot, and may run while some are withheld.
   bool reads_lone_write = false;  // As things stood when it was last offered.
   bool may_overtake = false;      // It adds no data, and shares no key with those that were refused for that.
   bool keeps_own_order = false;   // A gateway's read, whose reply it drops if that has overtaken a request.
+  bool of_migration = false;      // It may run on slots that a migration holds.
 };
 
 struct Refusal {

@@ -74,7 +74,7 @@ bool Router::served_elsewhere(const Shard* shard) const {
 bool Router::has_moved(Slot slot) const { return slot < kSlotCount && served_elsewhere(owner(slot)); }
 
 Instant Router::hold_until(Gate gate, const Need& need, Instant now) {
-  if (!holding_ || cut_off() || gate == Gate::kRestoring) return now;
+  if (!holding_ || cut_off() || gate == Gate::kRestoring || gate == Gate::kMigrating) return now;
   if (gate == Gate::kWait) return kNever;
   if (gate != Gate::kNotMine) {
     writes_barred_since_ = std::min(writes_barred_since_, now);
@@ -96,6 +96,7 @@ Reason Router::reason(Gate gate, const Need& need) const {
   if (gate == Gate::kLoneWrite) return Reason::kLoneWrite;
   if (gate == Gate::kDiskFailing) return Reason::kDiskFailing;
   if (gate == Gate::kRestoring) return Reason::kRestoring;
+  if (gate == Gate::kMigrating) return Reason::kMigrating;
   if (gate == Gate::kWait) return Reason::kUnconfirmed;
   if (!shown_->cluster) return Reason::kNoCluster;
   const Shard* const shard = owner(need.slot);

@@ -28,6 +28,7 @@ class Service {
     using enum replication::Gate;
     replication::Gate gate = stopped_ ? kNotMine : replica_.gate(need.slot, need.write, now);
     if (gate == kRestoring && need.during_restore) gate = kOpen;
+    if (gate == kMigrating && (need.during_restore || need.of_migration)) gate = kOpen;
     if (gate != kOpen) return gate;
     if (router.cut_off()) return kWait;
     return need.reads_lone_write && replica_.has_lone_writes() ? kLoneWrite : kOpen;

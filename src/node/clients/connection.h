@@ -55,6 +55,7 @@ struct Connection final : net::Stream, commands::Session, serving::Client {
     LateAnswer late_answer;
     std::shared_ptr<replication::Export> export_source;
     std::optional<Imports::Guard> importing;
+    std::string migration;                  // The token that it gave to QUORATE HOLD JOIN.
     std::size_t answered_input = 0;         // How much of its next input the primary has answered.
     std::uint64_t redirect_until = 0;       // Its requests before this are not to be forwarded.
     std::uint64_t publish_from = 0;         // Its requests before this followed a write that was refused.
@@ -77,6 +78,7 @@ struct Connection final : net::Stream, commands::Session, serving::Client {
   // Whether a replica may pass the request to its primary, rather than redirect or refuse it.
   bool may_forward(const commands::Prepared& request) const;
   bool is_withheld() const { return extras_or_null && extras_or_null->withheld; }
+  bool is_of_migration() const { return extras_or_null && !extras_or_null->migration.empty(); }
   void let_go(std::size_t size) override;
   void let_oldest_withheld_go();
   Extras& extras() {

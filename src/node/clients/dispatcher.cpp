@@ -2,6 +2,7 @@
 
 #include "base/prefetch.h"
 #include "commands/arguments.h"
+#include "commands/parts.h"
 #include "net/http.h"
 #include "os/clock.h"
 #include "os/cluster_time.h"
@@ -35,6 +36,15 @@ bool runs_during_restore(const Prepared& request) {
   using namespace commands;  // NOLINT(google-build-using-namespace)
   return request.command == nullptr || !request.command->has(kRead | kWrite | kRunsOthers) ||
          request.command->has(kDuringRestore);
+}
+
+// A migration's write may arrive after its hold has ended, when the slot has other clients.
+bool writes_outside_hold(Connection& client, const Prepared& request, const keyspace::Keyspace& data) {
+  if (!client.need.write || runs_during_restore(request)) return false;
+  const SlotSet* const own =
+      data.holds().slots_of(keyspace::Hold::Kind::kMigration, client.extras().migration);
+  const std::optional<Slot> slot = client.need.slot;
+  return own == nullptr || (slot ? !own->contains(*slot) : !(data.served() - *own).empty());
 }
 
 // A revocation would then find nothing to close, and the messages that were withheld would leave.
@@ -215,7 +225,8 @@ bool Dispatcher::run(Connection& client, const Prepared& request) {
                    !need.slot && runs_during_restore(request),
                    reads_lone_write(request, need),
                    may_overtake(client, request),
-                   client.gateway && need.access == Access::kRead};
+                   client.gateway && need.access == Access::kRead,
+                   client.is_of_migration()};
     if (lost_slots_.could_mislead(client, request)) [[unlikely]] {
       client.map_fetched_at = now_;
       return refuse(client, request, Reason::kSlotsChanging), true;
@@ -235,6 +246,8 @@ bool Dispatcher::run(Connection& client, const Prepared& request) {
              service_.router.error(in_doubt ? serving::Refusal{kUnconfirmedWrite, need.slot} : *refusal));
       return true;
     }
+    if (client.need.of_migration && writes_outside_hold(client, request, executor_.parts().db)) [[unlikely]]
+      return refuse(client, request, resp::Reason::kNoMigration), true;
   }
   execute(client, request, need);
   return true;

@@ -1,4 +1,4 @@
-// QUORATE EXPORT and QUORATE IMPORT, on which quorate backup, restore and migrate are built.
+// QUORATE EXPORT, IMPORT and HOLD, on which quorate backup, restore and migrate are built.
 #include <fmt/core.h>
 
 #include <bitset>
@@ -7,6 +7,7 @@
 #include "base/entry.h"
 #include "base/numbers.h"
 #include "base/protocol.h"
+#include "commands/arguments.h"
 #include "commands/parts.h"
 #include "keyspace/apply.h"
 #include "keyspace/keyspace.h"
@@ -17,10 +18,12 @@ namespace quorate::node {
 namespace {
 
 using namespace commands;  // NOLINT(google-build-using-namespace)
+using keyspace::Hold;
 using Step = replication::Export::Step;
 
 const FamilyParts::Backup& backup_parts(const Call& call) { return families_of(call).backup; }
 
+constexpr std::size_t kLongestToken = 64;
 constexpr std::size_t kLargestImport = 600 << 20;
 constexpr std::size_t kLargestInParts = 1100 << 20;  // An entry may be as long as the longest request.
 constexpr std::string_view kRestoring = text_of(resp::Reason::kExportWhileRestoring);
@@ -29,6 +32,15 @@ constexpr std::string_view kMalformed = "ERR The entries are malformed";
 constexpr std::string_view kOutOfMemory = text_of(resp::Reason::kOutOfMemory);
 // A full node takes entries that hold only this, which empties a slot.
 constexpr std::string_view kDropEffect("\x01\0", 2);
+
+const SlotSet& owned_slots(const Call& call) { return backup_parts(call).replica.view()->slots; }
+
+bool refuse_if_withheld(Call& call) {
+  const auto& [restoring, migrating] = call.db.holds().withheld();
+  if (restoring.empty() && (migrating & owned_slots(call)).empty()) return false;
+  call.fail(restoring.empty() ? text_of(resp::Reason::kMigrating) : kRestoring);
+  return true;
+}
 
 template <Access kAccess>
 void needs(Executor&, const Session&, Args, Need& need) {
@@ -46,7 +58,7 @@ std::optional<Position> read_start(Call& call, Position end) {
 
 // The reply waits for its round like any read, so what it carries is confirmed.
 void export_entries(Call& call) {
-  if (call.db.withheld() != nullptr) return call.fail(kRestoring);
+  if (refuse_if_withheld(call)) return;
   replication::ShardCopy& replica = backup_parts(call).replica;
   std::shared_ptr<replication::Export>& source = client_of(call).extras().export_source;
   if (call.size() > 2) {
@@ -82,17 +94,8 @@ void execute(Call& call, std::string_view entries) {
 
 // One entry, which has those effects of the library slot and then gives the restore its slots.
 std::string entry_for_restore(const Call& call, std::string_view effects, const SlotSet& slots) {
-  const std::string value =
-      call.db.restores().value_with(call[3], slots, backup_parts(call).replica.view()->slots);
   std::string mark, entry;
-  keyspace::EntryWriter writer(mark);
-  ByteWriter operands = writer.add(kLibrarySlot, keyspace::Restores::kKey,
-                                   value.empty() ? keyspace::kDeleteKey : keyspace::kPutString);
-  if (!value.empty()) {
-    operands.varint(keyspace::kNoDeadline);
-    operands.string(value);
-  }
-  writer.close();
+  call.db.holds().with_restore(call[3], slots, owned_slots(call)).describe(mark);
   begin_entry(entry, kLibrarySlot);
   entry.append(effects).append(mark, kEntryHeaderSize);
   end_entry(entry, 0);
@@ -132,13 +135,16 @@ void begin_restore(Call& call) {
     return call.fail(kSyntaxError);
   }
   const replication::View& view = *backup_parts(call).replica.view();
-  const SlotSet served = slots - call.db.restores().slots();
+  const auto& [restoring, migrating] = call.db.holds().withheld();
+  const SlotSet served = slots - restoring;
   if (slots.empty() || !(slots - view.slots).empty())
     return call.fail("ERR This node does not serve those slots");
   // A move that has a withheld slot has not started, and waits for a restore to end.
-  const bool held_up = view.outgoing && !(view.outgoing->slots & call.db.restores().slots()).empty();
+  const bool held_up = view.outgoing && !(view.outgoing->slots & restoring).empty();
   if (view.outgoing && !held_up && !(view.outgoing->slots & slots).empty())
     return call.fail("ERR Those slots are moving");
+  if (!(slots & migrating).empty() && !replace)
+    return call.fail("ERR A migration holds those slots. With --replace, a restore takes them from it");
   std::size_t keys = 0;
   served.for_each([&](Slot slot) { keys += call.db.count(slot); });
   if (keys != 0 && !replace) return call.fail(fmt::format("ERR Those slots hold {} keys", keys));
@@ -147,6 +153,72 @@ void begin_restore(Call& call) {
   execute(call, entry_for_restore(call, {}, slots));
   slots.for_each([&](Slot slot) { call.db.flush_slot(slot); });
   call.reply.ok();
+}
+
+void store_holds(Call& call, const keyspace::Holds& holds) {
+  std::string entry;
+  holds.describe(entry);
+  execute(call, entry);
+}
+
+// HOLD ticket token [REPLACE] gives a migration all of the shard's slots, and names them. No client has seen
+// the keys that an earlier migration has left, so REPLACE may delete those, and no others.
+void begin_migration(Call& call) {
+  const bool replace = call.size() == 6 && call.is(5, "replace");
+  if (call.size() != (replace ? 6 : 5) || call[4].empty() || call[4].size() > kLongestToken)
+    return call.fail(kSyntaxError);
+  // A node of an earlier release would take the hold for a restore's.
+  if (families_of(call).cluster.service.router.routing().level < kThirdProtocolLevel)
+    return call.fail("ERR A migration needs protocol level 3; upgrade every node first");
+  const keyspace::Holds& holds = call.db.holds();
+  if (!holds.withheld().restoring.empty())
+    return call.fail(
+        fmt::format("ERR A restore of slots {:.100} has not ended", holds.withheld().restoring.text()));
+  const SlotSet* const own = holds.slots_of(Hold::Kind::kMigration, call[4]);
+  const SlotSet taken = own != nullptr ? owned_slots(call) - *own : owned_slots(call);
+  std::optional<Slot> occupied;
+  (replace ? taken - holds.withheld().migrating : taken).for_each([&](Slot slot) {
+    if (!occupied && call.db.count(slot) != 0) occupied = slot;
+  });
+  if (occupied)
+    return call.fail(fmt::format("ERR Slot {} holds {} keys", *occupied, call.db.count(*occupied)));
+  if (!use_token(call)) return call.fail("TRYAGAIN That token is out of date");
+
+  store_holds(call, holds.with_migration(call[4], taken));
+  taken.for_each([&](Slot slot) { call.db.flush_slot(slot); });
+  call.reply.bulk(owned_slots(call).text());
+}
+
+void list_migrations(Call& call) {
+  std::vector<Hold> holds = call.db.holds().all();
+  std::erase_if(holds, [](const Hold& hold) { return hold.kind != Hold::Kind::kMigration; });
+  call.reply.array(1 + holds.size());
+  call.reply.bulk(owned_slots(call).text());
+  for (const Hold& hold : holds) {
+    call.reply.array(2);
+    call.reply.bulk(hold.token);
+    call.reply.bulk((hold.slots & owned_slots(call)).text());
+  }
+}
+
+// LIST and RELEASE name the slots for which they speak, since others may be on their way to this shard.
+void hold(Call& call) {
+  if (call.is(2, "list") && call.size() == 3) return list_migrations(call);
+  if (call.size() != 4 || call[3].empty() || call[3].size() > kLongestToken) return call.fail(kSyntaxError);
+  if (call.is(2, "release")) {
+    store_holds(call, call.db.holds().without_migration(call[3]));
+    return call.reply.bulk(owned_slots(call).text());
+  }
+  if (!call.is(2, "join")) return call.fail(kSyntaxError);
+  if (call.session.gateway) return call.fail("ERR A gateway's link cannot join a migration");
+  client_of(call).extras().migration = call[3];
+  call.reply.ok();
+}
+
+void hold_needs(Executor&, const Session&, Args args, Need& need) {
+  need.access = is_word(args[2], "join")   ? Access::kNone
+                : is_word(args[2], "list") ? Access::kRead
+                                           : Access::kWrite;
 }
 
 void open_restore(Call& call) {
@@ -172,7 +244,7 @@ void go_on_with_restore(Call& call, bool end) {
   const std::string entries = (importing ? std::move(importing->begun) : std::string()).append(call[4]);
   importing.reset();
   if (refuse_after_recovery(call)) return;
-  const SlotSet* const own = call.db.restores().slots_of(call[3]);
+  const SlotSet* const own = call.db.holds().slots_of(Hold::Kind::kRestore, call[3]);
   if (own == nullptr) return call.fail(text_of(resp::Reason::kNoRestore));
   if (!well_formed(entries)) return call.fail(kMalformed);
   std::string effects;
@@ -195,7 +267,7 @@ void go_on_with_restore(Call& call, bool end) {
 
 void import_entries(Call& call) {
   const auto& parts = backup_parts(call);
-  if (call.db.withheld() != nullptr) return call.fail(kRestoring);
+  if (refuse_if_withheld(call)) return;
   const std::string_view entries = call[2];
   if (entries.size() > kLargestImport) return call.fail("ERR Too many entries at once");
   // Another primary knew of no import, and may have expired keys that were half restored.
@@ -234,6 +306,7 @@ void import(Call& call) {
     return call.fail("ERR This cluster is set to read-only, and imports nothing; see quorate unfence");
   if (call.size() == 3 && !call.is(2, "open")) return import_entries(call);
   if (call.size() == 3) return open_restore(call);
+  if (call.is(2, "hold")) return begin_migration(call);
   if (call.is(2, "begin")) return begin_restore(call);
   if (call.is(2, "more") && call.size() == 4) return take_part(call);
   if ((call.is(2, "load") || call.is(2, "end")) && call.size() == 5)
@@ -246,6 +319,10 @@ constexpr Command kBackupCommands[] = {
     {"quorate|export", -2, kFlags, Group::kCluster, kNoKeys, export_entries, "[CHANGES [tenure offset]]",
      "Returns the next part of a backup of this primary's slots, or of its stream of changes.",
      needs<Access::kRead>},
+    {"quorate|hold", -3, kFlags, Group::kCluster, kNoKeys, hold, "LIST | JOIN token | RELEASE token",
+     "Lists the migrations that withhold this primary's slots, lets this connection read those slots, or "
+     "serves them.",
+     hold_needs},
     {"quorate|import", -3, kFlags, Group::kCluster, kNoKeys, import, "[step ...] entries",
      "Applies part of a backup.", needs<Access::kWrite>},
 };

@@ -7,8 +7,8 @@
 #include <set>
 
 #include "client/fan_out.h"
+#include "keyspace/holds.h"
 #include "keyspace/library.h"
-#include "keyspace/restores.h"
 #include "keyspace/snapshot.h"
 
 namespace quorate::tools {
@@ -85,11 +85,12 @@ void BackupContents::measure(Part& part) {
     scratch.store().drop(slot);
     bytes_[slot] = before - std::min(before, settled_bytes(scratch));
   });
-  const auto mark = part.library.extract(std::string(keyspace::Restores::kKey));
-  if (const SlotSet partial = mark ? keyspace::Restores(mark.mapped()).slots() & slots : SlotSet();
-      !partial.empty()) {
-    throw std::runtime_error(fmt::format("{} holds only part of slots {:.200}, which were being restored",
-                                         part.saved.name(), partial.text()));
+  const auto mark = part.library.extract(std::string(keyspace::Holds::kKey));
+  for (const keyspace::Holds holds(mark ? mark.mapped() : ""); const keyspace::Hold& hold : holds.all()) {
+    if ((hold.slots & slots).empty()) continue;
+    throw std::runtime_error(fmt::format(
+        "{} holds only part of slots {:.200}, which were being {}", part.saved.name(),
+        (hold.slots & slots).text(), hold.kind == keyspace::Hold::Kind::kRestore ? "restored" : "migrated"));
   }
 }
 
