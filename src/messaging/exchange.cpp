@@ -1,0 +1,182 @@
+#include "messaging/exchange.h"
+
+#include "base/overloaded.h"
+
+namespace quorate::messaging {
+
+Exchange::Exchange(Host& host, const Ledger& ledger, std::uint64_t seed, HubLimits limits)
+    : host_(host),
+      ledger_(ledger),
+      limits_(limits),
+      outbox_(host, rounds_, ledger, seed, [this](std::string_view post, Instant made_at) {
+        publishers_[lane_of(read_post(post).channel)].add_kept(mark(), std::string(post), made_at, now_);
+      }) {
+  Random random(~seed);
+  for (Lane lane = 0; lane < kLanes; ++lane) {
+    publishers_.emplace_back(host, wires_, lane, random.nonzero(),
+                             [this](PostId id) { outbox_.note_taken(id); });
+    listeners_.emplace_back(host, wires_, lane, serials_);
+  }
+}
+
+void Exchange::follow_map(const Map& map, Instant now) {
+  restart(wires_.follow_map(map.self, map.hubs), false, now);
+  for (Lane lane = 0; lane < kLanes; ++lane) listeners_[lane].set_hub_down(has_lane(map.down, lane));
+}
+
+void Exchange::lead(const Shard& shard, Instant now) {
+  stirred_ = true;
+  const bool same_tenure = std::exchange(tenure_, shard.tenure) == shard.tenure;
+  outbox_.lead(shard.tenure, shard.slots);
+  for (Lane lane = 0; lane < kLanes; ++lane) {
+    listeners_[lane].set_role(shard.tenure ? std::optional(shard.id) : std::nullopt);
+    std::optional<Hub>& hub = hubs_[lane];
+    const bool serves = shard.slots.contains(slot_of_hub(lane));
+    if (hub && !(serves && same_tenure)) {
+      hub->resign();
+      hub.reset();
+    }
+    if (serves && !hub)
+      hub.emplace(Hub::Parts{host_, wires_, rounds_, ledger_.log(lane), limits_}, lane, shard.epoch, now);
+  }
+}
+
+void Exchange::restart(LaneSet lanes, bool failed, Instant now) {
+  stirred_ = true;
+  for (Lane lane = 0; lane < kLanes; ++lane) {
+    if (!has_lane(lanes, lane)) continue;
+    publishers_[lane].restart(failed, now);
+    listeners_[lane].restart(failed, now);
+  }
+}
+
+void Exchange::link_closed(LinkId link, Instant now) {
+  restart(wires_.link_closed(link), true, now);
+  for (std::optional<Hub>& hub : hubs_) {
+    if (hub) hub->link_closed(link);
+  }
+}
+
+void Exchange::end_round(Round round, bool passed) {
+  stirred_ = true;
+  rounds_.end(round, passed);
+}
+
+void Exchange::received(LinkId link, std::string_view bytes, Instant now) {
+  stirred_ = true;
+  const std::optional<Frame> frame = decoded<Frame>(bytes);
+  if (!frame) return;
+  take_as_hub(link, *frame, now);
+  if (wires_.leads_to_hub(link, frame->lane)) take_from_hub(*frame, now);
+}
+
+void Exchange::take_as_hub(LinkId link, const Frame& frame, Instant now) {
+  std::optional<Hub>& hub = hubs_[frame.lane];
+  const HubAddress& mapped = wires_.mapped_hub(frame.lane);
+  std::visit(Overloaded{[&](const frame::Offer& offer) {
+                          if (hub) hub->take(link, offer, now);
+                          if (!hub && offer.first)
+                            wires_.send(link, frame.lane, frame::Declined{false, mapped});
+                        },
+                        [&](const frame::Listen& listen) {
+                          hub ? hub->take(link, listen)
+                              : wires_.send(link, frame.lane, frame::Dismissed{mapped});
+                        },
+                        [&](const frame::Want& want) { hub ? hub->take(link, want) : void(); },
+                        [&](const frame::Ask& ask) { hub ? hub->take(link, ask) : void(); },
+                        [&](const frame::Leave&) { hub ? hub->forget_listener(link) : void(); },
+                        [](const auto& /*from_a_hub*/) {}},
+             frame.body);
+}
+
+void Exchange::take_from_hub(const Frame& frame, Instant now) {
+  Publisher& publisher = publishers_[frame.lane];
+  Listener& listener = listeners_[frame.lane];
+  std::visit(Overloaded{[&](const frame::Taken& taken) { publisher.take(taken); },
+                        [&](const frame::Declined& declined) {
+                          publisher.take(declined, now);
+                          restart(wires_.follow_hint(frame.lane, declined.hub), false, now);
+                        },
+                        [&](const frame::Dismissed& dismissed) {
+                          listener.restart(true, now);
+                          restart(wires_.follow_hint(frame.lane, dismissed.hub), false, now);
+                        },
+                        [&](const frame::Started& started) { listener.take(started, now); },
+                        [&](const frame::Noted& noted) { listener.take(noted, now); },
+                        [&](const frame::Delivery& delivery) { listener.take(delivery, now); },
+                        [&](const frame::Heartbeat& heartbeat) { listener.take(heartbeat, now); },
+                        [](const auto& /*for_a_hub*/) {}},
+             frame.body);
+}
+
+// What this node says to itself is dealt with in the same turn.
+Instant Exchange::work(Instant now) {
+  now_ = now;
+  do {
+    for (const std::string& frame : wires_.take_own()) received(Wires::kSelf, frame, now);
+    due_ = outbox_.tick(now);
+    for (Lane lane = 0; lane < kLanes; ++lane) {
+      due_ = std::min({due_, publishers_[lane].tick(now), listeners_[lane].tick(now)});
+      if (hubs_[lane]) due_ = std::min(due_, hubs_[lane]->tick(now));
+    }
+  } while (wires_.has_own());
+  stirred_ = false;
+  rounds_.begin();
+  return stirred_ ? now : due_;
+}
+
+void Exchange::publish(std::string_view channel, std::string_view text, Turn turn, Ticket ticket,
+                       Instant made_at, Instant now) {
+  stirred_ = true;
+  publishers_[lane_of(channel)].add(mark(), {{}, Post::Kind::kPlain, channel, text, turn}, ticket, made_at,
+                                    now);
+}
+
+void Exchange::release_kept(Ledger::Arrival through, Instant made_at, Instant now) {
+  stirred_ = true;
+  now_ = now;
+  outbox_.release(through, made_at, now);
+}
+
+void Exchange::doubt_kept() {
+  stirred_ = true;
+  outbox_.doubt();
+}
+
+void Exchange::tell_of_loss(LaneSet lanes, Instant now) {
+  stirred_ = true;
+  for (Lane lane = 0; lane < kLanes; ++lane) {
+    if (has_lane(lanes, lane)) publishers_[lane].add(mark(), {.kind = Post::Kind::kLoss}, {}, now, now);
+  }
+}
+
+std::size_t Exchange::want(std::string_view name, bool pattern, std::size_t subscribers, Ticket ticket) {
+  stirred_ = true;
+  const LaneSet lanes = lanes_of(name, pattern);
+  std::size_t waits = 0;
+  for (Lane lane = 0; lane < kLanes; ++lane)
+    waits += has_lane(lanes, lane) && listeners_[lane].want(name, pattern, subscribers, ticket) ? 1 : 0;
+  return waits;
+}
+
+bool Exchange::awaits_hub(Serial mark, Instant since) const {
+  return std::ranges::any_of(publishers_, [&](const Publisher& publisher) {
+    const Instant oldest = publisher.waiting_since(mark);
+    return oldest != kNever && oldest > since;
+  });
+}
+
+bool Exchange::catch_up(LaneSet lanes, Serial mark) {
+  stirred_ = true;
+  bool done = true;
+  for (Lane lane = 0; lane < kLanes; ++lane)
+    done &= !has_lane(lanes, lane) || listeners_[lane].catch_up(mark);
+  return done;
+}
+
+std::size_t Exchange::audience_beyond(ShardId shard, std::string_view channel) const {
+  const std::optional<Hub>& hub = hubs_[lane_of(channel)];
+  return hub ? hub->audience_beyond(shard, channel) : 0;
+}
+
+}  // namespace quorate::messaging

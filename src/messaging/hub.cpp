@@ -1,0 +1,236 @@
+#include "messaging/hub.h"
+
+#include <absl/container/inlined_vector.h>
+
+namespace quorate::messaging {
+namespace {
+
+// A listener whose channels are quiet gets a heartbeat each time that the log grows by this part of its
+// limit. A log is also trimmed in such steps.
+constexpr std::size_t kStepsInALog = 8;
+
+}  // namespace
+
+Hub::Hub(Parts parts, Lane lane, Epoch epoch, Instant now)
+    : parts_(parts),
+      lane_(lane),
+      epoch_(epoch),
+      made_at_(log_.end().number - log_.start().number, now),
+      trim_at_(now + parts.limits.keep_for),
+      trim_through_(log_.end().number) {
+  batches_.push_back({parts_.rounds.next(), log_.end().number});
+  if (QUORATE_BROKEN("M1_inherited")) committed_ = log_.end();
+}
+
+void Hub::take(LinkId from, const frame::Offer& offer, Instant now) {
+  publishers_.try_emplace(from, false);
+  Offered& offered = offered_.emplace_back(Offered{from, offer, std::string(offer.post)});
+  offered.offer.post = {};
+  offered.made_at = now - Duration(offer.age_micros);
+}
+
+void Hub::take(LinkId from, const frame::Listen& listen) {
+  forget_listener(from);
+  sessions_[from] = {listen.ask.serial, listen.from, listen.ask.serial};
+  for (const frame::Want& want : listen.wants) audience_.set(from, want);
+  take(from, listen.ask);
+}
+
+void Hub::take(LinkId from, const frame::Want& want) {
+  const auto session = sessions_.find(from);
+  if (session == sessions_.end()) return;
+  audience_.set(from, want);
+  if (want.serial == 0) return;
+  session->second.last_want = want.serial;
+  if (session->second.started) parts_.wires.send(from, lane_, frame::Noted{want.serial, *committed_});
+}
+
+void Hub::take(LinkId from, const frame::Ask& ask) {
+  const auto session = sessions_.find(from);
+  if (session == sessions_.end()) return;
+  session->second.leads = ask.leads;
+  asked_.push_back({from, ask.serial});
+}
+
+void Hub::forget_listener(LinkId link) {
+  if (sessions_.erase(link) == 0) return;
+  audience_.forget(link);
+  std::erase_if(asked_, [&](const Asked& asked) { return asked.from == link; });
+}
+
+void Hub::link_closed(LinkId link) {
+  forget_listener(link);
+  publishers_.erase(link);
+  std::erase_if(offered_, [&](const Offered& offered) { return offered.from == link; });
+}
+
+void Hub::resign() {
+  const HubAddress& next = parts_.wires.mapped_hub(lane_);
+  for (const auto& [link, open] : publishers_) parts_.wires.send(link, lane_, frame::Declined{false, next});
+  for (const auto& [link, session] : sessions_) parts_.wires.send(link, lane_, frame::Dismissed{next});
+}
+
+Instant Hub::tick(Instant now) {
+  commit(now);
+  bool moving = append_offered();
+  moving &= answer_asks(now);
+  moving &= trim(now);
+  if (!batches_.empty()) moving &= parts_.rounds.pursue(batches_.front().round, slot_of_hub(lane_));
+  return !moving ? now + kTryGateEvery : made_at_.empty() ? kNever : trim_at_;
+}
+
+// These three return false if they wait for the gate.
+bool Hub::append_offered() {
+  if (offered_.empty()) return true;
+  if (!parts_.host.is_open(slot_of_hub(lane_), true)) return false;
+  Batch& batch = batches_.emplace_back(Batch{parts_.rounds.want()});
+  for (const Offered& offered : offered_) {
+    bool& open = publishers_.at(offered.from);
+    open = (open || offered.offer.first) && admit(offered);
+    if (open) batch.taken[offered.from] = offered.offer.serial;
+  }
+  offered_.clear();
+  batch.end = log_.end().number;
+  if (QUORATE_BROKEN("M1_confirm")) {
+    for (const auto& [link, serial] : batch.taken) parts_.wires.send(link, lane_, frame::Taken{serial});
+  }
+  return true;
+}
+
+// After a move, two shards may each keep some of one origin's messages, and the later must wait (M4).
+bool Hub::admit(const Offered& offered) {
+  const std::optional<Post> post = decoded<Post>(offered.post);
+  const std::uint64_t latest = post ? log_.latest_of(post->id.origin) : 0;
+  if (post && post->id.number <= latest && !QUORATE_BROKEN("M4_repeat")) {
+    QUORATE_PROBE("offer_repeated");
+    return true;
+  }
+  const bool early =
+      post && post->kind == Post::Kind::kKept && post->id.number > latest + 1 && !QUORATE_BROKEN("M4_early");
+  if (early && !offered.offer.insists) {
+    QUORATE_PROBE("offer_early");
+    parts_.wires.send(offered.from, lane_, frame::Declined{.early = true});
+    return false;
+  }
+  if (early || !post) {
+    QUORATE_PROBE("offer_insists");
+    append(encoded(Post{.kind = Post::Kind::kLoss}), offered.made_at);
+  }
+  if (post) append(offered.post, offered.made_at);
+  return true;
+}
+
+void Hub::append(std::string_view post, Instant made_at) {
+  parts_.host.write(slot_of_hub(lane_), change::Append{epoch_, post});
+  made_at_.push_back(made_at);
+}
+
+void Hub::commit(Instant now) {
+  for (; !batches_.empty() && parts_.rounds.has_committed(batches_.front().round); batches_.pop_front()) {
+    const Batch& batch = batches_.front();
+    for (std::uint64_t number = committed_ ? committed_->number + 1 : batch.end + 1; number <= batch.end;
+         ++number) {
+      forward(number, std::nullopt, now);
+      bytes_since_heartbeat_ += log_.bytes_of(number);
+    }
+    committed_ = log_.place_of(batch.end);
+    for (const auto& [link, serial] : batch.taken) parts_.wires.send(link, lane_, frame::Taken{serial});
+  }
+  if (bytes_since_heartbeat_ < parts_.limits.log_bytes / kStepsInALog) return;
+  bytes_since_heartbeat_ = 0;
+  for (const auto& [link, session] : sessions_) {
+    if (session.started) parts_.wires.send(link, lane_, frame::Heartbeat{0, *committed_});
+  }
+}
+
+// The round shows that no other hub had confirmed anything when the listener asked.
+bool Hub::answer_asks(Instant now) {
+  if (!committed_) return true;
+  while (!asked_.empty() && ((asked_.front().round && parts_.rounds.has_led_through(asked_.front().round)) ||
+                             QUORATE_BROKEN("M1_inherited"))) {
+    const Asked asked = asked_.front();
+    asked_.pop_front();
+    if (Session& session = sessions_.at(asked.from); !session.started) start(asked.from, session, now);
+    if (sessions_.contains(asked.from))
+      parts_.wires.send(asked.from, lane_, frame::Heartbeat{asked.serial, *committed_});
+  }
+  if (asked_.empty() || (asked_.back().round && parts_.rounds.is_coming(asked_.back().round))) return true;
+  if (!parts_.host.is_open(slot_of_hub(lane_), false)) return false;
+  const Round round = parts_.rounds.want();
+  for (Asked& asked : asked_) asked.round = asked.round ? asked.round : round;
+  return true;
+}
+
+void Hub::start(LinkId link, Session& session, Instant now) {
+  session.started = true;
+  const bool resumes = session.from && *session.from <= *committed_ && log_.reaches(*session.from);
+  const Place from = resumes ? *session.from : *committed_;
+  parts_.wires.send(link, lane_, frame::Started{session.listen, {session.last_want, from}});
+  if (QUORATE_BROKEN("M2_replay")) return;
+  for (std::uint64_t number = from.number + 1; number <= committed_->number; ++number) {
+    QUORATE_PROBE("message_replayed");
+    forward(number, link, now);
+  }
+}
+
+void Hub::forward(std::uint64_t number, std::optional<LinkId> only, Instant now) {
+  if (sessions_.empty()) return;
+  const Post post = read_post(log_.post(number));
+  absl::InlinedVector<LinkId, 8> receivers;
+  const auto add = [&](LinkId link, std::size_t /*subscribers*/) {
+    if (only.value_or(link) == link && sessions_.at(link).started) receivers.push_back(link);
+  };
+  if (post.kind != Post::Kind::kLoss) audience_.for_each(post.channel, add);
+  if (post.kind == Post::Kind::kLoss)
+    std::ranges::for_each(sessions_, [&](auto& each) { add(each.first, 0); });
+  if (receivers.empty()) return;
+  std::ranges::sort(receivers);
+  receivers.erase(std::unique(receivers.begin(), receivers.end()), receivers.end());
+  const std::uint64_t age = age_of(made_at_.at(number - log_.start().number - 1), now);
+  const std::string bytes =
+      encoded(Frame{lane_, frame::Delivery{log_.place_of(number), age, log_.post(number)}});
+  for (const LinkId link : receivers) {
+    if (parts_.wires.unsent(link) < parts_.limits.unsent_bytes) {
+      parts_.wires.send(link, bytes);
+      continue;
+    }
+    QUORATE_PROBE("listener_overflowed");
+    parts_.host.count_overflow();
+    if (QUORATE_BROKEN("M2_overflow")) continue;
+    parts_.wires.send(link, lane_, frame::Dismissed{});
+    forget_listener(link);
+  }
+}
+
+bool Hub::trim(Instant now) {
+  const HubLimits& limits = parts_.limits;
+  if (!committed_ || (now < trim_at_ && log_.bytes() < limits.log_bytes + limits.log_bytes / kStepsInALog))
+    return committed_ || now < trim_at_;
+  const std::uint64_t start = log_.start().number;
+  const std::uint64_t old = now >= trim_at_ ? trim_through_ : 0;
+  std::uint64_t through = start;
+  for (std::size_t bytes = log_.bytes();
+       through < committed_->number && (through < old || bytes > limits.log_bytes);)
+    bytes -= log_.bytes_of(++through);
+  if (through > start) {
+    if (!parts_.host.is_open(slot_of_hub(lane_), true)) return false;
+    parts_.host.write(slot_of_hub(lane_), change::Trim{through});
+    parts_.rounds.want();
+    made_at_.erase(made_at_.begin(), made_at_.begin() + static_cast<std::ptrdiff_t>(through - start));
+  }
+  if (now >= trim_at_) {
+    trim_at_ = now + limits.keep_for;
+    trim_through_ = committed_->number;
+  }
+  return true;
+}
+
+std::size_t Hub::audience_beyond(ShardId shard, std::string_view channel) const {
+  std::size_t count = 0;
+  audience_.for_each(channel, [&](LinkId link, std::size_t subscribers) {
+    if (sessions_.at(link).leads.value_or(shard) != shard) count += subscribers;
+  });
+  return count;
+}
+
+}  // namespace quorate::messaging

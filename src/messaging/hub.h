@@ -1,0 +1,100 @@
+// Serves one lane, for as long as this node leads the shard that has the lane's slot. It appends each message
+// to the lane's log, and tells publishers and listeners only of what every copy has (M1). So a hub that has
+// been deposed confirms nothing, and its heir can go on from any place that a listener has reached.
+#pragma once
+
+#include "messaging/audience.h"
+#include "messaging/rounds.h"
+#include "messaging/wires.h"
+
+namespace quorate::messaging {
+
+struct HubLimits {
+  // A listener can resume for this long at least, unless the log outgrows these bytes first.
+  Duration keep_for = 10s;
+  std::size_t log_bytes = 8 << 20;
+  std::size_t unsent_bytes = 96 << 20;  // On a listener's link. One request's messages fit.
+};
+
+class Hub {
+ public:
+  struct Parts {
+    Host& host;
+    Wires& wires;
+    Rounds& rounds;
+    const LaneLog& log;
+    const HubLimits& limits;
+  };
+
+  Hub(Parts parts, Lane lane, Epoch epoch, Instant now);
+
+  void take(LinkId from, const frame::Offer& offer, Instant now);
+  void take(LinkId from, const frame::Listen& listen);
+  void take(LinkId from, const frame::Want& want);
+  void take(LinkId from, const frame::Ask& ask);
+  void forget_listener(LinkId link);
+  void link_closed(LinkId link);
+  // Tells its publishers and listeners to look elsewhere.
+  void resign();
+  // Returns when it is next due.
+  Instant tick(Instant now);
+
+  // How many subscribers at the primaries of other shards a message would reach.
+  std::size_t audience_beyond(ShardId shard, std::string_view channel) const;
+
+ private:
+  struct Offered {
+    LinkId from;
+    frame::Offer offer;  // Without its post.
+    std::string post;
+    Instant made_at;
+  };
+  // The log up to `end` waits for a round.
+  struct Batch {
+    Round round;
+    std::uint64_t end;
+    std::map<LinkId, Serial> taken;
+  };
+  struct Asked {
+    LinkId from;
+    Serial serial;
+    Round round;  // None until the gate has been open.
+  };
+  struct Session {
+    Serial listen;
+    std::optional<Place> from;
+    Serial last_want;
+    std::optional<ShardId> leads;
+    bool started = false;
+  };
+
+  bool append_offered();
+  bool admit(const Offered& offered);
+  void append(std::string_view post, Instant made_at);
+  void commit(Instant now);
+  bool answer_asks(Instant now);
+  void start(LinkId link, Session& session, Instant now);
+  void forward(std::uint64_t number, std::optional<LinkId> only, Instant now);
+  bool trim(Instant now);
+
+  const Parts parts_;
+  const Lane lane_;
+  const Epoch epoch_;
+  const LaneLog& log_ = parts_.log;
+
+  std::map<LinkId, bool> publishers_;  // False from a refusal until their next first offer.
+  std::vector<Offered> offered_;
+  std::deque<Batch> batches_;
+  std::optional<Place> committed_;  // None until this hub's first round.
+  std::deque<Instant> made_at_;     // No earlier than each entry of the log was published.
+
+  std::map<LinkId, Session> sessions_;
+  Audience audience_{parts_.host};
+  std::deque<Asked> asked_;
+  std::size_t bytes_since_heartbeat_ = 0;
+
+  Instant trim_at_;
+  std::uint64_t trim_through_;  // At that time.
+};
+
+}  // namespace quorate::messaging

@@ -1,0 +1,74 @@
+#include "messaging/outbox.h"
+
+namespace quorate::messaging {
+namespace {
+
+// To forget a message costs the shard a write, so many go together.
+constexpr Duration kForgetEvery = 100ms;
+
+}  // namespace
+
+// A tenure has origins of its own, since the last one may have used numbers that this copy never got.
+void Outbox::lead(Tenure tenure, const SlotSet& slots) {
+  const bool fresh = std::exchange(tenure_, tenure) != tenure;
+  if (fresh) std::ranges::generate(last_ids_, [&] { return PostId{random_.nonzero(), 0}; });
+  const bool gains = !(slots - std::exchange(slots_, slots)).empty();
+  if (!fresh && !gains) return;
+  released_ = QUORATE_BROKEN("M3_heir") ? ledger_.last_arrival() : 0;
+  doubt();
+}
+
+Ledger::Arrival Outbox::keep(Slot slot, std::string_view channel, std::string_view text, Turn turn) {
+  PostId& id = last_ids_[lane_of(channel)];
+  ++id.number;
+  const std::string post = encoded(Post{id, Post::Kind::kKept, channel, text, turn});
+  host_.write(slot, change::Keep{post});
+  if (QUORATE_BROKEN("M3_commit")) release(ledger_.last_arrival(), kNever, kNever);
+  return ledger_.last_arrival();
+}
+
+// A slot that is still on its way here has messages that its source may not have committed.
+void Outbox::release(Ledger::Arrival through, Instant made_at, Instant now) {
+  const auto& all = ledger_.kept();
+  for (auto next = all.upper_bound(released_); next != all.end() && next->first <= through; ++next) {
+    if (slots_.contains(next->second.slot))
+      pass_on_(next->second.post, next->first == through ? made_at : now);
+  }
+  released_ = std::max(released_, through);
+}
+
+void Outbox::doubt() {
+  doubted_ = ledger_.kept().empty() ? 0 : ledger_.last_arrival();
+  round_ = rounds_.next();
+}
+
+Instant Outbox::tick(Instant now) {
+  const Instant due = forget_taken(now);
+  if (doubted_ <= released_ || slots_.empty()) return due;
+  if (!rounds_.has_committed(round_)) {
+    const auto has_round = [&](const SlotRange& range) {
+      return rounds_.pursue(round_, range.first) || rounds_.pursue(round_, range.last);
+    };
+    return std::ranges::any_of(slots_.ranges(), has_round) ? due : std::min(due, now + kTryGateEvery);
+  }
+  QUORATE_PROBE("kept_messages_found");
+  release(doubted_, now, now);
+  return now;
+}
+
+Instant Outbox::forget_taken(Instant now) {
+  if (taken_.empty()) return kNever;
+  forget_at_ = std::min(forget_at_, now + kForgetEvery);
+  if (now < forget_at_) return forget_at_;
+  std::erase_if(taken_, [&](PostId id) {
+    const Ledger::Kept* const kept = ledger_.find(id);
+    if (kept == nullptr || !slots_.contains(kept->slot)) return true;
+    if (!host_.is_open(kept->slot, true)) return false;
+    host_.write(kept->slot, change::Forget{id});
+    rounds_.want();
+    return true;
+  });
+  return forget_at_ = taken_.empty() ? kNever : now + kForgetEvery;
+}
+
+}  // namespace quorate::messaging

@@ -1,0 +1,51 @@
+// Looks after the messages that a shard's writes have published (M3). Each is written into the shard's stream
+// with its write, is passed on once that is committed, and is forgotten when its hub has it. An heir, or a
+// shard that gains the write's slot, passes on those that it finds.
+#pragma once
+
+#include <functional>
+
+#include "base/random.h"
+#include "messaging/rounds.h"
+
+namespace quorate::messaging {
+
+class Outbox {
+ public:
+  using PassOn = std::function<void(std::string_view post, Instant made_at)>;
+
+  Outbox(Host& host, Rounds& rounds, const Ledger& ledger, std::uint64_t seed, PassOn pass_on)
+      : host_(host), rounds_(rounds), ledger_(ledger), random_(seed), pass_on_(std::move(pass_on)) {}
+
+  // With no tenure and no slots, this node does not lead.
+  void lead(Tenure tenure, const SlotSet& slots);
+  // It is part of the write that is running. release() or doubt() must follow.
+  Ledger::Arrival keep(Slot slot, std::string_view channel, std::string_view text, Turn turn);
+  // That message is committed, and so are all before it.
+  void release(Ledger::Arrival through, Instant made_at, Instant now);
+  // Some messages may or may not be committed, so a round of its own has to show that.
+  void doubt();
+  void note_taken(PostId id) { taken_.push_back(id); }
+  // Returns when it is next due.
+  Instant tick(Instant now);
+
+ private:
+  Instant forget_taken(Instant now);
+
+  Host& host_;
+  Rounds& rounds_;
+  const Ledger& ledger_;
+  Random random_;
+  const PassOn pass_on_;
+
+  Tenure tenure_;
+  SlotSet slots_;
+  std::array<PostId, kLanes> last_ids_{};
+  Ledger::Arrival released_ = 0;
+  Ledger::Arrival doubted_ = 0;  // Those up to here wait for `round_`.
+  Round round_;
+  std::vector<PostId> taken_;
+  Instant forget_at_ = kNever;
+};
+
+}  // namespace quorate::messaging

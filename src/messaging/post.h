@@ -1,0 +1,74 @@
+// A classic message on its way, the lane that carries it, and its place in that lane.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "base/codec.h"
+#include "base/slots.h"
+
+namespace quorate::messaging {
+
+// Each channel belongs to one lane, and every subscriber hears a lane's messages in the same order.
+using Lane = std::size_t;
+inline constexpr Lane kLanes = 8;
+using LaneSet = std::uint8_t;  // A bit for each.
+inline constexpr LaneSet kAllLanes = (1 << kLanes) - 1;
+
+inline Lane lane_of(std::string_view channel) { return key_slot(channel) % kLanes; }
+constexpr bool has_lane(LaneSet lanes, Lane lane) { return (lanes >> lane & 1) != 0; }
+inline LaneSet lanes_of(std::string_view name, bool pattern) {
+  return pattern ? kAllLanes : static_cast<LaneSet>(1 << lane_of(name));
+}
+// The primary that serves this slot is the lane's hub.
+constexpr Slot slot_of_hub(Lane lane) { return static_cast<Slot>(lane * kSlotCount / kLanes); }
+
+// Names an entry of a lane's log. The default comes before the first.
+struct Place {
+  Epoch epoch;  // In which the hub that appended the entry began to serve the lane.
+  std::uint64_t number = 0;
+
+  QUORATE_FIXED_FIELDS(epoch, number)
+  friend auto operator<=>(const Place&, const Place&) = default;
+};
+
+// A request's place among those of a gateway's client.
+struct Turn {
+  bool may_overtake() const { return number % 2 == 1; }
+
+  std::uint64_t publisher = 0;  // 0 for any other client.
+  std::uint64_t number = 0;  // Twice that place, plus 1 once the client has published on more than one link.
+
+  QUORATE_FIXED_FIELDS(publisher, number)
+};
+
+// By this a hub knows a message that is sent again.
+struct PostId {
+  std::uint64_t origin = 0;  // Random. An origin's messages are all in one lane.
+  std::uint64_t number = 0;  // Counts from 1.
+
+  QUORATE_FIXED_FIELDS(origin, number)
+  friend auto operator<=>(const PostId&, const PostId&) = default;
+};
+
+// Queues and logs hold it encoded.
+struct Post {
+  enum class Kind : std::uint8_t {
+    kPlain,  // Its client waits for the hub.
+    kKept,   // Its own shard keeps it until the hub has it, and no number of its origin may be skipped.
+    kLoss,   // It stands for messages of any of the lane's channels that will never come.
+  };
+
+  PostId id;
+  Kind kind = Kind::kPlain;
+  std::string_view channel;
+  std::string_view text;
+  Turn turn;
+
+  QUORATE_FIELDS(id, kind, channel, text, turn)
+};
+
+// For bytes that have been decoded once before. The result points into them.
+inline Post read_post(std::string_view bytes) { return decoded<Post>(bytes).value(); }
+
+}  // namespace quorate::messaging

@@ -1,0 +1,21 @@
+// SEEDS=FIRST-LAST chooses the seeds of KeepEveryRule, and with one seed it prints a trace.
+#include "sim/seed_tests.h"
+
+#include "sim/messages/trial.h"
+
+namespace quorate::sim::messages {
+namespace {
+
+TEST(Messages, KeepEveryRule) { expect_every_rule_kept(run_trial, 300); }
+
+TEST(Messages, ReplayExactly) { expect_exact_replay(run_trial); }
+
+class MessageRule : public ::testing::TestWithParam<std::string> {};
+
+TEST_P(MessageRule, IsCaughtWhenBroken) { expect_caught(run_trial, GetParam(), 3000); }
+
+INSTANTIATE_TEST_SUITE_P(Safety, MessageRule, ::testing::ValuesIn(switch_names()),
+                         [](const auto& info) { return info.param; });
+
+}  // namespace
+}  // namespace quorate::sim::messages
