@@ -1,4 +1,4 @@
-/* An operator recovers a lost roll, at nodes from which most voters are silent.
+/* An operator recovers a lost roll, and says that the silent voters are gone, which may be false (see two_sides.pml).
  *
  * The others are dead, or are cut off and running, and the path may be mended at any time. Each side sees only
  * whether the other is silent. So the survivors cannot tell those two histories apart, and a side that has its
@@ -6,7 +6,7 @@
  *
  * That leaves three rules, and each fails somewhere: both sides go on (LIMIT_TWO_SIDES), the majority stops
  * beside silent nodes (DRAFT_MAJORITY_WAITS), or the survivors do (DRAFT_SURVIVORS_WAIT). The code has the first,
- * and stops the old side once the two have met (BREAK_BARRED). */
+ * and stops the old side once the two have met (BREAK_BARRED), through any restarts (BREAK_D2_REMEMBER). */
 #include "common.h"
 
 bool old_runs, survivors_run, path, recovered, barred;
@@ -30,6 +30,9 @@ init {
   if :: survivors_run = true :: true fi;
   do
   :: path = !path
+#ifdef BREAK_D2_REMEMBER
+  :: d_step { barred; printf("> the old voters restart\n"); barred = false }
+#endif
   :: d_step { !old_runs; printf("> the old voters start\n"); old_runs = true }
   :: d_step { MAY_RECOVER && !recovered; printf("> the roll is recovered\n"); recovered = true }
   :: d_step {

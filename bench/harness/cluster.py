@@ -109,6 +109,11 @@ class Cluster:
     def address(self) -> str:
         return self.awake()[0].address
 
+    def gone(self, nodes: Sequence[Node] | None = None) -> list[str]:
+        """The options by which `quorate recover` is told that those nodes, or all that are down, are gone."""
+        nodes = [node for node in self.nodes if not node.running] if nodes is None else nodes
+        return ["--gone", ",".join(node.address for node in nodes)] if nodes else []
+
     def rack(self, name: str) -> list[Node]:
         return [node for node in self.nodes if node.rack == name]
 

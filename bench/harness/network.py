@@ -5,7 +5,8 @@ import ctypes
 import os
 import re
 import subprocess
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
+from itertools import product
 
 from .process import Server
 
@@ -41,6 +42,12 @@ def drop_packets(*matches: str) -> None:
 def in_group(number: int) -> list[str]:
     """A wrapper for a process, whose packets then fit `meta skgid` with this number."""
     return ["setpriv", "--clear-groups", "--regid", str(number)]
+
+
+def cut(some: Sequence[Server], others: Sequence[Server]) -> None:
+    """Each node's group must be its port."""
+    for a, b in [*product(some, others), *product(others, some)]:
+        add_rules("output", f"meta skgid {a.port} th dport {{{b.port}, {b.port + 10000}}} drop")
 
 
 def ports_of(dialler: Server, node: Server) -> list[str]:

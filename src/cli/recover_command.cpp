@@ -1,4 +1,5 @@
 // quorate recover.
+#include <absl/strings/str_split.h>
 #include <fmt/core.h>
 
 #include "base/numbers.h"
@@ -17,11 +18,16 @@ struct RecoverArguments {
   Target target;
   unsigned timeout_seconds = 120;
   std::vector<std::string> shards;
+  std::vector<std::string> gone;
   bool all = false;
   bool yes = false;
 
   Json request() const {
-    Json request{{"all", all}, {"shards", Json::array()}};
+    Json request{{"all", all}, {"shards", Json::array()}, {"gone", Json::array()}};
+    for (const std::string& names : gone) {
+      for (const auto name : absl::StrSplit(names, ',', absl::SkipWhitespace()))
+        request["gone"].push_back(std::string(absl::StripAsciiWhitespace(name)));
+    }
     for (const std::string& text : shards) {
       const std::optional<unsigned> shard = parse_decimal<unsigned>(text);
       if (!shard) throw std::invalid_argument("--shard takes a shard's number, not '" + text + "'");
@@ -104,6 +110,8 @@ Json recover_step(client::Client& client, const RecoverArguments& options) {
       throw std::runtime_error("no shard can be recovered as things stand, so none was changed");
     }
   }
+  if (const Json refusal = report.value("refusal", Json()); !refusal.is_null())
+    throw std::runtime_error(shown(refusal));
   confirm("Acknowledged writes may be lost.", options.yes);
 
   // The question may have waited longer than a connection lasts.
@@ -118,6 +126,45 @@ Json recover_step(client::Client& client, const RecoverArguments& options) {
       },
       100ms);
   return report;
+}
+
+// Says what became of each shard. Returns whether all of them have a primary.
+bool show_outcome(const Json& report, const RecoverArguments& options) {
+  bool all = true;
+  for (const Json& shard : report.at("shards")) {
+    const bool revived = !shard.at("choice").is_null();
+    fmt::print("Shard {} {}.\n", shown(shard.at("shard")), revived ? "has a primary again" : "is still down");
+    all &= revived;
+    // By the time of the restore, a resharding may have given the shard other slots.
+    if (const SlotSet slots = tools::slots_of(shard.at("slots"));
+        revived && shard.at("survivors").empty() && !slots.empty()) {
+      fmt::print("  It is empty. To fill it: quorate restore {} FOLDER --slots {} --replace\n",
+                 options.target.address, slots.text());
+    }
+  }
+  return all;
+}
+
+// The target of a move is left alone until its source has come back and has kept or given up the slots.
+bool awaits_revived_shard(const Json& shard, const Json& report) {
+  return std::ranges::any_of(report.at("shards"), [&](const Json& other) {
+    return !other.at("choice").is_null() && other.at("shard") == shard.value("awaits", Json());
+  });
+}
+
+// Returns false if no shard was waiting for one that `report` revived.
+bool await_next_step(client::Client& client, const Json& report, const RecoverArguments& options) {
+  const auto waits = [&](const Json& shard) { return awaits_revived_shard(shard, report); };
+  if (std::ranges::none_of(report.at("shards"), waits)) return false;
+  client::retry_until(
+      os::now() + std::chrono::seconds(options.timeout_seconds),
+      [&] {
+        if (std::ranges::none_of(ask_to_recover(client, options.request(), options).at("shards"), waits))
+          return;
+        throw client::RefusedError("a shard still waits for the source of its slots; run recover again");
+      },
+      100ms);
+  return true;
 }
 
 int recover(const RecoverArguments& options) {
@@ -146,19 +193,14 @@ int recover(const RecoverArguments& options) {
     done = recover_step(client, options);
     if (done.is_null()) return 0;
   }
-  int status = 0;
-  for (const Json& shard : done.at("shards")) {
-    const bool revived = !shard.at("choice").is_null();
-    fmt::print("Shard {} {}.\n", shown(shard.at("shard")), revived ? "has a primary again" : "is still down");
-    if (!revived) status = 1;
-    // By the time of the restore, a resharding may have given the shard other slots.
-    if (const SlotSet slots = tools::slots_of(shard.at("slots"));
-        revived && shard.at("survivors").empty() && !slots.empty()) {
-      fmt::print("  It is empty. To fill it: quorate restore {} FOLDER --slots {} --replace\n",
-                 options.target.address, slots.text());
-    }
+  while (!show_outcome(done, options)) {
+    if (!await_next_step(client, done, options)) return 1;
+    done = recover_step(client, options);
+    if (!done.is_null()) continue;
+    fmt::print("The shards that waited need no recovery now.\n");
+    break;
   }
-  return status;
+  return 0;
 }
 
 Action define_recover(Arguments& arguments) {
@@ -167,11 +209,15 @@ Action define_recover(Arguments& arguments) {
   arguments.optional("--shard", options->shards, "Recover only this shard. May be repeated");
   arguments.flag("--all", options->all,
                  "Also bring back empty the shards whose copies are only out of reach");
+  arguments.optional("--gone", options->gone,
+                     "Hosts, or addresses of nodes, that are destroyed or wiped. Separate them with commas");
   arguments.flag("--yes", options->yes, "Accept the loss without being asked");
   arguments.optional("--timeout", options->timeout_seconds, "Seconds to wait for the outcome")
       .within(1, 86400);
   arguments.footer(
-      "It shows what each survivor holds and what may be lost, and changes nothing until you agree.");
+      "It shows what each survivor holds and what may be lost, and changes nothing until you agree. It "
+      "refuses "
+      "while silent nodes could go on as a second side, unless --gone names them.");
   return [options] { return recover(*options); };
 }
 

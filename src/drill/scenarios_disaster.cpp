@@ -20,8 +20,10 @@ std::string call(Drill& drill, std::size_t node, const client::Command& command)
   return error.what();
 }
 
-// Does what `quorate recover --all` does, and says yes to everything.
-void recover(Drill& drill, std::size_t node) {
+// Does what `quorate recover --all --gone` does, and says yes to everything.
+void recover(Drill& drill, std::size_t node, const Nodes& gone = {}) {
+  std::vector<std::string> names;
+  for (const std::size_t lost : gone) names.push_back(drill.fleet.addresses().at(lost).text());
   drill.expect("recovery", "RECOVER to revive every shard", kHealingLimit, [&]() -> Obstacle {
     const std::optional<tools::Json> report = drill.inspector.ask(node, "RECOVER", {{"all", true}});
     if (!report) return "it is refused";
@@ -32,7 +34,7 @@ void recover(Drill& drill, std::size_t node) {
     }
     drill.timeline.note("accept the loss of {}",
                         roll_lost ? "the roll" : fmt::format("{} shards' last writes", dead));
-    drill.inspector.ask(node, "RECOVER", {{"all", true}, {"confirm", report->at("token")}});
+    drill.inspector.ask(node, "RECOVER", {{"all", true}, {"gone", names}, {"confirm", report->at("token")}});
     drill.hold(1s);
     return "it still finds something lost";
   });
@@ -147,7 +149,7 @@ void havoc(Drill& drill) {
   }
 }
 
-// An operator gives up on the larger site, which is in fact alive.
+// An operator calls the larger site gone, though it is in fact alive.
 void split_brain(Drill& drill) {
   drill.stop_load();
   const Nodes site = drill.fleet.rack_of(drill.any_shard().primary());
@@ -161,7 +163,13 @@ void split_brain(Drill& drill) {
   drill.expect("recovery", "the small site to report trouble", kPromotionLimit, [&]() -> Obstacle {
     return drill.inspector.status(*site.begin(), "problems").empty() ? "STATUS lists no problem" : Obstacle();
   });
-  recover(drill, *site.begin());
+  const std::optional<tools::Json> report = drill.inspector.ask(*site.begin(), "RECOVER");
+  drill.expect("recovery", "a refusal to make a second side", kPromotionLimit, [&]() -> Obstacle {
+    const bool refused = report && !report->at("refusal").is_null() &&
+                         !drill.inspector.ask(*site.begin(), "RECOVER", {{"confirm", report->at("token")}});
+    return refused ? Obstacle() : "RECOVER goes on beside silent nodes";
+  });
+  recover(drill, *site.begin(), drill.fleet.all() - site);
   for (const auto& [node, name] : sides) {
     drill.expect("recovery", fmt::format("the {} site to take a write", name), kHealingLimit,
                  [&, node = node, name = name]() -> Obstacle {
@@ -183,6 +191,8 @@ void split_brain(Drill& drill) {
   // The other has lost nothing, so an operator who regrets the recovery can go back to it.
   drill.fleet.kill(drill.fleet.all());
   drill.fleet.start(drill.fleet.all() - site);
+  drill.expect_refusal(SlotSet::all(), 3s);
+  recover(drill, *(drill.fleet.all() - site).begin(), site);
   drill.fleet.start(site, Folder::kEmpty);
   drill.expect("recovery", "the large site to serve again", kHealingLimit, [&]() -> Obstacle {
     const std::string answer = call(drill, *(drill.fleet.all() - site).begin(), {"GET", "site"});

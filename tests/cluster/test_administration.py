@@ -117,7 +117,7 @@ def test_recover_revives_a_lost_roll(make_cluster):
     survivor, *others = reversed(cluster.copies())
     cluster.kill(others)
     wait_until(lambda: recovery(survivor).get("roll_lost"))
-    assert "The roll is lost" in quorate("recover", survivor.address, "--yes").stdout
+    assert "The roll is lost" in quorate("recover", survivor.address, "--yes", *cluster.gone()).stdout
     assert cluster.call("GET", "key") == "kept"
 
 

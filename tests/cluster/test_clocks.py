@@ -323,12 +323,14 @@ def test_recover_makes_no_node_lead_by_a_disputed_clock(with_clocks):
     clocks.set(right.rack, 120)  # As after an outage of two minutes.
     cluster.start([slow, right])
     wait_until(lambda: all("will not lead" in node.log() for node in (slow, right)), "a wait for the time")
-    done = cluster.run("recover", right.address, "--yes", check=False)
+    done = cluster.run("recover", right.address, "--yes", *cluster.gone(), check=False)
     assert done.returncode == 1 and "clocks" in done.stderr
 
     for node in slow, right:
         clocks.set(node.rack, 0)
-    wait_until(lambda: cluster.run("recover", right.address, "--yes", check=False).returncode == 0)
+    wait_until(
+        lambda: cluster.run("recover", right.address, "--yes", *cluster.gone(), check=False).returncode == 0
+    )
     check()
 
 
@@ -379,5 +381,7 @@ def test_recover_is_not_refused_for_the_clock_of_a_host_that_has_died(with_clock
     cluster.start([fast, right])
     wait_until(lambda: "clocks" in cluster.run("recover", right.address, check=False).stderr, "a dispute")
     fast.kill()
-    wait_until(lambda: cluster.run("recover", right.address, "--yes", check=False).returncode == 0)
+    wait_until(
+        lambda: cluster.run("recover", right.address, "--yes", *cluster.gone(), check=False).returncode == 0
+    )
     check()

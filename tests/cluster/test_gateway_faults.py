@@ -213,7 +213,8 @@ def test_a_gateway_follows_the_recovery_of_a_lost_roll(make_cluster):
         cluster.kill(others)
         wait_until(
             lambda: (
-                "The roll is lost" in cluster.run("recover", survivor.address, "--yes", check=False).stdout
+                "The roll is lost"
+                in cluster.run("recover", survivor.address, "--yes", *cluster.gone(), check=False).stdout
             )
         )
         assert wait_until(lambda: client.call("GET", "k"), "the gateway to follow") == "1"

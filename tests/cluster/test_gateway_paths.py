@@ -3,11 +3,10 @@
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
-from itertools import product
 
 import pytest
 from harness import wait_until
-from harness.network import add_rules, drop_packets, in_group, ports_of, private_network
+from harness.network import add_rules, cut, drop_packets, in_group, ports_of, private_network
 
 
 @pytest.fixture(autouse=True)
@@ -82,12 +81,6 @@ def test_a_long_transfer_outlasts_short_drops(make_cluster, direction):
         assert reply.result() == expected
 
 
-def cut(some, others):
-    """Each node's group must be its port."""
-    for a, b in [*product(some, others), *product(others, some)]:
-        add_rules("output", f"meta skgid {a.port} th dport {{{b.port}, {b.port + 10000}}} drop")
-
-
 def test_a_gateway_leaves_the_nodes_that_a_recovery_has_left_out(make_cluster):
     cluster = make_cluster(shards=1, start=False)
     for node in cluster.nodes:
@@ -102,7 +95,7 @@ def test_a_gateway_leaves_the_nodes_that_a_recovery_has_left_out(make_cluster):
         fetched = gateway.metric("map_updates_total")
         wait_until(lambda: gateway.metric("map_updates_total") > fetched + 1, "the gateway to forget it")
         assert direct.call("SUBSCRIBE", "news") and through.call("SUBSCRIBE", "news")
-        recover = "recover", survivor.address, "--yes"
+        recover = "recover", survivor.address, "--yes", *cluster.gone(others)
         wait_until(lambda: "The roll is lost" in cluster.run(*recover, check=False).stdout)
         subprocess.run(["nft", "flush ruleset"], check=True)
         wait_until(lambda: "recovered under a new id" in gateway.log(), "the gateway to follow")
@@ -126,7 +119,7 @@ def test_a_gateway_does_not_follow_a_recovery_that_serves_nothing(make_cluster):
     gateway.start()
     assert gateway.call("SET", "k", 1) == "OK"
     cut([spare], copies)
-    recover = "recover", spare.address, "--yes", "--timeout", 5
+    recover = "recover", spare.address, "--yes", "--timeout", 5, *cluster.gone(copies)
     wait_until(lambda: "The roll is recovered" in cluster.run(*recover, check=False).stdout)
     wait_until(
         lambda: "under a new id" in gateway.log() or not gateway.metric("ready"), "it to meet the spare"
@@ -157,7 +150,7 @@ def test_a_gateway_follows_the_later_of_two_recoveries_and_does_not_go_back(make
 
     def serve_alone(node):
         node.start()
-        recover = "recover", node.address, "--yes", "--timeout", 5
+        recover = "recover", node.address, "--yes", "--timeout", 5, *cluster.gone()
         wait_until(lambda: cluster.run(*recover, check=False) and node.call("GET", "k") == "old")
 
     for node in first, second:

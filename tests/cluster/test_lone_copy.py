@@ -41,7 +41,7 @@ def assert_hidden(primary):
 def test_a_lone_copy_shows_no_write_that_only_it_has_had(make_cluster):
     cluster = make_cluster(shards=1)
     primary, _ = strand_a_write(cluster)
-    cluster.run("recover", primary.address, "--yes")
+    cluster.run("recover", primary.address, "--yes", *cluster.gone())
     assert_hidden(primary)
     primary.call("BGSAVE")
     for _ in range(2):
@@ -57,7 +57,7 @@ def test_a_lone_copy_shows_no_write_that_only_it_has_had(make_cluster):
 def test_a_read_of_a_lone_write_waits_for_a_second_copy(make_cluster):
     cluster = make_cluster(shards=1)
     primary, _ = strand_a_write(cluster)
-    cluster.run("recover", primary.address, "--yes")
+    cluster.run("recover", primary.address, "--yes", *cluster.gone())
     assert_hidden(primary)
     assert primary.call("CONFIG", "SET", "hold-time", "30s") == "OK"
     with primary.connect() as plain, primary.connect() as transaction:
@@ -91,7 +91,7 @@ def test_a_repeat_is_answered_only_once_a_lent_replica_has_caught_up(cluster):
 def test_a_refused_read_fails_no_other_read_on_a_gateways_link(make_cluster):
     cluster = make_cluster(shards=1)
     primary, _ = strand_a_write(cluster)
-    cluster.run("recover", primary.address, "--yes")
+    cluster.run("recover", primary.address, "--yes", *cluster.gone())
     assert_hidden(primary)
     with primary.connect() as link:
         assert link.call("GATEWAY", "HELLO", "test")

@@ -37,7 +37,7 @@ def recover(cluster, witness, *options):
     """It is refused if the picture changes under it, as it does while the roll is renewed."""
 
     def attempt():
-        done = cluster.run("recover", witness.address, "--yes", *options, check=False)
+        done = cluster.run("recover", witness.address, "--yes", *cluster.gone(), *options, check=False)
         return "has a primary again" in done.stdout and done
 
     return wait_until(attempt, "a recovery")

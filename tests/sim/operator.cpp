@@ -38,13 +38,32 @@ void create_cluster(World& world) {
   }
 }
 
-bool recover(World& world, NodeNumber node) {
-  const cluster::Answer answer = ask(world, node, "RECOVER", json{{"all", true}}.dump());
+std::vector<std::string> ids_of(const World& world, const Nodes& nodes) {
+  std::vector<std::string> ids;
+  for (const auto& [id, node] : world.numbers()) {
+    if (std::ranges::count(nodes, node) > 0) ids.push_back(id.hex());
+  }
+  return ids;
+}
+
+std::vector<std::string> unused_ids(const World& world) {
+  std::vector<std::string> ids;
+  for (const auto& [id, node] : world.numbers()) {
+    if (world.process(node) == nullptr || world.machine(node).folder.id != id) ids.push_back(id.hex());
+  }
+  return ids;
+}
+
+bool recover(World& world, NodeNumber node, const Nodes& gone) {
+  json request{{"all", true}, {"gone", unused_ids(world)}};
+  for (const std::string& id : ids_of(world, gone)) request["gone"].push_back(id);
+  const cluster::Answer answer = ask(world, node, "RECOVER", request.dump());
   if (!answer.ok) return false;
   const json report = json::parse(answer.text);
   const bool roll_lost = report["roll_lost"];
   if (!roll_lost && report["shards"].empty()) return false;
-  if (!ask(world, node, "RECOVER", json{{"all", true}, {"confirm", report["token"]}}.dump()).ok) return false;
+  request["confirm"] = report["token"];
+  if (!ask(world, node, "RECOVER", request.dump()).ok) return false;
   world.history.accept_loss({}, true);  // Whatever it keeps, a recovery may have copies set data aside.
   if (roll_lost) return true;
   for (const json& shard : report["shards"]) {

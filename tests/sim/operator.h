@@ -12,7 +12,12 @@ void create_cluster(World& world);
 // The argument of CREATE, from every node's answer to NODE.
 std::string request_to_create(World& world);
 // Runs `quorate recover` at the node and confirms it, telling the history which slots may go back. Returns
-// whether anything was started.
-bool recover(World& world, NodeNumber node);
+// whether anything was started. The operator calls unused folders gone, and also the nodes of `gone`,
+// falsely.
+bool recover(World& world, NodeNumber node, const Nodes& gone = {});
+// For the argument of RECOVER: the ids of every folder that those machines have had.
+std::vector<std::string> ids_of(const World& world, const Nodes& nodes);
+// The same, of the folders that no process is using.
+std::vector<std::string> unused_ids(const World& world);
 
 }  // namespace quorate::sim

@@ -61,6 +61,7 @@ class World {
   const Machine& machine(NodeNumber node) const { return machines_[node]; }
   Process* process(NodeNumber node) const { return machines_[node].process; }
   NodeNumber number_of(const NodeId& id) const { return numbers_.at(id); }
+  const std::map<NodeId, NodeNumber>& numbers() const { return numbers_; }  // Of every folder so far.
   Nodes nodes(const std::function<bool(NodeNumber)>& wanted) const;
   Nodes all() const;
   Nodes all_but(const Nodes& some) const;

@@ -35,11 +35,32 @@ std::string Recovery::describe_lost_roll(bool slots_in_question) const {
   const auto absent = [this](const NodeEntry& entry) { return !call_.present().contains(entry.id); };
   return fmt::format(
       ", too few to renew the roll. Recovery makes a new cluster of the {} nodes that answer, and bars the "
-      "other {}. Writes that only those others hold are lost, and if they are running they must be stopped{}",
+      "other {}. Writes that only those others hold are lost{}",
       call_.present().size(), std::ranges::count_if(map_.nodes(), absent),
       slots_in_question ? ". Slots were moving, and each stays with its source unless a log or record shows "
                           "that it left. The target then sets its own keys of it aside as a backup"
                         : "");
+}
+
+std::string Recovery::describe_going_back() const {
+  return fmt::format(
+      ". An earlier recovery left out {} of the nodes that answer. This one goes back to them, and gives up "
+      "every write that the recovered cluster has taken since",
+      call_.left_out().size());
+}
+
+// A shard's primary may know a later record than this node does, if the voters have accepted one.
+SilentNodes::Nodes Recovery::find_sides(const SilentNodes& silent, std::vector<RevivalPlan>& dead) const {
+  const std::map<ShardId, Record> latest = latest_records();
+  SilentNodes::Nodes side;
+  for (RevivalPlan& plan : dead) {
+    if (!plan.choice) continue;
+    for (const Record* record : {plan.record, &latest.at(plan.record->shard())}) {
+      std::ranges::copy(silent.side_of_shard(*record), std::back_inserter(side));
+      std::ranges::copy(silent.ended_copies(*record), std::back_inserter(plan.ended));
+    }
+  }
+  return side;
 }
 
 // Two survivors that replaced the roll at once would each make a cluster of their own. One that counts this
@@ -52,15 +73,20 @@ void Recovery::on(const Sender& from, const PreVote& call) {
 }
 
 std::string Recovery::conclude(const RecoveryScope& scope, const std::string& token) {
-  if (map_.barred()) throw Refused(std::string(map_.why_barred));
+  if (map_.barred() && !map_.left_out()) throw Refused(std::string(map_.why_barred));
   if (call_.overtaken()) throw Refused("the roll has just been renewed; ask again");
   if (clock_.disputed())
     throw Refused(
         "the clocks of the hosts that answer disagree, or give a time that has passed, so no node would "
         "lead. Set them right, or start another host");
   const bool lost = !may_renew(map_, call_.tally(), call_.present());
+  const bool going_back = !call_.left_out().empty();
+  const bool whole = lost || going_back;  // It is about the whole cluster, and not yet about shards.
   const RevivalPlanner planner(map_, call_.holdings());
-  const std::vector<RevivalPlan> dead = lost ? std::vector<RevivalPlan>() : planner.plan(scope);
+  std::vector<RevivalPlan> dead = whole ? std::vector<RevivalPlan>() : planner.plan(scope);
+  const SilentNodes silent(map_, call_.present(), scope.gone);
+  const SilentNodes::Nodes side = whole ? silent.side_of_cluster() : find_sides(silent, dead);
+  const std::string refusal = silent.refusal(side);
 
   std::string roll = fmt::format("{} of {} seats answer", call_.tally().total(), map_.roll().seats.size());
   std::map<ShardId, Record> records;
@@ -74,19 +100,27 @@ std::string Recovery::conclude(const RecoveryScope& scope, const std::string& to
         settle_slots(records, map_, call_.holdings(),
                      map_.top_ballot_number() + ballot_numbers_skipped(map_.roll(), log_.unix_ms())));
   }
-  Json report = {{"roll_lost", lost}, {"roll", roll}, {"shards", Json::array()}, {"started", !token.empty()}};
+  if (going_back) roll += describe_going_back();
+  Json report = {{"roll_lost", whole},
+                 {"roll", roll},
+                 {"shards", Json::array()},
+                 {"must_be_gone", silent.names_of(side)},
+                 {"refusal", refusal.empty() ? Json() : Json(refusal)},
+                 {"started", !token.empty()}};
   for (const RevivalPlan& plan : dead) report["shards"].push_back(planner.describe(plan));
   const std::string picture =
       encoded(text_of(report["shards"])) +
-      (lost ? encoded(std::vector(call_.present().begin(), call_.present().end())) : "");
+      (whole ? encoded(std::vector(call_.present().begin(), call_.present().end())) : "");
   report["token"] = hex_id(XXH3_64bits_withSeed(picture.data(), picture.size(), map_.cluster.value));
 
   if (!token.empty()) {
     if (report["token"] != token) throw Refused("the cluster has changed since that report; look again");
-    if (!lost && dead.empty()) throw Refused("there is nothing to recover");
-    if (lost && call_.stale()) throw Refused("this node stalled while it called the others; ask again");
+    if (!whole && dead.empty()) throw Refused("there is nothing to recover");
+    if (!refusal.empty()) throw Refused(refusal);
+    if (whole && call_.stale()) throw Refused("this node stalled while it called the others; ask again");
     if (lost && !timers_.reached(rival_until_))
       throw Refused(fmt::format("{} has just been asked to recover too; ask again", map_.name(rival_)));
+    if (whole) readmit();
     if (lost) replace_roll(records);
     revivals_ = dead;
     for (const RevivalPlan& revival : revivals_) {
@@ -104,6 +138,14 @@ std::string Recovery::conclude(const RecoveryScope& scope, const std::string& to
   return text_of(report);
 }
 
+// The other nodes hear of it from repeat_orders().
+void Recovery::readmit() {
+  learner_.readmit();
+  former_ = map_.cluster;
+  reborn_.assign(call_.present().begin(), call_.present().end());
+  std::erase(reborn_, map_.id);
+}
+
 // The survivors become a cluster with a new id, so no message of the abandoned side can ever count here.
 void Recovery::replace_roll(const std::map<ShardId, Record>& records) {
   const Roll old = map_.roll();
@@ -118,10 +160,7 @@ void Recovery::replace_roll(const std::map<ShardId, Record>& records) {
     barred.version = entry.version.next();
     learner_.learn(barred);
   }
-  former_ = map_.cluster;
-  learner_.join(successor_of(former_, random_()));
-  reborn_.assign(call_.present().begin(), call_.present().end());
-  std::erase(reborn_, map_.id);
+  learner_.join(successor_of(map_.cluster, random_()));
   Roll roll = founding_roll(map_, old.number + kRollNumbersSkipped, old.replicas);
   roll.level = std::max(roll.level, old.level);
   roll.recovered = true;
@@ -147,11 +186,11 @@ void Recovery::repeat_orders() {
     outbox_.reply(Sender{{.node = id}, node->address}, Reborn{map_.cluster}, former);
     outbox_.send(id, Probe{});
   }
-  for (const auto& [record, tenure, choice, left_alone] : revivals_) {
+  for (const auto& [record, tenure, choice, left_alone, ended] : revivals_) {
     if (!choice || record->tenure != tenure) continue;
     if (choice->draining) outbox_.send(choice->id, Drain{choice->run, true});
     if (choice->shard != record->shard()) outbox_.send(choice->id, Assign{choice->version, record->shard()});
-    outbox_.send(choice->id, Revive{tenure});
+    outbox_.send(choice->id, Revive{tenure, ended});
   }
 }
 

@@ -7,6 +7,7 @@
 
 #include "cluster/admin/revival_plan.h"
 #include "cluster/admin/roll_call.h"
+#include "cluster/admin/silent_nodes.h"
 #include "cluster/gossip/cluster_clock.h"
 #include "cluster/gossip/learner.h"
 #include "cluster/runtime/event_log.h"
@@ -36,13 +37,16 @@ class Recovery {
   void on(const Sender& from, const PreVote& call);
 
   // The JSON answer, once the call is over. It acts if `token` is that of the report, and throws if it is
-  // another.
+  // another, or if silent nodes that `scope` does not call gone could be a second side (D1).
   std::string conclude(const RecoveryScope& scope, const std::string& token);
   void turn();
 
  private:
   std::map<ShardId, Record> latest_records() const;
   std::string describe_lost_roll(bool slots_in_question) const;
+  std::string describe_going_back() const;
+  SilentNodes::Nodes find_sides(const SilentNodes& silent, std::vector<RevivalPlan>& dead) const;
+  void readmit();
   void replace_roll(const std::map<ShardId, Record>& records);
   void repeat_orders();
 

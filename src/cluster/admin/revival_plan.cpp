@@ -34,7 +34,13 @@ const char* why_unknown(State state) {
 }  // namespace
 
 RecoveryScope RecoveryScope::parse(const Json& request) {
-  RecoveryScope scope{.all = request.value("all", false)};
+  RecoveryScope scope{.all = request.value("all", false),
+                      .gone = request.value("gone", std::vector<std::string>())};
+  if (scope.gone.size() > kMaxNodes)
+    throw Refused(fmt::format("\"gone\" must list at most {} names", kMaxNodes));
+  if (std::ranges::any_of(
+          scope.gone, [](const std::string& name) { return name.empty() || name.size() > 2 * kMaxLabel; }))
+    throw Refused("a name in \"gone\" is empty or too long");
   for (const Json& shard : request.value("shards", Json::array())) {
     if (!shard.is_number_unsigned() || shard >= kMaxShards)
       throw Refused("\"shards\" must list shards' numbers");
@@ -86,6 +92,12 @@ RevivalPlanner::Nodes RevivalPlanner::out_of_reach_of(const Record& record) cons
     if (held && out_of_reach(&node)) nodes.push_back(&node);
   }
   return nodes;
+}
+
+// The shard that must come back first, and settle which of the two has some slots.
+std::optional<ShardId> RevivalPlanner::awaited_by(const Record& record) const {
+  if (const Record* rival = rival_for_slots(map_, record)) return rival->shard();
+  return awaits_source(map_, record) ? std::optional(record.incoming->peer) : std::nullopt;
 }
 
 // No scope overrides what a node in reach may hold. An operator who would do without it stops it.
@@ -236,12 +248,14 @@ Json RevivalPlanner::describe(const RevivalPlan& plan) const {
     if (gone) add_missing(member.node, "gone");
   }
   for (const NodeEntry* node : out_of_reach_of(record)) add_missing(node->id, "out of reach");
+  const std::optional<ShardId> awaited = plan.choice ? std::nullopt : awaited_by(record);
   return {{"shard", record.shard().value},
           {"tenure", plan.tenure.value},
           {"slots", json_of(slots_at_stake(map_, record))},
           {"why", condition_of(map_, record).why},
           {"choice", plan.choice ? Json(plan.choice->id.hex()) : Json()},
           {"left_alone", !plan.left_alone.empty()},
+          {"awaits", awaited ? Json(awaited->value) : Json()},
           {"risk", risk_of(plan)},
           {"survivors", std::move(survivors)},
           {"missing", std::move(missing)}};

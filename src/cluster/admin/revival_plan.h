@@ -17,13 +17,16 @@ struct RecoveryScope {
 
   bool all = false;
   std::set<ShardId> named;
+  std::vector<std::string>
+      gone;  // Hosts, addresses and ids of nodes that the operator calls destroyed or wiped.
 };
 
 struct RevivalPlan {
   const Record* record;
   Tenure tenure;
   const NodeEntry* choice = nullptr;
-  std::string left_alone;  // Why, and what to do about it.
+  std::string left_alone;     // Why, and what to do about it.
+  std::vector<CopyId> ended;  // For Revive.
 };
 
 class RevivalPlanner {
@@ -43,6 +46,7 @@ class RevivalPlanner {
   bool out_of_reach(const NodeEntry* node) const;
   Nodes survivors_of(const Record& record) const;
   Nodes out_of_reach_of(const Record& record) const;
+  std::optional<ShardId> awaited_by(const Record& record) const;
   std::string why_leave_alone(const Record& record, const RecoveryScope& scope) const;
   void choose_empty_nodes(std::vector<RevivalPlan>& plans) const;
   std::string risk_of_moves(const Record& record, const NodeEntry* survivor) const;

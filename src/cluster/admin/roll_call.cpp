@@ -8,6 +8,7 @@ void RollCall::begin() {
   roll_ = map_.roll().number;
   tally_ = Tally(map_.roll());
   present_.clear();
+  left_out_.clear();
   accepted_.clear();
   holdings_.clear();
   began_ = timers_.now();
@@ -19,7 +20,9 @@ void RollCall::begin() {
 void RollCall::on(const Sender& from, const PreVoteReply& present) {
   if (!calling() || present.nonce != nonce_ || overtaken()) return;
   present_.insert(from.node);
-  if (const auto seat = map_.roll().seat_of(from.node)) tally_.count(*seat, present.voice, present.receipt);
+  if (present.left_out) left_out_.insert(from.node);
+  if (const auto seat = map_.roll().seat_of(from.node); seat && !present.left_out)
+    tally_.count(*seat, present.voice, present.receipt);
   for (const Record& record : present.accepted) keep_latest(accepted_, record);
   if (scope_ == Scope::kEveryone)
     holdings_[from.node] =

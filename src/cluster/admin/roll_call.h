@@ -38,7 +38,8 @@ class RollCall {
   bool overtaken() const { return roll_ != map_.roll().number; }
   const Tally& tally() const { return tally_; }
   const std::set<NodeId>& present() const { return present_; }
-  std::size_t seats_present() const;  // Whether or not they can vote.
+  const std::set<NodeId>& left_out() const { return left_out_; }  // Present, but barred, so not in the tally.
+  std::size_t seats_present() const;                              // Whether or not they can vote.
   bool most_absent() const { return 2 * seats_present() <= map_.seats(); }
   const std::map<ShardId, Record>& accepted() const { return accepted_; }
   const Holdings& holdings() const { return holdings_; }
@@ -62,6 +63,7 @@ class RollCall {
   Backoff timer_;
   Tally tally_;
   std::set<NodeId> present_;
+  std::set<NodeId> left_out_;
   std::map<ShardId, Record> accepted_;
   Holdings holdings_;
 };

@@ -15,7 +15,7 @@ class Learner {
   // What the map has gained since it was saved.
   struct Unsaved {
     bool useful = false;  // Worth having after a restart.
-    bool needed = false;  // A shard peer's new incarnation, which S14 may need after a power cut.
+    bool needed = false;  // A bar, or what S14 may need after a power cut: a shard peer's new incarnation.
   };
 
   Learner(LocalMap& map, const Timers& timers, EventLog& log)
@@ -33,6 +33,7 @@ class Learner {
   void set_home(std::optional<ShardId> home) { map_.home = home; }
   void join(ClusterId cluster);  // Any roll of a former cluster goes.
   void bar(std::string_view why);
+  void readmit();  // A later recovery goes on with this node, whether or not an earlier one left it out.
   // From the folder, so none of it is news.
   void restore(ClusterId cluster, std::span<const Record> records, std::span<const NodeEntry> others,
                const Goal& goal, const Roll& roll);

@@ -5,6 +5,7 @@
 
 #include "base/testing.h"
 #include "cluster/gossip/gossip.h"
+#include "cluster/wire/barred.h"
 
 namespace quorate::cluster {
 namespace {
@@ -127,8 +128,8 @@ bool PeerFilter::meet_other_side(const Sender& from, std::uint64_t addressee, co
 
 bool PeerFilter::admit(const Sender& from, std::uint64_t addressee, const Message& message) {
   if (from.run == map_.run) return false;  // This node is among its own seeds.
-  if (map_.barred()) return false;
   const bool for_me = addressee == key_of(map_.id);
+  if (map_.barred()) return for_me && from.cluster == map_.cluster && may_hear(map_, message);
   const bool foreign = map_.cluster && from.cluster && from.cluster != map_.cluster;
   const bool newcomer = !from.cluster && map_.formed();
   const Probe* probe = std::get_if<Probe>(&message);

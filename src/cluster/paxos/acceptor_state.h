@@ -42,8 +42,9 @@ struct MapFile {
   std::vector<Record> records;
   Roll roll;
   Goal goal;
+  bool left_out = false;  // This node has heard that a recovery went on without it.
 
-  QUORATE_FIELDS(format, generation, runs, cluster, nodes, records, roll, goal)
+  QUORATE_FIELDS(format, generation, runs, cluster, nodes, records, roll, goal, left_out)
   static constexpr std::size_t kFormat1Fields = 8;
   bool valid() const { return format <= kFileFormat && !nodes.empty(); }
 };

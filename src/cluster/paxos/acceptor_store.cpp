@@ -34,6 +34,7 @@ std::optional<NodeEntry> AcceptorStore::load(const Files& files) {
     saved_cluster_ = written_cluster_ = saved->cluster;
     learner_.restore(saved->cluster, saved->records, std::span(saved->nodes).subspan(1), saved->goal,
                      saved->roll);
+    if (saved->left_out && !QUORATE_BROKEN("D2_remember")) learner_.bar(kWhyLeftOut);
   } else {
     own.shard.reset();
   }
@@ -103,7 +104,8 @@ std::string AcceptorStore::encode_map() {
                .runs = runs_,
                .cluster = map_.cluster,
                .roll = map_.roll(),
-               .goal = map_.goal()};
+               .goal = map_.goal(),
+               .left_out = map_.left_out()};
   std::ranges::copy(map_.entries(), std::back_inserter(file.nodes));
   std::ranges::copy(map_.records(), std::back_inserter(file.records));
   if (map_.formed()) written_cluster_ = map_.cluster;

@@ -235,7 +235,13 @@ void Assignment::order_unassign() {
 
 void Assignment::turn() {
   if (map_.barred()) {
-    if (std::exchange(view_, std::nullopt)) orders_.add(replication::Unassign{});
+    if (!std::exchange(view_, std::nullopt)) return;
+    // The copy ends as at a clean stop, so a node that is readmitted is like one that has restarted.
+    const Record* record = map_.home_record();
+    if (map_.left_out() && record && record->find(status_->copy))
+      orders_.add(replication::StartAnew{status_->copy});
+    orders_.add(replication::Unassign{});
+    stale_ = true;
     return;
   }
   if (revision_.advance(map_) || stale_) {

@@ -141,6 +141,7 @@ class ShardController {
   Invitation relieve_;
   Sidelined relief_reason_;
   Invitation revive_;
+  Revive revival_order_;
   Epoch yielded_;
   Epoch yield_asked_;  // By the ballot of this epoch.
   Backoff yield_requests_;

@@ -12,7 +12,7 @@ namespace quorate::cluster {
 
 inline constexpr std::string_view kWhyLeftOut =
     "quorate recover has made a new cluster without this node; stop it and keep its folder. To go back "
-    "instead, stop the new cluster's nodes and restart the others";
+    "instead, stop the new cluster's nodes, move their folders aside, and run quorate recover at this node";
 inline constexpr std::string_view kWhyTwin =
     "another process is using this node's id, so this one takes no part; stop it, and empty whichever folder "
     "is the copy";
@@ -32,7 +32,8 @@ class LocalMap : public Map {
   std::optional<ShardId> home;  // The shard that this node holds or is joining.
   std::string_view why_barred;  // One of those above.
 
-  bool barred() const { return !why_barred.empty(); }  // This node takes part in nothing.
+  bool barred() const { return !why_barred.empty(); }          // This node neither serves nor votes.
+  bool left_out() const { return why_barred == kWhyLeftOut; }  // This bar outlasts a restart.
   const Record* home_record() const { return home ? record(*home) : nullptr; }
   const Record* led_record() const;  // The same, if it makes this node's copy the primary.
   bool leading() const { return led_record() != nullptr; }

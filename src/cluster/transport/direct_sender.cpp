@@ -1,6 +1,7 @@
 #include "cluster/transport/direct_sender.h"
 
 #include "base/check.h"
+#include "cluster/wire/barred.h"
 #include "cluster/wire/datagram.h"
 #include "cluster/wire/fragments.h"
 
@@ -26,6 +27,7 @@ void DirectSender::emit(const Address& to, std::uint64_t key, RunId run, std::st
 }
 
 void DirectSender::send(std::span<const NodeId> to, const Message& message) {
+  if (!may_send_unasked(map_, message)) return;
   const std::string head = encoded(header());
   const std::vector<std::string> bodies = datagram_bodies(message);
   for (const NodeId& node : to) {
@@ -38,7 +40,7 @@ void DirectSender::send(std::span<const NodeId> to, const Message& message) {
 }
 
 void DirectSender::send_to_address(const Address& to, const Message& message) {
-  emit(to, 0, {}, encoded(header()), datagram_bodies(message));
+  if (may_send_unasked(map_, message)) emit(to, 0, {}, encoded(header()), datagram_bodies(message));
 }
 
 void DirectSender::reply(const Sender& to, const Message& message, const Header& as) {

@@ -65,7 +65,13 @@ struct Drain {
 // Take over the dead shard of this tenure, with whatever data is at hand.
 struct Revive {
   Tenure tenure;
-  QUORATE_FIELDS(tenure)
+  // The record must name one of these copies, or its own may be serving (D1). Release 0.2.1 leaves this out.
+  std::optional<std::vector<CopyId>> ended;
+  QUORATE_FIELDS(tenure, ended)
+
+  bool overrules(const Record& record) const {
+    return !ended || std::ranges::any_of(*ended, [&](CopyId copy) { return record.find(copy) != nullptr; });
+  }
 };
 
 struct BeginMove {

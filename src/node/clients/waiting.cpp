@@ -61,7 +61,8 @@ void Dispatcher::on_broken(Connection& client) {
 Instant Dispatcher::resume(Instant now) {
   now_ = now;
   turn_ends_at_ = kNever;
-  if (!service_.router.routing().barred.empty() && !std::exchange(barred_, true)) clients_.drop_subscribers();
+  const bool barred = !service_.router.routing().barred.empty();
+  if (!std::exchange(barred_, barred) && barred) clients_.drop_subscribers();
   if (now >= executor_.next_timeout()) read_clocks();
   run_woken();
   Instant due = waiting_.empty() ? kNever : now < next_pass_ ? next_pass_ : pass_over_waiting();

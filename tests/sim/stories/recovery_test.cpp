@@ -171,7 +171,7 @@ STORY(Recovery, TheSideThatARecoveryLeftOutStopsWhenItReachesASurvivor) {
   story.stage.overlook_violations();
   story.lose(away, Loss::kPause);
   story.run_for(4s);
-  ASSERT_TRUE(recover(story, kept[0]));
+  ASSERT_TRUE(recover(story, kept[0], away));
   story.run_for(2s);
   story.regain(away, Loss::kPause);
   story.run_for(10s);
@@ -179,7 +179,7 @@ STORY(Recovery, TheSideThatARecoveryLeftOutStopsWhenItReachesASurvivor) {
     EXPECT_FALSE(story.process(node)->data().replica().leading());
     EXPECT_FALSE(story.process(node)->data().lists().slots().empty());
     EXPECT_THAT(ask(story, node, "STATUS").text, testing::HasSubstr("a new cluster without this node"));
-    EXPECT_FALSE(ask(story, node, "RECOVER", "{}").ok);
+    EXPECT_FALSE(recover(story, node));
   }
   for (const NodeNumber node : kept)
     EXPECT_THAT(ask(story, node, "STATUS").text, testing::Not(testing::HasSubstr("without this node")));
@@ -192,7 +192,7 @@ STORY(Recovery, ANodeThatJoinedTheSideThatWasLeftOutStopsToo) {
   story.stage.overlook_violations();
   const auto cut = story.network.impair(kept, away, {});
   story.run_for(4s);
-  ASSERT_TRUE(recover(story, kept[0]));
+  ASSERT_TRUE(recover(story, kept[0], away));
   const NodeNumber joiner = *std::ranges::find_if(
       away, [&](NodeNumber node) { return !story.process(node)->agent().stats().seated; });
   story.kill(joiner);
@@ -207,9 +207,9 @@ STORY(Recovery, ANodeThatJoinedTheSideThatWasLeftOutStopsToo) {
 
 void recover_alone(Story& story, NodeNumber node) {
   story.run_for(4s);
-  ASSERT_TRUE(recover(story, node));
+  ASSERT_TRUE(recover(story, node, story.all()));
   story.run_for(3s);
-  recover(story, node);
+  recover(story, node, story.all());
   story.run_for(3s);
 }
 
@@ -244,6 +244,10 @@ STORY(Recovery, OfTwoRecoveriesOfOneClusterTheEarlierStops) {
   for (std::uint64_t seed = 1; seed <= 8; ++seed) recover_two_sides(seed, seed > 6);
 }
 
+std::string confirmation(const Story& story, const nlohmann::json& report) {
+  return nlohmann::json{{"confirm", report["token"]}, {"gone", unused_ids(story)}}.dump();
+}
+
 STORY(Recovery, OfSurvivorsThatAreToldToRecoverAtOnceOneActs) {
   Story story({});
   const Nodes kept = story.rack(0);
@@ -253,7 +257,7 @@ STORY(Recovery, OfSurvivorsThatAreToldToRecoverAtOnceOneActs) {
   const auto report = nlohmann::json::parse(ask(story, kept[0], "RECOVER", "{}").text);
   unsigned started = 0;
   for (const NodeNumber node : kept) {
-    story.process(node)->request("RECOVER", nlohmann::json{{"confirm", report["token"]}}.dump(),
+    story.process(node)->request("RECOVER", confirmation(story, report),
                                  [&](const cluster::Answer& answer) { started += answer.ok; });
   }
   story.run_for(10s);
@@ -271,7 +275,7 @@ STORY(Recovery, ASurvivorThatFreezesAmidARecoveryDoesNotFinishIt) {
   story.run_for(4s);
   const auto report = nlohmann::json::parse(ask(story, kept[0], "RECOVER", "{}").text);
   std::optional<bool> started;
-  story.process(kept[0])->request("RECOVER", nlohmann::json{{"confirm", report["token"]}}.dump(),
+  story.process(kept[0])->request("RECOVER", confirmation(story, report),
                                   [&](const cluster::Answer& answer) { started = answer.ok; });
   story.run_for(300ms);
   story.lose({kept[0]}, Loss::kPause);
@@ -385,7 +389,7 @@ STORY(Recovery, ARecoveredClusterThatServesNothingStopsNoOne) {
   story.stage.overlook_violations();
   story.lose(spare, Loss::kPartition);
   story.run_for(4s);
-  ASSERT_TRUE(recover(story, spare[0]));
+  ASSERT_TRUE(recover(story, spare[0], copies));
   story.regain(spare, Loss::kPartition);
   story.run_for(10s);
   EXPECT_TRUE(story.process(copies[0])->data().replica().leading());

@@ -7,6 +7,7 @@
 #include "sim/stories/moves.h"
 #include "sim/stories/older_folders.h"
 #include "sim/stories/repairs.h"
+#include "sim/stories/two_sides.h"
 #include "sim/trial.h"
 
 namespace quorate::sim {
@@ -547,6 +548,10 @@ const std::map<std::string, Telling> kStories{
      {[] { a_spare_outlives_the_older_folders_of_its_shard(false); }, "committed data is overwritten"}},
     {"R4_greet_first",
      {[] { a_spare_outlives_the_older_folders_of_its_shard(true); }, "committed data is overwritten"}},
+
+    {"D1_gone", {a_cut_off_rack_is_told_to_recover, kTwoSides}},
+    {"D1_ended", {a_silent_primary_drops_a_copy_as_that_is_told_to_recover, kTwoSides}},
+    {"D2_remember", {the_side_that_was_left_out_restarts_alone, kTwoSides}},
 
     {"S8_highest", {an_eviction_is_known_only_to_the_old_voters, kForked}},
     {"N3_promise", {an_evicted_replica_is_the_first_to_miss_its_primary, kLostWrite}},

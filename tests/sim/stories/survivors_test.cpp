@@ -33,6 +33,7 @@ void lose_folders(Story& story, const Nodes& nodes) {
 
 // Returns the report that it agreed to.
 json agree(Story& story, NodeNumber node, json request = {{"all", true}}) {
+  request["gone"] = unused_ids(story);
   const json report = json::parse(ask(story, node, "RECOVER", request.dump()).text);
   request["confirm"] = report["token"];
   const cluster::Answer answer = ask(story, node, "RECOVER", request.dump());

@@ -1,0 +1,187 @@
+#include "sim/stories/two_sides.h"
+
+#include <nlohmann/json.hpp>
+
+#include "sim/stories/story.h"
+
+namespace quorate::sim {
+namespace {
+
+using nlohmann::json;
+using testing::HasSubstr;
+
+cluster::Answer confirm_recovery(Story& story, NodeNumber node, const std::vector<std::string>& gone) {
+  json request{{"all", true}, {"gone", gone}};
+  request["confirm"] = json::parse(ask(story, node, "RECOVER", request.dump()).text)["token"];
+  return ask(story, node, "RECOVER", request.dump());
+}
+
+// The history is not judged in these stories, so each must find a second side by itself.
+std::size_t primaries_of_one_shard(Story& story, const Nodes& nodes) {
+  return std::ranges::count_if(nodes, [&](NodeNumber node) {
+    Process* process = story.process(node);
+    return process != nullptr && process->data().replica().leading() &&
+           process->agent().map().self().shard == ShardId(0);
+  });
+}
+
+void expect_one_side(Story& story) {
+  if (primaries_of_one_shard(story, story.all()) > 1) throw Violation{kTwoSides, "shard 0 has two primaries"};
+}
+
+void stop_judging(Story& story) {
+  story.clients.stop();
+  story.run_for(1s);
+  story.stage.overlook_violations();
+}
+
+// An operator falsely calls the other racks gone. Returns the rack that goes on, once it has barred
+// `reached`.
+Nodes recover_falsely(Story& story, const std::function<bool(NodeNumber)>& reached) {
+  const Nodes kept = story.rack(story.machine(story.primary(0)).rack), away = story.all_but(kept);
+  stop_judging(story);
+  const auto cut = story.network.impair(kept, away, {});
+  story.run_for(4s);
+  if (!recover(story, kept[0], away)) throw Violation{"the recovery is refused", ""};
+  story.run_for(4s);
+  Nodes spared = away;
+  std::erase_if(spared, reached);
+  story.network.impair(kept, spared, {});
+  story.network.mend(cut);
+  story.run_for(10s);
+  return kept;
+}
+
+void expect_every_shard_to_serve(Story& story, const Nodes& nodes) {
+  for (unsigned shard = 0; shard < story.plan.shards; ++shard) {
+    EXPECT_TRUE(std::ranges::any_of(nodes, [&](NodeNumber node) {
+      return story.process(node)->data().replica().leading() && story.read(node, shard) == Outcome::kDone;
+    })) << shard;
+  }
+  for (const NodeNumber node : nodes)
+    EXPECT_THAT(ask(story, node, "STATUS").text, testing::Not(HasSubstr("without this node")));
+}
+
+STORY(TwoSides, AShardThatIsCutOffWholeIsRecoveredOnlyOnceEachHostIsNamed) {
+  Story story({.shards = 5, .spares = 3, .racks = 5});
+  const Nodes away = story.copies(0);
+  const NodeNumber asked = story.primary(1);
+  stop_judging(story);
+  story.network.impair(away, story.all_but(away), {});
+  story.run_for(8s);
+  std::vector<std::string> hosts;
+  for (const NodeNumber node : away) {
+    const cluster::Answer answer = confirm_recovery(story, asked, hosts);
+    hosts.push_back(fmt::format("H-{}", story.machine(node).host));
+    EXPECT_FALSE(answer.ok);
+    EXPECT_THAT(answer.text, HasSubstr(fmt::format("{} on h{}", story.machine(node).address.text(),
+                                                   story.machine(node).host)));
+    story.run_for(2s);
+    expect_one_side(story);
+  }
+  story.lose(away, Loss::kKill);
+  EXPECT_TRUE(confirm_recovery(story, asked, hosts).ok);
+  story.run_for(3s);
+  EXPECT_EQ(primaries_of_one_shard(story, story.all()), 1);
+}
+
+STORY(TwoSides, ASilentCopyNeedsNoNameBesideAMateThatHasEnded) {
+  Story story(with_memory_acks({.shards = 5, .racks = 5}));
+  const Nodes copies = story.copies(0);
+  stop_judging(story);
+  story.lose(copies, Loss::kPowerCut);
+  story.start(copies[2]);
+  story.run_for(8s);
+  EXPECT_TRUE(confirm_recovery(story, story.primary(1), {}).ok);
+  story.run_for(3s);
+  EXPECT_EQ(primaries_of_one_shard(story, {copies[2]}), 1);
+}
+
+STORY(TwoSides, AnOperatorGoesBackToTheSideThatWasLeftOut) {
+  for (const bool restart : {false, true}) {
+    Story story({.spares = 3, .racks = 3});
+    const Nodes kept = recover_falsely(story, [](NodeNumber) { return true; }), away = story.all_but(kept);
+    const Epoch issued = story.process(kept[0])->agent().map().top_epoch();
+    EXPECT_FALSE(confirm_recovery(story, away[0], {}).ok);
+    story.lose(kept, Loss::kKill);
+    if (restart) story.lose(away, Loss::kKill);
+    for (const NodeNumber node : away) story.start(node);
+    story.run_for(3s);
+    ASSERT_TRUE(recover(story, away[0]));
+    story.run_for(10s);
+    expect_every_shard_to_serve(story, away);
+    EXPECT_GT(story.process(away[0])->agent().map().epoch(ShardId(0)), issued);
+
+    story.regain(kept, Loss::kKill);  // This word was false too.
+    story.run_for(10s);
+    expect_every_shard_to_serve(story, away);
+    EXPECT_THAT(ask(story, kept[0], "STATUS").text, HasSubstr("without this node"));
+  }
+}
+
+STORY(TwoSides, AnOperatorGoesBackToASideOfWhichOneNodeWasBarred) {
+  Story story({.shards = 5, .spares = 3, .racks = 5});
+  const NodeNumber barred = story.candidate(0);
+  const Nodes kept = recover_falsely(story, [&](NodeNumber node) { return node == barred; });
+  const Nodes away = story.all_but(kept);
+  ASSERT_THAT(ask(story, barred, "STATUS").text, HasSubstr("without this node"));
+  story.lose(kept, Loss::kKill);
+  const ClusterId cluster = story.process(barred)->agent().map().cluster;
+  ASSERT_FALSE(recover(story, barred));  // Its first call brings it the present roll.
+  ASSERT_TRUE(recover(story, barred));
+  story.run_for(10s);
+  expect_every_shard_to_serve(story, away);
+  EXPECT_EQ(story.process(barred)->agent().map().cluster, cluster);
+}
+
+}  // namespace
+
+void a_cut_off_rack_is_told_to_recover() {
+  Story story({.shards = 1, .spares = 1, .racks = 3});
+  const Nodes kept = story.rack(story.machine(story.candidate(0)).rack);
+  stop_judging(story);
+  story.network.impair(kept, story.all_but(kept), {});
+  for (int step = 0; step < 2; ++step) {
+    story.run_for(4s);
+    recover(story, kept[0]);
+  }
+  story.run_for(4s);
+  expect_one_side(story);
+}
+
+// The roll call shows that a copy has ended, so its silent primary can serve nothing. But before the chosen
+// node holds its ballot, that primary reaches the voters for long enough to drop that copy.
+void a_silent_primary_drops_a_copy_as_that_is_told_to_recover() {
+  Story story(with_memory_acks({.shards = 5, .replicas = 1, .racks = 5}));
+  const Nodes away = {story.primary(0)}, rest = story.all_but(away);
+  const NodeNumber chosen = story.candidate(0);
+  stop_judging(story);
+  story.lose({chosen}, Loss::kPowerCut);
+  const auto cut = story.network.impair(away, rest, {});
+  story.start(chosen);
+  story.run_for(8s);
+
+  const auto late = story.network.impair({chosen}, rest, {Story::kinds<cluster::Revive>()});
+  if (!confirm_recovery(story, story.primary(1), {}).ok) throw Violation{"the recovery is refused", ""};
+  story.network.mend(cut);
+  const auto unheard = story.network.impair(away, rest, {Story::kinds<cluster::News, cluster::Who>()});
+  story.run_until([&] { return story.copies(0).size() == 1; }, 4s, 100us);
+  story.network.impair(away, rest, {});
+  story.network.mend(unheard);
+  if (story.copies(0) != away) throw Violation{"the copy was not dropped", ""};
+  story.network.mend(late);
+  story.run_for(8s);
+  expect_one_side(story);
+}
+
+void the_side_that_was_left_out_restarts_alone() {
+  Story story({.shards = 5, .spares = 3, .racks = 5});
+  const Nodes kept = recover_falsely(story, [](NodeNumber) { return true; }), away = story.all_but(kept);
+  story.network.impair(kept, away, {});
+  story.lose(away, Loss::kKill);
+  for (const NodeNumber node : away) story.start(node);
+  story.run_for(10s);
+  expect_one_side(story);
+}
+
+}  // namespace quorate::sim
