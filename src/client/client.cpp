@@ -131,10 +131,11 @@ void Client::fail(std::string_view cause, bool lasting) const {
 }
 
 void Client::refuse(const std::string& error) const {
-  const std::string hint = error.starts_with("NOAUTH")
+  const resp::Reason reason = resp::reason_of(error);
+  const std::string hint = reason == resp::Reason::kNoAuth
                                ? fmt::format(" (set {}PASSWORD, or give a password file)", variable_prefix_)
                                : "";
-  throw RefusedError(address_.text() + ": " + error + hint, resp::access_denied(error));
+  throw RefusedError(reason, address_.text() + ": " + error + hint, access_denied(reason));
 }
 
 Address parse_address(const std::string& text) {

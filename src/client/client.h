@@ -10,6 +10,7 @@
 #include "client/access.h"
 #include "os/fd.h"
 #include "resp/reply.h"
+#include "resp/errors.h"
 
 namespace quorate::client {
 
@@ -29,6 +30,9 @@ struct ConnectionError : Error {
 // The node answered, but not with what was asked for.
 struct RefusedError : Error {
   using Error::Error;
+  RefusedError(resp::Reason why, const std::string& what, bool lasting) : Error(what, lasting), reason(why) {}
+
+  resp::Reason reason = resp::Reason::kOther;  // If the answer was an error.
 };
 
 // Appends the request that logs in, if one is needed, and returns how many replies that earns.

@@ -83,9 +83,10 @@ std::vector<const Workload*> Load::choose_workloads(const client::SlotMap::Range
   const auto understood = [&](const check::Command& command) {
     if (command[0] == check::kWatched) return true;
     const resp::Reply reply = client.call(command);
-    if (reply.text.starts_with("NOAUTH") || reply.text.starts_with("NOPERM"))
-      throw client::RefusedError(reply.text);
-    return !reply.is_error() || !reply.text.starts_with("ERR");
+    if (!reply.is_error()) return true;
+    const resp::Reason reason = resp::reason_of(reply.text);
+    if (access_denied(reason)) throw client::RefusedError(reply.text);
+    return !is_kind_of(reason, resp::Reason::kError);
   };
   context_.fences = understood({"FENCE", prefix});
 

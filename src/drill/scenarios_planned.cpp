@@ -9,7 +9,8 @@ namespace {
 
 void expect_no_doubt(Drill& drill, Instant from) {
   drill.expect_none("writes in doubt", from, [](const check::Operation& operation) {
-    return operation.replies.at(0).starts_with("-INDOUBT");
+    const std::string& reply = operation.replies.at(0);
+    return reply.starts_with('-') && is_kind_of(resp::reason_of(reply), resp::Reason::kInDoubt);
   });
   drill.timeline.note("no write was in doubt; the longest pause was {:.3f} s",
                       check::seconds(drill.worst_outage(from)));

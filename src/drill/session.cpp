@@ -15,18 +15,19 @@ using check::Operation;
 using check::Outcome;
 using resp::Reply;
 
-std::string code_of(const Reply& reply) {
-  return reply.is_error() ? reply.text.substr(0, reply.text.find(' ')) : "";
+bool fails_with(const Reply& reply, resp::Reason kind) {
+  return reply.is_error() && is_kind_of(resp::reason_of(reply.text), kind);
 }
 
 bool refuses(const Reply& reply) {
-  return reply.is_error() &&
-         (resp::worth_retrying(reply.text) || code_of(reply) == "OOM" || reply.text == resp::kNoSeat);
+  if (!reply.is_error()) return false;
+  const resp::Reason reason = resp::reason_of(reply.text);
+  return worth_retrying(reason) || remedy_for(reason) == resp::Remedy::kRoom || reason == resp::Reason::kNoSeat;
 }
 
 // The reply in the model's notation. Hashes and sets may come in any order.
 std::string canonical(const check::Command& command, Reply reply) {
-  if (reply.is_error()) return check::notation::error(code_of(reply));
+  if (reply.is_error()) return check::notation::error(std::string(resp::error_code(reply.text)));
   std::vector<Reply>& items = reply.elements;
   if (command[0] == "SMEMBERS") std::ranges::sort(items, {}, &Reply::text);
   if (command[0] == "HGETALL" && items.size() % 2 == 0) {
@@ -61,11 +62,11 @@ void interpret(Operation& operation, std::vector<Reply> replies, bool fenced) {
   const bool transaction = replies.size() > 1;
   const bool watched = operation.commands[0][0] == check::kWatched;
   const Reply& last = replies.back();
-  if (code_of(last) == "INDOUBT") return conclude(operation, Outcome::kUnknown, last.describe());
+  if (fails_with(last, resp::Reason::kInDoubt)) return conclude(operation, Outcome::kUnknown, last.describe());
   if (refuses(last)) return conclude(operation, Outcome::kRefused, last.describe());
   if (watched && last.is_null()) return conclude(operation, Outcome::kRefused, "nil");
   if (const auto cause = std::ranges::find_if(replies, refuses);
-      code_of(last) == "EXECABORT" && cause != replies.end()) {
+      fails_with(last, resp::Reason::kAborted) && cause != replies.end()) {
     return conclude(operation, Outcome::kRefused, cause->describe());
   }
 
@@ -158,8 +159,8 @@ bool Session::watch(const Address& node, const std::string& key) {
 
 std::optional<Address> redirection(const Operation& operation) {
   if (operation.outcome != Outcome::kRefused) return std::nullopt;
-  const std::string& reason = operation.replies.at(0);
-  return reason.starts_with("-MOVED ") ? Address::parse(reason.substr(reason.rfind(' ') + 1)) : std::nullopt;
+  const std::optional<resp::Redirect> redirect = resp::parse_redirect(operation.replies.at(0));
+  return redirect ? std::optional(redirect->owner) : std::nullopt;
 }
 
 }  // namespace quorate::drill

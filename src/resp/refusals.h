@@ -77,6 +77,9 @@ enum class Reason : std::uint8_t {
   kSuperseded,
   kMigrating,
   kNoMigration,
+  kBarred,
+  kNotResp,
+  kScanElsewhere,
 };
 
 // Which other requests would be refused too, as far as this refusal shows.
@@ -214,6 +217,9 @@ inline constexpr RefusalRow kRefusals[] = {
      "TRYAGAIN A migration has not ended here. If it has stopped, quorate accept serves what it has copied"},
     {kNoMigration, kRequest, Ran::kNo, Remedy::kNone,
      "NOMIGRATION This connection's migration does not hold those slots"},
+    {kBarred, kShard, Ran::kNo, Remedy::kRetry, "TRYAGAIN {}"},
+    {kNotResp, kConnection, Ran::kNo, Remedy::kNone, "ERR This port speaks the Redis protocol, and not HTTP beyond GET and HEAD"},
+    {kScanElsewhere, kShard, Ran::kNo, Remedy::kRetry, "TRYAGAIN Slots have left this node, and their present owner has not answered for them"},
 };
 
 static_assert(std::ranges::all_of(kRefusals, [](const RefusalRow& row) {

@@ -106,7 +106,7 @@ std::size_t ask_all(EveryNode& nodes, const Command& command, const std::string&
 Command climb(EveryNode& nodes, const std::string& family, const std::string& name, const Shared& latest,
               const Command& action) {
   const auto reached = [](const EveryNode::Node& node) {
-    return node.obeyed() || (node.client && node.reply.text.starts_with("ERR A later change"));
+    return node.obeyed() || (node.client && resp::reason_of(node.reply.text) == resp::Reason::kSuperseded);
   };
   const bool settled = latest.version == 0 || latest.holders > nodes.nodes().size() / 2;
   const std::int64_t last = latest.version + (latest.all_answered ? 1 : 2);

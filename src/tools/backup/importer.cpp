@@ -78,7 +78,7 @@ void Importer::end(const std::string& token, std::string_view library) {
       ++tries;
       request([&] { return send("END", token, library); });
     } catch (const client::RefusedError& error) {
-      if (tries == 1 || std::string_view(error.what()).find("NORESTORE") == std::string_view::npos) throw;
+      if (tries == 1 || error.reason != resp::Reason::kNoRestore) throw;
     }
   });
 }
@@ -90,11 +90,11 @@ void Importer::request(absl::FunctionRef<resp::Reply()> exchange, bool patient) 
       const resp::Reply reply = exchange();
       if (!reply.is_error()) return;
       const std::string error = client_->address().text() + ": " + reply.text;
-      const std::string_view code = std::string_view(reply.text).substr(0, reply.text.find(' '));
-      if (code == "INDOUBT") throw InDoubt(error);
-      // The keys that were replaced hold their memory until they have been freed.
-      const bool passing = code == "TRYAGAIN" || code == "NOREPLICAS" || code == "OOM";
-      throw client::RefusedError(error, code != "READONLY" && !(patient && passing));
+      const resp::Reason reason = resp::reason_of(reply.text);
+      if (is_kind_of(reason, resp::Reason::kInDoubt)) throw InDoubt(error);
+      // The keys that were replaced hold their memory until they have been freed, so room may come too.
+      const bool passing = remedy_for(reason) == resp::Remedy::kRetry || remedy_for(reason) == resp::Remedy::kRoom;
+      throw client::RefusedError(reason, error, reason != resp::Reason::kReadOnly && !(patient && passing));
     } catch (const std::runtime_error&) {
       client_.reset();
       trusted_until_ = {};

@@ -132,8 +132,9 @@ void Router::answered(Connection& connection, Operation& operation, const Answer
 
 void Router::handle_error(Pool& pool, Operation& operation, std::string_view error) {
   const std::string_view code = resp::error_code(error);
-  if (code == "INDOUBT") return lose(pool, operation, code);
-  if (!resp::worth_retrying(error)) {
+  const resp::Reason reason = resp::reason_of(error);
+  if (is_kind_of(reason, resp::Reason::kInDoubt)) return lose(pool, operation, code);
+  if (!worth_retrying(reason)) {
     traffic_.in_doubt(operation);
     return fail(operation, error);
   }
