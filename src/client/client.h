@@ -9,8 +9,8 @@
 #include "base/time.h"
 #include "client/access.h"
 #include "os/fd.h"
-#include "resp/reply.h"
 #include "resp/errors.h"
+#include "resp/reply.h"
 
 namespace quorate::client {
 

@@ -22,7 +22,8 @@ bool fails_with(const Reply& reply, resp::Reason kind) {
 bool refuses(const Reply& reply) {
   if (!reply.is_error()) return false;
   const resp::Reason reason = resp::reason_of(reply.text);
-  return worth_retrying(reason) || remedy_for(reason) == resp::Remedy::kRoom || reason == resp::Reason::kNoSeat;
+  return worth_retrying(reason) || remedy_for(reason) == resp::Remedy::kRoom ||
+         reason == resp::Reason::kNoSeat;
 }
 
 // The reply in the model's notation. Hashes and sets may come in any order.
@@ -62,7 +63,8 @@ void interpret(Operation& operation, std::vector<Reply> replies, bool fenced) {
   const bool transaction = replies.size() > 1;
   const bool watched = operation.commands[0][0] == check::kWatched;
   const Reply& last = replies.back();
-  if (fails_with(last, resp::Reason::kInDoubt)) return conclude(operation, Outcome::kUnknown, last.describe());
+  if (fails_with(last, resp::Reason::kInDoubt))
+    return conclude(operation, Outcome::kUnknown, last.describe());
   if (refuses(last)) return conclude(operation, Outcome::kRefused, last.describe());
   if (watched && last.is_null()) return conclude(operation, Outcome::kRefused, "nil");
   if (const auto cause = std::ranges::find_if(replies, refuses);

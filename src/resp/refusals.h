@@ -218,8 +218,10 @@ inline constexpr RefusalRow kRefusals[] = {
     {kNoMigration, kRequest, Ran::kNo, Remedy::kNone,
      "NOMIGRATION This connection's migration does not hold those slots"},
     {kBarred, kShard, Ran::kNo, Remedy::kRetry, "TRYAGAIN {}"},
-    {kNotResp, kConnection, Ran::kNo, Remedy::kNone, "ERR This port speaks the Redis protocol, and not HTTP beyond GET and HEAD"},
-    {kScanElsewhere, kShard, Ran::kNo, Remedy::kRetry, "TRYAGAIN Slots have left this node, and their present owner has not answered for them"},
+    {kNotResp, kConnection, Ran::kNo, Remedy::kNone,
+     "ERR This port speaks the Redis protocol, and not HTTP beyond GET and HEAD"},
+    {kScanElsewhere, kShard, Ran::kNo, Remedy::kRetry,
+     "TRYAGAIN Slots have left this node, and their present owner has not answered for them"},
 };
 
 static_assert(std::ranges::all_of(kRefusals, [](const RefusalRow& row) {

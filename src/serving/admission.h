@@ -28,7 +28,7 @@ class Admission {
 
   // For the request at the client's position. Unless it is to wait, the caller must do as it is told.
   Decision decide(Client& client, const Need& need, Gate gate, Instant now) {
-    if (gate != Gate::kOpen || client.unaware_) [[unlikely]]
+    if (gate != Gate::kOpen || client.order_) [[unlikely]]
       return examine(client, need, gate, now);
     return run(client, need);
   }
@@ -37,8 +37,6 @@ class Admission {
 
   // For a read that ran, and whose reply is abandoned.
   Refusal refuse_unconfirmed(Client& client, std::optional<Slot> slot);
-  // For a request that something else has refused. Those that are already behind it for its slot are too.
-  static void spread(Client& client, const Refusal& refusal);
 
   Instant last_redirect() const { return last_redirect_; }
 

@@ -2,10 +2,9 @@
 // simulator.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <memory>
 
+#include "serving/pipeline_order.h"
 #include "serving/reply_queue.h"
 
 namespace quorate::serving {
@@ -24,11 +23,22 @@ class Client {
   Client(const Client&) = delete;
 
   bool has_held_replies() const { return !held_.empty(); }
-  // Whether a request for this slot that it sent before seeing a refusal may lie ahead.
+  // Where the input ends that has reached this machine.
+  virtual std::uint64_t input_end() = 0;
+
+  // These record a refusal for the requests that it has already sent. See PipelineOrder.
+  void note_refusal(const Refusal& refusal) { order().add(refusal, input_end()); }
+  void note_refused_write() { order().add_write(input_end()); }
+  void note_refused_keys(Slot slot, const replication::Footprint& keys) {
+    order().add_keys(slot, keys, position, input_end());
+  }
+  // These say whether it sent its next request before it could see such a refusal.
   bool is_behind_refusal(Slot slot) const {
-    if (!unaware_) return false;
-    const auto earlier = unaware_->by_slot.find(slot);
-    return earlier != unaware_->by_slot.end() && position < earlier->second.until;
+    return order_ && order_->refusal_before(position, slot) != nullptr;
+  }
+  bool is_behind_refused_write() const { return order_ && order_->follows_refused_write(position); }
+  bool is_behind_refused_key(Slot slot, const replication::Footprint& keys) const {
+    return order_ && order_->follows_refused_key(position, slot, keys);
   }
 
   // Where its next request starts, in all its input. Any unit will do, if input_end() uses it too.
@@ -41,8 +51,6 @@ class Client {
  protected:
   ~Client() = default;
 
-  // Where the input ends that has reached this machine.
-  virtual std::uint64_t input_end() = 0;
   // Whether it will send no more.
   virtual bool has_hung_up() const = 0;
   // The oldest `size` bytes of its replies may leave.
@@ -54,19 +62,10 @@ class Client {
   friend class Admission;
   friend class Replies;
 
-  // The requests that it sent before it could have seen a refusal.
-  struct Unaware {
-    struct Earlier {
-      std::uint64_t until = 0;
-      Refusal refusal;
-    };
-    absl::flat_hash_map<Slot, Earlier> by_slot;
-    std::uint64_t until = 0;            // The latest of all.
-    std::uint64_t impatient_until = 0;  // Requests before this have already waited behind one that was held.
-  };
+  PipelineOrder& order() { return *(order_ ? order_ : order_ = std::make_unique<PipelineOrder>()); }
 
   ReplyQueue held_;
-  std::unique_ptr<Unaware> unaware_;
+  std::unique_ptr<PipelineOrder> order_;  // Null unless a refusal bears on requests that are still to come.
 };
 
 }  // namespace quorate::serving

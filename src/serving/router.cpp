@@ -113,6 +113,8 @@ resp::Refusal Router::error(const Refusal& refusal) const {
       const Address& address = shown_->nodes[shard->contact].address;
       return {Reason::kMoved, {std::to_string(*refusal.slot), address.host, std::to_string(address.port)}};
     }
+    case Reason::kBarred:
+      return {Reason::kBarred, {shown_->barred}};
     case Reason::kOutOfMemory:
       return out_of_disk_ ? Reason::kOutOfDisk : Reason::kOutOfMemory;
     case Reason::kShardDown:

@@ -33,7 +33,7 @@ class Service {
     if (router.cut_off()) return kWait;
     return need.reads_lone_write && replica_.has_lone_writes() ? kLoneWrite : kOpen;
   }
-  Decision admit(Client& client, const Need& need, Instant now) {
+  [[gnu::always_inline]] Decision admit(Client& client, const Need& need, Instant now) {
     return admission.decide(client, need, gate(need, now), now);
   }
   void abandon() { replies.abandon(std::bind_front(&Admission::refuse_unconfirmed, &admission)); }

@@ -11,7 +11,6 @@
 #include "commands/session.h"
 #include "net/linger.h"
 #include "net/stream.h"
-#include "node/clients/refused_keys.h"
 #include "node/imports.h"
 #include "node/live/login_guard.h"
 #include "replication/export.h"
@@ -29,16 +28,16 @@ using LateAnswer = std::function<std::optional<Instant>(resp::Writer& reply, Ins
 struct Connection final : net::Stream, commands::Session, serving::Client {
   enum class State : std::uint8_t {
     kRunning,
-    kYielded,         // It has had its share of this turn.
-    kQueued,          // Its next request is for a large value, and others were waiting.
-    kCongested,       // It has too much output unsent.
-    kDoubted,         // Its next request waits for this node to learn whether its login still stands.
-    kBehindMessages,  // Its next request waits until the messages that were held have left.
-    kParked,          // Its next request waits, unexecuted, for the gate.
-    kBlocked,         // In a blocking command.
-    kDeferred,        // Waiting for a LateAnswer.
-    kClosing,         // Its last replies are leaving.
-    kLingering,       // All is sent. Closing on unread input would reset the connection and lose replies.
+    kYielded,             // It has had its share of this turn.
+    kQueued,              // Its next request is for a large value, and others were waiting.
+    kCongested,           // It has too much output unsent.
+    kAwaitingLoginCheck,  // Its next request waits for this node to learn whether its login still stands.
+    kBehindMessages,      // Its next request waits until the messages that were held have left.
+    kParked,              // Its next request waits, unexecuted, for the gate.
+    kBlocked,             // In a blocking command.
+    kDeferred,            // Waiting for a LateAnswer.
+    kClosing,             // Its last replies are leaving.
+    kLingering,           // All is sent. Closing on unread input would reset the connection and lose replies.
     kClosed,
   };
   enum class Replies : std::uint8_t { kOn, kOff, kSkipNext, kSkipThis };
@@ -58,14 +57,12 @@ struct Connection final : net::Stream, commands::Session, serving::Client {
     std::string migration;                  // The token that it gave to QUORATE HOLD JOIN.
     std::size_t answered_input = 0;         // How much of its next input the primary has answered.
     std::uint64_t redirect_until = 0;       // Its requests before this are not to be forwarded.
-    std::uint64_t publish_from = 0;         // Its requests before this followed a write that was refused.
     std::uint64_t awaited_messages = 0;     // As Replies counts them.
     std::uint64_t past_messages_until = 0;  // Its requests before this have waited for those.
     std::unique_ptr<Withheld> withheld;
-    // The place in its input of the last request that waited for that, and when it began to.
-    std::optional<std::uint64_t> doubted_position;
-    Instant doubted_since;
-    RefusedKeys refused_keys;
+    // The place in its input of the last request that waited for a check of its login, and when it began to.
+    std::optional<std::uint64_t> login_check_position;
+    Instant login_check_since;
     net::Linger linger;
     std::string share_of;  // The user as whom it took another's seat, whoever it has become since.
     std::string library_name;
@@ -79,6 +76,7 @@ struct Connection final : net::Stream, commands::Session, serving::Client {
   bool may_forward(const commands::Prepared& request) const;
   bool is_withheld() const { return extras_or_null && extras_or_null->withheld; }
   bool is_of_migration() const { return extras_or_null && !extras_or_null->migration.empty(); }
+  std::uint64_t input_end() override;
   void let_go(std::size_t size) override;
   void let_oldest_withheld_go();
   Extras& extras() {
@@ -93,7 +91,7 @@ struct Connection final : net::Stream, commands::Session, serving::Client {
   bool tool =
       false;  // It has sent a QUORATE command, as an operator's tool does, and may wait for other nodes.
   Seat seat = Seat::kOrdinary;
-  LoginStake stake = LoginStake::kNone;  // Of its next request while doubted, and of its open transaction.
+  LoginStake stake = LoginStake::kNone;  // Of its next request, and of its open transaction.
   serving::Need need;                    // While parked.
   resp::RequestParser parser;
   Instant opened_at;
@@ -112,7 +110,6 @@ struct Connection final : net::Stream, commands::Session, serving::Client {
   void on_end_of_input() override;
   void on_broken() override;
 
-  std::uint64_t input_end() override;
   bool has_hung_up() const override { return input_ended(); }
   void take_back(std::span<const serving::Verdict> verdicts) override;
 };

@@ -1,8 +1,6 @@
 #include "node/clients/dispatcher.h"
 
 #include "base/prefetch.h"
-#include "commands/arguments.h"
-#include "commands/parts.h"
 #include "net/http.h"
 #include "os/clock.h"
 #include "os/cluster_time.h"
@@ -26,41 +24,6 @@ constexpr Duration kTimePerTurn = 10ms;
 // With this much input waiting on the node, the socket is left unread, which slows the client down.
 constexpr std::size_t kReadAhead = 1 << 20;
 
-// A web page can make a browser post commands to a node on its machine.
-bool is_http(const Prepared& request) {
-  return commands::is_word(request.args[0], "post") || commands::is_word(request.args[0], "host:");
-}
-
-// Of the requests with no key, those that neither show nor change any. DBSIZE lets an operator watch it.
-bool runs_during_restore(const Prepared& request) {
-  using namespace commands;  // NOLINT(google-build-using-namespace)
-  return request.command == nullptr || !request.command->has(kRead | kWrite | kRunsOthers) ||
-         request.command->has(kDuringRestore);
-}
-
-// A migration's write may arrive after its hold has ended, when the slot has other clients.
-bool writes_outside_hold(Connection& client, const Prepared& request, const keyspace::Keyspace& data) {
-  if (!client.need.write || runs_during_restore(request)) return false;
-  const SlotSet* const own =
-      data.holds().slots_of(keyspace::Hold::Kind::kMigration, client.extras().migration);
-  const std::optional<Slot> slot = client.need.slot;
-  return own == nullptr || (slot ? !own->contains(*slot) : !(data.served() - *own).empty());
-}
-
-// A revocation would then find nothing to close, and the messages that were withheld would leave.
-bool may_shed_login(const Prepared& request) {
-  using enum commands::Group;
-  const commands::Command* const command = request.command;
-  return command != nullptr &&
-         (command->has(commands::kNoAuth) || command->group == kPubSub || command->group == kTransactions);
-}
-
-// It would tell of a write that has not happened. A gateway sees to this for its own clients.
-bool publishes_behind_refusal(Connection& client, const Prepared& request) {
-  return client.extras_or_null && client.position < client.extras().publish_from &&
-         request.command != nullptr && request.command->has(commands::kPublishes);
-}
-
 }  // namespace
 
 Dispatcher::Dispatcher(const Settings& settings, commands::Executor& executor,
@@ -72,7 +35,8 @@ Dispatcher::Dispatcher(const Settings& settings, commands::Executor& executor,
       service_(service),
       clients_(clients),
       slow_log_(slow_log),
-      stats_(stats) {
+      stats_(stats),
+      checks_(executor, replica, service, clients, stats) {
   stats_.command_time.resize(executor_.commands().size());
 }
 
@@ -169,7 +133,7 @@ std::size_t Dispatcher::run_requests(Connection& client, std::string_view input)
 }
 
 bool Dispatcher::forwards(Connection& client, std::string_view input) {
-  if (replica_.leading() || is_congested(client)) return false;
+  if (replica_.leading() || checks_.is_congested(client)) return false;
   LateAnswer answer = forward_reads(client, input, now_);
   if (!answer) return false;
   defer(client, std::move(answer));
@@ -177,123 +141,26 @@ bool Dispatcher::forwards(Connection& client, std::string_view input) {
 }
 
 bool Dispatcher::run(Connection& client, const Prepared& request) {
-  if (is_congested(client) && client.state == State::kRunning && !client.blocked) [[unlikely]] {
-    wait(client, State::kCongested);
-    return false;
-  }
-  if (request.command == nullptr && is_http(request)) [[unlikely]] {
-    fail(client, "ERR This port speaks the Redis protocol, and not HTTP beyond GET and HEAD");
-    return true;
-  }
-  if (client.seat != Connection::Seat::kOrdinary && !clients_.may_run(client, &request)) [[unlikely]] {
-    ++stats_.connections_rejected;
-    fail(client, Clients::kFull);
-    return true;
-  }
-  if ((client.is_withheld() && may_shed_login(request)) ||
-      (client.gateway && client.subscriptions && awaits_messages(client, request))) [[unlikely]]
-    return wait(client, State::kBehindMessages), false;
-  commands::Need need = executor_.need(client, request);
-  if (publishes_behind_refusal(client, request) &&
-      !client.is_behind_refusal(request.slot.value_or(kSlotCount))) [[unlikely]] {
-    client.need = {need.slot, true};
-    return refuse(client, request, Reason::kBehindRefusedWrite), true;
-  }
-  if (barred_ && request.command != nullptr && request.command->group == commands::Group::kPubSub)
-      [[unlikely]]
-    return refuse(client, request, {Reason::kTryAgain, {service_.router.routing().barred}}), true;
+  Checks::Offer offer{client, request, executor_.need(client, request), now_};
   // A client that only ever picks replicas would never get as far as the primary's NOPERM.
-  if (client.readonly && need.access == Access::kRead && !executor_.permits(client, request)) need = {};
-  if (!client.in_multi) client.stake = LoginStake::kNone;
-  if (const LoginStake stake = stake_in(client, request, need); stake != LoginStake::kNone) [[unlikely]] {
-    client.stake = std::max(client.stake, stake);
-    const LoginVerdict verdict = judge_request(client);
-    if (verdict == LoginVerdict::kWait) {
-      if (std::exchange(client.extras().doubted_position, client.position) != client.position)
-        client.extras().doubted_since = now_;
-      return wait(client, State::kDoubted), false;
-    }
-    if (verdict == LoginVerdict::kRefuse) {
-      client.need = {need.slot, need.access == Access::kWrite};
-      serving::Admission::spread(client, {resp::Reason::kUnconfirmed, need.slot});
-      return refuse(client, request, Reason::kLoginUnconfirmed), true;
-    }
-  }
-  if (need.access != Access::kNone) {
-    client.need = {need.slot,
-                   need.access == Access::kWrite,
-                   !need.slot && runs_during_restore(request),
-                   reads_lone_write(request, need),
-                   may_overtake(client, request),
-                   client.gateway && need.access == Access::kRead,
-                   client.is_of_migration()};
-    if (lost_slots_.could_mislead(client, request)) [[unlikely]] {
-      client.map_fetched_at = now_;
-      return refuse(client, request, Reason::kSlotsChanging), true;
-    }
-    const serving::Decision decision = service_.admit(client, client.need, now_);
-    if (std::holds_alternative<serving::Wait>(decision)) {
-      wait(client, State::kParked);
-      return false;
-    }
-    if (const auto* refusal = std::get_if<serving::Refusal>(&decision)) {
-      if (client.need.write && !client.gateway) client.extras().publish_from = input_end(client);
-      using enum resp::Reason;
-      if (refusal->reason == kOutOfMemory) note_refused_keys(client, request, *need.slot);
-      const bool in_doubt = need.repeats && refusal->reason != kMoved;
-      client.doubted |= in_doubt;
-      refuse(client, request,
-             service_.router.error(in_doubt ? serving::Refusal{kUnconfirmedWrite, need.slot} : *refusal));
-      return true;
-    }
-    if (client.need.of_migration && writes_outside_hold(client, request, executor_.parts().db)) [[unlikely]]
-      return refuse(client, request, resp::Reason::kNoMigration), true;
-  }
-  execute(client, request, need);
-  return true;
-}
-
-// A gateway that has heard of a new primary takes the answers to these for the end of this node's messages.
-bool Dispatcher::awaits_messages(Connection& client, const Prepared& request) {
-  if (request.command == nullptr || !request.command->has(commands::kAwaitsMessages) ||
-      replies_.messages_ended() == replies_.messages_begun() ||
-      client.position < client.extras().past_messages_until)
+  if (client.readonly && offer.need.access == Access::kRead && !executor_.permits(client, request))
+    offer.need = {};
+  const Checks::Verdict verdict = checks_.judge(offer);
+  if (std::holds_alternative<Checks::Run>(verdict)) [[likely]] {
+    execute(offer);
+  } else if (const auto* const refusal = std::get_if<Checks::Refuse>(&verdict)) {
+    refuse(offer, *refusal);
+  } else {
+    wait(client, std::get<Checks::Wait>(verdict).state);
     return false;
-  client.extras().past_messages_until = input_end(client);
-  client.extras().awaited_messages = replies_.messages_begun();
+  }
   return true;
 }
 
-// An operator's command may, since a backup makes a second copy.
-bool Dispatcher::reads_lone_write(const Prepared& request, const commands::Need& need) {
-  return need.access == Access::kRead && replica_.has_lone_writes() &&
-         !request.command->has(commands::kAdmin) &&
-         replica_.has_lone_writes(executor_.keys_to_read(request, need.repeats));
-}
-
-bool Dispatcher::may_overtake(Connection& client, const Prepared& request) {
-  return request.slot && client.is_behind_refusal(*request.slot) && request.fault == Prepared::Fault::kNone &&
-         !request.command->has(commands::kGrows) && request.command->group <= commands::Group::kStream &&
-         !client.in_multi &&
-         !client.extras().refused_keys.touch(*request.slot, executor_.keys_to_read(request), client.position);
-}
-
-// A refusal inside a transaction is one of all its commands.
-void Dispatcher::note_refused_keys(Connection& client, const Prepared& request, Slot slot) {
-  client.extras().refused_keys.add(slot, client.in_multi ? std::nullopt : executor_.keys_to_read(request),
-                                   client.position, input_end(client));
-}
-
-// EXEC has the stake of the commands that it runs, which may have been queued long before.
-LoginStake Dispatcher::stake_in(const Connection& client, const Prepared& request,
-                                const commands::Need& need) const {
-  if (client.blocked) return LoginStake::kNone;
-  if (client.in_multi && request.command != nullptr && request.command->has(commands::kRunsTransaction))
-    return client.stake;
-  return stake_of(client, request, need.access != Access::kNone);
-}
-
-void Dispatcher::execute(Connection& client, const Prepared& request, const commands::Need& need) {
+void Dispatcher::execute(const Checks::Offer& offer) {
+  Connection& client = offer.client;
+  const Prepared& request = offer.request;
+  const commands::Need& need = offer.need;
   if (!settings_.evictable_keys.empty()) [[unlikely]] {
     if (const std::string_view entries = executor_.make_room(request); !entries.empty())
       hold_messages(replica_.executed(entries, executor_.written_keys()));
@@ -317,15 +184,10 @@ void Dispatcher::execute(Connection& client, const Prepared& request, const comm
     barrier = replies_.barrier_for_messages(client, barrier);
 
   if (!woken) record_time(client, request, outcome.entries.empty() && out.size() - mark <= kLargestBrief);
-  if (outcome.out_of_memory && need.slot) [[unlikely]] {
-    serving::Admission::spread(client, {resp::Reason::kOutOfMemory, need.slot});
-    note_refused_keys(client, woken ? Prepared() : request, *need.slot);
+  if ((outcome.out_of_memory || outcome.needed_stopped_slot) && need.slot) [[unlikely]] {
+    checks_.note_refused({client, woken ? Prepared() : request, need, now_},
+                         outcome.needed_stopped_slot ? Reason::kBehindRedirect : Reason::kOutOfMemory);
   }
-  if (outcome.needed_stopped_slot && need.slot) [[unlikely]]
-    serving::Admission::spread(client, {resp::Reason::kBehindRedirect, need.slot});
-  if ((outcome.out_of_memory || outcome.needed_stopped_slot) && need.slot && need.access == Access::kWrite &&
-      !client.gateway) [[unlikely]]
-    client.extras().publish_from = input_end(client);
   if (client.replies != Connection::Replies::kOn && !outcome.blocked && client.state != State::kDeferred)
       [[unlikely]] {
     if (request.fault == Prepared::Fault::kNone && request.command->has(commands::kResetsSession))
@@ -357,11 +219,13 @@ void Dispatcher::hold_messages(const replication::Barrier& barrier) {
   });
 }
 
-void Dispatcher::refuse(Connection& client, const Prepared& request, const resp::Refusal& error) {
+void Dispatcher::refuse(const Checks::Offer& offer, Checks::Refuse verdict) {
+  Connection& client = offer.client;
+  if (verdict.hangs_up) return fail(client, text_of(verdict.reason));
   const std::size_t mark = client.out().size();
-  const bool may_write = client.need.write || client.in_multi;
-  write_error(client, error);
-  executor_.refused(client, request);
+  const bool may_write = offer.writes() || client.in_multi || verdict.reason == Reason::kBehindRefusedWrite;
+  write_refusal(client, {verdict.reason, offer.need.slot});
+  executor_.refused(client, offer.request);
   apply_reply_mode(client, mark);
   // Only WAIT can tell a client that gets no replies.
   client.doubted |= may_write && client.out().size() == mark;
@@ -369,10 +233,7 @@ void Dispatcher::refuse(Connection& client, const Prepared& request, const resp:
 }
 
 void Dispatcher::write_refusal(Connection& client, const serving::Refusal& refusal) {
-  write_error(client, service_.router.error(refusal));
-}
-
-void Dispatcher::write_error(Connection& client, const resp::Refusal& error) {
+  const resp::Refusal error = service_.router.error(refusal);
   ++executor_.errors()[std::string(word_of(error.reason))];
   resp::write_refusal(client.out(), error, client.takes_codes());
 }

@@ -1,14 +1,14 @@
-// Takes each connection's requests through serving and the executor, in order. dispatcher.cpp has the path of
-// a request, and waiting.cpp the clients that cannot go on.
+// Takes each connection's requests through the Checks and the executor, in order. dispatcher.cpp has the path
+// of a request, and waiting.cpp the clients that cannot go on.
 #pragma once
 
 #include <array>
 #include <deque>
 #include <vector>
 
+#include "node/clients/checks.h"
 #include "node/clients/clients.h"
 #include "node/clients/first_write.h"
-#include "node/clients/lost_slots.h"
 #include "node/clients/slow_log.h"
 #include "serving/service.h"
 
@@ -33,19 +33,11 @@ class Dispatcher {
   std::function<void(Instant)> on_backlog;
   // Takes the input of a READONLY client at a replica. Empty unless the primary is to answer its start.
   std::function<LateAnswer(Connection&, std::string_view, Instant)> forward_reads;
-  // What becomes of a request, given that the node may have missed changes to users.
-  std::function<LoginVerdict(LoginStake, Instant)> judge_login;
-  std::function<Instant()> logins_trusted_until;
 
   // Sends what the executor has published once the barrier is passed.
   void hold_messages(const replication::Barrier& barrier);
-  // Whether a request that is about to run may show a write that only this copy has had (N10).
-  LoginVerdict judge_request(const Connection& client);
-  Instant release_withheld(Instant now);
-  bool awaits_messages(Connection& client, const commands::Prepared& request);
-  bool reads_lone_write(const commands::Prepared& request, const commands::Need& need);
   FirstWrite& first_write() { return first_write_; }
-  LostSlots& lost_slots() { return lost_slots_; }
+  Checks& checks() { return checks_; }
 
   // These four are safe inside the executor.
   // Queues a message behind the client's replies.
@@ -70,11 +62,6 @@ class Dispatcher {
   using State = Connection::State;
   // How many requests of a pipeline are parsed, and their keys prefetched, before the first one runs.
   static constexpr std::size_t kBatch = 32;
-  // A client with this much output unsent runs nothing more until some has left.
-  static constexpr std::size_t kMaxUnsent = 1 << 20;
-  static constexpr std::size_t kMaxUnsentToStranger = 4 << 10;
-  // With this much of all clients' messages held, so does a client that has replies held.
-  static constexpr std::size_t kMaxHeldMessages = 32 << 20;
 
   void read_clocks();
   void prepare(resp::Args args, commands::Prepared& request);
@@ -82,24 +69,16 @@ class Dispatcher {
   bool forwards(Connection& client, std::string_view input);
   // False if the request must be offered again.
   bool run(Connection& client, const commands::Prepared& request);
-  void execute(Connection& client, const commands::Prepared& request, const commands::Need& need);
+  void execute(const Checks::Offer& offer);
   void run_woken();
-  bool is_congested(const Connection& client) const {
-    return client.unsent() > (client.authenticated ? kMaxUnsent : kMaxUnsentToStranger) ||
-           (replies_.message_bytes() > kMaxHeldMessages && client.has_held_replies());
-  }
-  bool may_overtake(Connection& client, const commands::Prepared& request);
-  void note_refused_keys(Connection& client, const commands::Prepared& request, Slot slot);
-  LoginStake stake_in(const Connection& client, const commands::Prepared& request,
-                      const commands::Need& need) const;
-  void refuse(Connection& client, const commands::Prepared& request, const resp::Refusal& error);
-  void write_error(Connection& client, const resp::Refusal& error);
+  void refuse(const Checks::Offer& offer, Checks::Refuse verdict);
   void record_time(const Connection& client, const commands::Prepared& request, bool did_little);
   void apply_reply_mode(Connection& client, std::size_t mark);
   void withhold_reply(Connection& client, std::size_t size, LateAnswer ready);
   void fail(Connection& client, std::string_view error);
 
   Instant pass_over_waiting();
+  Instant release_withheld(Instant now);
   bool must_queue(const Connection& client, const commands::Prepared& request) const {
     return (!queued_.empty() || now_ >= turn_ends_at_) && &client != dequeued_ && executor_.is_bulky(request);
   }
@@ -142,8 +121,7 @@ class Dispatcher {
   LateAnswer reply_delay_;
   std::uint64_t work_done_ = 0;
   FirstWrite first_write_;
-  LostSlots lost_slots_;
-  bool barred_ = false;  // A recovery has left this node out, so no message will come.
+  Checks checks_;
 };
 
 }  // namespace quorate::node

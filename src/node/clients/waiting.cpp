@@ -61,8 +61,7 @@ void Dispatcher::on_broken(Connection& client) {
 Instant Dispatcher::resume(Instant now) {
   now_ = now;
   turn_ends_at_ = kNever;
-  const bool barred = !service_.router.routing().barred.empty();
-  if (!std::exchange(barred_, barred) && barred) clients_.drop_subscribers();
+  if (checks_.set_barred(!service_.router.routing().barred.empty())) clients_.drop_subscribers();
   if (now >= executor_.next_timeout()) read_clocks();
   run_woken();
   Instant due = waiting_.empty() ? kNever : now < next_pass_ ? next_pass_ : pass_over_waiting();
@@ -76,17 +75,9 @@ Instant Dispatcher::resume(Instant now) {
   return std::min(due, executor_.next_timeout());
 }
 
-// A comparison that took too long to vouch for the present still does so for a request that waited for it.
-LoginVerdict Dispatcher::judge_request(const Connection& client) {
-  const Connection::Extras* const extras = client.extras_or_null.get();
-  const bool covered = extras != nullptr && extras->doubted_position == client.position &&
-                       extras->doubted_since <= logins_trusted_until();
-  return covered ? LoginVerdict::kRun : judge_login(client.stake, now_);
-}
-
 void Dispatcher::guard_message(Connection& subscriber) {
   if (!has_revocable_login(subscriber) || subscriber.is_withheld() || subscriber.ending() ||
-      judge_login(LoginStake::kSecrecy, os::now()) == LoginVerdict::kRun)
+      checks_.judge_login(LoginStake::kSecrecy, os::now()) == LoginVerdict::kRun)
     return;
   subscriber.extras().withheld = std::make_unique<Connection::Withheld>();
   withheld_.push_back(subscriber.id);
@@ -95,8 +86,8 @@ void Dispatcher::guard_message(Connection& subscriber) {
 // News of a revocation comes before the verdict, and has closed its subscribers. A comparison that took too
 // long to vouch for the present still does so for what had come by its start.
 Instant Dispatcher::release_withheld(Instant now) {
-  const LoginVerdict verdict = judge_login(LoginStake::kSecrecy, now);
-  const Instant trusted_until = verdict == LoginVerdict::kRun ? kNever : logins_trusted_until();
+  const LoginVerdict verdict = checks_.judge_login(LoginStake::kSecrecy, now);
+  const Instant trusted_until = verdict == LoginVerdict::kRun ? kNever : checks_.logins_trusted_until();
   std::erase_if(withheld_, [&](std::uint64_t id) {
     const auto found = clients_.all().find(id);
     if (found == clients_.all().end()) return true;
@@ -159,10 +150,11 @@ Instant Dispatcher::pass_over_waiting() {
 std::optional<Instant> Dispatcher::poll(Connection& client) {
   switch (client.state) {
     case State::kCongested:
-      return is_congested(client) ? std::optional(kNever) : std::nullopt;
-    case State::kDoubted:
-      return judge_request(client) == LoginVerdict::kWait ? std::optional(now_ + kAskAboutLoginsEvery)
-                                                          : std::nullopt;
+      return checks_.is_congested(client) ? std::optional(kNever) : std::nullopt;
+    case State::kAwaitingLoginCheck:
+      return checks_.login_verdict(client, now_) == LoginVerdict::kWait
+                 ? std::optional(now_ + kAskAboutLoginsEvery)
+                 : std::nullopt;
     case State::kBehindMessages:
       if (client.is_withheld()) return now_ + kAskAboutLoginsEvery;
       return replies_.messages_ended() < client.extras().awaited_messages ? std::optional(kNever)

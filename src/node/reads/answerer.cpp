@@ -67,11 +67,11 @@ Next Answerer::run_one(std::string_view& input, replication::Barrier& barrier, I
   if (status != resp::RequestParser::Status::kComplete || request_.args.empty()) return Next::kRedirect;
   const commands::Prepared request = executor_.prepare(request_.args);
   const commands::Need need = executor_.need(stand_in_, request);
-  if (!is_forwardable(request, need) || dispatcher_.lost_slots().could_mislead(stand_in_, request))
+  if (!is_forwardable(request, need) || dispatcher_.checks().lost_slots().could_mislead(stand_in_, request))
     return Next::kRedirect;
   const serving::Need asked{.slot = need.slot,
                             .write = need.access == commands::Access::kWrite,
-                            .reads_lone_write = dispatcher_.reads_lone_write(request, need)};
+                            .reads_lone_write = dispatcher_.checks().reads_lone_write(request, need)};
   if (service_.gate(asked, now) != replication::Gate::kOpen) return Next::kWait;
 
   const commands::Outcome outcome = executor_.execute(stand_in_, request, replies_);

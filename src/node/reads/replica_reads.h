@@ -12,7 +12,7 @@ class ReplicaReads final : LinkUser {
  public:
   ReplicaReads(net::Loop& loop, Links& links, replication::ShardCopy& replica, commands::Executor& executor,
                serving::Service& service, Dispatcher& dispatcher, const LiveConfig& live, Stats& stats)
-      : forwarder_(links, replica, executor, service.router, dispatcher.lost_slots(), live, stats),
+      : forwarder_(links, replica, executor, service.router, dispatcher.checks().lost_slots(), live, stats),
         answerer_(loop, links, replica, executor, service, dispatcher) {
     links.set_user(Purpose::kReads, *this);
     dispatcher.forward_reads = std::bind_front(&Forwarder::forward, &forwarder_);

@@ -91,7 +91,8 @@ void wait_until_serving(const std::vector<Address>& nodes, const client::Access&
       // It passes a write's checks and changes nothing. The user's rights are the last of those checks.
       client::Client client(range.primary, access, kCallTimeout);
       const client::Command probe{"PERSIST", key_in(range.slots)};
-      if (const resp::Reply reply = client.call(probe); reply.is_error() && !is_kind_of(resp::reason_of(reply.text), resp::Reason::kNoPermission))
+      if (const resp::Reply reply = client.call(probe);
+          reply.is_error() && !is_kind_of(resp::reason_of(reply.text), resp::Reason::kNoPermission))
         client.demand(probe);
     });
   });

@@ -93,7 +93,8 @@ void Importer::request(absl::FunctionRef<resp::Reply()> exchange, bool patient) 
       const resp::Reason reason = resp::reason_of(reply.text);
       if (is_kind_of(reason, resp::Reason::kInDoubt)) throw InDoubt(error);
       // The keys that were replaced hold their memory until they have been freed, so room may come too.
-      const bool passing = remedy_for(reason) == resp::Remedy::kRetry || remedy_for(reason) == resp::Remedy::kRoom;
+      const bool passing =
+          remedy_for(reason) == resp::Remedy::kRetry || remedy_for(reason) == resp::Remedy::kRoom;
       throw client::RefusedError(reason, error, reason != resp::Reason::kReadOnly && !(patient && passing));
     } catch (const std::runtime_error&) {
       client_.reset();

@@ -13,7 +13,7 @@ class AdmissionTest : public testing::Test {
   // What the client's next request is told: "run", "wait" and for how long, or the error.
   std::string offer(Gate gate, std::optional<Slot> slot = kOwnSlot, bool write = true) {
     client.sent = std::max(client.sent, client.position + 1);
-    const Decision decision = admission.decide(client, {slot, write}, gate, now);
+    const Decision decision = admission.decide(client, {.slot = slot, .write = write}, gate, now);
     if (const auto* wait = std::get_if<Wait>(&decision))
       return "wait " + std::to_string(to_millis(wait->until - now));
     ++client.position;
@@ -76,7 +76,7 @@ TEST_F(AdmissionTest, AnElectionHoldsRequestsOnlyFromItsStart) {
 
 TEST_F(AdmissionTest, ARefusalSpreadsToWhatWasAlreadySentForItsSlot) {
   client.sent = 3;
-  Admission::spread(client, {Reason::kOutOfMemory, kOwnSlot});
+  client.note_refusal({Reason::kOutOfMemory, kOwnSlot});
   EXPECT_EQ(offer(Gate::kOpen, kOtherOwnSlot), "run");
   EXPECT_THAT(offer(Gate::kOpen, kOwnSlot, false), testing::StartsWith("OOM"));
   EXPECT_THAT(offer(Gate::kOpen), testing::StartsWith("OOM"));

@@ -1,0 +1,205 @@
+#include "node/clients/checks.h"
+
+#include "commands/arguments.h"
+#include "commands/parts.h"
+
+namespace quorate::node {
+namespace {
+
+using commands::Group;
+using resp::Reason;
+using Offer = Checks::Offer;
+using Verdict = Checks::Verdict;
+
+// Of the requests with no key, those that neither show nor change any. DBSIZE lets an operator watch it.
+bool runs_during_restore(const Offer& offer) {
+  return !offer.has(commands::kRead | commands::kWrite | commands::kRunsOthers) ||
+         offer.has(commands::kDuringRestore);
+}
+
+// EXEC has the stake of the commands that it runs, which may have been queued long before.
+LoginStake stake_in(const Offer& offer) {
+  if (offer.client.blocked) return LoginStake::kNone;
+  if (offer.client.in_multi && offer.has(commands::kRunsTransaction)) return offer.client.stake;
+  return stake_of(offer.client, offer.request, offer.is_gated());
+}
+
+}  // namespace
+
+// The checks are arguments of a template, so that they are inlined.
+template <auto... kChecks>
+[[gnu::always_inline]] inline Verdict Checks::first_objection(const Offer& offer) {
+  Verdict verdict;
+  static_cast<void>((std::holds_alternative<Run>(verdict = (this->*kChecks)(offer)) && ...));
+  return verdict;
+}
+
+Verdict Checks::judge(const Offer& offer) {
+  // clang-format off
+  return first_objection<&Checks::check_output,
+                         &Checks::check_protocol,
+                         &Checks::check_seat,
+                         &Checks::check_withheld_messages,
+                         &Checks::check_held_messages,
+                         &Checks::check_publishing_order,
+                         &Checks::check_membership,
+                         &Checks::check_login,
+                         &Checks::check_coverage,
+                         &Checks::check_gate,
+                         &Checks::check_migration>(offer);
+  // clang-format on
+}
+
+inline Verdict Checks::check_output(const Offer& offer) {
+  const Connection& client = offer.client;
+  if (is_congested(client) && client.state == Connection::State::kRunning && !client.blocked) [[unlikely]]
+    return Wait{Connection::State::kCongested};
+  return Run{};
+}
+
+// A web page can make a browser post commands to a node on its machine.
+inline Verdict Checks::check_protocol(const Offer& offer) {
+  if (offer.request.command != nullptr) [[likely]]
+    return Run{};
+  const std::string_view word = offer.request.args[0];
+  if (!commands::is_word(word, "post") && !commands::is_word(word, "host:")) return Run{};
+  return Refuse{.reason = Reason::kNotResp, .hangs_up = true};
+}
+
+inline Verdict Checks::check_seat(const Offer& offer) {
+  if (offer.client.seat == Connection::Seat::kOrdinary || clients_.may_run(offer.client, &offer.request))
+      [[likely]]
+    return Run{};
+  ++stats_.connections_rejected;
+  return Refuse{.reason = Reason::kNoSeat, .hangs_up = true};
+}
+
+// While a subscriber's messages wait for a check of its login, it must keep that login and its subscriptions.
+// Otherwise a revocation would find nothing to close, and the messages would leave.
+inline Verdict Checks::check_withheld_messages(const Offer& offer) {
+  if (offer.client.is_withheld() && (offer.has(commands::kNoAuth) || offer.is_in(Group::kPubSub) ||
+                                     offer.is_in(Group::kTransactions))) [[unlikely]]
+    return Wait{Connection::State::kBehindMessages};
+  return Run{};
+}
+
+// A gateway that has heard of a new primary takes the answers to these for the end of this node's messages.
+inline Verdict Checks::check_held_messages(const Offer& offer) {
+  Connection& client = offer.client;
+  const serving::Replies& replies = service_.replies;
+  if (!client.subscriptions || !client.gateway || !offer.has(commands::kAwaitsMessages) ||
+      replies.messages_ended() == replies.messages_begun() ||
+      client.position < client.extras().past_messages_until) [[likely]]
+    return Run{};
+  client.extras().past_messages_until = client.input_end();
+  client.extras().awaited_messages = replies.messages_begun();
+  return Wait{Connection::State::kBehindMessages};
+}
+
+// Refuse a PUBLISH that follows a refused write, since it may announce that write. If the write was for the
+// same slot, the gate gives both the same error.
+inline Verdict Checks::check_publishing_order(const Offer& offer) {
+  const Connection& client = offer.client;
+  if (client.is_behind_refused_write() && offer.has(commands::kPublishes) &&
+      !client.is_behind_refusal(offer.request.slot.value_or(kSlotCount))) [[unlikely]]
+    return Refuse{Reason::kBehindRefusedWrite};
+  return Run{};
+}
+
+inline Verdict Checks::check_membership(const Offer& offer) {
+  if (barred_ && offer.is_in(Group::kPubSub)) [[unlikely]]
+    return Refuse{Reason::kBarred};
+  return Run{};
+}
+
+[[gnu::always_inline]] inline Verdict Checks::check_login(const Offer& offer) {
+  Connection& client = offer.client;
+  if (!client.in_multi) client.stake = LoginStake::kNone;
+  const LoginStake stake = stake_in(offer);
+  if (stake == LoginStake::kNone) [[likely]]
+    return Run{};
+  client.stake = std::max(client.stake, stake);
+  const LoginVerdict verdict = login_verdict(client, offer.now);
+  if (verdict == LoginVerdict::kRun) return Run{};
+  if (verdict == LoginVerdict::kRefuse) {
+    client.note_refusal({Reason::kUnconfirmed, offer.need.slot});
+    return Refuse{Reason::kLoginUnconfirmed};
+  }
+  if (std::exchange(client.extras().login_check_position, client.position) != client.position)
+    client.extras().login_check_since = offer.now;
+  return Wait{Connection::State::kAwaitingLoginCheck};
+}
+
+// A comparison that took too long to vouch for the present still does so for a request that waited for it.
+LoginVerdict Checks::login_verdict(const Connection& client, Instant now) const {
+  const Connection::Extras* const extras = client.extras_or_null.get();
+  const bool covered = extras != nullptr && extras->login_check_position == client.position &&
+                       extras->login_check_since <= logins_trusted_until();
+  return covered ? LoginVerdict::kRun : judge_login(client.stake, now);
+}
+
+inline Verdict Checks::check_coverage(const Offer& offer) {
+  if (!offer.has(commands::kListsKeys | commands::kFlushes) || !offer.is_gated() ||
+      !lost_slots_.could_mislead(offer.client, offer.request)) [[likely]]
+    return Run{};
+  offer.client.map_fetched_at = offer.now;
+  return Refuse{Reason::kSlotsChanging};
+}
+
+[[gnu::always_inline]] inline Verdict Checks::check_gate(const Offer& offer) {
+  if (!offer.is_gated()) return Run{};
+  Connection& client = offer.client;
+  client.need = {.slot = offer.need.slot,
+                 .write = offer.writes(),
+                 .during_restore = !offer.need.slot && runs_during_restore(offer),
+                 .reads_lone_write = reads_lone_write(offer.request, offer.need),
+                 .may_overtake = may_overtake(offer),
+                 .keeps_own_order = client.gateway && offer.need.access == commands::Access::kRead,
+                 .of_migration = client.is_of_migration()};
+  const serving::Decision decision = service_.admit(client, client.need, offer.now);
+  if (std::holds_alternative<serving::Run>(decision)) [[likely]]
+    return Run{};
+  if (std::holds_alternative<serving::Wait>(decision)) return Wait{Connection::State::kParked};
+  const Reason reason = std::get<serving::Refusal>(decision).reason;
+  note_consequences(offer, reason);
+  if (!offer.need.repeats || reason == Reason::kMoved) return Refuse{reason};
+  client.doubted = true;
+  return Refuse{Reason::kUnconfirmedWrite};
+}
+
+// A migration's write may arrive after its hold has ended, when the slot has other clients.
+[[gnu::always_inline]] inline Verdict Checks::check_migration(const Offer& offer) {
+  if (!offer.client.is_of_migration() || !offer.writes() || runs_during_restore(offer)) [[likely]]
+    return Run{};
+  const keyspace::Keyspace& data = executor_.parts().db;
+  const SlotSet* const own =
+      data.holds().slots_of(keyspace::Hold::Kind::kMigration, offer.client.extras().migration);
+  const std::optional<Slot> slot = offer.need.slot;
+  if (own != nullptr && (slot ? own->contains(*slot) : (data.served() - *own).empty())) return Run{};
+  return Refuse{Reason::kNoMigration};
+}
+
+inline bool Checks::may_overtake(const Offer& offer) const {
+  const Connection& client = offer.client;
+  const commands::Prepared& request = offer.request;
+  return request.slot && client.is_behind_refusal(*request.slot) &&
+         request.fault == commands::Prepared::Fault::kNone && !request.command->has(commands::kGrows) &&
+         request.command->group <= Group::kStream && !client.in_multi &&
+         !client.is_behind_refused_key(*request.slot, executor_.keys_to_read(request));
+}
+
+void Checks::note_refused(const Offer& offer, Reason reason) {
+  offer.client.note_refusal({reason, offer.need.slot});
+  note_consequences(offer, reason);
+}
+
+// A refusal inside a transaction is one of all its commands. A gateway orders its clients' messages itself.
+void Checks::note_consequences(const Offer& offer, Reason reason) {
+  Connection& client = offer.client;
+  if (offer.writes() && !client.gateway) client.note_refused_write();
+  if (reason == Reason::kOutOfMemory)
+    client.note_refused_keys(*offer.need.slot,
+                             client.in_multi ? std::nullopt : executor_.keys_to_read(offer.request));
+}
+
+}  // namespace quorate::node

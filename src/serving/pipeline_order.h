@@ -1,0 +1,53 @@
+// What one connection's refusals mean for the requests behind them (S6). A client sends a pipeline before it
+// can see any refusal, and then retries what was refused. So a request that was already on its way must not
+// run if it depends on a refused one, or the retry would reorder the two.
+//
+// Positions are those of the connection's input. Each `until` is where that input ended at the refusal.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "replication/progress.h"
+#include "serving/refusal.h"
+
+namespace quorate::serving {
+
+class PipelineOrder {
+ public:
+  // The requests for its slot are refused too.
+  void add(const Refusal& refusal, std::uint64_t until);
+  // A full shard has refused a request for these keys, or with none for any key of the slot.
+  void add_keys(Slot slot, const replication::Footprint& keys, std::uint64_t position, std::uint64_t until);
+  // A write was refused, which a later PUBLISH may announce.
+  void add_write(std::uint64_t until) { write_until_ = extend(until); }
+  // A request was held before it was refused. Those behind it have waited as long, and are not held again.
+  void add_wait(std::uint64_t until) { wait_until_ = extend(until); }
+
+  const Refusal* refusal_before(std::uint64_t position, Slot slot) const;
+  bool follows_refused_key(std::uint64_t position, Slot slot, const replication::Footprint& keys) const;
+  bool follows_refused_write(std::uint64_t position) const { return position < write_until_; }
+  bool follows_wait(std::uint64_t position) const { return position < wait_until_; }
+  // From here on, the client has sent its requests after it could see all of these refusals.
+  bool ends_by(std::uint64_t position) const { return position >= latest_until_; }
+
+ private:
+  struct Earlier {
+    std::uint64_t until = 0;
+    Refusal refusal;
+  };
+
+  std::uint64_t extend(std::uint64_t until) {
+    latest_until_ = std::max(latest_until_, until);
+    return until;
+  }
+
+  absl::flat_hash_map<Slot, Earlier> by_slot_;
+  // By a key's hash, or by a slot for all its keys.
+  absl::flat_hash_map<std::uint64_t, std::uint64_t> keys_until_;
+  std::size_t sweep_keys_at_ = 0;
+  std::uint64_t write_until_ = 0;
+  std::uint64_t wait_until_ = 0;
+  std::uint64_t latest_until_ = 0;
+};
+
+}  // namespace quorate::serving
