@@ -109,3 +109,26 @@ def test_a_full_replica_fails_no_subscription_at_a_gateway(make_cluster):
         subscriber = stack.enter_context(gateway.connect())
         assert subscriber.call("SUBSCRIBE", "news") == ["subscribe", "news", 1]
         assert gateway.call("PUBLISH", "news", "a") == 1 and subscriber.read()[-1] == "a"
+
+
+def test_a_user_whose_subscribers_have_every_link_gives_way_to_another_up_to_its_share(make_cluster, folder):
+    cluster = make_cluster(shards=1, replicas=0, env=ROOT)
+    for user in "crowd", "trips":
+        define(cluster, folder, user, "on &* +@all")
+    gateway = cluster.add_gateway(start=False)
+    join = ["--port", str(gateway.port), "--join", cluster.address, "--hold-time", "1"]
+    gateway.spawn(["prlimit", "--nofile=288", gateway.program, "gateway", *join])  # 48 links for subscribers.
+    with contextlib.ExitStack() as stack:
+
+        def subscribe(user):
+            client = stack.enter_context(wait_until(lambda: Connection(gateway.host, gateway.port)))
+            assert client.call("AUTH", user, user) == "OK"
+            return client, client.call("SUBSCRIBE", user)
+
+        crowd, answers = zip(*(subscribe("crowd") for _ in range(48)), strict=True)
+        assert answers == (["subscribe", "crowd", 1],) * 48 and subscribe("crowd")[1].code == "TRYAGAIN"
+        trips, answers = zip(*(subscribe("trips") for _ in range(3)), strict=True)
+        assert answers == (["subscribe", "trips", 1],) * 3 and subscribe("trips")[1].code == "TRYAGAIN"
+        assert [is_stopped(client, "PING") for client in crowd] == [True] * 3 + [False] * 45
+        assert cluster.primary().call("PUBLISH", "trips", "fares") == 3
+        assert [client.read()[-1] for client in trips] == ["fares"] * 3

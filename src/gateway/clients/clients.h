@@ -38,6 +38,9 @@ class Clients {
   void count(Client& client, std::size_t unread = 0);
   // For one whose login was accepted. If it has no seat and gets none, it is closed after its next reply.
   bool claim_seat(Client& client, const Login& login);
+  // For a subscriber that needs a link when none is free. True if another user's subscriber has been closed
+  // for it.
+  bool claim_link(const Client& client);
   void shed(Client& client);
   void close(Client& client);
   void note_subscriber(Client& client) { subscribers_.insert(client.id); }
@@ -72,6 +75,7 @@ class Clients {
   std::size_t open_ = 0;
   std::vector<Client*> on_trial_;  // Oldest first.
   SeatShares shares_;
+  SeatShares link_shares_;
   std::size_t memory_ = 0;
   std::vector<Client*> listed_;
   std::vector<Client*> looking_;

@@ -61,11 +61,11 @@ class Subscriber::Feed final : public Link {
   };
 
   Feed(Subscriber& subscriber, const Address& node)
-      : Link(subscriber.dialler_, node, subscriber.login_, resp::Protocol::kResp3),
-        subscriber_(subscriber),
-        count_(++subscriber.dialler_.subscriber_links) {}
+      : Link(subscriber.dialler_, node, subscriber.login_, resp::Protocol::kResp3), subscriber_(subscriber) {
+    all_[number()] = subscriber.owner_.id;
+  }
   ~Feed() override {
-    --count_;
+    all_.erase(number());
     set_moving(false);
   }
 
@@ -146,7 +146,7 @@ class Subscriber::Feed final : public Link {
   }
 
   Subscriber& subscriber_;
-  std::size_t& count_;
+  std::map<std::uint64_t, std::uint64_t>& all_ = subscriber_.dialler_.subscriber_links;
   std::map<Address, std::size_t>& moving_feeds_ = subscriber_.dialler_.moving_feeds;
   bool moving_ = false;
   Instant owes_since_;

@@ -1,5 +1,5 @@
 // Who may stay once the gateway has its most clients. A further one is on trial, which lasts long enough for
-// a health check, or for a login that claims its user's share.
+// a health check, or for a login that claims its user's share. Subscribers' links are shared in the same way.
 #include "gateway/clients/clients.h"
 
 namespace quorate::gateway {
@@ -73,6 +73,22 @@ bool Clients::claim_seat(Client& client, const Login& login) {
   }
   seat(client);
   return true;
+}
+
+bool Clients::claim_link(const Client& client) {
+  const Dialler& dialler = parts_.dialler;
+  const auto seat_of_link = [&](std::uint64_t link) -> std::optional<SeatShares::Seat> {
+    const auto holder = dialler.subscriber_links.find(link);
+    if (holder == dialler.subscriber_links.end() || subscriber_of(holder->second) == nullptr)
+      return std::nullopt;
+    return clients_.at(holder->second)->doomed ? std::nullopt : seat_of(holder->second);
+  };
+  const std::optional<SeatShares::Seat> own = seat_of(client.id);
+  if (!own) return false;
+  const auto link = link_shares_.yield_to(dialler.last_link + 1, own->holder, dialler.subscriber_links,
+                                          seat_of_link, options_.max_subscriber_links, dialler.host.now());
+  if (link) clients_.at(dialler.subscriber_links.at(*link))->on_subscription_broken();
+  return link.has_value();
 }
 
 }  // namespace quorate::gateway

@@ -22,8 +22,13 @@ bool Subscriber::OldestFirst::operator()(const Feed* left, const Feed* right) co
 }
 
 Subscriber::Subscriber(Dialler& dialler, const ShardMap& map, Directory& directory,
-                       std::shared_ptr<Login> login, User& user)
-    : dialler_(dialler), map_(map), directory_(directory), login_(std::move(login)), user_(user) {}
+                       std::shared_ptr<Login> login, User& user, Owner owner)
+    : dialler_(dialler),
+      map_(map),
+      directory_(directory),
+      login_(std::move(login)),
+      user_(user),
+      owner_(std::move(owner)) {}
 
 Subscriber::~Subscriber() {
   for (auto& [node, feed] : feeds_) dialler_.retire(std::move(feed));
@@ -101,7 +106,14 @@ std::vector<Subscriber::Source> Subscriber::sources_of(const Key& key) const {
 }
 
 bool Subscriber::is_short_of_links() const {
-  return dialler_.subscriber_links > dialler_.options.max_subscriber_links / 4 * 3;
+  return dialler_.subscriber_links.size() > dialler_.options.max_subscriber_links / 4 * 3;
+}
+
+// Half of the links are kept for feeds that are needed, and spares give way before those run out.
+bool Subscriber::may_have_link(const Address& node, bool needed) {
+  if (feeds_.contains(node)) return needed || !is_short_of_links();
+  return dialler_.subscriber_links.size() < dialler_.options.max_subscriber_links / (needed ? 1 : 2) ||
+         (needed && owner_.claim_link());
 }
 
 void Subscriber::place(const Key& key, Entry& entry, Instant now) {
@@ -115,20 +127,17 @@ void Subscriber::place(const Key& key, Entry& entry, Instant now) {
   bool complete = true;
   bool starved = false;
   for (const auto& [node, needed, events_of] : sources) {
-    // Half of the links are kept for feeds that are needed, and spares give way before those run out.
-    if (feeds_.contains(node)
-            ? !needed && is_short_of_links()
-            : dialler_.subscriber_links >= dialler_.options.max_subscriber_links / (needed ? 1 : 2)) {
-      dialler_.warn_seldom("Subscribers are short of links, because of the descriptor limit");
-      complete &= !needed;
-      starved |= needed;
-      due_ = std::min(due_, now + kLongestFeedPause);
-      continue;
-    }
     if (!feeds_.contains(node) && dialler_.is_crowded(node)) {
       complete &= !needed;
       if (needed) awaits_room_at_.insert(node);
       due_ = now;
+      continue;
+    }
+    if (!may_have_link(node, needed)) {
+      dialler_.warn_seldom("Subscribers are short of links, because of the descriptor limit");
+      complete &= !needed;
+      starved |= needed;
+      due_ = std::min(due_, now + kLongestFeedPause);
       continue;
     }
     std::unique_ptr<Feed>& feed = feeds_[node];

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <map>
 #include <set>
 
@@ -38,8 +39,15 @@ class Subscriber {
     ~User() = default;
   };
 
+  // The client whose subscriptions they are.
+  struct Owner {
+    std::uint64_t id;
+    // When no link is free: closes another user's subscriber, if this one's user is below its share.
+    std::function<bool()> claim_link;
+  };
+
   Subscriber(Dialler& dialler, const ShardMap& map, Directory& directory, std::shared_ptr<Login> login,
-             User& user);
+             User& user, Owner owner);
   ~Subscriber();
 
   // Each returns whether it changed anything.
@@ -132,6 +140,7 @@ class Subscriber {
 
   std::vector<Source> sources_of(const Key& key) const;
   bool is_short_of_links() const;
+  bool may_have_link(const Address& node, bool needed);
   void place(const Key& key, Entry& entry, Instant now);
   void bridge(Entry& entry, Placements& kept, bool complete, Instant now);
   void withdraw(const Key& key, Entry& entry);
@@ -165,6 +174,7 @@ class Subscriber {
   Directory& directory_;
   std::shared_ptr<Login> login_;
   User& user_;
+  const Owner owner_;
   std::map<Key, Entry> entries_;
   std::map<Address, std::unique_ptr<Feed>> feeds_;
   // Nodes whose messages it may have missed, each with its run at that time. One that is still in that run

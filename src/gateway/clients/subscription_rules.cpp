@@ -28,8 +28,9 @@ void subscribe(Call& call) {
   if (client.subscribed() && client.subscriber->bytes() > kMaxSubscriptionBytes)
     return call.fail("ERR too many subscriptions on this connection");
   if (!client.subscriber) {
+    Subscriber::Owner owner{client.id, [&client] { return client.clients.claim_link(client); }};
     client.subscriber = std::make_unique<Subscriber>(call.parts.dialler, call.parts.map, call.parts.directory,
-                                                     client.login, client);
+                                                     client.login, client, std::move(owner));
     client.clients.note_subscriber(client);
   }
   resp::Buffer confirmations;

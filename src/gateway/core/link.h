@@ -82,7 +82,7 @@ struct Dialler {
   std::map<Address, std::size_t>
       moving_feeds;  // Links to it that subscribers have dialled to move there, and await.
   std::uint64_t last_link = 0;
-  std::size_t subscriber_links = 0;
+  std::map<std::uint64_t, std::uint64_t> subscriber_links;  // By their numbers, the ids of their clients.
   // Nodes that have ended a link of a login with several passwords, since the last turn.
   std::vector<std::pair<std::shared_ptr<Login>, Address>> hang_ups;
   std::vector<std::unique_ptr<Link>> retired;
