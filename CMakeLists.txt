@@ -37,3 +37,4 @@ if(QUORATE_TESTS)
 endif()
 include(tests/upgrade/next_release.cmake)
 include(tests/broken/broken_server.cmake)
+compile_alone(src/commands/waiters.cpp)  # The simulator of the gateway has its own.

@@ -77,6 +77,10 @@ bool Call::block(const Wait& wait) const {
   return true;
 }
 
+bool Call::must_give_way(std::string_view key, std::size_t elements) const {
+  return may_block && executor.parts().waiters.must_give_way(session, key, elements);
+}
+
 void Call::rewrite(std::size_t index, std::string value) const {
   Blocked& blocked = *session.blocked;
   blocked.args[index] = blocked.storage[index] = std::move(value);

@@ -29,6 +29,7 @@ struct Wait {
   keyspace::Type type;      // It runs again when one of the keys changes and then has this type,
   std::int64_t timeout_ms;  // or when this much time has passed (0 for never),
   bool or_deleted = false;  // or, with this set, when a key is deleted or changes type.
+  std::string_view group;   // Of the stream that it reads.
 };
 
 // Thrown out of a command whose request has been given up.
@@ -87,6 +88,8 @@ struct Call {
   // block again under its first deadline. On false, reply as for a timeout:
   //   if (!call.block({keys, keyspace::Type::kList, timeout})) call.reply.null_array();
   bool block(const Wait& wait) const;
+  // Whether a command that may block must do so although the key has elements, which are held for others.
+  bool must_give_way(std::string_view key, std::size_t elements) const;
   // After block() returned true: replaces an argument for later runs, as XREAD pins "$" to an id.
   // `args` is not to be read afterwards at that index.
   void rewrite(std::size_t index, std::string value) const;

@@ -86,6 +86,7 @@ void Executor::close(Session& session) {
   parts_->transactions.end(session);
   parts_->channels.forget(session);
   if (session.blocked) parts_->waiters.remove(session);
+  parts_->waiters.end_offer(session);
 }
 
 void Executor::set_time(Instant now, std::int64_t unix_micros) {

@@ -6,6 +6,8 @@
 
 namespace quorate::commands {
 
+inline constexpr std::string_view kNotGateway = "ERR This connection is not a gateway's link";
+
 void expect(Call& call);
 
 // Whether the gateway has yet to make room for such a reply.

@@ -34,7 +34,7 @@ Family acl_commands();
 Family transaction_commands();
 Family once_commands();
 Family tagged_commands();
-Family expectation_commands();
+Family gateway_link_commands();
 Family pubsub_commands();
 Family script_commands();
 Family function_commands();
@@ -70,7 +70,7 @@ inline std::vector<Family> builtin_families() {
       transaction_commands(),
       once_commands(),
       tagged_commands(),
-      expectation_commands(),
+      gateway_link_commands(),
       pubsub_commands(),
       script_commands(),
       function_commands(),

@@ -66,6 +66,7 @@ struct Session {
   bool closing = false;             // It sent QUIT: read no more, and close once its replies have left.
   ProtocolLevel gateway_level = 0;  // By GATEWAY HELLO, from the third level on.
   std::uint64_t place = 0;          // Among blocked clients, for its next wait, if GATEWAY PLACE has set one.
+  std::uint64_t offer = 0;          // The place for which it was last told READY, until its next request.
   Epoch resumes_from;               // For its next SSUBSCRIBE, by GATEWAY RESUME.
   std::size_t largest_reply = SIZE_MAX;  // By GATEWAY LIMIT.
   std::shared_ptr<const User> user;

@@ -110,6 +110,8 @@ bool stores_reply(const Prepared& request) {
 }
 
 Need tagged_need(Executor& executor, const Session& session, const Prepared& request, Need untagged) {
+  // READY shows the client nothing, so it need not wait for the write that caused it to be confirmed.
+  if (Waiters::is_offered(session)) return {Access::kRoute, untagged.slot};
   const Tag tag = Tag::decode(request.tag);
   if (!session.authenticated || !tag.valid() || tag.sequence == 0) return untagged;
   // A shard that refuses writes still answers what only reads, and stores nothing for it. A message would
@@ -128,6 +130,11 @@ Need tagged_need(Executor& executor, const Session& session, const Prepared& req
 
 Outcome execute_tagged(Executor& executor, Session& session, const Prepared& request, resp::Buffer& out) {
   Executor::Parts& parts = executor.parts();
+  if (Waiters::is_offered(session)) {
+    write_refusal(out, Reason::kReady, session.takes_codes());
+    parts.waiters.remove(session);
+    return {};
+  }
   const Tag tag = Tag::decode(request.tag);
   const auto refuse = [&](const resp::Refusal& refusal) {
     write_refusal(out, refusal, session.takes_codes());
@@ -136,7 +143,10 @@ Outcome execute_tagged(Executor& executor, Session& session, const Prepared& req
   };
   if (session.expectation && session.expectation->tag != std::string_view(request.tag, Tag::kSize))
     session.expectation.reset();
-  const absl::Cleanup spend = [&] { session.expectation.reset(); };
+  const absl::Cleanup spend = [&] {
+    session.expectation.reset();
+    if (session.offer != 0) parts.waiters.end_offer(session);
+  };
   if (const auto error = objection(parts, session, request, tag)) return refuse(*error);
   const auto [verdict, stored] = parts.db.sessions().judge(tag, session.user_name(), session.user->powerless);
   if (verdict != Verdict::kRun && verdict != Verdict::kRepeat)

@@ -2,12 +2,40 @@
 
 #include <algorithm>
 
+#include "base/testing.h"
+#include "keyspace/list/list.h"
+#include "keyspace/sorted_set/sorted_set.h"
+#include "keyspace/stream/stream.h"
+
 namespace quorate::commands {
+namespace {
+
+// Of one key at a time. It bounds the walk that follows each pop.
+constexpr std::size_t kMostOffers = 128;
+// A stalled gateway may have thousands of waiters in a row, so each offer that lapses is followed by eight.
+constexpr std::size_t kExtraOffersPerLapse = 7;
+
+bool gets_offers(const Session& session) {
+  return session.gateway_level >= kThirdProtocolLevel && !QUORATE_BROKEN("N11_offer");
+}
+
+// How many waiters it may be able to serve. A stream's first reader may take all that its group has left.
+std::size_t supply_of(const keyspace::Item& item, std::string_view group_name) {
+  if (const auto* list = item.as<keyspace::List>()) return list->size();
+  if (const auto* set = item.as<keyspace::SortedSet>()) return set->size();
+  const auto& stream = *item.as<keyspace::Stream>();
+  const keyspace::ConsumerGroup* const group = stream.group(group_name);
+  return group == nullptr || (stream.size() > 0 && stream.entries().last_id() > group->last_delivered) ? 1
+                                                                                                       : 0;
+}
+
+}  // namespace
 
 void Waiters::block(const Call& call, const Wait& wait, Instant now) {
   Session& session = call.session;
   if (session.blocked) {
     session.blocked->woken = false;
+    session.blocked->asks = session.blocked->takes && gets_offers(session);
     return;
   }
   session.blocked = std::make_unique<Blocked>();
@@ -18,6 +46,9 @@ void Waiters::block(const Call& call, const Wait& wait, Instant now) {
   blocked.slot = call.slot;
   blocked.type = wait.type;
   blocked.or_deleted = wait.or_deleted;
+  blocked.group = wait.group;
+  blocked.takes = call.command.has(kWrite);
+  blocked.asks = blocked.takes && gets_offers(session);
   blocked.arrival = session.place != 0 ? std::exchange(session.place, 0) : last_place(call.now_ms);
   while (!sessions_.emplace(blocked.arrival, &session).second) ++blocked.arrival;
   for (const std::string_view key : wait.keys) {
@@ -26,6 +57,8 @@ void Waiters::block(const Call& call, const Wait& wait, Instant now) {
     queue.slot = call.slot;
     queue.wanting_deletion += wait.or_deleted ? 1 : 0;
     blocked.keys.emplace_back(key);
+    const bool gave_way = wait.type != keyspace::Type::kStream && db_.peek(call.slot, key) != nullptr;
+    if (blocked.asks && gave_way) queue.consenting.insert(blocked.arrival);
   }
   if (wait.timeout_ms > 0 && wait.timeout_ms < to_millis(kNever - now)) {
     blocked.deadline = now + std::chrono::milliseconds(wait.timeout_ms);
@@ -49,6 +82,7 @@ void Waiters::remove(Session& session) {
   for (const std::string& key : blocked->keys) {
     const auto found = queues_.find(key);
     found->second.sessions.erase(blocked->arrival);
+    found->second.consenting.erase(blocked->arrival);
     found->second.wanting_deletion -= blocked->or_deleted ? 1 : 0;
     if (found->second.sessions.empty()) queues_.erase(found);
   }
@@ -78,6 +112,39 @@ void Waiters::wake_in(SlotTest chosen) {
   }
 }
 
+// One that has not waited yet may have what is left over when every waiter has had an element.
+bool Waiters::must_give_way(const Session& session, std::string_view key, std::size_t elements) const {
+  if (offers_.empty() || QUORATE_BROKEN("N11_give_way")) return false;
+  const Offers::Line line{std::string(key)};
+  const Place place = session.blocked      ? session.blocked->arrival
+                      : session.place != 0 ? session.place
+                                           : UINT64_MAX;
+  if (!offers_.any_ahead_of(place, line)) return false;
+  const auto queue = queues_.find(key);
+  const std::size_t waiters =
+      offers_.count(line) + (queue == queues_.end() ? 0 : queue->second.sessions.size());
+  return session.blocked || session.offer != 0 || elements <= waiters;
+}
+
+void Waiters::end_offer(Session& session) {
+  const std::optional<std::string> key = offers_.end(std::exchange(session.offer, 0));
+  if (!key) return;
+  if (const auto queue = queues_.find(*key); queue != queues_.end()) queue->second.extra_offers = 0;
+  key_changed(*key);
+}
+
+// Those who gave way have waited for long now, so their gateways are asked again.
+void Waiters::end_lapsed_offers(Instant now) {
+  while (const std::optional<std::string> key = offers_.end_lapsed(now)) {
+    QUORATE_PROBE("an offer to a gateway lapses");
+    const auto queue = queues_.find(*key);
+    if (queue == queues_.end()) continue;
+    queue->second.consenting.clear();
+    queue->second.extra_offers += kExtraOffersPerLapse;
+    key_changed(*key);
+  }
+}
+
 void Waiters::key_changed(std::string_view key) {
   if (queues_.empty()) return;
   const auto found = queues_.find(key);
@@ -101,16 +168,17 @@ std::size_t Waiters::key_count(bool only_wanting_deletion) const {
 }
 
 Session* Waiters::find_woken(Instant now) {
+  end_lapsed_offers(now);
   while (serving_ || !changed_.empty()) {
     if (!serving_) {
       serving_ = std::move(changed_.front());
       changed_.pop_front();
-      served_through_ = 0;
+      served_through_ = passed_ = 0;
     }
-    if (Session* session = next_of_key()) return session;
+    if (Session* session = next_of_key(now)) return session;
     serving_.reset();
   }
-  for (; next_timeout() <= now; deadlines_.erase(deadlines_.begin())) {
+  for (; next_deadline() <= now; deadlines_.erase(deadlines_.begin())) {
     Session& session = *sessions_.at(deadlines_.begin()->second);
     session.blocked->end = Blocked::End::kTimeout;
     wake(session);
@@ -123,21 +191,49 @@ Session* Waiters::find_woken(Instant now) {
   return nullptr;
 }
 
-Session* Waiters::next_of_key() {
+Session* Waiters::next_of_key(Instant now) {
   const auto found = queues_.find(*serving_);
   if (found == queues_.end()) return nullptr;
   Queue& queue = found->second;
   if (served_through_ == 0) queue.changed = false;
   const keyspace::Item* item = db_.peek(queue.slot, *serving_);
+  if (item == nullptr) queue.consenting.clear();
   if (item == nullptr && queue.wanting_deletion == 0) return nullptr;
   for (auto next = queue.sessions.upper_bound(served_through_); next != queue.sessions.end(); ++next) {
     Blocked& blocked = *next->second->blocked;
-    if (blocked.woken || !(blocked.or_deleted || (item != nullptr && item->type() == blocked.type))) continue;
+    const bool fits = item != nullptr && item->type() == blocked.type;
+    if (blocked.woken || !(fits || blocked.or_deleted)) continue;
+    const Verdict verdict = fits && blocked.takes ? allot(*next->second, queue, *item, now) : Verdict::kWake;
+    if (verdict == Verdict::kEndWalk) return nullptr;
+    if (verdict == Verdict::kPass) continue;
     served_through_ = next->first;
     blocked.woken = true;
     return next->second;
   }
   return nullptr;
+}
+
+// Offers for several elements go out together, but waiters take them in order.
+Waiters::Verdict Waiters::allot(Session& session, Queue& queue, const keyspace::Item& item, Instant now) {
+  Blocked& blocked = *session.blocked;
+  if (!blocked.asks && offers_.empty()) return Verdict::kWake;
+  const std::size_t supply = supply_of(item, blocked.group);
+  if (supply == 0) return blocked.asks ? Verdict::kPass : Verdict::kWake;
+  Offers::Line line{*serving_, blocked.group};
+  const bool needs_offer = blocked.asks && !queue.consenting.contains(blocked.arrival);
+  if (offers_.any_ahead_of(blocked.arrival, line)) {
+    // A stream may have other groups.
+    if (offers_.count(line) + passed_ >= std::min(supply, kMostOffers) + queue.extra_offers)
+      return blocked.type == keyspace::Type::kStream ? Verdict::kPass : Verdict::kEndWalk;
+    if (!needs_offer) return ++passed_, Verdict::kPass;
+  }
+  queue.consenting.erase(blocked.arrival);
+  blocked.asks = needs_offer;
+  if (!needs_offer) return Verdict::kWake;
+  // Its gateway may have come back on another link.
+  if (const auto other_key = offers_.end(blocked.arrival)) key_changed(*other_key);
+  offers_.make(session.offer = blocked.arrival, std::move(line), now);
+  return Verdict::kWake;
 }
 
 }  // namespace quorate::commands

@@ -187,6 +187,11 @@ void retransmit_soon(int socket) {
   set_option(socket, IPPROTO_TCP, kTcpRtoMinMicros, 5000);
 }
 
+bool peer_has_closed(int socket) {
+  pollfd watched{socket, POLLRDHUP, 0};
+  return ::poll(&watched, 1, 0) > 0;
+}
+
 bool is_unacknowledged(int socket, std::chrono::milliseconds silence) {
   tcp_info info{};
   socklen_t size = sizeof info;

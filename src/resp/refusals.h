@@ -80,6 +80,7 @@ enum class Reason : std::uint8_t {
   kBarred,
   kNotResp,
   kScanElsewhere,
+  kReady,  // A gateway's blocked command would find something now (N11).
 };
 
 // Which other requests would be refused too, as far as this refusal shows.
@@ -222,6 +223,7 @@ inline constexpr RefusalRow kRefusals[] = {
      "ERR This port speaks the Redis protocol, and not HTTP beyond GET and HEAD"},
     {kScanElsewhere, kShard, Ran::kNo, Remedy::kRetry,
      "TRYAGAIN Slots have left this node, and their present owner has not answered for them"},
+    {kReady, kRequest, Ran::kNo, Remedy::kGateway, "READY Send the command again if its client still waits"},
 };
 
 static_assert(std::ranges::all_of(kRefusals, [](const RefusalRow& row) {

@@ -88,7 +88,7 @@ void pop_from_first(Call& call, Args keys, std::optional<std::int64_t> timeout_m
   for (const std::string_view key : keys) {
     Collection<T> collection(call, key);
     if (collection.refused()) return;
-    if (collection) return pop(collection);
+    if (collection && !(timeout_ms && call.must_give_way(key, collection.size()))) return pop(collection);
   }
   if (!timeout_ms || !call.block({keys, T::kType, *timeout_ms})) call.reply.null_array();
 }

@@ -77,7 +77,7 @@ void move_element(Call& call, End from, End to) {
   if (call.command.has(kBlocking) && !(timeout = call.timeout_in_seconds(call.size() - 1))) return;
   Collection<List> source(call, call[1]);
   if (source.refused()) return;
-  if (!source) {
+  if (!source || (timeout && call.must_give_way(call[1], source.size()))) {
     if (timeout && call.block({call.args.subspan(1, 1), List::kType, *timeout})) return;
     return call.reply.null();
   }

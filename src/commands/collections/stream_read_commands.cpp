@@ -30,7 +30,7 @@ class Read {
         std::ranges::count_if(sources_, [&](auto& source) { return serve(source); }));
     if (served > 0)
       return call_.reply.resp3() ? call_.reply.map_at(mark, served) : call_.reply.array_at(mark, served);
-    if (!timeout_ || !call_.block({keys_, Stream::kType, *timeout_, grouped_}))
+    if (!timeout_ || !call_.block({keys_, Stream::kType, *timeout_, grouped_, group_.value_or("")}))
       return call_.reply.null_array();
     for (std::size_t i = 0; i < keys_.size(); ++i) {
       if (call_[ids_at() + i] != "$") continue;

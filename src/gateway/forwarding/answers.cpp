@@ -61,6 +61,8 @@ void Forwarder::on_reply(DataLink& link, std::string_view reply) {
     link.served_at = now_;
     return put_off_large(request, error_text(reply));
   }
+  if (!link.shared && reply.starts_with('-') && link.reason_of(reply) == resp::Reason::kReady)
+    return take_offer(request, link);
 
   const bool final = tagged ? wrapped : !reply.starts_with('-') || !may_pass(reply);
   if (final && link.refused_at > link.served_at) link.held_up_at = link.refused_at;
@@ -69,6 +71,24 @@ void Forwarder::on_reply(DataLink& link, std::string_view reply) {
   if (final)
     return take_final(request, reply.substr(tagged ? sessions::kFinalReply.size() : 0), after_messages);
   take_refusal(request, link, error_text(reply));
+}
+
+// For one that has no send which may yet run. It keeps its place at the node, and gets a new tag.
+void Forwarder::start_afresh(Request& request) {
+  Request::Progress& progress = request.progress;
+  unnumber(request);
+  progress = {.ordered = progress.ordered, .earlier = progress.earlier, .later = progress.later};
+}
+
+// The node holds an element for it, until the link brings another request or is closed.
+void Forwarder::take_offer(Request& request, DataLink& link) {
+  QUORATE_PROBE("a gateway is offered an element");
+  link.served_at = now_;
+  release_link(request, link, false, true);
+  request.progress.troubled_since = kNever;
+  request.progress.in_doubt ? take_back(request) : start_afresh(request);
+  advance(&request);
+  if (link.ready() && link.in_flight.empty()) end_wait(link);
 }
 
 void Forwarder::release_link(Request& request, DataLink& link, bool final, bool failed) {
@@ -111,8 +131,7 @@ void Forwarder::take_final(Request& request, std::string_view reply, bool after_
   if (request.session) note_delivery(request, reply.size());
   if (request.timeout.offset != 0 && is_null(reply) && now_ < request.timeout.at) {
     QUORATE_PROBE("a gateway sends a blocking command anew");
-    unnumber(request);
-    progress = {.ordered = progress.ordered, .earlier = progress.earlier, .later = progress.later};
+    start_afresh(request);
     return advance(&request);
   }
   if (request.kind == Kind::kWrite && !progress.stored_read) {

@@ -147,10 +147,13 @@ bool Forwarder::try_send(Request& request) {
   if (watched && origin.watch_link_ != nullptr &&
       (shard == kNoShard || origin.watch_link_->node() != map_[shard].primary))
     pool_.drop(*origin.watch_link_, "it no longer serves the slot");
+  // A gateway that was stalled may read a node's answer before it reads of its client's end (N11).
+  const bool has_waited = request.carrier == Carrier::kBlocking && (progress.ever_sent || request.place != 0);
+  if (has_waited && request.kind == Kind::kWrite && !QUORATE_BROKEN("N11_poll") && origin.has_hung_up())
+    origin.unblocked_ = true;
   const bool watch_lost = watched && (origin.watch_lost_ || origin.watch_link_ == nullptr);
   if ((watch_lost && !QUORATE_BROKEN("N7_watch")) ||
-      (request.carrier == Carrier::kBlocking && origin.unblocked_ &&
-       (origin.wait_ended_ || progress.ever_sent)) ||
+      (request.carrier == Carrier::kBlocking && origin.unblocked_ && (origin.wait_ended_ || has_waited)) ||
       lost_its_slots(request) || ends_nodes(request) || !progress.last_word.empty()) {
     if (!progress.in_doubt || QUORATE_BROKEN("N8_cancel")) return settle_as_not_run(request), true;
     QUORATE_PROBE("a gateway cancels a request that may have run");

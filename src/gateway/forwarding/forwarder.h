@@ -92,6 +92,8 @@ class Forwarder final : LinkPool::User {
   void on_link_ready() override { next_retry_ = Instant::min(); }
   void on_reply(DataLink& link, std::string_view reply) override;
   void on_link_lost(DataLink& link, std::string_view why) override;
+  void start_afresh(Request& request);
+  void take_offer(Request& request, DataLink& link);
   void release_link(Request& request, DataLink& link, bool final, bool failed);
   void take_final(Request& request, std::string_view reply, bool after_messages);
   void take_refusal(Request& request, const DataLink& link, std::string_view error);

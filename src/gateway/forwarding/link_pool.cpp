@@ -88,6 +88,8 @@ DataLink* LinkPool::shared_link(Profile& profile, NodeLinks& links, Instant now)
 }
 
 DataLink* LinkPool::borrow(Profile& profile, NodeLinks& links, std::uint64_t& dialled, Instant now) {
+  // A node makes no offers on a link from before the protocol level rose.
+  while (!links.idle.empty() && links.idle.back()->level() < dialler_.level) remove(*links.idle.back());
   if (!links.idle.empty()) {
     DataLink* const link = links.idle.back();
     links.idle.pop_back();

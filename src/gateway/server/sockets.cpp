@@ -29,6 +29,7 @@ class Sockets::Connection final : public net::Stream, public Socket {
   void flush() override { release(unreleased()); }
   std::size_t unsent_bytes() const override { return unsent(); }
   bool is_unacknowledged() const override { return os::is_unacknowledged(fd(), kLongSilence); }
+  bool peer_has_closed() const override { return os::peer_has_closed(fd()); }
   void turn_when_written() override { turn_after_writes(); }
   std::size_t backlog_bytes() const override { return backlog(); }
   std::uint64_t position_after(std::size_t consumed) override { return Stream::position_after(consumed); }

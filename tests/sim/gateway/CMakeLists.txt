@@ -1,7 +1,7 @@
-# The gateway's core and the session table are compiled once more here, with their probes and broken variants.
+# The gateway's core, the session table and the waiters are compiled once more here, with their probes and broken variants.
 # The linker takes these objects in place of the libraries'.
 file(GLOB machines CONFIGURE_DEPENDS ${src}/gateway/*.cpp ${src}/gateway/core/*.cpp ${src}/gateway/forwarding/*.cpp
-     ${src}/gateway/clients/*.cpp ${src}/sessions/*.cpp)
+     ${src}/gateway/clients/*.cpp ${src}/sessions/*.cpp ${src}/commands/waiters.cpp)
 file(GLOB harness CONFIGURE_DEPENDS *.cpp)
 
 add_custom_command(

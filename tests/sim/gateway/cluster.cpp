@@ -150,6 +150,14 @@ void Cluster::move_slots(Truth& from, Truth& to, SlotSet slots) {
   });
 }
 
+void Cluster::stay_at_second_level() {
+  for (const auto& node : nodes_) node->level = kSecondProtocolLevel;
+}
+
+void Cluster::wake_waiters_at_once() {
+  for (const auto& node : nodes_) node->wakes_at_once = true;
+}
+
 void Cluster::move(unsigned from, unsigned to, const SlotSet& slots) {
   move_slots(shards_[from], shards_[to], slots);
   while (shards_[to].busy) stage_.run_to(stage_.now() + 100us);

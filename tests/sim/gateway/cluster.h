@@ -25,7 +25,11 @@ class Cluster {
   resp::Reply read(const std::vector<std::string>& command);
   resp::Reply read_at(unsigned shard, const std::vector<std::string>& command);
 
+  // As in a cluster that still has nodes of the last release.
+  void stay_at_second_level();
+
   // For scenarios, which choose their own faults.
+  void wake_waiters_at_once();
   const SlotSet& slots_of(unsigned shard) const { return shards_[shard].shard.slots; }
   // Returns once the target serves the slots.
   void move(unsigned from, unsigned to, const SlotSet& slots);

@@ -32,16 +32,19 @@ void write_shard(resp::Writer& out, const Shard& shard) {
 void hello(Call& call) {
   call.session.gateway = true;
   if (call.size() == 4) call.session.name = "watcher";
+  if (call.size() == 5) call.session.gateway_level = kThirdProtocolLevel;
   call.reply.bulk("c1");
 }
 
 void whole_map(Call& call) {
   const std::vector<Shard>& map = static_cast<Node&>(call.executor.host()).map;
-  call.reply.array(3);
+  call.reply.array(5);
   call.reply.bulk("c1");
   call.reply.array(map.size());
   for (const Shard& shard : map) write_shard(call.reply, shard);
   call.reply.array(0);
+  call.reply.integer(0);
+  call.reply.integer(static_cast<Node&>(call.executor.host()).level);
 }
 
 constexpr commands::Command kCommands[] = {
@@ -266,10 +269,22 @@ void Node::serve(Connection& connection) {
              resp::RequestParser::Status::kComplete &&
          (request.args.empty() || run(connection, executor_.prepare(request.args)))) {
     connection.input.erase(0, request.size);
+    if (wakes_at_once) wake_waiters();
   }
   if (!connection.ended || (connection.parked_since != kNever && !connection.blocked)) return;
   close(connection);
   connection.wire.finish();
+}
+
+// Returns whether it has woken any.
+bool Node::wake_waiters() {
+  bool any = false;
+  while (commands::Session* const session = executor_.next_woken()) {
+    auto& connection = static_cast<Connection&>(*session);
+    any |= !std::exchange(connection.woken, true);
+    if (wakes_at_once) connection.woken = !run(connection, executor_.blocked_request(connection));
+  }
+  return any;
 }
 
 void Node::release(Connection& connection) {
@@ -289,8 +304,7 @@ void Node::serve() {
     for (Connection& connection : connections_) {
       if (!connection.closed) serve(connection);
     }
-    while (commands::Session* const woken = executor_.next_woken())
-      again |= !std::exchange(static_cast<Connection*>(woken)->woken, true);
+    again = wake_waiters();
   }
   for (; !messages_.empty() && messages_.front().first <= confirmed_; messages_.pop_front())
     executor_.send(messages_.front().second);

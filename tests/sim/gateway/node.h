@@ -53,11 +53,14 @@ class Node final : public commands::Host {
 
   const NodeNumber number;
   std::function<void(std::string channel, std::string message, commands::MessageId)>
-      carry;  // To the other nodes.
+      carry;                                  // To the other nodes.
+  ProtocolLevel level = kThirdProtocolLevel;  // That it tells gateways.
   bool up = true;
   bool refuses_writes = false;
   bool fickle = false;  // It refuses some requests at random.
-  SlotSet stopped;      // Slots that are about to move.
+  // As a real node does, it runs woken commands before any further request. Otherwise they run in any order.
+  bool wakes_at_once = false;
+  SlotSet stopped;  // Slots that are about to move.
   Instant frozen_until{};
   std::deque<std::string> tail;  // One for each request that has run and is not confirmed.
   std::multimap<Instant, std::string> fed_messages;
@@ -73,6 +76,7 @@ class Node final : public commands::Host {
   bool run(Connection& connection, const commands::Prepared& request);
   std::string refusal(const commands::Need& need) const;
   void serve(Connection& connection);
+  bool wake_waiters();
   void release(Connection& connection);
   void close(Connection& connection);
   void note_given(std::string_view text, commands::MessageId id);

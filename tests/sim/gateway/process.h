@@ -25,7 +25,13 @@ class GatewayProcess final : gateway::Host {
     own.user = &core.accept(own, {});
     return other;
   }
+  // It reads none of its present sockets until then, and then reads them in any order.
+  void stall_until(Instant until) {
+    stalled_until_ = until;
+    for (Wire* const wire : own_wires_) wire->stall_until(until + stage_.random.between(1us, 500us));
+  }
   void turn() {
+    if (stage_.now() < stalled_until_) return stage_.after(stalled_until_ - stage_.now(), [this] { turn(); });
     const Instant due = std::max(core.turn(), stage_.now() + 1us);
     if (wakes_at_ > stage_.now() && wakes_at_ <= due) return;
     wakes_at_ = due;
@@ -35,9 +41,9 @@ class GatewayProcess final : gateway::Host {
  private:
   Wire& new_wire(Duration latency) {
     // A turn may follow one event or several.
-    return wires_.emplace_back(stage_, latency, [this] {
+    return *own_wires_.emplace_back(&wires_.emplace_back(stage_, latency, [this] {
       stage_.random.chance(0.5) ? turn() : stage_.after(10us, [this] { turn(); });
-    });
+    }));
   }
   Instant now() override { return stage_.now(); }
   gateway::Socket& dial(const Address& node, gateway::SocketUser& user) override {
@@ -54,6 +60,8 @@ class GatewayProcess final : gateway::Host {
   const Duration latency_;
   Random random_;
   std::deque<Wire> wires_;
+  std::vector<Wire*> own_wires_;  // The gateway's ends.
+  Instant stalled_until_{};
   Instant wakes_at_ = kNever;
 
  public:

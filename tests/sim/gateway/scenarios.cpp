@@ -20,6 +20,7 @@ class Scene {
           gateway::Options{
               .seeds = cluster.addresses(), .seed = stage.random(), .unix_millis = 1'800'000'000'000});
     }
+    cluster.wake_waiters_at_once();
     pass(1s);
   }
 
@@ -29,6 +30,7 @@ class Scene {
     client.stop();
     return client;
   }
+  void stall(unsigned gateway, Duration time) { gateways_[gateway].stall_until(stage.now() + time); }
   void pass(Duration time) { stage.run_to(stage.now() + time); }
   const resp::Reply& await(const Operation& operation) {
     while (operation.answered_at == kNever) {
@@ -75,11 +77,50 @@ void evalsha_follows_a_moved_slot(Scene& scene) {
     scene.stage.violate("an EVALSHA missed its script or its turn", script.reply.describe());
 }
 
+// The slot may move meanwhile, so that the gateway sends the command again instead of hearing READY.
+void consumer_closes_while_its_gateway_is_stalled(Scene& scene) {
+  const SlotSet slots(0, 999);
+  const std::string key = scene.key_in(slots);
+  Application& gone = scene.connect();
+  Application& producer = scene.connect(1);
+  gone.send({"BLPOP", key, "0"});
+  scene.pass(100ms);
+  const Operation& next = scene.connect(scene.stage.random.below(2)).send({"BLPOP", key, "0"});
+  scene.pass(100ms);
+  scene.stall(0, scene.stage.any_scale(20ms, 1s));
+  gone.hang_up();
+  if (scene.stage.random.chance(0.3)) scene.cluster.move(0, 1, slots);
+  scene.call(producer, {"RPUSH", key, "job"});
+  scene.pass(3s);
+  if (!next.done()) scene.stage.violate("a job went to a consumer that had closed before it was pushed", key);
+}
+
+// The last of them sends its pop right behind the push, like one who gives up a lock and asks for it again.
+void waiters_are_served_in_order(Scene& scene) {
+  const std::string key = scene.key_in(SlotSet::all());
+  std::vector<const Operation*> pops;
+  std::vector<std::string> push{"RPUSH", key};
+  for (std::uint64_t count = 1 + scene.stage.random.below(5); pops.size() < count; scene.pass(50ms)) {
+    push.push_back(std::to_string(pops.size()));
+    pops.push_back(&scene.connect(scene.stage.random.below(2)).send({"BLPOP", key, "0"}));
+  }
+  Application& producer = scene.connect();
+  producer.send(push);
+  const Operation& late = producer.send({"BLPOP", key, "1"});
+  if (!scene.await(late).is_null())
+    return scene.stage.violate("a pop overtook a waiter", late.reply.describe());
+  for (std::size_t i = 0; i < pops.size(); ++i) {
+    if (scene.await(*pops[i]).elements.at(1).text != std::to_string(i))
+      scene.stage.violate("a pop overtook a waiter", pops[i]->reply.describe());
+  }
+}
+
 }  // namespace
 
 Result run_scenarios(std::uint64_t seed, Detail detail) {
   Result result;
-  for (const auto scenario : {evalsha_follows_a_moved_slot}) {
+  for (const auto scenario : {evalsha_follows_a_moved_slot, consumer_closes_while_its_gateway_is_stalled,
+                              waiters_are_served_in_order}) {
     Stage stage(seed, detail);
     try {
       Scene scene(stage);

@@ -13,11 +13,12 @@ constexpr Duration kLongestHarshFault = 5s;
 class Trial {
  public:
   // A mild seed's faults are far shorter than the gateways' patience, so it allows no error.
-  explicit Trial(Stage& stage)
+  Trial(Stage& stage, bool at_second_level)
       : stage_(stage),
         harsh_(stage.random.chance(0.6)),
         latency_(stage.any_scale(50us, 2ms)),
         cluster_(stage, 2 + stage.random.below(2), latency_) {
+    if (at_second_level) cluster_.stay_at_second_level();
     for (std::uint64_t count = 2 + stage.random.below(4); keys_.size() < count;)
       keys_.push_back(fmt::format("{{{}}}", stage.random()));
     for (int i = 0; i < 2; ++i) gateways_.emplace_back(stage, cluster_, latency_, draw_options());
@@ -194,7 +195,7 @@ class Trial {
 
 Result run_trial(std::uint64_t seed, Detail detail) {
   Stage stage(seed, detail);
-  Trial trial(stage);
+  Trial trial(stage, seed % 4 == 0);
   Result result;
   try {
     trial.run();

@@ -65,6 +65,7 @@ void Wire::deliver() {
     arrived_ += arrival.bytes.size();
     offer_input();
   } else if (arrival.kind == Arrival::Kind::kEnd) {
+    ended_ = true;
     user->on_end_of_input();
   } else {
     output_.clear();

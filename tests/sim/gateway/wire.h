@@ -1,6 +1,7 @@
 // One end of a simulated TCP connection. Bytes arrive in order, in random pieces and after random delays.
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <functional>
 #include <string>
@@ -29,6 +30,10 @@ class Wire final : public gateway::Socket {
   std::size_t unsent_bytes() const override { return output_.size(); }
   bool is_unacknowledged() const override {
     return stage_.now() < peer_->stalled_until_ && !peer_->arrivals_.empty();
+  }
+  bool peer_has_closed() const override {
+    return ended_ || std::ranges::any_of(
+                         arrivals_, [](const Arrival& each) { return each.kind != Arrival::Kind::kBytes; });
   }
   void turn_when_written() override {}
   std::size_t backlog_bytes() const override { return input_.size(); }
@@ -63,6 +68,7 @@ class Wire final : public gateway::Socket {
   bool writing_ = false;
   bool delivering_ = false;
   bool paused_ = false;
+  bool ended_ = false;
 };
 
 }  // namespace quorate::sim::gateways

@@ -1,0 +1,75 @@
+"""A gateway's blocked consumer takes an element only while it is connected, and waiters keep their order."""
+
+import time
+
+import pytest
+from harness import wait_until
+
+LIST = ("RPUSH", "{q}", "job"), ("LLEN", "{q}")
+WAYS = {
+    "list": (("BLPOP", "{q}", 0), *LIST),
+    "move": (("BLMOVE", "{q}", "{q}taken", "LEFT", "LEFT", 0), *LIST),
+    "sorted set": (("BZPOPMIN", "{q}", 0), ("ZADD", "{q}", 1, "job"), ("ZCARD", "{q}")),
+    "stream": (
+        ("XREADGROUP", "GROUP", "g", "c", "BLOCK", 0, "NOACK", "STREAMS", "{q}s", ">"),
+        ("XADD", "{q}s", "*", "job", 1),
+        ("EVAL", "return redis.call('xinfo', 'groups', KEYS[1])[1][12]", 1, "{q}s"),  # The group's lag.
+    ),
+}
+
+
+def block(server, node, command):
+    """Connects to `server`, and returns once `node` has one more waiter."""
+
+    def waiters():
+        return int(node.info("clients")["blocked_clients"])
+
+    before, client = waiters(), server.connect()
+    client.send(command)
+    wait_until(lambda: waiters() > before, "the command to block")
+    return client
+
+
+@pytest.mark.parametrize("way", WAYS)
+def test_a_stalled_gateway_takes_nothing_for_a_consumer_that_has_closed(make_cluster, way):
+    pop, push, count = WAYS[way]
+    cluster = make_cluster(shards=1, replicas=0)
+    gateway, node = cluster.add_gateway(), cluster.primary()
+    assert node.call("XGROUP", "CREATE", "{q}s", "g", 0, "MKSTREAM") == "OK"
+    consumer = block(gateway, node, pop)
+    gateway.pause()
+    consumer.close()
+    assert node.call(*push)
+    gateway.resume()
+    wait_until(lambda: gateway.metric("clients") <= 1, "the gateway to notice")
+    assert gateway.call(*count) == 1
+    assert "job" in str(gateway.call(*pop))
+
+
+def test_a_gateway_looks_at_the_socket_although_it_has_read_the_offer_first(make_cluster):
+    cluster = make_cluster(shards=1, replicas=0)
+    gateway, node = cluster.add_gateway(), cluster.primary()
+    consumer = block(gateway, node, ("BLPOP", "q", 0))
+    gateway.pause()
+    assert node.call("RPUSH", "q", "job") == 1
+    consumer.close()
+    gateway.resume()
+    assert gateway.call("BLPOP", "q", 5) == ["q", "job"]
+
+
+def test_a_stalled_gateways_waiters_soon_let_others_pass_and_keep_their_places(make_cluster):
+    cluster = make_cluster(shards=1, replicas=0)
+    gateway, node = cluster.add_gateway(), cluster.primary()
+    stalled = [block(gateway, node, ("BLPOP", "q", 0)) for _ in range(50)]
+    direct = block(node, node, ("BLPOP", "q", 0))
+    gateway.pause()
+    began = time.monotonic()
+    assert node.call("RPUSH", "q", "job") == 1 and direct.read() == ["q", "job"]
+    assert time.monotonic() - began < 5  # One offer at a time would take 10 s.
+    direct.close()
+    gateway.resume()
+    wait_until(lambda: node.info("clients")["blocked_clients"] == "50", "the waiters to be back")
+    assert node.call("RPUSH", "q", *range(50)) == 50
+    for number, client in enumerate(stalled):
+        with client:
+            assert client.read() == ["q", str(number)]
