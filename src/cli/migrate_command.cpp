@@ -1,9 +1,10 @@
-// quorate migrate.
+// quorate migrate, unfence and accept.
 #include <absl/strings/ascii.h>
 #include <fmt/core.h>
 
 #include "cli/target.h"
 #include "tools/migrate/fence.h"
+#include "tools/migrate/holds.h"
 #include "tools/migrate/migration.h"
 
 namespace quorate::cli {
@@ -16,9 +17,9 @@ struct End : Target {
     access.variable_prefix = "QUORATE_" + absl::AsciiStrToUpper(word) + '_';
     declare_access(arguments, access, "--" + word + '-');
   }
-  migrate::Side side() const {
+  migrate::Side side(migrate::Side::Use use) const {
     const Address first = client::parse_address(address);
-    return {first, client::Access::load(access, first)};
+    return {first, client::Access::load(access, first), use};
   }
 };
 
@@ -28,6 +29,7 @@ struct MigrateOptions {
   bool follow = false;
   bool compare = false;
   bool no_fence = false;
+  bool replace = false;
   unsigned timeout_seconds = 120;
   double max_rate = 0;
 };
@@ -36,7 +38,10 @@ int run_migration(const MigrateOptions& options) {
   using migrate::Mode;
   if (options.follow && options.compare)
     throw std::invalid_argument("give only one of --follow and --compare");
-  const migrate::Side from = options.from.side(), to = options.to.side();
+  if (options.replace && options.compare)
+    throw std::invalid_argument("--compare changes nothing, so it takes no --replace");
+  const migrate::Side from = options.from.side(migrate::Side::Use::kSource),
+                      to = options.to.side(migrate::Side::Use::kTarget);
   migrate::Job job{from,
                    to,
                    options.follow    ? Mode::kFollow
@@ -44,7 +49,8 @@ int run_migration(const MigrateOptions& options) {
                                      : Mode::kCopy,
                    std::chrono::seconds(options.timeout_seconds),
                    options.max_rate,
-                   !options.no_fence};
+                   !options.no_fence,
+                   options.replace};
   migrate::run(job);
   return 0;
 }
@@ -56,6 +62,8 @@ Action define_migrate(Arguments& arguments) {
   arguments.flag("--follow", options->follow, "Go on carrying changes until Ctrl-C, which cuts over");
   arguments.flag("--no-fence", options->no_fence,
                  "Leave it to you to stop the source's writes for good before the cut-over");
+  arguments.flag("--replace", options->replace,
+                 "Delete the keys that a migration which did not end has left in a Quorate target");
   arguments.flag("--compare", options->compare, "Only compare the two sides, and change nothing");
   arguments
       .optional("--max-rate", options->max_rate,
@@ -74,13 +82,38 @@ Action define_unfence(Arguments& arguments) {
   arguments.footer(
       "Name any node of a Quorate, Redis or Valkey cluster, or the primary of a server that is in none.");
   return [target] {
-    const migrate::Side side(client::parse_address(target->address), target->load_access());
+    const migrate::Side side(client::parse_address(target->address), target->load_access(),
+                             migrate::Side::Use::kSource);
     migrate::Fence::around(side)->remove();
     fmt::print("{} at {} takes writes.\n", side.product(), target->address);
     return 0;
   };
 }
 
+Action define_accept(Arguments& arguments) {
+  auto target = std::make_shared<Target>();
+  target->declare(arguments);
+  arguments.footer(
+      "Without a cut-over, the target may lack acknowledged writes, and may hold only part of a transaction "
+      "or script. A migration that is still running fails.");
+  return [target] {
+    constexpr Duration kPatience = 20s;
+    const migrate::Side side(client::parse_address(target->address), target->load_access(),
+                             migrate::Side::Use::kTarget);
+    if (const SlotSet slots = migrate::accept(side, kPatience); slots.empty()) {
+      fmt::print("No migration holds any slot at {}.\n", target->address);
+    } else {
+      fmt::print(
+          "Slots {:.200} are served as the migration left them. They may lack writes, and may hold only "
+          "part of a transaction or script.\n",
+          slots.text());
+    }
+    return 0;
+  };
+}
+
+const Subcommand kAccept("accept", "Serve what a migration has copied, though it did not cut over",
+                         define_accept);
 const Subcommand kUnfence("unfence", "Let the source of a migration take writes again", define_unfence);
 const Subcommand kMigrate("migrate",
                           "Copy a Redis or Valkey server or cluster into Quorate, or the other way",

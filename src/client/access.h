@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/address.h"
 #include "net/tls.h"
@@ -41,6 +42,7 @@ struct Access {
   // One on this machine that speaks TLS only to the nodes. What is sent to it does not leave the machine.
   std::optional<Address> plain_gateway;
   std::string variable_prefix = "QUORATE_";  // For hints.
+  std::vector<std::string> greeting;         // A command that each Client sends after its login, if any.
 };
 
 }  // namespace quorate::client

@@ -36,7 +36,11 @@ Client::Client(const Address& address, const Access& access, Duration timeout)
   // ones.
   constexpr linger kDiscardAtClose{.l_onoff = 1, .l_linger = 0};
   ::setsockopt(socket_.get(), SOL_SOCKET, SO_LINGER, &kDiscardAtClose, sizeof kDiscardAtClose);
-  if (access.password.empty()) return;
+  if (!access.password.empty()) log_in(access);
+  if (!access.greeting.empty()) demand(access.greeting);
+}
+
+void Client::log_in(const Access& access) {
   // A server that wants TLS hangs up on this, and so the password is never sent to it in the clear.
   if (!tls_) call({"HELLO"});
   append_login(output_, access);

@@ -44,7 +44,8 @@ os::Fd connect(const Address& address, Duration timeout);
 // Every method throws ConnectionError, naming the node, when the connection fails or a step takes too long.
 class Client {
  public:
-  // Connects and logs in; a wrong password is a RefusedError. Nothing else has been sent when this throws.
+  // Connects, logs in and greets; a wrong password is a RefusedError. Nothing else has been sent when this
+  // throws.
   Client(const Address& address, const Access& access, Duration timeout);
 
   // An error from the node is returned like any other reply.
@@ -67,6 +68,7 @@ class Client {
   const Address& address() const { return address_; }
 
  private:
+  void log_in(const Access& access);
   void write(std::string_view bytes, Instant deadline);
   void read_some(Instant deadline);
   void await(short events, Instant deadline) const;

@@ -5,7 +5,7 @@ import signal
 
 import pytest
 from datasets import LIBRARY, primaries
-from harness import QUORATE, quorate, wait_until
+from harness import QUORATE, Peer, quorate, wait_until
 from harness.process import Process
 
 both_ways = pytest.mark.parametrize("inward", [True, False], ids=["in", "out"])
@@ -49,6 +49,18 @@ class Following(Process):
         assert self.wait_down() == 0 and "has every change" in self.log(), self.log()
 
     close = Process.kill
+
+
+def peek(server, *command, token="onlooker"):
+    """Asks a target that may be withheld. With a migration's own token, the command may write."""
+    with server.connect() as connection:
+        if not isinstance(server, Peer):
+            assert connection.call("QUORATE", "HOLD", "JOIN", token) == "OK"
+        return connection.call(*command)
+
+
+def token_at(node):
+    return node.call("QUORATE", "HOLD", "LIST")[1][0]
 
 
 def ready(follow, source, target, *options):

@@ -6,7 +6,7 @@ import time
 import pytest
 from datasets import Client, assert_same
 from harness import key_in, key_slot, wait_until
-from migrations import both_ways, load_library, migrate, ready, sides
+from migrations import both_ways, load_library, migrate, peek, ready, sides
 
 
 def end_after_pause(migration):
@@ -36,7 +36,7 @@ def test_a_source_that_restarts_just_before_the_end(make_peers, make_cluster, fo
     peers, ours = make_peers(), make_cluster(shards=1, replicas=0).nodes
     migration = ready(follow, peers, ours, "--no-fence")
     peers[0].call("SET", "old", "x" * 1000)
-    wait_until(lambda: ours[0].call("EXISTS", "old"), "the old key")
+    wait_until(lambda: peek(ours[0], "EXISTS", "old") == 1, "the old key")
     migration.pause()
     peers[0].kill()
     peers[0].start()
@@ -44,7 +44,7 @@ def test_a_source_that_restarts_just_before_the_end(make_peers, make_cluster, fo
     if end_after_pause(migration) == 0:
         assert_same(peers, ours, at_least=1)
     else:
-        assert "Empty the target" in migration.log()
+        assert "To try again, add --replace" in migration.log()
 
 
 def test_a_copy_into_another_database(make_peers, make_cluster, follow):
@@ -60,7 +60,7 @@ def test_a_library_that_only_one_shard_of_the_source_deletes(make_peers, make_cl
     load_library(peers, 1)
     migration = ready(follow, peers, ours)
     peers[0].call("FUNCTION", "DELETE", "fares")
-    wait_until(lambda: not ours[0].call("FUNCTION", "LIST"), "the library to go")
+    wait_until(lambda: peek(ours[0], "FUNCTION", "LIST") == [], "the library to go")
     assert migration.terminate() == 1 and '"fares" differs' in migration.log()
 
 

@@ -8,7 +8,7 @@ import threading
 import pytest
 from datasets import assert_same, primaries
 from harness import Error, Peer, quorate, wait_until
-from migrations import both_ways, migrate, ready, sides
+from migrations import both_ways, migrate, peek, ready, sides
 
 WRITES = [
     ("SET", "key", "late"),
@@ -142,8 +142,7 @@ def test_a_source_that_cannot_be_fenced_is_named_before_the_cut_over(make_peers,
     assert "Ready" not in migration.log() and peer.call("SET", "key", 1) == "OK"
     migration.kill()
 
-    ours[0].call("FLUSHALL")
-    ready(follow, [peer], ours, "--no-fence").finish()
+    ready(follow, [peer], ours, "--no-fence", "--replace").finish()
     assert peer.call("SET", "key", 2) == "OK"
 
 
@@ -276,7 +275,7 @@ def test_a_source_that_dies_before_its_fence_is_saved_fails_the_cut_over(
 
     restart_with_file(source, folder)
     assert source.call("SET", "key", "late") == "OK"
-    wait_until(lambda: target.call("GET", "key") == "late")
+    wait_until(lambda: peek(target, "GET", "key") == "late")
     migration.wait_ready()
     migration.finish()
     restart_with_file(source, folder)

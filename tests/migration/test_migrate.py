@@ -20,7 +20,7 @@ from datasets import (
     writing,
 )
 from harness import Peer, wait_until
-from migrations import both_ways, load_library, migrate, sides
+from migrations import both_ways, load_library, migrate, peek, sides
 
 MANUAL = (Path(__file__).parents[2] / "docs" / "migration.md").read_text()
 
@@ -165,16 +165,15 @@ def test_a_key_that_expires_on_the_target_while_the_source_keeps_it(make_peers, 
     def carried(*command):
         source[0].call(*command)
         source[0].call("SET", "mark", mark := str(time.time()))
-        wait_until(lambda: target[0].call("GET", "mark") == mark, command)
+        wait_until(lambda: peek(target[0], "GET", "mark") == mark, command)
 
     for _ in range(3):  # Enough for its changes to be replayed.
         carried("RPUSH", "{q}large", "early")
-    carried("PEXPIRE", "{q}large", 3_600_000)
+    carried("PEXPIRE", "{q}large", 4000)
     migration.pause()
-    target[0].call("PEXPIRE", "{q}large", 1)  # As if the hour had passed.
     source[0].call("RPUSH", "{q}large", "late")
-    source[0].call("PEXPIREAT", "{q}large", FAR)
-    wait_until(lambda: not target[0].call("EXISTS", "{q}large"), "its expiry")
+    assert source[0].call("PEXPIREAT", "{q}large", FAR) == 1 and source[0].call("LLEN", "{q}large") > 2000
+    wait_until(lambda: peek(target[0], "EXISTS", "{q}large") == 0, "its expiry")
     migration.resume()
     migration.finish()
     assert_same(source, target, at_least=6)

@@ -6,7 +6,7 @@ import time
 
 from datasets import FAR, assert_same, has_field_deadlines
 from harness import Error, wait_until
-from migrations import both_ways, migrate, ready, sides
+from migrations import both_ways, migrate, peek, ready, sides
 
 
 def dumps(server):
@@ -22,7 +22,7 @@ def carried(source, target, *commands):
     with source.connect() as connection:
         assert not any(isinstance(reply, Error) for reply in connection.pipeline(commands))
         connection.call("HSET", "huge", "mark", mark := str(time.time()))
-    wait_until(lambda: target.call("HGET", "huge", "mark") == mark, commands)
+    wait_until(lambda: peek(target, "HGET", "huge", "mark") == mark, commands)
 
 
 def test_a_source_does_not_wait_for_the_migration_when_it_shuts_down(make_peers, make_cluster, follow):

@@ -155,12 +155,6 @@ void begin_restore(Call& call) {
   call.reply.ok();
 }
 
-void store_holds(Call& call, const keyspace::Holds& holds) {
-  std::string entry;
-  holds.describe(entry);
-  execute(call, entry);
-}
-
 // HOLD ticket token [REPLACE] gives a migration all of the shard's slots, and names them. No client has seen
 // the keys that an earlier migration has left, so REPLACE may delete those, and no others.
 void begin_migration(Call& call) {
@@ -184,8 +178,15 @@ void begin_migration(Call& call) {
     return call.fail(fmt::format("ERR Slot {} holds {} keys", *occupied, call.db.count(*occupied)));
   if (!use_token(call)) return call.fail("TRYAGAIN That token is out of date");
 
-  store_holds(call, holds.with_migration(call[4], taken));
-  taken.for_each([&](Slot slot) { call.db.flush_slot(slot); });
+  // The next primary may have only the first of these entries, so the hold comes last.
+  std::string entries;
+  keyspace::EntryWriter drops(entries);
+  taken.for_each([&](Slot slot) {
+    if (call.db.count(slot) != 0) drops.add(slot, {}, keyspace::kDropSlot);
+  });
+  drops.close();
+  holds.with_migration(call[4], taken).describe(entries);
+  execute(call, entries);
   call.reply.bulk(owned_slots(call).text());
 }
 
@@ -206,7 +207,9 @@ void hold(Call& call) {
   if (call.is(2, "list") && call.size() == 3) return list_migrations(call);
   if (call.size() != 4 || call[3].empty() || call[3].size() > kLongestToken) return call.fail(kSyntaxError);
   if (call.is(2, "release")) {
-    store_holds(call, call.db.holds().without_migration(call[3]));
+    std::string entry;
+    call.db.holds().without_migration(call[3]).describe(entry);
+    execute(call, entry);
     return call.reply.bulk(owned_slots(call).text());
   }
   if (!call.is(2, "join")) return call.fail(kSyntaxError);

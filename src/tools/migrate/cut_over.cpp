@@ -34,7 +34,8 @@ CutOver::CutOver(Job& job, std::vector<SlotSet> slots, const std::deque<ShardPro
     : job_(job),
       slots_(std::move(slots)),
       shards_(shards),
-      lineage_(job.mode == Mode::kCompare ? "" : lineage_of(job.to)) {}
+      lineage_(job.mode == Mode::kCompare ? "" : lineage_of(job.to)),
+      guard_(job.mode == Mode::kCompare ? nullptr : TargetGuard::take(job)) {}
 
 Phase CutOver::slowest_phase() const {
   Phase slowest = Phase::kDone;
@@ -70,6 +71,14 @@ Obstacles CutOver::inspect_sides() {
   });
 }
 
+Obstacles CutOver::inspect_target() {
+  return guard_ ? or_error("the target cannot be inspected", [&] { return guard_->inspect(); }) : Obstacles();
+}
+
+void CutOver::open_target() {
+  if (guard_) guard_->release();
+}
+
 Obstacles CutOver::lower_fence() {
   Obstacles found = or_error(
       "part of the source may still refuse writes. The command goes on trying to end that, and after its "
@@ -83,6 +92,7 @@ Obstacles CutOver::lower_fence() {
 Obstacles CutOver::inspect() {
   if (fence_left_) lower_fence();  // A server that stays away is no obstacle to another cut-over.
   Obstacles found = inspect_sides();
+  append(found, inspect_target());
   if (job_.mode == Mode::kFollow && job_.fences) {
     append(found, or_error("the source cannot be made to refuse writes (see --no-fence)",
                            [&] { return fence_->check(), Obstacles(); }));
@@ -127,6 +137,7 @@ Obstacles CutOver::carry_last_changes() {
   Obstacles found = await_round();
   if (found.empty()) found = inspect_sides();
   if (found.empty()) found = job_.fences ? await_round() : await_quiet();
+  if (found.empty()) found = inspect_target();
   if (found.empty() && job_.fences) fence_->confirm();
   return found;
 }

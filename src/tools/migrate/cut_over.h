@@ -5,14 +5,14 @@
 
 #include "tools/migrate/fence.h"
 #include "tools/migrate/servers.h"
-#include "tools/migrate/shard_migration.h"
+#include "tools/migrate/target_guard.h"
 
 namespace quorate::migrate {
 
 // For the thread that talks to the user.
 class CutOver {
  public:
-  // `slots` are those of the source's shards when the migration began.
+  // `slots` are those of the source's shards when the migration began. It takes the target.
   CutOver(Job& job, std::vector<SlotSet> slots, const std::deque<ShardProgress>& shards);
 
   Phase slowest_phase() const;
@@ -21,10 +21,13 @@ class CutOver {
   bool stays_complete();
   // Looks at both sides for all that could fail the cut-over, apart from the job's findings.
   Obstacles inspect();
+  Obstacles inspect_target();  // That part of it which looks for other clients of the target.
   // With none returned, the target has every change, and the source takes no more. Otherwise the source is as
   // it was. With `only_if_quiet` it gives up if the source still takes writes, or would have to be fenced.
   Obstacles make(bool only_if_quiet);
-  // After that has succeeded: where the fence may not last.
+  // Once the shards' threads have ended. Throws std::runtime_error.
+  void open_target();
+  // After make() has succeeded: where the fence may not last.
   const std::vector<std::string>& fence_gaps() const { return fence_gaps_; }
   bool fence_left() const { return fence_left_; }  // By one that failed. inspect() tries again to lift it.
 
@@ -39,6 +42,7 @@ class CutOver {
   const std::vector<SlotSet> slots_;
   const std::deque<ShardProgress>& shards_;
   const std::string lineage_;  // Of a target that is Quorate, before anything was written to it.
+  const std::unique_ptr<TargetGuard> guard_;  // None for a comparison.
   Servers other_side_{job_.from.is_quorate() ? job_.to : job_.from};
   const std::unique_ptr<Fence> fence_ = Fence::around(job_.from);
   std::vector<std::string> fence_gaps_;

@@ -7,6 +7,7 @@
 #include "base/entry.h"
 #include "base/numbers.h"
 #include "os/clock.h"
+#include "resp/errors.h"
 #include "tools/migrate/command_changes.h"
 #include "tools/migrate/effect_changes.h"
 
@@ -81,8 +82,9 @@ class RedisFeed final : public Feed {
                    parse_decimal<std::uint64_t>(answer.substr(last + 1)).value_or(0)};
       skip_snapshot();
     } else {
+      const resp::Reason reason = resp::reason_of(answer);
       throw client::RefusedError(primary.text() + " refused PSYNC: " + answer,
-                                 answer.starts_with("-NOPERM") || answer.starts_with("-ERR"));
+                                 resp::access_denied(reason) || is_kind_of(reason, resp::Reason::kError));
     }
   }
 

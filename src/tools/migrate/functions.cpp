@@ -18,16 +18,20 @@ Libraries libraries_of(client::Client& primary) {
 void FunctionCopier::copy(Source& source, Target& target) {
   const Libraries wanted = libraries_of(source.client());
   copied_.insert(wanted.begin(), wanted.end());
-  target.on_each_shard([&](client::Client& primary) {
+  target.on_each_shard([&](Slot slot, client::Client& primary) {
+    const auto write = [&](Command command) {
+      const resp::Reply reply = target.run_once({{slot, std::move(command)}}).front();
+      check_server(reply, "the target");
+      return reply;
+    };
     Libraries present = libraries_of(primary);
     for (const auto& [name, code] : copied_) {
       findings_.clear(name);
-      if (!wanted.contains(name)) check_server(primary.call({"FUNCTION", "DELETE", name}), "the target");
+      if (!wanted.contains(name)) write({"FUNCTION", "DELETE", name});
     }
     for (const auto& [name, code] : wanted) {
       if (present[name] == code) continue;
-      const resp::Reply reply = primary.call({"FUNCTION", "LOAD", "REPLACE", code});
-      check_server(reply, "the target");
+      const resp::Reply reply = write({"FUNCTION", "LOAD", "REPLACE", code});
       if (reply.is_error())
         findings_.add(name,
                       fmt::format("the library {} cannot be carried: {}", shown_name(name), reply.text));

@@ -10,6 +10,7 @@
 #include "os/interrupt.h"
 #include "tools/admin/sizes.h"
 #include "tools/migrate/cut_over.h"
+#include "tools/migrate/holds.h"
 #include "tools/migrate/survey.h"
 
 namespace quorate::migrate {
@@ -28,6 +29,11 @@ std::vector<SlotSet> slots_by_shard(const Survey& survey) {
   for (const Shard& shard : survey.shards) slots.push_back(shard.slots);
   return slots;
 }
+
+// The target has everything, and only its hold is left.
+struct TargetStillHeld : std::runtime_error {
+  using runtime_error::runtime_error;
+};
 
 class Migration {
  public:
@@ -61,6 +67,8 @@ class Migration {
       if (os::now() < next_report) continue;
       next_report = os::now() + kReportEvery;
       report(phase);
+      if (job_.mode == Mode::kCopy)
+        cut_over_.inspect_target();  // So that a doubt costs no second comparison.
       job_.from.watcher()->refresh();
       job_.to.watcher()->refresh();
     }
@@ -69,12 +77,14 @@ class Migration {
 
  private:
   bool conclude_copy() {
+    const std::uint64_t comparisons = job_.comparisons.requests();
     const Obstacles obstacles = cut_over_.inspect();
-    if (!cut_over_.stays_complete()) return false;
+    if (!cut_over_.stays_complete() || job_.comparisons.requests() != comparisons) return false;
     name_findings();
     for (const std::string& obstacle : obstacles) fmt::print("Problem: {}\n", obstacle);
     if (const std::size_t count = findings() + obstacles.size(); count != 0)
       throw std::runtime_error(fmt::format("the two sides differ in {} ways", count));
+    hand_over_target();
     fmt::print("The two sides match.\n");
     return true;
   }
@@ -99,9 +109,20 @@ class Migration {
   }
 
   // Keys still expire at the source, which must not reach a target that has clients.
-  void announce_success() {
+  void hand_over_target() try {
     job_.stopping = true;
     for (const std::future<void>& thread : threads_) thread.wait();
+    cut_over_.open_target();
+  } catch (const std::runtime_error& error) {
+    const bool blocked = job_.mode == Mode::kFollow && job_.fences;
+    throw TargetStillHeld(
+        fmt::format("the target has every change{}, but may still withhold some slots: {}. To serve them, "
+                    "run: quorate accept {}",
+                    blocked ? " and the source refuses writes" : "", error.what(), job_.to.seed().text()));
+  }
+
+  void announce_success() {
+    hand_over_target();
     fmt::print("The target has every change. Send the clients there now.\n");
     if (!job_.fences) return;
     fmt::print("The source refuses writes from now on. To undo that, run: quorate unfence {}\n",
@@ -208,27 +229,57 @@ void describe(const char* word, const Side& side, const Survey& survey) {
              survey.shards.size());
 }
 
+// Returns whether an earlier migration has left keys that this one is to replace.
+bool check_holds(const Job& job, const Survey& target) {
+  if (!job.to.is_quorate()) return false;
+  if (job.to.token().empty())
+    throw std::runtime_error(
+        "the target cannot keep other clients out before protocol level 3. Upgrade every "
+        "node of it first. Nothing was changed");
+  SlotSet held;
+  for (const auto& [token, slots] : list_holds(job.to, kRequestTimeout)) held = held | slots;
+  if (held.empty() || target.keys == 0) return false;
+  if (job.replaces) return true;
+  throw std::runtime_error(
+      fmt::format("slots {:.80} of the target belong to another migration, and it holds {} keys. If that has "
+                  "stopped, add "
+                  "--replace to delete them, or serve them with quorate accept. Nothing was changed",
+                  held.text(), target.keys));
+}
+
+std::string what_is_left(const Side& target) {
+  if (!target.is_quorate()) return "Empty the target before another try";
+  return fmt::format(
+      "The target withholds what was copied. To try again, add --replace. To serve it as it is, run: quorate "
+      "accept {}",
+      target.seed().text());
+}
+
 }  // namespace
 
 void run(Job& job) {
   if (!job.from.is_quorate() && !job.to.is_quorate())
     throw std::runtime_error("one of the two sides must be Quorate");
+  if (job.mode != Mode::kCompare && job.from.seed() == job.to.seed())
+    throw std::runtime_error("the source and the target are the same");
   const Survey source(job.from, job.from.shards(), kRequestTimeout),
       target(job.to, job.to.shards(), kRequestTimeout);
   describe("From", job.from, source);
   describe("To", job.to, target);
   if (job.mode != Mode::kCompare) {
-    for (const std::string& warning : check_before_copy(source, target)) fmt::print("{}\n", warning);
+    for (const std::string& warning : check_before_copy(source, target, check_holds(job, target)))
+      fmt::print("{}\n", warning);
     job.dialect = job.to.find_dialect();
   }
   os::catch_interrupts();
-  Migration migration(job, source);
   try {
-    migration.run();
+    Migration(job, source).run();
+  } catch (const TargetStillHeld&) {
+    throw;
   } catch (const std::runtime_error& error) {
     if (job.mode == Mode::kCompare) throw;
     throw std::runtime_error(
-        fmt::format("{}. The source is unchanged. Empty the target before another try", error.what()));
+        fmt::format("{}. The source is unchanged. {}", error.what(), what_is_left(job.to)));
   }
 }
 

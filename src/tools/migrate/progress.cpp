@@ -4,6 +4,7 @@
 
 #include <ranges>
 #include <stdexcept>
+#include <utility>
 
 namespace quorate::migrate {
 namespace {
@@ -39,6 +40,18 @@ std::vector<std::string> Findings::some() const {
   std::vector<std::string> texts;
   for (const auto& [subject, text] : texts_ | std::views::take(kShown)) texts.push_back(text);
   return texts;
+}
+
+void Comparisons::request(const SlotSet& slots) {
+  const std::lock_guard lock(mutex_);
+  due_ = due_ | slots;
+  ++requests_;
+}
+
+bool Comparisons::take(const SlotSet& slots) {
+  const std::lock_guard lock(mutex_);
+  const SlotSet before = std::exchange(due_, due_ - slots);
+  return before != due_;
 }
 
 std::string shown_name(std::string_view name) {

@@ -1,4 +1,4 @@
-// What the shards' threads tell the one that talks to the user. Safe from any thread.
+// What the shards' threads and the one that talks to the user tell each other. Safe from any thread.
 #pragma once
 
 #include <atomic>
@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "base/slots.h"
 #include "base/time.h"
 
 namespace quorate::migrate {
@@ -34,6 +35,19 @@ class Findings {
   mutable std::mutex mutex_;
   std::map<std::string, std::string> texts_;
   std::atomic<std::size_t> size_ = 0;
+};
+
+// The slots that must be compared once more. Each shard's thread takes its own.
+class Comparisons {
+ public:
+  void request(const SlotSet& slots);
+  bool take(const SlotSet& slots);  // Whether any of them was due.
+  std::uint64_t requests() const { return requests_; }
+
+ private:
+  std::mutex mutex_;
+  SlotSet due_;
+  std::atomic<std::uint64_t> requests_ = 0;
 };
 
 struct Progress {

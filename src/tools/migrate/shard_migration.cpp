@@ -133,6 +133,7 @@ void ShardMigration::catch_up() {
   }
   for (const auto& [key, how] : std::exchange(suspects_, {}))
     job_.progress.keys.add(key, fmt::format("the key {} {}", shown_name(key), how));
+  if (job_.comparisons.take(slots_) && progress_.phase >= Phase::kComparing) enter(Phase::kComparing);
   progress_.current_as_of = std::min(start, copier_.postponed_since());
 }
 

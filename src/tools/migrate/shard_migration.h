@@ -15,10 +15,13 @@ struct Job {
   Duration patience;     // For a side that fails or refuses.
   double max_rate;       // Megabytes a second that a pass may read from a shard, or 0 for any.
   bool fences;           // The cut-over makes the source refuse writes.
+  bool replaces;         // It may delete the keys that an earlier migration has left.
   rdb::Dialect dialect;  // The target's.
   std::atomic<bool> cutting_over = false;
   std::atomic<bool> stopping = false;
   Progress progress;
+  OwnWrites own_writes;
+  Comparisons comparisons;
 };
 
 class ShardMigration : ChangeListener {
@@ -50,7 +53,7 @@ class ShardMigration : ChangeListener {
   ShardProgress& progress_;
   std::optional<Source> source_;
   std::string source_run_;
-  Target target_{job_.to, slots_};
+  Target target_{job_.to, slots_, job_.own_writes};
   std::unique_ptr<Feed> feed_;
   std::optional<FeedPosition> position_;  // Of a feed that was lost.
   KeyCopier copier_{target_, job_.dialect, job_.max_rate, job_.progress};

@@ -4,10 +4,13 @@
 #include <fmt/core.h>
 
 #include "base/numbers.h"
+#include "base/protocol.h"
 #include "base/random.h"
 #include "client/cluster_client.h"
 #include "os/clock.h"
+#include "os/entropy.h"
 #include "resp/errors.h"
+#include "tools/admin/session.h"
 
 namespace quorate::migrate {
 namespace {
@@ -91,7 +94,7 @@ std::map<std::string, std::string> info(client::Client& client, const std::strin
   return fields;
 }
 
-Side::Side(const Address& seed, client::Access access) : seed_(seed), access_(std::move(access)) {
+Side::Side(const Address& seed, client::Access access, Use use) : seed_(seed), access_(std::move(access)) {
   client::Client client = connect(seed);
   auto server = info(client, "server");
   product_ = server.contains("quorate_version")  ? "Quorate " + server["quorate_version"]
@@ -115,12 +118,22 @@ Side::Side(const Address& seed, client::Access access) : seed_(seed), access_(st
     std::vector<Address> seeds{seed};
     for (const ClusterNode& node : nodes_of_cluster(client)) seeds.push_back(node.address);
     known_.add(seeds);
+    if (is_quorate() && use == Use::kTarget) seeds = join_nodes();
     watcher_ = std::make_shared<client::MapWatcher>(seeds, access_);
     return;
   }
   if (Role(client).primary) throw client::RefusedError(seed.text() + " is a replica; name its primary");
   watcher_ = std::make_shared<client::MapWatcher>(
       std::vector{seed}, access_, [this](client::Client& asked) { return map_of_lone_server(asked); });
+}
+
+// A gateway shares its links among its clients, so it cannot join for one of them. Returns the nodes.
+std::vector<Address> Side::join_nodes() {
+  const tools::Session session(seed_, access_);
+  if (session.status().at("protocol_level") < kThirdProtocolLevel) return {seed_};
+  token_ = fmt::format("{:016x}", os::entropy());
+  access_.greeting = {"QUORATE", "HOLD", "JOIN", token_};
+  return session.nodes();
 }
 
 // The watcher asks the primary, and the other servers in turn if that fails. A primary that has been made a
@@ -162,11 +175,14 @@ Command Side::dump(const std::string& key, rdb::Dialect dialect) const {
 
 void check_server(const resp::Reply& reply, std::string_view which) {
   if (!reply.is_error()) return;
-  const std::string_view code = resp::error_code(reply.text);
+  using enum resp::Reason;
+  const resp::Reason reason = resp::reason_of(reply.text);
   const std::string text = fmt::format("{}: {}", which, reply.text);
-  if (resp::worth_retrying(reply.text) || code == "INDOUBT" || code == "BUSY")
+  if (resp::worth_retrying(reason) || is_kind_of(reason, kInDoubt) || reason == kBusy)
     throw client::RefusedError(text);
-  if (resp::access_denied(reply.text) || code == "OOM" || code == "MISCONF") throw std::runtime_error(text);
+  if (resp::access_denied(reason) || is_kind_of(reason, kOutOfMemory) || reason == kMisconfigured ||
+      reason == kNoMigration)
+    throw std::runtime_error(text);
 }
 
 }  // namespace quorate::migrate

@@ -68,8 +68,10 @@ class KnownServers {
 
 class Side {
  public:
+  enum class Use { kSource, kTarget };
+
   // Throws std::runtime_error if the server cannot take part.
-  Side(const Address& seed, client::Access access);
+  Side(const Address& seed, client::Access access, Use use);
 
   bool is_quorate() const { return product_.starts_with("Quorate"); }
   const std::string& product() const { return product_; }  // "Valkey 9.1.0"
@@ -79,6 +81,9 @@ class Side {
   rdb::Dialect find_dialect() const;
   const Address& seed() const { return seed_; }
   const client::Access& access() const { return access_; }
+  // Every connection to a Quorate target joins the migration with this token. It is empty for any other side,
+  // and below the third protocol level.
+  const std::string& token() const { return token_; }
 
   client::Client connect(const Address& node) const { return {node, access_, kRequestTimeout}; }
   // A server that is in no cluster counts as one shard with every slot.
@@ -90,10 +95,12 @@ class Side {
   Command dump(const std::string& key, rdb::Dialect dialect) const;
 
  private:
+  std::vector<Address> join_nodes();
   client::SlotMap map_of_lone_server(client::Client& client);
 
   Address seed_;
   client::Access access_;
+  std::string token_;
   std::string product_;
   unsigned rdb_version_ = 0;
   bool clustered_ = false;

@@ -174,7 +174,7 @@ Dump Source::receive(Wanted& wanted) {
   bool full = false;
   for (int queued = 0; queued < 3; ++queued) {
     const resp::Reply reply = reader_.receive();
-    full |= reply.is_error() && resp::error_code(reply.text) == "OOM";
+    full |= reply.is_error() && is_kind_of(resp::reason_of(reply.text), resp::Reason::kOutOfMemory);
     if (!full) check_server(reply, kSource);
   }
   resp::Reply all = reader_.receive();

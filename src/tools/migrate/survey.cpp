@@ -1,6 +1,7 @@
 #include "tools/migrate/survey.h"
 
 #include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
 #include <fmt/core.h>
 
 #include "client/fan_out.h"
@@ -66,25 +67,38 @@ Survey::Survey(const Side& side, std::vector<Shard> some, Duration timeout)
   });
 }
 
+WriteCounts writes_run(client::Client& primary) {
+  constexpr std::string_view kName = "cmdstat_";
+  Command about{"COMMAND", "INFO"};
+  std::vector<std::uint64_t> calls;
+  for (const auto& [field, text] : info(primary, "commandstats")) {
+    if (!field.starts_with(kName)) continue;
+    about.push_back(field.substr(kName.size()));
+    std::map<std::string, std::string> counts = absl::StrSplit(text, absl::ByAnyChar(",="));
+    calls.push_back(number_in(counts["calls"]) - number_in(counts["failed_calls"]));
+  }
+  WriteCounts writes;
+  const std::vector<resp::Reply> commands = primary.demand(about).elements;
+  for (std::size_t i = 0; i < calls.size(); ++i) {
+    const std::vector<resp::Reply>& command = commands.at(i).elements;
+    if (command.size() > 2 && std::ranges::count(command[2].elements, "write", &resp::Reply::text) > 0)
+      writes[about[2 + i]] = calls[i];
+  }
+  return writes;
+}
+
+std::uint64_t total(const WriteCounts& writes) {
+  std::uint64_t sum = 0;
+  for (const auto& [name, calls] : writes) sum += calls;
+  return sum;
+}
+
 std::uint64_t writes_run(const Side& side) {
   const std::vector<Shard> shards = side.shards();
   std::atomic<std::uint64_t> writes = 0;
   client::fan_out(shards.size(), [&](std::size_t index) {
-    constexpr std::string_view kName = "cmdstat_", kCalls = "calls=";
     client::Client primary(shards[index].primary, side.access(), kInspectionTimeout);
-    Command about{"COMMAND", "INFO"};
-    std::vector<std::uint64_t> calls;
-    for (const auto& [field, counts] : info(primary, "commandstats")) {
-      if (!field.starts_with(kName)) continue;
-      about.push_back(field.substr(kName.size()));
-      calls.push_back(number_in(counts.substr(kCalls.size(), counts.find(',') - kCalls.size())));
-    }
-    const std::vector<resp::Reply> commands = primary.demand(about).elements;
-    for (std::size_t i = 0; i < calls.size(); ++i) {
-      const std::vector<resp::Reply>& command = commands.at(i).elements;
-      if (command.size() > 2 && std::ranges::count(command[2].elements, "write", &resp::Reply::text) > 0)
-        writes += calls[i];
-    }
+    writes += total(writes_run(primary));
   });
   return writes;
 }
@@ -136,12 +150,12 @@ Obstacles unseen_differences(const Survey& from, const Survey& to) {
   return found;
 }
 
-std::vector<std::string> check_before_copy(const Survey& from, const Survey& to) {
+std::vector<std::string> check_before_copy(const Survey& from, const Survey& to, bool replaces) {
   for (const Shard& shard : from.shards) {
     if (std::ranges::count(to.shards, shard.primary, &Shard::primary) > 0)
       throw std::runtime_error("the source and the target are the same");
   }
-  if (to.keys != 0)
+  if (to.keys != 0 && !replaces)
     throw std::runtime_error(
         fmt::format("the target holds {} keys, and must be empty. Nothing was changed", to.keys));
   if (const Obstacles losses = unseen_losses(from, to); !losses.empty())
@@ -153,7 +167,7 @@ std::vector<std::string> check_before_copy(const Survey& from, const Survey& to)
   }
   for (const auto& [name, code] : to.libraries) {
     const auto found = from.libraries.find(name);
-    if (found != from.libraries.end() && (found->second != code || name == to.disputed_library))
+    if (!replaces && found != from.libraries.end() && (found->second != code || name == to.disputed_library))
       throw std::runtime_error(
           fmt::format("the target has another version of the library {}", shown_name(name)));
   }

@@ -24,11 +24,16 @@ struct Survey {
   std::string disputed_library;  // One of which two shards have different versions.
 };
 
-// How many commands that may write its primaries have run. In a stream, a deletion looks like an expiry.
+// How often each command that may write has run without an error. In a stream, a deletion looks like an
+// expiry.
+using WriteCounts = std::map<std::string, std::uint64_t>;
+WriteCounts writes_run(client::Client& primary);
+std::uint64_t total(const WriteCounts& writes);
 std::uint64_t writes_run(const Side& side);
 
-// Throws std::runtime_error for what would make the copy wrong, and returns warnings about the rest.
-std::vector<std::string> check_before_copy(const Survey& from, const Survey& to);
+// Throws std::runtime_error for what would make the copy wrong, and returns warnings about the rest. If the
+// copy `replaces` what the target holds, that may be anything.
+std::vector<std::string> check_before_copy(const Survey& from, const Survey& to, bool replaces);
 // The losses that no stream of changes shows.
 Obstacles unseen_losses(const Survey& from, const Survey& to);
 // What a comparison of database 0, and of the source's libraries, passes over.

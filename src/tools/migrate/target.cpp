@@ -9,9 +9,16 @@ constexpr std::string_view kTarget = "the target";
 
 Slot first_slot(const Shard& shard) { return shard.slots.ranges().front().first; }
 
+// Of the commands that a migration sends for keys.
+bool is_write(const Command& command) {
+  const std::string& name = command[0];
+  return name != "DUMP" && name != "PEXPIRETIME" && name != "STRLEN";
+}
+
 }  // namespace
 
-Target::Target(const Side& side, SlotSet slots) : side_(side), slots_(std::move(slots)) {}
+Target::Target(const Side& side, SlotSet slots, OwnWrites& own_writes)
+    : side_(side), slots_(std::move(slots)), own_writes_(own_writes) {}
 
 std::vector<Shard> Target::shards() const {
   std::vector<Shard> shards = side_.shards();
@@ -32,16 +39,29 @@ auto Target::guarded(Work work) {
   }
 }
 
+std::vector<resp::Reply> Target::counted(const std::vector<client::Routed>& commands,
+                                         absl::FunctionRef<std::vector<resp::Reply>()> send) {
+  if (side_.is_quorate()) return send();
+  std::vector<resp::Reply> replies;
+  own_writes_.send(slots_, [&] {
+    replies = send();
+    for (std::size_t i = 0; i < commands.size(); ++i) {
+      if (!replies[i].is_error() && is_write(commands[i].command)) own_writes_.note(commands[i].slot);
+    }
+  });
+  return replies;
+}
+
 std::vector<resp::Reply> Target::run(const std::vector<client::Routed>& commands) {
   return guarded([&] {
-    std::vector<resp::Reply> replies = client_->pipeline(commands);
+    std::vector<resp::Reply> replies = counted(commands, [&] { return client_->pipeline(commands); });
     for (const resp::Reply& reply : replies) check_server(reply, kTarget);
     return replies;
   });
 }
 
 std::vector<resp::Reply> Target::run_once(const std::vector<client::Routed>& commands) {
-  return guarded([&] {
+  const auto send = [&] {
     std::map<Slot, client::Client*> owners;  // One for each slot, though the map may change meanwhile.
     for (const auto& [slot, command] : commands) {
       client::Client*& owner = owners[slot];
@@ -52,7 +72,8 @@ std::vector<resp::Reply> Target::run_once(const std::vector<client::Routed>& com
     std::vector<resp::Reply> replies;
     for (const client::Routed& command : commands) replies.push_back(owners[command.slot]->receive());
     return replies;
-  });
+  };
+  return guarded([&] { return counted(commands, send); });
 }
 
 std::vector<Dump> Target::read(const std::vector<Dump>& wanted) {
@@ -69,9 +90,9 @@ std::vector<Dump> Target::read(const std::vector<Dump>& wanted) {
   return dumps;
 }
 
-void Target::on_each_shard(absl::FunctionRef<void(client::Client&)> work) {
+void Target::on_each_shard(absl::FunctionRef<void(Slot, client::Client&)> work) {
   guarded([&] {
-    for (const Shard& shard : shards()) work(client_->client_for(first_slot(shard)));
+    for (const Shard& shard : shards()) work(first_slot(shard), client_->client_for(first_slot(shard)));
   });
 }
 

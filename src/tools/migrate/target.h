@@ -2,6 +2,7 @@
 #pragma once
 
 #include "client/cluster_client.h"
+#include "tools/migrate/own_writes.h"
 #include "tools/migrate/source.h"
 
 namespace quorate::migrate {
@@ -9,7 +10,7 @@ namespace quorate::migrate {
 // Its methods throw client::Error when a request's outcome is unknown. It can be used again afterwards.
 class Target {
  public:
-  Target(const Side& side, SlotSet slots);
+  Target(const Side& side, SlotSet slots, OwnWrites& own_writes);
 
   // Each runs commands for keys, and gives the replies in order. One that is about the server is thrown.
   std::vector<resp::Reply> run(const std::vector<client::Routed>& commands);
@@ -18,8 +19,8 @@ class Target {
   std::vector<Dump> read(const std::vector<Dump>& wanted);  // The same keys.
 
   std::vector<Shard> shards() const;  // Each with those of its slots that are this one's.
-  // Calls `work` with a connection to the primary of each shard.
-  void on_each_shard(absl::FunctionRef<void(client::Client&)> work);
+  // Calls `work` for each shard, with one of its slots and a connection to its primary, which is for reads.
+  void on_each_shard(absl::FunctionRef<void(Slot, client::Client&)> work);
 
   // A pass over the keys of its slots.
   void begin_scan();
@@ -32,9 +33,12 @@ class Target {
  private:
   template <typename Work>
   auto guarded(Work work);
+  std::vector<resp::Reply> counted(const std::vector<client::Routed>& commands,
+                                   absl::FunctionRef<std::vector<resp::Reply>()> send);
 
   const Side& side_;
   const SlotSet slots_;
+  OwnWrites& own_writes_;
   std::optional<client::ClusterClient> client_;
   std::shared_ptr<const client::SlotMap> map_ = side_.watcher()->map();
   std::vector<Shard> written_ = shards();  // Where the writes so far have gone.
