@@ -160,6 +160,13 @@ Value read_libraries(std::string_view payload) {
 
 bool holds_string(std::string_view payload) { return payload.starts_with(static_cast<char>(Type::kString)); }
 
+bool holds_stream(std::string_view payload) {
+  if (payload.empty()) return false;
+  const auto type = static_cast<Type>(payload.front());
+  return type == Type::kStream || type == Type::kStreamWithCounts || type == Type::kStreamWithActiveTimes ||
+         type == Type::kStreamWithProducers || type == Type::kStreamWithNacks;
+}
+
 bool holds_hash(std::string_view payload) {
   if (payload.empty()) return false;
   const auto type = static_cast<Type>(payload.front());

@@ -59,6 +59,14 @@ def peek(server, *command, token="onlooker"):
         return connection.call(*command)
 
 
+def dumps(server):
+    stats = server.info("commandstats")
+    return sum(
+        int(re.search(r"calls=(\d+)", stats.get(f"cmdstat_{name}", "calls=0"))[1])
+        for name in ("dump", "rdbdump")
+    )
+
+
 def token_at(node):
     return node.call("QUORATE", "HOLD", "LIST")[1][0]
 

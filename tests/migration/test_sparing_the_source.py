@@ -1,20 +1,11 @@
 """A migration leaves its source as it found it, and does not slow it."""
 
 import os
-import re
 import time
 
 from datasets import FAR, assert_same, has_field_deadlines
 from harness import Error, wait_until
-from migrations import both_ways, migrate, peek, ready, sides
-
-
-def dumps(server):
-    stats = server.info("commandstats")
-    return sum(
-        int(re.search(r"calls=(\d+)", stats.get(f"cmdstat_{name}", "calls=0"))[1])
-        for name in ("dump", "rdbdump")
-    )
+from migrations import both_ways, dumps, migrate, peek, ready, sides
 
 
 def carried(source, target, *commands):

@@ -122,6 +122,7 @@ Obstacles CutOver::await_round() {
 Obstacles CutOver::await_quiet() {
   const std::uint64_t before = writes_run(job_.from);
   std::this_thread::sleep_for(kQuiet);
+  ++job_.write_stops;
   Obstacles found = await_round();
   if (writes_run(job_.from) != before) found.emplace_back("the source is still being written to");
   return found;
@@ -133,6 +134,7 @@ Obstacles CutOver::carry_last_changes() {
   if (job_.fences) {
     fence_->raise();
     fence_gaps_ = fence_->keep();
+    ++job_.write_stops;
   }
   Obstacles found = await_round();
   if (found.empty()) found = inspect_sides();

@@ -76,6 +76,10 @@ void KeyCopier::copy_changed(Source& source, Instant since, bool hurry) {
   copy(source, next, true);
 }
 
+void KeyCopier::compare_pending_lists(Source& source) {
+  pending_lists_.compare(source, target_, [&](Change change) { changed(std::move(change)); });
+}
+
 void KeyCopier::feed_caught_up() {
   in_doubt_.erase(in_doubt_.begin(), in_doubt_.begin() + std::exchange(earlier_, 0));
 }
@@ -117,6 +121,7 @@ std::vector<client::Routed> KeyCopier::commands_for(std::vector<Dump>& dumps, bo
     Command& command = commands.emplace_back(key_slot(dump.key)).command;
     bytes += dump.key.size() + dump.payload.size();
     large_.copied(dump, changed);
+    pending_lists_.copied(dump, large_.contains(dump.key));
     if (changed && large_.is_huge(dump.key))
       next_turn_ = os::now() +
                    Duration(static_cast<std::int64_t>(static_cast<double>(dump.payload.size()) / huge_rate_));

@@ -6,6 +6,7 @@
 #include <deque>
 
 #include "tools/migrate/large_keys.h"
+#include "tools/migrate/pending_lists.h"
 #include "tools/migrate/progress.h"
 
 namespace quorate::migrate {
@@ -22,6 +23,8 @@ class KeyCopier {
   void changed(Change change);
   // A huge key waits for its turn, unless there is a `hurry`. The changes were made after `since`.
   void copy_changed(Source& source, Instant since, bool hurry);
+  // Finds the changes to streams that no feed shows. The next copy_changed() carries them.
+  void compare_pending_lists(Source& source);
   bool postpones(const std::string& key) const { return postponed_.contains(key); }
   // The target has every change up to then, apart from those that it has not been told of.
   Instant postponed_since() const { return turns_.empty() ? kNever : turns_.front().second; }
@@ -42,6 +45,7 @@ class KeyCopier {
   const double huge_rate_;  // Megabytes a second.
   Progress& progress_;
   LargeKeys large_;
+  PendingLists pending_lists_;
   absl::flat_hash_set<std::string> changed_;
   absl::flat_hash_set<std::string> postponed_;
   std::deque<std::pair<std::string, Instant>> turns_;  // The same keys, with since when.

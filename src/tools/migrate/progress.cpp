@@ -59,4 +59,8 @@ std::string shown_name(std::string_view name) {
          (name.size() > kShownBytes ? "...\"" : "\"");
 }
 
+std::string shown_key(std::string_view key) {
+  return "the key " + shown_name(key) + " of slot " + std::to_string(key_slot(key));
+}
+
 }  // namespace quorate::migrate

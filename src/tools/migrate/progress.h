@@ -61,5 +61,6 @@ struct Progress {
 
 // In quotes, with odd bytes escaped, and cut short if it is long.
 std::string shown_name(std::string_view name);
+std::string shown_key(std::string_view key);  // As in: the key "a" of slot 15495
 
 }  // namespace quorate::migrate

@@ -128,6 +128,11 @@ void ShardMigration::catch_up() {
     if (functions_due_) functions_.copy(*source_, target_);
     functions_due_ = false;
     copier_.copy_changed(*source_, progress_.current_as_of, job_.cutting_over);
+    if (const std::uint64_t stops = job_.write_stops; stops != write_stops_seen_ && feed_hides_rereads()) {
+      copier_.compare_pending_lists(*source_);
+      copier_.copy_changed(*source_, progress_.current_as_of, job_.cutting_over);
+      write_stops_seen_ = stops;
+    }
     if (target_.may_have_lost_writes())
       start_again("a primary of the target has failed, and may have lost writes");
   }
@@ -198,7 +203,7 @@ void ShardMigration::compare(absl::FunctionRef<Keys(std::size_t)> next) {
     const std::vector<Dump> theirs = target_.read(ours);
     const std::int64_t now_ms = os::unix_micros() / 1000;
     for (std::size_t i = 0; i < ours.size(); ++i) {
-      std::string how = difference(ours[i], theirs[i], now_ms);
+      std::string how = difference(ours[i], theirs[i], now_ms, /*with_deliveries=*/!feed_hides_rereads());
       if (!how.empty() && !job_.progress.keys.contains(ours[i].key) && !copier_.postpones(ours[i].key))
         suspects_[ours[i].key] = std::move(how);
     }

@@ -18,6 +18,8 @@ struct Job {
   bool replaces;         // It may delete the keys that an earlier migration has left.
   rdb::Dialect dialect;  // The target's.
   std::atomic<bool> cutting_over = false;
+  std::atomic<std::uint64_t> write_stops =
+      0;  // How often a cut-over has taken the source's writes to have stopped.
   std::atomic<bool> stopping = false;
   Progress progress;
   OwnWrites own_writes;
@@ -40,6 +42,7 @@ class ShardMigration : ChangeListener {
   void start_again(std::string_view why);
   void enter(Phase phase);
   void catch_up();
+  bool feed_hides_rereads() const { return job_.mode == Mode::kFollow && !job_.from.is_quorate(); }
   void advance(Duration slice);
   void compare(absl::FunctionRef<Keys(std::size_t)> next);
 
@@ -59,6 +62,7 @@ class ShardMigration : ChangeListener {
   KeyCopier copier_{target_, job_.dialect, job_.max_rate, job_.progress};
   FunctionCopier functions_{job_.progress.libraries};
   bool functions_due_ = true;
+  std::uint64_t write_stops_seen_ = 0;
   Scan scan_;
   Instant rested_at_{};  // The passes wait until then, to keep to the job's rate.
   // Keys that differed, with how. One that the next round finds changed has been explained.

@@ -11,6 +11,7 @@
 #include "os/entropy.h"
 #include "resp/errors.h"
 #include "tools/admin/session.h"
+#include "tools/migrate/progress.h"
 
 namespace quorate::migrate {
 namespace {
@@ -183,6 +184,10 @@ void check_server(const resp::Reply& reply, std::string_view which) {
   if (resp::access_denied(reason) || is_kind_of(reason, kOutOfMemory) || reason == kMisconfigured ||
       reason == kNoMigration)
     throw std::runtime_error(text);
+}
+
+void check_server(const resp::Reply& reply, std::string_view which, std::string_view key) {
+  if (reply.is_error()) check_server(reply, fmt::format("{}, for {}", which, shown_key(key)));
 }
 
 }  // namespace quorate::migrate

@@ -109,7 +109,12 @@ class Side {
   std::shared_ptr<client::MapWatcher> watcher_;
 };
 
+inline constexpr std::string_view kSource = "the source";
+inline constexpr std::string_view kTarget = "the target";
+
 // Throws if the reply is an error about the server, and not about one key: client::Error if it may pass.
 void check_server(const resp::Reply& reply, std::string_view which);
+void check_server(const resp::Reply& reply, std::string_view which,
+                  std::string_view key);  // It was for that key.
 
 }  // namespace quorate::migrate

@@ -9,7 +9,6 @@
 namespace quorate::migrate {
 namespace {
 
-constexpr std::string_view kSource = "the source";
 constexpr std::size_t kMaxBatchKeys = 4000;
 constexpr std::size_t kMaxKeysPerGet = 16;
 // A batch may turn out far larger than the last. It is then passed on in parts.

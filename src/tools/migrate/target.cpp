@@ -5,8 +5,6 @@
 namespace quorate::migrate {
 namespace {
 
-constexpr std::string_view kTarget = "the target";
-
 Slot first_slot(const Shard& shard) { return shard.slots.ranges().front().first; }
 
 // Of the commands that a migration sends for keys.
