@@ -1,10 +1,12 @@
 #include "tools/migrate/command_changes.h"
 
 #include <absl/strings/ascii.h>
+#include <fmt/core.h>
 
 #include <algorithm>
 
 #include "rdb/payload.h"
+#include "tools/migrate/progress.h"
 
 namespace quorate::migrate {
 namespace {
@@ -55,10 +57,12 @@ void CommandChanges::report(Words words, std::uint64_t offset, ChangeListener& l
   if (name == "select") return void(database_ = words.back());
   if (name == "function") return listener.functions_changed();
   if (among(name, {"flushall", "flushdb"})) return listener.anything_changed();
-  if (database_ != "0" || among(name, {"move", "swapdb"}))
-    throw std::runtime_error("the source has written to a database other than 0, which cannot be carried");
-
   const std::vector<std::string> keys = keys_of(name, words);
+  if (database_ != "0" || among(name, {"move", "swapdb"})) {
+    throw std::runtime_error(fmt::format(
+        "the source has written to a database other than 0, which cannot be carried: it ran {}{} in db{}",
+        name, keys.empty() ? "" : " on " + shown_key(keys.front()), database_));
+  }
   if (keys.empty()) return listener.anything_changed();
   for (const std::string& key : keys) {
     listener.key_changed(listener.wants_replay(key)

@@ -46,8 +46,9 @@ Phase CutOver::slowest_phase() const {
 Obstacles CutOver::inspect_sides() {
   return or_error("a side cannot be inspected", [&] {
     const std::vector<Shard> sources = job_.from.shards();
-    if (!std::ranges::equal(sources, slots_, {}, &Shard::slots))
-      return Obstacles{fmt::format("the source's shards have changed. {}", kNoMoves)};
+    SlotSet moved;
+    for (const SlotSet& slots : slots_) moved = moved | slots_unlike(slots, sources);
+    if (!moved.empty()) return Obstacles{moves_of(moved)};
     const Survey from(job_.from, sources, kInspectionTimeout),
         to(job_.to, job_.to.shards(), kInspectionTimeout);
     Obstacles found = job_.mode == Mode::kCompare ? unseen_differences(from, to) : unseen_losses(from, to);
@@ -100,31 +101,51 @@ Obstacles CutOver::inspect() {
   return found;
 }
 
-bool CutOver::stays_complete() {
-  const Instant start = os::now();
-  const auto current = [&](const ShardProgress& shard) { return shard.current_as_of.load() >= start; };
-  for (;; std::this_thread::sleep_for(1ms)) {
-    const bool all_current = std::ranges::all_of(shards_, current);
-    if (slowest_phase() != Phase::kDone || job_.stopping) return false;
-    if (all_current || os::now() > start + kLongestLastRound) return all_current;
+SlotSet CutOver::slots_where(absl::FunctionRef<bool(const ShardProgress&)> test) const {
+  SlotSet slots;
+  for (std::size_t i = 0; i < shards_.size(); ++i) {
+    if (test(shards_[i])) slots = slots | slots_[i];
+  }
+  return slots;
+}
+
+Obstacles CutOver::await_shards() {
+  for (const Instant start = os::now();; std::this_thread::sleep_for(1ms)) {
+    const SlotSet late =
+        slots_where([&](const ShardProgress& shard) { return shard.current_as_of.load() < start; });
+    const SlotSet incomplete =
+        slots_where([](const ShardProgress& shard) { return shard.phase != Phase::kDone; });
+    if (!incomplete.empty())
+      return {fmt::format("the copy of slots {:.80} is not complete", incomplete.text())};
+    if (job_.stopping) return {"the migration has failed"};
+    if (late.empty()) return {};
+    if (os::now() > start + kLongestLastRound)
+      return {fmt::format("the last changes to slots {:.80} did not arrive", late.text())};
   }
 }
 
 Obstacles CutOver::await_round() {
-  if (!stays_complete())
-    return {slowest_phase() != Phase::kDone ? "the copy is not complete"
-                                            : "a shard's last changes did not arrive"};
-  if (job_.progress.keys.size() + job_.progress.libraries.size() != 0)
-    return {"some keys or libraries differ, or cannot be carried"};
-  return {};
+  Obstacles found = await_shards();
+  for (const Findings* kind : {&job_.progress.keys, &job_.progress.libraries}) {
+    if (const std::vector<std::string> some = kind->some(); found.empty() && !some.empty())
+      found.push_back("some keys or libraries differ, or cannot be carried. For one, " + some.front());
+  }
+  return found;
 }
 
 Obstacles CutOver::await_quiet() {
-  const std::uint64_t before = writes_run(job_.from);
+  const std::vector<Shard> sources = job_.from.shards();
+  const std::vector<std::uint64_t> before = writes_run(job_.from, sources);
   std::this_thread::sleep_for(kQuiet);
   ++job_.write_stops;
   Obstacles found = await_round();
-  if (writes_run(job_.from) != before) found.emplace_back("the source is still being written to");
+  const std::vector<std::uint64_t> after = writes_run(job_.from, sources);
+  SlotSet written;
+  for (std::size_t i = 0; i < sources.size(); ++i) {
+    if (after[i] != before[i] || job_.from.shards() != sources) written = written | sources[i].slots;
+  }
+  if (!written.empty())
+    found.push_back(fmt::format("the source is still being written to, in slots {:.80}", written.text()));
   return found;
 }
 

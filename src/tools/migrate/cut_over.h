@@ -18,7 +18,7 @@ class CutOver {
   Phase slowest_phase() const;
   // Waits for a round of every shard, and says whether the target then has all that the source had at the
   // call.
-  bool stays_complete();
+  bool stays_complete() { return await_shards().empty(); }
   // Looks at both sides for all that could fail the cut-over, apart from the job's findings.
   Obstacles inspect();
   Obstacles inspect_target();  // That part of it which looks for other clients of the target.
@@ -34,6 +34,8 @@ class CutOver {
  private:
   Obstacles inspect_sides();
   Obstacles lower_fence();
+  SlotSet slots_where(absl::FunctionRef<bool(const ShardProgress&)> test) const;
+  Obstacles await_shards();
   Obstacles await_round();
   Obstacles await_quiet();
   Obstacles carry_last_changes();

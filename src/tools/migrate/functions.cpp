@@ -19,19 +19,19 @@ void FunctionCopier::copy(Source& source, Target& target) {
   const Libraries wanted = libraries_of(source.client());
   copied_.insert(wanted.begin(), wanted.end());
   target.on_each_shard([&](Slot slot, client::Client& primary) {
-    const auto write = [&](Command command) {
+    const auto write = [&](const std::string& name, Command command) {
       const resp::Reply reply = target.run_once({{slot, std::move(command)}}).front();
-      check_server(reply, "the target");
+      check_server(reply, fmt::format("{}, for the library {}", kTarget, shown_name(name)));
       return reply;
     };
     Libraries present = libraries_of(primary);
     for (const auto& [name, code] : copied_) {
       findings_.clear(name);
-      if (!wanted.contains(name)) write({"FUNCTION", "DELETE", name});
+      if (!wanted.contains(name)) write(name, {"FUNCTION", "DELETE", name});
     }
     for (const auto& [name, code] : wanted) {
       if (present[name] == code) continue;
-      const resp::Reply reply = write({"FUNCTION", "LOAD", "REPLACE", code});
+      const resp::Reply reply = write(name, {"FUNCTION", "LOAD", "REPLACE", code});
       if (reply.is_error())
         findings_.add(name,
                       fmt::format("the library {} cannot be carried: {}", shown_name(name), reply.text));

@@ -263,7 +263,7 @@ void run(Job& job) {
   if (job.mode != Mode::kCompare && job.from.seed() == job.to.seed())
     throw std::runtime_error("the source and the target are the same");
   const Survey source(job.from, job.from.shards(), kRequestTimeout),
-      target(job.to, job.to.shards(), kRequestTimeout);
+      target(job.to, job.to.shards(), kRequestTimeout, /*wants_key=*/job.mode != Mode::kCompare);
   describe("From", job.from, source);
   describe("To", job.to, target);
   if (job.mode != Mode::kCompare) {

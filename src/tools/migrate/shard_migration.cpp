@@ -36,7 +36,8 @@ void ShardMigration::run() {
         fmt::print(stderr, "Waiting for slots {:.40}: {}\n", slots_.text(), error.what());
         next_complaint = os::now() + kComplainEvery;
       }
-      if (error.lasting || os::now() > failing_since + job_.patience) throw;
+      if (error.lasting || os::now() > failing_since + job_.patience)
+        throw std::runtime_error(fmt::format("slots {:.80}: {}", slots_.text(), error.what()));
       after_failure();
       std::this_thread::sleep_for(kRetryAfter);
     }

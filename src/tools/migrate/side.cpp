@@ -3,6 +3,8 @@
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
 
+#include <span>
+
 #include "base/numbers.h"
 #include "base/protocol.h"
 #include "base/random.h"
@@ -50,7 +52,11 @@ std::vector<ClusterNode> nodes_of_cluster(client::Client& client) {
     if (!address || address->port == 0 || flags.contains("handshake")) continue;
     const bool failed = flags.contains("fail") || flags.contains("fail?") || words[7] != "connected";
     // An open move is listed after the slots, as [slot->-node] or [slot-<-node].
-    nodes.push_back({*address, self, failed, words.size() > kFirstSlotWord, words.back().starts_with('[')});
+    SlotSet moving;
+    for (const std::string_view word : std::span(words).subspan(kFirstSlotWord)) {
+      if (word.starts_with('[')) moving = moving | parse_slots(word.substr(1, word.find('-') - 1));
+    }
+    nodes.push_back({*address, self, failed, words.size() > kFirstSlotWord, moving});
   }
   return nodes;
 }
@@ -162,7 +168,8 @@ rdb::Dialect Side::find_dialect() const {
   const std::vector<resp::Reply> replies =
       client::ClusterClient(watcher_, access_, kRequestTimeout).pipeline(probe);
   for (const resp::Reply& reply : replies) {
-    if (reply.is_error()) throw std::runtime_error("the target: " + reply.text);
+    if (reply.is_error())
+      throw std::runtime_error(fmt::format("{}, for {}: {}", kTarget, shown_key(key), reply.text));
   }
   const bool old = replies.back().elements.at(1).text.find(noise + '\0') != std::string::npos;
   return {rdb_version_, old ? rdb::Listpacks::kOld : rdb::Listpacks::kNew};

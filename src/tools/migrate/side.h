@@ -45,7 +45,7 @@ struct ClusterNode {
   bool self;
   bool failed;
   bool has_slots;
-  bool moves_slots;
+  SlotSet moving;  // To it or from it.
 };
 std::vector<ClusterNode> nodes_of_cluster(client::Client& client);
 

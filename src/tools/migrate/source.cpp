@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "resp/errors.h"
+#include "tools/migrate/progress.h"
 
 namespace quorate::migrate {
 namespace {
@@ -18,9 +19,10 @@ constexpr std::size_t kMaxHeldBytes = 32 << 20;
 
 Dump::Dump(std::string name, resp::Reply value, const resp::Reply& expiry, std::string_view which)
     : key(std::move(name)), deadline(value.is_null() ? kAbsent : expiry.integer) {
-  check_server(value, which);
-  check_server(expiry, which);
-  if (expiry.is_error()) throw std::runtime_error(fmt::format("{}: {}", which, expiry.text));
+  check_server(value, which, key);
+  check_server(expiry, which, key);
+  if (expiry.is_error())
+    throw std::runtime_error(fmt::format("{}, for {}: {}", which, shown_key(key), expiry.text));
   (value.is_error() ? error : payload) = std::move(value.text);
 }
 
@@ -149,7 +151,7 @@ Keys Source::collect(Batch batch, absl::FunctionRef<void(std::vector<Dump>)> tak
 std::optional<Dump> Source::receive_string(Wanted& wanted) {
   if (!wanted.shares_get) {
     resp::Reply all = reader_.receive();
-    check_server(all, kSource);
+    check_server(all, kSource, wanted.key);
     strings_ = std::move(all.elements);
     std::ranges::reverse(strings_);
   }
@@ -174,7 +176,7 @@ Dump Source::receive(Wanted& wanted) {
   for (int queued = 0; queued < 3; ++queued) {
     const resp::Reply reply = reader_.receive();
     full |= reply.is_error() && is_kind_of(resp::reason_of(reply.text), resp::Reason::kOutOfMemory);
-    if (!full) check_server(reply, kSource);
+    if (!full) check_server(reply, kSource, wanted.key);
   }
   resp::Reply all = reader_.receive();
   // At maxmemory, Redis queues not even a read. With no offset, the key is copied again at its next change.
@@ -182,7 +184,8 @@ Dump Source::receive(Wanted& wanted) {
     resp::Reply value = client_.call({"DUMP", wanted.key});
     return Dump(wanted.key, std::move(value), client_.call({"PEXPIRETIME", wanted.key}), kSource);
   }
-  if (all.elements.size() != 3) throw client::RefusedError("the source: " + all.describe());
+  if (all.elements.size() != 3)
+    throw client::RefusedError(fmt::format("{}, for {}: {}", kSource, shown_key(wanted.key), all.describe()));
   Dump dump(std::move(wanted.key), std::move(all.elements[0]), all.elements[1], kSource);
   dump.offset = offset_in(all.elements[2]);
   return dump;
@@ -201,7 +204,7 @@ void Source::read_fields(std::vector<HashPart>& parts) {
     bool refused = false;
     const auto receive = [&] {
       resp::Reply reply = client_.receive();
-      check_server(reply, kSource);
+      check_server(reply, kSource, part.key);
       refused |= reply.is_error();
       return reply;
     };
@@ -222,7 +225,7 @@ Keys Source::absent(Keys keys) {
   Keys missing;
   for (std::string& key : keys) {
     const resp::Reply reply = client_.receive();
-    check_server(reply, kSource);
+    check_server(reply, kSource, key);
     if (reply.integer == 0) missing.push_back(std::move(key));
   }
   return missing;

@@ -10,16 +10,29 @@
 namespace quorate::migrate {
 namespace {
 
-// By the node's own word, since a map may be a second old. New writes to a slot that is moving are in no
-// stream that is being read.
-bool keeps_slots(const Side& side, client::Client& primary, const SlotSet& slots) {
-  if (!side.clustered()) return true;
-  if (!side.is_quorate() && std::ranges::any_of(nodes_of_cluster(primary), &ClusterNode::moves_slots))
-    return false;
+// Those that it is moving, or on which it disagrees with `shard`. That is by the node's own word, since a map
+// may be a second old. New writes to a slot that is moving are in no stream that is being read.
+SlotSet changing_slots(const Side& side, client::Client& primary, const Shard& shard) {
+  SlotSet changing;
+  if (!side.clustered()) return changing;
+  if (!side.is_quorate()) {
+    for (const ClusterNode& node : nodes_of_cluster(primary)) changing = changing | node.moving;
+    if (!changing.empty()) return changing;
+  }
   const client::SlotMap map =
       side.is_quorate() ? client::SlotMap::fetch_owners(primary) : client::SlotMap::fetch(primary);
-  map.require_primaries(slots);
-  return std::ranges::count(map.shards(), slots, &Shard::slots) > 0;
+  map.require_primaries(shard.slots);
+  return slots_unlike(shard.slots, map.shards());
+}
+
+// Words that go on from "keys". A server may refuse to show one.
+std::string such_as_a_key(client::Client& server) try {
+  for (Scan scan; !scan.done();) {
+    if (const Keys keys = scan.next(server, 1000); !keys.empty()) return ", such as " + shown_key(keys.front());
+  }
+  return "";
+} catch (const client::RefusedError&) {
+  return "";
 }
 
 // The letters that `wanted` has and `given` lacks. Without K or E nothing is sent.
@@ -32,7 +45,16 @@ std::string missing_notifications(std::string wanted, std::string given) {
 
 }  // namespace
 
-Survey::Survey(const Side& side, std::vector<Shard> some, Duration timeout)
+SlotSet slots_unlike(const SlotSet& slots, const std::vector<Shard>& shards) {
+  SlotSet fewest = slots;
+  for (const Shard& shard : shards) {
+    const SlotSet unlike = (slots - shard.slots) | (shard.slots - slots);
+    if (unlike.size() < fewest.size()) fewest = unlike;
+  }
+  return fewest;
+}
+
+Survey::Survey(const Side& side, std::vector<Shard> some, Duration timeout, bool wants_key)
     : shards(std::move(some)), libraries_by_shard(shards.size()) {
   std::mutex mutex;
   client::fan_out(shards.size(), [&](std::size_t index) {
@@ -41,26 +63,33 @@ Survey::Survey(const Side& side, std::vector<Shard> some, Duration timeout)
     auto memory = info(primary, "memory");
     const auto databases = info(primary, "keyspace");
     auto settings = settings_of(primary, {"notify-keyspace-events", "min-replicas-to-write", "read-only"});
-    const bool same_slots = keeps_slots(side, primary, shards[index].slots);
+    const SlotSet changing = changing_slots(side, primary, shards[index]);
     const Libraries& own = libraries_by_shard[index] = libraries_of(primary);
+    const std::string example = count != 0 && wants_key ? such_as_a_key(primary) : "";
+    std::string database;
+    for (const auto& [name, counts] : databases) {
+      if (!name.starts_with("db") || name == "db0" || !database.empty()) continue;
+      database = name + (primary.call({"SELECT", name.substr(2)}).is_error() ? "" : such_as_a_key(primary));
+    }
 
     const std::lock_guard lock(mutex);
     keys += count;
     used_memory += number_in(memory["used_memory"]);
     const std::uint64_t limit = number_in(memory["maxmemory"]);
     maxmemory = maxmemory && limit != 0 ? std::optional(*maxmemory + limit) : std::nullopt;
-    if (limit != 0 && memory["maxmemory_policy"] != "noeviction")
+    if (limit != 0 && memory["maxmemory_policy"] != "noeviction") {
       eviction_policy = memory["maxmemory_policy"];
+      evicting = evicting | shards[index].slots;
+    }
     scripts += number_in(memory["number_of_cached_scripts"]);
     for (const char letter : settings["notify-keyspace-events"]) {
       if (notifications.find(letter) == std::string::npos) notifications += letter;
     }
-    fenced |=
-        settings["read-only"] == "yes" || number_in(settings["min-replicas-to-write"]) >= kFenceReplicas;
-    if (!same_slots) with_other_slots = primary.address();
-    for (const auto& [name, counts] : databases) {
-      if (name.starts_with("db") && name != "db0") other_database = name;
-    }
+    if (settings["read-only"] == "yes" || number_in(settings["min-replicas-to-write"]) >= kFenceReplicas)
+      blocked = blocked | shards[index].slots;
+    moving = moving | changing;
+    such_as = std::max(such_as, example);
+    other_database = std::max(other_database, database);
     for (const auto& [name, code] : own) {
       if (libraries.emplace(name, code).first->second != code) disputed_library = name;
     }
@@ -93,31 +122,36 @@ std::uint64_t total(const WriteCounts& writes) {
   return sum;
 }
 
-std::uint64_t writes_run(const Side& side) {
-  const std::vector<Shard> shards = side.shards();
-  std::atomic<std::uint64_t> writes = 0;
+std::vector<std::uint64_t> writes_run(const Side& side, const std::vector<Shard>& shards) {
+  std::vector<std::uint64_t> writes(shards.size());
   client::fan_out(shards.size(), [&](std::size_t index) {
     client::Client primary(shards[index].primary, side.access(), kInspectionTimeout);
-    writes += total(writes_run(primary));
+    writes[index] = total(writes_run(primary));
   });
   return writes;
 }
 
+std::string moves_of(const SlotSet& slots) {
+  return fmt::format("slots {:.80} of the source are changing their shard. {}", slots.text(), kNoMoves);
+}
+
 Obstacles unseen_losses(const Survey& from, const Survey& to) {
   Obstacles found;
-  if (from.with_other_slots)
-    found.push_back(fmt::format("the slots of {} are changing. {}", from.with_other_slots->text(), kNoMoves));
+  if (!from.moving.empty()) found.push_back(moves_of(from.moving));
   if (!from.other_database.empty()) {
     found.push_back(
         fmt::format("the source has keys in {}, and only database 0 can be carried", from.other_database));
   }
   if (!to.eviction_policy.empty()) {
     found.push_back(
-        fmt::format("the target may evict keys, since its maxmemory-policy is {}. Turn eviction off until "
+        fmt::format("the target may evict keys of slots {:.80}, since its maxmemory-policy is {}. Turn "
+                    "eviction off until "
                     "the migration has ended",
-                    to.eviction_policy));
+                    to.evicting.text(), to.eviction_policy));
   }
-  if (to.fenced) found.push_back("the target refuses writes. Run quorate unfence on it");
+  if (!to.blocked.empty())
+    found.push_back(fmt::format("the target refuses writes to slots {:.80}. Run quorate unfence on it",
+                                to.blocked.text()));
   return found;
 }
 
@@ -156,8 +190,8 @@ std::vector<std::string> check_before_copy(const Survey& from, const Survey& to,
       throw std::runtime_error("the source and the target are the same");
   }
   if (to.keys != 0 && !replaces)
-    throw std::runtime_error(
-        fmt::format("the target holds {} keys, and must be empty. Nothing was changed", to.keys));
+    throw std::runtime_error(fmt::format("the target holds {} keys{}, and must be empty. Nothing was changed",
+                                         to.keys, to.such_as));
   if (const Obstacles losses = unseen_losses(from, to); !losses.empty())
     throw std::runtime_error(losses.front());
   if (!from.disputed_library.empty()) {

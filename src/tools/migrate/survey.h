@@ -7,18 +7,20 @@ namespace quorate::migrate {
 
 // What a side's primaries hold, in all.
 struct Survey {
-  Survey(const Side& side, std::vector<Shard> shards, Duration timeout);
+  Survey(const Side& side, std::vector<Shard> shards, Duration timeout, bool wants_key = false);
 
   std::vector<Shard> shards;
   std::uint64_t keys = 0;
+  std::string such_as;  // If it `wants_key`: words that go on from "keys", and name one.
   std::uint64_t used_memory = 0;
   std::optional<std::uint64_t> maxmemory = 0;  // Nothing if a shard has no limit.
   std::uint64_t scripts = 0;
-  std::string other_database;   // One that holds keys, as "db3".
+  std::string other_database;   // One that holds keys, as "db3", and one of those keys.
   std::string eviction_policy;  // That of a shard which may evict keys, if any may.
   std::string notifications;    // The letters of notify-keyspace-events that any shard has.
-  bool fenced = false;
-  std::optional<Address> with_other_slots;  // A primary that says it has others, or is moving some.
+  SlotSet evicting;
+  SlotSet blocked;  // They refuse writes.
+  SlotSet moving;   // By the word of their primaries.
   std::vector<Libraries> libraries_by_shard;
   Libraries libraries;
   std::string disputed_library;  // One of which two shards have different versions.
@@ -29,7 +31,12 @@ struct Survey {
 using WriteCounts = std::map<std::string, std::uint64_t>;
 WriteCounts writes_run(client::Client& primary);
 std::uint64_t total(const WriteCounts& writes);
-std::uint64_t writes_run(const Side& side);
+std::vector<std::uint64_t> writes_run(const Side& side,
+                                      const std::vector<Shard>& shards);  // The total of each.
+
+// The slots in which `slots` differ from the shard that is most like them.
+SlotSet slots_unlike(const SlotSet& slots, const std::vector<Shard>& shards);
+std::string moves_of(const SlotSet& slots);  // The obstacle.
 
 // Throws std::runtime_error for what would make the copy wrong, and returns warnings about the rest. If the
 // copy `replaces` what the target holds, that may be anything.

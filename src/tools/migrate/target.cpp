@@ -53,7 +53,8 @@ std::vector<resp::Reply> Target::counted(const std::vector<client::Routed>& comm
 std::vector<resp::Reply> Target::run(const std::vector<client::Routed>& commands) {
   return guarded([&] {
     std::vector<resp::Reply> replies = counted(commands, [&] { return client_->pipeline(commands); });
-    for (const resp::Reply& reply : replies) check_server(reply, kTarget);
+    for (std::size_t i = 0; i < replies.size(); ++i)
+      check_server(replies[i], kTarget, commands[i].command[1]);
     return replies;
   });
 }

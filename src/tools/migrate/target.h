@@ -13,6 +13,7 @@ class Target {
   Target(const Side& side, SlotSet slots, OwnWrites& own_writes);
 
   // Each runs commands for keys, and gives the replies in order. One that is about the server is thrown.
+  // The key must be a command's first argument.
   std::vector<resp::Reply> run(const std::vector<client::Routed>& commands);
   // Sends each command once and in order, and returns refusals like other errors.
   std::vector<resp::Reply> run_once(const std::vector<client::Routed>& commands);
