@@ -3,9 +3,9 @@
 #include <fmt/core.h>
 
 #include "cli/target.h"
-#include "tools/migrate/fence.h"
 #include "tools/migrate/holds.h"
 #include "tools/migrate/migration.h"
+#include "tools/migrate/write_block.h"
 
 namespace quorate::cli {
 namespace {
@@ -84,7 +84,7 @@ Action define_unfence(Arguments& arguments) {
   return [target] {
     const migrate::Side side(client::parse_address(target->address), target->load_access(),
                              migrate::Side::Use::kSource);
-    migrate::Fence::around(side)->remove();
+    migrate::WriteBlock::around(side)->remove();
     fmt::print("{} at {} takes writes.\n", side.product(), target->address);
     return 0;
   };

@@ -80,23 +80,23 @@ void CutOver::open_target() {
   if (guard_) guard_->release();
 }
 
-Obstacles CutOver::lower_fence() {
+Obstacles CutOver::lower_write_block() {
   Obstacles found = or_error(
       "part of the source may still refuse writes. The command goes on trying to end that, and after its "
       "exit quorate unfence does",
-      [&] { return fence_->lower(), Obstacles(); });
-  if (std::exchange(fence_left_, !found.empty()) && found.empty())
+      [&] { return write_block_->lower(), Obstacles(); });
+  if (std::exchange(write_block_left_, !found.empty()) && found.empty())
     fmt::print("The source takes writes again.\n");
   return found;
 }
 
 Obstacles CutOver::inspect() {
-  if (fence_left_) lower_fence();  // A server that stays away is no obstacle to another cut-over.
+  if (write_block_left_) lower_write_block();  // A server that stays away is no obstacle to another cut-over.
   Obstacles found = inspect_sides();
   append(found, inspect_target());
-  if (job_.mode == Mode::kFollow && job_.fences) {
+  if (job_.mode == Mode::kFollow && job_.blocks_writes) {
     append(found, or_error("the source cannot be made to refuse writes (see --no-fence)",
-                           [&] { return fence_->check(), Obstacles(); }));
+                           [&] { return write_block_->check(), Obstacles(); }));
   }
   return found;
 }
@@ -150,18 +150,18 @@ Obstacles CutOver::await_quiet() {
 }
 
 // A shard's round shows that the server that it reads is still a primary, and the inspection that no other
-// is. So a round must come last, and the fence must have stood through it.
+// is. So a round must come last, and the write block must have stood through it.
 Obstacles CutOver::carry_last_changes() {
-  if (job_.fences) {
-    fence_->raise();
-    fence_gaps_ = fence_->keep();
+  if (job_.blocks_writes) {
+    write_block_->raise();
+    write_block_gaps_ = write_block_->keep();
     ++job_.write_stops;
   }
   Obstacles found = await_round();
   if (found.empty()) found = inspect_sides();
-  if (found.empty()) found = job_.fences ? await_round() : await_quiet();
+  if (found.empty()) found = job_.blocks_writes ? await_round() : await_quiet();
   if (found.empty()) found = inspect_target();
-  if (found.empty() && job_.fences) fence_->confirm();
+  if (found.empty() && job_.blocks_writes) write_block_->confirm();
   return found;
 }
 
@@ -173,11 +173,11 @@ Obstacles CutOver::make(bool only_if_quiet) {
   if (found.empty() && only_if_quiet)
     found = or_error("the source cannot be inspected", [&] { return await_quiet(); });
   // No length of silence tells an idle source from one whose clients have left.
-  if (found.empty() && only_if_quiet && job_.fences)
+  if (found.empty() && only_if_quiet && job_.blocks_writes)
     found = {"only Ctrl-C may make the source refuse writes"};
   if (found.empty()) {
     found = or_error("the source could not be made to refuse writes", [&] { return carry_last_changes(); });
-    if (!found.empty() && job_.fences) append(found, lower_fence());
+    if (!found.empty() && job_.blocks_writes) append(found, lower_write_block());
   }
   job_.cutting_over = false;
   return found;

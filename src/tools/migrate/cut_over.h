@@ -3,9 +3,9 @@
 
 #include <deque>
 
-#include "tools/migrate/fence.h"
 #include "tools/migrate/servers.h"
 #include "tools/migrate/target_guard.h"
+#include "tools/migrate/write_block.h"
 
 namespace quorate::migrate {
 
@@ -23,17 +23,19 @@ class CutOver {
   Obstacles inspect();
   Obstacles inspect_target();  // That part of it which looks for other clients of the target.
   // With none returned, the target has every change, and the source takes no more. Otherwise the source is as
-  // it was. With `only_if_quiet` it gives up if the source still takes writes, or would have to be fenced.
+  // it was. With `only_if_quiet` it gives up if the source still takes writes, or would have to be blocked.
   Obstacles make(bool only_if_quiet);
   // Once the shards' threads have ended. Throws std::runtime_error.
   void open_target();
-  // After make() has succeeded: where the fence may not last.
-  const std::vector<std::string>& fence_gaps() const { return fence_gaps_; }
-  bool fence_left() const { return fence_left_; }  // By one that failed. inspect() tries again to lift it.
+  // After make() has succeeded: where the write block may not last.
+  const std::vector<std::string>& write_block_gaps() const { return write_block_gaps_; }
+  bool write_block_left() const {
+    return write_block_left_;
+  }  // By one that failed. inspect() tries again to lift it.
 
  private:
   Obstacles inspect_sides();
-  Obstacles lower_fence();
+  Obstacles lower_write_block();
   SlotSet slots_where(absl::FunctionRef<bool(const ShardProgress&)> test) const;
   Obstacles await_shards();
   Obstacles await_round();
@@ -46,9 +48,9 @@ class CutOver {
   const std::string lineage_;  // Of a target that is Quorate, before anything was written to it.
   const std::unique_ptr<TargetGuard> guard_;  // None for a comparison.
   Servers other_side_{job_.from.is_quorate() ? job_.to : job_.from};
-  const std::unique_ptr<Fence> fence_ = Fence::around(job_.from);
-  std::vector<std::string> fence_gaps_;
-  bool fence_left_ = false;
+  const std::unique_ptr<WriteBlock> write_block_ = WriteBlock::around(job_.from);
+  std::vector<std::string> write_block_gaps_;
+  bool write_block_left_ = false;
 };
 
 }  // namespace quorate::migrate

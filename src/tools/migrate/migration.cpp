@@ -101,7 +101,8 @@ class Migration {
     for (const std::string& obstacle : obstacles) fmt::print("No cut-over: {}\n", obstacle);
     if (signal != SIGINT || insists) throw std::runtime_error("it was stopped before its end");
     fmt::print("Still following{}. To give up, press Ctrl-C again within {} s.\n",
-               cut_over_.fence_left() ? "" : ", with the source as it was", to_millis(kTimeToInsist) / 1000);
+               cut_over_.write_block_left() ? "" : ", with the source as it was",
+               to_millis(kTimeToInsist) / 1000);
     refused_at_ = os::now();
     ready_ = false;
     next_inspection_ = {};
@@ -114,7 +115,7 @@ class Migration {
     for (const std::future<void>& thread : threads_) thread.wait();
     cut_over_.open_target();
   } catch (const std::runtime_error& error) {
-    const bool blocked = job_.mode == Mode::kFollow && job_.fences;
+    const bool blocked = job_.mode == Mode::kFollow && job_.blocks_writes;
     throw TargetStillHeld(
         fmt::format("the target has every change{}, but may still withhold some slots: {}. To serve them, "
                     "run: quorate accept {}",
@@ -124,10 +125,10 @@ class Migration {
   void announce_success() {
     hand_over_target();
     fmt::print("The target has every change. Send the clients there now.\n");
-    if (!job_.fences) return;
+    if (!job_.blocks_writes) return;
     fmt::print("The source refuses writes from now on. To undo that, run: quorate unfence {}\n",
                job_.from.shards().front().primary.text());
-    for (const std::string& gap : cut_over_.fence_gaps()) fmt::print("But {}\n", gap);
+    for (const std::string& gap : cut_over_.write_block_gaps()) fmt::print("But {}\n", gap);
   }
 
   // A large side is inspected less often.
@@ -170,7 +171,7 @@ class Migration {
     fmt::print(
         "{}\n",
         !ready ? "No longer ready for the cut-over."
-        : job_.fences
+        : job_.blocks_writes
             ? "Ready for the cut-over: the two sides match. Ctrl-C here makes the source refuse writes for "
               "good."
             : "Ready for the cut-over: the two sides match. Stop the writes to the source for good, and then "

@@ -17,8 +17,8 @@ using Shard = client::SlotMap::Shard;
 inline constexpr Duration kRequestTimeout = 20s;
 // For the small questions that decide whether the cut-over may go ahead.
 inline constexpr Duration kInspectionTimeout = 3s;
-// A fence adds this to a server's min-replicas-to-write.
-inline constexpr std::uint64_t kFenceReplicas = 1'000'000;
+// A write block adds this to a server's min-replicas-to-write.
+inline constexpr std::uint64_t kBlockingReplicas = 1'000'000;
 inline constexpr std::string_view kSentinelChannel = "__sentinel__:hello";
 
 // Reasons why the cut-over would fail now.

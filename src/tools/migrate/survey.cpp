@@ -28,7 +28,8 @@ SlotSet changing_slots(const Side& side, client::Client& primary, const Shard& s
 // Words that go on from "keys". A server may refuse to show one.
 std::string such_as_a_key(client::Client& server) try {
   for (Scan scan; !scan.done();) {
-    if (const Keys keys = scan.next(server, 1000); !keys.empty()) return ", such as " + shown_key(keys.front());
+    if (const Keys keys = scan.next(server, 1000); !keys.empty())
+      return ", such as " + shown_key(keys.front());
   }
   return "";
 } catch (const client::RefusedError&) {
@@ -85,7 +86,7 @@ Survey::Survey(const Side& side, std::vector<Shard> some, Duration timeout, bool
     for (const char letter : settings["notify-keyspace-events"]) {
       if (notifications.find(letter) == std::string::npos) notifications += letter;
     }
-    if (settings["read-only"] == "yes" || number_in(settings["min-replicas-to-write"]) >= kFenceReplicas)
+    if (settings["read-only"] == "yes" || number_in(settings["min-replicas-to-write"]) >= kBlockingReplicas)
       blocked = blocked | shards[index].slots;
     moving = moving | changing;
     such_as = std::max(such_as, example);

@@ -1,4 +1,4 @@
-#include "tools/migrate/fence.h"
+#include "tools/migrate/write_block.h"
 
 #include <absl/functional/function_ref.h>
 #include <fmt/core.h>
@@ -11,23 +11,23 @@ namespace quorate::migrate {
 namespace {
 
 // The cluster's setting read-only, which lasts and reaches nodes that are away.
-class QuorateFence final : public Fence {
+class QuorateWriteBlock final : public WriteBlock {
  public:
-  explicit QuorateFence(const Side& side) : side_(side) {}
+  explicit QuorateWriteBlock(const Side& side) : side_(side) {}
 
   void check() override {
     tools::EveryNode nodes = connect();
-    count_fenced(nodes);
+    count_blocked(nodes);
   }
   void raise() override {
     tools::EveryNode nodes = connect();
-    raised_ |= count_fenced(nodes).first == 0;
+    raised_ |= count_blocked(nodes).first == 0;
     tools::share_setting(nodes, kName, "yes");
-    require_fenced(nodes);
+    require_blocked(nodes);
   }
   void confirm() override {
     tools::EveryNode nodes = connect();
-    require_fenced(nodes);
+    require_blocked(nodes);
   }
   void lower() override {
     if (raised_) remove();
@@ -37,9 +37,9 @@ class QuorateFence final : public Fence {
   void remove() override {
     tools::EveryNode nodes = connect();
     tools::share_setting(nodes, kName, std::nullopt);
-    if (const auto [fenced, all] = count_fenced(nodes); fenced != 0) {
+    if (const auto [blocked, all] = count_blocked(nodes); blocked != 0) {
       throw std::runtime_error(fmt::format(
-          "{} of {} nodes still refuse writes, since {} is in their own file, flags or environment", fenced,
+          "{} of {} nodes still refuse writes, since {} is in their own file, flags or environment", blocked,
           all, kName));
     }
   }
@@ -51,24 +51,24 @@ class QuorateFence final : public Fence {
     return tools::EveryNode(tools::Session(side_.shards().front().primary, side_.access()));
   }
 
-  static void require_fenced(tools::EveryNode& nodes) {
-    if (const auto [fenced, all] = count_fenced(nodes); fenced != all)
+  static void require_blocked(tools::EveryNode& nodes) {
+    if (const auto [blocked, all] = count_blocked(nodes); blocked != all)
       throw std::runtime_error("some nodes still take writes");
   }
 
   // Of the nodes that answer, which must be all that have not failed.
-  static std::pair<std::size_t, std::size_t> count_fenced(tools::EveryNode& nodes) {
+  static std::pair<std::size_t, std::size_t> count_blocked(tools::EveryNode& nodes) {
     const std::size_t answers = nodes.ask({"CONFIG", "GET", kName});
-    std::size_t fenced = 0;
+    std::size_t blocked = 0;
     for (const tools::EveryNode::Node& node : nodes.nodes()) {
       if (!node.obeyed() && (!node.failed || 2 * answers <= nodes.nodes().size()))
         throw std::runtime_error(node.trouble);
       if (!node.obeyed()) continue;
       if (node.reply.elements.size() != 2)
         throw std::runtime_error(node.address.text() + " runs an older release; upgrade it");
-      fenced += node.reply.elements[1].text == "yes";
+      blocked += node.reply.elements[1].text == "yes";
     }
-    return {fenced, answers};
+    return {blocked, answers};
   }
 
   const Side& side_;
@@ -77,9 +77,9 @@ class QuorateFence final : public Fence {
 
 // Asks each server for more replicas than it can have. Unlike CLIENT PAUSE, that parks no write for later,
 // and also refuses those that a pause has parked.
-class RedisFence final : public Fence {
+class RedisWriteBlock final : public WriteBlock {
  public:
-  explicit RedisFence(const Side& side) : servers_(side) {}
+  explicit RedisWriteBlock(const Side& side) : servers_(side) {}
 
   void check() override {
     on_each([&](const Address& address, client::Client& server) {
@@ -89,19 +89,19 @@ class RedisFence final : public Fence {
     });
   }
   void raise() override {
-    fenced_.clear();
+    blocked_.clear();
     on_each([&](const Address& address, client::Client& server) {
-      locked([&] { return fenced_.insert(address); });
+      locked([&] { return blocked_.insert(address); });
       const Limits limits = read(server);
-      if (limits.fenced()) return;
+      if (limits.blocked()) return;
       locked([&] { return raised_.insert(address); });
-      write(server, limits.with_fence());
+      write(server, limits.with_block());
     });
   }
   void confirm() override {
     servers_.look();
     for (auto& [address, server] : servers_.all()) {
-      if (server.client ? read(*server.client).fenced() : !fenced_.contains(address)) continue;
+      if (server.client ? read(*server.client).blocked() : !blocked_.contains(address)) continue;
       throw std::runtime_error(server.client ? address.text() + " has restarted, and takes writes"
                                              : server.trouble);
     }
@@ -139,15 +139,16 @@ class RedisFence final : public Fence {
   static constexpr const char* kReplicas = "min-replicas-to-write";
   static constexpr const char* kLag = "min-replicas-max-lag";
 
-  // A fence's number holds the earlier values, so that any later run can bring them back. A lag of 0 turns
-  // the rule off, and is noted by adding the fence twice.
+  // A write block's number holds the earlier values, so that any later run can bring them back. A lag of 0
+  // turns the rule off, and is noted by adding the write block twice.
   struct Limits {
-    bool fenced() const { return replicas >= kFenceReplicas && lag != 0; }
-    Limits with_fence() const {
-      return lag != 0 ? Limits{replicas + kFenceReplicas, lag} : Limits{replicas + 2 * kFenceReplicas, 10};
+    bool blocked() const { return replicas >= kBlockingReplicas && lag != 0; }
+    Limits with_block() const {
+      return lag != 0 ? Limits{replicas + kBlockingReplicas, lag}
+                      : Limits{replicas + 2 * kBlockingReplicas, 10};
     }
-    Limits without_fence() const {
-      return {replicas % kFenceReplicas, replicas < 2 * kFenceReplicas ? lag : 0};
+    Limits without_block() const {
+      return {replicas % kBlockingReplicas, replicas < 2 * kBlockingReplicas ? lag : 0};
     }
 
     std::uint64_t replicas;
@@ -172,8 +173,8 @@ class RedisFence final : public Fence {
   }
   static void lift(const Address& address, client::Client& server) {
     const Limits limits = read(server);
-    if (!limits.fenced()) return;
-    write(server, limits.without_fence());
+    if (!limits.blocked()) return;
+    write(server, limits.without_block());
     if (const std::string trouble = save(server);
         !trouble.empty() && !info(server, "server")["config_file"].empty())
       fmt::print("{} takes writes, but could not save that: {}\n", address.text(), trouble);
@@ -205,15 +206,15 @@ class RedisFence final : public Fence {
   Servers servers_;
   std::mutex mutex_;
   std::set<Address> tried_;
-  std::set<Address> fenced_;  // As of the last raise().
-  std::set<Address> raised_;  // By this run, and not yet lowered.
+  std::set<Address> blocked_;  // As of the last raise().
+  std::set<Address> raised_;   // By this run, and not yet lowered.
 };
 
 }  // namespace
 
-std::unique_ptr<Fence> Fence::around(const Side& side) {
-  if (side.is_quorate()) return std::make_unique<QuorateFence>(side);
-  return std::make_unique<RedisFence>(side);
+std::unique_ptr<WriteBlock> WriteBlock::around(const Side& side) {
+  if (side.is_quorate()) return std::make_unique<QuorateWriteBlock>(side);
+  return std::make_unique<RedisWriteBlock>(side);
 }
 
 }  // namespace quorate::migrate

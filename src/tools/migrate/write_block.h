@@ -1,4 +1,5 @@
 // Makes a side refuse writes, at its replicas too, so that a failover does not end that. Reads go on.
+// The manual and the commands call this the fence.
 #pragma once
 
 #include "tools/migrate/side.h"
@@ -6,21 +7,22 @@
 namespace quorate::migrate {
 
 // Its methods throw std::runtime_error if some server that is up did not do as asked.
-class Fence {
+class WriteBlock {
  public:
-  static std::unique_ptr<Fence> around(const Side& side);
-  virtual ~Fence() = default;
+  static std::unique_ptr<WriteBlock> around(const Side& side);
+  virtual ~WriteBlock() = default;
 
   // Finds out whether raise() would work, and changes nothing.
   virtual void check() = 0;
   virtual void raise() = 0;
-  // Throws unless all that raise() fenced still refuse writes. A restart can lift a fence that is not kept.
+  // Throws unless all that raise() blocked still refuse writes. A restart can lift a write block that is not
+  // kept.
   virtual void confirm() = 0;
   // Takes back what raise() and keep() did, also if that failed. It may be called until it succeeds.
   virtual void lower() = 0;
-  // Makes a raised fence outlast restarts, and says where it could not.
+  // Makes a raised write block outlast restarts, and says where it could not.
   virtual std::vector<std::string> keep() = 0;
-  // Ends a fence that an earlier run has left.
+  // Ends a write block that an earlier run has left.
   virtual void remove() = 0;
 };
 
