@@ -13,3 +13,25 @@ Each further recovery of that side uses up 116 days, as a model tester showed. I
 A clock that outran one cold start a second would pass 2^53 in ten days.
 
 **Tests.** `Recovery.EpochsPassThoseOfColdStartsThatTheSurvivorMissed`, and the tester's script.
+
+## The margins compounded
+
+**How it showed.** Rack A was recovered twice and failed, and rack B was then recovered. `FENCE` fell, because each recovery added its margin to the present number.
+
+| Option | Verdict |
+| --- | --- |
+| Set the number to 10^11 plus the hundredths of a second since 2026, at recoveries and cold renewals, and never lower it | The arithmetic holds: epochs stay below 2^53 for 253 years. But a cold renewal was known by its million, so it still had to add up to three hours of that clock. Built as the broken rule `D3_cold_by_clock`: after three reboots of A, B's epoch was 12 hours too low |
+| Make a cold renewal's step small everywhere, such as 10,000 | Ordinary ballots would cross such a step, and pass for a cold renewal. Not built |
+| Let every cluster's cold renewals follow the clock | One wrong clock at any restart would then move the numbers, and every cluster would have epochs of 16 digits. Not kept, but it was used as a test, as described below |
+| **After a recovery, cold renewals follow the clock too, and the roll says where the last one began** | Chosen (D3) |
+
+The clock counts from 1970, which needs no constant. It stood at 1.77 x 10^11 when 2026 began, so it passes what 0.2.1 issued on a side with up to 176 recoveries. A side's own numbers never fall in any case.
+
+A primary with an admission in doubt used to tell a cold renewal from the million of any record, even before it had the roll. With the clock it goes by the roll, or by a step of 100 in its own shard's record.
+
+Random faults seldom restart a cluster after a recovery. So the stories, the broken rules and the fixed seeds were also run once with `kFirstClockNumber` set to zero, which puts every cold renewal on the clock.
+Of 434, all passed but the two that assert the first number itself.
+
+**What remains.** The order rests on the clocks of the two sides, to about two seconds, as the choice of the later recovery already does. While a side's map lists a node of 0.2.1, each of its cold renewals still takes up to four hours.
+
+**Tests.** The broken rules `D3_clock` and `D3_cold_by_clock`, `cold_numbers_test.cpp`, and `test_a_later_recovery_passes_the_epochs...` in `tests/cluster/test_two_sides.py`, which fails on 0.2.1.

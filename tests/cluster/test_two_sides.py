@@ -109,3 +109,32 @@ def test_a_recovery_goes_on_until_the_target_of_a_move_is_settled(make_cluster):
     said = cluster.run("recover", asked.address, "--yes").stdout
     assert said.endswith("Shard 5 is still down.\nThe shards that waited need no recovery now.\n")
     wait_until(lambda: all(each["state"] != "down" for each in cluster.status()["shards"]), "every shard")
+
+
+def test_a_later_recovery_passes_the_epochs_of_a_side_that_was_recovered_twice_and_rebooted(make_cluster):
+    cluster = make_cluster(shards=1)
+    first, second, _ = cluster.copies()
+    cluster.kill()
+
+    def serve_alone(node):
+        node.start()
+
+        def epoch():
+            report = node.admin("RECOVER") or {}
+            if report.get("roll_lost") or report.get("shards"):
+                gone = cluster.gone() if report.get("must_be_gone") else []
+                cluster.run("recover", node.address, "--yes", "--timeout", 5, *gone, check=False)
+            return isinstance(reply := node.call("FENCE", "k"), list) and reply[1]
+
+        found = wait_until(epoch, "the node to serve")
+        node.kill()
+        return found
+
+    issued = [serve_alone(first)]
+    for votes in first.dir.glob("votes.*"):  # So that the roll is lost again.
+        votes.unlink()
+    issued.append(serve_alone(first))
+    assert first.log().count("replaced the lost roll") == 2
+    first.drop_shared_memory()
+    issued += [serve_alone(first), serve_alone(second)]
+    assert issued == sorted(set(issued)) and issued[-1] < 2**53

@@ -62,6 +62,7 @@ struct Plan {
   Duration sync_time = 2ms;
   Duration stall_timeout = 2s;
   std::size_t link_window = 64 << 10;
+  Duration began{};  // The wall clock as the simulation starts, since 1970. Only stories set it.
 
   unsigned nodes() const { return shards * (replicas + 1) + spares; }
   unsigned rack_of(unsigned node) const { return node % racks; }

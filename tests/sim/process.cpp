@@ -52,7 +52,7 @@ Process::Process(World& world, Machine& machine)
                      .seeds = world.seeds_of(machine.number),
                      .files = machine.folder.agent_files,
                      .seed = random(),
-                     .unix_us = world.stage.now().time_since_epoch().count(),
+                     .unix_us = (world.plan.began + world.stage.now().time_since_epoch()).count(),
                      .new_id = machine.starts == 1,
                      .highest_level = machine.highest_level};
   boot.files.receipt = machine.receipt;

@@ -4,13 +4,11 @@ namespace quorate::sim {
 
 using cluster::Record;
 
-namespace {
-
-std::uint64_t cold_starts(Epoch epoch) {
-  return cluster::cold_starts_before(cluster::ballot_number_of(epoch));
+std::uint64_t Records::cold_floor_of(Epoch epoch) const {
+  const std::uint64_t number = cluster::ballot_number_of(epoch);
+  const std::uint64_t seen = *std::prev(cold_floors_.upper_bound(number));
+  return std::max(seen, cluster::million_of(std::min(number, cluster::kFirstClockNumber)));
 }
-
-}  // namespace
 
 void Records::claimed(const cluster::Proposal& claim) {
   chosen_.try_emplace(claim.record.shard());
@@ -43,7 +41,8 @@ const Record* Records::unnoticed_base(const Record& record) const {
 // An operator's recovery may lie between the two.
 void Records::check_order(const Record& earlier, const Record& later) {
   if (later.retired()) return;
-  if (forgettable_.contains(earlier.epoch) && cold_starts(later.epoch) > cold_starts(earlier.epoch)) return;
+  if (forgettable_.contains(earlier.epoch) && cold_floor_of(later.epoch) > cold_floor_of(earlier.epoch))
+    return;
   const bool new_tenure = later.tenure != earlier.tenure;
   const bool follows = !earlier.retired() && (new_tenure ? later.tenure.value > earlier.epoch.value
                                                          : later.led_by(earlier.primary().copy));
@@ -56,8 +55,7 @@ void Records::check_order(const Record& earlier, const Record& later) {
 
 bool Records::check_roll(NodeNumber node, const cluster::Map& map) {
   const auto [known, is_new] = rolls_.try_emplace({map.cluster, map.roll().number}, map.roll());
-  cold_renewals_ =
-      std::max<std::uint64_t>(cold_renewals_, cluster::cold_starts_before(map.roll().ballot_number));
+  cold_floors_.insert(map.roll().cold_floor());
   if (!is_new && encoded(known->second) != encoded(map.roll())) {
     stage_.violate("two rolls of one number",
                    fmt::format("n{} holds another roll {}", node, map.roll().number));
@@ -68,8 +66,7 @@ bool Records::check_roll(NodeNumber node, const cluster::Map& map) {
 const cluster::Roll* Records::before_cold_renewal(const cluster::Map& map) const {
   auto place = rolls_.find({map.cluster, map.roll().number});
   if (place == rolls_.begin() || (--place)->first.first != map.cluster) return nullptr;
-  const bool cold = cluster::cold_starts_before(place->second.ballot_number) <
-                    cluster::cold_starts_before(map.roll().ballot_number);
+  const bool cold = place->second.cold_floor() < map.roll().cold_floor();
   return cold ? &place->second : nullptr;
 }
 
@@ -147,7 +144,8 @@ bool Records::can_come_back(const Record& record, bool by_synced_logs) const {
 }
 
 bool Records::is_in_doubt(const Record& record) const {
-  return std::max(cold_starts(Epoch(record.tenure.value)), cold_starts(record.outlived)) < cold_renewals_;
+  return cluster::ballot_number_of(std::max(Epoch(record.tenure.value), record.outlived)) <
+         *cold_floors_.rbegin();
 }
 
 bool Records::all_damaged(const Record& record) const {

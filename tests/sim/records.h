@@ -68,6 +68,7 @@ class Records {
   const cluster::Record* owner(Slot slot) const;
 
  private:
+  std::uint64_t cold_floor_of(Epoch epoch) const;
   void check_discard(NodeNumber node, bool keeps_log = false);
   void check_order(const cluster::Record& earlier, const cluster::Record& later);
 
@@ -78,7 +79,7 @@ class Records {
   std::map<ShardId, std::map<Epoch, cluster::Record>> chosen_;
   std::map<ShardId, cluster::Record> newest_;
   std::map<std::pair<ClusterId, std::uint64_t>, cluster::Roll> rolls_;
-  std::uint64_t cold_renewals_ = 0;
+  std::set<std::uint64_t> cold_floors_{0};  // Of every roll so far.
   std::map<CopyId, Copy> copies_;
   std::map<NodeNumber, CopyId> live_copies_;
 };

@@ -13,15 +13,6 @@ namespace {
 
 constexpr std::uint64_t kRollNumbersSkipped = 1'000'000;
 
-// Epochs are fencing tokens, so they must pass those of the abandoned side. That may have made many cold
-// starts, or have been recovered itself a while ago, so the time since the last recovery counts too.
-std::uint64_t ballot_numbers_skipped(const Roll& lost, std::uint64_t now_ms) {
-  constexpr std::uint64_t kColdStarts = 1000, kMillisPerBallot = 10;
-  constexpr std::uint64_t kStartOf2026 = 1'767'225'600'000;  // It keeps epochs far below 2^53.
-  const std::uint64_t since = std::min(std::max(lost.recovered_ms(), kStartOf2026), now_ms);
-  return kColdStarts * kBallotsPerColdStart + (now_ms - since) / kMillisPerBallot;
-}
-
 }  // namespace
 
 std::map<ShardId, Record> Recovery::latest_records() const {
@@ -96,9 +87,10 @@ std::string Recovery::conclude(const RecoveryScope& scope, const std::string& to
         throw Refused(fmt::format("{} is still reading its folder; ask again", map_.name(node)));
     }
     records = latest_records();
-    roll += describe_lost_roll(
-        settle_slots(records, map_, call_.holdings(),
-                     map_.top_ballot_number() + ballot_numbers_skipped(map_.roll(), log_.unix_ms())));
+    std::uint64_t top = map_.top_ballot_number();
+    for (const auto& [shard, record] : records) top = std::max(top, ballot_number_of(record.epoch));
+    const std::uint64_t number = number_for_recovery(top, map_.common_level(), log_.unix_ms(), random_);
+    roll += describe_lost_roll(settle_slots(records, map_, call_.holdings(), number));
   }
   if (going_back) roll += describe_going_back();
   Json report = {{"roll_lost", whole},
@@ -164,6 +156,7 @@ void Recovery::replace_roll(const std::map<ShardId, Record>& records) {
   Roll roll = founding_roll(map_, old.number + kRollNumbersSkipped, old.replicas);
   roll.level = std::max(roll.level, old.level);
   roll.recovered = true;
+  if (follows_clock(roll.ballot_number, roll.level)) roll.cold_from = roll.ballot_number;
   // A recovery that began since, while this node stalled, must count as the later.
   const std::uint64_t age_ms = to_millis(timers_.now() - call_.began());
   const std::uint64_t called_ms = log_.unix_ms() - std::min(age_ms, log_.unix_ms());

@@ -101,9 +101,9 @@ Renewal Renewer::merged_renewal() const {
 // R2. If every node that has answered has an older folder, this roll had a successor already. The two must
 // share no number and no epoch, and the one that is running should replace the one that has stopped.
 void Renewer::start_afresh(Renewal& renewal) const {
-  const std::uint64_t million = cold_starts_before(renewal.ballot_number) + 1;
   renewal.ballot_number =
-      next_open_number(million * kBallotsPerColdStart + random_.below(kBallotsPerColdStart / 2));
+      number_for_cold_renewal(renewal.ballot_number, renewal.level, log_.unix_ms(), random_);
+  renewal.cold = renewal.level >= kThirdProtocolLevel;
   if (QUORATE_BROKEN("R2_number")) return;
   const std::uint64_t millis = log_.unix_ms();
   renewal.skipped = millis > renewal.number ? millis - renewal.number : random_.below(kBallotsPerColdStart);

@@ -145,10 +145,15 @@ void PendingChanges::tell_primary() {
 // R5. The joiner may have been admitted, and have taken over, in records that the voters have since
 // forgotten.
 void PendingChanges::end_if_claim_may_be_forgotten(const Record& record) {
+  // A record from after a cold renewal can arrive before its roll.
+  const auto before_cold_renewal = [&](std::uint64_t claimed) {
+    const std::uint64_t cold_from = map_.roll().cold_from;
+    if (cold_from == 0) return claimed < million_of(map_.top_ballot_number());
+    return claimed < cold_from || claimed + kLeastColdStep <= ballot_number_of(record.epoch);
+  };
   const bool in_doubt = std::ranges::any_of(pending_.admissions, [&](const Admission& admission) {
     return admission.claimed && !record.find(admission.member.copy) &&
-           cold_starts_before(ballot_number_of(admission.claimed)) <
-               cold_starts_before(map_.top_ballot_number());
+           before_cold_renewal(ballot_number_of(admission.claimed));
   });
   if (in_doubt && !std::exchange(pending_.ending, true))
     orders_.add(replication::StartAnew{map_.self().copy});

@@ -129,7 +129,7 @@ class Map {
   absl::flat_hash_map<NodeId, std::uint32_t> index_;
   Spellings racks_;
   Spellings hosts_;
-  std::vector<std::pair<RunId, std::uint64_t>> heard_;  // By place, with the cold starts until then.
+  std::vector<std::pair<RunId, std::uint64_t>> heard_;  // By place, with the cold floor at that time.
   std::size_t population_ = 0;                          // The rest of `listed_` are tombstones.
   std::deque<Record> records_;                          // By shard. A zero epoch marks a gap.
   std::set<ShardId> own_shards_;

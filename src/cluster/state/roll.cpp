@@ -30,7 +30,9 @@ const Record* Roll::pending_for(ShardId shard) const {
 Roll Roll::after(const Renewal& renewal) const {
   Roll next{renewal.next_roll(),   replicas, renewal.seated,  renewal.margin,
             renewal.ballot_number, floors,   renewal.pending, std::max(level, renewal.level)};
-  next.recovered = recovered && cold_starts_before(next.ballot_number) == cold_starts_before(ballot_number);
+  next.cold_from =
+      renewal.cold && follows_clock(next.ballot_number, next.level) ? next.ballot_number : cold_from;
+  next.recovered = recovered && next.cold_floor() == cold_floor();
   next.survivors = survivors;
   for (std::size_t seat = 0; seat < seats.size(); ++seat) {
     if (!std::ranges::binary_search(renewal.unseated, seat)) next.seats.push_back(seats[seat]);

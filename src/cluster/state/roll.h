@@ -8,6 +8,7 @@
 #include "base/codec.h"
 #include "base/ids.h"
 #include "base/protocol.h"
+#include "cluster/state/cold_numbers.h"
 #include "cluster/state/record.h"
 
 namespace quorate::cluster {
@@ -20,13 +21,6 @@ struct Seat {
   friend auto operator<=>(const Seat&, const Seat&) = default;
 };
 
-// A renewal that may rest on older folders goes on to the next million of ballot numbers (R2). So a tenure
-// shows whether it began before one.
-inline constexpr std::uint64_t kBallotsPerColdStart = 1'000'000;
-constexpr std::uint64_t cold_starts_before(std::uint64_t ballot_number) {
-  return ballot_number / kBallotsPerColdStart;
-}
-
 // The value that a renewal chooses: the next roll, as its differences from this one.
 struct Renewal {
   std::uint64_t number = 0;  // One above this roll's.
@@ -38,10 +32,11 @@ struct Renewal {
   std::vector<Record> pending;
   ProtocolLevel level = kFirstProtocolLevel;
   std::uint64_t skipped = 0;  // Numbers that the next roll passes over (R2).
+  bool cold = false;          // It may rest on older folders (R2). False below level 3.
 
   std::uint64_t next_roll() const { return number + skipped; }
 
-  QUORATE_FIELDS(number, unseated, seated, margin, ballot_number, floors, pending, level, skipped)
+  QUORATE_FIELDS(number, unseated, seated, margin, ballot_number, floors, pending, level, skipped, cold)
   static constexpr std::size_t kFormat1Fields = 7;
 };
 
@@ -67,6 +62,8 @@ struct Roll {
   ProtocolLevel level = kFirstProtocolLevel;  // In force: every node knows it. It never falls.
   bool recovered = false;  // Since the last cold renewal, an operator has given up the nodes that were away.
   std::optional<Survivors> survivors;
+  std::uint64_t cold_from =
+      0;  // The ballot number of the last cold renewal, once those follow the clock (D3).
 
   std::size_t majority() const { return seats.size() / 2 + 1; }
   std::uint64_t recovered_ms() const { return survivors ? survivors->unix_ms : 0; }
@@ -74,14 +71,17 @@ struct Roll {
   bool seats_run(const NodeId& node, RunId run) const;
   Epoch floor(ShardId shard) const;
   const Record* pending_for(ShardId shard) const;
+  // Ballot numbers below this are from before the last renewal that may have rested on older folders (R2).
+  std::uint64_t cold_floor() const { return cold_from != 0 ? cold_from : million_of(ballot_number); }
   // The voters cannot have forgotten a record since this one's primary was last known to be running.
   bool vouches_for(const Record& record) const {
     const Epoch running = std::max(Epoch(record.tenure.value), record.outlived);
-    return cold_starts_before(ballot_number_of(running)) >= cold_starts_before(ballot_number);
+    return ballot_number_of(running) >= cold_floor();
   }
   Roll after(const Renewal& renewal) const;
 
-  QUORATE_FIELDS(number, replicas, seats, margin, ballot_number, floors, pending, level, recovered, survivors)
+  QUORATE_FIELDS(number, replicas, seats, margin, ballot_number, floors, pending, level, recovered, survivors,
+                 cold_from)
   static constexpr std::size_t kFormat1Fields = 7;
   bool valid() const;
 };

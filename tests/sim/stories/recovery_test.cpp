@@ -302,7 +302,7 @@ STORY(Recovery, EpochsPassThoseOfColdStartsThatTheSurvivorMissed) {
     story.run_for(5s);
   }
   const Epoch before = story.record(0).epoch;
-  ASSERT_GE(cluster::cold_starts_before(cluster::ballot_number_of(before)), 3);
+  ASSERT_GE(cluster::ballot_number_of(before), 3 * cluster::kBallotsPerColdStart);
   story.stage.overlook_violations();
   story.lose(others, Loss::kKill);
   story.start(survivor);

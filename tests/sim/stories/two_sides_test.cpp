@@ -10,6 +10,8 @@ namespace {
 using nlohmann::json;
 using testing::HasSubstr;
 
+constexpr Duration kADayIn2027 = 1'800'000'000s;
+
 cluster::Answer confirm_recovery(Story& story, NodeNumber node, const std::vector<std::string>& gone) {
   json request{{"all", true}, {"gone", gone}};
   request["confirm"] = json::parse(ask(story, node, "RECOVER", request.dump()).text)["token"];
@@ -99,7 +101,7 @@ STORY(TwoSides, ASilentCopyNeedsNoNameBesideAMateThatHasEnded) {
 
 STORY(TwoSides, AnOperatorGoesBackToTheSideThatWasLeftOut) {
   for (const bool restart : {false, true}) {
-    Story story({.spares = 3, .racks = 3});
+    Story story({.spares = 3, .racks = 3, .began = kADayIn2027});
     const Nodes kept = recover_falsely(story, [](NodeNumber) { return true; }), away = story.all_but(kept);
     const Epoch issued = story.process(kept[0])->agent().map().top_epoch();
     EXPECT_FALSE(confirm_recovery(story, away[0], {}).ok);
@@ -182,6 +184,39 @@ void the_side_that_was_left_out_restarts_alone() {
   for (const NodeNumber node : away) story.start(node);
   story.run_for(10s);
   expect_one_side(story);
+}
+
+void a_side_is_recovered_twice_and_reboots_before_another_is_recovered() {
+  Story story({.shards = 1, .began = kADayIn2027});
+  const Nodes copies = story.copies(0);
+  stop_judging(story);
+  story.lose(copies, Loss::kKill);
+  const auto serve_alone = [&](NodeNumber node) {
+    story.start(node);
+    for (int step = 0; step < 2; ++step) {
+      story.run_for(3s);
+      recover(story, node);
+    }
+    story.run_for(1s);
+    if (!story.process(node)->data().replica().leading()) throw Violation{"a shard stays down", ""};
+    return story.process(node)->agent().map().roll();
+  };
+  serve_alone(copies[0]);
+  story.kill(copies[0]);
+  story.damage(copies[0], World::Damage::kNoTable);
+  serve_alone(copies[0]);
+  for (int reboot = 0; reboot < 3; ++reboot) {
+    const cluster::Roll before = story.process(copies[0])->agent().map().roll();
+    story.cut_power(copies[0]);
+    const cluster::Roll after = serve_alone(copies[0]);
+    if (after.cold_floor() <= before.ballot_number)
+      throw Violation{"a cold renewal passes for a warm one", ""};
+  }
+  const Epoch issued = story.process(copies[0])->agent().map().epoch(ShardId(0));
+  story.kill(copies[0]);
+  serve_alone(copies[1]);
+  const Epoch later = story.process(copies[1])->agent().map().epoch(ShardId(0));
+  if (later <= issued) throw Violation{kEpochFalls, fmt::format("{} after {}", later.value, issued.value)};
 }
 
 }  // namespace quorate::sim

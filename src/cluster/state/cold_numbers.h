@@ -1,0 +1,31 @@
+// The ballot number at which a cold renewal or a recovery goes on (R2, D3).
+#pragma once
+
+#include <cstdint>
+
+#include "base/protocol.h"
+#include "base/random.h"
+
+namespace quorate::cluster {
+
+// A cluster counts its cold renewals in millions of ballot numbers, until it is first recovered.
+inline constexpr std::uint64_t kBallotsPerColdStart = 1'000'000;
+constexpr std::uint64_t million_of(std::uint64_t number) { return number - number % kBallotsPerColdStart; }
+
+// From then on they follow the clock, in hundredths of a second since 1970. Two sides that never speak have
+// nothing else in common. A million would be three hours of it, so one reboot would outrun a later recovery.
+inline constexpr std::uint64_t kFirstClockNumber = 176'722'560'000;  // The start of 2026.
+inline constexpr std::uint64_t kLeastColdStep = 100;
+
+// Whether a roll with that number and level says where its last cold renewal began, in Roll::cold_from.
+constexpr bool follows_clock(std::uint64_t number, ProtocolLevel level) {
+  return number >= kFirstClockNumber && level >= kThirdProtocolLevel;
+}
+
+// Each is above `top`, the highest number that is known.
+std::uint64_t number_for_cold_renewal(std::uint64_t top, ProtocolLevel level, std::uint64_t unix_ms,
+                                      Random& random);
+std::uint64_t number_for_recovery(std::uint64_t top, ProtocolLevel level, std::uint64_t unix_ms,
+                                  Random& random);
+
+}  // namespace quorate::cluster
