@@ -33,6 +33,14 @@ The bar was left unsaved [on purpose](bug-abandoned-side-goes-on.md), so that an
 
 Nodes are barred one by one, and their side renews its roll meanwhile, so barred nodes hold different rolls. They therefore still exchange maps, though they answer no probe.
 
-**Cost.** A program that runs `recover` beside nodes that are down must now name them. The refusal ends with the option to give.
+## What a model tester broke
 
-**Tests.** `tests/cluster/test_two_sides.py`, whose two tests of the refusal fail on 0.2.1, the stories of `TwoSides`, and the broken rules `D1_gone`, `D1_ended` and `D2_remember`.
+| First form | How it failed | Now |
+| --- | --- | --- |
+| A node needed no name if a new node was born at its address on the same host | A pod's default host label is its own name, so a cut-off pod's replacement has both. Two sides took writes in 2 runs of 2 | Every silent node is named |
+| If only a few nodes were barred, going back only lifted their bars | The side kept its old id. Its epochs were below the recovered side's, whose nodes barred it when they returned, in 3 runs of 3 | The rest are barred first, and the roll is always replaced |
+| The tool went on at a node of 0.2.1 | That node knows no `--gone`, and split the cluster | The tool refuses |
+
+**Cost.** A program that runs `recover` beside nodes that are down or were emptied must now name them. The refusal ends with the option to give.
+
+**Tests.** `tests/cluster/test_two_sides.py`, whose tests of the refusal and of the bar fail on 0.2.1, the stories of `TwoSides`, and the broken rules `D1_gone`, `D1_ended` and `D2_remember`.

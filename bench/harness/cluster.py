@@ -110,8 +110,8 @@ class Cluster:
         return self.awake()[0].address
 
     def gone(self, nodes: Sequence[Node] | None = None) -> list[str]:
-        """The options by which `quorate recover` is told that those nodes, or all that are down, are gone."""
-        nodes = [node for node in self.nodes if not node.running] if nodes is None else nodes
+        """Tells `quorate recover` that those nodes are gone. By default, all that are down or were wiped."""
+        nodes = [node for node in self.nodes if node.wiped or not node.running] if nodes is None else nodes
         return ["--gone", ",".join(node.address for node in nodes)] if nodes else []
 
     def rack(self, name: str) -> list[Node]:

@@ -38,6 +38,7 @@ class Node(Server):
         self.seeds: list[str] | None = None  # By default, three of the other nodes.
         self.wrapper: list[str] = []  # A command that execs the node, such as prlimit.
         self.id: str | None = None
+        self.wiped = False  # At any time so far.
 
     def __repr__(self) -> str:
         return f"<node {self.address} {self.rack} {(self.id or '')[:8]}>"
@@ -69,6 +70,7 @@ class Node(Server):
         """Loses the folder and the shared memory, as with a new machine."""
         self.drop_shared_memory()
         shutil.rmtree(self.dir)
+        self.wiped = True
 
     def drop_shared_memory(self) -> None:
         """What a reboot does."""

@@ -110,7 +110,10 @@ Json recover_step(client::Client& client, const RecoverArguments& options) {
       throw std::runtime_error("no shard can be recovered as things stand, so none was changed");
     }
   }
-  if (const Json refusal = report.value("refusal", Json()); !refusal.is_null())
+  if (!report.contains("refusal"))
+    throw std::runtime_error(
+        "that node runs an earlier release, which could make two sides; upgrade the survivors first");
+  if (const Json& refusal = report.at("refusal"); !refusal.is_null())
     throw std::runtime_error(shown(refusal));
   confirm("Acknowledged writes may be lost.", options.yes);
 

@@ -86,7 +86,11 @@ def recover(addresses):
         if report["roll_lost"] or report["shards"]:
             say(f"  recover: {report['roll']}; shards {[shard['shard'] for shard in report['shards']]}")
             revived.extend(slots for shard in report["shards"] for slots in shard["slots"])
-            succeeds("recover", addresses[0], "--all", "--yes")  # It refuses if the picture has just changed.
+            running = {admin(address, "NODE")["id"] for address in addresses}
+            ended = {node["id"] for node in admin(addresses[0], "STATUS")["nodes"]} - running
+            gone = ["--gone", ",".join(ended)] if ended else []
+            # It refuses if the picture has just changed.
+            succeeds("recover", addresses[0], "--all", "--yes", *gone)
         return at_full_strength(addresses)
 
     wait_for(done, "recovery", 60, pause=1)

@@ -102,11 +102,11 @@ def test_recover_asks_before_it_revives_a_dead_shard(cluster):
     cluster.start(copies)
     wait_until(lambda: any(shard["choice"] for shard in recovery(cluster.primary(1)).get("shards", [])))
 
-    declined = quorate("recover", cluster.primary(1).address, input="no\n", check=False)
+    declined = quorate("recover", cluster.primary(1).address, *cluster.gone(), input="no\n", check=False)
     assert declined.returncode == 1 and "Shard 0" in declined.stdout and "At risk" in declined.stdout
     assert all(isinstance(node.call("GET", lost), Error) for node in cluster.nodes)
 
-    quorate("recover", cluster.primary(1).address, input="yes\n")
+    quorate("recover", cluster.primary(1).address, *cluster.gone(), input="yes\n")
     cluster.wait_healthy()
     assert (cluster.call("GET", lost), cluster.call("GET", kept)) == (None, "kept")
 

@@ -110,6 +110,10 @@ def test_a_lost_roll_refuses_a_cold_start_and_points_to_recover(make_cluster):
 
     wait_until(lambda: "quorate recover" in cluster.run("status", seats[2].address, check=False).stdout)
     assert {node.call("GET", keys[0]).code for node in cluster.nodes} <= {"TRYAGAIN", "MOVED", "CLUSTERDOWN"}
-    wait_until(lambda: cluster.run("recover", seats[2].address, "--yes", check=False).returncode == 0)
+    wait_until(
+        lambda: (
+            cluster.run("recover", seats[2].address, "--yes", *cluster.gone(), check=False).returncode == 0
+        )
+    )
     assert [cluster.call("GET", key) for key in keys] == ["kept"] * 3
     cluster.wait_healthy()

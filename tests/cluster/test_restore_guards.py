@@ -74,7 +74,7 @@ def test_the_restore_that_recover_names_spares_other_shards_after_a_resharding(m
             cluster.run("backup", cluster.address, folder / "backup")
     cluster.primary(1).restart(empty=True)
     wait_until(lambda: "gone" in cluster.run("recover", cluster.address, input="no\n", check=False).stdout)
-    said = cluster.run("recover", cluster.address, "--shard", 1, "--yes").stdout
+    said = cluster.run("recover", cluster.address, "--shard", 1, "--yes", *cluster.gone()).stdout
     advice = said.partition("To fill it: quorate ")[2].replace("FOLDER", str(folder / "backup")).split()
     assert advice[0] == "restore"
     cluster.run("reshard", cluster.address, "--shards", 1, "--yes")
@@ -131,7 +131,12 @@ def test_a_restore_cannot_end_at_a_shard_that_was_recovered_meanwhile(make_clust
     for node in early, primary, other:
         node.start()
     wait_until(
-        lambda: cluster.run("recover", early.address, "--shard", 0, "--yes", check=False).returncode == 0
+        lambda: (
+            cluster.run(
+                "recover", early.address, "--shard", 0, "--yes", *cluster.gone(), check=False
+            ).returncode
+            == 0
+        )
     )
     cluster.wait_healthy()
     assert "recovered" in cluster.primary(0).call("QUORATE", "IMPORT", "END", token, "")
@@ -166,7 +171,7 @@ def test_a_restore_clears_a_recovered_mark_on_slots_that_have_left(make_cluster,
         node.start()
 
     def recovered():  # The lost nodes may have held most seats, and then the roll is recovered first.
-        cluster.run("recover", early.address, "--yes", check=False)
+        cluster.run("recover", early.address, "--yes", *cluster.gone(), check=False)
         return early.call("ROLE")[0] == "master" and "restore has not ended" in str(early.call("SCAN", 0))
 
     wait_until(recovered)

@@ -106,7 +106,7 @@ def test_a_recovery_goes_on_until_the_target_of_a_move_is_settled(make_cluster):
 
     wait_until(lambda: awaited() == [None, shard], "two dead shards")
     subprocess.run(["nft", "flush ruleset"], check=True)
-    said = cluster.run("recover", asked.address, "--yes").stdout
+    said = cluster.run("recover", asked.address, "--yes", *cluster.gone()).stdout
     assert said.endswith("Shard 5 is still down.\nThe shards that waited need no recovery now.\n")
     wait_until(lambda: all(each["state"] != "down" for each in cluster.status()["shards"]), "every shard")
 

@@ -117,7 +117,7 @@ def test_a_target_that_was_recovered_is_not_cut_over_to(make_peers, make_cluster
     lost.start()
     asked = cluster.primary(0)
     wait_until(lambda: any(shard["choice"] for shard in (asked.admin("RECOVER") or {}).get("shards", [])))
-    cluster.run("recover", asked.address, "--yes")
+    cluster.run("recover", asked.address, "--yes", *cluster.gone())
     migration.wait_for("Problem: the target has been recovered")
     migration.signal(signal.SIGINT)
     migration.wait_for("(?s)No cut-over: .*Still following")

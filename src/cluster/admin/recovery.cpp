@@ -22,22 +22,26 @@ std::map<ShardId, Record> Recovery::latest_records() const {
   return latest;
 }
 
+std::string Recovery::describe_seats() const {
+  return fmt::format("{} of {} seats answer", call_.tally().total(), map_.roll().seats.size());
+}
+
 std::string Recovery::describe_lost_roll(bool slots_in_question) const {
   const auto absent = [this](const NodeEntry& entry) { return !call_.present().contains(entry.id); };
+  const std::string why =
+      call_.left_out().empty()
+          ? describe_seats() + ", too few to renew the roll"
+          : fmt::format(
+                "an earlier recovery left out {} of the nodes that answer. This one goes back to them, and "
+                "gives up every write that the recovered cluster has taken since",
+                call_.left_out().size());
   return fmt::format(
-      ", too few to renew the roll. Recovery makes a new cluster of the {} nodes that answer, and bars the "
-      "other {}. Writes that only those others hold are lost{}",
-      call_.present().size(), std::ranges::count_if(map_.nodes(), absent),
+      "{}. Recovery makes a new cluster of the {} nodes that answer, and bars the other {}. Writes that only "
+      "those others hold are lost{}",
+      why, call_.present().size(), std::ranges::count_if(map_.nodes(), absent),
       slots_in_question ? ". Slots were moving, and each stays with its source unless a log or record shows "
                           "that it left. The target then sets its own keys of it aside as a backup"
                         : "");
-}
-
-std::string Recovery::describe_going_back() const {
-  return fmt::format(
-      ". An earlier recovery left out {} of the nodes that answer. This one goes back to them, and gives up "
-      "every write that the recovered cluster has taken since",
-      call_.left_out().size());
 }
 
 // A shard's primary may know a later record than this node does, if the voters have accepted one.
@@ -70,16 +74,15 @@ std::string Recovery::conclude(const RecoveryScope& scope, const std::string& to
     throw Refused(
         "the clocks of the hosts that answer disagree, or give a time that has passed, so no node would "
         "lead. Set them right, or start another host");
-  const bool lost = !may_renew(map_, call_.tally(), call_.present());
-  const bool going_back = !call_.left_out().empty();
-  const bool whole = lost || going_back;  // It is about the whole cluster, and not yet about shards.
+  const bool can_renew = may_renew(map_, call_.tally(), call_.present());
+  const bool lost = !can_renew || !call_.left_out().empty();
   const RevivalPlanner planner(map_, call_.holdings());
-  std::vector<RevivalPlan> dead = whole ? std::vector<RevivalPlan>() : planner.plan(scope);
+  std::vector<RevivalPlan> dead = lost ? std::vector<RevivalPlan>() : planner.plan(scope);
   const SilentNodes silent(map_, call_.present(), scope.gone);
-  const SilentNodes::Nodes side = whole ? silent.side_of_cluster() : find_sides(silent, dead);
+  const SilentNodes::Nodes side = lost ? silent.side_of_cluster() : find_sides(silent, dead);
   const std::string refusal = silent.refusal(side);
 
-  std::string roll = fmt::format("{} of {} seats answer", call_.tally().total(), map_.roll().seats.size());
+  std::string roll = describe_seats();
   std::map<ShardId, Record> records;
   if (lost) {
     for (const auto& [node, holding] : call_.holdings()) {
@@ -90,10 +93,9 @@ std::string Recovery::conclude(const RecoveryScope& scope, const std::string& to
     std::uint64_t top = map_.top_ballot_number();
     for (const auto& [shard, record] : records) top = std::max(top, ballot_number_of(record.epoch));
     const std::uint64_t number = number_for_recovery(top, map_.common_level(), log_.unix_ms(), random_);
-    roll += describe_lost_roll(settle_slots(records, map_, call_.holdings(), number));
+    roll = describe_lost_roll(settle_slots(records, map_, call_.holdings(), number));
   }
-  if (going_back) roll += describe_going_back();
-  Json report = {{"roll_lost", whole},
+  Json report = {{"roll_lost", lost},
                  {"roll", roll},
                  {"shards", Json::array()},
                  {"must_be_gone", silent.names_of(side)},
@@ -102,17 +104,17 @@ std::string Recovery::conclude(const RecoveryScope& scope, const std::string& to
   for (const RevivalPlan& plan : dead) report["shards"].push_back(planner.describe(plan));
   const std::string picture =
       encoded(text_of(report["shards"])) +
-      (whole ? encoded(std::vector(call_.present().begin(), call_.present().end())) : "");
+      (lost ? encoded(std::vector(call_.present().begin(), call_.present().end())) : "");
   report["token"] = hex_id(XXH3_64bits_withSeed(picture.data(), picture.size(), map_.cluster.value));
 
   if (!token.empty()) {
     if (report["token"] != token) throw Refused("the cluster has changed since that report; look again");
-    if (!whole && dead.empty()) throw Refused("there is nothing to recover");
+    if (!lost && dead.empty()) throw Refused("there is nothing to recover");
     if (!refusal.empty()) throw Refused(refusal);
-    if (whole && call_.stale()) throw Refused("this node stalled while it called the others; ask again");
+    if (lost && call_.stale()) throw Refused("this node stalled while it called the others; ask again");
     if (lost && !timers_.reached(rival_until_))
       throw Refused(fmt::format("{} has just been asked to recover too; ask again", map_.name(rival_)));
-    if (whole) readmit();
+    if (lost && can_renew) bar_the_rest();
     if (lost) replace_roll(records);
     revivals_ = dead;
     for (const RevivalPlan& revival : revivals_) {
@@ -130,12 +132,10 @@ std::string Recovery::conclude(const RecoveryScope& scope, const std::string& to
   return text_of(report);
 }
 
-// The other nodes hear of it from repeat_orders().
-void Recovery::readmit() {
-  learner_.readmit();
-  former_ = map_.cluster;
-  reborn_.assign(call_.present().begin(), call_.present().end());
-  std::erase(reborn_, map_.id);
+// The nodes that are not barred could still hold ballots, whose records the new roll would lack.
+void Recovery::bar_the_rest() {
+  for (const NodeId& node : call_.present()) outbox_.send(node, Reborn{.soon = true});
+  throw Refused("the nodes that were not yet barred are stopping first; ask again");
 }
 
 // The survivors become a cluster with a new id, so no message of the abandoned side can ever count here.
@@ -152,7 +152,10 @@ void Recovery::replace_roll(const std::map<ShardId, Record>& records) {
     barred.version = entry.version.next();
     learner_.learn(barred);
   }
-  learner_.join(successor_of(map_.cluster, random_()));
+  former_ = map_.cluster;
+  learner_.join(successor_of(former_, random_()));
+  reborn_.assign(call_.present().begin(), call_.present().end());
+  std::erase(reborn_, map_.id);
   Roll roll = founding_roll(map_, old.number + kRollNumbersSkipped, old.replicas);
   roll.level = std::max(roll.level, old.level);
   roll.recovered = true;

@@ -43,10 +43,10 @@ class Recovery {
 
  private:
   std::map<ShardId, Record> latest_records() const;
+  std::string describe_seats() const;
   std::string describe_lost_roll(bool slots_in_question) const;
-  std::string describe_going_back() const;
   SilentNodes::Nodes find_sides(const SilentNodes& silent, std::vector<RevivalPlan>& dead) const;
-  void readmit();
+  [[noreturn]] void bar_the_rest();
   void replace_roll(const std::map<ShardId, Record>& records);
   void repeat_orders();
 

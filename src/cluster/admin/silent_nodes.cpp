@@ -24,22 +24,12 @@ std::string plain_label(std::string label) {
 
 }  // namespace
 
-// A node that was born at the same address on the same host shows that the folder there was emptied. On
-// another host it shows nothing, since a scheduler gives a cut-off node's name to its replacement.
-bool SilentNodes::is_silent(const NodeEntry& node) const {
-  const auto replaces = [&](const NodeEntry& other) {
-    return other.first_run && other.host == node.host && present_.contains(other.id) &&
-           other.address.text() == node.address.text();
-  };
-  return !node.forgotten() && !present_.contains(node.id) && std::ranges::none_of(map_.nodes(), replaces);
-}
-
+// A new node at its address shows nothing, since a scheduler gives a cut-off node's names to its replacement.
 bool SilentNodes::has_ended(const Member& member) const {
   const NodeEntry* node = map_.node(member.node);
-  if (!node) return true;
+  if (!node || node->forgotten()) return true;
   // The entry of a node that a recovery left out names no copy, which is not that node's own word.
-  if (node->copy && node->supersedes(member)) return true;
-  return !present_.contains(node->id) && !is_silent(*node);
+  return node->copy && node->supersedes(member);
 }
 
 bool SilentNodes::is_named(const NodeEntry& node) const {
@@ -50,7 +40,7 @@ bool SilentNodes::is_named(const NodeEntry& node) const {
 SilentNodes::Nodes SilentNodes::side_of_cluster() const {
   Nodes side;
   for (const NodeEntry& node : map_.nodes()) {
-    if (is_silent(node)) side.push_back(&node);
+    if (!present_.contains(node.id)) side.push_back(&node);
   }
   return side;
 }
@@ -89,7 +79,7 @@ std::vector<std::string> SilentNodes::names_of(const Nodes& side) const {
 std::string SilentNodes::refusal(const Nodes& side) const {
   std::set<std::string> unnamed;
   for (const NodeEntry* node : side) {
-    if (!is_named(*node)) unnamed.insert(fmt::format("{} on {}", node->address.text(), node->host));
+    if (!is_named(*node)) unnamed.insert(fmt::format("{} on {}", node->name(), node->host));
   }
   if (unnamed.empty()) return {};
   std::string text =

@@ -33,7 +33,6 @@ class SilentNodes {
   std::string refusal(const Nodes& side) const;
 
  private:
-  bool is_silent(const NodeEntry& node) const;
   bool has_ended(const Member& member) const;
   bool is_named(const NodeEntry& node) const;
 

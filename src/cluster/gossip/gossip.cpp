@@ -183,7 +183,7 @@ void Gossip::adopt(const Sender& from, Roll roll, std::optional<Renewal> renewal
 }
 
 void Gossip::on(const Sender&, const Reborn& reborn) {
-  learner_.readmit();
+  if (reborn.soon) return learner_.bar(kWhyLeftOut);
   if (!reborn.cluster || reborn.cluster == map_.cluster) return;
   log_.add({.kind = EventKind::kRecover,
             .text = fmt::format("an operator has replaced the lost roll; the cluster is now {:016x}",

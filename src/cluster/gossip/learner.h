@@ -31,9 +31,8 @@ class Learner {
 
   void publish(const NodeEntry& self) { map_.overwrite(self); }
   void set_home(std::optional<ShardId> home) { map_.home = home; }
-  void join(ClusterId cluster);  // Any roll of a former cluster goes.
+  void join(ClusterId cluster);  // Any roll of a former cluster goes, and so does the bar of its recovery.
   void bar(std::string_view why);
-  void readmit();  // A later recovery goes on with this node, whether or not an earlier one left it out.
   // From the folder, so none of it is news.
   void restore(ClusterId cluster, std::span<const Record> records, std::span<const NodeEntry> others,
                const Goal& goal, const Roll& roll);

@@ -1,9 +1,10 @@
 """The last release recovers one rack, which is then upgraded node by node. It must come back from a clean stop.
 In the control the present program recovers it."""
 
+import subprocess
 import time
 
-from kit import CONTROL, EARLIER, Fleet, end, reply, tool, until
+from kit import CONTROL, EARLIER, QUORATE, Fleet, end, reply, tool, until
 
 PORTS = list(range(9000, 9009))
 A = PORTS[::3]
@@ -16,7 +17,9 @@ with Fleet() as f:
     f.kill([p for p in PORTS if p not in A])
     time.sleep(2)
     for _ in range(2):
-        tool("recover", "127.0.0.1:9000", "--yes", "--timeout", 4)
+        command = [QUORATE if CONTROL else EARLIER, "recover", "127.0.0.1:9000", "--yes", "--timeout", "4"]
+        gone = ",".join(f"127.0.0.1:{p}" for p in PORTS if p not in A)
+        subprocess.run(command + (["--gone", gone] if CONTROL else []), check=False)
     time.sleep(2)
     for p in A:
         f.kill([p], 15)

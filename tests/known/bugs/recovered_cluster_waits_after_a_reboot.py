@@ -16,7 +16,15 @@ with Fleet() as fleet:
     fleet.kill([port for port in PORTS if port not in rack])
     time.sleep(2)
     for _ in range(2):
-        tool("recover", f"127.0.0.1:{seed}", "--yes", "--timeout", 4)
+        tool(
+            "recover",
+            f"127.0.0.1:{seed}",
+            "--yes",
+            "--timeout",
+            4,
+            "--gone",
+            ",".join(f"127.0.0.1:{port}" for port in PORTS if port not in rack),
+        )
     time.sleep(3)
     assert ask(seed, "GET", "b") == "kept"
     fleet.kill(rack, 15, power=not CONTROL)

@@ -17,7 +17,9 @@ with Fleet() as fleet:
     time.sleep(2)
     asked = C(9003, 10)
     token = json.loads(asked("QUORATE", "RECOVER"))["token"]
-    asked.send(["QUORATE", "RECOVER", json.dumps({"confirm": token})])
+    asked.send(
+        ["QUORATE", "RECOVER", json.dumps({"confirm": token, "gone": [f"127.0.0.1:{port}" for port in lost]})]
+    )
     time.sleep(0.25)
     fleet.kill([9000])
     assert json.loads(asked.read())["started"]

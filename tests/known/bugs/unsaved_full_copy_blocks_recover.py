@@ -52,7 +52,9 @@ with Fleet(flags=FLAGS) as fleet, contextlib.ExitStack() as stack:
         fleet.start([replica])
     time.sleep(4)
     for _ in range(2):
-        code, said = tool("recover", f"127.0.0.1:{other}", "--yes", "--timeout", 10)
+        code, said = tool(
+            "recover", f"127.0.0.1:{other}", "--yes", "--timeout", 10, "--gone", f"127.0.0.1:{primary}"
+        )
         print(said)
         if served := until(lambda: reply(other, "GET", "{b}hold") == "12.50", 4):
             break

@@ -76,7 +76,7 @@ STORY(TwoSides, AShardThatIsCutOffWholeIsRecoveredOnlyOnceEachHostIsNamed) {
     const cluster::Answer answer = confirm_recovery(story, asked, hosts);
     hosts.push_back(fmt::format("H-{}", story.machine(node).host));
     EXPECT_FALSE(answer.ok);
-    EXPECT_THAT(answer.text, HasSubstr(fmt::format("{} on h{}", story.machine(node).address.text(),
+    EXPECT_THAT(answer.text, HasSubstr(fmt::format("({}) on h{}", story.machine(node).address.text(),
                                                    story.machine(node).host)));
     story.run_for(2s);
     expect_one_side(story);
@@ -85,6 +85,19 @@ STORY(TwoSides, AShardThatIsCutOffWholeIsRecoveredOnlyOnceEachHostIsNamed) {
   EXPECT_TRUE(confirm_recovery(story, asked, hosts).ok);
   story.run_for(3s);
   EXPECT_EQ(primaries_of_one_shard(story, story.all()), 1);
+}
+
+// A scheduler that starts them gives them the addresses and labels of the nodes that it has given up.
+STORY(TwoSides, EmptyReplacementsDoNotShowThatAShardIsGone) {
+  Story story({.shards = 7, .racks = 7});
+  const Nodes copies = story.copies(0);
+  stop_judging(story);
+  story.lose(copies, Loss::kKill);
+  for (const NodeNumber node : copies) story.damage(node, World::Damage::kEmpty);
+  story.regain(copies, Loss::kKill);
+  story.run_for(8s);
+  EXPECT_THAT(confirm_recovery(story, story.primary(1), {}).text, HasSubstr("second side"));
+  EXPECT_TRUE(confirm_recovery(story, story.primary(1), unused_ids(story)).ok);
 }
 
 STORY(TwoSides, ASilentCopyNeedsNoNameBesideAMateThatHasEnded) {
@@ -122,18 +135,22 @@ STORY(TwoSides, AnOperatorGoesBackToTheSideThatWasLeftOut) {
 }
 
 STORY(TwoSides, AnOperatorGoesBackToASideOfWhichOneNodeWasBarred) {
-  Story story({.shards = 5, .spares = 3, .racks = 5});
+  Story story({.shards = 5, .spares = 3, .racks = 5, .began = kADayIn2027});
   const NodeNumber barred = story.candidate(0);
   const Nodes kept = recover_falsely(story, [&](NodeNumber node) { return node == barred; });
   const Nodes away = story.all_but(kept);
   ASSERT_THAT(ask(story, barred, "STATUS").text, HasSubstr("without this node"));
+  const Epoch issued = story.process(kept[0])->agent().map().top_epoch();
   story.lose(kept, Loss::kKill);
-  const ClusterId cluster = story.process(barred)->agent().map().cluster;
   ASSERT_FALSE(recover(story, barred));  // Its first call brings it the present roll.
+  ASSERT_FALSE(recover(story, barred));  // Its second bars the others.
   ASSERT_TRUE(recover(story, barred));
   story.run_for(10s);
+  EXPECT_GT(story.process(barred)->agent().map().epoch(ShardId(0)), issued);
+  story.regain(kept, Loss::kKill);
+  story.run_for(10s);
   expect_every_shard_to_serve(story, away);
-  EXPECT_EQ(story.process(barred)->agent().map().cluster, cluster);
+  EXPECT_THAT(ask(story, kept[0], "STATUS").text, HasSubstr("without this node"));
 }
 
 }  // namespace
