@@ -33,8 +33,8 @@ Action define_node(Arguments& arguments) {
   app.allow_extras();
   arguments.footer(
       "Each setting can also be given in the file, or in the environment as QUORATE_NODE_TIMEOUT and so on.\n"
-      "SIGTERM hands over before the node stops. SIGINT stops it at once and changes nothing in the "
-      "cluster.");
+      "SIGTERM hands over, and stops the node once its shard can spare it. SIGINT stops it at once and "
+      "changes nothing in the cluster.");
   return [file, flags, &app]() -> int {
     for (const std::string& extra : app.remaining()) {
       if (!extra.starts_with("--")) throw std::runtime_error(fmt::format("unexpected argument '{}'", extra));

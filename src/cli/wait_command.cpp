@@ -20,10 +20,11 @@ struct WaitArguments {
 // Empty if there is nothing more to wait for. Only the node itself knows for sure that it has caught up.
 std::string obstacle(const Target& target) {
   client::Client client = target.connect(2s);
-  const bool ready = Json::parse(client.demand({"QUORATE", "NODE"}).text).at("ready");
+  const Json node = Json::parse(client.demand({"QUORATE", "NODE"}).text);
   const Json status = Json::parse(client.demand({"QUORATE", "STATUS"}).text);
   if (status.at("state") == "unformed") return "the node is in no cluster yet";
-  if (!ready) return "the node is catching up";
+  if (!node.at("ready"))
+    return "the node is not ready: " + tools::shown(node.value("why_not_ready", Json("not in sync")));
   for (const Json& problem : status.at("problems")) {
     // Other problems are no reason to hold a restart back, which may well be their cure.
     constexpr std::array kObstacles = {"isolated", "roll", "down", "electing", "read-only", "short", "disk"};

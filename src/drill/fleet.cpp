@@ -9,6 +9,7 @@
 
 #include "drill/folders.h"
 #include "drill/machine.h"
+#include "os/clock.h"
 #include "os/entropy.h"
 #include "storage/posix_file_system.h"
 #include "tools/local/process.h"
@@ -18,6 +19,7 @@ namespace fs = std::filesystem;
 namespace {
 
 constexpr Duration kStopLimit = 30s;
+constexpr Duration kGracePeriod = 11s;
 constexpr Duration kLongestFade = 3ms;
 constexpr std::size_t kLogLinesShown = 8;
 constexpr std::size_t kNamesShown = 9;
@@ -127,7 +129,22 @@ void Fleet::kill(const Nodes& nodes) { stop(nodes, SIGKILL); }
 
 void Fleet::stop(const Nodes& nodes, int signal) {
   tell_to_end(nodes, signal);
+  if (signal == SIGTERM) interrupt_needed(nodes);
   await_end(nodes);
+}
+
+// Amid other faults, a node may rightly outlast SIGTERM. Its service manager then sends SIGINT.
+void Fleet::interrupt_needed(const Nodes& nodes) {
+  const Instant deadline = os::now() + kGracePeriod;
+  for (const std::size_t index : nodes - down_) {
+    if (tools::wait_for_exit(node(index).pid, std::max<Duration>(deadline - os::now(), 0ms))) continue;
+    bool needed = false;
+    std::ifstream log(node(index).log());
+    for (std::string line; std::getline(log, line);)
+      needed = line.find("is listening on") == line.npos &&
+               (needed || line.find("cannot do without it") != line.npos);
+    if (needed) tell_to_end({index}, SIGINT);
+  }
 }
 
 void Fleet::tell_to_end(const Nodes& nodes, int signal) {

@@ -85,6 +85,7 @@ class Fleet {
   void launch(std::size_t index);
   void send(const Nodes& nodes, int signal);
   void tell_to_end(const Nodes& nodes, int signal);
+  void interrupt_needed(const Nodes& nodes);
   void await_end(const Nodes& nodes);
   void unhang();
 

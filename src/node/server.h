@@ -73,9 +73,9 @@ class Server {
 
   // These come early: signals must be blocked before any thread starts, and every stream needs the loop.
   net::Loop loop_;
-  Shutdown shutdown_{{settings_, service_manager_, bus_, agent_, replica_, service_, executor_, clients_,
-                      broadcaster_, listener_},
-                     loop_};
+  Shutdown shutdown_{
+      {service_manager_, bus_, agent_, replica_, service_, executor_, clients_, broadcaster_, listener_},
+      loop_};
   net::Mailbox<BusNews> news_;
   net::Resolver resolver_;
 

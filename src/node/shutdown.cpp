@@ -13,7 +13,6 @@ namespace quorate::node {
 namespace {
 
 constexpr Duration kCheckEvery = 2ms;
-constexpr Duration kLeaveSlack = 1s;
 constexpr Duration kClientsMovedAfter = 200ms;
 constexpr Duration kMaxRedirecting = 2s;
 constexpr Duration kSubscribersMovedAfter = 600ms;
@@ -34,7 +33,7 @@ void Shutdown::on_signal() {
   signalfd_siginfo signal{};
   if (::read(signals_.fd(), &signal, sizeof signal) < 0 || stage_ >= Stage::kConfirming) return;
   parts_.service_manager.notify("STOPPING=1");
-  if (signal.ssi_signo == SIGTERM && stage_ == Stage::kServing) return leave();
+  if (signal.ssi_signo == SIGTERM) return leave();
   os::log_info("Stopping at once, with no change to the cluster's records");
   stop_serving();
 }
@@ -45,9 +44,11 @@ void Shutdown::enter(Stage stage, Duration limit) {
   deadline_ = entered_at_ + limit;
 }
 
+// Orchestrators repeat SIGTERM, so a second one must not overrule a shard's need.
 void Shutdown::leave() {
+  if (begun()) return os::log_info("Still handing over. SIGINT stops this node at once");
   os::log_info("Handing over before stopping");
-  enter(Stage::kLeaving, parts_.settings.leave_timeout + kLeaveSlack);
+  stage_ = Stage::kLeaving;
   parts_.agent.ask("LEAVE", "", [this](const cluster::Answer&) {
     if (stage_ != Stage::kLeaving) return;
     feeds_gateways_ = std::ranges::any_of(parts_.clients.all(),
@@ -89,7 +90,7 @@ bool Shutdown::stage_complete(Instant now) const {
 }
 
 Instant Shutdown::tick(Instant now) {
-  if (stage_ == Stage::kServing) return kNever;
+  if (stage_ <= Stage::kLeaving) return kNever;
   if (now >= deadline_ || stage_complete(now)) {
     if (stage_ < Stage::kConfirming) {
       stop_serving();

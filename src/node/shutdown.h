@@ -1,7 +1,7 @@
 // Stops a node when a signal asks, without leaving any request unanswered.
 //
-// SIGTERM leaves the cluster first: the node hands over, and then redirects until its clients have moved.
-// SIGINT, or a second SIGTERM, changes no record, so that a whole cluster can stop and later start as it was.
+// SIGTERM leaves the cluster first: the node serves until the agent says that it can be spared, and then
+// redirects until its clients have moved. SIGINT changes no record and waits for no other node.
 #pragma once
 
 #include "base/time.h"
@@ -16,7 +16,6 @@ namespace quorate::node {
 class Shutdown {
  public:
   struct Parts {
-    const Settings& settings;
     os::ServiceManager& service_manager;
     Bus& bus;
     AgentCalls& agent;

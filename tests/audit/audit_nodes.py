@@ -190,8 +190,19 @@ class Nodes:
 
     def stop(self, number, *nodes):
         self.signal(number, *nodes)
+        started = time.monotonic()
         for node in nodes:
-            self.processes.pop(node).wait(60)
+            process = self.processes.pop(node)
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                process.wait(max(started + 11 - time.monotonic(), 0))
+            if process.poll() is None and self._says_it_is_needed(node):
+                process.send_signal(signal.SIGINT)
+            process.wait(max(started + 60 - time.monotonic(), 0))
+
+    def _says_it_is_needed(self, node):
+        """Amid other faults, a node may rightly outlast SIGTERM. Its service manager then sends SIGINT."""
+        log = (self.folder / f"{self.name(node)}.log").read_text(errors="replace")
+        return "cannot do without it" in log.rpartition("is listening on")[2]
 
     def revive(self):
         self.signal(signal.SIGCONT, *self.processes)

@@ -108,7 +108,7 @@ def test_a_subscriber_to_events_is_closed_if_it_reaches_a_primary_after_its_take
     with gateway.connect() as subscriber:
         assert subscriber.call("SUBSCRIBE", "__keyevent@0__:set")
         gateway.pause()
-        node.terminate()
+        cluster.stop([node])  # SIGTERM would hand the shard to a spare.
         node.start()
         wait_until(lambda: node.call("SET", "missed", 1) == "OK", "the node to serve")
         gateway.resume()

@@ -3,6 +3,8 @@
 import configparser
 import contextlib
 import os
+import shlex
+import signal
 import socket
 import subprocess
 from pathlib import Path
@@ -19,7 +21,8 @@ class Unit:
     def __init__(self, root, port):
         unit = configparser.ConfigParser(interpolation=None)
         unit.read(root / "usr/lib/systemd/system/quorate@.service")
-        words = unit["Service"]["ExecStart"].replace("%i", str(port)).replace('"', "").split()
+        self.service = unit["Service"]
+        words = self.service["ExecStart"].replace("%i", str(port)).replace('"', "").split()
         self.command = [f"{root}{word}" if word.startswith("/") else word for word in words]
         self.address = f"127.0.0.1:{port}"
         self.notify_path = root / f"notify-{port}"
@@ -34,9 +37,18 @@ class Unit:
             self.process = subprocess.Popen(self.command, env=environment)
             assert [manager.recv(99) for _ in range(3)] == [b"READY=1", b"WATCHDOG=1", b"WATCHDOG=1"]
 
-    def stop(self):
-        self.process.terminate()
-        assert self.process.wait(60) == 0
+    def stop(self, patience=60):
+        """Returns whether ExecStop ended the node in time, with no need for KillSignal."""
+        command = shlex.split(self.service["ExecStop"].lstrip("-").replace("$$", "$"))
+        with subprocess.Popen(command, env=os.environ | {"MAINPID": str(self.process.pid)}) as stopper:
+            try:
+                in_time = self.process.wait(patience) == 0
+            except subprocess.TimeoutExpired:
+                in_time = False
+                assert stopper.poll() is None
+                self.process.send_signal(signal.Signals[self.service["KillSignal"]])
+            assert self.process.wait(60) == 0 and stopper.wait(60) == 0
+        return in_time
 
 
 @pytest.mark.slow
@@ -60,11 +72,13 @@ def test_the_package_runs_a_cluster_through_a_rolling_restart(folder, ports):
         bench = cleanup.enter_context(contextlib.closing(Bench(addresses, folder)))
         bench.wait_running()
         for unit in units:
-            unit.stop()
+            assert unit.stop()
             unit.start()
             quorate("wait", unit.address)
         bench.wait_served()
         bench.finish()
+        assert units[0].stop()
+        assert not units[1].stop(patience=1)  # Its shard needs it.
 
 
 def test_the_gateways_unit_starts_with_the_packaged_options(make_cluster, folder):

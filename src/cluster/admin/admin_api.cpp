@@ -51,6 +51,8 @@ void AdminApi::on(const Sender& from, const PreVoteReply& present) {
   voters_.on(from, present);
 }
 
+bool AdminApi::isolated() const { return map_.barred() || gossip_.isolated() || has_heard_no_one(map_); }
+
 AdminApi::Work AdminApi::start_create(const Json& request) {
   Json created = fleet_.create(request);
   founding_.begin();
@@ -65,8 +67,7 @@ AdminApi::Work AdminApi::start_create(const Json& request) {
 
 // With no majority of the voters nothing is declared FAIL, so a map that shows no trouble proves nothing.
 AdminApi::Work AdminApi::start_status() {
-  const bool isolated = map_.barred() || gossip_.isolated() || has_heard_no_one(map_);
-  if (!map_.formed() || isolated) return answer(describe_cluster(map_, isolated));
+  if (!map_.formed() || isolated()) return answer(describe_cluster(map_, isolated()));
   voters_.begin();
   return [this]() -> std::optional<std::string> {
     if (voters_.calling()) return std::nullopt;
@@ -126,14 +127,12 @@ AdminApi::Work AdminApi::start_failover() {
 
 AdminApi::Work AdminApi::start(const std::string& verb, const std::string& json) {
   const Json request = parse_request(json);
-  if (verb == "NODE")
-    return answer(
-        describe_node(map_, *assignment_.status(), store_.knows_cluster() && !has_heard_no_one(map_)));
+  if (verb == "NODE") return answer(describe_node(map_, *assignment_.status(), readiness_.obstacle()));
   if (verb == "STATUS") return start_status();
   if (verb == "EVENTS") return answer(describe_events(log_, request));
   if (verb == "CREATE") return start_create(request);
   if (verb == "LEAVE") {
-    departure_.begin();
+    departure_.begin(isolated());
     return [this]() -> std::optional<std::string> {
       const std::optional<bool> clean = departure_.turn();
       return clean ? std::optional(text_of({{"clean", *clean}})) : std::nullopt;

@@ -10,6 +10,7 @@
 #include "cluster/admin/departure.h"
 #include "cluster/admin/fleet.h"
 #include "cluster/admin/founding.h"
+#include "cluster/admin/readiness.h"
 #include "cluster/admin/recovery.h"
 #include "cluster/gossip/gossip.h"
 #include "cluster/runtime/event_log.h"
@@ -25,7 +26,7 @@ class AdminApi {
  public:
   AdminApi(const LocalMap& map, const Timing& timing, Timers& timers, Random& random, Outbox& outbox,
            const EventLog& log, AcceptorStore& store, Gossip& gossip, const Assignment& assignment,
-           Departure& departure, Recovery& recovery, FleetVerbs& fleet)
+           const Readiness& readiness, Departure& departure, Recovery& recovery, FleetVerbs& fleet)
       : map_(map),
         timing_(timing),
         timers_(timers),
@@ -35,6 +36,7 @@ class AdminApi {
         store_(store),
         gossip_(gossip),
         assignment_(assignment),
+        readiness_(readiness),
         departure_(departure),
         recovery_(recovery),
         fleet_(fleet) {}
@@ -57,6 +59,7 @@ class AdminApi {
     Work work;
   };
 
+  bool isolated() const;
   Work start(const std::string& verb, const std::string& json);
   Work start_create(const Json& request);
   Work start_status();
@@ -74,6 +77,7 @@ class AdminApi {
   AcceptorStore& store_;
   Gossip& gossip_;
   const Assignment& assignment_;
+  const Readiness& readiness_;
   Departure& departure_;
   Recovery& recovery_;
   FleetVerbs& fleet_;

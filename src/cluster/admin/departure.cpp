@@ -1,15 +1,26 @@
 #include "cluster/admin/departure.h"
 
-#include "cluster/state/seating.h"
+#include <fmt/format.h>
+
+#include "base/testing.h"
+#include "cluster/gossip/gossip.h"
+#include "cluster/state/succession.h"
 
 namespace quorate::cluster {
+namespace {
 
-void Departure::begin() {
+constexpr std::size_t kStayersProbed = 3;  // On each beat.
+
+bool runs_on(const NodeEntry& node) { return node.alive() && !node.leaving; }
+
+}  // namespace
+
+void Departure::begin(bool isolated) {
   if (began_ != kNever) return;
-  began_ = timers_.now();
-
+  began_ = company_at_ = timers_.now();
   log_.add(
       {.kind = EventKind::kLeave, .text = "this node is stopping, and hands over first", .node = map_.id});
+  if (!map_.formed() || isolated) clean_ = !map_.formed();
 }
 
 void Departure::on(const Sender&, const Drain& drain) {
@@ -20,49 +31,84 @@ void Departure::on(const Sender&, const Drain& drain) {
             .node = map_.id});
 }
 
-bool Departure::whole_shard_leaving() const {
-  const Record* record = map_.home_record();
-  return record && record->find(map_.id) &&
-         std::ranges::all_of(record->in_sync, [this](const Member& member) {
-           const NodeEntry* entry = map_.node(member.node);
-           return !entry || entry->leaving || !entry->alive();
+// A sender whose entry has changed since this node's news of it may be stopping too.
+void Departure::heard_from(const Header& sender) {
+  const NodeEntry* entry = leaving() ? map_.node(sender.node) : nullptr;
+  if (entry && !entry->leaving && entry->version >= sender.version) company_at_ = timers_.now();
+}
+
+// Once the voters have stopped, nothing is declared FAIL. So a node that the map shows as running must also
+// be heard.
+bool Departure::others_stay() {
+  const auto& nodes = map_.nodes();
+  if (timers_.reached_or_wake(next_probe_)) {
+    std::vector<NodeId> stayers;
+    for (std::size_t step = 0; step < nodes.size() && stayers.size() < kStayersProbed; ++step) {
+      probed_ = (probed_ + 1) % nodes.size();
+      if (runs_on(nodes[probed_])) stayers.push_back(nodes[probed_].id);
+    }
+    outbox_.send(stayers, make_probe(map_, false, false));
+    timers_.wake_by(next_probe_ = timers_.now() + timing_.probe_beat);
+  }
+  const Duration patience = map_.cluster_stopping() ? timing_.leave_silence_amid_stop : timing_.leave_silence;
+  return !timers_.reached_or_wake(company_at_ + patience);
+}
+
+bool Departure::waiting_can_help(ShardId shard) const {
+  const Record& record = *map_.record(shard);
+  if (map_.live_copies(record) == 0) {
+    return map_.self().activity == NodeEntry::Activity::kLoading ||
+           condition_of(map_, record).state != Condition::State::kDown;
+  }
+  // With no replicas, no node will come back to share the shard, and no other shard can lend a copy.
+  return map_.copies() > 1 || std::ranges::any_of(map_.nodes(), [&](const NodeEntry& node) {
+           return node.staying() && node.shard.value_or(shard) == shard;
          });
 }
 
-bool Departure::relief_coming(const Record& record) const {
-  return map_.live_copies(record) > map_.min_copies() ||
-         std::ranges::any_of(map_.nodes(), [&](const NodeEntry& entry) {
-           return entry.staying() && entry.shard == record.shard() && !record.find(entry.copy);
-         });
+void Departure::say(const Need& need) {
+  const std::string who =
+      need.kind == Need::Kind::kCopy ? fmt::format("shard {}", need.shard.value) : "a majority of the voters";
+  const Vitals::Problem problem{
+      "needed", fmt::format("was told to stop, but {} cannot do without it. It keeps serving until it can be "
+                            "spared; SIGINT stops it at once",
+                            who)};
+  if (std::exchange(problem_, problem) != problem)
+    log_.add({.kind = EventKind::kLeave, .text = "this node " + problem.text, .node = map_.id});
 }
 
 std::optional<bool> Departure::progress() {
-  if (!map_.formed() || map_.cluster_stopping()) return true;
-  if (gossip_.isolated() || timers_.reached_or_wake(began_ + timing_.leave_limit)) return false;
-  if (!timers_.reached_or_wake(began_ + timing_.leave_grace +
-                               timing_.leave_grace_per_node * map_.nodes().size()))
-    return std::nullopt;
-  if (whole_shard_leaving() && !draining_) return true;
-  draining_ = true;
+  if (!map_.self().leaving) return std::nullopt;  // Its entry follows in this pass.
+  if (std::ranges::none_of(map_.nodes(), runs_on)) return true;
+  if (!others_stay()) return map_.cluster_stopping();
 
-  const Record* record = map_.home_record();
-  if (record && record->find(map_.self().copy)) {
-    if (!relief_coming(*record) && timers_.reached_or_wake(began_ + timing_.leave_hopeless_after))
-      return false;
-    return std::nullopt;
+  // No record changes while the signal may still be on its way to the other nodes.
+  Duration grace = timing_.leave_grace + timing_.leave_grace_per_node * map_.nodes().size();
+  if (map_.cluster_stopping() && !draining_) grace += timing_.leave_grace_amid_stop;
+  if (drained_from_ == kNever && !timers_.reached_or_wake(began_ + grace)) return std::nullopt;
+  const std::optional<Need> need = need_for(map_, map_.self());
+  if (need && need->kind == Need::Kind::kCopy && !waiting_can_help(need->shard)) return false;
+  drained_from_ = std::min(drained_from_, timers_.now());
+  draining_ = true;
+  if (!map_.self().draining) return std::nullopt;
+
+  if (!need) return true;
+  if (need->kind == Need::Kind::kSeat || QUORATE_BROKEN("U2_stays")) {
+    problem_.reset();
+    if (timers_.reached_or_wake(began_ + timing_.leave_limit)) return false;
+  } else if (timers_.reached_or_wake(drained_from_ + timing_.leave_complain_after)) {
+    say(*need);
   }
-  if (!map_.roll().seat_of(map_.id)) return true;
-  const std::vector<Seat> wanted = wanted_seats(map_);
-  if (map_.self().draining && std::ranges::find(wanted, map_.id, &Seat::node) != wanted.end()) return true;
   return std::nullopt;
 }
 
 std::optional<bool> Departure::turn() {
   if (began_ == kNever) return std::nullopt;
-  if (!clean_) {
-    clean_ = progress();
-    if (!clean_) return std::nullopt;
+  if (!clean_) clean_ = progress();
+  if (!clean_) return std::nullopt;
+  if (ended_ == kNever) {
     ended_ = timers_.now();
+    problem_.reset();
     store_.save_map_if_changed();
   }
   return store_.idle() || store_.failing() || timers_.reached_or_wake(ended_ + timing_.leave_save_within)

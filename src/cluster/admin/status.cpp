@@ -277,13 +277,8 @@ class Report {
 
 }  // namespace
 
-Json describe_node(const LocalMap& map, const replication::Status& status, bool saved) {
-  using Phase = replication::Status::Phase;
+Json describe_node(const LocalMap& map, const replication::Status& status, const std::string& why_not_ready) {
   const NodeEntry& self = map.self();
-
-  const Record* record = map.home_record();
-  const bool in_sync = record && record->find(self.copy) &&
-                       (status.phase == Phase::kLeading || status.phase == Phase::kFollowing);
   return {{"id", self.id.hex()},
           {"address", self.address.text()},
           {"host", self.host},
@@ -297,7 +292,8 @@ Json describe_node(const LocalMap& map, const replication::Status& status, bool 
           {"protocol_level", self.highest_level},
           {"has_data", status.shard.has_value()},
           {"cluster", map.cluster ? Json(hex_id(map.cluster.value)) : Json()},
-          {"ready", map.formed() && saved && (in_sync || !map.home)}};
+          {"ready", why_not_ready.empty()},
+          {"why_not_ready", why_not_ready.empty() ? Json() : Json(why_not_ready)}};
 }
 
 Json describe_cluster(const LocalMap& map, bool isolated, const RollCall* failed_call) {

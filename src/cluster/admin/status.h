@@ -8,7 +8,7 @@
 
 namespace quorate::cluster {
 
-Json describe_node(const LocalMap& map, const replication::Status& status, bool saved);
+Json describe_node(const LocalMap& map, const replication::Status& status, const std::string& why_not_ready);
 Json describe_cluster(const LocalMap& map, bool isolated, const RollCall* failed_call = nullptr);
 Json describe_events(const EventLog& log, const Json& request);
 

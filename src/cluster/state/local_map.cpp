@@ -47,7 +47,9 @@ bool LocalMap::cluster_stopping() const {
       return entry && entry->alive() && !entry->leaving;
     });
   }
-  return 2 * staying <= copies;
+  return 2 * staying <= copies && std::ranges::any_of(nodes(), [](const NodeEntry& entry) {
+           return entry.alive() && entry.leaving && !entry.draining;
+         });
 }
 
 }  // namespace quorate::cluster

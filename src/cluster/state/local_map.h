@@ -41,7 +41,8 @@ class LocalMap : public Map {
   // The node that plans healing: the first seated run that is staying. To be seated it has learned all that
   // was chosen before its roll, so it never plans from an old disk's map.
   const NodeEntry* rebalancer() const;
-  bool cluster_stopping() const;  // Most of the roll is leaving, and no more than half of the copies stay.
+  // Most of the roll is leaving, no more than half of the copies stay, and some node has yet to hand over.
+  bool cluster_stopping() const;
   std::size_t seats() const { return roll().seats.size(); }
 };
 

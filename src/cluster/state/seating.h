@@ -17,6 +17,7 @@ unsigned cold_margin(const Map& map, const std::vector<Seat>& seats);
 
 // The seated runs that the map takes for able to vote.
 std::size_t able_voters(const Map& map);
+bool is_able_voter(const Map& map, const NodeEntry& entry);
 
 // A roll whose starting table is the map's records.
 Roll founding_roll(const Map& map, std::uint64_t number, unsigned replicas);

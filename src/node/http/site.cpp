@@ -99,8 +99,7 @@ void Site::report_readiness(const Respond& respond) {
     if (!answer.ok) return respond(json_response(answer));
     const auto node = nlohmann::json::parse(answer.text);
     if (node.at("ready")) return respond({HTTP_STATUS_OK, "ready\n"});
-    respond({HTTP_STATUS_SERVICE_UNAVAILABLE,
-             node.at("cluster").is_null() ? "in no cluster\n" : "not in sync\n"});
+    respond({HTTP_STATUS_SERVICE_UNAVAILABLE, node.at("why_not_ready").get<std::string>() + '\n'});
   });
 }
 

@@ -67,7 +67,7 @@ constexpr Setting kSettings[] = {
      "most of them read. A longer one saves processor time, and adds half of itself to replies. 0 for none.",
      kLive},
     {"leave-timeout", Time{&S::leave_timeout, 0ms}, "10s",
-     "How long SIGTERM waits for a hand-over before the node stops anyway.", kLive},
+     "How long SIGTERM waits for a roll without the node, or for a word from any node that stays.", kLive},
     {"ack-after", Choice::of<&S::ack_after>("disk|memory"), "disk",
      "Where every in-sync copy has a write before it is acknowledged: on `disk`, or in `memory` that "
      "outlives "

@@ -56,6 +56,10 @@ void Faults::terminate(const Nodes& victims, Duration lasting) {
   for_processes(victims, [&](Process& process) {
     if (process.stopping()) return;
     process.stop(leave_first);
+    // A node that its shard needs waits for ever, so its service manager loses patience, as with SIGINT.
+    stage_.after(world_.plan.cluster.timing.leave_limit, [&process] {
+      if (process.alive()) process.stop(false);
+    });
     undo_after(lasting, [this, node = process.number()] { start_once_stopped(node); });
   });
 }

@@ -333,6 +333,11 @@ Nodes recover_one_rack(Story& story) {
   story.clients.stop();
   story.run_for(1s);
   story.lose(story.all_but(kept), Loss::kKill);
+  // A shard with no copy on that rack comes back empty, without even its synced writes.
+  for (unsigned shard = 0; shard < story.plan.shards; ++shard) {
+    if (std::ranges::none_of(story.copies(shard), [&](NodeNumber node) { return story.process(node); }))
+      story.history.accept_loss(story.record(shard).slots, false);
+  }
   for (int step = 0; step < 2; ++step) {
     story.run_for(4s);
     recover(story, kept[0]);

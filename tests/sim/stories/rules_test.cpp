@@ -7,6 +7,7 @@
 #include "sim/stories/moves.h"
 #include "sim/stories/older_folders.h"
 #include "sim/stories/repairs.h"
+#include "sim/stories/rolling.h"
 #include "sim/stories/two_sides.h"
 #include "sim/trial.h"
 
@@ -573,6 +574,10 @@ const std::map<std::string, Telling> kStories{
     {"S15_drop_is_final", {a_source_dies_just_after_its_drop, kLostWrite}},
     {"S15_claimed", {a_source_waits_long_for_its_drop, kLostWrite}},
     {"S17_obeyed", {a_copy_is_called_back_before_it_has_left, "an in-sync copy discards its data"}},
+    {"U1_all_copies", {emptied_nodes_are_replaced_as_soon_as_each_is_ready, "a rolling update stops writes"}},
+    {"U1_reached", {a_spare_starts_before_a_dead_copy_is_missed, "a node is ready beside a dead copy"}},
+    {"U2_stays", {a_needed_copy_gets_sigterm, "a rolling update stops writes"}},
+    {"U2_vote", {a_needed_voter_gets_sigterm, "a stop takes the voters' majority"}},
     {"S15_own_record", {a_source_hears_of_the_targets_addition_first, kLostWrite}},
     {"S14_opening_entry",
      {an_older_log_ends_in_a_write_that_a_silent_tenure_cut,

@@ -115,7 +115,10 @@ STORY(Survivors, AFullCopyThatIsBrokenOffGoesBackToItsOldFiles) {
 }
 
 STORY(Survivors, OneThatWentBackToItsOldFilesServesWithNoRoomForASnapshot) {
-  Story story(with_short_memory());
+  Plan plan = with_short_memory();
+  // The simulated disk takes any write, so the survivor's own log must be too short to be compacted.
+  plan.replication.compact_after_bytes = 12'000;
+  Story story(plan);
   const Nodes copies = story.copies(0);
   leave_behind(story, copies[2]);
   story.set_disk_size(copies[2], 500);

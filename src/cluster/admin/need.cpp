@@ -1,0 +1,42 @@
+#include "cluster/admin/need.h"
+
+#include "base/testing.h"
+#include "cluster/state/dead_shards.h"
+#include "cluster/state/seating.h"
+
+namespace quorate::cluster {
+namespace {
+
+std::optional<ShardId> shard_that_counts_on(const Map& map, const NodeEntry& node) {
+  if (const Record* record = map.recorded(node.id)) return record->shard();
+  if (node.shard && is_dead(map, *node.shard)) return node.shard;
+  if (node.idle_data && is_dead(map, node.idle_data->shard)) return node.idle_data->shard;
+  return std::nullopt;
+}
+
+// A roll of one or two seats can spare none and never could. A voter that wants to go still counts while a
+// record names it, since it meets this rule only afterwards.
+bool majority_rests_on(const Map& map, const NodeEntry& node) {
+  const Roll& roll = map.roll();
+  if (roll.majority() == roll.seats.size() || !is_able_voter(map, node) || able_voters(map) < roll.majority())
+    return false;
+  const std::size_t remaining = std::ranges::count_if(roll.seats, [&](const Seat& seat) {
+    const NodeEntry* voter = map.node(seat.node);
+    return voter && voter != &node && is_able_voter(map, *voter) &&
+           (voter->staying() || map.recorded(voter->id));
+  });
+  return remaining < roll.majority();
+}
+
+}  // namespace
+
+std::optional<Need> need_for(const Map& map, const NodeEntry& node) {
+  if (const std::optional<ShardId> shard = shard_that_counts_on(map, node))
+    return Need{Need::Kind::kCopy, *shard};
+  if (!node.alive() || !map.roll().seat_of(node.id)) return std::nullopt;
+  if (majority_rests_on(map, node) && !QUORATE_BROKEN("U2_vote")) return Need{Need::Kind::kVote};
+  if (std::ranges::count(wanted_seats(map), node.id, &Seat::node) > 0) return std::nullopt;
+  return Need{Need::Kind::kSeat};
+}
+
+}  // namespace quorate::cluster

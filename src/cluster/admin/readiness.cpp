@@ -1,0 +1,84 @@
+#include "cluster/admin/readiness.h"
+
+#include <fmt/format.h>
+
+#include "base/testing.h"
+#include "cluster/state/seating.h"
+
+namespace quorate::cluster {
+namespace {
+
+// A sample stands for a larger roll, or the start of a whole cluster would cost nodes times seats in packets.
+constexpr std::size_t kVotersAsked = 7;
+
+}  // namespace
+
+std::string_view Readiness::own_obstacle() const {
+  using Phase = replication::Status::Phase;
+  if (!map_.formed() || !store_.knows_cluster()) return "in no cluster";
+  const Phase phase = assignment_.status()->phase;
+  const Record* record = map_.home_record();
+  const bool in_sync =
+      record && record->find(map_.self().copy) && (phase == Phase::kLeading || phase == Phase::kFollowing);
+  return in_sync || (!map_.home && phase != Phase::kLoading) ? "" : "not in sync";
+}
+
+// A spare may be given any shard, and an emptied folder does not say which one it had.
+bool Readiness::concerns(const Record& record) const { return !map_.home || held_.contains(record.shard()); }
+
+std::string Readiness::shortage() const {
+  for (const Record& record : map_.active_records()) {
+    if (!concerns(record) || map_.live_copies(record) >= map_.copies() || QUORATE_BROKEN("U1_all_copies"))
+      continue;
+    return fmt::format("shard {} has {} of {} copies in sync", record.shard().value, map_.live_copies(record),
+                       map_.copies());
+  }
+  // A seat stays with a node that is gone if no other can take it.
+  const Roll& roll = map_.roll();
+  const std::size_t able = able_voters(map_);
+  if (able == roll.seats.size() || (able >= roll.majority() && wanted_seats(map_) == roll.seats)) return {};
+  return fmt::format("{} of {} voters are seated and live", able, roll.seats.size());
+}
+
+// These would declare this node FAIL, or replicate with it. A copy that has just died does not answer either.
+std::vector<NodeId> Readiness::peers() const {
+  std::vector<NodeId> nodes;
+  const std::vector<Seat>& seats = map_.roll().seats;
+  for (std::size_t step = 0; step < seats.size() && nodes.size() < kVotersAsked; ++step) {
+    const NodeEntry* voter = map_.node(seats[(map_.run.value % seats.size() + step) % seats.size()].node);
+    if (voter && voter->alive()) nodes.push_back(voter->id);
+  }
+  for (const Record& record : map_.active_records()) {
+    if (!concerns(record)) continue;
+    for (const Member& member : record.in_sync) {
+      if (!map_.gone(member)) nodes.push_back(member.node);
+    }
+  }
+  return nodes;
+}
+
+void Readiness::turn() {
+  if (arrived_) return;
+  if (const std::optional<ShardId> shard = assignment_.wanted_shard()) held_.insert(*shard);
+  if (!own_obstacle().empty()) return;
+  if (revision_.advance(map_, timers_, timing_.survey_pace(map_.nodes().size()))) {
+    reviewed_ = map_.revision();
+    whole_ = shortage().empty();
+    if (whole_) peers_.call(peers());
+  }
+  if (!whole_) return;
+  peers_.turn();
+  arrived_ = reviewed_ == map_.revision() && (peers_.awaited().empty() || QUORATE_BROKEN("U1_reached"));
+}
+
+std::string Readiness::obstacle() const {
+  if (const std::string_view own = own_obstacle(); !own.empty() || arrived_) return std::string(own);
+  if (std::string lack = shortage(); !lack.empty()) return lack;
+  for (const NodeId& peer : peers()) {
+    if (!peers_.vouched_for(peer))
+      return fmt::format("{} has not reached this node at {}", map_.name(peer), map_.self().address.text());
+  }
+  return {};
+}
+
+}  // namespace quorate::cluster

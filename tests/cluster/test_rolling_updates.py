@@ -1,0 +1,99 @@
+"""When a node is ready, and when SIGTERM lets it stop."""
+
+import signal
+import subprocess
+import time
+import urllib.error
+import urllib.request
+
+import pytest
+from harness import wait_until
+from harness.network import drop_packets, private_network
+
+
+def readiness(node):
+    try:
+        with urllib.request.urlopen(f"http://127.0.0.1:{node.port}/ready", timeout=10) as response:
+            return response.read().decode().strip()
+    except urllib.error.HTTPError as error:
+        return error.read().decode().strip()
+
+
+def problems(cluster):
+    return " ".join(problem["text"] for problem in cluster.status()["problems"])
+
+
+def test_a_rolling_update_with_emptied_folders_loses_nothing(make_cluster, load):
+    cluster = make_cluster(shards=1)
+    assert cluster.call("SET", "first", "kept") == "OK"
+    traffic = load(cluster, timeout=20)
+    for node in cluster.copies():
+        assert node.terminate() == 0
+        node.wipe()
+        node.start()
+        wait_until(lambda node=node: readiness(node) == "ready", "the new node to be ready")
+        assert node in cluster.copies() and len(cluster.copies()) == 3
+    assert traffic.finish()["errors_by_cause"] == {}
+    assert cluster.call("GET", "first") == "kept"
+
+
+def test_a_node_is_not_ready_until_its_peers_reach_its_announced_address(make_cluster):
+    with private_network():
+        cluster = make_cluster(shards=1)
+        drop_packets("ip daddr 127.0.0.9")
+        port = cluster.take_port()
+        forward = f"ip daddr 127.0.0.9 udp dport {port + 10000} dnat to 127.0.0.1"
+        spare = cluster.add_node(start=False, announce="127.0.0.9")
+        spare.port = port
+        spare.start()
+        wait_until(lambda: "has not reached this node at 127.0.0.9" in readiness(spare), "it to say why")
+        for _ in range(20):
+            assert readiness(spare) != "ready"
+            time.sleep(0.05)
+        table = f"table ip way {{ chain out {{ type nat hook output priority -100; {forward}; }}; }}"
+        subprocess.run(["nft", "-f", "-"], input=table, text=True, check=True)
+        wait_until(lambda: readiness(spare) == "ready", "it to be reached")
+
+
+def test_a_needed_node_serves_through_sigterm_until_it_can_be_spared(make_cluster):
+    cluster = make_cluster(shards=1, leave_timeout="200ms")
+    needed, other, lost = cluster.copies()
+    lost.kill()
+    wait_until(lambda: lost not in cluster.copies())
+    assert readiness(needed) == readiness(other) == "ready"
+
+    needed.signal(signal.SIGTERM)
+    wait_until(lambda: "shard 0 cannot do without it" in problems(cluster), "it to say so")
+    assert "SIGINT stops it at once" in needed.log() and readiness(needed) == "stopping"
+    needed.signal(signal.SIGTERM)
+    with pytest.raises(subprocess.TimeoutExpired):
+        needed.wait_down(3)
+    assert cluster.call("SET", "k", 1, timeout=5) == "OK"
+
+    lost.start()
+    assert needed.wait_down() == 0
+    assert cluster.call("INCR", "k", timeout=5) == 2
+
+
+def test_sigint_stops_a_needed_node(make_cluster):
+    cluster = make_cluster(shards=1)
+    _, needed, first = cluster.copies()
+    assert first.terminate() == 0
+    needed.signal(signal.SIGTERM)
+    wait_until(lambda: "cannot do without it" in needed.log())
+    needed.signal(signal.SIGINT)
+    assert needed.wait_down(5) == 0
+
+
+@pytest.mark.parametrize(
+    ("shards", "replicas", "gap"), [(1, 0, 0), (3, 0, 0.3), (1, 2, 1), (3, 2, 0), (3, 2, 0.3)]
+)
+def test_sigterm_to_every_node_stops_the_cluster_quickly(make_cluster, shards, replicas, gap):
+    cluster = make_cluster(shards=shards, replicas=replicas, leave_timeout="60s")
+    assert cluster.call("SET", "k", 1) == "OK"
+    for node in cluster.nodes:
+        time.sleep(gap)
+        node.signal(signal.SIGTERM)
+    assert all(node.wait_down(8) == 0 for node in cluster.nodes)
+    cluster.start()
+    assert cluster.call("INCR", "k") == 2
