@@ -32,6 +32,7 @@ Below protocol level 3 the command refuses to copy. A node of 0.2.1 would take t
 The simulator's store has no library slot, so the simulator does not check this rule.
 
 **What failed on the way.** `REPLACE` first wrote the new hold, and then deleted the old keys. A model tester killed the primary between the two. In 3 of 5 runs the heir had the hold, took the repeat for done, and later served all 30,000 old keys. The deletions now come first.
+`--replace` also kept the earlier run's libraries, so one that the source had since renamed could never be loaded. Nothing tells those from an operator's own, so it deletes every library, as `restore --replace` does.
 
 ## A Redis or Valkey target
 
@@ -51,3 +52,5 @@ When the counts cannot be compared, only that comparison is left. It finds a str
 
 `tests/migration/test_own_target.py`. Four of its tests were run against 0.2.1, and failed: a stray write at Quorate, one at Redis, one that a reset hides, and a tool that dies. The test of `REPLACE`'s order failed on the first version.
 Tests that watched a target during a migration now join it as an onlooker. One of them made a key expire at the target by writing there, and now lets the key expire by itself.
+
+The tester's script for the stray write now finds no difference. The one for half of a script cannot judge any more, since the target refuses its reads.

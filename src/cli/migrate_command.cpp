@@ -63,7 +63,7 @@ Action define_migrate(Arguments& arguments) {
   arguments.flag("--no-fence", options->no_fence,
                  "Leave it to you to stop the source's writes for good before the cut-over");
   arguments.flag("--replace", options->replace,
-                 "Delete the keys that a migration which did not end has left in a Quorate target");
+                 "At a Quorate target whose migration did not end, first delete its keys and every library");
   arguments.flag("--compare", options->compare, "Only compare the two sides, and change nothing");
   arguments
       .optional("--max-rate", options->max_rate,

@@ -4,7 +4,7 @@ import signal
 import struct
 
 import pytest
-from datasets import Client, assert_same, primaries, writing
+from datasets import LIBRARY, Client, assert_same, primaries, writing
 from harness import Error, key_in, key_slot, quorate, wait_until
 from migrations import load_library, migrate, peek, ready, token_at
 
@@ -114,6 +114,17 @@ def test_only_replace_deletes_what_a_migration_has_left_and_never_what_was_serve
             ticket = node.call("QUORATE", "IMPORT", "OPEN")[0]
             assert "holds 1 keys" in node.call("QUORATE", "IMPORT", "HOLD", ticket, "token", "REPLACE")
     assert cluster.call("GET", "new") == "1"
+
+
+def test_replace_deletes_the_libraries_that_a_migration_has_left(make_peers, make_cluster, follow):
+    (peer,), cluster = make_peers(), make_cluster(shards=2, replicas=0)
+    load_library([peer], 1)
+    ready(follow, [peer], cluster.nodes).kill()
+    peer.call("FUNCTION", "FLUSH")
+    assert peer.call("FUNCTION", "LOAD", (LIBRARY % 2).replace("fares", "renamed")) == "renamed"
+    assert "Nothing was changed" in migrate([peer], cluster.nodes, check=False).stderr
+    migrate([peer], cluster.nodes, "--replace")
+    assert_same([peer], cluster.nodes, at_least=1)
 
 
 def test_a_migration_that_was_accepted_neither_writes_nor_cuts_over(make_peers, make_cluster, follow):

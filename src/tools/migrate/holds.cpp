@@ -62,6 +62,13 @@ void take_hold(const Side& side, bool replace, Duration patience) {
     if (replace) command.emplace_back("REPLACE");
     return slots_in(ask_owner(primary, command));
   });
+  if (!replace) return;
+  at_every_owner(side, patience, [](client::Client& primary) {
+    // Slots that arrive after the flush may bring libraries, so they must not count.
+    const SlotSet owned = slots_in(ask_owner(primary, {"QUORATE", "HOLD", "LIST"}).elements.at(0));
+    ask_owner(primary, {"FUNCTION", "FLUSH"});
+    return owned;
+  });
 }
 
 void release_hold(const Side& side, const std::string& token, Duration patience) {

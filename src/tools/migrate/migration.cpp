@@ -230,7 +230,7 @@ void describe(const char* word, const Side& side, const Survey& survey) {
              survey.shards.size());
 }
 
-// Returns whether an earlier migration has left keys that this one is to replace.
+// Returns whether an earlier migration has left data that this one is to replace.
 bool check_holds(const Job& job, const Survey& target) {
   if (!job.to.is_quorate()) return false;
   if (job.to.token().empty())
@@ -239,13 +239,12 @@ bool check_holds(const Job& job, const Survey& target) {
         "node of it first. Nothing was changed");
   SlotSet held;
   for (const auto& [token, slots] : list_holds(job.to, kRequestTimeout)) held = held | slots;
-  if (held.empty() || target.keys == 0) return false;
+  if (held.empty() || (target.keys == 0 && target.libraries.empty())) return false;
   if (job.replaces) return true;
-  throw std::runtime_error(
-      fmt::format("slots {:.80} of the target belong to another migration, and it holds {} keys. If that has "
-                  "stopped, add "
-                  "--replace to delete them, or serve them with quorate accept. Nothing was changed",
-                  held.text(), target.keys));
+  throw std::runtime_error(fmt::format(
+      "slots {:.80} of the target belong to another migration, with {} keys and {} libraries. If that has "
+      "stopped, add --replace to delete them, or serve them with quorate accept. Nothing was changed",
+      held.text(), target.keys, target.libraries.size()));
 }
 
 std::string what_is_left(const Side& target) {
@@ -268,7 +267,8 @@ void run(Job& job) {
   describe("From", job.from, source);
   describe("To", job.to, target);
   if (job.mode != Mode::kCompare) {
-    for (const std::string& warning : check_before_copy(source, target, check_holds(job, target)))
+    job.replaces = check_holds(job, target);
+    for (const std::string& warning : check_before_copy(source, target, job.replaces))
       fmt::print("{}\n", warning);
     job.dialect = job.to.find_dialect();
   }

@@ -15,7 +15,7 @@ struct Job {
   Duration patience;     // For a side that fails or refuses.
   double max_rate;       // Megabytes a second that a pass may read from a shard, or 0 for any.
   bool blocks_writes;    // The cut-over makes the source refuse writes.
-  bool replaces;         // It may delete the keys that an earlier migration has left.
+  bool replaces;         // It may delete what an earlier migration has left.
   rdb::Dialect dialect;  // The target's.
   std::atomic<bool> cutting_over = false;
   std::atomic<std::uint64_t> write_stops =
