@@ -48,7 +48,8 @@ class Node(Server):
         self.cluster.ring_folder.mkdir(exist_ok=True)
         settings["ring_folder"] = self.cluster.ring_folder
         settings |= self.cluster.settings | self.settings
-        seeds = self.seeds or [node.address for node in self.cluster.nodes if node is not self][:3]
+        others = [node.address for node in self.cluster.nodes if node is not self]
+        seeds = others[:3] if self.seeds is None else self.seeds
         self.spawn([*self.wrapper, *node_command(settings, seeds, self.program)], self.cluster.env | self.env)
         if wait:
             self.wait_up()

@@ -1,7 +1,9 @@
 """Nodes go by their ids, and clusters by theirs."""
 
+import re
 import shutil
 
+import pytest
 from harness import wait_until
 
 
@@ -100,29 +102,37 @@ def test_an_empty_node_joins_only_its_seeds_cluster(make_cluster):
     assert node.id not in {known["id"] for known in theirs.status()["nodes"]}
 
 
-def test_empty_nodes_whose_seeds_are_names_and_are_all_lost_are_taken_back(cluster):
-    lost = [cluster.replicas(shard)[0] for shard in range(3)]
-    for node in cluster.nodes:
-        node.seeds = [f"localhost:{seed.port}" for seed in lost]
-    witness = cluster.replicas(0)[1]  # One node that stays must have the same seeds.
-    witness.kill()
-    witness.start()
-    cluster.wait_healthy()
-    cluster.kill(lost)
-    for node in lost:
-        node.wipe()
-    cluster.start(lost)
-    cluster.wait_healthy()
-
-
-def test_empty_nodes_whose_seeds_are_all_lost_with_them_are_taken_back(cluster):
+@pytest.mark.parametrize("host", ["127.0.0.1", "localhost"])
+def test_empty_nodes_whose_seeds_are_all_lost_with_them_join_once_one_is_told_where(cluster, host):
     lost = [cluster.replicas(shard)[0] for shard in range(3)]
     cluster.kill(lost)
     for node in lost:
         node.wipe()
-        node.seeds = [seed.address for seed in lost]
+        node.seeds = [f"{host}:{seed.port}" for seed in lost]
     cluster.start(lost)
+    advice = wait_until(lambda: re.search(r"start it with --join (\S+)", lost[0].log()), "advice")[1]
+    assert all(node.admin("NODE")["cluster"] is None for node in lost)
+    lost[0].seeds.append(advice)
+    lost[0].restart()
     cluster.wait_healthy()
+
+
+@pytest.mark.parametrize("with_seeds", [True, False])
+def test_a_new_cluster_can_be_created_at_the_addresses_of_anothers_dead_nodes(make_cluster, with_seeds):
+    old, new = make_cluster(shards=3), make_cluster(shards=1, start=False)
+    dead = [old.replicas(shard)[0] for shard in range(3)]
+    old.kill(dead)
+    for node, former in zip(new.nodes, dead, strict=True):
+        node.port = former.port
+        node.seeds = None if with_seeds else []
+    new.start()
+
+    def settled(node):
+        return "only through its own seeds" in node.log() or node.admin("NODE")["cluster"]
+
+    wait_until(lambda: all(map(settled, new.nodes)), "the old cluster to try each address")
+    new.create(1, 2)
+    assert not {node.id for node in new.nodes} & {node["id"] for node in old.status()["nodes"]}
 
 
 def test_values_that_are_outranked_or_that_kubernetes_set_are_not_read(make_cluster, folder):

@@ -28,6 +28,7 @@ struct Folder {
 struct Machine {
   NodeNumber number = 0;
   Address address;
+  std::optional<Address> further_seed;  // From an operator.
   unsigned host = 0;
   unsigned rack = 0;
   ProtocolLevel highest_level = highest_protocol_level();  // Of the release that is installed.

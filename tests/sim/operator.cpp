@@ -38,6 +38,17 @@ void create_cluster(World& world) {
   }
 }
 
+bool lead_seeds_back(World& world) {
+  const Nodes formed = world.nodes([&](NodeNumber node) {
+    return world.process(node) != nullptr && world.process(node)->agent().map().formed();
+  });
+  if (formed.empty() || formed.front() < World::kSeeds) return false;
+  world.kill(0);
+  world.add_seed(0, formed.front());
+  world.start(0);
+  return true;
+}
+
 std::vector<std::string> ids_of(const World& world, const Nodes& nodes) {
   std::vector<std::string> ids;
   for (const auto& [id, node] : world.numbers()) {

@@ -11,6 +11,8 @@ cluster::Answer ask(World& world, NodeNumber node, const std::string& verb, cons
 void create_cluster(World& world);
 // The argument of CREATE, from every node's answer to NODE.
 std::string request_to_create(World& world);
+// If every seed is in no cluster, restarts one with a seed that is. Returns whether it did.
+bool lead_seeds_back(World& world);
 // Runs `quorate recover` at the node and confirms it, telling the history which slots may go back. Returns
 // whether anything was started. The operator calls unused folders gone, and also the nodes of `gone`,
 // falsely.

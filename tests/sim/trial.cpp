@@ -143,7 +143,7 @@ class Trial {
   }
 
   bool call_operator_if_allowed() {
-    if (forget_a_lost_node()) return true;
+    if (lead_seeds_back(world_) || forget_a_lost_node()) return true;
     const RollHealth roll = roll_health(world_);
     if (!roll.past_proof && !(roll.has_majority() && a_shard_is_past_proof(world_))) return false;
     const Nodes staying = world_.nodes([&](NodeNumber node) {

@@ -9,7 +9,6 @@ namespace {
 
 // Ports below this stand for the names of seeds, which follow a node to its new address.
 constexpr std::uint16_t kFirstPort = 100;
-constexpr unsigned kSeeds = 3;
 
 }  // namespace
 
@@ -222,6 +221,7 @@ std::vector<Address> World::seeds_of(NodeNumber node) const {
   for (NodeNumber seed = 0; seed < std::min(kSeeds, size()); ++seed) {
     if (seed != node) seeds.push_back({"seed", static_cast<std::uint16_t>(seed + 1)});
   }
+  if (machines_[node].further_seed) seeds.push_back(*machines_[node].further_seed);
   return seeds;
 }
 

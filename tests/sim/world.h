@@ -21,6 +21,8 @@ class World {
  public:
   enum class Damage { kOlder, kCorrupt, kEmpty, kNoTable };
 
+  static constexpr unsigned kSeeds = 3;  // The first nodes are the seeds of all.
+
   // Starts every node, in no cluster yet.
   World(const Plan& plan, Detail detail);
 
@@ -47,6 +49,7 @@ class World {
     machines_[node].spoiled_runs = machines_[node].past_runs.size();
   }
   void change_address(NodeNumber node);
+  void add_seed(NodeNumber node, NodeNumber seed) { machines_[node].further_seed = machines_[seed].address; }
   void install(NodeNumber node, ProtocolLevel level) { machines_[node].highest_level = level; }
   // Changes the node's setting.
   void ask_for(NodeNumber node, replication::AckAfter rule);

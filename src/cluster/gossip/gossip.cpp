@@ -208,7 +208,7 @@ void Gossip::turn() {
     EarlyRoll early = *std::exchange(early_roll_, std::nullopt);
     if (early.from.cluster == map_.cluster) adopt(early.from, std::move(early.roll), std::nullopt);
   }
-  // One node keeps in touch with the seeds, since only their names may lead to those that were emptied.
+  // One node keeps in touch with the seeds, since only their names may lead to one that has lost its map.
   const bool seeking =
       !map_.formed() || timers_.now() < seek_until_ || isolated() || map_.rebalancer() == &map_.self();
   if (seeds_.empty() || !seeking || !seed_timer_.fire(timers_)) return;

@@ -1,7 +1,6 @@
 #include "cluster/gossip/peer_filter.h"
 
 #include <fmt/format.h>
-#include <xxhash.h>
 
 #include "base/testing.h"
 #include "cluster/gossip/gossip.h"
@@ -9,12 +8,6 @@
 
 namespace quorate::cluster {
 namespace {
-
-constexpr std::size_t kMaxSeedsNamed = 64;  // They fit one datagram.
-
-std::uint64_t hash_of(const Address& address) {
-  return XXH3_64bits_withSeed(address.host.data(), address.host.size(), address.port);
-}
 
 bool serves_any_slot(const Map& map) {
   return std::ranges::any_of(map.active_records(), [&](const Record& record) {
@@ -33,13 +26,6 @@ std::string nodes_of_first_level(const Map& map) {
 }
 
 }  // namespace
-
-PeerFilter::PeerFilter(const LocalMap& map, const Timing& timing, const Timers& timers, Outbox& outbox,
-                       Learner& learner, EventLog& log, std::span<const Address> seeds)
-    : map_(map), timing_(timing), timers_(timers), outbox_(outbox), learner_(learner), log_(log) {
-  for (const Address& seed : seeds.first(std::min(seeds.size(), kMaxSeedsNamed)))
-    seeds_.push_back(hash_of(seed));
-}
 
 void PeerFilter::refuse(const Sender& from, std::string_view why) {
   ++refused_;
@@ -70,28 +56,12 @@ bool PeerFilter::refuse_first_level(const Sender& from) {
   return true;
 }
 
-// The seeds have the first word, since a node that they do not know must join their cluster and no other.
-NotHere PeerFilter::not_here(std::uint64_t addressee) const {
-  const bool willing = !map_.cluster && (seeds_.empty() || timers_.reached(started_ + timing_.seeds_first));
-  return willing ? NotHere{addressee, seeds_, map_.self().host} : NotHere{addressee};
-}
-
-// The sender is in no cluster, and this one has probed its address.
-bool PeerFilter::may_invite(const Sender& from, const NotHere& answer) const {
-  if (map_.node(from.node)) return true;  // It belongs here, and has lost its map.
-  if (!answer.seeds) return false;
-  // Its seeds have not brought it in, and may be lost too. It must stand where a node of this cluster stood:
-  // at that node's address or, if it was reached as a seed, on that node's host.
-  const bool took_a_place =
-      answer.key != 0 ||
-      (!answer.seeds->empty() &&
-       std::ranges::count(map_.entries(), map_.host_named(answer.host), &NodeEntry::host) > 0);
-  // But those are reused, so it is this cluster's only if all of its seeds are.
-  return took_a_place && std::ranges::all_of(*answer.seeds, [this](std::uint64_t seed) {
-           return std::ranges::count(seeds_, seed) > 0 ||
-                  std::ranges::any_of(
-                      map_.nodes(), [seed](const NodeEntry& node) { return hash_of(node.address) == seed; });
-         });
+// Addresses are reused, so only a person can tell whether this node is meant for the sender's cluster (D4).
+void PeerFilter::suggest_seed(const Sender& from) {
+  if (has_seeds_ && !timers_.reached(started_ + timing_.seeds_first)) return;
+  refuse(from, fmt::format("its cluster had a node at this address, but this node joins only through its own "
+                           "seeds. If it belongs in that cluster, start it with --join {}",
+                           from.address.text()));
 }
 
 // The sender is of another side of this cluster. False if there is nothing to tell it.
@@ -149,7 +119,9 @@ bool PeerFilter::admit(const Sender& from, std::uint64_t addressee, const Messag
   if (map_.formed() && related(map_.cluster, from.cluster) && meet_other_side(from, addressee, message))
     return false;
   if (const auto* answer = std::get_if<NotHere>(&message); answer && for_me) {
-    if (newcomer && may_invite(from, *answer)) outbox_.reply(from, make_probe(map_, true, true));
+    // One that the map names belongs here, and has lost its own map.
+    const bool belongs = map_.node(from.node) || QUORATE_BROKEN("D4_own_seeds");
+    if (newcomer && belongs) outbox_.reply(from, make_probe(map_, true, true));
     return true;
   }
   if (for_me && !map_.cluster && from.roll != 0) learner_.join(from.cluster);
@@ -165,7 +137,8 @@ bool PeerFilter::admit(const Sender& from, std::uint64_t addressee, const Messag
     if (map_.nodes().size() < kMaxNodes)
       outbox_.reply(from, make_probe(map_, true, true));  // Its header invites it.
   } else if (foreign || (addressee != 0 && !for_me) || (!map_.cluster && from.roll != 0)) {
-    outbox_.reply(from, not_here(addressee));
+    if (!map_.cluster && from.roll != 0 && addressee != 0) suggest_seed(from);
+    outbox_.reply(from, NotHere{addressee});
   }
   return false;
 }

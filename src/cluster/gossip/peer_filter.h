@@ -3,7 +3,6 @@
 #pragma once
 
 #include <span>
-#include <vector>
 
 #include "cluster/gossip/learner.h"
 #include "cluster/runtime/event_log.h"
@@ -17,19 +16,26 @@ namespace quorate::cluster {
 class PeerFilter {
  public:
   PeerFilter(const LocalMap& map, const Timing& timing, const Timers& timers, Outbox& outbox,
-             Learner& learner, EventLog& log, std::span<const Address> seeds);
+             Learner& learner, EventLog& log, std::span<const Address> seeds)
+      : map_(map),
+        timing_(timing),
+        timers_(timers),
+        outbox_(outbox),
+        learner_(learner),
+        log_(log),
+        has_seeds_(!seeds.empty()) {}
 
   // Whether to take the message. A node that is in no cluster joins the first that addresses it by its id.
+  // A cluster learns that id only from CREATE, or when the node probes one of its own seeds (D4).
   bool admit(const Sender& from, std::uint64_t addressee, const Message& message);
   // True if the sender cannot speak level 2, or its cluster does not yet. A node of that cluster is barred.
   bool refuse_first_level(const Sender& from);
   std::uint64_t refused() const { return refused_; }
 
  private:
-  bool may_invite(const Sender& from, const NotHere& answer) const;
   bool meet_other_side(const Sender& from, std::uint64_t addressee, const Message& message);
   bool answer_former_node(const Sender& from, std::uint64_t addressee);
-  NotHere not_here(std::uint64_t addressee) const;
+  void suggest_seed(const Sender& from);
   void refuse(const Sender& from, std::string_view why);
 
   const LocalMap& map_;
@@ -38,7 +44,7 @@ class PeerFilter {
   Outbox& outbox_;
   Learner& learner_;
   EventLog& log_;
-  std::vector<std::uint64_t> seeds_;  // Hashes of their addresses.
+  const bool has_seeds_;
   const Instant started_ = timers_.now();
   std::uint64_t refused_ = 0;
   Instant next_log_{};

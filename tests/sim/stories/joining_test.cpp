@@ -2,6 +2,7 @@
 #include <nlohmann/json.hpp>
 
 #include "sim/stories/story.h"
+#include "sim/stories/two_sides.h"
 
 namespace quorate::sim {
 namespace {
@@ -21,21 +22,8 @@ STORY(Joining, SeedsThatNeverSavedTheMapAreFoundAgain) {
   for (const NodeNumber node : story.all()) ASSERT_TRUE(story.process(node)->agent().map().formed()) << node;
 }
 
-// The seeds are names, which match no node's address.
-STORY(Joining, SeedsThatAreAllEmptiedAreTakenBack) {
-  for (const bool moved : {false, true}) {
-    Story story({.shards = 5});
-    for (unsigned shard = 0; shard < 5; ++shard) {
-      if (story.primary(shard) < 3) ask(story, std::ranges::max(story.copies(shard)), "FAILOVER");
-    }
-    story.run_for(31s);  // No node is seeking its seeds any more.
-    for (const NodeNumber seed : {0, 1, 2}) {
-      story.kill(seed);
-      story.damage(seed, World::Damage::kEmpty);
-      if (moved) story.change_address(seed);
-    }
-    story.heal();
-  }
+STORY(Joining, SeedsThatAreAllEmptiedFollowOneThatIsToldWhereToJoin) {
+  for (const bool moved : {false, true}) empty_every_seed(moved);
 }
 
 STORY(Joining, CreateAnswersOnceEveryNodeHasSavedTheMap) {

@@ -554,6 +554,7 @@ const std::map<std::string, Telling> kStories{
     {"D1_ended", {a_silent_primary_drops_a_copy_as_that_is_told_to_recover, kTwoSides}},
     {"D2_remember", {the_side_that_was_left_out_restarts_alone, kTwoSides}},
     {"D3_clock", {a_side_is_recovered_twice_and_reboots_before_another_is_recovered, kEpochFalls}},
+    {"D4_own_seeds", {[] { empty_every_seed(false); }, "a stranger is taken in"}},
     {"D3_cold_by_clock", {a_side_is_recovered_twice_and_reboots_before_another_is_recovered, kEpochFalls}},
 
     {"S8_highest", {an_eviction_is_known_only_to_the_old_voters, kForked}},

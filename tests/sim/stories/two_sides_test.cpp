@@ -236,4 +236,22 @@ void a_side_is_recovered_twice_and_reboots_before_another_is_recovered() {
   if (later <= issued) throw Violation{kEpochFalls, fmt::format("{} after {}", later.value, issued.value)};
 }
 
+// They could as well be the first nodes of a new cluster, which has yet to be created.
+void empty_every_seed(bool moved) {
+  Story story({.shards = 5});
+  for (unsigned shard = 0; shard < 5; ++shard) {
+    if (story.primary(shard) < 3) ask(story, std::ranges::max(story.copies(shard)), "FAILOVER");
+  }
+  story.run_for(31s);  // No node is seeking its seeds any more.
+  for (const NodeNumber seed : {0, 1, 2}) {
+    story.kill(seed);
+    story.damage(seed, World::Damage::kEmpty);
+    if (moved) story.change_address(seed);
+  }
+  for (const NodeNumber seed : {0, 1, 2}) story.start(seed);
+  story.run_for(10s);
+  if (!lead_seeds_back(story)) throw Violation{"a stranger is taken in", ""};
+  story.heal();
+}
+
 }  // namespace quorate::sim
