@@ -13,5 +13,22 @@ A model tester found both.
 
 **Tests.** `Survivors.ANodeThatIsCutOffCallsNoOtherSafeToStop` and `test_the_end_of_a_drain_does_not_count_a_node_that_was_not_told` failed without the fixes. Both of the tester's scripts pass.
 
-**What is left.** A second model tester showed that the roll call proves reach, and not that the map is current. A drain that waits through a cut gives the wrong answer just as the cut heals (3 runs of 3).
-And `--undo` at a cut-off node that has not heard of the drain still says "back in service". The voters' answers would have to carry their records, and no time was left to build and test that.
+## The second fix
+
+A second model tester showed that the roll call proves reach, and not that the map is current. A drain that waited through a cut or a freeze gave the wrong answer just as that ended (3 runs of 3).
+And `--undo` at a cut-off node that had not heard of the drain sent nothing, and said "back in service".
+
+| Option | Verdict |
+| --- | --- |
+| The voters' answers carry their epochs, and the node waits for a map as new | A majority has accepted each record, but need not know that it was chosen. And records say nothing of entries: a node that is FAIL in the old map may be back and catching up |
+| The answers carry the voters' accepted records, as for `recover` | Exact for records, but other nodes take that question for a rival recovery |
+| Forward the request to the drained node | It knows best, but may be dead, and a rack has many |
+| A new acknowledgement of the order | It would wait for level 3. Every header already has the version of its sender's entry |
+| Ask the voters, the primaries and the drained nodes for the records that the map lacks, and believe an entry only once it is as new as its node's answer | Chosen, as U3. It is the question that [readiness](rolling-updates.md) asks, and 0.2.1 answers it |
+
+The drain had its own rule for seats. It now shares `need_for` with SIGTERM. Each request has a question of its own, since one that was already under way may have been answered before a freeze.
+
+**Cost.** The last request of a drain waits for `node-timeout` if one of its nodes is dead. A node that cannot reach some live primary calls no drain done, and says to ask another.
+`--undo` exits with 1 if a node was FAIL and could not be told.
+
+**Tests.** The two `Drain` stories failed before the fix. The switches `U3_records` and `U3_own_word` are caught. The tester's scripts passed, the first in three runs of three, one of them with a freeze.

@@ -30,15 +30,17 @@ Json drain_request(const DrainArguments& options) {
   return request;
 }
 
-void report(const DrainArguments& options, std::size_t nodes, std::size_t failed) {
+// Returns the exit status. A drain has nothing to tell a node that is FAIL and not needed, but its end has.
+int report(const DrainArguments& options, std::size_t nodes, std::size_t failed) {
   if (const std::size_t done = options.undo ? nodes - failed : nodes; done > 0) {
     fmt::print("{}: {}.\n", done == 1 ? "1 node" : fmt::format("{} nodes", done),
                options.undo ? "back in service" : "drained, and safe to stop");
   }
-  if (failed == 0) return;
+  if (failed == 0) return 0;
   fmt::print("{} of the nodes are FAIL and were not told. {}\n", failed,
              options.undo ? "If they return without a restart, run this again."
                           : "Stop those before they return, or drain again.");
+  return options.undo ? 1 : 0;
 }
 
 int drain(const DrainArguments& options) {
@@ -51,13 +53,15 @@ int drain(const DrainArguments& options) {
   for (std::string last_shown;; std::this_thread::sleep_for(100ms)) {
     const Json answer = session.ask("DRAIN", request);
     const std::size_t nodes = answer.at("nodes").size();
-    if (answer.at("done")) return report(options, nodes, answer.value("failed", Json::array()).size()), 0;
+    if (answer.at("done")) return report(options, nodes, answer.value("failed", Json::array()).size());
     const std::string news =
         answer.value("isolated", false)
-            ? "Waiting for the node that was asked to reach a majority of the voters; or ask another"
+            ? "Waiting for the node that was asked to reach the voters and the primaries; or ask another"
             : fmt::format("Waiting for {} of {} nodes", answer.at("remaining").size(), nodes);
     if (std::exchange(last_shown, news) != news) fmt::print("{}\n", news);
     if (os::now() > deadline) {
+      if (options.undo)
+        throw std::runtime_error("some nodes have not confirmed the end of their drain; ask another node");
       throw std::runtime_error(
           "the drain has not finished, and goes on until --undo. A copy stays while its shard "
           "needs it, also on a node that is FAIL, so add a node, bring that one back, or see quorate status");

@@ -53,12 +53,11 @@ def test_the_end_of_a_drain_does_not_count_a_node_that_was_not_told(cluster):
     quorate("drain", asked.address, "--node", away.address)
     away.pause()
     wait_until(lambda: any(node["failed"] for node in asked.admin("STATUS")["nodes"]), "a FAIL")
-    said = quorate("drain", asked.address, "--node", away.address, "--undo").stdout
-    assert "back in service" not in said and "run this again" in said
+    undo = ["drain", asked.address, "--node", away.address, "--undo"]
+    done = quorate(*undo, check=False)
+    assert done.returncode == 1 and "back in service" not in done.stdout and "run this again" in done.stdout
     away.resume()
-    wait_until(
-        lambda: "back in service" in quorate("drain", asked.address, "--node", away.address, "--undo").stdout
-    )
+    wait_until(lambda: "back in service" in quorate(*undo, check=False).stdout)
     cluster.wait_healthy()
 
 

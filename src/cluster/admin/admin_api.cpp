@@ -49,6 +49,9 @@ void AdminApi::request(RequestId id, std::string_view verb, std::string_view jso
 void AdminApi::on(const Sender& from, const PreVoteReply& present) {
   recovery_.on(from, present);
   voters_.on(from, present);
+  for (const std::weak_ptr<DrainRequest>& each : drains_) {
+    if (const auto drain = each.lock()) drain->on(from, present);
+  }
 }
 
 bool AdminApi::isolated() const { return map_.barred() || gossip_.isolated() || has_heard_no_one(map_); }
@@ -90,20 +93,13 @@ AdminApi::Work AdminApi::start_reshard(const Json& request) {
   };
 }
 
-// Out of the voters' reach, the map may not show that a shard has come to need the nodes.
 AdminApi::Work AdminApi::start_drain(const Json& request) {
-  if (const Json progress = fleet_.drain(request); !progress.at("done") || request.value("undo", false))
-    return answer(progress);
-  voters_.begin();
-  return [this, request]() -> std::optional<std::string> {
-    if (voters_.calling()) return std::nullopt;
-    Json progress = fleet_.drain(request);
-    if (voters_.overtaken() || voters_.most_absent()) {
-      progress["remaining"] = progress.at("nodes");
-      progress["done"] = false;
-      progress["isolated"] = !voters_.overtaken();
-    }
-    return text_of(progress);
+  auto drain =
+      std::make_shared<DrainRequest>(map_, timing_, timers_, outbox_, learner_, random_.nonzero(), request);
+  drains_.push_back(drain);
+  return [this, drain = std::move(drain)]() -> std::optional<std::string> {
+    const std::optional<Json> progress = drain->turn(isolated());
+    return progress ? std::optional(text_of(*progress)) : std::nullopt;
   };
 }
 
@@ -176,6 +172,7 @@ void AdminApi::turn() {
     if (!finish(open)) still_open.push_back(std::move(open));
   }
   open_ = std::move(still_open);
+  std::erase_if(drains_, [](const auto& drain) { return drain.expired(); });
 }
 
 }  // namespace quorate::cluster

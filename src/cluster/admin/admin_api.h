@@ -2,12 +2,14 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "cluster/admin/departure.h"
+#include "cluster/admin/drain_request.h"
 #include "cluster/admin/fleet.h"
 #include "cluster/admin/founding.h"
 #include "cluster/admin/readiness.h"
@@ -25,13 +27,15 @@ namespace quorate::cluster {
 class AdminApi {
  public:
   AdminApi(const LocalMap& map, const Timing& timing, Timers& timers, Random& random, Outbox& outbox,
-           const EventLog& log, AcceptorStore& store, Gossip& gossip, const Assignment& assignment,
-           const Readiness& readiness, Departure& departure, Recovery& recovery, FleetVerbs& fleet)
+           Learner& learner, const EventLog& log, AcceptorStore& store, Gossip& gossip,
+           const Assignment& assignment, const Readiness& readiness, Departure& departure, Recovery& recovery,
+           FleetVerbs& fleet)
       : map_(map),
         timing_(timing),
         timers_(timers),
         random_(random),
         outbox_(outbox),
+        learner_(learner),
         log_(log),
         store_(store),
         gossip_(gossip),
@@ -73,6 +77,7 @@ class AdminApi {
   Timers& timers_;
   Random& random_;
   Outbox& outbox_;
+  Learner& learner_;
   const EventLog& log_;
   AcceptorStore& store_;
   Gossip& gossip_;
@@ -84,6 +89,7 @@ class AdminApi {
   RollCall voters_{map_, timing_, timers_, random_, outbox_, RollCall::Scope::kMajority};
   Founding founding_{map_, timing_, timers_, outbox_, store_};
   std::vector<Open> open_;
+  std::vector<std::weak_ptr<DrainRequest>> drains_;  // Each lives as long as its work.
   std::vector<Answer> answers_;
 };
 

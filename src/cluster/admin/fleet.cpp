@@ -5,31 +5,9 @@
 #include <numeric>
 
 #include "cluster/healing/resharding.h"
-#include "cluster/state/dead_shards.h"
 
 namespace quorate::cluster {
 namespace {
-
-Group drained_nodes(const Map& map, const Json& request) {
-  if (request.count("node") + request.count("host") + request.count("rack") != 1)
-    throw Refused("give one of \"node\", \"host\" and \"rack\"");
-  if (request.contains("node")) return {&named_node(map, request["node"])};
-  const bool by_host = request.contains("host");
-  const std::string label = request[by_host ? "host" : "rack"];
-  Group nodes;
-  for (const NodeEntry& entry : map.nodes()) {
-    if (label_key(by_host ? entry.host : entry.rack) == label_key(label)) nodes.push_back(&entry);
-  }
-  if (nodes.empty())
-    throw Refused(fmt::format("no node is on {} '{:.300}'", by_host ? "host" : "rack", label));
-  return nodes;
-}
-
-// Whether it answers or not.
-bool is_counted_on(const Map& map, const NodeEntry& node) {
-  return map.recorded(node.id) || (node.shard && is_dead(map, *node.shard)) ||
-         (node.idle_data && is_dead(map, node.idle_data->shard));
-}
 
 // Every slot weighs something, so that empty ones are shared out too.
 std::vector<double> parse_weights(const Json& request) {
@@ -77,45 +55,6 @@ void require_room(const Map& map, std::span<const Transfer> transfers) {
 }
 
 }  // namespace
-
-Json FleetVerbs::drain(const Json& request) {
-  const bool undo = request.value("undo", false);
-  const Group nodes = drained_nodes(map_, request);
-  const auto others = std::ranges::count_if(map_.nodes(), [&](const NodeEntry& entry) {
-    return entry.staying() && std::ranges::find(nodes, &entry) == nodes.end();
-  });
-  const std::size_t needed = std::ranges::distance(map_.active_records()) * map_.min_copies();
-  if (!undo && static_cast<std::size_t>(others) < needed) {
-    throw Refused(
-        fmt::format("that would leave {} nodes, and the shards need {} to take writes", others, needed));
-  }
-
-  // A roll keeps three seats if it has them, so with fewer nodes left some of these keep theirs.
-  const std::vector<Seat>& seats = map_.roll().seats;
-  if (!undo && others < 2 && seats.size() >= 3)
-    throw Refused("that would leave one node, and a majority of the voters takes two; join another first");
-  const auto stays = [&](const Seat& seat) {
-    const NodeEntry* node = map_.node(seat.node);
-    return node && node->staying() && std::ranges::find(nodes, node) == nodes.end();
-  };
-  const bool seats_matter = others >= 3 || (others == 2 && std::ranges::count_if(seats, stays) < 2);
-
-  std::vector<NodeId> all;
-  std::vector<NodeId> remaining;
-  std::vector<NodeId> failed;
-  for (const NodeEntry* node : nodes) {
-    all.push_back(node->id);
-    const bool untold = node->alive() && node->draining == undo;
-    if (untold) outbox_.send(node->id, Drain{node->run, undo});
-    if (!node->alive()) failed.push_back(node->id);
-    const bool seated = node->alive() && map_.roll().seat_of(node->id) && seats_matter;
-    if (untold || (!undo && (seated || is_counted_on(map_, *node)))) remaining.push_back(node->id);
-  }
-  return {{"nodes", json_of(all)},
-          {"remaining", json_of(remaining)},
-          {"failed", json_of(failed)},
-          {"done", remaining.empty()}};
-}
 
 Json FleetVerbs::forget(const Json& request) {
   const NodeEntry& node = named_node(map_, request.at("node"));

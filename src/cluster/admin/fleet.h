@@ -1,4 +1,4 @@
-// CREATE, DRAIN, FORGET and RESHARD: the verbs that change the fleet. Each is answered at once, and throws
+// CREATE, FORGET and RESHARD: the verbs that change the fleet. Each is answered at once, and throws
 // Refused for a bad request. The nodes and the rebalancer then carry it out.
 #pragma once
 
@@ -18,7 +18,6 @@ class FleetVerbs {
       : map_(map), random_(random), outbox_(outbox), learner_(learner), log_(log), forgetter_(forgetter) {}
 
   Json create(const Json& request);
-  Json drain(const Json& request);
   Json forget(const Json& request);
   Json reshard(const Json& request);
 

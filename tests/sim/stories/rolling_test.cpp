@@ -45,6 +45,57 @@ NodeNumber lose_a_replica(Story& story) {
   return lost;
 }
 
+nlohmann::json ask_drain(Story& story, NodeNumber asked, NodeNumber target, bool undo = false) {
+  const nlohmann::json request{{"node", story.machine(target).folder.id.hex()}, {"undo", undo}};
+  return nlohmann::json::parse(ask(story, asked, "DRAIN", request.dump()).text);
+}
+
+// Repeats the request as the tool does.
+bool drain_ends(Story& story, NodeNumber asked, NodeNumber target, bool undo = false) {
+  return story.run_until([&]() -> bool { return ask_drain(story, asked, target, undo).at("done"); }, 5s,
+                         100ms);
+}
+
+// A node that is drained and then stops comes back, and is needed, while `stale` hears nothing.
+NodeNumber let_a_copy_return_unseen(Story& story, NodeNumber stale, Loss loss) {
+  const NodeNumber needed = story.copies(0)[2], good = story.primary(1);
+  EXPECT_TRUE(drain_ends(story, good, needed));
+  EXPECT_TRUE(drain_ends(story, good, stale));
+  story.kill(needed);
+  story.run_for(5s);
+  story.lose({stale}, loss);
+  story.start(needed);
+  story.run_for(5s);
+  for (const unsigned shard : {0, 2}) story.kill(story.candidate(shard));
+  story.run_for(5s);
+  EXPECT_EQ(story.copies(0), Nodes({story.primary(0), needed}));
+  return needed;
+}
+
+STORY(Drain, ItsAnswerIsRightAsACutHealsOrAFreezeEnds) {
+  for (const Loss loss : {Loss::kPartition, Loss::kPause}) {
+    Story story({});
+    const NodeNumber stale = story.candidate(1), needed = let_a_copy_return_unseen(story, stale, loss);
+    story.stage.after(100ms, [&] { story.regain({stale}, loss); });
+    EXPECT_FALSE(ask_drain(story, stale, needed).at("done"));
+    for (const NodeNumber node : {stale, needed}) story.kill(node);  // Which ends their drains.
+    story.heal();
+  }
+}
+
+STORY(Drain, ItsEndNeedsTheNodesOwnWordButNoVoters) {
+  Story story({});
+  const NodeNumber drained = story.copies(0)[2], stale = story.candidate(1);
+  story.lose({stale}, Loss::kPartition);
+  ASSERT_TRUE(drain_ends(story, story.primary(1), drained));
+  EXPECT_FALSE(drain_ends(story, stale, drained, true));
+  story.network.mend_all();
+  story.network.impair({stale}, story.all_but({stale, drained}), {});
+  EXPECT_TRUE(drain_ends(story, stale, drained, true));
+  EXPECT_FALSE(story.process(drained)->agent().map().self().draining);
+  story.heal();
+}
+
 STORY(Ready, ANodeThatReturnsAsASpareWaitsForItsShard) {
   Story story({.spares = 1});
   const Nodes before = story.copies(0);
@@ -254,6 +305,28 @@ void a_needed_voter_gets_sigterm() {
   story.start(spare);
   EXPECT_TRUE(all_exit(story, {replica}, 20s));
   demand_writes(story);
+  story.heal();
+}
+
+void a_drain_is_asked_about_a_copy_that_returned_unseen() {
+  Story story({});
+  const NodeNumber stale = story.candidate(1),
+                   needed = let_a_copy_return_unseen(story, stale, Loss::kPartition);
+  if (drain_ends(story, stale, needed)) throw Violation{"a drain calls a needed copy safe to stop", ""};
+  story.kill(stale);
+  story.heal();
+}
+
+void a_node_that_missed_a_drain_is_asked_to_end_it() {
+  Story story({});
+  const NodeNumber drained = story.copies(0)[2], stale = story.candidate(1);
+  story.network.impair({stale}, {drained}, {});
+  story.drop<cluster::News>([&](NodeNumber, NodeNumber to, const cluster::News&) { return to == stale; });
+  ASSERT_TRUE(drain_ends(story, story.primary(1), drained));
+  if (drain_ends(story, stale, drained, true)) throw Violation{"a drain goes on after its end", ""};
+  story.filter = nullptr;
+  story.network.mend_all();
+  EXPECT_TRUE(drain_ends(story, stale, drained, true));
   story.heal();
 }
 
